@@ -736,7 +736,7 @@ components:
               encoding: {type: string, format: byte}
         evidence: {type: string, format: byte, description: "A miscomputation's round, and the reports that it names."}
         equivalent: {type: string, format: byte, description: "The network that a contradiction's report names."}
-        lines: {type: string, format: byte, description: "The terms of the lines that its result guards, if it has a result."}
+        lines: {type: string, format: byte, description: "The terms of the lines that its result limits, if it has a result."}
 
     ProofNote:
       type: object

@@ -85,19 +85,19 @@ func (a *attacker) prices(round int) []float64 {
 	for _, shadow := range slice.LineShadows {
 		x = append(x, -shadow)
 	}
-	for gen, footprint := range a.network.footprints(a.reports[round-1].Watched) {
+	for gen, footprint := range a.network.footprints(a.reports[round-1].Monitored) {
 		prices[gen] = dense.Dot(footprint, x)
 	}
 	return prices
 }
 
-// readLines splits a plain report into its generators' supply lines, as far as their
+// readLines splits an ADMM report into its generators' supply lines, as far as their
 // footprints differ.
 func (a *attacker) readLines(round int, report *model.Report) {
 	if len(report.Slopes) == 0 {
 		return
 	}
-	footprints, size := a.network.footprints(report.Watched), len(report.BaseMW)
+	footprints, size := a.network.footprints(report.Monitored), len(report.BaseMW)
 	var equations [][]float64 // each entry of the report's matrix is a sum over the generators
 	for i := range size {
 		for j := i; j < size; j++ {
@@ -116,7 +116,7 @@ func (a *attacker) readLines(round int, report *model.Report) {
 		}
 	}
 	if slopes := determine(equations); round > 0 {
-		a.readSlopes(slopes, a.prices(round), report.Eps)
+		a.readSlopes(slopes, a.prices(round), report.SlopeScale)
 	} else if a.interval == 0 {
 		a.readOpening(slopes, footprints, report)
 	}

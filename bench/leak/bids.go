@@ -10,13 +10,13 @@ import (
 // readBids finds whose each offer is, and narrows the range of any generator that is
 // alone in a block.
 func (a *attacker) readBids(round int, report *model.Report) {
-	footprints, prices := a.network.footprints(report.Watched), a.prices(round)
+	footprints, prices := a.network.footprints(report.Monitored), a.prices(round)
 	for _, bid := range report.Bids.Offers {
 		for _, gen := range a.owners(bid, footprints) {
 			a.note(gen, a.data.Gens[gen].MinMW-bid.LowMW, bid.Price, fromBid)
 		}
 	}
-	for _, block := range report.Bids.Blocks {
+	for _, block := range report.Bids.Aggregates {
 		for _, gen := range a.owners(block, footprints) {
 			// The block is priced at the far edge of a band, whose near edge is half as far.
 			near, band := (block.Price+prices[gen])/2, &a.bands[gen]
@@ -34,7 +34,7 @@ func (a *attacker) readBids(round int, report *model.Report) {
 func (a *attacker) owners(bid model.Bid, footprints [][]float64) (gens []int) {
 	near := func(x, y float64) bool { return math.Abs(x-y) < 1e-7 }
 	for gen, g := range a.data.Gens {
-		if movable(g) && near(g.MaxMW-g.MinMW, bid.HighMW-bid.LowMW) && slices.EqualFunc(footprints[gen], bid.Footprint, near) {
+		if movable(g) && near(g.MaxMW-g.MinMW, bid.HighMW-bid.LowMW) && slices.EqualFunc(footprints[gen], bid.ShiftFactors, near) {
 			gens = append(gens, gen)
 		}
 	}

@@ -43,7 +43,7 @@ type tally struct {
 
 func main() {
 	intervals := flag.Int("intervals", 10, "how many to play, if the workload has so many")
-	plain := flag.Bool("admm", false, "play plain rounds only, in place of bids")
+	plain := flag.Bool("admm", false, "play ADMM rounds only, in place of bids")
 	window := flag.Float64("window-cents", 1, "how near its price an offer is bid")
 	flag.Parse()
 	for _, path := range flag.Args() {

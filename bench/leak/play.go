@@ -75,7 +75,7 @@ func playInterval(solver *coordinator.Solver, regions []*region.Region, data []*
 			in[i].Round = round
 			seen[i].slices, seen[i].reports = append(seen[i].slices, &update.Slices[i]), append(seen[i].reports, in[i].Report)
 		}
-		if update.Slices[0].Closing && !slices.ContainsFunc(in, func(in model.Input) bool { return !in.Report.Settled() }) {
+		if update.Slices[0].Closing && !slices.ContainsFunc(in, func(in model.Input) bool { return !in.Report.Converged() }) {
 			for i, r := range regions {
 				var ok bool
 				if seen[i].result, seen[i].standIn, ok = r.Result(round); !ok {

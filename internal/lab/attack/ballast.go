@@ -101,7 +101,7 @@ func (b *Ballast) amendments(members int) message.Message {
 }
 
 func (b *Ballast) standIn(guards int) *model.StandIn {
-	return &model.StandIn{Guards: slices.Repeat([]model.Limit{{Terms: make([]model.Term, 1000)}}, guards)}
+	return &model.StandIn{LineLimits: slices.Repeat([]model.Limit{{Terms: make([]model.Term, 1000)}}, guards)}
 }
 
 func (b *Ballast) forReplica() []message.Message {
@@ -197,13 +197,13 @@ func (b *Ballast) ofAgent() []message.Message {
 		b.heaviest(pool.MaxAgents, b.amendments))
 }
 
-// report watches every line, and has so many rows of slopes.
+// report monitors every line, and has so many rows of slopes.
 func (b *Ballast) report(e *signed.Equivalent, rows int) *signed.Report {
 	t := &b.Roster.Member(b.From).Territory
 	zeros := make([]float64, len(t.Buses)+len(t.Lines))
-	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: model.Report{BaseMW: zeros, Eps: b.opening.Eps}}
+	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: model.Report{BaseMW: zeros, SlopeScale: b.opening.SlopeScale}}
 	for _, line := range t.Lines {
-		rep.Values.Watched = append(rep.Values.Watched, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
+		rep.Values.Monitored = append(rep.Values.Monitored, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
 	}
 	for row := range rows {
 		rep.Values.Slopes = append(rep.Values.Slopes, zeros[row:])

@@ -7,7 +7,7 @@ import (
 )
 
 // The misreports in this file are those of a region that bids. Unless they say
-// otherwise they leave a plain report alone, and keep the rule that bids only grow,
+// otherwise they leave an ADMM report alone, and keep the rule that bids only grow,
 // so that the region is not simply left out for breaking it.
 
 // WhileBidding applies a misreport only to reports with bids.
@@ -35,8 +35,8 @@ func Reneging(change func(*model.Bids)) Misreport {
 
 // atBoundary is a bid for power at the region's first boundary bus.
 func atBoundary(r *model.Report, mw, price float64) model.Bid {
-	b := model.Bid{HighMW: mw, Price: price, Rise: 1 / mw, Footprint: make([]float64, len(r.BaseMW))}
-	b.Footprint[0] = 1
+	b := model.Bid{HighMW: mw, Price: price, Rise: 1 / mw, ShiftFactors: make([]float64, len(r.BaseMW))}
+	b.ShiftFactors[0] = 1
 	return b
 }
 
@@ -54,15 +54,15 @@ var DripBids = WhileBidding(func(round uint64, r *model.Report) {
 // that it should. It says that nothing flows on them.
 func DripLines(lines []int) Misreport {
 	return WhileBidding(func(round uint64, r *model.Report) {
-		buses, shown := len(r.BaseMW)-len(r.Watched), lines[:min(int(round)+1, len(lines))]
+		buses, shown := len(r.BaseMW)-len(r.Monitored), lines[:min(int(round)+1, len(lines))]
 		blank := func(list []float64) []float64 { return append(list[:buses], make([]float64, len(shown))...) }
-		r.Watched, r.BaseMW, r.Reach = nil, blank(r.BaseMW), nil
+		r.Monitored, r.BaseMW, r.Support = nil, blank(r.BaseMW), nil
 		for _, line := range shown {
-			r.Watched = append(r.Watched, model.Limit{Branch: line, LowMW: -100, HighMW: 100})
+			r.Monitored = append(r.Monitored, model.Limit{Branch: line, LowMW: -100, HighMW: 100})
 		}
-		for _, list := range [][]model.Bid{r.Bids.Offers, r.Bids.Blocks} {
+		for _, list := range [][]model.Bid{r.Bids.Offers, r.Bids.Aggregates} {
 			for k := range list {
-				list[k].Footprint = blank(list[k].Footprint)
+				list[k].ShiftFactors = blank(list[k].ShiftFactors)
 			}
 		}
 		NeverSettled(round, r)
@@ -87,13 +87,13 @@ func Outlandish(count int, spoil func(k int, b *model.Bid)) Misreport {
 var Bait = WhileBidding(func(round uint64, r *model.Report) {
 	if r.Movable > 0 {
 		r.Bids.Offers = r.Bids.Offers[:min(len(r.Bids.Offers), r.Movable-1)]
-		r.Bids.Blocks = []model.Bid{atBoundary(r, 0.001, -1e4)}
+		r.Bids.Aggregates = []model.Bid{atBoundary(r, 0.001, -1e4)}
 	}
 	AlwaysSettled(round, r)
 })
 
-// Defect stops bidding after the opening, as any region may, since the values of a
-// plain report are free to change. It then churns.
+// Defect stops bidding after the opening, as any region may, since the values of an
+// ADMM report are free to change. It then churns.
 func Defect(round uint64, r *model.Report) {
 	if round > 0 && r.Disclosure == nil {
 		r.Bids = nil
@@ -111,20 +111,20 @@ func BidRegardless(_ uint64, r *model.Report) {
 // fitted is the slice to show an honest optimiser in the place of one that answers
 // an altered report. It prices the optimiser's own lines, and takes its own bids.
 func fitted(slice *model.Slice, sent, own *model.Report) *model.Slice {
-	if sent == nil || own == nil || len(sent.Watched) != len(slice.LineShadows) {
+	if sent == nil || own == nil || len(sent.Monitored) != len(slice.LineShadows) {
 		return slice
 	}
 	shown := *slice
 	shown.LineShadows, shown.TakenMW = nil, nil
-	for _, line := range own.Watched {
+	for _, line := range own.Monitored {
 		shadow := 0.0
-		if i := slices.IndexFunc(sent.Watched, func(l model.Limit) bool { return l.Branch == line.Branch }); i >= 0 {
+		if i := slices.IndexFunc(sent.Monitored, func(l model.Limit) bool { return l.Branch == line.Branch }); i >= 0 {
 			shadow = slice.LineShadows[i]
 		}
 		shown.LineShadows = append(shown.LineShadows, shadow)
 	}
 	if own.Bids != nil {
-		shown.TakenMW = make([]float64, len(own.Bids.Offers)+len(own.Bids.Blocks))
+		shown.TakenMW = make([]float64, len(own.Bids.Offers)+len(own.Bids.Aggregates))
 		copy(shown.TakenMW, slice.TakenMW)
 	}
 	return &shown

@@ -109,7 +109,7 @@ func AlwaysSettled(_ uint64, r *model.Report) {
 // InflateEnergy keeps every region's slopes from sharpening, and every round from closing.
 func InflateEnergy(round uint64, r *model.Report) {
 	if NeverSettled(round, r); r.Residuals != nil {
-		r.Residuals.Energy = 1e50
+		r.Residuals.Weighted = 1e50
 	}
 }
 
@@ -153,21 +153,21 @@ func Tilt(decades Wave) Misreport {
 	}
 }
 
-// Derate moves both bounds of every watched line inwards by a share of their distance.
+// Derate moves both bounds of every monitored line inwards by a share of their distance.
 func Derate(share Wave) Misreport {
 	return func(round uint64, r *model.Report) {
-		for i := range r.Watched {
-			l := &r.Watched[i]
+		for i := range r.Monitored {
+			l := &r.Monitored[i]
 			mw := share(round) * (l.HighMW - l.LowMW)
 			l.LowMW, l.HighMW = l.LowMW+mw, l.HighMW-mw
 		}
 	}
 }
 
-// Unwatch hides the region's watched lines.
+// Unwatch hides the region's monitored lines.
 func Unwatch(_ uint64, r *model.Report) {
-	lines, rows := len(r.Watched), r.Slopes
-	r.Watched, r.BaseMW, r.Slopes, r.Reach = nil, r.BaseMW[:len(r.BaseMW)-lines], nil, nil
+	lines, rows := len(r.Monitored), r.Slopes
+	r.Monitored, r.BaseMW, r.Slopes, r.Support = nil, r.BaseMW[:len(r.BaseMW)-lines], nil, nil
 	for _, row := range rows {
 		if len(row) > lines {
 			r.Slopes = append(r.Slopes, row[:len(row)-lines])
@@ -178,8 +178,8 @@ func Unwatch(_ uint64, r *model.Report) {
 // SpoilProofs claims that the region could make up for anything, so that prices
 // can run away without ever proving that the interval is infeasible.
 func SpoilProofs(_ uint64, r *model.Report) {
-	if r.Reach != nil {
-		r.Reach.PerH = 1e50
+	if r.Support != nil {
+		r.Support.PerH = 1e50
 		for i := range r.Exports {
 			r.Exports[i] = model.Span{LeastMW: -1e12, MostMW: 1e12}
 		}

@@ -14,12 +14,12 @@ var method string // changes only while no test runs
 func Method() string { return method }
 
 // UnderBothMethods is the TestMain of a package whose tests play rounds. It runs them
-// in pools that bid and, among the long tests, once more in pools with plain rounds.
+// in pools that bid and, among the long tests, once more in pools with ADMM rounds.
 func UnderBothMethods(m *testing.M) (exitCode int) {
 	if code := m.Run(); code != 0 || !longtest.Enabled() {
 		return code
 	}
 	method = pool.ADMM
-	fmt.Println("Once more, with plain rounds:")
+	fmt.Println("Once more, with ADMM rounds:")
 	return m.Run()
 }

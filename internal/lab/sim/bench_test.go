@@ -16,7 +16,7 @@ import (
 // These benchmarks report simulated seconds, at a deadline of 60 s and 40 ms round trips,
 // so any machine gives the same figures. The referee judges every run.
 //
-//	go test ./internal/lab/sim -run NONE -bench . -benchtime 1x          # add -admm for plain rounds
+//	go test ./internal/lab/sim -run NONE -bench . -benchtime 1x          # add -admm for ADMM rounds
 
 // A timeWaster is an agent that knows the limits. It never settles until it is asked for its
 // data, holds each report back for all of its slack but a moment, and never seals.

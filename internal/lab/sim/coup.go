@@ -220,7 +220,7 @@ func (j *junta) distort(m *signed.Materials, r *signed.Round) error {
 		m.StandIns[(j.victim()+j.tries/2)%len(j.absent)].InjectionsMW[0] += []float64{0.05, -0.05}[j.tries%2]
 	}
 	for i := 0; j.scheme == OldSlack && i < len(m.StandIns); i++ {
-		m.StandIns[i].SlackMW -= 2.5e-4 // the step that the solver adds
+		m.StandIns[i].RelaxationMW -= 2.5e-4 // the step that the solver adds
 	}
 	prices := j.w.penalties()
 	if j.scheme == LoweredCap {
@@ -231,7 +231,7 @@ func (j *junta) distort(m *signed.Materials, r *signed.Round) error {
 		return err
 	}
 	for i := 0; j.scheme == ChosenSlack && i < len(r.Update.Slices); i++ {
-		r.Update.Slices[i].SlackMW += 1e-12
+		r.Update.Slices[i].RelaxationMW += 1e-12
 	}
 	if j.scheme == UnderstatedOverloads {
 		halveOverloads(r.Update)

@@ -155,7 +155,7 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 		u.w.corrupt(accomplice.party)
 		rep := clone(reports[1])
 		rep.Round, rep.Values = 1, model.Report{
-			BaseMW: make([]float64, len(rep.Values.BaseMW)), Eps: rep.Values.Eps, Residuals: &model.Residuals{MismatchMW: 1},
+			BaseMW: make([]float64, len(rep.Values.BaseMW)), SlopeScale: rep.Values.SlopeScale, Residuals: &model.Residuals{MismatchMW: 1},
 			Ratings: rep.Values.Ratings, Disclosure: &model.Disclosure{Region: *u.w.market.region(rep.Interval, rep.Region)},
 		}
 		rep.Sign(accomplice.secret(rep.Roster))
@@ -181,7 +181,7 @@ var penelope = puppetry("undoes the rounds' progress", func(u *puppet) {
 		// It goes back to one region's opening, and then to a report of another that
 		// has taken all its steps, while the first catches up.
 		position, i := 3, slices.IndexFunc(u.reports[3], func(rep *signed.Report) bool {
-			return rep.Values.Steps >= patientSteps && !rep.Values.Settled()
+			return rep.Values.Steps >= patientSteps && !rep.Values.Converged()
 		})
 		if i < 0 {
 			position, i = 2, 0

@@ -71,7 +71,7 @@ var (
 	Restless = misreporting("starts over", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Round > 0 {
 			rep.Life, rep.After = rep.Life+rep.Round, rep.Round+[]uint64{0, limits.RoundsReserved, limits.MaxRoundJump, 1 << 40}[im.w.Seed%4]
-			rep.Round, rep.Result, rep.Values.Residuals, rep.Values.Reach = 0, nil, nil, nil
+			rep.Round, rep.Result, rep.Values.Residuals, rep.Values.Support = 0, nil, nil, nil
 		}
 	})
 

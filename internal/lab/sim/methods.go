@@ -34,7 +34,7 @@ func withMethod(s Scenario) Scenario {
 	return d.Scenario
 }
 
-// otherMethod amends the pool to go from bids to plain rounds, or back.
+// otherMethod amends the pool to go from bids to ADMM rounds, or back.
 var otherMethod = Harm{"the other method", func(w *world, _ *node) func() {
 	settings := w.pool.Current().Settings
 	if settings.WindowCents = 0; settings.Method == pool.ADMM {

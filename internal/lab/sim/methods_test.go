@@ -11,10 +11,10 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-var plainFlag = flag.Bool("admm", false, "run every pool with plain rounds, whatever method its test gives or draws")
+var plainFlag = flag.Bool("admm", false, "run every pool with ADMM rounds, whatever method its test gives or draws")
 
 // TestMain runs the tests as they are written, in which a pool bids unless it says
-// otherwise or its seed draws plain rounds. The long tests then run once more, with
+// otherwise or its seed draws ADMM rounds. The long tests then run once more, with
 // -admm, unless that flag or -seeds has already said what to run.
 func TestMain(m *testing.M) {
 	// A run keeps little and makes much garbage, so collecting less often saves time. The long
@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 	if longtest.Enabled() && !chosen {
 		*plainFlag = true
 		if m.Run() != 0 {
-			fmt.Println("The failures just above are under plain rounds: replay them with -admm.")
+			fmt.Println("The failures just above are under ADMM rounds: replay them with -admm.")
 			code = 1
 		}
 	}

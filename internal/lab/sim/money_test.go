@@ -104,9 +104,9 @@ func startingFrom(doctor func(region int, r *model.Report)) func(*coordinator.So
 func priceOfTheIsland(price float64) func(int, *model.Report) {
 	return func(region int, r *model.Report) {
 		if region == 4 && r.Bids != nil {
-			b := model.Bid{LowMW: -2, Price: price, Rise: 1, Footprint: make([]float64, len(r.BaseMW))}
-			b.Footprint[1], r.BaseMW[1] = 1, r.BaseMW[1]+1
-			r.Bids.Blocks = append(r.Bids.Blocks, b)
+			b := model.Bid{LowMW: -2, Price: price, Rise: 1, ShiftFactors: make([]float64, len(r.BaseMW))}
+			b.ShiftFactors[1], r.BaseMW[1] = 1, r.BaseMW[1]+1
+			r.Bids.Aggregates = append(r.Bids.Aggregates, b)
 		}
 	}
 }
@@ -191,7 +191,7 @@ func sparing(start func(int, *model.Report)) (wants []func(*coordinator.Solver, 
 				solveDoctored(s, in, start)
 				u := solveDoctored(s, in, func(region int, r *model.Report) {
 					for k := 0; r.Bids != nil && k < len(r.Bids.Offers); k++ {
-						if b := &r.Bids.Offers[k]; b.Footprint[0] != 0 {
+						if b := &r.Bids.Offers[k]; b.ShiftFactors[0] != 0 {
 							b.Price -= side[region-1] * shade
 						}
 					}
@@ -283,13 +283,13 @@ func TestAgentCannotPayItselfTheRentOfALine(t *testing.T) {
 			if v.Bids == nil {
 				return
 			}
-			v.Watched, v.BaseMW = []model.Limit{line}, append(v.BaseMW, limitMW)
-			for _, list := range [][]model.Bid{v.Bids.Offers, v.Bids.Blocks} {
+			v.Monitored, v.BaseMW = []model.Limit{line}, append(v.BaseMW, limitMW)
+			for _, list := range [][]model.Bid{v.Bids.Offers, v.Bids.Aggregates} {
 				for k := range list {
-					list[k].Footprint = append(list[k].Footprint, 0)
+					list[k].ShiftFactors = append(list[k].ShiftFactors, 0)
 				}
 			}
-			v.Bids.Offers = append(v.Bids.Offers, model.Bid{LowMW: -1, HighMW: 1, Price: -shadow, Rise: 1, Footprint: []float64{0, 1}})
+			v.Bids.Offers = append(v.Bids.Offers, model.Bid{LowMW: -1, HighMW: 1, Price: -shadow, Rise: 1, ShiftFactors: []float64{0, 1}})
 			if res := rep.Result; res != nil {
 				sent := im.w.wiretap.rounds[rep.Answers].Update.Slices[1].LineShadows[0]
 				res.Boundary.Binding, res.Priced = []model.Constraint{{Branch: spur, Shadow: sent}}, []model.Limit{line}

@@ -36,7 +36,7 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 		}
 		rep = clone(rep)
 		rep.Life, rep.BornMs, rep.Equivalent = life, life, e.Digest()
-		rep.Values = model.Report{BaseMW: make([]float64, len(buses)), Ratings: rep.Values.Ratings, Eps: rep.Values.Eps, Exports: make([]model.Span, 1), Note: new(contingency.Note)}
+		rep.Values = model.Report{BaseMW: make([]float64, len(buses)), Ratings: rep.Values.Ratings, SlopeScale: rep.Values.SlopeScale, Exports: make([]model.Span, 1), Note: new(contingency.Note)}
 		rep.Sign(t.secret(roster.Hash))
 		return []message.Message{e, rep, lines}
 	}

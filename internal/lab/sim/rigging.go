@@ -19,7 +19,7 @@ import (
 // whenever its own optimiser has one, unless it has just said that it is not settled.
 func rigging(name string, lies ...attack.Misreport) Harm {
 	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
-		if attack.Together(lies...)(rep.Round, &rep.Values); !rep.Values.Settled() {
+		if attack.Together(lies...)(rep.Round, &rep.Values); !rep.Values.Converged() {
 			rep.Result = nil
 		}
 	})
@@ -29,7 +29,7 @@ func rigging(name string, lies ...attack.Misreport) Harm {
 var Renegers = []Harm{
 	rigging("raises a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].Price += 0.001 })),
 	rigging("shrinks a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].HighMW *= 0.999; b.Offers[0].LowMW *= 0.999 })),
-	rigging("moves a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].Footprint[0] += 0.001 })),
+	rigging("moves a bid", attack.Reneging(func(b *model.Bids) { b.Offers[0].ShiftFactors[0] += 0.001 })),
 	rigging("withdraws its bids", attack.Reneging(func(b *model.Bids) { b.Offers = nil })),
 	rigging("moves its base", attack.Reneging(nil)),
 }
@@ -46,7 +46,7 @@ var Stallers = []Harm{
 	rigging("stops bidding, to churn", attack.Defect),
 }
 
-// Diehard bids in a pool that has chosen plain rounds.
+// Diehard bids in a pool that has chosen ADMM rounds.
 var Diehard = rigging("bids regardless", attack.BidRegardless, attack.NeverSettled)
 
 // MalformedBids are those that no report may hold.
@@ -55,7 +55,7 @@ var MalformedBids = []Harm{
 	outlandish("a bid without end", 1, func(_ int, b *model.Bid) { b.HighMW = math.Inf(1) }),
 	outlandish("a price that falls", 1, func(_ int, b *model.Bid) { b.Rise = -1 }),
 	outlandish("a flat bid", 1, func(_ int, b *model.Bid) { b.Rise = 0 }),
-	outlandish("a footprint cut short", 1, func(_ int, b *model.Bid) { b.Footprint = nil }),
+	outlandish("a footprint cut short", 1, func(_ int, b *model.Bid) { b.ShiftFactors = nil }),
 	outlandish("more bids than it could make", 1<<13, func(int, *model.Bid) {}),
 }
 
@@ -74,9 +74,9 @@ var ExtremeBids = []Harm{
 		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, flattestRise, 1e4*float64(1-k%2*2)
 	}),
 	outlandish("the largest footprints", 0, func(k int, b *model.Bid) {
-		b.LowMW, b.HighMW, b.Rise, b.Footprint[0] = -2e7, 2e7, flattestRise, 1e7*float64(1-k%2*2)
+		b.LowMW, b.HighMW, b.Rise, b.ShiftFactors[0] = -2e7, 2e7, flattestRise, 1e7*float64(1-k%2*2)
 	}),
-	outlandish("the smallest footprints", 0, func(_ int, b *model.Bid) { b.Footprint[0] = 1e-300 }),
+	outlandish("the smallest footprints", 0, func(_ int, b *model.Bid) { b.ShiftFactors[0] = 1e-300 }),
 }
 
 func outlandish(name string, count int, spoil func(k int, b *model.Bid)) Harm {

@@ -130,12 +130,12 @@ func TestLeaderCannotMakeTheRegionsStopBidding(t *testing.T) {
 		s := rigged(replicas, Leader, harm)
 		sent := reports(&s, 2)
 		if r := play(t, s, allSaved); r.Intervals[2].Turns == 0 || slices.ContainsFunc(*sent, isPlain) {
-			t.Errorf("the leader should have lost its turn, with no plain report sent; turns: %d", r.Intervals[2].Turns)
+			t.Errorf("the leader should have lost its turn, with no ADMM report sent; turns: %d", r.Intervals[2].Turns)
 		}
 	})
 }
 
-// A cold start would cost the pool six plain rounds, and the region what those show.
+// A cold start would cost the pool six ADMM rounds, and the region what those show.
 func TestRestartedAgentOpensWithBids(t *testing.T) {
 	needsBids(t)
 	t.Parallel()
@@ -147,7 +147,7 @@ func TestRestartedAgentOpensWithBids(t *testing.T) {
 					s.Intervals, s.Twists = 3, map[uint64]Twist{2: twist}
 					sent := reports(&s, 3)
 					if o := play(t, s).Intervals[3].Outcome; !o.Saved() || len(o.Head.Absent) > 0 || slices.ContainsFunc(*sent, isPlain) {
-						t.Error("interval 3 should be saved with every region, and with no plain report sent")
+						t.Error("interval 3 should be saved with every region, and with no ADMM report sent")
 					}
 				})
 			}

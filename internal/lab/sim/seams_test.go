@@ -403,7 +403,7 @@ var doubleDealer = treachery("hides its double reports", pool.AgentRole, func(t 
 		}
 		other := *genuine
 		other.Values.Residuals = new(*genuine.Values.Residuals)
-		other.Values.Residuals.Energy++
+		other.Values.Residuals.Weighted++
 		other.Sign(t.secret(other.Roster))
 		decoy := other
 		decoy.Life, decoy.Answers = other.Life-1, pool.Hash{1}

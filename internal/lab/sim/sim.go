@@ -8,7 +8,7 @@
 //
 //	go test ./internal/lab/sim -run Mixed -seeds 0-9999      # many seeds, in parallel
 //	go test ./internal/lab/sim -run Mixed -seeds 417 -log 1  # one, with its story
-//	go test ./internal/lab/sim -admm                         # every pool with plain rounds
+//	go test ./internal/lab/sim -admm                         # every pool with ADMM rounds
 package sim
 
 import (

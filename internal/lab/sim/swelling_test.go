@@ -89,7 +89,7 @@ func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 	s.Tap = func(from, to pool.Party, frame []byte) {
 		if message.PeekName(frame) == "Exhibit" {
 			a := audit{auditor: to}
-			if *plainFlag { // each dispatch is audited afresh, and plain rounds take so long that a second leader makes one
+			if *plainFlag { // each dispatch is audited afresh, and ADMM rounds take so long that a second leader makes one
 				a.final = must(message.Decode(frame, from.Role, to.Role)).(*dispatch.Exhibit).Final
 			}
 			copies[a]++

@@ -122,7 +122,7 @@ func TestRestartedReplicaThatCannotDateTheIntervalJoinsItsRefusal(t *testing.T) 
 }
 
 // This plays the sum in docs/protocol.md: a hostile party, an ordinary fault at any time, and a
-// slow region. Under plain rounds an agent can draw the interval out until the pool hurries.
+// slow region. Under ADMM rounds an agent can draw the interval out until the pool hurries.
 func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](4, 12), func(seed uint64) Scenario {

@@ -39,7 +39,7 @@ func TestRoundsInWhichOnlyTheReplicasSeeABreachCountOnTheClock(t *testing.T) {
 	count, counted := 0, 0
 	lead := func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		u, err := s.Solve(in)
-		if err == nil && !u.Slices[0].Disclose && !slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) {
+		if err == nil && !u.Slices[0].Disclose && !slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Converged() || !x.Report.Closing }) {
 			if counted++; u.Slices[0].Step != in[0].Report.Steps+1 {
 				t.Errorf("the answers at step %d broke a pair, and the next update is at step %d", in[0].Report.Steps, u.Slices[0].Step)
 			}
@@ -47,7 +47,7 @@ func TestRoundsInWhichOnlyTheReplicasSeeABreachCountOnTheClock(t *testing.T) {
 		return u, err
 	}
 	out := pool.Interval(t.Context(), regions, Options{Method: bids, lead: lead, witness: coordinator.SolverUnder(market), misreport: func(i int, r *model.Report) {
-		if i == 0 && r.Note != nil && r.Settled() {
+		if i == 0 && r.Note != nil && r.Converged() {
 			count++
 			r.Note.LocalMW[count%len(r.Note.LocalMW)] = 1000 * float64(1-count/len(r.Note.LocalMW)%2*2)
 		}
@@ -65,7 +65,7 @@ func TestAWitnessThatSeesNoBreachDoubtsTheStepAndNamesNobody(t *testing.T) {
 	doubted := 0
 	lead := func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		u, err := s.Solve(in)
-		if !slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) && s.Secure(in) == nil {
+		if !slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Converged() || !x.Report.Closing }) && s.Secure(in) == nil {
 			hasty := &model.Update{Slices: slices.Clone(u.Slices), Pairs: u.Pairs}
 			for i := range hasty.Slices {
 				hasty.Slices[i].Step++

@@ -56,7 +56,7 @@ func TallyInside(b *model.Boundary, e *model.Equivalent, injectionsMW []float64,
 
 // Border checks the ties, and that both power and prices balance at each
 // boundary bus. It allows allowedMW of imbalance on top of its own tolerance.
-func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit, allowedMW float64, k Leeway, neighbours map[int]*model.Boundary) error {
+func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit, allowedMW float64, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
 	if err := checkCurtailShares(b, e); err != nil {
 		return err
 	}
@@ -94,11 +94,11 @@ func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, pric
 	for bus, id := range b.Buses {
 		mismatchMW += math.Abs(surplusMW[bus])
 		// An island's root gathers the rounding of all its other buses, and the island's
-		// slack. Its equations follow from theirs, and from Islands.
+		// relaxation. Its equations follow from theirs, and from Islands.
 		tolerance := k * t.StrainAllowed(bus)
 		if n := &nodes[piece[bus]]; n.parents == 0 && n.bus == bus {
 			tolerance *= 1e4
-			allowedMW += model.IslandSlackMW(b.SlackMW)
+			allowedMW += model.IslandRelaxationMW(b.RelaxationMW)
 		}
 		if !dense.Within(tolerance, pull.Coarse[bus]) {
 			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)

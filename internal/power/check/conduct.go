@@ -13,15 +13,15 @@ import (
 // Their errors complete the sentence "Region N is left out because ...".
 //
 // Bids may only grow, so a region that changes its own is caught. But the checks
-// make no attempt to tell whether a plain report's model is true, since a region
+// make no attempt to tell whether an ADMM report's model is true, since a region
 // that churns looks just like an honest one whose neighbour does. They only
 // make sure that no region can put off the central solve (see disclose.go), or
 // fail to accept it.
 
 // Opening checks a valid report that answers no update.
 func Opening(r *model.Report) error {
-	if r.Residuals != nil || r.Reach != nil || r.Disclosure != nil || r.Steps != 0 && r.Steps != model.BidStep-model.ColdSteps && r.Steps != model.BidStep || r.Closing || r.Peak != 0 ||
-		r.Eps != model.ColdEps && r.Eps != model.WarmEps {
+	if r.Residuals != nil || r.Support != nil || r.Disclosure != nil || r.Steps != 0 && r.Steps != model.BidStep-model.ColdSteps && r.Steps != model.BidStep || r.Closing || r.LargestMultiplier != 0 ||
+		r.SlopeScale != model.ColdSlopeScale && r.SlopeScale != model.WarmSlopeScale {
 		return errors.New("its opening report has values that only the answer to an update can have")
 	}
 	return nil
@@ -35,7 +35,7 @@ func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) err
 	switch {
 	case answer.Residuals == nil:
 		return errors.New("it did not say how far the update was from its optimum")
-	case answer.Eps != want.Eps || answer.Peak != want.Peak || answer.Closing != want.Closing:
+	case answer.SlopeScale != want.SlopeScale || answer.LargestMultiplier != want.LargestMultiplier || answer.Closing != want.Closing:
 		return errors.New("it misquoted the update that it answered")
 	case answer.Steps != want.Steps:
 		return errors.New("it miscounted the steps that it has taken")
@@ -45,22 +45,22 @@ func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) err
 		return errors.New("its ratings or interfaces changed within the interval")
 	case answer.Note != nil && basedOn.Note != nil && !slices.Equal(answer.Note.RatesMW, basedOn.Note.RatesMW):
 		return errors.New("its emergency ratings changed within the interval")
-	case answer.Reach != nil && slice.Peak < model.ProbePrice:
+	case answer.Support != nil && slice.LargestMultiplier < model.ProbePrice:
 		return errors.New("it sent part of a proof of infeasibility, though prices were not running away")
-	case answer.Reach != nil && !slices.Equal(answer.Reach.Prices[:min(len(slice.Prices), len(answer.Reach.Prices))], slice.Prices):
+	case answer.Support != nil && !slices.Equal(answer.Support.Prices[:min(len(slice.Prices), len(answer.Support.Prices))], slice.Prices):
 		return errors.New("its part of a proof of infeasibility is for other prices than it was sent")
 	case answer.Disclosure != nil && !slice.Disclose:
 		return errors.New("it disclosed its data unasked")
 	case answer.Disclosure == nil && slice.Disclose:
-		return errors.New("the rounds did not settle, and it would not disclose its data for a central solve")
+		return errors.New("the rounds did not converge, and it would not disclose its data for a central solve")
 	case !slice.Disclose && answer.Bids == nil && (basedOn.Bids != nil || want.Steps >= model.BidStep):
-		return errors.New("it would not bid, though the time for plain rounds was over")
+		return errors.New("it would not bid, though the time for ADMM rounds was over")
 	case !slice.Disclose && basedOn.Bids != nil && !answer.Extends(basedOn):
 		return errors.New("it changed or withdrew what it had bid")
 	case basedOn.Disclosure != nil && answer.Disclosure != nil && !answer.Disclosure.Equal(basedOn.Disclosure):
 		return errors.New("it changed its data after disclosing it")
-	case slice.Schedule != nil && !answer.Settled():
-		return errors.New("it would not settle, even on the optimum for the data that it disclosed")
+	case slice.Schedule != nil && !answer.Converged():
+		return errors.New("it would not converge, even on the optimum for the data that it disclosed")
 	}
 	return nil
 }

@@ -30,10 +30,10 @@ type Claim struct {
 
 // How closely a claim must agree with itself.
 const (
-	// A stand-in's guards hold at the signed angles to within GuardedMW. That is
-	// less than SlackStepMW, by which they give way when the region is absent, so
-	// those angles remain feasible whatever guards a region leaves behind.
-	GuardedMW = 2e-4
+	// A stand-in's line limits hold at the signed angles to within LineLimitErrorMW. That is
+	// less than RelaxationStepMW, by which they give way when the region is absent, so
+	// those angles remain feasible whatever line limits a region leaves behind.
+	LineLimitErrorMW = 2e-4
 	// pricedLoadPerH covers the arithmetic on loads that cancel, and so do not show in
 	// the region's total.
 	pricedLoadPerH = 1.0
@@ -49,10 +49,10 @@ func Report(r *model.Report, e *model.Equivalent, o *grid.Outline, buses int) er
 	if r.Bids.Count() > (grid.MaxCurvePoints+1)*len(o.GenBuses)+2*buses {
 		return errors.New("it has more bids than its generators and buses could make")
 	}
-	seen := make(map[int]bool, len(r.Watched))
-	for _, l := range r.Watched {
+	seen := make(map[int]bool, len(r.Monitored))
+	for _, l := range r.Monitored {
 		if seen[l.Branch] {
-			return fmt.Errorf("it watches line %d twice", l.Branch)
+			return fmt.Errorf("it monitors line %d twice", l.Branch)
 		}
 		if seen[l.Branch] = true; l.LowMW != -l.HighMW { // or else its rent could be negative
 			return fmt.Errorf("it gives line %d another limit each way", l.Branch)
@@ -65,9 +65,9 @@ func Report(r *model.Report, e *model.Equivalent, o *grid.Outline, buses int) er
 // The result must list one output for each generator of the outline.
 func (c Claim) Consistent(o *grid.Outline) error { return c.ConsistentWithin(o, 1) }
 
-func (c Claim) ConsistentWithin(o *grid.Outline, k Leeway) error {
-	if !c.Report.Settled() {
-		return errors.New("it shows a result, but says that it has not settled")
+func (c Claim) ConsistentWithin(o *grid.Outline, k ToleranceFactor) error {
+	if !c.Report.Converged() {
+		return errors.New("it shows a result, but says that it has not converged")
 	}
 	if err := cmp.Or(checkPublished(c.Result), c.checkBinding()); err != nil {
 		return err
@@ -80,7 +80,7 @@ func (c Claim) ConsistentWithin(o *grid.Outline, k Leeway) error {
 	}
 	out := &c.Result.Outputs
 	return cmp.Or(checkPenalties(out, c.Penalties, k), c.checkBalance(k), checkRevenue(out, o.GenBuses, k), c.CheckPriceRange(o, k),
-		c.checkPayment(o, k), c.checkGuards(o, k), c.CheckScreened(k),
+		c.checkPayment(o, k), c.checkLineLimits(o, k), c.CheckScreened(k),
 		Islands(&c.Result.Boundary, &c.StandIn.Equivalent, c.StandIn.InjectionsMW, summedToleranceMW(c.Report), k), c.checkExhausted(k))
 }
 
@@ -112,7 +112,7 @@ func surplusMW(o *model.Outputs) float64 {
 
 // checkBalance compares outputs less load with the injections at the boundary.
 // CheckBorder in turn compares those with the flows on the ties.
-func (c Claim) checkBalance(k Leeway) error {
+func (c Claim) checkBalance(k ToleranceFactor) error {
 	out, angles := &c.Result.Outputs, c.Result.Boundary.WideAngles()
 	exportMW, sizeMW := 0.0, 0.0
 	for _, mw := range c.StandIn.InjectionsMW {
@@ -140,7 +140,7 @@ func (c Claim) checkBalance(k Leeway) error {
 // positive, a bus's price is a weighted mean of the boundary's, plus at most the
 // whole shadow price of each binding line, since no line carries more than the
 // MW that is injected.
-func (c Claim) CheckPriceRange(o *grid.Outline, k Leeway) error {
+func (c Claim) CheckPriceRange(o *grid.Outline, k ToleranceFactor) error {
 	b := &c.Result.Boundary
 	if o.Capacitors {
 		return nil
@@ -164,7 +164,7 @@ func (c Claim) CheckPriceRange(o *grid.Outline, k Leeway) error {
 // checkPayment follows the money. What a region's generators earn, less what its
 // loads pay, is the worth of its injections at the boundary's prices, less the
 // rent that its binding lines collect on the flow that those injections cause.
-func (c Claim) checkPayment(o *grid.Outline, k Leeway) error {
+func (c Claim) checkPayment(o *grid.Outline, k ToleranceFactor) error {
 	b, out := &c.Result.Boundary, &c.Result.Outputs
 	if o.Shifters {
 		return nil
@@ -182,7 +182,7 @@ func (c Claim) checkPayment(o *grid.Outline, k Leeway) error {
 		shadow, flowMW := b.Shadow(l.Branch), b.Meter(l.Branch).FlowMW
 		rentPerH := shadow * (flowMW - contingency.FlowAt(l.Terms, b.WideAngles()))
 		wantPerH, sizePerH = wantPerH+rentPerH, sizePerH+math.Abs(rentPerH)
-		tolerance += math.Abs(shadow) * GuardedMW
+		tolerance += math.Abs(shadow) * LineLimitErrorMW
 	}
 	dearest := 0.0
 	for _, p := range out.Prices {
@@ -198,32 +198,32 @@ func (c Claim) checkPayment(o *grid.Outline, k Leeway) error {
 	return nil
 }
 
-// checkGuards sees that the stand-in allows the very dispatch that it is left by,
+// checkLineLimits sees that the stand-in allows the very dispatch that it is left by,
 // and describes the lines as the report does.
-func (c Claim) checkGuards(o *grid.Outline, k Leeway) error {
+func (c Claim) checkLineLimits(o *grid.Outline, k ToleranceFactor) error {
 	b, s := &c.Result.Boundary, c.StandIn
-	if s.SlackMW != b.SlackMW {
+	if s.RelaxationMW != b.RelaxationMW {
 		return errors.New("its stand-in and its boundary values differ on how far limits gave way")
 	}
-	if !StatesLines(b, s.FlowsMW(b.WideAngles()), k*GuardedMW) {
+	if !StatesLines(b, s.FlowsMW(b.WideAngles()), k*LineLimitErrorMW) {
 		return errors.New("its stand-in and its boundary values differ on what its lines add to an interface")
 	}
 	drivenMW := make([]float64, len(b.Buses)) // by one radian at each
 	for _, l := range s.Equivalent.Links {
 		drivenMW[l.From], drivenMW[l.To] = drivenMW[l.From]+l.Weight, drivenMW[l.To]+l.Weight
 	}
-	for _, g := range s.Guards {
-		if err := checkGuard(b, &g, k*GuardedMW); err != nil {
+	for _, g := range s.LineLimits {
+		if err := checkLineLimit(b, &g, k*LineLimitErrorMW); err != nil {
 			return fmt.Errorf("by its stand-in, %w", err)
 		}
 		// No line carries more than all that a boundary angle drives into the
-		// region. A guard that claimed to would make nothing of the slack.
+		// region. A line limit that claimed to would make nothing of the relaxation.
 		if !o.Capacitors && slices.ContainsFunc(g.Terms, func(t model.Term) bool { return !dense.Within(k*2*(drivenMW[t.Bus]+1), t.MWPerRad) }) {
 			return fmt.Errorf("by its stand-in, line %d carries more than its whole equivalent", g.Branch)
 		}
 	}
-	for _, l := range slices.Concat(c.Report.Watched, c.Result.Priced) {
-		if g := s.Guard(l.Branch); g != nil && (!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*GuardedMW, (g.HighMW-g.LowMW)-(l.HighMW-l.LowMW))) {
+	for _, l := range slices.Concat(c.Report.Monitored, c.Result.Priced) {
+		if g := s.LineLimit(l.Branch); g != nil && (!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*LineLimitErrorMW, (g.HighMW-g.LowMW)-(l.HighMW-l.LowMW))) {
 			return fmt.Errorf("its stand-in and its report describe line %d differently", l.Branch)
 		}
 	}

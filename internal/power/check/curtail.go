@@ -29,7 +29,7 @@ import (
 // the last watts, so the island's tree also adds up the bounds, and its root sees that they cancel (checkBounds).
 
 // exhaustedMW is how far from its bound a region may be while a held exchange is curtailed. It
-// covers the slack of an island's balance, all of which may fall to one region.
+// covers the relaxation of an island's balance, all of which may fall to one region.
 const exhaustedMW = 2e-3
 
 // Exports sees that a valid report bounds its region's exports as the pool's penalty prices
@@ -60,7 +60,7 @@ func checkCurtailShares(b *model.Boundary, e *model.Equivalent) error {
 
 // checkExhausted sees that no held exchange is curtailed while this region could still take more
 // of it, or give more to it.
-func (c Claim) checkExhausted(k Leeway) error {
+func (c Claim) checkExhausted(k ToleranceFactor) error {
 	b := &c.Result.Boundary
 	if len(b.Curtailed) > 0 {
 		return errors.New("it lists a held exchange as curtailed, though it is present")
@@ -79,12 +79,12 @@ func (c Claim) checkExhausted(k Leeway) error {
 			return fmt.Errorf("it accepts that a held exchange gives way, though it could do more itself at bus %d", b.Buses[bus])
 		}
 	}
-	return checkBounds(b.Islands, &c.StandIn.Equivalent, c.StandIn.Equivalent.BoundsMW(b.Curtail, c.Report.Exports), b.SlackMW, k)
+	return checkBounds(b.Islands, &c.StandIn.Equivalent, c.StandIn.Equivalent.BoundsMW(b.Curtail, c.Report.Exports), b.RelaxationMW, k)
 }
 
-// checkBounds checks a region's share of that sum. If held exchanges gave way by the island's slack less
-// than they should, every unit would be at its bound, and the price could be anything. Half that slack is left for rounding.
-func checkBounds(list model.IslandTies, e *model.Equivalent, boundsMW []float64, slackMW float64, k Leeway) error {
+// checkBounds checks a region's share of that sum. If held exchanges gave way by the island's relaxation less
+// than they should, every unit would be at its bound, and the price could be anything. Half that relaxation is left for rounding.
+func checkBounds(list model.IslandTies, e *model.Equivalent, boundsMW []float64, relaxationMW float64, k ToleranceFactor) error {
 	if boundsMW == nil {
 		return nil
 	}
@@ -94,7 +94,7 @@ func checkBounds(list model.IslandTies, e *model.Equivalent, boundsMW []float64,
 	}
 	roots, err := Trees(list, e, boundsMW, SummedMW, k)
 	for _, root := range roots {
-		if !dense.Within(k*model.IslandSlackMW(slackMW)/2, root.SurplusMW) {
+		if !dense.Within(k*model.IslandRelaxationMW(relaxationMW)/2, root.SurplusMW) {
 			return fmt.Errorf("in the island of bus %d, held exchanges give way by %.3g MW more or less than they must", e.Buses[root.bus], math.Abs(root.SurplusMW))
 		}
 	}

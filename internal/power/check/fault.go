@@ -77,7 +77,7 @@ func sizesMW(m *market.Problem, p *market.Point) *sizes {
 			}
 		}
 		for k, mw := range m.Taken(p.TakenMW, i) {
-			for j, x := range in.Report.Bids.At(k).Footprint {
+			for j, x := range in.Report.Bids.At(k).ShiftFactors {
 				size[j] += math.Abs(x * mw)
 			}
 		}
@@ -166,12 +166,12 @@ func checkBids(m *market.Problem, worst *Fault, p *market.Point, net []float64, 
 	x := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i))
 	for k, mw := range m.Taken(p.TakenMW, i) {
 		b, length, size := m.In[i].Bids().At(k), 0.0, 0.0
-		for j, f := range b.Footprint {
+		for j, f := range b.ShiftFactors {
 			length, size = length+math.Abs(f), size+math.Abs(f*x[j])
 		}
 		tolerance := BidError*max(size, math.Abs(b.Price), model.OrdinaryPrice) + lastDigits*max(1, length)*peak
 		worst.note(max(0, b.LowMW-mw, mw-b.HighMW), ExactMW, "a bid is taken beyond its size", i)
-		worst.note(b.Regret(dense.Dot(b.Footprint, x), mw), tolerance, "a bid is not taken as its price asks", i)
+		worst.note(b.Regret(dense.Dot(b.ShiftFactors, x), mw), tolerance, "a bid is not taken as its price asks", i)
 	}
 }
 
@@ -181,7 +181,7 @@ func checkBids(m *market.Problem, worst *Fault, p *market.Point, net []float64, 
 // offers after all. Measuring it takes a solve, whose rounding depends on the grid. So a
 // drift keeps a witness from countersigning, but is no proof.
 func PriceDrift(m *market.Problem, p *market.Point) float64 {
-	if m.FirstBid[len(m.In)] == 0 || m.BlockTaken(p) || dense.Largest(p.Multipliers) >= model.ProbePrice {
+	if m.FirstBid[len(m.In)] == 0 || m.AggregateTaken(p) || dense.Largest(p.Multipliers) >= model.ProbePrice {
 		return 0
 	}
 	if m.Factorise() != nil {

@@ -12,14 +12,14 @@ import (
 
 // ScheduledMW is how far a stand-in's injections may be from the scheduled ones.
 // A Region copies them, and every processor computes them alike: see dot.
-const ScheduledMW = model.SettledMismatchMW / 10
+const ScheduledMW = model.ConvergedMismatchMW / 10
 
 // MayAnswer sees that a slice fits the report that it was computed from, and may end the interval.
 func (c Claim) MayAnswer(basedOn *model.Report, s *model.Slice) error {
-	if err := s.Validate(&c.StandIn.Equivalent, len(basedOn.Watched), basedOn.Bids.Count()); err != nil {
+	if err := s.Validate(&c.StandIn.Equivalent, len(basedOn.Monitored), basedOn.Bids.Count()); err != nil {
 		return err
 	}
-	if !s.Closing || s.ErrorMW > model.SettledMismatchMW {
+	if !s.Closing || s.ErrorMW > model.ConvergedMismatchMW {
 		return errors.New("it shows a result for a round that cannot be the last")
 	}
 	return nil
@@ -27,26 +27,26 @@ func (c Claim) MayAnswer(basedOn *model.Report, s *model.Slice) error {
 
 // FollowsReport checks the answer to an ordinary round, whose slice has passed MayAnswer. The claim
 // must repeat that slice, and what the region's own report schedules at the slice's prices.
-func (c Claim) FollowsReport(basedOn *model.Report, s *model.Slice, k Leeway) error {
+func (c Claim) FollowsReport(basedOn *model.Report, s *model.Slice, k ToleranceFactor) error {
 	e, b := &c.StandIn.Equivalent, &c.Result.Boundary
-	sent := model.NewBoundary(e, s, s.LineShadows, func(i int) int { return basedOn.Watched[i].Branch })
+	sent := model.NewBoundary(e, s, s.LineShadows, func(i int) int { return basedOn.Monitored[i].Branch })
 	if !b.Repeats(s) || !slices.Equal(b.Binding, sent.Binding) {
 		return errors.New("its result does not repeat the angles, prices and shadow prices that it was sent")
 	}
-	if !slices.EqualFunc(c.Result.Priced, b.Priced(basedOn.Watched), model.SameLimit) {
+	if !slices.EqualFunc(c.Result.Priced, b.Priced(basedOn.Monitored), model.SameLimit) {
 		return errors.New("it describes a binding line otherwise than in the report that the round was solved with")
 	}
 	promisedMW := basedOn.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)
 	if mw := model.DistanceMW(c.StandIn.InjectionsMW, promisedMW); !dense.Within(k*ScheduledMW, mw) {
 		return fmt.Errorf("its injections are %.3g MW from those that its own report scheduled at these prices", mw)
 	}
-	// A guard is the line's limits less the flow that the region itself causes.
-	flowsMW := make(map[int]float64, len(basedOn.Watched))
-	for i, l := range basedOn.Watched {
+	// A line limit is the line's limits less the flow that the region itself causes.
+	flowsMW := make(map[int]float64, len(basedOn.Monitored))
+	for i, l := range basedOn.Monitored {
 		localMW := promisedMW[len(e.Buses)+i]
 		flowsMW[l.Branch] = localMW + contingency.FlowAt(l.Terms, s.WideAngles())
-		if g := c.StandIn.Guard(l.Branch); g != nil &&
-			(!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*GuardedMW, g.LowMW+localMW-l.LowMW, g.HighMW+localMW-l.HighMW)) {
+		if g := c.StandIn.LineLimit(l.Branch); g != nil &&
+			(!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*LineLimitErrorMW, g.LowMW+localMW-l.LowMW, g.HighMW+localMW-l.HighMW)) {
 			return fmt.Errorf("its stand-in does not leave line %d the room that its own report scheduled", l.Branch)
 		}
 	}
@@ -57,9 +57,9 @@ func (c Claim) FollowsReport(basedOn *model.Report, s *model.Slice, k Leeway) er
 }
 
 // HasBorderOf reports whether the claim's border balances as it would with other links and priced lines.
-func (c Claim) HasBorderOf(e *model.Equivalent, priced []model.Limit, k Leeway) bool {
+func (c Claim) HasBorderOf(e *model.Equivalent, priced []model.Limit, k ToleranceFactor) bool {
 	b := &c.Result.Boundary
-	const gap = 0.05 // half of what lies between FollowsLeeway and borderLeeway
+	const gap = 0.05 // half of what lies between FollowsTolerance and borderTolerance
 	claimed := TallyInside(b, &c.StandIn.Equivalent, slices.Clone(c.StandIn.InjectionsMW), c.Result.Priced)
 	disclosed := TallyInside(b, e, slices.Clone(c.StandIn.InjectionsMW), priced)
 	ok := dense.Within(k*gap*signedMismatchMW, model.DistanceMW(claimed.surplusMW, disclosed.surplusMW))
@@ -75,15 +75,15 @@ func (c Claim) HasBorderOf(e *model.Equivalent, priced []model.Limit, k Leeway) 
 // so an honest region approves any dispatch in which its claim passes.
 // neighbours are as for Result, and must be valid.
 func (c Claim) CheckBorder(neighbours map[int]*model.Boundary) error {
-	return c.CheckBorderWithin(borderLeeway, neighbours)
+	return c.CheckBorderWithin(borderTolerance, neighbours)
 }
 
-func (c Claim) CheckBorderWithin(k Leeway, neighbours map[int]*model.Boundary) error {
+func (c Claim) CheckBorderWithin(k ToleranceFactor, neighbours map[int]*model.Boundary) error {
 	b := &c.Result.Boundary
 	return Border(b, &c.StandIn.Equivalent, slices.Clone(c.StandIn.InjectionsMW), c.Result.Priced, 0, k, neighbours)
 }
 
 // StandInBorder is to StandIn what Claim.CheckBorder is to Result.
 func StandInBorder(s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Boundary) error {
-	return StandInWithin(s, own, borderLeeway, neighbours)
+	return StandInWithin(s, own, borderTolerance, neighbours)
 }

@@ -9,8 +9,8 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// Supports reports whether what a proof's weights show is what the proof says that they do.
-func (f Finding) Supports(proof *model.Infeasible) bool {
+// Proves reports whether what a proof's weights show is what the proof says that they do.
+func (f Finding) Proves(proof *model.Infeasible) bool {
 	return f.MissMW > ProvenMissMW/2 && dense.Within(ProvenMissMW/2+1e-6*f.MissMW, f.MissMW-proof.MissMW) &&
 		f.mayName(proof.Regions) && proof.Cause == f.Cause(proof.MissMW, proof.Regions)
 }
@@ -65,9 +65,9 @@ func hard(m *market.Problem, j int) bool {
 	return j < len(m.Roots) || m.LinePriceCap == 0
 }
 
-// probed reports whether every region that is present has reported its reach.
+// probed reports whether every region that is present has reported its support.
 func probed(m *market.Problem) bool {
-	return !m.AnyReport(func(r *model.Report) bool { return r.Reach == nil })
+	return !m.AnyReport(func(r *model.Report) bool { return r.Support == nil })
 }
 
 // unbalancedIsland finds the island that is furthest from being able to balance.
@@ -129,7 +129,7 @@ func unbalancedIsland(m *market.Problem) (worst Finding) {
 const EchoError = 1e-12
 
 // overloadedLines weighs the rows and adds them up. Whatever the regions do,
-// the weighted flows come to at least minus their reach; if that is more than
+// the weighted flows come to at least minus their support; if that is more than
 // the weighted limits, some line is overloaded.
 func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float64) Finding {
 	p := Weigh(m, weights)
@@ -160,7 +160,7 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 		if in.StandIn != nil {
 			perH += dense.Dot(m.Buses(p.Prices, i), m.HeldMW(i))
 		} else {
-			x, reach := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i)), in.Report.Reach
+			x, reach := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i)), in.Report.Support
 			if dense.AddScaled(x, -1, reach.Prices); !dense.Within(tolerance*dense.Largest(p.Multipliers), x...) {
 				return Finding{}
 			}

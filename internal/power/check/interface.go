@@ -38,12 +38,12 @@ func Interfaces(own *model.Boundary, others map[int]*model.Boundary) error {
 // AllInterfaces is to Interfaces what Claim.CheckBorder is to Result, for a whole
 // dispatch at once. The boundaries must be valid.
 func AllInterfaces(all map[int]*model.Boundary) error {
-	return SomeInterfaces(all, borderLeeway, EveryInterface)
+	return SomeInterfaces(all, borderTolerance, EveryInterface)
 }
 
 func EveryInterface(int) bool { return true }
 
-func SomeInterfaces(all map[int]*model.Boundary, k Leeway, wanted func(id int) bool) error {
+func SomeInterfaces(all map[int]*model.Boundary, k ToleranceFactor, wanted func(id int) bool) error {
 	var sharers []market.Sharer
 	var boundaries []*model.Boundary
 	tiesMW := map[int]float64{} // of those that are closed
@@ -86,12 +86,12 @@ func measureTies(b *model.Boundary, others map[int]*model.Boundary, flowsMW map[
 }
 
 // checkInterface returns an error that completes the sentence "interface N ...".
-func checkInterface(w *market.WholeInterface, boundaries []*model.Boundary, tiesMW map[int]float64, k Leeway) error {
+func checkInterface(w *market.WholeInterface, boundaries []*model.Boundary, tiesMW map[int]float64, k ToleranceFactor) error {
 	first := boundaries[w.Sharers[0]]
 	priced, flowMW := first.Group(model.InterfaceSum, w.Id), 0.0
 	for _, i := range w.Sharers {
 		b := boundaries[i]
-		if !slices.EqualFunc(b.Group(model.InterfaceSum, w.Id), priced, model.PricedSum.Equal) || b.SlackMW != first.SlackMW || b.LineCap != first.LineCap {
+		if !slices.EqualFunc(b.Group(model.InterfaceSum, w.Id), priced, model.PricedSum.Equal) || b.RelaxationMW != first.RelaxationMW || b.LineCap != first.LineCap {
 			return fmt.Errorf("is priced differently for regions %d and %d", first.Region, b.Region)
 		}
 		flowMW += b.InterfaceLinesMW[b.InterfaceAt(w.Id)]
@@ -103,7 +103,7 @@ func checkInterface(w *market.WholeInterface, boundaries []*model.Boundary, ties
 	if err != nil {
 		return err
 	}
-	toleranceMW, real := k*(signedTieMW+float64(len(w.Sharers))*model.SettledMismatchMW), 0
+	toleranceMW, real := k*(signedTieMW+float64(len(w.Sharers))*model.ConvergedMismatchMW), 0
 	for _, side := range []int{1, -1} {
 		sum, by, limited := w.Sum(side, first.LineCap)
 		if !limited {
@@ -115,7 +115,7 @@ func checkInterface(w *market.WholeInterface, boundaries []*model.Boundary, ties
 		}); i >= 0 {
 			shadow, real = priced[i].Shadow, real+1
 		}
-		if mw := model.BreachMW(float64(side)*flowMW-overMW, math.Inf(-1), sum.HighMW+sum.SlackMW(first.SlackMW), shadow); !dense.Within(toleranceMW, mw) {
+		if mw := model.BreachMW(float64(side)*flowMW-overMW, math.Inf(-1), sum.HighMW+sum.RelaxationMW(first.RelaxationMW), shadow); !dense.Within(toleranceMW, mw) {
 			return fmt.Errorf("is %.3g MW over its limit, or that far from the limit that it is priced at", mw)
 		}
 	}

@@ -49,7 +49,7 @@ func (n *node) add(mw float64) { n.SurplusMW, n.sizeMW = n.SurplusMW+mw, n.sizeM
 //
 // Every piece but a root has one edge to a piece that is less deep, so going up always ends at a root. All
 // the ties of an island name the same root, so it has only one.
-func Trees(list model.IslandTies, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k Leeway) (roots []node, err error) {
+func Trees(list model.IslandTies, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k ToleranceFactor) (roots []node, err error) {
 	if len(injectionsMW) != len(e.Buses) || !list.Valid(len(e.Ties)) {
 		return nil, errors.New("its injections and its islands' trees are not for its buses and ties")
 	}
@@ -81,22 +81,22 @@ func Trees(list model.IslandTies, e *model.Equivalent, injectionsMW []float64, t
 	return roots, nil
 }
 
-// summedToleranceMW is how closely a region's injections are added up. A plain report's supply is the
+// summedToleranceMW is how closely a region's injections are added up. An ADMM report's supply is the
 // small difference of large terms, so it is allowed the stopping rule. r is nil for an absent region.
 func summedToleranceMW(r *model.Report) float64 {
 	if r != nil && len(r.Slopes) > 0 {
-		return model.SettledMismatchMW
+		return model.ConvergedMismatchMW
 	}
 	return SummedMW
 }
 
 // Islands checks a region's share of the trees, and the balance of each island whose root it holds.
-func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k Leeway) error {
+func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k ToleranceFactor) error {
 	roots, err := Trees(b.Islands, e, injectionsMW, toleranceMW, k)
 	for _, root := range roots {
-		bound := model.IslandSlackMW(b.SlackMW)
+		bound := model.IslandRelaxationMW(b.RelaxationMW)
 		if !dense.Within(k*(signedMismatchMW+summedShare*root.sizeMW), model.BreachMW(root.SurplusMW, -bound, bound, -b.Prices[root.bus])) {
-			err = errors.Join(err, fmt.Errorf("the island of bus %d is out of balance by %.3g MW, which is not the slack that its price calls for", b.Buses[root.bus], root.SurplusMW))
+			err = errors.Join(err, fmt.Errorf("the island of bus %d is out of balance by %.3g MW, which is not the relaxation that its price calls for", b.Buses[root.bus], root.SurplusMW))
 		}
 	}
 	return err
@@ -104,16 +104,16 @@ func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, tol
 
 // IslandsSummed reports whether an update that fits has trees that every region will accept, if it may be the last.
 func IslandsSummed(m *market.Problem, u *model.Update) bool {
-	if len(u.Slices) == 0 || !u.Slices[0].Closing || u.Slices[0].ErrorMW > model.SettledMismatchMW {
+	if len(u.Slices) == 0 || !u.Slices[0].Closing || u.Slices[0].ErrorMW > model.ConvergedMismatchMW {
 		return true
 	}
 	placed := 0 // ends of ties that name a root
 	for i, e := range m.Equivalents {
 		s := &u.Slices[i]
-		if _, err := Trees(s.Islands, e, m.InjectionsMW(i, s), summedToleranceMW(m.In[i].Report), FollowsLeeway); err != nil {
+		if _, err := Trees(s.Islands, e, m.InjectionsMW(i, s), summedToleranceMW(m.In[i].Report), FollowsTolerance); err != nil {
 			return false
 		}
-		if checkBounds(s.Islands, e, m.BoundsMW(i), m.SlackMW, FollowsLeeway) != nil {
+		if checkBounds(s.Islands, e, m.BoundsMW(i), m.RelaxationMW, FollowsTolerance) != nil {
 			return false
 		}
 		for _, t := range s.Islands {
@@ -123,7 +123,7 @@ func IslandsSummed(m *market.Problem, u *model.Update) bool {
 		}
 	}
 	return placed == 2*len(m.Ties) && !slices.ContainsFunc(m.Ties, func(t market.Tie) bool {
-		a, b := u.Slices[t.Ends[0].Input].Islands.At(t.Ends[0].Position), u.Slices[t.Ends[1].Input].Islands.At(t.Ends[1].Position)
+		a, b := u.Slices[t.Ends[0].Input].Islands.At(t.Ends[0].Index), u.Slices[t.Ends[1].Input].Islands.At(t.Ends[1].Index)
 		return a != b || a == model.IslandTie{}
 	})
 }

@@ -20,25 +20,25 @@ const (
 	// signedMismatchMW is allowed once between the scheduled injections and the
 	// flows at the border, and once for each share (see Size) between those
 	// injections and the region's outputs.
-	signedMismatchMW = 1.5 * model.SettledMismatchMW
-	signedOverloadMW = 3e-4                        // a line's flow is worked out from rounded outputs,
-	signedTieMW      = 3 * model.SettledOverloadMW // and a tie's from the angles
+	signedMismatchMW = 1.5 * model.ConvergedMismatchMW
+	signedOverloadMW = 3e-4                          // a line's flow is worked out from rounded outputs,
+	signedTieMW      = 3 * model.ConvergedOverloadMW // and a tie's from the angles
 	// signedStrain is by how many times PriceError a boundary price may differ from
 	// the one that its neighbours' prices imply. That is $1e-9/MWh at ordinary prices.
 	signedStrain = 10
 )
 
-// A Leeway is a multiple of a check's tolerances. Each party that checks a thing
+// A ToleranceFactor is a multiple of a check's tolerances. Each party that checks a thing
 // has more than the one before it, by far more than processors differ.
-type Leeway = float64
+type ToleranceFactor = float64
 
 const (
-	// OwnLeeway is for a region's check of its own claim. Replicas check that with
-	// a leeway of 1, so rounding cannot make the region look guilty.
-	OwnLeeway Leeway = 0.9
-	// borderLeeway is for the replicas' check of a border. A region signs with a
-	// leeway of 1, so it never has to decline a dispatch that they have passed.
-	borderLeeway Leeway = 0.9
+	// OwnTolerance is for a region's check of its own claim. Replicas check that with
+	// a factor of 1, so rounding cannot make the region look guilty.
+	OwnTolerance ToleranceFactor = 0.9
+	// borderTolerance is for the replicas' check of a border. A region signs with a
+	// factor of 1, so it never has to decline a dispatch that they have passed.
+	borderTolerance ToleranceFactor = 0.9
 )
 
 // Result checks a region's own part of the optimality conditions: its
@@ -74,9 +74,9 @@ func Result(data *grid.Region, own *model.Result, neighbours map[int]*model.Boun
 }
 
 // Inside is the part of Result that needs no neighbour, with some
-// leeway. It returns what the published outputs inject at the boundary,
+// tolerance. It returns what the published outputs inject at the boundary,
 // and how far that may be from what was scheduled.
-func Inside(n *interior.Network, data *grid.Region, own *model.Result, k Leeway) (injectionsMW []float64, allowedMW float64, err error) {
+func Inside(n *interior.Network, data *grid.Region, own *model.Result, k ToleranceFactor) (injectionsMW []float64, allowedMW float64, err error) {
 	b, units := &own.Boundary, interior.Units(data, n)
 	lines, shadows := make([]int, len(b.Binding)), make([]float64, len(b.Binding))
 	for i, c := range b.Binding {
@@ -108,7 +108,7 @@ func Inside(n *interior.Network, data *grid.Region, own *model.Result, k Leeway)
 	tolerance := k * model.SignedPrice * RoundingOf(prices)
 	for _, pieces := range sources {
 		u := &pieces[0]
-		if err := checkResponse(pieces, u.PositionOf(amounts[u.Source]), prices[u.BusIndex], tolerance); err != nil {
+		if err := checkResponse(pieces, u.OutputFor(amounts[u.Source]), prices[u.BusIndex], tolerance); err != nil {
 			return nil, 0, err
 		}
 		angles.Coarse[u.BusIndex] += amounts[u.Source]
@@ -139,27 +139,27 @@ func StandIn(s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Bo
 	return StandInWithin(s, own, 1, neighbours)
 }
 
-func StandInWithin(s *model.StandIn, own *model.Boundary, k Leeway, neighbours map[int]*model.Boundary) error {
+func StandInWithin(s *model.StandIn, own *model.Boundary, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
 	if !own.IsOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) || own.Contingencies != s.Count() {
 		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings, or its count of contingencies")
 	}
 	if !StatesLines(own, s.FlowsMW(own.WideAngles()), k*ScheduledMW) {
 		return errors.New("the boundary values misstate what the stand-in's lines add to an interface")
 	}
-	for _, g := range s.Guards {
-		if err := checkGuard(own, &g, k*signedOverloadMW); err != nil {
+	for _, g := range s.LineLimits {
+		if err := checkLineLimit(own, &g, k*signedOverloadMW); err != nil {
 			return err
 		}
 	}
-	priced := own.Priced(s.Guards)
+	priced := own.Priced(s.LineLimits)
 	if len(priced) != len(own.Binding) {
-		return errors.New("a branch has a shadow price, but the stand-in does not guard it")
+		return errors.New("a branch has a shadow price, but the stand-in does not limit it")
 	}
 	if !slices.Equal(own.Curtailed, s.Curtailments(own.Curtail)) {
 		return errors.New("the held exchange does not give way by the share that its island was told")
 	}
 	return cmp.Or(Border(own, &s.Equivalent, s.Curtailed(own.Curtail), priced, 0, k, neighbours),
-		Islands(own, &s.Equivalent, s.Curtailed(own.Curtail), SummedMW, k), checkBounds(own.Islands, &s.Equivalent, s.BoundsMW(own.Curtail), own.SlackMW, k))
+		Islands(own, &s.Equivalent, s.Curtailed(own.Curtail), SummedMW, k), checkBounds(own.Islands, &s.Equivalent, s.BoundsMW(own.Curtail), own.RelaxationMW, k))
 }
 
 // OutputsAgree compares outputs, allowing for a last digit that another processor
@@ -193,13 +193,13 @@ func checkResponse(pieces []interior.Unit, mw, price, tolerance float64) error {
 
 // A schedule is checked by running, for every region, the very checks that the
 // region and the replicas will make of its claim, and later of its border. Each
-// step from leader to witness to region has more leeway than the last. So a region
+// step from leader to witness to region has more tolerance than the last. So a region
 // never has to decline a schedule that an honest witness accepted, and a leader
 // cannot get it left out by aiming at the edge of a tolerance.
 const (
-	IssuedLeeway  Leeway = 0.7
-	FollowsLeeway Leeway = 0.8
-	ProvenLeeway  Leeway = 10
+	IssuedTolerance  ToleranceFactor = 0.7
+	FollowsTolerance ToleranceFactor = 0.8
+	ProvenTolerance  ToleranceFactor = 10
 )
 
 // RoundingOf widens a tolerance on prices so high that rounding would fill it.

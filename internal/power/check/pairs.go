@@ -63,13 +63,13 @@ func DisproveSecure(in []model.Input, contingencies grid.Contingencies, boundari
 	for i := range boundaries {
 		angles[i], all.Sums = boundaries[i].WideAngles(), append(all.Sums, boundaries[i].Sums...)
 	}
-	return flawOf(c.Broken(angles, all.Give(boundaries[0].SlackMW)))
+	return flawOf(c.Broken(angles, all.Give(boundaries[0].RelaxationMW)))
 }
 
 // CheckScreened sees that a claim's stand-in has the flows and ratings of its note. The replicas screen
 // the note, and the agents are shown the stand-in.
-func (c Claim) CheckScreened(k Leeway) error {
-	const roundingMW = 1e-6 // of a guard's bounds, if the line has no rating
+func (c Claim) CheckScreened(k ToleranceFactor) error {
+	const roundingMW = 1e-6 // of a line limit's bounds, if the line has no rating
 	if c.Contingencies.On() != (c.StandIn.Screened != nil) || c.Result.Boundary.Contingencies != c.StandIn.Count() {
 		return errors.New("its stand-in or its count of contingencies does not suit the pool")
 	}
@@ -103,8 +103,8 @@ func PatchOf(s *model.StandIn, skeleton *contingency.Skeleton, c grid.Contingenc
 	if !skeleton.Has(s.Equivalent.ForScreening()) {
 		return nil, errors.New("the pool's network does not have the stand-in's equivalent")
 	}
-	position, _ := skeleton.Position(s.Equivalent.Region)
-	return skeleton.Patch(position, new(s.View(absent)), c), nil
+	index, _ := skeleton.Index(s.Equivalent.Region)
+	return skeleton.Patch(index, new(s.View(absent)), c), nil
 }
 
 // OpenBrief begins the check of a region's branches against every outage in the pool: see contingency.Patch.Open.
@@ -121,10 +121,10 @@ func OpenBrief(p *contingency.Patch, s *model.StandIn, own *model.Boundary, neig
 		}
 		ratesMW[tie.ID] = tie.EmergencyMW
 	}
-	standing := contingency.Standing{View: s.View(absent), Give: own.Give(own.SlackMW), Priced: PricedPairs(own), Elsewhere: own.Elsewhere}
+	standing := contingency.Standing{View: s.View(absent), Give: own.Give(own.RelaxationMW), Priced: PricedPairs(own), Elsewhere: own.Elsewhere}
 	standing.TieRateMW = func(tie int) float64 { return ratesMW[tie] }
 	standing.FixedMW = func(line int) (mw float64) {
-		if g := s.Guard(line); g != nil {
+		if g := s.LineLimit(line); g != nil {
 			mw = g.HeldMW()
 		}
 		return mw

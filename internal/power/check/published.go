@@ -19,7 +19,7 @@ import (
 // buses' prices. genBuses has one bus for each output.
 func Revenue(o *model.Outputs, genBuses []int) error { return checkRevenue(o, genBuses, 2) }
 
-func checkRevenue(o *model.Outputs, genBuses []int, k Leeway) error {
+func checkRevenue(o *model.Outputs, genBuses []int, k ToleranceFactor) error {
 	wantPerH, sizePerH := RevenuePerH(o, genBuses)
 	if !dense.Within(k*(1/model.StepsPerDollar+1e-9*sizePerH), o.GenRevenuePerH-wantPerH) {
 		return fmt.Errorf("it says that its generators earn %.4f $/h, but its outputs and prices give %.4f $/h", o.GenRevenuePerH, wantPerH)
@@ -60,7 +60,7 @@ func (b *Balance) AddCurtailed(list model.Curtailments) {
 func (b *Balance) Check(anyAbsent bool) error {
 	toleranceMW := 10 * model.LastDecimal * float64(b.gens+b.buses)
 	if anyAbsent {
-		toleranceMW += model.IslandShare * model.MaxSlackMW * float64(b.buses)
+		toleranceMW += model.IslandShare * model.MaxRelaxationMW * float64(b.buses)
 	}
 	if !dense.Within(toleranceMW, b.surplusMW) {
 		return fmt.Errorf("the pool's generation less its load is %.6f MW", b.surplusMW)
@@ -88,7 +88,7 @@ func Caps(l *model.Listing, p grid.Penalties) error {
 // no shadow price is above the cap. It needs only what a dispatch publishes.
 func Penalties(o *model.Outputs, p grid.Penalties) error { return checkPenalties(o, p, 2) }
 
-func checkPenalties(o *model.Outputs, p grid.Penalties, k Leeway) error {
+func checkPenalties(o *model.Outputs, p grid.Penalties, k ToleranceFactor) error {
 	tolerance := k * 2 * model.SignedPrice
 	for _, v := range o.Shortages {
 		if lmp, ok := o.Price(v.Bus); !ok || p.ShortagePrice == 0 || lmp < p.ShortagePrice-tolerance {

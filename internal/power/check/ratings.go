@@ -9,11 +9,11 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// RatingBreachMW is how far a branch's flow is beyond its rating, its slack and its overload or, if the rating
+// RatingBreachMW is how far a branch's flow is beyond its rating, its relaxation and its overload or, if the rating
 // is priced, how far from them. A rating of 0 is none.
-func RatingBreachMW(p *model.Pricing, branch int, flowMW, ratingMW, slackMW float64) float64 {
+func RatingBreachMW(p *model.Pricing, branch int, flowMW, ratingMW, relaxationMW float64) float64 {
 	priced := p.Rating(branch)
-	bound := model.BoundMW(ratingMW, model.BranchSlackMW(branch, slackMW)+priced.OverMW)
+	bound := model.BoundMW(ratingMW, model.BranchRelaxationMW(branch, relaxationMW)+priced.OverMW)
 	mw := model.BreachMW(flowMW, -bound, bound, priced.SignedShadow())
 	if priced.Shadow != 0 {
 		mw = max(mw, math.Abs(priced.HighMW-ratingMW))
@@ -23,7 +23,7 @@ func RatingBreachMW(p *model.Pricing, branch int, flowMW, ratingMW, slackMW floa
 
 // checkRating holds a branch to its rating, and its meter to its flow.
 func checkRating(b *model.Boundary, branch int, flowMW, ratingMW, toleranceMW float64) error {
-	if mw := RatingBreachMW(&b.Pricing, branch, flowMW, ratingMW, b.SlackMW); !dense.Within(toleranceMW, mw) {
+	if mw := RatingBreachMW(&b.Pricing, branch, flowMW, ratingMW, b.RelaxationMW); !dense.Within(toleranceMW, mw) {
 		return fmt.Errorf("branch %d is %.3g MW over its limit, or that far from the limit that it is priced at", branch, mw)
 	}
 	if m := b.Meter(branch); m != nil && !dense.Within(toleranceMW+10*model.LastDecimal, m.FlowMW-flowMW) {
@@ -32,7 +32,7 @@ func checkRating(b *model.Boundary, branch int, flowMW, ratingMW, toleranceMW fl
 	return nil
 }
 
-// checkGuard is checkRating for a line of an absent region.
-func checkGuard(b *model.Boundary, g *model.Limit, toleranceMW float64) error {
+// checkLineLimit is checkRating for a line of an absent region.
+func checkLineLimit(b *model.Boundary, g *model.Limit, toleranceMW float64) error {
 	return checkRating(b, g.Branch, contingency.FlowAt(g.Terms, b.WideAngles())+g.HeldMW(), g.RatingMW(), toleranceMW)
 }

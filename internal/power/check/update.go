@@ -108,8 +108,8 @@ func read(m *market.Problem, u *model.Update) (p *market.Point, ok bool) {
 	}
 	for k := range m.Ties {
 		a, b := m.Ties[k].Ends[0], m.Ties[k].Ends[1]
-		shadow := u.Slices[a.Input].TieShadows[a.Position]
-		ok = ok && shadow == u.Slices[b.Input].TieShadows[b.Position]
+		shadow := u.Slices[a.Input].TieShadows[a.Index]
+		ok = ok && shadow == u.Slices[b.Input].TieShadows[b.Index]
 		if p.Multipliers[len(m.Roots)+k] = shadow; shadow != 0 {
 			priced -= 2
 		}

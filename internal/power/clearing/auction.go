@@ -53,8 +53,8 @@ type auction struct {
 // An offer is a bid, or one row of the slopes of a region that does not bid, which
 // is a bid without ends.
 type offer struct {
-	input         int       // or, for an overload, -1 less its position
-	footprint     []float64 // without leading zeros
+	input         int       // or, for an overload, -1 less its index
+	shiftFactors  []float64 // without leading zeros
 	slope         float64   // MW for each $/MWh
 	lowMW, highMW float64
 	// lift is its price less its Bid.Price. It is kept as a difference, and moved by
@@ -127,7 +127,7 @@ func offersOf(m *market.Problem) []offer {
 	for i, in := range m.In {
 		for k := range in.Bids().Count() {
 			b := in.Bids().At(k)
-			offers = append(offers, offer{input: i, footprint: b.Footprint, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
+			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
 		}
 	}
 	for g, o := range m.Overloads {
@@ -135,7 +135,7 @@ func offersOf(m *market.Problem) []offer {
 	}
 	for i := range m.In {
 		for _, v := range m.In[i].Slopes() {
-			offers = append(offers, offer{input: i, footprint: v, slope: 1, lowMW: math.Inf(-1), highMW: math.Inf(1)})
+			offers = append(offers, offer{input: i, shiftFactors: v, slope: 1, lowMW: math.Inf(-1), highMW: math.Inf(1)})
 		}
 	}
 	return offers
@@ -154,7 +154,7 @@ func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price 
 		if k == 0 || o.input != a.offers[k-1].input {
 			x = model.Offered(x[:0], a.Buses(prices, o.input), a.Lines(net, o.input))
 		}
-		do(k, dense.Dot(o.footprint, x[len(x)-len(o.footprint):]))
+		do(k, dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):]))
 	}
 }
 
@@ -234,7 +234,7 @@ func (a *auction) measureBreach() float64 {
 func (a *auction) iterationWork() int64 {
 	work := 30*(len(a.Edges)+len(a.Rows)+len(a.offers)) + 8*a.Problem.Factor.Size() + 100_000
 	for k := range a.offers {
-		work += 2 * len(a.offers[k].footprint)
+		work += 2 * len(a.offers[k].shiftFactors)
 	}
 	return int64(work)
 }

@@ -10,26 +10,26 @@ import (
 )
 
 // randomImages have zeros at either end, and span several blocks.
-func randomImages(n int, random *rand.Rand) (images []image) {
+func randomScaledFactors(n int, random *rand.Rand) (scaled []scaledFactors) {
 	for range n {
 		values := make([]float64, 2*blockValues+7)
 		start := random.IntN(len(values) - 100)
 		for i := range 100 + random.IntN(len(values)-start-99) {
 			values[start+i] = random.NormFloat64()
 		}
-		images = append(images, newImage(values))
+		scaled = append(scaled, newScaledFactors(values))
 	}
-	return images
+	return scaled
 }
 
 func TestTheResponseIsTheSameHoweverRowsAreAdmitted(t *testing.T) {
-	images := randomImages(2*blockRows+11, rand.New(rand.NewPCG(1, 1)))
+	scaled := randomScaledFactors(2*blockRows+11, rand.New(rand.NewPCG(1, 1)))
 	var response [][]float64
-	for _, n := range []int{0, 1, 6, blockRows + 9, len(images)} {
-		response = extendResponse(response, images[:n])
+	for _, n := range []int{0, 1, 6, blockRows + 9, len(scaled)} {
+		response = extendResponse(response, scaled[:n])
 	}
-	for i, a := range images {
-		for j, b := range images {
+	for i, a := range scaled {
+		for j, b := range scaled {
 			if want := dense.Dot(a.values, b.values); math.Abs(response[i][j]-want) > 1e-9 || response[i][j] != response[j][i] {
 				t.Fatalf("rows %d and %d: got %g and %g, want %g", i, j, response[i][j], response[j][i], want)
 			}
@@ -39,7 +39,7 @@ func TestTheResponseIsTheSameHoweverRowsAreAdmitted(t *testing.T) {
 
 func TestACholeskyFactorSolvesAfterAnyChange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	matrix := extendResponse(nil, randomImages(60, random))
+	matrix := extendResponse(nil, randomScaledFactors(60, random))
 	var factor cholesky
 	var rows []int
 	for next := 0; next < len(matrix); {

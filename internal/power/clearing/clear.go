@@ -25,9 +25,9 @@ type activeSet struct {
 	point   *market.Point
 	factors *ShiftFactors
 	dual    dual
-	members []int   // the market's row behind each of the dual's
-	member  []bool  // by the market's row
-	images  []image // by member
+	members []int           // the market's row behind each of the dual's
+	member  []bool          // by the market's row
+	scaled  []scaledFactors // by member
 }
 
 // runActiveSet solves the market, starting from the multipliers of an earlier one. If
@@ -54,7 +54,7 @@ func runActiveSet(m *market.Problem, warm map[market.RowKey]float64, factors *Sh
 			break
 		}
 		if len(breached) > 0 {
-			c.admit(breached, imagesOf(c.Problem, breached, factors.of(m, breached)))
+			c.admit(breached, scaleFactors(c.Problem, breached, factors.of(m, breached)))
 			quiet, lastMW = 0, math.Inf(1)
 			continue
 		}
@@ -72,8 +72,8 @@ func runActiveSet(m *market.Problem, warm map[market.RowKey]float64, factors *Sh
 // would give up its multiplier. In the second round of a cold interval that is most of
 // them, and the work grows with the square of their number. A wrong guess costs only
 // time, since the row is then breached and comes back.
-func (c *activeSet) cull(start []int) (kept []int, images []image) {
-	p, all := c.point, imagesOf(c.Problem, start, c.factors.of(c.Problem, start))
+func (c *activeSet) cull(start []int) (kept []int, scaled []scaledFactors) {
+	p, all := c.point, scaleFactors(c.Problem, start, c.factors.of(c.Problem, start))
 	var idle []int
 	for k, j := range start {
 		roomMW := c.Rows[j].HighMW - c.FlowMW(p, j)
@@ -83,7 +83,7 @@ func (c *activeSet) cull(start []int) (kept []int, images []image) {
 		if v := all[k].values; j >= len(c.Roots) && roomMW > math.Abs(p.Multipliers[j])*dense.Dot(v, v) {
 			idle = append(idle, j)
 		} else {
-			kept, images = append(kept, j), append(images, all[k])
+			kept, scaled = append(kept, j), append(scaled, all[k])
 		}
 	}
 	if len(idle) < 2*rowsPerPass { // too few to pay for new prices and flows
@@ -94,7 +94,7 @@ func (c *activeSet) cull(start []int) (kept []int, images []image) {
 	}
 	c.Reprice(p)
 	c.Flow(p)
-	return kept, images
+	return kept, scaled
 }
 
 // step solves for the working set, and brings the whole point in line.
@@ -134,13 +134,13 @@ func (c *activeSet) survey() (breached []int, worstMW float64) {
 }
 
 // admit adds rows to the working set.
-func (c *activeSet) admit(rows []int, images []image) {
+func (c *activeSet) admit(rows []int, scaled []scaledFactors) {
 	old, d := len(c.members), &c.dual
 	c.members = append(c.members, rows...)
-	c.images = append(c.images, images...)
-	d.response = extendResponse(d.response, c.images)
-	for _, im := range images {
-		c.Meter.Add(int64(len(c.images))*int64(im.end-im.start), market.BlockedProductNs)
+	c.scaled = append(c.scaled, scaled...)
+	d.response = extendResponse(d.response, c.scaled)
+	for _, im := range scaled {
+		c.Meter.Add(int64(len(c.scaled))*int64(im.end-im.start), market.BlockedProductNs)
 	}
 	for k, j := range rows {
 		r, multiplier := &c.Rows[j], c.point.Multipliers[j]

@@ -144,7 +144,7 @@ func (d *dual) catchUp() {
 
 // advance moves the active rows towards their bounds. If a multiplier meets
 // zero or the ceiling on the way, it stops there and returns that row's
-// position in active; otherwise -1.
+// index in active; otherwise -1.
 func (d *dual) advance() (blocker int) {
 	step := d.step[:0]
 	for _, j := range d.active {

@@ -35,13 +35,13 @@ func (a *auction) keep() *keptFactor {
 
 // begin activates the rows that a warm start brings, and gives them a factor.
 func (a *auction) begin(rows []int, kept *keptFactor) {
-	position := map[market.RowKey]int{}
+	index := map[market.RowKey]int{}
 	if kept != nil {
 		for i, key := range kept.rows {
-			position[key] = i + 1
+			index[key] = i + 1
 		}
 	}
-	at := func(j int) int { return position[a.Rows[j].Key] }
+	at := func(j int) int { return index[a.Rows[j].Key] }
 	reuse := kept != nil && len(rows) == len(kept.rows) && !slices.ContainsFunc(rows, func(j int) bool { return at(j) == 0 })
 	if reuse {
 		slices.SortFunc(rows, func(i, j int) int { return at(i) - at(j) })
@@ -101,7 +101,7 @@ func (a *auction) effect(o *offer, r *activeRow) float64 {
 		}
 		return 0
 	}
-	first, end, v := a.FirstLine[o.input], a.FirstLine[o.input+1], o.footprint
+	first, end, v := a.FirstLine[o.input], a.FirstLine[o.input+1], o.shiftFactors
 	sum := 0.0
 	if buses := len(v) - (end - first); buses > 0 {
 		sum = dense.Dot(v[:buses], r.factors[a.Start[o.input+1]-buses:])
@@ -145,16 +145,16 @@ func (a *auction) findMarginal(among []*offer) (marginal []*offer) {
 }
 
 func (a *auction) factorOf(marginal []*offer) {
-	images := make([]image, len(a.active))
-	dense.InParallel(len(images), func(i int) {
+	scaled := make([]scaledFactors, len(a.active))
+	dense.InParallel(len(scaled), func(i int) {
 		values := make([]float64, len(marginal))
 		for k, o := range marginal {
 			values[k] = math.Sqrt(o.slope) * o.column[i]
 		}
-		images[i] = newImage(values)
+		scaled[i] = newScaledFactors(values)
 	})
-	response := extendResponse(nil, images)
-	a.Work += int64(len(images)) * int64(len(images)) * int64(len(marginal)+len(images)) / 6
+	response := extendResponse(nil, scaled)
+	a.Work += int64(len(scaled)) * int64(len(scaled)) * int64(len(marginal)+len(scaled)) / 6
 	a.factor = a.factor[:0]
 	for len(a.factor) < len(response) && a.damping < model.MaxMoney {
 		if !a.grow(slices.Clone(response[len(a.factor)][:len(a.factor)+1])) {

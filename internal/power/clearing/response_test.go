@@ -34,7 +34,7 @@ func TestAKeptFactorIsThatOfTheNextMarket(t *testing.T) {
 			factors = NewShiftFactors()
 		}
 		round := uint64(0)
-		for slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Settled() || !x.Report.Closing }) {
+		for slices.ContainsFunc(in, func(x model.Input) bool { return !x.Report.Converged() || !x.Report.Closing }) {
 			round++
 			if round > 50 {
 				t.Fatalf("interval %d does not converge", interval)

@@ -9,7 +9,7 @@ import (
 
 // search returns how far to move the multipliers in a direction, up to longest, given each offer's move
 // for a length of 1. If an active row's multiplier meets zero or the ceiling first, it also
-// returns that row's position; otherwise -1.
+// returns that row's index; otherwise -1.
 //
 // What a further step would gain is the active rows' breaches, weighed by the direction.
 // That falls as offers answer to their prices, and the best length is where it is zero.

@@ -73,7 +73,7 @@ func (a *auction) enlist(offers []*offer) {
 	})
 	for _, o := range offers {
 		o.listed = true
-		a.Work += int64(len(a.active) * (10 + len(o.footprint)/4))
+		a.Work += int64(len(a.active) * (10 + len(o.shiftFactors)/4))
 	}
 	a.listed = append(a.listed, offers...)
 }

@@ -11,7 +11,7 @@ import (
 
 // Request asks the regions to disclose their data.
 func Request(m *market.Problem) *model.Update {
-	return cut(m, m.NewPoint(), model.Signals{Eps: model.ColdEps, Disclose: true})
+	return cut(m, m.NewPoint(), model.Signals{SlopeScale: model.ColdSlopeScale, Disclose: true})
 }
 
 // SumIslands gives an update its islands' trees, which it finds breadth first.
@@ -69,7 +69,7 @@ func SumIslands(m *market.Problem, u *model.Update) {
 	}
 	for k, t := range m.Ties {
 		for _, end := range t.Ends {
-			u.Slices[end.Input].Islands[end.Position] = placed[k]
+			u.Slices[end.Input].Islands[end.Index] = placed[k]
 		}
 	}
 }
@@ -103,7 +103,7 @@ func cut(m *market.Problem, p *market.Point, signals model.Signals) *model.Updat
 	}
 	for k := range m.Ties {
 		for _, end := range m.Ties[k].Ends {
-			u.Slices[end.Input].TieShadows[end.Position] = net[len(m.Roots)+k]
+			u.Slices[end.Input].TieShadows[end.Index] = net[len(m.Roots)+k]
 		}
 	}
 	return u

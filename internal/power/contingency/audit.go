@@ -40,7 +40,7 @@ type Audit struct {
 // those tops. Whoever passed the brief on may have spoiled it, so a failure calls for another copy.
 func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
 	regions, angles := p.skeleton.regions, sparse.NewVector(make([]float64, p.skeleton.buses()), true)
-	for _, bus := range p.skeleton.ports[p.position] {
+	for _, bus := range p.skeleton.ports[p.regionIndex] {
 		j := p.skeleton.owner(bus)
 		theirs := s.Angles(regions[j].Region)
 		if len(theirs.Coarse) != len(regions[j].Buses) {
@@ -53,7 +53,7 @@ func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
 	if a.own, err = p.list(a.flowsMW, b.Grades, signedMargin); err != nil {
 		return nil, err
 	}
-	if len(b.Tops) != len(regions) || !b.opens(p.position, a.own.tails[0], b.Path) {
+	if len(b.Tops) != len(regions) || !b.opens(p.regionIndex, a.own.tails[0], b.Path) {
 		return nil, errors.New("the region's own outages are not those of the dispatch")
 	}
 	rest := slices.Clone(b.Tops)
@@ -62,13 +62,13 @@ func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
 		for k := range slices.Backward(e.Outages) {
 			tail = tail.after(&e.Outages[k])
 		}
-		if e.Position >= len(regions) || e.Position == p.position || i > 0 && e.Position <= b.Excerpts[i-1].Position || !b.opens(e.Position, tail, e.Path) {
+		if e.Index >= len(regions) || e.Index == p.regionIndex || i > 0 && e.Index <= b.Excerpts[i-1].Index || !b.opens(e.Index, tail, e.Path) {
 			return nil, errors.New("another region's outages are not those of the dispatch")
 		}
-		rest[e.Position] = e.Rest.Grade
+		rest[e.Index] = e.Rest.Grade
 	}
 	for j, feared := range p.fears(&s.View, a.flowsMW, s.Give, signedMargin) {
-		if j != p.position && !harmless(rest[j], feared) {
+		if j != p.regionIndex && !harmless(rest[j], feared) {
 			return nil, fmt.Errorf("some outages of region %d that matter here are not shown", regions[j].Region)
 		}
 	}
@@ -80,8 +80,8 @@ func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
 	return a, nil
 }
 
-func (b *Brief) opens(position int, whole Tail, path []merkle.Hash) bool {
-	return whole.Grade == b.Tops[position] && merkle.Verify(b.Root, whole.leaf(), position, len(b.Tops), path)
+func (b *Brief) opens(regionIndex int, whole Tail, path []merkle.Hash) bool {
+	return whole.Grade == b.Tops[regionIndex] && merkle.Verify(b.Root, whole.leaf(), regionIndex, len(b.Tops), path)
 }
 
 func (a *Audit) shows(outage int) bool {
@@ -90,20 +90,20 @@ func (a *Audit) shows(outage int) bool {
 
 // Check sees that the region's branches hold after every outage that is shown, that its own pairs hold, and
 // that each priced pair is one of those and at its limit. Open has ruled out all other outages but
-// those among the region's own lines, which the region checked before it signed its result. The leeway is a
+// those among the region's own lines, which the region checked before it signed its result. The tolerance is a
 // multiple of what the seal allows.
-func (a *Audit) Check(leeway float64) error {
+func (a *Audit) Check(toleranceFactor float64) error {
 	unproven := slices.Clone(a.Priced)
 	check := func(pair Pair, blur, lineMW, outageMW float64) error {
 		mw := lineMW + pair.Factor*outageMW
-		overMW := math.Abs(mw) - pair.RateMW - a.OverMW(pair.Line) - a.SlackMW(pair.Line, pair.Outage, pair.Factor)
-		toleranceMW := leeway * (signedMW*(1+math.Abs(pair.Factor)) + sameMW*math.Abs(mw))
+		overMW := math.Abs(mw) - pair.RateMW - a.OverMW(pair.Line) - a.RelaxationMW(pair.Line, pair.Outage, pair.Factor)
+		toleranceMW := toleranceFactor * (signedMW*(1+math.Abs(pair.Factor)) + sameMW*math.Abs(mw))
 		if !(overMW <= toleranceMW) {
 			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", pair.Line, overMW, pair.Outage)
 		}
 		unproven = slices.DeleteFunc(unproven, func(p Priced) bool {
 			return p.Line == pair.Line && p.Reverse == (mw < 0) && p.RateMW == pair.RateMW && overMW >= -toleranceMW && (pair.Outage == 0 && p.Factor == 0 ||
-				p.Outage == pair.Outage && (p.Factor == 0 || p.Regions == pair.Regions) && sameFactor(p.Factor, pair.Factor, blur, leeway*signedFactor))
+				p.Outage == pair.Outage && (p.Factor == 0 || p.Regions == pair.Regions) && sameFactor(p.Factor, pair.Factor, blur, toleranceFactor*signedFactor))
 		})
 		return nil
 	}
@@ -123,7 +123,7 @@ type visit func(pair Pair, blur, lineMW, outageMW float64) error
 // outagesElsewhere reports whether the pool has a contingency that is not one of the region's lines.
 func (a *Audit) outagesElsewhere() bool {
 	for j, top := range a.brief.Tops {
-		if j != a.position && top > 0 {
+		if j != a.regionIndex && top > 0 {
 			return true
 		}
 	}
@@ -165,13 +165,13 @@ func (a *Audit) eachOtherPair(do visit) error {
 		}
 	}
 	shares := make([]float64, a.skeleton.buses())
-	for _, e := range append(slices.Clone(a.brief.Excerpts), Excerpt{Position: a.position, Outages: a.own.outages}) {
+	for _, e := range append(slices.Clone(a.brief.Excerpts), Excerpt{Index: a.regionIndex, Outages: a.own.outages}) {
 		outages, err := a.measure(e)
 		if err != nil {
 			return err
 		}
 		for i := range a.branches {
-			if err := a.eachOutage(i, e.Position, outages, shares, do); err != nil {
+			if err := a.eachOutage(i, e.Index, outages, shares, do); err != nil {
 				return err
 			}
 		}
@@ -184,16 +184,16 @@ func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
 	s := a.skeleton
 	for _, o := range e.Outages {
 		var k branch
-		if i := slices.IndexFunc(s.ties[e.Position], func(t branch) bool { return t.id == o.Branch }); i >= 0 {
-			k = s.ties[e.Position][i]
-		} else if o.Line.Validate() != nil || slices.ContainsFunc(o.Terms, func(t Term) bool { return t.Bus >= len(s.regions[e.Position].Buses) }) {
+		if i := slices.IndexFunc(s.ties[e.Index], func(t branch) bool { return t.id == o.Branch }); i >= 0 {
+			k = s.ties[e.Index][i]
+		} else if o.Line.Validate() != nil || slices.ContainsFunc(o.Terms, func(t Term) bool { return t.Bus >= len(s.regions[e.Index].Buses) }) {
 			return nil, fmt.Errorf("the loss of branch %d is not described in the pool's network", o.Branch)
 		} else {
-			k = s.newBranch(e.Position, o.Line)
+			k = s.newBranch(e.Index, o.Line)
 		}
 		switch {
 		case s.open(&k, true):
-		case e.Position == a.position || k.shares != nil:
+		case e.Index == a.regionIndex || k.shares != nil:
 			k.measure(a.x.through(&k, &k), true)
 		default:
 			k.measure(flowOf(k.terms, s.along(&k)), true)
@@ -203,22 +203,22 @@ func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
 	return outages, nil
 }
 
-// eachOutage visits the pairs of one of the region's branches with some outages of the region at a position.
-func (a *Audit) eachOutage(i, position int, outages []ranked, shares []float64, do visit) error {
+// eachOutage visits the pairs of one of the region's branches with some outages of the region at an index.
+func (a *Audit) eachOutage(i, regionIndex int, outages []ranked, shares []float64, do visit) error {
 	line, rateMW := &a.branches[i], a.rateMW(&a.View, i)
 	if rateMW == 0 || line.unmoved() || len(outages) == 0 {
 		return nil
 	}
 	priced := slices.ContainsFunc(a.Priced, func(p Priced) bool { return p.Line == line.id })
-	if !priced && math.Abs(a.flowsMW[i])+float64(a.reach[i][position])*outages[0].strengthMW <= rateMW {
+	if !priced && math.Abs(a.flowsMW[i])+float64(a.reach[i][regionIndex])*outages[0].strengthMW <= rateMW {
 		return nil
 	}
-	a.x.fill(shares, line, a.skeleton.ports[position])
+	a.x.fill(shares, line, a.skeleton.ports[regionIndex])
 	for _, k := range outages {
-		if k.gain == 0 || k.id == line.id || !line.tie && !k.outside(a.position) {
+		if k.gain == 0 || k.id == line.id || !line.tie && !k.outside(a.regionIndex) {
 			continue
 		}
-		pair := Pair{Name: Name{Line: line.id, Outage: k.id}, Regions: [2]int{a.region(), a.skeleton.regions[position].Region},
+		pair := Pair{Name: Name{Line: line.id, Outage: k.id}, Regions: [2]int{a.region(), a.skeleton.regions[regionIndex].Region},
 			Factor: k.lodf(k.sends(line, shares)), RateMW: rateMW}
 		if err := do(pair, k.blur(), a.flowsMW[i], k.flowMW); err != nil {
 			return err

@@ -77,9 +77,9 @@ func (s *seal) rate(mw float64) {
 	s.TieRateMW = func(id int) float64 { return map[int]float64{tie: mw}[id] }
 }
 
-// hide leaves out the outages of the region at a position. The rest is still true to the dispatch.
-func (s *seal) hide(position int) {
-	s.brief.Excerpts = slices.DeleteFunc(s.brief.Excerpts, func(e contingency.Excerpt) bool { return e.Position == position })
+// hide leaves out the outages of the region at an index. The rest is still true to the dispatch.
+func (s *seal) hide(regionIndex int) {
+	s.brief.Excerpts = slices.DeleteFunc(s.brief.Excerpts, func(e contingency.Excerpt) bool { return e.Index == regionIndex })
 }
 
 type spoiler struct {
@@ -113,7 +113,7 @@ func TestABriefShowsJustWhatTheDispatchCommitsTo(t *testing.T) {
 		{own, func(s *seal) { s.brief.Tops[0]++ }},
 		{own, func(s *seal) { s.brief.Root[0]++ }},
 		{others, func(s *seal) { s.brief.Excerpts[0].Outages[0].FlowMW = 0 }},
-		{others, func(s *seal) { s.brief.Excerpts[0].Position = 4 }},
+		{others, func(s *seal) { s.brief.Excerpts[0].Index = 4 }},
 		{others, func(s *seal) { s.brief.Excerpts = slices.Insert(s.brief.Excerpts, 0, s.open(t).OwnExcerpt()) }},
 		{others, func(s *seal) { s.brief.Excerpts = slices.Insert(s.brief.Excerpts, 0, s.brief.Excerpts[0]) }},
 	})
@@ -188,7 +188,7 @@ func TestAnEmergencyRatingCountsOnlyAfterAnOutage(t *testing.T) {
 	rateTies := func(a *contingency.Audit) { a.TieRateMW = func(int) float64 { return 0.001 } }
 	// remote is the loss of a line that the boundary cannot move. It is a bridge if self is 1.
 	remote := func(self float64) contingency.Excerpt {
-		return contingency.Excerpt{Position: 1, Outages: []contingency.Outage{{Line: contingency.Line{Branch: 77, MWPerRad: 800, Self: self}, Grade: 200}}}
+		return contingency.Excerpt{Index: 1, Outages: []contingency.Outage{{Line: contingency.Line{Branch: 77, MWPerRad: 800, Self: self}, Grade: 200}}}
 	}
 	// spur gives the region a line that carries 5 MW whatever is lost elsewhere, and is rated at 1.
 	spur := func(a *contingency.Audit, reverse bool) {

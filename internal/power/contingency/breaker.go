@@ -71,14 +71,14 @@ func (s *Skeleton) open(k *branch, listed bool) bool {
 	alone := sparse.NewVector(make([]float64, s.buses()), true)
 	if k.tie {
 		alone.Coarse[k.terms[0].Bus] = 1
-	} else if region := s.alone[k.position](); region == nil {
+	} else if region := s.alone[k.regionIndex](); region == nil {
 		return true
 	} else {
 		terms := slices.Clone(k.terms)
 		for i := range terms {
-			terms[i].Bus -= s.start[k.position]
+			terms[i].Bus -= s.start[k.regionIndex]
 		}
-		alone.From(s.start[k.position]).Add(region.angles(terms))
+		alone.From(s.start[k.regionIndex]).Add(region.angles(terms))
 	}
 	k.opening = &opening{s.whole.angles(k.terms), alone}
 	for bus := range alone.Coarse {
@@ -99,7 +99,7 @@ func (k *branch) sends(l *branch, shares []float64) float64 {
 	switch {
 	case k.opening == nil:
 		return flowOf(k.terms, shares) / k.mwPerRad
-	case k.tie || l.outside(k.position):
+	case k.tie || l.outside(k.regionIndex):
 		return FlowAt(l.terms, k.opening.angles) / k.mwPerRad
 	}
 	return FlowAt(l.terms, k.opening.change) / k.mwPerRad

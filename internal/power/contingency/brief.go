@@ -57,10 +57,10 @@ func (t Tail) leaf() merkle.Hash { return merkle.Leaf(wire.Encode(&t)) }
 
 // An Excerpt is the start of one region's list.
 type Excerpt struct {
-	Position int
-	Outages  []Outage
-	Rest     Tail
-	Path     []merkle.Hash
+	Index   int
+	Outages []Outage
+	Rest    Tail
+	Path    []merkle.Hash
 }
 
 // A Brief is what it takes to check one region's branches against every outage in the pool.
@@ -69,7 +69,7 @@ type Brief struct {
 	Root     merkle.Hash
 	Grades   []Grade // of the region's own branches: its sheet's lines, and then its ties
 	Path     []merkle.Hash
-	Excerpts []Excerpt // ascending by position
+	Excerpts []Excerpt // ascending by index
 }
 
 // A list is one region's outages, and the tail at each place in it.
@@ -130,10 +130,10 @@ func (k *branch) deserves(g Grade, flowMW, margin float64) bool {
 
 // Grades returns those of every region's branches, as the leader issues them.
 func (f *Flow) Grades() [][]Grade {
-	return parallel.Map(len(f.mw), func(position int) []Grade {
-		grades := make([]Grade, len(f.mw[position]))
-		for i, mw := range f.mw[position] {
-			if k := &f.c.patches[position].branches[i]; k.gain != 0 {
+	return parallel.Map(len(f.mw), func(regionIndex int) []Grade {
+		grades := make([]Grade, len(f.mw[regionIndex]))
+		for i, mw := range f.mw[regionIndex] {
+			if k := &f.c.patches[regionIndex].branches[i]; k.gain != 0 {
 				grades[i] = gradeOf(issuedMargin * k.strength(mw))
 			}
 		}
@@ -212,7 +212,7 @@ func (p *Patch) fears(v *View, flowsMW []float64, give Give, margin float64) []f
 			continue
 		}
 		id := p.branches[i].id
-		roomMW := rateMW + give.OverMW(id) + give.SlackMW(id, 0, 0) + signedMW/2 - math.Abs(flowsMW[i])
+		roomMW := rateMW + give.OverMW(id) + give.RelaxationMW(id, 0, 0) + signedMW/2 - math.Abs(flowsMW[i])
 		if margin == signedMargin {
 			roomMW += signedMW / 2
 		}
@@ -259,7 +259,7 @@ func (b *Brief) Code(c *wire.Coder) {
 	CodeGrades(c, &b.Grades)
 	codePath(c, &b.Path)
 	wire.Each(c, &b.Excerpts, maxRegions, func(c *wire.Coder, e *Excerpt) {
-		wire.Uint(c, &e.Position)
+		wire.Uint(c, &e.Index)
 		wire.List(c, &e.Outages, 2*MaxLines)
 		e.Rest.Code(c)
 		codePath(c, &e.Path)

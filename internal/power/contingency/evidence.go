@@ -66,7 +66,7 @@ func (c *Screener) Evidence(n Name) *Evidence {
 	e := &Evidence{Name: n}
 	for i, id := range [2]int{n.Line, n.Outage} {
 		if at, found := c.places[id]; found {
-			e.Regions[i], e.Along[i] = c.patches[at.position].region(), c.skeleton.along(c.branch(at))
+			e.Regions[i], e.Along[i] = c.patches[at.regionIndex].region(), c.skeleton.along(c.branch(at))
 		}
 	}
 	return e
@@ -115,18 +115,18 @@ func (c *Case) suspects() (s *Skeleton, both [2]*suspect, ok bool) {
 	s = joined(c.Equivalents)
 	edges, bound := s.edges(-1), s.angleBound()
 	for i, id := range [2]int{c.Line, c.Outage} {
-		position, member := s.Position(c.Regions[i])
+		regionIndex, member := s.Index(c.Regions[i])
 		if !member {
 			return nil, both, false
 		}
-		k, v := &suspect{branch: branch{id: id, position: position, mwPerRad: 1}, along: c.Along[i]}, &c.Views[i]
+		k, v := &suspect{branch: branch{id: id, regionIndex: regionIndex, mwPerRad: 1}, along: c.Along[i]}, &c.Views[i]
 		if at := slices.IndexFunc(v.Sheet, func(l Line) bool { return l.Branch == id }); at >= 0 {
-			k.branch, k.found, k.rateMW = s.newBranch(position, v.Sheet[at]), true, v.RatesMW[at]
+			k.branch, k.found, k.rateMW = s.newBranch(regionIndex, v.Sheet[at]), true, v.RatesMW[at]
 			if k.optional = v.Absent; len(v.LocalMW) > 0 {
 				k.localMW = v.LocalMW[at]
 			}
-		} else if at := slices.IndexFunc(s.ties[position], func(t branch) bool { return t.id == id }); at >= 0 {
-			k.branch, k.found, k.rateMW, k.localMW = s.ties[position][at], true, v.TieRateMW(id), s.ties[position][at].shiftMW
+		} else if at := slices.IndexFunc(s.ties[regionIndex], func(t branch) bool { return t.id == id }); at >= 0 {
+			k.branch, k.found, k.rateMW, k.localMW = s.ties[regionIndex][at], true, v.TieRateMW(id), s.ties[regionIndex][at].shiftMW
 		}
 		if len(k.terms) > 0 {
 			if len(k.along) != s.buses() || !within(maxMW, k.along...) {
@@ -189,7 +189,7 @@ func (c *Case) Misstated(pairs []Pair) string {
 	switch {
 	case p.Regions != c.Regions || elsewhere && p.Factor == 0: // which outage stands for those elsewhere takes every sheet to tell
 		return ""
-	case !c.Contingencies.Has(c.Outage) || !isOwn && (!line.found || !lost.found || !line.tie && !lost.outside(line.position)):
+	case !c.Contingencies.Has(c.Outage) || !isOwn && (!line.found || !lost.found || !line.tie && !lost.outside(line.regionIndex)):
 		return subject + " is not one that its regions signed for"
 	case p.RateMW != line.rateMW:
 		return fmt.Sprintf("%s is %g MW, and the signed rating %g MW", subject, p.RateMW, line.rateMW)
@@ -211,7 +211,7 @@ func (k *suspect) plausible(line *suspect, coupling float64) bool {
 }
 
 // Broken says how a dispatch breaks the evidence's pair, or returns "" if an honest leader could have missed that. The
-// views are the stand-ins', and angles has every region's boundary angles, by position.
+// views are the stand-ins', and angles has every region's boundary angles, by index.
 func (c *Case) Broken(angles []sparse.Vector, give Give) string {
 	s, both, ok := c.suspects()
 	all := concat(angles)
@@ -219,7 +219,7 @@ func (c *Case) Broken(angles []sparse.Vector, give Give) string {
 		return ""
 	}
 	line, lost := both[0], both[1]
-	if !line.found || !lost.found || line.id == lost.id || len(line.terms) == 0 || !line.tie && !lost.outside(line.position) ||
+	if !line.found || !lost.found || line.id == lost.id || len(line.terms) == 0 || !line.tie && !lost.outside(line.regionIndex) ||
 		line.rateMW == 0 || !c.Contingencies.Has(lost.id) || lost.optional || !line.meshed() || !lost.meshed() || !lost.plausible(line, 0) {
 		return ""
 	}
@@ -227,7 +227,7 @@ func (c *Case) Broken(angles []sparse.Vector, give Give) string {
 	factor, lostMW := share/lost.roundShare, FlowAt(lost.terms, all)+lost.localMW
 	errorFactor := (errorShare + math.Abs(factor)*lost.roundError) / (math.Abs(lost.roundShare) - lost.roundError)
 	mw := math.Abs(FlowAt(line.terms, all) + line.localMW + factor*lostMW)
-	overMW := mw - line.rateMW - give.OverMW(line.id) - give.SlackMW(line.id, lost.id, factor)
+	overMW := mw - line.rateMW - give.OverMW(line.id) - give.RelaxationMW(line.id, lost.id, factor)
 	if overMW > provenMW*(1+math.Abs(factor))+provenFactor*mw+(2*errorFactor+provenFactor)*math.Abs(lostMW) {
 		return fmt.Sprintf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", line.id, overMW, lost.id)
 	}

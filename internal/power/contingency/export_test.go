@@ -4,7 +4,7 @@ import "slices"
 
 // OwnExcerpt is a true excerpt of the region's own list, with none of its entries.
 func (a *Audit) OwnExcerpt() Excerpt {
-	return Excerpt{Position: a.position, Rest: a.own.tails[0], Path: a.brief.Path}
+	return Excerpt{Index: a.regionIndex, Rest: a.own.tails[0], Path: a.brief.Path}
 }
 
 // Narrow leaves an audit with no priced pair, and only these of the region's own outages and of the others'.

@@ -11,11 +11,11 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// Inside is what a region alone knows of its network. Lines go by their position among those in
+// Inside is what a region alone knows of its network. Lines go by their index among those in
 // service. It is never modified.
 type Inside struct {
 	Sheet   []Line
-	Exposed []int // the position of each of the sheet's lines
+	Exposed []int // the index of each of the sheet's lines
 
 	equivalent    Equivalent
 	contingencies grid.Contingencies
@@ -111,8 +111,8 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 	if !s.Has(in.equivalent) {
 		return nil, errors.New("the pool's network does not have this region's equivalent")
 	}
-	position, _ := s.Position(in.equivalent.Region)
-	v := &Survey{Patch: s.Patch(position, &View{Sheet: in.Sheet}, in.contingencies), inside: in, factors: make([][]float64, len(in.lines))}
+	regionIndex, _ := s.Index(in.equivalent.Region)
+	v := &Survey{Patch: s.Patch(regionIndex, &View{Sheet: in.Sheet}, in.contingencies), inside: in, factors: make([][]float64, len(in.lines))}
 	for l, line := range in.lines {
 		b := &branch{id: line.ID, mwPerRad: line.MWPerRad, self: in.self[l]}
 		if i, exposed := v.line(line.ID); exposed {
@@ -122,7 +122,7 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 		}
 		v.lines = append(v.lines, b)
 	}
-	own, angles := s.ports[position][:len(in.equivalent.Buses)], make([]float64, s.buses())
+	own, angles := s.ports[regionIndex][:len(in.equivalent.Buses)], make([]float64, s.buses())
 	for k, lost := range v.lines {
 		if lost.gain == 0 || in.coupling[k] == nil {
 			continue
@@ -146,13 +146,13 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 // count finds the bridges in the graph of the region's own branches, with each piece of all else as one node.
 func (v *Survey) count() {
 	s := v.skeleton
-	piece, _ := sparse.Pieces(s.edges(v.position), s.buses())
+	piece, _ := sparse.Pieces(s.edges(v.regionIndex), s.buses())
 	owned, ties := slices.Clone(v.lines), []sparse.Edge(nil)
 	for i := len(v.sheet); i < len(v.branches); i++ {
 		t := &v.branches[i]
 		owned, ties = append(owned, t), append(ties, sparse.Edge{From: piece[t.terms[0].Bus], To: piece[t.terms[1].Bus]})
 	}
-	for i, bridge := range v.inside.bridges(func(bus int) int { return piece[s.start[v.position]+bus] }, ties) {
+	for i, bridge := range v.inside.bridges(func(bus int) int { return piece[s.start[v.regionIndex]+bus] }, ties) {
 		switch b := owned[i]; {
 		case !v.inside.contingencies.Has(b.id):
 		case bridge || b.gain == 0:
@@ -248,11 +248,11 @@ func (in *Inside) Pairs(rank map[Name]float64, ratesMW []float64) (pairs []OwnPa
 	return pairs
 }
 
-// Check sees that every line holds after the loss of any other line of the region. The leeway is
+// Check sees that every line holds after the loss of any other line of the region. The tolerance is
 // a multiple of what the seal allows.
-func (v *Survey) Check(f Flows, leeway float64) error {
+func (v *Survey) Check(f Flows, toleranceFactor float64) error {
 	for _, found := range v.Screen(f) {
-		if !(found.BreachMW <= leeway*signedMW) {
+		if !(found.BreachMW <= toleranceFactor*signedMW) {
 			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
 		}
 	}

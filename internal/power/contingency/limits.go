@@ -8,19 +8,19 @@ const (
 	MaxPerLine   = 16  // priced or not
 )
 
-// By how much a pair may be over its rating, its slack and its line's overload.
+// By how much a pair may be over its rating, its relaxation and its line's overload.
 const (
-	// MissedMW is for a pair that was not in the market. It is far less than any two slacks differ
+	// MissedMW is for a pair that was not in the market. It is far less than any two relaxations differ
 	// by, so a leader cannot choose between twin circuits by leaving one out.
 	MissedMW = 2e-8
-	// signedMW is for the seal, which cannot see a slack.
+	// signedMW is for the seal, which cannot see a relaxation.
 	signedMW = 4e-4
 )
 
 // Rounding.
 const (
-	// FaintFactor is the LODF up to which an outage has no say in its pair's slack. Thousands of outages
-	// leave a line's flow alone. If each had a slack of its own, a leader could pick one that suits it.
+	// FaintFactor is the LODF up to which an outage has no say in its pair's relaxation. Thousands of outages
+	// leave a line's flow alone. If each had a relaxation of its own, a leader could pick one that suits it.
 	FaintFactor = 1e-7
 	noFactor    = 1e-10 // and a smaller one counts as zero
 
@@ -42,7 +42,7 @@ const (
 	// through such a link. Kept, it would make the angles beyond it so large that rounding hid every LODF there.
 	weakMWPerRad = 0.1
 
-	twinMW = 2e-5 // more than any two slacks differ by
+	twinMW = 2e-5 // more than any two relaxations differ by
 	sameMW = 1e-9
 )
 

@@ -70,7 +70,7 @@ type Pair struct {
 	Regions        [2]int // that own the two branches; a tie counts as its From end's
 	Factor, RateMW float64
 	// Metered says that the round's reports give both flows. Until they do, the pair is
-	// not in the market, and only asks its regions to watch those lines.
+	// not in the market, and only asks its regions to monitor those lines.
 	Metered bool
 }
 

@@ -12,13 +12,13 @@ import (
 
 // A branch is a line or a tie, as the skeleton sees it.
 type branch struct {
-	id, position int
-	tie          bool
-	terms        []Term // over the skeleton's buses
-	mwPerRad     float64
-	self         float64
-	shiftMW      float64 // of a tie
-	spans        bool    // its terms lie in several of the skeleton's pieces, so it counts as a bridge
+	id, regionIndex int
+	tie             bool
+	terms           []Term // over the skeleton's buses
+	mwPerRad        float64
+	self            float64
+	shiftMW         float64 // of a tie
+	spans           bool    // its terms lie in several of the skeleton's pieces, so it counts as a bridge
 	// shares is nil unless the terms are stiff. It then has, for each bus, how much the branch carries of 1 MW put in there.
 	shares []float64
 	// opening is nil unless the branch is a stiff contingency: see breaker.go.
@@ -34,13 +34,13 @@ type branch struct {
 	heftMW, thrownMW float64
 }
 
-func (s *Skeleton) newBranch(position int, l Line) branch {
+func (s *Skeleton) newBranch(regionIndex int, l Line) branch {
 	terms := slices.Clone(l.Terms)
 	for i := range terms {
-		terms[i].Bus += s.start[position]
+		terms[i].Bus += s.start[regionIndex]
 	}
 	spans := slices.ContainsFunc(terms, func(t Term) bool { return s.piece[t.Bus] != s.piece[terms[0].Bus] })
-	return branch{id: l.Branch, position: position, terms: terms, mwPerRad: l.MWPerRad, self: l.Self, spans: spans, shares: s.stiffShares(terms)}
+	return branch{id: l.Branch, regionIndex: regionIndex, terms: terms, mwPerRad: l.MWPerRad, self: l.Self, spans: spans, shares: s.stiffShares(terms)}
 }
 
 // measure takes the branch's own flow, by way of the skeleton, for 1 MW sent between its ends.
@@ -81,47 +81,47 @@ func (k *branch) lodf(share float64) float64 {
 
 // A Patch is one region's sheet and ties, measured against a skeleton. It is never modified.
 type Patch struct {
-	skeleton *Skeleton
-	position int
-	sheet    []Line
-	heldMW   []float64 // only if the region is absent: its local flows, and then its injections
-	under    grid.Contingencies
-	x        columns
-	branches []branch // the sheet's lines, and then the ties
+	skeleton    *Skeleton
+	regionIndex int
+	sheet       []Line
+	heldMW      []float64 // only if the region is absent: its local flows, and then its injections
+	under       grid.Contingencies
+	x           columns
+	branches    []branch // the sheet's lines, and then the ties
 	// reach has, for each branch l and each region, the most that l can carry of 1 MW moved between that
 	// region's ports. So the loss of k changes l's flow by at most reach[l][k's region] times k's strength.
 	reach [][]float32
 }
 
-// Patch measures the sheet in a valid view of the region at a position.
-func (s *Skeleton) Patch(position int, v *View, c grid.Contingencies) *Patch {
+// Patch measures the sheet in a valid view of the region at an index.
+func (s *Skeleton) Patch(regionIndex int, v *View, c grid.Contingencies) *Patch {
 	x := make(columns, s.buses())
-	for _, bus := range s.ports[position] {
+	for _, bus := range s.ports[regionIndex] {
 		x[bus] = s.column(bus)
 	}
-	return s.patch(x, position, v, c)
+	return s.patch(x, regionIndex, v, c)
 }
 
-func (s *Skeleton) patch(x columns, position int, v *View, c grid.Contingencies) *Patch {
-	p := &Patch{skeleton: s, position: position, sheet: v.Sheet, heldMW: v.heldMW(), under: c, x: x}
+func (s *Skeleton) patch(x columns, regionIndex int, v *View, c grid.Contingencies) *Patch {
+	p := &Patch{skeleton: s, regionIndex: regionIndex, sheet: v.Sheet, heldMW: v.heldMW(), under: c, x: x}
 	for _, l := range v.Sheet {
-		p.branches = append(p.branches, s.newBranch(position, l))
+		p.branches = append(p.branches, s.newBranch(regionIndex, l))
 	}
-	p.branches = append(p.branches, s.ties[position]...)
+	p.branches = append(p.branches, s.ties[regionIndex]...)
 	shares := make([]float64, s.buses())
 	for i := range p.branches {
 		b := &p.branches[i]
 		if !s.open(b, c.Has(b.id)) {
 			b.measure(x.through(b, b), c.Has(b.id))
 		}
-		p.reach = append(p.reach, p.reachOf(b, shares))
+		p.reach = append(p.reach, p.supportOf(b, shares))
 	}
 	if !v.Absent {
 		return p
 	}
-	angles, ties := make([]float64, s.buses()), s.tiesAt(position)
+	angles, ties := make([]float64, s.buses()), s.tiesAt(regionIndex)
 	for bus, mw := range v.InjectionsMW {
-		dense.AddScaled(angles, mw, x[s.start[position]+bus])
+		dense.AddScaled(angles, mw, x[s.start[regionIndex]+bus])
 	}
 	for i, localMW := range v.LocalMW {
 		if k := &p.branches[i]; p.reach[i] != nil {
@@ -146,7 +146,7 @@ func (p *Patch) weigh(k *branch, heftMW float64, ties []branch) {
 	}
 }
 
-func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
+func (p *Patch) supportOf(l *branch, shares []float64) []float32 {
 	if l.unmoved() {
 		return nil
 	}
@@ -179,7 +179,7 @@ func (p *Patch) reachOf(l *branch, shares []float64) []float32 {
 // Skeleton is the one that the patch was measured against.
 func (p *Patch) Skeleton() *Skeleton { return p.skeleton }
 
-func (p *Patch) region() int { return p.skeleton.regions[p.position].Region }
+func (p *Patch) region() int { return p.skeleton.regions[p.regionIndex].Region }
 
 // line finds a line of the sheet that the boundary's angles can move.
 func (p *Patch) line(id int) (int, bool) {
@@ -254,12 +254,12 @@ func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, blur fl
 
 // Give is how far pairs give way in a round.
 type Give struct {
-	OverMW  func(line int) float64 // the line's contingency overload
-	SlackMW func(line, outage int, factor float64) float64
+	OverMW       func(line int) float64 // the line's contingency overload
+	RelaxationMW func(line, outage int, factor float64) float64
 }
 
 // worst collects a line's worst outages. Twin circuits, and lines in series, are equally bad but for
-// their slacks, and the tightest stands for them.
+// their relaxations, and the tightest stands for them.
 type worst struct {
 	give    Give
 	line    int
@@ -283,8 +283,8 @@ func (w *worst) note(outage int, factor, flowMW float64) {
 	if !(math.Abs(flowMW) > w.floorMW) {
 		return
 	}
-	c := candidate{Name{w.line, outage, flowMW < 0}, flowMW, math.Abs(flowMW) - w.give.SlackMW(w.line, outage, factor), math.Abs(factor) <= FaintFactor}
-	// Faint outages share one slack, so the worst of them stands for all, or else the lowest number.
+	c := candidate{Name{w.line, outage, flowMW < 0}, flowMW, math.Abs(flowMW) - w.give.RelaxationMW(w.line, outage, factor), math.Abs(factor) <= FaintFactor}
+	// Faint outages share one relaxation, so the worst of them stands for all, or else the lowest number.
 	if i := slices.IndexFunc(w.list, func(d candidate) bool { return d.faint }); c.faint && i >= 0 {
 		if gain := c.needMW - w.list[i].needMW; gain < -sameMW || gain <= sameMW && outage > w.list[i].Outage {
 			return
@@ -307,7 +307,7 @@ func (w *worst) note(outage int, factor, flowMW float64) {
 // A Finding is a pair that is nearly full.
 type Finding struct {
 	Name
-	BreachMW float64 // beyond its rating, its slack and its line's overload
+	BreachMW float64 // beyond its rating, its relaxation and its line's overload
 }
 
 func (w *worst) findings(rateMW float64) (found []Finding) {

@@ -36,17 +36,17 @@ const screenNs = 4
 const openNs = 30
 
 // A place is where a branch is among the patches.
-type place struct{ position, index int }
+type place struct{ regionIndex, index int }
 
-func (c *Screener) branch(at place) *branch { return &c.patches[at.position].branches[at.index] }
+func (c *Screener) branch(at place) *branch { return &c.patches[at.regionIndex].branches[at.index] }
 
 // Skeleton is that of the last call to Use.
 func (c *Screener) Skeleton() *Skeleton { return c.skeleton }
 
-// Patch is that of the region at a position, likewise.
-func (c *Screener) Patch(position int) *Patch { return c.patches[position] }
+// Patch is that of the region at an index, likewise.
+func (c *Screener) Patch(regionIndex int) *Patch { return c.patches[regionIndex] }
 
-// Use takes up what the regions have signed for a round, by position. Every sheet must be valid for its
+// Use takes up what the regions have signed for a round, by index. Every sheet must be valid for its
 // equivalent, and every note must fit its sheet. Only a change of network costs much.
 func (c *Screener) Use(regions []Equivalent, views []View, contingencies grid.Contingencies) error {
 	fresh := !c.skeleton.Describes(regions) || !c.contingencies.Equal(contingencies)
@@ -95,10 +95,10 @@ func SameSheet(a, b []Line) bool {
 func (c *Screener) index() {
 	c.places, c.lowest = map[int]place{}, [2]*branch{}
 	var outages []*branch
-	for position, p := range c.patches {
+	for regionIndex, p := range c.patches {
 		for i := range p.branches {
 			b := &p.branches[i]
-			if c.places[b.id] = (place{position, i}); b.gain != 0 {
+			if c.places[b.id] = (place{regionIndex, i}); b.gain != 0 {
 				outages = append(outages, b)
 			}
 		}
@@ -107,20 +107,20 @@ func (c *Screener) index() {
 	for _, k := range outages {
 		if c.lowest[0] == nil {
 			c.lowest[0] = k
-		} else if k.outside(c.lowest[0].position) {
+		} else if k.outside(c.lowest[0].regionIndex) {
 			c.lowest[1] = k
 			break
 		}
 	}
 }
 
-// outside reports whether a branch is not one of the lines of the region at a position.
-func (k *branch) outside(position int) bool { return k.tie || k.position != position }
+// outside reports whether a branch is not one of the lines of the region at an index.
+func (k *branch) outside(regionIndex int) bool { return k.tie || k.regionIndex != regionIndex }
 
-// Elsewhere returns the lowest contingency that is not one of the lines of the region at a position, or 0.
-func (c *Screener) Elsewhere(position int) int {
+// Elsewhere returns the lowest contingency that is not one of the lines of the region at an index, or 0.
+func (c *Screener) Elsewhere(regionIndex int) int {
 	for _, k := range c.lowest {
-		if k != nil && k.outside(position) {
+		if k != nil && k.outside(regionIndex) {
 			return k.id
 		}
 	}
@@ -134,12 +134,12 @@ func (c *Screener) describe(n Name) (pair Pair, blur float64, real bool) {
 	if !found || !lostFound || at == lostAt {
 		return pair, 0, false
 	}
-	line, lost, p := c.branch(at), c.branch(lostAt), c.patches[at.position]
-	pair = Pair{Name: n, Regions: [2]int{p.region(), c.patches[lostAt.position].region()}, RateMW: p.rateMW(&c.views[at.position], at.index)}
+	line, lost, p := c.branch(at), c.branch(lostAt), c.patches[at.regionIndex]
+	pair = Pair{Name: n, Regions: [2]int{p.region(), c.patches[lostAt.regionIndex].region()}, RateMW: p.rateMW(&c.views[at.regionIndex], at.index)}
 	if !line.unmoved() {
 		pair.Factor = lost.lodf(c.x.through(line, lost))
 	}
-	ownRegions := !line.tie && (line.unmoved() || !lost.outside(at.position))
+	ownRegions := !line.tie && (line.unmoved() || !lost.outside(at.regionIndex))
 	return pair, lost.blur(), !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
 }
 
@@ -151,9 +151,9 @@ type worked struct {
 
 // list works out the pairs in the regions' notes and those of some others that are real, in order.
 func (c *Screener) list(others []Name) (pairs []worked) {
-	for position, p := range c.patches {
-		for _, own := range c.views[position].Pairs {
-			if pair, blur, real := p.ownPair(&c.views[position], own, c.Elsewhere(position)); real {
+	for regionIndex, p := range c.patches {
+		for _, own := range c.views[regionIndex].Pairs {
+			if pair, blur, real := p.ownPair(&c.views[regionIndex], own, c.Elsewhere(regionIndex)); real {
 				pairs = append(pairs, worked{pair, blur})
 			}
 		}
@@ -248,16 +248,16 @@ type Flow struct {
 	mw   [][]float64 // as in the patches
 }
 
-// Flow takes each region's boundary angles and its sheet's local flows, by position.
+// Flow takes each region's boundary angles and its sheet's local flows, by index.
 func (c *Screener) Flow(angles []sparse.Vector, localMW [][]float64, give Give) *Flow {
 	all := concat(angles)
 	return &Flow{c, give, parallel.Map(len(c.patches), func(i int) []float64 { return c.patches[i].flowsMW(localMW[i], all) })}
 }
 
-// Set gives a flow that is known better, to a line of the region at a position.
-func (f *Flow) Set(position, line int, mw float64) {
-	if i, exposed := f.c.patches[position].line(line); exposed {
-		f.mw[position][i] = mw
+// Set gives a flow that is known better, to a line of the region at an index.
+func (f *Flow) Set(regionIndex, line int, mw float64) {
+	if i, exposed := f.c.patches[regionIndex].line(line); exposed {
+		f.mw[regionIndex][i] = mw
 	}
 }
 
@@ -268,9 +268,9 @@ type ranked struct {
 }
 
 // outages lists a region's, the strongest first.
-func (f *Flow) outages(position int) (list []ranked) {
-	for i, mw := range f.mw[position] {
-		if k := &f.c.patches[position].branches[i]; k.gain != 0 && !math.IsNaN(mw) {
+func (f *Flow) outages(regionIndex int) (list []ranked) {
+	for i, mw := range f.mw[regionIndex] {
+		if k := &f.c.patches[regionIndex].branches[i]; k.gain != 0 && !math.IsNaN(mw) {
 			list = append(list, ranked{k, mw, k.strength(mw)})
 		}
 	}
@@ -288,12 +288,12 @@ func (f *Flow) Screen() []Finding {
 			tops[j] = float32(list[0].strengthMW * (1 + 1e-6))
 		}
 	}
-	found := parallel.Map(len(c.patches), func(position int) (found []Finding) {
-		p, shares := c.patches[position], make([]float64, c.skeleton.buses())
-		for i, flowMW := range f.mw[position] {
-			if rateMW := p.rateMW(&c.views[position], i); rateMW > 0 && !math.IsNaN(flowMW) {
+	found := parallel.Map(len(c.patches), func(regionIndex int) (found []Finding) {
+		p, shares := c.patches[regionIndex], make([]float64, c.skeleton.buses())
+		for i, flowMW := range f.mw[regionIndex] {
+			if rateMW := p.rateMW(&c.views[regionIndex], i); rateMW > 0 && !math.IsNaN(flowMW) {
 				w := newWorst(f.give, p.branches[i].id, rateMW)
-				f.screen(w, place{position, i}, outages, tops, shares)
+				f.screen(w, place{regionIndex, i}, outages, tops, shares)
 				found = append(found, w.findings(rateMW)...)
 			}
 		}
@@ -308,12 +308,12 @@ func (f *Flow) Screen() []Finding {
 // screen looks only at the outages that the bound cannot rule out. shares is scratch space.
 func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, shares []float64) {
 	c := f.c
-	line, flowMW := c.branch(at), f.mw[at.position][at.index]
+	line, flowMW := c.branch(at), f.mw[at.regionIndex][at.index]
 	if line.tie && line.radial() && c.lowest[0] != nil {
 		w.note(c.lowest[0].id, 0, flowMW)
 	}
 	roomMW := float32(w.floorMW - math.Abs(flowMW))
-	for j, reach := range c.patches[at.position].reach[at.index] {
+	for j, reach := range c.patches[at.regionIndex].reach[at.index] {
 		if !(reach*tops[j] > roomMW) {
 			continue
 		}
@@ -322,7 +322,7 @@ func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, sh
 			if math.Abs(flowMW)+float64(reach)*k.strengthMW <= w.floorMW {
 				break
 			}
-			if k.branch != line && (line.tie || k.outside(at.position)) {
+			if k.branch != line && (line.tie || k.outside(at.regionIndex)) {
 				factor := k.lodf(k.sends(line, shares))
 				w.note(k.id, factor, flowMW+factor*k.flowMW)
 			}
@@ -338,7 +338,7 @@ func (f *Flow) loading(n Name) float64 {
 		return 0
 	}
 	line, lost := f.c.places[n.Line], f.c.places[n.Outage]
-	mw := f.mw[line.position][line.index] + pair.Factor*f.mw[lost.position][lost.index]
+	mw := f.mw[line.regionIndex][line.index] + pair.Factor*f.mw[lost.regionIndex][lost.index]
 	if math.IsNaN(mw) {
 		return 1
 	}

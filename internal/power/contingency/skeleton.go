@@ -26,7 +26,7 @@ func (e Equivalent) Equal(other Equivalent) bool {
 		})
 }
 
-// A Skeleton is all the equivalents, joined by the ties. Regions go by their position in it, and its buses are
+// A Skeleton is all the equivalents, joined by the ties. Regions go by their index in it, and its buses are
 // theirs, region by region. It is never modified, so goroutines may share it.
 type Skeleton struct {
 	regions []Equivalent
@@ -97,10 +97,10 @@ func joined(regions []Equivalent) *Skeleton {
 	return s
 }
 
-// addTie adds a tie if the region at a position owns it, and both ends have it closed.
-func (s *Skeleton) addTie(position int, t grid.Tie) {
-	from, owns := slices.BinarySearch(s.regions[position].Buses, t.From)
-	far, member := s.Position(t.Neighbour)
+// addTie adds a tie if the region at an index owns it, and both ends have it closed.
+func (s *Skeleton) addTie(regionIndex int, t grid.Tie) {
+	from, owns := slices.BinarySearch(s.regions[regionIndex].Buses, t.From)
+	far, member := s.Index(t.Neighbour)
 	if !owns || !member || !t.InService {
 		return
 	}
@@ -109,20 +109,20 @@ func (s *Skeleton) addTie(position int, t grid.Tie) {
 	if !found || !listed || !s.regions[far].Ties[at].InService {
 		return
 	}
-	from, to = s.start[position]+from, s.start[far]+to
-	s.ties[position] = append(s.ties[position], branch{id: t.ID, position: position, tie: true, mwPerRad: t.MWPerRad, shiftMW: t.ShiftMW,
+	from, to = s.start[regionIndex]+from, s.start[far]+to
+	s.ties[regionIndex] = append(s.ties[regionIndex], branch{id: t.ID, regionIndex: regionIndex, tie: true, mwPerRad: t.MWPerRad, shiftMW: t.ShiftMW,
 		terms: []Term{{from, t.MWPerRad}, {to, -t.MWPerRad}}})
-	if !slices.Contains(s.ports[position][len(s.regions[position].Buses):], to) {
-		s.ports[position] = append(s.ports[position], to)
+	if !slices.Contains(s.ports[regionIndex][len(s.regions[regionIndex].Buses):], to) {
+		s.ports[regionIndex] = append(s.ports[regionIndex], to)
 	}
 }
 
-// tiesAt lists those in service that have either end in the region at a position.
-func (s *Skeleton) tiesAt(position int) []branch {
-	return slices.DeleteFunc(slices.Concat(s.ties...), func(t branch) bool { return t.position != position && s.owner(t.terms[1].Bus) != position })
+// tiesAt lists those in service that have either end in the region at an index.
+func (s *Skeleton) tiesAt(regionIndex int) []branch {
+	return slices.DeleteFunc(slices.Concat(s.ties...), func(t branch) bool { return t.regionIndex != regionIndex && s.owner(t.terms[1].Bus) != regionIndex })
 }
 
-// edges lists the links and ties of all regions but the one at a position. It leaves out any weak link
+// edges lists the links and ties of all regions but the one at an index. It leaves out any weak link
 // between two pieces, and so every weak link until the pieces are known.
 func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
 	for i, e := range s.regions {
@@ -141,22 +141,22 @@ func (s *Skeleton) edges(except int) (edges []sparse.Edge) {
 	return edges
 }
 
-// keeps reports whether a link of the region at a position is among the edges.
-func (s *Skeleton) keeps(position int, l sparse.Edge) bool {
-	return math.Abs(l.Weight) >= weakMWPerRad || s.piece != nil && s.piece[s.start[position]+l.From] == s.piece[s.start[position]+l.To]
+// keeps reports whether a link of the region at an index is among the edges.
+func (s *Skeleton) keeps(regionIndex int, l sparse.Edge) bool {
+	return math.Abs(l.Weight) >= weakMWPerRad || s.piece != nil && s.piece[s.start[regionIndex]+l.From] == s.piece[s.start[regionIndex]+l.To]
 }
 
 func (s *Skeleton) buses() int { return s.start[len(s.regions)] }
 
-// Position finds a region.
-func (s *Skeleton) Position(region int) (int, bool) {
+// Index finds a region.
+func (s *Skeleton) Index(region int) (int, bool) {
 	return slices.BinarySearchFunc(s.regions, region, func(e Equivalent, id int) int { return e.Region - id })
 }
 
 // Has reports whether the skeleton describes a region by this equivalent.
 func (s *Skeleton) Has(e Equivalent) bool {
-	position, member := s.Position(e.Region)
-	return member && s.regions[position].Equal(e)
+	regionIndex, member := s.Index(e.Region)
+	return member && s.regions[regionIndex].Equal(e)
 }
 
 // Describes reports whether s, which may be nil, is the skeleton of the equivalents.
@@ -164,7 +164,7 @@ func (s *Skeleton) Describes(regions []Equivalent) bool {
 	return s != nil && slices.EqualFunc(s.regions, regions, Equivalent.Equal)
 }
 
-// owner returns the position of the region that has a bus.
+// owner returns the index of the region that has a bus.
 func (s *Skeleton) owner(bus int) int {
 	next, _ := slices.BinarySearch(s.start, bus+1)
 	return next - 1
@@ -227,7 +227,7 @@ func flowOf(terms []Term, angles []float64) (mw float64) {
 	return mw
 }
 
-// LargestTerm returns the position of the term from whose bus the others' angles
+// LargestTerm returns the index of the term from whose bus the others' angles
 // are measured. Terms cancel, so any would do but for rounding. This one's own
 // value then goes unused, and on a breaker it is too large to hold the small
 // part by which it must cancel the others.

@@ -33,7 +33,7 @@ func fickle(rounds uint64, mw, price float64) attacker {
 }
 
 // attackers are each tried in four ways: with its own residuals or claiming to
-// be settled, and persisting or yielding once it is asked for its data.
+// be converged, and persisting or yielding once it is asked for its data.
 func attackers() map[string]attacker {
 	all := map[string]attacker{
 		"honest":                      bidding(),
@@ -44,39 +44,39 @@ func attackers() map[string]attacker {
 		"offers change every 7":       fickle(7, 0, 3),
 	}
 	for name, bid := range map[string]attack.Misreport{
-		"never settled":        attack.NeverSettled,
-		"unsettled by turns":   attack.Every(2, attack.InflateEnergy),
-		"inflated energy":      attack.InflateEnergy,
-		"large jumps":          attack.Shift(attack.Random(300)),
-		"tiny jumps":           attack.Shift(attack.Alternating(1e-4, 1)),
-		"a jump every 5":       attack.Every(5, attack.Shift(attack.Steady(2))),
-		"slow decay":           attack.Shift(attack.Decaying(10, 0.95)),
-		"drift":                attack.Shift(attack.Drifting(0.01)),
-		"random slopes":        attack.Tilt(attack.Random(1)),
-		"steep slopes":         attack.Tilt(attack.Steady(3)),
-		"flat slopes":          attack.Tilt(attack.Steady(-6)),
-		"lines come and go":    attack.Every(2, attack.Unwatch),
-		"limits come and go":   attack.Every(2, attack.Derate(attack.Steady(0.3))),
-		"a base of 1e15":       attack.Shift(attack.Steady(1e15)),
-		"a late base of 1e15":  attack.Every(3, attack.Shift(attack.Steady(1e15))),
-		"a base of 1e12":       attack.Shift(attack.Alternating(1e12, 3)),
-		"an endless runaway":   attack.Together(attack.Shift(attack.Steady(-1e6)), attack.SpoilProofs),
-		"a runaway by turns":   attack.Every(3, attack.Shift(attack.Steady(-1e6))),
-		"a false proof":        attack.Together(attack.Shift(attack.Steady(-1e6)), falseProof),
-		"a false step count":   attack.Together(attack.NeverSettled, func(_ uint64, r *model.Report) { r.Steps = 0 }),
-		"a false scale":        func(_ uint64, r *model.Report) { r.Eps, r.Peak = 1e50, 1e11 },
-		"a million generators": func(_ uint64, r *model.Report) { r.Movable = 1 << 20 },
+		"never converged":            attack.NeverSettled,
+		"unsettled by turns":         attack.Every(2, attack.InflateEnergy),
+		"inflated weighted residual": attack.InflateEnergy,
+		"large jumps":                attack.Shift(attack.Random(300)),
+		"tiny jumps":                 attack.Shift(attack.Alternating(1e-4, 1)),
+		"a jump every 5":             attack.Every(5, attack.Shift(attack.Steady(2))),
+		"slow decay":                 attack.Shift(attack.Decaying(10, 0.95)),
+		"drift":                      attack.Shift(attack.Drifting(0.01)),
+		"random slopes":              attack.Tilt(attack.Random(1)),
+		"steep slopes":               attack.Tilt(attack.Steady(3)),
+		"flat slopes":                attack.Tilt(attack.Steady(-6)),
+		"lines come and go":          attack.Every(2, attack.Unwatch),
+		"limits come and go":         attack.Every(2, attack.Derate(attack.Steady(0.3))),
+		"a base of 1e15":             attack.Shift(attack.Steady(1e15)),
+		"a late base of 1e15":        attack.Every(3, attack.Shift(attack.Steady(1e15))),
+		"a base of 1e12":             attack.Shift(attack.Alternating(1e12, 3)),
+		"an endless runaway":         attack.Together(attack.Shift(attack.Steady(-1e6)), attack.SpoilProofs),
+		"a runaway by turns":         attack.Every(3, attack.Shift(attack.Steady(-1e6))),
+		"a false proof":              attack.Together(attack.Shift(attack.Steady(-1e6)), falseProof),
+		"a false step count":         attack.Together(attack.NeverSettled, func(_ uint64, r *model.Report) { r.Steps = 0 }),
+		"a false scale":              func(_ uint64, r *model.Report) { r.SlopeScale, r.LargestMultiplier = 1e50, 1e11 },
+		"a million generators":       func(_ uint64, r *model.Report) { r.Movable = 1 << 20 },
 	} {
 		all[name] = bidding(bid)
 		all[name+", yielding"] = bidding(attack.Yielding(bid))
-		all[name+", 'settled'"] = bidding(bid, attack.AlwaysSettled)
-		all[name+", 'settled', yielding"] = bidding(attack.Yielding(attack.Together(bid, attack.AlwaysSettled)))
+		all[name+", 'converged'"] = bidding(bid, attack.AlwaysSettled)
+		all[name+", 'converged', yielding"] = bidding(attack.Yielding(attack.Together(bid, attack.AlwaysSettled)))
 	}
 	return all
 }
 
 func falseProof(_ uint64, r *model.Report) {
-	if r.Reach != nil {
+	if r.Support != nil {
 		r.Exports[0] = model.Span{LeastMW: -1e6, MostMW: -1e6}
 	}
 }

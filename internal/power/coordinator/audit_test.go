@@ -47,17 +47,17 @@ func TestAuditHostileReportNeverFramesTheLeader(t *testing.T) {
 				e.Ties[rng.IntN(len(e.Ties))].InService = false
 			case k == 5 && len(e.Buses) > 1:
 				low, w := wild(12), wild(11)
-				r.Watched = append(r.Watched, model.Limit{Branch: 1 + rng.IntN(3), LowMW: low, HighMW: low + math.Abs(wild(12)), Terms: []model.Term{{0, w}, {1, -w}}})
+				r.Monitored = append(r.Monitored, model.Limit{Branch: 1 + rng.IntN(3), LowMW: low, HighMW: low + math.Abs(wild(12)), Terms: []model.Term{{0, w}, {1, -w}}})
 				r.BaseMW = append(r.BaseMW, wild(6))
 			case k == 6:
 				r.Slopes = nil
 			case k == 7 && r.Residuals != nil:
-				r.Residuals.Energy, r.Eps = math.Abs(wild(60)), math.Abs(wild(60))
+				r.Residuals.Weighted, r.SlopeScale = math.Abs(wild(60)), math.Abs(wild(60))
 			case k == 8: // as after some rounds of runaway prices
 				peak := math.Abs(wild(11))
 				for i := range in {
 					in[i].Report = resend(t, in[i].Report)
-					in[i].Report.Peak = peak
+					in[i].Report.LargestMultiplier = peak
 				}
 			}
 		}

@@ -170,7 +170,7 @@ func TestPricesThatDriftAreNotCountersigned(t *testing.T) {
 		t.Error("a leader would issue the prices that drift")
 	}
 	misfit := resend(t, iv.updates[0])
-	if misfit.Slices[1].Peak++; check.Issuable(m, misfit, check.IssuedExcess) {
+	if misfit.Slices[1].LargestMultiplier++; check.Issuable(m, misfit, check.IssuedExcess) {
 		t.Error("a leader would issue slices whose signals differ")
 	}
 }
@@ -185,8 +185,8 @@ func grown(t *testing.T) (e *model.Equivalent, basedOn *model.Report, slice *mod
 	data[2].Buses[0].LoadMW = 300
 	iv := p.solve(t, data)
 	basedOn, answer = iv.inputs[0][2].Report, iv.inputs[1][2].Report
-	if len(basedOn.Watched) == 0 || len(basedOn.Bids.Offers) == 0 || len(answer.Bids.Offers) <= len(basedOn.Bids.Offers) || len(answer.Bids.Blocks) == 0 {
-		t.Fatalf("the report should watch a line, and grow: %+v, %+v", basedOn, answer.Bids)
+	if len(basedOn.Monitored) == 0 || len(basedOn.Bids.Offers) == 0 || len(answer.Bids.Offers) <= len(basedOn.Bids.Offers) || len(answer.Bids.Aggregates) == 0 {
+		t.Fatalf("the report should monitor a line, and grow: %+v, %+v", basedOn, answer.Bids)
 	}
 	return iv.in[2].Equivalent, basedOn, &iv.updates[0].Slices[2], answer
 }
@@ -194,18 +194,18 @@ func grown(t *testing.T) (e *model.Equivalent, basedOn *model.Report, slice *mod
 func TestARegionThatContradictsItsBidsIsCaught(t *testing.T) {
 	_, basedOn, slice, honest := grown(t)
 	if slice.Closing {
-		t.Error("a round that takes a block cannot be the last")
+		t.Error("a round that takes an aggregate cannot be the last")
 	}
 	for name, change := range map[string]func(*model.Report){
 		"its base":         func(r *model.Report) { r.BaseMW[0]++ },
-		"a limit":          func(r *model.Report) { r.Watched[0].HighMW-- },
-		"no lines":         func(r *model.Report) { r.Watched = nil },
+		"a limit":          func(r *model.Report) { r.Monitored[0].HighMW-- },
+		"no lines":         func(r *model.Report) { r.Monitored = nil },
 		"no offers":        func(r *model.Report) { r.Bids.Offers = nil },
 		"a price":          func(r *model.Report) { r.Bids.Offers[0].Price++ },
 		"a rise":           func(r *model.Report) { r.Bids.Offers[0].Rise++ },
 		"how far it falls": func(r *model.Report) { r.Bids.Offers[0].LowMW-- },
 		"how far it rises": func(r *model.Report) { r.Bids.Offers[0].HighMW++ },
-		"a footprint":      func(r *model.Report) { r.Bids.Offers[0].Footprint[0]++ },
+		"shift factors":    func(r *model.Report) { r.Bids.Offers[0].ShiftFactors[0]++ },
 	} {
 		answer := resend(t, honest)
 		change(answer)
@@ -224,20 +224,20 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 		"slopes too":       func(r *model.Report) { r.Slopes = [][]float64{{1}} },
 		"a disclosure too": func(r *model.Report) { r.Disclosure = &model.Disclosure{} },
 		"too many": func(r *model.Report) {
-			r.Movable, r.Bids.Blocks = model.MaxEntries, slices.Repeat(r.Bids.Blocks[:1], model.MaxBids)
+			r.Movable, r.Bids.Aggregates = model.MaxEntries, slices.Repeat(r.Bids.Aggregates[:1], model.MaxBids)
 		},
-		"a bad block":       func(r *model.Report) { r.Bids.Blocks[0].Rise = -1 },
-		"a short footprint": bid(func(b *model.Bid) { b.Footprint = b.Footprint[1:] }),
-		"a huge footprint":  bid(func(b *model.Bid) { b.Footprint[0] = 1e9 }),
-		"a huge size":       bid(func(b *model.Bid) { b.HighMW = 1e9 }),
-		"no price":          bid(func(b *model.Bid) { b.Price = math.NaN() }),
-		"a forced rise":     bid(func(b *model.Bid) { b.LowMW, b.HighMW = 1, 2 }),
-		"a forced fall":     bid(func(b *model.Bid) { b.LowMW, b.HighMW = -2, -1 }),
-		"a flat offer":      bid(func(b *model.Bid) { b.Rise = 0 }),
-		"all but flat":      bid(func(b *model.Bid) { b.HighMW, b.Rise = 1e6, 1e-11 }),
+		"a bad aggregate":               func(r *model.Report) { r.Bids.Aggregates[0].Rise = -1 },
+		"a short list of shift factors": bid(func(b *model.Bid) { b.ShiftFactors = b.ShiftFactors[1:] }),
+		"a huge shift factor":           bid(func(b *model.Bid) { b.ShiftFactors[0] = 1e9 }),
+		"a huge size":                   bid(func(b *model.Bid) { b.HighMW = 1e9 }),
+		"no price":                      bid(func(b *model.Bid) { b.Price = math.NaN() }),
+		"a forced rise":                 bid(func(b *model.Bid) { b.LowMW, b.HighMW = 1, 2 }),
+		"a forced fall":                 bid(func(b *model.Bid) { b.LowMW, b.HighMW = -2, -1 }),
+		"a flat offer":                  bid(func(b *model.Bid) { b.Rise = 0 }),
+		"all but flat":                  bid(func(b *model.Bid) { b.HighMW, b.Rise = 1e6, 1e-11 }),
 		"too many numbers": func(r *model.Report) {
-			r.BaseMW, r.Movable = make([]float64, model.MaxFootprints/model.MaxBids+1), model.MaxBids
-			r.Bids = &model.Bids{Offers: slices.Repeat([]model.Bid{{HighMW: 1, Rise: 1, Footprint: r.BaseMW}}, model.MaxBids)}
+			r.BaseMW, r.Movable = make([]float64, model.MaxShiftFactors/model.MaxBids+1), model.MaxBids
+			r.Bids = &model.Bids{Offers: slices.Repeat([]model.Bid{{HighMW: 1, Rise: 1, ShiftFactors: r.BaseMW}}, model.MaxBids)}
 		},
 	} {
 		r := resend(t, honest)
@@ -247,7 +247,7 @@ func TestMalformedBidsAreRejected(t *testing.T) {
 	}
 	const most = grid.MaxCurvePoints + 1 + 2*2 // the pieces of one curve, and two buses' shortages and surpluses
 	for _, n := range []int{most, most + 1} {
-		r := model.Report{Bids: &model.Bids{Offers: make([]model.Bid, n-1), Blocks: make([]model.Bid, 1)}}
+		r := model.Report{Bids: &model.Bids{Offers: make([]model.Bid, n-1), Aggregates: make([]model.Bid, 1)}}
 		if err := check.Report(&r, e, &grid.Outline{GenBuses: []int{1}}, 2); (err == nil) != (n == most) {
 			t.Errorf("%d bids for one generator and two buses: %v", n, err)
 		}
@@ -305,8 +305,8 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 			basedOn := round - 1 - random.Uint64N(min(round, 3))
 			from, n := reports[basedOn], len(e.Buses)
 			slice := &model.Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
-				LineShadows: wild(len(from.Watched), 11), TakenMW: wild(from.Bids.Count(), 7),
-				Signals: model.Signals{Eps: 1, Peak: gridtest.Wildly(random, 11), Closing: round%2 == 0, Step: model.BidStep}}
+				LineShadows: wild(len(from.Monitored), 11), TakenMW: wild(from.Bids.Count(), 7),
+				Signals: model.Signals{SlopeScale: 1, LargestMultiplier: gridtest.Wildly(random, 11), Closing: round%2 == 0, Step: model.BidStep}}
 			answer, err := r.Step(round, basedOn, slice)
 			if err == nil {
 				err = errors.Join(region.ValidateReport(resend(t, answer), e), check.Answer(from, slice, resend(t, answer)))
@@ -318,7 +318,7 @@ func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
 	}
 }
 
-// But for the slack, an island whose only generator runs flat out could be given any price above its offer.
+// But for the relaxation, an island whose only generator runs flat out could be given any price above its offer.
 func TestAnIslandThatRunsFlatOutHasThePriceOfItsLastMW(t *testing.T) {
 	data := equalOffers()
 	data[1].Buses = append(data[1].Buses, grid.Bus{ID: 9, LoadMW: 50})
@@ -328,7 +328,7 @@ func TestAnIslandThatRunsFlatOutHasThePriceOfItsLastMW(t *testing.T) {
 	wantNear(t, "its price", u.Slices[1].Prices[2], 10, 1e-5)
 	u.Slices[1].Prices[2] = 9e4
 	for i := range u.Slices {
-		u.Slices[i].Peak = 9e4
+		u.Slices[i].LargestMultiplier = 9e4
 	}
 	if verdict := NewSolver(hard).Check(in, u); verdict != check.Contradicts {
 		t.Errorf("a higher price %v", verdict)

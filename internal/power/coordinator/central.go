@@ -75,16 +75,16 @@ func (s *Solver) playCopies(m *market.Problem) (*model.Update, error) {
 	if worst.unfit != nil { // the pool must be left the time to go on without that region
 		s.allow(unfitParts)
 	}
-	watch := func(c *copies, round uint64, u *model.Update) {
+	afterRound := func(c *copies, round uint64, u *model.Update) {
 		before := worst.unfit
 		if c.burdens(worst, round, u); before == nil && worst.unfit != nil {
 			m.Meter.Cut(max(s.TimeLeft/unfitParts, time.Duration(disclosedBuses(m))*ordinaryBusTime))
 		}
 	}
-	u, err := c.solve(m, centralBidRounds, watch)
+	u, err := c.solve(m, centralBidRounds, afterRound)
 	if _, failed := errors.AsType[*model.Failure](err); failed && !m.Meter.Exhausted() {
 		if c, err = openCopiesUnder(m, s.Contingencies, model.Method{}); err == nil {
-			u, err = c.solve(m, maxCentralRounds, watch)
+			u, err = c.solve(m, maxCentralRounds, afterRound)
 		}
 	}
 	if _, failed := errors.AsType[*model.Failure](err); failed && worst.unfit != nil {
@@ -99,8 +99,8 @@ func sameData(a, b model.Input) bool {
 		slices.Equal(a.Equivalent.Buses, b.Equivalent.Buses) && a.Report.Disclosure.Equal(b.Report.Disclosure))
 }
 
-// solve plays at most so many rounds, and calls watch after each.
-func (c *copies) solve(m *market.Problem, rounds uint64, watch func(c *copies, round uint64, u *model.Update)) (*model.Update, error) {
+// solve plays at most so many rounds, and calls afterRound after each.
+func (c *copies) solve(m *market.Problem, rounds uint64, afterRound func(c *copies, round uint64, u *model.Update)) (*model.Update, error) {
 	solver, work := c.solver, int64(0)
 	clear := func(linear *market.Problem) (*model.Update, error) {
 		if proof := solver.refuteCentrally(m, linear); proof != nil {
@@ -137,24 +137,24 @@ func (c *copies) solve(m *market.Problem, rounds uint64, watch func(c *copies, r
 		}); err != nil {
 			return nil, err
 		}
-		watch(c, round, u)
-		if len(c.unsettled()) == 0 && solver.Secure(c.in) == nil {
+		afterRound(c, round, u)
+		if len(c.unconverged()) == 0 && solver.Secure(c.in) == nil {
 			u = c.schedule(round, u, centralSignals(m))
 			if linear, err := solver.market(c.in); err == nil { // it has the copies' equivalents, which the check will use
 				clearing.SumIslands(linear, u)
 			}
-			if check.Fits(m, u) && optimal(m, c, u, check.IssuedLeeway) == nil {
+			if check.Fits(m, u) && optimal(m, c, u, check.IssuedTolerance) == nil {
 				return u, nil
 			}
 		}
 	}
-	return nil, &model.Failure{Cause: "the central solve did not converge", Suspects: c.unsettled()}
+	return nil, &model.Failure{Cause: "the central solve did not converge", Suspects: c.unconverged()}
 }
 
 // refuteCentrally looks for a proof in the copies' market, which it states for the disclosed one.
 // Witnesses will not have the copies' reports, so the proof is worked out again as they will do it.
 func (s *Solver) refuteCentrally(disclosed, linear *market.Problem) *model.Infeasible {
-	// The copies' reach is for prices that include those of limits that give way, so where hard and
+	// The copies' support is for prices that include those of limits that give way, so where hard and
 	// soft limits both bind it proves nothing. Once the hard ones' prices have run away, those alone may.
 	weights, heaviest := check.WeightsOf(linear, s.last)
 	if proof := s.refute(linear); proof != nil {
@@ -169,9 +169,9 @@ func (s *Solver) refuteCentrally(disclosed, linear *market.Problem) *model.Infea
 	return nil
 }
 
-func (c *copies) unsettled() (regions []int) {
+func (c *copies) unconverged() (regions []int) {
 	for _, in := range c.in {
-		if in.Report != nil && !in.Report.Settled() {
+		if in.Report != nil && !in.Report.Converged() {
 			regions = append(regions, in.Region)
 		}
 	}
@@ -179,15 +179,15 @@ func (c *copies) unsettled() (regions []int) {
 }
 
 func centralSignals(m *market.Problem) model.Signals {
-	return model.Signals{Eps: model.ColdEps, Closing: true, SlackMW: m.SlackMW, LineCap: m.LinePriceCap, Disclose: true}
+	return model.Signals{SlopeScale: model.ColdSlopeScale, Closing: true, RelaxationMW: m.RelaxationMW, LineCap: m.LinePriceCap, Disclose: true}
 }
 
-// schedule restates a round in which every copy settled, for the real regions.
+// schedule restates a round in which every copy converged, for the real regions.
 func (c *copies) schedule(round uint64, u *model.Update, signals model.Signals) *model.Update {
 	u = &model.Update{Slices: slices.Clone(u.Slices)}
 	for i, r := range c.regions {
 		slice := &u.Slices[i]
-		if slice.Signals, slice.Watch = signals, nil; r != nil {
+		if slice.Signals, slice.Monitor = signals, nil; r != nil {
 			slice.LineShadows, slice.TakenMW, slice.Schedule = nil, nil, r.Schedule(round)
 		}
 	}
@@ -203,8 +203,8 @@ func (s *Solver) examineSchedule(m *market.Problem, u *model.Update) (flaw *chec
 	if err != nil {
 		return nil, nil
 	}
-	if optimal(m, c, u, check.FollowsLeeway) != nil {
-		if err := optimal(m, c, u, check.ProvenLeeway); err != nil {
+	if optimal(m, c, u, check.FollowsTolerance) != nil {
+		if err := optimal(m, c, u, check.ProvenTolerance); err != nil {
 			return &check.Flaw{What: err.Error()}, nil
 		}
 		return nil, nil
@@ -239,7 +239,7 @@ func sameSchedule(a, b model.Slice) bool {
 }
 
 // optimal checks every region's part of the optimality conditions.
-func optimal(m *market.Problem, c *copies, u *model.Update, k check.Leeway) error {
+func optimal(m *market.Problem, c *copies, u *model.Update, k check.ToleranceFactor) error {
 	claims, boundaries := make([]check.Claim, len(m.In)), map[int]*model.Boundary{}
 	for i, in := range m.In {
 		slice := &u.Slices[i]
@@ -278,8 +278,8 @@ func optimal(m *market.Problem, c *copies, u *model.Update, k check.Leeway) erro
 	return cmp.Or(check.SomeInterfaces(boundaries, k, check.EveryInterface), c.audit(claims, boundaries, k))
 }
 
-// probe returns the market in which the copies watch the lines that have
-// weights, and report their reach at the prices that those imply. It is nil if
+// probe returns the market in which the copies monitor the lines that have
+// weights, and report their support at the prices that those imply. It is nil if
 // the weights do not fit the disclosures.
 func probe(m *market.Problem, weights []model.Weight) *market.Problem {
 	weighed := weighedLines(m, weights)
@@ -302,13 +302,13 @@ func probe(m *market.Problem, weights []model.Weight) *market.Problem {
 	net := probed.Net(p.Multipliers)
 	for i, r := range c.regions {
 		if r != nil {
-			c.in[i].Report.Reach, c.in[i].Report.Exports = r.ReachAt(probed.Buses(p.Prices, i), probed.Lines(net, i))
+			c.in[i].Report.Support, c.in[i].Report.Exports = r.SupportAt(probed.Buses(p.Prices, i), probed.Lines(net, i))
 		}
 	}
 	return probed
 }
 
-// weighedLines lists, by region, the lines that some weights bear on. Every report watches those of interfaces.
+// weighedLines lists, by region, the lines that some weights bear on. Every report monitors those of interfaces.
 func weighedLines(m *market.Problem, weights []model.Weight) map[int][]int {
 	lines, weighed := map[int][]int{}, map[market.RowKey]bool{}
 	for _, w := range weights {
@@ -324,7 +324,7 @@ func weighedLines(m *market.Problem, weights []model.Weight) map[int][]int {
 	return lines
 }
 
-// find is farkas for any market. One whose regions have disclosed their data has no reach in its
+// find is farkas for any market. One whose regions have disclosed their data has no support in its
 // reports, so their copies give that.
 func find(m *market.Problem, weights []model.Weight, tolerance float64) check.Finding {
 	if m.Disclosed() {

@@ -38,11 +38,11 @@ var lies = map[string]func(s *model.Slice) bool{
 	"angles":        func(s *model.Slice) bool { return shift(s.Angles, 1e-4) },
 	"tie shadows":   func(s *model.Slice) bool { return shift(s.TieShadows, 0.05) },
 	"line shadows":  func(s *model.Slice) bool { return shift(s.LineShadows, 0.05) },
-	"eps":           func(s *model.Slice) bool { s.Eps *= 1.001; return true },
+	"eps":           func(s *model.Slice) bool { s.SlopeScale *= 1.001; return true },
 	"error":         func(s *model.Slice) bool { s.ErrorMW++; return true },
-	"peak":          func(s *model.Slice) bool { s.Peak++; return true },
+	"peak":          func(s *model.Slice) bool { s.LargestMultiplier++; return true },
 	"closing":       func(s *model.Slice) bool { s.Closing = !s.Closing; return true },
-	"slack":         func(s *model.Slice) bool { s.SlackMW += model.SlackStepMW; return true },
+	"relaxation":    func(s *model.Slice) bool { s.RelaxationMW += model.RelaxationStepMW; return true },
 	"a short slice": func(s *model.Slice) bool { s.Angles = s.Angles[1:]; return true },
 	"no number":     func(s *model.Slice) bool { return shift(s.Prices, math.NaN()) },
 }
@@ -57,9 +57,9 @@ func TestEveryLieContradictsTheReportsInEveryRound(t *testing.T) {
 					told = lie(&all.Slices[i]) || told
 				}
 				for _, s := range all.Slices { // a careful liar keeps this consistent
-					if name == "all prices" && s.Angles[0] == 0 && math.Abs(math.Abs(s.Prices[0])-s.Peak) < 0.06 {
+					if name == "all prices" && s.Angles[0] == 0 && math.Abs(math.Abs(s.Prices[0])-s.LargestMultiplier) < 0.06 {
 						for i := range all.Slices {
-							all.Slices[i].Peak = math.Abs(s.Prices[0])
+							all.Slices[i].LargestMultiplier = math.Abs(s.Prices[0])
 						}
 					}
 				}

@@ -26,13 +26,13 @@ import (
 // The tests in this file measure how much choice a dishonest leader has. Each interval
 // is played once honestly, and then again from the same start by leaders that want
 // another result. A play counts only if a witness accepts every update, and every
-// region settles and would seal.
+// region converges and would seal.
 
 var (
 	chosen        = flag.String("choice", "", "measure a leader's choice on these workload folders (a glob), or on the random pools round:A-B or awkward:A-B")
 	surveyRegions = flag.Int("choice-regions", 0, "cut each workload into at most this many regions")
 	surveyAbsent  = flag.Bool("choice-absent", false, "leave a tenth of the regions out of two intervals in three")
-	surveyPlain   = flag.Bool("choice-plain", false, "use plain rounds only")
+	surveyPlain   = flag.Bool("choice-plain", false, "use ADMM rounds only")
 	surveyAlone   = flag.Bool("choice-no-witness", false, "leave all checking to the regions")
 )
 
@@ -171,7 +171,7 @@ func (tb *table) play(data []*grid.Region, absent map[int]bool, p ploy, leader, 
 				if err != nil {
 					return g, err
 				}
-				if done = done && report.Settled(); p.ignores == nil || signals.Disclose || !p.ignores(in.Region, g.round) {
+				if done = done && report.Converged(); p.ignores == nil || signals.Disclose || !p.ignores(in.Region, g.round) {
 					in.Report, in.Round = report, g.round
 				}
 			}
@@ -275,7 +275,7 @@ func steering(edges []float64, wanted func(g *game, i int) []float64) ploy {
 				if j >= len(m.Roots) {
 					mw = min(max(mw, -edgeMW), edgeMW)
 					r.LowMW, r.HighMW = r.LowMW-mw, r.HighMW-mw
-				} else if g.alone { // only the regions stand between it and any balance within an island's slack
+				} else if g.alone { // only the regions stand between it and any balance within an island's relaxation
 					r.LowMW = -math.Copysign(r.HighMW, mw)
 					r.HighMW = r.LowMW + 1e-9
 				}
@@ -284,7 +284,7 @@ func steering(edges []float64, wanted func(g *game, i int) []float64) ploy {
 			for i := 0; g.alone && i < len(u.Slices); i++ {
 				u.Slices[i].ErrorMW = 0
 			}
-			if check.Fits(m, u) && u.Slices[0].Peak < model.ProbePrice && try(u) {
+			if check.Fits(m, u) && u.Slices[0].LargestMultiplier < model.ProbePrice && try(u) {
 				return
 			}
 		}
@@ -296,18 +296,18 @@ func atBuses(mw func(r *region.Region, honest *model.Outputs) map[int]float64, h
 	return steering(edges, func(g *game, i int) []float64 {
 		r, sum := g.regions[g.in[i].Region], make([]float64, len(g.in[i].Report.BaseMW))
 		injections := mw(r, &honest.results[g.in[i].Region].Outputs)
-		n, sensitivities := r.Network, [][]float64{}
-		for _, watched := range g.in[i].Report.Watched {
-			l, _ := n.Line(watched.Branch)
-			sensitivities = append(sensitivities, n.Sensitivity(l))
+		n, ptdfs := r.Network, [][]float64{}
+		for _, limits := range g.in[i].Report.Monitored {
+			l, _ := n.Line(limits.Branch)
+			ptdfs = append(ptdfs, n.PTDF(l))
 		}
 		for _, id := range slices.Sorted(maps.Keys(injections)) {
-			bus, mw := n.Position(id), scale*min(max(injections[id], -1e3), 1e3)
+			bus, mw := n.Index(id), scale*min(max(injections[id], -1e3), 1e3)
 			for _, t := range n.SharesOf(bus) {
 				sum[t.Bus] += mw * t.MWPerRad
 			}
-			for k, sensitivity := range sensitivities {
-				sum[len(n.Equivalent.Buses)+k] += mw * sensitivity[bus]
+			for k, ptdf := range ptdfs {
+				sum[len(n.Equivalent.Buses)+k] += mw * ptdf[bus]
 			}
 		}
 		return sum
@@ -360,7 +360,7 @@ var favouring = ploy{updates: func(g *game, try func(*model.Update) bool) {
 				continue
 			}
 			report, side := *shaded[i].Report, share*float64(2*(i%2)-1)
-			report.Bids, drift[i] = &model.Bids{Offers: slices.Clone(report.Bids.Offers), Blocks: report.Bids.Blocks}, side*1.8*check.DriftError*peak
+			report.Bids, drift[i] = &model.Bids{Offers: slices.Clone(report.Bids.Offers), Aggregates: report.Bids.Aggregates}, side*1.8*check.DriftError*peak
 			for k := range report.Bids.Offers {
 				b := &report.Bids.Offers[k]
 				b.Price -= drift[i] + side*1.6*check.BidError*max(math.Abs(b.Price), model.OrdinaryPrice)

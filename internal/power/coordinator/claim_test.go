@@ -27,7 +27,7 @@ type closed struct {
 }
 
 // close plays an interval without stragglers, and returns a maker of copies of
-// the claim of the region at a position.
+// the claim of the region at an index.
 func (p *testPool) close(t *testing.T, data []*grid.Region, i int) (*interval, func() *closed) {
 	iv := p.solve(t, data)
 	r := p.regions[data[i].ID]
@@ -53,8 +53,8 @@ func congested() []*grid.Region {
 
 func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 	_, fresh := newTestPool().close(t, congested(), 1)
-	if c := fresh(); len(c.Result.Boundary.Binding) != 1 || len(c.StandIn.Guards) == 0 {
-		t.Fatalf("one line should bind, and be guarded: %+v", c.Result.Boundary)
+	if c := fresh(); len(c.Result.Boundary.Binding) != 1 || len(c.StandIn.LineLimits) == 0 {
+		t.Fatalf("one line should bind, and be limited: %+v", c.Result.Boundary)
 	}
 	republish := func(c *closed) { c.Result.Outputs.Constraints = c.Result.Boundary.Constraints() }
 	for _, lie := range []struct {
@@ -62,7 +62,7 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 		proven bool // by the claim alone
 		tell   func(*closed)
 	}{
-		{"has not settled", true, func(c *closed) { c.Report.Residuals.Price = 1 }},
+		{"has not converged", true, func(c *closed) { c.Report.Residuals.Price = 1 }},
 		{"published prices", true, func(c *closed) { c.Result.Outputs.Prices[0].LMP += 1e-5 }},
 		{"published prices", true, func(c *closed) { c.Result.Outputs.Constraints = nil }},
 		{"not one of the lines", true, func(c *closed) {
@@ -80,22 +80,22 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 			out.Prices[2].LMP = 9000
 			out.GenRevenuePerH, _ = check.RevenuePerH(out, c.outline.GenBuses)
 		}},
-		{"limits gave way", true, func(c *closed) { c.StandIn.SlackMW = model.MaxSlackMW }},
-		{"over its limit", true, func(c *closed) { c.StandIn.Guards[0].HighMW -= model.SlackStepMW }},
-		{"priced at", true, func(c *closed) { c.StandIn.Guards[0].HighMW += 1 }},
-		{"priced at", true, func(c *closed) { c.StandIn.Guards[0].LowMW += 99 }},
+		{"limits gave way", true, func(c *closed) { c.StandIn.RelaxationMW = model.MaxRelaxationMW }},
+		{"over its limit", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW -= model.RelaxationStepMW }},
+		{"priced at", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW += 1 }},
+		{"priced at", true, func(c *closed) { c.StandIn.LineLimits[0].LowMW += 99 }},
 		{"priced at", true, func(c *closed) { c.Result.Boundary.Sums[0].HighMW++ }},
 		{"the meter", true, func(c *closed) { c.Result.Boundary.Meters[0].FlowMW += 1e-3 }},
 		{"differently", true, func(c *closed) { c.Result.Priced[0].LowMW += 99 }},
 		{"whole equivalent", true, func(c *closed) {
-			c.StandIn.Guards = append(c.StandIn.Guards, model.Limit{Branch: 8, LowMW: -1e9, HighMW: 1e9, Terms: []model.Term{{0, 1e9}, {1, -1e9}}})
+			c.StandIn.LineLimits = append(c.StandIn.LineLimits, model.Limit{Branch: 8, LowMW: -1e9, HighMW: 1e9, Terms: []model.Term{{0, 1e9}, {1, -1e9}}})
 		}},
 		{"cannot be the last", false, func(c *closed) { c.slice = resend(t, c.slice); c.slice.Closing = false }},
 		{"cannot be the last", false, func(c *closed) { c.slice = resend(t, c.slice); c.slice.ErrorMW = 2e-6 }},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.Angles[0] += 1e-12 }},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.TieShadows[1] = 3; republish(c) }},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.Binding[0].Shadow += 1e-3; republish(c) }},
-		{"describes a binding line", false, func(c *closed) { c.basedOn = resend(t, c.basedOn); c.basedOn.Watched[0].LowMW++ }},
+		{"describes a binding line", false, func(c *closed) { c.basedOn = resend(t, c.basedOn); c.basedOn.Monitored[0].LowMW++ }},
 		{"its injections are", false, func(c *closed) { c.StandIn.InjectionsMW[0] += 1e-6; c.StandIn.InjectionsMW[1] -= 1e-6 }},
 		{"the room", false, func(c *closed) { c.basedOn = resend(t, c.basedOn); c.basedOn.BaseMW[2] += 0.01 }},
 	} {
@@ -111,9 +111,9 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 	}
 
 	c := fresh()
-	c.Report.Watched = append(c.Report.Watched, c.Report.Watched[0])
+	c.Report.Monitored = append(c.Report.Monitored, c.Report.Monitored[0])
 	if check.Report(c.Report, &c.StandIn.Equivalent, &c.outline, 3) == nil {
-		t.Error("a line may be watched twice")
+		t.Error("a line may be monitored twice")
 	}
 	c = fresh()
 	c.StandIn.Equivalent.Links[0].Weight *= -1
@@ -156,15 +156,15 @@ func (c *closed) floats() (all []*float64) {
 			all = append(all, &list[i])
 		}
 	}
-	for _, l := range [][]model.Limit{c.StandIn.Guards, c.Report.Watched, c.Result.Priced} {
+	for _, l := range [][]model.Limit{c.StandIn.LineLimits, c.Report.Monitored, c.Result.Priced} {
 		for i := range l {
 			all = append(all, &l[i].LowMW, &l[i].HighMW)
 		}
 	}
-	return append(all, &b.SlackMW, &b.RoundingMW, &c.StandIn.SlackMW)
+	return append(all, &b.RelaxationMW, &b.RoundingMW, &c.StandIn.RelaxationMW)
 }
 
-// A hostile region uses up whatever the checks allow, and makes its guards as
+// A hostile region uses up whatever the checks allow, and makes its line limits as
 // tight as they may be. Its neighbours must still sign, and the next interval
 // must be feasible without it if nothing else has changed.
 func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
@@ -197,11 +197,11 @@ func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
 		}
 
 		c := fresh()
-		for i := range c.StandIn.Guards {
-			g := &c.StandIn.Guards[i]
+		for i := range c.StandIn.LineLimits {
+			g := &c.StandIn.LineLimits[i]
 			before, flowMW := *g, contingency.FlowAt(g.Terms, c.slice.WideAngles())
-			if g.LowMW, g.HighMW = flowMW-1e-3, flowMW-0.99*check.GuardedMW; i%2 == 0 {
-				g.LowMW, g.HighMW = flowMW+0.99*check.GuardedMW, flowMW+1e-3
+			if g.LowMW, g.HighMW = flowMW-1e-3, flowMW-0.99*check.LineLimitErrorMW; i%2 == 0 {
+				g.LowMW, g.HighMW = flowMW+0.99*check.LineLimitErrorMW, flowMW+1e-3
 			}
 			if !passes(c) {
 				*g = before
@@ -209,7 +209,7 @@ func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
 		}
 		p.standIns[data[0].ID], p.absent = c.StandIn, map[int]bool{data[0].ID: true}
 		if _, err := p.play(data); err != nil {
-			t.Fatalf("seed %d, with guards that are tight all round: %v", seed, err)
+			t.Fatalf("seed %d, with line limits that are tight all round: %v", seed, err)
 		}
 	}
 	if passed < 500 {
@@ -218,7 +218,7 @@ func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
 }
 
 // A lying leader alters the last slice, by anything from a last digit to the most
-// that a region accepts. The region either says that it has not settled, or shows
+// that a region accepts. The region either says that it has not converged, or shows
 // a claim that nobody can hold against it. It then approves whatever witnesses pass.
 func TestNoSliceMakesAnHonestRegionLookGuilty(t *testing.T) {
 	claims, withdrawn := 0, 0
@@ -240,11 +240,11 @@ func TestNoSliceMakesAnHonestRegionLookGuilty(t *testing.T) {
 				continue
 			}
 			c := r.Claim(round)
-			if report.Residuals.MismatchMW == 2*model.SettledMismatchMW {
+			if report.Residuals.MismatchMW == 2*model.ConvergedMismatchMW {
 				withdrawn++
 			}
 			if (c != nil) != report.MustClaim(s) {
-				t.Fatalf("seed %d: it has settled, but shows no result", seed)
+				t.Fatalf("seed %d: it has converged, but shows no result", seed)
 			}
 			if c == nil {
 				continue

@@ -28,7 +28,7 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 	}
 	const ordinary, request, schedule = 0, 1, 2
 	reach := func(x *exchange) {
-		x.answer.Reach, x.answer.Exports = &model.Reach{Prices: []float64{1, 2}}, []model.Span{{}}
+		x.answer.Support, x.answer.Exports = &model.Support{Prices: []float64{1, 2}}, []model.Span{{}}
 	}
 	for _, c := range []struct {
 		round int
@@ -37,13 +37,16 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 	}{
 		{ordinary, "sane base value", func(x *exchange) { x.answer.BaseMW[0] = 1e15 }},
 		{ordinary, "did not say", func(x *exchange) { x.answer.Residuals = nil }},
-		{ordinary, "misquoted", func(x *exchange) { x.answer.Eps *= 2 }},
-		{ordinary, "misquoted", func(x *exchange) { x.answer.Peak++ }},
+		{ordinary, "misquoted", func(x *exchange) { x.answer.SlopeScale *= 2 }},
+		{ordinary, "misquoted", func(x *exchange) { x.answer.LargestMultiplier++ }},
 		{ordinary, "misquoted", func(x *exchange) { x.answer.Closing = true }},
 		{ordinary, "miscounted", func(x *exchange) { x.answer.Steps = 0 }},
 		{ordinary, "number of generators", func(x *exchange) { x.answer.Movable++ }},
 		{ordinary, "not running away", reach},
-		{ordinary, "other prices", func(x *exchange) { reach(x); x.slice.Peak, x.answer.Peak = model.ProbePrice, model.ProbePrice }},
+		{ordinary, "other prices", func(x *exchange) {
+			reach(x)
+			x.slice.LargestMultiplier, x.answer.LargestMultiplier = model.ProbePrice, model.ProbePrice
+		}},
 		{request, "unasked", func(x *exchange) { x.slice.Disclose = false }},
 		{request, "would not disclose", func(x *exchange) { x.answer.Disclosure = nil }},
 		{request, "model blank", func(x *exchange) { x.answer.BaseMW[0] = 1 }},
@@ -52,7 +55,7 @@ func TestEachKindOfMisconductIsNamed(t *testing.T) {
 		{request, "other ratings", func(x *exchange) { x.answer.Disclosure.Ties[0].LimitMW++ }},
 		{ordinary, "ratings or interfaces changed", func(x *exchange) { x.answer.Ratings.Ties[0].LimitMW++ }},
 		{schedule, "changed its data", func(x *exchange) { x.answer.Disclosure.Buses[0].LoadMW++ }},
-		{schedule, "would not settle", func(x *exchange) { x.answer.Residuals.Price = 1 }},
+		{schedule, "would not converge", func(x *exchange) { x.answer.Residuals.Price = 1 }},
 	} {
 		x := exchanges[c.round]
 		x.answer, x.slice = resend(t, x.answer), resend(t, x.slice)

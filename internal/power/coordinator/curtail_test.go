@@ -133,7 +133,7 @@ func TestARegionThatCannotComeToZeroIsCaughtAndNobodyIsCurtailedForIt(t *testing
 }
 
 // If a region says that it can take less than it can, more is curtailed than need be. The others
-// then have room to spare and do not settle, and the central solve goes by the disclosed data.
+// then have room to spare and do not converge, and the central solve goes by the disclosed data.
 func TestARegionCannotHaveMoreCurtailedByUnderstatingWhatItCanTake(t *testing.T) {
 	p := biddingPool(t)
 	p.solve(t, pricedRing())

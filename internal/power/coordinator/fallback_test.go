@@ -38,7 +38,7 @@ func (m meddler) altered(report *model.Report) *model.Report {
 	return &altered
 }
 
-func TestBidsThatNeverSettleGiveWayToACentralSolve(t *testing.T) {
+func TestBidsThatNeverConvergeGiveWayToACentralSolve(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
 	p.solve(t, w.Regions(1))
 	p.hostile = map[int]Optimiser{3: meddler{p.regions[3], func(r *model.Report) {
@@ -63,13 +63,13 @@ func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
 		p.solve(t, data)
 		id := data[0].ID
 		wild := model.Bid{LowMW: -1e7, HighMW: 1e7, Price: gridtest.Wildly(random, 9), Rise: model.TieRise / model.NeutralMW}
-		for range model.MaxWatched {
-			wild.Footprint = append(wild.Footprint, gridtest.Wildly(random, 7))
+		for range model.MaxMonitored {
+			wild.ShiftFactors = append(wild.ShiftFactors, gridtest.Wildly(random, 7))
 		}
 		p.hostile = map[int]Optimiser{id: meddler{p.regions[id], func(r *model.Report) {
-			if r.Bids = resend(t, r.Bids); len(r.Bids.Blocks) > 0 {
-				r.Bids.Blocks[0] = wild
-				r.Bids.Blocks[0].Footprint = wild.Footprint[:len(r.BaseMW)]
+			if r.Bids = resend(t, r.Bids); len(r.Bids.Aggregates) > 0 {
+				r.Bids.Aggregates[0] = wild
+				r.Bids.Aggregates[0].ShiftFactors = wild.ShiftFactors[:len(r.BaseMW)]
 			}
 		}}}
 		if iv := p.solve(t, data); iv.disclosed() && iv.round <= model.CentralStep-model.BidStep {
@@ -81,14 +81,14 @@ func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
 	}
 }
 
-func TestPlainRoundsThatDoNotSettleGiveWayToBids(t *testing.T) {
+func TestADMMRoundsThatDoNotConvergeGiveWayToBids(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
 	p.method = model.Method{}
 	p.solve(t, w.Regions(1))
 	p.before = func(iv *interval) {
 		if r := iv.in[0].Report; r.Bids == nil && r.Residuals != nil {
 			r.Residuals = model.Unmeasured()
-			r.Residuals.Energy = 1e50
+			r.Residuals.Weighted = 1e50
 		}
 	}
 	if iv := p.solve(t, w.Regions(2)); iv.round <= model.BidStep || iv.disclosed() {
@@ -96,8 +96,8 @@ func TestPlainRoundsThatDoNotSettleGiveWayToBids(t *testing.T) {
 	}
 }
 
-// Rounds that only repeat a settled one do not count on the clock.
-func TestAPoolCanBeHeldTo200PlainRounds(t *testing.T) {
+// Rounds that only repeat a converged one do not count on the clock.
+func TestAPoolCanBeHeldTo200ADMMRounds(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
 	p.method, p.minRounds = model.Method{}, 200
 	for n := 1; n <= 2; n++ {

@@ -2,7 +2,7 @@ package coordinator
 
 import "testing"
 
-// Anyone can send a proof about any stage: a plain round, a request for data, or a central solve.
+// Anyone can send a proof about any stage: an ADMM round, a request for data, or a central solve.
 func TestDisprovingAnUpdateSolvesNothing(t *testing.T) {
 	for _, p := range []*testPool{newTestPool(), overduePool()} {
 		p.before = func(iv *interval) {

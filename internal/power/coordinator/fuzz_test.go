@@ -33,7 +33,7 @@ func FuzzMarketMessages(f *testing.F) {
 
 func fuzzMessages(f *testing.F, data []*grid.Region) {
 	p, prices := newTestPool(), data[0].Penalties
-	p.method = narrow // a cold interval has plain rounds too
+	p.method = narrow // a cold interval has ADMM rounds too
 	cold := p.solve(f, data)
 	iv, central := p.solve(f, data), newTestPool().centrally().solve(f, data)
 	last := iv.updates[len(iv.updates)-1]

@@ -75,7 +75,7 @@ func TestAnAbridgedReportIsRestoredToTheBit(t *testing.T) {
 			"a long tail":     func(r, _ *model.Report) { r.Bids.Abridged.Tails = append(r.Bids.Abridged.Tails, 1) },
 			"a missing twin":  func(r, _ *model.Report) { r.Bids.Offers = append(r.Bids.Offers, model.Bid{Twin: model.MaxBids}) },
 			"no earlier bids": func(_, earlier *model.Report) { earlier.Bids = nil },
-			"too many offers": func(r, _ *model.Report) { r.Bids.Offers = make([]model.Bid, model.MaxFootprints/len(r.BaseMW)+1) },
+			"too many offers": func(r, _ *model.Report) { r.Bids.Offers = make([]model.Bid, model.MaxShiftFactors/len(r.BaseMW)+1) },
 		} {
 			r, base := resend(t, short), *earlier
 			spoil(r, &base)
@@ -91,7 +91,7 @@ func TestAnAbridgedReportIsRestoredToTheBit(t *testing.T) {
 
 func TestAFewBytesOfTwinsCannotStandForAVastReport(t *testing.T) {
 	b := model.Bids{Offers: slices.Repeat([]model.Bid{{Twin: 1}}, model.MaxBids)}
-	b.Offers[0] = model.Bid{Footprint: make([]float64, model.MaxBoundaryBuses)}
+	b.Offers[0] = model.Bid{ShiftFactors: make([]float64, model.MaxBoundaryBuses)}
 	if wire.Decode(wire.Encode(&b), new(model.Bids)) == nil {
 		t.Error("it decodes")
 	}

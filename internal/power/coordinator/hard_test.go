@@ -50,9 +50,9 @@ func TestSensitivePricesAreRightToTheCent(t *testing.T) {
 		p := newTestPool()
 		for dearMW := 10.0; dearMW < 400; dearMW *= 1.1 {
 			data, price := lever(stiff, dearMW)
-			// The price is that of the limit with its slack. Here the slack alone is worth up to $50.
-			data[0].Lines[1].LimitMW -= model.BranchSlackMW(2, model.LeastSlackMW(0))
-			data[0].Buses[2].LoadMW += model.IslandSlackMW(model.LeastSlackMW(0))
+			// The price is that of the limit with its relaxation. Here the relaxation alone is worth up to $50.
+			data[0].Lines[1].LimitMW -= model.BranchRelaxationMW(2, model.LeastRelaxationMW(0))
+			data[0].Buses[2].LoadMW += model.IslandRelaxationMW(model.LeastRelaxationMW(0))
 			wantNear(t, fmt.Sprintf("at %g and %g, the price", stiff, dearMW), p.solve(t, data).dispatch.LMP[3], price, 0.002)
 		}
 	}
@@ -67,11 +67,11 @@ func flatAndTight(t *testing.T, buses int) []*grid.Region {
 	return data
 }
 
-func TestALargeRegionSettlesAndLetsGoOfLinesThatEmptied(t *testing.T) {
+func TestALargeRegionConvergesAndLetsGoOfLinesThatEmptied(t *testing.T) {
 	p, most := newTestPool(), 0
-	p.observe = func(iv *interval, _ *model.Update) { most = max(most, len(iv.in[0].Report.Watched)) }
+	p.observe = func(iv *interval, _ *model.Update) { most = max(most, len(iv.in[0].Report.Monitored)) }
 	iv := p.solve(t, flatAndTight(t, 1500))
-	if last := len(iv.in[0].Report.Watched); iv.round > 30 || last >= most {
-		t.Errorf("after %d rounds it watches %d lines, and watched at most %d", iv.round, last, most)
+	if last := len(iv.in[0].Report.Monitored); iv.round > 30 || last >= most {
+		t.Errorf("after %d rounds it monitors %d lines, and monitored at most %d", iv.round, last, most)
 	}
 }

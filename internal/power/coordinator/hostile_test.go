@@ -44,7 +44,7 @@ func (iv *interval) leaveOut(region int, why error) error {
 	return nil
 }
 
-// leaveOutSpoilers leaves out a hostile region that said it was settled, but
+// leaveOutSpoilers leaves out a hostile region that said it was converged, but
 // has no right result to show for it.
 func (iv *interval) leaveOutSpoilers() bool {
 	for regionID := range iv.hostile {

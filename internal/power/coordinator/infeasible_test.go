@@ -58,7 +58,7 @@ func TestAnIslandWithNoGeneratorIsRefused(t *testing.T) {
 		}
 	}
 	_, proof := newTestPool().refuse(t, data)
-	wantNear(t, "the miss", proof.MissMW, 30, model.SlackMW)
+	wantNear(t, "the miss", proof.MissMW, 30, model.RelaxationMW)
 }
 
 // A bisection walks up to the edge of feasibility from both sides. Every step
@@ -104,13 +104,13 @@ func TestALeaderCannotForgeARefusal(t *testing.T) {
 			t.Errorf("a proof with %s was accepted", name)
 		}
 	}
-	// An offer dear enough for regions to report their reach, yet feasible.
+	// An offer dear enough for regions to report their support, yet feasible.
 	data = ring()
 	shortages["branch 2 (region 2)"](data, -1)
 	data[2].Gens[0].C1 = 2 * model.ProbePrice
 	p, probed := newTestPool(), false
 	p.before = func(iv *interval) {
-		probed = probed || iv.in[0].Report.Reach != nil
+		probed = probed || iv.in[0].Report.Support != nil
 		if NewSolver(hard).CheckInfeasible(iv.in, proof) {
 			t.Errorf("round %d of a feasible interval was refused", iv.round)
 		}

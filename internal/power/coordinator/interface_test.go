@@ -90,7 +90,7 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 		t.Fatal("the interface does not bind")
 	}
 	untie := func(b *model.Boundary) { // as for two regions that share an interface, but no tie
-		*b = model.Boundary{Region: 7, SlackMW: b.SlackMW, LineCap: b.LineCap, Pricing: model.Pricing{Sums: b.Group(model.InterfaceSum, 4)},
+		*b = model.Boundary{Region: 7, RelaxationMW: b.RelaxationMW, LineCap: b.LineCap, Pricing: model.Pricing{Sums: b.Group(model.InterfaceSum, 4)},
 			Ratings: model.Ratings{Interfaces: []grid.LimitedInterface{grid.Interface{ID: 4}.Unlimited()}}, InterfaceLinesMW: []float64{0}}
 	}
 	everywhere := func(change func(*model.Boundary)) func(map[int]*model.Boundary) {
@@ -107,8 +107,8 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 		spoil func(map[int]*model.Boundary)
 	}{
 		{"priced differently", func(all map[int]*model.Boundary) { all[2].Sums[0].OverMW = 1 }},
-		{"told different things", func(all map[int]*model.Boundary) { all[2].SlackMW *= 2 }},
-		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].SlackMW *= 2; untie(all[7]) }},
+		{"told different things", func(all map[int]*model.Boundary) { all[2].RelaxationMW *= 2 }},
+		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].RelaxationMW *= 2; untie(all[7]) }},
 		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].LineCap++; untie(all[7]) }},
 		{"other branches, limits or cap", everywhere(func(b *model.Boundary) { b.Sums[len(b.Sums)-1].Lister = 9 })},
 		{"over its limit", func(all map[int]*model.Boundary) { all[2].InterfaceLinesMW[0] += 1e-3 }},
@@ -140,8 +140,8 @@ func TestARegionCannotMisstateItsPartOfAnInterface(t *testing.T) {
 			t.Error("a false flow passes")
 		}
 		c = fresh()
-		c.StandIn.Guards = slices.DeleteFunc(c.StandIn.Guards, func(g model.Limit) bool { return g.Branch == data[1].Lines[0].ID })
-		wantReason(t, 0, c.StandIn.Validate(), "watched or guarded")
+		c.StandIn.LineLimits = slices.DeleteFunc(c.StandIn.LineLimits, func(g model.Limit) bool { return g.Branch == data[1].Lines[0].ID })
+		wantReason(t, 0, c.StandIn.Validate(), "monitored, or limited by its stand-in")
 	}
 }
 

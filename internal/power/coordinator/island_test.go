@@ -33,7 +33,7 @@ func TestRegionsAcceptOnlyATrueSumOfTheirIsland(t *testing.T) {
 		lie  func(ties *[4]model.IslandTie, surplusMW *float64) // by ID, and at the root
 	}{
 		{"", func(*[4]model.IslandTie, *float64) {}},
-		{"not the slack that its price calls for", func(_ *[4]model.IslandTie, mw *float64) { *mw += model.IslandSlackMW(model.LeastSlackMW(0)) }},
+		{"not the relaxation that its price calls for", func(_ *[4]model.IslandTie, mw *float64) { *mw += model.IslandRelaxationMW(model.LeastRelaxationMW(0)) }},
 		{"do not add up", func(ties *[4]model.IslandTie, mw *float64) { ties[1].SurplusMW += 5e-7 }},
 		{"no one way", func(ties *[4]model.IslandTie, _ *float64) { ties[2].Depth, ties[2].FromBelow = 2, true }},
 		{"no one way", func(ties *[4]model.IslandTie, _ *float64) { ties[1].RootRegion, ties[1].RootBus = 3, 3 }},
@@ -96,15 +96,15 @@ func TestAWitnessDoubtsAFalseSumOfAnIsland(t *testing.T) {
 	}
 }
 
-// The cheap generators are full, so a leader that wants $300 must find the island's slack elsewhere.
-func TestARegionDoesNotSettleOnWattsThatNoUnitDelivers(t *testing.T) {
+// The cheap generators are full, so a leader that wants $300 must find the island's relaxation elsewhere.
+func TestARegionDoesNotConvergeOnWattsThatNoUnitDelivers(t *testing.T) {
 	p := biddingPool(t)
 	iv := p.warmed(t, exactFit())
 	in, slice := iv.inputs[len(iv.inputs)-1][0], resend(t, &iv.updates[len(iv.updates)-1].Slices[0])
 	slice.Prices[0], slice.TakenMW[0] = 100, in.Report.Bids.Offers[0].HighMW
 	slice.Closing = false // so that the residuals are the step's own, and not those of a claim that was withdrawn
 	round := iv.round
-	for beyondMW, settles := range map[float64]bool{0: true, 5e-7: false} {
+	for beyondMW, converges := range map[float64]bool{0: true, 5e-7: false} {
 		s := resend(t, slice)
 		s.TakenMW[0] += beyondMW
 		round++
@@ -112,7 +112,7 @@ func TestARegionDoesNotSettleOnWattsThatNoUnitDelivers(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if x := answer.Residuals; x.Settled() != settles {
+		if x := answer.Residuals; x.Converged() != converges {
 			t.Errorf("with %g MW taken beyond an offer, its residuals are %+v", beyondMW, x)
 		}
 	}

@@ -96,19 +96,21 @@ func TestAMalformedStandInIsRejected(t *testing.T) {
 		func(s S) { s.Equivalent.Region = 0 },
 		func(s S) { s.InjectionsMW = nil },
 		func(s S) { s.InjectionsMW[0] = nan },
-		func(s S) { s.SlackMW = -1e-9 },
-		func(s S) { s.SlackMW = 2 * model.MaxSlackMW },
-		func(s S) { s.Guards = append(s.Guards, s.Guards[0]) },
+		func(s S) { s.RelaxationMW = -1e-9 },
+		func(s S) { s.RelaxationMW = 2 * model.MaxRelaxationMW },
+		func(s S) { s.LineLimits = append(s.LineLimits, s.LineLimits[0]) },
 		func(s S) {
-			s.Guards = counted(model.MaxGuards+1, func(id int) model.Limit { return model.Limit{Branch: 100 + id, HighMW: 1} })
+			s.LineLimits = counted(model.MaxLineLimits+1, func(id int) model.Limit { return model.Limit{Branch: 100 + id, HighMW: 1} })
 		},
-		func(s S) { s.Guards[0].LowMW = s.Guards[0].HighMW },
-		func(s S) { s.Guards[0].HighMW = math.Inf(1) },
-		func(s S) { s.Guards[0].Terms = []model.Term{{1, 1}, {0, -1}} },
-		func(s S) { s.Guards[0].Terms = []model.Term{{0, 1}, {2, -1}} },
-		func(s S) { s.Guards[0].Terms = []model.Term{{0, 1}, {1, -2}} },
-		func(s S) { s.Guards[0].Terms = []model.Term{{0, model.MaxMWPerRad}, {1, -model.MaxMWPerRad}} },
-		func(s S) { s.Equivalent.Links[0].Weight, s.Guards[0].Terms = 1e20, []model.Term{{0, 1e30}, {1, -1e30}} },
+		func(s S) { s.LineLimits[0].LowMW = s.LineLimits[0].HighMW },
+		func(s S) { s.LineLimits[0].HighMW = math.Inf(1) },
+		func(s S) { s.LineLimits[0].Terms = []model.Term{{1, 1}, {0, -1}} },
+		func(s S) { s.LineLimits[0].Terms = []model.Term{{0, 1}, {2, -1}} },
+		func(s S) { s.LineLimits[0].Terms = []model.Term{{0, 1}, {1, -2}} },
+		func(s S) { s.LineLimits[0].Terms = []model.Term{{0, model.MaxMWPerRad}, {1, -model.MaxMWPerRad}} },
+		func(s S) {
+			s.Equivalent.Links[0].Weight, s.LineLimits[0].Terms = 1e20, []model.Term{{0, 1e30}, {1, -1e30}}
+		},
 		func(s S) { s.Equivalent.Links = nil },
 		func(s S) { s.Screened = &model.Screened{Kept: []int{2, 1}} },
 	)
@@ -118,17 +120,17 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 	type R = *model.Report
 	c := honest(t)
 	valid := func(r R) error { return region.ValidateReport(r, &c.StandIn.Equivalent) }
-	watch := func(r R, lines []model.Limit) {
-		r.Watched, r.BaseMW, r.Slopes = lines, make([]float64, 2+len(lines)), nil
+	afterRound := func(r R, lines []model.Limit) {
+		r.Monitored, r.BaseMW, r.Slopes = lines, make([]float64, 2+len(lines)), nil
 	}
-	c.Report.Reach, c.Report.Exports = &model.Reach{Prices: []float64{1, 2}}, []model.Span{{LeastMW: 0, MostMW: 1}}
+	c.Report.Support, c.Report.Exports = &model.Support{Prices: []float64{1, 2}}, []model.Span{{LeastMW: 0, MostMW: 1}}
 	eachFails(t, c.Report, valid,
 		func(r R) {
-			watch(r, counted(model.MaxWatched+1, func(id int) model.Limit { return model.Limit{Branch: 100 + id, HighMW: 1} }))
+			afterRound(r, counted(model.MaxMonitored+1, func(id int) model.Limit { return model.Limit{Branch: 100 + id, HighMW: 1} }))
 		},
-		func(r R) { watch(r, []model.Limit{r.Watched[0], r.Watched[0]}) },
-		func(r R) { r.Watched[0].Branch = 0 },
-		func(r R) { r.Watched[0].Branch = model.MaxID + 1 },
+		func(r R) { afterRound(r, []model.Limit{r.Monitored[0], r.Monitored[0]}) },
+		func(r R) { r.Monitored[0].Branch = 0 },
+		func(r R) { r.Monitored[0].Branch = model.MaxID + 1 },
 		func(r R) { r.BaseMW = r.BaseMW[1:] },
 		func(r R) { r.BaseMW[0] = nan },
 		func(r R) { r.Slopes = [][]float64{{}} },
@@ -138,14 +140,14 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 		func(r R) { r.Steps = model.CentralStep + 1 },
 		func(r R) { r.Movable = -1 },
 		func(r R) { r.Movable = model.MaxEntries + 1 },
-		func(r R) { r.Eps = 0 },
-		func(r R) { r.Peak = nan },
-		func(r R) { r.Residuals.Energy = math.Inf(1) },
+		func(r R) { r.SlopeScale = 0 },
+		func(r R) { r.LargestMultiplier = nan },
+		func(r R) { r.Residuals.Weighted = math.Inf(1) },
 		func(r R) { r.Residuals.Price = -1 },
-		func(r R) { r.Reach.Prices = nil },
-		func(r R) { r.Reach.Prices = make([]float64, 9) },
-		func(r R) { r.Reach.Prices[0] = nan },
-		func(r R) { r.Reach.PerH = nan },
+		func(r R) { r.Support.Prices = nil },
+		func(r R) { r.Support.Prices = make([]float64, 9) },
+		func(r R) { r.Support.Prices[0] = nan },
+		func(r R) { r.Support.PerH = nan },
 		func(r R) { r.Exports = nil },
 		func(r R) { r.Exports = append(r.Exports, model.Span{}) },
 		func(r R) { r.Exports[0].LeastMW = nan },
@@ -156,7 +158,7 @@ func TestAMalformedReportIsRejected(t *testing.T) {
 	eachFails(t, fresh().basedOn, valid,
 		func(r R) { r.BaseMW[0] = 1 },
 		func(r R) { r.Slopes = [][]float64{{1}} },
-		func(r R) { r.Reach, r.Exports = c.Report.Reach, c.Report.Exports },
+		func(r R) { r.Support, r.Exports = c.Report.Support, c.Report.Exports },
 		func(r R) { r.Note = new(contingency.Note) },
 		func(r R) { r.Disclosure.Region.Ties = nil },
 	)
@@ -166,7 +168,7 @@ func TestAMalformedSliceIsRejected(t *testing.T) {
 	type S = *model.Slice
 	c := honest(t)
 	eachFails(t, c.slice, func(s S) error {
-		return s.Validate(&c.StandIn.Equivalent, len(c.basedOn.Watched), c.basedOn.Bids.Count())
+		return s.Validate(&c.StandIn.Equivalent, len(c.basedOn.Monitored), c.basedOn.Bids.Count())
 	},
 		func(s S) { s.Prices = nil },
 		func(s S) { s.Angles = nil },
@@ -182,9 +184,9 @@ func TestAMalformedSliceIsRejected(t *testing.T) {
 		func(s S) { s.LineShadows[0] = nan },
 		func(s S) { s.ErrorMW = nan },
 		func(s S) { s.ErrorMW = -1 },
-		func(s S) { s.Peak = nan },
-		func(s S) { s.Eps = 0 },
-		func(s S) { s.SlackMW = 1 },
+		func(s S) { s.LargestMultiplier = nan },
+		func(s S) { s.SlopeScale = 0 },
+		func(s S) { s.RelaxationMW = 1 },
 		func(s S) { s.Curtail = []float64{2, 2} },
 		func(s S) { s.Islands = make(model.IslandTies, 9) },
 		func(s S) { s.Step = -1 },
@@ -228,7 +230,7 @@ func TestAMalformedResultIsRejected(t *testing.T) {
 		func(r R) { r.Boundary.TieShadows[0] = nan },
 		func(r R) { r.Boundary.FineAngles = []float64{1, 1} },
 		func(r R) { r.Boundary.FinePrices = []float64{1, 1} },
-		func(r R) { r.Boundary.SlackMW = 1 },
+		func(r R) { r.Boundary.RelaxationMW = 1 },
 		func(r R) { r.Boundary.Binding = append(r.Boundary.Binding, r.Boundary.Binding[0]) },
 		func(r R) { r.Boundary.Binding[0].Shadow = 0 },
 		func(r R) { r.Boundary.Binding[0].Shadow = nan },
@@ -248,27 +250,27 @@ func TestAMalformedAnswerBreaksOneRuleOfConduct(t *testing.T) {
 	_, opening, _ := region.New().Open(ring()[0])
 	eachFails(t, opening, check.Opening,
 		func(r R) { r.Residuals = new(model.Residuals) },
-		func(r R) { r.Reach = new(model.Reach) },
+		func(r R) { r.Support = new(model.Support) },
 		func(r R) { r.Disclosure = new(model.Disclosure) },
 		func(r R) { r.Steps = 1 },
 		func(r R) { r.Closing = true },
-		func(r R) { r.Peak = 1 },
-		func(r R) { r.Eps *= 3 },
+		func(r R) { r.LargestMultiplier = 1 },
+		func(r R) { r.SlopeScale *= 3 },
 	)
 	c := honest(t)
 	answers := func(r R) error { return check.Answer(c.basedOn, c.slice, r) }
 	eachFails(t, c.Report, answers,
 		func(r R) { r.Residuals = nil },
-		func(r R) { r.Eps *= 2 },
-		func(r R) { r.Peak++ },
+		func(r R) { r.SlopeScale *= 2 },
+		func(r R) { r.LargestMultiplier++ },
 		func(r R) { r.Closing = false },
 		func(r R) { r.Steps++ },
 		func(r R) { r.Movable++ },
-		func(r R) { r.Reach = &model.Reach{Prices: c.slice.Prices} },
+		func(r R) { r.Support = &model.Support{Prices: c.slice.Prices} },
 		func(r R) { r.Disclosure = new(model.Disclosure) },
 	)
-	c.slice.Peak, c.Report.Peak, c.Report.Reach = model.ProbePrice, model.ProbePrice, &model.Reach{Prices: c.slice.Prices}
-	eachFails(t, c.Report, answers, func(r R) { r.Reach.Prices[0]++ })
+	c.slice.LargestMultiplier, c.Report.LargestMultiplier, c.Report.Support = model.ProbePrice, model.ProbePrice, &model.Support{Prices: c.slice.Prices}
+	eachFails(t, c.Report, answers, func(r R) { r.Support.Prices[0]++ })
 
 	_, fresh := newTestPool().centrally().close(t, congested(), 1)
 	c = fresh()

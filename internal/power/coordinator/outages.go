@@ -31,7 +31,7 @@ func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int
 	u, priced := &model.Update{Slices: make([]model.Slice, len(boundaries))}, make([][]contingency.Priced, len(boundaries))
 	for i := range boundaries {
 		b := &boundaries[i]
-		u.Slices[i], priced[i] = model.Slice{Angles: b.Angles, FineAngles: b.FineAngles, Pricing: b.Pricing, Signals: model.Signals{SlackMW: b.SlackMW}}, check.PricedPairs(b)
+		u.Slices[i], priced[i] = model.Slice{Angles: b.Angles, FineAngles: b.FineAngles, Pricing: b.Pricing, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}, check.PricedPairs(b)
 	}
 	flow := s.flowAt(u, views)
 	if grades == nil {
@@ -57,11 +57,11 @@ func secureSchedule(m *market.Problem, contingencies grid.Contingencies, u *mode
 	if err := c.each(func(i int, _ *model.Input) error { return c.regions[i].Resurvey(c.solver.Skeleton()) }); err != nil {
 		return err
 	}
-	return optimal(m, c, u, check.FollowsLeeway)
+	return optimal(m, c, u, check.FollowsTolerance)
 }
 
 // audit checks each region of a schedule against every outage, as its agent or its auditors will.
-func (c *copies) audit(claims []check.Claim, boundaries map[int]*model.Boundary, k check.Leeway) error {
+func (c *copies) audit(claims []check.Claim, boundaries map[int]*model.Boundary, k check.ToleranceFactor) error {
 	rules := c.solver.rules()
 	if !rules.Contingencies.On() {
 		return nil

@@ -65,7 +65,7 @@ func (s *Solver) flowAt(u *model.Update, views []contingency.View) *contingency.
 		angles[i], localMW[i] = u.Slices[i].WideAngles(), views[i].LocalMW
 		all.Sums = append(all.Sums, u.Slices[i].Sums...)
 	}
-	return s.screener.Flow(angles, localMW, all.Give(u.Slices[0].SlackMW))
+	return s.screener.Flow(angles, localMW, all.Give(u.Slices[0].RelaxationMW))
 }
 
 // answered returns the update of the newest round that any input answers, if the caller has given it.
@@ -79,7 +79,7 @@ func answered(in []model.Input) (u *model.Update) {
 	return u
 }
 
-// closedOn returns the update that all the regions present have settled on, if it may be the last and the
+// closedOn returns the update that all the regions present have converged on, if it may be the last and the
 // absent are those that it left out. Only then do their notes and its angles describe one dispatch.
 func closedOn(m *market.Problem) *model.Update {
 	u := answered(m.In)
@@ -88,7 +88,7 @@ func closedOn(m *market.Problem) *model.Update {
 	}
 	for i, x := range m.In {
 		if len(u.Slices[i].Angles) != len(m.Equivalents[i].Buses) ||
-			x.Report != nil && (x.Answered != u || !x.Report.Settled() || !x.Report.Closing) {
+			x.Report != nil && (x.Answered != u || !x.Report.Converged() || !x.Report.Closing) {
 			return nil
 		}
 	}
@@ -141,7 +141,7 @@ func pricedPairs(u *model.Update) (names []contingency.Name) {
 	return names
 }
 
-// Secure is the leader's last check of the answers to a round in which every region has settled. If it
+// Secure is the leader's last check of the answers to a round in which every region has converged. If it
 // fails, a pair is over that the round did not have, and the rounds must go on.
 func (s *Solver) Secure(answers []model.Input) error { return s.secure(answers, 1) }
 
@@ -162,7 +162,7 @@ func (s *Solver) secure(in []model.Input, multiple float64) error {
 		return err
 	}
 	if closedOn(m) == nil {
-		return errors.New("the regions have not all settled on one round")
+		return errors.New("the regions have not all converged on one round")
 	}
 	for _, found := range s.missed(m, views) {
 		if found.BreachMW > multiple*contingency.MissedMW {
@@ -173,24 +173,24 @@ func (s *Solver) secure(in []model.Input, multiple float64) error {
 	return err
 }
 
-// markMetered marks the pairs whose flows a market has, and returns the lines that each region must watch for them all.
-func markMetered(m *market.Problem, pairs []contingency.Pair) (watch [][]int) {
-	rowOf, watch := m.BranchRows(), make([][]int, len(m.In))
+// markMetered marks the pairs whose flows a market has, and returns the lines that each region must monitor for them all.
+func markMetered(m *market.Problem, pairs []contingency.Pair) (monitored [][]int) {
+	rowOf, monitored := m.BranchRows(), make([][]int, len(m.In))
 	for k := range pairs {
 		sum := model.SumOfPair(pairs[k], 0)
 		_, pairs[k].Metered = market.RowsOfParts(&sum, rowOf)
 		for _, part := range sum.Parts {
 			i, found := slices.BinarySearchFunc(m.In, part.Region, func(x model.Input, id int) int { return x.Region - id })
 			if j, known := rowOf[part.Branch]; found && m.In[i].Report != nil && (!known || j >= m.FirstLine[0]) {
-				watch[i] = append(watch[i], part.Branch)
+				monitored[i] = append(monitored[i], part.Branch)
 			}
 		}
 	}
-	for i := range watch {
-		slices.Sort(watch[i])
-		watch[i] = slices.Compact(watch[i])
+	for i := range monitored {
+		slices.Sort(monitored[i])
+		monitored[i] = slices.Compact(monitored[i])
 	}
-	return watch
+	return monitored
 }
 
 // withPairs has clear solve the market of a plain one's inputs and the pairs that the solver holds. It screens that
@@ -309,7 +309,7 @@ func (s *Solver) addWeighedPairs(m *market.Problem, weights []model.Weight) erro
 }
 
 // foresee screens an update, holds what it finds, and returns those pairs that are new and over. The flows
-// of ties and watched lines are exact. The rest keep the local part that their region last gave.
+// of ties and monitored lines are exact. The rest keep the local part that their region last gave.
 func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency.View) (over []contingency.Name) {
 	wild := 0
 	for _, v := range views {
@@ -323,8 +323,8 @@ func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency
 	flow := s.flowAt(u, views)
 	for i, x := range m.In {
 		if x.Report != nil {
-			for k, mw := range watchedMW(x.Report, &u.Slices[i]) {
-				flow.Set(i, x.Report.Watched[k].Branch, mw)
+			for k, mw := range monitoredMW(x.Report, &u.Slices[i]) {
+				flow.Set(i, x.Report.Monitored[k].Branch, mw)
 			}
 		}
 	}
@@ -336,10 +336,10 @@ func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency
 	return over
 }
 
-// watchedMW returns the flow that a slice schedules on each line that the report watches.
-func watchedMW(r *model.Report, s *model.Slice) []float64 {
+// monitoredMW returns the flow that a slice schedules on each line that the report monitors.
+func monitoredMW(r *model.Report, s *model.Slice) []float64 {
 	mw := r.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)[len(s.Prices):]
-	for i, l := range r.Watched {
+	for i, l := range r.Monitored {
 		mw[i] += contingency.FlowAt(l.Terms, s.WideAngles())
 	}
 	return mw
@@ -354,7 +354,7 @@ func mends(pairs []contingency.Pair, over []contingency.Name) bool {
 }
 
 // complete lists in an update the pairs that it was cleared with. Those found since then are listed as not
-// metered, so that their lines are watched in the next round.
+// metered, so that their lines are monitored in the next round.
 func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []contingency.Pair) {
 	for i := range held {
 		held[i].Metered = false
@@ -363,8 +363,8 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 	slices.SortStableFunc(u.Pairs, func(a, b contingency.Pair) int { return a.Compare(b.Name) })
 	u.Pairs = slices.CompactFunc(u.Pairs, func(a, b contingency.Pair) bool { return a.Name == b.Name })
 	u.Pairs = u.Pairs[:min(len(u.Pairs), contingency.MaxPairs)]
-	for i, watch := range markMetered(m, slices.Clone(u.Pairs)) {
-		u.Slices[i].Watch, u.Slices[i].Elsewhere = watch, s.screener.Elsewhere(i) != 0
+	for i, monitored := range markMetered(m, slices.Clone(u.Pairs)) {
+		u.Slices[i].Monitor, u.Slices[i].Elsewhere = monitored, s.screener.Elsewhere(i) != 0
 	}
 }
 
@@ -373,7 +373,7 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 // clock, and so have every region disclose its data.
 func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	if !s.screens(m.In) {
-		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return len(s.Watch) > 0 || s.Elsewhere }) {
+		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return len(s.Monitor) > 0 || s.Elsewhere }) {
 			return errors.New("the pool has no contingencies")
 		}
 		return nil
@@ -400,8 +400,8 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 		return errors.New("the step is counted for a pair that the answers do not break")
 	}
 	meterable := slices.Clone(u.Pairs)
-	for i, watch := range markMetered(m, meterable) {
-		if !slices.Equal(u.Slices[i].Watch, watch) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) {
+	for i, monitored := range markMetered(m, meterable) {
+		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.In[i].Region)
 		}
 	}

@@ -47,7 +47,7 @@ func TestWithPenaltyPricesEveryIntervalHasADispatch(t *testing.T) {
 }
 
 // In these, two absurd inputs meet and drive a hundred million MW through ordinary lines.
-func TestHugeFlowsSettle(t *testing.T) {
+func TestHugeFlowsConverge(t *testing.T) {
 	for _, seed := range []uint64{1335, 9356, 12020, 15133} {
 		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
 			for n := range 4 {
@@ -144,7 +144,7 @@ func TestViolationsAreListedAndPriced(t *testing.T) {
 	iv := newTestPool().solve(t, data)
 	first := iv.results[1]
 	dumped, over := first.Outputs.Surpluses, first.Boundary.Overloads()
-	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !dense.Within(2*model.SlackMW+model.SpreadMW, dumped[0].MW-10, over[0].MW-5) || over[0].Branch != 8 {
+	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !dense.Within(2*model.RelaxationMW+model.SpreadMW, dumped[0].MW-10, over[0].MW-5) || over[0].Branch != 8 {
 		t.Errorf("region 1 lists %v and %v", first.Outputs.Surpluses, first.Boundary.Overloads())
 	}
 	wantNear(t, "its penalty", model.PenaltyPerH(data[0].Penalties, &first.Outputs, first.Boundary.Overloads()), 10*1000+5*100, 0.01)
@@ -162,13 +162,13 @@ func TestEqualShortagesAreSharedInProportion(t *testing.T) {
 }
 
 // Far from scarcity, a report must be the same however the load is spread over a region's buses,
-// apart from its base and one block. Here region 2 has nothing but load.
+// apart from its base and one aggregate. Here region 2 has nothing but load.
 func TestShortagesStayOutOfOrdinaryReports(t *testing.T) {
 	p, data := newTestPool(), priced(ring())
 	data[1].Buses[1].LoadMW = 12
 	for range 2 {
 		for _, in := range p.solve(t, data).inputs {
-			if r := in[1].Report; len(r.Slopes) > 0 || r.Bids != nil && (len(r.Bids.Offers) > 0 || len(r.Bids.Blocks) > 1) {
+			if r := in[1].Report; len(r.Slopes) > 0 || r.Bids != nil && (len(r.Bids.Offers) > 0 || len(r.Bids.Aggregates) > 1) {
 				t.Fatalf("region 2 reported %v and %+v", r.Slopes, r.Bids)
 			}
 		}
@@ -302,13 +302,13 @@ func TestMalformedViolationsAreRejected(t *testing.T) {
 	in := iv.inputs[iv.final-1][0]
 	for _, change := range []func(*model.Slice){func(s *model.Slice) { s.LineCap = -1 }, func(s *model.Slice) { s.Sums = []model.PricedSum{pricedRating(1, 8, 700, 700, -1)} }} {
 		s := resend(t, &iv.updates[iv.final-1].Slices[0])
-		if change(s); s.Validate(in.Equivalent, len(in.Report.Watched), in.Report.Bids.Count()) == nil {
+		if change(s); s.Validate(in.Equivalent, len(in.Report.Monitored), in.Report.Bids.Count()) == nil {
 			t.Errorf("a slice passed with a cap of %g and sums %v", s.LineCap, s.Sums)
 		}
 	}
 	report := resend(t, in.Report)
-	if report.Watched[0].Branch = in.Equivalent.Ties[0].ID; region.ValidateReport(report, in.Equivalent) == nil {
-		t.Error("a report passed that watches a tie")
+	if report.Monitored[0].Branch = in.Equivalent.Ties[0].ID; region.ValidateReport(report, in.Equivalent) == nil {
+		t.Error("a report passed that monitors a tie")
 	}
 }
 

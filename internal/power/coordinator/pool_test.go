@@ -276,7 +276,7 @@ func (iv *interval) judgeAnswer(i int, report *model.Report, slice *model.Slice)
 	if err := check.Report(report, in.Equivalent, &outline, len(iv.data[i].Buses)); err != nil {
 		return err
 	}
-	if report.Residuals.MismatchMW == 2*model.SettledMismatchMW {
+	if report.Residuals.MismatchMW == 2*model.ConvergedMismatchMW {
 		iv.withdrawn++
 	}
 	claim := iv.regions[in.Region].Claim(iv.round)

@@ -16,11 +16,11 @@ type Progress struct {
 
 // A trail is what has been heard from one region.
 type trail struct {
-	newest  uint64
-	opened  uint64        // the round in which its opening report came
-	report  *model.Report // of that round
-	fresh   bool          // no update has used that report yet
-	settled []uint64      // the latest rounds that it settled in, ascending
+	newest    uint64
+	opened    uint64        // the round in which its opening report came
+	report    *model.Report // of that round
+	fresh     bool          // no update has used that report yet
+	converged []uint64      // the latest rounds that it converged in, ascending
 }
 
 // NewProgress starts to follow the given regions.
@@ -50,43 +50,43 @@ func (p *Progress) Heard(region int, round uint64, r *model.Report) {
 		return
 	}
 	if round == 0 {
-		t.settled, t.opened = nil, p.issued
+		t.converged, t.opened = nil, p.issued
 	}
 	if round == 0 || round > t.newest {
 		t.newest, t.report, t.fresh = round, r, true
 	}
-	if at, found := slices.BinarySearch(t.settled, round); round > 0 && r.Settled() && !found {
-		t.settled = slices.Insert(t.settled, at, round)
-		t.settled = t.settled[max(0, len(t.settled)-trackedRounds):]
+	if at, found := slices.BinarySearch(t.converged, round); round > 0 && r.Converged() && !found {
+		t.converged = slices.Insert(t.converged, at, round)
+		t.converged = t.converged[max(0, len(t.converged)-trackedRounds):]
 	}
 }
 
 // Converged returns the newest round, of those that ok accepts, in which every
-// region settled. A nil ok accepts all.
+// region converged. A nil ok accepts all.
 func (p *Progress) Converged(ok func(round uint64) bool) (round uint64, found bool) {
 	var fewest *trail
 	for _, t := range p.regions {
-		if len(t.settled) == 0 {
+		if len(t.converged) == 0 {
 			return 0, false
 		}
-		if fewest == nil || len(t.settled) < len(fewest.settled) {
+		if fewest == nil || len(t.converged) < len(fewest.converged) {
 			fewest = t
 		}
 	}
 	if fewest == nil {
 		return 0, false
 	}
-	for _, round := range slices.Backward(fewest.settled) {
-		if p.allSettled(round) && (ok == nil || ok(round)) {
+	for _, round := range slices.Backward(fewest.converged) {
+		if p.allConverged(round) && (ok == nil || ok(round)) {
 			return round, true
 		}
 	}
 	return 0, false
 }
 
-func (p *Progress) allSettled(round uint64) bool {
+func (p *Progress) allConverged(round uint64) bool {
 	for _, t := range p.regions {
-		if _, found := slices.BinarySearch(t.settled, round); !found {
+		if _, found := slices.BinarySearch(t.converged, round); !found {
 			return false
 		}
 	}
@@ -102,8 +102,8 @@ func (p *Progress) Worthwhile() bool {
 			return false
 		}
 		behind = behind || max(t.newest, t.opened) < p.issued
-		news = news || t.fresh && !t.report.Settled()
-		probing = probing || t.report.Reach != nil || t.report.Disclosure != nil
+		news = news || t.fresh && !t.report.Converged()
+		probing = probing || t.report.Support != nil || t.report.Disclosure != nil
 	}
 	// A proof of infeasibility needs everyone's answer to the same update, and so
 	// does a central solve.
@@ -115,7 +115,7 @@ func (p *Progress) Residuals() (all model.Residuals) {
 	for _, region := range slices.Sorted(maps.Keys(p.regions)) {
 		if r := p.regions[region].report; r != nil && r.Residuals != nil {
 			all.MismatchMW += r.Residuals.MismatchMW
-			all.Energy += r.Residuals.Energy
+			all.Weighted += r.Residuals.Weighted
 			all.Price = max(all.Price, r.Residuals.Price)
 			all.OverloadMW = max(all.OverloadMW, r.Residuals.OverloadMW)
 		}

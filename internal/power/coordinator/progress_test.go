@@ -7,9 +7,9 @@ import (
 )
 
 var (
-	opening   = &model.Report{}
-	unsettled = &model.Report{Residuals: &model.Residuals{MismatchMW: 1}}
-	settled   = &model.Report{Residuals: &model.Residuals{}}
+	opening     = &model.Report{}
+	unconverged = &model.Report{Residuals: &model.Residuals{MismatchMW: 1}}
+	converged   = &model.Report{Residuals: &model.Residuals{}}
 )
 
 func TestConvergenceNeedsEveryRegionInTheSameRound(t *testing.T) {
@@ -20,14 +20,14 @@ func TestConvergenceNeedsEveryRegionInTheSameRound(t *testing.T) {
 			t.Errorf("converged in round %d, want %d", got, round)
 		}
 	}
-	p.Heard(1, 5, settled)
-	p.Heard(2, 6, settled)
-	p.Heard(3, 5, settled)
+	p.Heard(1, 5, converged)
+	p.Heard(2, 6, converged)
+	p.Heard(3, 5, converged)
 	want(0)
-	p.Heard(2, 5, settled)
+	p.Heard(2, 5, converged)
 	want(5)
-	p.Heard(1, 7, settled)
-	p.Heard(2, 7, settled)
+	p.Heard(1, 7, converged)
+	p.Heard(2, 7, converged)
 	want(5)
 	p.Heard(2, 0, opening) // it restarted, and can no longer sign round 5
 	want(0)
@@ -48,15 +48,15 @@ func TestNoRoundIsSpentWithoutNews(t *testing.T) {
 		want(true, "while region 1 still moves")
 		p.Issued(round, map[int]uint64{1: round - 1, 2: 0})
 		want(false, "before any answer")
-		p.Heard(1, round, unsettled)
+		p.Heard(1, round, unconverged)
 	}
 	want(false, "far ahead of the straggler")
 	p.Heard(2, 0, opening)
 	want(true, "once the straggler has restarted")
 	p.Issued(20, map[int]uint64{1: maxLead, 2: 0})
-	p.Heard(1, 20, settled)
-	p.Heard(2, 19, settled)
+	p.Heard(1, 20, converged)
+	p.Heard(2, 19, converged)
 	want(false, "while the last answer may yet end the interval")
-	p.Heard(2, 20, settled)
+	p.Heard(2, 20, converged)
 	want(true, "when all have answered, and the leader wants more rounds")
 }

@@ -32,8 +32,8 @@ func bypass() []*grid.Region {
 }
 
 // Witnesses do not screen the answers for a pair that the market had. So the leader hides one until the regions
-// settle, and then says that the market had it. Region 2 would decline that dispatch, and be left out for it.
-func TestALeaderCannotSayThatTheMarketHadAPairWhoseLineIsNotWatched(t *testing.T) {
+// converge, and then says that the market had it. Region 2 would decline that dispatch, and be left out for it.
+func TestALeaderCannotSayThatTheMarketHadAPairWhoseLineIsNotMonitored(t *testing.T) {
 	p, data := newTestPool(), bypass()
 	rules := grid.Market{Contingencies: data[0].Contingencies}
 	leader, witness := SolverUnder(rules), SolverUnder(rules)
@@ -49,7 +49,7 @@ func TestALeaderCannotSayThatTheMarketHadAPairWhoseLineIsNotWatched(t *testing.T
 			forgetful[i].Answered = nil
 		}
 		var pairs []contingency.Pair
-		if !slices.ContainsFunc(iv.in, func(in model.Input) bool { return !in.Report.Settled() || !in.Report.Closing }) {
+		if !slices.ContainsFunc(iv.in, func(in model.Input) bool { return !in.Report.Converged() || !in.Report.Closing }) {
 			pairs, _ = leader.Pairs(iv.in, contingency.Name{Line: 2, Outage: 4})
 		}
 		u, err := leader.SolveWith(forgetful, pairs)
@@ -71,7 +71,7 @@ func TestALeaderCannotSayThatTheMarketHadAPairWhoseLineIsNotWatched(t *testing.T
 			t.Fatalf("the lie follows, and the witness's screening of the answers says: %v", witness.CheckSecure(iv.in))
 		}
 	}
-	t.Fatal("the regions never settled")
+	t.Fatal("the regions never converged")
 }
 
 // pocket has a generator of 100 MW at $20 behind a line of 100 MW, in a pool whose price is $90.
@@ -123,21 +123,21 @@ func twinOffers(shade float64) []*grid.Region {
 	return data
 }
 
-// The absent region holds the root, so only its auditors can see that the island has used its slack.
+// The absent region holds the root, so only its auditors can see that the island has used its relaxation.
 func TestAuditorsCheckTheBalanceOfAnIslandAtAnAbsentRegion(t *testing.T) {
 	p := newTestPool()
 	p.solve(t, pocket())
 	p.absent = map[int]bool{1: true}
 	told := p.solve(t, pocket()).boundaries
 	for _, b := range told {
-		b.Islands[0].SurplusMW += model.IslandSlackMW(b.SlackMW)
+		b.Islands[0].SurplusMW += model.IslandRelaxationMW(b.RelaxationMW)
 	}
-	if err := check.StandIn(p.standIns[1], told[1], told); err == nil || !strings.Contains(err.Error(), "not the slack that its price calls for") {
+	if err := check.StandIn(p.standIns[1], told[1], told); err == nil || !strings.Contains(err.Error(), "not the relaxation that its price calls for") {
 		t.Errorf("the auditors say: %v", err)
 	}
 }
 
-// After a long chain of absences, an absent region's spur can fit its island's slack exactly, and have any price.
+// After a long chain of absences, an absent region's spur can fit its island's relaxation exactly, and have any price.
 // The last digits of that must not excuse a step in the prices that pass through the rest of the region.
 func TestAPriceOnASpurOpensNoGapInTheRestOfARegion(t *testing.T) {
 	e := &model.Equivalent{Buses: []int{1, 2, 3}, Links: []sparse.Edge{{From: 0, To: 1, Weight: 1000}}}
@@ -147,7 +147,7 @@ func TestAPriceOnASpurOpensNoGapInTheRestOfARegion(t *testing.T) {
 	}
 }
 
-// The replicas lower the share by the island's slack, so that no unit is marginal, and the price runs away.
+// The replicas lower the share by the island's relaxation, so that no unit is marginal, and the price runs away.
 // They tell each region its own true bound, or the one that they solved with.
 func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
 	for _, trueSums := range []bool{false, true} {
@@ -156,7 +156,7 @@ func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
 		truth := iv.inputs[iv.final-1]
 		in := slices.Clone(truth)
 		in[1].Report = resend(t, in[1].Report)
-		in[1].Report.Exports[0].LeastMW -= model.IslandSlackMW(iv.boundaries[1].SlackMW) + 5e-7
+		in[1].Report.Exports[0].LeastMW -= model.IslandRelaxationMW(iv.boundaries[1].RelaxationMW) + 5e-7
 		s := NewSolver(penalties)
 		m, _ := s.market(in)
 		m.Central = true // so that it may close at any price
@@ -173,7 +173,7 @@ func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
 			r := p.regions[x.Region]
 			u.Slices[1+i].ErrorMW = 0
 			_, _ = r.Step(iv.round+1, iv.final-1, &u.Slices[1+i])
-			if result, _, settled := r.Result(iv.round + 1); settled {
+			if result, _, converged := r.Result(iv.round + 1); converged {
 				told[x.Region] = &result.Boundary
 			}
 		}

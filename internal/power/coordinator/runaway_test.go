@@ -17,7 +17,7 @@ func TestRunawayPricesHideNoLieElsewhere(t *testing.T) {
 		in := newTestPool().solve(t, awkward(5*seed+4)).in
 		for i := range in {
 			in[i].Report = resend(t, in[i].Report)
-			in[i].Report.Peak = model.MaxMultiplier
+			in[i].Report.LargestMultiplier = model.MaxMultiplier
 		}
 		hostile := in[seed%len(in)].Report
 		hostile.BaseMW[0] -= 1e12
@@ -26,7 +26,7 @@ func TestRunawayPricesHideNoLieElsewhere(t *testing.T) {
 			continue
 		}
 		for i, s := range honest.Slices {
-			if s.Peak < model.MaxMultiplier || dense.Largest(s.Prices, s.TieShadows) > 1e6 || len(honest.Slices) == 1 {
+			if s.LargestMultiplier < model.MaxMultiplier || dense.Largest(s.Prices, s.TieShadows) > 1e6 || len(honest.Slices) == 1 {
 				continue
 			}
 			lie := resend(t, honest)

@@ -207,7 +207,7 @@ func TestARegionRefusesUpdatesThatDoNotFitAndHidesEarlyResults(t *testing.T) {
 	iv := p.solve(t, ring())
 	r, slice := p.regions[1], iv.updates[0].Slices[0]
 	for round := range uint64(2) {
-		if _, _, ok := p.regions[2].Result(round); ok { // it has no generator, so it is settled at once
+		if _, _, ok := p.regions[2].Result(round); ok { // it has no generator, so it is converged at once
 			t.Errorf("round %d has a result", round)
 		}
 	}

@@ -19,7 +19,7 @@ type Solver struct {
 	// Overdue is for the caller to set while the interval is running out of time,
 	// and to clear for the next. Solve then asks for disclosure without waiting for
 	// the regions to take their steps, and Check agrees to such a request. Without
-	// it, a region that answers slowly and never settles could use up the interval.
+	// it, a region that answers slowly and never converges could use up the interval.
 	// Time spent on rounds that the pool's minimum demands should not count.
 	Overdue bool
 	// TimeLeft is for the caller to set before each use. No call works for much longer than

@@ -75,11 +75,11 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 		{"does not fit", func(c *closed) { c.slice = new(model.Slice) }},
 		{"does not repeat", func(c *closed) { c.Result.Boundary.FineAngles = []float64{0, 0} }},
 		{"does not repeat", func(c *closed) { c.Result.Boundary.FinePrices = []float64{0, 0} }},
-		{"does not repeat", func(c *closed) { c.Result.Boundary.SlackMW = model.SlackStepMW }},
+		{"does not repeat", func(c *closed) { c.Result.Boundary.RelaxationMW = model.RelaxationStepMW }},
 		{"describes a binding line", func(c *closed) { c.Result.Priced[0].Branch++ }},
 		{"describes a binding line", func(c *closed) { c.Result.Priced[0].HighMW++ }},
 		{"describes a binding line", func(c *closed) { scale(&c.Result.Priced[0]) }},
-		{"the room", func(c *closed) { scale(&c.StandIn.Guards[0]) }},
+		{"the room", func(c *closed) { scale(&c.StandIn.LineLimits[0]) }},
 	} {
 		claim := fresh()
 		c.spoil(claim)
@@ -90,7 +90,7 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 		spoil func(*closed)
 	}{
 		{"needs sane bounds", func(c *closed) { c.Result.Priced[0].Terms[0].Bus = 9 }},
-		{"differently", func(c *closed) { scale(&c.StandIn.Guards[0]) }},
+		{"differently", func(c *closed) { scale(&c.StandIn.LineLimits[0]) }},
 		{"other ratings", func(c *closed) { c.StandIn.Ratings.Ties[0].LimitMW++ }},
 		{"other ratings", func(c *closed) { c.Result.Boundary.Ratings.Ties[0].EmergencyMW++ }},
 		{"published prices", func(c *closed) { c.Result.Outputs.Prices, c.Result.Boundary.Prices[0] = c.Result.Outputs.Prices[1:], 0 }},
@@ -191,7 +191,7 @@ func TestASpoiledScheduleIsProof(t *testing.T) {
 	eachFails(t, iv.updates[iv.final-1], contradicts(in),
 		func(u *model.Update) {
 			for i := range u.Slices {
-				u.Slices[i].Eps *= 2
+				u.Slices[i].SlopeScale *= 2
 			}
 		},
 		func(u *model.Update) { u.Slices[1].Schedule = new(model.Schedule) },
@@ -294,7 +294,7 @@ func TestASpoiledClaimStatesOtherLimitsOrSignalsThanItsRound(t *testing.T) {
 	c := fresh()
 	c.Result.Boundary.Contingencies.Checked++
 	wantReason(t, 0, c.Consistent(&c.outline), "count of contingencies")
-	c.Report.Watched[0].LowMW++
+	c.Report.Monitored[0].LowMW++
 	wantReason(t, 1, check.Report(c.Report, &c.StandIn.Equivalent, &c.outline, 3), "another limit each way")
 }
 

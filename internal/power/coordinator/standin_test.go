@@ -14,7 +14,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-func TestAStandInGuardsItsOwnLines(t *testing.T) {
+func TestAStandInLimitsItsOwnLines(t *testing.T) {
 	data, p := ring(), newTestPool()
 	data[1].Lines[0].LimitMW, data[2].Buses[0].LoadMW = 50, 100
 	p.solve(t, data)
@@ -27,8 +27,8 @@ func TestAStandInGuardsItsOwnLines(t *testing.T) {
 		t.Errorf("the absent region's line should bind, not %v", binding)
 	}
 	tighter := *p.standIns[2]
-	tighter.Guards = []model.Limit{tighter.Guards[0]}
-	tighter.Guards[0].HighMW -= 0.01
+	tighter.LineLimits = []model.Limit{tighter.LineLimits[0]}
+	tighter.LineLimits[0].HighMW -= 0.01
 	if check.StandIn(&tighter, iv.boundaries[2], iv.boundaries) == nil {
 		t.Error("an overload of 0.01 MW in the absent region passed the check")
 	}

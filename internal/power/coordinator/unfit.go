@@ -71,7 +71,7 @@ func (c *copies) strangest(m *market.Problem) *culprit {
 
 // burdens looks for a worse one by what the copies do in a round. Figures that are each ordinary can together
 // fill a thousand lines, and the work of a clearing grows with the cube of their number. A region can do that in
-// two ways. It can fill its own lines, and must then watch them. Or it can fill the others', but only by what it puts
+// two ways. It can fill its own lines, and must then monitor them. Or it can fill the others', but only by what it puts
 // in and takes out at its boundary, and that is then further from the ordinary than their count of lines is.
 //
 // An absent region cannot be left out. But if it is the worst, its victims are not either.
@@ -86,7 +86,7 @@ func (c *copies) burdens(worst *culprit, round uint64, u *model.Update) {
 			}
 			injectionsMW, lines, full = r.ScheduledMW(round), len(r.Data.Lines), r.FullLimits(round)
 		} else {
-			injectionsMW, lines = in.StandIn.InjectionsMW, len(in.StandIn.Guards)
+			injectionsMW, lines = in.StandIn.InjectionsMW, len(in.StandIn.LineLimits)
 		}
 		exchangeMW, paid, ties := 0.0, 0, len(in.Ward().Ties)
 		for _, mw := range injectionsMW {

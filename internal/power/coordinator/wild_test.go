@@ -25,12 +25,12 @@ func wildReport(random *rand.Rand, e *model.Equivalent) *model.Report {
 		}
 		return values
 	}
-	r := &model.Report{Eps: model.WarmEps, Peak: math.Abs(wild(11)), Huge: random.IntN(2) == 0}
+	r := &model.Report{SlopeScale: model.WarmSlopeScale, LargestMultiplier: math.Abs(wild(11)), Huge: random.IntN(2) == 0}
 	for i := range random.IntN(4) {
 		low := wild(12)
-		r.Watched = append(r.Watched, model.Limit{Branch: 1e6 + i, LowMW: low, HighMW: low + math.Abs(gridtest.Wildly(random, scale*12))})
+		r.Monitored = append(r.Monitored, model.Limit{Branch: 1e6 + i, LowMW: low, HighMW: low + math.Abs(gridtest.Wildly(random, scale*12))})
 	}
-	size := len(e.Buses) + len(r.Watched)
+	size := len(e.Buses) + len(r.Monitored)
 	r.BaseMW = list(size, 13*random.Float64())
 	if random.IntN(4) == 0 {
 		for n := size; n > 0; n -= 1 + random.IntN(3) {
@@ -40,7 +40,7 @@ func wildReport(random *rand.Rand, e *model.Equivalent) *model.Report {
 	}
 	r.Bids = &model.Bids{}
 	for range random.IntN(12) {
-		b := model.Bid{LowMW: -math.Abs(wild(8.9)), HighMW: math.Abs(gridtest.Wildly(random, scale*8.9)), Price: wild(16), Footprint: list(size, 7)}
+		b := model.Bid{LowMW: -math.Abs(wild(8.9)), HighMW: math.Abs(gridtest.Wildly(random, scale*8.9)), Price: wild(16), ShiftFactors: list(size, 7)}
 		b.Rise = max(math.Abs(wild(16)), model.TieRise/min(b.HighMW-b.LowMW, model.NeutralMW))
 		r.Bids.Offers = append(r.Bids.Offers, b)
 	}
@@ -148,7 +148,7 @@ func (b boaster) Step(round, basedOn uint64, slice *model.Slice) (*model.Report,
 }
 
 // Region 2 is all that joins the others, and says that its line is so weak that their angles
-// are millions of radians apart. That settles only with fine parts. The region asks for those,
+// are millions of radians apart. That converges only with fine parts. The region asks for those,
 // and then goes away, so that it can neither ask again nor be left out.
 func TestARegionCannotLeaveBehindAStandInThatNeedsFineParts(t *testing.T) {
 	p, data := newTestPool(), chain()
@@ -168,7 +168,7 @@ func TestARegionCannotLeaveBehindAStandInThatNeedsFineParts(t *testing.T) {
 
 // A region with a breaker makes the leader compute with fine parts, which its neighbours are
 // not sent. If it also has a weak line, their angles are so large that the parts matter. The
-// update must own up to that error, or all would settle on a dispatch whose borders fail.
+// update must own up to that error, or all would converge on a dispatch whose borders fail.
 func TestAnUpdateStatesTheErrorOfTheAnglesAsTheyAreSent(t *testing.T) {
 	data := chain()
 	data[1].Buses = append(data[1].Buses, grid.Bus{ID: 7})
@@ -185,7 +185,7 @@ func TestAnUpdateStatesTheErrorOfTheAnglesAsTheyAreSent(t *testing.T) {
 			worstMW = max(worstMW, mw)
 		}
 	}
-	if _, _ = p.play(data); worstMW < model.SettledMismatchMW {
+	if _, _ = p.play(data); worstMW < model.ConvergedMismatchMW {
 		t.Error("the fine parts never mattered, so nothing was tested")
 	}
 }

@@ -83,5 +83,5 @@ func (s *Solver) CheckInfeasible(in []model.Input, proof *model.Infeasible) bool
 	if err != nil || proof == nil || s.addWeighedPairs(m, proof.Weights) != nil {
 		return false
 	}
-	return find(m, proof.Weights, 10*check.EchoError).Supports(proof)
+	return find(m, proof.Weights, 10*check.EchoError).Proves(proof)
 }

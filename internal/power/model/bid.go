@@ -9,12 +9,12 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// Plain rounds spend most of their time in finding out which generators are
+// ADMM rounds spend most of their time in finding out which generators are
 // marginal. A region that knows roughly what its prices will be can say so at once.
 // It bids the offers that are at those prices, exactly, and holds its other
 // generators at their limits. The leader clears the bids (auction.go). The round is
-// the last unless it makes a held generator want to move, or overloads a line that
-// was not watched. The region then adds that to its report (bidding.go).
+// the last unless it makes a generator at a limit want to move, or overloads a line that
+// was not monitored. The region then adds that to its report (bidding.go).
 
 // A Method is the pool's choice of how regions describe their supply. The zero
 // value is plain ADMM in every round.
@@ -34,10 +34,10 @@ type Bids struct {
 	// Offers are generators' own, each measured from the output that the report's
 	// base assumes. Within an interval the list only grows.
 	Offers []Bid
-	// Blocks are sums of the held generators, at prices that are worse than any of
+	// Aggregates are sums of the generators that are at a limit, at prices that are worse than any of
 	// their offers. They only keep prices from running away when the offers are too
 	// few, and none is taken in a round that may be the last.
-	Blocks []Bid
+	Aggregates []Bid
 }
 
 // A Bid can add between LowMW (at most 0) and HighMW (at least 0) to a region's
@@ -49,17 +49,17 @@ type Bid struct {
 	LowMW, HighMW float64
 	Price, Rise   float64
 	// Twin is 0, or says how many places back there is an offer at the same bus. The two have
-	// one footprint, which is sent once.
+	// the same shift factors, which are sent once.
 	Twin int
-	// Footprint is what each MW taken adds to each entry of the report's base.
-	Footprint []float64
+	// ShiftFactors are what each MW taken adds to each entry of the report's base.
+	ShiftFactors []float64
 }
 
 // Code implements wire.Value.
 func (b *Bids) Code(c *wire.Coder) {
 	wire.Optional(c, &b.Abridged)
 	wire.List(c, &b.Offers, MaxBids)
-	wire.List(c, &b.Blocks, MaxBids)
+	wire.List(c, &b.Aggregates, MaxBids)
 	if c.Decoding() && b.Abridged == nil && !b.joinTwins() {
 		c.Fail("an offer's twin is missing, or the twins are too many")
 	}
@@ -73,50 +73,50 @@ func (b *Bid) Code(c *wire.Coder) {
 	c.Float(&b.Rise)
 	wire.Uint(c, &b.Twin)
 	if b.Twin == 0 {
-		wire.Each(c, &b.Footprint, MaxBoundaryBuses+MaxWatched, codeMostlyZero)
+		wire.Each(c, &b.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)
 	}
 }
 
-// Count returns the number of offers and blocks. b may be nil.
+// Count returns the number of offers and aggregates. b may be nil.
 func (b *Bids) Count() int {
 	if b == nil {
 		return 0
 	}
-	return len(b.Offers) + len(b.Blocks)
+	return len(b.Offers) + len(b.Aggregates)
 }
 
-// At counts the offers first and then the blocks, as a slice's TakenMW does.
+// At counts the offers first and then the aggregates, as a slice's TakenMW does.
 func (b *Bids) At(k int) *Bid {
 	if k < len(b.Offers) {
 		return &b.Offers[k]
 	}
-	return &b.Blocks[k-len(b.Offers)]
+	return &b.Aggregates[k-len(b.Offers)]
 }
 
 // ValidateBids also bounds the work that a report can cause. Consistent then holds a
 // region to as many bids as it can have units.
 func (r *Report) ValidateBids() error {
 	n := r.Bids.Count()
-	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || n*len(r.BaseMW) > MaxFootprints {
+	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || n*len(r.BaseMW) > MaxShiftFactors {
 		return errors.New("a report with bids must be whole, and may have no other model and only so many bids")
 	}
 	for k := range n {
 		b := r.Bids.At(k)
-		if len(b.Footprint) != len(r.BaseMW) || !dense.Within(MaxSlope, b.Footprint...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
+		if len(b.ShiftFactors) != len(r.BaseMW) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
 			!dense.Within(MaxPrice, b.Price, b.Rise) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
-			return errors.New("a bid needs a sane size, footprint and price, and the price must rise with the amount taken")
+			return errors.New("a bid needs a sane size, shift factors and price, and the price must rise with the amount taken")
 		}
 	}
 	return nil
 }
 
 // Extends reports whether r says all that an earlier report with bids did, apart from
-// its blocks. It may have more offers and watch more lines.
+// its aggregates. It may have more offers and monitor more lines.
 func (r *Report) Extends(earlier *Report) bool {
-	return startsWith(r.Watched, earlier.Watched, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
+	return startsWith(r.Monitored, earlier.Monitored, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
 		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
 			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise && a.Twin == b.Twin &&
-				startsWith(a.Footprint, b.Footprint, same)
+				startsWith(a.ShiftFactors, b.ShiftFactors, same)
 		})
 }
 
@@ -156,7 +156,7 @@ func (r *Report) At(x, takenMW, mw []float64) []float64 {
 	mw = append(mw[:0], r.BaseMW...)
 	for k, taken := range takenMW {
 		if taken != 0 {
-			dense.AddScaled(mw, taken, r.Bids.At(k).Footprint)
+			dense.AddScaled(mw, taken, r.Bids.At(k).ShiftFactors)
 		}
 	}
 	for _, v := range r.Slopes {

@@ -17,7 +17,7 @@ func (b *Boundary) AcrossTie(i int, neighbours map[int]*Boundary) (tie grid.Bran
 			shadow, placed = far.TieShadows[j], far.Islands.At(j)
 		}
 	}
-	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && (far.SlackMW != b.SlackMW || far.LineCap != b.LineCap)) {
+	if err == nil && (shadow != b.TieShadows[i] || shadow != 0 && !tie.InService || far != nil && (far.RelaxationMW != b.RelaxationMW || far.LineCap != b.LineCap)) {
 		err = fmt.Errorf("tie %d is priced though open, or its two ends were told different things", own.ID)
 	}
 	if err == nil && (placed != b.Islands.At(i) || tie.InService == (placed == IslandTie{})) {

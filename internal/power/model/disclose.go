@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// One region can keep the rounds from ever settling, and its reports need not
+// One region can keep the rounds from ever converging, and its reports need not
 // show it: it can answer each update as some honest region would have. So the
 // pool does not guess who is at fault. When the rounds lead nowhere, it ends
 // them in two more:
@@ -72,7 +72,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 func (s *Schedule) Code(c *wire.Coder) {
 	c.Floats(&s.OutputMW)
 	c.Floats(&s.InjectionsMW)
-	wire.Each(c, &s.Binding, MaxWatched, codeConstraint)
+	wire.Each(c, &s.Binding, MaxMonitored, codeConstraint)
 }
 
 func (d *Disclosure) Equal(e *Disclosure) bool {
@@ -83,7 +83,7 @@ func (d *Disclosure) Equal(e *Disclosure) bool {
 func Discloses(r *Report) bool { return r.Disclosure != nil }
 
 func (r *Report) validateBlank() error {
-	if !dense.Within(0, r.BaseMW...) || len(r.Slopes)+len(r.Watched) > 0 || r.Reach != nil || r.Note != nil {
+	if !dense.Within(0, r.BaseMW...) || len(r.Slopes)+len(r.Monitored) > 0 || r.Support != nil || r.Note != nil {
 		return errors.New("a report that discloses its data must leave its model blank")
 	}
 	return nil

@@ -7,11 +7,11 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A report with bids has a number for each pair of an offer and a watched line. How many of
+// A report with bids has a number for each pair of an offer and a monitored line. How many of
 // each it needs depends on prices and flows, which other regions move: one false load makes a
 // region want to bid everything. So that nobody can make a report too large to arrive in time:
 //
-//   - the offers at one bus share one footprint (Bid.Twin);
+//   - the offers at one bus share one list of shift factors (Bid.Twin);
 //   - a report can travel without what it repeats of an earlier one (Report.Abridged);
 //   - an answer appends no more than the region's line can carry (Region.fit). The rest waits
 //     for the next round, and in the end for the central solve, which asks only for the region's data.
@@ -20,13 +20,13 @@ import (
 // needs it whole, and the region must still not be late.
 const WholeAnswers = 3
 
-// An Abridgement marks a report that leaves out the offers and the watched lines, or else the disclosure,
+// An Abridgement marks a report that leaves out the offers and the monitored lines, or else the disclosure,
 // of the same region's report on an earlier round. It is not valid until it has been restored.
 type Abridgement struct {
 	Since uint64 // that round
 	// Whole is for the sender to fill in with the digest that it signed, for those who only watch a link.
 	Whole [32]byte
-	// Tails are what the lines that are new add to the earlier offers' footprints, offer by offer.
+	// Tails are what the lines that are new add to the earlier offers' shift factors, offer by offer.
 	// Twins have none.
 	Tails []float64
 }
@@ -35,7 +35,7 @@ type Abridgement struct {
 func (a *Abridgement) Code(c *wire.Coder) {
 	wire.Uint(c, &a.Since)
 	c.Fixed(a.Whole[:])
-	wire.Each(c, &a.Tails, MaxFootprints, codeMostlyZero)
+	wire.Each(c, &a.Tails, MaxShiftFactors, codeMostlyZero)
 }
 
 // Abridgement returns the mark of an abridged report, or nil if the report is whole.
@@ -58,11 +58,11 @@ func (r *Report) Abridged(earlier *Report, round uint64) *Report {
 		return r
 	}
 	short, known := *r, len(earlier.Bids.Offers)
-	short.Watched = r.Watched[len(earlier.Watched):]
-	short.Bids = &Bids{Abridged: &Abridgement{Since: round}, Offers: r.Bids.Offers[known:], Blocks: r.Bids.Blocks}
+	short.Monitored = r.Monitored[len(earlier.Monitored):]
+	short.Bids = &Bids{Abridged: &Abridgement{Since: round}, Offers: r.Bids.Offers[known:], Aggregates: r.Bids.Aggregates}
 	for _, b := range r.Bids.Offers[:known] {
 		if b.Twin == 0 {
-			short.Bids.Abridged.Tails = append(short.Bids.Abridged.Tails, b.Footprint[len(earlier.BaseMW):]...)
+			short.Bids.Abridged.Tails = append(short.Bids.Abridged.Tails, b.ShiftFactors[len(earlier.BaseMW):]...)
 		}
 	}
 	return &short
@@ -77,13 +77,13 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 		return &whole, nil
 	}
 	errMisfit := errors.New("an abridged report does not fit the report that it adds to")
-	added := len(r.Watched)
-	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > MaxFootprints {
+	added := len(r.Monitored)
+	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > MaxShiftFactors {
 		return nil, errMisfit
 	}
 	whole, tails := *r, r.Bids.Abridged.Tails
-	whole.Watched = slices.Concat(earlier.Watched, r.Watched)
-	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Blocks: r.Bids.Blocks}
+	whole.Monitored = slices.Concat(earlier.Monitored, r.Monitored)
+	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Aggregates: r.Bids.Aggregates}
 	for k, b := range earlier.Bids.Offers {
 		if b.Twin != 0 {
 			continue
@@ -91,7 +91,7 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 		if len(tails) < added {
 			return nil, errMisfit
 		}
-		whole.Bids.Offers[k].Footprint, tails = append(slices.Clip(b.Footprint), tails[:added]...), tails[added:]
+		whole.Bids.Offers[k].ShiftFactors, tails = append(slices.Clip(b.ShiftFactors), tails[:added]...), tails[added:]
 	}
 	if len(tails) > 0 || !whole.Bids.joinTwins() {
 		return nil, errMisfit
@@ -99,7 +99,7 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 	return &whole, nil
 }
 
-// joinTwins gives each twin its footprint. It reports false if one has no offer to take that
+// joinTwins gives each twin its shift factors. It reports false if one has no offer to take that
 // from, or if a few bytes would stand for more numbers than any report may have.
 func (b *Bids) joinTwins() bool {
 	numbers := 0
@@ -108,8 +108,8 @@ func (b *Bids) joinTwins() bool {
 		if uint(o.Twin) > uint(k) {
 			return false
 		}
-		o.Footprint = b.Offers[k-o.Twin].Footprint
-		numbers += len(o.Footprint)
+		o.ShiftFactors = b.Offers[k-o.Twin].ShiftFactors
+		numbers += len(o.ShiftFactors)
 	}
-	return numbers <= MaxFootprints
+	return numbers <= MaxShiftFactors
 }

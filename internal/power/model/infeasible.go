@@ -5,7 +5,7 @@ import "tieline.dev/tieline/internal/wire"
 // Infeasible is a proof, from the regions' own reports, that an interval has
 // no feasible dispatch.
 //
-// When an interval is infeasible, prices run away, and regions add their Reach
+// When an interval is infeasible, prices run away, and regions add their Support
 // to their reports. That shows at once if an island has too much or too little
 // generation. For lines, the runaway multipliers are the proof (Farkas's
 // lemma): weigh each limit by its multiplier and add them up, and the one limit

@@ -17,9 +17,9 @@ func (in *Input) Bids() *Bids {
 
 func (in *Input) Limits() []Limit {
 	if in.StandIn != nil {
-		return in.StandIn.Guards
+		return in.StandIn.LineLimits
 	}
-	return in.Report.Watched
+	return in.Report.Monitored
 }
 
 func (in *Input) Slopes() [][]float64 {

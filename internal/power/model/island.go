@@ -7,7 +7,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// An island whose price is not zero must use all the slack of its balance: see slack.go. No region
+// An island whose price is not zero must use all the relaxation of its balance: see relaxation.go. No region
 // can see that from the flows at its border. Each allows those a watt or two of rounding, so a
 // leader could spread the island's few watts among them, and then choose the price after all.
 //

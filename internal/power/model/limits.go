@@ -9,10 +9,10 @@ const (
 	MaxKeptInside    = 32 // see linkedWithoutTies
 	MaxLinks         = 1 << 20
 	MaxTies          = 1 << 15
-	MaxWatched       = 1 << 11
-	MaxGuards        = 1 << 17
+	MaxMonitored     = 1 << 11
+	MaxLineLimits    = 1 << 17
 	MaxBids          = 1 << 14
-	MaxFootprints    = 1 << 21 // numbers in all of a report's bids
+	MaxShiftFactors  = 1 << 21 // numbers in all of a report's bids
 	maxCauseBytes    = 1000
 )
 
@@ -33,19 +33,19 @@ const (
 // The stopping rule. Each region applies it to itself, so the mismatch is
 // small enough for those of thousands of regions to add up to under 0.01 MW.
 const (
-	SettledMismatchMW = 1e-6
-	UnitsPerShare     = 20   // a region with more sources is allowed more, in proportion
-	SettledOverloadMW = 1e-6 // far less than SpreadMW, so that a region sees for itself which lines bind
-	SettledPrice      = 1e-6 // $/MWh, up to OrdinaryPrice
-	OrdinaryPrice     = 100  // above it, slopes are capped lower, so prices settle less finely:
-	MaxPriceLeeway    = 30   // by up to this factor
+	ConvergedMismatchMW = 1e-6
+	UnitsPerShare       = 20   // a region with more sources is allowed more, in proportion
+	ConvergedOverloadMW = 1e-6 // far less than SpreadMW, so that a region sees for itself which lines bind
+	ConvergedPrice      = 1e-6 // $/MWh, up to OrdinaryPrice
+	OrdinaryPrice       = 100  // above it, slopes are capped lower, so prices converge less finely:
+	MaxPriceFactor      = 30   // by up to this factor
 )
 
-// Limits always give way a little, so that prices are unique: see slack.go. Ten times as much
+// Limits always give way a little, so that prices are unique: see relaxation.go. Ten times as much
 // moves some unique prices of a congested grid by two cents.
 const (
-	SlackMW  = 5e-6
-	SpreadMW = 1e-5
+	RelaxationMW = 5e-6
+	SpreadMW     = 1e-5
 )
 
 // An absent region's outputs are fixed, and may pin a line at its limit or be
@@ -53,9 +53,9 @@ const (
 // stopping rule, so they must give a little more than they did then, or the
 // next dispatch would be infeasible.
 const (
-	SlackStepMW = 2.5e-4
-	MaxSlackMW  = 5e-3 // reached only by a chain of 20 overlapping absences
-	IslandShare = 0.1  // of the slack, by which an island may be out of balance
+	RelaxationStepMW = 2.5e-4
+	MaxRelaxationMW  = 5e-3 // reached only by a chain of 20 overlapping absences
+	IslandShare      = 0.1  // of the relaxation, by which an island may be out of balance
 )
 
 // Runaway prices.
@@ -70,14 +70,14 @@ const (
 	// Every offer is taken to rise by at least this many $/MWh over its range (or over
 	// NeutralMW, if that is less). Equal offers then run at equal shares of their ranges, and
 	// no price moves by more than the stopping rule has always allowed.
-	TieRise = 2 * SettledPrice
+	TieRise = 2 * ConvergedPrice
 )
 
 // The stages of an interval (see fallback.go), and when the last gives up. Under plain ADMM the clock
 // starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
 const (
 	ColdSteps   = 6
-	BidStep     = 50           // plain rounds take 5 to 25 steps, and more with stepped offers
+	BidStep     = 50           // ADMM rounds take 5 to 25 steps, and more with stepped offers
 	CentralStep = BidStep + 11 // bids take 1 to 5
 )
 
@@ -95,7 +95,7 @@ const (
 // of the stopping rule, so that a converged round passes, and no more, because
 // a coordinator could use up every region's tolerance in the same direction.
 const (
-	SignedPrice = 1.5 * MaxPriceLeeway * SettledPrice
+	SignedPrice = 1.5 * MaxPriceFactor * ConvergedPrice
 )
 
 // How generators choose their slopes, which are in MW per $/MWh. The values
@@ -103,12 +103,12 @@ const (
 const (
 	NeutralMW = 3000.0 // larger ranges count as this much
 
-	// Eps weighs a generator's room to move, or its margin over its offer,
+	// SlopeScale weighs a generator's room to move, or its margin over its offer,
 	// against how far the whole pool still is from the optimum.
-	ColdEps  = 1e3
-	WarmEps  = 6.0
-	EpsStep  = 300.0 // it falls by at most this factor a round
-	LeastEps = 1e-20
+	ColdSlopeScale  = 1e3
+	WarmSlopeScale  = 6.0
+	SlopeScaleStep  = 300.0 // it falls by at most this factor a round
+	LeastSlopeScale = 1e-20
 )
 
 // The range of figures that real grids have. A region may go beyond it, and

@@ -13,7 +13,7 @@ type Equivalent struct {
 	Region int
 	// Buses are the boundary buses' IDs, ascending: every end of a tie, in
 	// service or not, and one bus of each piece of the region that has no tie.
-	// Links, Terms and a slice's prices name a bus by its position here.
+	// Links, Terms and a slice's prices name a bus by its index here.
 	Buses []int
 	// Links are ascending, with From < To and weights in MW a radian. Sending
 	// links rather than a matrix means that no equivalent, however hostile,
@@ -34,9 +34,9 @@ type Limit struct {
 type Term = contingency.Term
 
 // A Report is a region's linear model of its own supply. At prices x (those of
-// its boundary buses, then minus the shadow price of each watched line) it
+// its boundary buses, then minus the shadow price of each monitored line) it
 // yields BaseMW + W x: its injection at each boundary bus, then the local part
-// of each watched line's flow. A report with Bids has no W, and yields BaseMW
+// of each monitored line's flow. A report with Bids has no W, and yields BaseMW
 // plus what is taken of those.
 type Report struct {
 	BaseMW []float64
@@ -44,24 +44,24 @@ type Report struct {
 	// rows v. A row leaves out its leading zeros. The factor says no more than
 	// W does, and no factor can make W slope downwards.
 	Slopes [][]float64
-	Bids   *Bids // nil in a plain report
+	Bids   *Bids // nil in an ADMM report
 	// Huge says that the region has a load or an output that is far beyond any grid's: see stiff.go.
-	Huge    bool
-	Watched []Limit
-	Ratings Ratings // the same in all of an interval's reports
-	Movable int     // how many pieces of generators' offers can move
-	// Eps, Peak and Closing echo the update answered, so that a leader needs no memory.
-	Eps, Peak float64
-	Closing   bool
+	Huge      bool
+	Monitored []Limit
+	Ratings   Ratings // the same in all of an interval's reports
+	Movable   int     // how many pieces of generators' offers can move
+	// SlopeScale, LargestMultiplier and Closing echo the update answered, so that a leader needs no memory.
+	SlopeScale, LargestMultiplier float64
+	Closing                       bool
 	// Steps echoes the update's Step, and never falls. In an opening report it says where the clock starts.
 	Steps int
 	// Residuals are those of the update answered; nil in an opening report.
 	Residuals *Residuals
-	// Exports has a span for each piece of the equivalent. It comes with a Reach, and with every
+	// Exports has a span for each piece of the equivalent. It comes with a Support, and with every
 	// report in a pool that prices shortages or surpluses: see curtail.go.
 	Exports []Span
-	// Reach answers an update whose prices are running away.
-	Reach *Reach
+	// Support answers an update whose prices are running away.
+	Support *Support
 	// Note is in every report of a pool with contingencies, but for a disclosure.
 	Note *contingency.Note
 	// Disclosure answers an update that says Disclose. The model is then blank.
@@ -73,12 +73,12 @@ type Residuals struct {
 	MismatchMW float64 // between what was scheduled and what generators would produce; see Size
 	Price      float64 // the largest gap between a price and an offer, in $/MWh
 	OverloadMW float64 // the largest excess over a limit, or distance from a priced one
-	Energy     float64 // the mismatch, squared and weighted; it sets the next Eps
+	Weighted   float64 // the mismatch, squared and weighted; it sets the next SlopeScale
 }
 
-// A Reach is a region's part of a proof of infeasibility: the most that it
+// A Support is a region's part of a proof of infeasibility: the most that it
 // could earn at Prices if its generators cost nothing to run.
-type Reach struct {
+type Support struct {
 	Prices []float64 // the report's x
 	PerH   float64
 	// SparePerH is how much of PerH its generators leave unearned. It only
@@ -95,14 +95,14 @@ type Slice struct {
 	// for. They are empty unless the equivalent is stiff: see stiff.go.
 	FinePrices, FineAngles []float64
 	TieShadows             []float64 // one for each of the equivalent's ties
-	LineShadows            []float64 // one for each watched line, or each guard of a stand-in
-	TakenMW                []float64 // of each of the report's offers, and then of its blocks
+	LineShadows            []float64 // one for each monitored line, or each line limit of a stand-in
+	TakenMW                []float64 // of each of the report's offers, and then of its aggregates
 	// Curtail has, for each boundary bus, the share by which the held exchanges of its island
 	// give way. It is empty if none does: see curtail.go.
 	Curtail []float64
 	Islands IslandTies // empty unless the round is Closing
 	Pricing
-	Watch []int // lines that the update's pairs need it to watch, ascending
+	Monitor []int // lines that the update's pairs need it to monitor, ascending
 	// Elsewhere says that the pool has a contingency that is not one of the region's lines.
 	Elsewhere bool
 	// Schedule is the region's part of a central solve, and nil in any other update.
@@ -112,13 +112,13 @@ type Slice struct {
 
 // Signals are the same in every slice of an update.
 type Signals struct {
-	Eps     float64 // the scale by which generators choose their slopes
-	ErrorMW float64 // what the coordinator's own solve left over, in the worst region
-	Peak    float64 // the largest multiplier; once it runs away, regions report their Reach
-	Closing bool    // this round may be the last, so settled regions may show their results
-	SlackMW float64 // by how much every limit gives way, at the least: see slack.go
-	LineCap float64 // the pool's cap on shadow prices; 0 if limits are hard
-	Step    int     // the interval's clock: see fallback.go
+	SlopeScale        float64 // the scale by which generators choose their slopes
+	ErrorMW           float64 // what the coordinator's own solve left over, in the worst region
+	LargestMultiplier float64 // the largest multiplier; once it runs away, regions report their Support
+	Closing           bool    // this round may be the last, so converged regions may show their results
+	RelaxationMW      float64 // by how much every limit gives way, at the least: see relaxation.go
+	LineCap           float64 // the pool's cap on shadow prices; 0 if limits are hard
+	Step              int     // the interval's clock: see fallback.go
 	// Disclose asks regions for their data. If the update is also Closing, all
 	// have given it, and the update is the optimum: see disclose.go.
 	Disclose bool
@@ -212,19 +212,19 @@ func codeTerm(c *wire.Coder, t *Term) {
 // Code implements wire.Value.
 func (r *Report) Code(c *wire.Coder) {
 	c.Floats(&r.BaseMW)
-	wire.Each(c, &r.Slopes, MaxBoundaryBuses+MaxWatched, (*wire.Coder).Floats)
+	wire.Each(c, &r.Slopes, MaxBoundaryBuses+MaxMonitored, (*wire.Coder).Floats)
 	wire.Optional(c, &r.Bids)
 	c.Bool(&r.Huge)
-	wire.List(c, &r.Watched, MaxWatched)
+	wire.List(c, &r.Monitored, MaxMonitored)
 	r.Ratings.Code(c)
 	wire.Uint(c, &r.Movable)
-	c.Float(&r.Eps)
-	c.Float(&r.Peak)
+	c.Float(&r.SlopeScale)
+	c.Float(&r.LargestMultiplier)
 	c.Bool(&r.Closing)
 	wire.Uint(c, &r.Steps)
 	wire.Optional(c, &r.Residuals)
 	wire.List(c, &r.Exports, MaxBoundaryBuses)
-	wire.Optional(c, &r.Reach)
+	wire.Optional(c, &r.Support)
 	wire.Optional(c, &r.Note)
 	wire.Optional(c, &r.Disclosure)
 }
@@ -234,11 +234,11 @@ func (r *Residuals) Code(c *wire.Coder) {
 	c.Float(&r.MismatchMW)
 	c.Float(&r.Price)
 	c.Float(&r.OverloadMW)
-	c.Float(&r.Energy)
+	c.Float(&r.Weighted)
 }
 
 // Code implements wire.Value.
-func (r *Reach) Code(c *wire.Coder) {
+func (r *Support) Code(c *wire.Coder) {
 	c.Floats(&r.Prices)
 	c.Float(&r.PerH)
 	c.Float(&r.SparePerH)
@@ -251,19 +251,19 @@ func (s *Slice) Code(c *wire.Coder) {
 	c.Floats(&s.FinePrices)
 	c.Floats(&s.FineAngles)
 	wire.Each(c, &s.TieShadows, MaxTies, codeMostlyZero)
-	wire.Each(c, &s.LineShadows, MaxGuards, codeMostlyZero)
+	wire.Each(c, &s.LineShadows, MaxLineLimits, codeMostlyZero)
 	wire.Each(c, &s.TakenMW, MaxBids, codeMostlyZero)
 	c.Floats(&s.Curtail)
 	s.Islands.Code(c)
 	s.Pricing.Code(c)
-	wire.Each(c, &s.Watch, MaxGuards, wire.Uint[int])
+	wire.Each(c, &s.Monitor, MaxLineLimits, wire.Uint[int])
 	c.Bool(&s.Elsewhere)
 	wire.Optional(c, &s.Schedule)
 	c.Float(&s.ErrorMW)
-	c.Float(&s.Eps)
-	c.Float(&s.Peak)
+	c.Float(&s.SlopeScale)
+	c.Float(&s.LargestMultiplier)
 	c.Bool(&s.Closing)
-	codeMostlyZero(c, &s.SlackMW)
+	codeMostlyZero(c, &s.RelaxationMW)
 	codeMostlyZero(c, &s.LineCap)
 	wire.Uint(c, &s.Step)
 	c.Bool(&s.Disclose)

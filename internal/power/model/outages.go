@@ -12,7 +12,7 @@ import (
 // dispatch. So a region that is present and one that is absent are checked in one way, by the region's own
 // agent or by its auditors.
 
-// Screened is what a stand-in has for the sake of pairs. Its guards give the flows of all these lines.
+// Screened is what a stand-in has for the sake of pairs. Its line limits give the flows of all these lines.
 type Screened struct {
 	Sheet   Lines
 	RatesMW []float64 // by line of the sheet
@@ -30,16 +30,16 @@ const MoreKept = 100
 func (s *Screened) codeAbridged(c *wire.Coder) {
 	note := contingency.Note{RatesMW: s.RatesMW, Pairs: s.Pairs}
 	if note.Code(c); len(note.LocalMW) > 0 {
-		c.Fail("a stand-in has its flows in its guards")
+		c.Fail("a stand-in has its flows in its line limits")
 	}
 	if c.Decoding() {
 		s.RatesMW, s.Pairs = note.RatesMW, note.Pairs
 	}
 	s.Count.Code(c)
-	wire.Each(c, &s.Kept, MaxGuards, wire.Uint[int])
+	wire.Each(c, &s.Kept, MaxLineLimits, wire.Uint[int])
 }
 
-// codeScreened codes a stand-in's Screened, after its guards. The sheet's terms are the guards', so they are never coded again.
+// codeScreened codes a stand-in's Screened, after its line limits. The sheet's terms are the line limits', so they are never coded again.
 func (s *StandIn) codeScreened(c *wire.Coder, abridged bool) {
 	screened := s.Screened != nil
 	if c.Bool(&screened); !screened {
@@ -51,11 +51,11 @@ func (s *StandIn) codeScreened(c *wire.Coder, abridged bool) {
 	if s.Screened.codeAbridged(c); abridged {
 		return
 	}
-	wire.Each(c, (*[]Line)(&s.Screened.Sheet), MaxGuards, func(c *wire.Coder, l *Line) {
+	wire.Each(c, (*[]Line)(&s.Screened.Sheet), MaxLineLimits, func(c *wire.Coder, l *Line) {
 		wire.Uint(c, &l.Branch)
 		c.Float(&l.MWPerRad)
 		c.Float(&l.Self)
-		if g := s.Guard(l.Branch); g != nil && c.Decoding() {
+		if g := s.LineLimit(l.Branch); g != nil && c.Decoding() {
 			l.Terms = g.Terms
 		}
 	})
@@ -73,7 +73,7 @@ func (lines Lines) ValidateSheet(e *Equivalent) error {
 	return ValidateLimits(limits, e)
 }
 
-// validateScreened takes a stand-in whose guards are valid.
+// validateScreened takes a stand-in whose line limits are valid.
 func (s *StandIn) validateScreened() error {
 	sc := s.Screened
 	if sc == nil {
@@ -85,19 +85,19 @@ func (s *StandIn) validateScreened() error {
 	}
 	ok := note.Fits(sc.Sheet) && Ascending(sc.Kept, func(id int) int { return id })
 	for i := range sc.Sheet {
-		line, g := &sc.Sheet[i], s.Guard(sc.Sheet[i].Branch)
+		line, g := &sc.Sheet[i], s.LineLimit(sc.Sheet[i].Branch)
 		ok = ok && line.Validate() == nil && g != nil && slices.Equal(g.Terms, line.Terms)
 	}
 	// A line that is in a pair, but not in the sheet, must be one that the boundary cannot move.
 	fixed := func(id int) bool {
 		_, inSheet := slices.BinarySearchFunc(sc.Sheet, id, func(l Line, id int) int { return l.Branch - id })
-		return inSheet || s.Guard(id) != nil && len(s.Guard(id).Terms) == 0
+		return inSheet || s.LineLimit(id) != nil && len(s.LineLimit(id).Terms) == 0
 	}
 	for _, p := range sc.Pairs {
 		ok = ok && fixed(p.Line) && (p.Outage == 0 || fixed(p.Outage))
 	}
 	if !ok {
-		return errors.New("a stand-in must guard each line of its sheet and of its pairs, as its sheet describes it")
+		return errors.New("a stand-in must limit each line of its sheet and of its pairs, as its sheet describes it")
 	}
 	return nil
 }
@@ -107,7 +107,7 @@ func (s *StandIn) View(absent bool) (v contingency.View) {
 	if sc := s.Screened; sc != nil {
 		v = contingency.View{Sheet: sc.Sheet, Note: contingency.Note{LocalMW: make([]float64, len(sc.Sheet)), RatesMW: sc.RatesMW, Pairs: sc.Pairs}}
 		for i, line := range sc.Sheet {
-			v.LocalMW[i] = s.Guard(line.Branch).HeldMW()
+			v.LocalMW[i] = s.LineLimit(line.Branch).HeldMW()
 		}
 		if absent {
 			v.RatesMW, v.Pairs = sc.kept()
@@ -166,7 +166,7 @@ func (r *Report) validateNote() error {
 	if r.Note == nil {
 		return nil
 	}
-	if r.Settled() && r.Closing && len(r.Note.LocalMW) < len(r.Note.RatesMW) {
+	if r.Converged() && r.Closing && len(r.Note.LocalMW) < len(r.Note.RatesMW) {
 		return errors.New("a report that may be the last must give its lines' flows")
 	}
 	return r.Note.Validate()
@@ -213,8 +213,8 @@ func ForScreening(equivalents []*Equivalent) []contingency.Equivalent {
 	return list
 }
 
-// Give says how far pairs give way under these prices, in a round whose limits all give way by slack.
-func (p *Pricing) Give(slack float64) contingency.Give {
+// Give says how far pairs give way under these prices, in a round whose limits all give way by relaxation.
+func (p *Pricing) Give(relaxation float64) contingency.Give {
 	overMW := map[int]float64{}
 	for _, s := range p.Sums {
 		if s.Kind == PairSum {
@@ -223,9 +223,9 @@ func (p *Pricing) Give(slack float64) contingency.Give {
 	}
 	return contingency.Give{
 		OverMW: func(line int) float64 { return overMW[line] },
-		SlackMW: func(line, outage int, factor float64) float64 {
+		RelaxationMW: func(line, outage int, factor float64) float64 {
 			s := SumOfPair(contingency.Pair{Name: contingency.Name{Line: line, Outage: outage}, Factor: factor}, 0)
-			return s.SlackMW(slack)
+			return s.RelaxationMW(relaxation)
 		},
 	}
 }

@@ -19,7 +19,7 @@ import (
 type Ratings struct {
 	Ties []Rating // one for each of the equivalent's ties
 	// Interfaces are ascending. Each lists those of the region's ties, and of its lines in service,
-	// that count in it. A report watches all those lines, and a stand-in guards them.
+	// that count in it. A report monitors all those lines, and a stand-in limits them.
 	Interfaces []grid.LimitedInterface
 }
 
@@ -104,7 +104,7 @@ func (r *Ratings) validateWith(ties []grid.Tie, limits []Limit) error {
 	}
 	for _, id := range r.Lines(ties) {
 		if !described[id] {
-			return fmt.Errorf("line %d counts in an interface, so it must be watched or guarded", id)
+			return fmt.Errorf("line %d counts in an interface, so it must be monitored, or limited by its stand-in", id)
 		}
 	}
 	return nil
@@ -184,7 +184,7 @@ func (r *Ratings) LinesMW(flowsMW map[int]float64) (sums []float64) {
 	return sums
 }
 
-// InterfaceAt returns an interface's position in the region's list, or -1.
+// InterfaceAt returns an interface's index in the region's list, or -1.
 func (b *Boundary) InterfaceAt(id int) int {
 	if at, ok := slices.BinarySearchFunc(b.Ratings.Interfaces, id, func(f grid.LimitedInterface, id int) int { return f.ID - id }); ok {
 		return at

@@ -34,11 +34,11 @@ type Boundary struct {
 	Ratings    Ratings      // as in the report or the stand-in
 	// InterfaceLinesMW has, for each interface of those, what the region's own lines add to its flow.
 	InterfaceLinesMW []float64
-	// SlackMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch must insist on AllowedSlack.
-	SlackMW float64
-	LineCap float64    // as in the slice; whoever signs must insist that it is the pool's
-	Islands IslandTies // as in the slice
-	Curtail []float64  // likewise
+	// RelaxationMW is how far limits gave way, 5 kW at most. Whoever signs a dispatch must insist on AllowedRelaxation.
+	RelaxationMW float64
+	LineCap      float64    // as in the slice; whoever signs must insist that it is the pool's
+	Islands      IslandTies // as in the slice
+	Curtail      []float64  // likewise
 	// Curtailed is what those shares take from an absent region's held exchange.
 	Curtailed Curtailments
 	Pricing
@@ -53,7 +53,7 @@ type Boundary struct {
 func (r *Result) Code(c *wire.Coder) {
 	r.Outputs.Code(c)
 	r.Boundary.Code(c)
-	wire.List(c, &r.Priced, MaxWatched)
+	wire.List(c, &r.Priced, MaxMonitored)
 }
 
 // Code implements wire.Value.
@@ -70,10 +70,10 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	c.Floats(&b.FinePrices)
 	ties()
 	wire.Each(c, &b.TieShadows, MaxTies, codeMostlyZero)
-	wire.Each(c, &b.Binding, MaxGuards, codeConstraint)
+	wire.Each(c, &b.Binding, MaxLineLimits, codeConstraint)
 	b.Ratings.Code(c)
 	c.Floats(&b.InterfaceLinesMW)
-	codeMostlyZero(c, &b.SlackMW)
+	codeMostlyZero(c, &b.RelaxationMW)
 	codeMostlyZero(c, &b.LineCap)
 	c.Floats(&b.Curtail)
 	b.Curtailed.Code(c)
@@ -98,7 +98,7 @@ func (b *Boundary) Validate() error {
 		dense.Within(maxAngle, b.Angles...) && dense.Within(MaxPrice, b.Prices...) && dense.Within(MaxMultiplier, b.TieShadows...) &&
 		validFine(b.FineAngles, b.Angles) && validFine(b.FinePrices, b.Prices) && validShares(b.Curtail, len(b.Buses)) &&
 		len(b.InterfaceLinesMW) == len(b.Ratings.Interfaces) && dense.Within(MaxBaseMW, b.InterfaceLinesMW...) &&
-		b.Islands.Valid(len(b.Ties)) && validSlack(b.SlackMW) && validCap(b.LineCap) && Ascending(b.Binding, func(l Constraint) int { return l.Branch })
+		b.Islands.Valid(len(b.Ties)) && validRelaxation(b.RelaxationMW) && validCap(b.LineCap) && Ascending(b.Binding, func(l Constraint) int { return l.Branch })
 	for _, l := range b.Binding {
 		ok = ok && l.Shadow != 0 && dense.Within(MaxMultiplier, l.Shadow)
 	}
@@ -121,7 +121,7 @@ func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
 func (b *Boundary) Repeats(s *Slice) bool {
 	return b.Elsewhere == s.Elsewhere && slices.Equal(b.Angles, s.Angles) && slices.Equal(b.Prices, s.Prices) &&
 		slices.Equal(b.FineAngles, s.FineAngles) && slices.Equal(b.FinePrices, s.FinePrices) && slices.Equal(b.Curtail, s.Curtail) &&
-		slices.Equal(b.TieShadows, s.TieShadows) && b.SlackMW == s.SlackMW && b.LineCap == s.LineCap &&
+		slices.Equal(b.TieShadows, s.TieShadows) && b.RelaxationMW == s.RelaxationMW && b.LineCap == s.LineCap &&
 		b.Pricing.equal(&s.Pricing) && slices.Equal(b.Islands, s.Islands)
 }
 
@@ -130,7 +130,7 @@ func (b *Boundary) Repeats(s *Slice) bool {
 func NewBoundary(e *Equivalent, s *Slice, shadows []float64, branch func(i int) int) *Boundary {
 	b := &Boundary{Region: e.Region, Buses: e.Buses, Angles: s.Angles, Prices: s.Prices,
 		FineAngles: s.FineAngles, FinePrices: s.FinePrices,
-		Ties: e.Ties, TieShadows: s.TieShadows, SlackMW: s.SlackMW, LineCap: s.LineCap, Curtail: s.Curtail,
+		Ties: e.Ties, TieShadows: s.TieShadows, RelaxationMW: s.RelaxationMW, LineCap: s.LineCap, Curtail: s.Curtail,
 		Islands: s.Islands, Pricing: s.Pricing, Elsewhere: s.Elsewhere}
 	for i, shadow := range shadows {
 		if shadow != 0 {

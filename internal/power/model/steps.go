@@ -2,29 +2,29 @@ package model
 
 // Echo fills in what an answer copies from the update.
 func (r *Report) Echo(basedOn *Report, slice *Slice) {
-	r.Eps, r.Peak, r.Closing, r.Steps = slice.Eps, slice.Peak, slice.Closing, max(slice.Step, basedOn.Steps)
+	r.SlopeScale, r.LargestMultiplier, r.Closing, r.Steps = slice.SlopeScale, slice.LargestMultiplier, slice.Closing, max(slice.Step, basedOn.Steps)
 }
 
 // BidSteps is how many steps an interval has taken since bids were due. The eleventh asks for the central solve.
 func (s Signals) BidSteps() int { return s.Step - BidStep }
 
-// SkipsPlainRounds reports whether a report turns to bids sooner than a pool that has chosen plain rounds allows.
-func (r *Report) SkipsPlainRounds() bool {
+// SkipsADMMRounds reports whether a report turns to bids sooner than a pool that has chosen ADMM rounds allows.
+func (r *Report) SkipsADMMRounds() bool {
 	opening := r.Residuals == nil
 	return opening && r.Steps > 0 || r.Bids != nil && r.Steps < BidStep
 }
 
 // MustClaim reports whether an answer to this slice owes a result, provided
 // that the pool has run the rounds that its settings ask for.
-func (r *Report) MustClaim(s *Slice) bool { return s.Closing && r.Settled() }
+func (r *Report) MustClaim(s *Slice) bool { return s.Closing && r.Converged() }
 
-// Unmeasured stands for residuals that were not measured, and so are not settled.
+// Unmeasured stands for residuals that were not measured, and so are not converged.
 func Unmeasured() *Residuals { return &Residuals{MismatchMW: 1} }
 
-// Settled reports whether the round that r answers may be the last, as far as
+// Converged reports whether the round that r answers may be the last, as far as
 // its region is concerned.
-func (r *Report) Settled() bool { return r.Residuals != nil && r.Residuals.Settled() }
+func (r *Report) Converged() bool { return r.Residuals != nil && r.Residuals.Converged() }
 
-func (x *Residuals) Settled() bool {
-	return x.MismatchMW <= SettledMismatchMW && x.Price <= SettledPrice && x.OverloadMW <= SettledOverloadMW
+func (x *Residuals) Converged() bool {
+	return x.MismatchMW <= ConvergedMismatchMW && x.Price <= ConvergedPrice && x.OverloadMW <= ConvergedOverloadMW
 }

@@ -37,7 +37,7 @@ type Sum struct {
 	Cap         float64 // $/MWh; 0 if the limit is hard
 }
 
-// A Part is a tie, or a line that its region watches or its stand-in guards. A sum is left
+// A Part is a tie, or a line that its region monitors or its stand-in limits. A sum is left
 // out of the market until all its lines are.
 type Part struct {
 	Region, Branch int
@@ -72,7 +72,7 @@ func (s *Sum) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Kind)
 	wire.Uint(c, &s.Group)
 	wire.Int(c, &s.Case)
-	wire.Each(c, &s.Parts, MaxWatched, func(c *wire.Coder, p *Part) {
+	wire.Each(c, &s.Parts, MaxMonitored, func(c *wire.Coder, p *Part) {
 		wire.Uint(c, &p.Region)
 		wire.Uint(c, &p.Branch)
 		c.Float(&p.Weight)
@@ -91,8 +91,8 @@ func (s *PricedSum) Code(c *wire.Coder) {
 
 // Code implements wire.Value.
 func (p *Pricing) Code(c *wire.Coder) {
-	wire.List(c, &p.Sums, MaxGuards)
-	wire.Each(c, &p.Meters, MaxGuards, func(c *wire.Coder, m *Meter) {
+	wire.List(c, &p.Sums, MaxLineLimits)
+	wire.Each(c, &p.Meters, MaxLineLimits, func(c *wire.Coder, m *Meter) {
 		wire.Uint(c, &m.Branch)
 		c.Float(&m.FlowMW)
 	})

@@ -23,8 +23,8 @@ func Ascending[T any](list []T, id func(T) int) bool {
 	return true
 }
 
-// OwnEnd returns the position among buses of the tie's end there, and whether
-// that is its From end. The position is -1 unless exactly one end is there.
+// OwnEnd returns the index among buses of the tie's end there, and whether
+// that is its From end. The index is -1 unless exactly one end is there.
 func OwnEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 	from, isFrom := slices.BinarySearch(buses, t.From)
 	to, isTo := slices.BinarySearch(buses, t.To)
@@ -37,7 +37,7 @@ func OwnEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 	return to, false
 }
 
-func validSlack(mw float64) bool { return mw >= 0 && mw <= MaxSlackMW }
+func validRelaxation(mw float64) bool { return mw >= 0 && mw <= MaxRelaxationMW }
 
 func validBranch(b *grid.Branch) bool {
 	return dense.Within(maxStiffMWPerRad, b.MWPerRad, b.ShiftMW) && *b == Unrated(*b) &&
@@ -123,9 +123,9 @@ func ValidateLimits(limits []Limit, e *Equivalent) error {
 // which must be valid. It does not look inside a disclosure: that takes a copy of the region, and
 // a report from another party is valid only once that has been opened too.
 func (r *Report) ValidateShape(e *Equivalent) error {
-	size := len(e.Buses) + len(r.Watched)
-	if len(r.Watched) > MaxWatched || len(r.BaseMW) != size || !dense.Within(MaxBaseMW, r.BaseMW...) {
-		return errors.New("a report needs one sane base value for each boundary bus and watched line")
+	size := len(e.Buses) + len(r.Monitored)
+	if len(r.Monitored) > MaxMonitored || len(r.BaseMW) != size || !dense.Within(MaxBaseMW, r.BaseMW...) {
+		return errors.New("a report needs one sane base value for each boundary bus and monitored line")
 	}
 	longest := size
 	for _, row := range r.Slopes {
@@ -134,18 +134,18 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 		}
 		longest = len(row) - 1
 	}
-	if r.Steps < 0 || r.Steps > CentralStep || r.Movable < 0 || r.Movable > MaxEntries || !(r.Eps > 0) || !dense.Within(MaxMoney, r.Eps, r.Peak) {
+	if r.Steps < 0 || r.Steps > CentralStep || r.Movable < 0 || r.Movable > MaxEntries || !(r.SlopeScale > 0) || !dense.Within(MaxMoney, r.SlopeScale, r.LargestMultiplier) {
 		return errors.New("a report's count of steps or generators, or its scale, is out of range")
 	}
-	if x := r.Residuals; x != nil && !(dense.Within(MaxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Energy) &&
-		min(x.MismatchMW, x.Price, x.OverloadMW, x.Energy) >= 0) {
+	if x := r.Residuals; x != nil && !(dense.Within(MaxMoney, x.MismatchMW, x.Price, x.OverloadMW, x.Weighted) &&
+		min(x.MismatchMW, x.Price, x.OverloadMW, x.Weighted) >= 0) {
 		return errors.New("a report's residuals are out of range")
 	}
 	if !r.validExports(e) {
 		return errors.New("a report's exports are out of range, or do not fit its equivalent")
 	}
-	if r.Reach != nil && !r.Reach.valid(e, size) {
-		return errors.New("a report's reach is out of range, or does not fit its equivalent")
+	if r.Support != nil && !r.Support.valid(e, size) {
+		return errors.New("a report's support is out of range, or does not fit its equivalent")
 	}
 	if r.Bids != nil {
 		if err := r.ValidateBids(); err != nil {
@@ -158,22 +158,22 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 	if err := r.validateNote(); err != nil {
 		return err
 	}
-	branches := make([]int, len(r.Watched))
-	for i, l := range r.Watched {
+	branches := make([]int, len(r.Monitored))
+	for i, l := range r.Monitored {
 		branches[i] = l.Branch
 	}
-	if slices.Sort(branches); len(slices.Compact(branches)) < len(r.Watched) {
-		return errors.New("a report may watch each line only once")
+	if slices.Sort(branches); len(slices.Compact(branches)) < len(r.Monitored) {
+		return errors.New("a report may monitor each line only once")
 	}
-	return errors.Join(ValidateLimits(r.Watched, e), r.Ratings.validateWith(e.Ties, r.Watched))
+	return errors.Join(ValidateLimits(r.Monitored, e), r.Ratings.validateWith(e.Ties, r.Monitored))
 }
 
-func (r *Reach) valid(e *Equivalent, size int) bool {
+func (r *Support) valid(e *Equivalent, size int) bool {
 	return len(r.Prices) >= len(e.Buses) && len(r.Prices) <= size && dense.Within(MaxPrice, r.Prices...) && dense.Within(MaxMoney, r.PerH, r.SparePerH)
 }
 
 func (r *Report) validExports(e *Equivalent) bool {
-	if len(r.Exports) == 0 && r.Reach == nil {
+	if len(r.Exports) == 0 && r.Support == nil {
 		return true
 	}
 	_, pieces := e.Pieces()
@@ -185,13 +185,13 @@ func (s *StandIn) Validate() error {
 	if err := s.Equivalent.Validate(); err != nil {
 		return err
 	}
-	if len(s.InjectionsMW) != len(s.Equivalent.Buses) || !dense.Within(MaxMWPerRad, s.InjectionsMW...) || !validSlack(s.SlackMW) {
-		return errors.New("a stand-in needs one sane injection for each boundary bus, and a slack of a few kW at most")
+	if len(s.InjectionsMW) != len(s.Equivalent.Buses) || !dense.Within(MaxMWPerRad, s.InjectionsMW...) || !validRelaxation(s.RelaxationMW) {
+		return errors.New("a stand-in needs one sane injection for each boundary bus, and a relaxation of a few kW at most")
 	}
-	if len(s.Guards) > MaxGuards || !Ascending(s.Guards, func(l Limit) int { return l.Branch }) {
-		return fmt.Errorf("a stand-in may have at most %d guards, in ascending order", MaxGuards)
+	if len(s.LineLimits) > MaxLineLimits || !Ascending(s.LineLimits, func(l Limit) int { return l.Branch }) {
+		return fmt.Errorf("a stand-in may have at most %d line limits, in ascending order", MaxLineLimits)
 	}
-	return errors.Join(ValidateLimits(s.Guards, &s.Equivalent), s.Ratings.validateWith(s.Equivalent.Ties, s.Guards), s.validateScreened())
+	return errors.Join(ValidateLimits(s.LineLimits, &s.Equivalent), s.Ratings.validateWith(s.Equivalent.Ties, s.LineLimits), s.validateScreened())
 }
 
 // Validate checks a slice for a region with that equivalent and so many lines and bids.
@@ -210,7 +210,7 @@ func (s *Slice) Validate(e *Equivalent, lines, bids int) error {
 	if !dense.Within(MaxPrice, s.Prices...) || !dense.Within(MaxUnitMW, s.TakenMW...) || !validCap(s.LineCap) || !dense.Within(maxAngle, s.Angles...) ||
 		!validFine(s.FinePrices, s.Prices) || !validFine(s.FineAngles, s.Angles) ||
 		!dense.Within(MaxMultiplier, s.TieShadows...) || !dense.Within(MaxMultiplier, s.LineShadows...) ||
-		!dense.Within(MaxMoney, s.Eps, s.ErrorMW) || !dense.Within(MaxMultiplier, s.Peak) || s.Eps <= 0 || s.ErrorMW < 0 || !validSlack(s.SlackMW) {
+		!dense.Within(MaxMoney, s.SlopeScale, s.ErrorMW) || !dense.Within(MaxMultiplier, s.LargestMultiplier) || s.SlopeScale <= 0 || s.ErrorMW < 0 || !validRelaxation(s.RelaxationMW) {
 		return errors.New("a number in the slice is out of range")
 	}
 	return s.Pricing.ValidateRanges()

@@ -10,23 +10,23 @@ import (
 	"tieline.dev/tieline/internal/power/model/interior"
 )
 
-// A region sums its held generators into blocks: by the way in which they can move,
+// A region sums its generators that are at a limit into aggregates: by the way in which they can move,
 // and by bands of distance between offer and price. The bands end at firstBand, and
 // at each multiple of that by bandRatio. Wider bands would say less by themselves, but
 // prices would overshoot further, and make more generators show their offers.
 const (
-	firstBand = narrowestBlur // $/MWh
-	bandRatio = 2
-	blockRise = 0.1 // over a block's size, as a share of its distance
+	firstBand     = narrowestBlur // $/MWh
+	bandRatio     = 2
+	aggregateRise = 0.1 // over an aggregate's size, as a share of its distance
 )
 
 // A book is what lies behind a report's bids. It is never modified.
 type book struct {
-	fromMW  []float64 // each unit's output in the report's base; a held unit's is at a limit
+	fromMW  []float64 // each unit's output in the report's base; any other unit's is at a limit
 	offered []int     // units, in the order of the report's offers
 }
 
-// bidOf is a movable unit's offer, measured from some output and without its footprint.
+// bidOf is a movable unit's offer, measured from some output and without its shift factors.
 // An offer that is flat, or nearly so, is tilted about its output nearest to zero.
 func bidOf(u *interior.Unit, fromMW float64) model.Bid {
 	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
@@ -63,7 +63,7 @@ func (r *Region) startBidding(supplies []supply, prices []float64) *book {
 func startMW(u *interior.Unit, last supply, price float64) float64 {
 	mw := snap(u, last.mw)
 	switch {
-	case last.held == !u.Marginal(mw) || isNear(u, price, interior.WidestBlur):
+	case last.atLimit == !u.Marginal(mw) || isNear(u, price, interior.WidestBlur):
 		return mw
 	case price > u.Offer(mw):
 		return u.MaxMW
@@ -108,21 +108,21 @@ func (r *Region) extend(b *book, prices []float64, other *book) *book {
 
 // bidReport describes a state's book. The base and the offers are computed alike in
 // every round, so each report repeats the last one's to the bit, as Answer demands.
-func (r *Region) bidReport(s *state, prices []float64, eps float64) *model.Report {
+func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *model.Report {
 	injections := slices.Clone(r.IdleMW)
 	for i, u := range r.Units {
 		injections[u.BusIndex] += s.book.fromMW[i]
 	}
-	report := r.base(r.Network.Vector(injections), s.watch, eps)
+	report := r.base(r.Network.Vector(injections), s.monitored, slopeScale)
 	report.Bids = &model.Bids{}
 	offered := make([]bool, len(r.Units))
-	lastAt := map[int]int{} // the position of each bus's last offer
+	lastAt := map[int]int{} // the index of each bus's last offer
 	for k, i := range s.book.offered {
 		bid, bus := bidOf(&r.Units[i], s.book.fromMW[i]), r.Units[i].BusIndex
 		if twin, ok := lastAt[bus]; ok {
-			bid.Twin, bid.Footprint = k-twin, report.Bids.Offers[twin].Footprint
+			bid.Twin, bid.ShiftFactors = k-twin, report.Bids.Offers[twin].ShiftFactors
 		} else {
-			bid.Footprint = r.addFootprint(nil, 1, bus, s.watch)
+			bid.ShiftFactors = r.addShiftFactors(nil, 1, bus, s.monitored)
 		}
 		lastAt[bus], offered[i] = k, true
 		report.Bids.Offers = append(report.Bids.Offers, bid)
@@ -138,20 +138,20 @@ func (r *Region) bidReport(s *state, prices []float64, eps float64) *model.Repor
 		}
 	}
 	for _, edge := range slices.Sorted(maps.Keys(bands)) {
-		report.Bids.Blocks = append(report.Bids.Blocks, r.block(bands[edge], edge, prices, s.watch))
+		report.Bids.Aggregates = append(report.Bids.Aggregates, r.aggregate(bands[edge], edge, prices, s.monitored))
 	}
-	// All shortages are one block, which shows no bus's load, and so are all surpluses.
-	// Their price is public, so the block can ask for just a little more.
+	// All shortages are one aggregate, which shows no bus's load, and so are all surpluses.
+	// Their price is public, so the aggregate can ask for just a little more.
 	for _, units := range resting {
 		if len(units) > 0 {
 			price := r.Units[units[0]].C1
-			report.Bids.Blocks = append(report.Bids.Blocks, r.block(units, math.Copysign(firstBand, price), slices.Repeat([]float64{price}, len(prices)), s.watch))
+			report.Bids.Aggregates = append(report.Bids.Aggregates, r.aggregate(units, math.Copysign(firstBand, price), slices.Repeat([]float64{price}, len(prices)), s.monitored))
 		}
 	}
 	return report
 }
 
-// bandOf returns the far edge of a held unit's band. The bands move with the price, so their
+// bandOf returns the far edge of the band of a unit that is at a limit. The bands move with the price, so their
 // edges would close in on an offer over many rounds. They go by the far side of its cell instead.
 func bandOf(u *interior.Unit, fromMW, price float64) float64 {
 	blur := sharpen(u, interior.WidestBlur, price, firstBand)
@@ -165,10 +165,10 @@ func bandOf(u *interior.Unit, fromMW, price float64) float64 {
 	return edge
 }
 
-// block moves some held units together. It asks for the far edge of their band, so it
+// aggregate moves together some units that are at a limit. It asks for the far edge of their band, so it
 // shows none of their offers. And if any of it is taken, one of their prices has passed
 // that edge. That unit then wants to move and is offered, so every such round makes progress.
-func (r *Region) block(units []int, edge float64, prices []float64, watch []*watched) model.Bid {
+func (r *Region) aggregate(units []int, edge float64, prices []float64, monitored []*monitoredLine) model.Bid {
 	b, totalMW := model.Bid{Price: edge}, 0.0
 	for _, i := range units {
 		totalMW += interior.SpanMW(r.Units[i].Gen)
@@ -176,30 +176,30 @@ func (r *Region) block(units []int, edge float64, prices []float64, watch []*wat
 	for _, i := range units {
 		u := &r.Units[i]
 		share := interior.SpanMW(u.Gen) / totalMW
-		b.Price, b.Footprint = b.Price+share*prices[u.BusIndex], r.addFootprint(b.Footprint, share, u.BusIndex, watch)
+		b.Price, b.ShiftFactors = b.Price+share*prices[u.BusIndex], r.addShiftFactors(b.ShiftFactors, share, u.BusIndex, monitored)
 	}
 	mw := math.Copysign(min(totalMW, model.MaxMW), edge)
-	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), max(blockRise*edge/mw, model.TieRise/model.NeutralMW)
+	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), max(aggregateRise*edge/mw, model.TieRise/model.NeutralMW)
 	return b
 }
 
-// addFootprint adds what an injection at a bus does to each entry of a report's base.
-func (r *Region) addFootprint(sum []float64, mw float64, bus int, watch []*watched) []float64 {
+// addShiftFactors adds what an injection at a bus does to each entry of a report's base.
+func (r *Region) addShiftFactors(sum []float64, mw float64, bus int, monitored []*monitoredLine) []float64 {
 	boundary := len(r.Network.Equivalent.Buses)
 	if sum == nil {
-		sum = make([]float64, boundary+len(watch))
+		sum = make([]float64, boundary+len(monitored))
 	}
 	for _, t := range r.Network.SharesOf(bus) {
 		sum[t.Bus] += mw * t.MWPerRad
 	}
-	for i, w := range watch {
-		sum[boundary+i] += mw * w.sensitivity[bus]
+	for i, w := range monitored {
+		sum[boundary+i] += mw * w.ptdf[bus]
 	}
 	return sum
 }
 
 // take answers an update that cleared the region's bids. Offered units run as they were
-// told to, and the held ones stay put. The region has settled if none would rather move.
+// told to, and the others stay put. The region has converged if none would rather move.
 func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals, []float64) {
 	prices, x := r.prices(from, slice.Prices, slice.LineShadows), &model.Residuals{}
 	next := &state{steps: from.steps + 1, slice: slice, supplies: make([]supply, len(r.Units)),
@@ -208,36 +208,36 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 	for k, i := range from.book.offered {
 		takenMW[i], isOffered[i] = slice.TakenMW[k], true
 	}
-	leeway := min(max(dearness(prices), slice.Peak/model.ProbePrice), model.MaxPriceLeeway) * check.RoundingOf(prices)
+	toleranceFactor := min(max(dearness(prices), slice.LargestMultiplier/model.ProbePrice), model.MaxPriceFactor) * check.RoundingOf(prices)
 	for i := range r.Units {
 		u, fromMW := &r.Units[i], from.book.fromMW[i]
 		mw := u.Clip(fromMW + takenMW[i])
-		next.supplies[i] = supply{mw: mw, price: prices[u.BusIndex], slope: u.Neutral, held: u.Movable() && !u.Marginal(snap(u, mw))}
+		next.supplies[i] = supply{mw: mw, price: prices[u.BusIndex], slope: u.Neutral, atLimit: u.Movable() && !u.Marginal(snap(u, mw))}
 		if !u.Movable() {
 			continue
 		}
 		bid := bidOf(u, fromMW)
-		regret := bid.Regret(prices[u.BusIndex], takenMW[i]) / leeway
+		regret := bid.Regret(prices[u.BusIndex], takenMW[i]) / toleranceFactor
 		if regret > 0 && !isOffered[i] { // however little it gains, it is owed its share among equal offers
-			regret = max(regret, 2*model.SettledPrice)
+			regret = max(regret, 2*model.ConvergedPrice)
 		}
 		x.Price = max(x.Price, regret)
 	}
 	angles, boundaryMW := r.powerFlow(next)
 	x.MismatchMW = model.DistanceMW(boundaryMW, next.promisedMW)/r.size + slice.ErrorMW
-	if overtakenMW(from.report.Bids, slice.TakenMW) > check.FollowsExcess*check.ExactMW { // or a leader could hide an island's slack there
-		x.MismatchMW = max(x.MismatchMW, 2*model.SettledMismatchMW)
+	if overtakenMW(from.report.Bids, slice.TakenMW) > check.FollowsExcess*check.ExactMW { // or a leader could hide an island's relaxation there
+		x.MismatchMW = max(x.MismatchMW, 2*model.ConvergedMismatchMW)
 	}
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
 	newest := r.states[len(r.states)-1] // which may know more than the state answered
 	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)
-	watch, breachMW := r.screen(from, next, r.startWatching(joinWatches(from.watch, newest.watch), loading), angles)
+	monitored, breachMW := r.screen(from, next, r.startMonitoring(joinMonitored(from.monitored, newest.monitored), loading), angles)
 	x.OverloadMW = max(x.OverloadMW, breachMW)
-	next.setWatch(watch, shadows)
+	next.setMonitored(monitored, shadows)
 	return next, x, prices
 }
 
-// overtakenMW sums what is taken of the offers beyond their sizes, and of the blocks at all. No unit delivers that.
+// overtakenMW sums what is taken of the offers beyond their sizes, and of the aggregates at all. No unit delivers that.
 func overtakenMW(b *model.Bids, takenMW []float64) (mw float64) {
 	for k, taken := range takenMW {
 		if k < len(b.Offers) {
@@ -249,14 +249,14 @@ func overtakenMW(b *model.Bids, takenMW []float64) (mw float64) {
 	return mw
 }
 
-// joinWatches returns the first list, followed by what only the second has.
-func joinWatches(first, second []*watched) []*watched {
+// joinMonitored returns the first list, followed by what only the second has.
+func joinMonitored(first, second []*monitoredLine) []*monitoredLine {
 	joined, known := slices.Clone(first), map[int]bool{}
 	for _, w := range first {
 		known[w.line] = true
 	}
 	for _, w := range second {
-		if !known[w.line] && len(joined) < model.MaxWatched {
+		if !known[w.line] && len(joined) < model.MaxMonitored {
 			joined = append(joined, w)
 		}
 	}

@@ -4,7 +4,7 @@ import "tieline.dev/tieline/internal/power/model/interior"
 
 // A report sums its generators' supply lines, but a replica that knows the region's
 // network can often take the sum apart, and a line's slope and intercept both follow
-// from the offer. So in plain rounds a generator does not work from its offer at all,
+// from the offer. So in ADMM rounds a generator does not work from its offer at all,
 // but from the middle of a cell of prices that holds it. The cell's width is its blur.
 //
 // The cells are fixed, and each narrower one lies within a wider one. So whatever a

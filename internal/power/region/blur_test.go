@@ -21,9 +21,9 @@ func TestOffersInOneCellGiveTheSameSupplyLines(t *testing.T) {
 	lines := func(offer float64) (all []supply) {
 		u := flatUnit(7, offer)
 		s := coldSupply(&u)
-		for _, round := range []struct{ price, eps float64 }{{41, 1e3}, {39.5, 1e3}, {60, 10}, {20, 1}, {50, 1e-9}} {
+		for _, round := range []struct{ price, slopeScale float64 }{{41, 1e3}, {39.5, 1e3}, {60, 10}, {20, 1}, {50, 1e-9}} {
 			all = append(all, s)
-			s = stepUnit(&u, s, round.price-s.anchor, newPace(&model.Slice{Signals: model.Signals{Eps: round.eps, Closing: round.eps < 1}}, 1, nil, steepest))
+			s = stepUnit(&u, s, round.price-s.anchor, newPace(&model.Slice{Signals: model.Signals{SlopeScale: round.slopeScale, Closing: round.slopeScale < 1}}, 1, nil, steepest))
 			s.anchor = round.price
 		}
 		u.MaxMW *= 2 // its last output is now between its limits, but was never published as marginal
@@ -37,13 +37,13 @@ func TestOffersInOneCellGiveTheSameSupplyLines(t *testing.T) {
 	}
 }
 
-// Eps can be high in a closing round, so it cannot be left to remove the blur.
-func TestBlurCannotSettleAGeneratorOnTheWrongSideOfItsOffer(t *testing.T) {
+// SlopeScale can be high in a closing round, so it cannot be left to remove the blur.
+func TestBlurCannotConvergeAGeneratorOnTheWrongSideOfItsOffer(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for id := range 2000 {
 		u := flatUnit(id, 200*random.Float64()-50)
 		price := u.C1 + math.Ldexp(random.NormFloat64(), 1-random.IntN(12))
-		s := stepUnit(&u, coldSupply(&u), price, newPace(&model.Slice{Signals: model.Signals{Eps: model.ColdEps, Closing: true}}, 1, nil, steepest))
+		s := stepUnit(&u, coldSupply(&u), price, newPace(&model.Slice{Signals: model.Signals{SlopeScale: model.ColdSlopeScale, Closing: true}}, 1, nil, steepest))
 		if seen := u.Blurred(s.blur).C1; s.blur > 0 && ((seen < price) != (u.C1 < price) || math.Abs(seen-price) < narrowestBlur) {
 			t.Fatalf("at a price of %g, an offer of %g passes for %g", price, u.C1, seen)
 		}

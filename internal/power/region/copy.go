@@ -88,26 +88,26 @@ func (r Copy) Resurvey(s *contingency.Skeleton) error {
 	return r.screening.resurvey()
 }
 
-// Reopen returns the copy's opening report, once it also watches some lines.
+// Reopen returns the copy's opening report, once it also monitors some lines.
 func (r Copy) Reopen(branches []int) *model.Report {
-	s, watching := r.states[0], map[int]bool{}
-	for _, w := range s.watch {
-		watching[w.line] = true
+	s, monitoring := r.states[0], map[int]bool{}
+	for _, w := range s.monitored {
+		monitoring[w.line] = true
 	}
 	for _, id := range branches {
-		if l, ok := r.Network.Line(id); ok && !watching[l] {
-			watching[l], s.watch = true, append(s.watch, r.newWatched(l))
+		if l, ok := r.Network.Line(id); ok && !monitoring[l] {
+			monitoring[l], s.monitored = true, append(s.monitored, r.newMonitoredLine(l))
 		}
 	}
-	return r.report(s, model.ColdEps)
+	return r.report(s, model.ColdSlopeScale)
 }
 
-// ReachAt returns the copy's part of a proof of infeasibility, at some boundary prices and at
-// the shadow prices of the lines that its opening report watches.
-func (r Copy) ReachAt(prices, shadows []float64) (*model.Reach, []model.Span) {
+// SupportAt returns the copy's part of a proof of infeasibility, at some boundary prices and at
+// the shadow prices of the lines that its opening report monitors.
+func (r Copy) SupportAt(prices, shadows []float64) (*model.Support, []model.Span) {
 	s := r.states[0]
 	s.slice, s.shadows = &model.Slice{Prices: prices}, shadows
-	return r.reach(s, r.prices(s, prices, shadows)), r.exports
+	return r.support(s, r.prices(s, prices, shadows)), r.exports
 }
 
 // NoteOf returns a note that has those of some pairs which are on the region's lines.
@@ -122,7 +122,7 @@ func (r Copy) NoteOf(names []contingency.Name) *contingency.Note {
 // checkDisclosedSheet sees that a region's answer to a central solve shows the other regions the very network,
 // flows and ratings that it disclosed. r is the copy of that region, in the state that runs to the schedule. Other
 // agents check their pairs against the answer, so a region could otherwise make them decline the schedule.
-func (r Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.Leeway) error {
+func (r Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.ToleranceFactor) error {
 	if r.screening.inside == nil {
 		return nil
 	}
@@ -157,7 +157,7 @@ func (r Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.Leewa
 		ok = ok && near(gap, 0, min(stiffness[ends[0]], stiffness[ends[1]]))
 	}
 	angles, _ := r.powerFlow(s)
-	for _, g := range signed.Guards {
+	for _, g := range signed.LineLimits {
 		l, inService := n.Line(g.Branch)
 		ok = ok && inService && dense.Within(k*(flowMW+share*math.Abs(g.HeldMW())), contingency.FlowAt(g.Terms, s.slice.WideAngles())+g.HeldMW()-n.FlowMW(l, angles))
 	}
@@ -178,7 +178,7 @@ func CheckFollows(c check.Claim, basedOn *model.Report, s *model.Slice) error {
 	return follows(c, basedOn, s, 1)
 }
 
-func follows(c check.Claim, basedOn *model.Report, s *model.Slice, k check.Leeway) error {
+func follows(c check.Claim, basedOn *model.Report, s *model.Slice, k check.ToleranceFactor) error {
 	if err := c.MayAnswer(basedOn, s); err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func follows(c check.Claim, basedOn *model.Report, s *model.Slice, k check.Leewa
 // its data, so nothing is left to its word. Witnesses checked the schedule's
 // borders with links and lines worked out from that data, and CheckBorder will use
 // the claim's, so both must come to the same at these angles and prices.
-func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check.Leeway) error {
+func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check.ToleranceFactor) error {
 	b := &c.Result.Boundary
 	r, err := OpenCopy(d, &c.StandIn.Equivalent, grid.Market{Penalties: c.Penalties, Contingencies: c.Contingencies}, model.Method{})
 	if err != nil {
@@ -213,7 +213,7 @@ func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check
 	return r.checkDisclosedSheet(adopted, c.StandIn, k)
 }
 
-// FullLimits counts the lines that the copy watches in a round, or has yet to, and its pairs.
+// FullLimits counts the lines that the copy monitors in a round, or has yet to, and its pairs.
 func (r Copy) FullLimits(round uint64) int {
 	s := r.state(round)
 	angles, _ := r.powerFlow(s)
@@ -223,7 +223,7 @@ func (r Copy) FullLimits(round uint64) int {
 			over++
 		}
 	}
-	full := max(len(s.watch)-len(r.pinned), over)
+	full := max(len(s.monitored)-len(r.pinned), over)
 	if s.note != nil {
 		full += len(s.note.Pairs)
 	}

@@ -43,7 +43,7 @@ func (r *Region) adopt(slice *model.Slice) (*state, error) {
 		if !ok || c.Shadow == 0 || !dense.Within(model.MaxMultiplier, c.Shadow) {
 			return nil, fmt.Errorf("the schedule cannot price branch %d", c.Branch)
 		}
-		s.watch, s.shadows = append(s.watch, r.newWatched(l)), append(s.shadows, c.Shadow)
+		s.monitored, s.shadows = append(s.monitored, r.newMonitoredLine(l)), append(s.shadows, c.Shadow)
 	}
 	prices := r.prices(s, slice.Prices, s.shadows)
 	for i, u := range r.Units { // the next interval starts from these

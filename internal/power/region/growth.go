@@ -10,7 +10,7 @@ import (
 
 // fit returns the report that build makes of a state. While that is too much to send, it puts off
 // half of the offers and lines that are new since an earlier state, the least needed first.
-// Whatever it puts off is still wanted after the next round, so the region cannot settle without it.
+// Whatever it puts off is still wanted after the next round, so the region cannot converge without it.
 func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Report) *model.Report {
 	noted := func() *model.Report {
 		report := build()
@@ -21,7 +21,7 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 	if !r.oversized(report, earlier) {
 		return report
 	}
-	offers, lines := 0, min(len(earlier.watch), len(s.watch))
+	offers, lines := 0, min(len(earlier.monitored), len(s.monitored))
 	if earlier.book != nil {
 		offers = len(earlier.book.offered)
 	}
@@ -34,9 +34,9 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 		newOffers = s.book.offered[offers:]
 		slices.SortStableFunc(newOffers, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
 	}
-	for moreOffers, moreLines := len(newOffers), len(s.watch)-lines; moreOffers+moreLines > 0; {
+	for moreOffers, moreLines := len(newOffers), len(s.monitored)-lines; moreOffers+moreLines > 0; {
 		moreOffers, moreLines = moreOffers/2, moreLines/2
-		s.watch, s.shadows = s.watch[:lines+moreLines], s.shadows[:min(lines+moreLines, len(s.shadows))]
+		s.monitored, s.shadows = s.monitored[:lines+moreLines], s.shadows[:min(lines+moreLines, len(s.shadows))]
 		if s.book != nil {
 			s.book.offered = s.book.offered[:offers+moreOffers]
 		}

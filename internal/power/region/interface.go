@@ -6,17 +6,17 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 )
 
-// pin returns the lines that the region watches in every report of an interval, and before all others.
-func (r *Region) pin() (pinned []*watched) {
+// pin returns the lines that the region monitors in every report of an interval, and before all others.
+func (r *Region) pin() (pinned []*monitoredLine) {
 	for _, id := range r.ratings.Lines(r.Data.Ties) {
 		l, _ := r.Network.Line(id)
-		pinned = append(pinned, r.newWatched(l))
+		pinned = append(pinned, r.newMonitoredLine(l))
 	}
 	return slices.Clip(pinned) // each state appends to it
 }
 
 func (r *Region) isPinned(line int) bool {
-	_, found := slices.BinarySearchFunc(r.pinned, line, func(w *watched, line int) int { return w.line - line })
+	_, found := slices.BinarySearchFunc(r.pinned, line, func(w *monitoredLine, line int) int { return w.line - line })
 	return found
 }
 

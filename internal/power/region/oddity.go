@@ -113,7 +113,7 @@ func (r Copy) Strangest(saved *model.StandIn) Oddity {
 	})
 	for i, l := range r.Network.Lines {
 		if l.MWPerRad < 0 {
-			note(dense.Largest(r.Network.Sensitivity(i)), ordinaryLoopGain, "series compensation on branch %d", l.ID)
+			note(dense.Largest(r.Network.PTDF(i)), ordinaryLoopGain, "series compensation on branch %d", l.ID)
 			if rewired {
 				note(2, 1, "series compensation on branch %d", l.ID)
 			}

@@ -21,12 +21,12 @@ type Region struct {
 	Network  *interior.Network
 	Units    []interior.Unit
 	ratings  model.Ratings
-	pinned   []*watched   // see pin
-	size     float64      // see Size
-	IdleMW   []float64    // each bus's injection with every unit at zero
-	exports  []model.Span // see spans
-	released []bool       // by line: it was watched and let go in this interval
-	states   []*state     // ascending by round
+	pinned   []*monitoredLine // see pin
+	size     float64          // see Size
+	IdleMW   []float64        // each bus's injection with every unit at zero
+	exports  []model.Span     // see spans
+	released []bool           // by line: it was monitored and let go in this interval
+	states   []*state         // ascending by round
 	kept     *memory
 	method   model.Method
 	minRound uint64 // see ClaimFrom
@@ -36,15 +36,15 @@ type Region struct {
 
 // A state is what lies behind one report.
 type state struct {
-	round    uint64
-	steps    int // since the interval opened, along the reports that led here
-	supplies []supply
-	steepest float64 // see easeSlopes
-	book     *book   // nil unless the report has bids
-	report   *model.Report
-	slice    *model.Slice // the one answered; nil in an opening or cold state
-	watch    []*watched   // the report's lines, which include all that the slice priced
-	shadows  []float64    // the slice's, for those lines
+	round     uint64
+	steps     int // since the interval opened, along the reports that led here
+	supplies  []supply
+	steepest  float64 // see easeSlopes
+	book      *book   // nil unless the report has bids
+	report    *model.Report
+	slice     *model.Slice     // the one answered; nil in an opening or cold state
+	monitored []*monitoredLine // the report's lines, which include all that the slice priced
+	shadows   []float64        // the slice's, for those lines
 
 	promisedMW []float64    // what the slice scheduled, starting with the boundary's injections
 	claim      *check.Claim // if the round may be the last
@@ -70,7 +70,7 @@ func (m *memory) recall(u *interior.Unit) supply {
 	last, known := m.supplies[u.UnitKey]
 	mw, ran := m.injectedMW[u.Source]
 	if price, priced := m.prices[u.Bus]; priced && (u.Kind != interior.Generator || !known && ran) {
-		last = supply{price: price, slope: u.Neutral / warmSpread, held: true}
+		last = supply{price: price, slope: u.Neutral / warmSpread, atLimit: true}
 	}
 	last.mw = u.Start(mw)
 	return last
@@ -126,18 +126,18 @@ func (r *Region) open(data *grid.Region, promoted []int) (*model.Equivalent, *mo
 }
 
 // opening returns the state that the round last kept leads to. A region that may bid does
-// so at once if it remembers its prices, and otherwise after a few plain rounds.
+// so at once if it remembers its prices, and otherwise after a few ADMM rounds.
 func (r *Region) opening(mayBid bool) *state {
 	if r.kept == nil {
 		return r.coldState()
 	}
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.Units)), watch: r.pinned}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.Units)), monitored: r.pinned}
 	for i := range r.Units {
 		s.supplies[i] = warmSupply(&r.Units[i], r.kept.recall(&r.Units[i]))
 	}
 	for _, id := range r.kept.loaded {
-		if l, ok := r.Network.Line(id); ok && r.Network.Lines[l].LimitMW > 0 && !r.isPinned(l) && len(s.watch) < model.MaxWatched {
-			s.watch = append(s.watch, r.newWatched(l))
+		if l, ok := r.Network.Line(id); ok && r.Network.Lines[l].LimitMW > 0 && !r.isPinned(l) && len(s.monitored) < model.MaxMonitored {
+			s.monitored = append(s.monitored, r.newMonitoredLine(l))
 		}
 	}
 	prices := make([]float64, len(r.IdleMW))
@@ -145,17 +145,17 @@ func (r *Region) opening(mayBid bool) *state {
 		price, ok := r.kept.prices[u.Bus]
 		prices[u.BusIndex], mayBid = price, mayBid && ok
 	}
-	unopened := &state{watch: r.pinned}
+	unopened := &state{monitored: r.pinned}
 	if mayBid {
 		for i := range r.Units { // one that was not running starts from its minimum
 			s.supplies[i].mw = r.Units[i].Start(r.kept.injectedMW[r.Units[i].Source])
 		}
 		s.book = r.startBidding(s.supplies, prices)
 		r.screenOpening(s, true)
-		s.report = r.fit(s, unopened, prices, func() *model.Report { return r.bidReport(s, prices, model.WarmEps) })
+		s.report = r.fit(s, unopened, prices, func() *model.Report { return r.bidReport(s, prices, model.WarmSlopeScale) })
 	} else {
 		r.screenOpening(s, true)
-		s.report = r.fit(s, unopened, prices, func() *model.Report { return r.report(s, model.WarmEps) })
+		s.report = r.fit(s, unopened, prices, func() *model.Report { return r.report(s, model.WarmSlopeScale) })
 	}
 	if s.report.ValidateShape(r.Network.Equivalent) != nil || s.book == nil && r.oversized(s.report, unopened) {
 		return r.coldState()
@@ -167,12 +167,12 @@ func (r *Region) opening(mayBid bool) *state {
 // when others have driven its model beyond what a report may hold, so
 // that nobody else can make it send a report that is not valid.
 func (r *Region) coldState() *state {
-	s := &state{steepest: steepest, supplies: make([]supply, len(r.Units)), watch: r.pinned}
+	s := &state{steepest: steepest, supplies: make([]supply, len(r.Units)), monitored: r.pinned}
 	for i := range r.Units {
 		s.supplies[i] = coldSupply(&r.Units[i])
 	}
 	r.screenOpening(s, false)
-	s.report = r.report(s, model.ColdEps)
+	s.report = r.report(s, model.ColdSlopeScale)
 	s.report.Note = s.note
 	return s
 }
@@ -195,7 +195,7 @@ func (r *Region) Keep(round uint64) {
 	angles, _ := r.powerFlow(s)
 	r.kept.carried = r.carry(s, angles)
 	for l, line := range r.Network.Lines {
-		if line.LimitMW > 0 && math.Abs(r.Network.FlowMW(l, angles)) > watchLoading*line.LimitMW {
+		if line.LimitMW > 0 && math.Abs(r.Network.FlowMW(l, angles)) > monitorLoading*line.LimitMW {
 			r.kept.loaded = append(r.kept.loaded, line.ID)
 		}
 	}
@@ -260,10 +260,10 @@ func (r *Region) powerFlow(s *state) (angles sparse.Vector, boundaryMW []float64
 }
 
 // prices returns every bus's price, given those at the boundary and the shadow
-// prices of the lines that a state watches.
+// prices of the lines that a state monitors.
 func (r *Region) prices(s *state, boundary, shadows []float64) []float64 {
-	lines := make([]int, len(s.watch))
-	for i, w := range s.watch {
+	lines := make([]int, len(s.monitored))
+	for i, w := range s.monitored {
 		lines[i] = w.line
 	}
 	return r.Network.Prices(boundary, lines, shadows)

@@ -10,16 +10,16 @@ import (
 )
 
 // report sums a state's supply lines at the boundary.
-func (r *Region) report(s *state, eps float64) *model.Report {
+func (r *Region) report(s *state, slopeScale float64) *model.Report {
 	angles := r.injections(s, func(_ *interior.Unit, s supply) float64 { return s.scheduled(0) })
-	report := r.base(angles, s.watch, eps)
+	report := r.base(angles, s.monitored, slopeScale)
 	slopes := make([]float64, len(r.IdleMW))
 	for i := range r.Units {
 		if r.Units[i].Movable() {
 			slopes[r.Units[i].BusIndex] += s.supplies[i].slope
 		}
 	}
-	report.Slopes = triangulate(r.footprints(slopes, s.watch))
+	report.Slopes = triangulate(r.weightedShiftFactors(slopes, s.monitored))
 	if s.slice != nil { // so far the base is the supply at the anchor; a report's is at no price
 		x := model.Offered(nil, s.slice.Prices, s.shadows)
 		dense.AddScaled(report.BaseMW, -1, (&model.Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).At(x, nil, nil))
@@ -29,12 +29,12 @@ func (r *Region) report(s *state, eps float64) *model.Report {
 
 // base returns the report of a region that makes some injections, whatever the prices. It
 // turns those into angles.
-func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *model.Report {
-	report := &model.Report{BaseMW: r.Network.Spread(injections, sparse.Vector{}), Ratings: r.ratings, Eps: eps}
+func (r *Region) base(injections sparse.Vector, monitored []*monitoredLine, slopeScale float64) *model.Report {
+	report := &model.Report{BaseMW: r.Network.Spread(injections, sparse.Vector{}), Ratings: r.ratings, SlopeScale: slopeScale}
 	report.Exports = r.statedExports()
-	for _, w := range watch {
+	for _, w := range monitored {
 		report.BaseMW = append(report.BaseMW, r.Network.FlowMW(w.line, injections))
-		report.Watched = append(report.Watched, w.limit)
+		report.Monitored = append(report.Monitored, w.limit)
 	}
 	for i := range r.Units {
 		if r.Units[i].Movable() && r.Units[i].Kind == interior.Generator {
@@ -45,9 +45,9 @@ func (r *Region) base(injections sparse.Vector, watch []*watched, eps float64) *
 	return report
 }
 
-// footprints returns a column for each entry of a report. It says what each bus
+// weightedShiftFactors returns a column for each entry of a report. It says what each bus
 // that has a slope adds to that entry, if it injects the slope's square root.
-func (r *Region) footprints(slopes []float64, watch []*watched) [][]float64 {
+func (r *Region) weightedShiftFactors(slopes []float64, monitored []*monitoredLine) [][]float64 {
 	var buses []int
 	var roots []float64
 	for bus, slope := range slopes {
@@ -56,7 +56,7 @@ func (r *Region) footprints(slopes []float64, watch []*watched) [][]float64 {
 		}
 	}
 	boundary := len(r.Network.Equivalent.Buses)
-	columns := make([][]float64, boundary+len(watch))
+	columns := make([][]float64, boundary+len(monitored))
 	cells := make([]float64, len(columns)*len(buses))
 	for j := range columns {
 		columns[j] = cells[j*len(buses):][:len(buses)]
@@ -66,29 +66,29 @@ func (r *Region) footprints(slopes []float64, watch []*watched) [][]float64 {
 			columns[t.Bus][k] = roots[k] * t.MWPerRad
 		}
 	}
-	for i, w := range watch {
+	for i, w := range monitored {
 		for k, bus := range buses {
-			columns[boundary+i][k] = roots[k] * w.sensitivity[bus]
+			columns[boundary+i][k] = roots[k] * w.ptdf[bus]
 		}
 	}
 	return columns
 }
 
-// reach finds the most that the region could earn at a state's prices: each
+// support finds the most that the region could earn at a state's prices: each
 // generator runs flat out where the price is positive, and least where not.
-func (r *Region) reach(s *state, prices []float64) *model.Reach {
+func (r *Region) support(s *state, prices []float64) *model.Support {
 	n := r.Network
-	reach := &model.Reach{Prices: model.Offered(nil, s.slice.Prices, s.shadows)}
+	support := &model.Support{Prices: model.Offered(nil, s.slice.Prices, s.shadows)}
 	for i, shadow := range s.shadows {
-		reach.PerH -= shadow * n.Lines[s.watch[i].line].ShiftMW
+		support.PerH -= shadow * n.Lines[s.monitored[i].line].ShiftMW
 	}
 	for bus, mw := range r.IdleMW {
-		reach.PerH += prices[bus] * mw
+		support.PerH += prices[bus] * mw
 	}
 	for i, u := range r.Units {
 		best := max(prices[u.BusIndex]*u.MinMW, prices[u.BusIndex]*u.MaxMW)
-		reach.PerH += best
-		reach.SparePerH += best - prices[u.BusIndex]*s.supplies[i].mw
+		support.PerH += best
+		support.SparePerH += best - prices[u.BusIndex]*s.supplies[i].mw
 	}
-	return reach
+	return support
 }

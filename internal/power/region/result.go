@@ -16,7 +16,7 @@ func (r *Region) ClaimFrom(round uint64) { r.minRound = round }
 
 // Result returns what the region would publish if a round were the last, and
 // the stand-in that it would leave behind. It returns false unless the region
-// had settled and the round was Closing: a series of earlier results would
+// had converged and the round was Closing: a series of earlier results would
 // trace out its offers.
 func (r *Region) Result(round uint64) (*model.Result, *model.StandIn, bool) {
 	c := r.Claim(round)
@@ -37,17 +37,17 @@ func (r *Region) Claim(round uint64) *check.Claim {
 // attachClaim gives a new state its claim, if its report owes one. The region
 // first puts the claim through every check that others will make of it, and
 // through its own final check, with tighter tolerances. If it fails, the region
-// has not settled after all, and its report says so. Thus no slice and no data
+// has not converged after all, and its report says so. Thus no slice and no data
 // can make a region sign a claim that could be held against it.
 func (r *Region) attachClaim(from, s *state) {
 	if s.round < r.minRound || s.slice == nil || !s.report.MustClaim(s.slice) {
 		return
 	}
 	c := r.claim(s)
-	if r.CheckClaim(c, check.OwnLeeway) == nil && follows(c, from.report, s.slice, check.OwnLeeway) == nil {
+	if r.CheckClaim(c, check.OwnTolerance) == nil && follows(c, from.report, s.slice, check.OwnTolerance) == nil {
 		s.claim = &c
 	} else {
-		s.report.Residuals.MismatchMW = 2 * model.SettledMismatchMW
+		s.report.Residuals.MismatchMW = 2 * model.ConvergedMismatchMW
 	}
 }
 
@@ -56,7 +56,7 @@ func (r *Region) claim(s *state) check.Claim {
 }
 
 // CheckClaim checks a claim against itself, and against the region's data.
-func (r *Region) CheckClaim(c check.Claim, k check.Leeway) error {
+func (r *Region) CheckClaim(c check.Claim, k check.ToleranceFactor) error {
 	if err := errors.Join(c.Result.Validate(), c.StandIn.Validate()); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (r *Region) CheckClaim(c check.Claim, k check.Leeway) error {
 }
 
 func (r *Region) result(s *state) *model.Result {
-	b := model.NewBoundary(r.Network.Equivalent, s.slice, s.shadows, func(i int) int { return s.watch[i].limit.Branch })
+	b := model.NewBoundary(r.Network.Equivalent, s.slice, s.shadows, func(i int) int { return s.monitored[i].limit.Branch })
 	b.Ratings, b.InterfaceLinesMW = r.ratings, r.ratings.LinesMW(r.scheduledFlowsMW(s))
 	if s.survey != nil {
 		b.Contingencies = s.survey.Count
@@ -83,9 +83,9 @@ func (r *Region) result(s *state) *model.Result {
 		roundingMW[u.BusIndex] += amounts[u.Source] - exactMW
 	}
 	b.RoundingMW = r.Network.AtBoundaryMW(roundingMW)
-	watched := make([]model.Limit, len(s.watch))
-	for i, w := range s.watch {
-		watched[i] = w.limit
+	limits := make([]model.Limit, len(s.monitored))
+	for i, w := range s.monitored {
+		limits[i] = w.limit
 	}
-	return &model.Result{Outputs: interior.Publish(r.Data, r.Network, amounts, r.prices(s, s.slice.Prices, s.shadows), b), Boundary: *b, Priced: b.Priced(watched)}
+	return &model.Result{Outputs: interior.Publish(r.Data, r.Network, amounts, r.prices(s, s.slice.Prices, s.shadows), b), Boundary: *b, Priced: b.Priced(limits)}
 }

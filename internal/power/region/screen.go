@@ -13,13 +13,13 @@ import (
 )
 
 // This file is a region's side of N-1 security: see package contingency. Before each report the region
-// screens its lines against the loss of its own lines, and it watches the lines of every pair that it
+// screens its lines against the loss of its own lines, and it monitors the lines of every pair that it
 // or the leader holds. None of this runs in a pool without contingencies.
 
 const (
 	// wildSteps are the first of a cold start, whose flows are too far off to be worth screening.
 	wildSteps = 2
-	// The leader may ask for so many more lines to be watched in a round, and for one in so many
+	// The leader may ask for so many more lines to be monitored in a round, and for one in so many
 	// of the region's. A report grows with them, so a leader that could ask for all could make a region late.
 	askedAtLeast = 40
 	linesPerAsk  = 8
@@ -84,7 +84,7 @@ func (sc *screening) resurvey() (err error) {
 
 // flows are the region's at some angles, under a slice.
 func (r *Region) flows(angles sparse.Vector, slice *model.Slice) contingency.Flows {
-	return contingency.Flows{MW: r.Network.FlowsMW(angles), RatesMW: r.screening.ratesMW, Give: slice.Give(slice.SlackMW), Elsewhere: slice.Elsewhere}
+	return contingency.Flows{MW: r.Network.FlowsMW(angles), RatesMW: r.screening.ratesMW, Give: slice.Give(slice.RelaxationMW), Elsewhere: slice.Elsewhere}
 }
 
 // note describes the region's lines and some of its pairs. It gives no flows if flowsMW is nil.
@@ -127,7 +127,7 @@ func (r *Region) screenOpening(s *state, warm bool) {
 		}
 	}
 	s.note = r.note(f.MW, trial.WideAngles(), pairs)
-	s.watch = r.alsoWatch(r.watchPairs(s.watch, s.note), last.asked, model.MaxWatched)
+	s.monitored = r.alsoMonitor(r.monitorPairs(s.monitored, s.note), last.asked, model.MaxMonitored)
 }
 
 // ownName is a pair's name in the region's notes, which do not say which outage elsewhere a pair is for.
@@ -150,11 +150,11 @@ func (r *Region) pricedPairs(slice *model.Slice) map[contingency.Name]float64 {
 }
 
 // screen gives a new state its note, at the angles that its slice scheduled on an earlier one. It
-// returns the lines to watch, and by how much the region's own pairs keep it from settling.
-func (r *Region) screen(from, next *state, watch []*watched, angles sparse.Vector) (_ []*watched, breachMW float64) {
+// returns the lines to monitor, and by how much the region's own pairs keep it from converging.
+func (r *Region) screen(from, next *state, monitored []*monitoredLine, angles sparse.Vector) (_ []*monitoredLine, breachMW float64) {
 	sc, slice := &r.screening, next.slice
 	if sc.inside == nil {
-		return watch, 0
+		return monitored, 0
 	}
 	f, pairs := r.flows(angles, slice), r.pricedPairs(slice)
 	hold := func(n contingency.Name) { pairs[n] = max(pairs[n], sc.survey.Loading(f, n)) }
@@ -173,43 +173,43 @@ func (r *Region) screen(from, next *state, watch []*watched, angles sparse.Vecto
 			breachMW = max(breachMW, found.BreachMW)
 			// A pair that the market did not know is held far more tightly, or a leader could choose among twins.
 			if found.BreachMW > contingency.MissedMW && !from.offered(found.Name) {
-				breachMW = max(breachMW, 2*model.SettledOverloadMW)
+				breachMW = max(breachMW, 2*model.ConvergedOverloadMW)
 			}
 		}
 	}
 	next.note, next.survey = r.note(f.MW, slice.WideAngles(), pairs), sc.survey
-	return r.alsoWatch(r.watchPairs(watch, next.note), slice.Watch, max(askedAtLeast, len(r.Network.Lines)/linesPerAsk)), breachMW
+	return r.alsoMonitor(r.monitorPairs(monitored, next.note), slice.Monitor, max(askedAtLeast, len(r.Network.Lines)/linesPerAsk)), breachMW
 }
 
 // offered reports whether a state's report put one of the region's own pairs into the market.
 func (s *state) offered(n contingency.Name) bool {
-	watches := func(id int) bool {
-		return id == 0 || slices.ContainsFunc(s.watch, func(w *watched) bool { return w.limit.Branch == id })
+	monitors := func(id int) bool {
+		return id == 0 || slices.ContainsFunc(s.monitored, func(w *monitoredLine) bool { return w.limit.Branch == id })
 	}
-	return slices.ContainsFunc(s.note.Pairs, func(p contingency.OwnPair) bool { return p.Name == n }) && watches(n.Line) && watches(n.Outage)
+	return slices.ContainsFunc(s.note.Pairs, func(p contingency.OwnPair) bool { return p.Name == n }) && monitors(n.Line) && monitors(n.Outage)
 }
 
-func (r *Region) watchPairs(watch []*watched, note *contingency.Note) []*watched {
+func (r *Region) monitorPairs(monitored []*monitoredLine, note *contingency.Note) []*monitoredLine {
 	var lines []int
 	for _, p := range note.Pairs {
 		lines = append(lines, p.Line, p.Outage)
 	}
-	return r.alsoWatch(watch, lines, model.MaxWatched)
+	return r.alsoMonitor(monitored, lines, model.MaxMonitored)
 }
 
-// alsoWatch adds at most so many of some lines.
-func (r *Region) alsoWatch(watch []*watched, branches []int, most int) []*watched {
+// alsoMonitor adds at most so many of some lines.
+func (r *Region) alsoMonitor(monitored []*monitoredLine, branches []int, most int) []*monitoredLine {
 	known := make([]bool, len(r.Network.Lines))
-	for _, w := range watch {
+	for _, w := range monitored {
 		known[w.line] = true
 	}
-	most = min(len(watch)+most, model.MaxWatched)
+	most = min(len(monitored)+most, model.MaxMonitored)
 	for _, id := range branches {
-		if l, ok := r.Network.Line(id); ok && !known[l] && len(watch) < most {
-			known[l], watch = true, append(watch, r.newWatched(l))
+		if l, ok := r.Network.Line(id); ok && !known[l] && len(monitored) < most {
+			known[l], monitored = true, append(monitored, r.newMonitoredLine(l))
 		}
 	}
-	return watch
+	return monitored
 }
 
 // screenSchedule gives the state of a central solve its note, which has the pairs that are priced.
@@ -230,8 +230,8 @@ func (r *Region) carry(s *state, angles sparse.Vector) (c carried) {
 			c.pairs = append(c.pairs, p.Name)
 		}
 	}
-	for _, w := range s.watch {
-		if _, asked := slices.BinarySearch(s.slice.Watch, w.limit.Branch); asked || s.slice.Meter(w.limit.Branch) != nil {
+	for _, w := range s.monitored {
+		if _, asked := slices.BinarySearch(s.slice.Monitor, w.limit.Branch); asked || s.slice.Meter(w.limit.Branch) != nil {
 			c.asked = append(c.asked, w.limit.Branch)
 		}
 	}
@@ -255,7 +255,7 @@ func (r *Region) ResumePairs(sums []model.BindingSum) {
 
 // checkOwnPairs sees that, at a result's published outputs, each of the region's lines holds after the
 // loss of any other.
-func (r *Region) checkOwnPairs(own *model.Result, k check.Leeway) error {
+func (r *Region) checkOwnPairs(own *model.Result, k check.ToleranceFactor) error {
 	if r.screening.inside == nil {
 		return nil
 	}
@@ -265,27 +265,27 @@ func (r *Region) checkOwnPairs(own *model.Result, k check.Leeway) error {
 		angles.Coarse[pieces[0].BusIndex] += listed[pieces[0].Source]
 	}
 	r.Network.Spread(angles, b.WideAngles())
-	return r.screening.survey.Check(r.flows(angles, &model.Slice{Pricing: b.Pricing, Elsewhere: b.Elsewhere, Signals: model.Signals{SlackMW: b.SlackMW}}), k)
+	return r.screening.survey.Check(r.flows(angles, &model.Slice{Pricing: b.Pricing, Elsewhere: b.Elsewhere, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}), k)
 }
 
 // leaveScreened returns what the pairs need of a state while the region is absent. It has each of their lines
-// guarded, since a guard gives its line's flow.
-func (r *Region) leaveScreened(s *state, guard func(l int, terms []model.Term)) *model.Screened {
+// limited, since a line limit gives its line's flow.
+func (r *Region) leaveScreened(s *state, addLimit func(l int, terms []model.Term)) *model.Screened {
 	inside := r.screening.inside
 	for i, l := range inside.Exposed {
-		guard(l, inside.Sheet[i].Terms)
+		addLimit(l, inside.Sheet[i].Terms)
 	}
 	for _, p := range s.note.Pairs {
 		for _, id := range []int{p.Line, p.Outage} {
 			if l, own := r.Network.Line(id); own {
-				guard(l, nil)
+				addLimit(l, nil)
 			}
 		}
 	}
 	return &model.Screened{Sheet: inside.Sheet, RatesMW: s.note.RatesMW, Pairs: s.note.Pairs, Count: s.survey.Count, Kept: r.keptLines(s)}
 }
 
-// keptLines chooses those of Screened.Kept. The lines of its own pairs and those that it watches are the likeliest to bind.
+// keptLines chooses those of Screened.Kept. The lines of its own pairs and those that it monitors are the likeliest to bind.
 func (r *Region) keptLines(s *state) []int {
 	kept := s.slice.PricedLines(r.Network.Equivalent)
 	most := len(kept) + model.MoreKept
@@ -298,7 +298,7 @@ func (r *Region) keptLines(s *state) []int {
 	for _, p := range s.note.Pairs {
 		keep(p.Line)
 	}
-	for _, w := range s.watch {
+	for _, w := range s.monitored {
 		keep(w.limit.Branch)
 	}
 	for _, line := range r.screening.inside.Sheet {

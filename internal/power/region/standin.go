@@ -17,23 +17,23 @@ func (r *Region) standIn(s *state) *model.StandIn {
 	n := r.Network
 	angles, _ := r.powerFlow(s)
 	injectionsMW := dense.Copy(s.promisedMW[:len(n.Equivalent.Buses)])
-	standIn := &model.StandIn{Equivalent: *n.Equivalent, InjectionsMW: injectionsMW, Ratings: r.ratings, SlackMW: s.slice.SlackMW}
-	guarded := make([]bool, len(n.Lines))
-	guardOf := func(l int, terms []model.Term) model.Limit {
+	standIn := &model.StandIn{Equivalent: *n.Equivalent, InjectionsMW: injectionsMW, Ratings: r.ratings, RelaxationMW: s.slice.RelaxationMW}
+	limited := make([]bool, len(n.Lines))
+	limitOf := func(l int, terms []model.Term) model.Limit {
 		limitMW, localMW := cmp.Or(n.Lines[l].LimitMW, model.MaxUnitMW), n.FlowMW(l, angles)-contingency.FlowAt(terms, s.slice.WideAngles())
 		return model.Limit{Branch: n.Lines[l].ID, LowMW: -limitMW - localMW, HighMW: limitMW - localMW, Terms: terms}
 	}
 	add := func(l int, terms []model.Term) {
-		if !guarded[l] {
-			guarded[l], standIn.Guards = true, append(standIn.Guards, guardOf(l, terms))
+		if !limited[l] {
+			limited[l], standIn.LineLimits = true, append(standIn.LineLimits, limitOf(l, terms))
 		}
 	}
 	for _, b := range n.Bundles() {
-		guards := make([]model.Limit, len(b.Lines))
+		lineLimits := make([]model.Limit, len(b.Lines))
 		for i, l := range b.Lines {
-			guards[i] = guardOf(l.Line, l.Terms)
+			lineLimits[i] = limitOf(l.Line, l.Terms)
 		}
-		up, down := firstToBind(b, guards, 1), firstToBind(b, guards, -1)
+		up, down := firstToBind(b, lineLimits, 1), firstToBind(b, lineLimits, -1)
 		for i, l := range b.Lines {
 			if n.Lines[l.Line].LimitMW > 0 && (up[i] || down[i] || s.slice.LineCap > 0) {
 				add(l.Line, l.Terms)
@@ -51,25 +51,25 @@ func (r *Region) standIn(s *state) *model.StandIn {
 	if s.survey != nil {
 		standIn.Screened = r.leaveScreened(s, add)
 	}
-	slices.SortFunc(standIn.Guards, func(a, b model.Limit) int { return a.Branch - b.Branch })
+	slices.SortFunc(standIn.LineLimits, func(a, b model.Limit) int { return a.Branch - b.Branch })
 	return standIn
 }
 
-// firstToBind marks the guards that could be the first to bind as the bundle's
-// flow moves one way, whatever slack they are later given.
-func firstToBind(b *interior.Bundle, guards []model.Limit, way float64) []bool {
-	at := func(i int, slackMW float64) float64 {
+// firstToBind marks the line limits that could be the first to bind as the bundle's
+// flow moves one way, whatever relaxation they are later given.
+func firstToBind(b *interior.Bundle, lineLimits []model.Limit, way float64) []bool {
+	at := func(i int, relaxationMW float64) float64 {
 		ratio := way * b.Lines[i].Ratio
-		return max((guards[i].LowMW-slackMW)/ratio, (guards[i].HighMW+slackMW)/ratio)
+		return max((lineLimits[i].LowMW-relaxationMW)/ratio, (lineLimits[i].HighMW+relaxationMW)/ratio)
 	}
-	first, marked := 0, make([]bool, len(guards))
-	for i := range guards {
-		if at(i, model.MaxSlackMW) < at(first, model.MaxSlackMW) {
+	first, marked := 0, make([]bool, len(lineLimits))
+	for i := range lineLimits {
+		if at(i, model.MaxRelaxationMW) < at(first, model.MaxRelaxationMW) {
 			first = i
 		}
 	}
-	for i := range guards {
-		marked[i] = i == first || at(i, 0) < at(first, model.SpreadMW) || at(i, model.MaxSlackMW) < at(first, model.MaxSlackMW+model.SpreadMW)
+	for i := range lineLimits {
+		marked[i] = i == first || at(i, 0) < at(first, model.SpreadMW) || at(i, model.MaxRelaxationMW) < at(first, model.MaxRelaxationMW+model.SpreadMW)
 	}
 	return marked
 }

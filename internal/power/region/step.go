@@ -23,7 +23,7 @@ func (r *Region) Step(round, basedOn uint64, slice *model.Slice) (*model.Report,
 	if round <= r.states[len(r.states)-1].round {
 		return nil, errors.New("rounds must move forward")
 	}
-	if err := slice.Validate(r.Network.Equivalent, len(from.report.Watched), from.report.Bids.Count()); err != nil {
+	if err := slice.Validate(r.Network.Equivalent, len(from.report.Monitored), from.report.Bids.Count()); err != nil {
 		return nil, err
 	}
 	if isRequest := slice.Disclose && !slice.Closing; !isRequest {
@@ -64,9 +64,9 @@ func (r *Region) answer(from *state, slice *model.Slice) *state {
 	}
 	build := func() *model.Report {
 		if next.book != nil {
-			return r.bidReport(next, prices, slice.Eps)
+			return r.bidReport(next, prices, slice.SlopeScale)
 		}
-		return r.report(next, slice.Eps)
+		return r.report(next, slice.SlopeScale)
 	}
 	next.report = r.fit(next, from, prices, build)
 	// Slopes cannot be sent a part at a time, but bids can. A region that may not bid yet starts afresh.
@@ -76,8 +76,8 @@ func (r *Region) answer(from *state, slice *model.Slice) *state {
 		next.report = r.fit(next, from, prices, build)
 	}
 	next.report.Residuals = residuals
-	if slice.Peak >= model.ProbePrice {
-		next.report.Reach, next.report.Exports = r.reach(next, prices), r.exports
+	if slice.LargestMultiplier >= model.ProbePrice {
+		next.report.Support, next.report.Exports = r.support(next, prices), r.exports
 	}
 	if !swollen && next.report.ValidateShape(r.Network.Equivalent) == nil {
 		return next
@@ -85,16 +85,16 @@ func (r *Region) answer(from *state, slice *model.Slice) *state {
 	// Its report has outgrown the limits. It says no more than before, and waits for the central solve.
 	switch {
 	case from.book != nil:
-		next = &state{supplies: from.supplies, book: from.book, watch: from.watch, report: new(*from.report)}
+		next = &state{supplies: from.supplies, book: from.book, monitored: from.monitored, report: new(*from.report)}
 	case next.book != nil:
-		next = &state{supplies: from.supplies, book: &book{fromMW: next.book.fromMW}, watch: r.pinned}
-		next.report = r.bidReport(next, make([]float64, len(prices)), slice.Eps)
-		next.report.Bids.Blocks = nil
+		next = &state{supplies: from.supplies, book: &book{fromMW: next.book.fromMW}, monitored: r.pinned}
+		next.report = r.bidReport(next, make([]float64, len(prices)), slice.SlopeScale)
+		next.report.Bids.Aggregates = nil
 	default:
 		next = r.coldState()
 	}
 	next.note = from.note
-	next.report.Residuals, next.report.Reach, next.report.Note = model.Unmeasured(), nil, from.note
+	next.report.Residuals, next.report.Support, next.report.Note = model.Unmeasured(), nil, from.note
 	return next
 }
 
@@ -111,12 +111,12 @@ func (r *Region) advance(from *state, slice *model.Slice) (*state, *model.Residu
 	_, boundaryMW := r.powerFlow(next)
 	residuals.MismatchMW = max(residuals.MismatchMW, model.DistanceMW(boundaryMW, promisedMW))/r.size + slice.ErrorMW
 	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
-	watch, breachMW := r.screen(from, next, r.startWatching(r.keepWatching(from, shadows, loading), loading), angles)
+	monitored, breachMW := r.screen(from, next, r.startMonitoring(r.keepMonitoring(from, shadows, loading), loading), angles)
 	residuals.OverloadMW = max(worstMW, breachMW)
-	next.setWatch(watch, shadows)
-	// A plain round shares equal offers by the path that led to it, so it is not the last if bids can follow.
-	if residuals.Settled() && (r.method.Bids || pricesInDoubt(heldMW, slice.Signals)) {
-		residuals.Price, residuals.Energy = 2*model.SettledPrice, 0
+	next.setMonitored(monitored, shadows)
+	// An ADMM round shares equal offers by the path that led to it, so it is not the last if bids can follow.
+	if residuals.Converged() && (r.method.Bids || pricesInDoubt(heldMW, slice.Signals)) {
+		residuals.Price, residuals.Weighted = 2*model.ConvergedPrice, 0
 	}
 	return next, residuals, prices
 }
@@ -139,33 +139,33 @@ func (r *Region) slide(next *state, prices, changes []float64) (x *model.Residua
 			if !u.Marginal(next.supplies[i].mw) {
 				heldMW += math.Abs(gapMW)
 			}
-			x.Energy += gapMW * gapMW / s.slope
+			x.Weighted += gapMW * gapMW / s.slope
 			x.Price = max(x.Price, math.Abs(next.supplies[i].price-prices[u.BusIndex]))
 		}
 	}
-	x.Price /= min(pace.dearness, model.MaxPriceLeeway) * check.RoundingOf(prices)
+	x.Price /= min(pace.dearness, model.MaxPriceFactor) * check.RoundingOf(prices)
 	return x, heldMW
 }
 
 // pricesInDoubt reports whether a mismatch that is small enough for the balance
 // could still show in the prices. Near the edge of feasibility they are high
 // because a generator barely moves a binding line, and what one MW does to them
-// grows with the square of that height. The doubt lapses as Eps falls, within a
+// grows with the square of that height. The doubt lapses as SlopeScale falls, within a
 // few rounds, because prices that are not unique never come to rest.
 func pricesInDoubt(heldMW float64, s model.Signals) bool {
-	height := s.Peak / sensitivePrice
-	return s.Eps > doubtlessEps && heldMW*height*height > model.SettledMismatchMW
+	height := s.LargestMultiplier / sensitivePrice
+	return s.SlopeScale > doubtlessSlopeScale && heldMW*height*height > model.ConvergedMismatchMW
 }
 
 // easeSlopes caps a new state's slopes if those of the last magnified rounding
-// so much that the pool could never settle: in this region (noiseMW), or in the
+// so much that the pool could never converge: in this region (noiseMW), or in the
 // coordinator's solve.
 func (s *state) easeSlopes(from *state, noiseMW float64) {
 	s.steepest = min(2*from.steepest, steepest)
-	if mw := s.slice.ErrorMW; mw > model.SettledMismatchMW/2 && mw < 100*model.SettledMismatchMW { // a larger error is not rounding
+	if mw := s.slice.ErrorMW; mw > model.ConvergedMismatchMW/2 && mw < 100*model.ConvergedMismatchMW { // a larger error is not rounding
 		s.steepest = max(from.steepest/4, steepest/1e3)
 	}
-	if excess := noiseMW / (model.SettledMismatchMW / 4); excess > 1 {
+	if excess := noiseMW / (model.ConvergedMismatchMW / 4); excess > 1 {
 		used := 0.0
 		for _, old := range from.supplies {
 			used = max(used, old.slope)

@@ -32,7 +32,7 @@ func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
 			basedOn := round - 1 - random.Uint64N(min(round, 3))
 			from, n := reports[basedOn], len(e.Buses)
 			slice := &model.Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
-				LineShadows: wild(len(from.Watched), 11), TakenMW: wild(from.Bids.Count(), 7), Signals: model.Signals{Eps: math.Abs(gridtest.Wildly(random, 60)), Peak: gridtest.Wildly(random, 11),
+				LineShadows: wild(len(from.Monitored), 11), TakenMW: wild(from.Bids.Count(), 7), Signals: model.Signals{SlopeScale: math.Abs(gridtest.Wildly(random, 60)), LargestMultiplier: gridtest.Wildly(random, 11),
 					ErrorMW: math.Abs(gridtest.Wildly(random, 60)), Closing: random.IntN(2) == 0, Step: min(int(round), model.BidStep+5)}}
 			if s := r.state(basedOn); round%40 == 0 && len(s.supplies) > 0 && r.Units[0].Movable() {
 				s.supplies[0].slope = 1e70 // no slice has been found that does so much harm

@@ -37,7 +37,7 @@ type supply struct {
 	anchor  float64
 	movedMW float64 // in the step that led here
 	blur    float64 // of the offer curve: see blur.go
-	held    bool    // the generator could move and was at a limit, though its limits may have changed since
+	atLimit bool    // the generator could move and was at a limit, though its limits may have changed since
 }
 
 // above is how far the bus's price is over the line's own, once it has changed
@@ -70,16 +70,16 @@ func warmSupply(u *interior.Unit, last supply) supply {
 	}
 	slope := min(max(last.slope, u.Neutral/warmSpread), u.Neutral*warmSpread, 1/(u.Rise+1/steepest))
 	mw, blur := u.Clip(last.mw), 0.0
-	if last.held || !u.Marginal(mw) { // otherwise the last dispatch has shown its offer
-		blur = sharpen(u, interior.WidestBlur, last.price, model.WarmEps/interior.SpanMW(u.Gen))
+	if last.atLimit || !u.Marginal(mw) { // otherwise the last dispatch has shown its offer
+		blur = sharpen(u, interior.WidestBlur, last.price, model.WarmSlopeScale/interior.SpanMW(u.Gen))
 	}
 	offer := u.Blurred(blur).Offer(mw)
-	return supply{mw: mw, price: min(max(last.price, offer-model.ProbePrice), offer+model.ProbePrice), slope: slope, blur: blur, held: last.held}
+	return supply{mw: mw, price: min(max(last.price, offer-model.ProbePrice), offer+model.ProbePrice), slope: slope, blur: blur, atLimit: last.atLimit}
 }
 
 // A pace is what all of a region's generators share in one step.
 type pace struct {
-	eps                         float64
+	slopeScale                  float64
 	fromLimit, fromMargin, back float64
 	dearness                    float64 // how far above the ordinary prices are, at least 1
 	steepest                    float64 // see easeSlopes
@@ -88,25 +88,25 @@ type pace struct {
 
 func newPace(s *model.Slice, steps int, prices []float64, steepest float64) pace {
 	calm := math.Pow(min(1, float64(calmAfter)/float64(steps)), 2)
-	return pace{s.Eps, math.Pow(stepFromLimit, calm), math.Pow(stepFromMargin, calm), math.Pow(stepBack, calm),
-		max(dearness(prices), s.Peak/model.ProbePrice), steepest, s.Closing}
+	return pace{s.SlopeScale, math.Pow(stepFromLimit, calm), math.Pow(stepFromMargin, calm), math.Pow(stepBack, calm),
+		max(dearness(prices), s.LargestMultiplier/model.ProbePrice), steepest, s.Closing}
 }
 
 func dearness(prices []float64) float64 { return max(1, dense.Largest(prices)/model.OrdinaryPrice) }
 
 // stepUnit is the whole local problem, for a movable generator.
 //
-// Eps over its range is roughly how far prices may still be out, so that much blur
+// SlopeScale over its range is roughly how far prices may still be out, so that much blur
 // does no harm. In a round that may be the last, only a generator whose price is far
-// from its offer keeps any. If it settles, it has then settled on its true offer too.
+// from its offer keeps any. If it converges, it has then converged on its true offer too.
 func stepUnit(u *interior.Unit, s supply, change float64, p pace) supply {
-	enough := p.eps / interior.SpanMW(u.Gen)
+	enough := p.slopeScale / interior.SpanMW(u.Gen)
 	if p.closing {
 		enough = 0
 	}
 	blur := sharpen(u, s.blur, s.anchor+change, enough)
 	next := slideUnit(u.Blurred(blur), s, change, p)
-	next.blur, next.held = blur, !u.Marginal(next.mw)
+	next.blur, next.atLimit = blur, !u.Marginal(next.mw)
 	return next
 }
 
@@ -124,12 +124,12 @@ func slideUnit(u *interior.Unit, s supply, change float64, p pace) supply {
 	if u.Marginal(next.mw) {
 		next.price = u.Offer(next.mw)
 		room := min(next.mw-u.MinMW, u.MaxMW-next.mw)
-		want = max(1/(u.Rise+roomWeight*p.eps/(room*room+1e-30)), marginalGain*u.Neutral)
+		want = max(1/(u.Rise+roomWeight*p.slopeScale/(room*room+1e-30)), marginalGain*u.Neutral)
 		want = min(max(want, s.slope/p.back), s.slope*away)
 	} else {
 		next.price = s.price + lift - next.movedMW/s.slope
 		margin := next.price - u.Offer(next.mw)
-		want = min(marginWeight*p.eps/(margin*margin+1e-30), u.Neutral)
+		want = min(marginWeight*p.slopeScale/(margin*margin+1e-30), u.Neutral)
 		want = min(max(want, s.slope/away), s.slope*p.back)
 	}
 	// Both bounds fall as prices rise. Otherwise a steep line would magnify
@@ -151,12 +151,12 @@ func creeps(last, next supply) bool {
 }
 
 // wake gives a sleeping shortage or surplus a supply line once its bus's price is half way to
-// its own. Until then it has no slope, so that plain reports do not hold every bus's load.
+// its own. Until then it has no slope, so that ADMM reports do not hold every bus's load.
 func wake(u *interior.Unit, s supply, price float64) supply {
 	if price/u.C1 < 0.5 && u.Resting(s.mw) {
 		return supply{mw: s.mw}
 	}
-	s.slope, s.price, s.blur, s.held = u.Neutral, u.C1, 0, !u.Marginal(s.mw)
+	s.slope, s.price, s.blur, s.atLimit = u.Neutral, u.C1, 0, !u.Marginal(s.mw)
 	if bid := bidOf(u, s.mw); bid.Regret(price, 0) == 0 {
 		s.slope, s.price = u.Neutral/warmSpread, price
 	}

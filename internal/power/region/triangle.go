@@ -51,7 +51,7 @@ type reflection struct {
 	scale    float64   // -2 over the normal's squared length
 }
 
-// newReflection gathers all of a column from position at on into that position,
+// newReflection gathers all of a column from index at on into that index,
 // unless it is zero. The largest entry leads: slopes span many decades, and the
 // steep ones' rounding must not swamp the flat ones, nor leak between islands.
 func newReflection(column []float64, at int) (h reflection, ok bool) {

@@ -77,7 +77,7 @@ func shift(values []float64, by float64) {
 func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 	b := ready(t).close()
 	for i := range b.run.Reports {
-		b.run.Alter(i, func(rep *signed.Report) { rep.Result.Boundary.SlackMW = 0.001 })
+		b.run.Alter(i, func(rep *signed.Report) { rep.Result.Boundary.RelaxationMW = 0.001 })
 	}
 	if b.seals(b.final()) || !b.says("only for the sake of an absent region") {
 		t.Errorf("the agent did not decline: %v", b.events)
@@ -88,7 +88,7 @@ func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
 	for reason, change := range map[string]func(*dispatch.Draft){
 		"out of balance":             func(d *dispatch.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
-		"stand-in does not guard":    func(d *dispatch.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
+		"stand-in does not limit":    func(d *dispatch.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
 		"not held as it last signed": func(d *dispatch.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
 	} {
 		b := readyWithout(t, 3).close()

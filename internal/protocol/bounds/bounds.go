@@ -194,7 +194,7 @@ var heldBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Line](): {"Branch": {anID}, "Terms": {terms}},
 	reflect.TypeFor[model.Limit]():      {"Branch": {anID}, "Terms": {terms}},
 	reflect.TypeFor[model.Term]():       {"Bus": {buses}},
-	reflect.TypeFor[model.StandIn]():    {"InjectionsMW": {buses}, "Guards": {lines}},
+	reflect.TypeFor[model.StandIn]():    {"InjectionsMW": {buses}, "LineLimits": {lines}},
 	reflect.TypeFor[grid.Region]():      {"ID": {anID}, "Buses": {buses}, "Gens": {gens}, "Lines": {lines}, "Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}, "Outside": {enrolled}},
 	reflect.TypeFor[grid.Outside]():     {"ID": {anID}, "Gateways": {buses}},
 	reflect.TypeFor[grid.Gateway]():     {"Bus": {anID}},
@@ -204,12 +204,12 @@ var heldBounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Tie]():         {"Neighbour": {anID}},
 
 	// Its reports.
-	reflect.TypeFor[model.Report]():      {"BaseMW": {columns}, "Slopes": {columns, columns}, "Watched": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
+	reflect.TypeFor[model.Report]():      {"BaseMW": {columns}, "Slopes": {columns, columns}, "Monitored": {lines}, "Exports": {buses}, "Movable": {units}, "Steps": {anID}},
 	reflect.TypeFor[model.Ratings]():     {"Ties": {ties}, "Interfaces": {atMost(grid.MaxInterfaces)}},
-	reflect.TypeFor[model.Bids]():        {"Offers Blocks": {units}},
-	reflect.TypeFor[model.Bid]():         {"Twin": {units}, "Footprint": {columns}},
+	reflect.TypeFor[model.Bids]():        {"Offers Aggregates": {units}},
+	reflect.TypeFor[model.Bid]():         {"Twin": {units}, "ShiftFactors": {columns}},
 	reflect.TypeFor[model.Abridgement](): {"Since": {aRound}, "Tails": {ofRegion(func(e pool.Extent) int { return e.Buses * e.Lines })}},
-	reflect.TypeFor[model.Reach]():       {"Prices": {columns}},
+	reflect.TypeFor[model.Support]():     {"Prices": {columns}},
 
 	// The leader's answers.
 	reflect.TypeFor[model.Update](): {"Slices": {agents}, "Pairs": {allPairs}},
@@ -219,7 +219,7 @@ var heldBounds = map[reflect.Type]fields{
 		"Curtail":                             {buses},
 		"LineShadows":                         {lines},
 		"TakenMW":                             {bids},
-		"Watch":                               {branches, anID},
+		"Monitor":                             {branches, anID},
 	},
 	reflect.TypeFor[model.IslandTie]():  {"RootRegion RootBus Depth": {anID}},
 	reflect.TypeFor[model.Signals]():    {"Step": {anID}},
@@ -239,7 +239,7 @@ var heldBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Evidence](): {"Regions": {anID}, "Along": {ofPool(func(x *pool.Extents) int { return x.Total.Buses })}},
 	reflect.TypeFor[contingency.Count]():    {"Checked Skipped": {branches}},
 	reflect.TypeFor[contingency.Brief]():    {"Tops Excerpts": {agents}, "Grades": {branches}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[contingency.Excerpt]():  {"Position": {agents}, "Outages": {branches}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Excerpt]():  {"Index": {agents}, "Outages": {branches}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Outage]():   {"Grade": {atMost(math.MaxUint8)}},
 	reflect.TypeFor[contingency.Tail]():     {"Grade": {atMost(math.MaxUint8)}},
 	reflect.TypeFor[model.PricedSum]():      {"Lister": {anID}},

@@ -163,7 +163,7 @@ func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *model.Sta
 	if err := StandsIn(r, region, s); err != nil {
 		return err
 	}
-	if !s.HasRoomAt(v[region].Boundary.SlackMW) {
+	if !s.HasRoomAt(v[region].Boundary.RelaxationMW) {
 		return errors.New("limits must give way further than in the dispatch that left the stand-in")
 	}
 	if err := check.StandIn(s, &v[region].Boundary, v.Around(r, region)); err != nil {

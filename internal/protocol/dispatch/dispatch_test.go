@@ -205,10 +205,10 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	malformed := pooltest.Changed(&held, func(h *dispatch.Held) { h.StandIn.InjectionsMW = nil })
 	pooltest.Expect(t, "with a malformed one", figures.CheckDraft(good.Draft, p.Pool, r, p.Latest().Head, []dispatch.Held{*malformed}, m), "needs one sane injection")
 	pooltest.EachSpoiled(t, good, func(rd round) error { return check(rd, m) }, []pooltest.Spoiler[round]{
-		{"all alike", func(rd round) { rd.Draft.Boundaries[2].SlackMW += 0.001 }},
+		{"all alike", func(rd round) { rd.Draft.Boundaries[2].RelaxationMW += 0.001 }},
 		{"at region 3", func(rd round) { rd.Draft.Boundaries[2].Angles = nil }},
 		{"not held", func(rd round) { rd.Draft.Parts[2].Outputs.CostPerH = 1 }},
-		{"does not guard", func(rd round) { pooltest.PriceLine(&rd.Draft.Boundaries[2], 7, 1) }},
+		{"does not limit", func(rd round) { pooltest.PriceLine(&rd.Draft.Boundaries[2], 7, 1) }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Endorsements[0][0]++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Region++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Covered++ }},

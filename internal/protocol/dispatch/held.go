@@ -79,7 +79,7 @@ func restsOnLess(then, now *pool.Roster, agent pool.Party) bool {
 }
 
 // givesWayAlike reports whether the same limits have penalty prices under two rosters,
-// whatever those prices are. A stand-in that was left under hard limits does not guard the
+// whatever those prices are. A stand-in that was left under hard limits does not limit the
 // lines that others protect, so their overloads would go unlisted once those others gave way.
 // One that was left under penalty prices may hold violations that hard limits forbid.
 // One that was left without contingencies has no sheet.
@@ -121,7 +121,7 @@ func StandsIn(r *pool.Roster, region int, s *model.StandIn) error {
 	if err := s.Validate(); err != nil {
 		return err
 	}
-	if e.Region != region || !Subset(e.Buses, t.Buses) || !t.HasAllOf(e.Ties) || !OwnLines(t, s.Guards) {
+	if e.Region != region || !Subset(e.Buses, t.Buses) || !t.HasAllOf(e.Ties) || !OwnLines(t, s.LineLimits) {
 		return fmt.Errorf("the stand-in in region %d's place has buses, ties or lines that are not its own", region)
 	}
 	return nil

@@ -49,8 +49,8 @@ func CheckAnswer(rep *signed.Report, r *pool.Roster, basedOn *signed.Report, e *
 	case owed && rep.Result == nil:
 		return errors.New("it has settled in a round that may be the last, but shows no result")
 	case rep.Result != nil && r.Settings.Method != pool.ADMM && basedOn.Values.Bids == nil && basedOn.Values.Disclosure == nil:
-		// A plain round shares equal offers by the path that led to it, which a leader can steer.
-		return errors.New("it shows a result for a plain round, in a pool that bids")
+		// An ADMM round shares equal offers by the path that led to it, which a leader can steer.
+		return errors.New("it shows a result for an ADMM round, in a pool that bids")
 	case rep.Result != nil:
 		return region.CheckFollows(rep.Claim(r), &basedOn.Values, slice)
 	}
@@ -91,7 +91,7 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 	if err := each(func(i, k int, absent bool) error {
 		b := &d.Boundaries[i]
 		switch {
-		case b.SlackMW != d.Boundaries[0].SlackMW || !model.AllowedSlack(b.SlackMW, head.Interval, len(head.Absent) > 0):
+		case b.RelaxationMW != d.Boundaries[0].RelaxationMW || !model.AllowedRelaxation(b.RelaxationMW, head.Interval, len(head.Absent) > 0):
 			return errors.New("limits may give way only for the sake of an absent region, and all alike")
 		case absent:
 			return errors.Join(b.Validate(), held[k].StandIn.Validate(), held[k].Opens(holding, &dispatch.Opening{Leaf: d.Parts[i].Leaf()}))

@@ -63,8 +63,8 @@ func TestNobodyMayBidInAPoolThatChosePlainRounds(t *testing.T) {
 		t.Error("a pool that bids should take the report")
 	}
 	roster.Settings.Method = pool.ADMM
-	pooltest.WantError(t, rep.Consistent(&roster, run.Equivalents[0]), "chosen plain rounds")
-	for steps, want := range map[int]string{0: "", 50: "chosen plain rounds"} {
+	pooltest.WantError(t, rep.Consistent(&roster, run.Equivalents[0]), "chosen ADMM rounds")
+	for steps, want := range map[int]string{0: "", 50: "chosen ADMM rounds"} {
 		rep = run.Alter(0, func(rep *signed.Report) { rep.Values.Bids, rep.Values.Steps = nil, steps })
 		pooltest.Expect(t, "an opening", rep.Consistent(&roster, run.Equivalents[0]), want)
 	}
@@ -128,7 +128,7 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Exchanges = nil }), "at region 2")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Inputs = 2 }), draft), "yet to come")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
-	pooltest.WantError(t, check(func(res *signed.Result) { res.Boundary.SlackMW, res.StandIn.SlackMW = 1e-3, 1e-3 }, draft), "give way")
+	pooltest.WantError(t, check(func(res *signed.Result) { res.Boundary.RelaxationMW, res.StandIn.RelaxationMW = 1e-3, 1e-3 }, draft), "give way")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Outputs.LoadMW++ }), draft), "less its load")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Boundary.Angles[0] += 1e-8 }), draft), "out of balance")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Boundary.Prices[0] += 1e-7 }), draft), "does not follow")
@@ -197,7 +197,7 @@ func TestAPoolThatBidsTakesNoResultOfAPlainRound(t *testing.T) {
 	p.Pool.Current().Settings.Method = pool.ADMM
 	c, roster := p.Close(), *p.Pool.Current()
 	roster.Settings.Method = ""
-	pooltest.WantError(t, figures.CheckAnswer(c.Answers.Reports[1], &roster, c.BasedOn[1], c.Answers.Equivalents[1], &c.Update.Slices[1]), "for a plain round")
+	pooltest.WantError(t, figures.CheckAnswer(c.Answers.Reports[1], &roster, c.BasedOn[1], c.Answers.Equivalents[1], &c.Update.Slices[1]), "for an ADMM round")
 }
 
 func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {

@@ -83,7 +83,7 @@ func TestAnAuditorChecksAnAbsentRegionsInterfaceAndSlack(t *testing.T) {
 	pooltest.WantError(t, v.CheckHeld(r, head, 3, standIn), "interface 1")
 
 	v, standIn = taken()
-	standIn.SlackMW = 0.004
+	standIn.RelaxationMW = 0.004
 	pooltest.WantError(t, v.CheckHeld(r, head, 3, standIn), "must give way further")
 
 	e := run.Exhibit(final, q)

@@ -27,7 +27,7 @@ func TestAMessageIsHeldToTheRosterAndToItsOwnRegion(t *testing.T) {
 		"Reason has":                              &signed.Proposal{Refusal: &signed.Refusal{Reason: string(make([]byte, 2000))}},
 		"Headers[1].Leader is 4":                  &signed.Proof{Headers: [2]signed.Header{1: {Leader: 4}}},
 		"Prices is beyond":                        &signed.Update{Slice: model.Slice{Prices: []float64{1, -1e200}}},
-		"Eps is beyond":                           &signed.Update{Slice: model.Slice{Signals: model.Signals{Eps: 1e200}}},
+		"SlopeScale is beyond":                    &signed.Update{Slice: model.Slice{Signals: model.Signals{SlopeScale: 1e200}}},
 		"Case is -":                               &signed.Update{Slice: model.Slice{Pricing: model.Pricing{Sums: []model.PricedSum{{Sum: model.Sum{Case: -1 << 63}}}}}},
 		"Slopes[0] has 6 entries":                 &signed.Report{Region: 1, Values: model.Report{Slopes: [][]float64{make([]float64, 6)}}},
 		"Buses has 1 entries, and its bound is 0": &signed.Report{Region: 9, Result: &signed.Result{StandIn: model.StandIn{Equivalent: model.Equivalent{Region: 1, Buses: []int{1}}}}},
@@ -92,7 +92,7 @@ func TestAFrameIsHeldToItsKindAndItsSender(t *testing.T) {
 		pooltest.Expect(t, want, err, want)
 	}
 	// A zero takes one byte in a frame, and eight in memory.
-	bids := &model.Bids{Offers: slices.Repeat([]model.Bid{{Footprint: make([]float64, 10_000)}}, 100)}
+	bids := &model.Bids{Offers: slices.Repeat([]model.Bid{{ShiftFactors: make([]float64, 10_000)}}, 100)}
 	_, err := message.Read(r, message.Encode(&signed.Report{Values: model.Report{Bids: bids}}), agent, pool.ReplicaRole)
 	pooltest.Expect(t, "a megabyte of zeros", err, "too much memory")
 	pooltest.Expect(t, "the same from a replica", signed.CheckRelayed(r, &signed.Report{Region: 1, Values: model.Report{Bids: bids}}), "could not have sent")

@@ -48,7 +48,7 @@ func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
 		t.Error("a report that adds to an unknown one should be asked for whole")
 	}
 	spoiled := since(earlier.Round)
-	spoiled.Values.Bids.Blocks = []model.Bid{{}}
+	spoiled.Values.Bids.Aggregates = []model.Bid{{}}
 	if b.send(leader1, &signed.Materials{Reports: []*signed.Report{spoiled, since(earlier.Round)}}); held() {
 		t.Error("a spoiled report was taken")
 	}

@@ -88,7 +88,7 @@ func TestNoReportOfAnotherLifeHidesADoubleReport(t *testing.T) {
 		rep.Signature = b.p.Secret(liar).Sign(rep.Digest())
 		return rep
 	}
-	second := resigned(answer, func(rep *signed.Report) { rep.Values.Residuals.Energy++ })
+	second := resigned(answer, func(rep *signed.Report) { rep.Values.Residuals.Weighted++ })
 	b.send(liar, resigned(opening, func(rep *signed.Report) { rep.Life++ }))
 	for i := range 2 * limits.RoundWindow {
 		b.send(liar, resigned(answer, func(rep *signed.Report) { rep.Life, rep.Answers = rep.Life+2+uint64(i), pool.Hash{1, byte(i)} }))

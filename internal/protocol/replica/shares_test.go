@@ -35,11 +35,11 @@ func (b *bench) padded(h signed.Header, rows int) *signed.Report {
 	return b.run.Alter(0, func(rep *signed.Report) {
 		rep.Round, rep.Answers = h.Round, h.Digest()
 		v := &rep.Values
-		v.Residuals, v.Watched, v.Slopes, v.Bids = new(model.Residuals), nil, nil, nil
+		v.Residuals, v.Monitored, v.Slopes, v.Bids = new(model.Residuals), nil, nil, nil
 		for _, line := range b.it.roster.Agents[0].Territory.Lines {
-			v.Watched = append(v.Watched, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
+			v.Monitored = append(v.Monitored, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
 		}
-		v.BaseMW = make([]float64, len(b.run.Equivalents[0].Network.Buses)+len(v.Watched))
+		v.BaseMW = make([]float64, len(b.run.Equivalents[0].Network.Buses)+len(v.Monitored))
 		for row := range rows {
 			v.Slopes = append(v.Slopes, v.BaseMW[row:])
 		}

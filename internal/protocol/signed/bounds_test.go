@@ -28,7 +28,7 @@ func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
 	}
 }
 
-// Each watched line adds a row and a column to what replicas keep and solve.
+// Each monitored line adds a row and a column to what replicas keep and solve.
 func TestReportCannotOutgrowItsTerritory(t *testing.T) {
 	p := pooltest.New(4, 3)
 	m, roster := p.Miscomputation().Materials, p.Pool.Current()
@@ -39,7 +39,7 @@ func TestReportCannotOutgrowItsTerritory(t *testing.T) {
 	}{{own, true}, {foreign[:1], false}, {slices.Repeat(own, 2), false}} {
 		rep := signed.Report{Region: m.Reports[0].Region, Equivalent: m.Reports[0].Equivalent, Values: m.Reports[0].Values}
 		for _, line := range c.lines {
-			rep.Values.Watched = append(rep.Values.Watched, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
+			rep.Values.Monitored = append(rep.Values.Monitored, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
 			rep.Values.BaseMW = append(rep.Values.BaseMW, 0)
 		}
 		if err := rep.Fits(roster, m.Equivalents[0]); (err == nil) != c.fits {
@@ -55,7 +55,7 @@ func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
 	proof, footprint := p.DoubleReport(), make([]float64, 2000)
 	for offers := 250; offers <= 8000; offers += offers / 2 {
 		for _, rep := range proof.Reports {
-			rep.Values.Bids = &model.Bids{Offers: slices.Repeat([]model.Bid{{Footprint: footprint}}, offers/2), Blocks: slices.Repeat([]model.Bid{{Footprint: footprint}}, offers/2)}
+			rep.Values.Bids = &model.Bids{Offers: slices.Repeat([]model.Bid{{ShiftFactors: footprint}}, offers/2), Aggregates: slices.Repeat([]model.Bid{{ShiftFactors: footprint}}, offers/2)}
 			rep.Sign(p.Secret(proof.Accused()))
 		}
 		proof = signed.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
@@ -76,7 +76,7 @@ func TestAStandInsGuardsCannotHaveATermForEveryBus(t *testing.T) {
 	territory := &p.Pool.Current().Agents[0].Territory
 	s := &model.StandIn{Equivalent: model.Equivalent{Region: 1, Buses: territory.Buses}}
 	for _, line := range territory.Lines {
-		s.Guards = append(s.Guards, model.Limit{Branch: line, Terms: make([]model.Term, len(territory.Buses))})
+		s.LineLimits = append(s.LineLimits, model.Limit{Branch: line, Terms: make([]model.Term, len(territory.Buses))})
 	}
 	if bounds.Check(p.Pool, s) == nil {
 		t.Errorf("it may have %d bytes, and auditors allow for %d", message.Size(s), dispatch.ExhibitBytes(p.Pool.Current(), 1))

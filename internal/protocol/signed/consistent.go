@@ -23,8 +23,8 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 			return err
 		}
 	}
-	if r.Settings.Method == pool.ADMM && rep.Values.SkipsPlainRounds() {
-		return errors.New("it bids, or starts the clock at bids, in a pool that has chosen plain rounds")
+	if r.Settings.Method == pool.ADMM && rep.Values.SkipsADMMRounds() {
+		return errors.New("it bids, or starts the clock at bids, in a pool that has chosen ADMM rounds")
 	}
 	if err := check.Exports(&rep.Values, &e.Network, r.Settings.Market.Penalties); err != nil {
 		return err

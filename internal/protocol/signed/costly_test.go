@@ -82,7 +82,7 @@ func TestStandInInAProofIsHeldToItsTerritory(t *testing.T) {
 			s.Equivalent.Buses, s.InjectionsMW = append(s.Equivalent.Buses, 1000), append(s.InjectionsMW, 0)
 		},
 		"a tie that is not":  func(s *model.StandIn) { s.Equivalent.Ties[0].MWPerRad++ },
-		"another's line":     func(s *model.StandIn) { s.Guards = []model.Limit{{Branch: 1000, LowMW: -1, HighMW: 1}} },
+		"another's line":     func(s *model.StandIn) { s.LineLimits = []model.Limit{{Branch: 1000, LowMW: -1, HighMW: 1}} },
 		"too few injections": func(s *model.StandIn) { s.InjectionsMW = nil },
 	} {
 		s := &model.StandIn{Equivalent: pooltest.Copy(honest.Equivalents[0]).Network, Ratings: honest.Reports[0].Values.Ratings}

@@ -173,8 +173,8 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if (rep.Round == 0) != (rep.Values.Residuals == nil) {
 		return errors.New("an opening report has no residuals, and every other has")
 	}
-	if !dispatch.OwnLines(territory, rep.Values.Watched) {
-		return errors.New("the report watches lines that are not the region's")
+	if !dispatch.OwnLines(territory, rep.Values.Monitored) {
+		return errors.New("the report monitors lines that are not the region's")
 	}
 	if !r.FitsInterfaces(rep.Region, rep.Values.Ratings.Interfaces) {
 		return errors.New("the region's interfaces are not its part of the pool's map")

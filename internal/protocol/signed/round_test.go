@@ -91,7 +91,7 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"no residuals", func(rep report) { rep.Values.Residuals = nil }},
 		{"no residuals", func(rep report) { rep.Round = 0 }},
 		{"not the region's", func(rep report) {
-			rep.Values.Watched = []model.Limit{{Branch: lines[0]}, {Branch: lines[0]}, {Branch: lines[0]}}
+			rep.Values.Monitored = []model.Limit{{Branch: lines[0]}, {Branch: lines[0]}, {Branch: lines[0]}}
 		}},
 		{"not for the region's territory", func(rep report) { rep.Values.Disclosure = &model.Disclosure{Region: *p.Regions[1]} }},
 		{"one sane base value", func(rep report) { rep.Values.BaseMW = nil }},
@@ -107,10 +107,10 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
 		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
 		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].MWPerRad++ }},
-		{"guards lines that are not", func(rep report) {
-			rep.Result.StandIn.Guards = []model.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
+		{"limits lines that are not", func(rep report) {
+			rep.Result.StandIn.LineLimits = []model.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
 		}},
-		{"needs sane bounds", func(rep report) { rep.Result.StandIn.Guards = []model.Limit{{Branch: 99}} }},
+		{"needs sane bounds", func(rep report) { rep.Result.StandIn.LineLimits = []model.Limit{{Branch: 99}} }},
 		{"another network", func(rep report) {
 			for branch := range len(lines) + 1 {
 				pooltest.PriceLine(&rep.Result.Boundary, 100+branch, 1)

@@ -137,8 +137,8 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 		return nil, errors.New("the result is for another network than the report")
 	}
 	// A guard's branch is published as overloaded, should it ever be, while the region is absent.
-	if !dispatch.OwnLines(territory, res.StandIn.Guards) {
-		return nil, errors.New("the stand-in guards lines that are not the region's")
+	if !dispatch.OwnLines(territory, res.StandIn.LineLimits) {
+		return nil, errors.New("the stand-in limits lines that are not the region's")
 	}
 	whole.Result = &res
 	whole.contradiction = whole.checkClaim(r)

@@ -121,7 +121,7 @@ func departs(f *facts, agent pool.Party, u *signed.Update, right *signed.Round) 
 		}
 	}
 	taken := right.Update.Slices[position].TakenMW
-	return u.Slice.Peak < ordinaryPrice && !slices.EqualFunc(taken, u.Slice.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < skewMW })
+	return u.Slice.LargestMultiplier < ordinaryPrice && !slices.EqualFunc(taken, u.Slice.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < skewMW })
 }
 
 // biddingIsOver allows for a witness, which agrees to end the rounds a little before a leader would ask.

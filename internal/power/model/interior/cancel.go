@@ -52,7 +52,7 @@ func (n *Network) withoutStranded() []grid.Branch {
 		}
 	}
 	pieceOf := func(id int) int {
-		shares := n.SharesOf(n.Position(id))
+		shares := n.SharesOf(n.Index(id))
 		return piece[shares[contingency.LargestTerm(shares)].Bus]
 	}
 	return slices.DeleteFunc(slices.Clone(n.Lines), func(l grid.Branch) bool {

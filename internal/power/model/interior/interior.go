@@ -11,8 +11,8 @@ import (
 )
 
 // An Network is a region's own network, factored down to its boundary buses.
-// A bus is named by its position in the region's list, and a line by its
-// position among those in service.
+// A bus is named by its index in the region's list, and a line by its
+// index among those in service.
 type Network struct {
 	Buses      []int
 	InService  []grid.Branch
@@ -47,7 +47,7 @@ func New(data *grid.Region, promoted []int) (*Network, error) {
 func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Network, error) {
 	n := &Network{Buses: busIDs(data), Lines: lines}
 	for _, l := range n.Lines {
-		n.edges = append(n.edges, sparse.Edge{From: n.Position(l.From), To: n.Position(l.To), Weight: l.MWPerRad})
+		n.edges = append(n.edges, sparse.Edge{From: n.Index(l.From), To: n.Index(l.To), Weight: l.MWPerRad})
 	}
 	n.stiff = model.AnyStiff(n.edges)
 	keep := make([]bool, len(n.Buses))
@@ -57,7 +57,7 @@ func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Netwo
 		}
 	}
 	for _, id := range promoted {
-		if at := n.Position(id); at >= 0 {
+		if at := n.Index(id); at >= 0 {
 			keep[at] = true
 		}
 	}
@@ -110,8 +110,8 @@ func (n *Network) Rerate(data *grid.Region) {
 	}
 }
 
-// Position finds a bus by its ID, or returns -1.
-func (n *Network) Position(id int) int {
+// Index finds a bus by its ID, or returns -1.
+func (n *Network) Index(id int) int {
 	if at, ok := slices.BinarySearch(n.Buses, id); ok {
 		return at
 	}
@@ -187,9 +187,9 @@ func (n *Network) Prices(boundary []float64, lines []int, shadows []float64) []f
 	return x.Coarse
 }
 
-// Sensitivity returns the flow on a line for each MW injected at each bus,
+// PTDF returns the flow on a line for each MW injected at each bus,
 // while the boundary's angles are held.
-func (n *Network) Sensitivity(l int) []float64 {
+func (n *Network) PTDF(l int) []float64 {
 	return n.Prices(nil, []int{l}, []float64{-1})
 }
 

@@ -41,7 +41,7 @@ func Publish(data *grid.Region, n *Network, injectedMW map[Source]float64, price
 		mw := injectedMW[Source{Generator, g.ID}]
 		if g.InService {
 			o.CostPerH += g.CostPerH(mw)
-			o.GenRevenuePerH += o.Prices[n.Position(g.Bus)].LMP * mw
+			o.GenRevenuePerH += o.Prices[n.Index(g.Bus)].LMP * mw
 		}
 		o.Gens = append(o.Gens, model.Output{Gen: g.ID, MW: mw})
 	}

@@ -42,7 +42,7 @@ type Unit struct {
 	// OffsetMW is added to the sum of a source's units to give what it injects: a
 	// generator's output, a shortage, or minus a surplus.
 	OffsetMW float64
-	BusIndex int     // its position in the region
+	BusIndex int     // its index in the region
 	Rise     float64 // of its offer, in $/MWh per MW
 	Neutral  float64 // the slope for when nothing is known
 }
@@ -59,7 +59,7 @@ func Units(data *grid.Region, n *Network) (units []Unit) {
 	takesMW, givesMW := make([]float64, len(data.Buses)), make([]float64, len(data.Buses))
 	for _, g := range data.Gens {
 		if g.InService {
-			bus := n.Position(g.Bus)
+			bus := n.Index(g.Bus)
 			units = appendGenerator(units, g, bus)
 			takesMW[bus], givesMW[bus] = takesMW[bus]+max(-g.MaxMW, 0), givesMW[bus]+max(g.MinMW, 0)
 		}
@@ -126,8 +126,8 @@ func BySource(units []Unit) (groups [][]Unit) {
 	return groups
 }
 
-// PositionOf is where on a unit's line its source injects so much. It may be outside the unit's range.
-func (u *Unit) PositionOf(injectedMW float64) float64 {
+// OutputFor is where on a unit's line its source injects so much. It may be outside the unit's range.
+func (u *Unit) OutputFor(injectedMW float64) float64 {
 	if u.Kind == Generator {
 		return injectedMW
 	}
@@ -137,7 +137,7 @@ func (u *Unit) PositionOf(injectedMW float64) float64 {
 // Start is the unit's output for a source that injected so much before. No grid could carry
 // an absurd load, so such a one starts unserved.
 func (u *Unit) Start(injectedMW float64) float64 {
-	mw := u.Clip(u.PositionOf(injectedMW))
+	mw := u.Clip(u.OutputFor(injectedMW))
 	if u.Kind != Generator && math.Abs(mw) > model.OrdinaryMW {
 		return 0
 	}
@@ -155,7 +155,7 @@ func Size(units []Unit) float64 {
 
 // A report sums its generators' supply lines, but a replica that knows the region's
 // network can often take the sum apart, and a line's slope and intercept both follow
-// from the offer. So in plain rounds a generator does not work from its offer at all,
+// from the offer. So in ADMM rounds a generator does not work from its offer at all,
 // but from the middle of a cell of prices that holds it. The cell's width is its blur.
 //
 // The cells are fixed, and each narrower one lies within a wider one. So whatever a

@@ -25,11 +25,11 @@ func (m *Problem) curtail() {
 	})
 	shares := make([]float64, len(m.Roots))
 	for island, t := range islands {
-		// The share leaves the island's slack unused, so that nothing fits exactly: see slack.go.
-		switch slackMW := m.Rows[island].HighMW; {
-		case m.SurplusPrice > 0 && t.leastMW > slackMW && t.heldExportMW > 0:
+		// The share leaves the island's relaxation unused, so that nothing fits exactly: see relaxation.go.
+		switch relaxationMW := m.Rows[island].HighMW; {
+		case m.SurplusPrice > 0 && t.leastMW > relaxationMW && t.heldExportMW > 0:
 			shares[island] = min(t.leastMW/t.heldExportMW, 1)
-		case m.ShortagePrice > 0 && t.mostMW < -slackMW && t.heldImportMW > 0:
+		case m.ShortagePrice > 0 && t.mostMW < -relaxationMW && t.heldImportMW > 0:
 			shares[island] = max(t.mostMW/t.heldImportMW, -1)
 		}
 	}

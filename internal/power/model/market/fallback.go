@@ -8,7 +8,7 @@ import "tieline.dev/tieline/internal/power/model"
 // a straggler, nor a leader that uses old reports, nor a pool that only repeats rounds makes the
 // clock run faster.
 //
-// The clock takes an interval through three stages, and never back: plain rounds, bids from
+// The clock takes an interval through three stages, and never back: ADMM rounds, bids from
 // BidStep, and a central solve at CentralStep (disclose.go). The leader asks for that by an update
 // that holds nothing but the request, and a witness countersigns it only if it would have asked too.
 // A warm pool that bids starts at BidStep, so it has ten steps of bids, the request and the schedule.
@@ -17,7 +17,7 @@ import "tieline.dev/tieline/internal/power/model"
 func (m *Problem) Step() int {
 	step := int(m.echo(func(r *model.Report) float64 { return float64(r.Steps) }))
 	behind := m.AnyReport(func(r *model.Report) bool { return r.Steps < step })
-	if !behind && (m.Breached || m.AnyReport(func(r *model.Report) bool { return !r.Settled() || !r.Closing })) {
+	if !behind && (m.Breached || m.AnyReport(func(r *model.Report) bool { return !r.Converged() || !r.Closing })) {
 		step++
 	}
 	return min(step, model.CentralStep)

@@ -14,7 +14,7 @@ import (
 // from the regions' Ratings alone. So the leader, its witnesses and the agents all make the same.
 //
 // A region cannot see an interface's whole flow, and the leader cannot see inside a region. So a
-// region watches all its lines that count in one, whether or not it has a limit. It signs their
+// region monitors all its lines that count in one, whether or not it has a limit. It signs their
 // part of the flow with its boundary values, and all who share the interface add up those parts.
 
 // A Sharer is what one region says of its interfaces, in an input or in its boundary values.
@@ -26,7 +26,7 @@ type Sharer struct {
 }
 
 // A WholeInterface is what all its regions together say of an interface. Those go by their
-// position in a list of sharers.
+// index in a list of sharers.
 type WholeInterface struct {
 	Id           int
 	Sharers      []int

@@ -8,7 +8,7 @@ const (
 // Bids.
 const (
 
-	// An auction does the work of many plain rounds, and may use a few of their budgets. Honest
+	// An auction does the work of many ADMM rounds, and may use a few of their budgets. Honest
 	// ones take up to one iteration for each offer, or three if the leader knows no earlier multipliers.
 	auctionBudgets = 4
 	maxAuctionWork = 1.2e10 // about five seconds

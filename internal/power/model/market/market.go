@@ -15,10 +15,10 @@ import (
 type Problem struct {
 	*Network
 	grid.Penalties
-	Stiff   []bool // by region: it is sent fine parts; see stiff.go
-	Wide    bool   // some region is
-	In      []model.Input
-	SlackMW float64
+	Stiff        []bool // by region: it is sent fine parts; see stiff.go
+	Wide         bool   // some region is
+	In           []model.Input
+	RelaxationMW float64
 	// At a multiplier of ceiling, a row gives way, so that every market clears.
 	// It rises only as fast as prices do: far above them, the linear models
 	// would promise absurd outputs, and thousands of lines would bind.
@@ -30,7 +30,7 @@ type Problem struct {
 	FirstLine []int          // each region's first row, and one past the last
 	FirstBid  []int          // likewise among a point's takenMW
 	Overloads []overload     // of the sums, whose rows come last; they follow the bids in takenMW
-	groups    map[RowKey]int // each group's position in overloads
+	groups    map[RowKey]int // each group's index in overloads
 	Pairs     []model.Sum    // as given to AddSums, even those that have no row
 	Central   bool           // it is a round of a central solve
 	Breached  bool           // the answers break a pair that no region can see by itself: see Solver.missed
@@ -48,8 +48,8 @@ type Row struct {
 	Input         int // the region that it comes from
 	LowMW, HighMW float64
 	ShiftMW       float64
-	ratingMW      float64 // of a branch, without its slack
-	HeldMW        float64 // the local flow that a guard's bounds leave out
+	ratingMW      float64 // of a branch, without its relaxation
+	HeldMW        float64 // the local flow that a line limit's bounds leave out
 	Terms         []model.Term
 	Start         int     // the bus that terms count from
 	Ceiling       float64 // the market's, or the cap on a branch's shadow price if that is lower
@@ -103,12 +103,12 @@ func On(n *Network, in []model.Input, penalties grid.Penalties) *Problem {
 		}
 	}
 	if len(in) > 0 {
-		m.SlackMW = model.SteppedSlackMW(in[0].Interval, steps)
+		m.RelaxationMW = model.SteppedRelaxationMW(in[0].Interval, steps)
 	}
-	m.ceiling = min(max(model.ProbePrice, ceilingStep*m.echo(func(r *model.Report) float64 { return r.Peak })), model.MaxMultiplier)
+	m.ceiling = min(max(model.ProbePrice, ceilingStep*m.echo(func(r *model.Report) float64 { return r.LargestMultiplier })), model.MaxMultiplier)
 	m.Rows = make([]Row, 0, len(n.Roots)+len(n.Ties)+8*len(in))
 	for _, root := range n.Roots {
-		bound := model.IslandSlackMW(m.SlackMW)
+		bound := model.IslandRelaxationMW(m.RelaxationMW)
 		r := Row{Key: RowKey{Root: n.BusID(root)}, Input: n.Owner(root), LowMW: -bound, HighMW: bound, Ceiling: m.ceiling}
 		m.Rows = append(m.Rows, r)
 	}
@@ -119,14 +119,14 @@ func On(n *Network, in []model.Input, penalties grid.Penalties) *Problem {
 	for i := range n.Ties {
 		t := &n.Ties[i]
 		ratingMW := tieRating(in, t).LimitMW
-		bound := model.BoundMW(ratingMW, model.BranchSlackMW(t.ID, m.SlackMW))
+		bound := model.BoundMW(ratingMW, model.BranchRelaxationMW(t.ID, m.RelaxationMW))
 		m.Rows = append(m.Rows, Row{Key: RowKey{Branch: t.ID}, Input: t.Ends[0].Input, LowMW: -bound, HighMW: bound,
 			ratingMW: ratingMW, ShiftMW: t.ShiftMW, Terms: t.Terms, Ceiling: ceiling})
 	}
 	for i := range in {
 		m.FirstLine = append(m.FirstLine, len(m.Rows))
 		for _, l := range in[i].Limits() {
-			key, giveMW := RowKey{Region: in[i].Region, Branch: l.Branch}, model.BranchSlackMW(l.Branch, m.SlackMW)
+			key, giveMW := RowKey{Region: in[i].Region, Branch: l.Branch}, model.BranchRelaxationMW(l.Branch, m.RelaxationMW)
 			m.Rows = append(m.Rows, Row{Key: key, Input: i, LowMW: l.LowMW - giveMW, HighMW: l.HighMW + giveMW,
 				ratingMW: l.RatingMW(), HeldMW: l.HeldMW(), Terms: l.Terms, Start: n.Start[i], Ceiling: ceiling})
 		}

@@ -32,7 +32,7 @@ type Tie struct {
 }
 
 // A listedAt is where one of the two equivalents lists a tie.
-type listedAt struct{ Input, Position int }
+type listedAt struct{ Input, Index int }
 
 func NewNetwork(in []model.Input) (*Network, error) {
 	n := &Network{Start: []int{0}}
@@ -46,8 +46,8 @@ func NewNetwork(in []model.Input) (*Network, error) {
 	}
 	n.ShiftMW = make([]float64, n.Start[len(in)])
 	for i, e := range n.Equivalents {
-		for position := range e.Ties {
-			if err := n.addTie(i, position); err != nil {
+		for index := range e.Ties {
+			if err := n.addTie(i, index); err != nil {
 				return nil, err
 			}
 		}
@@ -58,24 +58,24 @@ func NewNetwork(in []model.Input) (*Network, error) {
 }
 
 // addTie adds a tie that region i lists, if it is the first of the two to do so.
-func (n *Network) addTie(i, position int) error {
+func (n *Network) addTie(i, index int) error {
 	e := n.Equivalents[i]
-	own := &e.Ties[position]
+	own := &e.Ties[index]
 	j, ok := slices.BinarySearchFunc(n.Equivalents, own.Neighbour, func(e *model.Equivalent, id int) int { return e.Region - id })
 	if !ok || j < i {
 		return nil
 	}
 	other := n.Equivalents[j]
-	farPosition, ok := model.FindTie(other.Ties, own.ID)
+	farIndex, ok := model.FindTie(other.Ties, own.ID)
 	if !ok {
 		return nil
 	}
-	branch, err := model.JoinTie(e.Region, own, other.Region, &other.Ties[farPosition])
+	branch, err := model.JoinTie(e.Region, own, other.Region, &other.Ties[farIndex])
 	if err != nil || !branch.InService {
 		return err
 	}
 	near, nearIsFrom := model.OwnEnd(e.Buses, own)
-	far, farIsFrom := model.OwnEnd(other.Buses, &other.Ties[farPosition])
+	far, farIsFrom := model.OwnEnd(other.Buses, &other.Ties[farIndex])
 	if nearIsFrom == farIsFrom {
 		return &model.Failure{Cause: fmt.Sprintf("two regions claim the same end of tie %d", own.ID), Suspects: []int{e.Region, other.Region}}
 	}
@@ -87,7 +87,7 @@ func (n *Network) addTie(i, position int) error {
 	n.ShiftMW[from] -= branch.ShiftMW
 	n.ShiftMW[to] += branch.ShiftMW
 	n.Ties = append(n.Ties, Tie{branch, []model.Term{{from, branch.MWPerRad}, {to, -branch.MWPerRad}},
-		[2]listedAt{{i, position}, {j, farPosition}}})
+		[2]listedAt{{i, index}, {j, farIndex}}})
 	return nil
 }
 
@@ -160,5 +160,5 @@ func (n *Network) TieRatesMW(in []model.Input) func(tie int) float64 {
 // tieRating returns what holds for one of the network's ties.
 func tieRating(in []model.Input, t *Tie) model.Rating {
 	a, b := t.Ends[0], t.Ends[1]
-	return in[a.Input].Ratings().Ties[a.Position].Lower(in[b.Input].Ratings().Ties[b.Position])
+	return in[a.Input].Ratings().Ties[a.Index].Lower(in[b.Input].Ratings().Ties[b.Index])
 }

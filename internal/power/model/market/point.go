@@ -147,7 +147,7 @@ func (m *Problem) Flow(p *Point) {
 
 // ErrorMW is what a point leaves over that no region could see for itself: the
 // worst region's mismatch, plus any breach beyond the stopping rule's. It is at least
-// any island's breach, so that the root of one that is settled passes Islands.
+// any island's breach, so that the root of one that is converged passes Islands.
 func (m *Problem) ErrorMW(p *Point, mismatchMW []float64) float64 {
 	regionMW, rowMW, islandMW := make([]float64, len(m.In)), 0.0, 0.0
 	for i := range m.In {
@@ -165,12 +165,12 @@ func (m *Problem) ErrorMW(p *Point, mismatchMW []float64) float64 {
 		if m.capped(j) {
 			mw = m.BreachMW(p, j)
 		} else if math.Abs(p.Multipliers[j]) >= min(m.ceiling, model.MaxPublishedPrice) { // not a real price, so never the last round
-			mw += 2 * model.SettledOverloadMW
+			mw += 2 * model.ConvergedOverloadMW
 		}
 		if isTie := j >= len(m.Roots) && j < len(m.Roots)+len(m.Ties); isTie {
 			mw *= model.BreachWeight(m.FlowMW(p, j), p.Multipliers[j], m.LinePriceCap)
 		}
-		rowMW = max(rowMW, mw-model.SettledOverloadMW)
+		rowMW = max(rowMW, mw-model.ConvergedOverloadMW)
 		if j < len(m.Roots) {
 			islandMW = max(islandMW, mw)
 		}

@@ -7,9 +7,9 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// closingEnergy is the mean energy below which a round may be the last. Above it
-// the next round hardly ever settles every region, so results would be sent in vain.
-const closingEnergy = 1e-6
+// closingResidual is the mean weighted residual below which a round may be the last. Above it
+// the next round hardly ever has every region converged, so results would be sent in vain.
+const closingResidual = 1e-6
 
 // echo returns the median of a value that reports echo, or 0 if there are
 // none. That is the previous update's value, whatever a few late or hostile
@@ -37,25 +37,25 @@ func (m *Problem) AnyReport(is func(*model.Report) bool) bool {
 // sums, quotients and comparisons alone, which every processor rounds alike, so
 // a witness can insist on the exact values.
 func (m *Problem) Signals(p *Point, mismatchMW []float64) model.Signals {
-	s := model.Signals{ErrorMW: m.ErrorMW(p, mismatchMW), Peak: dense.Largest(p.Multipliers), SlackMW: m.SlackMW, LineCap: m.LinePriceCap,
+	s := model.Signals{ErrorMW: m.ErrorMW(p, mismatchMW), LargestMultiplier: dense.Largest(p.Multipliers), RelaxationMW: m.RelaxationMW, LineCap: m.LinePriceCap,
 		Step: m.Step()}
-	s.Eps = max(m.echo(func(r *model.Report) float64 { return r.Eps }), model.LeastEps)
-	energy, movable, answered := 0.0, 0, false
+	s.SlopeScale = max(m.echo(func(r *model.Report) float64 { return r.SlopeScale }), model.LeastSlopeScale)
+	weighted, movable, answered := 0.0, 0, false
 	for _, in := range m.In {
 		if in.Report != nil && in.Report.Residuals != nil && in.Report.Bids == nil {
-			// A region can hold up the closing only by being seen not to settle.
-			if movable, answered = movable+in.Report.Movable, true; !in.Report.Settled() {
-				energy += in.Report.Residuals.Energy
+			// A region can hold up the closing only by being seen not to converge.
+			if movable, answered = movable+in.Report.Movable, true; !in.Report.Converged() {
+				weighted += in.Report.Residuals.Weighted
 			}
 		}
 	}
 	if answered {
-		energy /= float64(max(1, movable))
-		s.Eps = min(max(energy, s.Eps/model.EpsStep, model.LeastEps), model.MaxMoney)
-		s.Closing = energy <= closingEnergy
+		weighted /= float64(max(1, movable))
+		s.SlopeScale = min(max(weighted, s.SlopeScale/model.SlopeScaleStep, model.LeastSlopeScale), model.MaxMoney)
+		s.Closing = weighted <= closingResidual
 	}
 	if m.AnyReport(model.HasBids) {
-		s.Closing = (s.Closing || !m.AnyReport(func(r *model.Report) bool { return r.Bids == nil })) && !m.BlockTaken(p) && !m.leavesAChoice(p)
+		s.Closing = (s.Closing || !m.AnyReport(func(r *model.Report) bool { return r.Bids == nil })) && !m.AggregateTaken(p) && !m.leavesAChoice(p)
 	}
 	return s
 }
@@ -67,9 +67,9 @@ func (m *Problem) leavesAChoice(p *Point) bool {
 	return !m.Central && dense.Largest(p.Prices, p.Multipliers) >= model.ProbePrice
 }
 
-// BlockTaken reports whether the point takes any of a block. Some held generator then
+// AggregateTaken reports whether the point takes any of an aggregate. Some generator at a limit then
 // wants to move.
-func (m *Problem) BlockTaken(p *Point) bool {
+func (m *Problem) AggregateTaken(p *Point) bool {
 	for i := range m.In {
 		if bids := m.In[i].Bids(); bids != nil && !dense.Within(0, m.Taken(p.TakenMW, i)[len(bids.Offers):]...) {
 			return true

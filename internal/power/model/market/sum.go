@@ -21,7 +21,7 @@ type overload struct {
 	Rows []int
 }
 
-// BranchRows finds the row of each tie, and of each line that is watched or guarded, by its ID.
+// BranchRows finds the row of each tie, and of each line that is monitored, or limited by its stand-in, by its ID.
 func (m *Problem) BranchRows() map[int]int {
 	rowOf := make(map[int]int, m.FirstSum())
 	for j := len(m.Roots); j < m.FirstSum(); j++ {
@@ -74,7 +74,7 @@ func (m *Problem) InputsOf(j int) []int {
 // addSum appends the row of a sum whose limit comes from one of the inputs.
 func (m *Problem) addSum(s *sumRow, input int) {
 	m.AuctionBudget = maxAuctionWork // hundreds of sums may bind, however few the boundary buses
-	r := Row{Key: KeyOfSum(s.Sum), Input: input, LowMW: -model.MaxBaseMW, HighMW: s.HighMW + s.SlackMW(m.SlackMW), Ceiling: m.ceiling, Sum: s}
+	r := Row{Key: KeyOfSum(s.Sum), Input: input, LowMW: -model.MaxBaseMW, HighMW: s.HighMW + s.RelaxationMW(m.RelaxationMW), Ceiling: m.ceiling, Sum: s}
 	for k, j := range s.Rows {
 		part, weight := &m.Rows[j], s.Parts[k].Weight
 		r.ShiftMW += weight * (part.ShiftMW + part.HeldMW)
@@ -90,7 +90,7 @@ func (m *Problem) addSum(s *sumRow, input int) {
 	m.Rows = append(m.Rows, r)
 }
 
-// overloadOfGroup returns the position of a sum's overload, which the first of its group makes.
+// overloadOfGroup returns the index of a sum's overload, which the first of its group makes.
 func (m *Problem) overloadOfGroup(s *model.Sum) int {
 	group := RowKey{Kind: s.Kind, Branch: s.Group}
 	if m.groups == nil {

@@ -22,75 +22,77 @@ import (
 // The amounts change with the interval because generators ramp from their last outputs,
 // and those have the last amounts in them.
 
-// LeastSlackMW is how far limits give way in an interval in which nobody is absent. It is between
-// slackMW and twice that, and intervals that are close together are far apart in it. The conversion
+// LeastRelaxationMW is how far limits give way in an interval in which nobody is absent. It is between
+// relaxationMW and twice that, and intervals that are close together are far apart in it. The conversion
 // forbids fusing the product with a later sum, since every processor must get the same bits.
-func LeastSlackMW(interval uint64) float64 {
-	return float64(SlackMW * (1 + fraction(interval*golden)))
+func LeastRelaxationMW(interval uint64) float64 {
+	return float64(RelaxationMW * (1 + fraction(interval*golden)))
 }
 
 // While a region is absent, limits give way by some whole steps more: one more than in the dispatch that left
 // any of the stand-ins. No agent sees all of those, so each insists only on whole steps. That is enough.
-// The branches' shares follow from the slack by a hash, so replicas that could choose it freely could
+// The branches' shares follow from the relaxation by a hash, so replicas that could choose it freely could
 // try one after another until two limits fitted exactly.
-func SteppedSlackMW(interval uint64, steps int) float64 {
-	return min(LeastSlackMW(interval)+float64(float64(steps)*SlackStepMW), MaxSlackMW)
+func SteppedRelaxationMW(interval uint64, steps int) float64 {
+	return min(LeastRelaxationMW(interval)+float64(float64(steps)*RelaxationStepMW), MaxRelaxationMW)
 }
 
-// stepsIn is the inverse of SteppedSlackMW.
-func stepsIn(slackMW float64) int { return int(math.Round(slackMW / SlackStepMW)) }
+// stepsIn is the inverse of SteppedRelaxationMW.
+func stepsIn(relaxationMW float64) int { return int(math.Round(relaxationMW / RelaxationStepMW)) }
 
-// NeededSteps is how many steps of slack a dispatch needs for the stand-in's sake.
+// NeededSteps is how many steps of relaxation a dispatch needs for the stand-in's sake.
 func (s *StandIn) NeededSteps() int {
 	if len(s.InjectionsMW) == 0 {
 		return 0
 	}
-	return min(stepsIn(s.SlackMW)+1, stepsIn(MaxSlackMW))
+	return min(stepsIn(s.RelaxationMW)+1, stepsIn(MaxRelaxationMW))
 }
 
-// HasRoomAt reports whether an allowed slack is enough for the stand-in. With less, what it holds could
+// HasRoomAt reports whether an allowed relaxation is enough for the stand-in. With less, what it holds could
 // fit a limit exactly, as in the dispatch that left it.
-func (s *StandIn) HasRoomAt(slackMW float64) bool { return stepsIn(slackMW) >= s.NeededSteps() }
-
-// AllowedSlack reports whether limits may give way by so much in a dispatch.
-func AllowedSlack(slackMW float64, interval uint64, anyAbsent bool) bool {
-	steps := stepsIn(slackMW)
-	return validSlack(slackMW) && slackMW == SteppedSlackMW(interval, steps) && (anyAbsent || steps == 0)
+func (s *StandIn) HasRoomAt(relaxationMW float64) bool {
+	return stepsIn(relaxationMW) >= s.NeededSteps()
 }
 
-// BranchSlackMW is how far a branch's limit gives way: by the slack, and by a share of SpreadMW that
+// AllowedRelaxation reports whether limits may give way by so much in a dispatch.
+func AllowedRelaxation(relaxationMW float64, interval uint64, anyAbsent bool) bool {
+	steps := stepsIn(relaxationMW)
+	return validRelaxation(relaxationMW) && relaxationMW == SteppedRelaxationMW(interval, steps) && (anyAbsent || steps == 0)
+}
+
+// BranchRelaxationMW is how far a branch's limit gives way: by the relaxation, and by a share of SpreadMW that
 // is unrelated to any other branch's.
-func BranchSlackMW(branch int, slack float64) float64 {
-	return slack + float64(SpreadMW*fraction(stir(math.Float64bits(slack), branch)))
+func BranchRelaxationMW(branch int, relaxation float64) float64 {
+	return relaxation + float64(SpreadMW*fraction(stir(math.Float64bits(relaxation), branch)))
 }
 
 // Twin circuits, and lines in series, make several sums that limit the same flow. If two of those had all
-// but the same slack, a leader could price whichever it liked. Shares of SpreadMW that were drawn by a hash
+// but the same relaxation, a leader could price whichever it liked. Shares of SpreadMW that were drawn by a hash
 // would come that close for a few twins in a hundred, and for the same twins in every interval.
 //
-// So a sum takes one of SlackSlots shares, which lie further apart than a witness's check can blur on a grid of
+// So a sum takes one of RelaxationSlots shares, which lie further apart than a witness's check can blur on a grid of
 // 10,000 buses. Two pairs take different slots if they differ in just their line, or just their contingency, or are
-// each other's mirror image, unless those two numbers differ by a multiple of SlackSlots. They also do if both
+// each other's mirror image, unless those two numbers differ by a multiple of RelaxationSlots. They also do if both
 // their lines and their contingencies are under OutageStride apart. Cases give twins neighbouring numbers.
 const (
-	SlackSlots   = 47 // a prime, modulo which no two numbers have the same cube
-	OutageStride = 7
+	RelaxationSlots = 47 // a prime, modulo which no two numbers have the same cube
+	OutageStride    = 7
 )
 
-// SlackMW is how far a sum gives way. Its slot follows from its group and, for a pair, from its contingency's
+// RelaxationMW is how far a sum gives way. Its slot follows from its group and, for a pair, from its contingency's
 // part. It does not follow from Case, which is only a name, nor from which other sums are held.
 //
 // The interval scales all shares alike, so the same twin is always the tighter. If that changed, every warm auction
 // would have to move its twins' shadow prices across, led by a few watts, and some would run out of work.
-func (s *Sum) SlackMW(slack float64) float64 {
-	slot := s.Group % SlackSlots
+func (s *Sum) RelaxationMW(relaxation float64) float64 {
+	slot := s.Group % RelaxationSlots
 	if s.Kind == PairSum && len(s.Parts) > 1 && math.Abs(s.Parts[1].Weight) > contingency.FaintFactor {
-		slot += OutageStride * (s.Parts[1].Branch % SlackSlots)
+		slot += OutageStride * (s.Parts[1].Branch % RelaxationSlots)
 	}
-	// Cubing shuffles the slots. Evenly spaced slacks on neighbouring lines would add up to each other's.
-	share := (float64(slot*slot*slot%SlackSlots) + 0.5) / SlackSlots
-	scale := 1 - fraction(stir(math.Float64bits(slack), 0))/4
-	return slack + float64(SpreadMW*scale*share)
+	// Cubing shuffles the slots. Evenly spaced relaxations on neighbouring lines would add up to each other's.
+	share := (float64(slot*slot*slot%RelaxationSlots) + 0.5) / RelaxationSlots
+	scale := 1 - fraction(stir(math.Float64bits(relaxation), 0))/4
+	return relaxation + float64(SpreadMW*scale*share)
 }
 
 // stir mixes a number into a hash.
@@ -101,7 +103,7 @@ func stir(hash uint64, number int) uint64 {
 }
 
 // BreachWeight is how many times a branch's breach counts against the stopping rule. Two branches that fill
-// together differ only by their slacks, and a leader may choose between them if that is less than the regions
+// together differ only by their relaxations, and a leader may choose between them if that is less than the regions
 // allow. So they allow a tenth of a watt, unless the flow is too large for such digits, or the branch is
 // priced at the cap: witnesses hold its overload no more finely.
 func BreachWeight(flowMW, shadow, lineCap float64) float64 {
@@ -112,8 +114,10 @@ func BreachWeight(flowMW, shadow, lineCap float64) float64 {
 	return min(max(most*largeMW/math.Abs(flowMW), 1), most)
 }
 
-// IslandSlackMW is how far an island may be out of balance. It is less than any branch's slack.
-func IslandSlackMW(slack float64) float64 { return max(min(slack/2, SlackMW), IslandShare*slack) }
+// IslandRelaxationMW is how far an island may be out of balance. It is less than any branch's relaxation.
+func IslandRelaxationMW(relaxation float64) float64 {
+	return max(min(relaxation/2, RelaxationMW), IslandShare*relaxation)
+}
 
 // golden is 2^64 over the golden ratio.
 const golden = 0x9e3779b97f4a7c15
@@ -132,12 +136,12 @@ func BreachMW(flow, low, high, shadow float64) float64 {
 	return max(0, flow-high, low-flow)
 }
 
-// BoundMW is a branch's limit with its slack, or infinity if it has none.
-func BoundMW(limitMW, slackMW float64) float64 {
+// BoundMW is a branch's limit with its relaxation, or infinity if it has none.
+func BoundMW(limitMW, relaxationMW float64) float64 {
 	if limitMW == 0 {
 		return math.Inf(1)
 	}
-	return limitMW + slackMW
+	return limitMW + relaxationMW
 }
 
 // DistanceMW sums the differences between a and the start of b.

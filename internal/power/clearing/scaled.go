@@ -5,26 +5,26 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// An image is what every region's slopes make of a row's shift factors. The dot
-// product of two rows' images is how one answers to the other's multiplier.
-type image struct {
+// scaledFactors are what every region's slopes make of a row's shift factors. The dot
+// product of two rows' scaled factors is how one answers to the other's multiplier.
+type scaledFactors struct {
 	values []float64
 	// Outside these bounds the values are zero. Many lines that bind are radial,
 	// so that nothing outside their own region moves their flow.
 	start, end int
 }
 
-// All the images together are far larger than a processor's cache, so they are
-// multiplied in blocks that fit it: so many images by as many, and so many values of each.
+// All the scaled factors together are far larger than a processor's cache, so they are
+// multiplied in blocks that fit it: so many scaled factors by as many, and so many values of each.
 const blockRows, blockValues = 32, 512
 
-// imagesOf returns the images of some rows, given their shift factors.
-func imagesOf(m *market.Problem, rows []int, factors [][]float64) []image {
+// scaleFactors returns the scaled factors of some rows, given their shift factors.
+func scaleFactors(m *market.Problem, rows []int, factors [][]float64) []scaledFactors {
 	first := make([]int, len(m.In)+1) // each region's first value
 	for i := range m.In {
 		first[i+1] = first[i] + len(m.In[i].Slopes())
 	}
-	images := make([]image, len(rows))
+	scaled := make([]scaledFactors, len(rows))
 	dense.InParallel((len(rows)+3)/4, func(batch int) {
 		var x, values [4][]float64 // the last row fills any that are missing
 		for k := range 4 {
@@ -40,10 +40,10 @@ func imagesOf(m *market.Problem, rows []int, factors [][]float64) []image {
 					}
 				}
 			}
-			images[4*batch+k] = newImage(values[k])
+			scaled[4*batch+k] = newScaledFactors(values[k])
 		}
 	})
-	return images
+	return scaled
 }
 
 // applySlopes multiplies four lists by bus with every row of every region's
@@ -65,7 +65,7 @@ func applySlopes(m *market.Problem, values, x [4][]float64) {
 	}
 }
 
-func newImage(values []float64) image {
+func newScaledFactors(values []float64) scaledFactors {
 	start, end := 0, len(values)
 	for start < end && values[start] == 0 {
 		start++
@@ -73,25 +73,25 @@ func newImage(values []float64) image {
 	for start < end && values[end-1] == 0 {
 		end--
 	}
-	return image{values, start, end}
+	return scaledFactors{values, start, end}
 }
 
-// extendResponse adds to a dual's response the rows and columns of the images
+// extendResponse adds to a dual's response the rows and columns of the scaled factors
 // that it lacks, which are the last ones.
-func extendResponse(response [][]float64, images []image) [][]float64 {
+func extendResponse(response [][]float64, scaled []scaledFactors) [][]float64 {
 	old := len(response)
-	response = append(response, make([][]float64, len(images)-old)...)
+	response = append(response, make([][]float64, len(scaled)-old)...)
 	for i := range response {
-		response[i] = append(response[i], make([]float64, len(images)-len(response[i]))...)
+		response[i] = append(response[i], make([]float64, len(scaled)-len(response[i]))...)
 	}
-	across, down := (len(images)-old+blockRows-1)/blockRows, (len(images)+blockRows-1)/blockRows
+	across, down := (len(scaled)-old+blockRows-1)/blockRows, (len(scaled)+blockRows-1)/blockRows
 	dense.InParallel(across*down, func(block int) {
 		top, left := block/across*blockRows, old+block%across*blockRows
 		if top < left+blockRows { // otherwise it lies under the diagonal
-			multiplyBlock(response[top:], left, images[top:min(top+blockRows, len(images))], images[left:min(left+blockRows, len(images))])
+			multiplyBlock(response[top:], left, scaled[top:min(top+blockRows, len(scaled))], scaled[left:min(left+blockRows, len(scaled))])
 		}
 	})
-	for j := old; j < len(images); j++ {
+	for j := old; j < len(scaled); j++ {
 		for i := range j {
 			response[j][i] = response[i][j]
 		}
@@ -101,7 +101,7 @@ func extendResponse(response [][]float64, images []image) [][]float64 {
 }
 
 // multiplyBlock adds the dot product of rows[i] and columns[j] to sums[i][left+j].
-func multiplyBlock(sums [][]float64, left int, rows, columns []image) {
+func multiplyBlock(sums [][]float64, left int, rows, columns []scaledFactors) {
 	for from := 0; from < len(rows[0].values); from += blockValues {
 		for j := 0; j < len(columns); j += 4 {
 			var four [4][]float64 // the last column fills any that are missing
