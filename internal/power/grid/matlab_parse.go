@@ -31,7 +31,18 @@ type parser struct {
 	tables  map[string]*table
 	names   map[string][]string
 	ignored []string // of UnmodelledTables
+	// branched is set from the first word that could keep a later statement from being run.
+	// A subfunction counts too, since it is run only if it is called.
+	branched bool
 }
+
+var (
+	branchingWords = []string{"if", "for", "parfor", "while", "switch", "try", "return"}
+	// These, and scripts, can change a variable that they are not seen to assign.
+	runningWords = []string{"eval", "evalc", "run", "source", "load"}
+	// Any other word that is a whole statement may be the name of a script.
+	loneWords = []string{"end", "endif", "endfor", "endfunction", "else", "try", "catch", "otherwise", "return", "define_constants", "clear", "clc"}
+)
 
 var neededFields = []string{"baseMVA", "bus", "gen", "branch"}
 
@@ -62,8 +73,12 @@ func (p *parser) statement(first token) error {
 	name, field, _ := strings.Cut(first.text, ".")
 	switch {
 	case first.text == "function":
+		p.branched = p.branched || len(p.tables) > 0
 		return p.function(first)
 	case name != p.result:
+		if p.runsCode(first) {
+			return p.errorAt(first.line, "%.40s may change the case by code, which is not run: %s", first.text, resave)
+		}
 		return p.skip(first)
 	}
 	if err := p.unmodelled(first); err != nil {
@@ -83,11 +98,24 @@ func (p *parser) statement(first token) error {
 	case "bus_name", "gen_name", "branch_name":
 		p.readNames(field)
 	case "":
-		if len(p.tables) > 0 {
+		if len(p.tables) > 0 || p.next().text != "=" {
 			return p.computed(first)
+		}
+		if first = p.next(); first.text != "struct" && first.text != "[" { // any other start may be a case of its own
+			return p.computed(token{p.result, first.line})
 		}
 	}
 	return p.skip(first)
+}
+
+// runsCode reports whether the statement that begins with a word runs code from elsewhere.
+func (p *parser) runsCode(first token) bool {
+	ahead := *p.scanner
+	second := ahead.next()
+	if second.endsStatement() && !endsWord[first.text[0]] {
+		return !slices.Contains(loneWords, first.text)
+	}
+	return second.text != "=" && slices.Contains(runningWords, first.text)
 }
 
 const resave = "load the case in MATPOWER and write it out again with savecase"
@@ -121,9 +149,10 @@ func (p *parser) skip(first token) error {
 	depth, target := 0, token{}
 	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
-		if field, ok := strings.CutPrefix(t.text, p.result+"."); ok && isRead(field) {
+		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || isRead(field)) {
 			target = t
 		}
+		p.branched = p.branched || slices.Contains(branchingWords, t.text)
 		unmodelled = cmp.Or(unmodelled, p.unmodelled(t))
 		switch t.text {
 		case "=":
@@ -147,7 +176,7 @@ func (p *parser) skip(first token) error {
 }
 
 func (p *parser) assignment(name token, field string) error {
-	if p.next().text != "=" || p.tables[field] != nil {
+	if p.next().text != "=" || p.tables[field] != nil || p.branched {
 		return p.computed(name)
 	}
 	tab := &table{line: name.line}

@@ -233,3 +233,26 @@ func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
 		}
 	}
 }
+
+func TestCodeThatCouldChangeACaseIsNeverPassedOver(t *testing.T) {
+	const costs = "mpc.gencost = ["
+	for text, harmless := range map[string]bool{
+		plainCase + "if 1, mpc = scale_load(2, mpc); end":                           false,
+		plainCase + "[mpc, ok] = runpf(mpc);":                                       false,
+		plainCase + "k = 2, mpc(1).bus(:, 3) = 0;":                                  false,
+		plainCase + "if 1, mpc.('bus')(:, 3) = 0; end":                              false,
+		plainCase + "eval('mpc.bus(:, 3) = 0;');":                                   false,
+		plainCase + "load winter.mat":                                               false,
+		plainCase + "winter_loads;":                                                 false,
+		strings.Replace(plainCase, costs, "if 0\n"+costs, 1) + "end":                false,
+		strings.Replace(plainCase, costs, "return\n"+costs, 1):                      false,
+		strings.Replace(plainCase, costs, "function mpc = old(mpc)\n"+costs, 1):     false,
+		strings.Replace(plainCase, "mpc.version", "mpc = case9;\nmpc.version", 1):   false,
+		strings.Replace(plainCase, "mpc.version", "mpc = struct();mpc.version", 1):  true,
+		plainCase + "define_constants;\nload = sum(mpc.bus(:, PD));\nreturn\nend\n": true,
+	} {
+		if _, err := grid.ParseCase("case.m", []byte(text)); (err == nil) != harmless {
+			t.Errorf("got %v for\n%s", err, text)
+		}
+	}
+}

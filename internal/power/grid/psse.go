@@ -35,6 +35,16 @@ var rawLayouts = map[int]rawLayout{
 	35: {ratings: 12, genStatus: 15, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 23},
 }
 
+// mostRawFields says how many fields each kind of record has in a version.
+func mostRawFields(version int) map[string]int {
+	by := func(counts ...int) int { return counts[version-33] }
+	return map[string]int{
+		"bus": 13, "load": by(14, 18, 18), "fixed shunt": 5, "generator": by(28, 29, 30), "branch": by(24, 34, 34), "switching device": 21,
+		"transformer": by(21, 22, 22), "transformer impedance": 11, "transformer winding": by(17, 27, 27),
+		"area": 5, "multi-section line": 13, "zone": 2, "inter-area transfer": 4, "owner": 2,
+	}
+}
+
 // A rawParser reads the sections of a file in their fixed order.
 type rawParser struct {
 	rawScanner
@@ -99,7 +109,9 @@ func (p *rawParser) readHeading() {
 	layout, known := rawLayouts[p.version]
 	if !known {
 		r.failf("the version, REV, is %q, but only PSS/E RAW 33, 34 and 35 can be read: save the case as one of those", r.text(2))
+		return
 	}
+	p.mostFields = mostRawFields(p.version)
 	p.rawLayout, p.Normal, p.Emergency = layout, cmp.Or(p.Normal, 1), cmp.Or(p.Emergency, 3)
 	if min(p.Normal, p.Emergency) < 1 || max(p.Normal, p.Emergency) > p.ratings {
 		r.failf("version %d has ratings 1 to %d, so it cannot give ratings %d and %d", p.version, p.ratings, p.Normal, p.Emergency)

@@ -3,6 +3,7 @@ package grid
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -15,6 +16,8 @@ type rawScanner struct {
 	line int // of the last record
 	err  error
 	quit bool // a record Q has ended the data
+
+	mostFields map[string]int // by kind of record, once the version is known
 }
 
 // A rawRecord is one line of data. A field that is empty or missing takes its default.
@@ -49,6 +52,7 @@ func (s *rawScanner) nextLine() (text string, found bool) {
 }
 
 // record returns the next line, which must be there. what says which data it is part of.
+// A field too many has moved others, and a record of another kind would go unread.
 func (s *rawScanner) record(what string) rawRecord {
 	text, found := s.nextLine()
 	if !found {
@@ -56,6 +60,11 @@ func (s *rawScanner) record(what string) rawRecord {
 	}
 	r := rawRecord{scanner: s, line: s.line}
 	r.split(text)
+	if most, known := s.mostFields[what]; known && len(r.fields) > most &&
+		slices.ContainsFunc(r.fields[most:], func(f rawField) bool { return f.text != "" }) {
+		r.failf("this line has %d fields, but one of %s data has at most %d: is there a comma for a decimal point, is REV wrong, or does the section lack its end?",
+			len(r.fields), what, most)
+	}
 	return r
 }
 

@@ -343,3 +343,18 @@ func FuzzParseRaw(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) { checkRaw(t, data) })
 }
+
+// A field too many has moved the rest, as a decimal comma does, or a record of another version or section.
+func TestARawRecordThatIsTooLongIsRefused(t *testing.T) {
+	live := string(rawFile(35, map[string]string{"dc": "'L',1,7.85,500,500,0,0,0,'I',0,20,1\n1,2,90,5,0,7,230\n2,2,90,5,0,7,230"}))
+	for what, text := range map[string]string{
+		"a load of 50,5 MW":         string(rawFile(33, map[string]string{"load": "2,'1',1,1,1,50,5,20.0,0,0,0,0,1,1,0"})),
+		"a reactance of 0,1":        string(rawFile(33, map[string]string{"transformer": "1,2,3,'1'\n0,0.2,100,0,0.2,100,0,0,1,100,1.0,0.0\n1\n1\n1"})),
+		"a unit of version 35":      string(rawFile(34, map[string]string{"gen": "1,'1',50,0,9,-9,1,0,0,100,0,1,0,0,1,0,100,80,10,0,1,1,0,1,0,1,0,1,0,1"})),
+		"a DC line among the areas": strings.Replace(live, "0 / end of area\n", "", 1),
+	} {
+		if _, err := grid.ParseRaw("case.raw", []byte(text), grid.RawOptions{}); err == nil || !strings.Contains(err.Error(), "has at most") {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+}

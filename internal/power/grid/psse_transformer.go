@@ -21,10 +21,10 @@ const (
 )
 
 func (p *rawParser) readTransformer(head rawRecord) {
-	t := rawTransformer{head: head, impedances: p.record("transformer")}
-	t.windings = []rawRecord{p.record("transformer"), p.record("transformer")}
+	t := rawTransformer{head: head, impedances: p.record("transformer impedance")}
+	t.windings = []rawRecord{p.record("transformer winding"), p.record("transformer winding")}
 	if head.number(xfThirdBus, "K", 0) != 0 {
-		t.windings = append(t.windings, p.record("transformer"))
+		t.windings = append(t.windings, p.record("transformer winding"))
 	}
 	p.transformers = append(p.transformers, t)
 }
