@@ -274,7 +274,7 @@ def leaf(d, r, roster):
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0))),
                digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r)),
                digest("exchanges", uint(len(exchanges)), *exchanges))
-    return raw(digest("leaf", uint(region, r["covered"], r["inputs"]), *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))
+    return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))
 
 
 def merkle_root(entries):

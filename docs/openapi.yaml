@@ -591,11 +591,12 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [region, covered, inputs, settlement, cost, load_mw, boundary, stand_in]
+            required: [region, covered, inputs, headroom_mw, settlement, cost, load_mw, boundary, stand_in]
             properties:
               region: {type: integer}
               covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is held, and 0 if it is undispatched."}
               inputs: {type: integer, description: "The interval that its loads, offers and outages dated from; 0 if it had only its base case."}
+              headroom_mw: {type: integer, description: "What its generators offered beyond their set points when it was last covered, by its own word; 0 if it keeps that private."}
               settlement: {type: number, description: "The figure to settle on: the sum of its exchanges' payments. Positive if it owes."}
               cost: {type: number, description: "The operator's own figure."}
               load_mw: {type: number}
@@ -791,7 +792,7 @@ components:
     Totals:
       type: object
       description: Prices, payment and revenue are the operators' own figures, over the regions that are present. An absent region has none.
-      required: [generation_mw, load_mw, net_export_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
+      required: [generation_mw, load_mw, net_export_mw, headroom_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
       properties:
         generation_mw: {type: number}
         load_mw: {type: number, description: Served or not.}
@@ -806,6 +807,7 @@ components:
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
+        headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}
         surplus_mw: {type: number}
         overload_mw: {type: number}

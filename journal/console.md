@@ -42,8 +42,10 @@ a routine refresh 2 ms.
   write, where it now only reads, and `tieline console` has no disk. The price is that each desk acknowledges its own.
 - **An acknowledgement covers causes, not figures.** MW change in every interval, so an alarm that followed them would sound every five minutes. One that
   followed only its kind would let a new overload hide behind an old one. So it remembers its causes: for one's own region each line, and for others each region and kind.
-- **Headroom is one's own.** A dispatch has set points and no limits, so the pool's headroom would need a new signed figure from every
-  region, which nobody could check and which tells rivals when a region is pivotal. The agent keeps its own for 48 dispatches.
+- **The pool's headroom is a signed figure from each region,** one to three bytes in its part. At first we showed only one's own, since nobody can check
+  the figure and it tells rivals when a region is pivotal. But a control room needs warning of scarcity. A sum that only the replicas saw would hide more, but would be
+  one replica's word on a verified console, with no history. So a region may state 0, which errs on the safe side. A liar can inflate the sum, as it could by
+  offering units that it lacks, so the console names a region that makes up over half.
 
 From navigation to a coloured map, at 400 regions and 9,000 buses with N-1 on, a newly started Chromium took 0.8 to 1.6 s
 (median 1.0 s of ten), on 32 cores with a load of about 45. With a load of 116, one load of an agent's console took 2.15 s.

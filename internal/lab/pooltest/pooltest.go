@@ -156,7 +156,7 @@ func (p *Pool) draft(absent []int) (*dispatch.Head, []dispatch.Part) {
 	for i, m := range r.Agents {
 		if head.Covers(m.Party.ID) {
 			parts[i] = dispatch.Part{
-				Region: m.Party.ID, Covered: interval, Inputs: interval, Outputs: p.outputs(&m.Territory),
+				Region: m.Party.ID, Covered: interval, Inputs: interval, HeadroomMW: 5, Outputs: p.outputs(&m.Territory),
 				Boundary: pool.RandomHash(p.random), StandIn: pool.RandomHash(p.random),
 			}
 		} else if inForce == 0 {

@@ -4,15 +4,14 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 )
 
 // keptHeadrooms is four hours of 5-minute intervals.
 const keptHeadrooms = 48
 
-// A Headroom is how much more the region's generators offered than one dispatch took. It is the
-// region's alone: offers are private, so no dispatch says how much the whole pool has left.
+// A Headroom is how much more the region's generators offered than one dispatch took. It is exact, and
+// there even if the operator keeps the figure out of the dispatch.
 type Headroom struct {
 	Interval uint64  `json:"interval"`
 	OpenedMs int64   `json:"opened_ms"`
@@ -31,22 +30,10 @@ func (list Headrooms) With(n *message.Notice, offered, reach *grid.Region) Headr
 	if part == nil || offered == nil || !n.Dispatch().Head.Covers(part.Region) {
 		return list
 	}
-	next := Headroom{Interval: part.Covered, OpenedMs: n.Dispatch().Head.OpenedMs, MW: spareMW(offered, part)}
+	setMW := part.Outputs.SetPointsMW()
+	next := Headroom{Interval: part.Covered, OpenedMs: n.Dispatch().Head.OpenedMs, MW: offered.HeadroomMW(setMW)}
 	if reach != nil {
-		next.InReachMW = new(spareMW(reach, part))
+		next.InReachMW = new(reach.HeadroomMW(setMW))
 	}
 	return slices.Concat(list[max(0, len(list)+1-keptHeadrooms):], Headrooms{next})
-}
-
-func spareMW(r *grid.Region, part *dispatch.Part) (sum float64) {
-	setMW := map[int]float64{}
-	for _, g := range part.Outputs.Gens {
-		setMW[g.Gen] = g.MW
-	}
-	for _, g := range r.Gens {
-		if g.InService {
-			sum += max(0, g.MaxMW-setMW[g.ID])
-		}
-	}
-	return sum
 }

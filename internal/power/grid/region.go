@@ -82,3 +82,13 @@ type Tie struct {
 	Branch
 	Neighbour int `json:"neighbour"`
 }
+
+// HeadroomMW is how much more the generators in service offer than these set points.
+func (r *Region) HeadroomMW(setMW map[int]float64) (sum float64) {
+	for _, g := range r.Gens {
+		if g.InService {
+			sum += max(0, g.MaxMW-setMW[g.ID])
+		}
+	}
+	return sum
+}

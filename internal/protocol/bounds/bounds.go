@@ -149,13 +149,13 @@ var messageBounds = map[string]fields{
 	"Certificate":      {"Witnesses": {replicas}},
 	"Aggregate":        {"Signers": {aBitmap}},
 	"Report":           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
-	"Result":           {"Overloads": {branches}, "Inputs": {aCount}},
+	"Result":           {"Overloads": {branches}, "Inputs HeadroomMW": {aCount}},
 	"Lines":            {"Region": {anID}, "List": {lines}},
 
 	// Outcomes.
 	"Head":     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
-	"Part":     {"Region": {anID}, "Covered Inputs": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
-	"Leaf":     {"Region": {anID}, "Covered Inputs": {aCount}},
+	"Part":     {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
+	"Leaf":     {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}},
 	"Draft":    {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
 	"Final":    {"Openings Partners": {agents}},
 	"Opening":  {"Exchanges": {ties}, "Path": {atMost(limits.MaxPathLength)}},

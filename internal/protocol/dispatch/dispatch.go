@@ -126,7 +126,7 @@ func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
 }
 
 // A Part is one region's share of a dispatch. An absent region's part repeats
-// the outputs, the date of the inputs and the stand-in of the last dispatch that
+// the outputs, the date of the inputs, the headroom and the stand-in of the last dispatch that
 // covered it, without the prices, or else is Undispatched.
 type Part struct {
 	Region  int
@@ -134,8 +134,11 @@ type Part struct {
 	// Inputs is the newest interval for which its operator had then given loads,
 	// offers and outages, or said that they were unchanged. It is 0 if the region
 	// has only its base case.
-	Inputs  uint64
-	Outputs model.Outputs
+	Inputs uint64
+	// HeadroomMW is how much more its generators then offered than these outputs, rounded down. It is
+	// for people, and only the region's word: nothing is checked against it, and nothing rests on it.
+	HeadroomMW uint64
+	Outputs    model.Outputs
 	// Overloads are as they are in this dispatch, even if the region is absent.
 	Overloads model.Overloads
 	// Curtailed is how far an absent region's held exchange gave way in this dispatch.
@@ -161,7 +164,7 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 
 // Equal compares all that a region endorses.
 func (p *Part) Equal(q Part) bool {
-	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs &&
+	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs && p.HeadroomMW == q.HeadroomMW &&
 		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Overloads, q.Overloads) &&
 		slices.Equal(p.Curtailed, q.Curtailed) && p.Listing.Equal(&q.Listing)
 }
@@ -170,13 +173,13 @@ func (p *Part) Equal(q Part) bool {
 // so that an agent can see that an absent region keeps its quantities and loses its prices.
 type Leaf struct {
 	Region                                                   int
-	Covered, Inputs                                          uint64
+	Covered, Inputs, HeadroomMW                              uint64
 	Outputs, Prices, Overloads, Exchanges, Boundary, StandIn pool.Hash
 }
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
-	return Leaf{p.Region, p.Covered, p.Inputs, QuantitiesDigest(&p.Outputs), PricesDigest(&p.Outputs),
+	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, QuantitiesDigest(&p.Outputs), PricesDigest(&p.Outputs),
 		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
 }
 
@@ -251,6 +254,7 @@ func (p *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Region)
 	wire.Uint(c, &p.Covered)
 	wire.Uint(c, &p.Inputs)
+	wire.Uint(c, &p.HeadroomMW)
 	p.Outputs.Code(c)
 	p.Overloads.Code(c)
 	p.Curtailed.Code(c)
@@ -264,6 +268,7 @@ func (l *Leaf) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Region)
 	wire.Uint(c, &l.Covered)
 	wire.Uint(c, &l.Inputs)
+	wire.Uint(c, &l.HeadroomMW)
 	l.Outputs.Code(c)
 	l.Prices.Code(c)
 	l.Overloads.Code(c)

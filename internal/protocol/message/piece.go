@@ -28,7 +28,7 @@ func (p *Piece) Open(r *pool.Roster, region int) (dispatch.Part, dispatch.Vicini
 	}
 	own := opened[region]
 	part := dispatch.Part{
-		Region: region, Covered: own.Leaf.Covered, Inputs: own.Leaf.Inputs, Outputs: p.Final.Outputs,
+		Region: region, Covered: own.Leaf.Covered, Inputs: own.Leaf.Inputs, HeadroomMW: own.Leaf.HeadroomMW, Outputs: p.Final.Outputs,
 		Overloads: own.Boundary.Overloads(), Listing: own.Boundary.Listing(), Exchanges: own.Exchanges, Boundary: own.Leaf.Boundary, StandIn: dispatch.StandInDigest(&p.StandIn),
 	}
 	if part.Leaf() != own.Leaf {

@@ -61,7 +61,7 @@ type Result struct {
 	Overloads                     model.Overloads
 	Listing                       model.Listing
 
-	Inputs uint64 // see Part
+	Inputs, HeadroomMW uint64 // see Part
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature
@@ -73,7 +73,7 @@ type Result struct {
 func (rep *Report) Part() dispatch.Part {
 	res := rep.Result
 	return dispatch.Part{
-		Region: rep.Region, Covered: rep.Interval, Inputs: res.Inputs, Outputs: res.Outputs,
+		Region: rep.Region, Covered: rep.Interval, Inputs: res.Inputs, HeadroomMW: res.HeadroomMW, Outputs: res.Outputs,
 		Overloads: res.Overloads, Listing: res.Listing, Boundary: res.BoundaryDigest, StandIn: res.StandInDigest,
 	}
 }
@@ -228,6 +228,7 @@ func (res *Result) Code(c *wire.Coder) {
 	res.Overloads.Code(c)
 	res.Listing.Code(c)
 	wire.Uint(c, &res.Inputs)
+	wire.Uint(c, &res.HeadroomMW)
 	res.Endorsement.Code(c)
 	c.Fixed(res.Nonce[:])
 }

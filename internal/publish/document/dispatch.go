@@ -75,6 +75,7 @@ type Region struct {
 	Region          int       `json:"region"`
 	Covered         uint64    `json:"covered"`
 	Inputs          uint64    `json:"inputs"`
+	HeadroomMW      uint64    `json:"headroom_mw"`
 	SettlementPerH  float64   `json:"settlement"`
 	CostPerH        float64   `json:"cost"`
 	LoadMW          float64   `json:"load_mw"`
@@ -177,7 +178,7 @@ func (d *Dispatch) add(part *dispatch.Part) {
 		d.Exchanges = append(d.Exchanges, Exchange{part.Region, x.Neighbour, x.ImportMW, x.PaymentPerH})
 	}
 	region := Region{
-		Region: part.Region, Covered: part.Covered, Inputs: part.Inputs, SettlementPerH: part.Exchanges.SettlementPerH(),
+		Region: part.Region, Covered: part.Covered, Inputs: part.Inputs, HeadroomMW: part.HeadroomMW, SettlementPerH: part.Exchanges.SettlementPerH(),
 		CostPerH: out.CostPerH, LoadMW: out.LoadMW, Boundary: part.Boundary, StandIn: part.StandIn, Count: Count(part.Listing.Count),
 	}
 	if part.Covered == d.Interval {
@@ -256,6 +257,6 @@ func (r Region) part() dispatch.Part {
 	if r.LoadPaymentPerH != nil && r.GenRevenuePerH != nil {
 		out.LoadPaymentPerH, out.GenRevenuePerH = *r.LoadPaymentPerH, *r.GenRevenuePerH
 	}
-	return dispatch.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, Outputs: out,
+	return dispatch.Part{Region: r.Region, Covered: r.Covered, Inputs: r.Inputs, HeadroomMW: r.HeadroomMW, Outputs: out,
 		Listing: model.Listing{Count: contingency.Count(r.Count)}, Boundary: r.Boundary, StandIn: r.StandIn}
 }

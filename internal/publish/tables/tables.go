@@ -45,6 +45,8 @@ type Totals struct {
 	GenerationMW float64 `json:"generation_mw"`
 	LoadMW       float64 `json:"load_mw"` // served or not
 	NetExportMW  float64 `json:"net_export_mw"`
+	// HeadroomMW is by the regions' own word. An absent one has none, since no dispatch can call on it.
+	HeadroomMW float64 `json:"headroom_mw"`
 	// SettlementPerH is what is owed to other regions, and so is 0 for a whole pool.
 	SettlementPerH float64 `json:"settlement"`
 	CostPerH       float64 `json:"cost"`
@@ -132,6 +134,9 @@ func (t *Totals) add(part *dispatch.Part) {
 	}
 	for _, s := range part.Listing.Sums {
 		t.OverloadMW += s.OverMW
+	}
+	if len(out.Prices) > 0 { // it is present
+		t.HeadroomMW += float64(part.HeadroomMW)
 	}
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH

@@ -16,6 +16,7 @@ export function card(roster, id, figures, trouble, pinned) {
       priced(figures) && ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
       ['Load', `${number(figures.load_mw, 1)} MW`],
       ['Generation', `${number(figures.generation_mw, 1)} MW`],
+      !figures.absent && ['Headroom', `${number(figures.headroom_mw)} MW, as stated`],
       ['Net export', `${signed(figures.net_export_mw, 1)} MW`],
       [figures.settlement < 0 ? 'Is owed' : 'Owes', `${dollars(Math.abs(figures.settlement), 0)}/h`],
       figures.absent && ['Held since', `interval ${figures.covered}`],

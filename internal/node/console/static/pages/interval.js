@@ -23,6 +23,7 @@ const columns = [
   numeric('Highest', (r) => r.max_lmp, price),
   numeric('Load, MW', (r) => r.load_mw, (x) => number(x, 1)),
   numeric('Generation, MW', (r) => r.generation_mw, (x) => number(x, 1)),
+  numeric('Headroom, MW', (r) => r.headroom_mw, number),
   numeric('Net export, MW', (r) => r.net_export_mw, (x) => signed(x, 1)),
   numeric('Owes, $/h', (r) => r.settlement, signed),
 ];

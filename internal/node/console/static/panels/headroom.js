@@ -4,8 +4,7 @@ import { empty, h, heading } from '../dom.js';
 import { duration, number, signed } from '../format.js';
 import { known } from '../watch.js';
 import { Frame, plot } from './plot.js';
-
-const trendOver = 6; // intervals: half an hour, at five minutes each
+import { trendOver } from './standing.js';
 
 export function headroomTrend(list) {
   const [then, last] = [list.at(-1 - trendOver) ?? list[0], list.at(-1)];
@@ -14,7 +13,7 @@ export function headroomTrend(list) {
 
 export function headroom({ headroom: list }, widthPx) {
   const title = heading('Your headroom, MW', headroomTrend(list));
-  const note = h('p.quiet.aside-note.body', 'Offered but not dispatched; dotted, the part within ramp limits. The pool’s headroom cannot be shown, since each region’s offers are its own.');
+  const note = h('p.quiet.aside-note.body', 'Offered but not dispatched; dotted, the part within ramp limits. The overview has the pool’s.');
   if (list.length === 0) return [title, empty('This comes with the next dispatch that covers the region.'), note];
   const periodMs = known.roster?.settings.period_ms || 1000;
   const points = list.map((p, i) => ({ ...p, fromMs: p.opened_ms, toMs: list[i + 1]?.opened_ms ?? p.opened_ms + periodMs }));
