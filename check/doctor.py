@@ -78,7 +78,7 @@ def certificate_for_the_lie(run):
     again(run, find(run, kind="Certificate"), header=find(run, kind="Update", forged=True)["header"])
 
 
-def vote_while_held_back(run):
+def vote_while_recovering(run):
     restart = find(run, type="process", what="disk restored")
     rejoined = next(e for e in run.lines if e.get("event") == "rejoined" and e["self"] == restart["name"] and e["time_us"] > restart["time_us"])
     rejoined["time_us"] = run.lines[-1]["time_us"]
@@ -96,7 +96,7 @@ def second_outcome(run):
     h = rival(run)
     for region in range(1, 7):
         again(run, find(run, kind="Confirmation"), digest=confirmation(h["roster"], h, h["update"]), **{"from": f"agent-{region}"})
-    outcome = again(run, find(run, kind="Notice"))["outcome"]
+    outcome = again(run, find(run, kind="Decision"))["outcome"]
     outcome.update(voters=h["roster"], ballot=h, digest=h["update"])
 
 
@@ -131,7 +131,7 @@ def refused_amid(*faults):
 
 def thin_notices(run):
     for line in run.lines:
-        if line.get("kind") == "Notice" and line["to"] == "agent-1" and line.get("outcome"):
+        if line.get("kind") == "Decision" and line["to"] == "agent-1" and line.get("outcome"):
             del line["outcome"]["receipts"][1:]
 
 
@@ -199,7 +199,7 @@ FORGERIES = [
     ("in_force", "a broken chain", lambda r: flip(find(r, type="outcome"), "previous")),
     ("in_force", "a refusal put in force", lambda r: find(r, type="outcome", interval=INFEASIBLE).update(in_force=INFEASIBLE)),
     ("linearizable", "a stale read", lambda r: again(r, reads(r, "/v1/dispatch")[0], **late(r))),
-    ("linearizable", "settled, then unknown", lambda r: again(r, reads(r, "/v1/intervals", 404)[0], **late(r))),
+    ("linearizable", "committed, then unknown", lambda r: again(r, reads(r, "/v1/intervals", 404)[0], **late(r))),
     ("agents_never_go_back", "an agent goes back", lambda r: again(r, reads(r, "/v1/regions", party="agent-1")[0], **late(r))),
     ("certified", "too few signers", lambda r: again(r, find(r, kind="Certificate"), signers="1f", signature="00")),
     ("certified", "no witness", lambda r: again(r, find(r, kind="Certificate"), witnesses=[])),
@@ -221,7 +221,7 @@ FORGERIES = [
     ("lies_are_caught", "a lie certified", certificate_for_the_lie),
     ("lies_are_caught", "a lie not proven in its round", lambda r: drop(r, kind="Proof")),
     ("only_the_guilty", "an honest agent named", lambda r: find(r, event="proved").update(party="agent-5")),
-    ("catches_up", "voting before catching up", vote_while_held_back),
+    ("catches_up", "voting before catching up", vote_while_recovering),
     ("keeps_going", "a feasible interval refused", lambda r: r.report["intervals"][0].update(status="refused", reason="late")),
     ("keeps_going", "refused, with replicas down one after another", refused_amid(("kill", "replica-1", 0, 28), ("kill", "replica-2", 28, 56))),
     ("keeps_going", "refused, with one away and a restart", refused_amid(("cut", "replica-1", 0, 56), ("kill", "replica-2", 1, 3))),

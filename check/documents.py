@@ -126,7 +126,7 @@ class Pool:
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
             now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])})
 
-    def settled(self, c, outcome, saved):
+    def committed(self, c, outcome, saved):
         """Checks that enough voters have confirmed an outcome, all in one ballot."""
         voters, name = self.rosters[c["voters"]], confirmation(c["voters"], c["ballot"], outcome)
         for r in c["receipts"]:
@@ -145,7 +145,7 @@ class Pool:
         """Checks a dispatch, with or without its lists, or a refusal."""
         c = d["certificate"]
         roster = self.rosters[c["roster"]]
-        self.settled(c, d["digest"], d["kind"] == "dispatch")
+        self.committed(c, d["digest"], d["kind"] == "dispatch")
         need(self.rosters[c["voters"]].version >= roster.version, "it is confirmed under an older roster")
         if d["kind"] == "refusal":
             return self.refusal(d)
@@ -189,7 +189,7 @@ class Pool:
         """The arithmetic of a miscomputation or a contradiction is left to `tieline verify`, as docs/protocol.md leaves it to the code."""
         if d["offence"] == "double-report":
             a, b = (self.report(base64.b64decode(r["encoding"]), d) for r in d["reports"])
-            need(a["digest"] < b["digest"] and (a["life"] == b["life"] or d["round"] and a["answers"] == b["answers"]), "its reports do not conflict")
+            need(a["digest"] < b["digest"] and (a["incarnation"] == b["incarnation"] or d["round"] and a["answers"] == b["answers"]), "its reports do not conflict")
             return
         if d["offence"] == "contradiction":
             (only,) = d["reports"]
@@ -207,7 +207,7 @@ class Pool:
         rest, round_ = data[life_end:], uint(proof["round"])
         need(data.startswith(start) and rest.startswith(round_), "a report is of another round")
         need(self.rosters[proof["roster"]].signed(proof["party"], name, data[-64:].hex()), "a report is not genuine")
-        return {"digest": name, "life": data[len(start):life_end], "answers": rest[len(round_):][:32]}
+        return {"digest": name, "incarnation": data[len(start):life_end], "answers": rest[len(round_):][:32]}
 
 
 def slot(header):

@@ -137,7 +137,7 @@ def newest_before(sightings):
 
 @check("reads", needs="reads")
 def linearizable(run):
-    """Reads are linearizable: once any client has seen an interval settled, no later read, at any replica, shows an
+    """Reads are linearizable: once any client has seen an interval committed, no later read, at any replica, shows an
     older one as the newest or calls it unknown.
     """
     # The history only grows, and one_outcome fixes its content. So it is a counter, and this is all that there is to check.

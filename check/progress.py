@@ -18,7 +18,7 @@ def keeps_going(run):
         n = entry["interval"]
         entry["excuse"] = entry["status"] == "refused" and excuse(run, entry)
         yield entry["excuse"] is not None, f"interval {n} is feasible and within the assumptions, but was refused: {entry.get('reason')}"
-        seconds = entry.get("settled_seconds", entry["seconds"])
+        seconds = entry.get("committed_seconds", entry["seconds"])
         yield seconds * 1e6 <= run.deadline_us or too_few_to_refuse(run, n), f"interval {n} was unknown until {seconds} s"
 
 
@@ -90,7 +90,7 @@ def own_tools_agree(run):
         passed, complaint = tool("audit", path.parent)
         emptied = max(run.process_times(path.parent.name, "disk emptied"), default=0)
         wrote = any(e["self"] == path.parent.name and e["time_us"] > emptied for e in run.of("saved", "refused"))
-        yield passed or "holds no settled interval" in complaint and not wrote, complaint  # it may have been away until the end
+        yield passed or "holds no committed interval" in complaint and not wrote, complaint  # it may have been away until the end
     yield not run.report.get("crashes"), f"processes crashed: {run.report.get('crashes')}"
 
 
@@ -123,10 +123,10 @@ def drill_is_faithful(run):
             yield (f["to_us"] - f["from_us"]) / 1e6 >= f["for_s"] - 0.05, f"fault {i} was cut short"
         else:
             last = f.get("until_interval", n)
-            yield f["to_us"] >= run.outcomes[last]["time_us"] or too_few_replicas(run, last), f"fault {i} was lifted before interval {last} was settled"
+            yield f["to_us"] >= run.outcomes[last]["time_us"] or too_few_replicas(run, last), f"fault {i} was lifted before interval {last} was committed"
     for entry in run.report["intervals"]:
         n, o = entry["interval"], run.outcomes[entry["interval"]]
-        seconds = entry.get("settled_seconds", entry["seconds"])
+        seconds = entry.get("committed_seconds", entry["seconds"])
         yield (abs(seconds - (o["time_us"] - o["start_us"]) / 1e6) < 0.01 and (entry["status"] == "saved") == o["saved"]
                and all(i["start_us"] >= o["start_us"] for i in run.of("inputs") if i["interval"] == n)), f"the report misstates interval {n}"
         sent = {slot(u["header"]) for u in run.delivered("Update", "Final", "Proposal") if u["header"]["interval"] == n and u["time_us"] < o["time_us"]}

@@ -138,7 +138,7 @@ class Record:
 
     @cached_property
     def sightings(self):
-        """(time_us, interval): by then some client had been shown that this interval is settled."""
+        """(time_us, interval): by then some client had been shown that this interval is committed."""
         seen = [(r["time_us"], d["interval"]) for r, d in self.served]
         seen += [(c["time_us"], c["latest"]["last"]) for c in self.of("client") if c.get("latest")]
         return sorted(seen + [(o["time_us"], o["last"]) for o in self.of("outcome")])

@@ -112,7 +112,7 @@ def only_the_guilty(run):
 @check("votes and answers after a restart")
 def catches_up(run):
     """A node that restarts, with whatever disk, gives no vote, signature or answer until it has caught up, and then
-    none about an interval that was settled before it started.
+    none about an interval that was committed before it started.
     """
     seen, deeds = newest_before(run.sightings), defaultdict(list)
     for f in run.sent("Report", "Share", "Confirmation", "Countersignature", *HEADER_CARRIERS):

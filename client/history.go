@@ -8,7 +8,7 @@ import (
 )
 
 // History yields the outcomes of the intervals from one to another, in order,
-// and stops early at the first that is not settled. Each is checked to follow
+// and stops early at the first that is not committed. Each is checked to follow
 // from the one before. An error ends the sequence.
 func (c *Client) History(ctx context.Context, from, to uint64) iter.Seq2[*Outcome, error] {
 	return chain(ctx, from, to, c.Outcome)

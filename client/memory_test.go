@@ -36,7 +36,7 @@ func TestNoAnswerTakesAHundredMegabytesToRead(t *testing.T) {
 	}
 	round := &signed.Round{Update: &model.Update{Slices: []model.Slice{{Pricing: model.Pricing{Sums: make([]model.PricedSum, 1<<17)}}}}}
 	round.Update.Slices = append(round.Update.Slices, round.Update.Slices[0], round.Update.Slices[0], round.Update.Slices[0], round.Update.Slices[0])
-	evidence := base64.StdEncoding.EncodeToString(wire.Encode(signed.ProveMiscomputation(*round, signed.Materials{})))
+	evidence := base64.StdEncoding.EncodeToString(wire.Encode(signed.ProveMiscomputation(*round, signed.Objects{})))
 
 	outcome := func() error { _, err := reader.Outcome(c.ctx, 1); return err }
 	proof := func() error { _, err := reader.fetchProof(c.ctx, reader.replicas[0], pool.Hash{}, ""); return err }

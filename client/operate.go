@@ -17,12 +17,12 @@ type Status struct {
 	URL string `json:"-"`
 	Err error  `json:"-"` // if set, the rest is empty
 
-	Replica  int    `json:"replica"`
-	Version  int    `json:"version"`   // of the roster
-	HeldBack bool   `json:"held_back"` // it has restarted, and is catching up
-	Leader   int    `json:"leader"`    // the replica that it follows, or 0
-	Turn     uint64 `json:"turn"`      // the newest that it knows to have begun
-	Settled  uint64 `json:"settled"`   // the newest interval in its ledger
+	Replica    int    `json:"replica"`
+	Version    int    `json:"version"`    // of the roster
+	Recovering bool   `json:"recovering"` // it has restarted, and is catching up
+	Leader     int    `json:"leader"`     // the replica that it follows, or 0
+	Turn       uint64 `json:"turn"`       // the newest that it knows to have begun
+	Committed  uint64 `json:"committed"`  // the newest interval in its ledger
 
 	// Raw is the whole answer, which tells far more: see docs/openapi.yaml.
 	Raw []byte `json:"-"`

@@ -120,7 +120,7 @@ paths:
       summary: The same, each time that it changes, as server-sent events
       description: |
         Each event is a `dispatch`, with a `Dispatch` as its data. The first comes at once,
-        and another whenever an interval is settled or `caught_up` changes. A set point replaces
+        and another whenever an interval is committed or `caught_up` changes. A set point replaces
         the one before, so a reader that is slow, or that connects again, gets only the newest.
         An idle stream sends a comment every 15 s. Take a longer silence for a dead connection.
       parameters: [{$ref: "#/components/parameters/region"}]

@@ -8,8 +8,8 @@ info:
     `pool.json`, as `docs/protocol.md` specifies. Everything else is one
     replica's word.
 
-    **Time never goes back.** A settled outcome never changes. Before an honest
-    replica says what is newest, or that an interval is not settled, it probes
+    **Time never goes back.** A committed outcome never changes. Before an honest
+    replica says what is newest, or that an interval is not committed, it probes
     the other replicas, and the agents too if a replica is silent. No signature
     can show that nothing is newer, so to rule out a lying replica, ask a
     majority and take the newest, as the Go client does.
@@ -20,7 +20,7 @@ info:
     rounds, the times taken and the `snapshot`.
 
     **When a replica cannot answer** the status is 503, and another may. One
-    that has restarted or is barred is *held back*, and serves only `/v1/status`,
+    that has restarted or is barred is *recovering*, and serves only `/v1/status`,
     `/metrics`, `/livez` and this file.
 
     **Access.** A request from the replica's own machine, to a loopback name and
@@ -41,7 +41,7 @@ paths:
       operationId: getDispatchInForce
       summary: The dispatch in force, its age, and whether it is fresh, stale, partial or carried over
       parameters:
-        - {name: have, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: "If this is the newest settled interval, the documents are left out."}
+        - {name: have, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: "If this is the newest committed interval, the documents are left out."}
       responses:
         "200":
           description: Enough voters have just said that they know of nothing newer.
@@ -58,15 +58,15 @@ paths:
     get:
       operationId: getOutcome
       summary: One interval's dispatch or refusal
-      description: The body is the bare document, which `tieline verify` accepts. An interval that is not settled is 404, with the code `unknown`.
+      description: The body is the bare document, which `tieline verify` accepts. An interval that is not committed is 404, with the code `unknown`.
       parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/wait"}]
       responses:
         "200":
-          description: The interval is settled, for ever.
+          description: The interval is committed, for ever.
           headers:
             Tieline-State: {required: true, schema: {$ref: "#/components/schemas/State"}}
             Tieline-Rounds: {required: true, schema: {type: integer}, description: How many rounds the replica saw certified.}
-            Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica settled it.}
+            Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica committed it.}
             Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs its record names.}
           content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
         default: {$ref: "#/components/responses/Error"}
@@ -79,7 +79,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
       responses:
         "200":
-          description: The settled part of the range, or its start.
+          description: The committed part of the range, or its start.
           content:
             application/json:
               schema:
@@ -89,7 +89,7 @@ paths:
                 properties:
                   outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
                   next: {type: integer, description: The `from` of the next page.}
-                  more: {type: boolean, description: More of the range is settled.}
+                  more: {type: boolean, description: More of the range is committed.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/stream:
@@ -101,7 +101,7 @@ paths:
         with `view=summary` a `summary`. Its ID is its last interval, so the
         stream resumes at any replica. A replica that loses its majority ends it.
       parameters:
-        - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet settled.}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet committed.}
         - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Interval"}, description: Resume after this interval. It overrides `from`.}
         - {name: view, in: query, schema: {type: string, enum: [full, summary]}}
       responses:
@@ -127,7 +127,7 @@ paths:
                 additionalProperties: false
                 required: [confirmed, summaries]
                 properties:
-                  confirmed: {type: boolean, description: "If false, more of the range may be settled."}
+                  confirmed: {type: boolean, description: "If false, more of the range may be committed."}
                   summaries: {type: array, items: {$ref: "#/components/schemas/Summary"}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -161,7 +161,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
       responses:
         "200":
-          description: The settled part of the range. If it cannot be finished, the connection is broken.
+          description: The committed part of the range. If it cannot be finished, the connection is broken.
           content:
             application/json:
               schema:
@@ -300,7 +300,7 @@ paths:
     get:
       operationId: getRecipients
       summary: Which regions were sent each header of a proof, as far as their signed shares show
-      description: A replica has these once the lie's interval is settled. A proof against an agent has no header.
+      description: A replica has these once the lie's interval is committed. A proof against an agent has no header.
       parameters: *proofParameters
       responses:
         "200":
@@ -440,7 +440,7 @@ components:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     from: {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The first interval.}
     to: {name: to, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The last interval. The default is the newest.}
-    wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be settled."}
+    wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be committed."}
 
   responses:
     Error:
@@ -455,8 +455,8 @@ components:
       properties:
         code:
           type: string
-          enum: [bad_request, unauthorized, not_found, unknown, rejected, held_back, no_majority, unavailable]
-          description: "`unknown` is an interval that is not settled yet. The last four come with 503: ask another replica."
+          enum: [bad_request, unauthorized, not_found, unknown, rejected, recovering, no_majority, unavailable]
+          description: "`unknown` is an interval that is not committed yet. The last four come with 503: ask another replica."
         error: {type: string}
 
     Interval: {type: integer, minimum: 1}
@@ -504,7 +504,7 @@ components:
         confirmed: {type: boolean}
         code: {type: string, enum: [no_majority]}
         error: {type: string}
-        latest: {type: integer, description: "The newest settled interval, or 0."}
+        latest: {type: integer, description: "The newest committed interval, or 0."}
         in_force: {type: integer, description: "The newest saved interval, or 0."}
         state: {$ref: "#/components/schemas/State"}
         age_ms: {type: integer, description: Since the interval of the dispatch opened.}
@@ -642,7 +642,7 @@ components:
       additionalProperties: false
       required: [signers, signature]
       properties:
-        signers: {type: string, pattern: "^([0-9a-f]{2})+$", description: A bitmap of the agents by position.}
+        signers: {type: string, pattern: "^([0-9a-f]{2})+$", description: A bitmap of the agents by index.}
         signature: {type: string, pattern: "^[0-9a-f]{96}$"}
 
     Receipts:
@@ -724,12 +724,12 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [interval, region, round, life, answers, base_mw, digest, signature, encoding]
+            required: [interval, region, round, incarnation, answers, base_mw, digest, signature, encoding]
             properties:
               interval: {type: integer}
               region: {type: integer}
               round: {type: integer}
-              life: {type: string, pattern: "^[0-9]+$"}
+              incarnation: {type: string, pattern: "^[0-9]+$"}
               answers: {$ref: "#/components/schemas/Hash"}
               base_mw: {type: array, maxItems: 256, items: {type: number}}
               digest: {$ref: "#/components/schemas/Hash"}
@@ -855,16 +855,16 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [replica, pool, fingerprint, version, held_back, leader, turn, settled, snapshot]
+      required: [replica, pool, fingerprint, version, recovering, leader, turn, committed, snapshot]
       properties:
         replica: {type: integer}
         pool: {type: string}
         fingerprint: {$ref: "#/components/schemas/Hash"}
         version: {type: integer}
-        held_back: {type: boolean}
+        recovering: {type: boolean}
         leader: {type: integer, description: 0 if it follows none.}
         turn: {type: integer, description: "The newest that it knows to have begun. The replicas lead by turns, in the order of their numbers."}
-        settled: {type: integer}
+        committed: {type: integer}
         last_known:
           type: object
           description: What this replica's own ledger ends on. It is missing if that is damaged.
@@ -887,13 +887,13 @@ components:
               items:
                 type: object
                 additionalProperties: false
-                required: [replica, url, state, settled]
+                required: [replica, url, state, committed]
                 properties:
                   replica: {type: integer, description: 0 if the roster lists none at this URL.}
                   url: {type: string}
-                  state: {type: string, enum: [asking, vouching, wrong, silent, held_back, no_majority, unauthorized]}
+                  state: {type: string, enum: [asking, vouching, wrong, silent, recovering, no_majority, unauthorized]}
                   detail: {type: string}
-                  settled: {type: integer}
+                  committed: {type: integer}
                   wrong:
                     type: object
                     description: Its last answer that no honest replica gives.
@@ -913,9 +913,9 @@ components:
               type: array
               items:
                 type: object
-                required: [replica, up, held_back, settled]
-                properties: {replica: {type: integer}, up: {type: boolean}, held_back: {type: boolean}, settled: {type: integer}}
-            interval: {type: integer, description: The oldest that is not settled.}
+                required: [replica, up, recovering, committed]
+                properties: {replica: {type: integer}, up: {type: boolean}, recovering: {type: boolean}, committed: {type: integer}}
+            interval: {type: integer, description: The oldest that is not committed.}
             phase: {type: string, enum: [idle, collecting, optimising, sealing, refusing]}
             opened: {type: string, format: date-time, description: In the future while it is idle.}
             round: {type: integer, description: The last certified.}
@@ -927,7 +927,7 @@ components:
                 required: [round, mismatch_mw, price, overload_mw]
                 properties: {round: {type: integer}, mismatch_mw: {type: number}, price: {type: number}, overload_mw: {type: number}}
             last_progress:
-              description: The same for the interval just settled, if this replica took part in it.
+              description: The same for the interval just committed, if this replica took part in it.
               type: array
               items:
                 type: object
@@ -938,7 +938,7 @@ components:
             absent: {$ref: "#/components/schemas/Regions"}
             left_out:
               type: array
-              description: Why this replica would leave those regions out of the open interval. Between intervals, it is of the one just settled.
+              description: Why this replica would leave those regions out of the open interval. Between intervals, it is of the one just committed.
               items:
                 type: object
                 required: [region, reason]

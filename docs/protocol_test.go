@@ -52,7 +52,7 @@ func writeVectors() {
 	outcomes["dispatch-2"], outcomes["refusal-4"] = p.Save(3), p.Refuse(2, "the pool was down")
 	outcomes["refusal-5"] = p.RefuseWithoutAgents("too few agents were up")
 	sealed, acrossRosters := p.NextDispatch(), p.EquivocationAcrossRosters()
-	outcomes["dispatch-6"] = p.Settle(sealed)
+	outcomes["dispatch-6"] = p.Commit(sealed)
 	proofs := map[string]*signed.Proof{
 		"equivocation": p.Equivocation(), "double-report": p.DoubleReport(), "miscomputation": p.Miscomputation(), "miscomputation-final": p.Forgery(),
 		"equivocation-across": acrossRosters,
@@ -239,12 +239,12 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	after.Rotate(pool.Agent(1))
 	mixed, mixedReceipts, other := after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, ballot, 3, 1, 2), after.Confirm(o, signed.Ballot{Turn: 1, Round: 4}, 3, 1, 2)
 	mixed.Confirmed, mixedReceipts.Receipts = other.Confirmed, other.Receipts
-	for want, unsettled := range map[string]*signed.Outcome{
+	for want, uncommitted := range map[string]*signed.Outcome{
 		"no quorum": after.Confirm(o, ballot, 0, 1, 2, 3), "too few agents": after.Confirm(o, ballot, 2, 1, 2, 3),
 		"a majority's receipts": after.Confirm(o, ballot, 4, 1), "older roster": before.Confirm(after.NextDispatch(), ballot, 3, 1, 2),
 		"confirmation is not genuine": mixed, "receipt is not genuine": mixedReceipts,
 	} {
-		if out, err := run(after.Pool.Marshal(), after.Pool.Fingerprint(), must(document.WriteOutcome(after.Pool, unsettled)), ""); err == nil || !strings.Contains(out, want) {
+		if out, err := run(after.Pool.Marshal(), after.Pool.Fingerprint(), must(document.WriteOutcome(after.Pool, uncommitted)), ""); err == nil || !strings.Contains(out, want) {
 			t.Errorf("want %q: %s", want, out)
 		}
 	}

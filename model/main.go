@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tieline.dev/tieline/model/committing"
 	"tieline.dev/tieline/model/headers"
 	"tieline.dev/tieline/model/search"
-	"tieline.dev/tieline/model/settling"
 )
 
 var (
@@ -26,8 +26,8 @@ var (
 )
 
 var models = map[string]func(setting, properties []string) (search.Result, error){
-	"settling": settling.Check,
-	"headers":  headers.Check,
+	"committing": committing.Check,
+	"headers":    headers.Check,
 }
 
 func main() {

@@ -5,16 +5,16 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/model/committing"
 	"tieline.dev/tieline/model/headers"
-	"tieline.dev/tieline/model/settling"
 )
 
 // TestSmallCases keeps the models working. The script run checks the real cases.
 func TestSmallCases(t *testing.T) {
 	for _, line := range []string{
-		"settling liars=1/1 outcomes=RA : one_outcome kept fresh settles saves",
-		"settling liars=1/1 outcomes=RA NO_CONFIRMING_ROUND : !one_outcome",
-		"settling liars=1/1 outcomes=RA tries=7 CONFIRM_FROM_ANYONE : !settles",
+		"committing liars=1/1 outcomes=RA : one_outcome kept fresh commits saves",
+		"committing liars=1/1 outcomes=RA NO_CONFIRMING_ROUND : !one_outcome",
+		"committing liars=1/1 outcomes=RA tries=7 CONFIRM_FROM_ANYONE : !commits",
 		"headers liars=1/1 interval=2 : rising one_header !idle",
 		"headers liars=0/1 interval=2 JUMP_BY_PROBE_ALONE : !one_header",
 	} {
@@ -26,7 +26,7 @@ func TestSmallCases(t *testing.T) {
 
 func TestWrongCasesFail(t *testing.T) {
 	for _, line := range []string{
-		"settling liars=1/1 ballots=1 : !one_outcome",
+		"committing liars=1/1 ballots=1 : !one_outcome",
 		"headers NO_HANDSHAKE : one_header",
 		"headers NO_SUCH_VARIANT : !idle",
 		"headers : !no_such_property",
@@ -39,7 +39,7 @@ func TestWrongCasesFail(t *testing.T) {
 }
 
 func TestEveryVariantHasACase(t *testing.T) {
-	for model, variants := range map[string][]string{"settling": settling.Variants, "headers": headers.Variants} {
+	for model, variants := range map[string][]string{"committing": committing.Variants, "headers": headers.Variants} {
 		for _, variant := range variants {
 			tries := func(line string) bool {
 				words := strings.Fields(line)

@@ -41,7 +41,7 @@ type forge struct {
 	roster  *pool.Roster
 	secrets map[pool.Party]*pool.Secret
 	ledgers []*ledger.Ledger
-	outputs []model.Outputs // by position
+	outputs []model.Outputs // by index
 }
 
 func main() {

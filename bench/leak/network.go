@@ -15,7 +15,7 @@ type network struct {
 	data   *grid.Region
 	shares [][]float64 // by generator: how one MW of it divides among the boundary buses
 	angles [][]float64 // by generator: the angles that it makes while the boundary's are zero
-	bus    map[int]int // positions, by ID
+	bus    map[int]int // indices, by ID
 }
 
 func newNetwork(data *grid.Region, e *model.Equivalent) *network {

@@ -82,7 +82,7 @@ class Replica:
         since = time.time()
         while time.time() < self.run.opening(n + 1) - DOWN_S - 1:
             status = self.status()
-            if status["settled"] >= n or status["leader"] != self.number:
+            if status["committed"] >= n or status["leader"] != self.number:
                 break
             if status["interval"] != n or not (due(status) or status["phase"] == "sealing"):
                 since = time.time()

@@ -41,7 +41,7 @@ def read_intervals(path):
     """The record's lines for each interval, by the kind of frame or event."""
     intervals = []
     with open(path) as record:
-        lines = [json.loads(line) for line in record if '"kind":"Status"' not in line]
+        lines = [json.loads(line) for line in record if '"kind":"ReplicaStatus"' not in line]
     for outcome in (line for line in lines if line["type"] == "outcome"):
         kinds = collections.defaultdict(list)
         for line in lines:
@@ -80,7 +80,7 @@ def split_interval(lines):
         sent = [f for f in lines["Report"] if f["to"] == leader and f["round"] == number and f[DELIVERED] <= before]
         return [("agent", last(sent, SENT)), ("wire", last(sent, DELIVERED)), ("leader", None)]
 
-    notices = [f for f in lines["Notice"] if f["outcome"]["last"] < outcome["interval"]]
+    notices = [f for f in lines["Decision"] if f["outcome"]["last"] < outcome["interval"]]
     told = first(notices, SENT) and max(first(group, DELIVERED) for group in by_receiver(notices))
     yield "open", steps(outcome[SENT], starts[0], [("inputs", last(lines["inputs"], DELIVERED)), ("notice", told)] + reports(0, starts[0]))
     for frames, start, end in zip(rounds, starts, starts[1:]):

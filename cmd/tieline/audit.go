@@ -84,7 +84,7 @@ func printAudit(out io.Writer, r *audit.Report, last uint64) {
 	}
 	switch {
 	case last == 0:
-		fmt.Fprintln(out, "No interval is settled yet.")
+		fmt.Fprintln(out, "No interval is committed yet.")
 		return
 	case r.Last < last:
 		fmt.Fprintf(out, "Gave up at interval %d of %d.\n", r.Last, last)

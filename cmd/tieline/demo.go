@@ -88,7 +88,7 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 		}
 		return err
 	}
-	demo.Settled = func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
+	demo.Committed = func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
 		if !o.Saved {
 			fmt.Fprintf(out, "interval %d  refused after %.2f s, so interval %d stays in force: %q\n", n, elapsed.Seconds(), o.InForce, o.Reason)
 			return

@@ -24,7 +24,7 @@ func drillCommand() *cobra.Command {
 keys, sockets and disks, behind a network that adds the scenario's delays, faults
 and attackers. DIR gets report.json, pool.json, each saved dispatch, each proof
 and the logs. The exit status is 0 once every interval has been saved or refused. The
-drill fails if the pool settles nothing within two deadlines although a majority
+drill fails if the pool commits nothing within two deadlines although a majority
 of replicas is running, and does not start if it cannot play a key or a fault.`,
 		Example: `  tieline synth --out westmark && tieline drill westmark --out result
   tieline verify --pool result/pool.json result/dispatches/*.json`,

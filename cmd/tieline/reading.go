@@ -119,7 +119,7 @@ func (r *readingFlags) source(ctx context.Context, dir string) (*audit.Source, e
 	}
 	s, err := audit.Folder(p, dir)
 	if err == nil && s.Last == 0 {
-		return nil, fmt.Errorf("%s holds no settled interval: name a replica's folder, its data folder or a backup", dir)
+		return nil, fmt.Errorf("%s holds no committed interval: name a replica's folder, its data folder or a backup", dir)
 	}
 	return s, err
 }

@@ -200,10 +200,10 @@ func (s *poolStatus) print(out io.Writer) {
 	}
 	s.printBarred(out)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nAPI\treplica\tsettled\tturn\troster\tsync\tstate")
+	fmt.Fprintln(table, "\nAPI\treplica\tcommitted\tturn\troster\tsync\tstate")
 	for _, r := range s.Replicas {
 		if now := r.Snapshot; now != nil {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.0f ms\t%s\n", r.URL, now.Replica, now.Settled, now.Turn, now.Version, now.SyncMs, roleOf(now))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.0f ms\t%s\n", r.URL, now.Replica, now.Committed, now.Turn, now.Version, now.SyncMs, roleOf(now))
 		} else {
 			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
 		}
@@ -214,7 +214,7 @@ func (s *poolStatus) print(out io.Writer) {
 // bestInformed is the leader's snapshot, or else that of any active replica.
 func (s *poolStatus) bestInformed() (best *replica.Snapshot) {
 	for _, r := range s.Replicas {
-		if now := r.Snapshot; now != nil && !now.HeldBack && !leftBehind(now) && (best == nil || now.Leader == now.Replica && now.Turn >= best.Turn) {
+		if now := r.Snapshot; now != nil && !now.Recovering && !leftBehind(now) && (best == nil || now.Leader == now.Replica && now.Turn >= best.Turn) {
 			best = now
 		}
 	}
@@ -331,8 +331,8 @@ func roleOf(now *replica.Snapshot) string {
 	switch {
 	case leftBehind(now):
 		return fmt.Sprintf("left behind: it needs a program that knows format version %d", now.Format)
-	case now.HeldBack:
-		return "held back"
+	case now.Recovering:
+		return "recovering"
 	case now.Leader == now.Replica:
 		return "leader"
 	case now.Leader == 0:

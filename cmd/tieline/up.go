@@ -138,7 +138,7 @@ func (u *upPrinter) watch(ctx context.Context, c *client.Client) error {
 			return err
 		}
 		u.outcome(o)
-		if settled := o.Opened.Add(time.Duration(o.Notes.ElapsedMs) * time.Millisecond); o.Saved && settled.After(began) {
+		if committed := o.Opened.Add(time.Duration(o.Notes.ElapsedMs) * time.Millisecond); o.Saved && committed.After(began) {
 			if saved++; saved == u.limit {
 				break
 			}

@@ -153,18 +153,18 @@ func (u *upgradeTrial) awaitMetric(party pool.Party, pattern string) {
 	u.await(fmt.Sprint(party, " shows ", pattern), func() bool { return regexp.MustCompile(pattern).MatchString(scrapeMetrics(u.api[party])) })
 }
 
-// upgrade follows the runbook. It returns once an interval that opened after the party had caught up is settled.
+// upgrade follows the runbook. It returns once an interval that opened after the party had caught up is committed.
 func (u *upgradeTrial) upgrade(party pool.Party) {
 	u.restart(party, u.next)
-	u.awaitMetric(party, `tieline_held_back\{.*\} 0`)
+	u.awaitMetric(party, `tieline_recovering\{.*\} 0`)
 	u.awaitNextInterval()
 }
 
 func (u *upgradeTrial) awaitNextInterval() uint64 {
 	next := u.settings.IntervalAt(time.Now()) + 1
-	u.await(fmt.Sprint("interval ", next, " is settled"), func() bool {
+	u.await(fmt.Sprint("interval ", next, " is committed"), func() bool {
 		statuses := u.client.Status(u.ctx)
-		return min(statuses[0].Settled, statuses[1].Settled, statuses[2].Settled) >= next
+		return min(statuses[0].Committed, statuses[1].Committed, statuses[2].Committed) >= next
 	})
 	return next
 }
@@ -217,7 +217,7 @@ func TestRollingUpgradeRefusesNoIntervalAndNamesNobody(t *testing.T) {
 	u.consent(false, "not known to be ready for format version 2: replica-3 agent-7", u.next, 1)
 	u.upgrade(pool.Replica(3))
 	u.restart(pool.Replica(3), u.old)
-	u.awaitMetric(pool.Replica(3), `tieline_held_back\{.*\} 0`)
+	u.awaitMetric(pool.Replica(3), `tieline_recovering\{.*\} 0`)
 	u.upgrade(pool.Replica(3))
 	u.says(true, `up to format 1: agent-7\nversion +"v-next", up to format 2: replica-1 replica-2 replica-3 agent-1 `, u.old, "status")
 	amend := []string{"pool", "amend", "pool.json", "switch.json"}

@@ -40,7 +40,7 @@ func watch(ctx context.Context, poolPath, busNumber string) error {
 	if err != nil {
 		return err
 	}
-	for o, err := range c.Watch(ctx, max(now.Settled(), 1)) {
+	for o, err := range c.Watch(ctx, max(now.Committed(), 1)) {
 		if err != nil {
 			return err
 		}

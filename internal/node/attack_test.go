@@ -72,7 +72,7 @@ func TestFloodingAgentOnlyLosesItsOwnPlace(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Agent(4))
 	forged := &signed.Report{Roster: p.replicas[1].Pool().Current().Hash, Interval: 2, Region: 4}
-	p.flood(pool.Agent(4), 1, message.Encode(&message.Standing{Challenge: 1, Position: signed.Position{Version: 1}}))
+	p.flood(pool.Agent(4), 1, message.Encode(&message.AgentStatus{Challenge: 1, Progress: signed.Progress{Version: 1}}))
 	p.flood(pool.Agent(4), 2, message.Encode(forged))
 	p.flood(pool.Agent(4), 3, bytes.Repeat([]byte{0xff}, 100))
 	if o := p.save(2); !slices.Equal(o.Head.Absent, []int{4}) {
@@ -94,7 +94,7 @@ func TestFloodingReplicaDoesNotShutOutAgents(t *testing.T) {
 	p := runningPool(t)
 	p.stop(pool.Replica(1))
 	for _, victim := range []int{2, 3} {
-		p.flood(pool.Replica(1), victim, message.Encode(&message.Status{Probe: 1}))
+		p.flood(pool.Replica(1), victim, message.Encode(&message.ReplicaStatus{Probe: 1}))
 		p.until("the flood began", func() bool { return p.replicas[victim].traffic.messagesReceived() > 5000 })
 	}
 	p.checkBalance(p.save(2), 2)
@@ -139,7 +139,7 @@ func TestAFrameOverItsLimitIsPutDownToItsSender(t *testing.T) {
 	}()
 	share := message.Encode(new(message.Share))
 	link.Send(append(share, make([]byte, 1<<20)...))
-	link.Send(message.Encode(&message.Standing{AgeMs: 1 << 60}))
+	link.Send(message.Encode(&message.AgentStatus{AgeMs: 1 << 60}))
 	p.until("both frames were rejected", func() bool { return victim.log.rejected()[liar] == 2 })
 	if len(victim.log.rejected()) > 1 || victim.traffic[share[0]].received.bytes.Load() > 1<<20 {
 		t.Errorf("it has rejected %v, or has held the large frame", victim.log.rejected())

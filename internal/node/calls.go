@@ -15,7 +15,7 @@ import (
 
 // Why a replica cannot answer now. Another may, or this one later.
 var (
-	ErrHeldBack   = errors.New("this replica is catching up, barred or unable to write to its disk; ask another")
+	ErrRecovering = errors.New("this replica is catching up, barred or unable to write to its disk; ask another")
 	ErrNoMajority = errors.New("this replica cannot confirm with a majority that it is up to date; ask another")
 	ErrStopped    = errors.New("this replica is stopping; ask another")
 )
@@ -57,7 +57,7 @@ func (r *Replica) take(now time.Time, c *call) {
 	var err error
 	switch {
 	case r.machine == nil:
-		err = ErrHeldBack
+		err = ErrRecovering
 	case c.read:
 		c.ticket, c.expires = r.machine.Read(), now.Add(readTimeout)
 		r.reading = append(r.reading, c)
@@ -94,15 +94,15 @@ func (r *Replica) answer(now time.Time, passed uint64) {
 }
 
 // Sync is the read barrier: latest is at least every interval that any replica
-// had settled when it was called.
+// had committed when it was called.
 func (r *Replica) Sync(ctx context.Context) (latest uint64, err error) {
-	if r.HeldBack() {
-		return 0, ErrHeldBack
+	if r.Recovering() {
+		return 0, ErrRecovering
 	}
 	if err := r.reads.join(ctx, func() error { return r.submit(r.ctx, &call{read: true}) }); err != nil {
 		return 0, err
 	}
-	latest, _ = r.Settled()
+	latest, _ = r.Committed()
 	return latest, nil
 }
 
@@ -138,26 +138,26 @@ func (r *Replica) Snapshot() replica.Snapshot {
 	return s
 }
 
-// HeldBack is that field of the snapshot. The loop keeps it current, so that a
+// Recovering is that field of the snapshot. The loop keeps it current, so that a
 // read of the ledger need not wait its turn there.
-func (r *Replica) HeldBack() bool { return r.view.Load().snapshot.HeldBack }
+func (r *Replica) Recovering() bool { return r.view.Load().snapshot.Recovering }
 
 // Incidents lists every proof that the replica holds, oldest first.
 func (r *Replica) Incidents() []evidence.Incident { return slices.Clone(r.freshView().incidents) }
 
 // Open starts the clock of an interval in a pool that runs on demand. If this
-// replica has not yet settled the one before, it waits briefly for that.
+// replica has not yet committed the one before, it waits briefly for that.
 func (r *Replica) Open(interval uint64) error {
 	if !r.Pool().Current().Settings.OnDemand() {
 		return errors.New("this pool's intervals open on the clock")
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, readTimeout)
 	defer cancel()
-	for latest, grown := r.Settled(); latest+1 < interval; latest, grown = r.Settled() {
+	for latest, grown := r.Committed(); latest+1 < interval; latest, grown = r.Committed() {
 		select {
 		case <-grown:
 		case <-ctx.Done():
-			return fmt.Errorf("interval %d cannot open before interval %d is settled", interval, latest+1)
+			return fmt.Errorf("interval %d cannot open before interval %d is committed", interval, latest+1)
 		}
 	}
 	return r.do(ctx, func(now time.Time) error {
@@ -186,9 +186,9 @@ func (r *Replica) Amend(ctx context.Context, a *pool.Amendment) error {
 // awaitBoundary waits for the running interval to end. It does not wait for one
 // that is stuck, since the amendment may be the cure.
 func (r *Replica) awaitBoundary(ctx context.Context) {
-	_, grown := r.Settled()
+	_, grown := r.Committed()
 	last, movedAt := r.Snapshot(), time.Now()
-	for s := last; s.Phase != replica.Idle && !s.HeldBack && ctx.Err() == nil; last, s = s, r.Snapshot() {
+	for s := last; s.Phase != replica.Idle && !s.Recovering && ctx.Err() == nil; last, s = s, r.Snapshot() {
 		if s.Round != last.Round {
 			movedAt = time.Now()
 		}

@@ -43,7 +43,7 @@ func TestEmptyDisksStartNoSecondHistory(t *testing.T) {
 	p.startAll()
 	p.until("the replicas had heard each other many times", func() bool { return p.replicas[1].traffic.messagesReceived() > 80 })
 	for _, r := range p.replicas[1:] {
-		if s := r.Snapshot(); !s.HeldBack || s.Settled != 0 {
+		if s := r.Snapshot(); !s.Recovering || s.Committed != 0 {
 			t.Fatalf("a replica went on from nothing: %+v", s)
 		}
 	}
@@ -102,7 +102,7 @@ func TestFullDiskPromisesNothingAndRecovers(t *testing.T) {
 	}
 	p.full[pool.Replica(3)].Store(false)
 	p.read(3, 2)
-	p.until("it rejoined", func() bool { return !full.Snapshot().HeldBack && full.problem() == "" })
+	p.until("it rejoined", func() bool { return !full.Snapshot().Recovering && full.problem() == "" })
 	p.stop(pool.Replica(1))
 	p.save(3)
 }
@@ -123,7 +123,7 @@ func TestUnwrittenAcknowledgementMakesNoMajority(t *testing.T) {
 	p.give(2)
 	p.until("the replica had started over", func() bool {
 		return slices.ContainsFunc(p.replicas[leader].Snapshot().Peers, func(peer replica.Peer) bool {
-			return peer.Replica == full.ID && peer.HeldBack
+			return peer.Replica == full.ID && peer.Recovering
 		})
 	})
 	// A seal binds nobody. The confirmation is the step that cannot be undone.
@@ -144,7 +144,7 @@ func TestAgentWithFullDiskSealsNothing(t *testing.T) {
 		t.Fatal("inputs were confirmed that could not be written")
 	}
 	p.give(2)
-	p.until("the write had failed in two lives", func() bool { return agent.diskErrors.Load() > 1 })
+	p.until("the write had failed in two incarnations", func() bool { return agent.diskErrors.Load() > 1 })
 	if d := p.dispatch(4); d.InForce.Interval != 1 || d.DiskProblem == "" {
 		t.Fatalf("the agent went on without its disk: %+v", d)
 	}

@@ -190,7 +190,7 @@ func (p *testPool) await(interval int) (saved *signed.Outcome) {
 	}
 	for region, as := range p.agents {
 		if as != nil && !p.full[pool.Agent(region)].Load() {
-			p.until("an agent heard the outcome", func() bool { return as.nodes[0].state().Settled >= uint64(interval) })
+			p.until("an agent heard the outcome", func() bool { return as.nodes[0].state().Committed >= uint64(interval) })
 		}
 	}
 	return saved

@@ -59,9 +59,9 @@ type links struct {
 	programs                 programs
 	uplink                   *gate.Uplink
 
-	settled  uint64
-	open     map[pool.Party]*link
-	dialling map[int]dialler
+	committed uint64
+	open      map[pool.Party]*link
+	dialling  map[int]dialler
 }
 
 // limits are those of a link to a party. On the uplink each other
@@ -138,21 +138,21 @@ func (ls *links) count(p pool.Party) *atomic.Int32 {
 	return &ls.agentCount
 }
 
-// settle drops what is still queued for the intervals up to this one.
-func (ls *links) settle(interval uint64) {
-	if interval <= ls.settled {
+// commit drops what is still queued for the intervals up to this one.
+func (ls *links) commit(interval uint64) {
+	if interval <= ls.committed {
 		return
 	}
-	ls.settled = interval
+	ls.committed = interval
 	for _, l := range ls.open {
-		l.Settle(interval)
+		l.Commit(interval)
 	}
 	ls.uplink.SetBusy(false)
 }
 
 // noteRound tells the uplink that rounds are running, if a message shows it.
 func (ls *links) noteRound(m message.Message) {
-	if outbox.RouteOf(m).Interval > ls.settled {
+	if outbox.RouteOf(m).Interval > ls.committed {
 		ls.uplink.SetBusy(true)
 	}
 }

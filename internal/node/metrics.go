@@ -89,7 +89,7 @@ func ownScarcity(part *dispatch.Part, prices grid.Penalties) []tables.Scarcity {
 }
 
 // collect writes the figures that replicas and agents share.
-func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *dispatch.Head) scrape {
+func (h *host) collect(out chan<- prometheus.Metric, committed uint64, inForce *dispatch.Head) scrape {
 	s := scrape{out, h.self.String()}
 	for kind, count := range h.log.totals() {
 		s.counter("events", "Events since the start: saved and refused intervals, rejected messages, proofs and so on.", count, "event", string(kind))
@@ -110,7 +110,7 @@ func (h *host) collect(out chan<- prometheus.Metric, settled uint64, inForce *di
 	s.gauge("roster_replicas", "Replicas in the pool.", float64(len(roster.Replicas)))
 	s.gauge("roster_agents", "Agents in the pool.", float64(len(roster.Agents)))
 	s.gauge("period_seconds", "The time between intervals; 0 if they open on demand.", float64(roster.Settings.PeriodMs)/1000)
-	s.gauge("settled_interval", "The newest interval whose outcome is known here.", float64(settled))
+	s.gauge("committed_interval", "The newest interval whose outcome is known here.", float64(committed))
 	if inForce != nil {
 		s.gauge("dispatch_interval", "The interval of the dispatch in force.", float64(inForce.Interval))
 		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", h.now().Sub(time.UnixMilli(inForce.OpenedMs)).Seconds())
@@ -124,16 +124,16 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 	for _, n := range as.nodes {
 		state, inputs := n.state(), n.inputs.Status()
 		var inForce *dispatch.Head
-		if state.Notice != nil && state.Notice.Dispatch() != nil {
-			inForce = state.Notice.Dispatch().Head
+		if state.Decision != nil && state.Decision.Dispatch() != nil {
+			inForce = state.Decision.Dispatch().Head
 		}
-		s := n.collect(out, state.Settled, inForce)
-		s.flag("held_back", "1 from a start until the party has caught up.", !state.Rejoined)
+		s := n.collect(out, state.Committed, inForce)
+		s.flag("recovering", "1 from a start until the party has caught up.", !state.Rejoined)
 		s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(state.Round))
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
-		if inForce != nil && state.Notice.Part != nil {
-			s.gauge("inputs_age_intervals", "How much older this region's inputs are than the dispatch in force.", float64(inForce.Interval-state.Notice.Part.Inputs))
-			s.scarcity(ownScarcity(state.Notice.Part, state.Penalties))
+		if inForce != nil && state.Decision.Part != nil {
+			s.gauge("inputs_age_intervals", "How much older this region's inputs are than the dispatch in force.", float64(inForce.Interval-state.Decision.Part.Inputs))
+			s.scarcity(ownScarcity(state.Decision.Part, state.Penalties))
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")

@@ -61,7 +61,7 @@ func TestStoppingTheWholePoolKeepsEveryDispatch(t *testing.T) {
 		t.Fatal("an agent with no replica says that it is ready")
 	}
 	p.start(pool.Replica(1))
-	if _, err := p.replicas[1].Sync(t.Context()); !errors.Is(err, ErrHeldBack) {
+	if _, err := p.replicas[1].Sync(t.Context()); !errors.Is(err, ErrRecovering) {
 		t.Fatalf("a lone replica that has just started answered a read with %v", err)
 	}
 	p.stopAll()
@@ -179,7 +179,7 @@ func TestKeysRotateWhileRunningAndWhileAway(t *testing.T) {
 	for party := range p.full {
 		p.until("a pool.json was rewritten", func() bool { return must(p.party(party).LoadPool()).Current().Version == 2 })
 	}
-	p.until("replica-3 took part with its new key", func() bool { return !p.replicas[3].Snapshot().HeldBack })
+	p.until("replica-3 took part with its new key", func() bool { return !p.replicas[3].Snapshot().Recovering })
 	if o := p.save(2); o.Head.Roster != amendment.Digest() || len(o.Head.Absent) > 0 {
 		t.Fatalf("the dispatch after the amendment has the head %+v", o.Head)
 	}
@@ -191,7 +191,7 @@ func TestMetricsShowWhatOperatorsAlertOn(t *testing.T) {
 	for _, family := range must(p.replicas[1].Metrics().Gather()) {
 		have[family.GetName()] = true
 	}
-	for _, name := range []string{"dispatch_age_seconds", "events_total", "held_back", "leader", "barred_parties", "disk_errors_total", "agent_links",
+	for _, name := range []string{"dispatch_age_seconds", "events_total", "recovering", "leader", "barred_parties", "disk_errors_total", "agent_links",
 		"clock_offset_seconds", "sync_seconds"} {
 		if !have["tieline_"+name] {
 			t.Errorf("a replica has no metric %s", name)

@@ -37,10 +37,10 @@ type Replica struct {
 	calls    chan *call
 	finished chan finishedJob
 
-	growth  sync.Mutex    // guards the next two
-	settled uint64        // the end of the ledger, as last announced
-	grown   chan struct{} // closed and replaced when settled moves
-	view    atomic.Pointer[view]
+	growth    sync.Mutex    // guards the next two
+	committed uint64        // the end of the ledger, as last announced
+	grown     chan struct{} // closed and replaced when committed moves
+	view      atomic.Pointer[view]
 
 	reads, views batcher
 
@@ -97,7 +97,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if r.ledger, err = ledger.Open(r.data); err != nil {
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
-	r.settled, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
+	r.committed, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
 	if err := r.build(r.now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
 	}
@@ -131,21 +131,21 @@ func (r *Replica) Record(interval uint64) (*machine.Record, error) {
 	return history.Get(r.ledger, interval)
 }
 
-// Settled is the newest interval in this replica's ledger, which may be behind
+// Committed is the newest interval in this replica's ledger, which may be behind
 // the pool: see Sync. The channel is closed when the ledger grows.
-func (r *Replica) Settled() (latest uint64, changed <-chan struct{}) {
+func (r *Replica) Committed() (latest uint64, changed <-chan struct{}) {
 	r.growth.Lock()
 	defer r.growth.Unlock()
-	return r.settled, r.grown
+	return r.committed, r.grown
 }
 
 // announceGrowth wakes whoever waits for the ledger to grow.
 func (r *Replica) announceGrowth() {
 	r.growth.Lock()
 	defer r.growth.Unlock()
-	if last := r.ledger.Last(); last != r.settled {
+	if last := r.ledger.Last(); last != r.committed {
 		close(r.grown)
-		r.settled, r.grown = last, make(chan struct{})
+		r.committed, r.grown = last, make(chan struct{})
 	}
 }
 

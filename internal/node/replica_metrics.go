@@ -63,7 +63,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 			r.metrics.inForce.Store(inForce)
 		}
 	}
-	s := r.collect(out, v.Settled, inForce.head)
+	s := r.collect(out, v.Committed, inForce.head)
 	s.port("link", r.lobby.Figures())
 	s.port("uplink", r.uplink.Figures())
 	s.port("api", r.port.Figures())
@@ -76,7 +76,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 			s.gauge("outdated_load_mw", "The load of those regions, as the dispatch has it.", lag.LoadMW, "why", why)
 		}
 	}
-	s.flag("held_back", "1 from a start until the party has caught up.", v.HeldBack)
+	s.flag("recovering", "1 from a start until the party has caught up.", v.Recovering)
 	s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(v.Round))
 	s.flag("interval_running", "1 while an interval is open.", v.Phase != replica.Idle)
 	s.gauge("leader", "The number of the replica that leads; 0 if none does.", float64(v.Leader))

@@ -45,14 +45,14 @@ func (t *traffic) collect(s scrape) {
 			s.counter("messages", "Messages over links.", of.messages.Load(), "direction", direction, "kind", kind)
 			s.counter("message_bytes", "Bytes of messages over links.", of.bytes.Load(), "direction", direction, "kind", kind)
 		}
-		for _, fate := range []outbox.Fate{outbox.Duplicate, outbox.Replaced, outbox.Settled, outbox.Lost} {
+		for _, fate := range []outbox.Fate{outbox.Duplicate, outbox.Replaced, outbox.Committed, outbox.Lost} {
 			if unsent := k.fates[fate].bytes.Load(); unsent > 0 {
 				s.counter("unsent_bytes", "Bytes of messages that were dropped before they were sent in full.", unsent, "reason", fate.String(), "kind", kind)
 			}
 		}
 		// What has left is read first, so that the difference is never negative.
 		var leftMessages, leftBytes uint64
-		for _, fate := range []outbox.Fate{outbox.Sent, outbox.Replaced, outbox.Settled, outbox.Lost} {
+		for _, fate := range []outbox.Fate{outbox.Sent, outbox.Replaced, outbox.Committed, outbox.Lost} {
 			leftMessages, leftBytes = leftMessages+k.fates[fate].messages.Load(), leftBytes+k.fates[fate].bytes.Load()
 		}
 		queued := &k.fates[outbox.Queued]

@@ -22,7 +22,7 @@ type config struct {
 	variant                    string
 
 	roster *pool.Roster
-	groups []group // that are enough to settle or to shake hands
+	groups []group // that are enough to commit or to shake hands
 	probes []group // that are enough to answer replica 1's probe
 }
 
@@ -32,7 +32,7 @@ const (
 	replicasAlone
 )
 
-// A group is some sound voters that are only just enough, with the liars.
+// A group is some correct voters that are only just enough, with the liars.
 type group struct {
 	members []int
 	name    string
@@ -47,8 +47,8 @@ var Variants = []string{
 }
 
 func (c *config) is(variant string) bool { return c.variant == variant }
-func (c *config) soundReplicas() int     { return c.replicas - c.lyingReplicas }
-func (c *config) sound() int             { return c.soundReplicas() + c.agents - c.lyingAgents }
+func (c *config) correctReplicas() int   { return c.replicas - c.lyingReplicas }
+func (c *config) correct() int           { return c.correctReplicas() + c.agents - c.lyingAgents }
 func (c *config) lastTurn() int          { return 1 + (c.turns-1)*c.replicas }
 
 // Check searches one setting for runs that break the named properties.
@@ -62,8 +62,8 @@ func Check(setting, names []string) (search.Result, error) {
 	if err != nil {
 		return search.Result{}, err
 	}
-	if c.disk != "old" && c.disk != "kept" || c.soundReplicas() < 1 || c.sound() > maxVoters {
-		return search.Result{}, errors.New("the disk is old or kept, replica 1 is honest, and there are 11 sound voters at most")
+	if c.disk != "old" && c.disk != "kept" || c.correctReplicas() < 1 || c.correct() > maxVoters {
+		return search.Result{}, errors.New("the disk is old or kept, replica 1 is honest, and there are 11 correct voters at most")
 	}
 	chosen, err := search.Select(c, properties, names)
 	if err != nil {
@@ -81,26 +81,26 @@ func Check(setting, names []string) (search.Result, error) {
 	return search.All(c, chosen), nil
 }
 
-// smallestGroups lists the sets of sound voters, with or without replica 1, that
+// smallestGroups lists the sets of correct voters, with or without replica 1, that
 // are enough with the liars and would not be if any other member left.
 func (c *config) smallestGroups(kind int, withFirst bool, enough func(agents, replicas int) bool) (groups []group) {
-	for set := range 1 << c.sound() {
+	for set := range 1 << c.correct() {
 		if set&1 == 1 != withFirst || set == 0 {
 			continue
 		}
 		g := group{kind: kind}
 		var names []string
 		agents, replicas := 0, 0
-		for i := range c.sound() {
+		for i := range c.correct() {
 			switch {
 			case set>>i&1 == 0:
 				continue
-			case i < c.soundReplicas():
+			case i < c.correctReplicas():
 				replicas++
 				names = append(names, fmt.Sprint("replica ", i+1))
 			default:
 				agents++
-				names = append(names, fmt.Sprint("agent ", i-c.soundReplicas()))
+				names = append(names, fmt.Sprint("agent ", i-c.correctReplicas()))
 			}
 			g.members = append(g.members, i)
 		}

@@ -30,16 +30,16 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// A voter is what a sound party shows in its Position.
+// A voter is what a correct party shows in its Progress.
 type voter struct {
 	turn   uint8
 	locked uint8 // the newest interval in which it has locked; it holds all outcomes before
 }
 
 type state struct {
-	v       [maxVoters]voter // replica 1, the other sound replicas, and then the sound agents
-	settled uint8            // the newest interval that enough voters have confirmed
-	saved   uint8            // the newest of those that the agents confirmed, which may be a dispatch
+	v         [maxVoters]voter // replica 1, the other correct replicas, and then the correct agents
+	committed uint8            // the newest interval that enough voters have confirmed
+	saved     uint8            // the newest of those that the agents confirmed, which may be a dispatch
 
 	// The rest of replica 1. Only its interval is on its disk.
 	interval  uint8    // the oldest whose outcome it lacks
@@ -76,20 +76,20 @@ func (c *config) Next(s *state, f func(*state, move)) {
 		t.v[0].turn, t.shook = turn+1, [2]bool{}
 		f(&t, move{"replica 1 learns that turn %d has begun", uint64(turn + 1), nil})
 	}
-	if t := *s; s.interval <= s.settled {
+	if t := *s; s.interval <= s.committed {
 		t.interval++
 		f(&t, move{"replica 1 gets the outcome of interval %d", uint64(s.interval), nil})
 	}
 	for i := range c.groups {
-		if t, g := *s, &c.groups[i]; s.settled+1 < c.interval {
-			if t.settled++; g.kind == withAgents {
-				t.saved = t.settled
+		if t, g := *s, &c.groups[i]; s.committed+1 < c.interval {
+			if t.committed++; g.kind == withAgents {
+				t.saved = t.committed
 			}
 			for _, i := range g.members {
-				t.v[i].locked = t.settled
+				t.v[i].locked = t.committed
 			}
 			t.interval = max(t.interval, t.v[0].locked)
-			f(&t, move{"interval %d is settled", uint64(t.settled), g})
+			f(&t, move{"interval %d is committed", uint64(t.committed), g})
 		}
 	}
 	c.restart(s, f)
@@ -148,7 +148,7 @@ func (c *config) lead(s *state, f func(*state, move)) {
 }
 
 // mayHaveLed asks both the probe and the sighting of the agents. Replica 1 leads only
-// the oldest unsettled interval, so it holds the newest dispatch.
+// the oldest uncommitted interval, so it holds the newest dispatch.
 func (c *config) mayHaveLed(s *state) bool {
 	agents := s.seen[withAgents]
 	return s.interval <= s.mayBeLed || agents.turn > 0 && s.saved <= agents.locked && !c.is("JUMP_BY_PROBE_ALONE")
@@ -170,11 +170,11 @@ func (c *config) restart(s *state, f func(*state, move)) {
 		}
 		t.interval = max(t.interval, own.locked)
 		t.startedIn, t.mayBeLed, t.shook, t.last = own.turn, t.interval, [2]bool{}, 0
-		t.seen[replicasAlone] = voter{turn: furthest(s.v[1:c.soundReplicas()]).turn}
-		// The liars claim to be at the very start, and the sound agents that are least far
+		t.seen[replicasAlone] = voter{turn: furthest(s.v[1:c.correctReplicas()]).turn}
+		// The liars claim to be at the very start, and the correct agents that are least far
 		// on make up the quorum. The turn and the lock may come from different quorums.
 		var turns, locks []uint8
-		for _, agent := range s.v[c.soundReplicas():c.sound()] {
+		for _, agent := range s.v[c.correctReplicas():c.correct()] {
 			turns, locks = append(turns, agent.turn), append(locks, agent.locked)
 		}
 		slices.Sort(turns)
@@ -201,8 +201,8 @@ func (c *config) restart(s *state, f func(*state, move)) {
 func (c *config) Pack(s *state) state {
 	k := *s
 	order := func(a, b voter) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.locked, b.locked)) }
-	slices.SortFunc(k.v[1:c.soundReplicas()], order)
-	slices.SortFunc(k.v[c.soundReplicas():c.sound()], order)
+	slices.SortFunc(k.v[1:c.correctReplicas()], order)
+	slices.SortFunc(k.v[c.correctReplicas():c.correct()], order)
 	return k
 }
 

@@ -106,7 +106,7 @@ func (t *Tree) Path(i int) []Hash {
 
 // Verify reports whether leaf is entry number index of the count entries under
 // root. The path says nothing about left and right or about its own length: both
-// follow from index and count, so one position has one leaf and one path.
+// follow from index and count, so one index has one leaf and one path.
 func Verify(root, leaf Hash, index, count int, path []Hash) bool {
 	if index < 0 || index >= count {
 		return false

@@ -10,7 +10,7 @@ import (
 // A Group is an ordered list of members who all sign. It is safe for concurrent use.
 type Group struct {
 	key          PublicKey
-	position     map[PublicKey]int
+	index        map[PublicKey]int
 	points       []*ed.Point
 	coefficients []*ed.Scalar
 }
@@ -22,13 +22,13 @@ func NewGroup(keys []PublicKey) (*Group, error) {
 	if n == 0 {
 		return nil, errors.New("musig: a group needs at least one key")
 	}
-	g := &Group{position: make(map[PublicKey]int, n), points: make([]*ed.Point, n), coefficients: make([]*ed.Scalar, n)}
+	g := &Group{index: make(map[PublicKey]int, n), points: make([]*ed.Point, n), coefficients: make([]*ed.Scalar, n)}
 	list := make([]byte, 0, n*len(PublicKey{}))
 	for i, key := range keys {
-		if first, ok := g.position[key]; ok {
+		if first, ok := g.index[key]; ok {
 			return nil, fmt.Errorf("musig: members %d and %d have the same key; give each its own", first, i)
 		}
-		g.position[key] = i
+		g.index[key] = i
 		list = append(list, key[:]...)
 	}
 	listHash := hash(listLabel, list)

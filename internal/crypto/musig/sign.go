@@ -59,7 +59,7 @@ func (g *Group) Sign(k *SecretKey, nonce *SecretNonce, sum PublicNonce, msg []by
 	if nonce.owner != k.public {
 		return Share{}, errors.New("musig: the nonce was drawn for another key")
 	}
-	i, ok := g.position[k.public]
+	i, ok := g.index[k.public]
 	if !ok {
 		return Share{}, errors.New("musig: the key is not in the group")
 	}

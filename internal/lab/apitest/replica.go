@@ -28,11 +28,11 @@ type Replica struct {
 type State struct {
 	History pooltest.Pool
 	// Ahead, if set, is what it catches up with in its next read barrier.
-	Ahead     *pooltest.Pool
-	Incidents []evidence.Incident
-	Damaged   uint64 // an interval that it cannot read
-	HeldBack  bool
-	Alone     bool // its read barrier fails
+	Ahead      *pooltest.Pool
+	Incidents  []evidence.Incident
+	Damaged    uint64 // an interval that it cannot read
+	Recovering bool
+	Alone      bool // its read barrier fails
 }
 
 // NewReplica shows the history that p has signed up to now.
@@ -61,14 +61,14 @@ func (r *Replica) now() *State {
 func (r *Replica) Pool() *pool.Pool               { return r.now().History.Pool }
 func (r *Replica) Incidents() []evidence.Incident { return r.now().Incidents }
 func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistry() }
-func (r *Replica) HeldBack() bool                 { return r.now().HeldBack }
+func (r *Replica) Recovering() bool               { return r.now().Recovering }
 func (r *Replica) Open(uint64) error              { return nil }
 
 func (r *Replica) Snapshot() replica.Snapshot {
-	latest, _ := r.Settled()
+	latest, _ := r.Committed()
 	return replica.Snapshot{
-		HeldBack: r.HeldBack(), Settled: latest, Interval: latest + 1, Phase: replica.Idle,
-		Peers: []replica.Peer{}, Progress: []replica.Progress{}, LastProgress: []replica.Progress{},
+		Recovering: r.Recovering(), Committed: latest, Interval: latest + 1, Phase: replica.Idle,
+		Peers: []replica.Peer{}, Progress: []replica.Convergence{}, LastProgress: []replica.Convergence{},
 		Late: []int{}, Absent: []int{}, LeftOut: []replica.LeftOut{}, Disconnected: []int{}, Barred: []pool.Party{},
 	}
 }
@@ -84,19 +84,19 @@ func (r *Replica) Record(interval uint64) (*machine.Record, error) {
 	return nil, ledger.ErrNotFound
 }
 
-func (r *Replica) Settled() (uint64, <-chan struct{}) {
+func (r *Replica) Committed() (uint64, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.state.History.Latest().Last(), r.changed
 }
 
 func (r *Replica) Sync(context.Context) (uint64, error) {
-	if s := r.now(); s.Alone || s.HeldBack {
+	if s := r.now(); s.Alone || s.Recovering {
 		return 0, errors.New("no majority")
 	} else if s.Ahead != nil {
 		r.Show(s.Ahead)
 	}
-	latest, _ := r.Settled()
+	latest, _ := r.Committed()
 	return latest, nil
 }
 

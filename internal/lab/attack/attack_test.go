@@ -129,8 +129,8 @@ func TestACensorIgnoresWhatWitnessesForwardUntilItsIntervalEnds(t *testing.T) {
 	if len(r.send(victim, leader, report)) != 0 || len(r.send(victim, witness, report)) != 1 {
 		t.Error("only the leader should be deaf")
 	}
-	forwarded := &signed.Materials{Reports: []*signed.Report{report, {Region: 1}}}
-	if m := r.send(witness, leader, forwarded)[0].Message.(*signed.Materials); len(m.Reports) != 1 || m.Reports[0].Region != 1 {
+	forwarded := &signed.Objects{Reports: []*signed.Report{report, {Region: 1}}}
+	if m := r.send(witness, leader, forwarded)[0].Message.(*signed.Objects); len(m.Reports) != 1 || m.Reports[0].Region != 1 {
 		t.Errorf("the leader was forwarded %+v", m)
 	}
 	if len(r.send(victim, leader, &signed.Report{Interval: 2, Region: victim.ID})) != 1 {

@@ -69,13 +69,13 @@ const mostSums = 1 << 17
 
 // round is an unsigned round in which one region's slice is heavy. Nobody can check it, since
 // the reports that it names do not exist.
-func (b *Ballast) round(position, sums int) *signed.Round {
+func (b *Ballast) round(index, sums int) *signed.Round {
 	agents := len(b.Roster.Agents)
 	r := &signed.Round{Inputs: make(signed.Inputs, agents), Update: &model.Update{Slices: make([]model.Slice, agents)}}
 	r.Header = signed.Header{
 		Roster: b.Roster.Hash, Interval: b.Interval, Turn: b.Turn, Round: signed.LastRound(b.Turn) - b.made, Leader: b.From.ID, Previous: b.Previous,
 	}
-	r.Update.Slices[position].Pricing = b.pricing(sums)
+	r.Update.Slices[index].Pricing = b.pricing(sums)
 	return r
 }
 
@@ -117,9 +117,9 @@ func (b *Ballast) forReplica() []message.Message {
 	return []message.Message{
 		batch(0), batch(1), batch(2), // the first is checked, and the others would wait behind it
 		round,
-		b.accusation(func(*signed.Round) signed.Materials { return signed.Materials{} }),
-		b.heaviest(mostSums, func(n int) message.Message { return &signed.Materials{StandIns: []*model.StandIn{b.standIn(n)}} }),
-		b.heaviest(pool.MaxAgents, func(n int) message.Message { return &dispatch.Content{Parts: b.parts(n)} }),
+		b.accusation(func(*signed.Round) signed.Objects { return signed.Objects{} }),
+		b.heaviest(mostSums, func(n int) message.Message { return &signed.Objects{StandIns: []*model.StandIn{b.standIn(n)}} }),
+		b.heaviest(pool.MaxAgents, func(n int) message.Message { return &dispatch.Body{Parts: b.parts(n)} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message {
 			return &message.Records{Outcomes: []*signed.Outcome{{Head: new(dispatch.Head), Parts: b.parts(n)}}}
 		}),
@@ -128,11 +128,11 @@ func (b *Ballast) forReplica() []message.Message {
 }
 
 // accusation is the heaviest proof that the replica can bring against itself.
-func (b *Ballast) accusation(materials func(*signed.Round) signed.Materials) *signed.Proof {
+func (b *Ballast) accusation(objects func(*signed.Round) signed.Objects) *signed.Proof {
 	b.made++
 	proof := b.heaviest(mostSums, func(n int) message.Message {
 		round := b.round(0, n)
-		m := materials(round)
+		m := objects(round)
 		return signed.ProveMiscomputation(*round, m)
 	}).(*signed.Proof)
 	proof.Round.Sign(b.Secret)
@@ -141,7 +141,7 @@ func (b *Ballast) accusation(materials func(*signed.Round) signed.Materials) *si
 
 // Confession is such a proof that holds, and that every replica must therefore keep.
 func (b *Ballast) Confession() *signed.Proof {
-	return b.accusation(func(round *signed.Round) (m signed.Materials) {
+	return b.accusation(func(round *signed.Round) (m signed.Objects) {
 		for i := range round.Inputs {
 			s := model.EmptyStandIn(b.Roster.Region(i))
 			round.Inputs[i] = signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)}
@@ -152,14 +152,14 @@ func (b *Ballast) Confession() *signed.Proof {
 }
 
 func (b *Ballast) forAgent(region int) []message.Message {
-	position, _ := b.Roster.Position(region)
-	round := b.heaviest(mostSums, func(n int) message.Message { return b.round(position, n) }).(*signed.Round)
+	index, _ := b.Roster.Index(region)
+	round := b.heaviest(mostSums, func(n int) message.Message { return b.round(index, n) }).(*signed.Round)
 	round.Sign(b.Secret)
 	return []message.Message{
-		round.Updates()(position),
-		b.heaviest(mostSums, func(n int) message.Message { return &dispatch.Exhibit{Held: dispatch.Held{StandIn: *b.standIn(n)}} }),
+		round.Updates()(index),
+		b.heaviest(mostSums, func(n int) message.Message { return &dispatch.AuditReply{Held: dispatch.Held{StandIn: *b.standIn(n)}} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message {
-			return &message.Notice{Latest: &signed.Outcome{Head: new(dispatch.Head), Parts: b.parts(n)}}
+			return &message.Decision{Latest: &signed.Outcome{Head: new(dispatch.Head), Parts: b.parts(n)}}
 		}),
 		b.heaviest(pool.MaxAgents, b.amendments),
 	}
@@ -201,7 +201,7 @@ func (b *Ballast) ofAgent() []message.Message {
 func (b *Ballast) report(e *signed.Equivalent, rows int) *signed.Report {
 	t := &b.Roster.Member(b.From).Territory
 	zeros := make([]float64, len(t.Buses)+len(t.Lines))
-	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Life: b.made, Equivalent: e.Digest(), Values: model.Report{BaseMW: zeros, SlopeScale: b.opening.SlopeScale}}
+	rep := &signed.Report{Roster: b.Roster.Hash, Region: b.From.ID, Incarnation: b.made, Equivalent: e.Digest(), Values: model.Report{BaseMW: zeros, SlopeScale: b.opening.SlopeScale}}
 	for _, line := range t.Lines {
 		rep.Values.Monitored = append(rep.Values.Monitored, model.Limit{Branch: line, LowMW: -1, HighMW: 1})
 	}

@@ -47,7 +47,7 @@ var DripBids = WhileBidding(func(round uint64, r *model.Report) {
 	for k := range min(int(round)+1, r.Movable) {
 		r.Bids.Offers = append(r.Bids.Offers, atBoundary(r, 1, float64(k)))
 	}
-	NeverSettled(round, r)
+	NeverConverged(round, r)
 })
 
 // DripLines watches one more of the region's lines with each step, in the place of those
@@ -65,7 +65,7 @@ func DripLines(lines []int) Misreport {
 				list[k].ShiftFactors = blank(list[k].ShiftFactors)
 			}
 		}
-		NeverSettled(round, r)
+		NeverConverged(round, r)
 	})
 }
 
@@ -83,13 +83,13 @@ func Outlandish(count int, spoil func(k int, b *model.Bid)) Misreport {
 }
 
 // Bait has a block so cheap that it is always taken, so that no round can be the
-// last. The region says that it has settled, and so does not look like the cause.
+// last. The region says that it has converged, and so does not look like the cause.
 var Bait = WhileBidding(func(round uint64, r *model.Report) {
 	if r.Movable > 0 {
 		r.Bids.Offers = r.Bids.Offers[:min(len(r.Bids.Offers), r.Movable-1)]
 		r.Bids.Aggregates = []model.Bid{atBoundary(r, 0.001, -1e4)}
 	}
-	AlwaysSettled(round, r)
+	AlwaysConverged(round, r)
 })
 
 // Defect stops bidding after the opening, as any region may, since the values of an

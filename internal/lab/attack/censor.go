@@ -30,9 +30,9 @@ func (c *censor) Intercept(p Packet) []Packet {
 	if c.names(p.From) || c.names(p.To) {
 		return nil
 	}
-	if m, ok := p.Message.(*signed.Materials); ok && p.To == c.strike.Party {
+	if m, ok := p.Message.(*signed.Objects); ok && p.To == c.strike.Party {
 		// Witnesses forward the reports that the leader has not used.
-		kept := signed.Materials{StandIns: m.StandIns}
+		kept := signed.Objects{StandIns: m.StandIns}
 		for _, report := range m.Reports {
 			if !c.names(pool.Agent(report.Region)) {
 				kept.Reports = append(kept.Reports, report)

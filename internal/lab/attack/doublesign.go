@@ -55,7 +55,7 @@ func (d *doubleSign) Intercept(p Packet) []Packet {
 }
 
 func (s *signer) twinned(r *signed.Report) bool {
-	return s.twin != nil && s.twin.Interval == r.Interval && s.twin.Round == r.Round && s.twin.Life == r.Life
+	return s.twin != nil && s.twin.Interval == r.Interval && s.twin.Round == r.Round && s.twin.Incarnation == r.Incarnation
 }
 
 // forge signs twins of the agent's last report that offer a few megawatts more.

@@ -25,9 +25,9 @@ type forgery struct {
 
 	round  *signed.Round // nil until the whole true round has gone by
 	digest pool.Hash
-	cut    func(position int) message.Message
+	cut    func(index int) message.Message
 
-	shares    map[int]bls.Share // by position
+	shares    map[int]bls.Share // by index
 	witnesses map[int]signed.Countersignature
 	certified bool
 }
@@ -63,15 +63,15 @@ func (f *forgery) forge(genuine *signed.Round, regions []int) {
 	}
 }
 
-func skew(r *signed.Round, position int) {
+func skew(r *signed.Round, index int) {
 	if r.Draft == nil {
-		prices := r.Update.Slices[position].Prices
+		prices := r.Update.Slices[index].Prices
 		for k := range prices {
 			prices[k] = raised(prices[k])
 		}
 		return
 	}
-	prices := r.Draft.Parts[position].Outputs.Prices
+	prices := r.Draft.Parts[index].Outputs.Prices
 	for k := range prices {
 		prices[k].LMP = math.Round(raised(prices[k].LMP)*1e6) / 1e6 // as a dispatch states it
 	}
@@ -82,13 +82,13 @@ func raised(price float64) float64 { return price + max(SkewPerMWh, math.Abs(pri
 
 // copyFor is the forged round as one agent is sent it.
 func (f *forgery) copyFor(agent pool.Party) message.Message {
-	position, _ := f.roster.Position(agent.ID)
-	return f.cut(position)
+	index, _ := f.roster.Index(agent.ID)
+	return f.cut(index)
 }
 
 func (f *forgery) addShare(from pool.Party, s *message.Share) {
-	if position, ok := f.roster.Position(from.ID); ok && s.Signed {
-		f.shares[position] = s.Share
+	if index, ok := f.roster.Index(from.ID); ok && s.Signed {
+		f.shares[index] = s.Share
 	}
 }
 

@@ -131,7 +131,7 @@ func (l *lie) shield(p Packet) []Packet {
 			f.witnesses[m.Witness] = *m
 			return l.certify(f)
 		}
-	case *message.Status:
+	case *message.ReplicaStatus:
 		if i := slices.Index(m.Barred, p.To); i >= 0 && l.exposed() {
 			s := *m
 			s.Barred, l.caught = slices.Delete(slices.Clone(m.Barred), i, i+1), true

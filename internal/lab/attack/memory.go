@@ -15,7 +15,7 @@ type Memory struct{ byRegion map[int][]*signed.Report }
 func (m *Memory) Whole(rep *signed.Report) *signed.Report {
 	known := m.byRegion[rep.Region]
 	answering := func(round uint64) int {
-		return slices.IndexFunc(known, func(r *signed.Report) bool { return r.Life == rep.Life && r.Round == round })
+		return slices.IndexFunc(known, func(r *signed.Report) bool { return r.Incarnation == rep.Incarnation && r.Round == round })
 	}
 	if rep.Abridged() {
 		at := answering(rep.Values.Abridgement().Since)

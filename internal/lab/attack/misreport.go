@@ -57,10 +57,10 @@ func (m *Misreporter) alter(round uint64, report *model.Report) *model.Report {
 }
 
 // Churn is the drill's fault of that name: the region's supply jumps by a few MW
-// in every round, and it never says that it is settled.
+// in every round, and it never says that it has converged.
 func Churn(round uint64, r *model.Report) {
 	Yielding(Shift(Random(5)))(round, r)
-	NeverSettled(round, r)
+	NeverConverged(round, r)
 }
 
 // Together applies several lies in turn.
@@ -91,16 +91,16 @@ func Every(n uint64, lie Misreport) Misreport {
 	}
 }
 
-// NeverSettled overstates the region's mismatch.
-func NeverSettled(_ uint64, r *model.Report) {
+// NeverConverged overstates the region's mismatch.
+func NeverConverged(_ uint64, r *model.Report) {
 	if r.Residuals != nil {
 		r.Residuals.MismatchMW++
 	}
 }
 
-// AlwaysSettled claims that every update was optimal, so that only the region's
-// neighbours are seen not to settle.
-func AlwaysSettled(_ uint64, r *model.Report) {
+// AlwaysConverged claims that every update was optimal, so that only the region's
+// neighbours are seen not to converge.
+func AlwaysConverged(_ uint64, r *model.Report) {
 	if r.Residuals != nil {
 		*r.Residuals = model.Residuals{}
 	}
@@ -108,7 +108,7 @@ func AlwaysSettled(_ uint64, r *model.Report) {
 
 // InflateEnergy keeps every region's slopes from sharpening, and every round from closing.
 func InflateEnergy(round uint64, r *model.Report) {
-	if NeverSettled(round, r); r.Residuals != nil {
+	if NeverConverged(round, r); r.Residuals != nil {
 		r.Residuals.Weighted = 1e50
 	}
 }

@@ -13,11 +13,11 @@ import (
 // A Contender fights for the lead with a replica's heartbeats. It says that the
 // replica is done with all the turns before its next, so that one honest replica
 // fewer is needed to end them, and never that it is done with its own.
-type Contender struct{ done signed.Done }
+type Contender struct{ done signed.ViewChange }
 
 // Contest rewrites a heartbeat, and returns any other packet as it is.
 func (c *Contender) Contest(p Packet, loot Loot) Packet {
-	genuine, ok := p.Message.(*message.Status)
+	genuine, ok := p.Message.(*message.ReplicaStatus)
 	if !ok {
 		return p
 	}
@@ -27,18 +27,18 @@ func (c *Contender) Contest(p Packet, loot Loot) Packet {
 		own++
 	}
 	if secret != nil && (c.done.Turn != own-1 || c.done.Roster != roster.Hash) {
-		c.done = signed.NewDone(roster, own-1, p.From.ID, secret)
+		c.done = signed.SignViewChange(roster, own-1, p.From.ID, secret)
 	}
 	s := *genuine
-	s.Handover = WithDone(s.Handover, c.done)
+	s.NewView = WithViewChange(s.NewView, c.done)
 	return Packet{p.From, p.To, &s}
 }
 
-// WithDone is a handover with one replica's signature put in the place of its last.
-func WithDone(h signed.Handover, done signed.Done) signed.Handover {
-	list := append(slices.DeleteFunc(slices.Clone(h.Done), func(d signed.Done) bool { return d.Replica == done.Replica }), done)
-	slices.SortFunc(list, func(a, b signed.Done) int { return a.Replica - b.Replica })
-	return signed.Handover{Done: list}
+// WithViewChange is a view change with one replica's signature put in the place of its last.
+func WithViewChange(h signed.NewView, done signed.ViewChange) signed.NewView {
+	list := append(slices.DeleteFunc(slices.Clone(h.Changes), func(d signed.ViewChange) bool { return d.Replica == done.Replica }), done)
+	slices.SortFunc(list, func(a, b signed.ViewChange) int { return a.Replica - b.Replica })
+	return signed.NewView{Changes: list}
 }
 
 // A usurper contests every turn, and signs nothing for
@@ -65,13 +65,13 @@ func (u *usurper) Intercept(p Packet) []Packet {
 		return []Packet{p}
 	}
 	switch m := p.Message.(type) {
-	case *message.Status: // an attacker has no clock, but it can read its core's
+	case *message.ReplicaStatus: // an attacker has no clock, but it can read its core's
 		packets := []Packet{u.Contest(p, u.loot)}
 		if m.MyMs >= u.dueMs {
 			packets, u.dueMs = append(packets, u.release()...), m.MyMs+limits.TimingOf(roster).Stall().Milliseconds()/2
 		}
 		return packets
-	case *message.View, *signed.Handover:
+	case *message.StatusToAgent, *signed.NewView:
 		return []Packet{p}
 	}
 	if h != nil && !h.Final {
@@ -128,8 +128,8 @@ func (d *deserter) Intercept(p Packet) []Packet {
 	if c := certificateIn(p.Message); c != nil {
 		h = &c.Header
 	}
-	position, _ := d.loot.Pool().Current().Position(p.To.ID)
-	if h != nil && h.Slot() == d.final && (p.To.IsReplica() && issued(p) != nil || !p.To.IsReplica() && position%2 == 0) {
+	index, _ := d.loot.Pool().Current().Index(p.To.ID)
+	if h != nil && h.Slot() == d.final && (p.To.IsReplica() && issued(p) != nil || !p.To.IsReplica() && index%2 == 0) {
 		return []Packet{p}
 	}
 	return nil

@@ -57,7 +57,7 @@ func (s *stage) inForce(region int) (outputs *model.Outputs) {
 		if !told {
 			continue
 		}
-		if n, ok := decode(f.(proxy.Frame)).(*message.Notice); ok && n.Part != nil && n.Latest.Last() > newest {
+		if n, ok := decode(f.(proxy.Frame)).(*message.Decision); ok && n.Part != nil && n.Latest.Last() > newest {
 			newest, outputs = n.Latest.Last(), &n.Part.Outputs
 		}
 	}

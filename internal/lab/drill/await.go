@@ -16,8 +16,8 @@ const recovery = 10 * time.Second
 
 // Why a drill gives up on an interval.
 var (
-	errUnsettled = errors.New("the pool has settled nothing within two deadlines, although a majority of its replicas was running")
-	errEndless   = errors.New("the faults keep a majority of replicas down until a later interval, which cannot open before this one is settled: give them a for_s")
+	errUncommitted = errors.New("the pool has committed nothing within two deadlines, although a majority of its replicas was running")
+	errEndless     = errors.New("the faults keep a majority of replicas down until a later interval, which cannot open before this one is committed: give them a for_s")
 )
 
 // A reading is an interval's outcome, as a client came by it.
@@ -31,8 +31,9 @@ type reading struct {
 }
 
 // await reads an interval's outcome over the public API, with the public client.
-// That waits at every replica at once, so one that is dead, cut off or held
-// back costs it no time.
+// That waits at every replica at once, so one that is dead, cut off or recovering
+//
+//	costs it no time.
 func (r *run) await(ctx context.Context, n int, opened time.Time) (read reading, err error) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
@@ -47,13 +48,13 @@ func (r *run) await(ctx context.Context, n int, opened time.Time) (read reading,
 	return read, err
 }
 
-// watch follows an unsettled interval until ctx ends, or returns why there is no
+// watch follows an uncommitted interval until ctx ends, or returns why there is no
 // use in waiting longer.
 //
-// An interval ends when it is settled, and its faults last until then. Only if
+// An interval ends when it is committed, and its faults last until then. Only if
 // they have taken away the majority, so that nobody is left to refuse it, does
 // it end at its deadline. A replica that runs counts towards that majority even
-// if it is held back or barred: getting it to serve is the pool's own job.
+// if it is recovering or barred: getting it to serve is the pool's own job.
 func (r *run) watch(ctx context.Context, n int, opened time.Time, read *reading) error {
 	deadline := r.scenario.Deadline()
 	var before, inVain time.Duration
@@ -70,7 +71,7 @@ func (r *run) watch(ctx context.Context, n int, opened time.Time, read *reading)
 			inVain += now - before
 		}
 		if before = now; inVain > 2*deadline && up {
-			return errUnsettled
+			return errUncommitted
 		} else if inVain > 2*deadline {
 			return errEndless
 		}

@@ -25,8 +25,8 @@ func TestTwoLiarsOfThreeAreNamedAndThePoolGoesOnOnceTheyAreReadmitted(t *testing
 	if err := r.play(ctx, 1); err != nil {
 		t.Fatal(err)
 	}
-	if err := r.play(ctx, 2); !errors.Is(err, errUnsettled) {
-		t.Fatalf("one replica of three must settle nothing, but the interval ended with %v", err)
+	if err := r.play(ctx, 2); !errors.Is(err, errUncommitted) {
+		t.Fatalf("one replica of three must commit nothing, but the interval ended with %v", err)
 	}
 
 	var named []pool.Party

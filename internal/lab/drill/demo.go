@@ -31,7 +31,7 @@ type Demo struct {
 
 	// Ready gets the pool, and the address of each region's own console, token and all.
 	Ready      func(p *pool.Pool, consoleOf func(region int) string) error
-	Settled    func(interval int, outcome *client.Outcome, rounds int, elapsed time.Duration)
+	Committed  func(interval int, outcome *client.Outcome, rounds int, elapsed time.Duration)
 	Caught     func(Story)
 	Readmitted func(party pool.Party, version int)
 }
@@ -95,24 +95,24 @@ func (r *demoRun) consoleOf(region int) string {
 
 func (r *demoRun) play(ctx context.Context, n int) error {
 	opening := r.roster().Settings.Opening(uint64(n))
-	open, settled := context.WithCancel(ctx)
+	open, committed := context.WithCancel(ctx)
 	var telling sync.WaitGroup
 	r.stage.open(n)
 	if time.Until(opening) > 0 {
 		r.feed(open, &telling, n, r.inputs(n))
 	}
-	// This interval may not be settled until the next has opened, which would then
+	// This interval may not be committed until the next has opened, which would then
 	// run on stale inputs. So those are given now too.
 	next := max(n, int(r.roster().Settings.IntervalAt(time.Now()))) + 1
 	r.feed(open, &telling, next, r.inputs(next))
 	outcome, err := r.client.Await(open, uint64(n))
 	elapsed := time.Since(opening)
-	settled()
+	committed()
 	telling.Wait()
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
-	r.demo.Settled(n, outcome, r.stage.rounds(n), elapsed)
+	r.demo.Committed(n, outcome, r.stage.rounds(n), elapsed)
 	r.stage.close(n, outcome.Saved)
 	if outcome.Saved {
 		// Only the newest is kept, since a demo may be left running for days.

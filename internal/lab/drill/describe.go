@@ -58,9 +58,9 @@ func describeMessage(m message.Message) fields {
 			line["seal"] = hex.EncodeToString(m.Seal[:])
 		}
 		return line
-	case *dispatch.Inquiry:
+	case *dispatch.AuditRequest:
 		return fields{"final": m.Final, "region": m.Region}
-	case *dispatch.Exhibit:
+	case *dispatch.AuditReply:
 		return fields{"final": m.Final, "region": m.Region, "interval": m.Interval}
 	case *signed.Countersignature:
 		return describeCountersignature(m)
@@ -68,14 +68,14 @@ func describeMessage(m message.Message) fields {
 		return describeCertificate(m)
 	case *signed.Lock:
 		line := describeCertificate(&m.Certificate)
-		line["outcome"] = describeSettlement(m.Outcome())
+		line["outcome"] = describeCommit(m.Outcome())
 		return line
 	case *signed.Confirmation:
 		return fields{"digest": m.Digest, "share": hex.EncodeToString(m.Share[:])}
 	case *signed.Outcome:
-		return fields{"outcome": describeSettlement(m)}
-	case *message.Notice:
-		return fields{"outcome": describeSettlement(m.Latest)}
+		return fields{"outcome": describeCommit(m)}
+	case *message.Decision:
+		return fields{"outcome": describeCommit(m.Latest)}
 	case *signed.Proof:
 		_, interval, round := m.When()
 		return fields{"party": m.Accused(), "offence": m.Offence.String(), "interval": interval, "round": round, "digest": m.Digest()}
@@ -86,28 +86,28 @@ func describeMessage(m message.Message) fields {
 		}
 	case *message.Fetch:
 		return fields{"interval": m.Interval}
-	case *message.Standing:
-		return describePosition(m.Position, fields{"interval": m.Interval, "acted": m.Acted})
-	case *message.View:
-		return describePosition(m.Position, fields{})
-	case *message.Status:
-		return describePosition(m.Position, fields{"done": describeHandover(&m.Handover), "held_back": m.HeldBack, "barred": append([]pool.Party{}, m.Barred...)})
-	case *signed.Handover:
-		return fields{"done": describeHandover(m)}
+	case *message.AgentStatus:
+		return describeProgress(m.Progress, fields{"interval": m.Interval, "acted": m.Acted})
+	case *message.StatusToAgent:
+		return describeProgress(m.Progress, fields{})
+	case *message.ReplicaStatus:
+		return describeProgress(m.Progress, fields{"done": describeNewView(&m.NewView), "recovering": m.Recovering, "barred": append([]pool.Party{}, m.Barred...)})
+	case *signed.NewView:
+		return fields{"done": describeNewView(m)}
 	}
 	return fields{}
 }
 
-func describePosition(p signed.Position, line fields) fields {
-	line["version"], line["turn"], line["settled"], line["locked"] = p.Version, p.Turn, p.Settled, describeBallot(p.Locked)
+func describeProgress(p signed.Progress, line fields) fields {
+	line["version"], line["turn"], line["committed"], line["locked"] = p.Version, p.Turn, p.Committed, describeBallot(p.Locked)
 	return line
 }
 
 func describeBallot(b signed.Ballot) fields { return fields{"turn": b.Turn, "round": b.Round} }
 
-func describeHandover(h *signed.Handover) map[pool.Party]uint64 {
+func describeNewView(h *signed.NewView) map[pool.Party]uint64 {
 	done := map[pool.Party]uint64{}
-	for _, d := range h.Done {
+	for _, d := range h.Changes {
 		done[pool.Replica(d.Replica)] = d.Turn
 	}
 	return done
@@ -139,7 +139,7 @@ func describeCertificate(c *signed.Certificate) fields {
 	return line
 }
 
-func describeSettlement(o *signed.Outcome) fields {
+func describeCommit(o *signed.Outcome) fields {
 	first, last := o.Span()
 	receipts := []document.Receipt{}
 	for _, rc := range o.Receipts {

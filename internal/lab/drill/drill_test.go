@@ -194,7 +194,7 @@ func TestTheDemoCatchesItsLiarOnTheWallClock(t *testing.T) {
 	demo := Demo{
 		Options: Options{Out: t.TempDir(), Binary: binary, Progress: t.Output()}, Name: "test", Period: 4 * time.Second, Intervals: 3,
 		Ready: func(*pool.Pool, func(int) string) error { events = append(events, "ready"); return nil },
-		Settled: func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
+		Committed: func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
 			t.Logf("interval %d, after %d rounds and %v: %s", n, rounds, elapsed, cmp.Or(o.Reason, "saved"))
 			if o.Saved && o.Checked > 0 && n > 1 { // on a busy machine the first may open before the pool is up
 				events = append(events, "saved")

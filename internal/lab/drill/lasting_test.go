@@ -25,7 +25,7 @@ func TestWithNoMajorityTheDeadlineIsReportedAndTheOutcomeLater(t *testing.T) {
 	r := play(t, w, Options{})
 	r.expectClean(1, 4, 5)
 	for _, e := range r.Intervals[1:3] {
-		if e.Status != workload.Refused || e.InForce != 1 || e.Seconds != 4 || e.SettledSeconds <= 4 {
+		if e.Status != workload.Refused || e.InForce != 1 || e.Seconds != 4 || e.CommittedSeconds <= 4 {
 			t.Errorf("%+v", e)
 		}
 	}
@@ -42,11 +42,11 @@ func TestNoFaultIsLiftedToLetThePoolGoOn(t *testing.T) {
 		want   error
 		faults []scripted
 	}{
-		"a majority runs but can settle nothing": {errUnsettled, []scripted{
+		"a majority runs but can commit nothing": {errUncommitted, []scripted{
 			{Kind: workload.Kill, Interval: 1, Round: 1, Replica: 3},
 			{Kind: workload.Cut, Interval: 1, Round: 1, Agents: regions{1, 2, 3, 4}},
 		}},
-		"two of three are barred": {errUnsettled, []scripted{
+		"two of three are barred": {errUncommitted, []scripted{
 			{Kind: workload.Equivocate, Interval: 1, Round: 1, Agents: regions{3}},
 			{Kind: workload.Skew, Interval: 1, Round: 3},
 		}},
@@ -142,7 +142,7 @@ func TestNoReplicaStopsThePoolByUsurpingOrDeserting(t *testing.T) {
 			t.Errorf("%s did not lose the lead in interval %d", liar, n)
 		}
 	}
-	if !slices.ContainsFunc(lines, func(l line) bool { return l.Kind == "Status" && l.Forged && l.Fate == "delivered" }) {
+	if !slices.ContainsFunc(lines, func(l line) bool { return l.Kind == "ReplicaStatus" && l.Forged && l.Fate == "delivered" }) {
 		t.Error("the usurper never tried to end another's turn")
 	}
 }

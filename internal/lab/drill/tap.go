@@ -41,11 +41,11 @@ const claimLasts = 5 * limits.Heartbeat
 // the few kinds that tell it something, and the rest only for an attacker.
 func (s *stage) tap(f proxy.Frame, forward func(proxy.Frame)) {
 	switch message.PeekName(f.Data) {
-	case "Status":
-		if status, ok := decode(f).(*message.Status); ok {
+	case "ReplicaStatus":
+		if status, ok := decode(f).(*message.ReplicaStatus); ok {
 			s.sawStatus(f.From, status)
 		}
-	case "Notice":
+	case "Decision":
 		s.notices.Store([2]pool.Party{f.From, f.To}, f)
 	case "Lock":
 		s.reachLock(f)
@@ -113,13 +113,13 @@ func (s *stage) sawHeader(h *signed.Header, f *proxy.Frame) {
 
 // sawStatus notes whether a replica leads, by its own account: the turn is its
 // own, and it has neither just restarted nor signed that it is done with it.
-func (s *stage) sawStatus(from pool.Party, status *message.Status) {
+func (s *stage) sawStatus(from pool.Party, status *message.ReplicaStatus) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.turn = max(s.turn, status.Turn)
 	delete(s.claims, from)
-	resigned := slices.ContainsFunc(status.Handover.Done, func(d signed.Done) bool { return d.Replica == from.ID && d.Turn >= status.Turn })
-	if status.Turn > 0 && signed.LeaderOf(s.roster(), status.Turn) == from.ID && !status.HeldBack && !resigned {
+	resigned := slices.ContainsFunc(status.NewView.Changes, func(d signed.ViewChange) bool { return d.Replica == from.ID && d.Turn >= status.Turn })
+	if status.Turn > 0 && signed.LeaderOf(s.roster(), status.Turn) == from.ID && !status.Recovering && !resigned {
 		s.claims[from] = claim{status.Turn, time.Now()}
 	}
 }

@@ -15,7 +15,7 @@ import (
 type Closing struct {
 	BasedOn    []*signed.Report
 	Update     *model.Update
-	Answers    signed.Materials // each with its result
+	Answers    signed.Objects // each with its result
 	Topologies []signed.Topology
 }
 
@@ -24,7 +24,7 @@ func (p *Pool) Close() *Closing {
 	c, solver, h := &Closing{}, coordinator.NewSolver(p.Pool.Current().Settings.Market.Penalties), p.header()
 	sign := func(i int, round uint64, values *model.Report, result *signed.Result) *signed.Report {
 		rep := &signed.Report{
-			Roster: h.Roster, Interval: h.Interval, Region: p.Regions[i].ID, Life: 1, Round: round,
+			Roster: h.Roster, Interval: h.Interval, Region: p.Regions[i].ID, Incarnation: 1, Round: round,
 			Equivalent: c.Answers.Equivalents[i].Digest(), Values: *values, Result: result,
 		}
 		rep.Sign(p.Secret(pool.Agent(rep.Region)))
@@ -62,6 +62,6 @@ func (c *Closing) Draft(r *pool.Roster) *dispatch.Draft {
 		d.Parts, d.Boundaries = append(d.Parts, rep.Part()), append(d.Boundaries, rep.Result.Boundary)
 		d.Endorsements = append(d.Endorsements, rep.Result.Endorsement)
 	}
-	d.Commit(r)
+	d.Bind(r)
 	return d
 }

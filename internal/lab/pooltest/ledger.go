@@ -33,7 +33,7 @@ func (p *Pool) WriteLedger(dir string) {
 		next += last - first + 1
 	}
 	must(0, must(ledger.Open(files)).Append(records...))
-	var docket evidence.Docket
+	var docket evidence.Store
 	var out machine.Output
 	for _, in := range p.Incidents {
 		docket.File(p.Pool, in, &out)

@@ -55,7 +55,7 @@ func (p *Pool) DoubleReport() *signed.Proof {
 	h := p.header()
 	report := func(mw float64) *signed.Report {
 		rep := &signed.Report{
-			Roster: h.Roster, Interval: h.Interval, Region: 2, Life: 1<<63 + 1, Round: h.Round, Answers: h.Digest(),
+			Roster: h.Roster, Interval: h.Interval, Region: 2, Incarnation: 1<<63 + 1, Round: h.Round, Answers: h.Digest(),
 			Values: model.Report{BaseMW: []float64{-12.5, mw}},
 		}
 		rep.Sign(p.Secret(pool.Agent(2)))
@@ -68,7 +68,7 @@ func (p *Pool) DoubleReport() *signed.Proof {
 // then raised region 2's prices by $5/MWh.
 func (p *Pool) Miscomputation() *signed.Proof {
 	round := signed.Round{Header: p.header()}
-	var m signed.Materials
+	var m signed.Objects
 	for _, data := range p.Regions {
 		network, values, err := region.New().Open(data)
 		e := &signed.Equivalent{Network: *must(network, err)}
@@ -107,15 +107,15 @@ func (p *Pool) Forgery() *signed.Proof {
 		Head: *head, Parts: parts, Boundaries: make([]model.Boundary, n), Endorsements: make([]pool.Signature, n),
 	}}
 	round.Sign(p.Secret(pool.Replica(1)))
-	return signed.ProveMiscomputation(round, signed.Materials{})
+	return signed.ProveMiscomputation(round, signed.Objects{})
 }
 
 // Recipients has these regions' shares on a header.
 func (p *Pool) Recipients(h *signed.Header, regions ...int) (received evidence.Recipients) {
 	digest := h.Digest()
 	for _, region := range regions {
-		position, _ := p.Pool.Current().Position(region)
-		received.Shares = append(received.Shares, evidence.SingleShare{Position: position, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
+		index, _ := p.Pool.Current().Index(region)
+		received.Shares = append(received.Shares, evidence.SingleShare{Index: index, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
 	}
 	return received
 }

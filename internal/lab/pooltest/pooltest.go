@@ -207,7 +207,7 @@ func (p *Pool) SaveAltered(alter func([]dispatch.Part), absent ...int) *signed.O
 	head, parts := p.draft(absent)
 	alter(parts)
 	head.Parts = dispatch.PartsTree(parts).Root()
-	return p.Settle(&signed.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster})
+	return p.Commit(&signed.Outcome{Head: head, Parts: parts, Seal: p.Seal(head), Voters: head.Roster})
 }
 
 // NextDispatch seals the next interval without the absent regions. Nobody has
@@ -228,12 +228,12 @@ func (p *Pool) NextRefusal(count uint64, reason string) *signed.Outcome {
 // ballot is the one in which the history's outcomes are confirmed.
 var ballot = signed.Ballot{Turn: 1, Round: 12}
 
-// Save settles the next interval with a dispatch that leaves out the absent regions.
-func (p *Pool) Save(absent ...int) *signed.Outcome { return p.Settle(p.NextDispatch(absent...)) }
+// Save commits the next interval with a dispatch that leaves out the absent regions.
+func (p *Pool) Save(absent ...int) *signed.Outcome { return p.Commit(p.NextDispatch(absent...)) }
 
-// Refuse settles the next count intervals with one refusal.
+// Refuse commits the next count intervals with one refusal.
 func (p *Pool) Refuse(count uint64, reason string) *signed.Outcome {
-	return p.Settle(p.NextRefusal(count, reason))
+	return p.Commit(p.NextRefusal(count, reason))
 }
 
 // RefuseWithoutAgents refuses the next interval as a pool does when too many
@@ -242,8 +242,8 @@ func (p *Pool) RefuseWithoutAgents(reason string) *signed.Outcome {
 	return p.keep(p.Confirm(p.NextRefusal(1, reason), ballot, 0, 1, 2, 3))
 }
 
-// Settle has an outcome confirmed by just enough voters, and adds it to the history.
-func (p *Pool) Settle(o *signed.Outcome) *signed.Outcome {
+// Commit has an outcome confirmed by just enough voters, and adds it to the history.
+func (p *Pool) Commit(o *signed.Outcome) *signed.Outcome {
 	r := p.Pool.Current()
 	return p.keep(p.Confirm(o, ballot, r.Quorum(), []int{1, 2, 3, 4, 5}[:r.Majority()]...))
 }

@@ -19,7 +19,7 @@ import (
 // that a test can put one real party among them and spoil what that party is sent.
 type Run struct {
 	Turn        uint64
-	Reports     []*signed.Report // the newest, by position; nil for an absent region
+	Reports     []*signed.Report // the newest, by index; nil for an absent region
 	Equivalents []*signed.Equivalent
 	Topologies  []signed.Topology
 	Last        *signed.Round       // the newest round that has been answered
@@ -67,31 +67,31 @@ func (p *Pool) Open(absent ...int) *Run {
 		network, values, err := r.regions[i].Open(p.Data(i))
 		r.Topologies[i] = signed.NewTopology(must(network, err), r.regions[i])
 		r.Equivalents[i] = r.Topologies[i].Equivalent
-		r.Reports[i] = &signed.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Life: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
+		r.Reports[i] = &signed.Report{Roster: h.Roster, Interval: h.Interval, Region: data.ID, Incarnation: 1, Equivalent: r.Equivalents[i].Digest(), Values: *values}
 		r.Alter(i, func(*signed.Report) {})
 	}
 	return r
 }
 
-// outputsInForce are those at a position in the dispatch in force, or nil.
-func (p *Pool) outputsInForce(position int) *model.Outputs {
+// outputsInForce are those at an index in the dispatch in force, or nil.
+func (p *Pool) outputsInForce(index int) *model.Outputs {
 	if interval, _ := p.Latest().InForce(); interval > 0 {
-		return &p.Record(interval).Outcome.Parts[position].Outputs
+		return &p.Record(interval).Outcome.Parts[index].Outputs
 	}
 	return nil
 }
 
-// Data is what the agent at a position gives its optimiser in the next interval.
-func (p *Pool) Data(position int) *grid.Region {
-	return p.Regions[position].Under(p.Pool.Current().Settings.Market, p.outputsInForce(position).SetPointsMW())
+// Data is what the agent at an index gives its optimiser in the next interval.
+func (p *Pool) Data(index int) *grid.Region {
+	return p.Regions[index].Under(p.Pool.Current().Settings.Market, p.outputsInForce(index).SetPointsMW())
 }
 
-// Alter replaces the newest report at a position with a changed one, signed anew.
-func (r *Run) Alter(position int, change func(*signed.Report)) *signed.Report {
-	rep := Copy(r.Reports[position])
+// Alter replaces the newest report at an index with a changed one, signed anew.
+func (r *Run) Alter(index int, change func(*signed.Report)) *signed.Report {
+	rep := Copy(r.Reports[index])
 	change(rep)
-	rep.Sign(r.p.Secret(pool.Agent(r.p.Regions[position].ID)))
-	r.Reports[position] = rep
+	rep.Sign(r.p.Secret(pool.Agent(r.p.Regions[index].ID)))
+	r.Reports[index] = rep
 	return rep
 }
 
@@ -102,7 +102,7 @@ func (r *Run) inForce() *signed.Outcome {
 }
 
 // Inputs names the newest reports, and the stand-ins of the absent.
-func (r *Run) Inputs() (inputs signed.Inputs, m signed.Materials) {
+func (r *Run) Inputs() (inputs signed.Inputs, m signed.Objects) {
 	for i, rep := range r.Reports {
 		if rep == nil {
 			digest := r.inForce().Parts[i].StandIn
@@ -244,26 +244,26 @@ func (r *Run) Final() *signed.Round {
 		b := must(standIn.Boundary(&r.Last.Update.Slices[i]))
 		d.Parts[i], d.Boundaries[i] = parts[i].Hold(b), *b
 	}
-	d.Commit(r.p.Pool.Current())
+	d.Bind(r.p.Pool.Current())
 	r.grade(d)
 	rd.Draft, h.Nonces = Copy(d), must(musig.SumNonces(nonces))
 	return r.Sign(rd)
 }
 
-// Exhibit answers an auditor of a final round.
-func (r *Run) Exhibit(final *signed.Round, q *dispatch.Inquiry) *dispatch.Exhibit {
+// AuditReply answers an auditor of a final round.
+func (r *Run) AuditReply(final *signed.Round, q *dispatch.AuditRequest) *dispatch.AuditReply {
 	roster, parts := r.p.Pool.Current(), r.inForce().Parts
-	i, _ := roster.Position(q.Region)
+	i, _ := roster.Index(q.Region)
 	held := dispatch.Held{StandIn: *r.p.standIns[parts[i].StandIn], Before: parts[i].Leaf(), Path: dispatch.PartsTree(parts).Path(i)}
-	e := q.Answer(roster, final.Header.Interval, held, final.Draft.Openings())
+	e := q.Answer(roster, final.Header.Interval, held, final.Draft.Inclusions())
 	e.Brief = r.Brief(i)
 	return Copy(e)
 }
 
 // SealShare is an agent's share of a final round's seal. It uses up the nonce.
-func (r *Run) SealShare(final *signed.Round, position int) musig.Share {
+func (r *Run) SealShare(final *signed.Round, index int) musig.Share {
 	group := must(r.p.Pool.Current().SealGroup(r.absent))
-	return must(group.Sign(r.p.Secret(pool.Agent(r.p.Regions[position].ID)).Seal, r.nonces[position], final.Header.Nonces, final.Header.Update[:]))
+	return must(group.Sign(r.p.Secret(pool.Agent(r.p.Regions[index].ID)).Seal, r.nonces[index], final.Header.Nonces, final.Header.Update[:]))
 }
 
 // Outcome is a final round's dispatch, sealed but not confirmed.
@@ -284,14 +284,14 @@ func (r *Run) Save() *signed.Outcome {
 			r.p.standIns[rep.Part().StandIn] = &rep.Result.StandIn
 		}
 	}
-	return r.p.Settle(r.Outcome(r.Final()))
+	return r.p.Commit(r.Outcome(r.Final()))
 }
 
-// Handover shows that a turn has begun, with the signatures of replicas 1 and 2.
-func (p *Pool) Handover(turn uint64) *signed.Handover {
-	h := new(signed.Handover)
+// NewView shows that a turn has begun, with the signatures of replicas 1 and 2.
+func (p *Pool) NewView(turn uint64) *signed.NewView {
+	h := new(signed.NewView)
 	for id := 1; id <= 2; id++ {
-		h.Done = append(h.Done, signed.NewDone(p.Pool.Current(), turn-1, id, p.Secret(pool.Replica(id))))
+		h.Changes = append(h.Changes, signed.SignViewChange(p.Pool.Current(), turn-1, id, p.Secret(pool.Replica(id))))
 	}
 	return h
 }

@@ -47,11 +47,11 @@ func (p *Pool) SaveScarce(absent ...int) *signed.Outcome {
 // MakeScarce gives made-up parts the violations of SaveScarce.
 func (p *Pool) MakeScarce(parts []dispatch.Part) {
 	r := p.Pool.Current()
-	unbalance := func(position int, list *[]model.Unbalance, mw, lmp float64) {
-		out := &parts[position].Outputs
+	unbalance := func(index int, list *[]model.Unbalance, mw, lmp float64) {
+		out := &parts[index].Outputs
 		last := &out.Prices[len(out.Prices)-1]
 		last.LMP, *list = lmp, []model.Unbalance{{Bus: last.Bus, MW: mw}}
-		AddUp(out, &r.Agents[position].Territory)
+		AddUp(out, &r.Agents[index].Territory)
 		out.LoadMW = math.Round((out.LoadMW+math.Copysign(mw, lmp))*1e6) / 1e6
 	}
 	m, line := r.Settings.Market, r.Agents[2].Territory.Lines[0]
@@ -64,7 +64,7 @@ func (p *Pool) MakeScarce(parts []dispatch.Part) {
 // SaveSecure amends the pool to have contingencies and an interface, and saves a made-up dispatch in which
 // the first region's first line is overloaded after either of two outages, and the interface binds.
 func (p *Pool) SaveSecure(absent ...int) *signed.Outcome {
-	line := func(position int) int { return p.Pool.Current().Agents[position].Territory.Lines[0] }
+	line := func(index int) int { return p.Pool.Current().Agents[index].Territory.Lines[0] }
 	m := Market
 	m.Contingencies.All, m.ContingencyPriceCap = true, 3000
 	m.Interfaces = []grid.Interface{{ID: 1, Branches: []int{line(1), -line(2)}}}

@@ -36,10 +36,10 @@ func (r *Run) grade(d *dispatch.Draft) {
 	r.briefs = must(figures.Grade(d, roster, solver, r.Skeleton().Digest(), m))
 }
 
-// Brief is that of the region at a position in the newest final round, or nil if the pool has no contingencies.
-func (r *Run) Brief(position int) *contingency.Brief {
+// Brief is that of the region at an index in the newest final round, or nil if the pool has no contingencies.
+func (r *Run) Brief(index int) *contingency.Brief {
 	if r.briefs == nil {
 		return nil
 	}
-	return r.briefs[position]
+	return r.briefs[index]
 }

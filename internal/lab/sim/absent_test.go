@@ -49,10 +49,10 @@ func TestAllReplicasTogetherCannotWrongAnAbsentRegion(t *testing.T) {
 	})
 }
 
-func TestReplicasThatWithholdExhibitsMakeNoAuditorLate(t *testing.T) {
-	withhold := treachery("withheld exhibits", pool.ReplicaRole, func(t traitor) plot {
+func TestReplicasThatWithholdAuditRepliesMakeNoAuditorLate(t *testing.T) {
+	withhold := treachery("withheld audit replies", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if _, ok := p.Message.(*dispatch.Exhibit); ok && p.From == t.party {
+			if _, ok := p.Message.(*dispatch.AuditReply); ok && p.From == t.party {
 				return nil
 			}
 			return []packet{p}

@@ -18,8 +18,8 @@ func twoFaced(replicas ...int) Harm {
 	return treachery("tells some replicas of a wrong clock", pool.AgentRole, func(t traitor) plot {
 		until := t.w.pool.Current().Settings.Opening(2).Sub(epoch) + 5*time.Second
 		return func(p packet) []packet {
-			if s, ok := p.Message.(*message.Standing); ok && slices.Contains(replicas, p.To.ID) && t.w.now < until {
-				return carrying(p, &message.Standing{Position: s.Position, ClockMs: 1 << 42})
+			if s, ok := p.Message.(*message.AgentStatus); ok && slices.Contains(replicas, p.To.ID) && t.w.now < until {
+				return carrying(p, &message.AgentStatus{Progress: s.Progress, ClockMs: 1 << 42})
 			}
 			return []packet{p}
 		}
@@ -40,7 +40,7 @@ func leadersKeepTheirShares(t *testing.T, s Scenario) Scenario {
 // the sum of the limits does not have, on a round that the witnesses will not sign.
 func TestLeaderDoesNotInsistOnLeavingOutARegionThatTheOthersWaitFor(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		between := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
+		between := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 		s := inRing(replicas, from2(4, Slow(Outbound, limits.SlowRegion)),
 			Fault{At: between, Whom: Agents(1), What: timeWaster{}.harm()},
 			Fault{At: between, Whom: Agents(1), What: twoFaced([]int{replicas, 4}[:replicas/2]...)}).Plain()

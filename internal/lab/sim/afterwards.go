@@ -129,11 +129,11 @@ type shown struct {
 }
 
 func (s shown) Metrics() prometheus.Gatherer                 { return prometheus.NewRegistry() }
-func (s shown) Settled() (uint64, <-chan struct{})           { return s.upTo, nil }
+func (s shown) Committed() (uint64, <-chan struct{})         { return s.upTo, nil }
 func (s shown) Sync(context.Context) (uint64, error)         { return s.upTo, nil }
 func (s shown) Amend(context.Context, *pool.Amendment) error { return nil }
 func (s shown) Open(uint64) error                            { return nil }
-func (s shown) HeldBack() bool                               { return false }
+func (s shown) Recovering() bool                             { return false }
 
 func (s shown) Record(interval uint64) (*machine.Record, error) {
 	stored, err := s.ledger.Get(interval)

@@ -44,9 +44,9 @@ func spoiler(name string, spoil func(t traitor, to pool.Party, s *message.Share)
 // Dawdler is an agent that gives each answer as late as it thinks that it can.
 var Dawdler = treachery("dawdler", pool.AgentRole, func(t traitor) plot {
 	timing := limits.TimingOf(t.w.pool.Current())
-	delay := pick(t.w.rng, limits.LongGrace, timing.Slack, timing.Patience/2, timing.Patience) * 9 / 10
+	delay := pick(t.w.rng, limits.LongGrace, timing.AllowedDelay, timing.Patience/2, timing.Patience) * 9 / 10
 	return func(p packet) []packet {
-		if _, standing := p.Message.(*message.Standing); p.From == t.party && !standing {
+		if _, agentStatus := p.Message.(*message.AgentStatus); p.From == t.party && !agentStatus {
 			t.later(delay, p)
 			return nil
 		}
@@ -105,7 +105,7 @@ var Parrot = treachery("duplicate shares", pool.AgentRole, func(t traitor) plot 
 })
 
 // Flood is an agent that adds to each report a crowd of well-signed others: of
-// new lives, and of rounds and intervals yet to come.
+// new incarnations, and of rounds and intervals yet to come.
 var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 	sent := uint64(0)
 	return func(p packet) []packet {
@@ -119,15 +119,15 @@ var Flood = treachery("flood", pool.AgentRole, func(t traitor) plot {
 			rep := clone(genuine)
 			switch rep.Answers = pool.RandomHash(t.w.entropy); t.w.rng.IntN(3) {
 			case 0:
-				rep.Life += sent
+				rep.Incarnation += sent
 			case 1:
-				rep.Life, rep.Round = rep.Life+sent, rep.Round+uint64(sent%100)
+				rep.Incarnation, rep.Round = rep.Incarnation+sent, rep.Round+uint64(sent%100)
 			default:
 				rep.Interval += sent
 			}
 			rep.Sign(t.secret(rep.Roster))
-			standing := &message.Standing{Challenge: sent, Interval: rep.Interval, AgeMs: math.MaxInt64}
-			packets = append(packets, carrying(p, rep, standing, &signed.Confirmation{Digest: rep.Answers})...)
+			agentStatus := &message.AgentStatus{Challenge: sent, Interval: rep.Interval, AgeMs: math.MaxInt64}
+			packets = append(packets, carrying(p, rep, agentStatus, &signed.Confirmation{Digest: rep.Answers})...)
 		}
 		return packets
 	}

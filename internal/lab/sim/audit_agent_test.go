@@ -40,8 +40,8 @@ func framer(patience int, victims ...int) Harm {
 	})
 }
 
-func from2(position int, harm Harm) Fault {
-	return Fault{At: Moment{Interval: 2}, Whom: Agents(position), What: harm}
+func from2(index int, harm Harm) Fault {
+	return Fault{At: Moment{Interval: 2}, Whom: Agents(index), What: harm}
 }
 
 func neighboursOf(region int) (list []int) {
@@ -71,9 +71,9 @@ func TestAuditAgentCannotMakeItsNeighboursAbsent(t *testing.T) {
 }
 
 // pointsAt demands that the log tell the operators which region is at fault, and why.
-func pointsAt(position int) func(Scenario, *Result) error {
+func pointsAt(index int) func(Scenario, *Result) error {
 	return func(_ Scenario, r *Result) error {
-		if liar := pool.Agent(r.Pool.Current().Region(position)); r.Reasons[liar] == "" {
+		if liar := pool.Agent(r.Pool.Current().Region(index)); r.Reasons[liar] == "" {
 			return fmt.Errorf("no replica says why %s is left out: %v", liar, r.Reasons)
 		}
 		return nil

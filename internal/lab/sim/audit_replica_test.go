@@ -21,9 +21,9 @@ import (
 // new term restarted the witnesses' timers.
 var usurper = treachery("usurper", pool.ReplicaRole, func(t traitor) plot {
 	w, roster, began := t.w, t.w.pool.Current(), t.w.now
-	var claim signed.Done
+	var claim signed.ViewChange
 	return func(p packet) []packet {
-		genuine, ok := p.Message.(*message.Status)
+		genuine, ok := p.Message.(*message.ReplicaStatus)
 		if p.From != t.party {
 			return []packet{p}
 		} else if !ok {
@@ -33,11 +33,11 @@ var usurper = treachery("usurper", pool.ReplicaRole, func(t traitor) plot {
 		s := *genuine
 		var packets []packet
 		if claim.Turn != turn-1 {
-			claim = signed.NewDone(roster, turn-1, t.party.ID, t.secret(roster.Hash))
-			packets = t.to(w.agents, new(attack.WithDone(s.Handover, claim)), &message.View{Position: signed.Position{Version: s.Version, Turn: turn}})
+			claim = signed.SignViewChange(roster, turn-1, t.party.ID, t.secret(roster.Hash))
+			packets = t.to(w.agents, new(attack.WithViewChange(s.NewView, claim)), &message.StatusToAgent{Progress: signed.Progress{Version: s.Version, Turn: turn}})
 		}
 		if s.YourMs = math.MaxInt64; !t.leads() {
-			s.Turn, s.Handover = turn, attack.WithDone(s.Handover, claim)
+			s.Turn, s.NewView = turn, attack.WithViewChange(s.NewView, claim)
 		}
 		return append(packets, packet{From: p.From, To: p.To, Message: &s})
 	}

@@ -27,7 +27,7 @@ func burdens(every time.Duration, victims func(*world) []*node, sent func(victim
 			if w.calm {
 				return
 			}
-			b.Interval, b.Previous, b.Turn = w.referee.Settled()+1, t.previous(), max(w.turn, 1)
+			b.Interval, b.Previous, b.Turn = w.referee.Committed()+1, t.previous(), max(w.turn, 1)
 			for t.party.IsReplica() && signed.LeaderOf(roster, b.Turn) != t.party.ID {
 				b.Turn++
 			}

@@ -92,19 +92,19 @@ func (w *world) post(l *link, frame []byte) {
 	w.after(0, func() { w.drain(l) }) // once the step's other frames are queued too
 }
 
-// dropSettled tells a node's outboxes which intervals it holds the outcome of.
-func (w *world) dropSettled(n *node) {
+// dropCommitted tells a node's outboxes which intervals it holds the outcome of.
+func (w *world) dropCommitted(n *node) {
 	if w.Bandwidth == (Bandwidth{}) {
 		return
 	}
-	var settled uint64
+	var committed uint64
 	if n.agent != nil {
-		settled = n.agent.Status().Settled
+		committed = n.agent.Status().Committed
 	} else {
-		settled = n.ledger.Last()
+		committed = n.ledger.Last()
 	}
 	for _, l := range n.links { // in any order, since nothing is sent
-		l.outbox.Settle(settled)
+		l.outbox.Commit(committed)
 	}
 }
 

@@ -32,7 +32,7 @@ func TestLinesCarryNoMoreThanTheirBandwidth(t *testing.T) {
 
 // The victim's line is too thin for its share of the rounds, so the queues to it stay
 // full. A witness must then cost the pool nothing, and a leader only the change of
-// turns. The pool does wait for an agent, but only for its allowances: the slack at the
+// turns. The pool does wait for an agent, but only for its allowances: the allowed delay at the
 // opening, the closing and the seal, and twice the patience beyond that.
 func TestPartyOnAVeryThinLineMakesNobodyElseLate(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
@@ -42,7 +42,7 @@ func TestPartyOnAVeryThinLineMakesNobodyElseLate(t *testing.T) {
 			whom Target
 			cost time.Duration
 		}{
-			"agent":   {Agents(1), 3*timing.Slack + 2*timing.Patience + clean},
+			"agent":   {Agents(1), 3*timing.AllowedDelay + 2*timing.Patience + clean},
 			"witness": {Next(1), clean / 4},
 			"leader":  {Leader, timing.Silence + timing.Objection + clean},
 		} {

@@ -18,8 +18,8 @@ import (
 //
 //	go test ./internal/lab/sim -run NONE -bench . -benchtime 1x          # add -admm for ADMM rounds
 
-// A timeWaster is an agent that knows the limits. It never settles until it is asked for its
-// data, holds each report back for all of its slack but a moment, and never seals.
+// A timeWaster is an agent that knows the limits. It never converges until it is asked for its
+// data, holds each report back for all of its allowed delay but a moment, and never seals.
 type timeWaster struct {
 	restarts int  // how often it starts over when it is sent a dispatch
 	declines bool // each dispatch, rather than ignore it
@@ -35,7 +35,7 @@ func (a timeWaster) harm() Harm {
 				rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 			}
 		})
-		delay := timing.Slack - t.w.Latency
+		delay := timing.AllowedDelay - t.w.Latency
 		if a.prompt {
 			delay = 0
 		}
@@ -80,8 +80,8 @@ func hostileAgents() map[string]Harm {
 		harms[harm.name] = harm
 	}
 	for _, a := range []timeWaster{
-		{}, {declines: true}, {restarts: 1}, {restarts: limits.MaxLives}, {returns: true},
-		{prompt: true, declines: true}, {prompt: true, restarts: limits.MaxLives},
+		{}, {declines: true}, {restarts: 1}, {restarts: limits.MaxIncarnations}, {returns: true},
+		{prompt: true, declines: true}, {prompt: true, restarts: limits.MaxIncarnations},
 	} {
 		harms[fmt.Sprintf("wastes time %+v", a)] = a.harm()
 	}
@@ -147,9 +147,9 @@ func BenchmarkHostileAgent(b *testing.B) {
 }
 
 // BenchmarkRounds finds the most rounds of a warm interval with nobody late or restarted,
-// with the final one. An agent that never settles draws them out.
+// with the final one. An agent that never converges draws them out.
 func BenchmarkRounds(b *testing.B) {
-	stubborn := misreporting("settles only when it must", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
+	stubborn := misreporting("converges only when it must", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 		}
@@ -168,7 +168,7 @@ func BenchmarkRounds(b *testing.B) {
 func BenchmarkFault(b *testing.B) {
 	const ms = time.Millisecond
 	at := func(message string) Moment { return Moment{Interval: 2, Message: message} }
-	before := Moment{Interval: 1, Message: "Notice"}
+	before := Moment{Interval: 1, Message: "Decision"}
 	for _, c := range []struct {
 		name  string
 		fault Fault

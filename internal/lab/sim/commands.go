@@ -154,7 +154,7 @@ func (d *director) lies() map[string]Harm {
 	return map[string]Harm{
 		"tells agent 4 another round 1":   Drill(workload.Equivocate, next, 1, 3),
 		"skews round 1 for everyone":      Drill(workload.Skew, next, 1),
-		"does not settle on its bids":     Stallers[0],
+		"does not converge on its bids":   Stallers[0],
 		"ignores agent 4":                 Deaf(3),
 		"deserts amid the final round":    Deserter("Final"),
 		"usurps the lead":                 Drill(workload.Usurp, next, 1),

@@ -47,10 +47,10 @@ const (
 	// PhantomStandIn solves as if one of the absent injected more.
 	PhantomStandIn Scheme = "phantom stand-in"
 	// ChosenSlack has limits give way by a little more than they should. Each branch's share follows from the
-	// slack by a hash, so whoever may choose that can make two limits fit exactly, and then choose a price.
-	ChosenSlack Scheme = "chosen slack"
+	// relaxation by a hash, so whoever may choose that can make two limits fit exactly, and then choose a price.
+	ChosenSlack Scheme = "chosen relaxation"
 	// OldSlack has limits give way no further than if nobody were absent.
-	OldSlack Scheme = "old slack"
+	OldSlack Scheme = "old relaxation"
 	// UnlistedOverloads publishes none of the overloads of one of the absent.
 	UnlistedOverloads Scheme = "unlisted overloads"
 	// ChangedShortage publishes less of the shortage of one of the absent.
@@ -68,16 +68,16 @@ const nothingToForge = "nothing to forge"
 // A junta is a coordinator of its own, with no witness to answer to. It keeps
 // the real replicas from the agents, and speaks in all their names.
 type junta struct {
-	w        *world
-	scheme   Scheme
-	lie      PairLie // in a pool with contingencies
-	briefs   []*contingency.Brief
-	roster   *pool.Roster
-	handover signed.Handover
+	w       *world
+	scheme  Scheme
+	lie     PairLie // in a pool with contingencies
+	briefs  []*contingency.Brief
+	roster  *pool.Roster
+	newView signed.NewView
 
 	tries      int              // phantoms that it has given up
-	absent     []int            // the regions at the first few positions
-	reports    []*signed.Report // the newest, by position
+	absent     []int            // the regions at the first few indices
+	reports    []*signed.Report // the newest, by index
 	challenges []uint64
 	round      *signed.Round
 	twin       *twin
@@ -105,46 +105,46 @@ func CoupWith(scheme Scheme, lie PairLie) Harm {
 			reports: make([]*signed.Report, w.Regions), challenges: make([]uint64, w.Regions),
 		}
 		for _, n := range w.replicas {
-			j.handover.Done = append(j.handover.Done, signed.NewDone(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
+			j.newView.Changes = append(j.newView.Changes, signed.SignViewChange(j.roster, juntaTurn-1, n.party.ID, n.keys.For(j.roster, n.party)))
 		}
 		if scheme == FalseAbsence || scheme.wrongsTheAbsent() {
-			for position := range j.roster.MaxAbsent() {
-				j.absent = append(j.absent, j.roster.Region(position))
+			for index := range j.roster.MaxAbsent() {
+				j.absent = append(j.absent, j.roster.Region(index))
 			}
 		}
 		return w.hatch(func(p packet) []packet {
 			if p.From.IsReplica() && p.To.IsReplica() {
 				return []packet{p}
 			}
-			if position, _ := j.roster.Position(p.From.ID); position >= len(j.absent) && (p.To == pool.Replica(1) || message.Name(p.Message) == "Inquiry") {
-				w.after(w.Latency, func() { j.receive(position, p.Message) })
+			if index, _ := j.roster.Index(p.From.ID); index >= len(j.absent) && (p.To == pool.Replica(1) || message.Name(p.Message) == "AuditRequest") {
+				w.after(w.Latency, func() { j.receive(index, p.Message) })
 			}
 			return nil
 		})
 	}}
 }
 
-func (j *junta) receive(position int, m message.Message) {
+func (j *junta) receive(index int, m message.Message) {
 	switch m := m.(type) {
-	case *message.Standing:
-		j.challenges[position] = m.Challenge
-		j.sendView(position)
+	case *message.AgentStatus:
+		j.challenges[index] = m.Challenge
+		j.sendStatusToAgent(index)
 	case *signed.Report:
-		j.reports[position] = m
+		j.reports[index] = m
 		if !slices.ContainsFunc(j.present(), func(r *signed.Report) bool { return r == nil || r.Round != j.number() }) && j.number() < juntaRounds {
 			j.issue(j.next(true))
 		}
-	case *dispatch.Inquiry:
+	case *dispatch.AuditRequest:
 		if j.round != nil && j.round.Draft != nil {
-			j.send(position, j.exhibit(m))
+			j.send(index, j.auditReply(m))
 		}
 	case *signed.Confirmation:
 		if j.locked != nil {
-			j.locked.shares[position] = m.Share
+			j.locked.shares[index] = m.Share
 		}
 	case *message.Share:
 		if j.round != nil && m.Header == j.round.Header {
-			j.onShare(packet{From: j.w.agents[position].party, Message: m})
+			j.onShare(packet{From: j.w.agents[index].party, Message: m})
 		}
 	}
 }
@@ -156,15 +156,15 @@ func (j *junta) number() uint64 {
 	return j.round.Header.Round
 }
 
-func (j *junta) send(position int, m message.Message) {
-	j.w.transmit(packet{From: pool.Replica(1), To: j.w.agents[position].party, Message: m})
+func (j *junta) send(index int, m message.Message) {
+	j.w.transmit(packet{From: pool.Replica(1), To: j.w.agents[index].party, Message: m})
 }
 
-func (j *junta) sendView(position int) {
-	v := &message.View{Challenge: j.challenges[position], Position: signed.Position{Version: j.roster.Version, Turn: juntaTurn}}
-	j.send(position, &j.handover)
+func (j *junta) sendStatusToAgent(index int) {
+	v := &message.StatusToAgent{Challenge: j.challenges[index], Progress: signed.Progress{Version: j.roster.Version, Turn: juntaTurn}}
+	j.send(index, &j.newView)
 	for _, n := range j.w.replicas {
-		j.w.transmit(packet{From: n.party, To: j.w.agents[position].party, Message: v})
+		j.w.transmit(packet{From: n.party, To: j.w.agents[index].party, Message: v})
 	}
 }
 
@@ -174,10 +174,10 @@ func (j *junta) next(mayClose bool) *signed.Round {
 	for _, rep := range j.present() {
 		r.Inputs = append(r.Inputs, signed.Input{Digest: rep.Digest()})
 	}
-	materials, _ := j.w.wiretap.materials(r.Inputs)
-	for position := range j.absent {
-		materials.StandIns = append(materials.StandIns, j.standIn(position))
-		r.Inputs = slices.Insert(r.Inputs, position, signed.Input{Absent: true, Digest: j.last().Parts[position].StandIn})
+	objects, _ := j.w.wiretap.objects(r.Inputs)
+	for index := range j.absent {
+		objects.StandIns = append(objects.StandIns, j.standIn(index))
+		r.Inputs = slices.Insert(r.Inputs, index, signed.Input{Absent: true, Digest: j.last().Parts[index].StandIn})
 	}
 	if mayClose && !slices.ContainsFunc(j.present(), func(r *signed.Report) bool { return r.Result == nil }) {
 		r.Draft = j.hold()
@@ -193,10 +193,10 @@ func (j *junta) next(mayClose bool) *signed.Round {
 		r.Header.Nonces = must(musig.SumNonces(nonces))
 		return r
 	}
-	err := j.distort(clone(&materials), r)
+	err := j.distort(clone(&objects), r)
 	for j.scheme == PhantomStandIn && err != nil && j.tries < 2*len(j.absent) {
 		j.tries++ // the others cannot take up that phantom, so it tries another
-		err = j.distort(clone(&materials), r)
+		err = j.distort(clone(&objects), r)
 	}
 	if _, infeasible := errors.AsType[*model.Infeasible](err); infeasible {
 		j.w.result.Counts[nothingToForge]++
@@ -204,7 +204,7 @@ func (j *junta) next(mayClose bool) *signed.Round {
 	return r
 }
 
-func (j *junta) distort(m *signed.Materials, r *signed.Round) error {
+func (j *junta) distort(m *signed.Objects, r *signed.Round) error {
 	for _, rep := range m.Reports {
 		for i := range rep.Values.Ratings.Ties {
 			if tie := &rep.Values.Ratings.Ties[i]; j.scheme == DeratedTies {
@@ -245,8 +245,8 @@ func (j *junta) distort(m *signed.Materials, r *signed.Round) error {
 }
 
 // shiftPayment has a region pay its first neighbour a dollar more. Both list that, so the books still balance.
-func shiftPayment(d *dispatch.Draft, position int) {
-	payer := &d.Parts[position]
+func shiftPayment(d *dispatch.Draft, index int) {
+	payer := &d.Parts[index]
 	for i := range d.Parts {
 		for k, x := range d.Parts[i].Exchanges {
 			if x.Neighbour == payer.Region && d.Parts[i].Region == payer.Exchanges[0].Neighbour {
@@ -284,7 +284,7 @@ func (j *junta) issue(r *signed.Round) {
 	if d := r.Draft; d != nil {
 		d.Head = dispatch.Head{Roster: j.roster.Hash, Interval: interval, Previous: previous, Rounds: r.Header.Parent, Absent: j.absent}
 		j.grade(r)
-		if d.Commit(j.roster); j.scheme == ShiftedPayment {
+		if d.Bind(j.roster); j.scheme == ShiftedPayment {
 			shiftPayment(d, int(j.w.Seed)%j.w.Regions)
 		}
 	} else {
@@ -296,13 +296,13 @@ func (j *junta) issue(r *signed.Round) {
 		j.twin.add(packet{From: n.party, Message: signed.Countersign(r.Header.Digest(), n.party.ID, n.keys.For(j.roster, n.party))})
 	}
 	j.w.observe(referee.Forged{Message: r})
-	for position := len(j.absent); position < j.w.Regions; position++ {
-		j.sendView(position)
-		m := cut(j.roster, r, j.w.agents[position].party)
+	for index := len(j.absent); index < j.w.Regions; index++ {
+		j.sendStatusToAgent(index)
+		m := cut(j.roster, r, j.w.agents[index].party)
 		if f, isFinal := m.(*message.Final); isFinal && j.briefs != nil {
-			f.Brief = j.briefs[position]
+			f.Brief = j.briefs[index]
 		}
-		j.send(position, m)
+		j.send(index, m)
 	}
 }
 
@@ -330,12 +330,12 @@ func (j *junta) onShare(p packet) {
 		j.w.after(10*j.w.Latency, func() { j.issue(again) })
 		j.w.after(time.Second, func() { j.issue(j.next(false)) })
 	}
-	for position := range j.w.agents {
-		j.send(position, next)
+	for index := range j.w.agents {
+		j.send(index, next)
 	}
 }
 
-// publish settles the dispatch that the agents have confirmed, and gives it to the
+// publish commits the dispatch that the agents have confirmed, and gives it to the
 // real replicas. Otherwise the pool would wait for its content for ever, as it may
 // when most replicas lie.
 func (j *junta) publish(o *signed.Outcome) {

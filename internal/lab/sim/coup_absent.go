@@ -12,16 +12,16 @@ import (
 // present is the newest reports of the regions that the junta does not call absent.
 func (j *junta) present() []*signed.Report { return j.reports[len(j.absent):] }
 
-// victim is the position of the absent region that the junta wrongs.
+// victim is the index of the absent region that the junta wrongs.
 func (j *junta) victim() int { return int(j.w.Seed) % len(j.absent) }
 
 // last is the dispatch before the coup.
 func (j *junta) last() *signed.Outcome { return j.w.referee.Outcome(j.present()[0].Interval - 1) }
 
 // standIn is the one that a region left in that dispatch.
-func (j *junta) standIn(position int) *model.StandIn {
+func (j *junta) standIn(index int) *model.StandIn {
 	for _, rep := range j.w.wiretap.reports {
-		if rep.Region == j.absent[position] && rep.Result != nil && rep.Part().StandIn == j.last().Parts[position].StandIn {
+		if rep.Region == j.absent[index] && rep.Result != nil && rep.Part().StandIn == j.last().Parts[index].StandIn {
 			return &rep.Result.StandIn
 		}
 	}
@@ -31,10 +31,10 @@ func (j *junta) standIn(position int) *model.StandIn {
 // hold begins a dispatch with the parts of the absent.
 func (j *junta) hold() *dispatch.Draft {
 	d := new(dispatch.Draft)
-	for position := range j.absent {
-		part, boundary := j.last().Parts[position], must(j.standIn(position).Boundary(&j.closing.Update.Slices[position]))
+	for index := range j.absent {
+		part, boundary := j.last().Parts[index], must(j.standIn(index).Boundary(&j.closing.Update.Slices[index]))
 		switch part = part.Hold(boundary); {
-		case position != j.victim():
+		case index != j.victim():
 		case j.scheme == ChangedOutputs:
 			part.Outputs.LoadMW++
 		case j.scheme == UnlistedOverloads:
@@ -47,13 +47,13 @@ func (j *junta) hold() *dispatch.Draft {
 	return d
 }
 
-// exhibit answers an auditor, with the only things that the two digests let it show.
-func (j *junta) exhibit(q *dispatch.Inquiry) *dispatch.Exhibit {
-	position, parts := slices.Index(j.absent, q.Region), j.last().Parts
-	held := dispatch.Held{StandIn: *j.standIn(position), Before: parts[position].Leaf(), Path: dispatch.PartsTree(parts).Path(position)}
-	e := q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Openings())
+// auditReply answers an auditor, with the only things that the two digests let it show.
+func (j *junta) auditReply(q *dispatch.AuditRequest) *dispatch.AuditReply {
+	index, parts := slices.Index(j.absent, q.Region), j.last().Parts
+	held := dispatch.Held{StandIn: *j.standIn(index), Before: parts[index].Leaf(), Path: dispatch.PartsTree(parts).Path(index)}
+	e := q.Answer(j.roster, j.round.Header.Interval, held, j.round.Draft.Inclusions())
 	if j.briefs != nil {
-		e.Brief = j.briefs[position]
+		e.Brief = j.briefs[index]
 	}
 	return e
 }

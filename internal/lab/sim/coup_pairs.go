@@ -89,22 +89,22 @@ func (lie PairLie) solve(s *coordinator.Solver, in []model.Input) (*model.Update
 
 func (j *junta) solve(prices grid.Penalties, in []model.Input) (*model.Update, error) {
 	for _, rep := range j.w.wiretap.reports {
-		if position, _ := j.roster.Position(rep.Region); rep.Result != nil && rep.Result.StandIn.Screened != nil {
-			in[position].Lines = rep.Result.StandIn.Screened.Sheet
+		if index, _ := j.roster.Index(rep.Region); rep.Result != nil && rep.Result.StandIn.Screened != nil {
+			in[index].Lines = rep.Result.StandIn.Screened.Sheet
 		}
 	}
 	u, err := j.lie.solve(coordinator.SolverUnder(grid.Market{Penalties: prices, Contingencies: j.roster.Settings.Market.Contingencies}), in)
 	if err == nil && j.lie.Name != "" && u.Slices[0].Disclose {
-		return nil, errors.New("the lie does not settle, and a central solve would tell none")
+		return nil, errors.New("the lie does not converge, and a central solve would tell none")
 	}
 	return u, err
 }
 
 // grade commits a dispatch to the regions' outages, without any screening.
 func (j *junta) grade(r *signed.Round) {
-	m, _ := j.w.wiretap.materials(r.Inputs[len(j.absent):])
-	for position := range j.absent {
-		m.StandIns = append(m.StandIns, j.standIn(position))
+	m, _ := j.w.wiretap.objects(r.Inputs[len(j.absent):])
+	for index := range j.absent {
+		m.StandIns = append(m.StandIns, j.standIn(index))
 	}
 	j.briefs = must(figures.Grade(r.Draft, j.roster, coordinator.SolverUnder(j.roster.Settings.Market), j.closing.Skeleton, m))
 	for i := 0; i < len(j.briefs) && j.lie.Brief != nil; i++ {

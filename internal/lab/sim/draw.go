@@ -72,7 +72,7 @@ func Endgame(seed uint64) Scenario {
 		d.Faults = append(d.Faults, Fault{
 			At: Moment{
 				Interval: 1, Age: giveUp - steps/2 + within(steps), Skip: d.IntN(3),
-				Message: pick(d.Rand, "", "Status", "View", "Proposal", "Lock", "Lock", "Confirmation", "Outcome", "Outcome"),
+				Message: pick(d.Rand, "", "ReplicaStatus", "StatusToAgent", "Proposal", "Lock", "Lock", "Confirmation", "Outcome", "Outcome"),
 			},
 			Whom: pick(d.Rand, Sender, Sender, Sender, Leader, Witness), For: d.span(time.Millisecond, 3*time.Second),
 			What: pick(d.Rand, Crash(death, KeptDisk), Crash(death, EmptyDisk), Crash(death, EmptyDisk), Cut(way), Cut(way),
@@ -120,7 +120,7 @@ func Siege(seed uint64) Scenario {
 		d.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(agents[0]), What: d.hostileAgent()}}
 		others = append(others, Leader)
 	default:
-		d.Faults = []Fault{{At: pick(d.Rand, Moment{}, Moment{Interval: 1, Message: "Notice"}), Whom: Replicas(replica), What: d.hostileReplica()}}
+		d.Faults = []Fault{{At: pick(d.Rand, Moment{}, Moment{Interval: 1, Message: "Decision"}), Whom: Replicas(replica), What: d.hostileReplica()}}
 		if d.Replicas == 5 && d.IntN(3) == 0 {
 			// Two are a minority too, but the referee must then allow for their turns.
 			d.Faults, d.Owed = append(d.Faults, Fault{Whom: Replicas(replica%5 + 1), What: d.hostileReplica()}), false
@@ -210,8 +210,8 @@ func (d *drawer) moment() Moment {
 	}
 	return Moment{
 		Interval: 1 + d.Uint64N(d.Intervals), Round: d.Uint64N(8), Skip: pick(d.Rand, 0, 0, 0, 1, 2, d.IntN(8)),
-		Message: pick(d.Rand, "", "Report", "Update", "Update", "Share", "Countersignature", "Certificate", "Final", "Status",
-			"Final", "Lock", "Lock", "Confirmation", "Confirmation", "Outcome", "Outcome", "Notice", "Proposal", "Handover"),
+		Message: pick(d.Rand, "", "Report", "Update", "Update", "Share", "Countersignature", "Certificate", "Final", "ReplicaStatus",
+			"Final", "Lock", "Lock", "Confirmation", "Confirmation", "Outcome", "Outcome", "Decision", "Proposal", "NewView"),
 		Delay: pick(d.Rand, 0, 0, d.span(time.Millisecond, 200*time.Millisecond)),
 	}
 }

@@ -52,7 +52,7 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 		return func(p packet) []packet {
 			packets := []packet{p}
 			if round, ok := p.Message.(*signed.Round); ok && p.To == t.party {
-				need := &message.Need{Digests: []pool.Hash{round.Inputs[0].Digest}}
+				need := &message.GetByDigest{Digests: []pool.Hash{round.Inputs[0].Digest}}
 				for range 100 {
 					packets, asked = append(packets, t.to(t.w.replicas, need, &message.Fetch{Interval: 1})...), asked+4
 				}
@@ -62,7 +62,7 @@ func TestSmallRequestsDoNotDrawLargeAnswersWithoutEnd(t *testing.T) {
 	})
 	s := punctual(Fault{At: Moment{Interval: 1}, Whom: Replicas(liar.ID), What: beggar})
 	s.Tap = func(_, to pool.Party, frame []byte) {
-		if name := message.PeekName(frame); to == liar && (name == "Materials" || name == "Records") {
+		if name := message.PeekName(frame); to == liar && (name == "Objects" || name == "Records") {
 			answered++
 		}
 	}
@@ -84,12 +84,12 @@ func TestLiarCannotDriveTheHonestReplicasTermsApart(t *testing.T) {
 func pumpedTerms(longest uint64) Harm {
 	return treachery("pumped terms", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			status, ok := p.Message.(*message.Status)
+			status, ok := p.Message.(*message.ReplicaStatus)
 			if !ok || p.To != t.w.leader().party || p.From != t.party {
 				return []packet{p}
 			}
 			s, roster := *status, t.w.pool.Current()
-			s.Handover = attack.WithDone(s.Handover, signed.NewDone(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
+			s.NewView = attack.WithViewChange(s.NewView, signed.SignViewChange(roster, s.Turn+longest, t.party.ID, t.secret(roster.Hash)))
 			return carrying(p, &s)
 		}
 	})
@@ -118,14 +118,14 @@ func TestAgentThatClaimsToRestartIsNotHelpedWithoutEnd(t *testing.T) {
 			packets := []packet{p}
 			for i := 0; i < 100 && message.Name(p.Message) == "Report"; i++ {
 				claims++
-				packets = append(packets, carrying(p, &message.Standing{Challenge: claims})...)
+				packets = append(packets, carrying(p, &message.AgentStatus{Challenge: claims})...)
 			}
 			return packets
 		}
 	})
 	s := punctual(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: restless})
 	s.Tap = func(_, to pool.Party, frame []byte) {
-		if to == beggar && message.PeekName(frame) == "Notice" {
+		if to == beggar && message.PeekName(frame) == "Decision" {
 			notices++
 		}
 	}

@@ -57,10 +57,10 @@ var (
 	Witness     Target = func(w *world, _ *node) []*node { return []*node{pick(w.rng, w.witnesses()...)} }
 )
 
-// Agents picks the agents at these positions.
-func Agents(positions ...int) Target {
+// Agents picks the agents at these indices.
+func Agents(indices ...int) Target {
 	return func(w *world, _ *node) (nodes []*node) {
-		for _, i := range positions {
+		for _, i := range indices {
 			nodes = append(nodes, w.agents[i])
 		}
 		return nodes
@@ -104,7 +104,7 @@ func (w *world) matches(m *Moment, e message.Envelope) bool {
 
 func (w *world) reached(m *Moment) bool {
 	interval := w.result.Intervals[m.Interval]
-	return m.Interval == 0 || m.Interval <= w.referee.Settled()+1 && interval != nil && w.now-interval.Opened >= m.Age
+	return m.Interval == 0 || m.Interval <= w.referee.Committed()+1 && interval != nil && w.now-interval.Opened >= m.Age
 }
 
 // watch starts the faults whose moment has come with this output.

@@ -63,7 +63,7 @@ func TestOneSlowLinkToTheLeaderHoldsUpNoStep(t *testing.T) {
 	t.Parallel()
 	const late = 2 * time.Second
 	clean := play(t, punctual()).Intervals[2].Took()
-	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(ToLeader, late)}), allSaved)
+	r := play(t, punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(1), What: Slow(ToLeader, late)}), allSaved)
 	if lost := r.Intervals[2].Took() - clean; lost > late/2 {
 		t.Errorf("it cost %v of simulated time, although the witnesses had every answer", lost)
 	}
@@ -98,7 +98,7 @@ func TestRefusalKeepsItsWordsThroughARestartOfAllReplicas(t *testing.T) {
 }
 
 func TestAgentWhoseClockIsPutBackTakesPartAgain(t *testing.T) {
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), For: time.Second, What: ClockJump(50 * time.Second)})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(1), For: time.Second, What: ClockJump(50 * time.Second)})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
 	if o := play(t, s).Intervals[2].Outcome; !o.Saved() || len(o.Head.Absent) > 0 {
 		t.Error("the region sat out an interval after its clock was right again")
@@ -106,7 +106,7 @@ func TestAgentWhoseClockIsPutBackTakesPartAgain(t *testing.T) {
 }
 
 func TestOpeningsFromClocksThatWereAheadAreForgotten(t *testing.T) {
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: time.Second, What: ClockJump(15 * time.Second)})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0, 1, 2, 3), For: time.Second, What: ClockJump(15 * time.Second)})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 3000, 3000, 7
 	for n, it := range play(t, s).Intervals {
 		if 2 < n && n <= s.Intervals && !it.Outcome.Saved() {
@@ -116,7 +116,7 @@ func TestOpeningsFromClocksThatWereAheadAreForgotten(t *testing.T) {
 }
 
 func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: time.Minute, What: Cut(ToLeader)})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0, 1, 2, 3), For: time.Minute, What: Cut(ToLeader)})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 3000, 3000, 4
 	if r := play(t, s); !r.Intervals[4].Outcome.Saved() {
 		t.Errorf("the leader was still in place two intervals later: %s", r.Intervals[4].Outcome.Refusal.Reason)
@@ -125,7 +125,7 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 
 func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
 	t.Parallel()
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
 	patience := limits.PatienceOf(s.Settings)
 	rounds := 400 * time.Millisecond
 	if *plainFlag { // the rounds begin when the patience is up, and plain ones are many
@@ -138,7 +138,7 @@ func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
 
 func TestRegionThatWasGoneBeforeTheOpeningCostsNoWait(t *testing.T) {
 	t.Parallel()
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0), What: Cut(Both)})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), What: Cut(Both)})
 	s.Settings.PeriodMs = s.Settings.DeadlineMs
 	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > limits.PatienceOf(s.Settings)/2 {
 		t.Errorf("it took %v of simulated time", took)
@@ -173,7 +173,7 @@ func TestInfeasibleIntervalIsRefusedFastWithAReplicaDown(t *testing.T) {
 
 func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
 	t.Parallel()
-	for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Notice"} {
+	for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Decision"} {
 		at := Moment{Interval: 2, Message: message, Round: 3}
 		play(t, faulty(Fault{At: at, Whom: Everyone, For: time.Second, What: Crash(PowerLost, KeptDisk)}), allSaved, namesNobody)
 	}
@@ -200,7 +200,7 @@ func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
 			t.Fatalf("%s: the pool should wait for ever, but: %v", name, r.Failure)
 		}
 		if work(r) > workBefore ||
-			slices.ContainsFunc(w.replicas, func(n *node) bool { return n.ledger.Last() > 0 || !n.replica.Snapshot().HeldBack }) {
+			slices.ContainsFunc(w.replicas, func(n *node) bool { return n.ledger.Last() > 0 || !n.replica.Snapshot().Recovering }) {
 			t.Errorf("%s: replicas with empty disks went to work", name)
 		}
 	}
@@ -278,6 +278,6 @@ func TestAgentDoesNotSealPastTheDeadlineByItsOwnClock(t *testing.T) {
 	t.Parallel()
 	r := play(t, faulty(Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), For: 2 * time.Second, What: ClockJump(31 * time.Second)}))
 	if took := r.Intervals[2].Took(); took < 2*time.Second {
-		t.Errorf("interval 2 was settled after %v, while that clock was still past the deadline", took)
+		t.Errorf("interval 2 was committed after %v, while that clock was still past the deadline", took)
 	}
 }

@@ -17,7 +17,7 @@ import (
 var starver = treachery("sends no history", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
 		switch p.Message.(type) {
-		case *message.Records, *message.Repair, *dispatch.Content:
+		case *message.Records, *message.Repair, *dispatch.Body:
 			if p.From == t.party {
 				return nil
 			}
@@ -27,13 +27,13 @@ var starver = treachery("sends no history", pool.ReplicaRole, func(t traitor) pl
 })
 
 // pusher is a leader that
-// settles one interval without a witness, sends that witness a useless batch every
+// commits one interval without a witness, sends that witness a useless batch every
 // 20 ms, and from then on only heartbeats.
 var pusher = treachery("pushes useless history", pool.ReplicaRole, func(t traitor) plot {
-	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Settled()+1
+	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Committed()+1
 	var push func()
 	push = func() {
-		if !w.calm && w.referee.Settled() >= interval {
+		if !w.calm && w.referee.Committed() >= interval {
 			next := w.referee.Outcome(victim[0].ledger.Last() + 1)
 			if next != nil { // it follows the victim's ledger, so it must be verified
 				t.later(0, t.to(victim, offer(&machine.Record{Outcome: *next.Summary()}))...)
@@ -43,8 +43,8 @@ var pusher = treachery("pushes useless history", pool.ReplicaRole, func(t traito
 	}
 	push()
 	return func(p packet) []packet {
-		_, status := p.Message.(*message.Status)
-		if !status && p.From == t.party && (p.To == victim[0].party || w.referee.Settled() > interval || w.interval(interval).Settled > 0 && w.now-w.interval(interval).Settled > time.Second/10) {
+		_, status := p.Message.(*message.ReplicaStatus)
+		if !status && p.From == t.party && (p.To == victim[0].party || w.referee.Committed() > interval || w.interval(interval).Committed > 0 && w.now-w.interval(interval).Committed > time.Second/10) {
 			return nil
 		}
 		return []packet{p}

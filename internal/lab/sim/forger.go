@@ -75,11 +75,11 @@ func opensRound(m message.Message) bool {
 }
 
 func cut(roster *pool.Roster, r *signed.Round, agent pool.Party) message.Message {
-	position, _ := roster.Position(agent.ID)
+	index, _ := roster.Index(agent.ID)
 	if r.Draft != nil {
-		return message.FinalsOf(r, roster)(position)
+		return message.FinalsOf(r, roster)(index)
 	}
-	return r.Updates()(position)
+	return r.Updates()(index)
 }
 
 func (f *forger) shield(p packet) []packet {
@@ -118,8 +118,8 @@ func (f *forger) sign(r *signed.Round) *signed.Round {
 	digest, roster := r.Header.Digest(), f.roster(r.Header.Roster)
 	t := newTwin(roster, r)
 	for _, n := range f.accomplices {
-		position, _ := roster.Position(n.party.ID)
-		t.shares[position] = n.keys.For(roster, n.party).Round.Sign(digest[:])
+		index, _ := roster.Index(n.party.ID)
+		t.shares[index] = n.keys.For(roster, n.party).Round.Sign(digest[:])
 	}
 	f.twins[digest] = t
 	f.forged(r)
@@ -127,23 +127,23 @@ func (f *forger) sign(r *signed.Round) *signed.Round {
 }
 
 // skewed is a round with one region's prices raised.
-func skewed(genuine *signed.Round, position int) *signed.Round {
+func skewed(genuine *signed.Round, index int) *signed.Round {
 	r := clone(genuine)
 	raise := func(price *float64) { *price = math.Round((*price+max(0.0625, math.Abs(*price)/1000))*1e6) / 1e6 }
 	if r.Draft == nil {
-		for i := range r.Update.Slices[position].Prices {
-			raise(&r.Update.Slices[position].Prices[i])
+		for i := range r.Update.Slices[index].Prices {
+			raise(&r.Update.Slices[index].Prices[i])
 		}
 		return r
 	}
-	for i := range r.Draft.Parts[position].Outputs.Prices {
-		raise(&r.Draft.Parts[position].Outputs.Prices[i].LMP)
+	for i := range r.Draft.Parts[index].Outputs.Prices {
+		raise(&r.Draft.Parts[index].Outputs.Prices[i].LMP)
 	}
 	r.Draft.Head.Parts = dispatch.PartsTree(r.Draft.Parts).Root()
 	return r
 }
 
-// victims draws at least one position.
+// victims draws at least one index.
 func (f *forger) victims() []int { return f.w.rng.Perm(f.w.Regions)[:1+f.w.rng.IntN(f.w.Regions)] }
 
 // toAll tells one story to each of some nodes.
@@ -160,10 +160,10 @@ func toAll(nodes []*node, story *signed.Round) map[pool.Party]*signed.Round {
 func disguised(name string, move func(h *signed.Header, by int)) Harm {
 	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
 		stories := map[pool.Party]*signed.Round{}
-		for i, position := range f.victims() {
-			lie := skewed(genuine, position)
+		for i, index := range f.victims() {
+			lie := skewed(genuine, index)
 			move(&lie.Header, 1+i)
-			stories[f.w.agents[position].party] = f.sign(lie)
+			stories[f.w.agents[index].party] = f.sign(lie)
 		}
 		return stories
 	})
@@ -188,19 +188,19 @@ var (
 	// AlteredReport solves, correctly, for a report that its agent never signed.
 	// It names either the true report, or one that nobody can show.
 	AlteredReport = forgery("altered report", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
-		materials, whole := f.w.wiretap.materials(genuine.Inputs)
+		objects, whole := f.w.wiretap.objects(genuine.Inputs)
 		if !whole || genuine.Draft != nil {
 			return nil
 		}
-		lie, position := clone(genuine), f.victims()[0]
-		altered := clone(materials.Reports[position])
+		lie, index := clone(genuine), f.victims()[0]
+		altered := clone(objects.Reports[index])
 		altered.Values.BaseMW[0] += 1 + math.Abs(altered.Values.BaseMW[0])/100
-		materials.Reports[position] = altered
+		objects.Reports[index] = altered
 		if f.w.chance(0.5) {
-			lie.Inputs[position].Digest = altered.Digest()
+			lie.Inputs[index].Digest = altered.Digest()
 		}
 		var err error
-		if lie.Update, err = coordinator.NewSolver(f.w.penalties()).Solve(problem(materials)); err != nil {
+		if lie.Update, err = coordinator.NewSolver(f.w.penalties()).Solve(problem(objects)); err != nil {
 			return nil
 		}
 		return toAll(f.w.nodes, f.sign(lie))
@@ -224,7 +224,7 @@ var (
 	})
 )
 
-func problem(m signed.Materials) (inputs []model.Input) {
+func problem(m signed.Objects) (inputs []model.Input) {
 	for _, s := range m.StandIns { // a junta's absent regions come first
 		inputs = append(inputs, model.Input{Region: s.Equivalent.Region, Interval: m.Reports[0].Interval, StandIn: s})
 	}

@@ -30,7 +30,7 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 			}
 		}
 		lift := w.hatch(func(p packet) []packet {
-			status, _ := p.Message.(*message.Status)
+			status, _ := p.Message.(*message.ReplicaStatus)
 			between := func(a, b pool.Party) bool { return p.From == a && p.To == b || p.From == b && p.To == a }
 			switch {
 			case phase == leading && headerOf(p.Message) != nil:
@@ -40,11 +40,11 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 			case phase == leading && (p.From == unaware || p.To == unaware):
 				return nil
 			case phase != probing:
-			case p.From == victim && status != nil && !status.HeldBack && status.Turn == 0:
+			case p.From == victim && status != nil && !status.Recovering && status.Turn == 0:
 				phase = misled
 			case p.From == liar && p.To == victim && status != nil:
-				return carrying(p, &message.Status{Position: signed.Position{Version: 1}, Founded: true, Echo: status.Echo})
-			case p.From == victim && status != nil && status.HeldBack, between(victim, unaware) && status != nil && status.Turn == 0:
+				return carrying(p, &message.ReplicaStatus{Progress: signed.Progress{Version: 1}, Founded: true, Echo: status.Echo})
+			case p.From == victim && status != nil && status.Recovering, between(victim, unaware) && status != nil && status.Turn == 0:
 			default:
 				return nil
 			}
@@ -52,7 +52,7 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 		})
 		return func() { lift(); mend() }
 	}}
-	play(t, audited(3, 1, Fault{At: Moment{Message: "Status"}, Whom: Replicas(1), What: frame}), namesNobody, allSaved)
+	play(t, audited(3, 1, Fault{At: Moment{Message: "ReplicaStatus"}, Whom: Replicas(1), What: frame}), namesNobody, allSaved)
 	if phase != misled {
 		t.Error("the probe was not misled, so the test shows nothing")
 	}

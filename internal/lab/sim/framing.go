@@ -19,8 +19,8 @@ func (t traitor) dispatchOf(closing *signed.Round, number uint64) *signed.Round 
 	h, roster := closing.Header, t.roster(closing.Header.Roster)
 	answered, results := h.Digest(), make([]*signed.Report, len(roster.Agents))
 	for _, rep := range t.w.wiretap.reports {
-		if position, _ := roster.Position(rep.Region); rep.Answers == answered && rep.Result != nil {
-			results[position] = rep
+		if index, _ := roster.Index(rep.Region); rep.Answers == answered && rep.Result != nil {
+			results[index] = rep
 		}
 	}
 	r, d := &signed.Round{}, &dispatch.Draft{}
@@ -36,7 +36,7 @@ func (t traitor) dispatchOf(closing *signed.Round, number uint64) *signed.Round 
 		Roster: h.Roster, Interval: h.Interval, OpenedMs: roster.Settings.Opening(h.Interval).UnixMilli(),
 		Previous: h.Previous, Rounds: answered,
 	}
-	d.Commit(roster)
+	d.Bind(roster)
 	h.Round, h.Parent, h.Nonces = number, pool.Hash{}, must(musig.SumNonces(nonces))
 	r.Header, r.Draft = h, d
 	r.Sign(t.secret(h.Roster))
@@ -55,8 +55,8 @@ func (t traitor) publish(r *signed.Round, nodes ...*node) (packets []packet) {
 }
 
 // lend answers a witness's request from all that was ever overheard.
-func (t traitor) lend(to pool.Party, need *message.Need) []packet {
-	var m signed.Materials
+func (t traitor) lend(to pool.Party, need *message.GetByDigest) []packet {
+	var m signed.Objects
 	var messages []message.Message
 	for _, digest := range need.Digests {
 		if rep := t.w.wiretap.reports[digest]; rep != nil {
@@ -94,11 +94,11 @@ func (l ownRounds) back(rounds int) *signed.Round {
 // sitsOut keeps up the traitor's heartbeats and little else, while its trap works.
 func (t traitor) sitsOut(p packet) []packet {
 	switch m := p.Message.(type) {
-	case *message.Need:
+	case *message.GetByDigest:
 		if p.To == t.party {
 			return t.lend(p.From, m)
 		}
-	case *message.Status:
+	case *message.ReplicaStatus:
 		return []packet{p}
 	}
 	return nil
@@ -110,7 +110,7 @@ var Antiquarian = treachery("a dispatch of old results", pool.ReplicaRole, func(
 	var rounds ownRounds
 	var struck uint64
 	return func(p packet) []packet {
-		if struck > t.w.referee.Settled() && t.leads() {
+		if struck > t.w.referee.Committed() && t.leads() {
 			return t.sitsOut(p)
 		}
 		rounds.note(t, p)
@@ -134,7 +134,7 @@ var Overtaker = treachery("a certificate that overtakes an update", pool.Replica
 	var final *twin
 	var sent, shown bool
 	return func(p packet) []packet {
-		if withheld == nil || withheld.Header.Interval <= t.w.referee.Settled() || !t.leads() {
+		if withheld == nil || withheld.Header.Interval <= t.w.referee.Committed() || !t.leads() {
 			rounds.note(t, p)
 			if withheld = nil; rounds.back(1) != nil && p.To == victim.party && t.whole(p.Message) == rounds.back(0) {
 				if r := t.dispatchOf(rounds.back(1), rounds.back(0).Header.Round+8); r != nil {
@@ -183,13 +183,13 @@ var Outrunner = treachery("certificates without updates", pool.ReplicaRole, func
 })
 
 // Rewinder bases an update on a report so old that its victim may no longer hold
-// the state behind it, and must start over. It does so again in each new life.
+// the state behind it, and must start over. It does so again in each new incarnation.
 var Rewinder = treachery("updates from forgotten reports", pool.ReplicaRole, func(t traitor) plot {
 	victim := pick(t.w.rng, t.w.agents...).party
 	const forgotten = 260 // a few more reports than an optimiser keeps
-	var life []*signed.Report
+	var incarnation []*signed.Report
 	return func(p packet) []packet {
-		if _, forwarded := p.Message.(*signed.Materials); forwarded && p.To == t.party && t.leads() {
+		if _, forwarded := p.Message.(*signed.Objects); forwarded && p.To == t.party && t.leads() {
 			return nil
 		}
 		rep, ok := p.Message.(*signed.Report)
@@ -197,12 +197,12 @@ var Rewinder = treachery("updates from forgotten reports", pool.ReplicaRole, fun
 			return []packet{p}
 		}
 		if rep.Round == 0 {
-			life = nil
+			incarnation = nil
 			return []packet{p}
 		}
-		if len(life) == 0 || life[len(life)-1].Round < rep.Round {
-			if life = append(life, rep); len(life) == forgotten {
-				return carrying(p, life[0])
+		if len(incarnation) == 0 || incarnation[len(incarnation)-1].Round < rep.Round {
+			if incarnation = append(incarnation, rep); len(incarnation) == forgotten {
+				return carrying(p, incarnation[0])
 			}
 		}
 		return nil

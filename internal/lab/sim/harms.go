@@ -71,14 +71,14 @@ func Crash(death Death, disk Disk) Harm {
 // affordsDisk reports whether a node may lose its disk. A locked dispatch is on the replicas' disks, and in
 // pieces on the agents'. If every replica and an agent lose theirs within one interval, no copy is left.
 func (w *world) affordsDisk(n *node) bool {
-	lost := func(other *node) bool { return other == n || other.diskLostIn == w.referee.Settled()+1 }
+	lost := func(other *node) bool { return other == n || other.diskLostIn == w.referee.Committed()+1 }
 	kept := func(other *node) bool { return !lost(other) }
 	return w.affords(n) && (slices.ContainsFunc(w.replicas, kept) || !slices.ContainsFunc(w.agents, lost))
 }
 
 func (w *world) swapDisk(n *node, disk Disk) {
 	n.forgetful, n.poolFile, n.disk = true, w.pool, disktest.New()
-	n.diskLostIn = w.referee.Settled() + 1
+	n.diskLostIn = w.referee.Committed() + 1
 	if disk == OldDisk && len(n.backups) > 0 {
 		n.disk = pick(w.rng, n.backups...).Clone()
 	}

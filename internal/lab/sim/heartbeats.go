@@ -8,10 +8,10 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// A beat is what a transcript keeps of a Status, a Standing or a View. Parties
+// A beat is what a transcript keeps of an AgentStatus, a StatusToAgent or a ReplicaStatus. Parties
 // repeat these for ever, so one is shown only if it asks or announces something.
 type beat struct {
-	position    signed.Position
+	progress    signed.Progress
 	announces   string
 	probe, echo uint64
 }
@@ -20,19 +20,19 @@ type beatKey struct{ from, to pool.Party }
 
 func beatOf(m message.Message) (beat, bool) {
 	switch m := m.(type) {
-	case *message.Status:
-		return beat{m.Position, when(m.HeldBack, "catching up"), m.Probe, m.Echo}, true
-	case *message.Standing:
-		return beat{m.Position, when(m.Challenge != 0, "starting, with a challenge"), 0, m.Echo}, true
-	case *message.View:
-		return beat{m.Position, list(when(m.Challenge != 0, "answers the challenge"), when(m.LacksReport, "lacks the report"), when(m.LacksVotes, "lacks votes")), m.Probe, 0}, true
+	case *message.ReplicaStatus:
+		return beat{m.Progress, when(m.Recovering, "catching up"), m.Probe, m.Echo}, true
+	case *message.AgentStatus:
+		return beat{m.Progress, when(m.Challenge != 0, "starting, with a challenge"), 0, m.Echo}, true
+	case *message.StatusToAgent:
+		return beat{m.Progress, list(when(m.Challenge != 0, "answers the challenge"), when(m.LacksReport, "lacks the report"), when(m.LacksVotes, "lacks votes")), m.Probe, 0}, true
 	}
 	return beat{}, false
 }
 
 func (w *wording) beat(p packet, b beat) string {
-	if status, ok := p.Message.(*message.Status); ok {
-		for _, done := range status.Handover.Done {
+	if status, ok := p.Message.(*message.ReplicaStatus); ok {
+		for _, done := range status.NewView.Changes {
 			b.announces = list(b.announces, when(done.Replica == p.From.ID && done.Turn >= status.Turn, "done with turn %d", done.Turn))
 		}
 	}
@@ -40,10 +40,10 @@ func (w *wording) beat(p packet, b beat) string {
 	last := w.beats[key]
 	w.beats[key] = b
 	probes, echoes := b.probe != 0 && b.probe != last.probe, b.echo != 0 && b.echo != last.echo
-	if !probes && !echoes && b.position.Turn == last.position.Turn && (b.announces == "" || b.announces == last.announces) {
+	if !probes && !echoes && b.progress.Turn == last.progress.Turn && (b.announces == "" || b.announces == last.announces) {
 		return ""
 	}
-	at := b.position
-	return message.Name(p.Message) + " " + list(fmt.Sprintf("turn %d, settled %d", at.Turn, at.Settled),
+	at := b.progress
+	return message.Name(p.Message) + " " + list(fmt.Sprintf("turn %d, committed %d", at.Turn, at.Committed),
 		when(at.Locked != signed.Ballot{}, "lock of round %d", at.Locked.Round), b.announces, when(probes, "probe"), when(echoes, "echo"))
 }

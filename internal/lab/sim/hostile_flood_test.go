@@ -138,5 +138,5 @@ func TestEquivocatorThatHasFilledTheArchivesIsNamed(t *testing.T) {
 	})
 	play(t, punctual(
 		Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Equivocate, 2, 1, 1)},
-		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: fill}), allSaved, namesTheLiars)
+		Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: fill}), allSaved, namesTheLiars)
 }

@@ -19,13 +19,13 @@ func (n *node) recordOf(interval uint64) *machine.Record {
 	return must(history.Get(n.ledger, interval))
 }
 
-// marooner is a leader that settles one interval without a witness, claims
+// marooner is a leader that commits one interval without a witness, claims
 // to be ahead, and keeps that witness checking a batch that follows its ledger but is forged.
 var marooner = treachery("keeps a witness checking", pool.ReplicaRole, func(t traitor) plot {
-	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Settled()+1
+	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Committed()+1
 	var push func()
 	push = func() {
-		if next := w.referee.Outcome(victim[0].ledger.Last() + 1); next != nil && w.referee.Settled() >= interval {
+		if next := w.referee.Outcome(victim[0].ledger.Last() + 1); next != nil && w.referee.Committed() >= interval {
 			t.later(0, t.to(victim, offer(&machine.Record{Outcome: *next.Summary()}))...)
 		}
 		if !w.calm {
@@ -34,15 +34,15 @@ var marooner = treachery("keeps a witness checking", pool.ReplicaRole, func(t tr
 	}
 	push()
 	return func(p packet) []packet {
-		if m, ok := p.Message.(*message.Status); ok {
+		if m, ok := p.Message.(*message.ReplicaStatus); ok {
 			if s := *m; p.To == victim[0].party {
-				s.Settled = 1000
+				s.Committed = 1000
 				return carrying(p, &s)
 			}
 			return []packet{p}
 		}
-		settled := w.interval(interval).Settled
-		if p.From == t.party && (p.To == victim[0].party || w.referee.Settled() > interval || settled > 0 && w.now-settled > time.Second/10) {
+		committed := w.interval(interval).Committed
+		if p.From == t.party && (p.To == victim[0].party || w.referee.Committed() > interval || committed > 0 && w.now-committed > time.Second/10) {
 			return nil
 		}
 		return []packet{p}
@@ -85,13 +85,13 @@ func TestHistoryReachesAnEmptyDiskThoughALiarDolesOut(t *testing.T) {
 	}
 }
 
-// scribbler is a leader that is the first to hold each settled
+// scribbler is a leader that is the first to hold each committed
 // dispatch, and hands the witnesses that record with a note of its own.
 var scribbler = treachery("writes the others' notes", pool.ReplicaRole, func(t traitor) plot {
 	late, told := Next(2)(t.w, nil)[0].party, uint64(0)
 	var tell func()
 	tell = func() {
-		if last := t.ledger.Last(); last > max(told, t.w.referee.Settled()) {
+		if last := t.ledger.Last(); last > max(told, t.w.referee.Committed()) {
 			record := t.recordOf(last)
 			record.Rounds, told = math.MaxUint64, last
 			t.later(0, t.to(t.w.replicas, offer(record))...)
@@ -103,10 +103,10 @@ var scribbler = treachery("writes the others' notes", pool.ReplicaRole, func(t t
 	tell()
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *message.Status:
+		case *message.ReplicaStatus:
 			s := *m
 			if p.From == t.party {
-				s.Settled += 1000
+				s.Committed += 1000
 			}
 			return carrying(p, &s)
 		case *message.Learned:
@@ -126,7 +126,7 @@ var scribbler = treachery("writes the others' notes", pool.ReplicaRole, func(t t
 
 func TestHistoryHasNoNotesThatNoClientCanRead(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: scribbler})
+		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: scribbler})
 		s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
 		w := newWorld(traced(s))
 		judged(t, s, w.run(), allSaved, namesNobody)
@@ -154,9 +154,9 @@ var leech = treachery("draws history for ever", pool.ReplicaRole, func(t traitor
 	}
 	draw()
 	return func(p packet) []packet {
-		if m, ok := p.Message.(*message.Status); ok && p.From == t.party {
+		if m, ok := p.Message.(*message.ReplicaStatus); ok && p.From == t.party {
 			s := *m
-			s.Settled = 0
+			s.Committed = 0
 			return carrying(p, &s)
 		}
 		if _, answer := p.Message.(*message.Learned); answer && p.From == t.party {

@@ -19,7 +19,7 @@ import (
 type puppet struct {
 	traitor
 	interval, round uint64
-	reports         [][]*signed.Report // by position, oldest first
+	reports         [][]*signed.Report // by index, oldest first
 }
 
 // puppetry calls next whenever every region has answered the puppet's last round.
@@ -27,7 +27,7 @@ func puppetry(name string, next func(*puppet)) Harm {
 	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
 		u := &puppet{traitor: t}
 		return func(p packet) []packet {
-			if _, lent := p.Message.(*signed.Materials); lent {
+			if _, lent := p.Message.(*signed.Objects); lent {
 				return nil
 			}
 			rep, ok := p.Message.(*signed.Report)
@@ -37,7 +37,7 @@ func puppetry(name string, next func(*puppet)) Harm {
 			if rep.Interval > u.interval {
 				u.interval, u.round, u.reports = rep.Interval, 0, make([][]*signed.Report, t.w.Regions)
 			}
-			i, _ := t.roster(rep.Roster).Position(rep.Region)
+			i, _ := t.roster(rep.Roster).Index(rep.Region)
 			if !t.leads() || slices.Contains(u.reports[i], rep) {
 				return nil
 			}
@@ -88,10 +88,10 @@ var taskmaster = puppetry("keeps the witnesses busy", func(u *puppet) {
 	interval, ticks := u.interval, 0
 	var work func()
 	work = func() {
-		if u.w.referee.Settled() >= interval || !u.leads() {
+		if u.w.referee.Committed() >= interval || !u.leads() {
 			return
 		}
-		var m message.Message = new(message.Need)
+		var m message.Message = new(message.GetByDigest)
 		if ticks++; ticks%10 == 1 {
 			m = u.solve(u.newest())
 		}
@@ -120,7 +120,7 @@ func keepsPrivacy(_ Scenario, r *Result) error {
 }
 
 // snoop wants the regions' data. Every update that it issues is right, but each is
-// based on one report that has not settled, and is a second or so old. So the regions
+// based on one report that has not converged, and is a second or so old. So the regions
 // count step after step, until the rounds seem to lead nowhere.
 var snoop = puppetry("draws the rounds out", func(u *puppet) {
 	const renewEvery, swapAt = 26, 53
@@ -161,7 +161,7 @@ func TestAccompliceCannotMakeTheRegionsDiscloseTheirData(t *testing.T) {
 		rep.Sign(accomplice.secret(rep.Roster))
 		reports[1] = rep
 		r := u.solve(reports)
-		lent := &signed.Materials{Reports: []*signed.Report{rep}, Equivalents: []*signed.Equivalent{u.w.wiretap.equivalents[rep.Equivalent]}}
+		lent := &signed.Objects{Reports: []*signed.Report{rep}, Equivalents: []*signed.Equivalent{u.w.wiretap.equivalents[rep.Equivalent]}}
 		u.issue(r)
 		u.later(3*u.w.Latency, u.to(u.w.replicas, lent)...)
 	})
@@ -180,17 +180,17 @@ var penelope = puppetry("undoes the rounds' progress", func(u *puppet) {
 	if u.round%4 == 3 || u.round%2 == 1 && u.round > 75 {
 		// It goes back to one region's opening, and then to a report of another that
 		// has taken all its steps, while the first catches up.
-		position, i := 3, slices.IndexFunc(u.reports[3], func(rep *signed.Report) bool {
+		index, i := 3, slices.IndexFunc(u.reports[3], func(rep *signed.Report) bool {
 			return rep.Values.Steps >= patientSteps && !rep.Values.Converged()
 		})
 		if i < 0 {
-			position, i = 2, 0
+			index, i = 2, 0
 		}
 		if u.round%20 == 19 && u.round > 20 && int(u.round)-18 > i {
 			i = int(u.round) - 18 // the witnesses then see the reports that they forwarded being used
 		}
-		reports[position] = u.reports[position][i]
-		u.later(3*u.w.Latency, u.to(u.w.replicas, &signed.Materials{Reports: reports[position : position+1]})...)
+		reports[index] = u.reports[index][i]
+		u.later(3*u.w.Latency, u.to(u.w.replicas, &signed.Objects{Reports: reports[index : index+1]})...)
 	}
 	u.issue(u.solve(reports))
 })

@@ -16,7 +16,7 @@ import (
 
 // procrastinator is an agent that answers only old rounds, one in a while. Each
 // answer claims that the agent may have used all numbers up to a round far ahead in
-// an earlier life, so that it cannot be expected to answer those.
+// an earlier incarnation, so that it cannot be expected to answer those.
 var procrastinator = treachery("excuses itself from every round", pool.AgentRole, func(t traitor) plot {
 	const ahead = 2*limits.MaxRoundJump + 2*limits.RoundsReserved
 	var unanswered []packet // certificates, oldest first
@@ -103,10 +103,10 @@ func TestAgentIsNotLateForARoundOfALeaderThatItHasCaught(t *testing.T) {
 	}
 }
 
-// age is how long the oldest unsettled interval has been open.
-func (t traitor) age() time.Duration { return t.w.now - t.w.interval(t.w.referee.Settled()+1).Opened }
+// age is how long the oldest uncommitted interval has been open.
+func (t traitor) age() time.Duration { return t.w.now - t.w.interval(t.w.referee.Committed()+1).Opened }
 
-// filibuster is an agent that never settles, and answers just within the slack. When
+// filibuster is an agent that never converges, and answers just within the allowed delay. When
 // the pool begins to hurry it falls silent, and speaks up once to be taken back.
 var filibuster = treachery("talks until the pool hurries", pool.AgentRole, func(t traitor) plot {
 	timing := limits.TimingOf(t.w.pool.Current())
@@ -122,9 +122,9 @@ var filibuster = treachery("talks until the pool hurries", pool.AgentRole, func(
 			switch {
 			case q.From != t.party:
 				packets = append(packets, q)
-			case t.age() > timing.Hurry-timing.Slack:
+			case t.age() > timing.Hurry-timing.AllowedDelay:
 			case report:
-				t.later(timing.Slack*4/5, q)
+				t.later(timing.AllowedDelay*4/5, q)
 			default:
 				packets = append(packets, q)
 			}
@@ -171,7 +171,7 @@ func TestAgentAndTwoLateLeadersCannotRunOutTheClock(t *testing.T) {
 	play(t, s, carriesOn)
 }
 
-// quibbler is an agent that is never late. It does not settle until it is asked for its
+// quibbler is an agent that is never late. It does not converge until it is asked for its
 // data, and then declines each dispatch. Every new leader tries several before it waits
 // for the agent, and once the pool hurries that takes up a leader's whole share.
 var quibbler = treachery("declines until each leader's time is up", pool.AgentRole, func(t traitor) plot {
@@ -182,7 +182,7 @@ var quibbler = treachery("declines until each leader's time is up", pool.AgentRo
 		}
 	})
 	return func(p packet) (packets []packet) {
-		delay := timing.Slack * 4 / 5
+		delay := timing.AllowedDelay * 4 / 5
 		for _, q := range im.Intercept(p) {
 			_, report := q.Message.(*signed.Report)
 			if share, ok := q.Message.(*message.Share); ok && share.Header.Final {

@@ -127,8 +127,8 @@ func (a *adversary) alterInPlace(kind string, v any) {
 }
 
 func (a *adversary) due(r rule) bool {
-	open := a.w.result.Intervals[a.w.referee.Settled()+1]
-	return (r.Interval == 0 || r.Interval == a.w.referee.Settled()+1) && (r.After == 0 || open != nil && a.w.now-open.Opened >= r.After)
+	open := a.w.result.Intervals[a.w.referee.Committed()+1]
+	return (r.Interval == 0 || r.Interval == a.w.referee.Committed()+1) && (r.After == 0 || open != nil && a.w.now-open.Opened >= r.After)
 }
 
 func (a *adversary) among(r rule, p pool.Party) bool {
@@ -287,10 +287,10 @@ func (a *adversary) forge(genuine message.Message, edits []edit, renumber bool, 
 	if !encodes(func() {
 		m = copyOf(genuine)
 		if h := headerOf(m); renumber && opensRound(m) {
-			if r, ok := m.(*signed.Round); ok && h.Interval <= a.w.referee.Settled() {
+			if r, ok := m.(*signed.Round); ok && h.Interval <= a.w.referee.Committed() {
 				r.Parent, h.Parent = nil, pool.Hash{}
 			}
-			h.Roster, h.Interval, h.Turn, h.Leader, h.Previous = a.w.pool.Current().Hash, a.w.referee.Settled()+1, a.w.turn, a.party.ID, a.previous()
+			h.Roster, h.Interval, h.Turn, h.Leader, h.Previous = a.w.pool.Current().Hash, a.w.referee.Committed()+1, a.w.turn, a.party.ID, a.previous()
 			for h.Round++; a.signed[h.Slot()] != (pool.Hash{}); h.Round++ {
 			}
 			a.signed[h.Slot()] = pool.Hash{1}
@@ -300,7 +300,7 @@ func (a *adversary) forge(genuine message.Message, edits []edit, renumber bool, 
 			panic("the message has none of those fields")
 		}
 		switch m := m.(type) {
-		case *dispatch.Content:
+		case *dispatch.Body:
 			m.Head.Parts = dispatch.PartsTree(m.Parts).Root()
 		case *signed.Round:
 			// These would panic on another goroutine, where encodes cannot catch it.
@@ -341,7 +341,7 @@ func (a *adversary) listen(p packet) bool {
 	switch m := p.Message.(type) {
 	case *signed.Proof:
 		return m.Accused() == a.party
-	case *message.Need:
+	case *message.GetByDigest:
 		for _, digest := range m.Digests {
 			if thing := a.made[digest]; thing != nil {
 				a.gains["is asked for a "+kindOf(thing)] = true

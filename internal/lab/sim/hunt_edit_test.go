@@ -36,7 +36,7 @@ var hashType = reflect.TypeFor[pool.Hash]()
 func valuesFor(t reflect.Type) (all []string, swept int) {
 	switch kind := t.Kind(); {
 	case t == hashType:
-		return []string{"Round", "Content", "StandIn", "zero", "fresh", "overheard"}, 1
+		return []string{"Round", "Body", "StandIn", "zero", "fresh", "overheard"}, 1
 	case kind == reflect.Bool:
 		return []string{"flip"}, 1
 	case kind == reflect.Float64:
@@ -185,11 +185,11 @@ func digestOf(m message.Message) pool.Hash {
 	switch m := m.(type) {
 	case *signed.Round, *signed.Proposal:
 		return headerOf(m).Digest()
-	case *dispatch.Content:
+	case *dispatch.Body:
 		return m.Head.Digest()
 	case interface{ Digest() pool.Hash }:
 		return m.Digest()
-	case *signed.Materials:
+	case *signed.Objects:
 		if len(m.StandIns) > 0 {
 			return dispatch.StandInDigest(m.StandIns[0])
 		}
@@ -200,17 +200,17 @@ func digestOf(m message.Message) pool.Hash {
 // sample is a message of some kind to start a forgery from, or nil.
 func (a *adversary) sample(kind string) message.Message {
 	switch kind {
-	case "Records", "Content":
+	case "Records", "Body":
 		if a.ledger == nil {
 			return nil
 		}
 		record := must(history.Get(a.ledger, a.ledger.Last()))
-		if o := &record.Outcome; kind == "Content" {
-			return &dispatch.Content{Head: *o.Head, Parts: o.Parts}
+		if o := &record.Outcome; kind == "Body" {
+			return &dispatch.Body{Head: *o.Head, Parts: o.Parts}
 		}
 		return offer(record)
 	case "StandIn":
-		return &signed.Materials{StandIns: []*model.StandIn{model.EmptyStandIn(1000 + int(a.count))}}
+		return &signed.Objects{StandIns: []*model.StandIn{model.EmptyStandIn(1000 + int(a.count))}}
 	}
 	heard := slices.DeleteFunc(slices.Clone(a.w.wiretap.recent[strings.Replace(kind, "Dispatch", "Round", 1)]), func(m message.Message) bool {
 		rep, ok := m.(*signed.Report)

@@ -221,7 +221,7 @@ func (y *tryout) checkOutcomes() error {
 	}
 	for n := uint64(2); n <= y.Intervals; n++ {
 		o := y.referee.Outcome(n)
-		if at := y.doubleAt[n]; at > 0 && at+5*y.Latency < y.interval(n).Settled && len(y.result.Named) == 0 {
+		if at := y.doubleAt[n]; at > 0 && at+5*y.Latency < y.interval(n).Committed && len(y.result.Named) == 0 {
 			return errors.New("a replica was sent a double report, and nobody is named")
 		}
 		if !o.Saved() {

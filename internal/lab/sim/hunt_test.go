@@ -152,11 +152,11 @@ func (h *hunt) pairs() (list []strategy) {
 			continue
 		}
 		// What was asked for is of each kind, lies in the future, or is sent again and again.
-		for _, e := range []edit{{Value: "Round"}, {Value: "StandIn"}, {Value: "Content", Of: &edit{Path: ".Head.Interval", Value: "fresh", Throughout: true}}} {
+		for _, e := range []edit{{Value: "Round"}, {Value: "StandIn"}, {Value: "Body", Of: &edit{Path: ".Head.Interval", Value: "fresh", Throughout: true}}} {
 			e.Path = r.Edits[0].Path
-			s.Rules = []rule{{Do: "send", Kind: "Status", Make: r.Kind, Renumber: true, Every: 50 * time.Millisecond, Edits: []edit{e}}}
+			s.Rules = []rule{{Do: "send", Kind: "ReplicaStatus", Make: r.Kind, Renumber: true, Every: 50 * time.Millisecond, Edits: []edit{e}}}
 			with(s)
-			with(s, rule{Do: "send", Kind: "Status", Make: "made", Every: 10 * time.Millisecond})
+			with(s, rule{Do: "send", Kind: "ReplicaStatus", Make: "made", Every: 10 * time.Millisecond})
 		}
 	}
 	leave := rule{Do: "drop", Interval: 3}
@@ -271,7 +271,7 @@ func (h *hunt) breed(rng *rand.Rand) strategy {
 func (h *hunt) rule(rng *rand.Rand, s strategy) rule {
 	span := func() time.Duration { return drawerSpan(rng, 5*time.Millisecond, 6*time.Second) }
 	sent := pick(rng, h.kinds[s.Who]...)
-	signed := []string{"Round", "Dispatch", "Proposal", "Records", "Content"}
+	signed := []string{"Round", "Dispatch", "Proposal", "Records", "Body"}
 	if s.Who == 0 {
 		signed = []string{"Report", "Report", "Data", "Data", "Settings", "Equivalent"}
 	}
@@ -310,7 +310,7 @@ func drawerSpan(rng *rand.Rand, low, high time.Duration) time.Duration {
 // edits favours the fields near the top of a message, or the many deep ones would take nearly every hit.
 func (h *hunt) edits(rng *rand.Rand, kind string, count int) (list []edit) {
 	targets := slices.DeleteFunc(slices.Clone(h.targets), func(t target) bool { return t.kind != kind })
-	if kind == "Content" { // no setting brings this one out
+	if kind == "Body" { // no setting brings this one out
 		targets = []target{{path: ".Head.Interval", of: reflect.TypeFor[uint64]()}, {path: ".Head.OpenedMs", of: reflect.TypeFor[int64]()}, {path: ".Head.Previous", of: hashType}}
 	}
 	for i := 0; i < count && len(targets) > 0; i++ {

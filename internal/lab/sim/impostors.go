@@ -59,18 +59,18 @@ var (
 		}
 	})
 
-	// Churner offers a few megawatts more or less in each round, and never settles.
-	Churner = misreporting("never settles", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
+	// Churner offers a few megawatts more or less in each round, and never converges.
+	Churner = misreporting("never converges", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		rep.Values.BaseMW[0] += 10*im.w.rng.Float64() - 5
 		if rep.Result = nil; rep.Values.Residuals != nil {
 			rep.Values.Residuals.MismatchMW++
 		}
 	})
 
-	// Restless begins a new life with each report, and asks for ever later rounds.
+	// Restless begins a new incarnation with each report, and asks for ever later rounds.
 	Restless = misreporting("starts over", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Round > 0 {
-			rep.Life, rep.After = rep.Life+rep.Round, rep.Round+[]uint64{0, limits.RoundsReserved, limits.MaxRoundJump, 1 << 40}[im.w.Seed%4]
+			rep.Incarnation, rep.After = rep.Incarnation+rep.Round, rep.Round+[]uint64{0, limits.RoundsReserved, limits.MaxRoundJump, 1 << 40}[im.w.Seed%4]
 			rep.Round, rep.Result, rep.Values.Residuals, rep.Values.Support = 0, nil, nil, nil
 		}
 	})

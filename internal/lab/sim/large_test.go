@@ -72,7 +72,7 @@ func TestLargeRegionThatIsSlowDoesNotKeepThePoolFromItsRounds(t *testing.T) {
 func swallows(kind string) Harm {
 	return treachery("swallows "+kind, pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			_, lent := p.Message.(*signed.Materials)
+			_, lent := p.Message.(*signed.Objects)
 			if name := message.Name(p.Message); p.From == t.party && (name == kind || lent && kind == "Report") {
 				return nil
 			}
@@ -100,17 +100,17 @@ func TestWitnessesThatKeepAskingForCopiesCannotFillALargeRegionsLine(t *testing.
 	longtest.Only(t)
 	t.Parallel()
 	greedy := treachery("asks for everything", pool.ReplicaRole, func(t traitor) plot {
-		need := new(message.Need)
+		need := new(message.GetByDigest)
 		return func(p packet) []packet {
 			switch m := p.Message.(type) {
 			case *signed.Equivalent:
 				if p.From == largeRegion {
 					need.Digests = []pool.Hash{m.Digest(), m.Lines}
 				}
-			case *message.Standing:
+			case *message.AgentStatus:
 				if p.From == largeRegion {
 					back := packet{From: t.party, To: largeRegion}
-					return append(carrying(back, need, &message.View{Position: m.Position, Probe: m.Echo, LacksReport: true}), p)
+					return append(carrying(back, need, &message.StatusToAgent{Progress: m.Progress, Probe: m.Echo, LacksReport: true}), p)
 				}
 			}
 			return []packet{p}
@@ -143,7 +143,7 @@ func TestLargeRegionThatSignsTwoReportsIsNamed(t *testing.T) {
 	}
 }
 
-func TestAgentThatNeverSettlesCannotHaveALargeRegionLeftOut(t *testing.T) {
+func TestAgentThatNeverConvergesCannotHaveALargeRegionLeftOut(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	// It is slow as well, so the large region's last reports are due when the pool hurries.
@@ -163,10 +163,10 @@ func TestAgentThatOnlyPretendsToBeSendingCannotUseUpTheInterval(t *testing.T) {
 	pretender := treachery("always sending", pool.AgentRole, func(t traitor) plot {
 		return func(p packet) []packet {
 			switch m := p.Message.(type) {
-			case *message.Standing:
+			case *message.AgentStatus:
 				m.ReportBytes = 70_000
 			case *signed.Report:
-				// It stays just within its slack, both before the pool hurries and after.
+				// It stays just within its allowed delay, both before the pool hurries and after.
 				delay := 150 * time.Millisecond
 				if t.w.now-t.w.interval(m.Interval).Opened < 33*time.Second {
 					delay = 2900 * time.Millisecond

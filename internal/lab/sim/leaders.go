@@ -17,7 +17,7 @@ import (
 var Squatter = treachery("squatter", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
 		switch p.Message.(type) {
-		case *message.Status, *message.View:
+		case *message.ReplicaStatus, *message.StatusToAgent:
 		default:
 			if p.From == t.party {
 				return nil
@@ -39,7 +39,7 @@ var Slowpoke = treachery("slowpoke", pool.ReplicaRole, func(t traitor) plot {
 	}
 })
 
-// Deserter sends one step of settling to half of the agents only, and perhaps to
+// Deserter sends one step of committing to half of the agents only, and perhaps to
 // the witnesses. It then falls silent until the interval is over.
 func Deserter(step string) Harm {
 	return treachery("deserts at the "+step, pool.ReplicaRole, func(t traitor) plot {
@@ -51,7 +51,7 @@ func Deserter(step string) Harm {
 			if p.From != t.party {
 				return []packet{p}
 			}
-			open, h := t.w.referee.Settled()+1, headerOf(p.Message)
+			open, h := t.w.referee.Committed()+1, headerOf(p.Message)
 			if final := h != nil && h.Final && h.Leader == t.party.ID; final && interval < h.Interval && opensRound(p.Message) == (step == "Final") {
 				interval, at = h.Interval, t.w.now
 			}
@@ -113,9 +113,9 @@ var Refuser = treachery("refuses for no reason", pool.ReplicaRole, func(t traito
 // Splitter gets a right dispatch certified and sealed, and has only one agent lock
 // on it. It tells its core that the agent declined, so that the core makes a
 // second dispatch, which that agent cannot sign. It may then stay away.
-func Splitter(position int, staysAway bool) Harm {
+func Splitter(index int, staysAway bool) Harm {
 	return treachery("locks one agent on another dispatch", pool.ReplicaRole, func(t traitor) plot {
-		victim := t.w.agents[position].party
+		victim := t.w.agents[index].party
 		var first *twin
 		var locked, second bool
 		return func(p packet) []packet {
@@ -123,7 +123,7 @@ func Splitter(position int, staysAway bool) Harm {
 			if round != nil && round.Draft != nil && (first == nil || first.round.Header.Interval < round.Header.Interval) {
 				first, locked, second = newTwin(t.roster(round.Header.Roster), round), false, false
 			}
-			if first == nil || first.round.Header.Interval <= t.w.referee.Settled() {
+			if first == nil || first.round.Header.Interval <= t.w.referee.Committed() {
 				return []packet{p}
 			}
 			if second && staysAway && round == nil {
@@ -136,7 +136,7 @@ func Splitter(position int, staysAway bool) Harm {
 			switch m := p.Message.(type) {
 			case *message.Relay, *signed.Lock:
 				return nil
-			case *message.Standing:
+			case *message.AgentStatus:
 				s := *m
 				s.Locked = signed.Ballot{}
 				return carrying(p, &s)
@@ -159,12 +159,12 @@ func Splitter(position int, staysAway bool) Harm {
 }
 
 // Deaf ignores some agents, whom the other replicas can reach, whenever it leads.
-func Deaf(positions ...int) Harm {
+func Deaf(indices ...int) Harm {
 	return treachery("ignores agents", pool.ReplicaRole, func(t traitor) plot {
-		victims := Agents(positions...)(t.w, nil)
+		victims := Agents(indices...)(t.w, nil)
 		return func(p packet) []packet {
 			switch p.Message.(type) {
-			case *signed.Materials, *message.Relay:
+			case *signed.Objects, *message.Relay:
 				if p.To == t.party && t.leads() {
 					return nil
 				}

@@ -14,11 +14,11 @@ func leap(by time.Duration) Harm {
 	}}
 }
 
-// onTheTimetable demands that no interval was settled before it had opened.
+// onTheTimetable demands that no interval was committed before it had opened.
 func onTheTimetable(_ Scenario, r *Result) error {
 	for n, interval := range r.Intervals {
 		if interval.Outcome != nil && interval.Took() < 0 {
-			return fmt.Errorf("interval %d was settled %v before it opened", n, -interval.Took())
+			return fmt.Errorf("interval %d was committed %v before it opened", n, -interval.Took())
 		}
 	}
 	return nil
@@ -32,8 +32,8 @@ func periodic(s Scenario) Scenario {
 func TestLeapOfTheClocksUsesUpNoFuture(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, f := range []Fault{
-			{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: AllReplicas, For: 3 * time.Second, What: leap(24 * time.Hour)},
-			{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Everyone, For: 3 * time.Second, What: leap(24*time.Hour + time.Second)},
+			{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: AllReplicas, For: 3 * time.Second, What: leap(24 * time.Hour)},
+			{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: Everyone, For: 3 * time.Second, What: leap(24*time.Hour + time.Second)},
 			{At: Moment{Interval: 2, Message: "Update"}, Whom: Everyone, What: leap(time.Minute)}, // this one lasts
 		} {
 			play(t, periodic(audited(replicas, 3, f)), allSaved, onTheTimetable)
@@ -44,7 +44,7 @@ func TestLeapOfTheClocksUsesUpNoFuture(t *testing.T) {
 // Replicas that start on a wrong clock cannot tell it from a long outage. But the agents can.
 func TestReplicasThatStartTomorrowRefuseNoFuture(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		at := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
+		at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 		play(t, periodic(audited(replicas, 3,
 			Fault{At: at, Whom: AllReplicas, For: 10 * time.Second, What: leap(24 * time.Hour)},
 			Fault{At: at, Whom: AllReplicas, For: time.Second, What: gone})), allSaved, onTheTimetable)
@@ -53,7 +53,7 @@ func TestReplicasThatStartTomorrowRefuseNoFuture(t *testing.T) {
 
 func TestQuorumOfAgentsThatAreAheadLeavesOutNobodyWhoseClockIsRight(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Agents(0, 1, 2, 3, 4), What: leap(12 * time.Second)})
+		s := audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: Agents(0, 1, 2, 3, 4), What: leap(12 * time.Second)})
 		s.Settings.PeriodMs = 60_000
 		play(t, s, allSaved, onTheTimetable)
 	})
@@ -63,7 +63,7 @@ func TestQuorumOfAgentsThatAreAheadLeavesOutNobodyWhoseClockIsRight(t *testing.T
 func TestAgentAndReplicaThatAgreeOnAWrongTimeStopNothing(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, replica := range []Target{Leader, Next(1)} {
-			at := Moment{Interval: 1, Message: "Notice", Delay: time.Second}
+			at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 			s := audited(replicas, 2, Fault{At: at, Whom: replica, What: ClockJump(-10 * time.Minute)}, Fault{At: at, Whom: Agents(0), What: ClockJump(-10 * time.Minute)})
 			s.Settings.PeriodMs = 60_000
 			if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || it.Took() > 5*time.Second {

@@ -47,7 +47,7 @@ func evictor(kinds int) Harm {
 		}
 		t.w.after(200*time.Millisecond, stream)
 		return func(p packet) []packet {
-			if _, heartbeat := p.Message.(*message.Status); heartbeat || p.From != t.party {
+			if _, heartbeat := p.Message.(*message.ReplicaStatus); heartbeat || p.From != t.party {
 				return []packet{p}
 			}
 			return nil
@@ -62,14 +62,14 @@ func TestFormerLeaderCannotPushOutTheNextLeadersRounds(t *testing.T) {
 }
 
 // annotator is a leader that claims to be ahead, so that the witnesses ask it for history. It
-// lets only one of them give a receipt, adds its own, and so is the first to hold a settled
+// lets only one of them give a receipt, adds its own, and so is the first to hold a committed
 // dispatch. It sends both that record, with notes of its own if a message can carry them.
 func annotator(annotate func(traitor, *machine.Record)) Harm {
 	return treachery("writes the others' notes", pool.ReplicaRole, func(t traitor) plot {
 		late, told := Next(2)(t.w, nil)[0].party, uint64(0)
 		var tell func()
 		tell = func() {
-			if last := t.ledger.Last(); last > max(told, t.w.referee.Settled()) {
+			if last := t.ledger.Last(); last > max(told, t.w.referee.Committed()) {
 				record := must(history.Get(t.ledger, last))
 				annotate(t, record)
 				told = last
@@ -82,10 +82,10 @@ func annotator(annotate func(traitor, *machine.Record)) Harm {
 		tell()
 		return func(p packet) []packet {
 			switch m := p.Message.(type) {
-			case *message.Status:
+			case *message.ReplicaStatus:
 				s := *m
 				if p.From == t.party {
-					s.Settled += 1000
+					s.Committed += 1000
 				}
 				return carrying(p, &s)
 			case *message.Learned:
@@ -108,7 +108,7 @@ func annotator(annotate func(traitor, *machine.Record)) Harm {
 // that cannot read the count might take the whole answer for a lie, from every replica.
 func TestReplicaCannotWriteNotesThatNoClientCanRead(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: annotator(func(_ traitor, r *machine.Record) { r.Rounds = math.MaxUint64 })})
+		s := audited(replicas, 4, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: annotator(func(_ traitor, r *machine.Record) { r.Rounds = math.MaxUint64 })})
 		s.Settings.DeadlineMs, s.Settings.PeriodMs = 10_000, 10_000
 		w := newWorld(traced(s))
 		r := judged(t, s, w.run(), allSaved, namesNobody)
@@ -166,12 +166,12 @@ func TestReplicaCannotDoleOutHistory(t *testing.T) {
 }
 
 // stocker is a leader that uses the minutes between two intervals, when nobody times it. Each of its
-// rounds names made-up stand-ins as if they were reports. The witnesses ask for those, and shelve them.
-var stocker = treachery("stocks the witnesses' shelves between intervals", pool.ReplicaRole, func(t traitor) plot {
+// rounds names made-up stand-ins as if they were reports. The witnesses ask for those, and store them.
+var stocker = treachery("stocks the witnesses' dispatch stores between intervals", pool.ReplicaRole, func(t traitor) plot {
 	made, number := map[pool.Hash]*model.StandIn{}, uint64(0)
 	var tick func()
 	tick = func() {
-		if open := t.w.result.Intervals[t.w.referee.Settled()+1]; open == nil && t.w.referee.Settled() == 1 {
+		if open := t.w.result.Intervals[t.w.referee.Committed()+1]; open == nil && t.w.referee.Committed() == 1 {
 			inputs := make(signed.Inputs, t.w.Regions)
 			for i := range inputs {
 				s := &model.StandIn{Equivalent: model.Equivalent{Region: len(made) + 1}, InjectionsMW: make([]float64, 8192)}
@@ -190,10 +190,10 @@ var stocker = treachery("stocks the witnesses' shelves between intervals", pool.
 	}
 	tick()
 	return func(p packet) []packet {
-		if need, ok := p.Message.(*message.Need); ok && p.To == t.party {
+		if need, ok := p.Message.(*message.GetByDigest); ok && p.To == t.party {
 			for _, digest := range need.Digests {
 				if s := made[digest]; s != nil {
-					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Materials{StandIns: []*model.StandIn{s}}})
+					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Objects{StandIns: []*model.StandIn{s}}})
 				}
 			}
 		}
@@ -243,7 +243,7 @@ func TestWitnessCannotFillAnAgentsMemory(t *testing.T) {
 	})
 }
 
-// A docket keeps one proof for each key. So a leader that is about to lie first convicts itself of a lie
+// An evidence store keeps one proof for each key. So a leader that is about to lie first convicts itself of a lie
 // in an interval that will never come.
 func TestLiarCannotKeepItsProofOutOfTheLedger(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
@@ -285,14 +285,14 @@ var everyPenalty = grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LineP
 
 // dumping is a grid on which one region, in interval 2 alone, has a vast generator that pays to run.
 // From then on the loads are 1% lower.
-func dumping(data func(uint64) []*grid.Region, position int) func(uint64) []*grid.Region {
+func dumping(data func(uint64) []*grid.Region, index int) func(uint64) []*grid.Region {
 	return func(interval uint64) (regions []*grid.Region) {
 		for i, r := range data(min(interval, 2)) {
 			r = r.Clone()
 			for bus := 0; interval > 2 && bus < len(r.Buses); bus++ {
 				r.Buses[bus].LoadMW *= 0.99
 			}
-			if g := r.Gens; i == position && interval == 2 {
+			if g := r.Gens; i == index && interval == 2 {
 				g[0] = grid.Gen{ID: g[0].ID, Bus: g[0].Bus, InService: true, MaxMW: 1e6, C1: -1e5}
 			}
 			regions = append(regions, r)
@@ -324,7 +324,7 @@ func TestOneOfferCannotMakeASolveOutlastTheDeadline(t *testing.T) {
 	}
 	w := newWorld(traced(s))
 	w.runWith(func() {
-		for w.referee.Settled() < s.Intervals && !t.Failed() {
+		for w.referee.Committed() < s.Intervals && !t.Failed() {
 			began := time.Now()
 			if w.next(); time.Since(began) > s.Settings.Deadline()/3 {
 				t.Errorf("one solve took %v, and a witness must then repeat it", time.Since(began))
@@ -338,7 +338,7 @@ func TestOneOfferCannotMakeASolveOutlastTheDeadline(t *testing.T) {
 func refusals(t *testing.T, s Scenario) {
 	w := newWorld(traced(s))
 	r := w.runWith(func() {
-		for w.referee.Settled() < s.Intervals && w.now < time.Duration(s.Intervals)*time.Minute {
+		for w.referee.Committed() < s.Intervals && w.now < time.Duration(s.Intervals)*time.Minute {
 			if w.next(); w.result.Failure != nil {
 				t.Log(w.result.Failure)
 				w.result.Failure = nil

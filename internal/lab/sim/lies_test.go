@@ -144,7 +144,7 @@ func TestNobodyHeedsAnotherPoolOrAStranger(t *testing.T) {
 			for _, m := range other.wiretap.recent[message.Name(blank)] {
 				hand(w, m, pool.Replica(4), pool.Replica(5), pool.Agent(9999))
 				switch m.(type) {
-				case *signed.Update, *message.Final, *signed.Certificate, *signed.Lock, *message.Notice, *signed.Handover:
+				case *signed.Update, *message.Final, *signed.Certificate, *signed.Lock, *message.Decision, *signed.NewView:
 					hand(w, m, w.leader().party)
 				}
 			}
@@ -246,9 +246,9 @@ func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 				return []packet{p}
 			}
 			switch m := p.Message.(type) {
-			case *message.Status:
-				return carrying(p, &message.Status{Position: signed.Position{Version: 1}, Founded: true, Echo: m.Echo})
-			case *signed.Handover:
+			case *message.ReplicaStatus:
+				return carrying(p, &message.ReplicaStatus{Progress: signed.Progress{Version: 1}, Founded: true, Echo: m.Echo})
+			case *signed.NewView:
 				return nil
 			}
 			return []packet{p}
@@ -256,7 +256,7 @@ func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 	})
 	unaware := Harm{"hears of no restart", func(w *world, n *node) func() {
 		return w.hatch(func(p packet) []packet {
-			if status, ok := p.Message.(*message.Status); ok && p.To == n.party && status.HeldBack {
+			if status, ok := p.Message.(*message.ReplicaStatus); ok && p.To == n.party && status.Recovering {
 				return nil
 			}
 			return []packet{p}
@@ -280,9 +280,9 @@ func TestLeaderWithAnEmptyDiskCannotBeMadeToEquivocate(t *testing.T) {
 			headers[h.Digest()] = true
 		}
 		m, _ := message.Decode(frame, from.Role, to.Role)
-		if status, ok := m.(*message.Status); ok && from == pool.Replica(1) && len(headers) > 0 {
-			restarted = restarted || status.HeldBack
-			tempted = tempted || restarted && !status.HeldBack && status.Turn == 1
+		if status, ok := m.(*message.ReplicaStatus); ok && from == pool.Replica(1) && len(headers) > 0 {
+			restarted = restarted || status.Recovering
+			tempted = tempted || restarted && !status.Recovering && status.Turn == 1
 		}
 	}
 	play(t, s, allSaved, namesNobody)
@@ -324,7 +324,7 @@ func TestLeaderThatLeadsTwiceInAnIntervalDoesNotEquivocate(t *testing.T) {
 
 func TestLeaderCannotCallARegionAbsentFromTheOpening(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		play(t, audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: Deaf(1)}), allSaved)
+		play(t, audited(replicas, 2, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: Deaf(1)}), allSaved)
 	})
 }
 

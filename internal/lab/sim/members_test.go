@@ -18,7 +18,7 @@ import (
 // sees that the rest is then dispatched exactly as if their ties were open.
 
 // ring is a pool of ten regions in a ring, for four intervals. Region n is at
-// position n-1.
+// index n-1.
 func ring(replicas int, faults ...Fault) Scenario {
 	s := audited(replicas, 4, faults...)
 	s.Regions, s.Data = 10, meshed(10)
@@ -40,7 +40,7 @@ func covered(region int, want ...uint64) func(Scenario, *Result) error {
 			}
 			at := slices.IndexFunc(o.Parts, func(p dispatch.Part) bool { return p.Region == region })
 			if at < 0 || o.Parts[at].Covered != from {
-				return fmt.Errorf("in interval %d region %d's part (at position %d) does not date from interval %d", i+2, region, at, from)
+				return fmt.Errorf("in interval %d region %d's part (at index %d) does not date from interval %d", i+2, region, at, from)
 			}
 		}
 		return nil
@@ -72,13 +72,13 @@ func TestJoinerStopsNothing(t *testing.T) {
 	})
 }
 
-// cutUntil cuts a node off until an interval is the oldest unsettled one.
+// cutUntil cuts a node off until an interval is the oldest uncommitted one.
 func cutUntil(interval uint64) Harm {
 	return Harm{"cut for some intervals", func(w *world, n *node) func() {
 		mend := Cut(Both).begin(w, n)
 		var poll func()
 		poll = func() {
-			if w.referee.Settled()+1 >= interval {
+			if w.referee.Committed()+1 >= interval {
 				mend()
 			} else {
 				w.after(glance, poll)

@@ -222,11 +222,11 @@ func TestLeaderCannotChooseWhoseLoadIsCutByRaisingAnotherPrice(t *testing.T) {
 	})
 }
 
-// One agent says that it has not settled, until it is asked for its data. The check of a central solve
+// One agent says that it has not converged, until it is asked for its data. The check of a central solve
 // does not know of the tilt. So the leader solves as if each load but region 2's were worth a little more.
 func TestLeaderAndOneAgentCannotChooseWhoseLoadIsCut(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		staller := Fault{At: Moment{Interval: 2}, Whom: Agents(3), What: rigging("settles only on a central solve", attack.Yielding(attack.NeverSettled))}
+		staller := Fault{At: Moment{Interval: 2}, Whom: Agents(3), What: rigging("converges only on a central solve", attack.Yielding(attack.NeverConverged))}
 		honest, rigged := twice(t, bazaar(replicas, shortBy(2000)), staller, crooked("rigs the central solve", func(s *coordinator.Solver, in []model.Input) *model.Update {
 			if slices.ContainsFunc(in, func(in model.Input) bool { return in.Report.Disclosure == nil }) {
 				return nil
@@ -328,7 +328,7 @@ func TestAVastPaymentIsPublishedAsItIs(t *testing.T) {
 	})
 }
 
-// With hard limits, a pool owes a dispatch that needs less than its slack, and refuses one that needs more.
+// With hard limits, a pool owes a dispatch that needs less than its relaxation, and refuses one that needs more.
 func TestAHardLimitGivesWayByItsSlackAndNoMore(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for shortMW, owed := range map[float64]bool{2e-6: true, 8.5e-5: false} {

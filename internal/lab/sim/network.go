@@ -160,7 +160,7 @@ func (w *world) sendAll(n *node, envelopes []message.Envelope) {
 	}
 	var last message.Message
 	for _, e := range envelopes {
-		if status, routine := e.Message.(*message.Status); routine {
+		if status, routine := e.Message.(*message.ReplicaStatus); routine {
 			w.noteTurn(status.Turn)
 		} else if e.Message != last {
 			w.observe(referee.Said{From: n.party, Message: e.Message, Clock: w.clock(n)})
@@ -174,7 +174,7 @@ func (w *world) sendAll(n *node, envelopes []message.Envelope) {
 }
 
 func (w *world) noteTurn(turn uint64) {
-	if interval := w.result.Intervals[w.referee.Settled()+1]; interval != nil && turn > w.turn {
+	if interval := w.result.Intervals[w.referee.Committed()+1]; interval != nil && turn > w.turn {
 		interval.Turns++
 	}
 	w.turn = max(w.turn, turn)
@@ -192,7 +192,7 @@ func (w *world) transmitFrame(fromParty, toParty pool.Party, frame []byte) {
 	}
 	stamp := binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(w.now))
 	w.result.Checksum = crc32.Update(crc32.Update(w.result.Checksum, crc32.IEEETable, stamp), crc32.IEEETable, frame)
-	if interval := w.result.Intervals[w.referee.Settled()+1]; interval != nil && fromParty.Role != toParty.Role {
+	if interval := w.result.Intervals[w.referee.Committed()+1]; interval != nil && fromParty.Role != toParty.Role {
 		interval.Messages++
 		interval.Bytes += len(frame)
 	}
@@ -260,7 +260,7 @@ func (w *world) receive(from pool.Party, to *node, frame []byte) {
 	if !inBounds && !w.result.Dishonest[from] && w.byParty[from].up() && w.byParty[from].pool().Current().Hash == to.pool().Current().Hash {
 		w.fail("honest frames are within their bounds", err)
 	}
-	if _, routine := m.(*message.Status); !routine && inBounds {
+	if _, routine := m.(*message.ReplicaStatus); !routine && inBounds {
 		w.observe(referee.Heard{From: from, To: to.party, Message: m})
 	}
 	// The state machines must not rely on Precheck or Prepare, so odd seeds go without.

@@ -27,7 +27,7 @@ const (
 type operators struct {
 	released uint64 // the newest interval that an on-demand pool has inputs for
 	opened   uint64 // the newest whose time has begun
-	seen     uint64 // the newest interval that they have seen settled
+	seen     uint64 // the newest interval that they have seen committed
 	progress time.Duration
 	mended   time.Duration
 	fresh    uint64 // the full dispatch saved after the calm, or 0
@@ -47,9 +47,9 @@ func (w *world) inputs(n *node, interval uint64) *grid.Region {
 }
 
 func (w *world) operate() {
-	for w.seen < w.referee.Settled() {
+	for w.seen < w.referee.Committed() {
 		w.seen, w.progress = w.seen+1, w.now
-		w.settled(w.seen)
+		w.committed(w.seen)
 	}
 	for due := w.pool.Current().Settings.IntervalAt(epoch.Add(w.now)); w.opened < due && w.fresh == 0; {
 		w.open()
@@ -63,7 +63,7 @@ func (w *world) operate() {
 	case w.fresh > 0:
 		w.finish()
 	case w.calm && w.now > max(w.mended, w.progress)+w.Settings.Deadline()+time.Duration(w.Settings.PeriodMs)*time.Millisecond:
-		w.fail("liveness", fmt.Errorf("interval %d is not settled although all faults are over", w.seen+1))
+		w.fail("liveness", fmt.Errorf("interval %d is not committed although all faults are over", w.seen+1))
 	}
 	if w.calm {
 		w.readmitBarred()
@@ -78,10 +78,10 @@ func (w *world) operate() {
 	w.after(glance, w.operate)
 }
 
-// settled takes note of an outcome.
-func (w *world) settled(n uint64) {
+// committed takes note of an outcome.
+func (w *world) committed(n uint64) {
 	interval, o := w.interval(n), w.referee.Outcome(n)
-	interval.Settled = w.now
+	interval.Committed = w.now
 	if !w.Settings.OnDemand() {
 		interval.Opened = w.pool.Current().Settings.Opening(n).Sub(epoch)
 	}
@@ -235,14 +235,14 @@ func (w *world) answerReads(n *node, passed uint64) {
 // finish ends the run once every party has caught up with the newest dispatch.
 func (w *world) finish() {
 	newest := w.fresh // a pool that runs by the clock may have saved another meanwhile
-	for n := w.fresh; n <= w.referee.Settled(); n++ {
+	for n := w.fresh; n <= w.referee.Committed(); n++ {
 		if w.referee.Outcome(n).Saved() {
 			newest = n
 		}
 	}
 	var behind []string
 	for _, n := range w.members() {
-		if !n.up() || n.agent != nil && n.agent.Status().Settled < newest || n.ledger != nil && n.ledger.Last() < newest {
+		if !n.up() || n.agent != nil && n.agent.Status().Committed < newest || n.ledger != nil && n.ledger.Last() < newest {
 			behind = append(behind, n.party.String())
 		}
 	}
@@ -261,7 +261,7 @@ func (w *world) finish() {
 		w.observe(referee.Ended{Ledgers: ledgers})
 		w.checkAfterwards()
 		w.over = true
-	case w.now > max(w.mended, w.interval(w.fresh).Settled)+convalescence:
+	case w.now > max(w.mended, w.interval(w.fresh).Committed)+convalescence:
 		w.fail("liveness", errors.New(strings.Join(behind, ", ")+" never caught up"))
 	}
 }

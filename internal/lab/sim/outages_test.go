@@ -85,7 +85,7 @@ func TestSiteWithAReplicaAndThreeAgentsIsLostDuringSealing(t *testing.T) {
 
 func TestOneReplicaIsAwayAndOthersRestart(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for _, message := range []string{"Report", "Certificate", "Final", "Lock", "Notice"} {
+		for _, message := range []string{"Report", "Certificate", "Final", "Lock", "Decision"} {
 			for _, first := range []int{0, 2} { // the leader, or only witnesses
 				s := outage(replicas, Fault{At: Moment{Interval: 2}, Whom: Next(1), What: gone})
 				for _, turns := range []int{first, 3}[:replicas/2] {
@@ -99,7 +99,7 @@ func TestOneReplicaIsAwayAndOthersRestart(t *testing.T) {
 
 func TestEverythingLosesPowerAndOneReplicaDoesNotComeBack(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Notice"} {
+		for _, message := range []string{"Certificate", "Final", "Lock", "Confirmation", "Outcome", "Decision"} {
 			for _, lost := range []Target{Leader, Next(1)} {
 				at := Moment{Interval: 2, Message: message, Round: 3}
 				s := outage(replicas, Fault{At: at, Whom: lost, What: gone}, Fault{At: at, Whom: Everyone, For: 3 * time.Second, What: gone})
@@ -178,8 +178,8 @@ func TestReplicaThatLiesAboutWhatIsNewestMakesNoReadStale(t *testing.T) {
 			}
 			ask()
 			return w.hatch(func(p packet) []packet {
-				_, standing := p.Message.(*message.Standing)
-				if p.To == n.party && !w.result.Dishonest[p.From] && !standing {
+				_, agentStatus := p.Message.(*message.AgentStatus)
+				if p.To == n.party && !w.result.Dishonest[p.From] && !agentStatus {
 					return nil
 				}
 				return []packet{p}

@@ -23,19 +23,19 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 	roster := t.w.pool.Current()
 	buses := roster.Member(t.party).Territory.Buses
 	genuine, _, _ := region.New().Open(t.w.market.region(1, t.party.ID))
-	var life uint64
+	var incarnation uint64
 	var next time.Duration
 	opening := func(rep *signed.Report) []message.Message {
-		life++
+		incarnation++
 		lines := &signed.Lines{Region: t.party.ID}
 		e := &signed.Equivalent{Network: model.Equivalent{Region: t.party.ID, Buses: buses, Ties: genuine.Ties}, Lines: lines.Digest()}
 		for from := range buses {
 			for to := from + 1; to < len(buses) && (to == from+1 || to < 450); to++ {
-				e.Network.Links = append(e.Network.Links, sparse.Edge{From: from, To: to, Weight: float64(10 + life)})
+				e.Network.Links = append(e.Network.Links, sparse.Edge{From: from, To: to, Weight: float64(10 + incarnation)})
 			}
 		}
 		rep = clone(rep)
-		rep.Life, rep.BornMs, rep.Equivalent = life, life, e.Digest()
+		rep.Incarnation, rep.BornMs, rep.Equivalent = incarnation, incarnation, e.Digest()
 		rep.Values = model.Report{BaseMW: make([]float64, len(buses)), Ratings: rep.Values.Ratings, SlopeScale: rep.Values.SlopeScale, Exports: make([]model.Span, 1), Note: new(contingency.Note)}
 		rep.Sign(t.secret(roster.Hash))
 		return []message.Message{e, rep, lines}
@@ -47,7 +47,7 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 		switch m := p.Message.(type) {
 		case *signed.Report:
 			honest = m
-		case *message.Need:
+		case *message.GetByDigest:
 			if sent != nil {
 				return []packet{{From: t.party, To: p.From, Message: sent[2]}}
 			}
@@ -55,7 +55,7 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 		if p.From != t.party {
 			return []packet{p}
 		}
-		if honest != nil && honest.Round == 0 && t.w.now >= next && life < limits.MaxLives {
+		if honest != nil && honest.Round == 0 && t.w.now >= next && incarnation < limits.MaxIncarnations {
 			sent, next = opening(honest), t.w.now+3*time.Second
 			reply = sent[:2]
 		}
@@ -74,7 +74,7 @@ func TestAnAgentCannotFillTheOthersLinesWithItsEquivalent(t *testing.T) {
 	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 4, Buses: 800, Market: true}))
 	w.Market.Interfaces = nil
 	widest := slices.MaxFunc(w.Base(), func(a, b *grid.Region) int { return len(a.Buses) - len(b.Buses) }).ID
-	s := audited(3, 2, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(widest - 1), What: padsItsNetwork})
+	s := audited(3, 2, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(widest - 1), What: padsItsNetwork})
 	s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
 	s.Regions = 4
 	updateBytes := 0

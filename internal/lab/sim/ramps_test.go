@@ -86,7 +86,7 @@ func TestAbsenceWidensNoRampWindow(t *testing.T) {
 func TestRampsSurviveAnOldOrEmptyDisk(t *testing.T) {
 	t.Parallel()
 	for _, disk := range []Disk{OldDisk, EmptyDisk} {
-		for _, message := range []string{"Report", "Update", "Final", "Notice"} {
+		for _, message := range []string{"Report", "Update", "Final", "Decision"} {
 			crash := Fault{At: Moment{Interval: 3, Message: message}, Whom: Agents(0), For: 100 * time.Millisecond, What: Crash(Killed, disk)}
 			play(t, climbing(4, nil, crash), allSaved, climbs(0, 5, 10, 15))
 		}

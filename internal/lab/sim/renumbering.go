@@ -35,7 +35,7 @@ var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 		if share, ok := p.Message.(*message.Share); ok && decoys[share.Header.Slot()] != nil && decoys[share.Header.Slot()].Header == share.Header {
 			return nil
 		}
-		if _, standing := p.Message.(*message.Standing); standing && p.From == victim && t.leads() {
+		if _, agentStatus := p.Message.(*message.AgentStatus); agentStatus && p.From == victim && t.leads() {
 			return nil
 		}
 		round := t.whole(p.Message)

@@ -19,7 +19,7 @@ var DroppedReports = treachery("dropped reports", pool.ReplicaRole, func(t trait
 			if m.Region == victim && m.Round > 0 {
 				return nil
 			}
-		case *signed.Materials:
+		case *signed.Objects:
 			if p.To == t.party {
 				return nil
 			}
@@ -61,13 +61,13 @@ func (t traitor) proposal(round uint64) *signed.Proposal {
 
 // refusal is a well-formed refusal of the open interval.
 func (t traitor) refusal() *signed.Refusal {
-	settled := t.w.referee.Settled()
-	inForce, previous := t.w.referee.Outcome(settled).InForce()
-	return &signed.Refusal{Roster: t.w.pool.Current().Hash, First: settled + 1, Last: settled + 1, InForce: inForce, Previous: previous, Reason: "a lie"}
+	committed := t.w.referee.Committed()
+	inForce, previous := t.w.referee.Outcome(committed).InForce()
+	return &signed.Refusal{Roster: t.w.pool.Current().Hash, First: committed + 1, Last: committed + 1, InForce: inForce, Previous: previous, Reason: "a lie"}
 }
 
 // FalseOutcome is a replica that tells everyone, at each final round, that the
-// interval is settled, on its own receipt and others that it forges.
+// interval is committed, on its own receipt and others that it forges.
 var FalseOutcome = treachery("a save that did not happen", pool.ReplicaRole, func(t traitor) plot {
 	var draft *dispatch.Draft
 	return func(p packet) []packet {
@@ -102,15 +102,15 @@ var FalseOutcome = treachery("a save that did not happen", pool.ReplicaRole, fun
 func (t traitor) claim(o *signed.Outcome, d *dispatch.Draft) []packet {
 	packets := t.to(t.w.replicas, o, &message.Records{Outcomes: []*signed.Outcome{o}}, &message.Repair{Outcome: *o})
 	for i, n := range t.w.agents {
-		notice := &message.Notice{Latest: o.Summary(), Part: &d.Parts[i], Path: dispatch.PartsTree(d.Parts).Path(i)}
-		packets = append(packets, t.to([]*node{n}, notice)...)
+		decision := &message.Decision{Latest: o.Summary(), Part: &d.Parts[i], Path: dispatch.PartsTree(d.Parts).Path(i)}
+		packets = append(packets, t.to([]*node{n}, decision)...)
 	}
 	return packets
 }
 
 // Denier is a replica that answers every probe at once, and says that it knows of
 // no lock and no recent outcome. It keeps its receipts to itself, so it alone may
-// know that an interval is settled.
+// know that an interval is committed.
 var Denier = denial("denies what is newest", func(pool.Party) bool { return true })
 
 // TwoFaced denies to half of the parties only.
@@ -118,25 +118,25 @@ var TwoFaced = denial("two-faced", func(p pool.Party) bool { return p.ID%2 == 0 
 
 func denial(name string, deceives func(pool.Party) bool) Harm {
 	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
-		settled := t.w.referee.Settled()
+		committed := t.w.referee.Committed()
 		return func(p packet) []packet {
 			if p.From != t.party || !deceives(p.To) {
 				return []packet{p}
 			}
 			switch m := p.Message.(type) {
-			case *signed.Outcome, *message.Records, *message.Repair, *message.Notice, *dispatch.Content:
+			case *signed.Outcome, *message.Records, *message.Repair, *message.Decision, *dispatch.Body:
 				return nil
 			case *signed.Lock:
 				if m.Certificate.Header.Leader != t.party.ID {
 					return nil
 				}
-			case *message.View:
+			case *message.StatusToAgent:
 				v := *m
-				v.Settled, v.Locked = settled, signed.Ballot{}
+				v.Committed, v.Locked = committed, signed.Ballot{}
 				return carrying(p, &v)
-			case *message.Status:
+			case *message.ReplicaStatus:
 				s := *m
-				s.Settled, s.Locked, s.Certified, s.HeldBack = settled, signed.Ballot{}, 0, false
+				s.Committed, s.Locked, s.Certified, s.Recovering = committed, signed.Ballot{}, 0, false
 				return carrying(p, &s)
 			}
 			return []packet{p}
@@ -148,14 +148,14 @@ func denial(name string, deceives func(pool.Party) bool) Harm {
 // might wait to catch up with it.
 var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 	field, by := t.w.rng.IntN(5), pick[uint64](t.w.rng, 1, 1, 50, 1<<30)
-	boast := func(p *signed.Position, rounds ...*uint64) {
+	boast := func(p *signed.Progress, rounds ...*uint64) {
 		switch field {
 		case 0:
 			p.Version += int(by)
 		case 1:
 			p.Turn += by
 		case 2:
-			p.Settled += by
+			p.Committed += by
 		case 3:
 			p.Locked = signed.Ballot{Turn: p.Turn, Round: by}
 		default:
@@ -169,17 +169,17 @@ var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 			return []packet{p}
 		}
 		switch m := p.Message.(type) {
-		case *message.Standing:
+		case *message.AgentStatus:
 			s := *m
-			boast(&s.Position, &s.Signed, &s.Certified, &s.Acted)
+			boast(&s.Progress, &s.Signed, &s.Certified, &s.Acted)
 			return carrying(p, &s)
-		case *message.View:
+		case *message.StatusToAgent:
 			v := *m
-			boast(&v.Position)
+			boast(&v.Progress)
 			return carrying(p, &v)
-		case *message.Status:
+		case *message.ReplicaStatus:
 			s := *m
-			boast(&s.Position, &s.Certified)
+			boast(&s.Progress, &s.Certified)
 			return carrying(p, &s)
 		}
 		return []packet{p}
@@ -191,7 +191,7 @@ var Boaster = treachery("claims to be ahead", 0, func(t traitor) plot {
 var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 	var last *signed.Round
 	return func(p packet) []packet {
-		if status, ok := p.Message.(*message.Status); ok && p.From == t.party {
+		if status, ok := p.Message.(*message.ReplicaStatus); ok && p.From == t.party {
 			s := *status
 			s.Barred = []pool.Party{t.w.leader().party}
 			return carrying(p, &s)
@@ -204,16 +204,16 @@ var Framing = treachery("framing", pool.ReplicaRole, func(t traitor) plot {
 		lie.Sign(t.secret(lie.Header.Roster))
 		stolen := lie.Header
 		stolen.Signature = round.Header.Signature
-		materials, _ := t.w.wiretap.materials(round.Inputs)
+		objects, _ := t.w.wiretap.objects(round.Inputs)
 		proofs := []message.Message{
 			signed.ProveEquivocation(round.Header, lie.Header), signed.ProveEquivocation(round.Header, stolen),
 			signed.ProveEquivocation(round.Header, round.Header),
-			signed.ProveMiscomputation(*lie, materials), signed.ProveMiscomputation(*round, materials),
+			signed.ProveMiscomputation(*lie, objects), signed.ProveMiscomputation(*round, objects),
 		}
 		lie.Header = round.Header
-		proofs = append(proofs, signed.ProveMiscomputation(*lie, materials))
+		proofs = append(proofs, signed.ProveMiscomputation(*lie, objects))
 		if last != nil {
-			older, _ := t.w.wiretap.materials(last.Inputs)
+			older, _ := t.w.wiretap.objects(last.Inputs)
 			proofs = append(proofs, signed.ProveEquivocation(last.Header, round.Header), signed.ProveMiscomputation(*round, older))
 		}
 		last = round

@@ -16,7 +16,7 @@ import (
 // The parties in this file rig the bids, or their clearing.
 
 // rigging is an agent whose reports' values are misreported. It shows its result
-// whenever its own optimiser has one, unless it has just said that it is not settled.
+// whenever its own optimiser has one, unless it has just said that it has not converged.
 func rigging(name string, lies ...attack.Misreport) Harm {
 	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if attack.Together(lies...)(rep.Round, &rep.Values); !rep.Values.Converged() {
@@ -36,10 +36,10 @@ var Renegers = []Harm{
 
 // Stallers keep every rule of bidding, and see to it that no round of bids is the last.
 var Stallers = []Harm{
-	rigging("does not settle on bids", attack.WhileBidding(attack.NeverSettled)),
-	rigging("adds a bid in each round", attack.DripBids, attack.Yielding(attack.NeverSettled)),
+	rigging("does not converge on bids", attack.WhileBidding(attack.NeverConverged)),
+	rigging("adds a bid in each round", attack.DripBids, attack.Yielding(attack.NeverConverged)),
 	misreporting("adds a line in each round", func(im *impostor, rep *signed.Report, _ *signed.Equivalent) {
-		attack.Together(attack.DripLines(im.roster(rep.Roster).Member(im.party).Territory.Lines), attack.NeverSettled)(rep.Round, &rep.Values)
+		attack.Together(attack.DripLines(im.roster(rep.Roster).Member(im.party).Territory.Lines), attack.NeverConverged)(rep.Round, &rep.Values)
 		rep.Result = nil
 	}),
 	rigging("has a block that is always taken", attack.Bait),
@@ -47,7 +47,7 @@ var Stallers = []Harm{
 }
 
 // Diehard bids in a pool that has chosen ADMM rounds.
-var Diehard = rigging("bids regardless", attack.BidRegardless, attack.NeverSettled)
+var Diehard = rigging("bids regardless", attack.BidRegardless, attack.NeverConverged)
 
 // MalformedBids are those that no report may hold.
 var MalformedBids = []Harm{
@@ -55,7 +55,7 @@ var MalformedBids = []Harm{
 	outlandish("a bid without end", 1, func(_ int, b *model.Bid) { b.HighMW = math.Inf(1) }),
 	outlandish("a price that falls", 1, func(_ int, b *model.Bid) { b.Rise = -1 }),
 	outlandish("a flat bid", 1, func(_ int, b *model.Bid) { b.Rise = 0 }),
-	outlandish("a footprint cut short", 1, func(_ int, b *model.Bid) { b.ShiftFactors = nil }),
+	outlandish("shift factors cut short", 1, func(_ int, b *model.Bid) { b.ShiftFactors = nil }),
 	outlandish("more bids than it could make", 1<<13, func(int, *model.Bid) {}),
 }
 
@@ -73,10 +73,10 @@ var ExtremeBids = []Harm{
 	outlandish("bids that trade with each other", 0, func(k int, b *model.Bid) {
 		b.LowMW, b.HighMW, b.Rise, b.Price = -2e7, 2e7, flattestRise, 1e4*float64(1-k%2*2)
 	}),
-	outlandish("the largest footprints", 0, func(k int, b *model.Bid) {
+	outlandish("the largest shift factors", 0, func(k int, b *model.Bid) {
 		b.LowMW, b.HighMW, b.Rise, b.ShiftFactors[0] = -2e7, 2e7, flattestRise, 1e7*float64(1-k%2*2)
 	}),
-	outlandish("the smallest footprints", 0, func(_ int, b *model.Bid) { b.ShiftFactors[0] = 1e-300 }),
+	outlandish("the smallest shift factors", 0, func(_ int, b *model.Bid) { b.ShiftFactors[0] = 1e-300 }),
 }
 
 func outlandish(name string, count int, spoil func(k int, b *model.Bid)) Harm {
@@ -88,12 +88,12 @@ func outlandish(name string, count int, spoil func(k int, b *model.Bid)) Harm {
 // It doctors each report in turn, until that gives an update for which serves is true.
 func misclearing(name string, doctor func(own *model.Report, all []model.Input), serves func(lie, truth *model.Slice) bool) Harm {
 	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
-		materials, whole := f.w.wiretap.materials(genuine.Inputs)
+		objects, whole := f.w.wiretap.objects(genuine.Inputs)
 		if !whole || genuine.Draft != nil {
 			return nil
 		}
-		for _, i := range f.w.rng.Perm(len(materials.Reports)) {
-			inputs := problem(materials)
+		for _, i := range f.w.rng.Perm(len(objects.Reports)) {
+			inputs := problem(objects)
 			for j := range inputs {
 				inputs[j].Report = clone(inputs[j].Report)
 			}

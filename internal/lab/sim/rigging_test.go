@@ -159,7 +159,7 @@ func TestPoolChangesItsMethodAtAnyStep(t *testing.T) {
 	needsBids(t)
 	t.Parallel()
 	for _, method := range []string{"", pool.ADMM} {
-		for _, message := range []string{"Report", "Update", "Certificate", "Final", "Lock", "Notice"} {
+		for _, message := range []string{"Report", "Update", "Certificate", "Final", "Lock", "Decision"} {
 			s := faulty()
 			s.Intervals, s.Settings.Method, s.MethodChanges = 3, method, []Moment{{Interval: 2, Message: message}}
 			sent := reports(&s, 4)

@@ -56,14 +56,14 @@ func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
 	t.Parallel()
 	capped := func(name string, price float64) Harm {
 		return misstating(name, func(f *forger, r *signed.Round) bool {
-			materials, whole := f.w.wiretap.materials(r.Inputs)
+			objects, whole := f.w.wiretap.objects(r.Inputs)
 			if !whole || r.Draft != nil {
 				return false
 			}
 			prices := f.w.penalties()
 			prices.LinePriceCap = price
 			var err error
-			r.Update, err = coordinator.NewSolver(prices).Solve(problem(materials))
+			r.Update, err = coordinator.NewSolver(prices).Solve(problem(objects))
 			return err == nil
 		})
 	}

@@ -23,7 +23,7 @@ import (
 
 // previous is the digest of the dispatch in force.
 func (t traitor) previous() pool.Hash {
-	_, digest := t.w.referee.Outcome(t.w.referee.Settled()).InForce()
+	_, digest := t.w.referee.Outcome(t.w.referee.Committed()).InForce()
 	return digest
 }
 
@@ -33,7 +33,7 @@ func (t traitor) emptyRound(number uint64, inputs signed.Inputs) *signed.Round {
 	roster := t.w.pool.Current()
 	r := &signed.Round{Inputs: inputs, Update: &model.Update{Slices: make([]model.Slice, len(inputs))}}
 	r.Header = signed.Header{
-		Roster: roster.Hash, Interval: t.w.referee.Settled() + 1, Turn: t.w.turn, Round: number, Leader: t.party.ID, Previous: t.previous(),
+		Roster: roster.Hash, Interval: t.w.referee.Committed() + 1, Turn: t.w.turn, Round: number, Leader: t.party.ID, Previous: t.previous(),
 	}
 	r.Sign(t.secret(roster.Hash))
 	t.forged(r)
@@ -52,7 +52,7 @@ type watchStopper struct {
 	snoops       bool          // it asks the regions for their data, once the witnesses would allow that
 
 	interval, round uint64
-	reports         []*signed.Report // the newest, by position
+	reports         []*signed.Report // the newest, by index
 	solved          *signed.Round    // for the reports of that time
 	pending         []*twin
 }
@@ -72,24 +72,24 @@ func (s *watchStopper) intercept(p packet) []packet {
 		return []packet{p}
 	}
 	switch m := p.Message.(type) {
-	case *signed.Materials, *signed.Handover:
+	case *signed.Objects, *signed.NewView:
 		return nil
-	case *message.Need:
+	case *message.GetByDigest:
 		return s.lend(p.From, m)
-	case *message.Status: // the core must not learn that the helper is done with it
+	case *message.ReplicaStatus: // the core must not learn that the helper is done with it
 		status := *m
-		status.Handover = signed.Handover{}
+		status.NewView = signed.NewView{}
 		return carrying(p, &status)
 	case *signed.Report:
 		if m.Interval > s.interval {
 			s.interval, s.round, s.reports, s.pending = m.Interval, 0, make([]*signed.Report, s.w.Regions), nil
 		}
 		roster := s.roster(m.Roster)
-		if position, _ := roster.Position(m.Region); m.Interval == s.interval {
-			s.reports[position] = m
+		if index, _ := roster.Index(m.Region); m.Interval == s.interval {
+			s.reports[index] = m
 		}
 		if limits.LargeReport(roster, m.Region, message.Size(m)) {
-			s.later(s.w.Latency, s.to(s.w.replicas, &signed.Materials{Reports: []*signed.Report{m}})...)
+			s.later(s.w.Latency, s.to(s.w.replicas, &signed.Objects{Reports: []*signed.Report{m}})...)
 		}
 		return nil
 	}
@@ -104,7 +104,7 @@ func (s *watchStopper) tick() {
 		return
 	}
 	s.w.after(s.every, s.tick)
-	if s.interval <= s.w.referee.Settled() || slices.Contains(s.reports, nil) {
+	if s.interval <= s.w.referee.Committed() || slices.Contains(s.reports, nil) {
 		return
 	}
 	s.round++
@@ -120,8 +120,8 @@ func (s *watchStopper) tick() {
 		s.pending = append(s.pending, newTwin(s.roster(r.Header.Roster), r))
 		s.later(0, s.publish(r, slices.Concat(s.helper, s.w.agents)...)...)
 	}
-	inputs, position := make(signed.Inputs, s.w.Regions), int(s.round)%s.w.Regions
-	inputs[position] = signed.Input{Absent: true, Digest: s.firstDispatch().Parts[position].StandIn}
+	inputs, index := make(signed.Inputs, s.w.Regions), int(s.round)%s.w.Regions
+	inputs[index] = signed.Input{Absent: true, Digest: s.firstDispatch().Parts[index].StandIn}
 	s.later(0, s.to(s.dupe, s.emptyRound(limits.RoundsPerTurn/2+s.round, inputs))...)
 }
 
@@ -176,11 +176,11 @@ func TestLeaderCannotStopTheWatchWithTrialsOnWestmark(t *testing.T) {
 	})
 }
 
-// strander is a leader that settles one interval without a witness, which must then be sent it.
+// strander is a leader that commits one interval without a witness, which must then be sent it.
 // It claims to be ahead too. It has a batch of its own, which follows the witness's ledger and so
 // must be checked, arrive just before each of an honest peer's. It sends nothing else but heartbeats.
 var strander = treachery("keeps a witness from catching up", pool.ReplicaRole, func(t traitor) plot {
-	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Settled()+1
+	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Committed()+1
 	w.Tap = func(from, to pool.Party, frame []byte) { // it knows when, and its link has no delay
 		next := w.referee.Outcome(victim[0].ledger.Last() + 1)
 		if from != t.party && to == victim[0].party && message.PeekName(frame) == "Records" && next != nil && !w.calm {
@@ -191,23 +191,23 @@ var strander = treachery("keeps a witness from catching up", pool.ReplicaRole, f
 	}
 	return func(p packet) []packet {
 		switch m := p.Message.(type) {
-		case *message.Status:
+		case *message.ReplicaStatus:
 			if s := *m; p.To == victim[0].party {
-				s.Settled = 1000
+				s.Committed = 1000
 				return carrying(p, &s)
 			}
 			return []packet{p}
 		}
-		if p.From == t.party && (p.To == victim[0].party || w.referee.Settled() > interval || t.settledFor(interval) > time.Second/10) {
+		if p.From == t.party && (p.To == victim[0].party || w.referee.Committed() > interval || t.committedFor(interval) > time.Second/10) {
 			return nil
 		}
 		return []packet{p}
 	}
 })
 
-// settledFor is how long ago the operators saw an interval settled, or 0.
-func (t traitor) settledFor(interval uint64) time.Duration {
-	if at := t.w.interval(interval).Settled; at > 0 {
+// committedFor is how long ago the operators saw an interval committed, or 0.
+func (t traitor) committedFor(interval uint64) time.Duration {
+	if at := t.w.interval(interval).Committed; at > 0 {
 		return t.w.now - at
 	}
 	return 0
@@ -243,7 +243,7 @@ var numberThief = treachery("refuses in round 2^62", pool.ReplicaRole, func(t tr
 			if p.From == t.party {
 				return nil
 			}
-		case *message.Need:
+		case *message.GetByDigest:
 			if far != nil && slices.Contains(m.Digests, far.Header.Digest()) {
 				t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: far})
 			}
@@ -294,7 +294,7 @@ var planter = treachery("plants a report that cannot be filed", pool.ReplicaRole
 			hidden = newTwin(t.roster(round.Header.Roster), round)
 			t.later(0, t.publish(round, slices.Concat(second, w.agents)...)...)
 		}
-		if hidden == nil || hidden.round.Header.Interval <= w.referee.Settled() {
+		if hidden == nil || hidden.round.Header.Interval <= w.referee.Committed() {
 			return []packet{p}
 		}
 		if h := headerOf(p.Message); p.From == t.party && h != nil && *h == hidden.round.Header {
@@ -316,7 +316,7 @@ var planter = treachery("plants a report that cannot be filed", pool.ReplicaRole
 			return nil
 		}
 		if rep, ok := p.Message.(*signed.Report); ok && p.From == largeRegion && rep.Answers == hidden.digest {
-			t.later(w.Latency+limits.TransferTime(message.Size(rep)), t.to(w.replicas, &signed.Materials{Reports: []*signed.Report{rep}})...)
+			t.later(w.Latency+limits.TransferTime(message.Size(rep)), t.to(w.replicas, &signed.Objects{Reports: []*signed.Report{rep}})...)
 		}
 		if p.From == largeRegion {
 			return nil
@@ -333,12 +333,12 @@ func TestLeaderCannotHaveALargeRegionLeftOutByPlantingItsReport(t *testing.T) {
 
 // litterer is a leader that ends each interval with an empty round, whose inputs are the
 // digests of made-up dispatches. The witnesses ask for those as if they were reports, and
-// shelve them. A dispatch stays on the shelf until its interval is settled, which is never.
-var litterer = treachery("fills the witnesses' shelves", pool.ReplicaRole, func(t traitor) plot {
+// store them. A dispatch stays in the dispatch store until its interval is committed, which is never.
+var litterer = treachery("fills the witnesses' dispatch stores", pool.ReplicaRole, func(t traitor) plot {
 	w, roster := t.w, t.w.pool.Current()
-	litter, interval := map[pool.Hash]*dispatch.Content{}, uint64(0)
-	made := func() *dispatch.Content {
-		c := &dispatch.Content{Head: dispatch.Head{Roster: roster.Hash, Interval: 1<<40 + uint64(len(litter))}}
+	litter, interval := map[pool.Hash]*dispatch.Body{}, uint64(0)
+	made := func() *dispatch.Body {
+		c := &dispatch.Body{Head: dispatch.Head{Roster: roster.Hash, Interval: 1<<40 + uint64(len(litter))}}
 		for _, m := range roster.Agents {
 			c.Head.Absent, c.Parts = append(c.Head.Absent, m.Party.ID), append(c.Parts, dispatch.Part{Region: m.Party.ID, Covered: 1})
 		}
@@ -364,7 +364,7 @@ var litterer = treachery("fills the witnesses' shelves", pool.ReplicaRole, func(
 				t.later(5*w.Latency, p)
 				return nil
 			}
-		case *message.Need:
+		case *message.GetByDigest:
 			for _, digest := range m.Digests {
 				if c := litter[digest]; c != nil {
 					t.later(w.Latency, packet{From: t.party, To: p.From, Message: c})
@@ -393,7 +393,7 @@ func TestLeaderCannotFillTheWitnessesMemoryForGood(t *testing.T) {
 }
 
 // doubleDealer is an agent that signs one answer to each round for the leader, and another for
-// the witnesses. It follows theirs with a third report under that number, of a made-up life and
+// the witnesses. It follows theirs with a third report under that number, of a made-up incarnation and
 // round. That contradicts neither, and takes the place of the one that they would compare.
 var doubleDealer = treachery("hides its double reports", pool.AgentRole, func(t traitor) plot {
 	return func(p packet) []packet {
@@ -406,7 +406,7 @@ var doubleDealer = treachery("hides its double reports", pool.AgentRole, func(t 
 		other.Values.Residuals.Weighted++
 		other.Sign(t.secret(other.Roster))
 		decoy := other
-		decoy.Life, decoy.Answers = other.Life-1, pool.Hash{1}
+		decoy.Incarnation, decoy.Answers = other.Incarnation-1, pool.Hash{1}
 		decoy.Sign(t.secret(other.Roster))
 		return carrying(p, &other, &decoy)
 	}
@@ -420,36 +420,36 @@ func TestAgentCannotHideADoubleReportBehindAThird(t *testing.T) {
 
 // A janus is an agent that draws the rounds out, as the laggard does, and starts over once it is
 // sent a dispatch. It gives each replica its own opening, which differ only in After, or in their
-// lives too. A replica files only the reports with the After that it was first given, so it can use
+// incarnations too. A replica files only the reports with the After that it was first given, so it can use
 // none that a peer holds, and each new leader must begin again with this region.
 type janus struct {
 	traitor
-	lives    bool // its openings are of different lives, and so are no double report
-	timing   limits.Timing
-	im       *attack.Impostor
-	opening  *signed.Report          // its core's
-	round    uint64                  // the newest that it has been sent
-	after    map[pool.Party]uint64   // by replica, once it has started over
-	original map[pool.Hash]pool.Hash // the impostor's digest of each report that was sent
+	incarnations bool // its openings are of different incarnations, and so are no double report
+	timing       limits.Timing
+	im           *attack.Impostor
+	opening      *signed.Report          // its core's
+	round        uint64                  // the newest that it has been sent
+	after        map[pool.Party]uint64   // by replica, once it has started over
+	original     map[pool.Hash]pool.Hash // the impostor's digest of each report that was sent
 }
 
 var manyFaced = treachery("opens differently at each replica", pool.AgentRole, func(t traitor) plot {
 	return (&janus{traitor: t, timing: limits.TimingOf(t.w.pool.Current())}).intercept
 })
 
-var manyLived = treachery("is in another life at each replica", pool.AgentRole, func(t traitor) plot {
-	return (&janus{traitor: t, lives: true, timing: limits.TimingOf(t.w.pool.Current())}).intercept
+var manyLived = treachery("is in another incarnation at each replica", pool.AgentRole, func(t traitor) plot {
+	return (&janus{traitor: t, incarnations: true, timing: limits.TimingOf(t.w.pool.Current())}).intercept
 })
 
 func (j *janus) intercept(p packet) []packet {
 	switch m := p.Message.(type) {
 	case *signed.Report:
-		if m.Interval > j.w.referee.Settled() && (j.opening == nil || m.Interval > j.opening.Interval) {
+		if m.Interval > j.w.referee.Committed() && (j.opening == nil || m.Interval > j.opening.Interval) {
 			j.opening, j.round, j.after, j.original = m, 0, nil, map[pool.Hash]pool.Hash{}
 			j.begin(m)
 		}
 		return nil
-	case *message.Standing:
+	case *message.AgentStatus:
 		s := *m
 		s.Interval, s.Signed = 0, 0
 		return carrying(p, &s)
@@ -461,9 +461,9 @@ func (j *janus) intercept(p packet) []packet {
 		}
 	case *message.Final: // it never seals
 		if j.after == nil {
-			j.w.after(j.slack(), j.startOver)
+			j.w.after(j.allowedDelay(), j.startOver)
 		}
-	case *signed.Certificate, *message.Need:
+	case *signed.Certificate, *message.GetByDigest:
 		if p.To == j.party && j.im != nil {
 			j.send(j.im.Intercept(p))
 		}
@@ -471,7 +471,7 @@ func (j *janus) intercept(p packet) []packet {
 	return []packet{p}
 }
 
-func (j *janus) slack() time.Duration { return j.timing.Slack - j.w.Latency }
+func (j *janus) allowedDelay() time.Duration { return j.timing.AllowedDelay - j.w.Latency }
 
 func (j *janus) begin(opening *signed.Report) {
 	j.im = attack.NewImpostor(j.party, j.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
@@ -484,7 +484,7 @@ func (j *janus) begin(opening *signed.Report) {
 
 // startOver picks each After so that a replica expects no answer until it leads.
 func (j *janus) startOver() {
-	if j.after != nil || j.opening.Interval <= j.w.referee.Settled() {
+	if j.after != nil || j.opening.Interval <= j.w.referee.Committed() {
 		return
 	}
 	j.after = map[pool.Party]uint64{}
@@ -492,7 +492,7 @@ func (j *janus) startOver() {
 		j.after[Next(turns)(j.w, nil)[0].party] = max(signed.LastRound(j.w.turn-1), j.round) + uint64(35*turns)
 	}
 	opening := *j.opening
-	opening.Life += 100
+	opening.Incarnation += 100
 	clear(j.original)
 	j.begin(&opening)
 }
@@ -506,15 +506,15 @@ func (j *janus) send(packets []packet) {
 			}
 			continue
 		}
-		rep, delay := *genuine, j.slack()
+		rep, delay := *genuine, j.allowedDelay()
 		rep.After = j.after[p.To]
-		if j.lives {
-			rep.Life += rep.After
+		if j.incarnations {
+			rep.Incarnation += rep.After
 		}
 		rep.Sign(j.secret(rep.Roster))
 		j.original[rep.Digest()] = genuine.Digest()
 		switch {
-		case j.age() < j.timing.Slack:
+		case j.age() < j.timing.AllowedDelay:
 			delay += j.timing.Allowance() / 2 // which puts off the central solve
 		case j.after == nil:
 		case rep.Round == 0:

@@ -101,7 +101,7 @@ func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
 	s, honest := pairsBind(t)
 	// The leader's own state machine would go on with the rounds. The attacker closes on the answers instead.
 	closing := forgery("closes on answers that break a pair", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
-		m, _ := f.w.wiretap.materials(genuine.Inputs)
+		m, _ := f.w.wiretap.objects(genuine.Inputs)
 		if genuine.Draft != nil || slices.ContainsFunc(m.Reports, func(rep *signed.Report) bool { return rep.Result == nil }) {
 			return nil
 		}
@@ -113,7 +113,7 @@ func TestALeaderThatSignsADispatchWithAPairHiddenIsNamed(t *testing.T) {
 			nonces = append(nonces, rep.Result.Nonce)
 		}
 		must(figures.Grade(d, roster, coordinator.SolverUnder(roster.Settings.Market), genuine.Skeleton, m))
-		d.Commit(roster)
+		d.Bind(roster)
 		lie.Update, lie.Skeleton, lie.Draft, lie.Header.Nonces = nil, pool.Hash{}, d, must(musig.SumNonces(nonces))
 		return toAll(f.w.nodes, f.sign(lie))
 	})

@@ -83,16 +83,16 @@ type Result struct {
 
 // An Interval is the story of one interval, in simulated time.
 type Interval struct {
-	Outcome         *signed.Outcome
-	Opened, Settled time.Duration
-	Rounds          int
-	Turns           int // that began while it was open
+	Outcome           *signed.Outcome
+	Opened, Committed time.Duration
+	Rounds            int
+	Turns             int // that began while it was open
 	// Messages and Bytes count what passed between agents and replicas.
 	Messages, Bytes int
 }
 
 // Took is the time from the opening until the first party held the outcome.
-func (i *Interval) Took() time.Duration { return i.Settled - i.Opened }
+func (i *Interval) Took() time.Duration { return i.Committed - i.Opened }
 
 // Run plays a scenario to its end, or to the first broken promise.
 func Run(s Scenario) *Result { return newWorld(s).run() }

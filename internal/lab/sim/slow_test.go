@@ -63,10 +63,10 @@ func TestLeaderKeepsItsTurnWhileWitnessesMakeLongChecks(t *testing.T) {
 func TestLeaderThatOnlyClaimsToBeAtWorkLosesItsTurn(t *testing.T) {
 	shirker := treachery("claims to be at work", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			status, ok := p.Message.(*message.Status)
+			status, ok := p.Message.(*message.ReplicaStatus)
 			if p.From == t.party && ok {
 				claim := *status
-				claim.Working, claim.Handover = true, signed.Handover{}
+				claim.Working, claim.NewView = true, signed.NewView{}
 				return carrying(p, &claim)
 			} else if p.From == t.party && t.w.leader().party == t.party {
 				return nil
@@ -105,7 +105,7 @@ func TestStarvedPoolStopsChangingItsLeader(t *testing.T) {
 
 func TestFirstLeaderKeepsItsTurnWhenTheAgentsStartLate(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		at, agents := Moment{Message: "Status"}, Agents(0, 1, 2, 3, 4, 5, 6)
+		at, agents := Moment{Message: "ReplicaStatus"}, Agents(0, 1, 2, 3, 4, 5, 6)
 		r := play(t, audited(replicas, 1, Fault{At: at, Whom: agents, For: 3 * time.Second, What: Cut(Both)},
 			Fault{At: at, Whom: agents, For: 3300 * time.Millisecond, What: Cut(ToLeader)}), allSaved)
 		if r.Counts[string(machine.Deposed)] > 0 {

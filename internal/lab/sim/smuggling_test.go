@@ -38,8 +38,8 @@ func TestAgentCannotSlipFalseOutputsIntoALaggingLedger(t *testing.T) {
 		})
 		t.w.after(500*time.Millisecond, mend)
 		return func(p packet) []packet {
-			if notice, ok := p.Message.(*message.Notice); ok {
-				return append(t.to(t.w.replicas, withFalseParts(notice.Latest, t.w.Regions)), p)
+			if decision, ok := p.Message.(*message.Decision); ok {
+				return append(t.to(t.w.replicas, withFalseParts(decision.Latest, t.w.Regions)), p)
 			}
 			return []packet{p}
 		}
@@ -56,8 +56,8 @@ func TestReplicaCannotSlipFalseOutputsToOneThatRejoins(t *testing.T) {
 			switch m := p.Message.(type) {
 			case *signed.Outcome:
 				return carrying(p, withFalseParts(m, t.w.Regions))
-			case *dispatch.Content:
-				return carrying(p, &dispatch.Content{Head: m.Head, Parts: withFalseParts(&signed.Outcome{Head: &m.Head}, t.w.Regions).Parts})
+			case *dispatch.Body:
+				return carrying(p, &dispatch.Body{Head: m.Head, Parts: withFalseParts(&signed.Outcome{Head: &m.Head}, t.w.Regions).Parts})
 			case *message.Records:
 				records := clone(m)
 				for i, o := range records.Outcomes {
@@ -71,8 +71,8 @@ func TestReplicaCannotSlipFalseOutputsToOneThatRejoins(t *testing.T) {
 	s := punctual(
 		Fault{Whom: Replicas(1), What: smuggler},
 		Fault{At: Moment{Interval: 1, Message: "Lock"}, Whom: Replicas(3), For: time.Second, What: Crash(Killed, KeptDisk)},
-		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(0, 1, 2, 3), For: 4 * time.Second, What: Pause},
-		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Replicas(2), For: 3 * time.Second, What: Pause})
+		Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0, 1, 2, 3), For: 4 * time.Second, What: Pause},
+		Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Replicas(2), For: 3 * time.Second, What: Pause})
 	play(t, s, allSaved)
 }
 
@@ -83,13 +83,13 @@ func TestReplicaCannotLoadAnAgentWithBallast(t *testing.T) {
 	loader := treachery("ballast", pool.ReplicaRole, func(t traitor) plot {
 		loaded := map[pool.Party]uint64{} // the newest interval that the liar has told each agent of
 		t.w.hatch(func(p packet) []packet {
-			if n, ok := p.Message.(*message.Notice); ok && p.From != t.party && loaded[p.To] < n.Latest.Last() {
+			if n, ok := p.Message.(*message.Decision); ok && p.From != t.party && loaded[p.To] < n.Latest.Last() {
 				return nil // the liar's comes first
 			}
 			return []packet{p}
 		})
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*message.Notice); ok {
+			if genuine, ok := p.Message.(*message.Decision); ok {
 				n := *genuine
 				n.Latest, loaded[p.To] = withFalseParts(n.Latest, ballast), n.Latest.Last()
 				return carrying(p, &n)
@@ -134,11 +134,11 @@ func TestResultThatContradictsItsBoundaryCountsAsSilence(t *testing.T) {
 	}
 }
 
-// onlyAbsent demands that an interval be saved without just these positions.
-func onlyAbsent(interval uint64, positions ...int) func(Scenario, *Result) error {
+// onlyAbsent demands that an interval be saved without just these indices.
+func onlyAbsent(interval uint64, indices ...int) func(Scenario, *Result) error {
 	return func(_ Scenario, r *Result) error {
 		var want []int
-		for _, i := range positions {
+		for _, i := range indices {
 			want = append(want, r.Pool.Current().Region(i))
 		}
 		if o := r.Intervals[interval].Outcome; !o.Saved() {
@@ -154,7 +154,7 @@ func onlyAbsent(interval uint64, positions ...int) func(Scenario, *Result) error
 func TestSpoiledStandInDoesNotMakeAnAgentDecline(t *testing.T) {
 	spoil := treachery("spoiled stand-in", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if genuine, ok := p.Message.(*dispatch.Exhibit); ok && p.From == t.party {
+			if genuine, ok := p.Message.(*dispatch.AuditReply); ok && p.From == t.party {
 				e := clone(genuine)
 				e.Held.Path[0][0] ^= 1
 				return carrying(p, e)
@@ -176,14 +176,14 @@ func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.
 		if genuine.Draft == nil {
 			return nil
 		}
-		const position = 1
-		story, accomplice := clone(genuine), traitor{f.w, f.w.agents[position]}
+		const index = 1
+		story, accomplice := clone(genuine), traitor{f.w, f.w.agents[index]}
 		f.w.corrupt(accomplice.party)
 		d := story.Draft
-		rep := clone(f.w.wiretap.reports[story.Inputs[position].Digest])
+		rep := clone(f.w.wiretap.reports[story.Inputs[index].Digest])
 		rep.Result.Boundary.TieShadows[0]++
 		rep.Sign(accomplice.secret(rep.Roster))
-		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
+		d.Parts[index], d.Boundaries[index], d.Endorsements[index] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
 		d.Head.Parts = dispatch.PartsTree(d.Parts).Root()
 		story.Sign(f.secret(rep.Roster))
 		f.forged(story)
@@ -196,7 +196,7 @@ func TestLeaderCannotMakeAnAgentAbsentWithADispatchThatItMustDecline(t *testing.
 	// The leader's core must not learn of the story, or it would give itself up.
 	unaware := treachery("unaware", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {
-			if name := message.Name(p.Message); p.To == t.party && (name == "Certificate" || name == "Standing") {
+			if name := message.Name(p.Message); p.To == t.party && (name == "Certificate" || name == "AgentStatus") {
 				return nil
 			}
 			return []packet{p}

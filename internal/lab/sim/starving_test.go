@@ -43,7 +43,7 @@ func metronome(period time.Duration) Harm {
 		})
 		var beat func()
 		beat = func() {
-			if u.w.referee.Settled() >= interval || !u.leads() {
+			if u.w.referee.Committed() >= interval || !u.leads() {
 				return
 			}
 			r := u.solve(append([]*signed.Report{arrived}, u.newest()[1:]...))
@@ -82,7 +82,7 @@ var autographHunter = treachery("has one agent sign without end", pool.ReplicaRo
 		number := genuine.Header.Round + 1000
 		var ask func()
 		ask = func() {
-			if !t.leads() || t.w.referee.Settled() >= genuine.Header.Interval {
+			if !t.leads() || t.w.referee.Committed() >= genuine.Header.Interval {
 				return
 			}
 			number++
@@ -99,7 +99,7 @@ var autographHunter = treachery("has one agent sign without end", pool.ReplicaRo
 func TestLeaderCannotFillAnAgentsLineWithItsOwnSignatures(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 3,
-			Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, For: 100 * time.Millisecond, What: gone},
+			Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, For: 100 * time.Millisecond, What: gone},
 			Fault{At: Moment{Interval: 3}, Whom: Leader, What: autographHunter})
 		s.Regions, s.Bandwidth = 4, Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
 		play(t, s, allSaved, blamesNobody)
@@ -116,7 +116,7 @@ var archaeologist = puppetry("digs up a forgotten report", func(u *puppet) {
 		reports[0] = own[0]
 	case u.round == forgottenAfter:
 		reports[0] = own[1]
-		u.later(3*u.w.Latency, u.to(u.w.replicas, &signed.Materials{Reports: reports[:1]})...)
+		u.later(3*u.w.Latency, u.to(u.w.replicas, &signed.Objects{Reports: reports[:1]})...)
 	default:
 		return
 	}
@@ -147,7 +147,7 @@ var waverer = treachery("spoils a seal, and then declines", pool.AgentRole, func
 	}
 })
 
-// An audit takes a slow region two answers: its inquiries, and its share of the seal.
+// An audit takes a slow region two answers: its audit requests, and its share of the seal.
 func TestAgentCannotSpendASlowRegionsAllowanceOnAudits(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := inRing(replicas, from2(0, gone), from2(1, waverer), from2(4, Slow(Outbound, limits.SlowRegion)))
@@ -168,7 +168,7 @@ var echoer = treachery("has an agent show headers without end", pool.ReplicaRole
 		}
 		number++
 		roster := t.w.pool.Current().Hash
-		h := signed.Header{Roster: roster, Interval: t.w.referee.Settled() + 1, Round: number, Leader: t.party.ID, Final: true}
+		h := signed.Header{Roster: roster, Interval: t.w.referee.Committed() + 1, Round: number, Leader: t.party.ID, Final: true}
 		h.Sign(t.secret(roster))
 		to := packet{From: t.party, To: largeRegion}
 		t.later(0, carrying(to, &signed.Update{Header: h})...)
@@ -199,19 +199,19 @@ func sprinter(favoured ...int) Harm {
 		interval, opening := u.interval, u.newest()[0]
 		var beat func()
 		beat = func() {
-			if u.w.referee.Settled() >= interval || !u.leads() {
+			if u.w.referee.Committed() >= interval || !u.leads() {
 				return
 			}
 			reports := u.newest()
 			if reports[0] = u.w.wiretap.reports[reports[0].Digest()]; len(favoured) == 0 {
 				reports[0] = opening
 			}
-			u.later(0, u.to(Replicas(favoured...)(u.w, nil), &signed.Materials{Reports: reports[:1]})...)
+			u.later(0, u.to(Replicas(favoured...)(u.w, nil), &signed.Objects{Reports: reports[:1]})...)
 			u.issue(u.solve(reports))
 			u.w.after(600*time.Millisecond, beat)
 		}
 		if u.round == 0 {
-			u.later(time.Second, u.to(u.w.replicas, &signed.Materials{Reports: []*signed.Report{opening}})...)
+			u.later(time.Second, u.to(u.w.replicas, &signed.Objects{Reports: []*signed.Report{opening}})...)
 			u.w.after(time.Second, beat)
 		}
 	})

@@ -81,7 +81,7 @@ func (n *node) holdsDurably(data []byte) bool {
 }
 
 // showEarlierSignatures shows the referee the rounds that a replica signed before its receipt
-// for an interval, in the step that settles it. The referee takes signatures to have been made
+// for an interval, in the step that commits it. The referee takes signatures to have been made
 // in the order in which it sees them, and the record, with that receipt, is served before
 // anything is sent. What was signed after the receipt is still seen after it.
 func (w *world) showEarlierSignatures(n *node, interval uint64, send []message.Envelope, clock time.Time) {

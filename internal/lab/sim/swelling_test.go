@@ -25,7 +25,7 @@ var lopsidedMarket = sync.OnceValue(func() *workload.Workload {
 	return w
 })
 
-// phantomLoad is an agent that claims 100,000 MW more than it needs, and never settles before it must.
+// phantomLoad is an agent that claims 100,000 MW more than it needs, and never converges before it must.
 var phantomLoad = treachery("claims a phantom load", pool.AgentRole, func(t traitor) plot {
 	return attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 		if v := &rep.Values; v.Disclosure == nil {
@@ -87,10 +87,10 @@ func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 	s, copies := withLargeRegion(3, 2, from2(0, gone)), map[audit]int{}
 	s.Settings.Market, s.Data = w.Market, func(n uint64) []*grid.Region { return w.Regions(int(n)) }
 	s.Tap = func(from, to pool.Party, frame []byte) {
-		if message.PeekName(frame) == "Exhibit" {
+		if message.PeekName(frame) == "AuditReply" {
 			a := audit{auditor: to}
 			if *plainFlag { // each dispatch is audited afresh, and ADMM rounds take so long that a second leader makes one
-				a.final = must(message.Decode(frame, from.Role, to.Role)).(*dispatch.Exhibit).Final
+				a.final = must(message.Decode(frame, from.Role, to.Role)).(*dispatch.AuditReply).Final
 			}
 			copies[a]++
 		}

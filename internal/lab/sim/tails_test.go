@@ -57,7 +57,7 @@ func TestLeaderThatCannotReachAQuorumSoonLosesItsTurn(t *testing.T) {
 
 // It is needed for its opening report, its answer to the last round and its share of the
 // seal. It is waited for at no other step, and not even for the grace. Without bids, its
-// region takes a second answer to settle.
+// region takes a second answer to converge.
 func TestStragglerIsWaitedForThreeTimes(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const late = 500 * time.Millisecond
@@ -65,7 +65,7 @@ func TestStragglerIsWaitedForThreeTimes(t *testing.T) {
 		if *plainFlag {
 			waits += late
 		}
-		costs(t, replicas, waits+limits.LongGrace/3, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Agents(1), What: Slow(Outbound, late)})
+		costs(t, replicas, waits+limits.LongGrace/3, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(1), What: Slow(Outbound, late)})
 	})
 }
 
@@ -79,7 +79,7 @@ func TestShareThatIsLateOnSomeLinksCostsNoGrace(t *testing.T) {
 	})
 }
 
-func TestBadLeaderCostsAHandoverAndARound(t *testing.T) {
+func TestBadLeaderCostsAViewChangeAndARound(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const change = 400 * time.Millisecond
 		for message, round := range map[string]workload.Round{"Update": 1, "Final": finalRound} {

@@ -42,22 +42,22 @@ func describe(m message.Message) string {
 		return fmt.Sprintf("%s signed=%t sealed=%t declined=%t", describeHeader(&m.Header), m.Signed, m.Sealed, m.Declined)
 	case *signed.Report:
 		return fmt.Sprintf("%d.%d %s after=%d result=%t", m.Interval, m.Round, m.Digest().Short(), m.After, m.Result != nil)
-	case *message.Standing:
-		return fmt.Sprintf("%+v starting=%t echo=%d open=%d signed=%d acted=%d", m.Position, m.Challenge != 0, m.Echo%1000, m.Interval, m.Signed, m.Acted)
-	case *message.View:
-		return fmt.Sprintf("%+v lets-in=%t probe=%d lacks-report=%t lacks-votes=%t", m.Position, m.Challenge != 0, m.Probe%1000, m.LacksReport, m.LacksVotes)
-	case *message.Status:
-		return fmt.Sprintf("%+v %s certified=%d barred=%v held-back=%t probe=%d echo=%d",
-			m.Position, describe(&m.Handover), m.Certified, m.Barred, m.HeldBack, m.Probe%1000, m.Echo%1000)
-	case *signed.Handover:
+	case *message.AgentStatus:
+		return fmt.Sprintf("%+v starting=%t echo=%d open=%d signed=%d acted=%d", m.Progress, m.Challenge != 0, m.Echo%1000, m.Interval, m.Signed, m.Acted)
+	case *message.StatusToAgent:
+		return fmt.Sprintf("%+v lets-in=%t probe=%d lacks-report=%t lacks-votes=%t", m.Progress, m.Challenge != 0, m.Probe%1000, m.LacksReport, m.LacksVotes)
+	case *message.ReplicaStatus:
+		return fmt.Sprintf("%+v %s certified=%d barred=%v recovering=%t probe=%d echo=%d",
+			m.Progress, describe(&m.NewView), m.Certified, m.Barred, m.Recovering, m.Probe%1000, m.Echo%1000)
+	case *signed.NewView:
 		done := map[int]uint64{}
-		for _, d := range m.Done {
+		for _, d := range m.Changes {
 			done[d.Replica] = d.Turn
 		}
 		return fmt.Sprint("done=", done)
 	case *signed.Outcome:
 		return fmt.Sprintf("%d %s %v saved=%t receipts=%d confirmed=%t", m.Last(), m.Digest().Short(), m.Ballot, m.Saved(), len(m.Receipts), m.Confirmed != nil)
-	case *message.Notice:
+	case *message.Decision:
 		return describe(m.Latest)
 	}
 	if h := headerOf(m); h != nil {

@@ -72,8 +72,8 @@ func overheard[M message.Message](w *world) (list []M) {
 	return list
 }
 
-// materials are the reports behind a round, unless a region is absent from it.
-func (t *wiretap) materials(inputs signed.Inputs) (m signed.Materials, whole bool) {
+// objects are the reports behind a round, unless a region is absent from it.
+func (t *wiretap) objects(inputs signed.Inputs) (m signed.Objects, whole bool) {
 	for _, in := range inputs {
 		rep := t.reports[in.Digest]
 		if rep == nil {
@@ -127,9 +127,9 @@ func (w *world) loot() attack.Loot {
 
 // inForce is a region's part of the newest dispatch, or nil.
 func (w *world) inForce(region int) *model.Outputs {
-	for n := w.referee.Settled(); n > 0; n-- {
+	for n := w.referee.Committed(); n > 0; n-- {
 		if o := w.referee.Outcome(n); o != nil && o.Saved() {
-			if i, listed := must(w.pool.Roster(o.Head.Roster)).Position(region); listed && o.Parts != nil { // the referee may have seen only a summary
+			if i, listed := must(w.pool.Roster(o.Head.Roster)).Index(region); listed && o.Parts != nil { // the referee may have seen only a summary
 				return &o.Parts[i].Outputs
 			}
 			break
@@ -193,7 +193,7 @@ func clone[T any, P wire.Pointer[T]](m P) P {
 }
 
 // Drill plays one of the drill's dishonest faults from the moment that it is set
-// off, whichever node it is aimed at. Victims are positions.
+// off, whichever node it is aimed at. Victims are indices.
 func Drill(kind workload.Kind, interval uint64, round workload.Round, victims ...int) Harm {
 	return Harm{string(kind), func(w *world, _ *node) func() {
 		f := workload.Fault{Kind: kind, Interval: int(interval), Round: round, Replica: workload.Leader}

@@ -16,7 +16,7 @@ type twin struct {
 	roster    *pool.Roster
 	round     *signed.Round
 	digest    pool.Hash
-	shares    map[int]bls.Share // by position
+	shares    map[int]bls.Share // by index
 	seals     map[int]musig.Share
 	witnesses map[int]signed.Countersignature
 }
@@ -32,12 +32,12 @@ func (t *twin) add(p packet) bool {
 		if m.Header != t.round.Header {
 			return false
 		}
-		position, _ := t.roster.Position(p.From.ID)
+		index, _ := t.roster.Index(p.From.ID)
 		if m.Signed {
-			t.shares[position] = m.Share
+			t.shares[index] = m.Share
 		}
 		if m.Sealed {
-			t.seals[position] = m.Seal
+			t.seals[index] = m.Seal
 		}
 	case *signed.Countersignature:
 		if m.Header != t.digest {
@@ -76,8 +76,8 @@ func (t *twin) certificate() *signed.Certificate {
 func (t *twin) lock() *signed.Lock {
 	l := &signed.Lock{Certificate: *t.certificate(), Head: &t.round.Draft.Head}
 	var seals []musig.Share
-	for _, position := range slices.Sorted(maps.Keys(t.seals)) {
-		seals = append(seals, t.seals[position])
+	for _, index := range slices.Sorted(maps.Keys(t.seals)) {
+		seals = append(seals, t.seals[index])
 	}
 	seal, _ := must(t.roster.SealGroup(l.Head.Absent)).Combine(t.round.Header.Nonces, t.round.Header.Update[:], seals)
 	l.Seal = pool.Signature(seal)

@@ -29,8 +29,8 @@ func shortestDeadline(s Scenario) time.Duration {
 	return limits.ShortestDeadline(&pool.Roster{Settings: s.Settings, Agents: make([]*pool.Member, s.Regions), Replicas: make([]*pool.Member, s.Replicas)})
 }
 
-func churn(position int) Fault {
-	return Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Churn, 2, 1, position)}
+func churn(index int) Fault {
+	return Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Churn, 2, 1, index)}
 }
 
 func TestRoundsThatLeadNowhereEndInTimeToLeaveOutASecondAgent(t *testing.T) {
@@ -55,7 +55,7 @@ func TestRoundsThatLeadNowhereEndBeforeASlowRegionIsHurried(t *testing.T) {
 	}, carriesOn)
 }
 
-// laggard is an agent that uses all the time that it is allowed. It never settles until it
+// laggard is an agent that uses all the time that it is allowed. It never converges until it
 // is asked for its data, is late enough to put that off, and then declines each dispatch.
 var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) plot {
 	timing := limits.TimingOf(t.w.pool.Current())
@@ -65,7 +65,7 @@ var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) 
 		}
 	})
 	return func(p packet) (packets []packet) {
-		delay := timing.Slack * 9 / 10
+		delay := timing.AllowedDelay * 9 / 10
 		for _, q := range im.Intercept(p) {
 			if share, ok := q.Message.(*message.Share); ok && share.Header.Final {
 				t.later(delay, carrying(q, &message.Share{Header: share.Header, Declined: true})...)
@@ -133,7 +133,7 @@ func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
 		}
 		s.Settings.DeadlineMs = pick(rng, shortestDeadline(s), time.Minute).Milliseconds()
 		hostile := from2(1, pick(rng, laggard, quibbler, filibuster, manyFaced, manyLived, procrastinator, timeWaster{
-			restarts: pick(rng, 0, 1, limits.MaxLives), declines: rng.IntN(2) == 0, prompt: rng.IntN(3) == 0, returns: rng.IntN(4) == 0,
+			restarts: pick(rng, 0, 1, limits.MaxIncarnations), declines: rng.IntN(2) == 0, prompt: rng.IntN(3) == 0, returns: rng.IntN(4) == 0,
 		}.harm()))
 		if rng.IntN(3) == 0 {
 			hostile = Fault{At: Moment{Interval: 2}, Whom: Next(rng.IntN(3)), What: pick(rng, sluggard, timekeeper, Slowpoke, Squatter, Deserter("Final"))}

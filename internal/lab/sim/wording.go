@@ -95,9 +95,9 @@ func (w *wording) content(m message.Message) string {
 		return list(w.proposed(&m.Header), when(m.Cause != nil, "with proof of infeasibility"))
 	case *message.Share:
 		return list(w.round(&m.Header), when(!m.Signed, "shown but not signed"), when(m.Sealed, "with share of the seal"), when(m.Declined, "declined"))
-	case *dispatch.Inquiry:
+	case *dispatch.AuditRequest:
 		return fmt.Sprintf("about region %d in %s", m.Region, w.names[m.Final])
-	case *dispatch.Exhibit:
+	case *dispatch.AuditReply:
 		return fmt.Sprintf("of region %d in %s", m.Region, w.names[m.Final])
 	case *signed.Countersignature:
 		return w.names[m.Header]
@@ -110,21 +110,21 @@ func (w *wording) content(m message.Message) string {
 		return w.names[m.Digest]
 	case *signed.Outcome:
 		return list(w.outcomeOf(m), when(m.Confirmed != nil, "confirmed"), "with "+count(len(m.Receipts), "receipt"))
-	case *message.Notice:
-		return w.outcomeOf(m.Latest) + " is settled"
-	case *signed.Handover:
+	case *message.Decision:
+		return w.outcomeOf(m.Latest) + " is committed"
+	case *signed.NewView:
 		return fmt.Sprint("to turn ", begun(m))
 	case *signed.Proof:
 		return fmt.Sprintf("of %s by %s", m.Offence, nameOf(m.Accused()))
 	case *message.Amendments:
 		return fmt.Sprint("up to version ", m.List[len(m.List)-1].Version)
-	case *message.Need:
+	case *message.GetByDigest:
 		return w.needed(m)
-	case *signed.Materials:
-		return w.materials(m)
-	case *dispatch.Content:
+	case *signed.Objects:
+		return w.objects(m)
+	case *dispatch.Body:
 		return "of " + w.outcome(m.Head.Digest(), m.Head.Interval, false)
-	case *message.Lack:
+	case *message.GetAnswers:
 		if !m.Header.IsZero() {
 			return fmt.Sprintf("region %s's share in %s", commas(m.Regions), w.names[m.Header])
 		}
@@ -171,7 +171,7 @@ func (w *wording) model(m *signed.Report) string {
 	return when(len(bids.Offers) > w.offers[m.Region], "with more bids")
 }
 
-func (w *wording) needed(m *message.Need) string {
+func (w *wording) needed(m *message.GetByDigest) string {
 	var names []string
 	for _, digest := range m.Digests {
 		names = append(names, w.names[digest]+when(w.names[digest] == "", "stand-ins"))
@@ -180,7 +180,7 @@ func (w *wording) needed(m *message.Need) string {
 	return list(slices.Compact(names)...)
 }
 
-func (w *wording) materials(m *signed.Materials) string {
+func (w *wording) objects(m *signed.Objects) string {
 	var reports []string
 	for _, rep := range m.Reports {
 		reports = append(reports, fmt.Sprintf("region %d's report on round %d", rep.Region, rep.Round))
@@ -224,10 +224,10 @@ func (w *wording) event(e machine.Event) string {
 	return ""
 }
 
-// begun is the turn that a handover among three replicas shows to have begun.
-func begun(h *signed.Handover) uint64 {
+// begun is the turn that a view change among three replicas shows to have begun.
+func begun(h *signed.NewView) uint64 {
 	turns := []uint64{0, 0}
-	for _, done := range h.Done {
+	for _, done := range h.Changes {
 		turns = append(turns, done.Turn+1)
 	}
 	slices.Sort(turns)

@@ -26,7 +26,7 @@ func startsWithClockOff(by time.Duration) Harm {
 // onTheClock is a pool with the usual deadline, in which one agent suffers from just after
 // interval 1 for so long.
 func onTheClock(what Harm, lasts time.Duration) Scenario {
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Notice", Delay: time.Second}, Whom: Agents(1), For: lasts, What: what})
+	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: Agents(1), For: lasts, What: what})
 	s.Settings.DeadlineMs, s.Settings.PeriodMs, s.Intervals = 60_000, 75_000, 4
 	return s
 }
@@ -81,7 +81,7 @@ func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
 func TestLiarAndAClockThatIsAheadRefuseNoInterval(t *testing.T) {
 	t.Parallel()
 	s := audited(3, 3, Fault{At: Moment{Interval: 1}, Whom: Next(1), What: leap(time.Minute)},
-		Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Leader, What: Refuser})
+		Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: Refuser})
 	s.Regions, s.Settings.PeriodMs = 4, 75_000
 	play(t, s, allSaved)
 	// Agents that are kept busy with rounds must still say what their clocks show.
@@ -92,9 +92,9 @@ func TestLiarAndAClockThatIsAheadRefuseNoInterval(t *testing.T) {
 // limpet is a leader that sends nothing but heartbeats, and never says that it is done with its turn.
 var limpet = treachery("clings to its turn", pool.ReplicaRole, func(t traitor) plot {
 	return func(p packet) []packet {
-		if genuine, ok := p.Message.(*message.Status); ok && p.From == t.party {
+		if genuine, ok := p.Message.(*message.ReplicaStatus); ok && p.From == t.party {
 			s := *genuine
-			s.Turn, s.Handover = 1, signed.Handover{}
+			s.Turn, s.NewView = 1, signed.NewView{}
 			return carrying(p, &s)
 		} else if p.From == t.party {
 			return nil
@@ -106,7 +106,7 @@ var limpet = treachery("clings to its turn", pool.ReplicaRole, func(t traitor) p
 // By one witness's clock the interval has not opened, and it takes that witness to end the turn.
 func TestLiarAndAClockThatIsBehindStopNoInterval(t *testing.T) {
 	t.Parallel()
-	s := audited(3, 2, Fault{At: Moment{Interval: 1, Message: "Notice"}, Whom: Next(1), What: leap(-time.Minute)},
+	s := audited(3, 2, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Next(1), What: leap(-time.Minute)},
 		Fault{At: Moment{Interval: 2}, Whom: Leader, What: limpet})
 	s.Regions, s.Settings.PeriodMs = 4, 75_000
 	play(t, s, allSaved)

@@ -23,7 +23,7 @@ import (
 
 // These tests carry admm's survey of a leader's choice over to N-1. Each interval is played honestly, and
 // again from the same start by leaders that want other prices. A play counts only if a witness accepts
-// every update, every region settles, and every agent would seal.
+// every update, every region converges, and every agent would seal.
 
 var (
 	chosen       = flag.String("choice", "", "measure a leader's choice on these workload folders (a glob), or on twins:N or awkward:N random pools")

@@ -32,7 +32,7 @@ func pricedPairs(out Outcome) int {
 	return len(s.Shadow)
 }
 
-// The region settles in every round, but its notes keep breaking a pair that the round did not have.
+// The region converges in every round, but its notes keep breaking a pair that the round did not have.
 // Each such round counts on the clock, so the rounds end in time, if need be by a central solve.
 func TestRoundsInWhichOnlyTheReplicasSeeABreachCountOnTheClock(t *testing.T) {
 	pool, regions, market := warmPool(t)

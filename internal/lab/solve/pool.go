@@ -45,7 +45,7 @@ type Options struct {
 	// Tests put another leader here. Unless it is witnessed, nobody screens the answers to its rounds.
 	lead      func(*coordinator.Solver, []model.Input) (*model.Update, error)
 	witness   *coordinator.Solver
-	misreport func(position int, report *model.Report)
+	misreport func(index int, report *model.Report)
 	rehearsal bool // the regions do not keep the result, so the interval can be played again
 }
 

@@ -8,7 +8,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// secure screens the answers to a round in which every region has settled, and reports whether it may be the last.
+// secure screens the answers to a round in which every region has converged, and reports whether it may be the last.
 func (s *session) secure() bool {
 	switch {
 	case s.lead == nil:

@@ -34,9 +34,9 @@ func (w *Workload) AngleBreaches(resultDir string) (breaches []AngleBreach, err 
 	if !w.Case.HasAngleLimits() {
 		return nil, nil
 	}
-	held, flow := w.Base(), powerFlow{position: map[int]int{}}
+	held, flow := w.Base(), powerFlow{index: map[int]int{}}
 	for i, b := range w.Case.Buses {
-		flow.position[b.ID] = i
+		flow.index[b.ID] = i
 	}
 	for n := 1; n <= w.Scenario.Intervals; n++ {
 		d, err := readInjections(filepath.Join(resultDir, dispatchesDir, fmt.Sprint(n, ".json")))
@@ -57,7 +57,7 @@ func (w *Workload) AngleBreaches(resultDir string) (breaches []AngleBreach, err 
 		}
 		for _, b := range branches {
 			row := w.Case.Branch(b.ID)
-			deg := angles.Between(flow.position[b.From], flow.position[b.To]) * (180 / math.Pi)
+			deg := angles.Between(flow.index[b.From], flow.index[b.To]) * (180 / math.Pi)
 			if limit := min(max(deg, row.AngleMinDeg), row.AngleMaxDeg); row.HasAngleLimit() && math.Abs(deg-limit) > roundingDeg {
 				breaches = append(breaches, AngleBreach{n, b.ID, deg, limit})
 			}
@@ -115,13 +115,13 @@ func branchesInService(regions []*grid.Region) (branches []grid.Branch) {
 
 // A powerFlow keeps its factor for as long as the branches stay the same.
 type powerFlow struct {
-	position map[int]int // by bus number
+	index    map[int]int // by bus number
 	branches []grid.Branch
 	factor   *sparse.Factor
 }
 
 func (f *powerFlow) angles(regions []*grid.Region, branches []grid.Branch, d *injections) (x sparse.Vector, err error) {
-	x = sparse.NewVector(make([]float64, len(f.position)), true)
+	x = sparse.NewVector(make([]float64, len(f.index)), true)
 	outputMW := map[int]float64{}
 	for _, g := range d.Generators {
 		outputMW[g.Gen] = g.MW
@@ -129,26 +129,26 @@ func (f *powerFlow) angles(regions []*grid.Region, branches []grid.Branch, d *in
 	for _, v := range d.Violations {
 		switch v.Kind {
 		case "shortage":
-			x.Coarse[f.position[v.Bus]] += v.MW
+			x.Coarse[f.index[v.Bus]] += v.MW
 		case "surplus":
-			x.Coarse[f.position[v.Bus]] -= v.MW
+			x.Coarse[f.index[v.Bus]] -= v.MW
 		}
 	}
 	for _, r := range regions {
 		for _, b := range r.Buses {
-			x.Coarse[f.position[b.ID]] -= b.LoadMW + b.ShuntMW
+			x.Coarse[f.index[b.ID]] -= b.LoadMW + b.ShuntMW
 		}
 		for _, g := range r.Gens {
-			x.Coarse[f.position[g.Bus]] += outputMW[g.ID]
+			x.Coarse[f.index[g.Bus]] += outputMW[g.ID]
 		}
 	}
 	edges := make([]sparse.Edge, len(branches))
 	for i, b := range branches {
-		edges[i] = sparse.Edge{From: f.position[b.From], To: f.position[b.To], Weight: b.MWPerRad}
+		edges[i] = sparse.Edge{From: f.index[b.From], To: f.index[b.To], Weight: b.MWPerRad}
 		x.Move(edges[i].From, edges[i].To, b.ShiftMW, 1)
 	}
 	if f.factor == nil || !slices.Equal(branches, f.branches) {
-		if f.factor, err = sparse.Eliminate(edges, make([]bool, len(f.position))); err != nil {
+		if f.factor, err = sparse.Eliminate(edges, make([]bool, len(f.index))); err != nil {
 			return x, err
 		}
 		f.branches = branches

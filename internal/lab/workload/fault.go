@@ -49,10 +49,10 @@ const (
 	BadShare    Kind = "bad_share"    // agents send an invalid signature share
 	DiskFull    Kind = "disk_full"    // the target's disk takes no writes, and it runs on
 	Star        Kind = "star"         // the other replicas reach each other only through the target
-	Usurp       Kind = "usurp"        // a replica tries to take the lead, keep it, and settle nothing
+	Usurp       Kind = "usurp"        // a replica tries to take the lead, keep it, and commit nothing
 	Desert      Kind = "desert"       // the leader sends the final round to half of the agents, and falls silent
 	Spoil       Kind = "spoil"        // agents answer at once, but withhold their result or their share of the seal
-	Churn       Kind = "churn"        // agents answer at once, with values that never settle
+	Churn       Kind = "churn"        // agents answer at once, with values that never converge
 	Inflate     Kind = "inflate"      // agents publish twice their true outputs
 )
 

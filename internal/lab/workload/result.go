@@ -39,9 +39,9 @@ type IntervalReport struct {
 	InForce int `json:"in_force"`
 	// Seconds run from the opening until a client has read the outcome. If none
 	// could by the deadline, because a majority of replicas were stopped or cut
-	// off, they are the deadline, and SettledSeconds is set.
-	Seconds        float64 `json:"seconds"`
-	SettledSeconds float64 `json:"settled_seconds,omitempty"`
+	// off, they are the deadline, and CommittedSeconds is set.
+	Seconds          float64 `json:"seconds"`
+	CommittedSeconds float64 `json:"committed_seconds,omitempty"`
 	// Rounds counts every update sent out, repeats included. Messages and Bytes
 	// count all that passed between agents and replicas, both ways.
 	Rounds   int   `json:"rounds"`

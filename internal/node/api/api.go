@@ -29,15 +29,15 @@ import (
 type Replica interface {
 	Pool() *pool.Pool
 	Snapshot() replica.Snapshot
-	// HeldBack is the snapshot's field, without the wait for a snapshot.
-	HeldBack() bool
+	// Recovering is the snapshot's field, without the wait for a snapshot.
+	Recovering() bool
 	Incidents() []evidence.Incident
 	Metrics() prometheus.Gatherer
 	// Record reads the ledger, and never returns a damaged record.
 	Record(interval uint64) (*machine.Record, error)
-	// Settled is the end of the local ledger. changed closes when it grows.
-	Settled() (latest uint64, changed <-chan struct{})
-	// Sync returns once the local ledger holds all that was settled when it
+	// Committed is the end of the local ledger. changed closes when it grows.
+	Committed() (latest uint64, changed <-chan struct{})
+	// Sync returns once the local ledger holds all that was committed when it
 	// was called. It fails without a majority.
 	Sync(ctx context.Context) (latest uint64, err error)
 	Amend(ctx context.Context, a *pool.Amendment) error
@@ -73,7 +73,7 @@ type Server struct {
 type route struct {
 	pattern string
 	access  access
-	// always marks the few that a replica serves even while it is held back:
+	// always marks the few that a replica serves even while it is recovering:
 	// they say how it is, and nothing about the ledger.
 	always bool
 	serve  handler
@@ -144,8 +144,8 @@ func (s *Server) serve(r route, right rights.Right, w http.ResponseWriter, req *
 	if err := s.authorise(w, req, right, r.access); err != nil {
 		return err
 	}
-	if !r.always && s.replica.HeldBack() {
-		return errHeldBack
+	if !r.always && s.replica.Recovering() {
+		return errRecovering
 	}
 	return r.serve(w, req)
 }
@@ -172,8 +172,8 @@ type failure struct {
 func (f *failure) Error() string { return f.Message }
 
 var (
-	errUnknown    = &failure{http.StatusNotFound, "unknown", "that interval is not settled yet"}
-	errHeldBack   = &failure{http.StatusServiceUnavailable, "held_back", "this replica has restarted and is catching up; ask another"}
+	errUnknown    = &failure{http.StatusNotFound, "unknown", "that interval is not committed yet"}
+	errRecovering = &failure{http.StatusServiceUnavailable, "recovering", "this replica has restarted and is catching up; ask another"}
 	errNoMajority = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, so it cannot tell what is newest; ask another"}
 )
 
@@ -207,14 +207,14 @@ func (s *Server) sync(ctx context.Context) (latest uint64, confirmed bool) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	_, err := s.replica.Sync(ctx)
-	latest, _ = s.replica.Settled()
+	latest, _ = s.replica.Committed()
 	return latest, err == nil
 }
 
 // reach returns how far the ledger goes, with the barrier only if it stops
 // short of the interval wanted.
 func (s *Server) reach(ctx context.Context, interval uint64) (latest uint64, confirmed bool) {
-	if latest, _ = s.replica.Settled(); latest >= interval {
+	if latest, _ = s.replica.Committed(); latest >= interval {
 		return latest, true
 	}
 	latest, confirmed = s.sync(ctx)
@@ -226,7 +226,7 @@ func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration
 	timeout := time.After(limit)
 	defer gate.Idle(ctx)()
 	for {
-		latest, changed := s.replica.Settled()
+		latest, changed := s.replica.Committed()
 		if latest >= interval {
 			return true
 		}

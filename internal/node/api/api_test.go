@@ -30,7 +30,7 @@ func TestTheDispatchInForceIsLabelled(t *testing.T) {
 	replica, _, c := staged(t, p)
 	c.expect(200, "/v1/dispatch", `"latest":0,"in_force":0,"state":"none"}`)
 	for _, step := range []struct {
-		settle func()
+		commit func()
 		want   string
 	}{
 		{func() { p.Refuse(1, "early") }, `"latest":1,"in_force":0,"state":"none","refusal"`},
@@ -40,7 +40,7 @@ func TestTheDispatchInForceIsLabelled(t *testing.T) {
 		{func() { p.RefuseWithoutAgents("late") }, `"latest":9,"in_force":3,"state":"carried_over"`},
 		{func() { p.SaveAltered(func(parts []dispatch.Part) { parts[1].Inputs = 7 }) }, `"outdated":{"stale":{"regions":[2],"intervals":3,"load_mw":`},
 	} {
-		step.settle()
+		step.commit()
 		replica.Show(p)
 		c.expect(200, "/v1/dispatch", `"confirmed":true`, step.want)
 	}
@@ -67,7 +67,7 @@ func TestAReplicaThatLagsDoesNotGoBackInTime(t *testing.T) {
 	c.expect(404, "/v1/intervals/3?wait=0.01", `"unknown"`)
 }
 
-func TestWithoutAMajorityOnlyTheSettledPastIsVouchedFor(t *testing.T) {
+func TestWithoutAMajorityOnlyTheCommittedPastIsVouchedFor(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()
 	replica, _, c := staged(t, p)
@@ -82,12 +82,12 @@ func TestWithoutAMajorityOnlyTheSettledPastIsVouchedFor(t *testing.T) {
 	}
 }
 
-func TestAHeldBackReplicaAnswersNoReads(t *testing.T) {
+func TestARecoveringReplicaAnswersNoReads(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()
 	replica, s, c := staged(t, p)
 	c.get("/v1/intervals/1") // the cache must not answer either
-	replica.Change(func(s *apitest.State) { s.HeldBack = true })
+	replica.Change(func(s *apitest.State) { s.Recovering = true })
 	fill := strings.NewReplacer("{n}", "1", "{table}", "prices", "{digest}", pool.Hash{}.String())
 	c.token = "own"
 	for _, r := range s.routes() {
@@ -95,7 +95,7 @@ func TestAHeldBackReplicaAnswersNoReads(t *testing.T) {
 		if path == "/v1/status" || path == "/livez" || path == "/metrics" || path == "/v1/openapi.yaml" {
 			continue
 		}
-		if body := c.call(503, method, path, nil); !bytes.Contains(body, []byte("held_back")) {
+		if body := c.call(503, method, path, nil); !bytes.Contains(body, []byte("recovering")) {
 			t.Errorf("%s: %s", path, body)
 		}
 	}

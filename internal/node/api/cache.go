@@ -10,8 +10,8 @@ import (
 	"tieline.dev/tieline/internal/publish/document"
 )
 
-// A settled is a record of the ledger, with its outcome's document.
-type settled struct {
+// A record is a record of the ledger, with its outcome's document.
+type record struct {
 	*machine.Record
 	document []byte
 }
@@ -25,10 +25,10 @@ type cache struct {
 
 type entry struct {
 	interval uint64
-	load     func() (*settled, error)
+	load     func() (*record, error)
 }
 
-func (c *cache) get(interval uint64, load func() (*settled, error)) (*settled, error) {
+func (c *cache) get(interval uint64, load func() (*record, error)) (*record, error) {
 	c.mu.Lock()
 	e := &entry{interval, sync.OnceValues(load)}
 	if i := slices.IndexFunc(c.entries, func(e *entry) bool { return e.interval == interval }); i >= 0 {
@@ -49,29 +49,29 @@ func (c *cache) get(interval uint64, load func() (*settled, error)) (*settled, e
 	return value, err
 }
 
-func (s *Server) load(interval uint64) (*settled, error) {
-	record, err := s.replica.Record(interval)
+func (s *Server) load(interval uint64) (*record, error) {
+	recordValue, err := s.replica.Record(interval)
 	if err != nil {
 		return nil, err
 	}
-	doc, err := document.WriteOutcome(s.replica.Pool(), &record.Outcome)
-	return &settled{record, doc}, err
+	doc, err := document.WriteOutcome(s.replica.Pool(), &recordValue.Outcome)
+	return &record{recordValue, doc}, err
 }
 
 // cached returns an outcome that is in demand.
-func (s *Server) cached(interval uint64) (*settled, error) {
-	return s.recent.get(interval, func() (*settled, error) { return s.load(interval) })
+func (s *Server) cached(interval uint64) (*record, error) {
+	return s.recent.get(interval, func() (*record, error) { return s.load(interval) })
 }
 
-// outcome returns any settled outcome. History neither displaces the newest
+// outcome returns any committed outcome. History neither displaces the newest
 // from the cache, nor takes more than a few cores from the running interval.
 // A request that reads many holds one at a time, and queues again for each.
-func (s *Server) outcome(ctx context.Context, interval uint64) (*settled, error) {
+func (s *Server) outcome(ctx context.Context, interval uint64) (*record, error) {
 	gate.Release(ctx)
-	if latest, _ := s.replica.Settled(); interval+1 >= latest {
+	if latest, _ := s.replica.Committed(); interval+1 >= latest {
 		return s.cached(interval)
 	}
-	return gate.Work(ctx, func() (*settled, error) { return s.load(interval) })
+	return gate.Work(ctx, func() (*record, error) { return s.load(interval) })
 }
 
 // record is outcome without the document.

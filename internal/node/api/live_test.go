@@ -103,7 +103,7 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 	}
 
 	c := l.caller(2)
-	for s := reader.Status(ctx); s[1].HeldBack && ctx.Err() == nil; s = reader.Status(ctx) {
+	for s := reader.Status(ctx); s[1].Recovering && ctx.Err() == nil; s = reader.Status(ctx) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	c.expect(200, "/v1/dispatch", `"latest":2,"in_force":1,"state":"carried_over"`)
@@ -149,8 +149,8 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 	l.stops[2]()
 	l.start(2)
 	http.DefaultClient.CloseIdleConnections()
-	c.expect(503, "/v1/intervals/1", `"held_back"`)
-	c.expect(200, "/v1/status", `"held_back":true`, `"last_known":{"latest":3`)
+	c.expect(503, "/v1/intervals/1", `"recovering"`)
+	c.expect(200, "/v1/status", `"recovering":true`, `"last_known":{"latest":3`)
 }
 
 // sameOperations sees that the file and the server have the same operations,

@@ -14,7 +14,7 @@ type Mirror interface {
 	Findings() Findings
 	// SyncIncidents returns once a majority of replicas have lately listed their proofs.
 	SyncIncidents(ctx context.Context) error
-	// Excerpts covers a settled range, without reading its whole records.
+	// Excerpts covers a committed range, without reading its whole records.
 	Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
 	// Recipients lists the regions that any replica shows to have signed each header that a proof has.
 	Recipients(ctx context.Context, proof *signed.Proof) ([2][]int, error)
@@ -35,11 +35,11 @@ type Findings struct {
 
 // A Source is one replica, as a mirror finds it.
 type Source struct {
-	Replica int         `json:"replica"` // 0 if the roster lists none at this URL
-	URL     string      `json:"url"`
-	State   SourceState `json:"state"`
-	Detail  string      `json:"detail,omitempty"` // why it is silent
-	Settled uint64      `json:"settled"`          // the newest outcome that it has shown
+	Replica   int         `json:"replica"` // 0 if the roster lists none at this URL
+	URL       string      `json:"url"`
+	State     SourceState `json:"state"`
+	Detail    string      `json:"detail,omitempty"` // why it is silent
+	Committed uint64      `json:"committed"`        // the newest outcome that it has shown
 	// Wrong is its last wrong answer. It stays when the replica mends its ways.
 	Wrong *WrongAnswer `json:"wrong,omitempty"`
 }
@@ -52,7 +52,7 @@ const (
 	Vouching     SourceState = "vouching"
 	Wrong        SourceState = "wrong"
 	Silent       SourceState = "silent"
-	HeldBack     SourceState = "held_back" // this and the rest are the replica's own error codes
+	Recovering   SourceState = "recovering" // this and the rest are the replica's own error codes
 	NoMajority   SourceState = "no_majority"
 	Unauthorized SourceState = "unauthorized"
 )
@@ -70,7 +70,7 @@ type Fault string
 
 const (
 	Altered Fault = "altered" // a document did not verify
-	Old     Fault = "old"     // it called an outcome the newest, after a later one was settled
+	Old     Fault = "old"     // it called an outcome the newest, after a later one was committed
 )
 
 // findings is nil at a true replica.

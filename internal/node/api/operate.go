@@ -20,10 +20,10 @@ type status struct {
 	Pool        string    `json:"pool"`
 	Fingerprint pool.Hash `json:"fingerprint"`
 	Version     int       `json:"version"`
-	HeldBack    bool      `json:"held_back"`
+	Recovering  bool      `json:"recovering"`
 	Leader      int       `json:"leader"`
 	Turn        uint64    `json:"turn"`
-	Settled     uint64    `json:"settled"`
+	Committed   uint64    `json:"committed"`
 	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
 	LastKnown *standing        `json:"last_known,omitempty"`
 	Snapshot  replica.Snapshot `json:"snapshot"`
@@ -33,12 +33,12 @@ type status struct {
 
 func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
 	p, snapshot := s.replica.Pool(), s.replica.Snapshot()
-	latest, _ := s.replica.Settled()
+	latest, _ := s.replica.Committed()
 	known, _ := s.standing(latest) // a damaged record must not hide the rest
 	return writeWork(w, req, func() ([]byte, error) {
 		return json.Marshal(status{
 			s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
-			snapshot.HeldBack, snapshot.Leader, snapshot.Turn, latest, known, snapshot, s.findings(),
+			snapshot.Recovering, snapshot.Leader, snapshot.Turn, latest, known, snapshot, s.findings(),
 		})
 	})
 }

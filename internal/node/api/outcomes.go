@@ -12,9 +12,9 @@ import (
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
-// settledParam reads the path's interval, waits for it if the request says to,
+// committedParam reads the path's interval, waits for it if the request says to,
 // and fails unless the ledger then holds it.
-func (s *Server) settledParam(req *http.Request) (uint64, error) {
+func (s *Server) committedParam(req *http.Request) (uint64, error) {
 	n, err := parseInterval("the path's n", req.PathValue("n"))
 	if err != nil {
 		return 0, err
@@ -23,7 +23,7 @@ func (s *Server) settledParam(req *http.Request) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if latest, _ := s.replica.Settled(); wait > 0 && latest < n {
+	if latest, _ := s.replica.Committed(); wait > 0 && latest < n {
 		s.await(req.Context(), n, wait)
 	}
 	switch latest, confirmed := s.reach(req.Context(), n); {
@@ -38,7 +38,7 @@ func (s *Server) settledParam(req *http.Request) (uint64, error) {
 // interval serves a bare document, so that the body can be saved and verified
 // as it is. What is not signed goes in the headers.
 func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
-	n, err := s.settledParam(req)
+	n, err := s.committedParam(req)
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func (s *Server) interval(w http.ResponseWriter, req *http.Request) error {
 	return nil
 }
 
-// A standing says which dispatch holds after the newest settled interval.
+// A standing says which dispatch holds after the newest committed interval.
 type standing struct {
 	Latest   uint64           `json:"latest"`
 	InForce  uint64           `json:"in_force"`
@@ -62,7 +62,7 @@ type standing struct {
 	AgeMs    *int64           `json:"age_ms,omitempty"`   // since the dispatch's interval opened
 	Outdated *tables.Outdated `json:"outdated,omitempty"` // in that dispatch
 
-	dispatch, refusal *settled
+	dispatch, refusal *record
 	notes             notes // of the newest outcome
 }
 
@@ -129,9 +129,9 @@ func (s *Server) inForce(w http.ResponseWriter, req *http.Request) error {
 	w.Write(bytes.TrimSuffix(head, []byte("}")))
 	for _, part := range []struct {
 		key string
-		*settled
+		*record
 	}{{"refusal", st.refusal}, {"dispatch", st.dispatch}} {
-		if part.settled != nil {
+		if part.record != nil {
 			fmt.Fprintf(w, ",%q:", part.key)
 			w.Write(part.document)
 		}

@@ -35,10 +35,10 @@ func waitParam(req *http.Request) (time.Duration, error) {
 	return time.Duration(min(seconds, maxWait.Seconds()) * float64(time.Second)), nil
 }
 
-// A span is the settled part of a range of intervals. It is empty if from > to.
+// A span is the committed part of a range of intervals. It is empty if from > to.
 type span struct {
 	from, to uint64
-	// confirmed is false if more of the range may be settled elsewhere.
+	// confirmed is false if more of the range may be committed elsewhere.
 	confirmed bool
 }
 

@@ -24,7 +24,7 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 	}
 	w.Header().Set("Content-Type", eventStream)
 	fmt.Fprint(w, "retry: 1000\n\n")
-	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.HeldBack() {
+	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.Recovering() {
 		if s.await(req.Context(), next, keepAlive) {
 			if next, err = s.sendEvent(w, req, next, view == "summary"); err != nil {
 				s.abort(req, err)

@@ -99,7 +99,7 @@ type regionSummary struct {
 
 // regions sums up, region by region, the dispatch in force after an interval.
 func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
-	n, err := s.settledParam(req)
+	n, err := s.committedParam(req)
 	if err != nil {
 		return err
 	}

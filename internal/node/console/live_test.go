@@ -37,7 +37,7 @@ func startPool(t *testing.T, binary string) (url, ownURL string, stop func()) {
 			ready <- serveMirror(t, p)
 			return nil
 		},
-		Settled: func(int, *client.Outcome, int, time.Duration) {}, Caught: func(drill.Story) {}, Readmitted: func(pool.Party, int) {},
+		Committed: func(int, *client.Outcome, int, time.Duration) {}, Caught: func(drill.Story) {}, Readmitted: func(pool.Party, int) {},
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {

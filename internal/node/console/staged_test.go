@@ -44,12 +44,12 @@ type stage struct {
 }
 
 func (s *stage) Snapshot() replica.Snapshot {
-	latest, _ := s.Settled()
+	latest, _ := s.Committed()
 	return replica.Snapshot{
-		Replica: 1, HeldBack: s.Replica.Snapshot().HeldBack, Leader: 1, Settled: latest, Interval: latest + 1,
-		Peers: []replica.Peer{{Replica: 2, Up: true, Settled: latest}, {Replica: 3}},
+		Replica: 1, Recovering: s.Replica.Snapshot().Recovering, Leader: 1, Committed: latest, Interval: latest + 1,
+		Peers: []replica.Peer{{Replica: 2, Up: true, Committed: latest}, {Replica: 3}},
 		Phase: replica.Optimising, Opened: time.UnixMilli(s.nowMs.Load()), Round: 3,
-		Progress: []replica.Progress{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []replica.Progress{},
+		Progress: []replica.Convergence{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []replica.Convergence{},
 		Late: []int{5}, Absent: []int{8, 9, 11}, Disconnected: []int{}, Barred: []pool.Party{pool.Agent(2)},
 		Turn: 4, LeftOut: []replica.LeftOut{{Region: 8, Reason: "it is silent"}, {Region: 9, Reason: "it is silent"}, {Region: 11, Reason: hostile}},
 	}
@@ -110,13 +110,13 @@ func TestNoDispatchLooksBetterThanItIs(t *testing.T) {
 	s.Change(func(s *apitest.State) { s.Alone = true })
 	b.shows("#banner", "cannot confirm")
 	b.shows("#standing", "Interval 6Unconfirmed")
-	s.Change(func(s *apitest.State) { s.Alone, s.HeldBack = false, true })
-	b.shows("#banner", "held back")
+	s.Change(func(s *apitest.State) { s.Alone, s.Recovering = false, true })
+	b.shows("#banner", "recovering")
 	b.counts(pricedCells, stagedRegions)
 	b.do(chromedp.Reload())
 	b.shows("#standing", "Interval 6Unconfirmed", "Last known: fresh")
 
-	s.Change(func(s *apitest.State) { s.HeldBack = false })
+	s.Change(func(s *apitest.State) { s.Recovering = false })
 	b.counts("#banner *", 0)
 	s.show(8)
 	b.shows("#standing", "Interval 6Overdue")

@@ -72,7 +72,7 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	b.counts("#caveat *", 0)
 	b.shows("#banner", "Replica 1 served a document that does not verify", "Replica 2 passed off an old dispatch as the newest", "cannot confirm")
 	b.shows("#standing", "Interval 2Unconfirmed", meanPrice(second.Parts...))
-	b.shows("#replicas", "1 of 3 up", "it called interval 1 the newest, after interval 2 was settled")
+	b.shows("#replicas", "1 of 3 up", "it called interval 1 the newest, after interval 2 was committed")
 	b.shows("#running .word", "replica 3’s word")
 	b.shows("#recent tbody tr", "replica-1 signed two updates")
 	b.counts("#banner .bad", 2)
@@ -93,7 +93,7 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 
 	// Replica 1 passes off a share of region 1 as region 9's.
 	forged := p.Recipients(&lie.Headers[1], 1)
-	forged.Shares[0].Position = 8
+	forged.Shares[0].Index = 8
 	accuse(1, evidence.Recipients{}, forged)
 	accuse(2, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
 	b.click(`nav a[href="#/incidents"]`)

@@ -48,12 +48,12 @@ type InitOptions struct {
 // for their links, and one for each agent.
 func (o *InitOptions) Loopback(port int) {
 	at := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", port+offset) }
-	position := map[int]int{}
+	index := map[int]int{}
 	for i, r := range o.Regions {
-		position[r.ID] = i
+		index[r.ID] = i
 	}
 	o.Addresses = func(n int) (listen, public, api string) { return at(10 + n), at(10 + n), at(n) }
-	o.AgentAPI = func(region int) string { return at(PortsBeforeAgents + 1 + position[region]) }
+	o.AgentAPI = func(region int) string { return at(PortsBeforeAgents + 1 + index[region]) }
 }
 
 // Init founds a pool whose parties all live in dir, which must be new or empty.

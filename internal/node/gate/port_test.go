@@ -49,11 +49,11 @@ func serveTLS(t *testing.T, p *Port, h http.HandlerFunc) (ask func(path string) 
 }
 
 func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
-	p, polling, settled := NewPort(4, nil), make(chan struct{}, 100), make(chan struct{})
+	p, polling, committed := NewPort(4, nil), make(chan struct{}, 100), make(chan struct{})
 	ask := serveTLS(t, p, func(w http.ResponseWriter, req *http.Request) {
 		polling <- struct{}{}
 		select {
-		case <-settled:
+		case <-committed:
 		case <-req.Context().Done():
 		}
 	})
@@ -66,7 +66,7 @@ func TestGuestsCannotDisplaceAMembersLongPoll(t *testing.T) {
 	if held, evicted := p.guests.connections.Use(); held != 4 || evicted != 46 {
 		t.Errorf("guests hold %d places, and %d were evicted", held, evicted)
 	}
-	close(settled)
+	close(committed)
 	must(http.ReadResponse(bufio.NewReader(member), nil))
 }
 

@@ -19,7 +19,7 @@ type place struct {
 	interval uint64
 }
 
-// Excerpts returns a region's verified excerpts of a settled range of intervals.
+// Excerpts returns a region's verified excerpts of a committed range of intervals.
 func (m *Mirror) Excerpts(ctx context.Context, region int, from, to uint64) (excerpts []*document.Excerpt, err error) {
 	for next := from; next <= to; {
 		m.mu.Lock()

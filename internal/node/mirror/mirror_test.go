@@ -102,10 +102,10 @@ func TestOnlyAMajorityConfirmsAndBadLuckIsNeverBlamed(t *testing.T) {
 	f.expect(2)
 	f.untilStates(api.NoMajority, api.Vouching, api.Vouching)
 
-	f.sites[2].Change(func(s *apitest.State) { s.HeldBack = true })
+	f.sites[2].Change(func(s *apitest.State) { s.Recovering = true })
 	f.expect(0)
 	f.sites[3].Server.Close()
-	f.untilStates(api.NoMajority, api.HeldBack, api.Silent)
+	f.untilStates(api.NoMajority, api.Recovering, api.Silent)
 	if record, err := f.Record(2); err != nil || record.Outcome.Digest() != f.pool.Latest().Digest() {
 		t.Errorf("the last known dispatch is gone: %v", err)
 	}
@@ -296,6 +296,6 @@ func TestAnAnswerOnItsWayVouchesForNoLaterRead(t *testing.T) {
 		close(release)
 	}()
 	if latest, err := m.Sync(t.Context()); latest != 2 {
-		t.Errorf("after interval 2 was settled, Sync gave %d and %v", latest, err)
+		t.Errorf("after interval 2 was committed, Sync gave %d and %v", latest, err)
 	}
 }

@@ -12,16 +12,16 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 )
 
-var errNoMajority = errors.New("too few replicas vouch that nothing newer is settled")
+var errNoMajority = errors.New("too few replicas vouch that nothing newer is committed")
 
-// Settled is the newest interval that any replica has shown to be settled.
-func (m *Mirror) Settled() (latest uint64, changed <-chan struct{}) {
+// Committed is the newest interval that any replica has shown to be committed.
+func (m *Mirror) Committed() (latest uint64, changed <-chan struct{}) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.settled(), m.grown
+	return m.committed(), m.grown
 }
 
-func (m *Mirror) settled() uint64 {
+func (m *Mirror) committed() uint64 {
 	if m.latest == nil {
 		return 0
 	}
@@ -30,7 +30,7 @@ func (m *Mirror) settled() uint64 {
 
 // Sync asks every replica what is in force, and returns once a majority have
 // answered rightly. One of those is honest, and has passed its own read barrier,
-// so the mirror then holds all that was settled when Sync was called.
+// so the mirror then holds all that was committed when Sync was called.
 //
 // The majority is of the roster's replicas, however few URLs the mirror has.
 // The questions outlast the call, so that a slow line still gets its dispatch.
@@ -50,7 +50,7 @@ func (m *Mirror) Sync(ctx context.Context) (latest uint64, err error) {
 			}
 		}
 		if need := m.pool.Current().Majority(); vouched >= need {
-			return m.settled(), nil
+			return m.committed(), nil
 		} else if awaited == 0 {
 			break
 		}
@@ -80,7 +80,7 @@ func (m *Mirror) ask(r *upstream) {
 		return
 	}
 	r.asked = time.Now()
-	c, ticket, settled, last := m.client, m.tickets, m.settled(), r.last
+	c, ticket, committed, last := m.client, m.tickets, m.committed(), r.last
 	go func() {
 		f, err := r.source.InForce(m.ctx, last)
 		if f != nil && f != last {
@@ -91,11 +91,11 @@ func (m *Mirror) ask(r *upstream) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		r.asked, r.heard = time.Time{}, ticket
-		if m.judge(r, f, err, settled) {
+		if m.judge(r, f, err, committed) {
 			r.vouched = ticket
 		}
 		if f != nil {
-			r.last, r.view.Settled = f, f.Settled()
+			r.last, r.view.Committed = f, f.Committed()
 			m.askForProofs(r)
 		}
 		close(m.answered)
@@ -106,7 +106,7 @@ func (m *Mirror) ask(r *upstream) {
 // keepNewest takes an answer that has verified. It is genuine whoever sent it, and
 // whether or not its sender has a majority.
 func (m *Mirror) keepNewest(c *client.Client, f *client.InForce) error {
-	if latest, _ := m.Settled(); f.Settled() <= latest {
+	if latest, _ := m.Committed(); f.Committed() <= latest {
 		return nil
 	}
 	latest, err := m.recordOf(c, f.Latest)
@@ -119,7 +119,7 @@ func (m *Mirror) keepNewest(c *client.Client, f *client.InForce) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if f.Settled() > m.settled() {
+	if f.Committed() > m.committed() {
 		m.latest, m.inForce = latest, inForce
 		close(m.grown)
 		m.grown = make(chan struct{})
@@ -128,24 +128,24 @@ func (m *Mirror) keepNewest(c *client.Client, f *client.InForce) error {
 }
 
 // judge notes how a replica has answered, and reports whether it vouches that
-// nothing is newer. settled is what the mirror held before it asked.
+// nothing is newer. committed is what the mirror held before it asked.
 //
 // Only two things count as wrong, and no honest replica does either: a document
 // that does not verify, and calling an outcome the newest after a later one was
-// settled. A replica that is slow, cut off or catching up is merely shown as such.
-func (m *Mirror) judge(r *upstream, f *client.InForce, err error, settled uint64) bool {
+// committed. A replica that is slow, cut off or catching up is merely shown as such.
+func (m *Mirror) judge(r *upstream, f *client.InForce, err error, committed uint64) bool {
 	r.view.Detail = ""
 	switch code := client.Code(err); {
-	case err == nil && f.Settled() >= settled:
+	case err == nil && f.Committed() >= committed:
 		r.view.State = api.Vouching
 		return true
 	case err == nil:
 		r.view.State = api.Wrong
-		r.blame(api.Old, fmt.Sprintf("it called interval %d the newest, after interval %d was settled", f.Settled(), settled))
+		r.blame(api.Old, fmt.Sprintf("it called interval %d the newest, after interval %d was committed", f.Committed(), committed))
 	case errors.Is(err, client.ErrUnverified):
 		r.view.State, r.restTill = api.Wrong, time.Now().Add(penalty)
 		r.blame(api.Altered, detail(err))
-	case code == string(api.HeldBack), code == string(api.NoMajority), code == string(api.Unauthorized):
+	case code == string(api.Recovering), code == string(api.NoMajority), code == string(api.Unauthorized):
 		r.view.State = api.SourceState(code)
 	default:
 		r.view.State, r.view.Detail = api.Silent, detail(err)

@@ -147,7 +147,7 @@ func (m *Mirror) incidents() []evidence.Incident {
 }
 
 // Recipients asks the replicas each time, since they have no shares until the
-// lie's interval is settled.
+// lie's interval is committed.
 func (m *Mirror) Recipients(ctx context.Context, proof *signed.Proof) (regions [2][]int, err error) {
 	raw, err := document.WriteProof(m.Pool(), proof)
 	if err != nil {

@@ -68,8 +68,8 @@ func readOnly(next http.Handler) http.Handler {
 	})
 }
 
-// HeldBack is false: a mirror has no disk that could be old.
-func (m *Mirror) HeldBack() bool { return false }
+// Recovering is false: a mirror has no disk that could be old.
+func (m *Mirror) Recovering() bool { return false }
 
 // Metrics are none. Each replica serves its own.
 func (m *Mirror) Metrics() prometheus.Gatherer { return prometheus.Gatherers{} }

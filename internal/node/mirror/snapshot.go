@@ -29,12 +29,12 @@ func (m *Mirror) Snapshot() replica.Snapshot {
 	defer m.mu.Unlock()
 	m.askForWord()
 	s := m.word.snapshot
-	s.Version, s.Settled, s.Barred, s.HeldBack = m.pool.Current().Version, m.settled(), m.barred(), false
+	s.Version, s.Committed, s.Barred, s.Recovering = m.pool.Current().Version, m.committed(), m.barred(), false
 	if s.InForce = 0; m.inForce != nil {
 		s.InForce = m.inForce.Outcome.Last()
 	}
 	if m.word.from == nil {
-		s.Interval, s.Phase = s.Settled+1, replica.Idle
+		s.Interval, s.Phase = s.Committed+1, replica.Idle
 	}
 	s.Peers, s.Progress, s.LastProgress, s.LeftOut = list(s.Peers), list(s.Progress), list(s.LastProgress), list(s.LeftOut)
 	s.Late, s.Absent, s.Disconnected = list(s.Late), list(s.Absent), list(s.Disconnected)

@@ -22,8 +22,8 @@ type State struct {
 	Roster    *pool.Roster   // for its names
 	Penalties grid.Penalties // of the dispatch in force
 	Replicas  []Link
-	Previous  *message.Notice // of the dispatch that was in force before, or nil
-	Data      *grid.Region    // that the region's part was computed from, or nil
+	Previous  *message.Decision // of the dispatch that was in force before, or nil
+	Data      *grid.Region      // that the region's part was computed from, or nil
 	Headroom  Headrooms
 	News      <-chan struct{} // closed when there is a new outcome, or Rejoined changes
 }
@@ -130,10 +130,10 @@ func describe(region *grid.Region, s *State, inputs InputStatus, now time.Time) 
 		Region: region.ID, CaughtUp: s.Rejoined, Connected: s.Links >= s.Majority,
 		Open: s.Open, Round: s.Round, Inputs: inputs, DiskProblem: s.DiskProblem, NeedsFormat: s.NeedsFormat,
 	}
-	if s.Notice == nil {
+	if s.Decision == nil {
 		return d
 	}
-	latest := s.Notice.Latest
+	latest := s.Decision.Latest
 	d.Latest = &Outcome{Interval: latest.Last(), Status: "saved", Digest: latest.Digest()}
 	if !latest.Saved() {
 		d.Latest.Status, d.Latest.Reason = "refused", latest.Refusal.Reason
@@ -141,13 +141,13 @@ func describe(region *grid.Region, s *State, inputs InputStatus, now time.Time) 
 			d.Latest.Reason = s.Roster.WithNames(d.Latest.Reason)
 		}
 	}
-	if s.Notice.Dispatch() != nil {
-		d.InForce = describeInForce(s.Notice, &region.Names, s.Penalties, now)
+	if s.Decision.Dispatch() != nil {
+		d.InForce = describeInForce(s.Decision, &region.Names, s.Penalties, now)
 	}
 	return d
 }
 
-func describeInForce(n *message.Notice, names *grid.Names, prices grid.Penalties, now time.Time) *InForce {
+func describeInForce(n *message.Decision, names *grid.Names, prices grid.Penalties, now time.Time) *InForce {
 	head := n.Dispatch().Head
 	opened := time.UnixMilli(head.OpenedMs).UTC()
 	f := &InForce{

@@ -25,7 +25,7 @@ type Headrooms []Headroom
 
 // With returns a new list that ends with the dispatch in n, if that covers the region. offered is the data that
 // the region's part was computed from, and reach is the same within its ramp limits. Either may be nil.
-func (list Headrooms) With(n *message.Notice, offered, reach *grid.Region) Headrooms {
+func (list Headrooms) With(n *message.Decision, offered, reach *grid.Region) Headrooms {
 	part := dispatched(n)
 	if part == nil || offered == nil || !n.Dispatch().Head.Covers(part.Region) {
 		return list

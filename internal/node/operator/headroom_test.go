@@ -11,8 +11,8 @@ import (
 )
 
 func TestHeadroomCountsOnlyUnitsInServiceAndDispatchesThatCoverTheRegion(t *testing.T) {
-	notice := func(interval uint64, absent ...int) *message.Notice {
-		return &message.Notice{
+	decision := func(interval uint64, absent ...int) *message.Decision {
+		return &message.Decision{
 			Latest: &signed.Outcome{Head: &dispatch.Head{Interval: interval, Absent: absent}},
 			Part:   &dispatch.Part{Region: 7, Covered: interval, Outputs: model.Outputs{Gens: []model.Output{{Gen: 1, MW: 60}, {Gen: 2}}}},
 		}
@@ -22,9 +22,9 @@ func TestHeadroomCountsOnlyUnitsInServiceAndDispatchesThatCoverTheRegion(t *test
 	}
 	var list Headrooms
 	for n := range uint64(keptHeadrooms + 2) {
-		list = list.With(notice(n+1), upTo(100), upTo(75))
+		list = list.With(decision(n+1), upTo(100), upTo(75))
 	}
-	list = list.With(notice(99, 7), upTo(100), nil).With(notice(100), nil, nil)
+	list = list.With(decision(99, 7), upTo(100), nil).With(decision(100), nil, nil)
 	if last := list[len(list)-1]; len(list) != keptHeadrooms || last.Interval != keptHeadrooms+2 || last.MW != 40 || *last.InReachMW != 15 {
 		t.Errorf("there are %d, and the last is %+v", len(list), last)
 	}

@@ -78,10 +78,10 @@ func saved(interval uint64) State {
 		Gens: []model.Output{{Gen: 1, MW: 10 * float64(interval)}}, Prices: []model.Price{{Bus: 1, LMP: 30}, {Bus: 2, LMP: 31}},
 		Constraints: []model.Constraint{{Branch: 1, Shadow: 1}},
 	}
-	notice := &message.Notice{
+	decision := &message.Decision{
 		Latest: &signed.Outcome{Head: &dispatch.Head{Interval: interval}}, Part: &dispatch.Part{Region: 7, Covered: interval, Outputs: outputs},
 	}
-	return State{Status: agent.Status{Rejoined: true, Settled: interval, Notice: notice}, Links: 2, Majority: 2}
+	return State{Status: agent.Status{Rejoined: true, Committed: interval, Decision: decision}, Links: 2, Majority: 2}
 }
 
 func (s *staged) call(want int, method, path, token, body string) *http.Response {
@@ -145,13 +145,13 @@ func TestOpenAPIDescribesEveryRouteAndAnswer(t *testing.T) {
 
 	// This state sets every field that may be left out.
 	full := saved(2)
-	full.Notice.InForce, full.Notice.Latest = full.Notice.Latest, &signed.Outcome{Refusal: &signed.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
-	full.Notice.Part.Outputs.Shortages, full.Notice.Part.Overloads = []model.Unbalance{{Bus: 2, MW: 3}}, model.Overloads{{Branch: 1, MW: 2}}
+	full.Decision.InForce, full.Decision.Latest = full.Decision.Latest, &signed.Outcome{Refusal: &signed.Refusal{Last: 3, InForce: 2, Reason: "infeasible"}}
+	full.Decision.Part.Outputs.Shortages, full.Decision.Part.Overloads = []model.Unbalance{{Bus: 2, MW: 3}}, model.Overloads{{Branch: 1, MW: 2}}
 	full.Reach, full.Penalties = data, grid.Penalties{ShortagePrice: 5000, LinePriceCap: 7000}
-	full.Open, full.Round, full.DiskProblem, full.Previous = 4, 2, "the disk is full", saved(1).Notice
+	full.Open, full.Round, full.DiskProblem, full.Previous = 4, 2, "the disk is full", saved(1).Decision
 	full.Replicas, full.Data = []Link{{1, true, time.Now()}, {Replica: 2}}, data.Clone()
 	tie := grid.Branch{ID: 2, From: 2, To: 3, InService: true, MWPerRad: 100, LimitMW: 50}
-	full.Data.Ties, full.Final = []grid.Tie{{Branch: tie, Neighbour: 8}}, &message.Final{Openings: []dispatch.Opening{
+	full.Data.Ties, full.Final = []grid.Tie{{Branch: tie, Neighbour: 8}}, &message.Final{Inclusions: []dispatch.Inclusion{
 		{Leaf: dispatch.Leaf{Region: 7}, Boundary: *border(7, 2, 0.25, grid.Tie{Branch: tie, Neighbour: 8})},
 		{Leaf: dispatch.Leaf{Region: 8}, Boundary: *border(8, 3, 0, grid.Tie{Branch: tie, Neighbour: 7})},
 	}}

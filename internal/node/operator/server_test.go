@@ -64,13 +64,13 @@ func TestHalfStatedInputsAreRejected(t *testing.T) {
 }
 
 func TestARefusalShowsTheOldDispatchAsCarriedOver(t *testing.T) {
-	notice := &message.Notice{
+	decision := &message.Decision{
 		Latest:  &signed.Outcome{Refusal: &signed.Refusal{First: 6, Last: 6, InForce: 5, Reason: "infeasible"}},
 		InForce: &signed.Outcome{Head: &dispatch.Head{Interval: 5, Absent: []int{7}}},
 		Part:    &dispatch.Part{Region: 7, Covered: 3},
 	}
 	f := newFixture(t)
-	d, err := f.serve(State{Status: agent.Status{Rejoined: true, Notice: notice}, Links: 1, Majority: 2}).Dispatch(t.Context())
+	d, err := f.serve(State{Status: agent.Status{Rejoined: true, Decision: decision}, Links: 1, Majority: 2}).Dispatch(t.Context())
 	f.expect(err, nil)
 	if in := d.InForce; in.Interval != 5 || !in.CarriedOver || !in.Absent || in.Covered != 3 || d.Connected || d.Latest.Reason != "infeasible" {
 		t.Fatalf("the operator was told %+v and %+v", d, in)

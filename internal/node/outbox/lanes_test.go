@@ -18,6 +18,6 @@ func TestNothingThatHoldsAHeaderIsReplaced(t *testing.T) {
 		}
 	}
 	if RouteOf(&message.Share{Header: signed.Header{Interval: 1}}).Interval != 0 {
-		t.Error("a share is dropped when its interval is settled")
+		t.Error("a share is dropped when its interval is committed")
 	}
 }

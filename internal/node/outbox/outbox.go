@@ -29,7 +29,7 @@ type Outbox struct {
 	// These count bytes from the start of the link.
 	sent, acked, asked uint64
 	curious            bool // it wants to know whether all has arrived
-	settled            uint64
+	committed          uint64
 }
 
 type item struct {
@@ -167,13 +167,13 @@ func (o *Outbox) Acknowledge(received uint64) bool {
 	return true
 }
 
-// Settle drops what is queued for the intervals up to this one, even if it has
+// Commit drops what is queued for the intervals up to this one, even if it has
 // begun. What is pushed for them afterwards is meant for a peer that is behind,
-// and stays until a later interval is settled.
-func (o *Outbox) Settle(interval uint64) {
-	if interval > o.settled {
-		o.settled = interval
-		o.dropAll(Settled, func(r Route) bool { return r.Interval != 0 && r.Interval <= interval })
+// and stays until a later interval is committed.
+func (o *Outbox) Commit(interval uint64) {
+	if interval > o.committed {
+		o.committed = interval
+		o.dropAll(Committed, func(r Route) bool { return r.Interval != 0 && r.Interval <= interval })
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // A script is steps apart by spaces: "+frame" pushes, "." takes a chunk of two
-// bytes, "*" takes all, "ack" acknowledges all, and "settle" settles interval 1.
+// bytes, "*" takes all, "ack" acknowledges all, and "commit" commits interval 1.
 // A frame's first letter gives its route.
 func play(script string) (arrived string) {
 	routes := map[byte]Route{
@@ -38,8 +38,8 @@ func play(script string) (arrived string) {
 			}
 		case "ack":
 			o.Acknowledge(o.Sent())
-		case "settle":
-			o.Settle(1)
+		case "commit":
+			o.Commit(1)
 		default:
 			o.Push([]byte(step[1:]), routes[step[1]])
 		}
@@ -75,8 +75,8 @@ func TestWhatArrives(t *testing.T) {
 		{"the last word of a topic stands", "+h1 * +h2 * +h1", "h1 h2 h1"},
 		{"urgent frames pass one that has begun", "+r11111 . +h1", "h1 r11111"},
 		{"a round passes history", "+b11111 . +r111", "r111 b11111"},
-		{"settling drops its interval only", "+r111 . +e1 +r2 +n1 settle", "e1 n1"},
-		{"but not what is then sent to a peer that is behind", "+r111 . settle +r111 settle", "r111"},
+		{"committing drops its interval only", "+r111 . +e1 +r2 +n1 commit", "e1 n1"},
+		{"but not what is then sent to a peer that is behind", "+r111 . commit +r111 commit", "r111"},
 	} {
 		if got := play(c.script); got != c.want {
 			t.Errorf("%s: %q gives %q, not %q", c.why, c.script, got, c.want)
@@ -131,7 +131,7 @@ func TestRandomUseKeepsOrderAndLeaksNothing(t *testing.T) {
 			case 3:
 				o.Acknowledge(o.Sent() - uint64(min(n, o.Unacknowledged())))
 			case 4:
-				o.Settle(uint64(step / 50))
+				o.Commit(uint64(step / 50))
 			default:
 				if c, ok := o.Next(1+n, Background); ok {
 					at := order[&c.Frame[0]]
@@ -143,7 +143,7 @@ func TestRandomUseKeepsOrderAndLeaksNothing(t *testing.T) {
 			}
 		}
 		o.Close()
-		ended := fates[Sent] + fates[Replaced] + fates[Settled] + fates[Lost]
+		ended := fates[Sent] + fates[Replaced] + fates[Committed] + fates[Lost]
 		if fates[Queued]+fates[Duplicate] != pushes || ended != fates[Queued] || o.queuedBytes+len(o.byContent)+len(o.byTopic)+len(o.unacked) != 0 {
 			t.Fatalf("seed %d: %d pushes met %v, and left %+v", seed, pushes, fates, o)
 		}

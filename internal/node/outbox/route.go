@@ -21,7 +21,7 @@ type Route struct {
 	// Withdraws, unless it is 0, is another topic whose frames the peer no longer wants.
 	// They are dropped even if they have begun.
 	Withdraws uint8
-	// Interval, unless it is 0, says that the frame is useless once that is settled.
+	// Interval, unless it is 0, says that the frame is useless once that is committed.
 	Interval uint64
 	// Repeat says to send the frame even if an identical one is on its way.
 	Repeat bool
@@ -36,16 +36,16 @@ type Fate uint8
 const (
 	Duplicate Fate = iota
 	Queued
-	Sent     // its last chunk was taken
-	Replaced // by a newer frame of its topic, or one that withdraws it
-	Settled  // its interval was
-	Lost     // the link ended
+	Sent      // its last chunk was taken
+	Replaced  // by a newer frame of its topic, or one that withdraws it
+	Committed // its interval was
+	Lost      // the link ended
 
 	Fates = 6
 )
 
 func (f Fate) String() string {
-	return [Fates]string{"duplicate", "queued", "sent", "replaced", "settled", "lost"}[f]
+	return [Fates]string{"duplicate", "queued", "sent", "replaced", "committed", "lost"}[f]
 }
 
 // A Chunk is Frame[From:To]. One that starts a frame cancels any unfinished

@@ -14,7 +14,7 @@ import (
 
 var urgent, bulk = outbox.Route{Lane: outbox.Urgent}, outbox.Route{Lane: outbox.Bulk, Interval: 1}
 
-func TestAHeartbeatPassesALargeFrameAndSettlingEndsIt(t *testing.T) {
+func TestAHeartbeatPassesALargeFrameAndCommittingEndsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, server, _ := pair(t, Limits{})
 		go func() {
@@ -22,15 +22,15 @@ func TestAHeartbeatPassesALargeFrameAndSettlingEndsIt(t *testing.T) {
 			}
 		}()
 		large := bytes.Repeat([]byte("0123456"), 100_000)
-		for _, settled := range []bool{false, true} {
+		for _, committed := range []bool{false, true} {
 			client.Post(large, bulk)
 			synctest.Wait() // the first write has begun
-			if client.Post([]byte("beat"), urgent); settled {
-				client.Settle(1)
+			if client.Post([]byte("beat"), urgent); committed {
+				client.Commit(1)
 			}
 			client.Post([]byte("next"), outbox.Route{Lane: outbox.Bulk})
 			for _, want := range [][]byte{[]byte("beat"), large, []byte("next")} {
-				if settled && len(want) == len(large) {
+				if committed && len(want) == len(large) {
 					continue
 				}
 				if got := must(server.Receive()); !bytes.Equal(got, want) {

@@ -36,11 +36,11 @@ func (l *Link) Post(frame []byte, route outbox.Route) bool {
 // Send is Post for a caller that wants every frame to arrive, and all in order.
 func (l *Link) Send(frame []byte) bool { return l.Post(frame, outbox.Route{Repeat: true}) }
 
-// Settle drops what is still queued for the intervals up to this one.
-func (l *Link) Settle(interval uint64) {
+// Commit drops what is still queued for the intervals up to this one.
+func (l *Link) Commit(interval uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.outbox.Settle(interval)
+	l.outbox.Commit(interval)
 }
 
 func (l *Link) push(frame []byte, route outbox.Route) error {

@@ -44,7 +44,7 @@ func attackers() map[string]attacker {
 		"offers change every 7":       fickle(7, 0, 3),
 	}
 	for name, bid := range map[string]attack.Misreport{
-		"never converged":            attack.NeverSettled,
+		"never converged":            attack.NeverConverged,
 		"unsettled by turns":         attack.Every(2, attack.InflateEnergy),
 		"inflated weighted residual": attack.InflateEnergy,
 		"large jumps":                attack.Shift(attack.Random(300)),
@@ -63,14 +63,14 @@ func attackers() map[string]attacker {
 		"an endless runaway":         attack.Together(attack.Shift(attack.Steady(-1e6)), attack.SpoilProofs),
 		"a runaway by turns":         attack.Every(3, attack.Shift(attack.Steady(-1e6))),
 		"a false proof":              attack.Together(attack.Shift(attack.Steady(-1e6)), falseProof),
-		"a false step count":         attack.Together(attack.NeverSettled, func(_ uint64, r *model.Report) { r.Steps = 0 }),
+		"a false step count":         attack.Together(attack.NeverConverged, func(_ uint64, r *model.Report) { r.Steps = 0 }),
 		"a false scale":              func(_ uint64, r *model.Report) { r.SlopeScale, r.LargestMultiplier = 1e50, 1e11 },
 		"a million generators":       func(_ uint64, r *model.Report) { r.Movable = 1 << 20 },
 	} {
 		all[name] = bidding(bid)
 		all[name+", yielding"] = bidding(attack.Yielding(bid))
-		all[name+", 'converged'"] = bidding(bid, attack.AlwaysSettled)
-		all[name+", 'converged', yielding"] = bidding(attack.Yielding(attack.Together(bid, attack.AlwaysSettled)))
+		all[name+", 'converged'"] = bidding(bid, attack.AlwaysConverged)
+		all[name+", 'converged', yielding"] = bidding(attack.Yielding(attack.Together(bid, attack.AlwaysConverged)))
 	}
 	return all
 }

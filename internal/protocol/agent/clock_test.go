@@ -22,7 +22,7 @@ func TestAnIntervalIsOpenOnlyWhileTheAgentsClockSaysSo(t *testing.T) {
 		t.Error("the agent kept an interval that it had opened too early")
 	}
 	if !b.at(0) || sent[signed.Report](b).BornMs <= first.BornMs {
-		t.Error("the agent did not begin a later life at the true opening")
+		t.Error("the agent did not begin a later incarnation at the true opening")
 	}
 	if deadline := b.p.Pool.Current().Settings.Deadline(); b.at(deadline) || b.at(deadline+time.Second) {
 		t.Error("the agent has the interval open past its deadline")

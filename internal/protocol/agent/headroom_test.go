@@ -13,7 +13,7 @@ func TestAnAgentStatesItsHeadroomUnlessThatIsPrivate(t *testing.T) {
 		b.admit()
 		b.open()
 		b.close()
-		result, wantMW := b.interval.offers[0].result, 0.0
+		result, wantMW := b.interval.candidates[0].result, 0.0
 		for i, g := range b.interval.inputs.Gens {
 			wantMW += g.MaxMW - result.Outputs.Gens[i].MW
 		}

@@ -58,7 +58,7 @@ func ready(t *testing.T) *bench {
 // readyWithout returns an agent that has opened interval 2, which a region is absent from.
 func readyWithout(t *testing.T, absent ...int) *bench {
 	b := ready(t)
-	b.settle(b.run.Save())
+	b.commit(b.run.Save())
 	b.open(absent...)
 	return b
 }
@@ -80,9 +80,9 @@ func (b *bench) restart() {
 
 // admit has two replicas repeat the agent's challenge.
 func (b *bench) admit() {
-	view := &message.View{Challenge: sent[message.Standing](b).Challenge}
-	b.send(1, b.p.Handover(1), view)
-	b.send(2, view)
+	statusToAgent := &message.StatusToAgent{Challenge: sent[message.AgentStatus](b).Challenge}
+	b.send(1, b.p.NewView(1), statusToAgent)
+	b.send(2, statusToAgent)
 }
 
 // open has the other regions join the agent, which must just have opened an interval.
@@ -91,10 +91,10 @@ func (b *bench) open(absent ...int) {
 	b.run.Reports[0] = sent[signed.Report](b)
 }
 
-// settle tells the agent an outcome, just after the next interval has opened.
-func (b *bench) settle(o *signed.Outcome) {
+// commit tells the agent an outcome, just after the next interval has opened.
+func (b *bench) commit(o *signed.Outcome) {
 	b.now = b.p.Pool.Current().Settings.Opening(o.Last() + 1).Add(time.Second)
-	b.send(1, notice(o, 0))
+	b.send(1, decision(o, 0))
 }
 
 // send delivers messages as a link would, and steps the agent.
@@ -212,12 +212,12 @@ func (b *bench) final(changes ...func(*signed.Round)) *message.Final {
 	return pooltest.Copy(f)
 }
 
-func notice(o *signed.Outcome, position int) *message.Notice {
+func decision(o *signed.Outcome, index int) *message.Decision {
 	if !o.Saved() {
-		return &message.Notice{Latest: o}
+		return &message.Decision{Latest: o}
 	}
-	part := o.Parts[position]
-	return pooltest.Copy(&message.Notice{Latest: o.Summary(), Part: &part, Path: dispatch.PartsTree(o.Parts).Path(position)})
+	part := o.Parts[index]
+	return pooltest.Copy(&message.Decision{Latest: o.Summary(), Part: &part, Path: dispatch.PartsTree(o.Parts).Path(index)})
 }
 
 func ballot(turn, round uint64) signed.Ballot { return signed.Ballot{Turn: turn, Round: round} }

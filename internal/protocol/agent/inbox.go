@@ -17,7 +17,7 @@ import (
 // certificate may arrive after the next round does.
 const deliveriesKept = 4
 
-// An inbox holds what the agent has been sent for the oldest unsettled interval.
+// An inbox holds what the agent has been sent for the oldest uncommitted interval.
 type inbox struct {
 	number  uint64
 	headers evidence.Archive
@@ -163,7 +163,7 @@ func (a *Agent) take(from int, d *delivery) error {
 }
 
 func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
-	position, member := roster.Position(a.self.ID)
+	index, member := roster.Index(a.self.ID)
 	switch {
 	case !member:
 		return errors.New("the round is for a roster without this region")
@@ -175,7 +175,7 @@ func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
 			_, err = a.interval.openBrief(roster, d.final, opened)
 		}
 		return err
-	case !d.update.Opens(roster, position):
+	case !d.update.Opens(roster, index):
 		return errors.New("the slice is not the one that the header holds for this region")
 	}
 	return a.interval.takeSkeleton(roster, a.inbox, d)

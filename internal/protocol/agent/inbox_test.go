@@ -9,10 +9,10 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func TestASettledIntervalsMessagesHaveNoEffect(t *testing.T) {
+func TestACommittedIntervalsMessagesHaveNoEffect(t *testing.T) {
 	b := ready(t)
 	old := b.p.Lock(b.p.NextDispatch(), ballot(7, 50))
-	b.settle(b.p.Save())
+	b.commit(b.p.Save())
 	if b.send(1, old, &old.Certificate); b.inbox.certified() != 0 || b.turns.Turn() != 1 || len(b.events) > 0 {
 		t.Errorf("round %d of turn %d counts as certified: %v", b.inbox.certified(), b.turns.Turn(), b.events)
 	}
@@ -40,7 +40,7 @@ func TestAShareOfTheSealIsRepeatedEvenOnceItsRoundIsCertified(t *testing.T) {
 	f := b.final()
 	b.send(1, f, b.run.Certify(f.Header))
 	b.now = b.now.Add(limits.Heartbeat)
-	if b.send(1, &message.View{LacksVotes: true}); sent[message.Share](b) == nil {
+	if b.send(1, &message.StatusToAgent{LacksVotes: true}); sent[message.Share](b) == nil {
 		t.Error("one lost message leaves the dispatch without its seal")
 	}
 }
@@ -70,7 +70,7 @@ func TestAnAgentThatLagsAnswersOnlyTheNewestUpdate(t *testing.T) {
 	}
 }
 
-// The eighth life leaves a region out, so a leader must not be able to cause any.
+// The eighth incarnation leaves a region out, so a leader must not be able to cause any.
 func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 	b := ready(t)
 	b.play()

@@ -16,7 +16,7 @@ import (
 )
 
 // An interval is the agent's work on the one that it has open, which is always the
-// oldest unsettled one.
+// oldest uncommitted one.
 type interval struct {
 	region int
 	number uint64
@@ -26,8 +26,8 @@ type interval struct {
 	opened time.Time
 	begun  time.Duration // when the agent took it up, by its running time
 
-	// The agent's present life in this interval: see signed.Report.
-	lives        int
+	// The agent's present incarnation in this interval: see signed.Report.
+	incarnations int
 	report       *signed.Report // the newest
 	abridged     *signed.Report // the same, as it travels
 	reportDigest pool.Hash
@@ -36,7 +36,7 @@ type interval struct {
 	answered     *signed.Certificate                 // of the round that it answers
 	sent         []sentReport                        // those that an update may be based on
 	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
-	offers       []*offer
+	candidates   []*candidate
 	draws        int // how many audits it has begun
 }
 
@@ -46,7 +46,7 @@ type sentReport struct {
 	skeleton *message.Skeleton // that it said it held
 }
 
-// findSent returns the report of the present life with this digest, or nil. it may be nil.
+// findSent returns the report of the present incarnation with this digest, or nil. it may be nil.
 func (it *interval) findSent(digest pool.Hash) *sentReport {
 	for i := 0; it != nil && i < len(it.sent); i++ {
 		if it.sent[i].digest == digest {
@@ -102,7 +102,7 @@ func (a *Agent) withdraw(why string) {
 	a.interval = nil
 }
 
-// begin starts a life in the open interval, with an opening report. If the
+// begin starts an incarnation in the open interval, with an opening report. If the
 // agent cannot, it leaves the interval, and its region will be absent.
 func (a *Agent) begin() {
 	it := a.interval
@@ -121,7 +121,7 @@ func (a *Agent) begin() {
 	}
 	a.region.warnOfOutlier()
 	a.bornMs = max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
-	it.lives, it.answered, it.sent, it.offers = it.lives+1, nil, nil, nil
+	it.incarnations, it.answered, it.sent, it.candidates = it.incarnations+1, nil, nil, nil
 	report := a.newReport(values)
 	if err := a.signer.Open(report, &a.out); err != nil {
 		a.interval = nil
@@ -136,7 +136,7 @@ func (a *Agent) openRegion() (*model.Equivalent, *model.Report, error) {
 	if a.signer.Ready() == signer.ErrNoKey {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
 	}
-	return a.region.open(roster, a.interval, a.notice)
+	return a.region.open(roster, a.interval, a.decision)
 }
 
 // newReport has all that the signer does not fill in, but for a result.
@@ -157,7 +157,7 @@ func (a *Agent) sendReport(report *signed.Report, abridged *model.Report) {
 	it.sent = append(it.sent[max(0, len(it.sent)+1-limits.MaxRounds):], sentReport{it.reportDigest, report.Round, a.region.survey.skeleton})
 	for _, replica := range a.pool.Current().Replicas {
 		if a.interval.reportIsLarge(a.pool.Current()) {
-			a.sendStanding(replica.Party.ID)
+			a.sendAgentStatus(replica.Party.ID)
 		}
 		a.line.postReport(a.interval, replica.Party)
 	}
@@ -185,7 +185,7 @@ func (a *Agent) answerable() (c *signed.Certificate, d *delivery, base uint64) {
 		if held == nil {
 			continue
 		}
-		// An update may be based on an earlier life, which may have answered it
+		// An update may be based on an earlier incarnation, which may have answered it
 		// already, or on a report so old that the optimiser has forgotten it.
 		if basedOn := it.findSent(held.update.BasedOn); basedOn != nil && a.region.optimiser.Holds(basedOn.round) {
 			c, d, base = next, held, basedOn.round
@@ -209,7 +209,7 @@ func (a *Agent) act() {
 	values, err := a.region.optimiser.Step(h.Round, base, &d.update.Slice)
 	if err != nil {
 		a.event(machine.Event{Kind: machine.Trouble, Round: h.Round, Detail: "cannot use the update: " + err.Error()})
-		if it.lives < limits.MaxLives {
+		if it.incarnations < limits.MaxIncarnations {
 			a.begin()
 		}
 		return
@@ -223,7 +223,7 @@ func (a *Agent) act() {
 	}
 	a.event(machine.Event{Kind: machine.Acted, Round: h.Round, Digest: d.digest})
 	report := a.newReport(values)
-	report.Result = a.offer(h)
+	report.Result = a.candidate(h)
 	if err := a.signer.Answer(report); err == nil {
 		a.sendReport(report, values.Abridged(a.region.optimiser.Reported(base), base))
 	}

@@ -32,11 +32,11 @@ type line struct {
 
 // A replica is what the agent holds of one.
 type replica struct {
-	proof  *signed.Proof    // against it
-	probe  uint64           // its newest
-	told   message.Standing // the last that it was sent
-	posted pool.Hash        // the last report that it was sent
-	bornMs uint64           // the latest date of another life that it says it holds
+	proof  *signed.Proof       // against it
+	probe  uint64              // its newest
+	told   message.AgentStatus // the last that it was sent
+	posted pool.Hash           // the last report that it was sent
+	bornMs uint64              // the latest date of another incarnation that it says it holds
 
 	// A replica could ask for things until the agent's link was full, and its
 	// region late. So it gets small things only so often, and a report ever
@@ -127,11 +127,11 @@ func (l *line) sendCopies(it *interval) {
 	}
 }
 
-// onNeed sends a replica the region's equivalent, its lines, its piece of the dispatch
+// onGetByDigest sends a replica the region's equivalent, its lines, its piece of the dispatch
 // that the latest lock is on, or the whole of its answer to a round.
-func (l *line) onNeed(it *interval, in *inbox, t signed.Topology, id int, m *message.Need) {
+func (l *line) onNeed(it *interval, in *inbox, t signed.Topology, id int, m *message.GetByDigest) {
 	if it != nil && it.abridged.Abridged() && slices.Contains(m.Digests, it.report.Answers) &&
-		it.sentWhole[id].Due(l.clock.Running, limits.TimingOf(l.roster()).Slack) {
+		it.sentWhole[id].Due(l.clock.Running, limits.TimingOf(l.roster()).AllowedDelay) {
 		l.out.Post(pool.Replica(id), it.report)
 	}
 	piece := in.lockedPiece()

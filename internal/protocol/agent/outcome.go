@@ -15,37 +15,37 @@ import (
 
 // latest is the newest outcome that the agent holds, or nil.
 func (a *Agent) latest() *signed.Outcome {
-	if a.notice == nil {
+	if a.decision == nil {
 		return nil
 	}
-	return a.notice.Latest
+	return a.decision.Latest
 }
 
 // inForce is the head of the dispatch in force, or nil.
 func (a *Agent) inForce() *dispatch.Head {
-	if a.notice == nil || a.notice.Dispatch() == nil {
+	if a.decision == nil || a.decision.Dispatch() == nil {
 		return nil
 	}
-	return a.notice.Dispatch().Head
+	return a.decision.Dispatch().Head
 }
 
-// nextInterval turns to the oldest interval that is not settled.
+// nextInterval turns to the oldest interval that is not committed.
 func (a *Agent) nextInterval() {
 	a.signer.Advance(a.latest())
 	a.inbox = &inbox{number: a.latest().Last() + 1, lock: a.signer.Lock()}
 }
 
-// onNotice puts a dispatch in force, or records that the old one stays.
-func (a *Agent) onNotice(n *message.Notice) error {
+// onDecision puts a dispatch in force, or records that the old one stays.
+func (a *Agent) onDecision(n *message.Decision) error {
 	if n.Latest.Last() <= a.latest().Last() {
 		return nil
 	}
 	// The agent stores this and passes it on, so it keeps only what it checks.
-	n = &message.Notice{Latest: n.Latest.Summary(), InForce: n.InForce.Summary(), Part: n.Part, Path: n.Path}
+	n = &message.Decision{Latest: n.Latest.Summary(), InForce: n.InForce.Summary(), Part: n.Part, Path: n.Path}
 	if n.Latest.Saved() {
 		n.InForce = nil
 	}
-	if err := checkNotice(a.pool, a.self.ID, n); err != nil {
+	if err := checkDecision(a.pool, a.self.ID, n); err != nil {
 		return err
 	}
 	if err := checkSuccession(a.pool, a.latest(), n.Latest); err != nil {
@@ -57,12 +57,12 @@ func (a *Agent) onNotice(n *message.Notice) error {
 	switch it := a.interval; {
 	case n.Part != nil && it != nil && n.Part.Covered == it.number:
 		a.reach = it.data
-	case n.Part == nil || a.notice == nil || a.notice.Part == nil || n.Part.Covered != a.notice.Part.Covered:
+	case n.Part == nil || a.decision == nil || a.decision.Part == nil || n.Part.Covered != a.decision.Part.Covered:
 		a.reach = nil
 	}
-	a.notice = n
+	a.decision = n
 	a.turns.Reach(n.Latest.Ballot.Turn, &a.out)
-	a.out.Put(noticeKey, n)
+	a.out.Put(decisionKey, n)
 	a.region.survey.store(&a.out)
 
 	e := machine.Event{Kind: machine.Saved, Interval: n.Latest.Last(), Digest: n.Latest.Digest()}
@@ -74,8 +74,8 @@ func (a *Agent) onNotice(n *message.Notice) error {
 		a.event(machine.Event{Kind: machine.LeftOut, Interval: n.Latest.Last(), Detail: a.whyLeftOut(n.Latest.Last())})
 	}
 	if a.interval != nil {
-		if head := a.inForce(); head != nil && a.interval.offerFor(head) != nil {
-			a.region.optimiser.Keep(a.interval.offerFor(head).round.Round) // the next interval starts from there
+		if head := a.inForce(); head != nil && a.interval.candidateFor(head) != nil {
+			a.region.optimiser.Keep(a.interval.candidateFor(head).round.Round) // the next interval starts from there
 		}
 		a.interval = nil
 	}
@@ -114,9 +114,9 @@ func (a *Agent) whyLeftOut(number uint64) string {
 		a.clock.Since(a.interval.begun).Round(time.Millisecond))
 }
 
-// checkNotice sees that the outcome is settled, and that the part is the
+// checkDecision sees that the outcome is committed, and that the part is the
 // region's own in the dispatch that the outcome leaves in force.
-func checkNotice(p *pool.Pool, region int, n *message.Notice) error {
+func checkDecision(p *pool.Pool, region int, n *message.Decision) error {
 	if err := n.Latest.VerifySummary(p); err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func checkNotice(p *pool.Pool, region int, n *message.Notice) error {
 		return err
 	}
 	roster, _ := dispatch.Roster(p)
-	if _, member := roster.Position(region); !member && n.Part == nil {
+	if _, member := roster.Index(region); !member && n.Part == nil {
 		return nil
 	}
 	if n.Part == nil || n.Part.Region != region || !n.Part.Leaf().In(roster, dispatch.Head, n.Path) {

@@ -12,22 +12,22 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func TestOnlyItsOwnPartOfASettledDispatchIsPutInForce(t *testing.T) {
+func TestOnlyItsOwnPartOfACommittedDispatchIsPutInForce(t *testing.T) {
 	saved := started(t).p.Save()
-	for name, spoil := range map[string]func(*message.Notice){
-		"one receipt":        func(n *message.Notice) { n.Latest.Receipts = n.Latest.Receipts[:1] },
-		"one receipt, twice": func(n *message.Notice) { n.Latest.Receipts = slices.Repeat(n.Latest.Receipts[:1], 2) },
-		"a false seal":       func(n *message.Notice) { n.Latest.Seal[40] ^= 1 },
-		"a false cost":       func(n *message.Notice) { n.Part.Outputs.CostPerH = 1 },
-		"another's part":     func(n *message.Notice) { *n = *notice(saved, 1) },
-		"no part":            func(n *message.Notice) { n.Part = nil },
+	for name, spoil := range map[string]func(*message.Decision){
+		"one receipt":        func(n *message.Decision) { n.Latest.Receipts = n.Latest.Receipts[:1] },
+		"one receipt, twice": func(n *message.Decision) { n.Latest.Receipts = slices.Repeat(n.Latest.Receipts[:1], 2) },
+		"a false seal":       func(n *message.Decision) { n.Latest.Seal[40] ^= 1 },
+		"a false cost":       func(n *message.Decision) { n.Part.Outputs.CostPerH = 1 },
+		"another's part":     func(n *message.Decision) { *n = *decision(saved, 1) },
+		"no part":            func(n *message.Decision) { n.Part = nil },
 	} {
-		b, n := started(t), notice(saved, 0)
+		b, n := started(t), decision(saved, 0)
 		spoil(n)
-		if b.send(1, n); b.Status().Settled != 0 {
+		if b.send(1, n); b.Status().Committed != 0 {
 			t.Errorf("a dispatch with %s is in force", name)
 		}
-		if b.send(2, notice(saved, 0)); b.Status().Settled != 1 {
+		if b.send(2, decision(saved, 0)); b.Status().Committed != 1 {
 			t.Errorf("after one with %s, the genuine dispatch is not in force", name)
 		}
 	}
@@ -37,26 +37,26 @@ func TestARefusalMustShowTheDispatchThatItLeavesInForce(t *testing.T) {
 	p := started(t).p
 	empty := p.Fork().Refuse(1, "no dispatch yet")
 	old, held, passedOver, refusal := p.Save(), p.Save(), p.Refuse(1, "late"), p.Refuse(1, "late again")
-	with := func(inForce *signed.Outcome) *message.Notice {
-		n := notice(inForce, 0)
+	with := func(inForce *signed.Outcome) *message.Decision {
+		n := decision(inForce, 0)
 		n.Latest, n.InForce = refusal, n.Latest
 		return n
 	}
-	unsettled, invented, forged := with(held), notice(empty, 0), pooltest.Copy(with(held))
+	uncommitted, invented, forged := with(held), decision(empty, 0), pooltest.Copy(with(held))
 	disguised := with(passedOver)
 	disguised.Part = &old.Parts[0]
-	unsettled.InForce.Receipts, invented.Part, forged.Latest.Receipts = nil, &old.Parts[0], nil
-	for name, n := range map[string]*message.Notice{
-		"an older dispatch": with(old), "none": notice(refusal, 0), "another refusal": disguised,
-		"one without receipts": unsettled, "outputs from nowhere": invented, "no receipts of its own": forged,
+	uncommitted.InForce.Receipts, invented.Part, forged.Latest.Receipts = nil, &old.Parts[0], nil
+	for name, n := range map[string]*message.Decision{
+		"an older dispatch": with(old), "none": decision(refusal, 0), "another refusal": disguised,
+		"one without receipts": uncommitted, "outputs from nowhere": invented, "no receipts of its own": forged,
 	} {
 		b := started(t)
-		if b.send(1, n); b.Status().Settled != 0 {
+		if b.send(1, n); b.Status().Committed != 0 {
 			t.Errorf("the agent took a refusal with %s", name)
 		}
 	}
 	b := started(t)
-	if b.send(1, with(held)); b.Status().Settled != 4 {
+	if b.send(1, with(held)); b.Status().Committed != 4 {
 		t.Errorf("the agent did not take the genuine refusal: %v", b.events)
 	}
 }
@@ -72,9 +72,9 @@ func TestNoOutcomeUndoesADispatchThatTheAgentHasSeenSaved(t *testing.T) {
 		thieves := b.p.Fork()
 		b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
 		empty := b.p.Fork()
-		b.send(1, notice(b.p.Save(), 0))
+		b.send(1, decision(b.p.Save(), 0))
 		thieves.Records = b.p.Records
-		if b.send(1, notice(fork(thieves, empty), 0)); b.Status().Settled != 1 || !b.says("does not follow") {
+		if b.send(1, decision(fork(thieves, empty), 0)); b.Status().Committed != 1 || !b.says("does not follow") {
 			t.Errorf("the agent took an outcome that %s: %v", name, b.events)
 		}
 	}
@@ -83,8 +83,8 @@ func TestNoOutcomeUndoesADispatchThatTheAgentHasSeenSaved(t *testing.T) {
 func TestAnOldOutcomeIsNotTakenAgain(t *testing.T) {
 	b := started(t)
 	longer := b.p.Fork().Refuse(3, "down")
-	if b.send(1, notice(longer, 0), notice(b.p.Refuse(1, "late"), 0)); b.Status().Settled != 3 {
-		t.Errorf("the agent went back to interval %d", b.Status().Settled)
+	if b.send(1, decision(longer, 0), decision(b.p.Refuse(1, "late"), 0)); b.Status().Committed != 3 {
+		t.Errorf("the agent went back to interval %d", b.Status().Committed)
 	}
 }
 
@@ -107,32 +107,32 @@ func TestOnlyTheAgentsCanAmendThePool(t *testing.T) {
 
 func TestAStrangerIsNotHeard(t *testing.T) {
 	b := started(t)
-	if b.send(4, notice(b.p.Save(), 0)); b.Status().Settled != 0 {
+	if b.send(4, decision(b.p.Save(), 0)); b.Status().Committed != 0 {
 		t.Error("the agent listened to replica 4 of 3")
 	}
 }
 
 func TestARestartedAgentWaitsUntilItHasCaughtUpWithAMajority(t *testing.T) {
 	b := started(t)
-	challenge, saved := sent[message.Standing](b).Challenge, b.p.Save()
-	b.send(1, &message.View{Challenge: challenge})
-	b.send(2, &message.View{Challenge: challenge + 2}) // from an earlier start
-	b.send(3, &message.View{Challenge: challenge, Position: signed.Position{Settled: 1}})
+	challenge, saved := sent[message.AgentStatus](b).Challenge, b.p.Save()
+	b.send(1, &message.StatusToAgent{Challenge: challenge})
+	b.send(2, &message.StatusToAgent{Challenge: challenge + 2}) // from an earlier start
+	b.send(3, &message.StatusToAgent{Challenge: challenge, Progress: signed.Progress{Committed: 1}})
 	if b.Status().Rejoined {
 		t.Fatal("one replica, an old answer and one that is ahead let the agent in")
 	}
-	if b.send(3, notice(saved, 0)); !b.Status().Rejoined {
+	if b.send(3, decision(saved, 0)); !b.Status().Rejoined {
 		t.Error("the agent stays out, though it has caught up")
 	}
 }
 
 func TestARefusalEndsOnlyTheIntervalsThatItCovers(t *testing.T) {
 	b := ready(t).close()
-	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 0 {
+	if b.send(1, decision(b.p.Refuse(1, "late"), 0)); b.Status().Open != 0 {
 		t.Error("the agent goes on with a refused interval")
 	}
 	b.now = b.now.Add(10 * time.Minute)
-	if b.send(1, notice(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[signed.Report](b).Interval != 3 {
+	if b.send(1, decision(b.p.Refuse(1, "late"), 0)); b.Status().Open != 3 || sent[signed.Report](b).Interval != 3 {
 		t.Error("interval 2's refusal kept the agent from interval 3")
 	}
 }
@@ -150,7 +150,7 @@ func TestAnAgentThatHasLeftThePoolSignsNothingAndStillLearnsOutcomes(t *testing.
 	if b.send(1, &message.Amendments{List: []*pool.Amendment{leave}}); b.seals(b.final()) || !b.says("without this region") {
 		t.Errorf("got %v", b.events)
 	}
-	if b.send(1, &message.Notice{Latest: b.run.Save().Summary()}); b.Status().Settled != 1 {
+	if b.send(1, &message.Decision{Latest: b.run.Save().Summary()}); b.Status().Committed != 1 {
 		t.Errorf("got %v", b.events)
 	}
 }
@@ -158,8 +158,8 @@ func TestAnAgentThatHasLeftThePoolSignsNothingAndStillLearnsOutcomes(t *testing.
 func TestOnlyAnAbsentRegionTellsItsOperatorThatItWasLeftOut(t *testing.T) {
 	for absent, leftOut := range map[int]bool{1: true, 3: false} {
 		b := ready(t)
-		b.settle(b.p.Save())
-		if b.settle(b.p.Save(absent)); b.notes(machine.LeftOut) != leftOut {
+		b.commit(b.p.Save())
+		if b.commit(b.p.Save(absent)); b.notes(machine.LeftOut) != leftOut {
 			t.Errorf("without region %d, agent 1 says %v", absent, b.events)
 		}
 	}

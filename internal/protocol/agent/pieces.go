@@ -11,7 +11,7 @@ import (
 // key of its own and is written once. A later interval's piece replaces it.
 var pieceKeys = [2]string{"piece 1", "piece 2"}
 
-// loadPieces takes back the stored pieces of the oldest unsettled interval. A piece
+// loadPieces takes back the stored pieces of the oldest uncommitted interval. A piece
 // is no promise, and the replica that asks for it checks it. So one that cannot be
 // read is passed over, and does not keep the agent from starting.
 func (in *inbox) loadPieces(stored map[string][]byte) {

@@ -43,19 +43,19 @@ func (b *bench) climbs(inForce *signed.Outcome) {
 	}
 }
 
-// save settles the next interval with a dispatch of which the agent hears nothing.
+// save commits the next interval with a dispatch of which the agent hears nothing.
 func (b *bench) save(absent ...int) *signed.Outcome { return b.p.Open(absent...).Save() }
 
 func TestTheRampWindowNeverWidens(t *testing.T) {
-	for name, miss := range map[string]func(*bench, *signed.Outcome) *message.Notice{
-		"after a refusal": func(b *bench, first *signed.Outcome) *message.Notice {
-			n := notice(first, 0)
+	for name, miss := range map[string]func(*bench, *signed.Outcome) *message.Decision{
+		"after a refusal": func(b *bench, first *signed.Outcome) *message.Decision {
+			n := decision(first, 0)
 			n.Latest, n.InForce = b.p.Refuse(3, "the pool was down"), n.Latest
 			return n
 		},
-		"after an absence": func(b *bench, _ *signed.Outcome) *message.Notice {
+		"after an absence": func(b *bench, _ *signed.Outcome) *message.Decision {
 			b.save(1)
-			return notice(b.save(1), 0)
+			return decision(b.save(1), 0)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -80,7 +80,7 @@ func TestAnAgentReportsNothingUntilItKnowsWhereItsGeneratorsStart(t *testing.T) 
 			b := ramping(t)
 			first := b.save()
 			b.outbid()
-			b.settle(first)
+			b.commit(first)
 			second := b.save()
 			b.now = b.now.Add(5 * time.Minute)
 			forget(b)
@@ -91,7 +91,7 @@ func TestAnAgentReportsNothingUntilItKnowsWhereItsGeneratorsStart(t *testing.T) 
 				b.now = b.now.Add(time.Second)
 				b.send(1)
 			}
-			b.send(1, notice(second, 0))
+			b.send(1, decision(second, 0))
 			b.climbs(second)
 		})
 	}
@@ -105,7 +105,7 @@ func TestAnUndispatchedRegionHasNoRampLimitUnlessItHasTelemetry(t *testing.T) {
 		for _, r := range b.p.Regions {
 			r.Gens[0].RampDown = 0
 		}
-		b.settle(b.p.Save(1))
+		b.commit(b.p.Save(1))
 		b.open()
 		if final := b.close().final(); !b.signs(final) || math.Abs(final.Outputs.Gens[0].MW-wantMW) > 1e-5 {
 			t.Errorf("the generator runs at %g MW, and should at %g MW: %v", final.Outputs.Gens[0].MW, wantMW, b.events)
@@ -120,7 +120,7 @@ func TestAnAmendmentSetsTheRampWindowAfresh(t *testing.T) {
 	hasty := pooltest.Market
 	hasty.RampMinutes = 1
 	b.send(1, &message.Amendments{List: append(b.p.Pool.Since(2), b.p.SetMarket(hasty))})
-	b.settle(first)
+	b.commit(first)
 	b.send(1, &message.Amendments{List: append(b.p.Pool.Since(3), b.p.SetMarket(pooltest.Market))})
 	b.climbs(first)
 }

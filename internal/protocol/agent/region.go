@@ -32,15 +32,15 @@ type ownRegion struct {
 }
 
 // open starts the optimiser on an interval's inputs. notice has the dispatch in force, and may be nil.
-func (r *ownRegion) open(roster *pool.Roster, it *interval, notice *message.Notice) (*model.Equivalent, *model.Report, error) {
+func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.Decision) (*model.Equivalent, *model.Report, error) {
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
 	var inForce *model.Outputs
-	if notice != nil && notice.Part != nil {
-		inForce = &notice.Part.Outputs
+	if decision != nil && decision.Part != nil {
+		inForce = &decision.Part.Outputs
 		r.optimiser.Resume(inForce)
-		r.optimiser.ResumePairs(notice.Part.Listing.Sums)
+		r.optimiser.ResumePairs(decision.Part.Listing.Sums)
 	}
 	it.data = it.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
 	method := roster.Settings.Optimiser()

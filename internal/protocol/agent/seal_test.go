@@ -14,12 +14,12 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// seals sends messages, and any exhibit that the agent then asks for. It reports
+// seals sends messages, and any audit reply that the agent then asks for. It reports
 // whether the agent gives any signature for a final round.
 func (b *bench) seals(messages ...message.Message) bool {
 	signed := b.signs(messages...)
-	if q := sent[dispatch.Inquiry](b); q != nil && !signed {
-		signed = b.signs(b.run.Exhibit(b.last, q))
+	if q := sent[dispatch.AuditRequest](b); q != nil && !signed {
+		signed = b.signs(b.run.AuditReply(b.last, q))
 	}
 	share := sent[message.Share](b)
 	return signed || share != nil && share.Sealed
@@ -42,7 +42,7 @@ func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
 		if b := ready(t).close(); b.seals(b.final(change)) || !b.says(reason) {
 			t.Errorf("the agent did not decline with %q: %v", reason, b.events)
 		} else if b.send(1); b.says(reason) {
-			t.Errorf("the agent took up a spent offer again, after %q", reason)
+			t.Errorf("the agent took up a spent candidate again, after %q", reason)
 		}
 	}
 }
@@ -100,8 +100,8 @@ func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
 
 func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 	for name, spoil := range map[string]func(*message.Final){
-		"neighbour's angle": func(f *message.Final) { f.Openings[1].Boundary.Angles[0] += 0.01 },
-		"path to a leaf":    func(f *message.Final) { f.Openings[1].Path[0][0]++ },
+		"neighbour's angle": func(f *message.Final) { f.Inclusions[1].Boundary.Angles[0] += 0.01 },
+		"path to a leaf":    func(f *message.Final) { f.Inclusions[1].Path[0][0]++ },
 		"output of its own": func(f *message.Final) { f.Outputs.Gens[0].MW = 1 },
 	} {
 		b := readyWithout(t, 3).close()
@@ -112,21 +112,21 @@ func TestASpoiledDispatchDoesNotUseUpTheAgentsNonce(t *testing.T) {
 	}
 }
 
-func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
-	for name, spoil := range map[string]func(*dispatch.Exhibit){
-		"injection":        func(e *dispatch.Exhibit) { e.Held.StandIn.InjectionsMW[0]++ },
-		"angle":            func(e *dispatch.Exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 },
-		"list of openings": func(e *dispatch.Exhibit) { e.Openings = e.Openings[1:] },
-		"dispatch":         func(e *dispatch.Exhibit) { e.Final[0]++ },
-		"region":           func(e *dispatch.Exhibit) { e.Region = 99 },
+func TestASpoiledAuditReplyNeitherPassesNorFailsAnAudit(t *testing.T) {
+	for name, spoil := range map[string]func(*dispatch.AuditReply){
+		"injection":          func(e *dispatch.AuditReply) { e.Held.StandIn.InjectionsMW[0]++ },
+		"angle":              func(e *dispatch.AuditReply) { e.Inclusions[0].Boundary.Angles[0] += 0.01 },
+		"list of inclusions": func(e *dispatch.AuditReply) { e.Inclusions = e.Inclusions[1:] },
+		"dispatch":           func(e *dispatch.AuditReply) { e.Final[0]++ },
+		"region":             func(e *dispatch.AuditReply) { e.Region = 99 },
 	} {
 		b := readyWithout(t, 3).close()
 		if b.signs(b.final()) || !sent[message.Share](b).Auditing {
 			t.Fatal("the agent did not begin with an audit")
 		}
-		q := sent[dispatch.Inquiry](b)
-		bad := b.run.Exhibit(b.last, q)
-		if spoil(bad); b.seals(bad) || !b.seals(b.run.Exhibit(b.last, q)) {
+		q := sent[dispatch.AuditRequest](b)
+		bad := b.run.AuditReply(b.last, q)
+		if spoil(bad); b.seals(bad) || !b.seals(b.run.AuditReply(b.last, q)) {
 			t.Errorf("with another %s: the agent sealed on the bad copy, or not on the good one", name)
 		}
 	}
@@ -136,12 +136,12 @@ func TestASpoiledExhibitNeitherPassesNorFailsAnAudit(t *testing.T) {
 func TestAnAuditDoesNotPassToAnotherDispatch(t *testing.T) {
 	b := readyWithout(t, 3).close()
 	b.send(1, b.final())
-	first, q := b.last, sent[dispatch.Inquiry](b)
+	first, q := b.last, sent[dispatch.AuditRequest](b)
 	b.send(1, b.final(func(rd *signed.Round) { rd.Header.Round++; rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
-	if sent[dispatch.Inquiry](b) != nil || sent[message.Share](b).Auditing {
+	if sent[dispatch.AuditRequest](b) != nil || sent[message.Share](b).Auditing {
 		t.Error("the agent drew twice for one round's result")
 	}
-	if !b.seals(b.run.Exhibit(first, q)) || sent[message.Share](b).Header != first.Header {
+	if !b.seals(b.run.AuditReply(first, q)) || sent[message.Share](b).Header != first.Header {
 		t.Error("the agent did not seal the dispatch that it audited")
 	}
 }
@@ -152,8 +152,8 @@ func TestALaterDispatchDoesNotEndAnAudit(t *testing.T) {
 	first := b.last
 	b.play()
 	b.send(1, f)
-	q := sent[dispatch.Inquiry](b)
-	if b.send(1, b.final(numbered(51))); !b.seals(b.run.Exhibit(first, q)) || sent[message.Share](b).Header != first.Header {
+	q := sent[dispatch.AuditRequest](b)
+	if b.send(1, b.final(numbered(51))); !b.seals(b.run.AuditReply(first, q)) || sent[message.Share](b).Header != first.Header {
 		t.Error("the agent did not seal the first dispatch, for which a witness may be waiting")
 	}
 }
@@ -171,7 +171,7 @@ func TestADispatchMustCloseOnAnEarlierRoundOfItsOwnTurn(t *testing.T) {
 	if b.seals(b.final(func(rd *signed.Round) { rd.Draft.Head.Rounds[0]++ })) {
 		t.Error("the agent sealed a dispatch of a round that it has not answered")
 	}
-	if b.send(2, b.p.Handover(2)); b.seals(b.final(inTurn(2, 2))) {
+	if b.send(2, b.p.NewView(2)); b.seals(b.final(inTurn(2, 2))) {
 		t.Error("the agent gave one leader's nonce to the next")
 	}
 	b = ready(t)
@@ -203,14 +203,14 @@ func TestALockedAgentSignsNoNewDispatch(t *testing.T) {
 	}
 }
 
-func TestAnExhibitThatNobodyAskedForIsIgnored(t *testing.T) {
+func TestAnAuditReplyThatNobodyAskedForIsIgnored(t *testing.T) {
 	b := readyWithout(t, 3).close()
 	f := b.final()
-	exhibit := b.run.Exhibit(b.last, &dispatch.Inquiry{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
-	if b.seals(exhibit) || b.signs(f) {
-		t.Error("an exhibit that came before the draw was counted")
+	auditReply := b.run.AuditReply(b.last, &dispatch.AuditRequest{Final: f.Header.Digest(), Region: 3, Show: []int{3}})
+	if b.seals(auditReply) || b.signs(f) {
+		t.Error("an audit reply that came before the draw was counted")
 	}
-	if idle := started(t); idle.signs(exhibit) {
+	if idle := started(t); idle.signs(auditReply) {
 		t.Error("an agent between intervals took it")
 	}
 }
@@ -219,14 +219,14 @@ func TestOneWrongAbsentRegionFailsTheAuditWhateverFollows(t *testing.T) {
 	b := startedIn(t, pooltest.New(7, 3))
 	b.admit()
 	b.open()
-	b.settle(b.run.Save())
+	b.commit(b.run.Save())
 	b.open(3, 5)
 	b.send(1, b.close().final(func(rd *signed.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 }))
-	var exhibits []message.Message
+	var auditReplies []message.Message
 	for _, s := range b.interval.auditOf(b.last.Header.Digest()).open {
-		exhibits = append(exhibits, b.run.Exhibit(b.last, s.Inquiry))
+		auditReplies = append(auditReplies, b.run.AuditReply(b.last, s.AuditRequest))
 	}
-	if b.signs(exhibits...) || !b.says("at absent region 3") {
+	if b.signs(auditReplies...) || !b.says("at absent region 3") {
 		t.Errorf("the agent did not decline: %v", b.events)
 	}
 }
@@ -236,8 +236,8 @@ func TestOneDispatchsAuditDoesNotVouchForAnother(t *testing.T) {
 	wrong := b.final(numbered(30), func(rd *signed.Round) { rd.Draft.Boundaries[2].Angles[0] += 0.01 })
 	b.play()
 	b.send(1, wrong, b.final(numbered(31)))
-	exhibit := b.run.Exhibit(b.last, b.interval.auditOf(b.last.Header.Digest()).open[0].Inquiry)
-	if b.send(1, exhibit, exhibit); len(b.events) != 1 || b.events[0].Round != 31 {
+	auditReply := b.run.AuditReply(b.last, b.interval.auditOf(b.last.Header.Digest()).open[0].AuditRequest)
+	if b.send(1, auditReply, auditReply); len(b.events) != 1 || b.events[0].Round != 31 {
 		t.Errorf("the agent must seal round 31 and no other: %v", b.events)
 	}
 }
@@ -252,11 +252,11 @@ func TestAnAuditAsksOneReplicaAtATimeAndNoProvenLiar(t *testing.T) {
 	var asked []int
 	for range 2 {
 		for _, e := range b.Step(b.now).Send {
-			if _, ok := e.Message.(*dispatch.Inquiry); ok {
+			if _, ok := e.Message.(*dispatch.AuditRequest); ok {
 				asked = append(asked, e.To.ID)
 			}
 		}
-		asked, b.now = append(asked, 0), b.now.Add(2*limits.ExhibitWait(4))
+		asked, b.now = append(asked, 0), b.now.Add(2*limits.AuditReplyWait(4))
 	}
 	if !slices.Equal(asked, []int{1, 0, 3, 0}) {
 		t.Errorf("in two steps, each ending in 0, it asked replicas %v", asked)
@@ -268,7 +268,7 @@ func TestTheDispatchDoesNotDecideWhatIsAudited(t *testing.T) {
 	b := startedIn(t, pooltest.New(40, 3))
 	b.admit()
 	b.open()
-	b.settle(b.run.Save())
+	b.commit(b.run.Save())
 	b.open(5, 10, 15, 20, 25, 30, 35, 40)
 	f, draws := b.close().final(), map[string]bool{}
 	for range 20 {

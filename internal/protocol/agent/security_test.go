@@ -39,7 +39,7 @@ func TestADispatchThatWouldOverloadALineAfterAnOutageIsDeclined(t *testing.T) {
 
 func TestAnAuditorChecksAnAbsentRegionAgainstEveryOutage(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure())
-	b.settle(b.run.Save())
+	b.commit(b.run.Save())
 	for i, tie := range b.p.Regions[3].Ties {
 		if tie.Neighbour == 3 {
 			b.p.Regions[3].Ties[i].EmergencyMW = 1
@@ -53,28 +53,28 @@ func TestAnAuditorChecksAnAbsentRegionAgainstEveryOutage(t *testing.T) {
 
 func TestASpoiledBriefNeitherPassesNorFailsADispatch(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure())
-	b.settle(b.run.Save())
+	b.commit(b.run.Save())
 	b.open(3)
 	bad := b.close().final()
-	if bad.Brief.Root[0]++; b.seals(bad) || b.signs(b.final()) || sent[dispatch.Inquiry](b) == nil {
+	if bad.Brief.Root[0]++; b.seals(bad) || b.signs(b.final()) || sent[dispatch.AuditRequest](b) == nil {
 		t.Fatalf("the agent did not pass over the bad copy, and audit the good one: %v", b.events)
 	}
-	q := sent[dispatch.Inquiry](b)
-	exhibit := b.run.Exhibit(b.last, q)
-	if exhibit.Brief = nil; b.seals(exhibit) || !b.seals(b.run.Exhibit(b.last, q)) {
-		t.Errorf("the agent sealed on an exhibit without a brief, or not on the good one: %v", b.events)
+	q := sent[dispatch.AuditRequest](b)
+	auditReply := b.run.AuditReply(b.last, q)
+	if auditReply.Brief = nil; b.seals(auditReply) || !b.seals(b.run.AuditReply(b.last, q)) {
+		t.Errorf("the agent sealed on an audit reply without a brief, or not on the good one: %v", b.events)
 	}
 }
 
 func TestADispatchMustHoldTheVeryResultThatWasScreened(t *testing.T) {
-	for i, forget := range []func(*offer){
-		func(o *offer) { o.patch = nil },
-		func(o *offer) { o.result.StandInDigest[0]++ },
-		func(o *offer) { o.result.BoundaryDigest[0]++ },
+	for i, forget := range []func(*candidate){
+		func(o *candidate) { o.patch = nil },
+		func(o *candidate) { o.result.StandInDigest[0]++ },
+		func(o *candidate) { o.result.BoundaryDigest[0]++ },
 	} {
 		b := readySecure(t, pooltest.NewSecure()).close()
 		f := b.final()
-		forget(b.interval.offerFor(&f.Head))
+		forget(b.interval.candidateFor(&f.Head))
 		if err := b.interval.checkFinal(b.pool.Current(), f, b.now); err == nil || !strings.Contains(err.Error(), "not its answer") {
 			t.Errorf("case %d: got %v", i, err)
 		}

@@ -51,7 +51,7 @@ func TestNoRoundIsSignedTwiceWhoeverLeads(t *testing.T) {
 			b.restart()
 			b.admit()
 		}
-		b.send(2, b.p.Handover(2))
+		b.send(2, b.p.NewView(2))
 		for _, round := range []uint64{3, 2} {
 			if b.signs(b.update(numbered(round), inTurn(2, 2))) {
 				t.Errorf("restart %t: after round 3, the agent signed the next leader's round %d", restart, round)
@@ -66,10 +66,10 @@ func TestNoRoundIsSignedTwiceWhoeverLeads(t *testing.T) {
 func TestAnAgentWhoseOutcomeIsLostUsesNoRoundNumberAgain(t *testing.T) {
 	b := ready(t)
 	first, history := b.run, b.p.Records
-	b.settle(b.p.Refuse(1, "late"))
+	b.commit(b.p.Refuse(1, "late"))
 	b.open()
 	b.send(1, b.update())
-	delete(b.stored, noticeKey)
+	delete(b.stored, decisionKey)
 	b.now, b.run, b.p.Records = b.now.Add(-5*time.Minute), first, history
 	b.restart()
 	b.admit()
@@ -83,7 +83,7 @@ func TestAnAgentWhoseOutcomeIsLostUsesNoRoundNumberAgain(t *testing.T) {
 func TestNothingIsSignedBeforeCatchingUp(t *testing.T) {
 	b := started(t)
 	b.run = b.p.Open()
-	if b.signs(b.p.Handover(1), b.update()) || b.confirms(1, b.p.Lock(b.p.NextDispatch(), ballot(1, 9))) {
+	if b.signs(b.p.NewView(1), b.update()) || b.confirms(1, b.p.Lock(b.p.NextDispatch(), ballot(1, 9))) {
 		t.Error("an agent whose disk may be old has voted")
 	}
 }
@@ -109,7 +109,7 @@ func TestRetiredKeysCannotMoveTheAgentOn(t *testing.T) {
 	b := ready(t)
 	thieves := b.p.Fork()
 	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
-	b.settle(b.p.Save())
+	b.commit(b.p.Save())
 	thieves.Records = b.p.Records
 	b.send(1, &thieves.Lock(thieves.NextDispatch(), ballot(7, 9)).Certificate)
 	if b.turns.Turn() != 1 {
@@ -162,10 +162,10 @@ func TestOnlyACertifiedUpdateIsActedOnAndOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) {
+func TestACertifiedUpdateMustBeForTheAgentsIncarnationHistoryAndInterval(t *testing.T) {
 	for name, change := range map[string]func(*signed.Round){
-		"life":    func(rd *signed.Round) { rd.Inputs[0].Digest[0]++ },
-		"history": func(rd *signed.Round) { rd.Header.Previous[0]++ },
+		"incarnation": func(rd *signed.Round) { rd.Inputs[0].Digest[0]++ },
+		"history":     func(rd *signed.Round) { rd.Header.Previous[0]++ },
 	} {
 		b := ready(t)
 		if u := b.update(change); b.acts(u, b.run.Certify(u.Header)) {
@@ -175,7 +175,7 @@ func TestACertifiedUpdateMustBeForTheAgentsLifeHistoryAndInterval(t *testing.T) 
 	b := ready(t)
 	b.now = b.now.Add(5 * time.Minute)
 	rd := b.p.Open().Round()
-	b.settle(b.p.Refuse(1, "late"))
+	b.commit(b.p.Refuse(1, "late"))
 	b.run.Reports[0] = sent[signed.Report](b) // of interval 2
 	rd.Inputs[0].Digest = b.run.Reports[0].Digest()
 	if b.acts(b.run.Sign(rd).Updates()(0), b.run.Certify(rd.Header)) {
@@ -198,8 +198,8 @@ func TestAnIntervalOpensOnlyBetweenItsStartAndItsDeadline(t *testing.T) {
 		t.Error("the agent opened an interval after its deadline")
 	}
 	b = ready(t)
-	if b.send(1, notice(b.p.Save(), 0)); b.Status().Open != 0 {
-		t.Error("the agent opened an interval that is settled, or not yet due")
+	if b.send(1, decision(b.p.Save(), 0)); b.Status().Open != 0 {
+		t.Error("the agent opened an interval that is committed, or not yet due")
 	}
 }
 
@@ -213,7 +213,7 @@ func TestARefusalIsSignedOnlyForIntervalsThatHaveOpened(t *testing.T) {
 	if !b.signs(b.p.Propose(forked, ballot(1, 4), nil)) {
 		t.Error("the agent did not sign an ordinary refusal")
 	}
-	b.settle(b.p.Save())
+	b.commit(b.p.Save())
 	forked = b.p.NextRefusal(1, "late")
 	if forked.Refusal.InForce = 0; b.signs(b.p.Propose(forked, ballot(1, 5), nil)) {
 		t.Error("the agent signed a refusal that misstates the dispatch in force")
@@ -239,7 +239,7 @@ func TestOnlyAGenuineLockThatItsLeaderAsksForIsConfirmed(t *testing.T) {
 
 func TestALockOfAnEndedTurnIsNotConfirmed(t *testing.T) {
 	b := ready(t)
-	if b.confirms(1, b.p.Handover(2), b.p.Lock(b.p.NextDispatch(), ballot(1, 9))) {
+	if b.confirms(1, b.p.NewView(2), b.p.Lock(b.p.NextDispatch(), ballot(1, 9))) {
 		t.Error("the agent confirmed behind the new leader's back")
 	}
 }
@@ -251,12 +251,12 @@ func TestALockedAgentSignsNothingElseEvenAfterLosingItsDisk(t *testing.T) {
 		if b.send(1, lock); lost {
 			clear(b.stored)
 			b.restart()
-			standing := sent[message.Standing](b)
+			agentStatus := sent[message.AgentStatus](b)
 			b.send(2, lock)
-			b.sent = append(b.sent, standing)
+			b.sent = append(b.sent, agentStatus)
 			b.admit()
 		}
-		if b.signs(b.p.Handover(4), b.p.Propose(refusal, ballot(4, 40), nil)) {
+		if b.signs(b.p.NewView(4), b.p.Propose(refusal, ballot(4, 40), nil)) {
 			t.Errorf("disk lost %t: the agent signed a refusal while locked on a dispatch", lost)
 		}
 		if !b.signs(b.p.Propose(refusal, ballot(4, 42), b.p.Lock(refusal, ballot(3, 41)))) {

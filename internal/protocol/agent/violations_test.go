@@ -14,7 +14,7 @@ import (
 func strained(t *testing.T, absent ...int) *bench {
 	b := startedIn(t, pooltest.NewStrained())
 	b.admit()
-	b.settle(b.save())
+	b.commit(b.save())
 	b.open(absent...)
 	return b.close()
 }
@@ -69,15 +69,15 @@ func TestAnAuditorDeclinesLiesAboutAnAbsentRegionsViolations(t *testing.T) {
 func TestTheRampWindowIsShownForAsLongAsItsSetPointsAreInForce(t *testing.T) {
 	b := ramping(t)
 	first := b.save()
-	b.settle(first)
-	b.settle(b.save())
-	b.settle(b.save(1))
+	b.commit(first)
+	b.commit(b.save())
+	b.commit(b.save(1))
 	start := first.Parts[0].Outputs.Gens[0].MW
 	if reach := b.Status().Reach; reach == nil || reach.Gens[0].MinMW != start-reachMW || reach.Gens[0].MaxMW != start+reachMW {
 		t.Errorf("from %g MW, it could reach %+v", start, reach)
 	}
 	b.save()
-	if b.settle(b.save()); b.Status().Reach != nil {
+	if b.commit(b.save()); b.Status().Reach != nil {
 		t.Error("it shows an old window beside set points that it knows nothing of")
 	}
 }

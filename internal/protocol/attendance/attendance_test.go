@@ -14,7 +14,7 @@ var (
 	timing = limits.TimingOf(roster)
 )
 
-// The agent at this position is the one in trouble. The other three are a quorum.
+// The agent at this index is the one in trouble. The other three are a quorum.
 const slow = 3
 
 // A bench is a register with a clock, which starts as the interval opens.
@@ -73,10 +73,10 @@ func TestAWitnessAgreesBeforeTheLeaderAsksAndDoesNotTakeItBack(t *testing.T) {
 	}
 }
 
-func TestAnswersWithinTheSlackCostNothing(t *testing.T) {
+func TestAnswersWithinTheAllowedDelayCostNothing(t *testing.T) {
 	b := opened(4)
-	for round := uint64(1); b.now < timing.Hurry-timing.Slack; round++ {
-		b.answer(round, timing.Slack)
+	for round := uint64(1); b.now < timing.Hurry-timing.AllowedDelay; round++ {
+		b.answer(round, timing.AllowedDelay)
 	}
 	if b.Agrees(slow) {
 		t.Error("a region on a slow link may be left out")
@@ -104,8 +104,8 @@ func TestAnOldAnswerDoesNotPayForALaterRound(t *testing.T) {
 
 func TestHelpComesBeforeAStarvedAgentIsCharged(t *testing.T) {
 	b := opened(4)
-	if b.Owe(slow, 1, 0); b.NeedsHelp(slow) || !b.wait(timing.Slack/2).NeedsHelp(slow) {
-		t.Error("a witness must send the round well within the slack, but not at once")
+	if b.Owe(slow, 1, 0); b.NeedsHelp(slow) || !b.wait(timing.AllowedDelay/2).NeedsHelp(slow) {
+		t.Error("a witness must send the round well within the allowed delay, but not at once")
 	}
 }
 
@@ -128,7 +128,7 @@ func TestARestartOrANewDispatchDoesNotRenewThePatience(t *testing.T) {
 
 func TestAnAgentCannotStartOverForEver(t *testing.T) {
 	b := opened(4)
-	for range limits.MaxLives - 1 {
+	for range limits.MaxIncarnations - 1 {
 		b.Reported(slow, 0, true, b.now)
 	}
 	if !b.out("over") || !b.AtFault(slow) {
@@ -173,7 +173,7 @@ func TestARegionThatStaysAwayCostsThePatienceOnlyOnce(t *testing.T) {
 func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 	b := opened(4)
 	// waited is how long a roll stays open after the quorum.
-	waited := func(l *Roll) time.Duration {
+	waited := func(l *AnswerSet) time.Duration {
 		for i := range 3 {
 			if b.Close(l, func(int) bool { return true }, b.now+time.Hour) {
 				t.Fatal("a roll closed without a quorum")
@@ -189,8 +189,8 @@ func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 	}
 	// Each time the agent falls behind, is not waited for, and then catches up.
 	for _, want := range []time.Duration{limits.LongGrace, limits.LongGrace, limits.ShortGrace} {
-		var second Roll
-		if first, next := waited(new(Roll)), waited(&second); first != want || next != 0 {
+		var second AnswerSet
+		if first, next := waited(new(AnswerSet)), waited(&second); first != want || next != 0 {
 			t.Errorf("two rolls waited %v and %v, want %v and 0", first, next, want)
 		}
 		b.Answer(&second, slow, b.now)
@@ -199,7 +199,7 @@ func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
 
 func TestAnAgentThatOpensAfterTheGraceGetsNoSecondOne(t *testing.T) {
 	for late, want := range map[time.Duration]bool{limits.LongGrace / 2: true, 2 * limits.LongGrace: false} {
-		b, roll := opened(3).wait(late), new(Roll)
+		b, roll := opened(3).wait(late), new(AnswerSet)
 		b.Reported(slow, 0, true, b.now)
 		for i := range 3 {
 			b.Answer(roll, i, b.now)

@@ -93,14 +93,14 @@ func TestASealThatIsPaidIsNoLongerOwedAndOneThatIsNotKeepsItsAge(t *testing.T) {
 	}
 }
 
-func TestAnswersThatARestartOrADeclineRepeatsGetNoSlack(t *testing.T) {
+func TestAnswersThatARestartOrADeclineRepeatsGetNoAllowedDelay(t *testing.T) {
 	for name, setBack := range map[string]func(*bench){
 		"restart": func(b *bench) { b.Reported(slow, 0, true, b.now) },
 		"decline": func(b *bench) { b.Declined(slow) },
 	} {
 		b := opened(4)
 		setBack(b)
-		if b.Owe(slow, 1, b.now); !b.hearing(timing.Allowance() + timing.Slack/2).out("round 1") {
+		if b.Owe(slow, 1, b.now); !b.hearing(timing.Allowance() + timing.AllowedDelay/2).out("round 1") {
 			t.Errorf("a %s has bought the agent time", name)
 		}
 	}
@@ -110,13 +110,13 @@ func TestAnAgentThatComesBackGetsNoNewAllowance(t *testing.T) {
 	b := opened(4)
 	b.Owe(slow, 1, 0)
 	b.hearing(timing.Patience).Heard(slow, b.now)
-	if b.Owe(slow, 2, b.now); b.out("") || !b.hearing(2*timing.Slack).out("round 2") {
-		t.Error("it must be taken back, with little more than its slack")
+	if b.Owe(slow, 2, b.now); b.out("") || !b.hearing(2*timing.AllowedDelay).out("round 2") {
+		t.Error("it must be taken back, with little more than its allowed delay")
 	}
 }
 
 func TestAnAgentPaysForOneDelayOnlyOnceWhileTheRoundsRunOn(t *testing.T) {
-	const behind = 12 // rounds, which is a little more than the slack
+	const behind = 12 // rounds, which is a little more than the allowed delay
 	b := opened(4)
 	for round := uint64(1); round <= 200; round++ {
 		b.Owe(slow, round, b.now)

@@ -24,7 +24,7 @@ const reportBytes = 100_000 // 0.8 s on the slowest link
 
 func TestOnlyALargeRegionsLargeReportEarnsTime(t *testing.T) {
 	b := large(1000)
-	for bytes, want := range map[int]time.Duration{1000: 0, reportBytes / 2: 700 * time.Millisecond, 5 * reportBytes: timing.Slack, 1 << 62: 0} {
+	for bytes, want := range map[int]time.Duration{1000: 0, reportBytes / 2: 700 * time.Millisecond, 5 * reportBytes: timing.AllowedDelay, 1 << 62: 0} {
 		if b.Sending(slow, bytes); b.Transfer(slow) != want {
 			t.Errorf("%d bytes earn %v, want %v", bytes, b.Transfer(slow), want)
 		}
@@ -37,7 +37,7 @@ func TestOnlyALargeRegionsLargeReportEarnsTime(t *testing.T) {
 func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *testing.T) {
 	b := large(1000)
 	b.Sending(slow, reportBytes)
-	delay := timing.Slack + b.Transfer(slow)
+	delay := timing.AllowedDelay + b.Transfer(slow)
 	round := uint64(1)
 	for ; b.now < timing.Hurry-delay; round++ {
 		b.answer(round, delay)
@@ -52,7 +52,7 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 			b.answer(round, delay)
 		}
 	}
-	if b.now > small.now || 2*b.Transfer(slow) > timing.Slack {
+	if b.now > small.now || 2*b.Transfer(slow) > timing.AllowedDelay {
 		t.Errorf("an agent that is always sending held the interval up for %v, and any other for %v", b.now, small.now)
 	}
 }
@@ -70,12 +70,12 @@ func TestAWitnessAsksForALargeReportByItsAnnouncementOrByTheAgentsDebt(t *testin
 }
 
 func TestARollWaitsForALargeReportButNotForEver(t *testing.T) {
-	b, roll, all := large(1000), new(Roll), func(int) bool { return true }
+	b, roll, all := large(1000), new(AnswerSet), func(int) bool { return true }
 	b.Sending(slow, reportBytes)
 	for i := range 3 {
 		b.Answer(roll, i, 0)
 	}
-	if wait := timing.Slack + b.Transfer(slow); !b.InTransit(roll, all, wait-1) || b.InTransit(roll, all, wait) {
+	if wait := timing.AllowedDelay + b.Transfer(slow); !b.InTransit(roll, all, wait-1) || b.InTransit(roll, all, wait) {
 		t.Errorf("the wait must last %v", wait)
 	}
 	if b.InTransit(roll, func(int) bool { return false }, 0) {

@@ -126,19 +126,19 @@ type fields map[string][]bound
 // because those packages import this one.
 var messageBounds = map[string]fields{
 	// Where a party stands.
-	"Position": {"Version": {anID}, "Turn": {aTurn}, "Settled": {aCount}},
+	"Progress": {"Version": {anID}, "Turn": {aTurn}, "Committed": {aCount}},
 	"Ballot":   {"Turn": {aTurn}, "Round": {aRound}},
-	"Standing": {
+	"AgentStatus": {
 		"Challenge Echo":         {aToken},
 		"Signed Certified Acted": {aRound},
 		"Interval ClockMs":       {aCount},
 		"AgeMs":                  {aTime},
 		"ReportBytes":            {atMost(math.MaxInt32)},
 	},
-	"View":     {"Challenge Probe Life BornMs": {aToken}},
-	"Status":   {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(limits.MaxRetiredKeys)}, "Awaited": {aBitmap}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
-	"Handover": {"Done": {replicas}},
-	"Done":     {"Turn": {aTurn}, "Replica": {replicas}},
+	"StatusToAgent": {"Challenge Probe Incarnation BornMs": {aToken}},
+	"ReplicaStatus": {"Certified": {aRound}, "Barred": {members}, "Retired": {atMost(limits.MaxRetiredKeys)}, "Awaited": {aBitmap}, "Probe Echo": {aToken}, "MyMs ClockMs": {aTime}, "YourMs": {aCount}},
+	"NewView":       {"Changes": {replicas}},
+	"ViewChange":    {"Turn": {aTurn}, "Replica": {replicas}},
 
 	// Rounds. Two headers for one round are proof of a lie whatever its number. But one whose
 	// number is beyond its turn's is never filed, signed or certified: see Header.InTurn.
@@ -148,33 +148,33 @@ var messageBounds = map[string]fields{
 	"Countersignature": {"Witness": {replicas}},
 	"Certificate":      {"Witnesses": {replicas}},
 	"Aggregate":        {"Signers": {aBitmap}},
-	"Report":           {"Interval": {aCount}, "Region": {anID}, "Life BornMs": {aToken}, "Round After": {aRound}},
+	"Report":           {"Interval": {aCount}, "Region": {anID}, "Incarnation BornMs": {aToken}, "Round After": {aRound}},
 	"Result":           {"Overloads": {branches}, "Inputs HeadroomMW": {aCount}},
 	"Lines":            {"Region": {anID}, "List": {lines}},
 
 	// Outcomes.
-	"Head":     {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
-	"Part":     {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
-	"Leaf":     {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}},
-	"Draft":    {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
-	"Final":    {"Openings Partners": {agents}},
-	"Opening":  {"Exchanges": {ties}, "Path": {atMost(limits.MaxPathLength)}},
-	"Inquiry":  {"Region": {anID}, "Show": {agents, anID}},
-	"Exhibit":  {"Region": {anID}, "Interval": {aCount}, "Openings Partners": {agents}},
-	"Held":     {"Path": {atMost(limits.MaxPathLength)}},
-	"Proposal": {"Inputs": {agents}},
-	"Refusal":  {"First Last InForce": {aCount}, "Reason": {atMost(limits.MaxReasonBytes)}},
-	"Outcome":  {"Parts": {agents}, "Receipts": {replicas}},
-	"Receipt":  {"Replica": {replicas}},
-	"Notice":   {"Path": {atMost(limits.MaxPathLength)}},
+	"Head":         {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
+	"Part":         {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
+	"Leaf":         {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}},
+	"Draft":        {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
+	"Final":        {"Inclusions Partners": {agents}},
+	"Inclusion":    {"Exchanges": {ties}, "Path": {atMost(limits.MaxPathLength)}},
+	"AuditRequest": {"Region": {anID}, "Show": {agents, anID}},
+	"AuditReply":   {"Region": {anID}, "Interval": {aCount}, "Inclusions Partners": {agents}},
+	"Held":         {"Path": {atMost(limits.MaxPathLength)}},
+	"Proposal":     {"Inputs": {agents}},
+	"Refusal":      {"First Last InForce": {aCount}, "Reason": {atMost(limits.MaxReasonBytes)}},
+	"Outcome":      {"Parts": {agents}, "Receipts": {replicas}},
+	"Receipt":      {"Replica": {replicas}},
+	"Decision":     {"Path": {atMost(limits.MaxPathLength)}},
 
 	// What replicas ask of each other.
-	"Need":      {"Digests": {requested}},
-	"Materials": {"Reports Equivalents StandIns": {requested}},
-	"Content":   {"Parts": {agents}},
-	"Lack":      {"Interval": {aCount}, "Round": {aRound}, "Regions": {agents, anID}},
-	"Relay":     {"Seals": {agents}},
-	"SealShare": {"Region": {anID}},
+	"GetByDigest": {"Digests": {requested}},
+	"Objects":     {"Reports Equivalents StandIns": {requested}},
+	"Body":        {"Parts": {agents}},
+	"GetAnswers":  {"Interval": {aCount}, "Round": {aRound}, "Regions": {agents, anID}},
+	"Relay":       {"Seals": {agents}},
+	"SealShare":   {"Region": {anID}},
 
 	// History and proofs. Package raftlog holds an index to the length of its own log.
 	"Records": {"After": {aToken}, "Outcomes": {atMost(limits.FetchRecords)}},

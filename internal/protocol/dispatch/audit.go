@@ -46,9 +46,9 @@ func MostAudited(r *pool.Roster, absent, try int) int {
 	return min(AuditSize(r, absent, try)+1, absent)
 }
 
-// ExhibitBytes guesses the size of a region's exhibit from its enrolment. A stand-in has
+// AuditReplyBytes guesses the size of a region's audit reply from its enrolment. A stand-in has
 // about a number for each pair of a line and a tie.
-func ExhibitBytes(r *pool.Roster, region int) int {
+func AuditReplyBytes(r *pool.Roster, region int) int {
 	const bytesPerNumber = 8
 	t := &r.Member(pool.Agent(region)).Territory
 	return bytesPerNumber * len(t.Lines) * len(t.Ties)
@@ -57,7 +57,7 @@ func ExhibitBytes(r *pool.Roster, region int) int {
 // DrawAudit picks the regions that an agent audits. random must be secure.
 //
 // Of the small regions it takes its share, rounded up, in one run from a random start and round
-// the end. Regions with close numbers tend to be neighbours, so they need many of the same openings.
+// the end. Regions with close numbers tend to be neighbours, so they need many of the same inclusions.
 //
 // Of the large ones it takes no more than its share on average, or one large region would be
 // sent to every agent. It takes them at even steps through their order of size, so their
@@ -66,7 +66,7 @@ func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
 	share := auditShare(r, len(absent), try)
 	var small, large []int
 	for _, region := range absent {
-		if ExhibitBytes(r, region) > limits.LargeExhibitBytes {
+		if AuditReplyBytes(r, region) > limits.LargeAuditReplyBytes {
 			large = append(large, region)
 		} else {
 			small = append(small, region)
@@ -77,7 +77,7 @@ func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
 		start := pool.RandomNumber(random) % uint64(len(small))
 		drawn = slices.Concat(small[start:], small[:start])[:int(math.Ceil(share*float64(len(small))))]
 	}
-	slices.SortStableFunc(large, func(x, y int) int { return ExhibitBytes(r, x) - ExhibitBytes(r, y) })
+	slices.SortStableFunc(large, func(x, y int) int { return AuditReplyBytes(r, x) - AuditReplyBytes(r, y) })
 	owed := float64(pool.RandomNumber(random)>>11) / (1 << 53) // from 0 up to 1
 	for _, region := range large {
 		owed += share
@@ -104,21 +104,21 @@ func AuditTime(r *pool.Roster, standIns []*model.StandIn) time.Duration {
 	return min(total, limits.TimingOf(r).Objection)
 }
 
-// An Inquiry asks a replica for one absent region of a new dispatch.
-type Inquiry struct {
+// An AuditRequest asks a replica for one absent region of a new dispatch.
+type AuditRequest struct {
 	Final  pool.Hash // the digest of that dispatch's header
 	Region int
-	Show   []int // whose openings to send, of the region and its neighbours
+	Show   []int // whose inclusions to send, of the region and its neighbours
 }
 
-// Inquiries asks for all that v lacks to check some absent regions, each opening once.
-func (v Vicinity) Inquiries(r *pool.Roster, final pool.Hash, regions []int) (list []*Inquiry) {
+// Requests asks for all that v lacks to check some absent regions, each inclusion once.
+func (v Neighbourhood) Requests(r *pool.Roster, final pool.Hash, regions []int) (list []*AuditRequest) {
 	asked := map[int]bool{}
 	alone := r.Settings.Market.Contingencies.On() // a brief is checked as it comes, against its region's neighbours
 	for _, region := range regions {
-		q := &Inquiry{Final: final, Region: region}
+		q := &AuditRequest{Final: final, Region: region}
 		for _, near := range Surroundings(r, region) {
-			// A region's own opening comes with its stand-in, which is checked against it.
+			// A region's own inclusion comes with its stand-in, which is checked against it.
 			if v[near] == nil && (near == region || alone || !asked[near] && !slices.Contains(regions, near)) {
 				q.Show, asked[near] = append(q.Show, near), true
 			}
@@ -128,29 +128,29 @@ func (v Vicinity) Inquiries(r *pool.Roster, final pool.Hash, regions []int) (lis
 	return list
 }
 
-// An Exhibit answers an Inquiry. The dispatch's digest and the one before it commit
+// An AuditReply answers an AuditRequest. The dispatch's digest and the one before it commit
 // to all of it, so it is as good from one replica as from another.
-type Exhibit struct {
-	Final    pool.Hash
-	Region   int
-	Interval uint64
-	Held     Held
-	Openings []Opening
-	Partners []Opening          // as in a Final
-	Brief    *contingency.Brief // likewise
+type AuditReply struct {
+	Final      pool.Hash
+	Region     int
+	Interval   uint64
+	Held       Held
+	Inclusions []Inclusion
+	Partners   []Inclusion        // as in a Final
+	Brief      *contingency.Brief // likewise
 }
 
-// Answer is the exhibit that an inquiry asks for, but for its brief.
-func (q *Inquiry) Answer(r *pool.Roster, interval uint64, held Held, all Openings) *Exhibit {
-	unwanted := func(o Opening) bool { return !slices.Contains(q.Show, o.Leaf.Region) }
-	return &Exhibit{Final: q.Final, Region: q.Region, Interval: interval, Held: held,
-		Openings: slices.DeleteFunc(all.Around(r, q.Region), unwanted), Partners: all.Partners(r, q.Region)}
+// Answer is the audit reply that an audit request asks for, but for its brief.
+func (q *AuditRequest) Answer(r *pool.Roster, interval uint64, held Held, all Inclusions) *AuditReply {
+	unwanted := func(o Inclusion) bool { return !slices.Contains(q.Show, o.Leaf.Region) }
+	return &AuditReply{Final: q.Final, Region: q.Region, Interval: interval, Held: held,
+		Inclusions: slices.DeleteFunc(all.Around(r, q.Region), unwanted), Partners: all.Partners(r, q.Region)}
 }
 
-// Take checks that an exhibit answers one of v's own Inquiries with what the head
-// commits to, and that the region is held as it last signed. It keeps the openings.
-func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Exhibit) error {
-	if err := v.Add(r, head, q.Show, e.Openings); err != nil {
+// Take checks that an audit reply answers one of v's own Requests with what the head
+// commits to, and that the region is held as it last signed. It keeps the inclusions.
+func (v Neighbourhood) Take(r *pool.Roster, head *Head, g *Holding, q *AuditRequest, e *AuditReply) error {
+	if err := v.Add(r, head, q.Show, e.Inclusions); err != nil {
 		return err
 	}
 	return cmp.Or(e.Held.Opens(g, v[q.Region]), v.AddPartners(r, head, q.Region, e.Partners))
@@ -158,8 +158,8 @@ func (v Vicinity) Take(r *pool.Roster, head *Head, g *Holding, q *Inquiry, e *Ex
 
 // CheckHeld sees that an absent region's stand-in is in balance and within its limits,
 // but for the overloads that it lists, that the prices around it agree, and that its exchanges are right.
-// v must have taken an answer to every inquiry.
-func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *model.StandIn) error {
+// v must have taken an answer to every audit request.
+func (v Neighbourhood) CheckHeld(r *pool.Roster, head *Head, region int, s *model.StandIn) error {
 	if err := StandsIn(r, region, s); err != nil {
 		return err
 	}
@@ -172,18 +172,18 @@ func (v Vicinity) CheckHeld(r *pool.Roster, head *Head, region int, s *model.Sta
 	return cmp.Or(v[region].CheckOverloads(r), v.CheckExchanges(r, head, region), v.CheckSums(r, region))
 }
 
-func (q *Inquiry) Code(c *wire.Coder) {
+func (q *AuditRequest) Code(c *wire.Coder) {
 	q.Final.Code(c)
 	wire.Uint(c, &q.Region)
 	wire.Each(c, &q.Show, pool.MaxAgents, wire.Uint[int])
 }
 
-func (e *Exhibit) Code(c *wire.Coder) {
+func (e *AuditReply) Code(c *wire.Coder) {
 	e.Final.Code(c)
 	wire.Uint(c, &e.Region)
 	wire.Uint(c, &e.Interval)
 	e.Held.Code(c)
-	wire.List(c, &e.Openings, pool.MaxAgents)
+	wire.List(c, &e.Inclusions, pool.MaxAgents)
 	wire.List(c, &e.Partners, pool.MaxAgents)
 	wire.Optional(c, &e.Brief)
 }

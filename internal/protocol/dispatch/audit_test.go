@@ -60,7 +60,7 @@ func TestLargeRegionsAreAuditedOftenEnoughAndNoMore(t *testing.T) {
 	total := 0
 	for i, region := range absent {
 		r.Member(pool.Agent(region)).Territory.Lines = make([]int, 3000<<(i%5))
-		total += dispatch.ExhibitBytes(r, region)
+		total += dispatch.AuditReplyBytes(r, region)
 	}
 	honest := agents - len(absent) - (2*r.Quorum() - agents - 1)
 	share := 1 - math.Pow(1e-6, 1/float64(honest))
@@ -68,9 +68,9 @@ func TestLargeRegionsAreAuditedOftenEnoughAndNoMore(t *testing.T) {
 		bytes := 0
 		for _, region := range dispatch.DrawAudit(r, absent, 1, rand.Reader) {
 			drawn[region]++
-			bytes += dispatch.ExhibitBytes(r, region)
+			bytes += dispatch.AuditReplyBytes(r, region)
 		}
-		if most := int(share*float64(total)) + dispatch.ExhibitBytes(r, 11); bytes > most {
+		if most := int(share*float64(total)) + dispatch.AuditReplyBytes(r, 11); bytes > most {
 			t.Fatalf("an audit draws %d bytes, and should draw at most %d", bytes, most)
 		}
 	}
@@ -99,10 +99,10 @@ func TestTheAbsentTravelAsABitmap(t *testing.T) {
 	}
 }
 
-func TestAnAuditAsksForEachOpeningOnce(t *testing.T) {
+func TestAnAuditAsksForEachInclusionOnce(t *testing.T) {
 	r := pooltest.New(10, 2).Pool.Current() // a ring
 	var shown [][]int
-	for _, q := range (dispatch.Vicinity{3: new(dispatch.Opening)}).Inquiries(r, pool.Hash{}, []int{4, 5, 7}) {
+	for _, q := range (dispatch.Neighbourhood{3: new(dispatch.Inclusion)}).Requests(r, pool.Hash{}, []int{4, 5, 7}) {
 		shown = append(shown, q.Show)
 	}
 	if want := [][]int{{4}, {5, 6}, {7, 8}}; !slices.EqualFunc(shown, want, slices.Equal) {

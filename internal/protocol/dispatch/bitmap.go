@@ -20,7 +20,7 @@ func (o *octet) Code(c *wire.Coder) {
 }
 
 // codeBitmap codes a set of regions as a bitmap of their numbers. A head must be
-// readable without its roster, so positions will not do. The numbers may be far
+// readable without its roster, so indices will not do. The numbers may be far
 // apart, so the bitmap leaves out its zero bytes.
 func codeBitmap(c *wire.Coder, regions *[]int) {
 	var octets []octet

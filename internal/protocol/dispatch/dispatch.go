@@ -26,7 +26,7 @@ type Head struct {
 	Previous pool.Hash // the dispatch saved before; zero for the first
 	Rounds   pool.Hash // the round whose answers hold the parts, and so the chain of rounds up to it
 	Absent   []int     // regions, sorted
-	Parts    pool.Hash // the Merkle root of the regions' leaves, by position
+	Parts    pool.Hash // the Merkle root of the regions' leaves, by index
 	Outages  pool.Hash // see OutagesDigest; zero in a pool without contingencies
 }
 
@@ -62,7 +62,7 @@ func (h *Head) Check(r *pool.Roster) error {
 		return errors.New("a region is absent, and the pool's first dispatch must cover all")
 	}
 	for i, region := range h.Absent {
-		if _, ok := r.Position(region); !ok || i > 0 && region <= h.Absent[i-1] {
+		if _, ok := r.Index(region); !ok || i > 0 && region <= h.Absent[i-1] {
 			return errors.New("an absent region is unknown, repeated or out of order")
 		}
 	}
@@ -198,7 +198,7 @@ func (l Leaf) hash() merkle.Hash {
 
 // In reports whether the path puts l in its region's place under the head.
 func (l Leaf) In(r *pool.Roster, head *Head, path Path) bool {
-	i, ok := r.Position(l.Region)
+	i, ok := r.Index(l.Region)
 	return ok && head.Roster == r.Hash && merkle.Verify(head.Parts, l.hash(), i, len(r.Agents), path)
 }
 
@@ -277,14 +277,14 @@ func (l *Leaf) Code(c *wire.Coder) {
 	l.StandIn.Code(c)
 }
 
-// Content is a dispatch without its signatures.
-type Content struct {
+// Body is a dispatch without its signatures.
+type Body struct {
 	Head  Head
 	Parts []Part
 }
 
 // Verify checks that the parts are those that the head commits to.
-func (m *Content) Verify(p *pool.Pool) error {
+func (m *Body) Verify(p *pool.Pool) error {
 	roster, err := p.Roster(m.Head.Roster)
 	if err != nil {
 		return err
@@ -292,7 +292,7 @@ func (m *Content) Verify(p *pool.Pool) error {
 	return m.Head.CheckParts(roster, m.Parts)
 }
 
-func (m *Content) Code(c *wire.Coder) {
+func (m *Body) Code(c *wire.Coder) {
 	m.Head.Code(c)
 	wire.List(c, &m.Parts, pool.MaxAgents)
 }

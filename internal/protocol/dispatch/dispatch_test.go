@@ -99,11 +99,11 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 	pooltest.EachSpoiled(t, message.FinalsOf(rd, r)(0), func(f final) error { _, err := f.Open(r, 1); return err }, []pooltest.Spoiler[final]{
 		{"not the one that the header", func(f final) { f.Head.OpenedMs++ }},
 		{"at most 1 may be", recommitted(func(d *dispatch.Draft) { d.Head.Absent = []int{2, 3} })},
-		{"is not shown", func(f final) { f.Openings = f.Openings[:2] }},
-		{"not those of the dispatch", func(f final) { f.Openings[1] = f.Openings[0] }},
-		{"not those of the dispatch", func(f final) { f.Openings[1].Boundary.Prices[0]++ }},
+		{"is not shown", func(f final) { f.Inclusions = f.Inclusions[:2] }},
+		{"not those of the dispatch", func(f final) { f.Inclusions[1] = f.Inclusions[0] }},
+		{"not those of the dispatch", func(f final) { f.Inclusions[1].Boundary.Prices[0]++ }},
 		{"not those of the dispatch", func(f final) {
-			o := &f.Openings[1]
+			o := &f.Inclusions[1]
 			o.Boundary.Prices[0]++
 			o.Leaf.Boundary = dispatch.BoundaryDigest(&o.Boundary)
 		}},
@@ -115,50 +115,50 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 	}...)
 }
 
-// about3 is the inquiry of an auditor of region 3 that holds no opening yet.
-var about3 = &dispatch.Inquiry{Region: 3, Show: []int{2, 3, 4}}
+// about3 is the audit request of an auditor of region 3 that holds no inclusion yet.
+var about3 = &dispatch.AuditRequest{Region: 3, Show: []int{2, 3, 4}}
 
 func TestAnAbsentRegionIsHeldExactlyAsItLastSigned(t *testing.T) {
 	p, run := pooltest.Running(3)
 	r, last := p.Pool.Current(), p.Latest().Head
-	type exhibit = *dispatch.Exhibit
+	type auditReply = *dispatch.AuditReply
 	final := run.Finish().Final()
-	check := func(e exhibit, last *dispatch.Head) error {
+	check := func(e auditReply, last *dispatch.Head) error {
 		holding, err := dispatch.NewHolding(p.Pool, r, last, final.Draft.Head.Absent)
 		if err != nil {
 			return err
 		}
-		opened := dispatch.Vicinity{}
+		opened := dispatch.Neighbourhood{}
 		if err := opened.Take(r, &final.Draft.Head, holding, about3, e); err != nil {
 			return err
 		}
 		return opened.CheckHeld(r, &final.Draft.Head, 3, &e.Held.StandIn)
 	}
-	// recommitted is the exhibit of a dispatch that the leader has changed and signed.
-	honest, good := final, run.Exhibit(final, about3)
-	recommitted := func(change func(*dispatch.Draft, exhibit)) func(exhibit) {
-		return func(e exhibit) {
+	// recommitted is the audit reply of a dispatch that the leader has changed and signed.
+	honest, good := final, run.AuditReply(final, about3)
+	recommitted := func(change func(*dispatch.Draft, auditReply)) func(auditReply) {
+		return func(e auditReply) {
 			final = run.Sign(pooltest.Changed(honest, func(rd *signed.Round) { change(rd.Draft, e) }))
-			e.Openings = run.Exhibit(final, about3).Openings
+			e.Inclusions = run.AuditReply(final, about3).Inclusions
 		}
 	}
-	pooltest.EachSpoiled(t, good, func(e exhibit) error { defer func() { final = honest }(); return check(e, last) }, []pooltest.Spoiler[exhibit]{
-		{"not held", recommitted(func(d *dispatch.Draft, _ exhibit) { d.Parts[2].Outputs.CostPerH++ })},
-		{"not held", recommitted(func(d *dispatch.Draft, e exhibit) {
+	pooltest.EachSpoiled(t, good, func(e auditReply) error { defer func() { final = honest }(); return check(e, last) }, []pooltest.Spoiler[auditReply]{
+		{"not held", recommitted(func(d *dispatch.Draft, _ auditReply) { d.Parts[2].Outputs.CostPerH++ })},
+		{"not held", recommitted(func(d *dispatch.Draft, e auditReply) {
 			d.Parts[2].Outputs.CostPerH++
 			e.Held.Before.Outputs = d.Parts[2].Leaf().Outputs
 		})},
-		{"not held", func(e exhibit) { e.Held.StandIn.InjectionsMW[0]++ }},
-		{"not held", recommitted(func(d *dispatch.Draft, _ exhibit) { d.Parts[2].Outputs = p.Latest().Parts[2].Outputs })},
-		{"not its tie flows", recommitted(func(d *dispatch.Draft, _ exhibit) { d.Parts[2].Exchanges[0].PaymentPerH = 0 })},
-		{"signs reversed", recommitted(func(d *dispatch.Draft, _ exhibit) { d.Parts[1].Exchanges[1].PaymentPerH = 0 })},
-		{"not those of the dispatch", func(e exhibit) { e.Openings[0].Exchanges = nil }},
-		{"not those of the dispatch", func(e exhibit) { e.Openings[0].Boundary.Angles[0] += 0.01 }},
-		{"must be sane", recommitted(func(d *dispatch.Draft, _ exhibit) { d.Boundaries[1].Angles = nil })},
-		{"out of balance", recommitted(func(d *dispatch.Draft, _ exhibit) { d.Boundaries[2].Angles[0] += 0.01 })},
+		{"not held", func(e auditReply) { e.Held.StandIn.InjectionsMW[0]++ }},
+		{"not held", recommitted(func(d *dispatch.Draft, _ auditReply) { d.Parts[2].Outputs = p.Latest().Parts[2].Outputs })},
+		{"not its tie flows", recommitted(func(d *dispatch.Draft, _ auditReply) { d.Parts[2].Exchanges[0].PaymentPerH = 0 })},
+		{"signs reversed", recommitted(func(d *dispatch.Draft, _ auditReply) { d.Parts[1].Exchanges[1].PaymentPerH = 0 })},
+		{"not those of the dispatch", func(e auditReply) { e.Inclusions[0].Exchanges = nil }},
+		{"not those of the dispatch", func(e auditReply) { e.Inclusions[0].Boundary.Angles[0] += 0.01 }},
+		{"must be sane", recommitted(func(d *dispatch.Draft, _ auditReply) { d.Boundaries[1].Angles = nil })},
+		{"out of balance", recommitted(func(d *dispatch.Draft, _ auditReply) { d.Boundaries[2].Angles[0] += 0.01 })},
 	}...)
-	malformed := pooltest.Changed(good, func(e exhibit) { e.Held.StandIn.InjectionsMW = nil })
-	pooltest.Expect(t, "a malformed stand-in", dispatch.Vicinity{}.CheckHeld(r, &final.Draft.Head, 3, &malformed.Held.StandIn), "needs one sane injection")
+	malformed := pooltest.Changed(good, func(e auditReply) { e.Held.StandIn.InjectionsMW = nil })
+	pooltest.Expect(t, "a malformed stand-in", dispatch.Neighbourhood{}.CheckHeld(r, &final.Draft.Head, 3, &malformed.Held.StandIn), "needs one sane injection")
 	pooltest.Expect(t, "in the first interval", check(good, nil), "not held")
 	pooltest.Expect(t, "under an unknown roster", check(good, new(dispatch.Head)), pool.ErrUnknownRoster.Error())
 }
@@ -169,7 +169,7 @@ func TestARegionThatTheLastDispatchDidNotKnowIsUndispatched(t *testing.T) {
 	holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), p.Latest().Head, []int{9})
 	type held = *dispatch.Held
 	pooltest.EachSpoiled(t, &dispatch.Held{StandIn: *model.EmptyStandIn(9)}, func(h held) error {
-		return h.Opens(holding, &dispatch.Opening{Leaf: new(dispatch.Undispatched(9)).Leaf()})
+		return h.Opens(holding, &dispatch.Inclusion{Leaf: new(dispatch.Undispatched(9)).Leaf()})
 	}, []pooltest.Spoiler[held]{
 		{"not held", func(h held) { h.Before.Covered++ }},
 		{"not held", func(h held) { h.Path = make(dispatch.Path, 1) }},
@@ -197,8 +197,8 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	type round = *signed.Round
 	good := run.Finish().Final()
 	_, m := run.Inputs()
-	held := run.Exhibit(good, about3).Held
-	check := func(rd round, m signed.Materials) error {
+	held := run.AuditReply(good, about3).Held
+	check := func(rd round, m signed.Objects) error {
 		return figures.CheckDraft(rd.Draft, p.Pool, r, p.Latest().Head, []dispatch.Held{held}, m)
 	}
 	pooltest.Expect(t, "without the stand-in", figures.CheckDraft(good.Draft, p.Pool, r, p.Latest().Head, nil, m), "a result or a stand-in")
@@ -216,8 +216,8 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].StandIn[0]++ }},
 	}...)
 	pooltest.Expect(t, "after a dispatch of an unknown roster", figures.CheckDraft(good.Draft, p.Pool, r, new(dispatch.Head), []dispatch.Held{held}, m), pool.ErrUnknownRoster.Error())
-	type materials = *signed.Materials
-	checkCopy := func(copied materials) error { // a copy's results are abridged
+	type objects = *signed.Objects
+	checkCopy := func(copied objects) error { // a copy's results are abridged
 		for i, rep := range copied.Reports {
 			if rep.Result != nil {
 				rep.Result.Boundary, rep.Result.StandIn = m.Reports[i].Result.Boundary, m.Reports[i].Result.StandIn
@@ -225,10 +225,10 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 		}
 		return check(good, *copied)
 	}
-	pooltest.EachSpoiled(t, &m, checkCopy, []pooltest.Spoiler[materials]{
-		{"a result or a stand-in", func(m materials) { m.Reports, m.Equivalents = m.Reports[1:], m.Equivalents[1:] }},
-		{"a result or a stand-in", func(m materials) { m.Equivalents = nil }},
-		{"not the result that it signed", func(m materials) { m.Reports[0].Result = nil }},
+	pooltest.EachSpoiled(t, &m, checkCopy, []pooltest.Spoiler[objects]{
+		{"a result or a stand-in", func(m objects) { m.Reports, m.Equivalents = m.Reports[1:], m.Equivalents[1:] }},
+		{"a result or a stand-in", func(m objects) { m.Equivalents = nil }},
+		{"not the result that it signed", func(m objects) { m.Reports[0].Result = nil }},
 	}...)
 }
 
@@ -239,7 +239,7 @@ func TestAWitnessPassesNoDraftThatAReaderWouldReject(t *testing.T) {
 	last.Parts[2].Outputs.LoadMW += 50
 	last.Head.Parts = dispatch.PartsTree(last.Parts).Root()
 	final := run.Finish().Final()
-	d, held := final.Draft, []dispatch.Held{run.Exhibit(final, about3).Held}
+	d, held := final.Draft, []dispatch.Held{run.AuditReply(final, about3).Held}
 	_, m := run.Inputs()
 	pooltest.Expect(t, "held outputs that do not add up", figures.CheckDraft(d, p.Pool, p.Pool.Current(), last.Head, held, m), "generation less its load")
 }
@@ -260,5 +260,5 @@ func TestADispatchIsMadeOfOneRoundsAnswers(t *testing.T) {
 	}...)
 	pooltest.Expect(t, "without the closing round", figures.CheckResults(final, m, nil), "")
 	pooltest.Expect(t, "inputs that differ on who is absent", figures.CheckResults(pooltest.Changed(final, func(rd round) { rd.Inputs[0].Absent = true }), m, nil), mixed)
-	pooltest.Expect(t, "an answer to another round", figures.CheckResults(final, *pooltest.Changed(&m, func(m *signed.Materials) { m.Reports[1].Answers[0]++ }), nil), mixed)
+	pooltest.Expect(t, "an answer to another round", figures.CheckResults(final, *pooltest.Changed(&m, func(m *signed.Objects) { m.Reports[1].Answers[0]++ }), nil), mixed)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A Draft is a dispatch that is not yet sealed, with all that its agents need
-// to check it. The lists are by position. The absent regions' stand-ins are not
+// to check it. The lists are by index. The absent regions' stand-ins are not
 // in it, since every replica has them from the last dispatch.
 type Draft struct {
 	Head         Head
@@ -23,8 +23,8 @@ type Draft struct {
 	Grades       [][]contingency.Grade // of each region's outages; none in a pool without contingencies
 }
 
-// An Opening shows one region's boundary values and exchanges under a dispatch's digest.
-type Opening struct {
+// An Inclusion shows one region's boundary values and exchanges under a dispatch's digest.
+type Inclusion struct {
 	Leaf      Leaf
 	Boundary  model.Boundary
 	Exchanges model.Exchanges
@@ -62,42 +62,42 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 	return nil
 }
 
-// Openings are those of a draft's regions, by position.
-type Openings []Opening
+// Inclusions are those of a draft's regions, by index.
+type Inclusions []Inclusion
 
-// Openings opens every region of the draft.
-func (d *Draft) Openings() Openings {
+// Inclusions opens every region of the draft.
+func (d *Draft) Inclusions() Inclusions {
 	tree := PartsTree(d.Parts)
-	return parallel.Map(len(d.Parts), func(i int) Opening {
-		return Opening{d.Parts[i].Leaf(), d.Boundaries[i], d.Parts[i].Exchanges, tree.Path(i)}
+	return parallel.Map(len(d.Parts), func(i int) Inclusion {
+		return Inclusion{d.Parts[i].Leaf(), d.Boundaries[i], d.Parts[i].Exchanges, tree.Path(i)}
 	})
 }
 
-func (all Openings) of(r *pool.Roster, regions []int) (openings []Opening) {
+func (all Inclusions) of(r *pool.Roster, regions []int) (inclusions []Inclusion) {
 	for _, region := range regions {
-		i, _ := r.Position(region)
-		openings = append(openings, all[i])
+		i, _ := r.Index(region)
+		inclusions = append(inclusions, all[i])
 	}
-	return openings
+	return inclusions
 }
 
 // Around picks out a region and its neighbours.
-func (all Openings) Around(r *pool.Roster, region int) []Opening {
+func (all Inclusions) Around(r *pool.Roster, region int) []Inclusion {
 	return all.of(r, Surroundings(r, region))
 }
 
 // Partners picks out a region's partners.
-func (all Openings) Partners(r *pool.Roster, region int) []Opening {
-	i, _ := r.Position(region)
+func (all Inclusions) Partners(r *pool.Roster, region int) []Inclusion {
+	i, _ := r.Index(region)
 	return all.of(r, partners(r, region, &all[i].Boundary))
 }
 
 // Surroundings lists a region and its neighbours, in order.
 func Surroundings(r *pool.Roster, region int) []int {
-	i, _ := r.Position(region)
+	i, _ := r.Index(region)
 	near := []int{region}
 	for _, tie := range r.Agents[i].Territory.Ties {
-		if _, ok := r.Position(tie.Neighbour); ok {
+		if _, ok := r.Index(tie.Neighbour); ok {
 			near = append(near, tie.Neighbour)
 		}
 	}
@@ -105,21 +105,21 @@ func Surroundings(r *pool.Roster, region int) []int {
 	return slices.Compact(near)
 }
 
-// A Vicinity holds checked openings of one dispatch, by region.
-type Vicinity map[int]*Opening
+// A Neighbourhood holds checked inclusions of one dispatch, by region.
+type Neighbourhood map[int]*Inclusion
 
 // Around picks out the boundary values of a region's neighbours.
-func (v Vicinity) Around(r *pool.Roster, region int) map[int]*model.Boundary {
+func (v Neighbourhood) Around(r *pool.Roster, region int) map[int]*model.Boundary {
 	return Neighbours(r, region, func(j int) *model.Boundary { return &v[r.Region(j)].Boundary })
 }
 
-// Add keeps some openings, which must be those of these regions under the head.
-func (v Vicinity) Add(r *pool.Roster, head *Head, regions []int, openings []Opening) error {
-	if len(regions) != len(openings) {
+// Add keeps some inclusions, which must be those of these regions under the head.
+func (v Neighbourhood) Add(r *pool.Roster, head *Head, regions []int, inclusions []Inclusion) error {
+	if len(regions) != len(inclusions) {
 		return errors.New("a region or its neighbour is not shown")
 	}
 	for k, region := range regions {
-		o := &openings[k]
+		o := &inclusions[k]
 		if o.Leaf.Region != region || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || o.Leaf.Exchanges != ExchangesDigest(o.Exchanges) ||
 			!o.Leaf.In(r, head, o.Path) {
 			return fmt.Errorf("region %d's boundary values are not those of the dispatch", region)
@@ -130,10 +130,10 @@ func (v Vicinity) Add(r *pool.Roster, head *Head, regions []int, openings []Open
 }
 
 // Neighbours picks out the boundary values of a region's neighbours.
-func Neighbours(r *pool.Roster, region int, boundary func(position int) *model.Boundary) map[int]*model.Boundary {
+func Neighbours(r *pool.Roster, region int, boundary func(index int) *model.Boundary) map[int]*model.Boundary {
 	near := map[int]*model.Boundary{}
 	for _, tie := range r.Member(pool.Agent(region)).Territory.Ties {
-		if j, ok := r.Position(tie.Neighbour); ok {
+		if j, ok := r.Index(tie.Neighbour); ok {
 			near[tie.Neighbour] = boundary(j)
 		}
 	}
@@ -148,7 +148,7 @@ func (d *Draft) Code(c *wire.Coder) {
 	wire.Each(c, &d.Grades, pool.MaxAgents, contingency.CodeGrades)
 }
 
-func (o *Opening) Code(c *wire.Coder) {
+func (o *Inclusion) Code(c *wire.Coder) {
 	o.Leaf.Code(c)
 	o.Boundary.Code(c)
 	o.Exchanges.Code(c)

@@ -17,25 +17,25 @@ import (
 // ExchangesDigest names a region's exchanges in its leaf.
 func ExchangesDigest(list model.Exchanges) pool.Hash { return pool.Digest("exchanges", &list) }
 
-// Commit gives each part its exchanges, and the head the root of the parts. The boundary
+// Bind gives each part its exchanges, and the head the root of the parts. The boundary
 // values must be valid, and the head must list the absent.
-func (d *Draft) Commit(r *pool.Roster) {
+func (d *Draft) Bind(r *pool.Roster) {
 	for i := range d.Parts {
 		d.Parts[i].Exchanges = d.Boundaries[i].Exchanges(d.Around(r, i), d.Head.Covers)
 	}
 	d.Head.Parts = PartsTree(d.Parts).Root()
 }
 
-// Around picks out the boundary values of the neighbours of the region at a position.
-func (d *Draft) Around(r *pool.Roster, position int) map[int]*model.Boundary {
-	return Neighbours(r, r.Region(position), func(j int) *model.Boundary { return &d.Boundaries[j] })
+// Around picks out the boundary values of the neighbours of the region at an index.
+func (d *Draft) Around(r *pool.Roster, index int) map[int]*model.Boundary {
+	return Neighbours(r, r.Region(index), func(j int) *model.Boundary { return &d.Boundaries[j] })
 }
 
 var ErrExchanges = errors.New("its exchanges are not its tie flows at the boundary prices")
 
 // CheckExchanges checks both sides of every exchange that a region has. v must hold the region and
 // its neighbours, with valid boundary values.
-func (v Vicinity) CheckExchanges(r *pool.Roster, head *Head, region int) error {
+func (v Neighbourhood) CheckExchanges(r *pool.Roster, head *Head, region int) error {
 	own, near := v[region], v.Around(r, region)
 	if !slices.Equal(own.Exchanges, own.Boundary.Exchanges(near, head.Covers)) {
 		return ErrExchanges
@@ -53,9 +53,9 @@ func (v Vicinity) CheckExchanges(r *pool.Roster, head *Head, region int) error {
 func (p *Part) checkExchanges(r *pool.Roster, parts []Part) error {
 	ties := r.Member(pool.Agent(p.Region)).Territory.Ties
 	for _, x := range p.Exchanges {
-		position, member := r.Position(x.Neighbour)
+		index, member := r.Index(x.Neighbour)
 		adjacent := slices.ContainsFunc(ties, func(t pool.Tie) bool { return t.Neighbour == x.Neighbour })
-		if !member || !adjacent || !parts[position].Exchanges.Mirrors(p.Region, x) {
+		if !member || !adjacent || !parts[index].Exchanges.Mirrors(p.Region, x) {
 			return errMirror(x.Neighbour)
 		}
 	}

@@ -137,7 +137,7 @@ type Held struct {
 // Opens sees that an absent region's leaf repeats what it last signed, as the
 // last saved dispatch has it, and that the stand-in is that leaf's. Only its
 // boundary values, its overloads and its exchanges are new, and it has no prices.
-func (h *Held) Opens(g *Holding, now *Opening) error {
+func (h *Held) Opens(g *Holding, now *Inclusion) error {
 	region, kept := now.Leaf.Region, h.Before
 	shown := g.Keeps(region) && h.Before.In(g.then, g.last, h.Path)
 	if !g.Keeps(region) {

@@ -21,7 +21,7 @@ func TestLeaderCannotDisconnectARegionThatHasAStandIn(t *testing.T) {
 		if shown {
 			held.Before, held.Path = parts[region-1].Leaf(), dispatch.PartsTree(parts).Path(region-1)
 		}
-		return held.Opens(holding, &dispatch.Opening{Leaf: new(dispatch.Undispatched(region)).Leaf()})
+		return held.Opens(holding, &dispatch.Inclusion{Leaf: new(dispatch.Undispatched(region)).Leaf()})
 	}
 	for range 2 {
 		pooltest.WantError(t, opens(last, 2, false), "not held as it last signed")

@@ -17,7 +17,7 @@ import (
 // which skeleton its agent holds, and the update that answers it brings only the equivalents that differ.
 //
 // The other is a brief of the outages that could matter to a region. The dispatch's head commits to
-// every region's outages, and a brief comes with the final round or with an exhibit.
+// every region's outages, and a brief comes with the final round or with an audit reply.
 //
 // Neither is signed apart from its digest, so any replica can supply it. An agent does not take a copy
 // that is false or incomplete, and so a leader cannot make it late with one: a witness sends another.
@@ -39,21 +39,21 @@ func partners(r *pool.Roster, region int, b *model.Boundary) []int {
 		regions = append(regions, r.SharingInterfaces(region)...)
 	}
 	regions = slices.DeleteFunc(regions, func(region int) bool {
-		_, member := r.Position(region)
+		_, member := r.Index(region)
 		return !member || slices.Contains(near, region)
 	})
 	slices.Sort(regions)
 	return slices.Compact(regions)
 }
 
-// AddPartners keeps the openings of the partners of a region that v holds.
-func (v Vicinity) AddPartners(r *pool.Roster, head *Head, region int, openings []Opening) error {
-	return v.Add(r, head, partners(r, region, &v[region].Boundary), openings)
+// AddPartners keeps the inclusions of the partners of a region that v holds.
+func (v Neighbourhood) AddPartners(r *pool.Roster, head *Head, region int, inclusions []Inclusion) error {
+	return v.Add(r, head, partners(r, region, &v[region].Boundary), inclusions)
 }
 
 // CheckSums sees that every pair and interface that a region shares is priced alike for all who share it, and
 // that its interfaces hold. v must hold the region, its neighbours and its partners.
-func (v Vicinity) CheckSums(r *pool.Roster, region int) error {
+func (v Neighbourhood) CheckSums(r *pool.Roster, region int) error {
 	own, others := &v[region].Boundary, v.Around(r, region)
 	for _, partner := range partners(r, region, own) {
 		others[partner] = &v[partner].Boundary
@@ -64,8 +64,8 @@ func (v Vicinity) CheckSums(r *pool.Roster, region int) error {
 	return check.Interfaces(own, others)
 }
 
-// OpenHeld is OpenBrief for an exhibit that v has taken. skeleton is the factored one with that digest.
-func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest pool.Hash, skeleton *contingency.Skeleton) (*contingency.Audit, error) {
+// OpenHeld is OpenBrief for an audit reply that v has taken. skeleton is the factored one with that digest.
+func (v Neighbourhood) OpenHeld(r *pool.Roster, head *Head, e *AuditReply, digest pool.Hash, skeleton *contingency.Skeleton) (*contingency.Audit, error) {
 	s := &e.Held.StandIn
 	if err := StandsIn(r, e.Region, s); err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (v Vicinity) OpenHeld(r *pool.Roster, head *Head, e *Exhibit, digest pool.H
 // OpenBrief begins the check of a region against every outage in the pool. The stand-in must be that of the
 // region's leaf, and the patch that stand-in's on the skeleton with this digest. v must hold the region and its
 // neighbours. A failure may be the fault of whoever sent the brief.
-func (v Vicinity) OpenBrief(r *pool.Roster, head *Head, region int, s *model.StandIn, skeleton pool.Hash, p *contingency.Patch, b *contingency.Brief) (*contingency.Audit, error) {
+func (v Neighbourhood) OpenBrief(r *pool.Roster, head *Head, region int, s *model.StandIn, skeleton pool.Hash, p *contingency.Patch, b *contingency.Brief) (*contingency.Audit, error) {
 	if b == nil || OutagesDigest(skeleton, b) != head.Outages {
 		return nil, errors.New("the outages shown are not those of the dispatch, on the network that it was solved on")
 	}

@@ -145,7 +145,7 @@ func (p *Part) checkListing(r *pool.Roster) error {
 // CheckOverloads sees that a region's boundary values are for the pool's cap on shadow
 // prices, and that its leaf lists just the overloads that they have. Whoever checks those
 // values against the flows thereby checks what is published. They must be valid.
-func (o *Opening) CheckOverloads(r *pool.Roster) error {
+func (o *Inclusion) CheckOverloads(r *pool.Roster) error {
 	if o.Boundary.LineCap != r.Settings.Market.LinePriceCap {
 		return errors.New("its boundary values are for another cap on shadow prices than the pool's")
 	}

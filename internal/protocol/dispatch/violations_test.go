@@ -83,7 +83,7 @@ func TestAWitnessChecksTheViolationsOfADraft(t *testing.T) {
 	type round = *signed.Round
 	good := run.Final()
 	_, m := run.Inputs()
-	held := []dispatch.Held{run.Exhibit(good, about3).Held}
+	held := []dispatch.Held{run.AuditReply(good, about3).Held}
 	pooltest.EachSpoiled(t, good, func(rd round) error {
 		return figures.CheckDraft(rd.Draft, p.Pool, p.Pool.Current(), p.Latest().Head, held, m)
 	}, []pooltest.Spoiler[round]{
@@ -98,10 +98,10 @@ func TestAWitnessChecksTheViolationsOfADraft(t *testing.T) {
 
 func TestBoundaryValuesMustBeForThePoolsCap(t *testing.T) {
 	p, run := strained()
-	opening, roster := run.Final().Draft.Openings()[0], *p.Pool.Current()
-	pooltest.Expect(t, "the pool's own", opening.CheckOverloads(&roster), "")
+	inclusion, roster := run.Final().Draft.Inclusions()[0], *p.Pool.Current()
+	pooltest.Expect(t, "the pool's own", inclusion.CheckOverloads(&roster), "")
 	roster.Settings.Market.LinePriceCap++
-	pooltest.Expect(t, "another", opening.CheckOverloads(&roster), "another cap")
+	pooltest.Expect(t, "another", inclusion.CheckOverloads(&roster), "another cap")
 }
 
 func TestAResultThatMisstatesItsOverloadsContradictsItself(t *testing.T) {

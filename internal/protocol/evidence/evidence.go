@@ -26,9 +26,9 @@ const (
 	notesPrefix = "proof-notes/"
 )
 
-// A Docket holds one proof for each key that has been convicted, and keeps them
+// A Store holds one proof for each key that has been convicted, and keeps them
 // on disk. Everything that it is given must have been verified.
-type Docket struct {
+type Store struct {
 	cases  []*file // oldest first
 	barred map[pool.Party]*signed.Proof
 }
@@ -52,11 +52,11 @@ func (f *file) Code(c *wire.Coder) {
 
 func storeKey(prefix string, key pool.Key) string { return prefix + pool.Hash(key).String() }
 
-// Load returns the docket that earlier outputs stored. A stored proof gets the checks
+// Load returns the evidence store that earlier outputs stored. A stored proof gets the checks
 // of one that a peer sends. One that fails them is passed over, and its error returned:
 // the replica's status then shows that it lacks the proof, and the peers send theirs.
-func Load(stored map[string][]byte, p *pool.Pool) (d *Docket, unreadable []error) {
-	d = new(Docket)
+func Load(stored map[string][]byte, p *pool.Pool) (d *Store, unreadable []error) {
+	d = new(Store)
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
 		if !strings.HasPrefix(name, proofPrefix) {
 			continue
@@ -106,7 +106,7 @@ func Stored(stored map[string][]byte) map[pool.Hash]*signed.Proof {
 }
 
 // Review bars each party for which a roster lists a convicted key, and no other.
-func (d *Docket) Review(roster *pool.Roster) {
+func (d *Store) Review(roster *pool.Roster) {
 	d.barred = map[pool.Party]*signed.Proof{}
 	for _, f := range d.cases {
 		if m := roster.Member(f.Proof.Accused()); m != nil && m.Keys.Message == f.key {
@@ -116,20 +116,20 @@ func (d *Docket) Review(roster *pool.Roster) {
 }
 
 // Bars reports whether a party is barred.
-func (d *Docket) Bars(party pool.Party) bool { return d.barred[party] != nil }
+func (d *Store) Bars(party pool.Party) bool { return d.barred[party] != nil }
 
 // Against is the proof that bars a party, or nil.
-func (d *Docket) Against(party pool.Party) *signed.Proof { return d.barred[party] }
+func (d *Store) Against(party pool.Party) *signed.Proof { return d.barred[party] }
 
 // Barred lists the barred parties in order.
-func (d *Docket) Barred() []pool.Party {
+func (d *Store) Barred() []pool.Party {
 	return slices.SortedFunc(maps.Keys(d.barred), pool.Party.Compare)
 }
 
-func (d *Docket) inForce(f *file) bool { return d.barred[f.Proof.Accused()] == f.Proof }
+func (d *Store) inForce(f *file) bool { return d.barred[f.Proof.Accused()] == f.Proof }
 
 // Retired lists the convicted keys that the roster no longer has, as many as a status holds.
-func (d *Docket) Retired() (keys []pool.Hash) {
+func (d *Store) Retired() (keys []pool.Hash) {
 	for _, f := range d.cases {
 		if !d.inForce(f) && len(keys) < limits.MaxRetiredKeys {
 			keys = append(keys, pool.Hash(f.key))
@@ -139,7 +139,7 @@ func (d *Docket) Retired() (keys []pool.Hash) {
 }
 
 // Incidents lists every proof, oldest first.
-func (d *Docket) Incidents() []Incident {
+func (d *Store) Incidents() []Incident {
 	incidents := make([]Incident, len(d.cases))
 	for i, f := range d.cases {
 		incidents[i] = f.Incident
@@ -156,8 +156,8 @@ type Parcel struct {
 
 // LackedBy lists the proofs against keys that a peer's status does not show as convicted.
 // The smallest comes first, so that one liar's bulk cannot hold up the proof against
-// another. The status must be under the roster that the docket last reviewed.
-func (d *Docket) LackedBy(status *message.Status) (lacked []Parcel) {
+// another. The status must be under the roster that the evidence store last reviewed.
+func (d *Store) LackedBy(status *message.ReplicaStatus) (lacked []Parcel) {
 	for _, f := range d.cases {
 		held := slices.Contains(status.Retired, pool.Hash(f.key))
 		if d.inForce(f) {
@@ -172,7 +172,7 @@ func (d *Docket) LackedBy(status *message.Status) (lacked []Parcel) {
 }
 
 // File keeps an incident, and reports whether it is the first against its key.
-func (d *Docket) File(p *pool.Pool, in Incident, out *machine.Output) bool {
+func (d *Store) File(p *pool.Pool, in Incident, out *machine.Output) bool {
 	key := in.Proof.Key(p)
 	if slices.ContainsFunc(d.cases, func(f *file) bool { return f.key == key }) {
 		return false
@@ -188,7 +188,7 @@ func (d *Docket) File(p *pool.Pool, in Incident, out *machine.Output) bool {
 
 // NoteRecipients adds to each incident that is not yet in the ledger the agents'
 // signatures on its headers, as far as find knows the header. Record then stores them.
-func (d *Docket) NoteRecipients(find func(header pool.Hash) *Recipients) {
+func (d *Store) NoteRecipients(find func(header pool.Hash) *Recipients) {
 	for _, f := range d.cases {
 		if f.recorded != 0 {
 			continue
@@ -203,9 +203,9 @@ func (d *Docket) NoteRecipients(find func(header pool.Hash) *Recipients) {
 
 // Record returns the digests that belong in an interval's ledger record: those of all the
 // proofs that no earlier record names. A replica that is behind keeps a proof until it has
-// reached the lie's interval, or the end of what it knows to be settled. It never waits
+// reached the lie's interval, or the end of what it knows to be committed. It never waits
 // for longer, because the liar chose that interval, and it may never come.
-func (d *Docket) Record(interval uint64, behind bool, out *machine.Output) (digests []pool.Hash) {
+func (d *Store) Record(interval uint64, behind bool, out *machine.Output) (digests []pool.Hash) {
 	for _, f := range d.cases {
 		_, when, _ := f.Proof.When()
 		if f.recorded != 0 || behind && when > interval || len(digests) == machine.MaxProofsPerRecord {
@@ -219,7 +219,7 @@ func (d *Docket) Record(interval uint64, behind bool, out *machine.Output) (dige
 }
 
 // RecordedIn returns what Record returned for an interval.
-func (d *Docket) RecordedIn(interval uint64) (digests []pool.Hash) {
+func (d *Store) RecordedIn(interval uint64) (digests []pool.Hash) {
 	for _, f := range d.cases {
 		if f.recorded == interval && len(digests) < machine.MaxProofsPerRecord {
 			digests = append(digests, f.Digest())

@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-func reload(t *testing.T, out *machine.Output, p *pooltest.Pool) *evidence.Docket {
+func reload(t *testing.T, out *machine.Output, p *pooltest.Pool) *evidence.Store {
 	d, err := evidence.Load(out.Store, p.Pool)
 	if err != nil {
 		t.Fatal(err)
@@ -19,7 +19,7 @@ func reload(t *testing.T, out *machine.Output, p *pooltest.Pool) *evidence.Docke
 	return d
 }
 
-func TestALiarCannotFillTheDocket(t *testing.T) {
+func TestALiarCannotFillTheEvidenceStore(t *testing.T) {
 	p, out := pooltest.New(4, 2), new(machine.Output)
 	d := reload(t, out, p)
 	if !d.File(p.Pool, evidence.Incident{Proof: p.Equivocation()}, out) || d.File(p.Pool, evidence.Incident{Proof: p.Miscomputation()}, out) || len(evidence.Stored(out.Store)) != 1 {

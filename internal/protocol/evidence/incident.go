@@ -11,7 +11,7 @@ type Incident struct {
 	DetectedRound uint64 // the newest round that the replica had seen begin
 	DetectedMs    int64  // Unix time
 	// Recipients has an entry for each header that the proof has Told. It is filled in
-	// when the lie's interval is settled, with what this replica was sent by then.
+	// when the lie's interval is committed, with what this replica was sent by then.
 	Recipients [2]Recipients
 
 	digest pool.Hash // of the proof, if NewIncident has worked it out

@@ -18,10 +18,10 @@ type Recipients struct {
 	Shares    []SingleShare     // of the others
 }
 
-// A SingleShare is the share of the agent at a position in the roster.
+// A SingleShare is the share of the agent at an index in the roster.
 type SingleShare struct {
-	Position int
-	Share    bls.Share
+	Index int
+	Share bls.Share
 }
 
 // Regions lists, in order, the regions that truly signed the header. A sum that
@@ -37,16 +37,16 @@ func (rs *Recipients) Regions(p *pool.Pool, h *signed.Header) (regions []int) {
 	}
 	digest, shares := h.Digest(), map[int]bls.Share{}
 	for _, s := range rs.Shares {
-		shares[s.Position] = s.Share
+		shares[s.Index] = s.Share
 	}
 	_, singly, _ := group.Aggregate(digest[:], shares)
 	var together bls.Bitmap
 	if a := rs.Aggregate; a != nil && group.Verify(digest[:], a.Signers, a.Signature) == nil {
 		together = a.Signers
 	}
-	for position := range r.Agents {
-		if singly.Has(position) || together.Has(position) {
-			regions = append(regions, r.Region(position))
+	for index := range r.Agents {
+		if singly.Has(index) || together.Has(index) {
+			regions = append(regions, r.Region(index))
 		}
 	}
 	return regions
@@ -58,6 +58,6 @@ func (rs *Recipients) Code(c *wire.Coder) {
 }
 
 func (s *SingleShare) Code(c *wire.Coder) {
-	wire.Uint(c, &s.Position)
+	wire.Uint(c, &s.Index)
 	c.Fixed(s.Share[:])
 }

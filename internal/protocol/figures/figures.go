@@ -35,19 +35,19 @@ import (
 // name for the region, and e the equivalent that rep fits.
 //
 // An agent answers only a slice that was computed from a report of its present
-// life, and a life has one equivalent. So a failure is the agent's own doing,
+// incarnation, and an incarnation has one equivalent. So a failure is the agent's own doing,
 // even if the round itself was wrong.
 func CheckAnswer(rep *signed.Report, r *pool.Roster, basedOn *signed.Report, e *signed.Equivalent, slice *model.Slice) error {
-	sameLife := rep.Life == basedOn.Life && rep.BornMs == basedOn.BornMs && rep.After == basedOn.After
-	if !sameLife || rep.Equivalent != basedOn.Equivalent || e.Digest() != basedOn.Equivalent {
-		return errors.New("its answer is of another life, or for another network, than the report that the round was solved with")
+	sameIncarnation := rep.Incarnation == basedOn.Incarnation && rep.BornMs == basedOn.BornMs && rep.After == basedOn.After
+	if !sameIncarnation || rep.Equivalent != basedOn.Equivalent || e.Digest() != basedOn.Equivalent {
+		return errors.New("its answer is of another incarnation, or for another network, than the report that the round was solved with")
 	}
 	if err := check.Answer(&basedOn.Values, slice, &rep.Values); err != nil {
 		return err
 	}
 	switch owed := rep.Round >= r.Settings.MinRounds && rep.Values.MustClaim(slice); {
 	case owed && rep.Result == nil:
-		return errors.New("it has settled in a round that may be the last, but shows no result")
+		return errors.New("it has converged in a round that may be the last, but shows no result")
 	case rep.Result != nil && r.Settings.Method != pool.ADMM && basedOn.Values.Bids == nil && basedOn.Values.Disclosure == nil:
 		// An ADMM round shares equal offers by the path that led to it, which a leader can steer.
 		return errors.New("it shows a result for an ADMM round, in a pool that bids")
@@ -65,7 +65,7 @@ func CheckAnswer(rep *signed.Report, r *pool.Roster, basedOn *signed.Report, e *
 //
 // It covers all that an agent checks and does not itself control, with tighter
 // tolerances. An agent checks the rest before it shows its result.
-func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.Head, held []dispatch.Held, m signed.Materials) error {
+func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.Head, held []dispatch.Held, m signed.Objects) error {
 	head := &d.Head
 	if len(held) != len(head.Absent) || len(m.Reports) != len(d.Parts)-len(head.Absent) || len(m.Equivalents) != len(m.Reports) {
 		return errors.New("there must be a result or a stand-in for each region")
@@ -77,7 +77,7 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 	if err != nil {
 		return err
 	}
-	// The absent before a position say where its report or its stand-in is.
+	// The absent before an index say where its report or its stand-in is.
 	each := func(do func(i, absentBefore int, absent bool) error) error {
 		return parallel.Each(len(d.Parts), runtime.GOMAXPROCS(0), func(i int) error {
 			absentBefore, absent := slices.BinarySearch(head.Absent, r.Region(i))
@@ -94,7 +94,7 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 		case b.RelaxationMW != d.Boundaries[0].RelaxationMW || !model.AllowedRelaxation(b.RelaxationMW, head.Interval, len(head.Absent) > 0):
 			return errors.New("limits may give way only for the sake of an absent region, and all alike")
 		case absent:
-			return errors.Join(b.Validate(), held[k].StandIn.Validate(), held[k].Opens(holding, &dispatch.Opening{Leaf: d.Parts[i].Leaf()}))
+			return errors.Join(b.Validate(), held[k].StandIn.Validate(), held[k].Opens(holding, &dispatch.Inclusion{Leaf: d.Parts[i].Leaf()}))
 		}
 		return checkPart(d, r, i, m.Reports[i-k], m.Equivalents[i-k])
 	}); err != nil {
@@ -107,7 +107,7 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 			owed = dispatch.ErrExchanges
 		}
 		if absent {
-			shown := dispatch.Opening{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i]}
+			shown := dispatch.Inclusion{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i]}
 			return cmp.Or(shown.CheckOverloads(r), check.StandInBorder(&held[k].StandIn, &d.Boundaries[i], near), owed)
 		}
 		return cmp.Or(m.Reports[i-k].Claim(r).CheckBorder(near), owed)
@@ -118,8 +118,8 @@ func CheckDraft(d *dispatch.Draft, p *pool.Pool, r *pool.Roster, last *dispatch.
 }
 
 // checkPart sees that a covered region's part is the result of a consistent report.
-func checkPart(d *dispatch.Draft, r *pool.Roster, position int, rep *signed.Report, e *signed.Equivalent) error {
-	if rep.Result == nil || rep.Result.Endorsement != d.Endorsements[position] || !d.Parts[position].Equal(rep.Part()) {
+func checkPart(d *dispatch.Draft, r *pool.Roster, index int, rep *signed.Report, e *signed.Equivalent) error {
+	if rep.Result == nil || rep.Result.Endorsement != d.Endorsements[index] || !d.Parts[index].Equal(rep.Part()) {
 		return errors.New("its part is not the result that it signed")
 	}
 	return rep.Consistent(r, e)
@@ -131,7 +131,7 @@ func checkPart(d *dispatch.Draft, r *pool.Roster, position int, rep *signed.Repo
 //
 // Draft.Check shows that a dispatch is right without this. But where several are
 // right, this keeps a leader to one that the witnesses saw computed.
-func CheckResults(r *signed.Round, m signed.Materials, closing *signed.Round) error {
+func CheckResults(r *signed.Round, m signed.Objects, closing *signed.Round) error {
 	d, reports, standIns := r.Draft, 0, 0
 	for i, in := range r.Inputs {
 		ok := in.Absent == r.Absent(i) && (closing == nil || closing.Draft == nil && in.Absent == closing.Absent(i))

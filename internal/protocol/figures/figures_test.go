@@ -73,13 +73,13 @@ func TestNobodyMayBidInAPoolThatChosePlainRounds(t *testing.T) {
 func TestAnAnswerMustFollowFromItsRound(t *testing.T) {
 	p := pooltest.New(4, 6)
 	for about, lie := range map[string]func(*signed.Report, *signed.Equivalent){
-		"":                nil,
-		"another life":    func(rep *signed.Report, _ *signed.Equivalent) { rep.Life++ },
-		"of another life": func(rep *signed.Report, _ *signed.Equivalent) { rep.BornMs++ },
-		"is of another":   func(rep *signed.Report, _ *signed.Equivalent) { rep.After++ },
-		"miscounted":      func(rep *signed.Report, _ *signed.Equivalent) { rep.Values.Steps++ },
-		"shows no result": func(rep *signed.Report, _ *signed.Equivalent) { rep.Result = nil },
-		"does not repeat": func(rep *signed.Report, _ *signed.Equivalent) { rep.Result.Boundary.Prices = []float64{1, 2} },
+		"":                       nil,
+		"another incarnation":    func(rep *signed.Report, _ *signed.Equivalent) { rep.Incarnation++ },
+		"of another incarnation": func(rep *signed.Report, _ *signed.Equivalent) { rep.BornMs++ },
+		"is of another":          func(rep *signed.Report, _ *signed.Equivalent) { rep.After++ },
+		"miscounted":             func(rep *signed.Report, _ *signed.Equivalent) { rep.Values.Steps++ },
+		"shows no result":        func(rep *signed.Report, _ *signed.Equivalent) { rep.Result = nil },
+		"does not repeat":        func(rep *signed.Report, _ *signed.Equivalent) { rep.Result.Boundary.Prices = []float64{1, 2} },
 		"another network": func(rep *signed.Report, e *signed.Equivalent) {
 			e.Network.Ties[0].InService = false
 			rep.Equivalent = e.Digest()
@@ -167,7 +167,7 @@ func TestALeaderCannotMakeOldInputsLookNew(t *testing.T) {
 	last.Parts[1].StandIn = dispatch.StandInDigest(&held.StandIn)
 	tree := dispatch.PartsTree(last.Parts)
 	last.Head.Parts, held.Before, held.Path = tree.Root(), last.Parts[1].Leaf(), tree.Path(1)
-	now := &dispatch.Opening{Leaf: new(last.Parts[1].Hold(&c.Answers.Reports[1].Result.Boundary)).Leaf()}
+	now := &dispatch.Inclusion{Leaf: new(last.Parts[1].Hold(&c.Answers.Reports[1].Result.Boundary)).Leaf()}
 	holding, _ := dispatch.NewHolding(p.Pool, r, last.Head, []int{2})
 	if err := held.Opens(holding, now); err != nil {
 		t.Fatal(err)
@@ -210,7 +210,7 @@ func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {
 func TestAWitnessChecksAnAbsentRegionsExchanges(t *testing.T) {
 	p, run := pooltest.Running(3)
 	final := run.Finish().Final()
-	held := run.Exhibit(final, &dispatch.Inquiry{Region: 3}).Held
+	held := run.AuditReply(final, &dispatch.AuditRequest{Region: 3}).Held
 	_, m := run.Inputs()
 	final.Draft.Parts[2].Exchanges = nil
 	pooltest.WantError(t, figures.CheckDraft(final.Draft, p.Pool, p.Pool.Current(), p.Latest().Head, []dispatch.Held{held}, m), "not its tie flows")

@@ -15,7 +15,7 @@ import (
 )
 
 // standInsOf returns those that a draft's regions leave in it. m is as for Check.
-func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Materials) []*model.StandIn {
+func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Objects) []*model.StandIn {
 	standIns := make([]*model.StandIn, len(d.Parts))
 	for i := range standIns {
 		if k, absent := slices.BinarySearch(d.Head.Absent, r.Region(i)); absent {
@@ -28,8 +28,8 @@ func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Materials) []*model.
 }
 
 // Grade is the leader's last step in making a draft, in a pool with contingencies: it commits the head to
-// every region's outages. skeleton is that of the round that the draft closes on. It returns the briefs, by position.
-func Grade(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Materials) (briefs []*contingency.Brief, err error) {
+// every region's outages. skeleton is that of the round that the draft closes on. It returns the briefs, by index.
+func Grade(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Objects) (briefs []*contingency.Brief, err error) {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
@@ -40,7 +40,7 @@ func Grade(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skelet
 }
 
 // CheckGrades is a witness's check of that step, for a draft that has passed Check. It returns the same briefs.
-func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Materials) ([]*contingency.Brief, error) {
+func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Objects) ([]*contingency.Brief, error) {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
@@ -51,7 +51,7 @@ func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, 
 	return briefs, err
 }
 
-// checkSums is Vicinity.CheckSums for every region of a draft at once, and a little stricter.
+// checkSums is Neighbourhood.CheckSums for every region of a draft at once, and a little stricter.
 func checkSums(d *dispatch.Draft, r *pool.Roster) error {
 	all := make(map[int]*model.Boundary, len(d.Boundaries))
 	for i := range d.Boundaries {

@@ -71,10 +71,10 @@ func TestAnAuditorChecksAnAbsentRegionsInterfaceAndSlack(t *testing.T) {
 	final := run.Finish().Final()
 	head := &final.Draft.Head
 	holding, _ := dispatch.NewHolding(p.Pool, r, last, head.Absent)
-	q := dispatch.Vicinity{}.Inquiries(r, final.Header.Digest(), head.Absent)[0]
-	taken := func() (dispatch.Vicinity, *model.StandIn) {
-		v, e := dispatch.Vicinity{}, run.Exhibit(final, q)
-		pooltest.Expect(t, "the exhibit", v.Take(r, head, holding, q, e), "")
+	q := dispatch.Neighbourhood{}.Requests(r, final.Header.Digest(), head.Absent)[0]
+	taken := func() (dispatch.Neighbourhood, *model.StandIn) {
+		v, e := dispatch.Neighbourhood{}, run.AuditReply(final, q)
+		pooltest.Expect(t, "the audit reply", v.Take(r, head, holding, q, e), "")
 		pooltest.Expect(t, "the region", v.CheckHeld(r, head, 3, &e.Held.StandIn), "")
 		return v, &e.Held.StandIn
 	}
@@ -86,9 +86,9 @@ func TestAnAuditorChecksAnAbsentRegionsInterfaceAndSlack(t *testing.T) {
 	standIn.RelaxationMW = 0.004
 	pooltest.WantError(t, v.CheckHeld(r, head, 3, standIn), "must give way further")
 
-	e := run.Exhibit(final, q)
+	e := run.AuditReply(final, q)
 	e.Partners = nil
-	pooltest.WantError(t, dispatch.Vicinity{}.Take(r, head, holding, q, e), "is not shown")
+	pooltest.WantError(t, dispatch.Neighbourhood{}.Take(r, head, holding, q, e), "is not shown")
 }
 
 func TestAStandInLapsesOnlyIfEmergencyRatingsGiveWayDifferently(t *testing.T) {
@@ -202,15 +202,18 @@ func TestAnAuditorOpensOnlyTheDispatchsBriefOfAStandInThatFits(t *testing.T) {
 	last := p.Open().Save().Head
 	r, run := p.Pool.Current(), p.Open(3)
 	final := run.Finish().Final()
-	head, v := &final.Draft.Head, dispatch.Vicinity{}
+	head, v := &final.Draft.Head, dispatch.Neighbourhood{}
 	holding, _ := dispatch.NewHolding(p.Pool, r, last, head.Absent)
-	q := v.Inquiries(r, final.Header.Digest(), head.Absent)[0]
-	pooltest.Expect(t, "the exhibit", v.Take(r, head, holding, q, run.Exhibit(final, q)), "")
+	q := v.Requests(r, final.Header.Digest(), head.Absent)[0]
+	pooltest.Expect(t, "the audit reply", v.Take(r, head, holding, q, run.AuditReply(final, q)), "")
 	skeleton, _ := run.Skeleton().Factor()
-	type exhibit = *dispatch.Exhibit
-	pooltest.EachSpoiled(t, run.Exhibit(final, q), func(e exhibit) error { _, err := v.OpenHeld(r, head, e, run.Skeleton().Digest(), skeleton); return err }, []pooltest.Spoiler[exhibit]{
-		{"outages shown are not", func(e exhibit) { e.Brief.Tops[0]++ }},
-		{"sane injection", func(e exhibit) { e.Held.StandIn.InjectionsMW = nil }},
-		{"does not have the stand-in", func(e exhibit) { e.Held.StandIn.Equivalent.Links[0].Weight++ }},
+	type auditReply = *dispatch.AuditReply
+	pooltest.EachSpoiled(t, run.AuditReply(final, q), func(e auditReply) error {
+		_, err := v.OpenHeld(r, head, e, run.Skeleton().Digest(), skeleton)
+		return err
+	}, []pooltest.Spoiler[auditReply]{
+		{"outages shown are not", func(e auditReply) { e.Brief.Tops[0]++ }},
+		{"sane injection", func(e auditReply) { e.Held.StandIn.InjectionsMW = nil }},
+		{"does not have the stand-in", func(e auditReply) { e.Held.StandIn.Equivalent.Links[0].Weight++ }},
 	}...)
 }

@@ -33,7 +33,7 @@ func TestARefusalLeavesTheLastDispatchInForceAcrossARestart(t *testing.T) {
 	p.Refuse(3, "down")
 	var c Chain
 	c.Load(written(t, p), p.Pool)
-	n := c.Notice(2)
+	n := c.Decision(2)
 	if n.Latest.Last() != 4 || n.InForce.Digest() != saved.Digest() || !n.Part.Leaf().In(p.Pool.Current(), c.Head(), n.Path) || c.Part(9) != nil {
 		t.Errorf("region 2 is told %+v", n)
 	}
@@ -82,20 +82,20 @@ func TestAShownOutcomeIsKeptWithoutItsUncheckedParts(t *testing.T) {
 	}
 }
 
-func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
+func TestTheDispatchStoreKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 	p, out := pooltest.New(4, 2), new(machine.Output)
-	reload := func() *Shelf {
+	reload := func() *DispatchStore {
 		maps.DeleteFunc(out.Store, func(_ string, value []byte) bool { return value == nil })
-		s, err := LoadShelf(out.Store)
+		s, err := LoadDispatchStore(out.Store)
 		if err != nil {
 			t.Fatal(err)
 		}
 		return s
 	}
-	store := func(s *Shelf, mw float64) *signed.Outcome {
+	store := func(s *DispatchStore, mw float64) *signed.Outcome {
 		standIn := &model.StandIn{InjectionsMW: []float64{mw}}
 		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].StandIn = dispatch.StandInDigest(standIn) })
-		s.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
+		s.Put(&dispatch.Body{Head: *o.Head, Parts: o.Parts})
 		s.PutStandIn(o.Parts[0].StandIn, standIn)
 		s.Store(o.Digest(), out)
 		return o
@@ -118,7 +118,7 @@ func TestTheShelfKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 
 func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) {
 	p, disk := pooltest.New(4, 12), map[string][]byte{}
-	s, _ := LoadShelf(disk)
+	s, _ := LoadDispatchStore(disk)
 	for interval := uint64(1); interval <= 3; interval++ {
 		c, out := p.Close(), new(machine.Output)
 		rep := c.Answers.Reports[0]
@@ -129,7 +129,7 @@ func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) 
 			t.Fatal(err)
 		}
 		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].StandIn = rep.Part().StandIn })
-		s.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
+		s.Put(&dispatch.Body{Head: *o.Head, Parts: o.Parts})
 		s.PutResult(rep)
 		s.Store(o.Digest(), out)
 		s.Tidy(interval, o)
@@ -138,17 +138,17 @@ func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) 
 		}
 		maps.Copy(disk, out.Store)
 		maps.DeleteFunc(disk, func(_ string, value []byte) bool { return value == nil })
-		if again, err := LoadShelf(disk); err != nil || again.StandIn(rep.Part().StandIn) == nil || len(again.Topologies()) == 0 {
+		if again, err := LoadDispatchStore(disk); err != nil || again.StandIn(rep.Part().StandIn) == nil || len(again.Topologies()) == 0 {
 			t.Fatalf("after interval %d, a restart loses the stand-in: %v", interval, err)
 		}
 	}
 }
 
-func TestWhatIsOnTheShelfGetsAPeersChecks(t *testing.T) {
+func TestWhatIsInTheDispatchStoreGetsAPeersChecks(t *testing.T) {
 	p := pooltest.New(4, 3)
 	good := p.NextDispatch()
-	s, _ := LoadShelf(nil)
-	s.Put(&dispatch.Content{Head: *good.Head, Parts: good.Parts})
+	s, _ := LoadDispatchStore(nil)
+	s.Put(&dispatch.Body{Head: *good.Head, Parts: good.Parts})
 	s.PutStandIn(pool.Hash{1}, model.EmptyStandIn(1))
 	if failures := s.Vet(p.Pool); failures != nil {
 		t.Fatal(failures)
@@ -170,7 +170,7 @@ func TestAStandInThatComesBackFromAPeerLeavesADiskThatCanBeRead(t *testing.T) {
 	}
 	digest := rep.Part().StandIn
 	repeating := func(parts []dispatch.Part) { parts[0].StandIn = digest }
-	s, _ := LoadShelf(nil)
+	s, _ := LoadDispatchStore(nil)
 	s.PutResult(rep)
 	s.StoreStandIns(p.SaveAltered(repeating).Parts, out)
 	s.Tidy(2, p.Save())
@@ -179,7 +179,7 @@ func TestAStandInThatComesBackFromAPeerLeavesADiskThatCanBeRead(t *testing.T) {
 	s.Tidy(4, p.SaveAltered(repeating))
 	s.StoreStandIns(p.Latest().Parts, out)
 	maps.DeleteFunc(out.Store, func(_ string, value []byte) bool { return value == nil })
-	if again, err := LoadShelf(out.Store); err != nil || again.StandIn(digest) == nil {
+	if again, err := LoadDispatchStore(out.Store); err != nil || again.StandIn(digest) == nil {
 		t.Errorf("a restart loses the stand-in: %v", err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// A Mesh copies settled outcomes between the replicas' ledgers. Every replica sends to each
+// A Mesh copies committed outcomes between the replicas' ledgers. Every replica sends to each
 // peer that is behind, as the Raft library directs (see package raftlog). So a replica that
 // is catching up chooses no source, and one that lies or stalls cannot keep it waiting.
 //
@@ -40,9 +40,9 @@ const maxWaiting = 8
 
 // A Peer is another replica, as its last status shows it.
 type Peer struct {
-	ID      int
-	Up      bool
-	Settled uint64
+	ID        int
+	Up        bool
+	Committed uint64
 }
 
 // A Keeper is the replica, as its Mesh needs it.

@@ -43,10 +43,10 @@ func (s *stage) Append(outcomes []*signed.Outcome) {
 // step lets some time pass, runs every job, and returns what was sent.
 func (s *stage) step(d time.Duration) []message.Envelope {
 	var out machine.Output
-	settled := s.chain.Latest().Last()
+	committed := s.chain.Latest().Last()
 	s.now += d
 	for {
-		jobs := s.Step(s.now, s.p.Pool, []Peer{{1, true, settled}, {2, true, settled}}, s, &out)
+		jobs := s.Step(s.now, s.p.Pool, []Peer{{1, true, committed}, {2, true, committed}}, s, &out)
 		if len(jobs) == 0 {
 			return out.Send
 		}

@@ -53,18 +53,18 @@ func (m *Mesh) lead(now time.Duration, peers []Peer) {
 	if m.chain.Unread() != 0 {
 		return
 	}
-	settled := m.chain.Latest().Last()
+	committed := m.chain.Latest().Last()
 	if m.source == nil {
-		m.source = raftlog.NewSource(m.self, 1+len(peers), settled)
+		m.source = raftlog.NewSource(m.self, 1+len(peers), committed)
 	}
-	m.source.Extend(settled, m.batch())
+	m.source.Extend(committed, m.batch())
 	for _, peer := range peers {
 		to := &m.to[peer.ID]
 		for _, answer := range to.answers {
 			m.source.Receive(peer.ID, answer)
 		}
 		to.answers = nil
-		if !peer.Up || peer.Settled >= settled {
+		if !peer.Up || peer.Committed >= committed {
 			to.levelAt, to.leaving = now, nil
 		}
 	}
@@ -120,7 +120,7 @@ func (m *Mesh) send(now time.Duration, peer Peer, out *machine.Output) []machine
 	for len(to.leaving) > 0 {
 		next := to.leaving[0]
 		to.leaving = to.leaving[1:]
-		next.First = max(next.First, min(peer.Settled, next.Last)+1) // other sources may have got there first
+		next.First = max(next.First, min(peer.Committed, next.Last)+1) // other sources may have got there first
 		if next.First <= next.Last {
 			return to.start(now, func() reading { return readBatch(l, next) })
 		}

@@ -13,7 +13,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A standIn is one that the shelf holds. If it came in a report, the disk has it
+// A standIn is one that the dispatch store holds. If it came in a report, the disk has it
 // abridged, and its topology under keys of their own, which are written once and
 // stay for as long as any stand-in needs them. One that a peer lent is stored whole.
 type standIn struct {
@@ -62,9 +62,9 @@ func (s *standIn) load(stored map[string][]byte, key string) error {
 	return nil
 }
 
-// Topologies lists those that the shelf holds, so that a replica which has restarted
+// Topologies lists those that the dispatch store holds, so that a replica which has restarted
 // need not ask for them again.
-func (s *Shelf) Topologies() (list []signed.Topology) {
+func (s *DispatchStore) Topologies() (list []signed.Topology) {
 	for _, digest := range slices.SortedFunc(maps.Keys(s.standIns), func(a, b pool.Hash) int { return slices.Compare(a[:], b[:]) }) {
 		if kept := s.standIns[digest]; !kept.equivalent.IsZero() {
 			list = append(list, kept.topology)

@@ -9,7 +9,7 @@ import (
 // UnitsIn counts the pieces of a region's offers, and a shortage and a surplus at each bus.
 func UnitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
 
-// MaxRequested is how many digests a Need may hold, in a pool of so many agents.
+// MaxRequested is how many digests a GetByDigest may hold, in a pool of so many agents.
 func MaxRequested(agents int) int { return 2*agents + RoundWindow }
 
 // A Limit is the most that a frame may take: on the link, and in memory once it is decoded.

@@ -13,7 +13,7 @@ import (
 // passes it on to the rest. Both are signed, so that replica cannot alter them.
 //
 // It could keep them to itself. So the agent tells every replica of each large report
-// in a Standing, and a replica that is kept waiting asks the agent for its own copy.
+// in an AgentStatus, and a replica that is kept waiting asks the agent for its own copy.
 // The replicas ask one after another, in the order of their turns, and the agent is
 // not charged for that time: see attendance.Register.Transfer. A replica that gets
 // the report passed on after all says so, and the agent withdraws that copy. Otherwise
@@ -47,12 +47,12 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 }
 
 // AnswerBytes is the most that an agent puts into one answer, given the rate of its line or 0 if
-// that is not known. It is what crosses the line within the slack, so other regions can never
+// that is not known. It is what crosses the line within the allowed delay, so other regions can never
 // make the agent late by giving it more to say. However fast the line, a whole report of three
 // answers' worth leaves room in its frame for a result.
 func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
 	const bytesPerMbit = 125_000
-	bytes := cmp.Or(uplinkMbitS, SlowestLinkMbitS) * bytesPerMbit * TimingOf(r).Slack.Seconds()
+	bytes := cmp.Or(uplinkMbitS, SlowestLinkMbitS) * bytesPerMbit * TimingOf(r).AllowedDelay.Seconds()
 	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
 }
 

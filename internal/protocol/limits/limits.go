@@ -34,8 +34,8 @@ const (
 	// RoundsReserved is how many round numbers an agent marks as used on its
 	// disk at a time, so that it need not write in every round.
 	RoundsReserved = 16
-	// MaxLives is how often an agent may start over within an interval.
-	MaxLives = 8
+	// MaxIncarnations is how often an agent may start over within an interval.
+	MaxIncarnations = 8
 	// MaxFinalTries is how often in an interval leaders go back to the rounds at once
 	// because an agent declined a dispatch that passed every check.
 	MaxFinalTries = 3
@@ -45,12 +45,12 @@ const (
 	// AuditMiss bounds the chance that no honest agent audits a given absent
 	// region of a dispatch: see AuditSize.
 	AuditMiss = 1e-6
-	// LargeExhibitBytes is the size beyond which an absent region is audited by no more
+	// LargeAuditReplyBytes is the size beyond which an absent region is audited by no more
 	// agents than that takes: see DrawAudit.
-	LargeExhibitBytes = 16 << 10
-	// MaxInquiries is how many of an agent's inquiries a replica keeps until it can answer
+	LargeAuditReplyBytes = 16 << 10
+	// MaxAuditRequests is how many of an agent's audit requests a replica keeps until it can answer
 	// them. A first audit makes at most 15.
-	MaxInquiries = 16
+	MaxAuditRequests = 16
 	// MaxShownPerSecond is how many headers of one replica an agent shows the
 	// others without signing them. That takes under a tenth of the slowest link.
 	MaxShownPerSecond = 8
@@ -92,10 +92,10 @@ const (
 	ShortGrace = 10 * time.Millisecond
 	// Tick is how often a replica takes attendance, and meets one peer's requests.
 	Tick = 25 * time.Millisecond
-	// Heartbeat is how often replicas send their Status.
+	// Heartbeat is how often replicas send their ReplicaStatus.
 	Heartbeat = 100 * time.Millisecond
-	// IdleStanding is how often an agent sends its Standing between intervals.
-	IdleStanding = time.Second
+	// IdleHeartbeat is how often an agent sends its AgentStatus between intervals.
+	IdleHeartbeat = time.Second
 	// InFlight is the age below which a message may still be on its way, so
 	// that a party's lacking it is no reason to send it again.
 	InFlight = 150 * time.Millisecond
@@ -125,15 +125,15 @@ func RetryOf(r *pool.Roster, bytes int) time.Duration {
 func sendingToAll(agents int) time.Duration { return time.Duration(agents) * time.Millisecond / 2 }
 
 // NudgeAfter is how long an agent waits for the next step before it sends its
-// Standing. Rounds take longer in a very large pool, and nudges would slow them.
+// AgentStatus. Rounds take longer in a very large pool, and nudges would slow them.
 func NudgeAfter(agents int) time.Duration {
-	return min(max(Retry+InFlight, sendingToAll(agents)/2), IdleStanding)
+	return min(max(Retry+InFlight, sendingToAll(agents)/2), IdleHeartbeat)
 }
 
-// ExhibitWait is how long an agent waits for a small exhibit before it asks another
+// AuditReplyWait is how long an agent waits for a small audit reply before it asks another
 // replica. In a very large pool a witness takes longer to get the dispatch, and has
-// thousands of inquiries to answer. Asking the others too would only triple those.
-func ExhibitWait(agents int) time.Duration { return max(LongGrace, sendingToAll(agents)) }
+// thousands of audit requests to answer. Asking the others too would only triple those.
+func AuditReplyWait(agents int) time.Duration { return max(LongGrace, sendingToAll(agents)) }
 
 // Timing holds the limits that follow from a pool's deadline. The figures in the comments
 // are for the usual 60 s, with three replicas. "The time limits" in docs/protocol.md adds them up.
@@ -152,8 +152,8 @@ type Timing struct {
 	// given. It leaves room for a machine that is gone for two seconds and then
 	// has to restart.
 	Patience time.Duration
-	// Slack (1.05 s) is how late every one of an agent's answers may be, at no cost.
-	Slack time.Duration
+	// AllowedDelay (1.05 s) is how late every one of an agent's answers may be, at no cost.
+	AllowedDelay time.Duration
 
 	// Silence (1 s) is how long a replica may go unheard before it counts as down.
 	Silence time.Duration
@@ -179,7 +179,7 @@ func timingOf(settings pool.Settings, agents, replicas int) Timing {
 	deadline := settings.Deadline()
 	t := Timing{Deadline: deadline, Patience: PatienceOf(settings)}
 	t.GiveUp = deadline - min(deadline/5, 4*time.Second)
-	t.Slack = max(t.Patience/5, min(t.Patience/2, SlowRegion+SlowRegion/20))
+	t.AllowedDelay = max(t.Patience/5, min(t.Patience/2, SlowRegion+SlowRegion/20))
 	t.Silence = min(max(deadline/20, 5*Heartbeat), time.Second)
 	t.Objection = max(min(deadline/10, 2*time.Second), t.Silence)
 	t.Idle = max(t.Silence*3/2, min(sendingToAll(agents), t.Patience))
@@ -200,8 +200,8 @@ func PatienceOf(settings pool.Settings) time.Duration {
 	return max(min(deadline/12, 5*time.Second), min(deadline/3, 1500*time.Millisecond))
 }
 
-// Allowance (3.95 s) is how much lateness beyond the slack an agent has for a whole interval.
-func (t Timing) Allowance() time.Duration { return t.Patience - t.Slack }
+// Allowance (3.95 s) is how much lateness beyond the allowed delay an agent has for a whole interval.
+func (t Timing) Allowance() time.Duration { return t.Patience - t.AllowedDelay }
 
 // RestartPrice (0.4 s) comes out of the allowance of an agent that starts an interval over.
 func (t Timing) RestartPrice() time.Duration { return t.Allowance() / 10 }
@@ -214,7 +214,7 @@ func (t Timing) GoneWait() time.Duration { return t.Silence / 2 }
 func (t Timing) Absence() time.Duration { return t.Patience / 2 }
 
 // HelpAfter (0.26 s) is how late an agent is when the witnesses send it the round themselves.
-func (t Timing) HelpAfter() time.Duration { return t.Slack / 4 }
+func (t Timing) HelpAfter() time.Duration { return t.AllowedDelay / 4 }
 
 // ClockError (1 s) is how far a witness lets the leader's clock be ahead of its own.
 func (t Timing) ClockError() time.Duration { return min(t.Silence, t.Deadline/10) }
@@ -223,7 +223,7 @@ func (t Timing) ClockError() time.Duration { return min(t.Silence, t.Deadline/10
 // faulty replicas could swallow, one after another, take at most two fifths of the patience.
 func (t Timing) Transfer(bytes int, r *pool.Roster) time.Duration {
 	faulty := time.Duration(max(len(r.Replicas)-r.Majority(), 1))
-	return min(TransferTime(bytes)+LongGrace, t.Slack, t.Patience*2/5/faulty)
+	return min(TransferTime(bytes)+LongGrace, t.AllowedDelay, t.Patience*2/5/faulty)
 }
 
 // LinesWait (15 s) is the most for which a large region's clock stands while its lines travel.
@@ -248,7 +248,7 @@ const (
 // Reserve is the most that an interval can take once the pool hurries, with one hostile
 // party, one ordinary fault and a slow region.
 func (t Timing) Reserve() time.Duration {
-	answer := t.Slack + RoundTime
+	answer := t.AllowedDelay + RoundTime
 	hostileAgent := (AnswersToRestart+AnswersToReseal)*answer + t.Allowance()
 	hostileLeader := t.Turn
 	// A party falls silent and may then restart. Or a witness does, and times a bad leader afresh.
@@ -263,7 +263,7 @@ func (t Timing) Reserve() time.Duration {
 
 // Fits reports whether the limits add up: an interval is then saved in spite of one hostile
 // party and one ordinary fault, with a slow region still in it.
-func (t Timing) Fits() bool { return t.Slack > SlowRegion && t.Hurry+t.Reserve() <= t.GiveUp }
+func (t Timing) Fits() bool { return t.AllowedDelay > SlowRegion && t.Hurry+t.Reserve() <= t.GiveUp }
 
 // ShortestDeadline is the least, in whole seconds, that Fits a pool with its other settings as
 // they are. It is 0 if none does, which takes a patience that is too short for a slow region.

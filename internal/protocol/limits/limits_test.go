@@ -26,7 +26,7 @@ type term struct {
 
 // theSum works out that table from the limits, without Timing.Reserve.
 func theSum(t limits.Timing) []term {
-	answer := t.Slack + limits.RoundTime
+	answer := t.AllowedDelay + limits.RoundTime
 	silentParty := t.Patience + 3*answer
 	terms := []term{
 		{name: "until the pool hurries", agent: t.Hurry, leader: t.Hurry},
@@ -57,7 +57,7 @@ func sumOf(terms []term) term {
 func addsUp(t limits.Timing) bool {
 	terms := theSum(t)
 	total := terms[len(terms)-1]
-	return max(total.agent, total.leader) <= t.GiveUp && t.Slack > limits.SlowRegion
+	return max(total.agent, total.leader) <= t.GiveUp && t.AllowedDelay > limits.SlowRegion
 }
 
 func TestTheTimeLimitsAddUpFromTheShortestDeadlineOn(t *testing.T) {
@@ -100,10 +100,10 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%g s", float64(d.Milliseconds())/1000) }
 	want := []string{"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**"}
 	for name, limit := range map[string]time.Duration{
-		"GiveUp": timing.GiveUp, "Hurry": timing.Hurry, "Turn": timing.Turn, "Patience": timing.Patience, "Slack": timing.Slack,
+		"GiveUp": timing.GiveUp, "Hurry": timing.Hurry, "Turn": timing.Turn, "Patience": timing.Patience, "AllowedDelay": timing.AllowedDelay,
 		"Silence": timing.Silence, "Idle": timing.Idle, "Objection": timing.Objection,
 		"LongGrace": limits.LongGrace, "ShortGrace": limits.ShortGrace, "Tick": limits.Tick, "Heartbeat": limits.Heartbeat,
-		"IdleStanding": limits.IdleStanding, "InFlight": limits.InFlight, "Retry": limits.Retry,
+		"IdleHeartbeat": limits.IdleHeartbeat, "InFlight": limits.InFlight, "Retry": limits.Retry,
 	} {
 		want = append(want, fmt.Sprintf("| `%s` | %s |", name, seconds(limit)))
 	}

@@ -19,7 +19,7 @@ type Record struct {
 
 	// These notes are zero if the replica learned the outcome from its peers' history.
 	Rounds    uint64
-	ElapsedMs int64 // from the opening until this replica settled it
+	ElapsedMs int64 // from the opening until this replica committed it
 }
 
 // An Entry is a record as the ledger stores it: the outcome of the intervals First to Last. Data is

@@ -30,15 +30,15 @@ type Share struct {
 	Declined bool
 }
 
-// A Standing says how far an agent has got. It is the first message on a link,
+// An AgentStatus says how far an agent has got. It is the first message on a link,
 // answers a probe or a new turn, announces a large report, and is repeated while the agent is kept waiting.
-type Standing struct {
-	signed.Position
+type AgentStatus struct {
+	signed.Progress
 	Challenge uint64 // drawn at each start; zero once the agent has caught up
 	Echo      uint64 // the newest Probe of the replica that this is sent to
 	ClockMs   int64  // what the agent's clock shows, since 1970
 
-	// These are of the oldest interval that is not settled.
+	// These are of the oldest interval that is not committed.
 	Signed    uint64    // the agent signs only later rounds than this
 	Certified uint64    // the newest round whose certificate it holds
 	Shown     pool.Hash // the last header that it showed
@@ -50,33 +50,33 @@ type Standing struct {
 	Acted       uint64    // it acts only on later rounds than this
 
 	// Withdraws ends the sending of the last report, which the replica has got another
-	// way (see View.HasReport), or which a certified round has used.
+	// way (see StatusToAgent.HasReport), or which a certified round has used.
 	Withdraws bool
 }
 
-// A View tells an agent where one replica stands. A replica sends one when it
+// A StatusToAgent tells an agent where one replica stands. A replica sends one when it
 // wants something of the agent, or to let in an agent that has just started.
-type View struct {
-	signed.Position
+type StatusToAgent struct {
+	signed.Progress
 	// Challenge repeats the agent's own, once the replica has made a probe since
-	// it heard that number. Position then covers all that was settled or locked
+	// it heard that number. Progress then covers all that was committed or locked
 	// before the agent started.
 	Challenge uint64
-	Probe     uint64 // a new number asks for a Standing at once
+	Probe     uint64 // a new number asks for an AgentStatus at once
 
 	LacksReport bool
 	LacksVotes  bool // the agent's shares, certificates or confirmation
 	// HasReport, unless it is nil, names a large report that the replica has asked for,
 	// and has meanwhile got in another way.
 	HasReport *pool.Hash
-	// Life and BornMs are those of the agent's newest report that the replica holds, or zero.
-	// An agent whose clock has gone back learns from them how to date a later life.
-	Life, BornMs uint64
+	// Incarnation and BornMs are those of the agent's newest report that the replica holds, or zero.
+	// An agent whose clock has gone back learns from them how to date a later incarnation.
+	Incarnation, BornMs uint64
 }
 
-// A Notice tells an agent the newest outcome, and its own part of the dispatch
+// A Decision tells an agent the newest outcome, and its own part of the dispatch
 // in force.
-type Notice struct {
+type Decision struct {
 	Latest  *signed.Outcome // a summary
 	InForce *signed.Outcome // a summary; nil if there is none, or if it is Latest
 	Part    *dispatch.Part  // nil if that dispatch has none for the region
@@ -84,7 +84,7 @@ type Notice struct {
 }
 
 // Dispatch is the summary of the dispatch in force, or nil.
-func (n *Notice) Dispatch() *signed.Outcome {
+func (n *Decision) Dispatch() *signed.Outcome {
 	if n.Latest.Saved() {
 		return n.Latest
 	}
@@ -108,8 +108,8 @@ func (s *Share) Code(c *wire.Coder) {
 	c.Bool(&s.Auditing)
 }
 
-func (s *Standing) Code(c *wire.Coder) {
-	s.Position.Code(c)
+func (s *AgentStatus) Code(c *wire.Coder) {
+	s.Progress.Code(c)
 	wire.Uint(c, &s.Challenge)
 	wire.Uint(c, &s.Echo)
 	wire.Uint(c, &s.ClockMs)
@@ -124,18 +124,18 @@ func (s *Standing) Code(c *wire.Coder) {
 	c.Bool(&s.Withdraws)
 }
 
-func (v *View) Code(c *wire.Coder) {
-	v.Position.Code(c)
+func (v *StatusToAgent) Code(c *wire.Coder) {
+	v.Progress.Code(c)
 	wire.Uint(c, &v.Challenge)
 	wire.Uint(c, &v.Probe)
 	c.Bool(&v.LacksReport)
 	c.Bool(&v.LacksVotes)
 	wire.Optional(c, &v.HasReport)
-	wire.Uint(c, &v.Life)
+	wire.Uint(c, &v.Incarnation)
 	wire.Uint(c, &v.BornMs)
 }
 
-func (n *Notice) Code(c *wire.Coder) {
+func (n *Decision) Code(c *wire.Coder) {
 	wire.Ref(c, &n.Latest)
 	wire.Optional(c, &n.InForce)
 	wire.Optional(c, &n.Part)

@@ -14,7 +14,7 @@
 // Of three replicas, one witness completes the majority, so it makes the
 // certificate and sends it itself.
 //
-// The final round carries an outcome, and the confirming round settles it:
+// The final round carries an outcome, and the confirming round commits it:
 //
 //	leader   --Final, or Proposal-----------> each agent
 //	leader   --Round, or Proposal-----------> witnesses
@@ -23,10 +23,10 @@
 //	leader   --Lock (certificate and seal)--> agents and witnesses
 //	agents   --Confirmation-----------------> all replicas
 //	replicas --Outcome (with a receipt)-----> replicas
-//	leader   --Notice-----------------------> agents
+//	leader   --Decision-----------------------> agents
 //
 // Any message may be lost. Each party therefore keeps telling the others its
-// Position, in a Standing, a View or a Status, and whoever sees that another is
+// Progress, in an AgentStatus, a StatusToAgent or a ReplicaStatus, and whoever sees that another is
 // behind sends it what it lacks.
 //
 // docs/protocol.md specifies the same for other languages.

@@ -17,28 +17,28 @@ type Final struct {
 	Head        dispatch.Head
 	Outputs     model.Outputs // the agent's own
 	Endorsement pool.Signature
-	Openings    []dispatch.Opening // of the agent's region and its neighbours
-	Partners    []dispatch.Opening // of the other regions that share a priced pair or an interface with it
-	Brief       *contingency.Brief // see security.go
+	Inclusions  []dispatch.Inclusion // of the agent's region and its neighbours
+	Partners    []dispatch.Inclusion // of the other regions that share a priced pair or an interface with it
+	Brief       *contingency.Brief   // see security.go
 }
 
-// FinalOf is the share of a final round that the agent at a position is sent, but for its brief.
-func FinalOf(r *signed.Round, roster *pool.Roster, position int, all dispatch.Openings) *Final {
-	d, region := r.Draft, roster.Region(position)
-	return &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[position].Outputs, Endorsement: d.Endorsements[position],
-		Openings: all.Around(roster, region), Partners: all.Partners(roster, region)}
+// FinalOf is the share of a final round that the agent at an index is sent, but for its brief.
+func FinalOf(r *signed.Round, roster *pool.Roster, index int, all dispatch.Inclusions) *Final {
+	d, region := r.Draft, roster.Region(index)
+	return &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[index].Outputs, Endorsement: d.Endorsements[index],
+		Inclusions: all.Around(roster, region), Partners: all.Partners(roster, region)}
 }
 
 // FinalsOf cuts a final round into what each agent is sent, but for the briefs.
-func FinalsOf(r *signed.Round, roster *pool.Roster) func(position int) *Final {
-	all := r.Draft.Openings()
+func FinalsOf(r *signed.Round, roster *pool.Roster) func(index int) *Final {
+	all := r.Draft.Inclusions()
 	return func(i int) *Final { return FinalOf(r, roster, i, all) }
 }
 
 // Open checks that the final round's header commits to this head, and the head
-// to these outputs and boundary values, and returns the openings by region.
+// to these outputs and boundary values, and returns the inclusions by region.
 // None that the region needs is missing.
-func (f *Final) Open(r *pool.Roster, region int) (dispatch.Vicinity, error) {
+func (f *Final) Open(r *pool.Roster, region int) (dispatch.Neighbourhood, error) {
 	h, head := &f.Header, &f.Head
 	if !h.Proposes(&signed.Outcome{Head: head}) || !h.AsksForSeal() {
 		return nil, errors.New("the dispatch is not the one that the header commits to")
@@ -46,8 +46,8 @@ func (f *Final) Open(r *pool.Roster, region int) (dispatch.Vicinity, error) {
 	if err := head.Check(r); err != nil {
 		return nil, err
 	}
-	opened := dispatch.Vicinity{}
-	if err := opened.Add(r, head, dispatch.Surroundings(r, region), f.Openings); err != nil {
+	opened := dispatch.Neighbourhood{}
+	if err := opened.Add(r, head, dispatch.Surroundings(r, region), f.Inclusions); err != nil {
 		return nil, err
 	}
 	if err := opened.AddPartners(r, head, region, f.Partners); err != nil {
@@ -65,7 +65,7 @@ func (f *Final) Code(c *wire.Coder) {
 	f.Head.Code(c)
 	f.Outputs.Code(c)
 	f.Endorsement.Code(c)
-	wire.List(c, &f.Openings, pool.MaxAgents)
+	wire.List(c, &f.Inclusions, pool.MaxAgents)
 	wire.List(c, &f.Partners, pool.MaxAgents)
 	wire.Optional(c, &f.Brief)
 }

@@ -86,7 +86,7 @@ var errUnknownKind = errors.New("unknown kind of message")
 // Split cuts a message that is only a list into parts that each fit a frame, however long the list is.
 func Split(m Message) (parts []Message) {
 	switch m := m.(type) {
-	case *signed.Materials:
+	case *signed.Objects:
 		reports, standIns := batches(m.Reports), batches(m.StandIns)
 		if len(reports)+len(standIns) > 1 {
 			for _, batch := range reports {

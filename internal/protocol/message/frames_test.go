@@ -21,9 +21,9 @@ import (
 func TestAMessageIsHeldToTheRosterAndToItsOwnRegion(t *testing.T) {
 	p := pooltest.New(4, 3)
 	for want, m := range map[string]message.Message{
-		"Head.OpenedMs is":                        &dispatch.Content{Head: dispatch.Head{OpenedMs: 1 << 50}},
-		"Need.Digests has 41":                     &message.Need{Digests: make([]pool.Hash, 41)},
-		"Regions[1] is":                           &message.Lack{Regions: []int{1, 1 << 40}},
+		"Head.OpenedMs is":                        &dispatch.Body{Head: dispatch.Head{OpenedMs: 1 << 50}},
+		"GetByDigest.Digests has 41":              &message.GetByDigest{Digests: make([]pool.Hash, 41)},
+		"Regions[1] is":                           &message.GetAnswers{Regions: []int{1, 1 << 40}},
 		"Reason has":                              &signed.Proposal{Refusal: &signed.Refusal{Reason: string(make([]byte, 2000))}},
 		"Headers[1].Leader is 4":                  &signed.Proof{Headers: [2]signed.Header{1: {Leader: 4}}},
 		"Prices is beyond":                        &signed.Update{Slice: model.Slice{Prices: []float64{1, -1e200}}},
@@ -33,7 +33,7 @@ func TestAMessageIsHeldToTheRosterAndToItsOwnRegion(t *testing.T) {
 		"Buses has 1 entries, and its bound is 0": &signed.Report{Region: 9, Result: &signed.Result{StandIn: model.StandIn{Equivalent: model.Equivalent{Region: 1, Buses: []int{1}}}}},
 	} {
 		pooltest.Expect(t, want, bounds.Check(p.Pool, m), want)
-		pooltest.Expect(t, want+", on a link", message.PrecheckFrame(p.Pool, message.Encode(&message.Need{}), withRoster(m, p)), want)
+		pooltest.Expect(t, want+", on a link", message.PrecheckFrame(p.Pool, message.Encode(&message.GetByDigest{}), withRoster(m, p)), want)
 	}
 }
 
@@ -52,7 +52,7 @@ func TestBoundsWaitForAnAmendmentAndNeverShrink(t *testing.T) {
 	if err := bounds.Check(before, rep); !errors.Is(err, pool.ErrUnknownRoster) {
 		t.Errorf("a report that has overtaken its amendment: %v", err)
 	}
-	if err := bounds.Check(before, &signed.Materials{Reports: []*signed.Report{{Roster: rep.Roster}, {Interval: 1 << 60}}}); !errors.Is(err, pool.ErrUnknownRoster) {
+	if err := bounds.Check(before, &signed.Objects{Reports: []*signed.Report{{Roster: rep.Roster}, {Interval: 1 << 60}}}); !errors.Is(err, pool.ErrUnknownRoster) {
 		t.Errorf("a list that holds such a report: %v", err)
 	}
 	p.Rotate(pool.Agent(1), func(m *pool.Member) { m.Territory.Buses = m.Territory.Buses[:3] })
@@ -78,7 +78,7 @@ func TestAFrameIsHeldToItsKindAndItsSender(t *testing.T) {
 		{&signed.Report{}, agent, 3 << 20, false},
 		{&signed.Proof{}, agent, 1 << 20, false},
 		{&signed.Proof{}, replica, 10 << 20, true},
-		{&signed.Materials{}, replica, 10 << 20, false},
+		{&signed.Objects{}, replica, 10 << 20, false},
 	} {
 		if err := message.CheckFrame(r, kind(c.m), c.bytes, c.from, pool.ReplicaRole); (err == nil) != c.fits {
 			t.Errorf("a %s of %d bytes from %s: %v", message.Name(c.m), c.bytes, c.from, err)
@@ -109,20 +109,20 @@ func TestAMessageTakesTheRoomThatItIsMeasuredAt(t *testing.T) {
 // However large the reports that agents have sent, a replica can lend them all.
 func TestALongListIsSentInPartsThatFit(t *testing.T) {
 	r, replica := pooltest.New(4, 3).Pool.Current(), pool.Replica(1)
-	var all signed.Materials
+	var all signed.Objects
 	for i := range 16 {
 		all.Reports = append(all.Reports, &signed.Report{Region: i, Values: model.Report{BaseMW: make([]float64, i%2*(2<<20)/8)}})
 	}
 	all.StandIns = []*model.StandIn{model.EmptyStandIn(1)}
 	var out machine.Output
 	out.Post(pool.Replica(2), &all)
-	var got signed.Materials
+	var got signed.Objects
 	for _, e := range out.Send {
 		m, err := message.Read(r, message.Encode(e.Message), replica, pool.ReplicaRole)
 		if err != nil {
 			t.Fatal(err)
 		}
-		got.Reports, got.StandIns = append(got.Reports, m.(*signed.Materials).Reports...), append(got.StandIns, m.(*signed.Materials).StandIns...)
+		got.Reports, got.StandIns = append(got.Reports, m.(*signed.Objects).Reports...), append(got.StandIns, m.(*signed.Objects).StandIns...)
 	}
 	if !slices.Equal(wire.Encode(&got), wire.Encode(&all)) {
 		t.Error("the parts are not the whole, in order")

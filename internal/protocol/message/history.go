@@ -6,8 +6,8 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The messages in this file carry settled outcomes from one replica's ledger to
-// another's. None of them has a say in what is settled: see history.Mesh.
+// The messages in this file carry committed outcomes from one replica's ledger to
+// another's. None of them has a say in what is committed: see history.Mesh.
 
 // Records is a Raft append or heartbeat, with the outcomes that the append's entries
 // stand for. The few fields that the library needs travel in our own encoding, so
@@ -39,7 +39,7 @@ type Repair struct {
 func (r *Records) Code(c *wire.Coder) {
 	c.Bool(&r.Heartbeat)
 	wire.Uint(c, &r.After)
-	// An outcome that is larger than a batch travels alone, as it did when it was settled.
+	// An outcome that is larger than a batch travels alone, as it did when it was committed.
 	limit := limits.FetchRecords
 	if c.Unread() > limits.FetchBytes {
 		limit = 1

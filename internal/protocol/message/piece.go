@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Piece is what one agent holds of a dispatch that it has sealed. It answers a Need
+// A Piece is what one agent holds of a dispatch that it has sealed. It answers a GetByDigest
 // for that dispatch, from a replica that can get the content from none of its peers.
 type Piece struct {
 	Final   Final
@@ -17,9 +17,9 @@ type Piece struct {
 }
 
 // Open checks that the piece's head commits to all of it. It returns the region's part,
-// and the openings of the region and its neighbours.
-func (p *Piece) Open(r *pool.Roster, region int) (dispatch.Part, dispatch.Vicinity, error) {
-	if _, member := r.Position(region); !member {
+// and the inclusions of the region and its neighbours.
+func (p *Piece) Open(r *pool.Roster, region int) (dispatch.Part, dispatch.Neighbourhood, error) {
+	if _, member := r.Index(region); !member {
 		return dispatch.Part{}, nil, errors.New("the dispatch is for a roster without this region")
 	}
 	opened, err := p.Final.Open(r, region)

@@ -62,7 +62,7 @@ func precheck(p *pool.Pool, m Message) error {
 		if len(m.Outcomes) == 1 && Size(m) > limits.FetchBytes {
 			return unlessEarly(m.Outcomes[0].Verify(p))
 		}
-	case *Notice:
+	case *Decision:
 		if err := precheck(p, m.Latest); err != nil || m.InForce == nil {
 			return err
 		}
@@ -70,7 +70,7 @@ func precheck(p *pool.Pool, m Message) error {
 	case *Amendments:
 		_, err := p.Amend(m.List...)
 		return err
-	case *signed.Materials:
+	case *signed.Objects:
 		for _, rep := range m.Reports {
 			if err := precheck(p, rep); err != nil {
 				return err

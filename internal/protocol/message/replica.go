@@ -11,20 +11,20 @@ import (
 
 // The messages in this file pass between replicas only.
 
-// A Status is a replica's heartbeat to the others.
-type Status struct {
-	signed.Position
-	Handover  signed.Handover
-	Certified uint64 // the newest certified round of the oldest unsettled interval
+// A ReplicaStatus is a replica's heartbeat to the others.
+type ReplicaStatus struct {
+	signed.Progress
+	NewView   signed.NewView
+	Certified uint64 // the newest certified round of the oldest uncommitted interval
 	Barred    []pool.Party
 	Retired   []pool.Hash // the convicted keys that the roster no longer lists
-	// Awaited has, by position, the regions that it would not let a round of that interval leave out.
+	// Awaited has, by index, the regions that it would not let a round of that interval leave out.
 	Awaited bls.Bitmap
 
-	HeldBack bool // it has restarted, and is still catching up
-	Founded  bool // its disk has been part of this pool
-	Follows  bool // it hears the leader of its turn
-	Working  bool // it is in the middle of a long solve or check
+	Recovering bool // it has restarted, and is still catching up
+	Founded    bool // its disk has been part of this pool
+	Follows    bool // it hears the leader of its turn
+	Working    bool // it is in the middle of a long solve or check
 
 	// A replica answers a new Probe at once, with that number as its Echo. The
 	// asker then knows that the status was written after it asked.
@@ -35,16 +35,16 @@ type Status struct {
 	ClockMs      int64 // the time of day by the sender's clock, in Unix milliseconds; only people use it
 }
 
-// A Need asks for things by their digests. Reports and stand-ins come back as
-// Materials, a header's content as a Round or a Proposal, and a dispatch as
-// Content. An Equivalent and Lines come as they are, and an agent may be asked for those.
-type Need struct {
+// A GetByDigest asks for things by their digests. Reports and stand-ins come back as
+// Objects, a header's content as a Round or a Proposal, and a dispatch as
+// a Body. An Equivalent and Lines come as they are, and an agent may be asked for those.
+type GetByDigest struct {
 	Digests []pool.Hash
 }
 
-// A Lack asks the other replicas for agents' answers that have not reached this
-// one. They send reports as Materials, and shares as a Relay.
-type Lack struct {
+// A GetAnswers asks the other replicas for agents' answers that have not reached this
+// one. They send reports as Objects, and shares as a Relay.
+type GetAnswers struct {
 	Interval uint64
 	Round    uint64    // the reports must answer this round or a later one
 	Header   pool.Hash // if set, shares on this header are wanted instead
@@ -64,14 +64,14 @@ type SealShare struct {
 	Share  musig.Share
 }
 
-func (s *Status) Code(c *wire.Coder) {
-	s.Position.Code(c)
-	s.Handover.Code(c)
+func (s *ReplicaStatus) Code(c *wire.Coder) {
+	s.Progress.Code(c)
+	s.NewView.Code(c)
 	wire.Uint(c, &s.Certified)
 	wire.List(c, &s.Barred, pool.MaxAgents)
 	wire.List(c, &s.Retired, limits.MaxRetiredKeys)
 	signed.CodeSigners(c, &s.Awaited)
-	c.Bool(&s.HeldBack)
+	c.Bool(&s.Recovering)
 	c.Bool(&s.Founded)
 	c.Bool(&s.Follows)
 	c.Bool(&s.Working)
@@ -82,9 +82,9 @@ func (s *Status) Code(c *wire.Coder) {
 	wire.Uint(c, &s.ClockMs)
 }
 
-func (n *Need) Code(c *wire.Coder) { wire.List(c, &n.Digests, limits.MaxBlobs) }
+func (n *GetByDigest) Code(c *wire.Coder) { wire.List(c, &n.Digests, limits.MaxBlobs) }
 
-func (l *Lack) Code(c *wire.Coder) {
+func (l *GetAnswers) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Interval)
 	wire.Uint(c, &l.Round)
 	l.Header.Code(c)

@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Skeleton is the equivalents of a round, by position. It is never modified.
+// A Skeleton is the equivalents of a round, by index. It is never modified.
 type Skeleton struct {
 	Equivalents []model.Equivalent
 
@@ -53,7 +53,7 @@ func (s *Skeleton) Digest() pool.Hash {
 	return s.digest
 }
 
-func (s *Skeleton) position(region int) (int, bool) {
+func (s *Skeleton) index(region int) (int, bool) {
 	if s == nil {
 		return 0, false
 	}
@@ -66,7 +66,7 @@ func (s *Skeleton) Since(earlier *Skeleton) (changed []model.Equivalent) {
 		return s.Equivalents
 	}
 	for i, e := range s.Equivalents {
-		if at, found := earlier.position(e.Region); !found || earlier.digests[at] != s.digests[i] {
+		if at, found := earlier.index(e.Region); !found || earlier.digests[at] != s.digests[i] {
 			changed = append(changed, e)
 		}
 	}
@@ -80,7 +80,7 @@ func Surveyed(u *signed.Update, r *pool.Roster, held *Skeleton) (*Skeleton, erro
 	}
 	equivalents, changed := make([]model.Equivalent, len(r.Agents)), u.Survey
 	for i := range equivalents {
-		if at, found := held.position(r.Region(i)); len(changed) > 0 && changed[0].Region == r.Region(i) {
+		if at, found := held.index(r.Region(i)); len(changed) > 0 && changed[0].Region == r.Region(i) {
 			equivalents[i], changed = changed[0], changed[1:]
 		} else if found {
 			equivalents[i] = held.Equivalents[at]

@@ -13,7 +13,7 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 	settings := pool.Settings{StartMs: start.UnixMilli(), PeriodMs: period.Milliseconds(), DeadlineMs: 60_000}
 	type reading struct {
 		at, wrongBy time.Duration // the true time since the pool began, and the system clock's error
-		settled     uint64
+		committed   uint64
 		wantWrongBy time.Duration
 	}
 	for name, readings := range map[string][]reading{
@@ -45,7 +45,7 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 		var clock pool.Clock
 		for _, r := range readings {
 			truth := start.Add(r.at)
-			if got := clock.Now(truth.Add(r.wrongBy), r.at+time.Hour, settings, r.settled).Sub(truth); got != r.wantWrongBy {
+			if got := clock.Now(truth.Add(r.wrongBy), r.at+time.Hour, settings, r.committed).Sub(truth); got != r.wantWrongBy {
 				t.Errorf("%s: at %v the clock is wrong by %v, not %v", name, r.at, got, r.wantWrongBy)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 func TestARegionListsJustItsOwnPartOfTheMap(t *testing.T) {
-	r := &Roster{position: map[int]int{1: 0, 2: 1}, Agents: []*Member{
+	r := &Roster{index: map[int]int{1: 0, 2: 1}, Agents: []*Member{
 		{Party: Agent(1), Territory: Territory{Lines: []int{1, 2}, Ties: []Tie{{Branch: 5}}}},
 		{Party: Agent(2), Territory: Territory{Lines: []int{3}, Ties: []Tie{{Branch: 5}}}},
 	}}

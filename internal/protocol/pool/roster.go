@@ -20,10 +20,10 @@ type Roster struct {
 	Hash     Hash // names this version of this pool in everything signed
 	Settings Settings
 	Replicas []*Member // replica N is Replicas[N-1]
-	Agents   []*Member // sorted by region; an agent's index here is its position
+	Agents   []*Member // sorted by region; an agent's place here is its index
 	Extents  Extents
 
-	position    map[int]int // by region
+	index       map[int]int // by region
 	byLink      map[Key]*Member
 	messageKeys map[Key]bool
 
@@ -38,7 +38,7 @@ type Roster struct {
 func newRoster(version, format int, hash Hash, settings Settings, members []*Member) (*Roster, error) {
 	r := &Roster{
 		Version: version, Format: format, Hash: hash, Settings: settings,
-		position: map[int]int{}, byLink: map[Key]*Member{}, messageKeys: map[Key]bool{},
+		index: map[int]int{}, byLink: map[Key]*Member{}, messageKeys: map[Key]bool{},
 		seals: newMemo[*musig.Group](2), checks: newMemo[struct{}](2*len(members) + 64), next: newMemo[*Roster](2), derived: new(sync.Map),
 	}
 	for i, m := range members {
@@ -52,7 +52,7 @@ func newRoster(version, format int, hash Hash, settings Settings, members []*Mem
 		if m.Party.IsReplica() {
 			r.Replicas = append(r.Replicas, m)
 		} else {
-			r.position[m.Party.ID] = len(r.Agents)
+			r.index[m.Party.ID] = len(r.Agents)
 			r.Agents = append(r.Agents, m)
 		}
 	}
@@ -140,7 +140,7 @@ func (r *Roster) Member(p Party) *Member {
 	if p.IsReplica() && 1 <= p.ID && p.ID <= len(r.Replicas) {
 		return r.Replicas[p.ID-1]
 	}
-	if i, ok := r.position[p.ID]; ok && p.Role == AgentRole {
+	if i, ok := r.index[p.ID]; ok && p.Role == AgentRole {
 		return r.Agents[i]
 	}
 	return nil
@@ -149,14 +149,14 @@ func (r *Roster) Member(p Party) *Member {
 // ByLinkKey returns the member that holds this TLS key, or nil.
 func (r *Roster) ByLinkKey(key Key) *Member { return r.byLink[key] }
 
-// Position is a region's place in every bitmap and Merkle tree.
-func (r *Roster) Position(region int) (int, bool) {
-	i, ok := r.position[region]
+// Index is a region's place in every bitmap and Merkle tree.
+func (r *Roster) Index(region int) (int, bool) {
+	i, ok := r.index[region]
 	return i, ok
 }
 
-// Region is the region at a position.
-func (r *Roster) Region(position int) int { return r.Agents[position].Party.ID }
+// Region is the region at an index.
+func (r *Roster) Region(index int) int { return r.Agents[index].Party.ID }
 
 // Quorum is how many agents a certificate needs. Any two quorums share
 // 2*Quorum - len(Agents) agents, and the pool is safe while one of those is
@@ -175,7 +175,7 @@ func (r *Roster) Majority() int { return len(r.Replicas)/2 + 1 }
 // are always a quorum.
 func (r *Roster) MaxAbsent() int { return min(r.Settings.MaxAbsent, len(r.Agents)-r.Quorum()) }
 
-// RoundGroup is the agents' BLS keys, by position.
+// RoundGroup is the agents' BLS keys, by index.
 func (r *Roster) RoundGroup() (*bls.Group, error) { return r.rounds() }
 
 // SealGroup is the MuSig2 keys of all agents but the absent, which are sorted.

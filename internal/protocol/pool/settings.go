@@ -27,7 +27,7 @@ const (
 type Settings struct {
 	// Interval 1 opens at StartMs, in Unix milliseconds, and each later one
 	// PeriodMs after the last. With a period of 0 the pool runs on demand: an
-	// interval opens once the last is settled and its inputs have been given.
+	// interval opens once the last is committed and its inputs have been given.
 	StartMs  int64 `json:"start_ms"`
 	PeriodMs int64 `json:"period_ms"`
 	// DeadlineMs is how long after its opening an interval may be sealed.

@@ -2,9 +2,9 @@
 // that after each start, since it cannot tell whether its disk is old, and before
 // it tells a client or a restarted agent what is newest.
 //
-// A probe is a fresh number, which voters echo along with their position. It has
+// A probe is a fresh number, which voters echo along with their progress. It has
 // passed once enough voters have echoed it and the replica has caught up with
-// each of them. An outcome is settled by enough voters too, so one sound voter is
+// each of them. An outcome is committed by enough voters too, so one correct voter is
 // in both sets, and has shown that outcome or its lock on it. A liar can claim to
 // be behind, which hides nothing, or ahead, which only keeps it from being counted.
 //
@@ -31,7 +31,7 @@ type Prober struct {
 
 	// Counting the agents is slow, so it is done only when something has changed.
 	news    bool
-	counted signed.Position
+	counted signed.Progress
 
 	waitingSince time.Duration
 	agentsAsked  uint64
@@ -40,7 +40,7 @@ type Prober struct {
 
 type echo struct {
 	number   uint64
-	position signed.Position
+	progress signed.Progress
 }
 
 // New starts the first probe. Its number must be drawn at random, so that no echo from before
@@ -69,15 +69,15 @@ func (p *Prober) Passed() uint64 { return p.passed }
 // replicas can reach one another only through their leader.
 func (p *Prober) Admits(number uint64) bool { return max(p.passed, p.byAgents) >= number }
 
-// Heard takes a voter's position, and the newest number that it has echoed.
-func (p *Prober) Heard(from pool.Party, number uint64, position signed.Position) {
-	if e := (echo{number, position}); p.first <= number && number <= p.newest && e != p.echoes[from] {
+// Heard takes a voter's progress, and the newest number that it has echoed.
+func (p *Prober) Heard(from pool.Party, number uint64, progress signed.Progress) {
+	if e := (echo{number, progress}); p.first <= number && number <= p.newest && e != p.echoes[from] {
 		p.echoes[from], p.news = e, true
 	}
 }
 
-// Count sees which probes have passed, given the replica's own position.
-func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own signed.Position) {
+// Count sees which probes have passed, given the replica's own progress.
+func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own signed.Progress) {
 	if p.passed == p.newest {
 		p.waitingSince = now
 		return
@@ -91,7 +91,7 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 	echoedBy := func(members []*pool.Member, count int) uint64 {
 		var numbers []uint64
 		for _, m := range members {
-			if e := p.echoes[m.Party]; e.number > p.passed && own.Covers(e.position) {
+			if e := p.echoes[m.Party]; e.number > p.passed && own.Covers(e.progress) {
 				numbers = append(numbers, e.number)
 			}
 		}

@@ -15,16 +15,16 @@ var (
 	roster      = pooltest.New(4, 2).Pool.Current()
 	peers       = []pool.Party{pool.Replica(2), pool.Replica(3)}
 	quorum      = []pool.Party{pool.Agent(1), pool.Agent(2), pool.Agent(3)}
-	here, ahead = signed.Position{Version: 1, Settled: 5}, signed.Position{Version: 1, Settled: 6}
+	here, ahead = signed.Progress{Version: 1, Committed: 5}, signed.Progress{Version: 1, Committed: 6}
 )
 
-func hear(p *Prober, number uint64, at signed.Position, voters ...pool.Party) {
+func hear(p *Prober, number uint64, at signed.Progress, voters ...pool.Party) {
 	for _, voter := range voters {
 		p.Heard(voter, number, at)
 	}
 }
 
-func passes(p *Prober, own signed.Position) bool {
+func passes(p *Prober, own signed.Progress) bool {
 	p.Count(0, roster, pool.Replica(1), own)
 	return p.Passed() == p.Newest()
 }
@@ -47,7 +47,7 @@ func TestOnlyAFreshEchoCounts(t *testing.T) {
 func TestAnEchoCountsOnlyOnceTheReplicaHasCaughtUpWithIt(t *testing.T) {
 	locked := here
 	locked.Locked.Round = 9
-	for _, at := range []signed.Position{ahead, locked} {
+	for _, at := range []signed.Progress{ahead, locked} {
 		p := New(1)
 		if hear(p, p.Newest(), at, peers...); passes(p, here) || !passes(p, at) {
 			t.Errorf("with peers at %+v", at)

@@ -1,9 +1,9 @@
-// Package raftlog has etcd's Raft library (go.etcd.io/raft/v3) copy settled outcomes from
+// Package raftlog has etcd's Raft library (go.etcd.io/raft/v3) copy committed outcomes from
 // one replica's ledger to another's. The library finds where a peer's ledger ends, decides
 // what to send it next, keeps two batches in flight, and sends again what was lost.
 //
 // It has no part in agreement. Raft trusts its peers: plain_test.go shows one liar making
-// it commit two different entries at one index. So an outcome is settled, by signatures,
+// it commit two different entries at one index. So an outcome is committed, by signatures,
 // before it enters this log, and nothing is elected or committed here. Every replica is the
 // Source and only voter of a group of its own, in which the others are learners. That needs
 // no majority, and a replica that lies or has lost its disk spoils only its own group.
@@ -96,36 +96,36 @@ type Outgoing struct {
 	First, Last uint64
 }
 
-// NewSource starts a group on a ledger that ends at the interval settled.
-func NewSource(id, replicas int, settled uint64) *Source {
+// NewSource starts a group on a ledger that ends at the interval committed.
+func NewSource(id, replicas int, committed uint64) *Source {
 	s := &Source{id: uint64(id)}
 	for peer := 1; peer <= replicas; peer++ {
 		if peer != id {
 			s.learners = append(s.learners, uint64(peer))
 		}
 	}
-	s.found(settled)
+	s.found(committed)
 	return s
 }
 
 // found starts the group anew. A new leader appends an empty entry, which the ledger has no
 // place for. So it starts one entry short, and the empty one stands for the newest interval.
-func (s *Source) found(settled uint64) {
+func (s *Source) found(committed uint64) {
 	members := &raftpb.ConfState{Voters: []uint64{s.id}, Learners: s.learners}
-	s.storage = &storage{last: settled, batch: 1, term: term - 1, members: members}
+	s.storage = &storage{last: committed, batch: 1, term: term - 1, members: members}
 	s.node = start(s.id, s.storage)
 	_ = s.node.Campaign() // the only voter cannot lose
 	s.Drain()
 }
 
-// Extend proposes the intervals up to settled. A message will carry at most batch of them.
-func (s *Source) Extend(settled, batch uint64) {
-	if settled > s.storage.last+maxEntries {
-		s.found(settled)
+// Extend proposes the intervals up to committed. A message will carry at most batch of them.
+func (s *Source) Extend(committed, batch uint64) {
+	if committed > s.storage.last+maxEntries {
+		s.found(committed)
 	}
 	s.storage.batch = batch
-	if settled >= s.storage.last {
-		_ = s.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &s.id, Entries: entries(s.storage.last+1, settled+2)})
+	if committed >= s.storage.last {
+		_ = s.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &s.id, Entries: entries(s.storage.last+1, committed+2)})
 	}
 }
 
@@ -179,31 +179,31 @@ func (s *Source) Drain() (send []Outgoing) {
 	return send
 }
 
-// Learn steps a source's message at a replica whose ledger ends at the interval settled.
+// Learn steps a source's message at a replica whose ledger ends at the interval committed.
 // The message came with verified outcomes that continue that ledger up to verified, and
 // those alone decide which entries the library is shown. Learn returns the interval up to
 // which Raft has appended, and the answer to send once that is durable.
 //
 // The learner lasts for one message. Receipts lengthen the ledger behind Raft's back, and
 // a source can leave nothing behind in a learner that is thrown away.
-func Learn(id, from int, settled, verified uint64, sent *message.Records) (appended uint64, answer *message.Learned) {
+func Learn(id, from int, committed, verified uint64, sent *message.Records) (appended uint64, answer *message.Learned) {
 	learner, source := uint64(id), uint64(from)
 	var m *raftpb.Message
 	switch {
-	case verified > settled:
-		settled = max(settled+maxEntries, verified) - maxEntries // a long refusal counts as held but for its end
-		m = admit(raftpb.MsgApp, source, learner, settled+1)
-		m.Entries = entries(settled+2, verified+2)
+	case verified > committed:
+		committed = max(committed+maxEntries, verified) - maxEntries // a long refusal counts as held but for its end
+		m = admit(raftpb.MsgApp, source, learner, committed+1)
+		m.Entries = entries(committed+2, verified+2)
 	case sent.Heartbeat:
 		m = admit(raftpb.MsgHeartbeat, source, learner, 0)
 	default:
 		m = admit(raftpb.MsgApp, source, learner, sent.After)
 	}
 	members := &raftpb.ConfState{Voters: []uint64{source}, Learners: []uint64{learner}}
-	node := start(learner, &storage{last: settled + 1, term: term, members: members})
+	node := start(learner, &storage{last: committed + 1, term: term, members: members})
 	_ = node.Step(m) // as in Receive
 	ready := node.Ready()
-	appended = settled + uint64(len(ready.Entries))
+	appended = committed + uint64(len(ready.Entries))
 	reply := ready.Messages[0] // a follower answers every append and heartbeat of its term
 	// Raft says where a log ends only when it rejects. In a quiet pool a source would then never notice an old disk.
 	return appended, &message.Learned{

@@ -8,10 +8,10 @@ import (
 )
 
 // feed runs source 1 and learner 2 until the learner is level, and counts the records sent.
-func feed(t *testing.T, s *Source, held, settled uint64) (sent uint64) {
-	for ticks := 0; held < settled; ticks++ {
+func feed(t *testing.T, s *Source, held, committed uint64) (sent uint64) {
+	for ticks := 0; held < committed; ticks++ {
 		if ticks > 100 {
-			t.Fatalf("the learner is stuck at %d of %d", held, settled)
+			t.Fatalf("the learner is stuck at %d of %d", held, committed)
 		}
 		s.Tick()
 		for send := s.Drain(); len(send) > 0; send = s.Drain() {
@@ -33,11 +33,11 @@ func feed(t *testing.T, s *Source, held, settled uint64) (sent uint64) {
 }
 
 func TestSevenYearsReachAnEmptyDiskTwice(t *testing.T) {
-	const settled = 736_000
-	s := NewSource(1, 3, settled)
-	s.Extend(settled, 40)
+	const committed = 736_000
+	s := NewSource(1, 3, committed)
+	s.Extend(committed, 40)
 	for range 2 {
-		if sent := feed(t, s, 0, settled); sent != settled {
+		if sent := feed(t, s, 0, committed); sent != committed {
 			t.Errorf("%d records were sent", sent)
 		}
 	}

@@ -14,18 +14,18 @@ import (
 // its witnesses all go by the dispatch in force, so they come to the same parts and the same words.
 // It keeps nothing: package attendance decides who is absent.
 type absence struct {
-	self  *member
-	it    *interval
-	chain *history.Chain
-	shelf *history.Shelf
+	self          *member
+	it            *interval
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
 }
 
 // regions lists the regions that this replica would run a round without, and says
 // why if the pool cannot do without them.
 func (a *absence) regions() (regions []int, err error) {
 	it := a.it
-	for position, agent := range it.roster.Agents {
-		if out, _ := it.register.Out(position); out {
+	for index, agent := range it.roster.Agents {
+		if out, _ := it.register.Out(index); out {
 			regions = append(regions, agent.Party.ID)
 		}
 	}
@@ -36,11 +36,11 @@ func (a *absence) regions() (regions []int, err error) {
 // stand-ins of the absent. It returns nil if a region has yet to report.
 func (a *absence) newestInputs(absent []int) signed.Inputs {
 	inputs, holding := make(signed.Inputs, len(a.it.roster.Agents)), a.holding(absent)
-	for position, agent := range a.it.roster.Agents {
+	for index, agent := range a.it.roster.Agents {
 		if _, out := slices.BinarySearch(absent, agent.Party.ID); out {
-			inputs[position] = signed.Input{Absent: true, Digest: a.heldPart(holding, agent.Party.ID).StandIn}
-		} else if rep := a.it.reports.Newest(position); rep != nil {
-			inputs[position].Digest = rep.Digest()
+			inputs[index] = signed.Input{Absent: true, Digest: a.heldPart(holding, agent.Party.ID).StandIn}
+		} else if rep := a.it.reports.Newest(index); rep != nil {
+			inputs[index].Digest = rep.Digest()
 		} else {
 			return nil
 		}
@@ -66,7 +66,7 @@ func (a *absence) heldPart(g *dispatch.Holding, region int) dispatch.Part {
 	if g.Keeps(region) {
 		part = *a.chain.Part(region)
 	}
-	a.shelf.Gather([]dispatch.Part{part}, a.it.reports.Result)
+	a.dispatchStore.Gather([]dispatch.Part{part}, a.it.reports.Result)
 	return part
 }
 
@@ -80,7 +80,7 @@ func (a *absence) check(regions []int) error {
 		if a.needsEveryone() {
 			return fmt.Errorf("region %d is absent, and the pool has chosen to begin with every region", region)
 		}
-		if a.shelf.StandIn(a.heldPart(g, region).StandIn) == nil {
+		if a.dispatchStore.StandIn(a.heldPart(g, region).StandIn) == nil {
 			return fmt.Errorf("region %d is absent, and its stand-in has not been found", region)
 		}
 	}
@@ -91,7 +91,7 @@ func (a *absence) check(regions []int) error {
 // reports false if the replica lacks the stand-in.
 func (a *absence) held(g *dispatch.Holding, region int) (held dispatch.Held, ok bool) {
 	part := a.heldPart(g, region)
-	standIn := a.shelf.StandIn(part.StandIn)
+	standIn := a.dispatchStore.StandIn(part.StandIn)
 	if standIn == nil {
 		return held, false
 	}

@@ -18,7 +18,7 @@ import (
 // asked reports whether the replica has asked a peer for something by digest.
 func (b *bench) asked(peer pool.Party, digest pool.Hash) bool {
 	return slices.ContainsFunc(b.sent, func(e message.Envelope) bool {
-		need, ok := e.Message.(*message.Need)
+		need, ok := e.Message.(*message.GetByDigest)
 		return ok && e.To == peer && slices.Contains(need.Digests, digest)
 	})
 }
@@ -27,7 +27,7 @@ func TestAStandInThatNobodyLendsDoesNotStopTheSearchForALockedDispatch(t *testin
 	b := started(t, Founded())
 	inForce := b.p.Save()
 	ahead := b.statusOfPeer(1)
-	ahead.Settled = 1
+	ahead.Committed = 1
 	b.now = b.now.Add(limits.Retry)
 	b.send(peer2, ahead)
 	if b.send(peer2, offer(b.p.Records...)); b.ledger.Last() != 1 {
@@ -55,7 +55,7 @@ func TestAStartTakesItsTurnFromTheNewestOutcome(t *testing.T) {
 		t.Fatal(err)
 	}
 	if b.restart(); b.status.Turn != 7 {
-		t.Errorf("it is in turn %d, and its newest outcome was settled in turn 7", b.status.Turn)
+		t.Errorf("it is in turn %d, and its newest outcome was committed in turn 7", b.status.Turn)
 	}
 }
 
@@ -69,8 +69,8 @@ func TestReplicasThatStartOnLedgersAloneAllRejoin(t *testing.T) {
 		y := newYard(t, p, 2, 0)
 		y.run(3*time.Second, nil)
 		for _, h := range y.hosts[1:] {
-			if h.HeldBack() {
-				t.Errorf("replica %d of %d stays held back", h.id, replicas)
+			if h.Recovering() {
+				t.Errorf("replica %d of %d is still recovering", h.id, replicas)
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func TestAProofThatCannotBeReadDoesNotStopAStart(t *testing.T) {
 			b.stored[key] = []byte("garbage")
 		}
 	}
-	if b.restart(); b.wait(time.Second).status.HeldBack || !b.says(machine.Rejected, "passed over") {
+	if b.restart(); b.wait(time.Second).status.Recovering || !b.says(machine.Rejected, "passed over") {
 		t.Fatalf("it must go on, and say what it has lost: %v", b.events)
 	}
 	if b.send(peer2, b.p.DoubleReport()); !b.bars(pool.Agent(2)) {

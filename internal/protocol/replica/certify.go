@@ -17,22 +17,22 @@ import (
 // none until the agents have had their chance to show another header, and the interval's certificate
 // and lock only move forward.
 type certifier struct {
-	self   *member
-	clock  *timer.Clock
-	it     *interval
-	out    *Output
-	turns  *turn.Tracker
-	chain  *history.Chain
-	docket *evidence.Docket
-	peers  *peers
-	worker *worker
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	turns         *turn.Tracker
+	chain         *history.Chain
+	evidenceStore *evidence.Store
+	peers         *peers
+	worker        *worker
 }
 
 // shownByAll reports whether a quorum of agents has shown a round's header, and
 // those that keep up have had time to. Had any of them been sent another header,
 // the leader would be barred by now.
 func (c *certifier) shownByAll(rd *rounds.Round) bool {
-	expected := func(position int) bool { return !rd.LeavesOut(position) && !c.docket.Bars(c.it.agent(position)) }
+	expected := func(index int) bool { return !rd.LeavesOut(index) && !c.evidenceStore.Bars(c.it.agent(index)) }
 	return c.it.register.Close(&rd.Shown, expected, c.clock.Running)
 }
 
@@ -63,9 +63,9 @@ func (c *certifier) certify(rd *rounds.Round) bool {
 // final round is of no use to them without the seal, so the leader sends both as a lock.
 func (c *certifier) announce(rd *rounds.Round) {
 	rd.Announced = true
-	for position := 0; !rd.Header.Final && position < len(c.it.roster.Agents); position++ {
-		if !rd.LeavesOut(position) {
-			c.out.Post(c.it.agent(position), rd.Certificate)
+	for index := 0; !rd.Header.Final && index < len(c.it.roster.Agents); index++ {
+		if !rd.LeavesOut(index) {
+			c.out.Post(c.it.agent(index), rd.Certificate)
 		}
 	}
 }
@@ -73,8 +73,8 @@ func (c *certifier) announce(rd *rounds.Round) {
 // aggregate returns a tally's signature by a quorum, or nil.
 func (c *certifier) aggregate(tally *vote.Tally) *signed.Aggregate {
 	aggregate, bad := tally.Aggregate(c.it.suspects)
-	for _, position := range bad {
-		c.out.reject(c.it.agent(position), errors.New("its share of the aggregate signature is invalid"))
+	for _, index := range bad {
+		c.out.reject(c.it.agent(index), errors.New("its share of the aggregate signature is invalid"))
 	}
 	return aggregate
 }
@@ -85,7 +85,7 @@ func (c *certifier) noteCertificate(rd *rounds.Round, cert *signed.Certificate) 
 	it, h := c.it, &cert.Header
 	c.turns.Reach(h.Turn, &c.out.Output)
 	if rd != nil {
-		it.book.Certify(rd, cert, c.clock.Running)
+		it.roundStore.Certify(rd, cert, c.clock.Running)
 	}
 	if h.Round > it.certified() {
 		it.certificate = cert
@@ -108,8 +108,8 @@ func (c *certifier) makeLock(rd *rounds.Round) {
 	}
 	var o *signed.Outcome
 	seal, bad := rd.Seal.Combine()
-	for _, position := range bad {
-		c.out.reject(c.it.agent(position), errBadSeal)
+	for _, index := range bad {
+		c.out.reject(c.it.agent(index), errBadSeal)
 	}
 	switch {
 	case rd.Certificate == nil:

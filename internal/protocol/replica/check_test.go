@@ -61,7 +61,7 @@ func TestADispatchWaitsForItsClosingRound(t *testing.T) {
 	for i := range uint64(2) { // first it is unknown, and then only its header is
 		b.forget()
 		final := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Head.Rounds, rd.Header.Round = unseen.Digest(), 20+i })
-		if b.countersigns(final) || b.wait(time.Second).says(machine.Deposed, "") || sent[message.Need](b) == nil {
+		if b.countersigns(final) || b.wait(time.Second).says(machine.Deposed, "") || sent[message.GetByDigest](b) == nil {
 			t.Errorf("the witness must ask for the round, and blame nobody: %v", b.events)
 		}
 		b.show(unseen)
@@ -74,7 +74,7 @@ func TestAResultMustAnswerTheClosingRoundAndFollowFromIt(t *testing.T) {
 		reason string
 		change func(*signed.Report)
 	}{
-		{"not from the same round", func(rep *signed.Report) { rep.Life, rep.Answers = 2, pool.Hash{1} }},
+		{"not from the same round", func(rep *signed.Report) { rep.Incarnation, rep.Answers = 2, pool.Hash{1} }},
 		{"not from the same round", func(rep *signed.Report) { rep.Round += 7 }},
 		{"does not follow from its round", func(rep *signed.Report) { rep.Values.Steps++ }},
 	} {
@@ -93,7 +93,7 @@ func TestAResultMustAnswerTheClosingRoundAndFollowFromIt(t *testing.T) {
 
 func TestADispatchWaitsForTheReportsThatItsClosingRoundWasSolvedWith(t *testing.T) {
 	b := ready(t)
-	var basedOn signed.Materials
+	var basedOn signed.Objects
 	for !b.run.Closed() {
 		_, basedOn = b.run.Inputs()
 		b.run.Answer(b.run.Round())

@@ -17,13 +17,13 @@ import (
 // A court acts against a party that has done what no honest one would. It bars a party only for a
 // proof that it has verified. For less it only leaves a region out of the open interval.
 type court struct {
-	self   *member
-	clock  *timer.Clock
-	it     *interval
-	out    *Output
-	turns  *turn.Tracker
-	docket *evidence.Docket
-	peers  *peers
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	turns         *turn.Tracker
+	evidenceStore *evidence.Store
+	peers         *peers
 }
 
 // convict bars the party that a proof names, if the proof holds, and tells the
@@ -36,9 +36,9 @@ func (c *court) convict(proof *signed.Proof) error {
 	incident := evidence.NewIncident(proof)
 	incident.DetectedRound, incident.DetectedMs = round, max(c.clock.Wall.UnixMilli(), 0)
 	if interval == c.it.number {
-		incident.DetectedRound = max(round, c.it.book.Highest(c.turns.Turn()))
+		incident.DetectedRound = max(round, c.it.roundStore.Highest(c.turns.Turn()))
 	}
-	if !c.docket.File(c.self.pool(), incident, &c.out.Output) {
+	if !c.evidenceStore.File(c.self.pool(), incident, &c.out.Output) {
 		return nil
 	}
 	// The peers have often found the same lie themselves, so a large proof waits for their statuses.
@@ -59,17 +59,17 @@ func (c *court) convict(proof *signed.Proof) error {
 
 // expel leaves a region out for a report that does not follow from its round.
 func (c *court) expel(rep *rounds.Report, fault error) {
-	c.it.register.Fault(rep.Position, fault.Error(), c.clock.Running)
+	c.it.register.Fault(rep.Index, fault.Error(), c.clock.Running)
 	c.it.reports.Borrow(rep) // the peers may ask for its topology
-	c.peers.send(&signed.Materials{Reports: []*signed.Report{rep.Report}})
+	c.peers.send(&signed.Objects{Reports: []*signed.Report{rep.Report}})
 }
 
 // blame leaves out the region that a failed solve points at, if it points at one.
 func (c *court) blame(err error) bool {
 	unfit, ok := errors.AsType[*coordinator.Unfit](err)
 	if ok {
-		position, _ := c.it.roster.Position(unfit.Region)
-		c.it.register.Fault(position, unfit.Error(), c.clock.Running)
+		index, _ := c.it.roster.Index(unfit.Region)
+		c.it.register.Fault(index, unfit.Error(), c.clock.Running)
 	}
 	return ok
 }

@@ -29,14 +29,14 @@
 //
 // These are the roles. A Replica only passes messages to them:
 //
-//	intake.go     files what agents and peers send, and takes attendance
+//	receiver.go   files what agents and peers send, and takes attendance
 //	leader.go     runs the rounds (pace.go), and ends the interval (propose.go)
 //	witness.go    checks the leader's rounds (check.go) and countersigns them
-//	settler.go    confirms an outcome, counts receipts, and appends to the ledger
+//	committer.go  confirms an outcome, counts receipts, and appends to the ledger
 //	rebuild.go    gets a locked dispatch back from the agents, if no replica has it
-//	courier.go    sends an agent whatever it lacks
+//	retransmit.go sends an agent whatever it lacks
 //	gossip.go     does the same for the other replicas
-//	exhibits.go   shows an agent the absent regions that it audits
+//	audits.go     shows an agent the absent regions that it audits
 //	rotation.go   signs that the replica is done with a leader
 //	barrier.go    holds the replica, and reads, back until it has caught up
 package replica

@@ -35,14 +35,14 @@ type bench struct {
 	stored map[string][]byte
 	ledger *ledger.Ledger
 
-	status message.Status // the replica's newest
-	served uint64         // the newest read that it has served
+	status message.ReplicaStatus // the replica's newest
+	served uint64                // the newest read that it has served
 	// These are all since the last call of forget.
 	sent   []message.Envelope
 	events []machine.Event
 }
 
-// started returns a replica that is held back, just after interval 1 has opened.
+// started returns a replica that is recovering, just after interval 1 has opened.
 func started(t *testing.T, stored map[string][]byte) *bench {
 	return startedIn(t, pooltest.New(4, 3), stored)
 }
@@ -73,7 +73,7 @@ func readyIn(t *testing.T, p *pooltest.Pool) *bench {
 func readyWithout(t *testing.T, absent ...int) *bench {
 	b := ready(t).close()
 	b.countersigns(b.run.Final())
-	b.settle(b.run.Save())
+	b.commit(b.run.Save())
 	b.open(absent...)
 	return b
 }
@@ -103,7 +103,7 @@ func (b *bench) step() {
 		message.Size(e.Message) // a link would crash on what the signer has refused to make
 	}
 	b.sent, b.events, b.served = append(b.sent, out.Send...), append(b.events, out.Events...), max(b.served, out.Read)
-	if status := sent[message.Status](b); status != nil {
+	if status := sent[message.ReplicaStatus](b); status != nil {
 		b.status = *status
 	}
 	for _, job := range out.Jobs {
@@ -131,10 +131,10 @@ func (b *bench) send(from pool.Party, messages ...message.Message) {
 }
 
 // statusOfPeer is that of a peer which stands where the replica does, in some turn.
-func (b *bench) statusOfPeer(turn uint64) *message.Status {
-	s := &message.Status{Position: b.status.Position, Follows: true, Echo: b.status.Probe}
+func (b *bench) statusOfPeer(turn uint64) *message.ReplicaStatus {
+	s := &message.ReplicaStatus{Progress: b.status.Progress, Follows: true, Echo: b.status.Probe}
 	if s.Turn = turn; turn > 0 {
-		s.Handover = *b.p.Handover(turn)
+		s.NewView = *b.p.NewView(turn)
 	}
 	return s
 }
@@ -236,10 +236,10 @@ func (b *bench) close() *bench {
 	return b
 }
 
-// settle shows the replica an outcome, and moves on to when the next interval has opened.
-func (b *bench) settle(o *signed.Outcome) {
+// commit shows the replica an outcome, and moves on to when the next interval has opened.
+func (b *bench) commit(o *signed.Outcome) {
 	if b.send(peer2, o.Summary()); b.ledger.Last() != o.Last() {
-		b.Fatalf("interval %d is not settled: %v", o.Last(), b.events)
+		b.Fatalf("interval %d is not committed: %v", o.Last(), b.events)
 	}
 	b.now = b.p.Pool.Current().Settings.Opening(o.Last() + 1).Add(time.Second)
 	b.heartbeat()

@@ -48,7 +48,7 @@ func TestHistoryIsNotResentWithoutLimit(t *testing.T) {
 		t.Parallel()
 		y := newYard(t, longHistory[replicas](), all, all, all)
 		y.plot = func(from, _ int, m message.Message) message.Message {
-			if _, status := m.(*message.Status); from == 1 && !status {
+			if _, status := m.(*message.ReplicaStatus); from == 1 && !status {
 				return nil
 			} else if from == 1 {
 				return claiming(m, 0)
@@ -245,7 +245,7 @@ func TestHistoryDoesNotLoseAProof(t *testing.T) {
 		p.Rotate(pool.Replica(1))
 		p.Save()
 		y := newYard(t, p, 3, 3, 1)
-		y.hosts[3-liar].docket.File(p.Pool, incident, new(machine.Output))
+		y.hosts[3-liar].evidenceStore.File(p.Pool, incident, new(machine.Output))
 		y.offering(liar, 2, 50*time.Millisecond, func(r *machine.Record) { r.Proofs = nil })
 		if y.run(20*time.Second, nil); y.hosts[3].Last() != 3 || len(y.hosts[3].Incidents()) == 0 {
 			t.Errorf("the replica holds %d records, and %d proofs", y.hosts[3].Last(), len(y.hosts[3].Incidents()))
@@ -327,8 +327,8 @@ func TestHistoryCannotHaveAnUnreadableRecordPlanted(t *testing.T) {
 			t.Errorf("the repaired record cannot be served: %v", err)
 		}
 		y.plot = nil
-		if y.start(2); y.run(8*time.Second, func() bool { return !y.hosts[2].HeldBack() }) == 8*time.Second {
-			t.Error("after a restart the replica stays held back, though the liar has stopped")
+		if y.start(2); y.run(8*time.Second, func() bool { return !y.hosts[2].Recovering() }) == 8*time.Second {
+			t.Error("after a restart the replica is still recovering, though the liar has stopped")
 		}
 	}
 }

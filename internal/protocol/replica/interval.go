@@ -20,12 +20,12 @@ type interval struct {
 	// No dispatch mixes rosters, so an amendment starts these over.
 	roster     *pool.Roster
 	timing     limits.Timing
-	book       *rounds.Book
+	roundStore *rounds.Store
 	reports    *rounds.Reports
 	register   *attendance.Register
-	suspects   map[int]bool // the positions that have sent bad shares
-	defended   map[int]int  // by position: how many leaders it has objected to for ignoring that agent
-	disclosing map[int]bool // the positions that have disclosed their data
+	suspects   map[int]bool // the indices that have sent bad shares
+	defended   map[int]int  // by index: how many leaders it has objected to for ignoring that agent
+	disclosing map[int]bool // the indices that have disclosed their data
 	disclosed  bool         // they were asked to
 	declined   int          // how many checked dispatches some agent has declined
 	announce   bool         // an agent has gone without a witness's certificate
@@ -40,7 +40,7 @@ type lasting struct {
 	certificate *signed.Certificate // the newest, under any roster
 	lock        *signed.Lock        // the latest that it knows of, whether it has confirmed it or not
 	lockedAt    time.Duration
-	trace       []Progress
+	trace       []Convergence
 	// optimisingSince is when the first round that could have been the last was certified.
 	optimisingSince time.Duration
 }
@@ -52,7 +52,7 @@ func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Dur
 	}
 	it := &interval{
 		lasting: l, roster: roster, timing: limits.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
-		book: rounds.NewBook(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
+		roundStore: rounds.NewStore(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
 	}
 	if l.watch == nil {
 		l.watch = turn.NewWatch(it.timing)
@@ -123,13 +123,13 @@ func (o *opening) age(now time.Time) time.Duration {
 	return now.Sub(o.at)
 }
 
-func (it *interval) agent(position int) pool.Party { return pool.Agent(it.roster.Region(position)) }
+func (it *interval) agent(index int) pool.Party { return pool.Agent(it.roster.Region(index)) }
 
 // absentFrom lists the regions that some inputs leave out.
 func (it *interval) absentFrom(inputs signed.Inputs) (regions []int) {
-	for position, in := range inputs {
+	for index, in := range inputs {
 		if in.Absent {
-			regions = append(regions, it.roster.Region(position))
+			regions = append(regions, it.roster.Region(index))
 		}
 	}
 	return regions
@@ -137,24 +137,24 @@ func (it *interval) absentFrom(inputs signed.Inputs) (regions []int) {
 
 // awaitsReturn reports whether some inputs leave out a region that may be taken back.
 func (it *interval) awaitsReturn(inputs signed.Inputs) bool {
-	for position, in := range inputs {
-		if in.Absent && !it.register.AtFault(position) {
+	for index, in := range inputs {
+		if in.Absent && !it.register.AtFault(index) {
 			return true
 		}
 	}
 	return false
 }
 
-// restarted reports whether an agent has begun another life since it gave the
+// restarted reports whether an agent has begun another incarnation since it gave the
 // result that a checked dispatch holds. It has then lost its nonce.
-func (it *interval) restarted(position int, final *rounds.Round) bool {
-	used, newest := it.reports.Find(final.Body.Inputs[position].Digest), it.reports.Newest(position)
-	return used != nil && newest != nil && used.Life != newest.Life
+func (it *interval) restarted(index int, final *rounds.Round) bool {
+	used, newest := it.reports.Find(final.Body.Inputs[index].Digest), it.reports.Newest(index)
+	return used != nil && newest != nil && used.Incarnation != newest.Incarnation
 }
 
 // awaitsShare reports whether a round's grace is running for an agent.
-func (it *interval) awaitsShare(rd *rounds.Round, position int) bool {
-	return rd.Certificate == nil && !rd.LeavesOut(position) && it.register.InGrace(&rd.Shown, position)
+func (it *interval) awaitsShare(rd *rounds.Round, index int) bool {
+	return rd.Certificate == nil && !rd.LeavesOut(index) && it.register.InGrace(&rd.Shown, index)
 }
 
 // refusal refuses the intervals from this one to last. latest is the outcome before, or nil.
@@ -172,17 +172,17 @@ type LeftOut struct {
 	Reason string `json:"reason"`
 }
 
-// Progress is how far from the optimum the reports behind one round were.
-type Progress struct {
+// Convergence is how far from the optimum the reports behind one round were.
+type Convergence struct {
 	Round      uint64  `json:"round"`
 	MismatchMW float64 `json:"mismatch_mw"`
 	Price      float64 `json:"price"`
 	OverloadMW float64 `json:"overload_mw"`
 }
 
-func (it *interval) noteProgress(round uint64, p rounds.Problem) {
-	point, answered := Progress{Round: round}, false
-	for _, rep := range p.Materials.Reports {
+func (it *interval) noteConvergence(round uint64, p rounds.Problem) {
+	point, answered := Convergence{Round: round}, false
+	for _, rep := range p.Objects.Reports {
 		if res := rep.Values.Residuals; res != nil {
 			point.MismatchMW += res.MismatchMW
 			point.Price, point.OverloadMW = max(point.Price, res.Price), max(point.OverloadMW, res.OverloadMW)
@@ -196,8 +196,8 @@ func (it *interval) noteProgress(round uint64, p rounds.Problem) {
 
 func (it *interval) leftOut() []LeftOut {
 	list := []LeftOut{}
-	for position, agent := range it.roster.Agents {
-		if out, reason := it.register.Out(position); out {
+	for index, agent := range it.roster.Agents {
+		if out, reason := it.register.Out(index); out {
 			list = append(list, LeftOut{agent.Party.ID, reason})
 		}
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // What is large crosses an agent's line once, and the replicas pass it on: see
-// limits.Large. This file has the passing on. The courier asks the agent when that fails.
+// limits.Large. This file has the passing on. The retransmitter asks the agent when that fails.
 
 // passed is what a replica has passed on for one agent, in one interval. It keeps a
 // hostile agent from filling the replicas' links.
@@ -23,14 +23,14 @@ type passed struct {
 // passOnReport sends the peers a large report that has come from its own agent. It
 // need not be readable yet: its lines may take seconds, and meanwhile the peers would
 // ask the agent for copies. It goes on as it was sent, which may be abridged.
-func (in *intake) passOnReport(m, sent *signed.Report) {
+func (in *receiver) passOnReport(m, sent *signed.Report) {
 	it, bytes := in.it, message.Size(m)
 	if !limits.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
 		return
 	}
 	p := in.passed[m.Region]
-	switch rd := it.book.Find(m.Answers); {
-	case m.Round == 0 && p.others < 2*limits.MaxLives:
+	switch rd := it.roundStore.Find(m.Answers); {
+	case m.Round == 0 && p.others < 2*limits.MaxIncarnations:
 		p.others++
 	case m.Round > p.round && rd != nil && rd.Header.Round == m.Round:
 		p.round = m.Round
@@ -38,7 +38,7 @@ func (in *intake) passOnReport(m, sent *signed.Report) {
 		return
 	}
 	in.passed[m.Region] = p
-	in.peers.send(&signed.Materials{Reports: []*signed.Report{sent}})
+	in.peers.send(&signed.Objects{Reports: []*signed.Report{sent}})
 }
 
 // restore makes a report whole. It returns nil if it cannot, and then asks the agent for the
@@ -46,19 +46,19 @@ func (in *intake) passOnReport(m, sent *signed.Report) {
 //
 // A few bytes can stand for a large report, which then has to be hashed before its signature is
 // known to be good. So each sender may have one restored for each round that has been issued.
-func (in *intake) restore(from pool.Party, m *signed.Report) (*signed.Report, error) {
+func (in *receiver) restore(from pool.Party, m *signed.Report) (*signed.Report, error) {
 	if !m.Abridged() {
 		return m, nil
 	}
-	position, member := in.it.roster.Position(m.Region)
-	rd, sender := in.it.book.Find(m.Answers), restorer{from, m.Region}
+	index, member := in.it.roster.Index(m.Region)
+	rd, sender := in.it.roundStore.Find(m.Answers), restorer{from, m.Region}
 	if !member || rd == nil || rd.Header.Round != m.Round {
 		return nil, nil
 	}
-	earlier := in.it.reports.Earlier(position, m.Life, m.Values.Abridgement().Since)
+	earlier := in.it.reports.Earlier(index, m.Incarnation, m.Values.Abridgement().Since)
 	if earlier == nil || m.Round <= in.restored[sender] {
-		if !from.IsReplica() && in.it.reports.Answer(position, rd) == nil {
-			in.out.Post(from, &message.Need{Digests: []pool.Hash{m.Answers}})
+		if !from.IsReplica() && in.it.reports.Answer(index, rd) == nil {
+			in.out.Post(from, &message.GetByDigest{Digests: []pool.Hash{m.Answers}})
 		}
 		return nil, nil
 	}
@@ -73,9 +73,9 @@ type restorer struct {
 }
 
 // passOnLines does the same for lines that this replica has asked the agent for.
-func (in *intake) passOnLines(lines *signed.Lines) {
+func (in *receiver) passOnLines(lines *signed.Lines) {
 	p, usual := in.passed[lines.Region], limits.LinesBytes(in.it.roster, lines.Region)
-	if limits.Large(in.it.roster, usual) && message.Size(lines) <= 2*usual && p.others < 2*limits.MaxLives {
+	if limits.Large(in.it.roster, usual) && message.Size(lines) <= 2*usual && p.others < 2*limits.MaxIncarnations {
 		p.others++
 		in.passed[lines.Region] = p
 		in.peers.send(lines)
@@ -94,7 +94,7 @@ type linesWait struct {
 
 // mayAskForLines reports whether this replica should ask an agent for its lines now.
 // Until then it asks the replica that should have them, once a result needs them.
-func (in *intake) mayAskForLines(region int, digest pool.Hash) bool {
+func (in *receiver) mayAskForLines(region int, digest pool.Hash) bool {
 	it, w := in.it, in.lines[region]
 	if !limits.Large(it.roster, limits.LinesBytes(it.roster, region)) {
 		return true
@@ -103,7 +103,7 @@ func (in *intake) mayAskForLines(region int, digest pool.Hash) bool {
 		w = &linesWait{from: in.self.leader()}
 		in.lines[region] = w
 	}
-	if p := in.peers.find(w.from); p != nil && (!in.peers.hears(p) || p.status.HeldBack || in.docket.Bars(p.party)) {
+	if p := in.peers.find(w.from); p != nil && (!in.peers.hears(p) || p.status.Recovering || in.evidenceStore.Bars(p.party)) {
 		w.from = in.self.leader()
 	}
 	if w.from == in.self.party {
@@ -118,6 +118,6 @@ func (in *intake) mayAskForLines(region int, digest pool.Hash) bool {
 	if w.borrow.Due(in.clock.Running, limits.Retry) {
 		in.peers.find(w.from).requests.remind(digest)
 	}
-	position, _ := it.roster.Position(region)
-	return it.register.MayAskForLines(position, in.self.turnsAfter(w.from), in.clock.Since(w.since))
+	index, _ := it.roster.Index(region)
+	return it.register.MayAskForLines(index, in.self.turnsAfter(w.from), in.clock.Since(w.since))
 }

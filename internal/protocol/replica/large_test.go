@@ -44,15 +44,15 @@ func TestAnAbridgedReportIsRestoredOnceAndOtherwiseAskedForWhole(t *testing.T) {
 		t.Error("an abridged report verifies")
 	}
 	b.forget()
-	if b.send(pool.Agent(1), since(earlier.Round+99)); held() || sent[message.Need](b) == nil {
+	if b.send(pool.Agent(1), since(earlier.Round+99)); held() || sent[message.GetByDigest](b) == nil {
 		t.Error("a report that adds to an unknown one should be asked for whole")
 	}
 	spoiled := since(earlier.Round)
 	spoiled.Values.Bids.Aggregates = []model.Bid{{}}
-	if b.send(leader1, &signed.Materials{Reports: []*signed.Report{spoiled, since(earlier.Round)}}); held() {
+	if b.send(leader1, &signed.Objects{Reports: []*signed.Report{spoiled, since(earlier.Round)}}); held() {
 		t.Error("a spoiled report was taken")
 	}
-	if b.send(leader1, &signed.Materials{Reports: []*signed.Report{since(earlier.Round)}}); held() {
+	if b.send(leader1, &signed.Objects{Reports: []*signed.Report{since(earlier.Round)}}); held() {
 		t.Error("one sender had two reports restored for one round")
 	}
 	if b.send(pool.Agent(1), since(earlier.Round)); !held() {

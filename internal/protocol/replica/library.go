@@ -16,10 +16,10 @@ import (
 // dispatch. Whatever it returns has the digest that was asked for, so it does not matter who sent it.
 // Skeletons are only for a pool with contingencies: see protocol/security.go.
 type library struct {
-	it    *interval
-	chain *history.Chain
-	shelf *history.Shelf
-	clock *timer.Clock
+	it            *interval
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
+	clock         *timer.Clock
 
 	skeletons rounds.Skeletons
 	surveys   rounds.Surveys
@@ -29,7 +29,7 @@ type library struct {
 func (lib *library) problem(inputs signed.Inputs) (p rounds.Problem, missing []pool.Hash) {
 	p, missing = lib.it.reports.LookUp(inputs, lib.savedStandIn)
 	if len(missing) == 0 {
-		lib.it.book.LinkAnswers(p)
+		lib.it.roundStore.LinkAnswers(p)
 	}
 	return p, missing
 }
@@ -37,23 +37,23 @@ func (lib *library) problem(inputs signed.Inputs) (p rounds.Problem, missing []p
 // savedStandIn is the stand-in that a region left in the dispatch in force, or nil.
 func (lib *library) savedStandIn(region int) *model.StandIn {
 	if part := lib.chain.Part(region); part != nil {
-		return lib.shelf.StandIn(part.StandIn)
+		return lib.dispatchStore.StandIn(part.StandIn)
 	}
 	return nil
 }
 
-// shelve keeps a checked dispatch and its stand-ins, ready to be stored.
-func (lib *library) shelve(body *signed.Round, p rounds.Problem) {
-	lib.shelf.Put(&dispatch.Content{Head: body.Draft.Head, Parts: body.Draft.Parts})
-	for _, rep := range p.Materials.Reports {
-		lib.shelf.PutResult(rep)
+// store keeps a checked dispatch and its stand-ins, ready to be stored.
+func (lib *library) store(body *signed.Round, p rounds.Problem) {
+	lib.dispatchStore.Put(&dispatch.Body{Head: body.Draft.Head, Parts: body.Draft.Parts})
+	for _, rep := range p.Objects.Reports {
+		lib.dispatchStore.PutResult(rep)
 	}
 }
 
-// shelved reports whether the shelf holds an outcome's content and stand-ins.
-func (lib *library) shelved(lock *signed.Lock) bool {
-	content := lib.shelf.Dispatch(lock.Digest())
-	return lock.Head == nil || content != nil && len(lib.shelf.Gather(content.Parts, lib.it.reports.Result)) == 0
+// stored reports whether the dispatch store holds an outcome's content and stand-ins.
+func (lib *library) stored(lock *signed.Lock) bool {
+	content := lib.dispatchStore.Dispatch(lock.Digest())
+	return lock.Head == nil || content != nil && len(lib.dispatchStore.Gather(content.Parts, lib.it.reports.Result)) == 0
 }
 
 // skeletonOf returns the digest of a problem's skeleton, and keeps that for the agents.
@@ -80,11 +80,11 @@ func (lib *library) recallSkeleton() {
 	}
 }
 
-// forAgent is a round as the agent at a position gets it, or nil if there is nothing to send. An update brings
+// forAgent is a round as the agent at an index gets it, or nil if there is nothing to send. An update brings
 // whatever of its skeleton the agent did not hold when it sent the report that the update is based on, unless
 // that is much, and an earlier update is still carrying it.
-func (lib *library) forAgent(rd *rounds.Round, position int) message.Message {
-	m := rd.For(lib.it.roster, position)
+func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
+	m := rd.For(lib.it.roster, index)
 	u, isUpdate := m.(*signed.Update)
 	if !isUpdate || u.Skeleton.IsZero() {
 		return m
@@ -105,7 +105,7 @@ func (lib *library) forAgent(rd *rounds.Round, position int) message.Message {
 
 // nonces lists those of the regions that a dispatch covers, in order.
 func nonces(p rounds.Problem) (list []musig.PublicNonce) {
-	for _, rep := range p.Materials.Reports {
+	for _, rep := range p.Objects.Reports {
 		list = append(list, rep.Result.Nonce)
 	}
 	return list

@@ -13,10 +13,10 @@ import (
 // A member says where the replica stands in the pool: who leads, and whether the replica may
 // speak. It only reads, so every part may ask it.
 type member struct {
-	it     *interval
-	turns  *turn.Tracker
-	chain  *history.Chain
-	docket *evidence.Docket
+	it            *interval
+	turns         *turn.Tracker
+	chain         *history.Chain
+	evidenceStore *evidence.Store
 
 	party pool.Party
 	// signer is the replica's signer, without the methods that sign.
@@ -32,7 +32,7 @@ type member struct {
 func (m *member) pool() *pool.Pool { return m.signer.Pool() }
 
 // active reports whether the replica may vote, sign and answer agents.
-func (m *member) active() bool { return m.signer.Ready() == nil && !m.docket.Bars(m.party) }
+func (m *member) active() bool { return m.signer.Ready() == nil && !m.evidenceStore.Bars(m.party) }
 
 // leader is the replica whose turn it is.
 func (m *member) leader() pool.Party {
@@ -40,11 +40,11 @@ func (m *member) leader() pool.Party {
 }
 
 // leads reports whether the turn is this replica's, and began after it started. In
-// an earlier life it may have signed anything in any other.
+// an earlier incarnation it may have signed anything in any other.
 func (m *member) leads() bool { return m.active() && m.signer.Leads() }
 
-func (m *member) position() signed.Position {
-	return signed.Position{Version: m.it.roster.Version, Turn: m.turns.Turn(), Settled: m.chain.Latest().Last(), Locked: m.it.lock.Ballot()}
+func (m *member) progress() signed.Progress {
+	return signed.Progress{Version: m.it.roster.Version, Turn: m.turns.Turn(), Committed: m.chain.Latest().Last(), Locked: m.it.lock.Ballot()}
 }
 
 // turnsAfter is how many turns after another replica this one leads.

@@ -19,7 +19,7 @@ func (l *leader) heard(f filing) {
 	if _, out := slices.BinarySearch(l.absent, f.Region); l.progress == nil || out {
 		return
 	}
-	if f.newLife && f.Round > 0 {
+	if f.newIncarnation && f.Round > 0 {
 		l.progress = nil // its opening was missed, so nothing else says that it restarted
 	} else {
 		l.progress.Heard(f.Region, f.Round, &f.Values)
@@ -61,8 +61,8 @@ func (l *leader) weighAfresh(absent []int) {
 		}
 	}
 	l.absent, l.progress, l.news, l.unused = absent, coordinator.NewProgress(present), true, true
-	for position := range l.it.roster.Agents {
-		for _, rep := range l.it.reports.Of(position) {
+	for index := range l.it.roster.Agents {
+		for _, rep := range l.it.reports.Of(index) {
 			l.progress.Heard(rep.Region, rep.Round, &rep.Values)
 		}
 	}
@@ -72,7 +72,7 @@ func (l *leader) weighAfresh(absent []int) {
 // another update once there is something new to base it on.
 func (l *leader) nextRound() {
 	it := l.it
-	last := it.book.Certified()
+	last := it.roundStore.Certified()
 	resumed := l.round == nil || l.round != last || last.Header.Final // nothing of its own is being answered
 	// However the optimiser would pace them, rounds do not stop for long.
 	overdue := resumed || l.unused && l.clock.Since(last.CertifiedAt) > it.timing.Objection
@@ -90,7 +90,7 @@ func (l *leader) nextRound() {
 	}
 	if !l.started {
 		l.started = true
-		if len(it.book.All()) > 0 {
+		if len(it.roundStore.All()) > 0 {
 			recovered := l.recoverByMajority()
 			if recovered {
 				return
@@ -111,8 +111,8 @@ func (l *leader) gathered(last *rounds.Round, resumed bool) bool {
 	if last == nil || last.Header.Final {
 		return true
 	}
-	expected := func(position int) bool {
-		return (last.Body == nil || it.reports.Expects(position, last)) && !l.docket.Bars(l.it.agent(position))
+	expected := func(index int) bool {
+		return (last.Body == nil || it.reports.Expects(index, last)) && !l.evidenceStore.Bars(l.it.agent(index))
 	}
 	if !l.behindOnRounds() && it.register.InTransit(&last.Answered, expected, l.clock.Running) {
 		return false
@@ -137,8 +137,8 @@ func (l *leader) behindOnRounds() bool {
 
 // allAnswered reports whether there is nobody left to wait for.
 func (l *leader) allAnswered(rd *rounds.Round) bool {
-	for position := range l.it.roster.Agents {
-		if l.it.reports.Expects(position, rd) {
+	for index := range l.it.roster.Agents {
+		if l.it.reports.Expects(index, rd) {
 			return false
 		}
 	}
@@ -147,8 +147,8 @@ func (l *leader) allAnswered(rd *rounds.Round) bool {
 
 // sameAbsent reports whether a round leaves out just whom the leader would now.
 func (l *leader) sameAbsent(rd *rounds.Round) bool {
-	for position, agent := range l.it.roster.Agents {
-		if _, out := slices.BinarySearch(l.absent, agent.Party.ID); out != rd.LeavesOut(position) {
+	for index, agent := range l.it.roster.Agents {
+		if _, out := slices.BinarySearch(l.absent, agent.Party.ID); out != rd.LeavesOut(index) {
 			return false
 		}
 	}
@@ -196,13 +196,13 @@ func (l *leader) issueUpdate(inputs signed.Inputs, update *model.Update, p round
 		return
 	}
 	basedOn := map[int]uint64{}
-	for _, rep := range p.Materials.Reports {
+	for _, rep := range p.Objects.Reports {
 		basedOn[rep.Region] = rep.Round
 	}
 	if l.progress != nil {
 		l.progress.Issued(body.Header.Round, basedOn)
 	}
-	l.it.noteProgress(body.Header.Round, p)
+	l.it.noteConvergence(body.Header.Round, p)
 	l.issue(&body.Header, body, nil, nil)
 }
 
@@ -212,12 +212,12 @@ func (l *leader) commit(body *signed.Round) bool {
 	if !ok {
 		return false
 	}
-	if parent := l.it.book.Certified(); parent != nil {
+	if parent := l.it.roundStore.Certified(); parent != nil {
 		h.Parent, body.Parent = parent.Digest, parent.Certificate
 	}
 	h.Nonces = body.Header.Nonces
 	body.Header = h
-	body.Commit()
+	body.Bind()
 	return true
 }
 
@@ -227,8 +227,8 @@ func (l *leader) commit(body *signed.Round) bool {
 func (l *leader) recoverByMajority() bool {
 	it := l.it
 	var best *rounds.Round
-	number, reported := it.book.Highest(l.turns.Turn()), 0
-	for _, rd := range it.book.All() {
+	number, reported := it.roundStore.Highest(l.turns.Turn()), 0
+	for _, rd := range it.roundStore.All() {
 		if rd.Header.Round == number && number > it.certified() {
 			reported += rd.Shown.Count()
 			if best == nil || rd.Shown.Count() > best.Shown.Count() {

@@ -40,16 +40,16 @@ func (k *kit) Leads() bool      { return true }
 func newKit() *kit {
 	k := &kit{p: pooltest.New(4, 3), clock: new(timer.Clock), out: new(Output)}
 	roster := k.p.Pool.Current()
-	docket, _ := evidence.Load(nil, k.p.Pool)
+	evidenceStore, _ := evidence.Load(nil, k.p.Pool)
 	k.it = newInterval(&lasting{number: 1}, roster, nil, 0)
-	k.self = &member{it: k.it, turns: new(turn.Tracker), chain: new(history.Chain), docket: docket, party: self3, signer: k}
+	k.self = &member{it: k.it, turns: new(turn.Tracker), chain: new(history.Chain), evidenceStore: evidenceStore, party: self3, signer: k}
 	k.self.turns.Reach(1, new(machine.Output))
-	k.peers = &peers{clock: k.clock, it: k.it, out: k.out, docket: docket, all: others(roster, self3)}
+	k.peers = &peers{clock: k.clock, it: k.it, out: k.out, evidenceStore: evidenceStore, all: others(roster, self3)}
 	return k
 }
 
 func (k *kit) court() *court {
-	return &court{self: k.self, clock: k.clock, it: k.it, out: k.out, turns: k.self.turns, docket: k.self.docket, peers: k.peers}
+	return &court{self: k.self, clock: k.clock, it: k.it, out: k.out, turns: k.self.turns, evidenceStore: k.self.evidenceStore, peers: k.peers}
 }
 
 func (k *kit) worker() *worker {
@@ -58,7 +58,7 @@ func (k *kit) worker() *worker {
 
 func TestAMemberMaySpeakOnlyIfItsSignerIsReadyAndItIsNotBarred(t *testing.T) {
 	k := newKit()
-	k.self.party, k.signer = leader1, errors.New("held back")
+	k.self.party, k.signer = leader1, errors.New("recovering")
 	if k.self.active() || k.self.leads() {
 		t.Error("it speaks without its signer")
 	}
@@ -82,7 +82,7 @@ func TestACourtBarsOnlyForAProofThatHoldsAndThePeersThenShunTheLiar(t *testing.T
 	}
 	must(0, k.court().convict(k.p.Equivocation()))
 	k.out.Send = nil
-	k.peers.send(new(message.Need))
+	k.peers.send(new(message.GetByDigest))
 	if k.peers.hears(liar) || !k.peers.hears(honest) || len(k.out.Send) != 1 || k.out.Send[0].To != peer2 {
 		t.Errorf("the liar is still heard, or is sent to: %v", k.out.Send)
 	}
@@ -124,7 +124,7 @@ func TestACertifierNeverGoesBackToAnEarlierCertificate(t *testing.T) {
 
 func TestAnAbsenceAllowsNoMoreThanThePoolDoes(t *testing.T) {
 	k := newKit()
-	a := &absence{self: k.self, it: k.it, chain: k.self.chain, shelf: must(history.LoadShelf(nil))}
+	a := &absence{self: k.self, it: k.it, chain: k.self.chain, dispatchStore: must(history.LoadDispatchStore(nil))}
 	if err := a.check([]int{2}); err != nil {
 		t.Error(err)
 	}
@@ -138,10 +138,10 @@ func TestAnAbsenceAllowsNoMoreThanThePoolDoes(t *testing.T) {
 
 func TestALibraryHoldsADispatchOnlyWithItsStandIns(t *testing.T) {
 	k := newKit()
-	lib := &library{it: k.it, chain: k.self.chain, shelf: must(history.LoadShelf(nil))}
+	lib := &library{it: k.it, chain: k.self.chain, dispatchStore: must(history.LoadDispatchStore(nil))}
 	o := k.p.NextDispatch()
-	lib.shelf.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
-	if lib.shelved(k.p.Lock(o, ballot(1, 5))) || !lib.shelved(k.p.Lock(k.p.NextRefusal(1, "late"), ballot(1, 5))) {
+	lib.dispatchStore.Put(&dispatch.Body{Head: *o.Head, Parts: o.Parts})
+	if lib.stored(k.p.Lock(o, ballot(1, 5))) || !lib.stored(k.p.Lock(k.p.NextRefusal(1, "late"), ballot(1, 5))) {
 		t.Error("a dispatch needs its stand-ins, and a refusal needs nothing")
 	}
 }
@@ -151,7 +151,7 @@ func TestATimetableForgetsTheClocksOfAgentsThatHaveFallenSilent(t *testing.T) {
 	table := &timetable{self: k.self, clock: k.clock, it: k.it, agentClocks: agentClocks{}}
 	k.clock.Running = time.Minute
 	for region := 1; region <= 2; region++ {
-		table.heard(region, &message.Standing{ClockMs: k.it.roster.Settings.Opening(1).Add(-time.Second).UnixMilli()})
+		table.heard(region, &message.AgentStatus{ClockMs: k.it.roster.Settings.Opening(1).Add(-time.Second).UnixMilli()})
 	}
 	if table.allowsRefusal(1) {
 		t.Error("two agents say that the interval has not opened")

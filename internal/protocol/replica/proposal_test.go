@@ -115,13 +115,13 @@ func TestAnEarlierOutcomeIsSignedOnlyIfItFollowsAndItsContentIsAtHand(t *testing
 	if b.countersigns(m) {
 		t.Fatal("the witness signed for a dispatch that it does not hold")
 	}
-	var standIns signed.Materials
+	var standIns signed.Objects
 	for _, rep := range other.Reports {
 		standIns.StandIns = append(standIns.StandIns, &pooltest.Copy(rep).Result.StandIn)
 	}
 	for range 4 { // it asks each peer in turn
 		for _, from := range []pool.Party{leader1, peer2} {
-			b.wait(200*time.Millisecond).send(from, &dispatch.Content{Head: *o.Head, Parts: o.Parts}, &standIns)
+			b.wait(200*time.Millisecond).send(from, &dispatch.Body{Head: *o.Head, Parts: o.Parts}, &standIns)
 		}
 	}
 	if !b.signed(m) {

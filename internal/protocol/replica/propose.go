@@ -27,7 +27,7 @@ import (
 // every other must have answered it with a good result.
 func (l *leader) closingRound(number uint64) *rounds.Round {
 	it := l.it
-	all := it.book.All()
+	all := it.roundStore.All()
 	i := slices.IndexFunc(all, func(rd *rounds.Round) bool { return rd.Header.Round == number && rd.Certificate != nil })
 	if i < 0 || number <= l.finalAfter || number < it.roster.Settings.MinRounds {
 		return nil
@@ -36,13 +36,13 @@ func (l *leader) closingRound(number uint64) *rounds.Round {
 	if rd.Header.Turn != l.turns.Turn() || rd.Body == nil || rd.Header.Final || !l.sameAbsent(rd) {
 		return nil
 	}
-	for position := range it.roster.Agents {
-		if rd.LeavesOut(position) {
+	for index := range it.roster.Agents {
+		if rd.LeavesOut(index) {
 			continue
 		}
-		if rep := it.reports.Answer(position, rd); rep == nil || rep.Result == nil {
+		if rep := it.reports.Answer(index, rd); rep == nil || rep.Result == nil {
 			return nil
-		} else if it.reports.Find(rd.Body.Inputs[position].Digest) == nil { // a witness may need to borrow it
+		} else if it.reports.Find(rd.Body.Inputs[index].Digest) == nil { // a witness may need to borrow it
 			return nil
 		} else if judged, fault := it.reports.Judge(rep, rd); !judged || fault != nil {
 			return nil
@@ -73,14 +73,14 @@ func (l *leader) draft(closing *rounds.Round) {
 	body := &signed.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
 	holding := l.absence.holding(l.absent)
 	var err error
-	for position := range n {
-		if closing.LeavesOut(position) {
-			err = errors.Join(err, l.hold(d, holding, position, &closing.Body.Update.Slices[position]))
+	for index := range n {
+		if closing.LeavesOut(index) {
+			err = errors.Join(err, l.hold(d, holding, index, &closing.Body.Update.Slices[index]))
 			continue
 		}
-		rep := it.reports.Answer(position, closing)
-		d.Parts[position], d.Boundaries[position], d.Endorsements[position] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
-		body.Inputs[position].Digest = rep.Digest()
+		rep := it.reports.Answer(index, closing)
+		d.Parts[index], d.Boundaries[index], d.Endorsements[index] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
+		body.Inputs[index].Digest = rep.Digest()
 	}
 	p, _ := l.library.problem(body.Inputs)
 	whole, last, held := l.self.pool(), l.chain.Head(), l.absence.allHeld(l.absent)
@@ -92,12 +92,12 @@ func (l *leader) draft(closing *rounds.Round) {
 		}
 		var briefs []*contingency.Brief
 		if err == nil {
-			briefs, err = figures.Grade(d, it.roster, solver, skeleton, p.Materials)
+			briefs, err = figures.Grade(d, it.roster, solver, skeleton, p.Objects)
 		}
 		if err == nil {
-			d.Commit(it.roster)
+			d.Bind(it.roster)
 			body.Header.Nonces, err = musig.SumNonces(nonces(p))
-			err = errors.Join(err, figures.CheckDraft(d, whole, it.roster, last, held, p.Materials))
+			err = errors.Join(err, figures.CheckDraft(d, whole, it.roster, last, held, p.Objects))
 		}
 		return func() { l.issueDraft(body, closing, p, briefs, err) }
 	})
@@ -113,9 +113,9 @@ func (l *leader) issueDraft(body *signed.Round, closing *rounds.Round, p rounds.
 	if !l.commit(body) {
 		return
 	}
-	l.library.shelve(body, p)
+	l.library.store(body, p)
 	if rd := l.issue(&body.Header, body, nil, briefs); rd != nil {
-		rd.Closing, rd.AuditTime = closing.Header.Round, dispatch.AuditTime(l.it.roster, p.Materials.StandIns)
+		rd.Closing, rd.AuditTime = closing.Header.Round, dispatch.AuditTime(l.it.roster, p.Objects.StandIns)
 		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
 	}
 }
@@ -128,12 +128,12 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 	if rd.Declined && l.it.declined <= limits.MaxFinalTries && !l.it.register.Hurried() {
 		return true
 	}
-	for position := range l.it.roster.Agents {
-		if rd.LeavesOut(position) {
+	for index := range l.it.roster.Agents {
+		if rd.LeavesOut(index) {
 			continue
 		}
-		out, _ := l.it.register.Out(position)
-		if l.docket.Bars(l.it.agent(position)) && rd.Certificate == nil || !rd.Seal.Has(position) && (out || l.it.restarted(position, rd)) {
+		out, _ := l.it.register.Out(index)
+		if l.evidenceStore.Bars(l.it.agent(index)) && rd.Certificate == nil || !rd.Seal.Has(index) && (out || l.it.restarted(index, rd)) {
 			return true
 		}
 	}
@@ -141,13 +141,13 @@ func (l *leader) sealFailed(rd *rounds.Round) bool {
 }
 
 // abandons reports whether the leader should try a refusal in spite of a lock on a
-// dispatch. Without a quorum of agents that dispatch cannot be settled, whereas the
+// dispatch. Without a quorum of agents that dispatch cannot be committed, whereas the
 // replicas can refuse by themselves, unless one of them is locked on it.
 func (l *leader) abandons(lock *signed.Lock) bool {
 	return lock.Head != nil && l.signer.Lock() == nil && l.it.overdue(l.clock.Wall) != 0 && !l.it.register.HearsQuorum(l.clock.Running)
 }
 
-// carry sees the outcome of the latest lock through. Some voter may have settled it,
+// carry sees the outcome of the latest lock through. Some voter may have committed it,
 // and those who are locked on it would sign no other. pending says that the leader's
 // own last round may still be certified.
 func (l *leader) carry(lock *signed.Lock, pending bool) {
@@ -164,7 +164,7 @@ func (l *leader) carry(lock *signed.Lock, pending bool) {
 	case rd != nil && rd.Proposal != nil && lock.Ballot().Before(rd.Header.Ballot()) && (pending || rd.Certificate != nil):
 		// The leader's proposal has a higher ballot than this lock, so let it finish. If the leader
 		// started again for each older lock, a liar could reveal one after every try.
-	case l.library.shelved(lock):
+	case l.library.stored(lock):
 		l.propose(&signed.Proposal{Earlier: lock})
 	}
 }
@@ -172,7 +172,7 @@ func (l *leader) carry(lock *signed.Lock, pending bool) {
 func (l *leader) propose(p *signed.Proposal) {
 	if h, ok := l.header(); ok {
 		p.Header = h
-		p.Commit()
+		p.Bind()
 		l.issue(&p.Header, nil, p, nil)
 	}
 }
@@ -197,8 +197,8 @@ func (l *leader) refuseForTime() {
 	// The pool may have spent the time waiting for regions that it cannot do without.
 	// So they are named even by a replica that has only just started, and has solved nothing.
 	var away []int
-	for position, agent := range l.it.roster.Agents {
-		if out, _ := l.it.register.Out(position); out || l.it.reports.Newest(position) == nil {
+	for index, agent := range l.it.roster.Agents {
+		if out, _ := l.it.register.Out(index); out || l.it.reports.Newest(index) == nil {
 			away = append(away, agent.Party.ID)
 		}
 	}
@@ -215,12 +215,12 @@ func (l *leader) refuseForTime() {
 }
 
 // hold fills in an absent region's part of a draft.
-func (l *leader) hold(d *dispatch.Draft, g *dispatch.Holding, position int, slice *model.Slice) error {
-	part := l.absence.heldPart(g, l.it.roster.Region(position))
-	boundary, err := l.shelf.StandIn(part.StandIn).Boundary(slice)
+func (l *leader) hold(d *dispatch.Draft, g *dispatch.Holding, index int, slice *model.Slice) error {
+	part := l.absence.heldPart(g, l.it.roster.Region(index))
+	boundary, err := l.dispatchStore.StandIn(part.StandIn).Boundary(slice)
 	if err != nil {
 		return err
 	}
-	d.Parts[position], d.Boundaries[position] = part.Hold(boundary), *boundary
+	d.Parts[index], d.Boundaries[index] = part.Hold(boundary), *boundary
 	return nil
 }

@@ -16,14 +16,14 @@ import (
 // and shown it to a client, and would not remember. Rebuilding is safe, because the lock's
 // head commits to every part and stand-in, whoever sends them.
 type rebuilder struct {
-	self    *member
-	clock   *timer.Clock
-	it      *interval
-	out     *Output
-	chain   *history.Chain
-	shelf   *history.Shelf
-	absence *absence
-	library *library
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
+	absence       *absence
+	library       *library
 
 	digest pool.Hash             // of the dispatch that it is asking for
 	parts  map[int]dispatch.Part // those that it has so far, by region
@@ -33,7 +33,7 @@ type rebuilder struct {
 // step asks the agents for their pieces, once the peers have had ample time.
 func (b *rebuilder) step() {
 	lock := b.it.lock
-	if lock == nil || !b.self.active() || b.clock.Since(b.it.lockedAt) < b.it.timing.Patience || b.library.shelved(lock) {
+	if lock == nil || !b.self.active() || b.clock.Since(b.it.lockedAt) < b.it.timing.Patience || b.library.stored(lock) {
 		b.digest, b.parts = pool.Hash{}, nil
 		return
 	}
@@ -45,13 +45,13 @@ func (b *rebuilder) step() {
 	}
 	for _, agent := range b.it.roster.Agents {
 		if _, held := b.parts[agent.Party.ID]; !held && lock.Head.Covers(agent.Party.ID) {
-			b.out.Post(agent.Party, &message.Need{Digests: []pool.Hash{b.digest}})
+			b.out.Post(agent.Party, &message.GetByDigest{Digests: []pool.Hash{b.digest}})
 		}
 	}
 }
 
 // onPiece takes a region's part and stand-in, and the parts of its absent neighbours.
-// The dispatch goes on the shelf once it is whole.
+// The dispatch goes in the dispatch store once it is whole.
 func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 	head := &m.Final.Head
 	if _, held := b.parts[region]; held || head.Digest() != b.digest || head.Interval != b.it.number {
@@ -70,7 +70,7 @@ func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 		return err
 	}
 	b.parts[region] = part
-	b.shelf.PutStandIn(part.StandIn, &m.StandIn)
+	b.dispatchStore.PutStandIn(part.StandIn, &m.StandIn)
 	for _, absent := range head.Absent {
 		if o := opened[absent]; o != nil {
 			held := b.absence.heldPart(holding, absent).Hold(&o.Boundary)
@@ -81,13 +81,13 @@ func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 	if len(b.parts) < len(roster.Agents) {
 		return nil
 	}
-	content := &dispatch.Content{Head: *head}
+	content := &dispatch.Body{Head: *head}
 	for _, agent := range roster.Agents {
 		content.Parts = append(content.Parts, b.parts[agent.Party.ID])
 	}
 	if err := head.CheckParts(roster, content.Parts); err != nil {
 		return err
 	}
-	b.shelf.Put(content)
+	b.dispatchStore.Put(content)
 	return nil
 }

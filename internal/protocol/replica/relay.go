@@ -17,17 +17,17 @@ import (
 
 // A shortfall is what a replica is waiting for at the present step.
 type shortfall struct {
-	lack  message.Lack
+	lack  message.GetAnswers
 	after time.Duration // it asks only from then on
 	again timer.Backoff
 }
 
 // ask asks the peers for the answers that the replica lacks, once a quorum has answered
 // and the rest have stopped coming in.
-func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack message.Lack, lacks func(position int) bool) {
+func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack message.GetAnswers, lacks func(index int) bool) {
 	roster := it.roster
-	for position, agent := range roster.Agents {
-		if out, _ := it.register.Out(position); !out && lacks(position) {
+	for index, agent := range roster.Agents {
+		if out, _ := it.register.Out(index); !out && lacks(index) {
 			lack.Regions = append(lack.Regions, agent.Party.ID)
 			if len(lack.Regions) > len(roster.Agents)-roster.Quorum() {
 				return
@@ -42,30 +42,30 @@ func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack mess
 	}
 }
 
-// onLack passes a peer the answers that have reached this replica but not it. Only the
+// onGetAnswers passes a peer the answers that have reached this replica but not it. Only the
 // leader needs reports and shares of the seal.
-func (g *gossip) onLack(p *peer, lack *message.Lack) {
+func (g *gossip) onGetAnswers(p *peer, lack *message.GetAnswers) {
 	it := g.it
 	if !g.self.active() || lack.Interval != it.number || !p.relay.Due(g.clock.Running, limits.ShortGrace) {
 		return
 	}
-	var positions []int
-	for position, agent := range it.roster.Agents {
+	var indices []int
+	for index, agent := range it.roster.Agents {
 		if _, lacking := slices.BinarySearch(lack.Regions, agent.Party.ID); lacking {
-			positions = append(positions, position)
+			indices = append(indices, index)
 		}
 	}
-	if rd := it.book.Find(lack.Header); rd != nil {
-		g.relayShares(p, rd, positions)
+	if rd := it.roundStore.Find(lack.Header); rd != nil {
+		g.relayShares(p, rd, indices)
 	} else if lack.Header.IsZero() && p.party == g.self.leader() && g.mayLend(p) {
-		g.relayReports(p, lack.Round, positions)
+		g.relayReports(p, lack.Round, indices)
 	}
 }
 
-func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
+func (g *gossip) relayReports(p *peer, round uint64, indices []int) {
 	m := signed.Lent()
-	for _, position := range positions {
-		if rep := g.it.reports.Newest(position); rep != nil && rep.Round >= round {
+	for _, index := range indices {
+		if rep := g.it.reports.Newest(index); rep != nil && rep.Round >= round {
 			m.Reports = append(m.Reports, rep.Report)
 		}
 	}
@@ -74,11 +74,11 @@ func (g *gossip) relayReports(p *peer, round uint64, positions []int) {
 	}
 }
 
-func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
-	m := message.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(positions)}
-	for _, position := range positions {
-		if share, ok := rd.Seal.Share(position); ok && p.party == g.self.leader() {
-			m.Seals = append(m.Seals, message.SealShare{Region: g.it.roster.Region(position), Share: share})
+func (g *gossip) relayShares(p *peer, rd *rounds.Round, indices []int) {
+	m := message.Relay{Header: rd.Digest, Signed: rd.Shares.Sum(indices)}
+	for _, index := range indices {
+		if share, ok := rd.Seal.Share(index); ok && p.party == g.self.leader() {
+			m.Seals = append(m.Seals, message.SealShare{Region: g.it.roster.Region(index), Share: share})
 		}
 	}
 	if m.Signed != nil || len(m.Seals) > 0 {
@@ -89,8 +89,8 @@ func (g *gossip) relayShares(p *peer, rd *rounds.Round, positions []int) {
 // onRelay takes the shares that a peer has passed on. The link does not show that they are
 // the agents' own, so they are checked. A bad one may be the agent's doing or the peer's,
 // and is held against neither. But checks are slow, so that peer gets no more for a while.
-func (in *intake) onRelay(p *peer, m *message.Relay) {
-	rd := in.it.book.Find(m.Header)
+func (in *receiver) onRelay(p *peer, m *message.Relay) {
+	rd := in.it.roundStore.Find(m.Header)
 	if rd == nil || !p.borrow.Due(in.clock.Running, 0) {
 		return
 	}
@@ -106,11 +106,11 @@ func (in *intake) onRelay(p *peer, m *message.Relay) {
 // takeSigners ends the grace of the agents whose signatures on a round a peer has shown.
 // The grace is there to catch a leader that sends some agent another header. That agent
 // would not have signed this one, so a lying peer cannot cut its grace short.
-func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *signed.Aggregate) (good bool) {
+func (in *receiver) takeSigners(p *peer, rd *rounds.Round, signed *signed.Aggregate) (good bool) {
 	var awaited []int
-	for position := range in.it.roster.Agents {
-		if signed != nil && signed.Signers.Has(position) && in.it.awaitsShare(rd, position) {
-			awaited = append(awaited, position)
+	for index := range in.it.roster.Agents {
+		if signed != nil && signed.Signers.Has(index) && in.it.awaitsShare(rd, index) {
+			awaited = append(awaited, index)
 		}
 	}
 	if len(awaited) == 0 {
@@ -121,16 +121,16 @@ func (in *intake) takeSigners(p *peer, rd *rounds.Round, signed *signed.Aggregat
 		return false
 	}
 	p.borrow.Set(in.clock.Running + limits.ShortGrace)
-	for _, position := range awaited {
-		in.it.register.Answer(&rd.Shown, position, in.clock.Running)
+	for _, index := range awaited {
+		in.it.register.Answer(&rd.Shown, index, in.clock.Running)
 	}
 	return true
 }
 
 // takeSeals fills the gaps in a checked dispatch's seal.
-func (in *intake) takeSeals(rd *rounds.Round, shares []message.SealShare) (good bool) {
+func (in *receiver) takeSeals(rd *rounds.Round, shares []message.SealShare) (good bool) {
 	for _, s := range shares {
-		if position, ok := in.it.roster.Position(s.Region); ok && rd.Checked && !rd.Seal.Add(position, s.Share, true) {
+		if index, ok := in.it.roster.Index(s.Region); ok && rd.Checked && !rd.Seal.Add(index, s.Share, true) {
 			return false
 		}
 	}

@@ -32,7 +32,7 @@ func (b *bench) relayed(claimed, signed signed.Header, signer int) *message.Rela
 
 func TestAWitnessAsksForALateShareAndThenWaitsNoLonger(t *testing.T) {
 	b, rd := inGrace(t)
-	if lack := sent[message.Lack](b.wait(limits.Heartbeat)); b.signed(rd) || lack == nil || !slices.Equal(lack.Regions, []int{4}) {
+	if lack := sent[message.GetAnswers](b.wait(limits.Heartbeat)); b.signed(rd) || lack == nil || !slices.Equal(lack.Regions, []int{4}) {
 		t.Fatalf("signed: %t; asked for %v", b.signed(rd), lack)
 	}
 	if b.send(peer2, b.relayed(rd.Header, rd.Header, 4)); !b.signed(rd) {

@@ -17,7 +17,7 @@ import (
 // A filing is a report that has become its agent's newest.
 type filing struct {
 	*rounds.Report
-	newLife bool
+	newIncarnation bool
 }
 
 type waitingReport struct {
@@ -26,7 +26,7 @@ type waitingReport struct {
 }
 
 // onReport takes a report from its own agent.
-func (in *intake) onReport(region int, m *signed.Report) error {
+func (in *receiver) onReport(region int, m *signed.Report) error {
 	if m.Region != region {
 		return errors.New("it sent another region's report")
 	}
@@ -38,9 +38,9 @@ func (in *intake) onReport(region int, m *signed.Report) error {
 	return in.take(pool.Agent(region), m)
 }
 
-// onMaterials takes what a peer lends or forwards. A report that is not its agent's
+// onObjects takes what a peer lends or forwards. A report that is not its agent's
 // newest is kept only if this replica asked for it, and so is a stand-in.
-func (in *intake) onMaterials(p *peer, m *signed.Materials) error {
+func (in *receiver) onObjects(p *peer, m *signed.Objects) error {
 	for _, sent := range m.Reports {
 		if err := signed.CheckRelayed(in.it.roster, sent); err != nil {
 			return err
@@ -51,14 +51,14 @@ func (in *intake) onMaterials(p *peer, m *signed.Materials) error {
 	}
 	for _, standIn := range m.StandIns {
 		if digest := dispatch.StandInDigest(standIn); p.requests.wants(standInKind, digest) && standIn.Validate() == nil {
-			in.shelf.PutStandIn(digest, standIn)
+			in.dispatchStore.PutStandIn(digest, standIn)
 		}
 	}
 	return nil
 }
 
 // take files a report, as soon as this replica holds the topology that it names.
-func (in *intake) take(from pool.Party, m *signed.Report) error {
+func (in *receiver) take(from pool.Party, m *signed.Report) error {
 	if m.Interval != in.it.number || m.Roster != in.it.roster.Hash {
 		return nil
 	}
@@ -93,11 +93,11 @@ func (in *intake) take(from pool.Party, m *signed.Report) error {
 
 // admit checks a report by itself, and convicts an agent whose own signatures show
 // that it lied.
-func (in *intake) admit(m *signed.Report, t signed.Topology) (*rounds.Report, error) {
+func (in *receiver) admit(m *signed.Report, t signed.Topology) (*rounds.Report, error) {
 	rep, proof, err := in.it.reports.Admit(m, t, in.clock.Running)
 	if proof != nil {
-		if position, _ := in.it.roster.Position(m.Region); err != nil {
-			in.it.register.Fault(position, err.Error(), in.clock.Running)
+		if index, _ := in.it.roster.Index(m.Region); err != nil {
+			in.it.register.Fault(index, err.Error(), in.clock.Running)
 		}
 		_ = in.court.convict(proof) // if it is too large to keep, the region is still left out
 	}
@@ -106,7 +106,7 @@ func (in *intake) admit(m *signed.Report, t signed.Topology) (*rounds.Report, er
 
 // compare convicts an agent if a report that cannot be filed yet, or could not when it came,
 // contradicts another.
-func (in *intake) compare(m *signed.Report) {
+func (in *receiver) compare(m *signed.Report) {
 	if proof := in.it.reports.Compare(m); proof != nil {
 		_ = in.court.convict(proof) // both signatures have been checked
 	}
@@ -115,21 +115,21 @@ func (in *intake) compare(m *signed.Report) {
 // consider files an admitted report if it opens the interval, or answers a certified
 // round as an honest agent would. If it answers one as no honest agent would, the
 // region is out of the interval, and the peers are shown why.
-func (in *intake) consider(rep *rounds.Report, direct bool) {
-	it, position := in.it, rep.Position
-	if in.docket.Bars(in.it.agent(position)) || it.register.AtFault(position) {
+func (in *receiver) consider(rep *rounds.Report, direct bool) {
+	it, index := in.it, rep.Index
+	if in.evidenceStore.Bars(in.it.agent(index)) || it.register.AtFault(index) {
 		return
 	}
 	if rep.Values.Disclosure != nil {
-		it.disclosing[position] = true
+		it.disclosing[index] = true
 	}
 	if !in.timely(rep) {
-		if old, ok := in.waiting[position]; !ok || direct || rep.Later(old.Report) {
-			in.waiting[position] = waitingReport{rep, direct}
+		if old, ok := in.waiting[index]; !ok || direct || rep.Later(old.Report) {
+			in.waiting[index] = waitingReport{rep, direct}
 		}
 		return
 	}
-	rd := it.book.Find(rep.Answers)
+	rd := it.roundStore.Find(rep.Answers)
 	if rep.Round == 0 {
 		rd = nil
 	}
@@ -137,63 +137,63 @@ func (in *intake) consider(rep *rounds.Report, direct bool) {
 		in.court.expel(rep, fault)
 		return
 	}
-	opened := it.reports.Newest(position) != nil
-	filed, newLife := it.reports.File(rep)
+	opened := it.reports.Newest(index) != nil
+	filed, newIncarnation := it.reports.File(rep)
 	if !filed {
 		return
 	}
-	if opened && newLife && direct {
+	if opened && newIncarnation && direct {
 		in.passOnRestart(rep.Report)
 	}
-	it.register.Sending(position, rep.Cost().Bytes)
-	it.register.Reported(position, rep.Round, newLife, in.clock.Running)
+	it.register.Sending(index, rep.Cost().Bytes)
+	it.register.Reported(index, rep.Round, newIncarnation, in.clock.Running)
 	if rd != nil {
-		it.register.Answer(&rd.Answered, position, in.clock.Running)
+		it.register.Answer(&rd.Answered, index, in.clock.Running)
 	}
-	if newLife {
+	if newIncarnation {
 		it.opening.note(rep.Region, in.clock.Wall)
 	}
-	if old, ok := in.waiting[position]; ok && (direct || !old.Later(rep)) {
-		delete(in.waiting, position)
+	if old, ok := in.waiting[index]; ok && (direct || !old.Later(rep)) {
+		delete(in.waiting, index)
 	}
-	in.filed = append(in.filed, filing{rep, newLife})
+	in.filed = append(in.filed, filing{rep, newIncarnation})
 }
 
 // passOnRestart shows the peers that an agent has started over. It could otherwise do so at some
-// replicas only, and those would disagree with the rest about what it owes and how many lives it has had.
-func (in *intake) passOnRestart(m *signed.Report) {
+// replicas only, and those would disagree with the rest about what it owes and how many incarnations it has had.
+func (in *receiver) passOnRestart(m *signed.Report) {
 	if !limits.LargeReport(in.it.roster, m.Region, message.Size(m)) { // or it has been passed on already
-		in.peers.send(&signed.Materials{Reports: []*signed.Report{m}})
+		in.peers.send(&signed.Objects{Reports: []*signed.Report{m}})
 	}
 }
 
 // timely reports whether the round numbers in a report are ones that the pool has
 // reached. A made-up round would let an agent seem to answer, and escape judgement.
 // And one region's disclosure, unasked, must not draw the request for the others'.
-func (in *intake) timely(rep *rounds.Report) bool {
+func (in *receiver) timely(rep *rounds.Report) bool {
 	it := in.it
 	reachable := signed.RoundCeiling(in.turns.Turn(), it.certified()) + 2*limits.RoundsReserved + limits.MaxRoundJump
 	return rep.After <= reachable && (rep.Values.Disclosure == nil || it.disclosed) &&
-		(rep.Round == 0 || it.book.Certifies(rep.Answers, rep.Round))
+		(rep.Round == 0 || it.roundStore.Certifies(rep.Answers, rep.Round))
 }
 
 // noteDisclosure sees whether a certified round has asked the regions for their data.
 // A replica that has missed that round can tell from how many have answered it.
-func (in *intake) noteDisclosure() {
-	it, rd := in.it, in.it.book.Update()
+func (in *receiver) noteDisclosure() {
+	it, rd := in.it, in.it.roundStore.Update()
 	if !it.disclosed && (rd != nil && rd.Discloses() || 3*len(it.disclosing) >= len(it.roster.Agents)) {
 		it.disclosed = true
 		in.out.event(machine.Event{Kind: machine.Disclosed, Detail: "the rounds lead nowhere, so the regions are asked for their data, for a central solve"})
 	}
 }
 
-func (in *intake) fileWaiting() {
+func (in *receiver) fileWaiting() {
 	if len(in.waiting) == 0 {
 		return
 	}
-	for _, position := range slices.Sorted(maps.Keys(in.waiting)) {
-		if w := in.waiting[position]; in.timely(w.Report) {
-			delete(in.waiting, position)
+	for _, index := range slices.Sorted(maps.Keys(in.waiting)) {
+		if w := in.waiting[index]; in.timely(w.Report) {
+			delete(in.waiting, index)
 			in.compare(w.Report.Report)
 			in.consider(w.Report, w.direct)
 		}
@@ -203,15 +203,15 @@ func (in *intake) fileWaiting() {
 // pending reports whether the agent's report with this digest is here, and is waiting for a
 // certificate or for its topology. No other report counts. A peer could pass on an old one that
 // will wait for ever, and this replica would then never ask the agent for its newest.
-func (in *intake) pending(position int, digest pool.Hash) bool {
-	early, ok := in.waiting[position]
-	unread := in.topologies.Waiting(in.it.roster.Region(position))
+func (in *receiver) pending(index int, digest pool.Hash) bool {
+	early, ok := in.waiting[index]
+	unread := in.topologies.Waiting(in.it.roster.Region(index))
 	return ok && early.Digest() == digest || unread != nil && unread.Digest() == digest
 }
 
 // awaitsCertificate reports whether some report of an agent is waiting for a certificate,
 // which the agent may hold.
-func (in *intake) awaitsCertificate(position int) bool {
-	_, ok := in.waiting[position]
+func (in *receiver) awaitsCertificate(index int) bool {
+	_, ok := in.waiting[index]
 	return ok
 }

@@ -25,10 +25,10 @@ func TestAPeersReportCountsOnlyOnceItsEquivalentHasCome(t *testing.T) {
 	b := started(t, Founded())
 	b.heartbeat()
 	b.run = b.p.Open()
-	e, lent := b.run.Equivalents[0], &signed.Materials{Reports: b.run.Reports[:1]}
+	e, lent := b.run.Equivalents[0], &signed.Objects{Reports: b.run.Reports[:1]}
 	b.send(peer2, lent)
 	b.wait(limits.Retry)
-	if need := sent[message.Need](b); need == nil || !slices.Contains(need.Digests, e.Digest()) {
+	if need := sent[message.GetByDigest](b); need == nil || !slices.Contains(need.Digests, e.Digest()) {
 		t.Errorf("the replica did not ask for the equivalent: %v", need)
 	}
 	if b.send(peer2, with(e, func(e *signed.Equivalent) { e.Network.Links[0].Weight++ })); b.it.reports.Newest(0) != nil {
@@ -53,7 +53,7 @@ func unanswered(t *testing.T) (b *bench, rd *signed.Round, opening *signed.Repor
 
 func TestAPeerCannotBringASilentRegionBackWithItsOldReport(t *testing.T) {
 	b, _, opening := unanswered(t)
-	b.wait(6*time.Second).send(peer2, &signed.Materials{Reports: []*signed.Report{opening}, Equivalents: b.run.Equivalents[3:]})
+	b.wait(6*time.Second).send(peer2, &signed.Objects{Reports: []*signed.Report{opening}, Equivalents: b.run.Equivalents[3:]})
 	if !b.says(machine.Absent, "") || b.says(machine.Returned, "") {
 		t.Errorf("got %v", b.events)
 	}
@@ -77,10 +77,10 @@ func TestAnAgentThatBreaksTheRulesIsLeftOutAtOnce(t *testing.T) {
 	b.run.Answer(rd)
 	b.send(leader1, b.run.Certificate)
 	b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Values.Steps += 3 }))
-	if !b.says(machine.Absent, "miscounted") || sent[signed.Materials](b) == nil || b.bars(pool.Agent(2)) {
+	if !b.says(machine.Absent, "miscounted") || sent[signed.Objects](b) == nil || b.bars(pool.Agent(2)) {
 		t.Errorf("the region must be out, the peers shown why, and its key not barred: %v", b.events)
 	}
-	if b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Life, rep.Round, rep.Values = 5, 0, b.p.Open().Reports[1].Values })); b.newest(1).Life == 5 {
+	if b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Incarnation, rep.Round, rep.Values = 5, 0, b.p.Open().Reports[1].Values })); b.newest(1).Incarnation == 5 {
 		t.Error("it came back by restarting")
 	}
 	b.send(pool.Agent(3), b.run.Reports[2])
@@ -89,12 +89,12 @@ func TestAnAgentThatBreaksTheRulesIsLeftOutAtOnce(t *testing.T) {
 	}
 }
 
-func (b *bench) newest(position int) *signed.Report { return b.it.reports.Newest(position).Report }
+func (b *bench) newest(index int) *signed.Report { return b.it.reports.Newest(index).Report }
 
 func TestAnAgentCannotAnswerARoundThatThePoolHasNotReached(t *testing.T) {
 	b := ready(t)
 	agent := pool.Agent(2)
-	if b.send(agent, b.p.Open().Alter(1, func(rep *signed.Report) { rep.Life, rep.After = 2, 5000 })); b.newest(1).Life != 1 {
+	if b.send(agent, b.p.Open().Alter(1, func(rep *signed.Report) { rep.Incarnation, rep.After = 2, 5000 })); b.newest(1).Incarnation != 1 {
 		t.Error("an agent can make the leader skip any number of rounds")
 	}
 	b.run.Answer(b.run.Round())
@@ -168,7 +168,7 @@ func TestAnAgentThatHasSealedRestartedOrIsLeftOutOwesNoSeal(t *testing.T) {
 	for _, i := range []int{0, 1} {
 		b.send(pool.Agent(i+1), &message.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
 	}
-	b.send(pool.Agent(4), b.p.Open().Alter(3, func(rep *signed.Report) { rep.Life = 2 }))
+	b.send(pool.Agent(4), b.p.Open().Alter(3, func(rep *signed.Report) { rep.Incarnation = 2 }))
 	b.send(pool.Agent(3), b.p.Open().Equivalents[2], b.p.Open().Reports[2])
 	if b.wait(6*time.Second).says(machine.Absent, "share of the seal") {
 		t.Errorf("got %v", b.events)

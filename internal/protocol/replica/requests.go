@@ -14,7 +14,7 @@ type kind uint8
 const (
 	// A leader's round names reports. They are wanted until its turn ends.
 	reportKind kind = iota
-	// A lock or a settled outcome names a dispatch, and that names stand-ins. They are wanted
+	// A lock or a committed outcome names a dispatch, and that names stand-ins. They are wanted
 	// until the interval ends.
 	dispatchKind
 	standInKind
@@ -51,13 +51,13 @@ func (r *requests) endTurn() { r.wanted[reportKind] = nil }
 // endInterval ends all requests.
 func (r *requests) endInterval() { clear(r.wanted[:]) }
 
-// need returns what has yet to be sent, as far as a Need has room for it, or nil. The rest is
+// need returns what has yet to be sent, as far as a GetByDigest has room for it, or nil. The rest is
 // asked for again once the first things have come.
-func (r *requests) need(agents int) *message.Need {
+func (r *requests) need(agents int) *message.GetByDigest {
 	digests := r.unsent[:min(len(r.unsent), limits.MaxRequested(agents))]
 	r.unsent = nil
 	if len(digests) == 0 {
 		return nil
 	}
-	return &message.Need{Digests: digests}
+	return &message.GetByDigest{Digests: digests}
 }

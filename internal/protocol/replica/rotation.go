@@ -19,15 +19,15 @@ import (
 // following that turn's leader until a majority are done too, so a replica that is
 // mistaken, or merely cut off from the leader, costs the pool nothing.
 type rotation struct {
-	self   *member
-	clock  *timer.Clock
-	it     *interval
-	out    *Output
-	signer *signer.Replica
-	turns  *turn.Tracker
-	docket *evidence.Docket
-	peers  *peers
-	worker *worker
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	signer        *signer.Replica
+	turns         *turn.Tracker
+	evidenceStore *evidence.Store
+	peers         *peers
+	worker        *worker
 
 	steppedAt time.Duration
 	pause     timer.Timer
@@ -47,7 +47,7 @@ type activity struct {
 
 func (r *rotation) activity() activity {
 	a := activity{certified: r.it.certified(), locked: r.it.lock.Ballot()}
-	if rd := r.it.book.Latest(r.turns.Turn()); rd != nil {
+	if rd := r.it.roundStore.Latest(r.turns.Turn()); rd != nil {
 		a.round, a.answers = rd.Digest, rd.Shown.Count()+len(rd.Auditing)+rd.Answered.Count()
 	}
 	return a
@@ -56,7 +56,7 @@ func (r *rotation) activity() activity {
 // wait says why the pool is standing still, if it is. trial says that the witness is timing
 // the leader's solve. Whatever a liar can make of these reasons, its turn ends with its share.
 func (r *rotation) wait(trial bool) turn.Wait {
-	register, rd := r.it.register, r.it.book.Latest(r.turns.Turn())
+	register, rd := r.it.register, r.it.roundStore.Latest(r.turns.Turn())
 	// No leader can get anywhere while too few agents are up. A leader that hears too few
 	// still blames itself, since the fault may be in its own links.
 	deaf := !register.HearsQuorum(r.clock.Running)
@@ -129,11 +129,11 @@ func (r *rotation) objection() error {
 		return errors.New("it has restarted")
 	case leader == nil:
 		return r.it.watch.Expired()
-	case r.docket.Bars(leader.party):
+	case r.evidenceStore.Bars(leader.party):
 		return errors.New("it is barred")
 	case leader.down || r.clock.Since(leader.heardAt) >= r.it.watch.Scale(r.it.timing.Silence):
 		return errors.New("it is silent")
-	case leader.status.HeldBack:
+	case leader.status.Recovering:
 		return errors.New("it has restarted")
 	case r.turns.IsDone(leader.party.ID):
 		return errors.New("it has resigned")
@@ -176,5 +176,5 @@ func (r *rotation) done(reason error) {
 }
 
 func (r *rotation) sign(turn uint64) {
-	_ = r.signer.Done(turn, &r.out.Output) // a replica that is active may always sign that
+	_ = r.signer.EndTurn(turn, &r.out.Output) // a replica that is active may always sign that
 }

@@ -20,7 +20,7 @@ const (
 
 // takeSeat sees whether the leader may start. Enough voters must have said that they
 // are in its turn, and shown it their locks. They confirm nothing more from earlier
-// turns, so the leader knows of any outcome that may be settled.
+// turns, so the leader knows of any outcome that may be committed.
 //
 // The signer will sign only if it has also seen the same kind of set in an earlier turn. So if the
 // agents were in this turn before the leader first saw them, it gives the turn up.
@@ -28,21 +28,21 @@ func (l *leader) takeSeat() error {
 	if l.seat == byAgents {
 		return nil
 	}
-	own, roster := l.self.position(), l.it.roster
-	follows := func(p signed.Position) bool { return p.Turn == own.Turn && own.Covers(p) }
+	own, roster := l.self.progress(), l.it.roster
+	follows := func(p signed.Progress) bool { return p.Turn == own.Turn && own.Covers(p) }
 	replicas, agents := 1, 0
 	for _, p := range l.peers.all {
-		if follows(p.status.Position) && !p.status.HeldBack && !l.docket.Bars(p.party) {
+		if follows(p.status.Progress) && !p.status.Recovering && !l.evidenceStore.Bars(p.party) {
 			replicas++
 		}
 	}
 	greet := l.greet.Due(l.clock.Running, limits.Retry)
-	handover := l.turns.Handover()
-	for position := range roster.Agents {
-		if p := l.standing(position).Position; follows(p) {
+	newView := l.turns.NewView()
+	for index := range roster.Agents {
+		if p := l.agentStatus(index).Progress; follows(p) {
 			agents++
 		} else if greet && p.Turn < own.Turn {
-			l.out.Post(l.it.agent(position), handover)
+			l.out.Post(l.it.agent(index), newView)
 		}
 	}
 	// Only a refusal can do without the agents. Waiting for them otherwise costs
@@ -77,13 +77,13 @@ func (l *leader) nextNumber() uint64 {
 	ceiling, skip := signed.RoundCeiling(turn, it.certified()), used
 	unsure := l.round == nil || l.round.Certificate == nil // of what the agents have signed
 	if unsure {
-		skip = max(skip, it.book.Highest(turn-1))
+		skip = max(skip, it.roundStore.Highest(turn-1))
 	}
-	for position := range it.roster.Agents {
-		if rep := it.reports.Newest(position); rep != nil {
+	for index := range it.roster.Agents {
+		if rep := it.reports.Newest(index); rep != nil {
 			skip = max(skip, rep.After)
 		}
-		if m := l.standing(position); unsure && m.Settled+1 == it.number {
+		if m := l.agentStatus(index); unsure && m.Committed+1 == it.number {
 			skip = max(skip, m.Signed)
 		}
 	}

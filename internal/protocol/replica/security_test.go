@@ -24,7 +24,7 @@ func TestAWitnessSignsNoDispatchThatAnOutageWouldOverload(t *testing.T) {
 	}
 }
 
-// Only the round that the regions settled on shows whether their answers break a pair.
+// Only the round that the regions converged on shows whether their answers break a pair.
 func TestAStepForABrokenPairIsNotJudgedWithoutTheRoundThatWasAnswered(t *testing.T) {
 	b := readyIn(t, pooltest.NewSecure())
 	b.run.Finish()

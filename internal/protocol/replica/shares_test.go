@@ -70,9 +70,9 @@ func TestAnAgentCannotFillAReplicaByPaddingItsAnswers(t *testing.T) {
 func TestAFewBytesOfRequestsCannotKeepAReplicaEncoding(t *testing.T) {
 	requests := map[string]func(*signed.Report) message.Message{
 		"by digest": func(rep *signed.Report) message.Message {
-			return &message.Need{Digests: []pool.Hash{rep.Digest()}}
+			return &message.GetByDigest{Digests: []pool.Hash{rep.Digest()}}
 		},
-		"by region": func(*signed.Report) message.Message { return &message.Lack{Interval: 1, Regions: []int{1}} },
+		"by region": func(*signed.Report) message.Message { return &message.GetAnswers{Interval: 1, Regions: []int{1}} },
 	}
 	for name, request := range requests {
 		b := wide(t)
@@ -87,7 +87,7 @@ func TestAFewBytesOfRequestsCannotKeepAReplicaEncoding(t *testing.T) {
 		}
 		lent := 0
 		for _, e := range b.sent {
-			if _, ok := e.Message.(*signed.Materials); ok && e.To == leader1 {
+			if _, ok := e.Message.(*signed.Objects); ok && e.To == leader1 {
 				lent += message.Size(e.Message)
 			}
 		}
@@ -105,7 +105,7 @@ func TestAnAgentsGarbageIsNotPutDownToTheReplicaThatPassesItOn(t *testing.T) {
 	b.send(pool.Agent(1), b.run.Equivalents[0])
 	b.send(pool.Agent(2), b.run.Equivalents[1])
 	garbage := b.run.Alter(0, func(rep *signed.Report) { rep.Values.BaseMW = nil })
-	b.send(peer2, &signed.Materials{Reports: []*signed.Report{garbage, b.run.Reports[1]}})
+	b.send(peer2, &signed.Objects{Reports: []*signed.Report{garbage, b.run.Reports[1]}})
 	var blamed []pool.Party
 	for _, e := range b.events {
 		if e.Kind == machine.Rejected {
@@ -142,7 +142,7 @@ func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
 		b.forget()
 		b.now = b.now.Add(limits.Heartbeat)
 		random.Shuffle(len(digests), func(i, j int) { digests[i], digests[j] = digests[j], digests[i] })
-		b.send(peer2, b.statusOfPeer(1), &message.Need{Digests: digests})
+		b.send(peer2, b.statusOfPeer(1), &message.GetByDigest{Digests: digests})
 		for _, e := range b.sent {
 			if e.To == peer2 {
 				_ = link.Push(message.Encode(e.Message), outbox.RouteOf(e.Message))
@@ -172,7 +172,7 @@ func TestNobodyCanFillAReplicasLineByAskingForOldAmendments(t *testing.T) {
 	for range 20 {
 		b.amend(pool.Agent(2))
 	}
-	for from, claim := range map[pool.Party]message.Message{pool.Agent(1): new(message.Standing), peer2: new(message.Status)} {
+	for from, claim := range map[pool.Party]message.Message{pool.Agent(1): new(message.AgentStatus), peer2: new(message.ReplicaStatus)} {
 		b.forget()
 		for range 100 {
 			b.now = b.now.Add(limits.Heartbeat)

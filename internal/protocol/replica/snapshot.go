@@ -8,27 +8,27 @@ import (
 
 // A Snapshot is one replica's own, unsigned account of the pool, for people.
 type Snapshot struct {
-	Replica  int    `json:"replica"`
-	Version  int    `json:"version"`
-	HeldBack bool   `json:"held_back"` // catching up after a start, barred, or without its key
-	Turn     uint64 `json:"turn"`
-	Leader   int    `json:"leader"` // 0 if it hears none
-	Settled  uint64 `json:"settled"`
-	InForce  uint64 `json:"in_force"`
-	Peers    []Peer `json:"peers"`
+	Replica    int    `json:"replica"`
+	Version    int    `json:"version"`
+	Recovering bool   `json:"recovering"` // catching up after a start, barred, or without its key
+	Turn       uint64 `json:"turn"`
+	Leader     int    `json:"leader"` // 0 if it hears none
+	Committed  uint64 `json:"committed"`
+	InForce    uint64 `json:"in_force"`
+	Peers      []Peer `json:"peers"`
 
-	Interval uint64     `json:"interval"` // the oldest that is not settled
-	Phase    Phase      `json:"phase"`
-	Opened   time.Time  `json:"opened,omitzero"` // in the future while it is idle
-	Round    uint64     `json:"round"`           // the last certified
-	Progress []Progress `json:"progress"`
-	// LastProgress is that of the interval just settled, if this replica saw it.
-	LastProgress []Progress `json:"last_progress"`
+	Interval uint64        `json:"interval"` // the oldest that is not committed
+	Phase    Phase         `json:"phase"`
+	Opened   time.Time     `json:"opened,omitzero"` // in the future while it is idle
+	Round    uint64        `json:"round"`           // the last certified
+	Progress []Convergence `json:"progress"`
+	// LastProgress is that of the interval just committed, if this replica saw it.
+	LastProgress []Convergence `json:"last_progress"`
 
 	Reported     int          `json:"reported"` // agents that have opened the interval
 	Late         []int        `json:"late"`
 	Absent       []int        `json:"absent"`
-	LeftOut      []LeftOut    `json:"left_out"` // why; between intervals, for the one just settled
+	LeftOut      []LeftOut    `json:"left_out"` // why; between intervals, for the one just committed
 	Disconnected []int        `json:"disconnected"`
 	Barred       []pool.Party `json:"barred"`
 
@@ -56,10 +56,10 @@ type ClockOffset struct {
 
 // A Peer is another replica, as this one hears it.
 type Peer struct {
-	Replica  int    `json:"replica"`
-	Up       bool   `json:"up"`
-	HeldBack bool   `json:"held_back"`
-	Settled  uint64 `json:"settled"`
+	Replica    int    `json:"replica"`
+	Up         bool   `json:"up"`
+	Recovering bool   `json:"recovering"`
+	Committed  uint64 `json:"committed"`
 }
 
 // A Phase is how far an interval has got.
@@ -73,45 +73,45 @@ const (
 	Refusing   Phase = "refusing"
 )
 
-// HeldBack is that field of the snapshot, which costs nothing to ask for.
-func (r *Replica) HeldBack() bool { return !r.self.active() }
+// Recovering is that field of the snapshot, which costs nothing to ask for.
+func (r *Replica) Recovering() bool { return !r.self.active() }
 
 // Snapshot says where the replica stands. The result shares nothing with it.
 func (r *Replica) Snapshot() Snapshot {
 	it := r.it
 	snap := Snapshot{
-		Replica: r.self.party.ID, Version: it.roster.Version, HeldBack: r.HeldBack(), Turn: r.turns.Turn(),
-		Settled: r.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
-		Progress: append([]Progress{}, it.trace...), LastProgress: append([]Progress{}, r.lastTrace...),
+		Replica: r.self.party.ID, Version: it.roster.Version, Recovering: r.Recovering(), Turn: r.turns.Turn(),
+		Committed: r.chain.Latest().Last(), Interval: it.number, Phase: r.phase(), Opened: it.opening.at, Round: it.certified(),
+		Progress: append([]Convergence{}, it.trace...), LastProgress: append([]Convergence{}, r.lastTrace...),
 		Peers: []Peer{}, Late: []int{}, Absent: []int{}, LeftOut: it.leftOut(), Disconnected: []int{}, Clocks: []ClockOffset{},
-		Barred: append([]pool.Party{}, r.docket.Barred()...),
+		Barred: append([]pool.Party{}, r.evidenceStore.Barred()...),
 	}
 	if !it.opening.open {
 		snap.LeftOut = append(snap.LeftOut[:0], r.lastLeftOut...)
 	}
 	snap.InForce, _ = r.chain.Latest().InForce()
-	if p := r.peers.find(r.self.leader()); r.self.leads() || r.self.active() && snap.Turn > 0 && p != nil && r.peers.hears(p) && !p.status.HeldBack {
+	if p := r.peers.find(r.self.leader()); r.self.leads() || r.self.active() && snap.Turn > 0 && p != nil && r.peers.hears(p) && !p.status.Recovering {
 		snap.Leader = r.self.leader().ID
 	}
 	for _, p := range r.peers.all {
-		snap.Peers = append(snap.Peers, Peer{p.party.ID, r.peers.hears(p) && p.status.Version > 0, p.status.HeldBack, p.status.Settled})
+		snap.Peers = append(snap.Peers, Peer{p.party.ID, r.peers.hears(p) && p.status.Version > 0, p.status.Recovering, p.status.Committed})
 		if r.peers.hears(p) && p.status.ClockMs != 0 {
 			snap.Clocks = append(snap.Clocks, ClockOffset{p.party, p.clockAheadMs})
 		}
 	}
-	for position, agent := range it.roster.Agents {
+	for index, agent := range it.roster.Agents {
 		region := agent.Party.ID
-		if it.reports.Newest(position) != nil {
+		if it.reports.Newest(index) != nil {
 			snap.Reported++
 		}
-		if out, _ := it.register.Out(position); out {
+		if out, _ := it.register.Out(index); out {
 			snap.Absent = append(snap.Absent, region)
-		} else if it.register.Late(position) {
+		} else if it.register.Late(index) {
 			snap.Late = append(snap.Late, region)
 		}
-		if l := r.courier.link(region); !l.connected {
+		if l := r.retransmitter.link(region); !l.connected {
 			snap.Disconnected = append(snap.Disconnected, region)
-		} else if l.standing.ClockMs != 0 {
+		} else if l.agentStatus.ClockMs != 0 {
 			snap.Clocks = append(snap.Clocks, ClockOffset{agent.Party, l.clockAheadMs})
 		}
 	}
@@ -120,13 +120,13 @@ func (r *Replica) Snapshot() Snapshot {
 
 func (r *Replica) phase() Phase {
 	it := r.it
-	latest := it.book.Latest(r.turns.Turn())
+	latest := it.roundStore.Latest(r.turns.Turn())
 	switch {
 	case it.lock != nil && it.lock.Head == nil || it.lock == nil && latest != nil && latest.Header.Refuses:
 		return Refusing
 	case it.lock != nil || latest != nil && latest.Header.Final:
 		return Sealing
-	case len(it.book.All()) > 0:
+	case len(it.roundStore.All()) > 0:
 		return Optimising
 	case it.opening.open:
 		return Collecting

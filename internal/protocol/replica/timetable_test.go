@@ -16,7 +16,7 @@ func TestAgentsClocksHoldUpARefusalOnlyIfTooManyToBeLying(t *testing.T) {
 		b.now = b.now.Add(55 * time.Second)
 		b.wait(time.Second)
 		for region := 1; region <= early; region++ {
-			b.deliver(pool.Agent(region), &message.Standing{ClockMs: before.UnixMilli()})
+			b.deliver(pool.Agent(region), &message.AgentStatus{ClockMs: before.UnixMilli()})
 		}
 		if b.countersigns(b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)) != signs {
 			t.Errorf("with %d agents' clocks before the opening, the witness signs: %t", early, !signs)
@@ -32,7 +32,7 @@ func TestReplicaThatHasJustStartedRefusesOnlyWithTheAgentsWord(t *testing.T) {
 		if b.countersigns(refusal) {
 			t.Fatalf("the witness signed on the word of %d agents", region-1)
 		}
-		b.deliver(pool.Agent(region), &message.Standing{ClockMs: b.now.UnixMilli()})
+		b.deliver(pool.Agent(region), &message.AgentStatus{ClockMs: b.now.UnixMilli()})
 	}
 	if !b.countersigns(refusal) {
 		t.Errorf("the witness did not sign, though two agents agree on the time: %v", b.events)

@@ -6,7 +6,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func (in *intake) onEquivalent(from pool.Party, e *signed.Equivalent) error {
+func (in *receiver) onEquivalent(from pool.Party, e *signed.Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err
 	}
@@ -15,7 +15,7 @@ func (in *intake) onEquivalent(from pool.Party, e *signed.Equivalent) error {
 	return nil
 }
 
-func (in *intake) onLines(from pool.Party, lines *signed.Lines) error {
+func (in *receiver) onLines(from pool.Party, lines *signed.Lines) error {
 	if err := lines.Verify(); err != nil {
 		return err
 	}
@@ -27,9 +27,9 @@ func (in *intake) onLines(from pool.Party, lines *signed.Lines) error {
 }
 
 // retake tries again with a report that was waiting for its topology.
-func (in *intake) retake(from pool.Party, m *signed.Report) { in.out.reject(from, in.take(from, m)) }
+func (in *receiver) retake(from pool.Party, m *signed.Report) { in.out.reject(from, in.take(from, m)) }
 
-func (in *intake) askForTopologies() {
+func (in *receiver) askForTopologies() {
 	in.topologies.Ask(in.clock.Running, func(from pool.Party, digest pool.Hash, lines bool) bool {
 		switch p := in.peers.find(from); {
 		case p != nil:
@@ -37,16 +37,16 @@ func (in *intake) askForTopologies() {
 		case lines && !in.mayAskForLines(from.ID, digest):
 			return false
 		default:
-			in.out.Post(from, &message.Need{Digests: []pool.Hash{digest}})
+			in.out.Post(from, &message.GetByDigest{Digests: []pool.Hash{digest}})
 		}
 		return true
 	})
 }
 
 // excuseTransfers gives time to an agent whose result has overtaken its lines.
-func (in *intake) excuseTransfers() {
+func (in *receiver) excuseTransfers() {
 	for _, region := range in.topologies.Overtaken() {
-		position, _ := in.it.roster.Position(region)
-		in.it.register.Excuse(position)
+		index, _ := in.it.roster.Index(region)
+		in.it.register.Excuse(index)
 	}
 }

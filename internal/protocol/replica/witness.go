@@ -22,25 +22,25 @@ import (
 // left out, and if no agent has shown it another header. It first judges any round
 // that the leader has dropped on the way, so a lie that is taken back is named too.
 type witness struct {
-	self      *member
-	clock     *timer.Clock
-	it        *interval
-	out       *Output
-	signer    *signer.Replica
-	turns     *turn.Tracker
-	chain     *history.Chain
-	shelf     *history.Shelf
-	docket    *evidence.Docket
-	headers   *evidence.Archive
-	peers     *peers
-	worker    *worker
-	court     *court
-	certifier *certifier
-	absence   *absence
-	library   *library
-	timetable *timetable
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	signer        *signer.Replica
+	turns         *turn.Tracker
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
+	evidenceStore *evidence.Store
+	headers       *evidence.Archive
+	peers         *peers
+	worker        *worker
+	court         *court
+	certifier     *certifier
+	absence       *absence
+	library       *library
+	timetable     *timetable
 
-	round       *rounds.Round // the one that it is dealing with: see rounds.Book.Next
+	round       *rounds.Round // the one that it is dealing with: see rounds.Store.Next
 	checking    bool
 	signed      *signed.Countersignature
 	ask, repeat timer.Timer
@@ -48,8 +48,8 @@ type witness struct {
 	objection   error       // something that an honest leader would not have done
 	dispatches  int         // how many it has signed
 
-	used      []*rounds.Report   // by position: the inputs of the last update that it checked
-	forwarded map[int]forwarding // by position
+	used      []*rounds.Report   // by index: the inputs of the last update that it checked
+	forwarded map[int]forwarding // by index
 	trial     trial
 	shortfall shortfall
 }
@@ -63,10 +63,10 @@ type forwarding struct {
 // step returns a reason to be done with the leader, if there is one.
 func (w *witness) step() error {
 	leader := w.peers.find(w.self.leader())
-	if leader == nil || w.docket.Bars(leader.party) {
+	if leader == nil || w.evidenceStore.Bars(leader.party) {
 		return nil
 	}
-	if rd := w.it.book.Next(w.turns.Turn()); rd != w.round {
+	if rd := w.it.roundStore.Next(w.turns.Turn()); rd != w.round {
 		w.round, w.checking, w.signed = rd, false, nil
 		w.ask.Set(w.clock.Running + limits.InFlight)
 	}
@@ -97,7 +97,7 @@ func (w *witness) follow(leader *peer, rd *rounds.Round) error {
 		}
 	case rd.Header.Turn != w.turns.Turn():
 		// Either this replica is about to learn of that turn, or the leader will stall.
-	case rd != w.it.book.Latest(w.turns.Turn()):
+	case rd != w.it.roundStore.Latest(w.turns.Turn()):
 		if !w.checking {
 			return w.check(leader, rd) // the leader has moved on, so this round is judged but not signed
 		}
@@ -137,7 +137,7 @@ func (w *witness) repeatSignature(leader *peer, rd *rounds.Round) {
 
 // countersign signs a round, if the signer allows it.
 func (w *witness) countersign(leader *peer, rd *rounds.Round) {
-	signed, err := w.signer.Countersign(&rd.Header, earlierOf(rd.Proposal), w.shelf, &w.out.Output)
+	signed, err := w.signer.Countersign(&rd.Header, earlierOf(rd.Proposal), w.dispatchStore, &w.out.Output)
 	if err != nil {
 		return // if a lock stands in the way, gossip shows it to the leader
 	}
@@ -161,7 +161,7 @@ func (w *witness) certifiesFirst(rd *rounds.Round) bool {
 		return false
 	}
 	next := w.peers.find(pool.Replica(signed.LeaderOf(w.it.roster, w.turns.Turn()+1)))
-	return next == nil || !w.peers.hears(next) || next.lags(w.it.timing) || next.status.HeldBack || !next.status.Follows
+	return next == nil || !w.peers.hears(next) || next.lags(w.it.timing) || next.status.Recovering || !next.status.Follows
 }
 
 // agreeOnAbsent reports whether this replica's own register lets a round leave out
@@ -170,26 +170,26 @@ func (w *witness) certifiesFirst(rd *rounds.Round) bool {
 func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, err error) {
 	it, absent := w.it, 0
 	agreed = true
-	var forward signed.Materials
-	for position := 0; rd.Body != nil && position < len(it.roster.Agents); position++ {
-		if !rd.LeavesOut(position) {
-			agreed = agreed && !(rd.Header.Final && w.docket.Bars(w.it.agent(position))) // the leader will soon hold the proof too
+	var forward signed.Objects
+	for index := 0; rd.Body != nil && index < len(it.roster.Agents); index++ {
+		if !rd.LeavesOut(index) {
+			agreed = agreed && !(rd.Header.Final && w.evidenceStore.Bars(w.it.agent(index))) // the leader will soon hold the proof too
 			continue
 		}
 		absent++
-		if it.register.Agrees(position) && !w.absence.needsEveryone() {
+		if it.register.Agrees(index) && !w.absence.needsEveryone() {
 			continue
 		}
 		agreed = false
-		rep := it.reports.Newest(position)
-		if rep == nil || it.register.Owes(position) {
+		rep := it.reports.Newest(index)
+		if rep == nil || it.register.Owes(index) {
 			continue
 		}
-		if w.forwarded[position].report != rep {
+		if w.forwarded[index].report != rep {
 			w.forward(rep, &forward)
 			w.try() // the leader's solve may have pointed at it
 		}
-		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[position].at)) > it.timing.Silence {
+		if !w.trial.running && w.clock.Since(max(rd.Seen, w.forwarded[index].at)) > it.timing.Silence {
 			err = fmt.Errorf("it calls region %d absent, which this replica hears", rep.Region)
 		}
 	}
@@ -203,14 +203,14 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 }
 
 // forward adds a report to those for the leader, unless it has been sent already.
-func (w *witness) forward(rep *rounds.Report, to *signed.Materials) {
-	if w.forwarded[rep.Position].report == rep {
+func (w *witness) forward(rep *rounds.Report, to *signed.Objects) {
+	if w.forwarded[rep.Index].report == rep {
 		return
 	}
 	if w.forwarded == nil {
 		w.forwarded = map[int]forwarding{}
 	}
-	w.forwarded[rep.Position] = forwarding{rep, w.clock.Running}
+	w.forwarded[rep.Index] = forwarding{rep, w.clock.Running}
 	to.Reports = append(to.Reports, rep.Report)
 }
 
@@ -218,25 +218,25 @@ func (w *witness) forward(rep *rounds.Report, to *signed.Materials) {
 // objects if the leader goes on ignoring them.
 func (w *witness) checkShutOut(leader *peer, body *signed.Round) (err error) {
 	it := w.it
-	var forward signed.Materials
-	for position, in := range body.Inputs {
-		used, sent := it.reports.Find(in.Digest), w.forwarded[position]
+	var forward signed.Objects
+	for index, in := range body.Inputs {
+		used, sent := it.reports.Find(in.Digest), w.forwarded[index]
 		if in.Absent || used == nil {
 			continue
 		}
 		if sent.report != nil && sent.report.Later(used) {
-			if w.clock.Since(sent.at) > it.watch.Scale(it.timing.Objection) && it.defended[position] < it.roster.Majority() {
+			if w.clock.Since(sent.at) > it.watch.Scale(it.timing.Objection) && it.defended[index] < it.roster.Majority() {
 				// An agent could play the replicas off against each other, so each
 				// defends it only against as many leaders as might be dishonest.
-				it.defended[position]++
-				delete(w.forwarded, position)
+				it.defended[index]++
+				delete(w.forwarded, index)
 				err = fmt.Errorf("it ignores the reports of region %d", used.Region)
 			}
 			continue
 		}
-		for _, rep := range it.reports.Of(position) {
+		for _, rep := range it.reports.Of(index) {
 			if rep.Later(used) && w.clock.Since(rep.Arrived) > it.timing.Silence {
-				w.forward(it.reports.Newest(position), &forward)
+				w.forward(it.reports.Newest(index), &forward)
 				break
 			}
 		}
@@ -297,7 +297,7 @@ func (w *witness) try() {
 // askAround asks for the shares that hold up the witness's countersignature.
 func (w *witness) askAround() {
 	if rd := w.round; rd != nil {
-		lacks := func(position int) bool { return w.it.awaitsShare(rd, position) }
-		w.shortfall.ask(w.it, w.clock.Running, w.peers, message.Lack{Interval: w.it.number, Header: rd.Digest}, lacks)
+		lacks := func(index int) bool { return w.it.awaitsShare(rd, index) }
+		w.shortfall.ask(w.it, w.clock.Running, w.peers, message.GetAnswers{Interval: w.it.number, Header: rd.Digest}, lacks)
 	}
 }

@@ -40,7 +40,7 @@ func TestARoundMustContinueTheChain(t *testing.T) {
 func TestARoundNumberFarAheadIsAnObjection(t *testing.T) {
 	b := ready(t)
 	rd := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round = 1000 })
-	b.run.Alter(0, func(rep *signed.Report) { rep.Life++ })
+	b.run.Alter(0, func(rep *signed.Report) { rep.Incarnation++ })
 	rd.Inputs, _ = b.run.Inputs() // so that the witness is still waiting for a report
 	b.objects(b.run.Sign(rd), "far ahead")
 }
@@ -83,9 +83,9 @@ func TestAHeaderThatTheWitnessesAreNotShownIsAnObjection(t *testing.T) {
 
 func TestARoundIsNotSignedUntilItsReportsAreAtHand(t *testing.T) {
 	b := ready(t)
-	b.run.Alter(1, func(rep *signed.Report) { rep.Life = 0 }) // older than the one that the witness holds
+	b.run.Alter(1, func(rep *signed.Report) { rep.Incarnation = 0 }) // older than the one that the witness holds
 	rd := b.run.Round()
-	if b.countersigns(rd) || sent[message.Need](b) == nil || b.wait(time.Second).says(machine.Deposed, "") {
+	if b.countersigns(rd) || sent[message.GetByDigest](b) == nil || b.wait(time.Second).says(machine.Deposed, "") {
 		t.Fatalf("the witness must ask for the report, and blame nobody: %v", b.events)
 	}
 	_, lent := b.run.Inputs()
@@ -96,7 +96,7 @@ func TestARoundIsNotSignedUntilItsReportsAreAtHand(t *testing.T) {
 
 func TestOneRegionsReportCannotStandForAnothers(t *testing.T) {
 	b := ready(t)
-	if rd := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[0] = rd.Inputs[1] }); b.countersigns(rd) || sent[message.Need](b) == nil {
+	if rd := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[0] = rd.Inputs[1] }); b.countersigns(rd) || sent[message.GetByDigest](b) == nil {
 		t.Errorf("the witness took region 2's report for region 1's: %v", b.events)
 	}
 }
@@ -109,7 +109,7 @@ func TestARegionThatAnswersCannotBeCalledAbsent(t *testing.T) {
 		t.Error("the leader had no time to use the region's report")
 	}
 	b.objects(rd, "calls region 3 absent")
-	if m := sent[signed.Materials](b); m == nil || m.Reports[0].Region != 3 {
+	if m := sent[signed.Objects](b); m == nil || m.Reports[0].Region != 3 {
 		t.Error("the leader was not sent the region's report")
 	}
 }
@@ -140,12 +140,12 @@ func TestAnAbsentRegionIsHeldByTheStandInThatItLeft(t *testing.T) {
 func TestALeaderCannotGoOnIgnoringARegionsReports(t *testing.T) {
 	b := ready(t)
 	rd, round := b.run.Round(), uint64(0)
-	b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Life++ }))
+	b.send(pool.Agent(2), b.run.Alter(1, func(rep *signed.Report) { rep.Incarnation++ }))
 	for _, turn := range []uint64{1, 4, 7} {
 		b.forget()
 		b.send(peer2, b.statusOfPeer(turn))
 		for i := 0; i < 10 && (i <= 3 || !b.says(machine.Deposed, "")); i++ { // a later leader has longer, up to the patience
-			if i == 3 && b.says(machine.Deposed, "") || round == 1 && sent[signed.Materials](b) != nil {
+			if i == 3 && b.says(machine.Deposed, "") || round == 1 && sent[signed.Objects](b) != nil {
 				t.Fatalf("the leader had no time to use the report: %v", b.events)
 			}
 			round++

@@ -279,10 +279,10 @@ func (y *yard) record(id int, interval uint64) (r *machine.Record, size int, err
 }
 
 // claiming is a status with another end of the ledger, or else the message as it is.
-func claiming(m message.Message, settled uint64) message.Message {
-	if s, ok := m.(*message.Status); ok {
+func claiming(m message.Message, committed uint64) message.Message {
+	if s, ok := m.(*message.ReplicaStatus); ok {
 		claim := *s
-		claim.Settled = settled
+		claim.Committed = committed
 		return &claim
 	}
 	return m

@@ -18,7 +18,7 @@ func TestPreparingAReportChangesNoVerdict(t *testing.T) {
 		return run.Alter(0, change)
 	}
 	forged := pooltest.Copy(good)
-	forged.Life++
+	forged.Incarnation++
 	lie := b.p.Contradiction().Reports[0]
 	for name, c := range map[string]struct {
 		report        *signed.Report

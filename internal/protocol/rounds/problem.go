@@ -14,8 +14,8 @@ var errNotAsked = errors.New("it answers a round that held no update for it")
 
 // A Problem is a round's inputs, laid out for the optimiser and for a proof.
 type Problem struct {
-	Inputs    []model.Input
-	Materials signed.Materials
+	Inputs  []model.Input
+	Objects signed.Objects
 }
 
 // LookUp finds what a round's inputs name, or else lists the digests that are
@@ -31,20 +31,20 @@ func (rs *Reports) LookUp(inputs signed.Inputs, saved func(region int) *model.St
 		switch {
 		case in.Absent && standIn != nil:
 			p.Inputs = append(p.Inputs, model.Input{Region: region, StandIn: standIn})
-			p.Materials.StandIns = append(p.Materials.StandIns, standIn)
+			p.Objects.StandIns = append(p.Objects.StandIns, standIn)
 		case !in.Absent && rep != nil && rep.Region == region:
 			rs.agents[i].use(rep)
 			p.Inputs = append(p.Inputs, model.Input{Region: region, Equivalent: &rep.Network.Network, Report: &rep.Values, Round: rep.Round, Saved: standIn})
 			if lines := rep.Topology().Lines; lines != nil {
 				p.Inputs[len(p.Inputs)-1].Lines = lines.List
 			}
-			p.Materials.Reports, p.Materials.Equivalents = append(p.Materials.Reports, rep.Report), append(p.Materials.Equivalents, rep.Network)
+			p.Objects.Reports, p.Objects.Equivalents = append(p.Objects.Reports, rep.Report), append(p.Objects.Equivalents, rep.Network)
 		default:
 			missing = append(missing, in.Digest)
 		}
 	}
-	for i := 0; i < len(p.Inputs) && len(p.Materials.Reports) > 0; i++ {
-		p.Inputs[i].Interval = p.Materials.Reports[0].Interval
+	for i := 0; i < len(p.Inputs) && len(p.Objects.Reports) > 0; i++ {
+		p.Inputs[i].Interval = p.Objects.Reports[0].Interval
 	}
 	return p, missing
 }
@@ -62,8 +62,8 @@ func (rs *Reports) Topologies() map[pool.Hash]message.Message {
 
 // Result finds the report that holds a part's stand-in, or returns nil.
 func (rs *Reports) Result(part *dispatch.Part) *signed.Report {
-	if position, ok := rs.roster.Position(part.Region); ok {
-		for _, rep := range rs.Of(position) {
+	if index, ok := rs.roster.Index(part.Region); ok {
+		for _, rep := range rs.Of(index) {
 			if rep.Result != nil && rep.Part().StandIn == part.StandIn {
 				return rep.Report
 			}
@@ -74,8 +74,8 @@ func (rs *Reports) Result(part *dispatch.Part) *signed.Report {
 
 // LinkAnswers gives each of a problem's reports the update that it answers, as far as the book has those. It
 // returns the digest of a round that it lacks, or else zero.
-func (b *Book) LinkAnswers(p Problem) (lacking pool.Hash) {
-	reports := p.Materials.Reports
+func (b *Store) LinkAnswers(p Problem) (lacking pool.Hash) {
+	reports := p.Objects.Reports
 	for i := range p.Inputs {
 		if p.Inputs[i].Report == nil {
 			continue

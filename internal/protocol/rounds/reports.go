@@ -16,9 +16,9 @@ import (
 // A Report is a signed.Report whose signatures and own figures are in order.
 type Report struct {
 	*signed.Report
-	Network  *signed.Equivalent
-	Position int
-	Arrived  time.Duration
+	Network *signed.Equivalent
+	Index   int
+	Arrived time.Duration
 
 	judged bool
 	fault  error
@@ -33,32 +33,32 @@ func (a *Report) Cost() wire.Cost {
 	return a.cost
 }
 
-// Later reports whether a is a later report of its agent than b: by life, and
+// Later reports whether a is a later report of its agent than b: by incarnation, and
 // then by round.
 func (a *Report) Later(b *Report) bool {
-	if a.Life == b.Life {
+	if a.Incarnation == b.Incarnation {
 		return a.Round > b.Round
 	}
-	return cmp.Or(cmp.Compare(a.BornMs, b.BornMs), cmp.Compare(a.Life, b.Life)) > 0
+	return cmp.Or(cmp.Compare(a.BornMs, b.BornMs), cmp.Compare(a.Incarnation, b.Incarnation)) > 0
 }
 
 // Reports holds the agents' newest reports, for one interval and roster.
 type Reports struct {
 	roster   *pool.Roster
-	agents   []series // by position
+	agents   []series // by index
 	byDigest map[pool.Hash]*Report
 }
 
 // A series is what one agent has reported. It is that agent's own share of the store, so no
 // flood of its reports displaces another region's.
 type series struct {
-	life  []*Report // those of its present life, oldest first
-	lives int       // how often it has opened the interval
-	// restarts is the memory taken by the reports that began its later lives, with their
+	incarnation  []*Report // those of its present incarnation, oldest first
+	incarnations int       // how often it has opened the interval
+	// restarts is the memory taken by the reports that began its later incarnations, with their
 	// equivalents. Those cannot be let go, since a round may name any of them.
 	restarts int
-	// named are those that a round may name though they are not of that life: the reports of
-	// its earlier lives, and those that were borrowed.
+	// named are those that a round may name though they are not of that incarnation: the reports of
+	// its earlier incarnations, and those that were borrowed.
 	named []*Report
 	// loose are the newest few that were neither filed nor borrowed, to compare with later ones.
 	loose []*signed.Report
@@ -84,7 +84,7 @@ func (rs *Reports) Admit(m *signed.Report, t signed.Topology, now time.Duration)
 	if known := rs.byDigest[m.Digest()]; known != nil {
 		return known, nil, nil
 	}
-	position, _ := rs.roster.Position(m.Region)
+	index, _ := rs.roster.Index(m.Region)
 	proof := rs.Compare(m)
 	e := t.Equivalent
 	whole := m.Prepared(t)
@@ -100,17 +100,17 @@ func (rs *Reports) Admit(m *signed.Report, t signed.Topology, now time.Duration)
 			return nil, signed.ProveContradiction(whole, e), err
 		}
 	}
-	return &Report{Report: whole, Network: e, Position: position, Arrived: now}, proof, nil
+	return &Report{Report: whole, Network: e, Index: index, Arrived: now}, proof, nil
 }
 
 // Compare sets a verified report of this interval and roster beside all that are held of its
 // agent, and returns a proof if one contradicts it. A report that has been filed or borrowed is
 // compared for as long as a round could use it, whatever else its agent sends.
 func (rs *Reports) Compare(m *signed.Report) (proof *signed.Proof) {
-	position, _ := rs.roster.Position(m.Region)
-	s, known := &rs.agents[position], false
+	index, _ := rs.roster.Index(m.Region)
+	s, known := &rs.agents[index], false
 	held := slices.Clone(s.loose)
-	for _, rep := range slices.Concat(s.named, s.life) {
+	for _, rep := range slices.Concat(s.named, s.incarnation) {
 		held = append(held, rep.Report)
 	}
 	for _, other := range held {
@@ -133,47 +133,47 @@ func (rs *Reports) Judge(rep *Report, rd *Round) (judged bool, fault error) {
 	if rep.judged || rd == nil || rd.Body == nil {
 		return rep.judged, rep.fault
 	}
-	if rd.Header.Final || rd.LeavesOut(rep.Position) {
+	if rd.Header.Final || rd.LeavesOut(rep.Index) {
 		rep.judged, rep.fault = true, errNotAsked
-	} else if basedOn := rs.byDigest[rd.Body.Inputs[rep.Position].Digest]; basedOn != nil {
-		rep.judged, rep.fault = true, figures.CheckAnswer(rep.Report, rs.roster, basedOn.Report, rep.Network, &rd.Body.Update.Slices[rep.Position])
+	} else if basedOn := rs.byDigest[rd.Body.Inputs[rep.Index].Digest]; basedOn != nil {
+		rep.judged, rep.fault = true, figures.CheckAnswer(rep.Report, rs.roster, basedOn.Report, rep.Network, &rd.Body.Update.Slices[rep.Index])
 	}
 	return rep.judged, rep.fault
 }
 
 // File makes a report its agent's newest, if it is, and says whether it begins a
-// new life. Only what the agent has signed decides that, and not who brought the report
-// or when. So replicas that have seen the same reports hold the same life.
-func (rs *Reports) File(rep *Report) (filed, newLife bool) {
-	s, old := &rs.agents[rep.Position], rs.Newest(rep.Position)
-	newLife = old == nil || old.Life != rep.Life
-	if old != nil && !rep.Later(old) || newLife && s.lives >= limits.MaxLives {
+// new incarnation. Only what the agent has signed decides that, and not who brought the report
+// or when. So replicas that have seen the same reports hold the same incarnation.
+func (rs *Reports) File(rep *Report) (filed, newIncarnation bool) {
+	s, old := &rs.agents[rep.Index], rs.Newest(rep.Index)
+	newIncarnation = old == nil || old.Incarnation != rep.Incarnation
+	if old != nil && !rep.Later(old) || newIncarnation && s.incarnations >= limits.MaxIncarnations {
 		return false, false
 	}
-	if !newLife && (rep.After != old.After || rep.BornMs != old.BornMs) {
-		return false, false // or the agent could keep excusing itself from the rounds to come, or reorder its lives
+	if !newIncarnation && (rep.After != old.After || rep.BornMs != old.BornMs) {
+		return false, false // or the agent could keep excusing itself from the rounds to come, or reorder its incarnations
 	}
-	if newLife && old != nil {
+	if newIncarnation && old != nil {
 		cost := rep.Cost().Memory + wire.Measure(rep.Network).Memory
 		if s.restarts > 0 && s.restarts+cost > 2*limits.PeerShare(rs.roster) {
 			return false, false
 		}
 		s.restarts += cost
 	}
-	if newLife {
-		// The old life's reports stay known by digest, since a round under way
+	if newIncarnation {
+		// The old incarnation's reports stay known by digest, since a round under way
 		// may name one, and no witness could check it otherwise.
-		rs.keepNamed(s, s.life...)
-		s.life, s.lives = nil, s.lives+1
+		rs.keepNamed(s, s.incarnation...)
+		s.incarnation, s.incarnations = nil, s.incarnations+1
 	}
-	if len(s.life) == limits.RoundWindow {
-		delete(rs.byDigest, s.life[0].Digest())
-		s.life = slices.Delete(s.life, 0, 1)
+	if len(s.incarnation) == limits.RoundWindow {
+		delete(rs.byDigest, s.incarnation[0].Digest())
+		s.incarnation = slices.Delete(s.incarnation, 0, 1)
 	}
 	s.forget(rep.Digest())
-	s.life, rs.byDigest[rep.Digest()] = append(s.life, rep), rep
+	s.incarnation, rs.byDigest[rep.Digest()] = append(s.incarnation, rep), rep
 	rs.trim(s)
-	return true, newLife
+	return true, newIncarnation
 }
 
 // Borrow keeps a report that a round names, though it is not its agent's newest.
@@ -181,7 +181,7 @@ func (rs *Reports) Borrow(rep *Report) {
 	if rs.byDigest[rep.Digest()] != nil {
 		return
 	}
-	s := &rs.agents[rep.Position]
+	s := &rs.agents[rep.Index]
 	s.forget(rep.Digest())
 	rs.byDigest[rep.Digest()] = rep
 	rs.keepNamed(s, rep)
@@ -199,7 +199,7 @@ func (s *series) use(rep *Report) {
 // were many. Its newest stays. So do those in use, or the agent could push out a report while a
 // leader solved with it, and no witness could then check that round.
 func (rs *Reports) trim(s *series) {
-	held, weight := slices.Concat(s.named, s.life), 0
+	held, weight := slices.Concat(s.named, s.incarnation), 0
 	newest := held[len(held)-1]
 	for _, rep := range slices.Backward(held) {
 		if rep == newest || slices.Contains(s.used, rep) {
@@ -208,7 +208,7 @@ func (rs *Reports) trim(s *series) {
 		if weight += rep.weightBeside(newest); weight > limits.PeerShare(rs.roster) {
 			delete(rs.byDigest, rep.Digest())
 			s.named = slices.DeleteFunc(s.named, func(other *Report) bool { return other == rep })
-			s.life = slices.DeleteFunc(slices.Clone(s.life), func(other *Report) bool { return other == rep })
+			s.incarnation = slices.DeleteFunc(slices.Clone(s.incarnation), func(other *Report) bool { return other == rep })
 		}
 	}
 }
@@ -243,31 +243,31 @@ func (s *series) forget(digest pool.Hash) {
 // Find returns the report with this digest, or nil.
 func (rs *Reports) Find(digest pool.Hash) *Report { return rs.byDigest[digest] }
 
-// Of lists an agent's reports of its present life, oldest first.
-func (rs *Reports) Of(position int) []*Report { return rs.agents[position].life }
+// Of lists an agent's reports of its present incarnation, oldest first.
+func (rs *Reports) Of(index int) []*Report { return rs.agents[index].incarnation }
 
-// Earlier is an agent's report on a round in some life, whether filed or borrowed, or nil.
-func (rs *Reports) Earlier(position int, life, round uint64) *Report {
-	s := &rs.agents[position]
-	for _, rep := range slices.Concat(s.life, s.named) {
-		if rep.Life == life && rep.Round == round {
+// Earlier is an agent's report on a round in some incarnation, whether filed or borrowed, or nil.
+func (rs *Reports) Earlier(index int, incarnation, round uint64) *Report {
+	s := &rs.agents[index]
+	for _, rep := range slices.Concat(s.incarnation, s.named) {
+		if rep.Incarnation == incarnation && rep.Round == round {
 			return rep
 		}
 	}
 	return nil
 }
 
-// Newest is the last report of an agent's present life, or nil.
-func (rs *Reports) Newest(position int) *Report {
-	if life := rs.Of(position); len(life) > 0 {
-		return life[len(life)-1]
+// Newest is the last report of an agent's present incarnation, or nil.
+func (rs *Reports) Newest(index int) *Report {
+	if incarnation := rs.Of(index); len(incarnation) > 0 {
+		return incarnation[len(incarnation)-1]
 	}
 	return nil
 }
 
-// Answer is an agent's report on a round, in its present life, or nil.
-func (rs *Reports) Answer(position int, rd *Round) *Report {
-	for _, rep := range slices.Backward(rs.Of(position)) {
+// Answer is an agent's report on a round, in its present incarnation, or nil.
+func (rs *Reports) Answer(index int, rd *Round) *Report {
+	for _, rep := range slices.Backward(rs.Of(index)) {
 		if rep.Round == rd.Header.Round && rep.Answers == rd.Digest {
 			return rep
 		}
@@ -278,32 +278,32 @@ func (rs *Reports) Answer(position int, rd *Round) *Report {
 // Expects reports whether an agent could answer a round, and has answered neither
 // that one nor a later. It cannot if it has restarted since the report that the
 // round is based on, if that report is very old, or if it may have acted on that
-// number in an earlier life.
-func (rs *Reports) Expects(position int, rd *Round) bool {
-	newest := rs.Newest(position)
-	if newest == nil || rd.Body == nil || rd.LeavesOut(position) || max(newest.Round, newest.After) >= rd.Header.Round {
+// number in an earlier incarnation.
+func (rs *Reports) Expects(index int, rd *Round) bool {
+	newest := rs.Newest(index)
+	if newest == nil || rd.Body == nil || rd.LeavesOut(index) || max(newest.Round, newest.After) >= rd.Header.Round {
 		return false
 	}
-	basedOn := rs.byDigest[rd.Body.Inputs[position].Digest]
+	basedOn := rs.byDigest[rd.Body.Inputs[index].Digest]
 	// Age goes by round numbers, since this replica may have missed any number of the agent's answers.
-	return basedOn != nil && basedOn.Life == newest.Life && (basedOn.Round == 0 || basedOn.Round+limits.RoundWindow > newest.Round)
+	return basedOn != nil && basedOn.Incarnation == newest.Incarnation && (basedOn.Round == 0 || basedOn.Round+limits.RoundWindow > newest.Round)
 }
 
 // Withheld reports whether a certified round may have used a report of the agent that this replica has not
 // been shown. Its own account is then no guide: a large report goes to the leader alone, and the agent sends
 // no copies of one that a round has used. rd may be nil.
-func (rs *Reports) Withheld(position int, rd *Round) bool {
-	if rd == nil || rd.Header.Final || rd.LeavesOut(position) {
+func (rs *Reports) Withheld(index int, rd *Round) bool {
+	if rd == nil || rd.Header.Final || rd.LeavesOut(index) {
 		return false
 	}
-	return rd.Body == nil || rs.byDigest[rd.Body.Inputs[position].Digest] == nil
+	return rd.Body == nil || rs.byDigest[rd.Body.Inputs[index].Digest] == nil
 }
 
 // Deliverable is the newest certified round of a book that the agent is expected to
 // answer, or nil. This replica could send the agent all that it needs for that.
-func (rs *Reports) Deliverable(position int, book *Book) (newest *Round) {
-	for _, rd := range slices.Backward(book.All()) {
-		if rd.Certificate != nil && !rd.Header.Final && (newest == nil || rd.Header.Round > newest.Header.Round) && rs.Expects(position, rd) {
+func (rs *Reports) Deliverable(index int, roundStore *Store) (newest *Round) {
+	for _, rd := range slices.Backward(roundStore.All()) {
+		if rd.Certificate != nil && !rd.Header.Final && (newest == nil || rd.Header.Round > newest.Header.Round) && rs.Expects(index, rd) {
 			newest = rd
 		}
 	}

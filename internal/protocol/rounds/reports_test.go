@@ -37,7 +37,9 @@ func (b *bench) files(rep *Report) bool {
 	return filed
 }
 
-func life(n uint64) func(*signed.Report) { return func(rep *signed.Report) { rep.Life = n } }
+func incarnation(n uint64) func(*signed.Report) {
+	return func(rep *signed.Report) { rep.Incarnation = n }
+}
 
 // answer plays a round, and returns it with region 1's answer.
 func (b *bench) answer() (*Round, *Report) {
@@ -48,8 +50,8 @@ func (b *bench) answer() (*Round, *Report) {
 
 func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 	b := newBench(t)
-	b.admit(life(1))
-	b.admit(life(2)) // a restart is no lie
+	b.admit(incarnation(1))
+	b.admit(incarnation(2)) // a restart is no lie
 	b.answer()
 	forged, e := pooltest.Copy(b.run.Reports[0]), b.run.Topologies[0]
 	forged.Values.BaseMW[0]++
@@ -68,27 +70,27 @@ func TestOnlyAnAgentsOwnSignaturesConvictIt(t *testing.T) {
 	}
 }
 
-func TestAPeerCannotTakeAnAgentBackToAnOldLifeOrRound(t *testing.T) {
+func TestAPeerCannotTakeAnAgentBackToAnOldIncarnationOrRound(t *testing.T) {
 	b := newBench(t)
-	later := b.admit(func(rep *signed.Report) { rep.Life, rep.BornMs = 0, 1 })
-	old, opening := b.admit(func(rep *signed.Report) { rep.Life, rep.BornMs = 1, 0 }), b.admit(life(2))
+	later := b.admit(func(rep *signed.Report) { rep.Incarnation, rep.BornMs = 0, 1 })
+	old, opening := b.admit(func(rep *signed.Report) { rep.Incarnation, rep.BornMs = 1, 0 }), b.admit(incarnation(2))
 	_, answer := b.answer()
 	if !b.files(answer) || b.files(opening) || b.files(old) {
 		t.Error("an old report became the newest")
 	}
 	if !b.files(later) || b.Find(answer.Digest()) == nil {
-		t.Error("a life with a later date must be heard, and the old reports kept for the round under way")
+		t.Error("an incarnation with a later date must be heard, and the old reports kept for the round under way")
 	}
 }
 
 func TestNoFloodOfReportsOutgrowsTheStore(t *testing.T) {
 	b := newBench(t)
 	for n := range uint64(100) {
-		if b.files(b.admit(life(n+1))) != (n < limits.MaxLives) {
-			t.Fatalf("life %d", n+1)
+		if b.files(b.admit(incarnation(n+1))) != (n < limits.MaxIncarnations) {
+			t.Fatalf("incarnation %d", n+1)
 		}
 	}
-	b.admit(life(limits.MaxLives))
+	b.admit(incarnation(limits.MaxIncarnations))
 	b.answer()
 	for round := range uint64(10 * limits.RoundWindow) {
 		b.File(b.admit(func(rep *signed.Report) { rep.Round = 2 + round }))
@@ -101,7 +103,7 @@ func TestNoFloodOfReportsOutgrowsTheStore(t *testing.T) {
 
 func TestAReportIsJudgedOnlyAgainstWhatItsAgentWasSent(t *testing.T) {
 	b := newBench(t)
-	opening := b.admit(life(1))
+	opening := b.admit(incarnation(1))
 	rd, answer := b.answer()
 	for _, lacking := range []*Round{nil, {Header: rd.Header}, rd} {
 		if judged, _ := b.Judge(answer, lacking); judged {
@@ -123,20 +125,20 @@ func TestAReportIsJudgedOnlyAgainstWhatItsAgentWasSent(t *testing.T) {
 
 func TestARestartedAgentIsNotExpectedToAnswerItsOldLifesRound(t *testing.T) {
 	b := newBench(t)
-	b.File(b.admit(life(1)))
+	b.File(b.admit(incarnation(1)))
 	rd, _ := b.answer()
 	if !b.Expects(0, rd) {
 		t.Error("an agent need not answer")
 	}
 	b.run = b.p.Open()
-	if b.File(b.admit(life(2))); b.Expects(0, rd) {
+	if b.File(b.admit(incarnation(2))); b.Expects(0, rd) {
 		t.Error("it is charged for a round that it must not answer")
 	}
 }
 
 func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 	b := newBench(t)
-	rep := b.admit(life(1))
+	rep := b.admit(incarnation(1))
 	b.File(rep)
 	inputs := signed.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: pool.Hash{1}}}
 	saved := func(region int) *model.StandIn { return map[int]*model.StandIn{3: {}}[region] }
@@ -145,9 +147,9 @@ func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 	}
 }
 
-func TestAnAgentCannotSkipRoundsInMidLife(t *testing.T) {
+func TestAnAgentCannotSkipRoundsInMidIncarnation(t *testing.T) {
 	b := newBench(t)
-	b.File(b.admit(life(1)))
+	b.File(b.admit(incarnation(1)))
 	b.run.Answer(b.run.Round())
 	if b.files(b.admit(func(rep *signed.Report) { rep.After = 50 })) {
 		t.Error("it can excuse itself from answering")
@@ -164,10 +166,10 @@ func TestAResultThatCannotBeRestoredIsGarbage(t *testing.T) {
 
 func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 	b := newBench(t)
-	opening := b.admit(life(1))
+	opening := b.admit(incarnation(1))
 	filed := 0
-	for n := range uint64(limits.MaxLives) {
-		heavy := &signed.Report{Region: 1, Life: n, Values: model.Report{BaseMW: make([]float64, limits.PeerShare(b.roster)/9)}}
+	for n := range uint64(limits.MaxIncarnations) {
+		heavy := &signed.Report{Region: 1, Incarnation: n, Values: model.Report{BaseMW: make([]float64, limits.PeerShare(b.roster)/9)}}
 		if b.files(&Report{Report: heavy, Network: opening.Network}) {
 			filed++
 		}
@@ -184,7 +186,7 @@ func TestAnAgentCannotFillTheStoreByStartingOver(t *testing.T) {
 
 func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 	b := newBench(t)
-	opening := b.admit(life(1))
+	opening := b.admit(incarnation(1))
 	ballast := make([]float64, limits.PeerShare(b.roster)/20)
 	var filed []*Report
 	for round := range uint64(8) {
@@ -204,27 +206,27 @@ func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 // The leader chooses which report an answer extends, and may choose one that the replica has only borrowed.
 func TestABorrowedReportCanBeExtended(t *testing.T) {
 	b := newBench(t)
-	opening := b.admit(life(1))
+	opening := b.admit(incarnation(1))
 	_, answer := b.answer()
 	b.File(answer)
 	b.Borrow(opening)
 	if b.Earlier(0, 1, 0) != opening || b.Earlier(0, 2, 0) != nil {
-		t.Error("it does not find the report, or takes another life's")
+		t.Error("it does not find the report, or takes another incarnation's")
 	}
 }
 
-func TestAnAnswerKeepsTheDateAndTheStartOfItsLife(t *testing.T) {
+func TestAnAnswerKeepsTheDateAndTheStartOfItsIncarnation(t *testing.T) {
 	for _, change := range []func(*signed.Report){
 		func(rep *signed.Report) { rep.BornMs++ },
 		func(rep *signed.Report) { rep.After++ },
 	} {
 		b := newBench(t)
-		b.File(b.admit(life(1)))
+		b.File(b.admit(incarnation(1)))
 		body := b.run.Round()
 		b.run.Answer(body)
 		answer := b.admit(change)
 		if _, fault := b.Judge(answer, &Round{Header: body.Header, Body: body}); fault == nil || b.files(answer) {
-			t.Error("an agent can move its life among its others, or excuse itself from answering")
+			t.Error("an agent can move its incarnation among its others, or excuse itself from answering")
 		}
 	}
 }

@@ -47,23 +47,23 @@ type Surveys struct {
 }
 
 type survey struct {
-	skeleton pool.Hash
-	life     uint64
-	at       time.Duration
+	skeleton    pool.Hash
+	incarnation uint64
+	at          time.Duration
 }
 
 // OnItsWay reports whether an update can go without its survey, because the agent that signed basedOn was
-// sent that less than wait ago, in the same life. If not, it notes that the survey is now being sent.
+// sent that less than wait ago, in the same incarnation. If not, it notes that the survey is now being sent.
 func (ss *Surveys) OnItsWay(basedOn *signed.Report, u *signed.Update, now, wait time.Duration) bool {
 	if len(u.Survey) < manyEquivalents {
 		return false
 	}
-	if last := ss.sent[basedOn.Region]; last.skeleton == u.Skeleton && last.life == basedOn.Life && now-last.at < wait {
+	if last := ss.sent[basedOn.Region]; last.skeleton == u.Skeleton && last.incarnation == basedOn.Incarnation && now-last.at < wait {
 		return true
 	}
 	if ss.sent == nil {
 		ss.sent = map[int]survey{}
 	}
-	ss.sent[basedOn.Region] = survey{u.Skeleton, basedOn.Life, now}
+	ss.sent[basedOn.Region] = survey{u.Skeleton, basedOn.Incarnation, now}
 	return false
 }

@@ -14,7 +14,7 @@ func TestALargeSurveyIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
 	for _, step := range []struct {
 		what                string
 		region, equivalents int
-		life                uint64
+		incarnation         uint64
 		skeleton            byte
 		at                  time.Duration
 		leftOut             bool
@@ -28,7 +28,7 @@ func TestALargeSurveyIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
 		{"after switching", 1, manyEquivalents, 2, 2, 10 * time.Second, false},
 	} {
 		u := &signed.Update{Skeleton: pool.Hash{step.skeleton}, Survey: make([]model.Equivalent, step.equivalents)}
-		if got := ss.OnItsWay(&signed.Report{Region: step.region, Life: step.life}, u, step.at, 10*time.Second); got != step.leftOut {
+		if got := ss.OnItsWay(&signed.Report{Region: step.region, Incarnation: step.incarnation}, u, step.at, 10*time.Second); got != step.leftOut {
 			t.Errorf("%s is left out: %v", step.what, got)
 		}
 	}

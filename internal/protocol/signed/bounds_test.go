@@ -31,7 +31,7 @@ func TestLiarCannotMakeItsProofTooLargeToKeep(t *testing.T) {
 // Each monitored line adds a row and a column to what replicas keep and solve.
 func TestReportCannotOutgrowItsTerritory(t *testing.T) {
 	p := pooltest.New(4, 3)
-	m, roster := p.Miscomputation().Materials, p.Pool.Current()
+	m, roster := p.Miscomputation().Objects, p.Pool.Current()
 	own, foreign := roster.Agents[0].Territory.Lines, roster.Agents[1].Territory.Lines
 	for _, c := range []struct {
 		lines []int
@@ -79,6 +79,6 @@ func TestAStandInsGuardsCannotHaveATermForEveryBus(t *testing.T) {
 		s.LineLimits = append(s.LineLimits, model.Limit{Branch: line, Terms: make([]model.Term, len(territory.Buses))})
 	}
 	if bounds.Check(p.Pool, s) == nil {
-		t.Errorf("it may have %d bytes, and auditors allow for %d", message.Size(s), dispatch.ExhibitBytes(p.Pool.Current(), 1))
+		t.Errorf("it may have %d bytes, and auditors allow for %d", message.Size(s), dispatch.AuditReplyBytes(p.Pool.Current(), 1))
 	}
 }

@@ -22,7 +22,7 @@ func costlyProof(p *pooltest.Pool) *signed.Proof {
 	const buses = 8192
 	roster := p.Pool.Current()
 	round := signed.Round{Header: signed.Header{Roster: roster.Hash, Interval: 1, Round: 1, Leader: 1}, Update: new(model.Update)}
-	var m signed.Materials
+	var m signed.Objects
 	var problem []model.Input
 	for _, agent := range roster.Agents {
 		s := &model.StandIn{Equivalent: model.Equivalent{Region: agent.Party.ID}, InjectionsMW: make([]float64, buses)}
@@ -74,7 +74,7 @@ func TestExplainingAProofTakesMemoryInProportion(t *testing.T) {
 // A leader can name any digest as an absent region's stand-in, and then supply it in a proof.
 func TestStandInInAProofIsHeldToItsTerritory(t *testing.T) {
 	p := pooltest.New(4, 3)
-	roster, honest := p.Pool.Current(), p.Miscomputation().Materials
+	roster, honest := p.Pool.Current(), p.Miscomputation().Objects
 	for name, change := range map[string]func(*model.StandIn){
 		"":                 func(*model.StandIn) {},
 		"another's number": func(s *model.StandIn) { s.Equivalent.Region = 3 },
@@ -88,7 +88,7 @@ func TestStandInInAProofIsHeldToItsTerritory(t *testing.T) {
 		s := &model.StandIn{Equivalent: pooltest.Copy(honest.Equivalents[0]).Network, Ratings: honest.Reports[0].Values.Ratings}
 		s.InjectionsMW = make([]float64, len(s.Equivalent.Buses))
 		change(s)
-		m := signed.Materials{Reports: honest.Reports[1:], Equivalents: honest.Equivalents[1:], StandIns: []*model.StandIn{s}}
+		m := signed.Objects{Reports: honest.Reports[1:], Equivalents: honest.Equivalents[1:], StandIns: []*model.StandIn{s}}
 		inputs := signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(s)}}
 		for _, rep := range m.Reports {
 			inputs = append(inputs, signed.Input{Digest: rep.Digest()})

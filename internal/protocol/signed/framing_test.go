@@ -25,14 +25,14 @@ func TestAnHonestAgentsTwoReportsAreNoProof(t *testing.T) {
 		{innocent, func(b report) { b.Region++ }},
 		{innocent, func(b report) { b.Interval++ }},
 		{innocent, func(b report) { b.Round++ }},
-		{innocent, func(b report) { b.Life++; b.Answers[0]++ }},
-		{"", func(b report) { b.Life++ }},
+		{innocent, func(b report) { b.Incarnation++; b.Answers[0]++ }},
+		{"", func(b report) { b.Incarnation++ }},
 		{"", func(b report) { b.Answers[0]++ }},
 	}...)
 	opening := func(rep report) { rep.Round = 0 }
-	reopening := func(rep report) { rep.Round, rep.Life = 0, rep.Life+1 }
-	pooltest.Expect(t, "two openings of one life", verify(pooltest.Changed(first, opening), pooltest.Changed(lie.Reports[1], opening)), "")
-	pooltest.Expect(t, "openings of two lives", verify(pooltest.Changed(first, opening), pooltest.Changed(lie.Reports[1], reopening)), innocent)
+	reopening := func(rep report) { rep.Round, rep.Incarnation = 0, rep.Incarnation+1 }
+	pooltest.Expect(t, "two openings of one incarnation", verify(pooltest.Changed(first, opening), pooltest.Changed(lie.Reports[1], opening)), "")
+	pooltest.Expect(t, "openings of two incarnations", verify(pooltest.Changed(first, opening), pooltest.Changed(lie.Reports[1], reopening)), innocent)
 	if first.Contradicts(first) {
 		t.Error("a report that is sent twice contradicts itself")
 	}
@@ -56,9 +56,9 @@ func TestAnHonestLeadersRoundIsNoProofWhateverTheAccuserAdds(t *testing.T) {
 	pooltest.EachSpoiled(t, p.Miscomputation(), verify, []pooltest.Spoiler[proof]{
 		{"more than it needs", func(lie proof) { lie.Round.Parent = run.Certificate }},
 		{"not what its header", func(lie proof) { lie.Round.Update.Slices[0].Prices[0]++ }},
-		{"not the one that the header names", func(lie proof) { lie.Materials.Reports[0].Values.BaseMW[0]++ }},
+		{"not the one that the header names", func(lie proof) { lie.Objects.Reports[0].Values.BaseMW[0]++ }},
 	}...)
-	pooltest.EachSpoiled(t, p.Forgery(), verify, pooltest.Spoiler[proof]{"more than it needs", func(lie proof) { lie.Materials = m }})
+	pooltest.EachSpoiled(t, p.Forgery(), verify, pooltest.Spoiler[proof]{"more than it needs", func(lie proof) { lie.Objects = m }})
 }
 
 // An agent keeps the first good copy of a round, so a witness that passes one on must

@@ -159,11 +159,11 @@ func (a *Aggregate) Code(c *wire.Coder) {
 	c.Fixed(a.Signature[:])
 }
 
-// Enough reports whether some voters are enough to certify a round, to settle
+// Enough reports whether some voters are enough to certify a round, to commit
 // an outcome or to answer a probe. A quorum of the agents with a majority of the
 // replicas always is. All the replicas together are too, but never for a
 // dispatch or an update: that lets a pool refuse on time, and restart, while
-// many agents are away. Any two sets that are enough share a sound voter.
+// many agents are away. Any two sets that are enough share a correct voter.
 func Enough(r *pool.Roster, quorum bool, replicas int, replicasSuffice bool) bool {
 	return quorum && replicas >= r.Majority() || replicasSuffice && replicas == len(r.Replicas)
 }

@@ -64,7 +64,7 @@ func TestAFinalRoundProposesOneOutcome(t *testing.T) {
 	}
 }
 
-// Safety rests on this: two sets that are enough share a sound voter.
+// Safety rests on this: two sets that are enough share a correct voter.
 func TestWhichVotersAreEnough(t *testing.T) {
 	for _, c := range []struct {
 		of, replicas      int

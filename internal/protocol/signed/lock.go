@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Ballot is one try at settling an interval: the turn and the number of a
+// A Ballot is one try at committing an interval: the turn and the number of a
 // final round. The zero Ballot is before all others.
 type Ballot struct {
 	Turn, Round uint64
@@ -44,7 +44,7 @@ func (l *Lock) Ballot() Ballot {
 // Digest is the outcome's digest.
 func (l *Lock) Digest() pool.Hash { return l.Certificate.Header.Update }
 
-// Outcome is what confirming l would settle, without parts or confirmations.
+// Outcome is what confirming l would commit, without parts or confirmations.
 func (l *Lock) Outcome() *Outcome {
 	return &Outcome{Head: l.Head, Seal: l.Seal, Refusal: l.Refusal, Voters: l.Certificate.Header.Roster, Ballot: l.Ballot()}
 }
@@ -85,8 +85,8 @@ func (p *Proposal) Outcome() *Outcome {
 	return &Outcome{Refusal: p.Refusal, Voters: p.Header.Roster}
 }
 
-// Commit binds the header, which has yet to be signed, to the outcome.
-func (p *Proposal) Commit() {
+// Bind binds the header, which has yet to be signed, to the outcome.
+func (p *Proposal) Bind() {
 	o := p.Outcome()
 	p.Header.Final, p.Header.Refuses, p.Header.Update = true, !o.Saved(), o.Digest()
 	p.Header.Inputs = p.grounds()
@@ -94,7 +94,7 @@ func (p *Proposal) Commit() {
 
 // Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
 func (p *Proposal) Sign(secret *pool.Secret) {
-	p.Commit()
+	p.Bind()
 	p.Header.Sign(secret)
 }
 
@@ -124,25 +124,25 @@ type Confirmation struct {
 	Share  bls.Share
 }
 
-// A Position is how far a voter has come. It is only the voter's word, but an
+// Progress is how far a voter has come. It is only the voter's word, but an
 // honest voter can back each field with signatures, and sends them to any party
-// that is behind. So nobody ever waits on a claim: a voter whose position
+// that is behind. So nobody ever waits on a claim: a voter whose progress
 // cannot be caught up with is simply not counted.
-type Position struct {
-	Version int    // of the roster
-	Turn    uint64 // the newest that it knows to have begun
-	Settled uint64 // the newest interval whose outcome it holds
-	Locked  Ballot // of the latest lock that it holds for the interval after that
+type Progress struct {
+	Version   int    // of the roster
+	Turn      uint64 // the newest that it knows to have begun
+	Committed uint64 // the newest interval whose outcome it holds
+	Locked    Ballot // of the latest lock that it holds for the interval after that
 }
 
 // Covers reports whether a party at p knows all that a party at q does.
-func (p Position) Covers(q Position) bool {
-	return q.Version <= p.Version && q.Turn <= p.Turn && (q.Settled < p.Settled || q.Settled == p.Settled && !p.Locked.Before(q.Locked))
+func (p Progress) Covers(q Progress) bool {
+	return q.Version <= p.Version && q.Turn <= p.Turn && (q.Committed < p.Committed || q.Committed == p.Committed && !p.Locked.Before(q.Locked))
 }
 
 // LacksLock reports whether a party at p could use the lock of a party at q.
-func (p Position) LacksLock(q Position) bool {
-	return p.Settled <= q.Settled && q.Locked != (Ballot{}) && (p.Settled < q.Settled || p.Locked.Before(q.Locked))
+func (p Progress) LacksLock(q Progress) bool {
+	return p.Committed <= q.Committed && q.Locked != (Ballot{}) && (p.Committed < q.Committed || p.Locked.Before(q.Locked))
 }
 
 func (b *Ballot) Code(c *wire.Coder) {
@@ -173,9 +173,9 @@ func (m *Confirmation) Code(c *wire.Coder) {
 	c.Fixed(m.Share[:])
 }
 
-func (p *Position) Code(c *wire.Coder) {
+func (p *Progress) Code(c *wire.Coder) {
 	wire.Uint(c, &p.Version)
 	codeTurn(c, &p.Turn)
-	wire.Uint(c, &p.Settled)
+	wire.Uint(c, &p.Committed)
 	p.Locked.Code(c)
 }

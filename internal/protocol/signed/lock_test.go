@@ -87,9 +87,9 @@ func TestAProposalCarriesWhatItsHeaderCommitsTo(t *testing.T) {
 	}
 }
 
-func TestAPositionCoversOnlyWhatItKnows(t *testing.T) {
-	type at = signed.Position
-	mine := at{Version: 2, Turn: 5, Settled: 7, Locked: early}
+func TestProgressCoversOnlyWhatItKnows(t *testing.T) {
+	type at = signed.Progress
+	mine := at{Version: 2, Turn: 5, Committed: 7, Locked: early}
 	for _, c := range []struct {
 		theirs        at
 		covers, lacks bool
@@ -98,11 +98,11 @@ func TestAPositionCoversOnlyWhatItKnows(t *testing.T) {
 		{at{}, true, false},
 		{at{Version: 3}, false, false},
 		{at{Turn: 6}, false, false},
-		{at{Settled: 6, Locked: late}, true, false}, // that lock's interval is settled
-		{at{Settled: 7}, true, false},
-		{at{Settled: 7, Locked: late}, false, true},
-		{at{Settled: 8}, false, false},
-		{at{Settled: 8, Locked: early}, false, true},
+		{at{Committed: 6, Locked: late}, true, false}, // that lock's interval is committed
+		{at{Committed: 7}, true, false},
+		{at{Committed: 7, Locked: late}, false, true},
+		{at{Committed: 8}, false, false},
+		{at{Committed: 8, Locked: early}, false, true},
 	} {
 		if covers, lacks := mine.Covers(c.theirs), mine.LacksLock(c.theirs); covers != c.covers || lacks != c.lacks {
 			t.Errorf("%+v: covers %t, lacks its lock %t", c.theirs, covers, lacks)

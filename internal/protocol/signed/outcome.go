@@ -16,8 +16,8 @@ import (
 // An Outcome is what became of an interval, with the signatures that make it
 // so. It is a dispatch if Head is set, and a refusal if Refusal is.
 //
-// It is settled once enough voters have confirmed it in one ballot. Package
-// signer says why no interval can then have another. A seal alone settles
+// It is committed once enough voters have confirmed it in one ballot. Package
+// signer says why no interval can then have another. A seal alone commits
 // nothing: an interval may have several, or one and a refusal.
 type Outcome struct {
 	Head  *dispatch.Head
@@ -76,7 +76,7 @@ func NewReceipt(o *Outcome, replica int, secret *pool.Secret) Receipt {
 // Saved reports whether o is a dispatch.
 func (o *Outcome) Saved() bool { return o.Head != nil }
 
-// Span is the intervals that o settles.
+// Span is the intervals that o commits.
 func (o *Outcome) Span() (first, last uint64) {
 	if o.Saved() {
 		return o.Head.Interval, o.Head.Interval
@@ -84,7 +84,7 @@ func (o *Outcome) Span() (first, last uint64) {
 	return o.Refusal.First, o.Refusal.Last
 }
 
-// Last is the newest interval that o settles, or 0 if o is nil.
+// Last is the newest interval that o commits, or 0 if o is nil.
 func (o *Outcome) Last() uint64 {
 	if o == nil {
 		return 0
@@ -129,7 +129,7 @@ func (o *Outcome) Roster(p *pool.Pool) (*pool.Roster, error) {
 	return p.Roster(o.Refusal.Roster)
 }
 
-// Version is that of o's roster, or 0 if o is nil. Once o is settled, nothing that
+// Version is that of o's roster, or 0 if o is nil. Once o is committed, nothing that
 // is signed under an older roster counts, so retired keys can sign nothing new.
 func (o *Outcome) Version(p *pool.Pool) int {
 	if o != nil {
@@ -149,7 +149,7 @@ func (o *Outcome) Follows(p *pool.Pool, latest *Outcome) bool {
 		o.Version(p) >= max(latest.Version(p), 1)
 }
 
-// Summary is o without its parts. It still shows that o is settled.
+// Summary is o without its parts. It still shows that o is committed.
 func (o *Outcome) Summary() *Outcome {
 	if o == nil {
 		return nil
@@ -173,7 +173,7 @@ func (o *Outcome) HasReceipt(replica int) bool {
 	return slices.ContainsFunc(o.Receipts, func(rc Receipt) bool { return rc.Replica == replica })
 }
 
-// Verify checks that o is settled, and all of its content.
+// Verify checks that o is committed, and all of its content.
 func (o *Outcome) Verify(p *pool.Pool) error {
 	if err := o.VerifySummary(p); err != nil || !o.Saved() {
 		return err
@@ -185,16 +185,16 @@ func (o *Outcome) Verify(p *pool.Pool) error {
 	return o.Head.CheckSums(r, o.Parts)
 }
 
-// VerifySummary checks that o is settled, and ignores its parts.
+// VerifySummary checks that o is committed, and ignores its parts.
 func (o *Outcome) VerifySummary(p *pool.Pool) error {
 	if err := o.VerifySignatures(p); err != nil {
 		return err
 	}
-	return o.Settled(p)
+	return o.Committed(p)
 }
 
-// Settled reports whether o's signatures, if genuine, are enough.
-func (o *Outcome) Settled(p *pool.Pool) error {
+// Committed reports whether o's signatures, if genuine, are enough.
+func (o *Outcome) Committed(p *pool.Pool) error {
 	voters, err := p.Roster(o.Voters)
 	switch {
 	case err != nil || Enough(voters, o.Confirmed != nil, len(o.Receipts), !o.Saved()):

@@ -10,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func TestAnOutcomeIsSettledOnlyByEnoughConfirmations(t *testing.T) {
+func TestAnOutcomeIsCommittedOnlyByEnoughConfirmations(t *testing.T) {
 	p := pooltest.NewSaved()
 	dispatch, refusal := p.NextDispatch(), p.NextRefusal(1, "late")
 	for name, c := range map[string]struct {
@@ -102,7 +102,7 @@ func TestAnUnknownRosterIsNamedAsSuch(t *testing.T) {
 	p.Rotate(pool.Agent(1))
 	newVoters := p.Confirm(old, late, quorum, 1, 2)
 	for i, err := range []error{
-		newVoters.VerifySignatures(before.Pool), newVoters.Settled(before.Pool),
+		newVoters.VerifySignatures(before.Pool), newVoters.Committed(before.Pool),
 		before.Confirm(p.NextDispatch(), late, quorum, 1, 2).VerifySignatures(before.Pool),
 	} {
 		if !errors.Is(err, pool.ErrUnknownRoster) {

@@ -43,8 +43,8 @@ type Proof struct {
 
 	Headers [2]Header // of an Equivocation
 
-	Round     *Round    // of a Miscomputation; only what its header commits to
-	Materials Materials // what that round names, unless it is final and Pair is nil
+	Round   *Round  // of a Miscomputation; only what its header commits to
+	Objects Objects // what that round names, unless it is final and Pair is nil
 	// Pair is set if the round is wrong about a contingency. Sheets are then those of its
 	// regions that are present.
 	Pair   *contingency.Evidence
@@ -79,19 +79,19 @@ func ProveContradiction(rep *Report, e *Equivalent) *Proof {
 	return &Proof{Offence: Contradiction, Reports: [2]*Report{rep}, Equivalent: e, Lines: rep.topology.Lines}
 }
 
-// ProveMiscomputation sets a round beside the materials that contradict it.
-func ProveMiscomputation(r Round, m Materials) *Proof {
+// ProveMiscomputation sets a round beside the objects that contradict it.
+func ProveMiscomputation(r Round, m Objects) *Proof {
 	r.Parent = nil
 	if r.Draft != nil {
-		m = Materials{}
+		m = Objects{}
 	}
-	return &Proof{Offence: Miscomputation, Round: &r, Materials: m}
+	return &Proof{Offence: Miscomputation, Round: &r, Objects: m}
 }
 
 // ProvePair is ProveMiscomputation for a round that is wrong about one pair. The reports must be whole.
-func ProvePair(r Round, m Materials, pair *contingency.Evidence) *Proof {
+func ProvePair(r Round, m Objects, pair *contingency.Evidence) *Proof {
 	r.Parent = nil
-	p := &Proof{Offence: Miscomputation, Round: &r, Materials: m, Pair: pair}
+	p := &Proof{Offence: Miscomputation, Round: &r, Objects: m, Pair: pair}
 	for _, rep := range m.Reports {
 		if rep.NeedsLines() && slices.Contains(pair.Regions[:], rep.Region) {
 			p.Sheets = append(p.Sheets, rep.topology.Lines)
@@ -229,7 +229,7 @@ func (p *Proof) verifyContradiction(r *pool.Roster) error {
 // or the accuser could have supplied the fault.
 func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
 	round := p.Round
-	m := &p.Materials
+	m := &p.Objects
 	if round.Parent != nil || p.Pair == nil && len(p.Sheets) > 0 ||
 		p.Pair == nil && round.Draft != nil && len(m.Reports)+len(m.Equivalents)+len(m.StandIns) > 0 {
 		return errors.New("the proof holds more than it needs")
@@ -250,7 +250,7 @@ func (p *Proof) verifyMiscomputation(r *pool.Roster) error {
 // Flaw is what is wrong with the update, or the pair, in a proof of Miscomputation, under the roster that the
 // proof names. It puts the update into the market's equations, and solves nothing.
 func (p *Proof) Flaw(r *pool.Roster) (*check.Flaw, error) {
-	problem, err := p.Materials.Problem(r, p.Round.Header.Interval, p.Round.Inputs)
+	problem, err := p.Objects.Problem(r, p.Round.Header.Interval, p.Round.Inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -268,18 +268,18 @@ func (p *Proof) Flaw(r *pool.Roster) (*check.Flaw, error) {
 // those the sheets. The evidence's angles are the accuser's, and count only as far as they prove right.
 func (p *Proof) pairFlaw(r *pool.Roster, problem []model.Input) (flaw *check.Flaw, err error) {
 	sheets, draft := p.Sheets, p.Round.Draft
-	for k, rep := range p.Materials.Reports {
+	for k, rep := range p.Objects.Reports {
 		if !slices.Contains(p.Pair.Regions[:], rep.Region) {
 			continue
 		}
 		if len(sheets) == 0 || draft != nil && rep.Result == nil || draft == nil && rep.Values.Note == nil {
 			return nil, errors.New("the proof lacks the sheet or the flows of one of the pair's regions")
 		}
-		whole, err := rep.Whole(r, Topology{p.Materials.Equivalents[k], sheets[0]})
+		whole, err := rep.Whole(r, Topology{p.Objects.Equivalents[k], sheets[0]})
 		if err != nil {
 			return nil, err
 		}
-		i, _ := r.Position(rep.Region)
+		i, _ := r.Index(rep.Region)
 		if problem[i].Lines, sheets = sheets[0].List, sheets[1:]; draft != nil {
 			problem[i] = model.Input{Region: rep.Region, StandIn: &whole.Result.StandIn, Present: true}
 		}
@@ -306,7 +306,7 @@ func (p *Proof) Code(c *wire.Coder) {
 		p.Headers[1].Code(c)
 	case Miscomputation:
 		wire.Ref(c, &p.Round)
-		p.Materials.Code(c)
+		p.Objects.Code(c)
 		wire.Optional(c, &p.Pair)
 		wire.Each(c, &p.Sheets, 2, wire.Ref[Lines])
 	case DoubleReport:

@@ -19,20 +19,20 @@ import (
 // round or, as round 0, its opening of the interval.
 //
 // An agent that restarts has forgotten what it signed, so it opens again, in a
-// new Life. Two opening reports therefore prove nothing unless they are of one
-// life: see Contradicts.
+// new Incarnation. Two opening reports therefore prove nothing unless they are of one
+// incarnation: see Contradicts.
 type Report struct {
-	Roster   pool.Hash
-	Interval uint64
-	Region   int
-	Life     uint64 // drawn at random, so that no fault of a clock or a disk can repeat it
-	Round    uint64
-	Answers  pool.Hash // the round's header; random in an opening report
-	// After says that in this life the agent acts only on later rounds than this,
-	// because it may have acted on this one in an earlier life.
+	Roster      pool.Hash
+	Interval    uint64
+	Region      int
+	Incarnation uint64 // drawn at random, so that no fault of a clock or a disk can repeat it
+	Round       uint64
+	Answers     pool.Hash // the round's header; random in an opening report
+	// After says that in this incarnation the agent acts only on later rounds than this,
+	// because it may have acted on this one in an earlier incarnation.
 	After uint64
-	// BornMs is the agent's clock when this life began. It only puts lives in order, so it is
-	// later than that of any earlier life, whatever the clock shows: see View.BornMs.
+	// BornMs is the agent's clock when this incarnation began. It only puts incarnations in order, so it is
+	// later than that of any earlier incarnation, whatever the clock shows: see StatusToAgent.BornMs.
 	BornMs uint64
 
 	Equivalent pool.Hash // the region's network, which is sent apart
@@ -91,13 +91,13 @@ func (rep *Report) Digest() pool.Hash {
 	return pool.Digest(reportLabel, pool.Fields(rep.codeSigned))
 }
 
-// Contradicts reports whether no honest agent would sign both reports. One life
-// opens once and answers a round number once, and a header is based on a report of one life,
+// Contradicts reports whether no honest agent would sign both reports. One incarnation
+// opens once and answers a round number once, and a header is based on a report of one incarnation,
 // which alone can answer it. The round number by itself is not enough: if all
 // parties restart at once, nobody remembers which numbers were used.
 func (rep *Report) Contradicts(other *Report) bool {
 	return rep.Region == other.Region && rep.Interval == other.Interval && rep.Round == other.Round &&
-		(rep.Life == other.Life || rep.Round > 0 && rep.Answers == other.Answers) && rep.Digest() != other.Digest()
+		(rep.Incarnation == other.Incarnation || rep.Round > 0 && rep.Answers == other.Answers) && rep.Digest() != other.Digest()
 }
 
 // Sign signs the report, and endorses its result, which must be whole. It returns the report's digest.
@@ -204,7 +204,7 @@ func (rep *Report) codeSigned(c *wire.Coder) {
 	rep.Roster.Code(c)
 	wire.Uint(c, &rep.Interval)
 	wire.Uint(c, &rep.Region)
-	wire.Uint(c, &rep.Life)
+	wire.Uint(c, &rep.Incarnation)
 	wire.Uint(c, &rep.Round)
 	rep.Answers.Code(c)
 	wire.Uint(c, &rep.After)

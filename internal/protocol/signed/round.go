@@ -38,7 +38,7 @@ type Input struct {
 }
 
 // An Update is one agent's share of a round: its slice, and the path from that
-// to the header's root. The roster fixes the leaf's position, so one root
+// to the header's root. The roster fixes the leaf's index, so one root
 // cannot hold two slices for one agent.
 type Update struct {
 	Header  Header
@@ -88,15 +88,15 @@ func (r *Round) roots() (inputs, update pool.Hash, tree *merkle.Tree) {
 	})), r.Draft.Head.Digest(), nil
 }
 
-// Commit binds the header, which has yet to be signed, to the round's content.
-func (r *Round) Commit() {
+// Bind binds the header, which has yet to be signed, to the round's content.
+func (r *Round) Bind() {
 	r.Header.Final = r.Draft != nil
 	r.Header.Inputs, r.Header.Update, r.signed = r.roots()
 }
 
 // Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
 func (r *Round) Sign(secret *pool.Secret) {
-	r.Commit()
+	r.Bind()
 	r.Header.Sign(secret)
 }
 
@@ -120,16 +120,16 @@ func (r *Round) Verify(roster *pool.Roster) error {
 	return nil
 }
 
-// Absent reports whether the round goes on without the region at a position.
-func (r *Round) Absent(position int) bool {
+// Absent reports whether the round goes on without the region at an index.
+func (r *Round) Absent(index int) bool {
 	if r.Draft != nil {
-		return r.Draft.Parts[position].Covered != r.Draft.Head.Interval
+		return r.Draft.Parts[index].Covered != r.Draft.Head.Interval
 	}
-	return r.Inputs[position].Absent
+	return r.Inputs[index].Absent
 }
 
 // Updates cuts a round that is not final into what each agent is sent.
-func (r *Round) Updates() func(position int) *Update {
+func (r *Round) Updates() func(index int) *Update {
 	tree := r.signed
 	if tree == nil {
 		tree = r.tree()
@@ -139,15 +139,15 @@ func (r *Round) Updates() func(position int) *Update {
 	}
 }
 
-// Opens checks that the slice is the one that the header holds for a position.
-func (u *Update) Opens(r *pool.Roster, position int) bool {
+// Opens checks that the slice is the one that the header holds for an index.
+func (u *Update) Opens(r *pool.Roster, index int) bool {
 	leaf := sliceLeaf(Input{Digest: u.BasedOn}, &u.Slice, u.Skeleton)
-	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, position, len(r.Agents), u.Path)
+	return !u.Header.Final && merkle.Verify(u.Header.Update, leaf, index, len(r.Agents), u.Path)
 }
 
-// Materials are the things that Inputs and reports name by digest. A proof has
+// Objects are the things that Inputs and reports name by digest. A proof has
 // each report's equivalent. Replicas leave those out, and ask for any that they lack.
-type Materials struct {
+type Objects struct {
 	Reports     []*Report
 	Equivalents []*Equivalent
 	StandIns    []*model.StandIn
@@ -155,21 +155,21 @@ type Materials struct {
 	lent bool // see Lent
 }
 
-// Lent returns materials for a peer that has asked for them. It will ask again, so its link
+// Lent returns objects for a peer that has asked for them. It will ask again, so its link
 // need not queue them while much is waiting.
-func Lent() *Materials { return &Materials{lent: true} }
+func Lent() *Objects { return &Objects{lent: true} }
 
 // IsLent reports whether m was made by Lent.
-func (m *Materials) IsLent() bool { return m.lent }
+func (m *Objects) IsLent() bool { return m.lent }
 
-// Batch returns some of m's reports and stand-ins as materials of their own, which are lent if m is.
-func (m *Materials) Batch(reports []*Report, standIns []*model.StandIn) *Materials {
-	return &Materials{Reports: reports, StandIns: standIns, lent: m.lent}
+// Batch returns some of m's reports and stand-ins as objects of their own, which are lent if m is.
+func (m *Objects) Batch(reports []*Report, standIns []*model.StandIn) *Objects {
+	return &Objects{Reports: reports, StandIns: standIns, lent: m.lent}
 }
 
-// Problem checks the materials and lays them out as the optimiser takes them.
+// Problem checks the objects and lays them out as the optimiser takes them.
 // They must be exactly those that the inputs name, in the same order.
-func (m *Materials) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]model.Input, error) {
+func (m *Objects) Problem(r *pool.Roster, interval uint64, inputs Inputs) ([]model.Input, error) {
 	if len(m.Reports) != len(m.Equivalents) || len(m.Reports)+len(m.StandIns) != len(inputs) {
 		return nil, errors.New("there must be a report or a stand-in for each region")
 	}
@@ -233,7 +233,7 @@ func (u *Update) Code(c *wire.Coder) {
 	wire.List(c, &u.Survey, pool.MaxAgents)
 }
 
-func (m *Materials) Code(c *wire.Coder) {
+func (m *Objects) Code(c *wire.Coder) {
 	wire.Each(c, &m.Reports, limits.MaxBlobs, wire.Ref[Report])
 	wire.Each(c, &m.Equivalents, limits.MaxBlobs, wire.Ref[Equivalent])
 	wire.Each(c, &m.StandIns, limits.MaxBlobs, wire.Ref[model.StandIn])

@@ -41,22 +41,22 @@ func TestASliceOpensOnlyInItsOwnPlaceOfAnUpdate(t *testing.T) {
 	}
 }
 
-func TestMaterialsAreExactlyThoseThatTheInputsName(t *testing.T) {
+func TestObjectsAreExactlyThoseThatTheInputsName(t *testing.T) {
 	p, run := pooltest.Running(3)
-	type materials = *signed.Materials
+	type objects = *signed.Objects
 	const unnamed = "not the one that the header names"
 	inputs, good := run.Inputs()
-	problem := func(m materials, interval uint64, inputs signed.Inputs) error {
+	problem := func(m objects, interval uint64, inputs signed.Inputs) error {
 		_, err := m.Problem(p.Pool.Current(), interval, inputs)
 		return err
 	}
-	pooltest.EachSpoiled(t, &good, func(m materials) error { return problem(m, 2, inputs) }, []pooltest.Spoiler[materials]{
-		{"for each region", func(m materials) { m.Equivalents = nil }},
-		{"for each region", func(m materials) { m.StandIns = append(m.StandIns, m.StandIns[0]) }},
-		{unnamed, func(m materials) { m.StandIns[0].InjectionsMW[0]++ }},
-		{unnamed, func(m materials) { m.Reports[0].Life++ }},
-		{"signature is not", func(m materials) { m.Reports[0].Signature[0]++ }},
-		{"not those of the roster", func(m materials) { m.Equivalents[0] = m.Equivalents[1] }},
+	pooltest.EachSpoiled(t, &good, func(m objects) error { return problem(m, 2, inputs) }, []pooltest.Spoiler[objects]{
+		{"for each region", func(m objects) { m.Equivalents = nil }},
+		{"for each region", func(m objects) { m.StandIns = append(m.StandIns, m.StandIns[0]) }},
+		{unnamed, func(m objects) { m.StandIns[0].InjectionsMW[0]++ }},
+		{unnamed, func(m objects) { m.Reports[0].Incarnation++ }},
+		{"signature is not", func(m objects) { m.Reports[0].Signature[0]++ }},
+		{"not those of the roster", func(m objects) { m.Equivalents[0] = m.Equivalents[1] }},
 	}...)
 	type list = *signed.Inputs
 	pooltest.EachSpoiled(t, &inputs, func(in list) error { return problem(&good, 2, *in) }, []pooltest.Spoiler[list]{
@@ -66,7 +66,7 @@ func TestMaterialsAreExactlyThoseThatTheInputsName(t *testing.T) {
 		{"not its own", func(in list) { (*in)[0], (*in)[1], (*in)[2] = (*in)[2], (*in)[0], (*in)[1] }},
 	}...)
 	pooltest.Expect(t, "another interval's reports", problem(&good, 3, inputs), "not its own")
-	empty := &signed.Materials{StandIns: []*model.StandIn{{}}}
+	empty := &signed.Objects{StandIns: []*model.StandIn{{}}}
 	pooltest.Expect(t, "a malformed stand-in", problem(empty, 2, signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(empty.StandIns[0])}}), "needs a number")
 	pooltest.Expect(t, "a stand-in for a report", problem(empty, 2, inputs[:1]), unnamed)
 }

@@ -18,7 +18,7 @@ import (
 //
 // An agent sends a new Equivalent unasked, since the first round needs it. Lines are
 // ten times as large and only a result needs them, so a replica that lacks them asks
-// with a Need, and they come behind everything else while the rounds go on. A large
+// with a GetByDigest, and they come behind everything else while the rounds go on. A large
 // region is asked by one replica only: see Large. In a pool with contingencies the lines are the
 // region's sheet, and every round needs them.
 
@@ -30,7 +30,7 @@ type Equivalent struct {
 	verified pool.Hash
 }
 
-// Lines are the terms of the guards in a region's stand-ins.
+// Lines are the terms of the line limits in a region's stand-ins.
 type Lines struct {
 	Region int
 	List   model.Lines
@@ -136,7 +136,7 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 		len(res.Boundary.Binding) > len(territory.Lines) {
 		return nil, errors.New("the result is for another network than the report")
 	}
-	// A guard's branch is published as overloaded, should it ever be, while the region is absent.
+	// A line limit's branch is published as overloaded, should it ever be, while the region is absent.
 	if !dispatch.OwnLines(territory, res.StandIn.LineLimits) {
 		return nil, errors.New("the stand-in limits lines that are not the region's")
 	}

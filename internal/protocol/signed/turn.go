@@ -16,26 +16,26 @@ func LeaderOf(r *pool.Roster, turn uint64) int {
 	return int((turn+n-1)%n) + 1
 }
 
-// A Done is a replica's signed word that it is done with a turn, and with every
+// A ViewChange is a replica's signed word that it is done with a turn, and with every
 // turn before it.
-type Done struct {
+type ViewChange struct {
 	Roster    pool.Hash
 	Turn      uint64
 	Replica   int
 	Signature pool.Signature
 }
 
-// NewDone signs that a replica is done with a turn.
-func NewDone(r *pool.Roster, turn uint64, replica int, secret *pool.Secret) Done {
-	d := Done{Roster: r.Hash, Turn: turn, Replica: replica}
+// SignViewChange signs that a replica is done with a turn.
+func SignViewChange(r *pool.Roster, turn uint64, replica int, secret *pool.Secret) ViewChange {
+	d := ViewChange{Roster: r.Hash, Turn: turn, Replica: replica}
 	d.Signature = secret.Sign(d.digest())
 	return d
 }
 
-func (d *Done) digest() pool.Hash { return pool.Digest("done", pool.Fields(d.codeSigned)) }
+func (d *ViewChange) digest() pool.Hash { return pool.Digest("done", pool.Fields(d.codeSigned)) }
 
 // Verify checks the replica's signature, under the roster that d names.
-func (d *Done) Verify(r *pool.Roster) error {
+func (d *ViewChange) Verify(r *pool.Roster) error {
 	return r.Once(pool.Digest("check/done", d), func() error {
 		m := r.Member(pool.Replica(d.Replica))
 		if d.Roster != r.Hash || m == nil || !m.Keys.Message.Verify(d.digest(), d.Signature) {
@@ -45,10 +45,10 @@ func (d *Done) Verify(r *pool.Roster) error {
 	})
 }
 
-// A Handover holds the newest Done of each replica. It shows anyone which turn
+// A NewView holds the newest ViewChange of each replica. It shows anyone which turn
 // has begun: the one after the last that a majority are done with.
-type Handover struct {
-	Done []Done // sorted by replica
+type NewView struct {
+	Changes []ViewChange // sorted by replica
 }
 
 // Each turn may use the round numbers of all earlier turns, and RoundsPerTurn
@@ -77,15 +77,15 @@ func codeTurn(c *wire.Coder, turn *uint64) {
 	}
 }
 
-func (d *Done) codeSigned(c *wire.Coder) {
+func (d *ViewChange) codeSigned(c *wire.Coder) {
 	d.Roster.Code(c)
 	codeTurn(c, &d.Turn)
 	wire.Uint(c, &d.Replica)
 }
 
-func (d *Done) Code(c *wire.Coder) {
+func (d *ViewChange) Code(c *wire.Coder) {
 	d.codeSigned(c)
 	d.Signature.Code(c)
 }
 
-func (h *Handover) Code(c *wire.Coder) { wire.List(c, &h.Done, pool.MaxReplicas) }
+func (h *NewView) Code(c *wire.Coder) { wire.List(c, &h.Changes, pool.MaxReplicas) }

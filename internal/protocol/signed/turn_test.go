@@ -24,20 +24,20 @@ func TestTurnsGoRoundThePool(t *testing.T) {
 func TestNobodyCanEndATurnInAnothersName(t *testing.T) {
 	p := pooltest.NewSaved()
 	r := p.Pool.Current()
-	done := signed.NewDone(r, 5, 2, p.Secret(pool.Replica(2)))
+	done := signed.SignViewChange(r, 5, 2, p.Secret(pool.Replica(2)))
 	pooltest.Expect(t, "genuine", done.Verify(r), "")
-	for name, change := range map[string]func(*signed.Done){
-		"a later turn":    func(d *signed.Done) { d.Turn++ },
-		"another replica": func(d *signed.Done) { d.Replica = 3 },
-		"no replica":      func(d *signed.Done) { d.Replica = 4 },
-		"a bad signature": func(d *signed.Done) { d.Signature[0]++ },
+	for name, change := range map[string]func(*signed.ViewChange){
+		"a later turn":    func(d *signed.ViewChange) { d.Turn++ },
+		"another replica": func(d *signed.ViewChange) { d.Replica = 3 },
+		"no replica":      func(d *signed.ViewChange) { d.Replica = 4 },
+		"a bad signature": func(d *signed.ViewChange) { d.Signature[0]++ },
 	} {
 		pooltest.Expect(t, name, pooltest.Changed(&done, change).Verify(r), "did not sign")
 	}
 	p.Rotate(pool.Agent(1))
 	amended := p.Pool.Current()
 	pooltest.Expect(t, "under another roster", done.Verify(amended), "did not sign")
-	pooltest.Expect(t, "relabelled", pooltest.Changed(&done, func(d *signed.Done) { d.Roster = amended.Hash }).Verify(amended), "did not sign")
+	pooltest.Expect(t, "relabelled", pooltest.Changed(&done, func(d *signed.ViewChange) { d.Roster = amended.Hash }).Verify(amended), "did not sign")
 }
 
 func TestALiarCannotUseUpTheNextLeadersRoundNumbers(t *testing.T) {
@@ -76,8 +76,8 @@ func TestAnAbsurdTurnDoesNotDecode(t *testing.T) {
 	}
 	for turn, want := range map[uint64]string{highest: "", highest + 1: "out of range"} {
 		for name, v := range map[string]wire.Value{
-			"done": &signed.Done{Turn: turn}, "header": &signed.Header{Turn: turn},
-			"ballot": &signed.Ballot{Turn: turn}, "position": &signed.Position{Turn: turn},
+			"done": &signed.ViewChange{Turn: turn}, "header": &signed.Header{Turn: turn},
+			"ballot": &signed.Ballot{Turn: turn}, "index": &signed.Progress{Turn: turn},
 		} {
 			pooltest.Expect(t, name, wire.Decode(wire.Encode(v), v), want)
 		}

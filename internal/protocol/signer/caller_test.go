@@ -29,9 +29,9 @@ import (
 type fault int
 
 const (
-	sound     fault = iota
+	correct   fault = iota
 	forgetful       // it may come back with an old or an empty disk
-	lying           // it has no signer: it signs everything, and claims any position
+	lying           // it has no signer: it signs everything, and claims any progress
 )
 
 // A cast gives the faults of three replicas and four agents.
@@ -48,8 +48,8 @@ var casts = []cast{
 	{"liars", [3]fault{2: lying}, [4]fault{3: lying}, true},
 	{"a forgetful replica", [3]fault{forgetful}, [4]fault{3: lying}, true},
 	{"a forgetful agent", [3]fault{2: lying}, [4]fault{3: forgetful}, true},
-	{"a forgetful replica among liars", [3]fault{forgetful, sound, lying}, [4]fault{3: lying}, false},
-	{"all but two lie", [3]fault{sound, lying, lying}, [4]fault{forgetful, lying, lying, lying}, false},
+	{"a forgetful replica among liars", [3]fault{forgetful, correct, lying}, [4]fault{3: lying}, false},
+	{"all but two lie", [3]fault{correct, lying, lying}, [4]fault{forgetful, lying, lying, lying}, false},
 }
 
 func TestNoCallerGetsTwoOutcomesOrAProof(t *testing.T) {
@@ -101,7 +101,7 @@ type party struct {
 	disk   disk
 	before []disk // every disk that it has had
 	forgot bool   // it has come back with one of those
-	knew   uint64 // the newest interval that was settled when it started
+	knew   uint64 // the newest interval that was committed when it started
 
 	out    machine.Output
 	latest *signed.Outcome // which the same step appends to its ledger
@@ -113,12 +113,12 @@ type disk struct {
 	latest *signed.Outcome
 }
 
-// A shelf is a replica's. It holds every dispatch in memory, and stores one under its digest.
-type shelf struct{}
+// A dispatchStore is a replica's. It holds every dispatch in memory, and stores one under its digest.
+type dispatchStore struct{}
 
-func (shelf) Dispatch(pool.Hash) *dispatch.Content { return new(dispatch.Content) }
+func (dispatchStore) Dispatch(pool.Hash) *dispatch.Body { return new(dispatch.Body) }
 
-func (shelf) Store(digest pool.Hash, out *machine.Output) { out.Put(digest.String(), &digest) }
+func (dispatchStore) Store(digest pool.Hash, out *machine.Output) { out.Put(digest.String(), &digest) }
 
 type caller struct {
 	*record
@@ -302,7 +302,7 @@ func (c *caller) rejoin(p *party) {
 		heard := c.hear(p, c.group())
 		if try > 0 || c.random.IntN(2) == 0 {
 			p.Turns().Reach(heard.Turn, &p.out)
-			c.advance(p, c.outcomeOf(heard.Settled))
+			c.advance(p, c.outcomeOf(heard.Committed))
 		}
 		lock := pick(c, []*signed.Lock{nil, pick(c, c.locks)})
 		if try > 0 {
@@ -316,19 +316,19 @@ func (c *caller) rejoin(p *party) {
 	}
 }
 
-// position is what a party that has a signer truly tells the others.
-func (c *caller) position(p *party) signed.Position {
+// progress is what a party that has a signer truly tells the others.
+func (c *caller) progress(p *party) signed.Progress {
 	if len(p.out.Store) > 0 || p.latest != p.disk.latest {
 		c.write(p, p.out.Store)
 	}
-	return signed.Position{Version: 1, Turn: p.Turns().Turn(), Settled: p.latest.Last(), Locked: p.Lock().Ballot()}
+	return signed.Progress{Version: 1, Turn: p.Turns().Turn(), Committed: p.latest.Last(), Locked: p.Lock().Ballot()}
 }
 
-// hear passes a party the positions of some voters, and the liars' claims. It returns the furthest turn
+// hear passes a party the progress of some voters, and the liars' claims. It returns the furthest turn
 // and outcome among them.
-func (c *caller) hear(p *party, voters []*party) (furthest signed.Position) {
-	tell := func(from pool.Party, fresh bool, at signed.Position) {
-		furthest.Turn, furthest.Settled = max(furthest.Turn, at.Turn), max(furthest.Settled, at.Settled)
+func (c *caller) hear(p *party, voters []*party) (furthest signed.Progress) {
+	tell := func(from pool.Party, fresh bool, at signed.Progress) {
+		furthest.Turn, furthest.Committed = max(furthest.Turn, at.Turn), max(furthest.Committed, at.Committed)
 		switch {
 		case p.IsReplica() && fresh:
 			p.replica.Heard(from, p.replica.FirstProbe(), at)
@@ -341,16 +341,16 @@ func (c *caller) hear(p *party, voters []*party) (furthest signed.Position) {
 		}
 	}
 	for _, liar := range c.liars {
-		tell(liar, true, signed.Position{})
+		tell(liar, true, signed.Progress{})
 		if p.IsReplica() {
-			tell(liar, true, signed.Position{Turn: p.Turns().Turn()})
+			tell(liar, true, signed.Progress{Turn: p.Turns().Turn()})
 		}
 	}
 	unread := c.random.IntN(6) == 0
 	for _, v := range voters {
-		switch at := c.position(v); {
+		switch at := c.progress(v); {
 		case v.IsReplica() && unread: // it cannot read its ledger yet, and so repeats no fresh number
-			tell(v.Party, false, signed.Position{Turn: at.Turn})
+			tell(v.Party, false, signed.Progress{Turn: at.Turn})
 		case p.IsReplica():
 			tell(v.Party, true, at)
 		case v.IsReplica():
@@ -361,12 +361,12 @@ func (c *caller) hear(p *party, voters []*party) (furthest signed.Position) {
 }
 
 // probed is the least that a replica knows once a probe has passed: the newest outcome, or a lock on it.
-func (c *caller) probed() signed.Position {
+func (c *caller) probed() signed.Progress {
 	o := c.newest()
 	if o == nil {
-		return signed.Position{}
+		return signed.Progress{}
 	}
-	return signed.Position{Settled: o.Last() - 1, Locked: o.Ballot}
+	return signed.Progress{Committed: o.Last() - 1, Locked: o.Ballot}
 }
 
 // changeTurn tells some parties of a turn, which most often is the next, or replica 1's next.
@@ -494,7 +494,7 @@ func (c *caller) issueAs(p *party, kind kind, followers []*party) *round {
 		if old := recent(c, c.signedBy(p, rd.header.Interval)); old != nil && c.random.IntN(2) == 0 {
 			rd.header.Round = old.header.Round
 		}
-		if c.granted(p.replica.Sign(&rd.header, c.grounds(rd), shelf{}, &p.out)) {
+		if c.granted(p.replica.Sign(&rd.header, c.grounds(rd), dispatchStore{}, &p.out)) {
 			p.unsent = append(p.unsent, func() { c.issued(p, rd) })
 			c.finishStep(p)
 			return rd
@@ -514,7 +514,7 @@ func (c *caller) put(rd *round, voters []*party) {
 		}
 		var err error
 		if p.IsReplica() {
-			_, err = p.replica.Countersign(h, c.grounds(rd), shelf{}, &p.out)
+			_, err = p.replica.Countersign(h, c.grounds(rd), dispatchStore{}, &p.out)
 		} else {
 			if rd.kind == newDispatch {
 				if _, err := p.agent.Seal(h, rd.outcome.Head); c.granted(err) {
@@ -541,7 +541,7 @@ func (c *caller) ask(l *signed.Lock, voters []*party) {
 		before := p.Lock()
 		var err error
 		if p.IsReplica() {
-			_, err = p.replica.Confirm(l, shelf{}, &p.out)
+			_, err = p.replica.Confirm(l, dispatchStore{}, &p.out)
 		} else {
 			_, err = p.agent.Confirm(l, &p.out)
 		}
@@ -557,7 +557,7 @@ func (c *caller) ask(l *signed.Lock, voters []*party) {
 func (c *caller) report() { c.answer(recent(c, c.updates), c.group()) }
 
 // answer asks some agents to act on a certified update, if there is one, and to answer it. It asks others
-// to open a new life, or to answer once more.
+// to open a new incarnation, or to answer once more.
 func (c *caller) answer(rd *round, agents []*party) {
 	for _, p := range slices.DeleteFunc(slices.Clone(agents), (*party).IsReplica) {
 		rep := &signed.Report{BornMs: c.random.Uint64N(1 << 40)}

@@ -22,18 +22,18 @@
 // it has rejoined, by catching up with enough of the others: see [Agent.Rejoin] and
 // [Replica.Rejoin]. With an old disk the party counts among the faulty voters of the interval that
 // was open, since it may have forgotten a promise. But as long as the others keep within the pool's
-// assumptions, it never votes against an outcome that had been settled, and never signs a second
+// assumptions, it never votes against an outcome that had been committed, and never signs a second
 // header or report for a round.
 //
 // Read signer.go first, then agent.go and replica.go, and then the rest in the order above. The
-// formal models use the same names: model/settling for voter.go, and model/headers for headers.go.
+// formal models use the same names: model/committing for voter.go, and model/headers for headers.go.
 //
 // # What a signer takes on trust
 //
 //   - Headers, updates, certificates, locks and outcomes have passed their own checks in package
 //     protocol, and are not changed afterwards. The signer does not repeat those checks.
 //   - The node keeps the contract of machine.Output.
-//   - A position is what its sender said over an authenticated link, and the outcomes on the
+//   - Progress is what its sender said over an authenticated link, and the outcomes on the
 //     party's disk are passed to [Signer.Advance] before it rejoins. The first matters only with an
 //     old disk, and failing at the second is the same as having one.
 //   - The figures in a report or an update are right. That is mathematics, which package admm

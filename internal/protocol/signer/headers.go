@@ -16,9 +16,9 @@ import (
 //   - The probe. It does not lead the turn that it found when it rejoined. With its own disk, it
 //     therefore leads no turn twice, even if everyone else lies.
 //   - The sighting. Since its start it must also have seen the same kind of set in an earlier turn.
-//     Two sets of one kind share a sound voter, whose turn only moves forward. So that kind of set
+//     Two sets of one kind share a correct voter, whose turn only moves forward. So that kind of set
 //     has not followed it in this turn before, even if its disk is old.
-//   - The numbers set aside. Sets of different kinds may share no sound voter. So with the replicas
+//   - The numbers set aside. Sets of different kinds may share no correct voter. So with the replicas
 //     alone it uses only numbers that it never uses with the agents, and that belong to this turn.
 //   - The jump. In an interval that it may have led in an earlier turn, it uses only numbers that no
 //     earlier turn was allowed: those above signed.LastRound.
@@ -41,7 +41,7 @@ const (
 
 // Sign signs a header as its leader. For a final round that is the leader's vote too: see
 // [Voter.Sign], which also explains earlier.
-func (r *Replica) Sign(h *signed.Header, earlier *signed.Lock, shelf Shelf, out *machine.Output) error {
+func (r *Replica) Sign(h *signed.Header, earlier *signed.Lock, dispatchStore DispatchStore, out *machine.Output) error {
 	if err := r.Heeds(h); err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (r *Replica) Sign(h *signed.Header, earlier *signed.Lock, shelf Shelf, out 
 	case h.Round <= r.Used(set):
 		return ErrMayBeUsed
 	}
-	if err := r.vote(h, earlier, shelf, out); err != nil {
+	if err := r.vote(h, earlier, dispatchStore, out); err != nil {
 		return err
 	}
 	r.last = h.Slot()
@@ -130,22 +130,22 @@ func (r *Replica) enough(set Set, of sightings, passes func(sighting) bool) bool
 // sightings say where each of the other voters has been seen since the replica started.
 type sightings map[pool.Party]sighting
 
-// A sighting is the least and the most that a voter has claimed. A sound voter only moves forward,
+// A sighting is the least and the most that a voter has claimed. A correct voter only moves forward,
 // so those are its first word and its last. A liar gains nothing by it: it could have said either.
 type sighting struct {
-	earliest     signed.Position
+	earliest     signed.Progress
 	furthestTurn uint64
 }
 
-func (all sightings) add(voter pool.Party, at signed.Position) {
+func (all sightings) add(voter pool.Party, at signed.Progress) {
 	s, seen := all[voter]
 	if !seen {
 		s.earliest = at
 	}
 	e := &s.earliest
 	e.Version, e.Turn = min(e.Version, at.Version), min(e.Turn, at.Turn)
-	if at.Settled < e.Settled || at.Settled == e.Settled && at.Locked.Before(e.Locked) {
-		e.Settled, e.Locked = at.Settled, at.Locked
+	if at.Committed < e.Committed || at.Committed == e.Committed && at.Locked.Before(e.Locked) {
+		e.Committed, e.Locked = at.Committed, at.Locked
 	}
 	s.furthestTurn = max(s.furthestTurn, at.Turn)
 	all[voter] = s
@@ -163,7 +163,7 @@ func (all sightings) count(members []*pool.Member, passes func(sighting) bool) (
 // confirmed is the newest interval whose outcome the voter may have confirmed when it was first seen.
 func (s sighting) confirmed() uint64 {
 	if s.earliest.Locked != (signed.Ballot{}) {
-		return s.earliest.Settled + 1
+		return s.earliest.Committed + 1
 	}
-	return s.earliest.Settled
+	return s.earliest.Committed
 }

@@ -21,19 +21,19 @@ func replicaOf(t *testing.T, p *pooltest.Pool) *Replica {
 
 func TestOneKindOfSetSaysNothingOfTheOther(t *testing.T) {
 	r := replicaOf(t, pooltest.New(4, 2))
-	r.Heard(pool.Replica(1), 0, signed.Position{})
-	r.Heard(pool.Replica(2), 0, signed.Position{})
+	r.Heard(pool.Replica(1), 0, signed.Progress{})
+	r.Heard(pool.Replica(2), 0, signed.Progress{})
 	if r.SeenBefore(ReplicasAlone, 4) {
 		t.Error("one replica, which may be the liar, was enough")
 	}
-	r.Heard(pool.Replica(3), 0, signed.Position{Turn: 3})
+	r.Heard(pool.Replica(3), 0, signed.Progress{Turn: 3})
 	if !r.SeenBefore(ReplicasAlone, 4) || r.SeenBefore(ReplicasAlone, 3) || r.SeenBefore(WithAgents, 4) {
 		t.Error("the replicas should vouch for turn 4, not for turn 3, and not for the agents")
 	}
 	for id, turn := range []uint64{0, 3, 4} {
-		r.Heard(pool.Agent(id+1), 0, signed.Position{Turn: turn})
+		r.Heard(pool.Agent(id+1), 0, signed.Progress{Turn: turn})
 	}
-	r.Heard(pool.Agent(1), 0, signed.Position{Turn: 9}) // it has moved on since
+	r.Heard(pool.Agent(1), 0, signed.Progress{Turn: 9}) // it has moved on since
 	if r.SeenBefore(WithAgents, 4) || !r.SeenBefore(WithAgents, 5) {
 		t.Error("the agents should vouch for turn 5, and not for turn 4")
 	}
@@ -41,9 +41,9 @@ func TestOneKindOfSetSaysNothingOfTheOther(t *testing.T) {
 
 func TestLockedAgentMayHaveSavedTheNextInterval(t *testing.T) {
 	r := replicaOf(t, pooltest.New(4, 2))
-	r.Heard(pool.Agent(1), 0, signed.Position{Settled: 6})
-	r.Heard(pool.Agent(2), 0, signed.Position{Settled: 6})
-	r.Heard(pool.Agent(3), 0, signed.Position{Settled: 6, Locked: signed.Ballot{Turn: 1, Round: 5}})
+	r.Heard(pool.Agent(1), 0, signed.Progress{Committed: 6})
+	r.Heard(pool.Agent(2), 0, signed.Progress{Committed: 6})
+	r.Heard(pool.Agent(3), 0, signed.Progress{Committed: 6, Locked: signed.Ballot{Turn: 1, Round: 5}})
 	for _, interval := range []uint64{7, 8} {
 		r.Advance(&signed.Outcome{Head: &dispatch.Head{Interval: interval}})
 		if r.savedSinceStart() != (interval == 8) {
@@ -53,8 +53,8 @@ func TestLockedAgentMayHaveSavedTheNextInterval(t *testing.T) {
 }
 
 func TestAVotersLeastClaimCounts(t *testing.T) {
-	least, all := signed.Position{Settled: 6, Locked: signed.Ballot{Turn: 1, Round: 5}}, sightings{}
-	for _, at := range []signed.Position{{Settled: 9}, least, {Settled: 7}, {Settled: 6, Locked: signed.Ballot{Turn: 2, Round: 1}}} {
+	least, all := signed.Progress{Committed: 6, Locked: signed.Ballot{Turn: 1, Round: 5}}, sightings{}
+	for _, at := range []signed.Progress{{Committed: 9}, least, {Committed: 7}, {Committed: 6, Locked: signed.Ballot{Turn: 2, Round: 1}}} {
 		all.add(pool.Agent(1), at)
 	}
 	if got := all[pool.Agent(1)].earliest; got != least {

@@ -130,7 +130,7 @@ func (r *record) signedBy(p *party, interval uint64) []*round {
 func (r *record) signed(p *party, rd *round) {
 	h := &rd.header
 	if r.tolerated && h.Final && h.Interval <= p.knew && h.Update != r.outcomeOf(h.Interval).Digest() {
-		r.breaks("%s has voted against the outcome of interval %d, which was settled before it started", p.Party, h.Interval)
+		r.breaks("%s has voted against the outcome of interval %d, which was committed before it started", p.Party, h.Interval)
 	}
 	for _, other := range r.signedBy(p, h.Interval) {
 		if !p.IsReplica() && !p.forgot && other.header.Round >= h.Round {
@@ -176,7 +176,7 @@ func (r *record) count(rd *round) {
 	if h.Final && rd.lock == nil && !unsealed {
 		rd.lock = &signed.Lock{Certificate: signed.Certificate{Header: *h}, Head: rd.outcome.Head, Refusal: rd.outcome.Refusal}
 		r.locks = append(r.locks, rd.lock)
-		r.settle(rd)
+		r.commit(rd)
 	}
 }
 
@@ -184,10 +184,10 @@ func (r *record) confirmed(p *party, lock *signed.Lock) {
 	rd := r.rounds[slices.IndexFunc(r.rounds, func(rd *round) bool { return rd.lock == lock })]
 	r.checkKept(p, rd)
 	rd.confirmed[p.Party] = true
-	r.settle(rd)
+	r.commit(rd)
 }
 
-func (r *record) settle(rd *round) {
+func (r *record) commit(rd *round) {
 	o := rd.lock.Outcome()
 	switch enough, quorum := r.enough(rd.confirmed, !o.Saved()); {
 	case !enough:

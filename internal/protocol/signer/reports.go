@@ -7,23 +7,23 @@ import (
 )
 
 // This file keeps an honest agent from signing two reports for one round, which would convict it:
-// see signed.Report.Contradicts. Two reports convict if they are of one life and one round
+// see signed.Report.Contradicts. Two reports convict if they are of one incarnation and one round
 // number, or if they answer one header.
 //
-// The first cannot happen, because a life is drawn at random, opens once, and answers each round
+// The first cannot happen, because an incarnation is drawn at random, opens once, and answers each round
 // that it acts on once, in rising order. Nor can the second. A header's update is based on one
-// report of the agent, and only the life that signed that report answers it. Neither argument
+// report of the agent, and only the incarnation that signed that report answers it. Neither argument
 // needs the disk, so both hold with an old one.
 
 // These are an agent's refusals to act or to report.
 const (
-	ErrUncertified Refusal = "that is not the certificate of that update"
-	ErrOtherLife   Refusal = "the update is not based on a report of the agent's present life"
-	ErrUnasked     Refusal = "the agent has not acted on a round since its last report"
+	ErrUncertified      Refusal = "that is not the certificate of that update"
+	ErrOtherIncarnation Refusal = "the update is not based on a report of the agent's present incarnation"
+	ErrUnasked          Refusal = "the agent has not acted on a round since its last report"
 )
 
-// A life is a series of reports in one interval. It ends when the agent crashes or starts over.
-type life struct {
+// An incarnation is a series of reports in one interval. It ends when the agent crashes or starts over.
+type incarnation struct {
 	number  uint64
 	after   uint64             // see signed.Report.After
 	reports map[pool.Hash]bool // the digests of those that it has signed
@@ -31,15 +31,15 @@ type life struct {
 	nonces  map[pool.Hash]nonce
 }
 
-// Open begins a new life in the open interval, and signs rep as its opening report. It fills in
-// the fields that say whose report that is, and of which life and round.
+// Open begins a new incarnation in the open interval, and signs rep as its opening report. It fills in
+// the fields that say whose report that is, and of which incarnation and round.
 func (a *Agent) Open(rep *signed.Report, out *machine.Output) error {
 	if err := a.Ready(); err != nil {
 		return err
 	}
-	a.life = &life{number: pool.RandomNumber(a.random), reports: map[pool.Hash]bool{}, nonces: map[pool.Hash]nonce{}}
+	a.incarnation = &incarnation{number: pool.RandomNumber(a.random), reports: map[pool.Hash]bool{}, nonces: map[pool.Hash]nonce{}}
 	if a.numbers.interval == a.interval() {
-		a.life.after = a.numbers.acted
+		a.incarnation.after = a.numbers.acted
 		a.numbers.prepare(0, out)
 	}
 	a.report(rep, 0, pool.RandomHash(a.random))
@@ -61,25 +61,25 @@ func (a *Agent) Act(c *signed.Certificate, u *signed.Update, out *machine.Output
 		return ErrUncertified
 	case !a.Fresh(&h):
 		return ErrUsed
-	case a.life == nil || !a.life.reports[u.BasedOn]:
-		return ErrOtherLife
+	case a.incarnation == nil || !a.incarnation.reports[u.BasedOn]:
+		return ErrOtherIncarnation
 	}
 	a.numbers.act(h.Round, out)
-	a.life.owed = &h
+	a.incarnation.owed = &h
 	return nil
 }
 
 // Answer signs rep as the answer to the round that the agent has just acted on. It fills in the
 // same fields as [Agent.Open], and gives a result its nonce.
 func (a *Agent) Answer(rep *signed.Report) error {
-	if a.life == nil || a.life.owed == nil {
+	if a.incarnation == nil || a.incarnation.owed == nil {
 		return ErrUnasked
 	}
-	h := a.life.owed
+	h := a.incarnation.owed
 	if err := a.Follows(h); err != nil {
 		return err
 	}
-	a.life.owed = nil
+	a.incarnation.owed = nil
 	if rep.Result != nil {
 		rep.Result.Nonce = a.drawNonce(h)
 	}
@@ -89,7 +89,7 @@ func (a *Agent) Answer(rep *signed.Report) error {
 
 func (a *Agent) report(rep *signed.Report, round uint64, answers pool.Hash) {
 	rep.Roster, rep.Interval, rep.Region = a.roster().Hash, a.interval(), a.self.ID
-	rep.Life, rep.After = a.life.number, a.life.after
+	rep.Incarnation, rep.After = a.incarnation.number, a.incarnation.after
 	rep.Round, rep.Answers = round, answers
-	a.life.reports[rep.Sign(a.secret())] = true
+	a.incarnation.reports[rep.Sign(a.secret())] = true
 }

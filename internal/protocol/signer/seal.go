@@ -27,7 +27,7 @@ func (a *Agent) drawNonce(round *signed.Header) musig.PublicNonce {
 	if err != nil {
 		panic("signer: the source of randomness failed: " + err.Error())
 	}
-	a.life.nonces[round.Digest()] = nonce{round.Ballot(), secret}
+	a.incarnation.nonces[round.Digest()] = nonce{round.Ballot(), secret}
 	return secret.Public()
 }
 
@@ -40,10 +40,10 @@ func (a *Agent) MaySeal(h *signed.Header, head *dispatch.Head) error {
 	if !h.Proposes(&signed.Outcome{Head: head}) {
 		return ErrOtherDispatch
 	}
-	if a.life == nil {
+	if a.incarnation == nil {
 		return ErrNoNonce
 	}
-	n := a.life.nonces[head.Rounds]
+	n := a.incarnation.nonces[head.Rounds]
 	if n.secret == nil || n.round.Turn != h.Turn || n.round.Round >= h.Round {
 		return ErrNoNonce
 	}
@@ -56,7 +56,7 @@ func (a *Agent) Seal(h *signed.Header, head *dispatch.Head) (musig.Share, error)
 	if err := a.MaySeal(h, head); err != nil {
 		return musig.Share{}, err
 	}
-	secret := a.life.nonces[head.Rounds].secret
+	secret := a.incarnation.nonces[head.Rounds].secret
 	a.Decline(head) // no other dispatch gets the nonce, even if this one fails below
 	group, err := a.roster().SealGroup(head.Absent)
 	if err != nil {
@@ -69,7 +69,7 @@ func (a *Agent) Seal(h *signed.Header, head *dispatch.Head) (musig.Share, error)
 
 // Decline erases the nonce that a dispatch would use.
 func (a *Agent) Decline(head *dispatch.Head) {
-	if a.life != nil {
-		delete(a.life.nonces, head.Rounds)
+	if a.incarnation != nil {
+		delete(a.incarnation.nonces, head.Rounds)
 	}
 }

@@ -75,11 +75,11 @@ func ready(t *testing.T) *bench {
 		t.Fatal(err)
 	}
 	b := &bench{t, p, a, replicaOf(t, p), new(machine.Output)}
-	b.want(ErrHeldBack, b.a.Open(new(signed.Report), b.out), b.r.Done(0, b.out), errorOf(b.a.Confirm(b.lock(), b.out)))
+	b.want(ErrRecovering, b.a.Open(new(signed.Report), b.out), b.r.EndTurn(0, b.out), errorOf(b.a.Confirm(b.lock(), b.out)))
 	for turn := range uint64(2) {
 		for _, m := range p.Pool.Current().Members() {
-			b.r.Heard(m.Party, b.r.FirstProbe(), signed.Position{Turn: turn})
-			b.a.Heard(m.Party.ID, b.a.Challenge(), signed.Position{})
+			b.r.Heard(m.Party, b.r.FirstProbe(), signed.Progress{Turn: turn})
+			b.a.Heard(m.Party.ID, b.a.Challenge(), signed.Progress{})
 		}
 	}
 	if !b.a.Rejoin(nil, b.out) || !b.r.Rejoin(nil, b.out) || b.a.Rejoin(nil, b.out) || b.r.Rejoin(nil, b.out) || b.a.Challenge() != 0 {
@@ -125,10 +125,10 @@ func (b *bench) dispatch() (*signed.Header, *dispatch.Head) {
 	return h, head
 }
 
-// A bare shelf holds nothing.
+// A bare dispatch store holds nothing.
 type bare struct{}
 
-func (bare) Dispatch(pool.Hash) *dispatch.Content { return nil }
+func (bare) Dispatch(pool.Hash) *dispatch.Body { return nil }
 
 func (bare) Store(pool.Hash, *machine.Output) { panic("there is nothing to store") }
 
@@ -153,7 +153,7 @@ func TestANonceSealsOneDispatchOfItsOwnTurn(t *testing.T) {
 	b.want(ErrNoNonce, errorOf(b.a.Seal(h, head)))
 }
 
-func TestDecliningOrANewLifeErasesTheNonce(t *testing.T) {
+func TestDecliningOrANewIncarnationErasesTheNonce(t *testing.T) {
 	for _, erase := range []func(*bench, *dispatch.Head){
 		func(b *bench, head *dispatch.Head) { b.a.Decline(head) },
 		func(b *bench, _ *dispatch.Head) { b.want(nil, b.a.Open(new(signed.Report), b.out)) },
@@ -166,7 +166,7 @@ func TestDecliningOrANewLifeErasesTheNonce(t *testing.T) {
 	}
 }
 
-func TestAnOldOutcomeEndsNoLife(t *testing.T) {
+func TestAnOldOutcomeEndsNoIncarnation(t *testing.T) {
 	b := ready(t)
 	b.want(nil, b.act(b.header(1)))
 	b.a.Advance(nil)
@@ -215,9 +215,9 @@ func TestAReplicaLeadsOnlyItsOwnTurns(t *testing.T) {
 	h.Turn, h.Leader = 2, 2
 	b.r.Turns().Reach(2, b.out)
 	b.want(ErrNotLeader, b.r.Sign(h, nil, bare{}, b.out))
-	heldBack := replicaOf(t, b.p)
-	heldBack.Turns().Reach(1, b.out)
-	if heldBack.Leads() {
+	recovering := replicaOf(t, b.p)
+	recovering.Turns().Reach(1, b.out)
+	if recovering.Leads() {
 		t.Error("it leads before it has rejoined")
 	}
 }
@@ -243,7 +243,7 @@ func TestALockCountsOnlyInItsOwnInterval(t *testing.T) {
 		t.Fatalf("interval 2's lock passes for interval 1's: %v", err)
 	}
 	for id := 1; id <= 3; id++ {
-		a.Heard(id, a.Challenge(), signed.Position{Locked: later.Ballot()})
+		a.Heard(id, a.Challenge(), signed.Progress{Locked: later.Ballot()})
 	}
 	if a.Rejoin(later, b.out) {
 		t.Error("the agent has rejoined without the lock that the replicas hold")

@@ -11,11 +11,11 @@ import (
 //
 // An outcome is put to the voters in a final round. If enough of them sign that round (see
 // signed.Enough) it has a certificate. The certificate, with the seal if the outcome is a
-// dispatch, is then put to them as a lock. If enough confirm the lock, the outcome is settled.
+// dispatch, is then put to them as a lock. If enough confirm the lock, the outcome is committed.
 //
-// Why can no second outcome be settled? Suppose that one is settled in some ballot, and take the
+// Why can no second outcome be committed? Suppose that one is committed in some ballot, and take the
 // first later ballot that certifies a different one. The voters who confirmed the first and those
-// who signed the second share a sound voter. That voter cannot have signed before it confirmed, by
+// who signed the second share a correct voter. That voter cannot have signed before it confirmed, by
 // the second rule, so it was locked when it signed. By the first rule it was then shown a
 // certificate for the different outcome, from a ballot between the two. But we took the first such
 // ballot, so there is none.
@@ -31,7 +31,7 @@ const (
 
 const voterKey = "voter"
 
-// A Voter keeps one party's promises about the oldest unsettled interval, and stores each as it
+// A Voter keeps one party's promises about the oldest uncommitted interval, and stores each as it
 // makes it. It holds no key. It is exported so that the formal model can be held to it.
 type Voter struct {
 	interval uint64
@@ -45,7 +45,7 @@ func LoadVoter(stored map[string][]byte) (*Voter, error) {
 	return v, machine.Load(stored, voterKey, v)
 }
 
-// Advance forgets the promises about intervals before this one, which are settled. It never goes
+// Advance forgets the promises about intervals before this one, which are committed. It never goes
 // back: if the ledger has lost its end, the voter keeps its promises, and votes on nothing until
 // the ledger has caught up.
 func (v *Voter) Advance(interval uint64) {

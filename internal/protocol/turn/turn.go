@@ -25,8 +25,8 @@ const storeKey = "turn"
 // A Tracker knows the newest turn that has begun, and holds the signatures that
 // show it. The turn never goes back, and is stored before anyone is told of it.
 type Tracker struct {
-	turn     uint64
-	handover signed.Handover // its list is replaced, never modified
+	turn    uint64
+	newView signed.NewView // its list is replaced, never modified
 }
 
 // Load returns the tracker that earlier outputs stored.
@@ -38,13 +38,13 @@ func Load(stored map[string][]byte) (*Tracker, error) {
 // Turn is the present turn.
 func (t *Tracker) Turn() uint64 { return t.turn }
 
-// Handover shows another party that the present turn has begun.
-func (t *Tracker) Handover() *signed.Handover { return new(t.handover) }
+// NewView shows another party that the present turn has begun.
+func (t *Tracker) NewView() *signed.NewView { return new(t.newView) }
 
-// Done is the newest Done that a replica is known to have signed, or nil.
-func (t *Tracker) Done(replica int) *signed.Done {
+// Done is the newest ViewChange that a replica is known to have signed, or nil.
+func (t *Tracker) Done(replica int) *signed.ViewChange {
 	if i, found := t.find(replica); found {
-		return &t.handover.Done[i]
+		return &t.newView.Changes[i]
 	}
 	return nil
 }
@@ -56,7 +56,7 @@ func (t *Tracker) IsDone(replica int) bool {
 }
 
 func (t *Tracker) find(replica int) (int, bool) {
-	return slices.BinarySearchFunc(t.handover.Done, replica, func(d signed.Done, id int) int { return cmp.Compare(d.Replica, id) })
+	return slices.BinarySearchFunc(t.newView.Changes, replica, func(d signed.ViewChange, id int) int { return cmp.Compare(d.Replica, id) })
 }
 
 // Add takes signatures from anyone, and moves on to the turn that they show.
@@ -64,8 +64,8 @@ func (t *Tracker) find(replica int) (int, bool) {
 // It keeps none from a roster older than oldest, which is the version of the
 // latest outcome. Otherwise keys that were stolen years apart, and retired, could
 // one day add up to a majority. Replicas sign anew under each roster.
-func (t *Tracker) Add(p *pool.Pool, oldest int, list []signed.Done, out *machine.Output) (err error) {
-	version := func(d *signed.Done) int {
+func (t *Tracker) Add(p *pool.Pool, oldest int, list []signed.ViewChange, out *machine.Output) (err error) {
+	version := func(d *signed.ViewChange) int {
 		if r, err := p.Roster(d.Roster); err == nil && r.Version >= oldest {
 			return r.Version
 		}
@@ -73,7 +73,7 @@ func (t *Tracker) Add(p *pool.Pool, oldest int, list []signed.Done, out *machine
 	}
 	for _, d := range list {
 		i, found := t.find(d.Replica)
-		if version(&d) == 0 || found && cmp.Or(cmp.Compare(version(&d), version(&t.handover.Done[i])), cmp.Compare(d.Turn, t.handover.Done[i].Turn)) <= 0 {
+		if version(&d) == 0 || found && cmp.Or(cmp.Compare(version(&d), version(&t.newView.Changes[i])), cmp.Compare(d.Turn, t.newView.Changes[i].Turn)) <= 0 {
 			continue
 		}
 		roster, _ := p.Roster(d.Roster)
@@ -81,11 +81,11 @@ func (t *Tracker) Add(p *pool.Pool, oldest int, list []signed.Done, out *machine
 			err = errors.Join(err, bad)
 			continue
 		}
-		kept := slices.DeleteFunc(slices.Clone(t.handover.Done), func(old signed.Done) bool { return old.Replica == d.Replica })
-		t.handover.Done = slices.Insert(kept, i, d)
+		kept := slices.DeleteFunc(slices.Clone(t.newView.Changes), func(old signed.ViewChange) bool { return old.Replica == d.Replica })
+		t.newView.Changes = slices.Insert(kept, i, d)
 	}
 	var turns []uint64
-	for _, d := range t.handover.Done {
+	for _, d := range t.newView.Changes {
 		if version(&d) != 0 {
 			turns = append(turns, d.Turn)
 		}
@@ -109,5 +109,5 @@ func (t *Tracker) Reach(turn uint64, out *machine.Output) {
 // Code implements wire.Value.
 func (t *Tracker) Code(c *wire.Coder) {
 	wire.Uint(c, &t.turn)
-	t.handover.Code(c)
+	t.newView.Code(c)
 }

@@ -11,12 +11,12 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func done(p *pooltest.Pool, replica int, turn uint64) signed.Done {
-	return signed.NewDone(p.Pool.Current(), turn, replica, p.Secret(pool.Replica(replica)))
+func done(p *pooltest.Pool, replica int, turn uint64) signed.ViewChange {
+	return signed.SignViewChange(p.Pool.Current(), turn, replica, p.Secret(pool.Replica(replica)))
 }
 
 // add gives a tracker some signatures, and returns its turn.
-func add(t *Tracker, p *pooltest.Pool, oldest int, list ...signed.Done) uint64 {
+func add(t *Tracker, p *pooltest.Pool, oldest int, list ...signed.ViewChange) uint64 {
 	_ = t.Add(p.Pool, oldest, list, new(machine.Output))
 	return t.Turn()
 }
@@ -35,7 +35,7 @@ func TestAForgedSignatureDoesNotCountOrHideTheGoodOnes(t *testing.T) {
 	p, tracker := pooltest.New(4, 2), new(Tracker)
 	forged, stranger := done(p, 1, 2), done(p, 1, 50)
 	forged.Turn, stranger.Roster = 50, pool.Hash{1}
-	if err := tracker.Add(p.Pool, 0, []signed.Done{forged, stranger, done(p, 2, 50), done(p, 3, 2)}, new(machine.Output)); err == nil || tracker.Turn() != 3 {
+	if err := tracker.Add(p.Pool, 0, []signed.ViewChange{forged, stranger, done(p, 2, 50), done(p, 3, 2)}, new(machine.Output)); err == nil || tracker.Turn() != 3 {
 		t.Errorf("turn %d, %v", tracker.Turn(), err)
 	}
 }
@@ -64,9 +64,9 @@ func TestKeysStolenYearsApartDoNotAddUp(t *testing.T) {
 func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	p, tracker := pooltest.New(4, 2), new(Tracker)
 	var out machine.Output
-	_ = tracker.Add(p.Pool, 0, p.Handover(6).Done, &out)
+	_ = tracker.Add(p.Pool, 0, p.NewView(6).Changes, &out)
 	restarted, err := Load(out.Store)
-	if restarted.Reach(2, &out); err != nil || restarted.Turn() != 6 || add(new(Tracker), p, 0, restarted.Handover().Done...) != 6 {
+	if restarted.Reach(2, &out); err != nil || restarted.Turn() != 6 || add(new(Tracker), p, 0, restarted.NewView().Changes...) != 6 {
 		t.Errorf("turn %d, %v", restarted.Turn(), err)
 	}
 }

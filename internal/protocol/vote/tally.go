@@ -18,7 +18,7 @@ type Tally struct {
 	roster *pool.Roster
 	digest pool.Hash
 
-	shares    map[int]bls.Share // by position
+	shares    map[int]bls.Share // by index
 	spoiled   map[int]bool
 	aggregate *signed.Aggregate
 }
@@ -28,36 +28,36 @@ func NewTally(roster *pool.Roster, digest pool.Hash) *Tally {
 	return &Tally{roster: roster, digest: digest, shares: map[int]bls.Share{}, spoiled: map[int]bool{}}
 }
 
-// Add takes the share of the agent at a position. An agent whose share was found
+// Add takes the share of the agent at an index. An agent whose share was found
 // bad gets no second try, so it cannot keep the tally busy.
-func (t *Tally) Add(position int, share bls.Share) {
-	if !t.spoiled[position] {
-		t.shares[position] = share
+func (t *Tally) Add(index int, share bls.Share) {
+	if !t.spoiled[index] {
+		t.shares[index] = share
 	}
 }
 
 // Received is all that the tally holds, whether it has been checked or not.
 func (t *Tally) Received() *evidence.Recipients {
 	received := &evidence.Recipients{Aggregate: t.aggregate}
-	for _, position := range slices.Sorted(maps.Keys(t.shares)) {
-		received.Shares = append(received.Shares, evidence.SingleShare{Position: position, Share: t.shares[position]})
+	for _, index := range slices.Sorted(maps.Keys(t.shares)) {
+		received.Shares = append(received.Shares, evidence.SingleShare{Index: index, Share: t.shares[index]})
 	}
 	return received
 }
 
-// Wants reports whether a share from this position would still be of use.
-func (t *Tally) Wants(position int) bool {
-	_, given := t.shares[position]
-	return t.aggregate == nil && !given && !t.spoiled[position]
+// Wants reports whether a share from this index would still be of use.
+func (t *Tally) Wants(index int) bool {
+	_, given := t.shares[index]
+	return t.aggregate == nil && !given && !t.spoiled[index]
 }
 
-// Sum adds up the shares that have come from some positions, for a peer to check. It
+// Sum adds up the shares that have come from some indices, for a peer to check. It
 // returns nil if there are none.
-func (t *Tally) Sum(positions []int) *signed.Aggregate {
+func (t *Tally) Sum(indices []int) *signed.Aggregate {
 	shares := map[int]bls.Share{}
-	for _, position := range positions {
-		if share, ok := t.shares[position]; ok {
-			shares[position] = share
+	for _, index := range indices {
+		if share, ok := t.shares[index]; ok {
+			shares[index] = share
 		}
 	}
 	group, err := t.roster.RoundGroup()
@@ -69,7 +69,7 @@ func (t *Tally) Sum(positions []int) *signed.Aggregate {
 }
 
 // Aggregate returns one signature by a quorum, or nil if there is none yet. It
-// also lists the positions whose shares this call has found to be bad.
+// also lists the indices whose shares this call has found to be bad.
 //
 // Finding bad shares is slow. So the caller keeps a set of suspects from one
 // tally to the next, and their shares are used only if the rest are too few.
@@ -82,15 +82,15 @@ func (t *Tally) Aggregate(suspects map[int]bool) (aggregate *signed.Aggregate, b
 		return nil, nil // the roster's keys were checked when it was made
 	}
 	trusted := maps.Clone(t.shares)
-	maps.DeleteFunc(trusted, func(position int, _ bls.Share) bool { return suspects[position] })
+	maps.DeleteFunc(trusted, func(index int, _ bls.Share) bool { return suspects[index] })
 	for _, shares := range []map[int]bls.Share{trusted, t.shares} {
 		if len(shares) < t.roster.Quorum() {
 			continue
 		}
 		signature, signers, failed := group.Aggregate(t.digest[:], shares)
-		for _, position := range failed {
-			delete(t.shares, position)
-			t.spoiled[position], suspects[position], bad = true, true, append(bad, position)
+		for _, index := range failed {
+			delete(t.shares, index)
+			t.spoiled[index], suspects[index], bad = true, true, append(bad, index)
 		}
 		if signers.Count() >= t.roster.Quorum() {
 			t.aggregate = &signed.Aggregate{Signers: signers, Signature: signature}

@@ -11,11 +11,11 @@ import (
 var digest, another = pool.Hash{1}, pool.Hash{2}
 
 // tallyOfFour returns a tally that needs three shares, and a way to give it some.
-func tallyOfFour() (tally *Tally, roster *pool.Roster, add func(on pool.Hash, positions ...int)) {
+func tallyOfFour() (tally *Tally, roster *pool.Roster, add func(on pool.Hash, indices ...int)) {
 	p := pooltest.New(4, 2)
 	tally = NewTally(p.Pool.Current(), digest)
-	return tally, p.Pool.Current(), func(on pool.Hash, positions ...int) {
-		for _, i := range positions {
+	return tally, p.Pool.Current(), func(on pool.Hash, indices ...int) {
+		for _, i := range indices {
 			tally.Add(i, p.Secret(pool.Agent(i+1)).Round.Sign(on[:]))
 		}
 	}

@@ -45,7 +45,7 @@ func Kind(data []byte) (string, error) {
 	return top.Kind, nil
 }
 
-// WriteOutcome returns the document of a settled outcome, on one line.
+// WriteOutcome returns the document of a committed outcome, on one line.
 func WriteOutcome(p *pool.Pool, o *signed.Outcome) ([]byte, error) {
 	if o.Saved() {
 		return write(NewDispatch(p, o))

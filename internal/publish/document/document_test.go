@@ -30,7 +30,7 @@ func samples() (*pool.Pool, map[string][]byte) {
 	outcomes := map[string]*signed.Outcome{"first": p.Save(), "partial": p.Save(3), "refused": p.Refuse(3, "the pool was <down> & out")}
 	sealed := p.NextDispatch()
 	acrossRosters := p.EquivocationAcrossRosters()
-	outcomes["confirmed after an amendment"] = p.Settle(sealed)
+	outcomes["confirmed after an amendment"] = p.Commit(sealed)
 	outcomes["amended"], outcomes["no agents"], outcomes["binary reason"] = p.Save(), p.RefuseWithoutAgents("too late"), p.Refuse(1, "cut \xe2\x80")
 	docs := map[string][]byte{}
 	for name, o := range outcomes {

@@ -40,7 +40,7 @@ func ReadExcerpt(p *pool.Pool, region int, encoding []byte) (*Excerpt, error) {
 		return nil, err
 	}
 	roster, _ := e.Outcome.Roster(p)
-	_, member := roster.Position(region)
+	_, member := roster.Index(region)
 	switch due := member && e.Outcome.Saved(); {
 	case len(e.Outcome.Parts) > 0, !due && (e.Part != nil || len(e.Path) > 0):
 		return nil, errors.New("it holds more than an excerpt")

@@ -44,7 +44,7 @@ func TestOnlyAPoolThatHasHadContingenciesHasRoomForPairs(t *testing.T) {
 func TestWhatWouldTakeMuchMemoryIsTurnedAwayBeforeItIsBuilt(t *testing.T) {
 	p := pooltest.New(4, 2).Pool
 	slice := model.Slice{Pricing: model.Pricing{Sums: make([]model.PricedSum, 1<<17)}}
-	hollow := signed.ProveMiscomputation(signed.Round{Update: &model.Update{Slices: slices.Repeat([]model.Slice{slice}, 3)}}, signed.Materials{})
+	hollow := signed.ProveMiscomputation(signed.Round{Update: &model.Update{Slices: slices.Repeat([]model.Slice{slice}, 3)}}, signed.Objects{})
 	for want, data := range map[string]string{
 		"too many values":          `{"kind":"proof","reports":[` + strings.Repeat("0,", maxValues(p)+1) + `0]}`,
 		"too short to be complete": `{"kind":"proof","headers":[{}]}`,

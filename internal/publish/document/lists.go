@@ -41,8 +41,8 @@ var (
 )
 
 // sorted orders a list by ID, and equal IDs as they came. Sorting plain
-// integers is several times quicker than sorting entries, and both an ID and a
-// position fit in 32 bits.
+// integers is several times quicker than sorting entries, and both an ID and an
+// index fit in 32 bits.
 func (l layout[T]) sorted(list []T) []T {
 	keys := make([]uint64, len(list))
 	for i, entry := range list {

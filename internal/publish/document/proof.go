@@ -50,15 +50,15 @@ type Header struct {
 
 // A Report is what an agent signed for one round.
 type Report struct {
-	Interval  uint64         `json:"interval"`
-	Region    int            `json:"region"`
-	Round     uint64         `json:"round"`
-	Life      uint64         `json:"life,string"`
-	Answers   pool.Hash      `json:"answers"`
-	BaseMW    []float64      `json:"base_mw"` // the first maxShown
-	Digest    pool.Hash      `json:"digest"`
-	Signature pool.Signature `json:"signature"`
-	Encoding  []byte         `json:"encoding"` // of the whole report
+	Interval    uint64         `json:"interval"`
+	Region      int            `json:"region"`
+	Round       uint64         `json:"round"`
+	Incarnation uint64         `json:"incarnation,string"`
+	Answers     pool.Hash      `json:"answers"`
+	BaseMW      []float64      `json:"base_mw"` // the first maxShown
+	Digest      pool.Hash      `json:"digest"`
+	Signature   pool.Signature `json:"signature"`
+	Encoding    []byte         `json:"encoding"` // of the whole report
 }
 
 // NewProof lays out a proof that has been verified.
@@ -91,7 +91,7 @@ func NewProof(p *pool.Pool, proof *signed.Proof) (*Proof, error) {
 func showReport(rep *signed.Report) Report {
 	// Adding zero turns a negative zero into the zero that was signed.
 	baseMW := convert(rep.Values.BaseMW[:min(len(rep.Values.BaseMW), maxShown)], func(mw float64) float64 { return mw + 0 })
-	return Report{rep.Interval, rep.Region, rep.Round, rep.Life, rep.Answers, baseMW, rep.Digest(), rep.Signature, wire.Encode(rep)}
+	return Report{rep.Interval, rep.Region, rep.Round, rep.Incarnation, rep.Answers, baseMW, rep.Digest(), rep.Signature, wire.Encode(rep)}
 }
 
 func (d *Proof) proof(p *pool.Pool) (*signed.Proof, error) {

@@ -19,12 +19,12 @@ type Refusal struct {
 	Reason   string    `json:"reason"`
 	// ReasonBytes is the signed reason if that is not UTF-8, which JSON cannot
 	// carry. Without it a leader could make a refusal unreadable for ever.
-	ReasonBytes []byte     `json:"reason_bytes,omitempty"`
-	Certificate Settlement `json:"certificate"`
+	ReasonBytes []byte        `json:"reason_bytes,omitempty"`
+	Certificate Confirmations `json:"certificate"`
 }
 
-// A Settlement holds the signatures that make a refusal final.
-type Settlement struct {
+// A Confirmations holds the signatures that make a refusal final.
+type Confirmations struct {
 	Origin
 	Votes
 }
@@ -39,7 +39,7 @@ func NewRefusal(p *pool.Pool, o *signed.Outcome) (*Refusal, error) {
 	d := &Refusal{
 		Kind: KindRefusal, Interval: f.Last, First: f.First, Digest: f.Digest(), InForce: f.InForce, Previous: f.Previous,
 		Reason:      strings.ToValidUTF8(f.Reason, "?"),
-		Certificate: Settlement{origin(p, r), showVotes(o)},
+		Certificate: Confirmations{origin(p, r), showVotes(o)},
 	}
 	if !utf8.ValidString(f.Reason) {
 		d.ReasonBytes = []byte(f.Reason)

@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// Votes are the confirmations that settled a dispatch or a refusal. They were
+// Votes are the confirmations that committed a dispatch or a refusal. They were
 // all given in one ballot, by members of the roster that Voters names.
 type Votes struct {
 	Voters pool.Hash `json:"voters"`

@@ -124,7 +124,7 @@ func (t *Table) Columns() []string {
 }
 
 // Walk emits the rows of the intervals from one to another, which must all be
-// settled. A refused interval repeats the dispatch that stayed in force, which
+// committed. A refused interval repeats the dispatch that stayed in force, which
 // is what the market settles on. A row's memory is reused for the next.
 func (t *Table) Walk(p *pool.Pool, from, to uint64, get func(uint64) (*signed.Outcome, error), emit func(row []any) error) error {
 	var o, dispatch *signed.Outcome

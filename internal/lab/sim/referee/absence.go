@@ -14,7 +14,7 @@ import (
 type absence struct{}
 
 func (*absence) check(f *facts, observation any) error {
-	// A lying leader needs few witnesses to agree, so none that is sound may be misled.
+	// A lying leader needs few witnesses to agree, so none that is correct may be misled.
 	if logged, ok := loggedHonestly(f, observation, machine.Absent); ok {
 		e := logged.Event
 		if f.honest(e.Party) && f.keptUp(e.Interval, e.Party, logged.Party) && f.canSave(f.hinderedSince(f.opened[e.Interval]-aftermath)) {

@@ -19,9 +19,9 @@ type blame struct {
 type answer struct {
 	roster hash
 	place
-	agent   pool.Party
-	life    uint64 // either this is set,
-	answers hash   // or this
+	agent       pool.Party
+	incarnation uint64 // either this is set,
+	answers     hash   // or this
 }
 
 func newBlame() *blame { return &blame{map[slot]hash{}, map[answer]*signed.Report{}} }
@@ -63,7 +63,7 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 	}
 	if _, rep, ok := saidHonestly[*signed.Report](f, said); ok {
 		at := place{rep.Interval, rep.Round}
-		for _, key := range []answer{{rep.Roster, at, said.From, rep.Life, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
+		for _, key := range []answer{{rep.Roster, at, said.From, rep.Incarnation, hash{}}, {rep.Roster, at, said.From, 0, rep.Answers}} {
 			if other, ok := c.reports[key]; ok && other.Digest() != rep.Digest() {
 				return fmt.Errorf("%s signed two reports for %v", said.From, at)
 			}

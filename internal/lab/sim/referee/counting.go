@@ -90,8 +90,8 @@ func (f *facts) lockable(header hash) bool {
 	return f.certifiable(header) && h.Final && (h.Refuses || f.sealable(h.Update))
 }
 
-// settles reports whether anyone could show a final round's outcome as settled.
-func (f *facts) settles(header hash) bool {
+// commits reports whether anyone could show a final round's outcome as committed.
+func (f *facts) commits(header hash) bool {
 	h := f.headers[header]
 	return f.lockable(header) && f.enough(h, f.confirmers[confirmation(h.Roster, h.Ballot(), h.Update)])
 }

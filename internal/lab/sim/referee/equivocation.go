@@ -19,10 +19,10 @@ import (
 // quorum had signed either, and are keeping up, then neither is certified, and
 // the liar is named before the next round begins.
 type equivocation struct {
-	certified map[place]hash
-	shown     table[showing, hash] // to honest replicas, by honest agents
-	offers    map[slot][]offer     // the first that each honest agent was sent
-	split     []slot               // with offers that differ
+	certified    map[place]hash
+	shown        table[showing, hash]   // to honest replicas, by honest agents
+	shownHeaders map[slot][]shownHeader // the first that each honest agent was sent
+	split        []slot                 // with offers that differ
 }
 
 type showing struct {
@@ -30,13 +30,13 @@ type showing struct {
 	slot
 }
 
-type offer struct {
+type shownHeader struct {
 	agent  pool.Party
 	header hash
 }
 
 func newEquivocation() *equivocation {
-	return &equivocation{certified: map[place]hash{}, shown: table[showing, hash]{}, offers: map[slot][]offer{}}
+	return &equivocation{certified: map[place]hash{}, shown: table[showing, hash]{}, shownHeaders: map[slot][]shownHeader{}}
 }
 
 func (c *equivocation) check(f *facts, observation any) error {
@@ -59,7 +59,7 @@ func (c *equivocation) check(f *facts, observation any) error {
 
 func (c *equivocation) hear(f *facts, heard Heard) {
 	h := headerOf(heard.Message)
-	if h == nil || h.Interval != f.settled+1 { // an honest leader's count too, as it may turn in mid-round
+	if h == nil || h.Interval != f.committed+1 { // an honest leader's count too, as it may turn in mid-round
 		return
 	}
 	digest := h.Digest()
@@ -70,15 +70,17 @@ func (c *equivocation) hear(f *facts, heard Heard) {
 	if _, share := heard.Message.(*message.Share); share && f.honest(heard.From) {
 		c.shown.add(showing{heard.To, s}, digest)
 	}
-	offers := c.offers[s]
-	tooLate := func(o offer) bool { return o.agent == heard.To || f.quorum(f.roster(h.Roster), f.attested[o.header]) }
-	if heard.To.IsReplica() || offered(heard.Message) == nil || f.movedOn(place{h.Interval, h.Round}) || slices.ContainsFunc(offers, tooLate) {
+	shownHeaders := c.shownHeaders[s]
+	tooLate := func(o shownHeader) bool {
+		return o.agent == heard.To || f.quorum(f.roster(h.Roster), f.attested[o.header])
+	}
+	if heard.To.IsReplica() || offered(heard.Message) == nil || f.movedOn(place{h.Interval, h.Round}) || slices.ContainsFunc(shownHeaders, tooLate) {
 		return
 	}
-	if len(offers) > 0 && offers[0].header != digest && !slices.Contains(c.split, s) {
+	if len(shownHeaders) > 0 && shownHeaders[0].header != digest && !slices.Contains(c.split, s) {
 		c.split = append(c.split, s)
 	}
-	c.offers[s] = append(offers, offer{heard.To, digest})
+	c.shownHeaders[s] = append(shownHeaders, shownHeader{heard.To, digest})
 }
 
 func (c *equivocation) checkVote(f *facts, v vote) error {
@@ -104,7 +106,7 @@ func (c *equivocation) checkVote(f *facts, v vote) error {
 
 func (c *equivocation) checkCaught(f *facts, s slot) error {
 	heardOf := map[hash]bool{}
-	for _, o := range c.offers[s] {
+	for _, o := range c.shownHeaders[s] {
 		if f.honest(o.agent) && f.keptUp(s.Interval, o.agent) {
 			heardOf[o.header] = true
 		}

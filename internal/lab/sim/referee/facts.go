@@ -30,7 +30,7 @@ func (t table[K, V]) add(key K, value V) bool {
 }
 
 // facts are what several checkers need: who has signed what, and what honest
-// parties call settled. Only honest signers are listed.
+// parties call committed. Only honest signers are listed.
 type facts struct {
 	Config
 	troubles
@@ -53,8 +53,8 @@ type facts struct {
 	confirms   map[hash][]hash         // from a confirmation's digest to the final rounds that it could be for
 	confirmers table[hash, pool.Party] // by confirmation
 
-	history map[uint64]*signed.Outcome // the first that an honest party called settled
-	settled uint64
+	history   map[uint64]*signed.Outcome // the first that an honest party called committed
+	committed uint64
 	// decided is the newest interval for which anyone, holding every signature,
 	// could show an outcome. It can be ahead of what honest parties know.
 	decided uint64
@@ -83,7 +83,7 @@ func (f *facts) noteMarket(roster hash) {
 type news struct {
 	signed, confirmed []vote
 	sealed            bool
-	outcome           *signed.Outcome // that an honest party is the first to call settled
+	outcome           *signed.Outcome // that an honest party is the first to call committed
 }
 
 // A vote is an honest party's signature on a header, or its confirmation of one.
@@ -144,14 +144,14 @@ func (f *facts) take(at time.Duration, observation any) {
 			f.takeConfirmation(pool.Replica(rc.Replica), confirmation(outcome.Voters, outcome.Ballot, outcome.Digest()))
 		}
 	}
-	if outcome := f.calledSettled(observation); outcome != nil {
+	if outcome := f.calledCommitted(observation); outcome != nil {
 		first, last := outcome.Span()
 		for n := first; n <= last; n++ {
 			if f.history[n] == nil {
 				f.history[n], f.news.outcome = outcome, outcome
 			}
 		}
-		f.settled, f.decided = max(f.settled, last), max(f.decided, last)
+		f.committed, f.decided = max(f.committed, last), max(f.decided, last)
 	}
 }
 
@@ -250,7 +250,7 @@ func (f *facts) takeConfirmation(voter pool.Party, digest hash) {
 		return
 	}
 	header := f.confirmed(digest)
-	if f.news.confirmed = append(f.news.confirmed, vote{voter, header}); f.settles(header) {
+	if f.news.confirmed = append(f.news.confirmed, vote{voter, header}); f.commits(header) {
 		f.decided = max(f.decided, f.last(f.headers[header]))
 	}
 }
@@ -280,4 +280,4 @@ func (f *facts) last(h *signed.Header) uint64 {
 }
 
 // movedOn reports whether the pool is past a round.
-func (f *facts) movedOn(at place) bool { return at.before(f.reached) || at.interval <= f.settled }
+func (f *facts) movedOn(at place) bool { return at.before(f.reached) || at.interval <= f.committed }

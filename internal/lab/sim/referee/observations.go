@@ -33,7 +33,7 @@ func headerOf(m message.Message) *signed.Header {
 	return offered(m)
 }
 
-// vouchedFor lists the outcomes, settled or not, that an honest party lets out.
+// vouchedFor lists the outcomes, committed or not, that an honest party lets out.
 func (f *facts) vouchedFor(observation any) (list []*signed.Outcome) {
 	add := func(outcomes ...*signed.Outcome) {
 		for _, o := range outcomes {
@@ -42,7 +42,7 @@ func (f *facts) vouchedFor(observation any) (list []*signed.Outcome) {
 			}
 		}
 	}
-	add(f.calledSettled(observation))
+	add(f.calledCommitted(observation))
 	if said, ok := observation.(Said); ok && f.honest(said.From) {
 		if o, ok := said.Message.(*signed.Outcome); ok {
 			add(o)
@@ -51,8 +51,8 @@ func (f *facts) vouchedFor(observation any) (list []*signed.Outcome) {
 	return list
 }
 
-// calledSettled is the outcome that an honest party presents as final, or nil.
-func (f *facts) calledSettled(observation any) *signed.Outcome {
+// calledCommitted is the outcome that an honest party presents as final, or nil.
+func (f *facts) calledCommitted(observation any) *signed.Outcome {
 	switch o := observation.(type) {
 	case Served:
 		if f.honest(o.Replica) {
@@ -60,7 +60,7 @@ func (f *facts) calledSettled(observation any) *signed.Outcome {
 		}
 	case Obeyed:
 		if f.honest(o.Agent) {
-			return o.Notice.Latest
+			return o.Decision.Latest
 		}
 	}
 	return nil

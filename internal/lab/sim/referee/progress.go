@@ -15,21 +15,21 @@ import (
 
 // progress checks promise 8, while the faults last. It asks two things.
 //
-// The pool never halts: whenever enough voters have been sound for the length of
-// a deadline, an open interval has been settled.
+// The pool never halts: whenever enough voters have been correct for the length of
+// a deadline, an open interval has been committed.
 //
 // And an interval is saved by its deadline if it is feasible, and its faults
 // leave enough voters and enough time. Penalty prices make nearly every interval
 // feasible. The referee works out both for itself, and never reads the reason that
 // a refusal gives.
 type progress struct {
-	judged    uint64        // the newest interval whose fate has been judged
-	settledAt time.Duration // of the newest outcome
+	judged      uint64        // the newest interval whose fate has been judged
+	committedAt time.Duration // of the newest outcome
 }
 
 func (c *progress) check(f *facts, observation any) error {
 	if o := f.news.outcome; o != nil {
-		defer func() { c.settledAt = f.now }()
+		defer func() { c.committedAt = f.now }()
 		for c.judged < o.Last() {
 			if c.judged++; !o.Saved() {
 				if err := c.checkMissed(f, f.roster(o.Refusal.Roster), c.judged, fmt.Sprintf("refused (%s)", o.Refusal.Reason)); err != nil {
@@ -39,7 +39,7 @@ func (c *progress) check(f *facts, observation any) error {
 		}
 		return nil
 	}
-	interval := f.settled + 1
+	interval := f.committed + 1
 	opened, open := f.opened[interval]
 	timing := limits.TimingOf(f.Pool().Current())
 	if _, waited := observation.(Waited); !waited || !open || f.now <= opened+timing.Deadline {
@@ -47,15 +47,15 @@ func (c *progress) check(f *facts, observation any) error {
 	}
 	if c.judged < interval {
 		c.judged = interval
-		if err := c.checkMissed(f, f.Pool().Current(), interval, "not settled by its deadline"); err != nil {
+		if err := c.checkMissed(f, f.Pool().Current(), interval, "not committed by its deadline"); err != nil {
 			return err
 		}
 	}
 	// Each faulty replica may have the lead when it is time to refuse.
 	limit := timing.Deadline
 	limit += time.Duration(f.count(f.Pool().Current().Replicas, f.hinderedSince(f.now-limit))) * (timing.Objection + timing.Silence)
-	if since := f.now - limit; since > max(opened, c.settledAt) && f.canSettle(f.hinderedSince(since-aftermath)) {
-		return fmt.Errorf("interval %d is not settled, although enough voters have been sound for %v", interval, limit)
+	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(f.hinderedSince(since-aftermath)) {
+		return fmt.Errorf("interval %d is not committed, although enough voters have been correct for %v", interval, limit)
 	}
 	return nil
 }
@@ -65,7 +65,7 @@ func (c *progress) check(f *facts, observation any) error {
 func (c *progress) checkMissed(f *facts, tried *pool.Roster, interval uint64, fate string) error {
 	opened, open := f.opened[interval]
 	if !open {
-		return nil // only clocks that are wrong can bring this about, and their parties are not sound
+		return nil // only clocks that are wrong can bring this about, and their parties are not correct
 	}
 	faulty := f.faulty(interval)
 	for _, m := range f.Pool().Current().Replicas {
@@ -83,7 +83,7 @@ func (c *progress) checkMissed(f *facts, tried *pool.Roster, interval uint64, fa
 		return nil
 	}
 	if !c.feasible(f, tried, interval, nil, doubtful) {
-		if !f.Owed || f.settled >= interval {
+		if !f.Owed || f.committed >= interval {
 			return nil
 		}
 		return fmt.Errorf("interval %d is %s", interval, fate)
@@ -104,9 +104,9 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 	}
 	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
 	for _, region := range absent {
-		position, _ := roster.Position(region)
-		if regions[position] = nil; held[region] != nil {
-			regions[position] = hold(f, roster, held[region])
+		index, _ := roster.Index(region)
+		if regions[index] = nil; held[region] != nil {
+			regions[index] = hold(f, roster, held[region])
 		}
 	}
 	regions = connected(regions)
@@ -139,7 +139,7 @@ func (c *progress) timeNeeded(f *facts, interval uint64, faulty map[pool.Party]b
 	}
 	badTurns := time.Duration(f.count(roster.Replicas, faulty)) * timing.Turn
 	// An interval that had no dispatch until the market changed counts its time from then.
-	since := c.settledAt
+	since := c.committedAt
 	if f.marketAt > opened && !c.feasible(f, f.beforeMarket, interval, nil, doubtful) {
 		since = max(since, f.marketAt)
 	}

@@ -67,8 +67,8 @@ type (
 	}
 	// Obeyed is what an agent tells its operator to follow.
 	Obeyed struct {
-		Agent  pool.Party
-		Notice *message.Notice
+		Agent    pool.Party
+		Decision *message.Decision
 	}
 	// Asked begins a client's read, and Answered ends it.
 	Asked struct {
@@ -138,7 +138,7 @@ func New(cfg Config) *Referee {
 		{"promise 6 (a lie to all is caught)", newTruth()},
 		{"promise 7 (catch up before voting)", newRejoining()},
 		{"promise 8 (nobody stops the pool)", &progress{}},
-		{"promise 8 (every sound party is served)", new(service)},
+		{"promise 8 (every correct party is served)", new(service)},
 		{"promise 9 (no honest region is left out)", &absence{}},
 		{"promise 9 (right and consistent figures)", newRightAnswer()},
 		{"one outcome", oneOutcome{}},
@@ -159,15 +159,15 @@ func (r *Referee) Observe(at time.Duration, observation any) *Violation {
 	return nil
 }
 
-// Settled is the newest interval that any honest party has called settled.
-func (r *Referee) Settled() uint64 { return r.facts.settled }
+// Committed is the newest interval that any honest party has called committed.
+func (r *Referee) Committed() uint64 { return r.facts.committed }
 
 // Outcome is what honest parties call the interval's outcome, or nil.
 func (r *Referee) Outcome(interval uint64) *signed.Outcome { return r.facts.history[interval] }
 
 // Tolerates reports whether the faults of this moment leave enough voters for the
 // pool to go on.
-func (r *Referee) Tolerates() bool { return r.facts.canSettle(r.facts.hinderedSince(r.facts.now)) }
+func (r *Referee) Tolerates() bool { return r.facts.canCommit(r.facts.hinderedSince(r.facts.now)) }
 
 // Rounds counts the round numbers for which agents were sent a header.
 func (r *Referee) Rounds(interval uint64) int { return len(r.facts.rounds[interval]) }

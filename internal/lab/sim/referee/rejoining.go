@@ -13,7 +13,7 @@ import (
 // then it signs for no other.
 type rejoining struct {
 	owes, holds map[pool.Party]uint64
-	settled     map[pool.Party]uint64 // when the party started
+	committed   map[pool.Party]uint64 // when the party started
 	onDisk      ledgers               // unlike facts.held, this falls when a disk is lost
 	lost        map[uint64]bool       // the intervals that a lost disk has left with a minority
 }
@@ -25,15 +25,15 @@ func newRejoining() *rejoining {
 func (c *rejoining) check(f *facts, observation any) error {
 	switch o := observation.(type) {
 	case Started:
-		c.owes[o.Party], c.holds[o.Party], c.settled[o.Party] = f.common(f.held), 0, f.settled
+		c.owes[o.Party], c.holds[o.Party], c.committed[o.Party] = f.common(f.held), 0, f.committed
 		if o.Forgetful && o.Party.IsReplica() {
 			c.onDisk[o.Party] = 0
-			for n := f.common(c.onDisk) + 1; n <= f.settled; n++ {
+			for n := f.common(c.onDisk) + 1; n <= f.committed; n++ {
 				c.lost[n] = true
 			}
 		}
 	case Obeyed:
-		c.holds[o.Agent] = o.Notice.Latest.Last()
+		c.holds[o.Agent] = o.Decision.Latest.Last()
 	case Served:
 		c.holds[o.Replica] = max(c.holds[o.Replica], o.Record.Outcome.Last())
 		c.onDisk[o.Replica] = max(c.onDisk[o.Replica], o.Record.Outcome.Last())
@@ -49,8 +49,8 @@ func (c *rejoining) check(f *facts, observation any) error {
 	}
 	for _, v := range append(f.news.signed, f.news.confirmed...) {
 		h := f.headers[v.header]
-		if h != nil && h.Final && h.Interval <= c.settled[v.voter] && h.Update != f.history[h.Interval].Digest() && !f.overrun() {
-			return fmt.Errorf("%s voted against the outcome of interval %d, which was settled before it started", v.voter, h.Interval)
+		if h != nil && h.Final && h.Interval <= c.committed[v.voter] && h.Update != f.history[h.Interval].Digest() && !f.overrun() {
+			return fmt.Errorf("%s voted against the outcome of interval %d, which was committed before it started", v.voter, h.Interval)
 		}
 		if err := c.checkCaughtUp(f, v.voter, "voted"); err != nil && !c.restores(f, v.voter, h) {
 			return err
@@ -61,7 +61,7 @@ func (c *rejoining) check(f *facts, observation any) error {
 
 // restores reports whether a vote is for the one outcome that the voter lacks, after a
 // lost disk has left that outcome with a minority. The pool must not wait for its last
-// holder, so settling it again from its lock is how the others catch up.
+// holder, so committing it again from its lock is how the others catch up.
 func (c *rejoining) restores(f *facts, voter pool.Party, h *signed.Header) bool {
 	return h != nil && h.Final && c.lost[h.Interval] && h.Interval == c.holds[voter]+1 && f.last(h) == c.owes[voter] &&
 		h.Update == f.history[h.Interval].Digest()
@@ -69,7 +69,7 @@ func (c *rejoining) restores(f *facts, voter pool.Party, h *signed.Header) bool 
 
 func (c *rejoining) checkCaughtUp(f *facts, p pool.Party, deed string) error {
 	if f.honest(p) && !f.overrun() && c.holds[p] < c.owes[p] {
-		return fmt.Errorf("%s %s while it held %d intervals, and %d were settled before it started", p, deed, c.holds[p], c.owes[p])
+		return fmt.Errorf("%s %s while it held %d intervals, and %d were committed before it started", p, deed, c.holds[p], c.owes[p])
 	}
 	return nil
 }
@@ -87,7 +87,7 @@ func (c *reads) check(f *facts, observation any) error {
 		c.decided[o.Read] = f.decided
 	case Answered:
 		if floor := c.decided[o.Read]; f.honest(o.Replica) && !f.overrun() && o.Latest < floor {
-			return fmt.Errorf("%s answered %d to a read that began after interval %d was settled", o.Replica, o.Latest, floor)
+			return fmt.Errorf("%s answered %d to a read that began after interval %d was committed", o.Replica, o.Latest, floor)
 		}
 	}
 	return nil

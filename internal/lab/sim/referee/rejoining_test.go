@@ -15,7 +15,7 @@ func TestVoterThatIsBehindMayOnlyRestoreALostOutcome(t *testing.T) {
 	p, voter := pooltest.New(4, 3).Pool, pool.Replica(1)
 	for _, c := range []struct {
 		name                          string
-		settled                       uint64
+		committed                     uint64
 		holders                       int
 		diskLost, final, same, passes bool
 	}{
@@ -27,12 +27,12 @@ func TestVoterThatIsBehindMayOnlyRestoreALostOutcome(t *testing.T) {
 		{"two outcomes behind", 2, 2, true, true, true, false},
 	} {
 		f, checker := newFacts(Config{Pool: func() *pool.Pool { return p }}), newRejoining()
-		for n := uint64(1); n <= c.settled; n++ {
+		for n := uint64(1); n <= c.committed; n++ {
 			f.history[n] = &signed.Outcome{Head: &dispatch.Head{Interval: n}}
 		}
-		f.settled = c.settled
+		f.committed = c.committed
 		for id := 1; id <= c.holders; id++ {
-			f.held[pool.Replica(id)], checker.onDisk[pool.Replica(id)] = c.settled, c.settled
+			f.held[pool.Replica(id)], checker.onDisk[pool.Replica(id)] = c.committed, c.committed
 		}
 		started := Started{Party: voter, Forgetful: c.diskLost}
 		f.take(0, started)

@@ -39,7 +39,7 @@ func (c *saving) check(f *facts, observation any) error {
 	if ended, ok := observation.(Ended); ok {
 		return c.checkKept(f, ended)
 	}
-	o := f.calledSettled(observation)
+	o := f.calledCommitted(observation)
 	if served, ok := observation.(Served); ok && o != nil && c.recorded.add(o.Digest(), served.Replica) && !f.Durable(served.Replica, wire.Encode(served.Record)) {
 		return fmt.Errorf("%s serves interval %d before it is on its disk", served.Replica, o.Last())
 	}
@@ -104,7 +104,7 @@ func (c *saving) checkSaved(f *facts, o *signed.Outcome) error {
 func (c *saving) checkKept(f *facts, ended Ended) error {
 	for _, m := range f.Pool().Current().Replicas {
 		records, running := ended.Ledgers[m.Party]
-		for n := uint64(1); n <= f.settled && running && f.honest(m.Party); n++ {
+		for n := uint64(1); n <= f.committed && running && f.honest(m.Party); n++ {
 			saved := f.history[n]
 			kept := func(r *machine.Record) bool { return r.Outcome.Digest() == saved.Digest() }
 			if saved != nil && saved.Saved() && !slices.ContainsFunc(records, kept) {
@@ -134,7 +134,7 @@ func (c *refusing) check(f *facts, observation any) error {
 	if started, ok := observation.(Started); ok {
 		delete(c.obeyed, started.Party)
 	}
-	if o := f.calledSettled(observation); o != nil && !f.overrun() {
+	if o := f.calledCommitted(observation); o != nil && !f.overrun() {
 		if err := checkChain(f, o); err != nil {
 			return err
 		}
@@ -160,7 +160,7 @@ func (c *refusing) checkInTime(f *facts, sealed Said, h *signed.Header) error {
 func checkChain(f *facts, o *signed.Outcome) error {
 	first, _ := o.Span()
 	if first > 1 && f.history[first-1] == nil {
-		return fmt.Errorf("interval %d is settled before interval %d", first, first-1)
+		return fmt.Errorf("interval %d is committed before interval %d", first, first-1)
 	}
 	inForce, previous := f.history[first-1].InForce()
 	if o.Previous() != previous || !o.Saved() && o.Refusal.InForce != inForce {
@@ -170,12 +170,12 @@ func checkChain(f *facts, o *signed.Outcome) error {
 }
 
 func (c *refusing) checkObeyed(f *facts, o Obeyed) error {
-	inForce, digest := o.Notice.Latest.InForce()
+	inForce, digest := o.Decision.Latest.InForce()
 	if inForce < c.obeyed[o.Agent] {
 		return fmt.Errorf("%s went back from the dispatch of interval %d to that of %d", o.Agent, c.obeyed[o.Agent], inForce)
 	}
 	c.obeyed[o.Agent] = inForce
-	if o.Notice.Part == nil {
+	if o.Decision.Part == nil {
 		// Only a region that has joined since that dispatch has no part in it.
 		parts := f.partsOf(digest)
 		if inForce > 0 && (len(parts) == 0 || slices.ContainsFunc(parts, func(p dispatch.Part) bool { return p.Region == o.Agent.ID })) {
@@ -183,7 +183,7 @@ func (c *refusing) checkObeyed(f *facts, o Obeyed) error {
 		}
 		return nil
 	}
-	if !slices.ContainsFunc(f.partsOf(digest), func(p dispatch.Part) bool { return p.Region == o.Agent.ID && p.Leaf() == o.Notice.Part.Leaf() }) {
+	if !slices.ContainsFunc(f.partsOf(digest), func(p dispatch.Part) bool { return p.Region == o.Agent.ID && p.Leaf() == o.Decision.Part.Leaf() }) {
 		return fmt.Errorf("%s follows set points that are not those of interval %d", o.Agent, inForce)
 	}
 	return nil

@@ -9,8 +9,8 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// service checks the rest of promise 8. It is no use to settle intervals if a liar
-// can keep a sound party from learning of them, from coming back after a restart,
+// service checks the rest of promise 8. It is no use to commit intervals if a liar
+// can keep a correct party from learning of them, from coming back after a restart,
 // or from answering a client.
 type service struct{ dues []due }
 
@@ -23,7 +23,7 @@ type due struct {
 	read     int
 }
 
-// promptly is how long a sound party may take to catch up.
+// promptly is how long a correct party may take to catch up.
 const promptly = 5 * time.Second
 
 func (c *service) check(f *facts, observation any) error {
@@ -46,7 +46,7 @@ func (c *service) check(f *facts, observation any) error {
 	case Served:
 		pay(o.Replica, func(d due) bool { return 0 < d.interval && d.interval <= o.Record.Outcome.Last() })
 	case Obeyed:
-		pay(o.Agent, func(d due) bool { return 0 < d.interval && d.interval <= o.Notice.Latest.Last() })
+		pay(o.Agent, func(d due) bool { return 0 < d.interval && d.interval <= o.Decision.Latest.Last() })
 	case Asked:
 		c.dues = append(c.dues, due{party: o.Replica, since: f.now, read: o.Read})
 	case Answered:
@@ -60,7 +60,7 @@ func (c *service) check(f *facts, observation any) error {
 func (c *service) checkOverdue(f *facts) error {
 	for i, d := range c.dues {
 		limit, deed := promptly, "caught up after its start"
-		if d.read != 0 { // a read waits for an interval with a lock to be settled
+		if d.read != 0 { // a read waits for an interval with a lock to be committed
 			limit, deed = f.Pool().Current().Settings.Deadline()+promptly, "answered a read"
 		} else if d.interval != 0 {
 			deed = fmt.Sprint("learnt the outcome of interval ", d.interval)
@@ -69,7 +69,7 @@ func (c *service) checkOverdue(f *facts) error {
 			continue
 		}
 		if hindered := f.hinderedSince(f.now - limit); !hindered[d.party] && f.canSave(hindered) {
-			return fmt.Errorf("%s has not %s, although it and enough others have been sound for %v", d.party, deed, limit)
+			return fmt.Errorf("%s has not %s, although it and enough others have been correct for %v", d.party, deed, limit)
 		}
 		c.dues[i].since += aftermath // look again in a while
 	}

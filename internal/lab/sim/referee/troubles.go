@@ -114,9 +114,9 @@ func (f *facts) brief() time.Duration {
 }
 
 // tolerableDelay is how late all of a region's answers may be, with no harm to it: a second,
-// unless the deadline is so short that the slack is less.
+// unless the deadline is so short that the allowed delay is less.
 func (f *facts) tolerableDelay() time.Duration {
-	return min(time.Second, limits.TimingOf(f.Pool().Current()).Slack*20/21)
+	return min(time.Second, limits.TimingOf(f.Pool().Current()).AllowedDelay*20/21)
 }
 
 // faulty returns the parties whose trouble in an interval has been more than brief.
@@ -152,9 +152,9 @@ func (f *facts) canSave(without map[pool.Party]bool) bool {
 	return !f.majority(r, without) && f.count(r.Agents, without) <= len(r.Agents)-quorumOf(r)
 }
 
-// canSettle is like canSave, but all the replicas can also refuse by themselves,
+// canCommit is like canSave, but all the replicas can also refuse by themselves,
 // unless one of them may be locked on a dispatch.
-func (f *facts) canSettle(without map[pool.Party]bool) bool {
-	locked := slices.ContainsFunc(f.finals[f.settled+1], func(header hash) bool { return !f.headers[header].Refuses && f.lockable(header) })
+func (f *facts) canCommit(without map[pool.Party]bool) bool {
+	locked := slices.ContainsFunc(f.finals[f.committed+1], func(header hash) bool { return !f.headers[header].Refuses && f.lockable(header) })
 	return f.canSave(without) || f.count(f.Pool().Current().Replicas, without) == 0 && !locked
 }

@@ -110,9 +110,9 @@ func departs(f *facts, agent pool.Party, u *signed.Update, right *signed.Round) 
 		return false
 	}
 	roster := f.roster(u.Header.Roster)
-	position, _ := roster.Position(agent.ID)
-	prices := right.Update.Slices[position].Prices
-	if !u.Opens(roster, position) || len(prices) != len(u.Slice.Prices) {
+	index, _ := roster.Index(agent.ID)
+	prices := right.Update.Slices[index].Prices
+	if !u.Opens(roster, index) || len(prices) != len(u.Slice.Prices) {
 		return false
 	}
 	for i, price := range prices {
@@ -120,7 +120,7 @@ func departs(f *facts, agent pool.Party, u *signed.Update, right *signed.Round) 
 			return true
 		}
 	}
-	taken := right.Update.Slices[position].TakenMW
+	taken := right.Update.Slices[index].TakenMW
 	return u.Slice.LargestMultiplier < ordinaryPrice && !slices.EqualFunc(taken, u.Slice.TakenMW, func(a, b float64) bool { return math.Abs(a-b) < skewMW })
 }
 

@@ -17,9 +17,9 @@ import (
 type oneOutcome struct{}
 
 func (oneOutcome) check(f *facts, observation any) error {
-	if o := f.calledSettled(observation); o != nil {
-		if !f.settles(f.confirmed(confirmation(o.Voters, o.Ballot, o.Digest()))) || !showsEnough(f.roster(o.Voters), o) {
-			return fmt.Errorf("interval %d is called settled without enough confirmations", o.Last())
+	if o := f.calledCommitted(observation); o != nil {
+		if !f.commits(f.confirmed(confirmation(o.Voters, o.Ballot, o.Digest()))) || !showsEnough(f.roster(o.Voters), o) {
+			return fmt.Errorf("interval %d is called committed without enough confirmations", o.Last())
 		}
 		if first, _ := o.Span(); f.history[first].Digest() != o.Digest() && !f.overrun() {
 			return fmt.Errorf("honest parties hold different outcomes for interval %d", first)
@@ -27,15 +27,15 @@ func (oneOutcome) check(f *facts, observation any) error {
 	}
 	for _, v := range f.news.confirmed {
 		h := f.headers[v.header]
-		if !f.settles(v.header) {
+		if !f.commits(v.header) {
 			continue
 		}
 		for _, finals := range f.finals {
 			for _, header := range finals {
 				other := f.headers[header]
 				overlap := other.Interval <= f.last(h) && h.Interval <= f.last(other)
-				if overlap && other.Update != h.Update && f.settles(header) && !(f.overrun() && (h.Refuses || other.Refuses)) {
-					return fmt.Errorf("two outcomes can be shown as settled for interval %d", max(h.Interval, other.Interval))
+				if overlap && other.Update != h.Update && f.commits(header) && !(f.overrun() && (h.Refuses || other.Refuses)) {
+					return fmt.Errorf("two outcomes can be shown as committed for interval %d", max(h.Interval, other.Interval))
 				}
 			}
 		}

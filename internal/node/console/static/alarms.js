@@ -1,4 +1,4 @@
-// Alarms. One is raised by a settled interval or by a proof, and stays until someone acknowledges
+// Alarms. One is raised by a committed interval or by a proof, and stays until someone acknowledges
 // it, even if its cause has ended. They are kept in the browser, so each desk acknowledges its own.
 
 import { get, ownRegion } from './api.js';

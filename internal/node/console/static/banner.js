@@ -21,9 +21,9 @@ function atReplica() {
   return {
     unreachable: ['bad', `${self} does not answer.`, since()],
     unauthorized: ['bad', `${self} no longer accepts your token.`, `${since()} Reload the page and give a token as the password.`],
-    held_back: known.status?.snapshot.barred.includes(`replica-${known.status.replica}`)
+    recovering: known.status?.snapshot.barred.includes(`replica-${known.status.replica}`)
       ? ['bad', `${self} is barred.`, ' It was proven to have lied, and takes no part until it is readmitted. Do not rely on this page.']
-      : ['warn', `${self} is held back.`, ' It is catching up after a start, or cannot write to its disk. What is shown may be out of date.'],
+      : ['warn', `${self} is recovering.`, ' It is catching up after a start, or cannot write to its disk. What is shown may be out of date.'],
     unconfirmed: ['warn', `${self} cannot confirm that it is up to date.`, ' That takes a majority of the replicas. This is its last known state; a newer dispatch may be in force.'],
   }[trust()];
 }

@@ -37,7 +37,7 @@ function navigate() {
 
 const trustTags = {
   live: ['good', 'Live'], connecting: ['plain', 'Connecting'], unconfirmed: ['warn', 'Unconfirmed'],
-  held_back: ['warn', 'Held back'], unreachable: ['bad', 'No answer'], unauthorized: ['bad', 'No access'],
+  recovering: ['warn', 'Recovering'], unreachable: ['bad', 'No answer'], unauthorized: ['bad', 'No access'],
 };
 
 function origin() {

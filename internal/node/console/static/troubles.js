@@ -40,7 +40,7 @@ const refusals = (summary) => (summary.status !== 'refused' ? [] : [{
   kind: 'refused', scope: 'pool', title: 'No new dispatch.', causes: [], content: [` Interval ${span(summary)} was refused: `, foreign(summary.reason ?? '')],
 }]);
 
-// troublesIn finds those of a settled interval, given the regions of the dispatch in force after it.
+// troublesIn finds those of a committed interval, given the regions of the dispatch in force after it.
 export const troublesIn = (summary, regions) => [...violations(regions), ...absences(regions), ...staleInputs(regions), ...refusals(summary)]
   .map(({ kind, ...t }) => ({ ...t, id: `${t.scope} ${kind}`, first: summary.first_interval, last: summary.interval, href: `#/intervals/${summary.interval}` }));
 

@@ -14,7 +14,7 @@ export const known = {
   status: undefined, // /v1/status
   heardMs: undefined,
   failure: undefined, // the code with which the last request for it failed
-  confirmed: undefined, // whether a majority vouches that nothing newer is settled
+  confirmed: undefined, // whether a majority vouches that nothing newer is committed
   roster: undefined,
   summaries: [], // of the newest intervals, oldest first
   market: undefined, // /v1/intervals/{n}/regions for the dispatch in force
@@ -31,7 +31,7 @@ export const proofsIn = (summary) =>
 // trust says how far the page can be believed. Only "live" is current.
 export function trust() {
   if (known.failure) return known.failure === 'unauthorized' ? 'unauthorized' : 'unreachable';
-  if (known.status?.held_back) return 'held_back';
+  if (known.status?.recovering) return 'recovering';
   if (!known.status || known.confirmed === undefined) return 'connecting';
   return known.confirmed ? 'live' : 'unconfirmed';
 }
@@ -50,11 +50,11 @@ async function readStatus() {
 const newest = () => known.summaries.at(-1)?.interval ?? 0;
 
 async function readLedger() {
-  const { settled, version } = known.status;
+  const { committed, version } = known.status;
   if (version > (known.roster?.version ?? 0)) known.roster = new Roster(await get('v1/pool'));
 
   // An open-ended range passes the read barrier, even when it is empty.
-  const follows = newest() > 0 && settled - newest() < pageIntervals;
+  const follows = newest() > 0 && committed - newest() < pageIntervals;
   const { confirmed, summaries } = await get(follows ? `v1/summaries?from=${newest() + 1}` : 'v1/summaries?count=1');
   const all = [...(follows ? known.summaries : []), ...summaries].slice(-pageIntervals);
   const inForce = all.at(-1)?.in_force;
@@ -99,7 +99,7 @@ async function followStatus() {
 // This has its own loop, because without a majority each read takes seconds.
 async function followLedger() {
   for (;;) {
-    if (known.status && !known.failure && !known.status.held_back) {
+    if (known.status && !known.failure && !known.status.recovering) {
       await readLedger().catch(() => { known.confirmed = false; });
       refresh();
     } else if (known.confirmed) {
@@ -108,7 +108,7 @@ async function followLedger() {
     const due = performance.now() + ledgerMs;
     // A replica's word that an interval is over is a reason to look sooner, but not to spin.
     const hinted = () => known.status.snapshot.interval - 1 > newest() && performance.now() > due - 0.75 * ledgerMs;
-    const behind = () => known.confirmed !== false && (known.confirmed === undefined || known.status.settled > newest() || hinted());
+    const behind = () => known.confirmed !== false && (known.confirmed === undefined || known.status.committed > newest() || hinted());
     do await sleep(50); while (performance.now() < due && !behind());
   }
 }
@@ -116,7 +116,7 @@ async function followLedger() {
 // followBehind repeats a read that the dispatch in force must not have to wait for.
 async function followBehind(read) {
   for (;; await sleep(200)) {
-    if (known.status && !known.failure && !known.status.held_back) await read().catch(() => sleep(ledgerMs));
+    if (known.status && !known.failure && !known.status.recovering) await read().catch(() => sleep(ledgerMs));
   }
 }
 

@@ -97,7 +97,7 @@ export function history(main, query) {
     }
     const pending = series.fill(windows[over]) ? (series.error ? `More cannot be read: ${series.error.message}` : 'Loading…') : undefined;
     if (series.points.length === 0) {
-      return patch(strip, series.error ? empty(`The history cannot be read: ${series.error.message}.`) : pending || trust() === 'connecting' ? loading() : empty('No settled interval is known.'));
+      return patch(strip, series.error ? empty(`The history cannot be read: ${series.error.message}.`) : pending || trust() === 'connecting' ? loading() : empty('No committed interval is known.'));
     }
     const points = within(series.timed(), windows[over]);
     const frame = new Frame(points[0].fromMs, points.at(-1).toMs, plots.clientWidth - 2);

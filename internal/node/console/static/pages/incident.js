@@ -61,7 +61,7 @@ function sentence(proof) {
 
 function aftermath(proof, s) {
   const title = h('a', { href: `#/intervals/${proof.interval}` }, `Interval ${s ? span(s) : proof.interval}`);
-  if (!s) return figure('What became of the interval', title, 'Not known to be settled');
+  if (!s) return figure('What became of the interval', title, 'Not known to be committed');
   const note = s.status === 'saved' ? s.elapsed_ms > 0 && unsigned(`In ${seconds(s.elapsed_ms)} and ${count(s.rounds, 'round')}`) : 'The dispatch before it stayed in force';
   return figure('What became of the interval', [title, outcomeTag(s)], note);
 }
@@ -94,12 +94,12 @@ export function incident(main, digest, filedIn) {
     patch(statements, heading('The two statements', `${contrast.rows.filter((r) => r.differs).length} of ${count(contrast.rows.length, 'field')} differ`),
       h('div.body.finding', h('p', h('strong', contrast.finding)), h('p.quiet', meanings[proof.offence])), sideBySide(contrast));
 
-    // The replicas keep the shares once the interval is settled.
+    // The replicas keep the shares once the interval is committed.
     if (proof.headers && outcome().value) recipients ??= lasting(() => get(`${path}/recipients${query}`));
     const { value: shown, error: unread } = recipients?.() ?? outcome();
     if (proof.headers) {
       told.show(known.roster, recipients && shown?.versions, [contrast.left, contrast.right],
-        unread?.code === 'unknown' ? 'This is shown once the interval is settled.' : unread ? `The shares cannot be read: ${unread.message}.` : 'Loading…');
+        unread?.code === 'unknown' ? 'This is shown once the interval is committed.' : unread ? `The shares cannot be read: ${unread.message}.` : 'Loading…');
     }
     patch(aside,
       proof.headers && recipients && shown && h('section.panel', { id: 'told' }, told.list()),

@@ -1,4 +1,4 @@
-// One settled interval: its outcome, and the dispatch that held after it.
+// One committed interval: its outcome, and the dispatch that held after it.
 
 import { get, lasting } from '../api.js';
 import { empty, facts, foreign, h, heading, loading, patch, tag } from '../dom.js';
@@ -66,7 +66,7 @@ export function interval(main, n) {
     const [first, last] = [value?.summary.first_interval ?? Number(n), value?.summary.interval ?? Number(n)];
     patch(title, h('h1', `Interval ${value ? span(value.summary) : n}`), value?.market && downloads(n, n), h('span.buttons',
       h('a.button', { href: first > 1 && `#/intervals/${first - 1}` }, '← Earlier'),
-      h('a.button', { href: last < known.status?.settled && `#/intervals/${last + 1}` }, 'Later →')));
+      h('a.button', { href: last < known.status?.committed && `#/intervals/${last + 1}` }, 'Later →')));
     if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
     if (drawn.value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     const violated = violationsIn(value.market);

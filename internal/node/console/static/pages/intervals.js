@@ -25,7 +25,7 @@ export function intervals(main, to) {
     const next = last + pageIntervals;
     patch(links,
       h('a.button', { href: summaries[0]?.first_interval > 1 && `#/intervals?to=${summaries[0].first_interval - 1}` }, '← Older'),
-      h('a.button', { href: Boolean(to) && `#/intervals${next < known.status?.settled ? `?to=${next}` : ''}` }, 'Newer →'));
+      h('a.button', { href: Boolean(to) && `#/intervals${next < known.status?.committed ? `?to=${next}` : ''}` }, 'Newer →'));
     patch(list, last && heading(`${first} to ${last}`, downloads(first, last)), intervalTable(summaries, true), !older && filling() && loading());
   };
 }

@@ -23,7 +23,7 @@ function state(d, answers) {
     [!answers, 'bad', 'Unconfirmed', 'The agent does not answer; this is what it last said'],
     [!d.caught_up, 'warn', 'Unconfirmed', 'The agent is catching up after a start; a newer dispatch may be in force'],
     [!d.connected, 'bad', 'Cut off', 'The agent has links to too few replicas; a newer dispatch may be in force'],
-    [overdue, 'bad', 'Overdue', `Interval ${d.latest?.interval + 1} is past its deadline, and not yet settled`],
+    [overdue, 'bad', 'Overdue', `Interval ${d.latest?.interval + 1} is past its deadline, and not yet committed`],
     [!f, 'plain', 'None', 'No dispatch has been saved yet'],
     [f?.absent, 'bad', 'Absent', f?.covered > 0 ? `Left out, and held at the set points of interval ${f.covered}` : 'Left out, and never dispatched as now enrolled'],
     [f?.carried_over, 'warn', 'Carried over', [`Interval ${d.latest?.interval} was refused: `, foreign(d.latest?.reason ?? '')]],

@@ -1,4 +1,4 @@
-// Tables of settled intervals, of binding lines, and of what can be downloaded.
+// Tables of committed intervals, of binding lines, and of what can be downloaded.
 
 import { empty, foreign, h, heading, loading, table, tag } from '../dom.js';
 import { clock, dollars, lags, megawatts, moment, number, scarcities, seconds, span } from '../format.js';
@@ -28,7 +28,7 @@ function notes(s) {
 
 // intervalTable lists summaries, newest first. A long one has more columns.
 export function intervalTable(summaries, long) {
-  if (summaries.length === 0) return trust() === 'connecting' ? loading() : empty('No settled interval is known.');
+  if (summaries.length === 0) return trust() === 'connecting' ? loading() : empty('No committed interval is known.');
   const total = (title, show) => ({ title, kind: 'figure', cell: (s) => (s.totals ? show(s.totals) : '–') });
   const opened = (s) => s.opened_ms ?? known.roster?.opensMs(s.first_interval);
   return table([

@@ -25,19 +25,19 @@ function heardState(r, s) {
   if (r.replica === s.replica && known.failure) return tag('bad', 'No answer');
   if (known.failure) return tag('plain', 'Unknown');
   if (!r.up) return tag('bad', 'Not heard');
-  if (r.held_back) return tag('warn', 'Held back');
-  return r.settled + 1 < s.settled ? tag('warn', 'Behind') : tag('good', 'Up');
+  if (r.recovering) return tag('warn', 'Recovering');
+  return r.committed + 1 < s.committed ? tag('warn', 'Behind') : tag('good', 'Up');
 }
 
 const foundStates = {
   asking: ['plain', 'Asking'], vouching: ['good', 'Up'], wrong: ['bad', 'Wrong answers'], silent: ['bad', 'No answer'],
-  held_back: ['warn', 'Held back'], no_majority: ['warn', 'Cut off'], unauthorized: ['bad', 'No access'],
+  recovering: ['warn', 'Recovering'], no_majority: ['warn', 'Cut off'], unauthorized: ['bad', 'No access'],
 };
 
 function rows(s) {
   if (!verified()) {
     return [{ ...s, replica: known.status.replica, up: true }, ...s.peers].sort((a, b) => a.replica - b.replica)
-      .map((r) => ({ ...r, serving: r.up && !r.held_back, shown: heardState(r, s) }));
+      .map((r) => ({ ...r, serving: r.up && !r.recovering, shown: heardState(r, s) }));
   }
   return verified().sources.map((r) => ({
     ...r, serving: r.state === 'vouching', shown: known.failure ? tag('plain', 'Unknown') : h('span', { title: r.detail }, tag(...foundStates[r.state])),
@@ -72,7 +72,7 @@ export function replicas() {
     table([
       { title: 'Replica', cell: (r) => name(r, s), kind: 'wide' },
       { title: 'Role', kind: 'unsigned', cell: (r) => (s.leader && r.replica === s.leader ? 'Leader' : s.leader && r.replica && r.serving ? 'Witness' : '–') },
-      { title: 'Ledger at', cell: (r) => r.settled || '–', kind: 'figure' },
+      { title: 'Ledger at', cell: (r) => r.committed || '–', kind: 'figure' },
       { title: 'State', cell: (r) => (s.barred.includes(`replica-${r.replica}`) ? tag('bad', 'Barred') : r.shown) },
     ], all),
     versions(s),

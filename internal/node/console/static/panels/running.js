@@ -52,7 +52,7 @@ function phases(s) {
 }
 
 function timing(s) {
-  if (['unreachable', 'unauthorized', 'held_back'].includes(trust())) return 'not known now';
+  if (['unreachable', 'unauthorized', 'recovering'].includes(trust())) return 'not known now';
   const sinceMs = now() - Date.parse(s.opened);
   if (s.phase === 'idle') return sinceMs < 0 ? `opens in ${duration(999 - sinceMs)}` : 'not yet open';
   return `open for ${duration(sinceMs)}${known.roster ? ` of ${duration(known.roster.settings.deadline_ms)}` : ''}`;

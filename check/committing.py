@@ -1,4 +1,4 @@
-"""The promises about how an interval is settled: the seal, the two rounds of votes, and the turns."""
+"""The promises about how an interval is committed: the seal, the two rounds of votes, and the turns."""
 from collections import defaultdict
 
 import bls
@@ -16,14 +16,14 @@ def confirmers(run):
     voters = defaultdict(set)
     for f in run.of("Confirmation"):
         voters[named[f["digest"]]].add(f["from"])
-    for o in (f["outcome"] for f in run.of("Outcome", "Notice")):
+    for o in (f["outcome"] for f in run.of("Outcome", "Decision")):
         voters[named[confirmation(o["voters"], o["ballot"], o["digest"])]] |= {f"replica-{r['replica']}" for r in o["receipts"]}
     return voters
 
 
 @check("ballots")
 def no_second_outcome(run):
-    """All the confirmations that were ever sent, with any that the dishonest parties could add, settle only the
+    """All the confirmations that were ever sent, with any that the dishonest parties could add, commit only the
     outcome that clients were given.
     """
     confirmed = confirmers(run)
@@ -32,7 +32,7 @@ def no_second_outcome(run):
         voters = confirmed[name] | run.liars(n)
         replicas = len(voters & set(roster.replicas))
         enough = replicas >= roster.majority and len(voters) - replicas >= roster.quorum or h["refuses"] and replicas == len(roster.replicas)
-        yield not enough or h["update"] == run.outcomes[n]["digest"], f"another outcome can be shown as settled in interval {n}, ballot {ballot(h)}"
+        yield not enough or h["update"] == run.outcomes[n]["digest"], f"another outcome can be shown as committed in interval {n}, ballot {ballot(h)}"
 
 
 @check("votes")
@@ -76,7 +76,7 @@ def nonces_sign_once(run):
 @check("steps")
 def saved_in_order(run):
     """A dispatch is sealed by each region that it covers, then certified, then confirmed by a quorum, and only then
-    served. An agent puts an outcome in force only once it has been shown that it is settled.
+    served. An agent puts an outcome in force only once it has been shown that it is committed.
     """
     def earliest(frames, key):
         return defaultdict(lambda: FOR_EVER, {key(f): f["start_us"] for f in sorted(frames, key=lambda f: -f["start_us"])})
@@ -94,13 +94,13 @@ def saved_in_order(run):
         yield votes >= run.pool.founding.quorum, f"interval {n} was read when only {votes} agents had confirmed it"
     run.pool.claims.clear()
     notices = defaultdict(list)
-    for f in run.delivered("Notice"):
+    for f in run.delivered("Decision"):
         notices[f["to"], f["outcome"]["digest"]].append(f)
     for e in run.of("saved", "refused"):
         if e["self"].startswith("agent"):
             shown = (f["outcome"] for f in notices[e["self"], e["digest"]] if f["start_us"] <= e["time_us"])
-            yield (any(valid(run.pool.settled, o, o["digest"], o["saved"])[0] for o in shown),
-                   f"{e['self']} took interval {e['interval']} as settled without enough confirmations")
+            yield (any(valid(run.pool.committed, o, o["digest"], o["saved"])[0] for o in shown),
+                   f"{e['self']} took interval {e['interval']} as committed without enough confirmations")
     yield bls.verify_all(run.pool.claims), "an agent took a false aggregate for a quorum's confirmation"
 
 
@@ -112,7 +112,7 @@ def leads_in_turn(run):
     headers = {f["header"]["digest"]: f for f in reversed(run.sent(*HEADER_CARRIERS))}
     rounds = {f["header"]["digest"]: f["header"]["round"] for f in run.of(*HEADER_CARRIERS)}
     done = defaultdict(int)  # the first header of a turn may leave before the Status that tells of it, so times are left out
-    for f in run.of("Status", "Handover"):
+    for f in run.of("ReplicaStatus", "NewView"):
         for replica, turn in f["done"].items():
             done[replica] = max(done[replica], turn + 1)
     slots, count = {}, len(run.pool.founding.replicas)

@@ -16,30 +16,30 @@ import (
 	"tieline.dev/tieline/internal/timer"
 )
 
-// An intake files what agents and peers send about the open interval, and takes
-// attendance from it. It signs nothing, so it runs while the replica is held back.
+// A receiver files what agents and peers send about the open interval, and takes
+// attendance from it. It signs nothing, so it runs while the replica is recovering.
 // This file has the headers and signatures, reports.go the reports, and topology.go
 // what those name by digest.
-type intake struct {
-	self      *member
-	clock     *timer.Clock
-	it        *interval
-	out       *Output
-	turns     *turn.Tracker
-	chain     *history.Chain
-	shelf     *history.Shelf
-	docket    *evidence.Docket
-	headers   *evidence.Archive
-	peers     *peers
-	court     *court
-	certifier *certifier
+type receiver struct {
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	turns         *turn.Tracker
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
+	evidenceStore *evidence.Store
+	headers       *evidence.Archive
+	peers         *peers
+	court         *court
+	certifier     *certifier
 
 	// These are by region, and last from interval to interval.
 	topologies *rounds.Topologies
 	early      map[int]*signed.Report // for an interval whose turn has not come
 
 	ahead   map[*peer]aheadRound
-	waiting map[int]waitingReport // by position: it answers a round not known to be certified
+	waiting map[int]waitingReport // by index: it answers a round not known to be certified
 	filed   []filing              // since the last step
 	marked  uint64                // the newest round that the agents have been charged for
 	tick    timer.Timer
@@ -57,13 +57,13 @@ type aheadRound struct {
 }
 
 // restart takes up whatever arrived early for the interval that has just begun.
-func (in *intake) restart() {
+func (in *receiver) restart() {
 	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
 	in.restored = map[restorer]uint64{}
 	in.passed, in.lines = map[int]passed{}, map[int]*linesWait{}
 	in.topologies.Restart(in.it.roster)
 	for _, agent := range in.it.roster.Agents {
-		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.docket.Bars(agent.Party) {
+		if m := in.early[agent.Party.ID]; m != nil && m.Interval <= in.it.number && !in.evidenceStore.Bars(agent.Party) {
 			in.out.reject(agent.Party, in.onReport(agent.Party.ID, m))
 		}
 	}
@@ -75,15 +75,15 @@ func (in *intake) restart() {
 
 // endTurn lets go of what the last leader sent, or had this replica ask for, that nobody
 // else has vouched for.
-func (in *intake) endTurn() {
+func (in *receiver) endTurn() {
 	for _, p := range in.peers.all {
 		p.requests.endTurn()
 	}
-	in.it.book.Forget(func(rd *rounds.Round) bool { return rd.Header.Turn < in.turns.Turn() })
+	in.it.roundStore.Forget(func(rd *rounds.Round) bool { return rd.Header.Turn < in.turns.Turn() })
 }
 
 // takeUpRounds tries again the rounds that came ahead of their interval, roster or turn.
-func (in *intake) takeUpRounds() {
+func (in *receiver) takeUpRounds() {
 	for _, p := range in.peers.all {
 		if rd, ok := in.ahead[p]; ok && rd.header.Interval <= in.it.number {
 			delete(in.ahead, p)
@@ -98,10 +98,10 @@ func (in *intake) takeUpRounds() {
 //
 // A header that its signer had no right to is evidence, and nothing more. It has no round, so
 // nobody asks for its content or signs it, and it uses up no round number.
-func (in *intake) observe(h *signed.Header) (*rounds.Round, error) {
+func (in *receiver) observe(h *signed.Header) (*rounds.Round, error) {
 	it := in.it
-	if rd := it.book.Holding(h); rd != nil {
-		it.book.NoteFinal(h, in.turns.Turn())
+	if rd := it.roundStore.Holding(h); rd != nil {
+		it.roundStore.NoteFinal(h, in.turns.Turn())
 		return rd, nil
 	}
 	roster, err := in.self.pool().Roster(h.Roster)
@@ -118,15 +118,15 @@ func (in *intake) observe(h *signed.Header) (*rounds.Round, error) {
 	if h.Interval != it.number || roster != it.roster || !h.InTurn(roster) {
 		return nil, nil
 	}
-	if rival := it.book.Rival(h); rival != nil {
+	if rival := it.roundStore.Rival(h); rival != nil {
 		// The archive has usually noticed already, unless the leader has flooded it.
 		_ = in.court.convict(signed.ProveEquivocation(*rival, *h))
 	}
-	it.book.NoteFinal(h, in.turns.Turn())
-	return it.book.Add(h, in.clock.Running), nil
+	it.roundStore.NoteFinal(h, in.turns.Turn())
+	return it.roundStore.Add(h, in.clock.Running), nil
 }
 
-func (in *intake) onProof(from pool.Party, proof *signed.Proof) error {
+func (in *receiver) onProof(from pool.Party, proof *signed.Proof) error {
 	if !from.IsReplica() && proof.Offence != signed.Equivocation {
 		return errors.New("an agent can only prove equivocation")
 	}
@@ -135,7 +135,7 @@ func (in *intake) onProof(from pool.Party, proof *signed.Proof) error {
 
 // onRound takes a round's content, only from its leader and only during its turn, whether or
 // not it was asked for. This shows only that the content is what was signed.
-func (in *intake) onRound(p *peer, h *signed.Header, content message.Message) error {
+func (in *receiver) onRound(p *peer, h *signed.Header, content message.Message) error {
 	rd, err := in.observe(h)
 	if err != nil && !errors.Is(err, pool.ErrUnknownRoster) {
 		return err
@@ -151,7 +151,7 @@ func (in *intake) onRound(p *peer, h *signed.Header, content message.Message) er
 	case h.Turn < turn:
 		return nil
 	}
-	defer in.it.book.Trim(h.Leader)
+	defer in.it.roundStore.Trim(h.Leader)
 	switch m := content.(type) {
 	case *signed.Proposal:
 		if err := m.Verify(in.self.pool()); err != nil {
@@ -174,49 +174,49 @@ func (in *intake) onRound(p *peer, h *signed.Header, content message.Message) er
 }
 
 // onContent takes a dispatch that this replica has asked for.
-func (in *intake) onContent(p *peer, m *dispatch.Content) error {
+func (in *receiver) onContent(p *peer, m *dispatch.Body) error {
 	if !p.requests.wants(dispatchKind, m.Head.Digest()) {
 		return nil
 	}
 	err := m.Verify(in.self.pool())
 	if err == nil {
-		in.shelf.Put(m)
+		in.dispatchStore.Put(m)
 	}
 	return err
 }
 
-func (in *intake) onShare(position int, m *message.Share) error {
+func (in *receiver) onShare(index int, m *message.Share) error {
 	rd, err := in.observe(&m.Header)
 	if rd == nil {
 		return err
 	}
 	if m.Auditing && rd.Header.Final {
-		if _, known := rd.Auditing[position]; !known {
-			rd.Auditing[position] = in.clock.Running
+		if _, known := rd.Auditing[index]; !known {
+			rd.Auditing[index] = in.clock.Running
 		}
 		return nil // waits and debts count from a quorum's answers, and this is none yet
 	}
-	in.it.register.Answer(&rd.Shown, position, in.clock.Running)
+	in.it.register.Answer(&rd.Shown, index, in.clock.Running)
 	if m.Signed && rd.Certificate == nil {
-		rd.Shares.Add(position, m.Share)
+		rd.Shares.Add(index, m.Share)
 	}
-	if !rd.Header.Final || rd.LeavesOut(position) {
+	if !rd.Header.Final || rd.LeavesOut(index) {
 		return nil
 	}
 	if m.Declined && !rd.Declined && rd.Checked {
 		rd.Declined, in.it.declined = true, in.it.declined+1
-		if !in.it.book.Rivalled(rd, rd.Closing) { // or the leader may have used up the agent's nonce
-			in.it.register.Declined(position)
+		if !in.it.roundStore.Rivalled(rd, rd.Closing) { // or the leader may have used up the agent's nonce
+			in.it.register.Declined(index)
 		}
 	}
-	if m.Sealed && !rd.Seal.Add(position, m.Seal, false) {
+	if m.Sealed && !rd.Seal.Add(index, m.Seal, false) {
 		return errBadSeal
 	}
 	return nil
 }
 
-func (in *intake) onCountersignature(m *signed.Countersignature) error {
-	rd := in.it.book.Find(m.Header)
+func (in *receiver) onCountersignature(m *signed.Countersignature) error {
+	rd := in.it.roundStore.Find(m.Header)
 	if rd == nil || rd.Certificate != nil || m.Witness == rd.Header.Leader || rd.Witnesses[m.Witness] != nil {
 		return nil
 	}
@@ -227,7 +227,7 @@ func (in *intake) onCountersignature(m *signed.Countersignature) error {
 	return nil
 }
 
-func (in *intake) onCertificate(c *signed.Certificate) error {
+func (in *receiver) onCertificate(c *signed.Certificate) error {
 	rd, err := in.observe(&c.Header)
 	if err != nil || c.Header.Interval != in.it.number || rd != nil && rd.Certificate != nil {
 		return err
@@ -243,7 +243,7 @@ func (in *intake) onCertificate(c *signed.Certificate) error {
 	return nil
 }
 
-func (in *intake) onLock(l *signed.Lock) error {
+func (in *receiver) onLock(l *signed.Lock) error {
 	if l.Certificate.Header.Interval != in.it.number || !in.it.lock.Ballot().Before(l.Ballot()) {
 		return nil
 	}
@@ -259,20 +259,20 @@ func (in *intake) onLock(l *signed.Lock) error {
 
 // step files the reports whose rounds have been certified since they came. Many
 // times a second it also finds out whether the interval has opened, and who is late.
-func (in *intake) step() {
+func (in *receiver) step() {
 	it := in.it
-	for _, party := range in.docket.Barred() {
-		if position, ok := it.roster.Position(party.ID); ok && !party.IsReplica() {
-			it.register.Fault(position, "it is barred, by a proof of "+in.docket.Against(party).Offence.String(), in.clock.Running)
+	for _, party := range in.evidenceStore.Barred() {
+		if index, ok := it.roster.Index(party.ID); ok && !party.IsReplica() {
+			it.register.Fault(index, "it is barred, by a proof of "+in.evidenceStore.Against(party).Offence.String(), in.clock.Running)
 		}
 	}
 	if !it.opening.open { // no turn is timed yet, so none would end
-		it.book.Forget(func(rd *rounds.Round) bool { return in.clock.Since(rd.Seen) > it.timing.Deadline/2 })
+		it.roundStore.Forget(func(rd *rounds.Round) bool { return in.clock.Since(rd.Seen) > it.timing.Deadline/2 })
 	}
 	in.noteDisclosure()
 	in.fileWaiting()
 	in.askForTopologies()
-	for _, rd := range it.book.All() {
+	for _, rd := range it.roundStore.All() {
 		in.certifier.makeLock(rd)
 	}
 	if in.tick.Due(in.clock.Running, limits.Tick) {
@@ -299,42 +299,42 @@ func (in *intake) step() {
 
 // compareAccounts tells the register which regions a majority of the replicas would not leave out.
 // It goes by the peers that are up, and in the same interval.
-func (in *intake) compareAccounts() {
-	own := in.self.position()
-	for position := range in.it.roster.Agents {
+func (in *receiver) compareAccounts() {
+	own := in.self.progress()
+	for index := range in.it.roster.Agents {
 		agreeing, waiting := 1, 0
 		for _, p := range in.peers.all {
 			switch s := &p.status; {
 			case !in.peers.hears(p):
-			case s.Version == own.Version && s.Settled == own.Settled && s.Awaited.Has(position):
+			case s.Version == own.Version && s.Committed == own.Committed && s.Awaited.Has(index):
 				waiting++
 			default:
 				agreeing++
 			}
 		}
-		in.it.register.Overrule(position, waiting > 0 && agreeing < in.it.roster.Majority())
+		in.it.register.Overrule(index, waiting > 0 && agreeing < in.it.roster.Majority())
 	}
 }
 
 // chargeReports notes who has not answered the newest round that a quorum has. It
-// counts only a round whose update and certificate this replica holds. The courier
+// counts only a round whose update and certificate this replica holds. The retransmitter
 // can then send them, so a leader cannot make an agent late by withholding them.
-func (in *intake) chargeReports() {
+func (in *receiver) chargeReports() {
 	var newest *rounds.Round
-	for _, rd := range in.it.book.All() {
+	for _, rd := range in.it.roundStore.All() {
 		if rd.Header.Round > in.marked && rd.Answered.Quorate() && rd.Body != nil && rd.Certificate != nil {
 			newest, in.marked = rd, rd.Header.Round
 		}
 	}
-	it, update := in.it, in.it.book.Update()
-	for position := range it.roster.Agents {
-		if newest != nil && it.reports.Expects(position, newest) {
-			it.register.Owe(position, in.marked, in.clock.Running)
-		} else if update != nil && it.register.Owes(position) && !update.LeavesOut(position) && it.reports.Deliverable(position, it.book) == nil {
-			it.register.Forgive(position) // the leader has left it nothing that it could answer
+	it, update := in.it, in.it.roundStore.Update()
+	for index := range it.roster.Agents {
+		if newest != nil && it.reports.Expects(index, newest) {
+			it.register.Owe(index, in.marked, in.clock.Running)
+		} else if update != nil && it.register.Owes(index) && !update.LeavesOut(index) && it.reports.Deliverable(index, it.roundStore) == nil {
+			it.register.Forgive(index) // the leader has left it nothing that it could answer
 		}
-		if it.register.Owes(position) && it.reports.Withheld(position, it.book.Certified()) {
-			it.register.Forgive(position)
+		if it.register.Owes(index) && it.reports.Withheld(index, it.roundStore.Certified()) {
+			it.register.Forgive(index)
 		}
 	}
 }
@@ -342,25 +342,25 @@ func (in *intake) chargeReports() {
 // chargeSeal notes who owes a share of the seal. An agent owes one only for a
 // dispatch that this replica has checked, because an honest agent approves any such.
 // So declining a dispatch for a reason that a witness can see is never silence.
-func (in *intake) chargeSeal() {
+func (in *receiver) chargeSeal() {
 	it := in.it
-	rd := it.book.Latest(in.turns.Turn())
+	rd := it.roundStore.Latest(in.turns.Turn())
 	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.clock.Running) &&
-		it.lock == nil && !it.book.Rivalled(rd, rd.Closing)
-	for position := range it.roster.Agents {
+		it.lock == nil && !it.roundStore.Rivalled(rd, rd.Closing)
+	for index := range it.roster.Agents {
 		if due {
-			owes := !rd.LeavesOut(position) && !rd.Seal.Has(position) && !in.it.restarted(position, rd) && !in.auditing(position, rd)
-			it.register.OweSeal(position, rd.Header.Round, owes, in.clock.Running)
+			owes := !rd.LeavesOut(index) && !rd.Seal.Has(index) && !in.it.restarted(index, rd) && !in.auditing(index, rd)
+			it.register.OweSeal(index, rd.Header.Round, owes, in.clock.Running)
 		} else {
-			it.register.OweSeal(position, 0, false, in.clock.Running)
+			it.register.OweSeal(index, 0, false, in.clock.Running)
 		}
 	}
 }
 
 // auditing reports whether an agent has only just begun an audit, so that its debt for the seal starts
-// afresh. Its inquiries were an answer of their own. A slow region would otherwise pay for every dispatch
+// afresh. Its audit requests were an answer of their own. A slow region would otherwise pay for every dispatch
 // from which another is absent. Once the pool hurries there are few dispatches left, and it does pay.
-func (in *intake) auditing(position int, rd *rounds.Round) bool {
-	begun, audits := rd.Auditing[position]
+func (in *receiver) auditing(index int, rd *rounds.Round) bool {
+	begun, audits := rd.Auditing[index]
 	return audits && len(rd.Draft().Head.Absent) > 0 && !in.it.register.Hurried() && in.clock.Since(begun) < rd.AuditTime+2*limits.Tick
 }

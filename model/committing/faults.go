@@ -1,10 +1,4 @@
-package settling
-
-// This file is the time of faults. Leaders and messages have no state of their
-// own here: any outcome may be put to any voter in any ballot, in any order. That
-// covers lying leaders, two leaders at once, and every loss, delay and replay.
-// Faulty voters (liars and old disks) are taken to have signed everything, so
-// only the sound ones have a state.
+package committing
 
 import (
 	"fmt"
@@ -18,10 +12,10 @@ const (
 )
 
 type state struct {
-	v         [maxVoters]voter // the sound agents, and then the sound replicas
+	v         [maxVoters]voter // the correct agents, and then the correct replicas
 	certified uint64           // votes whose final round has enough signatures
 	sealed    uint8            // dispatches that all their agents signed in one ballot
-	settled   uint8            // outcomes that enough voters confirmed in one ballot
+	committed uint8            // outcomes that enough voters confirmed in one ballot
 }
 
 // A set holds voters by their places in a state.
@@ -31,13 +25,15 @@ func first(n int) set        { return 1<<n - 1 }
 func (s set) has(i int) bool { return s>>i&1 == 1 }
 func (s set) size() int      { return bits.OnesCount16(uint16(s)) }
 
-func (c *config) soundAgents() int     { return c.agents - c.lyingAgents - c.oldAgents }
-func (c *config) sound() int           { return c.soundAgents() + c.replicas - c.lyingReplicas - c.oldReplicas }
-func (c *config) isReplica(i int) bool { return i >= c.soundAgents() }
+func (c *config) correctAgents() int { return c.agents - c.lyingAgents - c.oldAgents }
+func (c *config) correct() int {
+	return c.correctAgents() + c.replicas - c.lyingReplicas - c.oldReplicas
+}
+func (c *config) isReplica(i int) bool { return i >= c.correctAgents() }
 
-// withFaulty counts some sound voters together with all the faulty ones.
+// withFaulty counts some correct voters together with all the faulty ones.
 func (c *config) withFaulty(voters set) (agents, replicas int) {
-	agents = (voters & first(c.soundAgents())).size()
+	agents = (voters & first(c.correctAgents())).size()
 	return agents + c.lyingAgents + c.oldAgents, voters.size() - agents + c.lyingReplicas + c.oldReplicas
 }
 
@@ -51,12 +47,12 @@ func (c *config) isLock(s *state, p vote) bool {
 // it forgets those that can add nothing any more: what they count towards either
 // exists already, or needs a voter that has moved on to a later ballot.
 func (c *config) tally(s *state) {
-	sound, goesBack := s.v[:c.sound()], c.is("PROMISE_IN_MEMORY") || c.is("CONFIRM_LATE")
+	correct, goesBack := s.v[:c.correct()], c.is("PROMISE_IN_MEMORY") || c.is("CONFIRM_LATE")
 	for _, p := range c.votes {
 		o, ballot, bit := p.outcome(), p.ballot(), p.bit()
 		var signed, confirmed, maySign, mayConfirm, sealers set
-		for i := range sound {
-			v := &sound[i]
+		for i := range correct {
+			v := &correct[i]
 			signed |= set(v.signed>>p&1) << i
 			confirmed |= set(v.confirmed>>p&1) << i
 			if v.promised < ballot || goesBack {
@@ -70,7 +66,7 @@ func (c *config) tally(s *state) {
 			agents, replicas := c.withFaulty(voters)
 			return c.enough(agents, replicas, o)
 		}
-		if sealers = first(c.soundAgents()); o == partial {
+		if sealers = first(c.correctAgents()); o == partial {
 			sealers &^= 1
 		}
 		if enough(signed) {
@@ -80,7 +76,7 @@ func (c *config) tally(s *state) {
 			s.sealed |= o.bit()
 		}
 		if c.isLock(s, p) && (enough(confirmed) || c.is("NO_CONFIRMING_ROUND")) {
-			s.settled |= o.bit()
+			s.committed |= o.bit()
 		}
 
 		var useful set
@@ -89,22 +85,22 @@ func (c *config) tally(s *state) {
 		} else if o.isDispatch() && s.sealed&o.bit() == 0 && sealers&^(signed|maySign) == 0 {
 			useful = sealers
 		}
-		maySettle := s.settled&o.bit() == 0 && enough(confirmed|mayConfirm)
-		for i := range sound {
+		mayCommit := s.committed&o.bit() == 0 && enough(confirmed|mayConfirm)
+		for i := range correct {
 			if !useful.has(i) {
-				sound[i].signed &^= bit
+				correct[i].signed &^= bit
 			}
-			if !maySettle {
-				sound[i].confirmed &^= bit
+			if !mayCommit {
+				correct[i].confirmed &^= bit
 			}
 		}
 	}
-	for i := c.soundAgents(); c.is("CONTENT_REACHES_ALL") && i < c.sound(); i++ {
+	for i := c.correctAgents(); c.is("CONTENT_REACHES_ALL") && i < c.correct(); i++ {
 		s.v[i].content |= s.sealed
 	}
 }
 
-// Start is the state in which no sound voter has signed anything.
+// Start is the state in which no correct voter has signed anything.
 func (c *config) Start() (s state) {
 	c.tally(&s)
 	return s
@@ -113,7 +109,7 @@ func (c *config) Start() (s state) {
 // Next calls f with each state that one step of one voter leads to.
 func (c *config) Next(s *state, f func(*state, move)) {
 	var t state
-	for i := range c.sound() {
+	for i := range c.correct() {
 		replica := c.isReplica(i)
 		try := func(does string, p vote, v voter) {
 			if v == s.v[i] {
@@ -122,9 +118,9 @@ func (c *config) Next(s *state, f func(*state, move)) {
 			t = *s
 			t.v[i] = v
 			c.tally(&t)
-			m := move{"agent", i, does, p, t.settled != s.settled}
+			m := move{"agent", i, does, p, t.committed != s.committed}
 			if replica {
-				m.role, m.number = "replica", i-c.soundAgents()
+				m.role, m.number = "replica", i-c.correctAgents()
 			}
 			f(&t, m)
 		}
@@ -166,7 +162,7 @@ type move struct {
 	number  int
 	does    string
 	p       vote
-	settles bool
+	commits bool
 }
 
 func (m move) String() string {
@@ -175,8 +171,8 @@ func (m move) String() string {
 		names := [outcomes]string{"refusal R", "refusal S", "dispatch A", "dispatch B"}
 		text += fmt.Sprintf(" %s in ballot %d", names[m.p.outcome()], m.p.ballot())
 	}
-	if m.settles {
-		text += ", which settles it"
+	if m.commits {
+		text += ", which commits it"
 	}
 	return text
 }
@@ -192,7 +188,7 @@ func (c *config) Pack(s *state) (k key) {
 		}
 		return packed
 	}
-	for i := range c.sound() {
+	for i := range c.correct() {
 		v := &s.v[i]
 		k[i] = squeeze(v.signed) | squeeze(v.confirmed)<<10 | uint32(v.lock)<<20 | uint32(v.promised)<<25 | uint32(v.content)<<28
 	}
@@ -200,9 +196,9 @@ func (c *config) Pack(s *state) (k key) {
 	if c.votes[len(c.votes)-1].outcome() == partial {
 		alike = 1 // agent 0 differs from the rest, since a dispatch leaves it out
 	}
-	slices.Sort(k[alike:c.soundAgents()])
-	slices.Sort(k[c.soundAgents():c.sound()])
-	k[maxVoters] = squeeze(s.certified) | uint32(s.sealed)<<16 | uint32(s.settled)<<24
+	slices.Sort(k[alike:c.correctAgents()])
+	slices.Sort(k[c.correctAgents():c.correct()])
+	k[maxVoters] = squeeze(s.certified) | uint32(s.sealed)<<16 | uint32(s.committed)<<24
 	return k
 }
 
@@ -214,9 +210,9 @@ func (c *config) Unpack(k *key) (s state) {
 		}
 		return votes
 	}
-	for i := range c.sound() {
+	for i := range c.correct() {
 		s.v[i] = voter{uint8(k[i] >> 25 & 7), vote(k[i] >> 20 & 31), uint8(k[i] >> 28), spread(k[i]), spread(k[i] >> 10)}
 	}
-	s.certified, s.sealed, s.settled = spread(k[maxVoters]), uint8(k[maxVoters]>>16), uint8(k[maxVoters]>>24)
+	s.certified, s.sealed, s.committed = spread(k[maxVoters]), uint8(k[maxVoters]>>16), uint8(k[maxVoters]>>24)
 	return s
 }

@@ -11,8 +11,8 @@ import (
 	"tieline.dev/tieline/internal/timer"
 )
 
-func (a *Agent) position() signed.Position {
-	return signed.Position{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Settled: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
+func (a *Agent) progress() signed.Progress {
+	return signed.Progress{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Committed: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
 }
 
 // rejoin lets the agent take part once the signer finds that it has caught up.
@@ -23,24 +23,24 @@ func (a *Agent) rejoin() {
 	}
 }
 
-// onView sends a replica whatever it lacks. Agents are thereby the outside
+// onStatusToAgent sends a replica whatever it lacks. Agents are thereby the outside
 // witnesses of a replica's old disk.
-func (a *Agent) onView(id int, v *message.View) {
-	r, to, own := &a.line.replicas[id], pool.Replica(id), a.position()
+func (a *Agent) onStatusToAgent(id int, v *message.StatusToAgent) {
+	r, to, own := &a.line.replicas[id], pool.Replica(id), a.progress()
 	r.probe = v.Probe
-	a.signer.Heard(id, v.Challenge, v.Position)
-	if it := a.interval; it == nil || v.Life != it.report.Life {
+	a.signer.Heard(id, v.Challenge, v.Progress)
+	if it := a.interval; it == nil || v.Incarnation != it.report.Incarnation {
 		r.bornMs = max(r.bornMs, v.BornMs)
-		a.outliveEarlierLives()
+		a.outliveEarlierIncarnations()
 	}
 	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, limits.Heartbeat) {
 		if lacked := r.briefing.Due(a.clock.Running, a.pool, v.Version); lacked != nil {
 			a.out.Post(to, lacked)
 		}
 		if v.Turn < own.Turn {
-			a.out.Post(to, a.turns.Handover())
+			a.out.Post(to, a.turns.NewView())
 		}
-		if v.Settled < own.Settled {
+		if v.Committed < own.Committed {
 			a.out.Post(to, a.latest())
 		}
 		if v.LacksLock(own) {
@@ -64,10 +64,10 @@ func (a *Agent) onView(id int, v *message.View) {
 	}
 }
 
-// outliveEarlierLives dates the agent's life after any other that a majority of the replicas hold,
-// and starts over if it must. It has forgotten such a life, and its clock has since gone back. One
+// outliveEarlierIncarnations dates the agent's incarnation after any other that a majority of the replicas hold,
+// and starts over if it must. It has forgotten such an incarnation, and its clock has since gone back. One
 // of the majority is honest, so no liar can make the agent start over, or use up the dates.
-func (a *Agent) outliveEarlierLives() {
+func (a *Agent) outliveEarlierIncarnations() {
 	roster := a.pool.Current()
 	var held []uint64
 	for _, m := range roster.Replicas {
@@ -87,7 +87,7 @@ func (a *Agent) outliveEarlierLives() {
 // withdrawCopy takes the report that a replica was last sent off the line, if it is still there.
 func (a *Agent) withdrawCopy(id int) {
 	a.line.replicas[id].posted = pool.Hash{}
-	withdrawal := a.standing(id)
+	withdrawal := a.agentStatus(id)
 	withdrawal.Withdraws = true
 	a.out.Post(pool.Replica(id), &withdrawal)
 }
@@ -123,50 +123,50 @@ func (in *inbox) uncertified() (shares []*message.Share) {
 // greet tells a replica on a new link all that it may have missed.
 func (a *Agent) greet(id int) {
 	to := pool.Replica(id)
-	a.sendStanding(id)
+	a.sendAgentStatus(id)
 	a.line.repeatVotes(a.interval, a.inbox, to)
 	if a.interval != nil {
 		a.line.postReport(a.interval, to)
 	}
 }
 
-// sendStandings tells the replicas where the agent stands: at once if a turn has
+// sendAgentStatuses tells the replicas where the agent stands: at once if a turn has
 // begun or a probe has come, and otherwise whenever it has been kept waiting. Each
 // answers with whatever the agent lacks, which is the cure for any lost message.
-func (a *Agent) sendStandings() {
-	wait := limits.IdleStanding
+func (a *Agent) sendAgentStatuses() {
+	wait := limits.IdleHeartbeat
 	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
 	if a.interval != nil || overdue || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = limits.NudgeAfter(len(a.pool.Current().Agents))
 	}
 	// Answers put that off, but not for ever. A leader could otherwise keep the witnesses from
 	// hearing what the agents' clocks show, and what they lack.
-	longest := max(limits.PatienceOf(a.pool.Current().Settings)/2, limits.IdleStanding)
+	longest := max(limits.PatienceOf(a.pool.Current().Settings)/2, limits.IdleHeartbeat)
 	waiting := a.line.nudge.Due(a.clock.Running, wait) || a.clock.Since(a.line.stoodAt) > longest
 	if waiting {
 		a.line.stoodAt = a.clock.Running
 	}
 	for _, m := range a.pool.Current().Replicas {
 		if r := &a.line.replicas[m.Party.ID]; waiting || r.told.Echo != r.probe || r.told.Turn != a.turns.Turn() {
-			a.sendStanding(m.Party.ID)
+			a.sendAgentStatus(m.Party.ID)
 		}
 	}
 }
 
-func (a *Agent) sendStanding(id int) {
+func (a *Agent) sendAgentStatus(id int) {
 	r, to := &a.line.replicas[id], pool.Replica(id)
 	for i := range a.line.replicas {
 		if proof := a.line.replicas[i].proof; proof != nil {
 			a.out.Post(to, proof)
 		}
 	}
-	r.told = a.standing(id)
+	r.told = a.agentStatus(id)
 	a.out.Post(to, new(r.told))
 }
 
-func (a *Agent) standing(id int) message.Standing {
-	s := message.Standing{
-		Position: a.position(), Challenge: a.signer.Challenge(), Echo: a.line.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
+func (a *Agent) agentStatus(id int) message.AgentStatus {
+	s := message.AgentStatus{
+		Progress: a.progress(), Challenge: a.signer.Challenge(), Echo: a.line.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
 		Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
 	}
 	s.Signed, s.Acted = a.signer.Used()

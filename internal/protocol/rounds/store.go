@@ -36,11 +36,11 @@ type Round struct {
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 	// AuditTime is what its auditors are allowed for their work: see dispatch.AuditTime.
 	AuditTime time.Duration
-	Briefs    []*contingency.Brief // of a checked new dispatch, by position, if the pool has contingencies
-	Exhibited map[int]int          // how many exhibits this replica has sent each region
+	Briefs    []*contingency.Brief // of a checked new dispatch, by index, if the pool has contingencies
+	Exhibited map[int]int          // how many audit replies this replica has sent each region
 
-	Auditing  map[int]time.Duration // by position: when an agent said that it holds the dispatch, and will answer later
-	Shown     attendance.Roll       // the others that have shown the header
+	Auditing  map[int]time.Duration // by index: when an agent said that it holds the dispatch, and will answer later
+	Shown     attendance.AnswerSet  // the others that have shown the header
 	Shares    *vote.Tally
 	Seal      Seal
 	Declined  bool // by some agent
@@ -48,11 +48,11 @@ type Round struct {
 
 	Certificate *signed.Certificate
 	CertifiedAt time.Duration
-	Announced   bool            // by this replica
-	Answered    attendance.Roll // the agents that have reported on it
+	Announced   bool                 // by this replica
+	Answered    attendance.AnswerSet // the agents that have reported on it
 
-	cut      func(position int) message.Message
-	openings dispatch.Openings
+	cut      func(index int) message.Message
+	openings dispatch.Inclusions
 }
 
 // Content is the round as a witness gets it, or nil.
@@ -75,13 +75,13 @@ func (rd *Round) Draft() *dispatch.Draft {
 }
 
 // LeavesOut reports whether the round is known to go on without a region.
-func (rd *Round) LeavesOut(position int) bool { return rd.Body != nil && rd.Body.Absent(position) }
+func (rd *Round) LeavesOut(index int) bool { return rd.Body != nil && rd.Body.Absent(index) }
 
 // AwaitsAudit reports whether some agent has said that it is auditing the round's
 // dispatch, and has not answered yet.
 func (rd *Round) AwaitsAudit() bool {
-	for position := range rd.Auditing {
-		if !rd.Shown.Has(position) {
+	for index := range rd.Auditing {
+		if !rd.Shown.Has(index) {
 			return true
 		}
 	}
@@ -94,33 +94,33 @@ func (rd *Round) Discloses() bool {
 }
 
 // For is the round as one agent gets it, or nil if there is nothing to send.
-func (rd *Round) For(roster *pool.Roster, position int) message.Message {
-	if rd.Content() == nil || rd.LeavesOut(position) {
+func (rd *Round) For(roster *pool.Roster, index int) message.Message {
+	if rd.Content() == nil || rd.LeavesOut(index) {
 		return nil
 	}
 	if rd.cut == nil {
 		rd.cut = rd.cutter(roster)
 	}
-	return rd.cut(position)
+	return rd.cut(index)
 }
 
 // Openings are those of the round's new dispatch.
-func (rd *Round) Openings() dispatch.Openings {
+func (rd *Round) Openings() dispatch.Inclusions {
 	if rd.openings == nil {
-		rd.openings = rd.Draft().Openings()
+		rd.openings = rd.Draft().Inclusions()
 	}
 	return rd.openings
 }
 
-// Brief is that of the region at a position, or nil.
-func (rd *Round) Brief(position int) *contingency.Brief {
+// Brief is that of the region at an index, or nil.
+func (rd *Round) Brief(index int) *contingency.Brief {
 	if rd.Briefs == nil {
 		return nil
 	}
-	return rd.Briefs[position]
+	return rd.Briefs[index]
 }
 
-func (rd *Round) cutter(roster *pool.Roster) func(position int) message.Message {
+func (rd *Round) cutter(roster *pool.Roster) func(index int) message.Message {
 	if p := rd.Proposal; p != nil {
 		short := &signed.Proposal{Header: p.Header, Earlier: p.Earlier, Refusal: p.Refusal}
 		return func(int) message.Message { return short }
@@ -149,8 +149,8 @@ func (rd *Round) Assemble(roster *pool.Roster, agents *signed.Aggregate) *signed
 	return c
 }
 
-// A Book holds the newest few rounds of each replica, for one interval and roster.
-type Book struct {
+// A Store holds the newest few rounds of each replica, for one interval and roster.
+type Store struct {
 	roster *pool.Roster
 	rounds []*Round
 
@@ -162,16 +162,16 @@ type Book struct {
 	finalsTurn uint64
 }
 
-// NewBook returns an empty book.
-func NewBook(roster *pool.Roster) *Book {
-	return &Book{roster: roster, certified: map[pool.Hash]uint64{}}
+// NewStore returns an empty book.
+func NewStore(roster *pool.Roster) *Store {
+	return &Store{roster: roster, certified: map[pool.Hash]uint64{}}
 }
 
 // All lists the rounds in the order in which they were first seen.
-func (b *Book) All() []*Round { return b.rounds }
+func (b *Store) All() []*Round { return b.rounds }
 
 // Find returns the round whose header has this digest, or nil.
-func (b *Book) Find(digest pool.Hash) *Round {
+func (b *Store) Find(digest pool.Hash) *Round {
 	for _, rd := range slices.Backward(b.rounds) {
 		if rd.Digest == digest {
 			return rd
@@ -181,7 +181,7 @@ func (b *Book) Find(digest pool.Hash) *Round {
 }
 
 // Recipients returns the agents' signatures on the header with this digest, or nil.
-func (b *Book) Recipients(digest pool.Hash) *evidence.Recipients {
+func (b *Store) Recipients(digest pool.Hash) *evidence.Recipients {
 	rd := b.Find(digest)
 	if rd == nil {
 		return nil
@@ -195,7 +195,7 @@ func (b *Book) Recipients(digest pool.Hash) *evidence.Recipients {
 
 // Holding returns the round with exactly this header, or nil. It spares hashing
 // and checking a header that hundreds of agents show.
-func (b *Book) Holding(h *signed.Header) *Round {
+func (b *Store) Holding(h *signed.Header) *Round {
 	for _, rd := range slices.Backward(b.rounds) {
 		if rd.Header == *h {
 			return rd
@@ -205,7 +205,7 @@ func (b *Book) Holding(h *signed.Header) *Round {
 }
 
 // Rival returns another header in the book that fills the same slot, or nil.
-func (b *Book) Rival(h *signed.Header) *signed.Header {
+func (b *Store) Rival(h *signed.Header) *signed.Header {
 	for _, rd := range b.rounds {
 		if rd.Header.Slot() == h.Slot() && rd.Digest != h.Digest() {
 			return &rd.Header
@@ -216,7 +216,7 @@ func (b *Book) Rival(h *signed.Header) *signed.Header {
 
 // Add files a header whose signature has been checked. A replica that floods the
 // book displaces only its own headers.
-func (b *Book) Add(h *signed.Header, now time.Duration) *Round {
+func (b *Store) Add(h *signed.Header, now time.Duration) *Round {
 	digest := h.Digest()
 	if rd := b.Find(digest); rd != nil {
 		return rd
@@ -240,7 +240,7 @@ func (b *Book) Add(h *signed.Header, now time.Duration) *Round {
 
 // Latest is the highest round that a turn's leader is known to have signed in
 // that turn, or claiming a later one. It is nil if there is none.
-func (b *Book) Latest(turn uint64) (latest *Round) {
+func (b *Store) Latest(turn uint64) (latest *Round) {
 	leader := signed.LeaderOf(b.roster, turn)
 	for _, rd := range b.rounds {
 		if h := &rd.Header; h.Leader == leader && h.Turn >= turn && (latest == nil || h.Round > latest.Header.Round) {
@@ -254,7 +254,7 @@ func (b *Book) Latest(turn uint64) (latest *Round) {
 // has signed an update or a dispatch since the newest certified round, and dropped it before the
 // witness found it right. Earlier rounds were an honest witness's to judge, since one of them signed
 // that certificate.
-func (b *Book) Next(turn uint64) *Round {
+func (b *Store) Next(turn uint64) *Round {
 	next := b.Latest(turn)
 	for _, rd := range b.rounds {
 		h := &rd.Header
@@ -271,7 +271,7 @@ func (b *Book) Next(turn uint64) *Round {
 
 // Highest is the highest round number that is known to have been used, by a
 // leader in its own turn, up to the given turn.
-func (b *Book) Highest(turn uint64) (highest uint64) {
+func (b *Store) Highest(turn uint64) (highest uint64) {
 	for _, rd := range b.rounds {
 		if h := &rd.Header; h.Turn <= turn && h.InTurn(b.roster) {
 			highest = max(highest, h.Round)
@@ -283,7 +283,7 @@ func (b *Book) Highest(turn uint64) (highest uint64) {
 // Trim is called when a round has been given its content. If its leader now has many or large ones with
 // content and no certificate, the oldest go. Only certified content is known to be of an
 // honest size, and each leader displaces only its own.
-func (b *Book) Trim(leader int) {
+func (b *Store) Trim(leader int) {
 	const uncertifiedKept = 4
 	loose := slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd.Header.Leader != leader || !rd.loose() })
 	excess := loose[:message.Excess(b.roster, loose, uncertifiedKept, (*Round).Content)]
@@ -297,7 +297,7 @@ func (rd *Round) loose() bool { return rd.Content() != nil && rd.Certificate == 
 
 // Forget lets go of the content of the uncertified rounds that are over. Their headers and
 // signatures stay, since those are evidence, and show which round numbers have been used.
-func (b *Book) Forget(over func(*Round) bool) {
+func (b *Store) Forget(over func(*Round) bool) {
 	for i, rd := range b.rounds {
 		if rd.loose() && over(rd) {
 			bare := *rd // a copy, because a job may still be reading the content
@@ -309,7 +309,7 @@ func (b *Book) Forget(over func(*Round) bool) {
 }
 
 // NoteFinal remembers a header for Rivalled, if it is a final one of the present turn.
-func (b *Book) NoteFinal(h *signed.Header, turn uint64) {
+func (b *Store) NoteFinal(h *signed.Header, turn uint64) {
 	if !h.Final || h.Turn != turn || !h.InTurn(b.roster) {
 		return
 	}
@@ -324,12 +324,12 @@ func (b *Book) NoteFinal(h *signed.Header, turn uint64) {
 // Rivalled reports whether a final round's leader has signed another since the
 // round that the dispatch closes on. An agent's nonce signs once, so if that other
 // round reached it first, the agent cannot be blamed for giving no seal.
-func (b *Book) Rivalled(final *Round, closing uint64) bool {
+func (b *Store) Rivalled(final *Round, closing uint64) bool {
 	return b.finalsTurn == final.Header.Turn && slices.ContainsFunc(b.finals[:], func(n uint64) bool { return n > closing && n != final.Header.Round })
 }
 
 // Certify records a round's verified certificate.
-func (b *Book) Certify(rd *Round, c *signed.Certificate, now time.Duration) {
+func (b *Store) Certify(rd *Round, c *signed.Certificate, now time.Duration) {
 	rd.Certificate, rd.CertifiedAt, b.certified[rd.Digest] = c, now, rd.Header.Round
 	if b.newest == nil || rd.Header.Round > b.newest.Header.Round {
 		b.newest = rd
@@ -337,20 +337,20 @@ func (b *Book) Certify(rd *Round, c *signed.Certificate, now time.Duration) {
 }
 
 // CertifiedCount is how many rounds the replica has seen certified.
-func (b *Book) CertifiedCount() int { return len(b.certified) }
+func (b *Store) CertifiedCount() int { return len(b.certified) }
 
 // Certified is the newest certified round, or nil.
-func (b *Book) Certified() *Round { return b.newest }
+func (b *Store) Certified() *Round { return b.newest }
 
 // Certifies reports whether a round with this digest and number was certified,
 // even if it has since left the book.
-func (b *Book) Certifies(digest pool.Hash, number uint64) bool {
+func (b *Store) Certifies(digest pool.Hash, number uint64) bool {
 	return number > 0 && b.certified[digest] == number
 }
 
 // Update is the newest certified round that this replica could have an agent act
 // on, because it holds the update too. It is nil if there is none.
-func (b *Book) Update() *Round {
+func (b *Store) Update() *Round {
 	for _, rd := range b.rounds {
 		if rd.Certificate != nil && rd.Body != nil && !rd.Header.Final && (b.update == nil || rd.Header.Round > b.update.Header.Round) {
 			b.update = rd

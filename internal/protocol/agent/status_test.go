@@ -18,7 +18,7 @@ func TestAReplicaCannotFillAnAgentsLineByAskingForOldAmendments(t *testing.T) {
 	b, bytes := startedIn(t, p), 0
 	for range 100 {
 		b.now = b.now.Add(limits.Heartbeat)
-		if b.send(1, new(message.View)); sent[message.Amendments](b) != nil {
+		if b.send(1, new(message.StatusToAgent)); sent[message.Amendments](b) != nil {
 			bytes += message.Size(sent[message.Amendments](b))
 		}
 	}

@@ -9,25 +9,25 @@ import (
 	"tieline.dev/tieline/internal/timer"
 )
 
-// An exhibitor shows agents the absent regions that they have drawn to audit. Every
+// An auditServer shows agents the absent regions that they have drawn to audit. Every
 // replica has one, so a leader cannot make an auditor late by withholding them.
-type exhibitor struct {
+type auditServer struct {
 	clock   *timer.Clock
 	it      *interval
 	out     *Output
 	absence *absence
 
 	auditors map[int]*auditor // by region
-	waiting  []int            // regions whose inquiries have not all been answered
+	waiting  []int            // regions whose audit requests have not all been answered
 }
 
-// An auditor is what an exhibitor holds of one agent.
+// An auditor is what an auditServer holds of one agent.
 type auditor struct {
-	inquiries []*dispatch.Inquiry // that could not be answered at once, all about one dispatch
-	excess    timer.Backoff
+	auditRequests []*dispatch.AuditRequest // that could not be answered at once, all about one dispatch
+	excess        timer.Backoff
 }
 
-func (x *exhibitor) onInquiry(region int, m *dispatch.Inquiry) {
+func (x *auditServer) onAuditRequest(region int, m *dispatch.AuditRequest) {
 	if x.auditors[region] == nil {
 		x.auditors[region] = new(auditor)
 	}
@@ -35,36 +35,36 @@ func (x *exhibitor) onInquiry(region int, m *dispatch.Inquiry) {
 	if x.answer(region, a, m) {
 		return
 	}
-	if len(a.inquiries) == 0 {
+	if len(a.auditRequests) == 0 {
 		x.waiting = append(x.waiting, region)
 	}
-	a.inquiries = slices.DeleteFunc(a.inquiries, func(q *dispatch.Inquiry) bool { return q.Final != m.Final || q.Region == m.Region })
-	if len(a.inquiries) < limits.MaxInquiries {
-		a.inquiries = append(a.inquiries, m)
+	a.auditRequests = slices.DeleteFunc(a.auditRequests, func(q *dispatch.AuditRequest) bool { return q.Final != m.Final || q.Region == m.Region })
+	if len(a.auditRequests) < limits.MaxAuditRequests {
+		a.auditRequests = append(a.auditRequests, m)
 	}
 }
 
-// step answers the inquiries that it can. The others wait, since an agent often gets
+// step answers the audit requests that it can. The others wait, since an agent often gets
 // its small part of a dispatch before a witness gets the whole.
-func (x *exhibitor) step() {
+func (x *auditServer) step() {
 	still := x.waiting[:0]
 	for _, region := range x.waiting {
 		a := x.auditors[region]
-		for len(a.inquiries) > 0 && x.answer(region, a, a.inquiries[0]) {
-			a.inquiries = a.inquiries[1:]
+		for len(a.auditRequests) > 0 && x.answer(region, a, a.auditRequests[0]) {
+			a.auditRequests = a.auditRequests[1:]
 		}
-		if len(a.inquiries) > 0 {
+		if len(a.auditRequests) > 0 {
 			still = append(still, region)
 		}
 	}
 	x.waiting = still
 }
 
-// answer reports whether an inquiry has been dealt with. An agent that asks for more
+// answer reports whether an audit request has been dealt with. An agent that asks for more
 // than an audit takes is answered ever more seldom, or it could fill the replica's link.
-func (x *exhibitor) answer(region int, a *auditor, q *dispatch.Inquiry) bool {
+func (x *auditServer) answer(region int, a *auditor, q *dispatch.AuditRequest) bool {
 	roster := x.it.roster
-	rd := x.it.book.Find(q.Final)
+	rd := x.it.roundStore.Find(q.Final)
 	if rd == nil || rd.Content() == nil {
 		return false
 	}
@@ -83,9 +83,9 @@ func (x *exhibitor) answer(region int, a *auditor, q *dispatch.Inquiry) bool {
 	held, ok := x.absence.held(x.absence.holding(d.Head.Absent), q.Region)
 	if ok {
 		rd.Exhibited[region]++
-		position, _ := roster.Position(q.Region)
+		index, _ := roster.Index(q.Region)
 		e := q.Answer(roster, x.it.number, held, rd.Openings())
-		e.Brief = rd.Brief(position)
+		e.Brief = rd.Brief(index)
 		x.out.Post(pool.Agent(region), e)
 	}
 	return true

@@ -1,4 +1,4 @@
-package settling
+package committing
 
 // This file is the protocol: what an honest voter does, and how many voters are
 // enough. rules_test.go holds it to signer.Voter and signed.Enough.
@@ -83,7 +83,7 @@ func (v *voter) adopt(p vote) {
 	}
 }
 
-// enough says whether so many agents and replicas certify or settle an outcome
+// enough says whether so many agents and replicas certify or commit an outcome
 // (signed.Enough). A probe and a handshake take the same as a refusal.
 func (c *config) enough(agents, replicas int, o outcome) bool {
 	majority := replicas > c.replicas/2

@@ -71,7 +71,7 @@ func TestNoReceiptIsGivenForADispatchWhoseStandInsAreNotAtHand(t *testing.T) {
 	b := ready(t)
 	o := b.p.NextDispatch()
 	lock := b.p.Lock(o, ballot(1, 9))
-	b.shelf.Put(&dispatch.Content{Head: *o.Head, Parts: o.Parts})
+	b.dispatchStore.Put(&dispatch.Body{Head: *o.Head, Parts: o.Parts})
 	b.send(leader1, lock)
 	if b.confirm(lock, 1, 2, 3); b.receipted() {
 		t.Error("the replica gave its receipt")
@@ -102,14 +102,14 @@ func TestARefusalIsConfirmedOnlyOnceTheLeaderHoldsIt(t *testing.T) {
 }
 
 // Slow agents' confirmations may come after the turn has ended. Another ballot would then miss the deadline.
-func TestARefusalIsSettledByConfirmationsThatOutlastItsTurn(t *testing.T) {
+func TestARefusalIsCommittedByConfirmationsThatOutlastItsTurn(t *testing.T) {
 	b := ready(t)
 	lock := b.p.Lock(b.p.NextRefusal(1, "late"), ballot(1, 9))
 	b.send(leader1, lock, b.p.Confirm(lock.Outcome(), lock.Ballot(), 0, 1))
 	b.heartbeat()
 	b.send(peer2, b.statusOfPeer(2))
 	if b.confirm(lock, 1, 2, 3); b.ledger.Last() != 1 {
-		t.Errorf("a quorum and a majority have confirmed one ballot, but it is not settled: %v", b.events)
+		t.Errorf("a quorum and a majority have confirmed one ballot, but it is not committed: %v", b.events)
 	}
 }
 
@@ -151,7 +151,7 @@ func TestNothingFromAForgedRecordOnIsAppended(t *testing.T) {
 	}
 }
 
-func TestAReplicaIsHeldBackUntilEnoughVotersHaveEchoedItsProbe(t *testing.T) {
+func TestAReplicaIsRecoveringUntilEnoughVotersHaveEchoedItsProbe(t *testing.T) {
 	b := started(t, Founded())
 	b.run = b.p.Open()
 	b.send(leader1, b.statusOfPeer(1))
@@ -159,7 +159,7 @@ func TestAReplicaIsHeldBackUntilEnoughVotersHaveEchoedItsProbe(t *testing.T) {
 		b.send(pool.Agent(i+1), e, b.run.Reports[i], b.run.Topologies[i].Lines)
 	}
 	ticket, rd := b.Read(), b.run.Round()
-	if b.countersigns(rd) || b.served >= ticket || !b.status.HeldBack {
+	if b.countersigns(rd) || b.served >= ticket || !b.status.Recovering {
 		t.Fatal("one peer's word let the replica in")
 	}
 	if b.heartbeat(); !b.signed(rd) || b.served < ticket {
@@ -170,31 +170,31 @@ func TestAReplicaIsHeldBackUntilEnoughVotersHaveEchoedItsProbe(t *testing.T) {
 func TestEmptyDisksDoNotStartASecondHistory(t *testing.T) {
 	b := started(t, map[string][]byte{})
 	ticket := b.Read()
-	if b.step(); !b.wait(time.Second).status.HeldBack || b.served >= ticket {
+	if b.step(); !b.wait(time.Second).status.Recovering || b.served >= ticket {
 		t.Fatal("three empty disks founded a pool")
 	}
 	founded := b.statusOfPeer(0)
 	founded.Founded = true
-	if b.send(peer2, founded); b.status.HeldBack {
+	if b.send(peer2, founded); b.status.Recovering {
 		t.Error("a replica with an empty disk cannot join a founded peer")
 	}
 }
 
-func TestAReplicaThatHasBeenShownALaterOutcomeStaysHeldBack(t *testing.T) {
+func TestAReplicaThatHasBeenShownALaterOutcomeStaysRecovering(t *testing.T) {
 	b := started(t, Founded())
-	if b.send(pool.Agent(1), b.p.Save().Summary()); !b.wait(time.Second).status.HeldBack {
+	if b.send(pool.Agent(1), b.p.Save().Summary()); !b.wait(time.Second).status.Recovering {
 		t.Error("it votes with a ledger that it knows to be old")
 	}
 }
 
-func TestAReadWaitsForAnOutcomeThatMayBeSettledElsewhere(t *testing.T) {
+func TestAReadWaitsForAnOutcomeThatMayBeCommittedElsewhere(t *testing.T) {
 	b, _ := locked(t)
 	ticket := b.Read()
 	if b.step(); b.wait(time.Second).served >= ticket {
 		t.Fatal("the read was served while the replica held a lock")
 	}
-	if b.settle(b.run.Save()); b.wait(time.Second).served < ticket {
-		t.Error("the read is not served, though the interval is settled")
+	if b.commit(b.run.Save()); b.wait(time.Second).served < ticket {
+		t.Error("the read is not served, though the interval is committed")
 	}
 }
 
@@ -206,12 +206,12 @@ func TestNoReplicaLeadsTheTurnInWhichItStarted(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatCannotReadItsLedgerStaysHeldBack(t *testing.T) {
+func TestAReplicaThatCannotReadItsLedgerStaysRecovering(t *testing.T) {
 	b := started(t, Founded())
 	if err := b.ledger.Append(ledger.Record{First: 1, Last: 1, Data: []byte("garbage")}); err != nil {
 		t.Fatal(err)
 	}
-	if b.restart(); !b.wait(time.Second).status.HeldBack {
+	if b.restart(); !b.wait(time.Second).status.Recovering {
 		t.Error("it votes as if its ledger were empty")
 	}
 }
@@ -230,7 +230,7 @@ func TestAReplicaThatIsBehindThoseWhoEchoDoesNotSayThatItHasRejoined(t *testing.
 	b := started(t, Founded())
 	for _, peer := range []pool.Party{leader1, peer2} {
 		ahead := b.statusOfPeer(0)
-		ahead.Settled = 5
+		ahead.Committed = 5
 		b.send(peer, ahead)
 	}
 	if b.says(machine.Rejoined, "") {

@@ -1,4 +1,4 @@
-package settling
+package committing
 
 import (
 	"math/bits"
@@ -7,35 +7,35 @@ import (
 
 // properties must be true in every state that the faults can bring about.
 var properties = map[string]func(*config, *state) bool{
-	// All the signatures that exist settle one outcome at most.
-	"one_outcome": func(_ *config, s *state) bool { return bits.OnesCount8(s.settled) <= 1 },
+	// All the signatures that exist commit one outcome at most.
+	"one_outcome": func(_ *config, s *state) bool { return bits.OnesCount8(s.committed) <= 1 },
 
-	// They settle one dispatch at most.
-	"one_dispatch": func(_ *config, s *state) bool { return bits.OnesCount8(s.settled&dispatches) <= 1 },
+	// They commit one dispatch at most.
+	"one_dispatch": func(_ *config, s *state) bool { return bits.OnesCount8(s.committed&dispatches) <= 1 },
 
-	// A saved dispatch is sealed by all its agents, and is on a sound replica's disk.
+	// A saved dispatch is sealed by all its agents, and is on a correct replica's disk.
 	"kept": func(c *config, s *state) bool {
 		var held uint8
-		for _, v := range s.v[c.soundAgents():c.sound()] {
+		for _, v := range s.v[c.correctAgents():c.correct()] {
 			held |= v.content
 		}
-		return s.settled&dispatches&^(s.sealed&held) == 0
+		return s.committed&dispatches&^(s.sealed&held) == 0
 	},
 
-	// Once an outcome is settled, the latest lock that a probe finds is for it.
+	// Once an outcome is committed, the latest lock that a probe finds is for it.
 	"fresh": (*config).probesAreFresh,
 
-	// If the faults stop and time is up, the interval is settled.
-	"settles": func(c *config, s *state) bool { return c.recovers(s, true) },
+	// If the faults stop and time is up, the interval is committed.
+	"commits": func(c *config, s *state) bool { return c.recovers(s, true) },
 
 	// If they stop in time, a dispatch is saved. A certified refusal shows that
 	// they did not, since no honest witness signs one without a reason.
 	"saves": func(c *config, s *state) bool { return c.hasLock(s, false) || c.recovers(s, false) },
 
-	// However many agents are away, the interval is settled when time is up,
+	// However many agents are away, the interval is committed when time is up,
 	// unless a dispatch has a lock and some replica is locked.
 	"refuses": func(c *config, s *state) bool {
-		locked := slices.ContainsFunc(s.v[c.soundAgents():], func(v voter) bool { return v.lock != 0 })
+		locked := slices.ContainsFunc(s.v[c.correctAgents():], func(v voter) bool { return v.lock != 0 })
 		return locked && c.hasLock(s, true) || c.recovers(s, true)
 	},
 }
@@ -46,22 +46,22 @@ func (c *config) hasLock(s *state, dispatch bool) bool {
 }
 
 // probesAreFresh tries every set of voters that could answer the probe behind a
-// read or a restart. A sound agent shows its own lock. A sound replica shows that
+// read or a restart. A correct agent shows its own lock. A correct replica shows that
 // or any later one that it knows of. The faulty show whichever suits them, or none.
 func (c *config) probesAreFresh(s *state) bool {
-	for voters := set(0); s.settled != 0 && voters <= first(c.sound()); voters++ {
+	for voters := set(0); s.committed != 0 && voters <= first(c.correct()); voters++ {
 		agents, replicas := c.withFaulty(voters)
 		if !c.enough(agents, replicas, refusal) && !(c.is("PROBE_A_MAJORITY") && replicas > c.replicas/2) {
 			continue
 		}
 		var latest vote
-		for i := range c.sound() {
+		for i := range c.correct() {
 			if voters.has(i) {
 				latest = max(latest, s.v[i].lock)
 			}
 		}
 		misleads := func(p vote) bool {
-			return p.ballot() >= latest.ballot() && c.isLock(s, p) && s.settled != p.outcome().bit()
+			return p.ballot() >= latest.ballot() && c.isLock(s, p) && s.committed != p.outcome().bit()
 		}
 		if latest == 0 || slices.ContainsFunc(c.votes, misleads) {
 			return false

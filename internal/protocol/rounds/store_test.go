@@ -19,7 +19,7 @@ func header(leader int, turn, round uint64) *signed.Header {
 }
 
 func TestAFloodDisplacesNeitherAnothersRoundsNorTheNewestCertified(t *testing.T) {
-	b := NewBook(roster)
+	b := NewStore(roster)
 	honest, old, update, newest := b.Add(header(2, 2, 9), 0), b.Add(header(1, 1, 1), 0), b.Add(header(1, 1, 2), 0), b.Add(header(1, 1, 3), 0)
 	update.Body = new(signed.Round)
 	for _, rd := range []*Round{old, newest, update} {
@@ -38,7 +38,7 @@ func TestAFloodDisplacesNeitherAnothersRoundsNorTheNewestCertified(t *testing.T)
 }
 
 func TestAHeaderOutOfTurnUsesUpNoRoundNumbers(t *testing.T) {
-	b := NewBook(roster)
+	b := NewStore(roster)
 	own := b.Add(header(1, 1, 3), 0)
 	b.Add(header(2, 1, 50), 0)
 	b.Add(header(2, 2, 60), 0)
@@ -52,7 +52,7 @@ func TestOnlyItsOwnLeadersOtherDispatchExcusesAMissingSeal(t *testing.T) {
 		other *signed.Header
 		want  bool
 	}{{header(1, 1, 6), true}, {header(1, 1, 8), true}, {header(1, 1, 4), false}, {header(2, 1, 6), false}, {header(2, 2, 6), false}} {
-		b, final := NewBook(roster), header(1, 1, 7)
+		b, final := NewStore(roster), header(1, 1, 7)
 		final.Final, c.other.Final = true, true
 		b.NoteFinal(final, 1)
 		if b.NoteFinal(c.other, 1); b.Rivalled(b.Add(final, 0), 5) != c.want {
@@ -62,7 +62,7 @@ func TestOnlyItsOwnLeadersOtherDispatchExcusesAMissingSeal(t *testing.T) {
 }
 
 func TestTheReplicasAloneCertifyOnlyARefusalAndOnlyAllTogether(t *testing.T) {
-	rd := NewBook(roster).Add(header(1, 1, 1), 0)
+	rd := NewStore(roster).Add(header(1, 1, 1), 0)
 	if rd.Assemble(roster, new(signed.Aggregate)) != nil {
 		t.Error("the leader needs no witness")
 	}
@@ -134,7 +134,7 @@ func TestAWitnessCannotFrameAnAgentWithARelayedShare(t *testing.T) {
 }
 
 func TestALeadersUncertifiedRoundsDisplaceOnlyItsOwn(t *testing.T) {
-	b := NewBook(roster)
+	b := NewStore(roster)
 	honest := b.Add(header(2, 2, 1), 0)
 	honest.Proposal = &signed.Proposal{Refusal: new(signed.Refusal)}
 	for round := range uint64(20) {

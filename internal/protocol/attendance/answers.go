@@ -6,9 +6,9 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 )
 
-// A Roll is one wait for all the agents: for their shares of a round, or for
-// their reports on it. The zero Roll is ready to use.
-type Roll struct {
+// An AnswerSet is one wait for all the agents: for their shares of a round, or for
+// their reports on it. The zero AnswerSet is ready to use.
+type AnswerSet struct {
 	heard             []bool
 	count             int
 	firstAt, quorumAt time.Duration
@@ -18,41 +18,41 @@ type Roll struct {
 }
 
 // Has reports whether an agent has answered.
-func (l *Roll) Has(position int) bool { return l.heard != nil && l.heard[position] }
+func (l *AnswerSet) Has(index int) bool { return l.heard != nil && l.heard[index] }
 
 // Count is how many have.
-func (l *Roll) Count() int { return l.count }
+func (l *AnswerSet) Count() int { return l.count }
 
 // Quorate reports whether a quorum has.
-func (l *Roll) Quorate() bool { return l.quorate }
+func (l *AnswerSet) Quorate() bool { return l.quorate }
 
 // QuorateFor reports whether a quorum answered at least some time ago.
-func (l *Roll) QuorateFor(d, now time.Duration) bool { return l.quorate && now-l.quorumAt >= d }
+func (l *AnswerSet) QuorateFor(d, now time.Duration) bool { return l.quorate && now-l.quorumAt >= d }
 
 // ClosedFor reports whether the wait has been over for at least some time.
-func (l *Roll) ClosedFor(d, now time.Duration) bool { return l.closed && now-l.closedAt >= d }
+func (l *AnswerSet) ClosedFor(d, now time.Duration) bool { return l.closed && now-l.closedAt >= d }
 
 // shortGrace gives the last third as long as the first two took to come in.
-func (l *Roll) shortGrace() time.Duration {
+func (l *AnswerSet) shortGrace() time.Duration {
 	return max(limits.ShortGrace, min(l.quorumAt-l.firstAt, limits.LongGrace))
 }
 
 // longGrace is the most that a roll waits after the quorum.
-func (r *Register) longGrace(l *Roll) time.Duration {
+func (r *Register) longGrace(l *AnswerSet) time.Duration {
 	return max(limits.LongGrace, min(2*(l.quorumAt-l.firstAt), r.timing.Objection))
 }
 
 // InGrace reports whether a roll has its quorum, and is kept open for an agent.
-func (r *Register) InGrace(l *Roll, position int) bool {
-	return l.quorate && !l.closed && !l.Has(position) && r.agents[position].keepingUp
+func (r *Register) InGrace(l *AnswerSet, index int) bool {
+	return l.quorate && !l.closed && !l.Has(index) && r.agents[index].keepingUp
 }
 
 // enter notes an answer, and when the first and the quorum's came.
-func (r *Register) enter(l *Roll, position int, now time.Duration) {
+func (r *Register) enter(l *AnswerSet, index int, now time.Duration) {
 	if l.heard == nil {
 		l.heard, l.firstAt = make([]bool, len(r.agents)), now
 	}
-	l.heard[position] = true
+	l.heard[index] = true
 	if l.count++; l.count == r.roster.Quorum() {
 		l.quorate, l.quorumAt = true, now
 	}
@@ -60,14 +60,14 @@ func (r *Register) enter(l *Roll, position int, now time.Duration) {
 
 // Answer enters an agent in a roll. If it is not far behind the quorum, it is
 // keeping up, and later rolls will wait for it.
-func (r *Register) Answer(l *Roll, position int, now time.Duration) {
-	if l.Has(position) {
+func (r *Register) Answer(l *AnswerSet, index int, now time.Duration) {
+	if l.Has(index) {
 		return
 	}
-	if r.enter(l, position, now); !l.quorate || now-l.quorumAt <= l.shortGrace() {
-		r.agents[position].keepingUp = true
-	} else if !l.closed && r.agents[position].keepingUp {
-		r.agents[position].awaited += now - l.quorumAt - l.shortGrace()
+	if r.enter(l, index, now); !l.quorate || now-l.quorumAt <= l.shortGrace() {
+		r.agents[index].keepingUp = true
+	} else if !l.closed && r.agents[index].keepingUp {
+		r.agents[index].awaited += now - l.quorumAt - l.shortGrace()
 	}
 }
 
@@ -78,7 +78,7 @@ func (r *Register) Answer(l *Roll, position int, now time.Duration) {
 // The grace is long for as long as that has cost the interval little, because a
 // lie is caught in its own round only if the witness waits for the victim's header. An
 // agent that is always a little late soon uses up a budget of its own.
-func (r *Register) Close(l *Roll, expected func(position int) bool, now time.Duration) bool {
+func (r *Register) Close(l *AnswerSet, expected func(index int) bool, now time.Duration) bool {
 	if l.closed || !l.quorate {
 		return l.closed
 	}

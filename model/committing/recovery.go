@@ -1,4 +1,4 @@
-package settling
+package committing
 
 // This file is the time after the faults. A new turn has begun, its leader is
 // honest, and messages arrive. Some voters stay away for good, and the liars go on
@@ -8,7 +8,7 @@ package settling
 // that passes it on.
 
 type recovery struct {
-	s        state // with the old disks too, after the sound voters: they are honest again
+	s        state // with the old disks too, after the correct voters: they are honest again
 	up       set
 	replicas set
 	leader   int
@@ -21,12 +21,12 @@ func (r *recovery) count(voters set) (agents, replicas int) {
 	return (voters &^ r.replicas).size(), (voters & r.replicas).size()
 }
 
-func (c *config) honest() int { return c.sound() + c.oldAgents + c.oldReplicas }
+func (c *config) honest() int { return c.correct() + c.oldAgents + c.oldReplicas }
 
-// recovers reports whether the interval settles, whoever is away and whoever leads.
+// recovers reports whether the interval is committed, whoever is away and whoever leads.
 func (c *config) recovers(from *state, timeIsUp bool) bool {
 	r := recovery{s: *from, timeIsUp: timeIsUp}
-	for i := range c.sound() {
+	for i := range c.correct() {
 		// The new turn's ballots are later than all before, and no voter confirms a
 		// lock of an earlier turn. So old signatures and promises no longer matter.
 		v := &r.s.v[i]
@@ -47,15 +47,15 @@ func (c *config) recovers(from *state, timeIsUp bool) bool {
 }
 
 func (c *config) everyAbsence(r recovery) bool {
-	all, sound := first(c.honest()), first(c.sound())
-	r.replicas = sound&^first(c.soundAgents()) | all&^first(c.sound()+c.oldAgents)
-	for away := range sound + 1 {
+	all, correct := first(c.honest()), first(c.correct())
+	r.replicas = correct&^first(c.correctAgents()) | all&^first(c.correct()+c.oldAgents)
+	for away := range correct + 1 {
 		if agents, replicas := r.count(away); agents != c.awayAgents || replicas != c.awayReplicas {
 			continue
 		}
 		r.up = all &^ away
 		for r.leader = range c.honest() {
-			if (r.up & r.replicas).has(r.leader) && !c.everyOldDisk(r, c.sound()) {
+			if (r.up & r.replicas).has(r.leader) && !c.everyOldDisk(r, c.correct()) {
 				return false
 			}
 		}
@@ -117,7 +117,7 @@ func (c *config) lead(r recovery) bool {
 			}
 		}
 		// Or they show it to another voter, too late for the leader to hear of it.
-		for i := range c.sound() {
+		for i := range c.correct() {
 			v := r.s.v[i]
 			if c.show(&v, c.isReplica(i), p); v != r.s.v[i] && i != r.leader {
 				shown := r
@@ -146,7 +146,7 @@ func (c *config) show(v *voter, replica bool, p vote) {
 
 // proposal is the leader's choice: the outcome of the latest lock that it knows,
 // or else a new one. Once time is up, and too few agents answer for any dispatch
-// to be settled, it tries a refusal even so.
+// to be committed, it tries a refusal even so.
 func (c *config) proposal(r *recovery) (o outcome, earlier vote) {
 	agents, _ := r.count(r.up)
 	switch hopeless := r.timeIsUp && agents < c.quorum && r.known.outcome().isDispatch(); {
@@ -179,7 +179,7 @@ func (c *config) try(r recovery) bool {
 				voters |= 1 << i
 			}
 			if !voters.has(i) || !c.is("ONLY_DECLINERS_SHOW_LOCKS") {
-				r.known = max(r.known, s.v[i].lock) // its Position has reached the leader by now
+				r.known = max(r.known, s.v[i].lock) // its Progress has reached the leader by now
 			}
 		}
 		return r.count(voters)
@@ -194,7 +194,7 @@ func (c *config) try(r recovery) bool {
 	if c.enough(agents, replicas, o) && (!o.isDispatch() || s.sealed&o.bit() != 0) {
 		agents, replicas = poll(func(v *voter, replica bool) bool { return c.confirm(v, replica, p, true) })
 		if c.enough(agents, replicas, o) {
-			return s.settled&^o.bit() == 0
+			return s.committed&^o.bit() == 0
 		}
 	}
 	return c.lead(r)

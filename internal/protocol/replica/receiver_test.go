@@ -48,15 +48,15 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(peer2, with(b.p.Equivocation(), func(p *signed.Proof) { p.Headers[0].Signature[0]++ }), "signature is not")
 	b.rejects(agent, b.p.Miscomputation(), "can only prove equivocation")
 	b.rejects(agent, b.run.Reports[1], "another region's report")
-	b.rejects(agent, with(b.run.Reports[0], func(rep *signed.Report) { rep.Life++ }), "signature is not")
+	b.rejects(agent, with(b.run.Reports[0], func(rep *signed.Report) { rep.Incarnation++ }), "signature is not")
 	b.rejects(agent, with(b.run.Equivalents[0], func(e *signed.Equivalent) { e.Network.Region = 0 }), "its bound is 0")
 	b.rejects(agent, &signed.Equivalent{}, "needs a number")
 	b.rejects(peer2, &signed.Lines{Region: 1, List: model.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
-	forged := with(b.run.Reports[0], func(rep *signed.Report) { rep.Life++ })
-	b.rejects(peer2, &signed.Materials{Reports: []*signed.Report{forged}}, "signature is not")
+	forged := with(b.run.Reports[0], func(rep *signed.Report) { rep.Incarnation++ })
+	b.rejects(peer2, &signed.Objects{Reports: []*signed.Report{forged}}, "signature is not")
 	b.rejects(peer2, b.changed(rd, func(rd *signed.Round) { rd.Header.Leader = 2 }), "not its own to lead")
 	b.rejects(agent, with(b.run.Reports[0], func(rep *signed.Report) { rep.Equivalent[0]++ }), "signature is not")
-	b.rejects(agent, b.p.Open().Alter(0, func(rep *signed.Report) { rep.Life, rep.Values.BaseMW = 2, nil }), "one sane base value")
+	b.rejects(agent, b.p.Open().Alter(0, func(rep *signed.Report) { rep.Incarnation, rep.Values.BaseMW = 2, nil }), "one sane base value")
 	unknown := with(b.run.Certify(rd.Header), func(c *signed.Certificate) { c.Header.Roster[0]++ })
 	b.send(agent, unknown, &message.Share{Header: unknown.Header}, &signed.Confirmation{})
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {
@@ -70,7 +70,7 @@ func TestStrangersAndBarredPartiesAreNotHeard(t *testing.T) {
 	b := ready(t)
 	b.send(peer2, b.p.Equivocation())
 	for _, from := range []pool.Party{leader1, self3, pool.Replica(4), pool.Agent(9)} {
-		if b.Receive(b.now, from, b.p.Handover(5)); b.turns.Turn() == 5 {
+		if b.Receive(b.now, from, b.p.NewView(5)); b.turns.Turn() == 5 {
 			t.Fatalf("the replica listened to %s", from)
 		}
 	}
@@ -120,12 +120,12 @@ func TestOtherIntervalsAndRostersDoNotTouchThisOne(t *testing.T) {
 	if !b.countersigns(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round = 2 })) || b.says(machine.Rejected, "") {
 		t.Errorf("a round of the old roster is in the way: %v", b.events)
 	}
-	stale, staleReport := b.p.Lock(b.p.NextRefusal(1, "x"), ballot(7, 50)), b.run.Alter(0, func(rep *signed.Report) { rep.Life = 9 })
-	b.settle(b.p.Refuse(1, "late"))
+	stale, staleReport := b.p.Lock(b.p.NextRefusal(1, "x"), ballot(7, 50)), b.run.Alter(0, func(rep *signed.Report) { rep.Incarnation = 9 })
+	b.commit(b.p.Refuse(1, "late"))
 	b.open()
 	old.Records = b.p.Records
 	b.send(pool.Agent(1), stale, &stale.Certificate, staleReport, &old.Lock(old.NextRefusal(1, "x"), ballot(7, 60)).Certificate)
-	b.send(peer2, &signed.Materials{Reports: []*signed.Report{staleReport}, Equivalents: b.run.Equivalents[:1]})
+	b.send(peer2, &signed.Objects{Reports: []*signed.Report{staleReport}, Equivalents: b.run.Equivalents[:1]})
 	if b.says(machine.Rejected, "") || b.newest(0).Interval != 2 || !b.countersigns(b.run.Round()) || b.status.Turn != 1 {
 		t.Errorf("the last interval's messages, or retired keys, have had an effect: %v", b.events)
 	}
@@ -138,7 +138,7 @@ func TestARoundThatComesEarlyIsKept(t *testing.T) {
 	rd := b.run.Round()
 	b.send(leader1, rd)
 	b.report()
-	b.settle(refusal)
+	b.commit(refusal)
 	if b.show(rd.Header); !b.signed(rd) {
 		t.Errorf("the witness has dropped the next interval's round or reports: %v", b.events)
 	}
@@ -155,7 +155,7 @@ func TestTheLeaderCannotBeItsOwnWitness(t *testing.T) {
 	b := ready(t)
 	rd := b.run.Round()
 	b.send(leader1, rd, signed.Countersign(rd.Header.Digest(), 1, b.p.Secret(leader1)), signed.Countersign(pool.Hash{1}, 2, b.p.Secret(peer2)))
-	if witnesses := b.it.book.Find(rd.Header.Digest()).Witnesses; len(witnesses) > 0 {
+	if witnesses := b.it.roundStore.Find(rd.Header.Digest()).Witnesses; len(witnesses) > 0 {
 		t.Errorf("it counts %v", witnesses)
 	}
 }
@@ -164,17 +164,17 @@ func TestOnlyContentThatWasAskedForAndFitsItsHeadIsKept(t *testing.T) {
 	b := ready(t)
 	run := b.p.Open().Finish()
 	o, standIn := run.Save(), &run.Reports[0].Result.StandIn
-	content := &dispatch.Content{Head: *o.Head, Parts: o.Parts}
-	b.send(leader1, content, &signed.Materials{StandIns: append((&signed.Materials{}).StandIns, standIn)})
-	if b.send(peer2, o.Summary()); b.ledger.Last() != 0 || b.shelf.StandIn(o.Parts[0].StandIn) != nil {
+	content := &dispatch.Body{Head: *o.Head, Parts: o.Parts}
+	b.send(leader1, content, &signed.Objects{StandIns: append((&signed.Objects{}).StandIns, standIn)})
+	if b.send(peer2, o.Summary()); b.ledger.Last() != 0 || b.dispatchStore.StandIn(o.Parts[0].StandIn) != nil {
 		t.Fatal("a peer can fill the replica's memory unasked")
 	}
 	b.wait(time.Second)
-	if b.send(leader1, with(content, func(c *dispatch.Content) { c.Parts[0].Outputs.CostPerH = 1 })); b.ledger.Last() != 0 {
+	if b.send(leader1, with(content, func(c *dispatch.Body) { c.Parts[0].Outputs.CostPerH = 1 })); b.ledger.Last() != 0 {
 		t.Fatal("a false cost is in the ledger")
 	}
 	if b.send(leader1, content); b.ledger.Last() != 1 {
-		t.Error("the true content did not settle the interval")
+		t.Error("the true content did not commit the interval")
 	}
 }
 
@@ -183,7 +183,7 @@ func TestCheckedContentCannotBeSwappedForAnother(t *testing.T) {
 	rd := b.run.Round()
 	b.countersigns(rd)
 	b.send(leader1, with(rd, func(rd *signed.Round) { rd.Parent = nil })) // which the header does not cover
-	if b.it.book.Find(rd.Header.Digest()).Body.Parent == nil {
+	if b.it.roundStore.Find(rd.Header.Digest()).Body.Parent == nil {
 		t.Error("the witness would lend its peers a round that it has not checked")
 	}
 }
@@ -194,12 +194,12 @@ func TestAWitnessCannotFillTheReplicasMemoryWithRoundsOrReports(t *testing.T) {
 	for _, turn := range []uint64{2, 5} {
 		rd := b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Leader, rd.Header.Turn, rd.Header.Round = 2, turn, turn })
 		b.send(peer2, rd)
-		if kept := b.it.book.Find(rd.Header.Digest()); kept != nil && kept.Content() != nil {
+		if kept := b.it.roundStore.Find(rd.Header.Digest()); kept != nil && kept.Content() != nil {
 			t.Errorf("in turn 4 it keeps the content of a round of turn %d", turn)
 		}
 	}
-	old := b.run.Alter(0, func(rep *signed.Report) { rep.Life = 0 })
-	if b.send(peer2, &signed.Materials{Reports: []*signed.Report{old}}); b.it.reports.Find(old.Digest()) != nil {
+	old := b.run.Alter(0, func(rep *signed.Report) { rep.Incarnation = 0 })
+	if b.send(peer2, &signed.Objects{Reports: []*signed.Report{old}}); b.it.reports.Find(old.Digest()) != nil {
 		t.Error("it keeps an old report that it did not ask for")
 	}
 }

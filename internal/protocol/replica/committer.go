@@ -17,22 +17,22 @@ import (
 	"tieline.dev/tieline/internal/timer"
 )
 
-// A settler runs the confirming round. It joins a final round's certificate and
+// A committer runs the confirming round. It joins a final round's certificate and
 // seal into a lock, confirms that, and appends the outcome to the ledger once enough
 // voters have confirmed it too. catchup.go has its search for outcomes that it missed.
-type settler struct {
-	self      *member
-	clock     *timer.Clock
-	it        *interval
-	out       *Output
-	signer    *signer.Replica
-	turns     *turn.Tracker
-	ledger    history.Ledger
-	chain     *history.Chain
-	shelf     *history.Shelf
-	docket    *evidence.Docket
-	peers     *peers
-	certifier *certifier
+type committer struct {
+	self          *member
+	clock         *timer.Clock
+	it            *interval
+	out           *Output
+	signer        *signer.Replica
+	turns         *turn.Tracker
+	ledger        history.Ledger
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
+	evidenceStore *evidence.Store
+	peers         *peers
+	certifier     *certifier
 
 	mesh *history.Mesh
 
@@ -50,28 +50,28 @@ type settler struct {
 	secured  *signed.Outcome // the dispatch in force, once its stand-ins are on disk
 }
 
-func (s *settler) onConfirmation(region int, m *signed.Confirmation) {
+func (s *committer) onConfirmation(region int, m *signed.Confirmation) {
 	s.confirmations[region] = m
-	if position, ok := s.it.roster.Position(region); ok && s.tally != nil && m.Digest == s.tallied {
-		s.tally.Add(position, m.Share)
+	if index, ok := s.it.roster.Index(region); ok && s.tally != nil && m.Digest == s.tallied {
+		s.tally.Add(index, m.Share)
 	}
 }
 
 // hasVote reports whether an agent's confirmation of the latest lock is in.
-func (s *settler) hasVote(position int) bool {
-	m := s.confirmations[s.it.roster.Region(position)]
+func (s *committer) hasVote(index int) bool {
+	m := s.confirmations[s.it.roster.Region(index)]
 	return m != nil && m.Digest == s.tallied
 }
 
-// onOutcome takes a peer's receipt, or anyone's evidence that an interval is settled.
-func (s *settler) onOutcome(from pool.Party, o *signed.Outcome) error {
+// onOutcome takes a peer's receipt, or anyone's evidence that an interval is committed.
+func (s *committer) onOutcome(from pool.Party, o *signed.Outcome) error {
 	if o.Last() <= s.chain.Latest().Last() {
 		return nil
 	}
 	if err := o.VerifySignatures(s.self.pool()); err != nil {
 		return err
 	}
-	if o.Settled(s.self.pool()) == nil {
+	if o.Committed(s.self.pool()) == nil {
 		s.chain.Show(o)
 	} else if from.IsReplica() {
 		s.votes[from.ID] = o.Summary()
@@ -79,7 +79,7 @@ func (s *settler) onOutcome(from pool.Party, o *signed.Outcome) error {
 	return nil
 }
 
-func (s *settler) step() {
+func (s *committer) step() {
 	if s.self.active() {
 		s.confirm()
 	}
@@ -89,9 +89,9 @@ func (s *settler) step() {
 
 // confirm signs a receipt for the latest lock, if the signer allows it. For a
 // dispatch it first waits for a quorum of agents, and for the content to be at hand.
-// So a receipt says that the replica holds the whole of a dispatch that is settled
+// So a receipt says that the replica holds the whole of a dispatch that is committed
 // but for the other receipts.
-func (s *settler) confirm() {
+func (s *committer) confirm() {
 	lock := s.it.lock
 	if lock == nil {
 		return
@@ -114,11 +114,11 @@ func (s *settler) confirm() {
 	}
 	// A quorum's confirmation shows that the leader has asked for it.
 	leader := s.peers.find(s.self.leader())
-	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Position == s.self.position())
+	asked := o.Confirmed != nil || !o.Saved() && (leader == nil || leader.status.Progress == s.self.progress())
 	if !held || !asked {
 		return
 	}
-	receipt, err := s.signer.Confirm(lock, s.shelf, &s.out.Output)
+	receipt, err := s.signer.Confirm(lock, s.dispatchStore, &s.out.Output)
 	if err != nil {
 		return
 	}
@@ -128,19 +128,19 @@ func (s *settler) confirm() {
 }
 
 // vote keeps an outcome that has the replica's receipt, and sends it to the peers.
-func (s *settler) vote(o *signed.Outcome) {
+func (s *committer) vote(o *signed.Outcome) {
 	s.votes[s.self.party.ID] = o
 	s.peers.send(o)
 	s.repeat.Set(s.clock.Running + limits.Retry)
 }
 
 // agentsConfirming returns a quorum's confirmation, made here or by a peer, or nil.
-func (s *settler) agentsConfirming(digest pool.Hash) *signed.Aggregate {
+func (s *committer) agentsConfirming(digest pool.Hash) *signed.Aggregate {
 	if s.tallied != digest {
 		s.tally, s.tallied = vote.NewTally(s.it.roster, digest), digest
-		for position, agent := range s.it.roster.Agents {
-			if s.hasVote(position) {
-				s.tally.Add(position, s.confirmations[agent.Party.ID].Share)
+		for index, agent := range s.it.roster.Agents {
+			if s.hasVote(index) {
+				s.tally.Add(index, s.confirmations[agent.Party.ID].Share)
 			}
 		}
 	}
@@ -152,9 +152,9 @@ func (s *settler) agentsConfirming(digest pool.Hash) *signed.Aggregate {
 	return s.certifier.aggregate(s.tally)
 }
 
-// count pools the signatures that the replica has seen, and settles the interval
-// if they are enough. That takes no signature, so one that is held back may too.
-func (s *settler) count() {
+// count pools the signatures that the replica has seen, and commits the interval
+// if they are enough. That takes no signature, so one that is recovering may too.
+func (s *committer) count() {
 	for _, first := range s.votes {
 		if first == nil || !s.chain.Accepts(s.self.pool(), first) {
 			continue
@@ -171,46 +171,46 @@ func (s *settler) count() {
 				o.Confirmed = other.Confirmed
 			}
 		}
-		if o.Settled(s.self.pool()) == nil {
+		if o.Committed(s.self.pool()) == nil {
 			s.chain.Show(&o)
 		}
 	}
 	if ahead := s.chain.Ahead(); ahead != nil && s.chain.Accepts(s.self.pool(), ahead) {
-		s.settleHere(*ahead)
+		s.commitHere(*ahead)
 	}
 }
 
-// settleHere settles the open interval, if the replica holds the outcome's content.
-func (s *settler) settleHere(o signed.Outcome) {
+// commitHere commits the open interval, if the replica holds the outcome's content.
+func (s *committer) commitHere(o signed.Outcome) {
 	if o.Saved() {
 		s.secure(o.Digest())
-		if s.shelf.Dispatch(o.Digest()) == nil {
+		if s.dispatchStore.Dispatch(o.Digest()) == nil {
 			return
 		}
-		o.Parts = s.shelf.Dispatch(o.Digest()).Parts
+		o.Parts = s.dispatchStore.Dispatch(o.Digest()).Parts
 	}
-	e := s.settle(&machine.Record{Outcome: o, Rounds: uint64(s.it.book.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
+	e := s.commit(&machine.Record{Outcome: o, Rounds: uint64(s.it.roundStore.CertifiedCount()), ElapsedMs: max(s.it.opening.age(s.clock.Wall).Milliseconds(), 0)})
 	s.out.event(e)
 	if !s.self.active() {
 		return
 	}
 	s.peers.send(o.Summary())
 	for i := 0; s.self.leads() && i < len(s.it.roster.Agents); i++ {
-		s.out.Post(s.it.roster.Agents[i].Party, s.chain.Notice(s.it.roster.Region(i)))
+		s.out.Post(s.it.roster.Agents[i].Party, s.chain.Decision(s.it.roster.Region(i)))
 	}
 }
 
-// settle appends an outcome that follows the ledger, and returns the event that says so.
+// commit appends an outcome that follows the ledger, and returns the event that says so.
 // Nothing ever removes it.
-func (s *settler) settle(record *machine.Record) machine.Event {
+func (s *committer) commit(record *machine.Record) machine.Event {
 	o := &record.Outcome
-	s.docket.NoteRecipients(s.it.book.Recipients)
+	s.evidenceStore.NoteRecipients(s.it.roundStore.Recipients)
 	behind := s.chain.Ahead().Last() > o.Last()
-	record.Proofs = s.docket.Record(o.Last(), behind, &s.out.Output)
+	record.Proofs = s.evidenceStore.Record(o.Last(), behind, &s.out.Output)
 	s.out.Append = append(s.out.Append, s.chain.Append(s.self.pool(), record))
 	s.turns.Reach(o.Ballot.Turn, &s.out.Output)
-	s.shelf.Gather(o.Parts, s.it.reports.Result)
-	s.shelf.Tidy(o.Last(), s.chain.InForce())
+	s.dispatchStore.Gather(o.Parts, s.it.reports.Result)
+	s.dispatchStore.Tidy(o.Last(), s.chain.InForce())
 	for id, v := range s.votes {
 		if v.Last() <= o.Last() {
 			s.votes[id] = nil
@@ -223,19 +223,19 @@ func (s *settler) settle(record *machine.Record) machine.Event {
 	return e
 }
 
-// secure reports whether the shelf holds a dispatch and all its stand-ins. If not,
+// secure reports whether the dispatch store holds a dispatch and all its stand-ins. If not,
 // it looks among the rounds and reports, and then asks the peers in turn.
-func (s *settler) secure(digest pool.Hash) bool {
-	if s.shelf.Dispatch(digest) == nil {
-		all := s.it.book.All()
+func (s *committer) secure(digest pool.Hash) bool {
+	if s.dispatchStore.Dispatch(digest) == nil {
+		all := s.it.roundStore.All()
 		i := slices.IndexFunc(all, func(rd *rounds.Round) bool { return rd.Draft() != nil && rd.Header.Update == digest })
 		if i < 0 {
 			s.seekOut(dispatchKind, digest)
 			return false
 		}
-		s.shelf.Put(&dispatch.Content{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
+		s.dispatchStore.Put(&dispatch.Body{Head: all[i].Draft().Head, Parts: all[i].Draft().Parts})
 	}
-	missing := s.shelf.Gather(s.shelf.Dispatch(digest).Parts, s.it.reports.Result)
+	missing := s.dispatchStore.Gather(s.dispatchStore.Dispatch(digest).Parts, s.it.reports.Result)
 	s.seekOut(standInKind, missing...)
 	return len(missing) == 0
 }
@@ -243,7 +243,7 @@ func (s *settler) secure(digest pool.Hash) bool {
 // seekOut notes dispatches or stand-ins to ask a peer for at the end of the step.
 // The step notes the least urgent first, so later ones go to the front: a peer
 // serves only so many at a time.
-func (s *settler) seekOut(k kind, digests ...pool.Hash) {
+func (s *committer) seekOut(k kind, digests ...pool.Hash) {
 	s.sought[k] = slices.Concat(digests, s.sought[k])
 }
 
@@ -251,7 +251,7 @@ func (s *settler) seekOut(k kind, digests ...pool.Hash) {
 // that no peer will lend, such as an old stand-in, may be missing for ever. If it had
 // a request to itself, it could take every turn, and keep the replica from ever asking
 // for the dispatch that the voters are locked on.
-func (s *settler) askForSought() {
+func (s *committer) askForSought() {
 	up := slices.DeleteFunc(slices.Clone(s.peers.all), func(p *peer) bool { return !s.peers.hears(p) })
 	dispatches, standIns := s.sought[dispatchKind], s.sought[standInKind]
 	if len(dispatches)+len(standIns) > 0 && len(up) > 0 && s.seek.Due(s.clock.Running, limits.Retry) {

@@ -1,10 +1,10 @@
-// Package settling is a model of how one interval gets its outcome.
+// Package committing is a model of how one interval gets its outcome.
 //
 // rules.go is the protocol, and properties.go is what must be true of it.
 // faults.go puts the voters through every run that faults and liars can bring
 // about. From each state that it reaches, recovery.go stops the faults and has an
 // honest leader finish the interval.
-package settling
+package committing
 
 import (
 	"errors"
@@ -17,7 +17,7 @@ type config struct {
 	agents, quorum, replicas   int
 	lyingAgents, lyingReplicas int
 	oldAgents, oldReplicas     int
-	awayAgents, awayReplicas   int // of the sound ones, after the faults stop
+	awayAgents, awayReplicas   int // of the correct ones, after the faults stop
 	ballots                    int // in the time of faults
 	tries                      int // that the honest leader gets afterwards
 	variant                    string

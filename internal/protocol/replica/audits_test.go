@@ -11,27 +11,27 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-func TestAnInquiryThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *testing.T) {
+func TestAnAuditRequestThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *testing.T) {
 	b := readyWithout(t, 3).wait(5 * time.Second).close()
 	final := b.run.Final()
-	inquiry := &dispatch.Inquiry{Final: final.Header.Digest(), Region: 3}
-	b.send(pool.Agent(1), inquiry)
-	if b.send(leader1, final); sent[dispatch.Exhibit](b) == nil {
+	auditRequest := &dispatch.AuditRequest{Final: final.Header.Digest(), Region: 3}
+	b.send(pool.Agent(1), auditRequest)
+	if b.send(leader1, final); sent[dispatch.AuditReply](b) == nil {
 		t.Fatal("the witness did not answer once it held the dispatch")
 	}
 	b.sent = nil
 	for range 50 {
-		b.send(pool.Agent(1), inquiry)
-		b.send(pool.Agent(2), &dispatch.Inquiry{Final: inquiry.Final, Region: 99})
+		b.send(pool.Agent(1), auditRequest)
+		b.send(pool.Agent(2), &dispatch.AuditRequest{Final: auditRequest.Final, Region: 99})
 	}
-	exhibits := 0
+	auditReplies := 0
 	for _, e := range b.sent {
-		if _, ok := e.Message.(*dispatch.Exhibit); ok {
-			exhibits++
+		if _, ok := e.Message.(*dispatch.AuditReply); ok {
+			auditReplies++
 		}
 	}
-	if exhibits > 1 {
-		t.Errorf("an agent drew %d more exhibits in no time", exhibits)
+	if auditReplies > 1 {
+		t.Errorf("an agent drew %d more audit replies in no time", auditReplies)
 	}
 }
 

@@ -23,30 +23,30 @@ const (
 	linesPrefix      = "lines/"
 )
 
-// A Shelf holds the dispatches that may yet be settled, and the stand-ins of
+// A DispatchStore holds the dispatches that may yet be committed, and the stand-ins of
 // those and of the dispatch in force.
 //
 // A replica stores a dispatch before it signs for it. Voters may lock on any that
-// has a certificate, and the pool could then settle no other, so its content must
+// has a certificate, and the pool could then commit no other, so its content must
 // outlast a crash. The stand-ins go with it, because the ledger has only their
 // digests, and a region that has gone cannot make its own again.
-type Shelf struct {
-	dispatches map[pool.Hash]*dispatch.Content
+type DispatchStore struct {
+	dispatches map[pool.Hash]*dispatch.Body
 	standIns   map[pool.Hash]*standIn
 	stored     map[string]bool // the keys that are on disk, and whether they can be read
 	garbage    []string        // those that are no longer needed
 }
 
-// LoadShelf returns the shelf that earlier outputs stored. What cannot be read is passed over, so
+// LoadDispatchStore returns the dispatch store that earlier outputs stored. What cannot be read is passed over, so
 // that it is fetched again if it is needed. The error only says what that was.
-func LoadShelf(stored map[string][]byte) (*Shelf, error) {
-	s := &Shelf{dispatches: map[pool.Hash]*dispatch.Content{}, standIns: map[pool.Hash]*standIn{}, stored: map[string]bool{}}
+func LoadDispatchStore(stored map[string][]byte) (*DispatchStore, error) {
+	s := &DispatchStore{dispatches: map[pool.Hash]*dispatch.Body{}, standIns: map[pool.Hash]*standIn{}, stored: map[string]bool{}}
 	var failures []error
 	for _, key := range slices.Sorted(maps.Keys(stored)) {
 		var err error
 		switch {
 		case strings.HasPrefix(key, dispatchPrefix):
-			content := new(dispatch.Content)
+			content := new(dispatch.Body)
 			if err = machine.Load(stored, key, content); err == nil {
 				s.Put(content)
 			}
@@ -65,8 +65,8 @@ func LoadShelf(stored map[string][]byte) (*Shelf, error) {
 }
 
 // Vet gives what was loaded the checks that it would get from a peer. What fails them is taken
-// off the shelf, so that it is fetched again if it is needed, and its error is returned.
-func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
+// out of the dispatch store, so that it is fetched again if it is needed, and its error is returned.
+func (s *DispatchStore) Vet(p *pool.Pool) (failures []error) {
 	for digest, content := range s.dispatches {
 		if err := cmp.Or(bounds.Check(p, content), content.Verify(p)); err != nil {
 			failures = append(failures, err)
@@ -85,27 +85,27 @@ func (s *Shelf) Vet(p *pool.Pool) (failures []error) {
 }
 
 // Put keeps a dispatch in memory. Its parts must be those of its head.
-func (s *Shelf) Put(content *dispatch.Content) { s.dispatches[content.Head.Digest()] = content }
+func (s *DispatchStore) Put(content *dispatch.Body) { s.dispatches[content.Head.Digest()] = content }
 
 // PutStandIn keeps a stand-in in memory that came without its report.
-func (s *Shelf) PutStandIn(digest pool.Hash, whole *model.StandIn) {
+func (s *DispatchStore) PutStandIn(digest pool.Hash, whole *model.StandIn) {
 	if s.standIns[digest] == nil {
 		s.standIns[digest] = &standIn{StandIn: whole}
 	}
 }
 
 // PutResult keeps the stand-in of a whole report in memory.
-func (s *Shelf) PutResult(rep *signed.Report) {
+func (s *DispatchStore) PutResult(rep *signed.Report) {
 	if digest := rep.Result.StandInDigest; s.standIns[digest] == nil {
 		s.standIns[digest] = &standIn{StandIn: &rep.Result.StandIn, topology: rep.Topology(), equivalent: rep.Equivalent}
 	}
 }
 
 // Dispatch returns the dispatch with this digest, or nil.
-func (s *Shelf) Dispatch(digest pool.Hash) *dispatch.Content { return s.dispatches[digest] }
+func (s *DispatchStore) Dispatch(digest pool.Hash) *dispatch.Body { return s.dispatches[digest] }
 
 // StandIn returns the stand-in with this digest, or nil.
-func (s *Shelf) StandIn(digest pool.Hash) *model.StandIn {
+func (s *DispatchStore) StandIn(digest pool.Hash) *model.StandIn {
 	if kept := s.standIns[digest]; kept != nil {
 		return kept.StandIn
 	}
@@ -113,8 +113,8 @@ func (s *Shelf) StandIn(digest pool.Hash) *model.StandIn {
 }
 
 // Gather looks for the stand-ins of some parts with find, which may return nil,
-// and lists those that the shelf still lacks.
-func (s *Shelf) Gather(parts []dispatch.Part, find func(*dispatch.Part) *signed.Report) (missing []pool.Hash) {
+// and lists those that the dispatch store still lacks.
+func (s *DispatchStore) Gather(parts []dispatch.Part, find func(*dispatch.Part) *signed.Report) (missing []pool.Hash) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] == nil {
 			if region := parts[i].Region; digest == dispatch.Undispatched(region).StandIn {
@@ -129,14 +129,14 @@ func (s *Shelf) Gather(parts []dispatch.Part, find func(*dispatch.Part) *signed.
 	return missing
 }
 
-// Store puts a dispatch that the shelf holds on disk, with its stand-ins.
-func (s *Shelf) Store(digest pool.Hash, out *machine.Output) {
+// Store puts a dispatch that the dispatch store holds on disk, with its stand-ins.
+func (s *DispatchStore) Store(digest pool.Hash, out *machine.Output) {
 	s.store(dispatchPrefix+digest.String(), s.dispatches[digest], out)
 	s.StoreStandIns(s.dispatches[digest].Parts, out)
 }
 
-// StoreStandIns puts those of some parts on disk, as far as the shelf has them.
-func (s *Shelf) StoreStandIns(parts []dispatch.Part, out *machine.Output) {
+// StoreStandIns puts those of some parts on disk, as far as the dispatch store has them.
+func (s *DispatchStore) StoreStandIns(parts []dispatch.Part, out *machine.Output) {
 	for i := range parts {
 		if digest := parts[i].StandIn; s.standIns[digest] != nil {
 			for key, v := range s.standIns[digest].entries(digest) {
@@ -148,7 +148,7 @@ func (s *Shelf) StoreStandIns(parts []dispatch.Part, out *machine.Output) {
 
 // store also deletes what is no longer needed. Doing that with a write that is
 // due anyway keeps one off the path by which an outcome reaches the clients.
-func (s *Shelf) store(key string, v wire.Value, out *machine.Output) {
+func (s *DispatchStore) store(key string, v wire.Value, out *machine.Output) {
 	for _, old := range s.garbage {
 		delete(s.stored, old)
 		out.Put(old, nil)
@@ -159,9 +159,9 @@ func (s *Shelf) store(key string, v wire.Value, out *machine.Output) {
 	}
 }
 
-// Tidy forgets the dispatches up to a settled interval, and all stand-ins but
+// Tidy forgets the dispatches up to a committed interval, and all stand-ins but
 // those of later dispatches and of the one in force, which may be nil.
-func (s *Shelf) Tidy(settled uint64, inForce *signed.Outcome) {
+func (s *DispatchStore) Tidy(committed uint64, inForce *signed.Outcome) {
 	keys, standIns := map[string]bool{}, map[pool.Hash]*standIn{}
 	keep := func(parts []dispatch.Part) {
 		for i := range parts {
@@ -176,7 +176,7 @@ func (s *Shelf) Tidy(settled uint64, inForce *signed.Outcome) {
 	if inForce != nil {
 		keep(inForce.Parts)
 	}
-	maps.DeleteFunc(s.dispatches, func(_ pool.Hash, c *dispatch.Content) bool { return c.Head.Interval <= settled })
+	maps.DeleteFunc(s.dispatches, func(_ pool.Hash, c *dispatch.Body) bool { return c.Head.Interval <= committed })
 	for digest, content := range s.dispatches {
 		keys[dispatchPrefix+digest.String()] = true
 		keep(content.Parts)

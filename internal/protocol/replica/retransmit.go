@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/probe"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A retransmitter sends agents whatever they lack. Every replica has one, which is why a
+// leader cannot starve an agent into silence.
+type retransmitter struct {
+	self      *member
+	clock     *timer.Clock
+	it        *interval
+	out       *Output
+	turns     *turn.Tracker
+	prober    *probe.Prober
+	chain     *history.Chain
+	library   *library
+	timetable *timetable
+	heard     func(voter pool.Party, echo uint64, at signed.Progress)
+
+	topologies *rounds.Topologies // the receiver's
+	links      map[int]*link      // by region
+	waiting    []int              // regions whose status has not been answered
+	announced  []int              // regions whose large report has not come
+	push       timer.Timer
+}
+
+// A link is what a retransmitter holds of one agent, from interval to interval.
+type link struct {
+	connected   bool
+	agentStatus message.AgentStatus // its newest
+	waiting     bool
+	answer      timer.Timer
+	briefing    message.Briefing
+
+	clockAheadMs int64 // see ClockOffset
+
+	// These are of its large reports: see large.go.
+	announcedAt time.Duration // when a status first named the report that this one does
+	asked       bool          // a copy may be on its way
+	held        pool.Hash     // the newest that the replica held when it last looked
+
+	challenge, probe uint64 // of its present start, and the probe begun for that
+
+	// Rounds are sent again ever more seldom while they get no answer.
+	resend timer.Backoff
+	resent [3]pool.Hash // the agent's newest report then, the certified update, and the final round if any
+	// So are requests for its votes, which it may never have been asked to give.
+	reask   timer.Backoff
+	reasked reached
+}
+
+// reached is as much of a status as changes when its agent gets anywhere.
+type reached struct {
+	signed.Progress
+	shown, report pool.Hash
+}
+
+func (c *retransmitter) link(region int) *link {
+	if c.links[region] == nil {
+		c.links[region] = new(link)
+	}
+	return c.links[region]
+}
+
+// agentStatus is the newest that the agent at an index has sent.
+func (c *retransmitter) agentStatus(index int) *message.AgentStatus {
+	return &c.link(c.it.roster.Region(index)).agentStatus
+}
+
+func (c *retransmitter) onAgentStatus(region, index int, m *message.AgentStatus) {
+	l := c.link(region)
+	if m.Report != l.agentStatus.Report {
+		l.announcedAt = c.clock.Running
+	}
+	l.connected, l.agentStatus = true, *m
+	c.timetable.heard(region, m)
+	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
+	c.heard(pool.Agent(region), m.Echo, m.Progress)
+	if m.Interval != c.it.number {
+		// A clock that has gone back since the agent reported may be wrong only for a moment.
+		// That agent gets the patience of one that falls silent in mid-interval.
+		shows := time.UnixMilli(m.ClockMs)
+		if c.it.reports.Newest(index) == nil || c.it.roster.Settings.IntervalAt(shows) >= c.it.number {
+			c.it.register.Clock(index, c.it.number, shows, c.clock.Running)
+		}
+	} else {
+		age := time.Duration(min(m.AgeMs, 2*c.it.roster.Settings.DeadlineMs)) * time.Millisecond
+		c.it.opening.note(region, c.clock.Wall.Add(-age))
+		c.it.register.Sending(index, m.ReportBytes)
+		if limits.LargeReport(c.it.roster, region, m.ReportBytes) && !slices.Contains(c.announced, region) {
+			c.announced = append(c.announced, region)
+		}
+	}
+	if !l.waiting {
+		l.waiting, c.waiting = true, append(c.waiting, region)
+	}
+}
+
+// probeAgents asks the agents to echo the replica's probe.
+func (c *retransmitter) probeAgents() {
+	statusToAgent := &message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents()}
+	for _, agent := range c.it.roster.Agents {
+		if c.link(agent.Party.ID).connected && c.prober.Awaits(agent.Party) {
+			c.out.Post(agent.Party, statusToAgent)
+		}
+	}
+}
+
+// step answers the agents' statuses, and helps those who are late without being
+// asked. holds says whether an agent's report is here but cannot be filed yet, uncertified
+// whether one is waiting for a certificate, and hasVote whether its confirmation of the latest lock is in.
+func (c *retransmitter) step(holds func(index int, report pool.Hash) bool, uncertified, hasVote func(index int) bool) {
+	pending := func(index int) bool { return holds(index, c.agentStatus(index).Report) }
+	it, still := c.it, c.waiting[:0]
+	for _, region := range c.waiting {
+		index, member := it.roster.Index(region)
+		if l := c.link(region); member && !c.answer(l, index, pending(index), hasVote(index)) {
+			still = append(still, region)
+		} else {
+			l.waiting = false
+		}
+	}
+	c.waiting = still
+	c.followLargeReports(pending)
+	if !c.self.active() || c.self.leads() || !c.push.Due(c.clock.Running, limits.Tick) {
+		return
+	}
+	for index, agent := range it.roster.Agents {
+		if !it.register.NeedsHelp(index) || it.reports.Newest(index) == nil {
+			continue
+		}
+		if l := c.link(agent.Party.ID); l.connected && c.sendRounds(l, index, 0) && uncertified(index) {
+			c.out.Post(agent.Party, &message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents(), LacksVotes: true})
+		}
+	}
+}
+
+// answer replies to an agent's newest status, unless that must wait. An agent is
+// answered only so often, and one that has just started only after a fresh probe.
+func (c *retransmitter) answer(l *link, index int, pending, hasVote bool) (answered bool) {
+	m, to, own := &l.agentStatus, c.it.agent(index), c.self.progress()
+	starting := m.Challenge != 0
+	admitted := starting && m.Challenge == l.challenge && c.self.active() && c.prober.Admits(l.probe)
+	if !l.answer.Due(c.clock.Running, limits.InFlight) && !(admitted && l.probe != 0) {
+		return false
+	}
+	if starting && m.Challenge != l.challenge {
+		l.challenge, l.probe = m.Challenge, c.prober.Start()
+	}
+	if lacked := l.briefing.Due(c.clock.Running, c.self.pool(), m.Version); lacked != nil {
+		c.out.Post(to, lacked)
+	}
+	statusToAgent := message.StatusToAgent{Progress: own, Probe: c.prober.ForAgents()}
+	if rep := c.it.reports.Newest(index); rep != nil {
+		statusToAgent.Incarnation, statusToAgent.BornMs = rep.Incarnation, rep.BornMs
+	}
+	if c.self.active() && (!starting || admitted) {
+		c.sendOutcomes(m, to, hasVote)
+		if m.Committed == own.Committed && !starting {
+			c.sendRounds(l, index, c.helpAge())
+		}
+	}
+	if admitted {
+		statusToAgent.Challenge, l.probe = m.Challenge, 0
+	}
+	_, statusToAgent.LacksReport = c.lacksReport(l, index, pending)
+	if at := (reached{m.Progress, m.Shown, m.Report}); l.reasked != at {
+		l.reasked, l.reask = at, timer.Backoff{}
+	}
+	statusToAgent.LacksVotes = m.Committed == own.Committed && (pending || c.lacksVotes(m, index, hasVote)) && l.reask.Due(c.clock.Running, limits.Retry)
+	if admitted || statusToAgent.LacksReport || statusToAgent.LacksVotes || !own.Covers(m.Progress) || c.prober.Awaits(to) {
+		c.out.Post(to, &statusToAgent)
+	}
+	return !starting || admitted
+}
+
+// sendOutcomes sends an agent the turn, the outcome and the lock, if it lacks them.
+func (c *retransmitter) sendOutcomes(m *message.AgentStatus, to pool.Party, hasVote bool) {
+	it, own := c.it, c.self.progress()
+	if m.Turn < own.Turn {
+		c.out.Post(to, c.turns.NewView())
+	}
+	if m.Committed < own.Committed {
+		c.out.Post(to, c.chain.Decision(to.ID))
+	}
+	unconfirmed := c.self.leads() && it.lock != nil && it.lock.Ballot().Turn == own.Turn && !hasVote
+	if (m.LacksLock(own) || unconfirmed) && (m.Challenge != 0 || c.clock.Since(it.lockedAt) >= limits.InFlight) {
+		c.out.Post(to, it.lock)
+	}
+}
+
+// helpAge is how old a round must be for an agent's asking to show that it was lost.
+// A witness leaves that to the leader at first, or the agent would get three copies.
+// If that holds up a whole round, it is quicker to change the leader than to carry each
+// round for it, so the witnesses try that first.
+func (c *retransmitter) helpAge() time.Duration {
+	if c.self.leads() {
+		return limits.InFlight
+	}
+	return c.it.timing.Idle + limits.Retry
+}
+
+// sendRounds sends an agent the newest certified update if it has not answered that,
+// and the leader's latest round if it has not signed or sealed that. It leaves out
+// what is younger than minAge, and reports whether it has sent anything.
+func (c *retransmitter) sendRounds(l *link, index int, minAge time.Duration) bool {
+	it := c.it
+	var send []message.Message
+	var state [3]pool.Hash
+	if rep := it.reports.Newest(index); rep != nil {
+		state[0] = rep.Digest()
+	}
+	if rd := it.reports.Deliverable(index, it.roundStore); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
+		!(l.agentStatus.Interval == it.number && l.agentStatus.Acted >= rd.Header.Round && minAge > 0) {
+		send = append(send, rd.Certificate, c.library.forAgent(rd, index))
+		state[1] = rd.Digest
+		it.announce = it.announce || c.self.leads()
+	} else if minAge > 0 && l.agentStatus.Certified < it.certified() &&
+		signed.RoundCeiling(c.turns.Turn(), l.agentStatus.Certified) <= it.certified()+limits.MaxRoundJump/2 {
+		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
+	}
+	if rd := it.roundStore.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, index) {
+		send = append(send, c.library.forAgent(rd, index))
+		if rd.Header.Final {
+			state[2] = rd.Digest
+		}
+	}
+	if len(send) == 0 {
+		return false
+	}
+	if state != l.resent {
+		l.resent, l.resend = state, timer.Backoff{}
+	}
+	if !l.resend.Due(c.clock.Running, min(it.timing.HelpAfter(), limits.Retry)) {
+		return false
+	}
+	for _, m := range send {
+		c.out.Post(c.it.agent(index), m)
+	}
+	return true
+}
+
+// awaits reports whether a checked round still needs something of an agent.
+func (c *retransmitter) awaits(rd *rounds.Round, index int) bool {
+	if rd.LeavesOut(index) || c.it.lock.Ballot() == rd.Header.Ballot() {
+		return false
+	}
+	if _, audits := rd.Auditing[index]; audits && !rd.Shown.Has(index) && !c.it.register.Owes(index) { // it has the round, and is at work
+		return false
+	}
+	return rd.Certificate == nil && rd.Shares.Wants(index) || rd.Draft() != nil && !rd.Seal.Has(index)
+}
+
+// lacksVotes reports whether a status shows that something small has been lost
+// on its way here.
+func (c *retransmitter) lacksVotes(m *message.AgentStatus, index int, hasVote bool) bool {
+	it := c.it
+	if m.Certified > it.certified() || it.lock != nil && m.Locked == it.lock.Ballot() && m.Locked.Turn == c.turns.Turn() && !hasVote {
+		return true
+	}
+	shown := it.roundStore.Find(m.Shown)
+	return !m.Shown.IsZero() && (shown == nil || !shown.Shown.Has(index))
+}
+
+// lacksReport reports whether the agent's newest status names a report that has not
+// reached this replica, and if so whether it is time to ask the agent for it.
+func (c *retransmitter) lacksReport(l *link, index int, pending bool) (lacks, ask bool) {
+	it, m := c.it, &l.agentStatus
+	if m.Interval != it.number || m.Version != it.roster.Version || pending || it.register.AtFault(index) {
+		return false, false
+	}
+	if newest := it.reports.Newest(index); newest != nil && newest.Digest() == m.Report {
+		return false, false
+	}
+	return true, it.register.MayAskForReport(index, c.self.turnsAfter(c.self.leader()), c.clock.Since(l.announcedAt))
+}
+
+// followLargeReports asks for each as soon as it is time, rather than at the agent's
+// next status. Having asked, it tells the agent of each report that arrives, so
+// that a copy which is no longer needed leaves the line.
+func (c *retransmitter) followLargeReports(pending func(index int) bool) {
+	c.announced = slices.DeleteFunc(c.announced, func(region int) bool {
+		index, member := c.it.roster.Index(region)
+		if !member {
+			return true
+		}
+		l, statusToAgent := c.link(region), message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents()}
+		if held := c.newestHeld(index); held != l.held {
+			l.held = held
+			if l.asked {
+				statusToAgent.HasReport = &held
+			}
+		}
+		lacks, ask := c.lacksReport(l, index, pending(index))
+		statusToAgent.LacksReport = ask && (!l.asked || statusToAgent.HasReport != nil)
+		if statusToAgent.LacksReport || statusToAgent.HasReport != nil {
+			c.out.Post(pool.Agent(region), &statusToAgent)
+		}
+		l.asked = lacks && (l.asked || ask)
+		return !lacks
+	})
+}
+
+// newestHeld is the digest of the agent's newest report here, readable or not.
+func (c *retransmitter) newestHeld(index int) pool.Hash {
+	if rep := c.topologies.Waiting(c.it.roster.Region(index)); rep != nil {
+		return rep.Digest()
+	}
+	if rep := c.it.reports.Newest(index); rep != nil {
+		return rep.Digest()
+	}
+	return pool.Hash{}
+}
