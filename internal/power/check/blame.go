@@ -14,10 +14,8 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// How many regions and branches a refusal names.
-const (
-	namedBranches = 6
-)
+// namedBranches is how many branches a refusal names.
+const namedBranches = 6
 
 // A Finding is a miss, and what can be said about it.
 type Finding struct {

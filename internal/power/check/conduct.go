@@ -15,7 +15,7 @@ import (
 // Bids may only grow, so a region that changes its own is caught. But the checks
 // make no attempt to tell whether an ADMM report's model is true, since a region
 // that churns looks just like an honest one whose neighbour does. They only
-// make sure that no region can put off the central solve (see disclose.go), or
+// make sure that no region can put off the central solve (see model/disclose.go), or
 // fail to accept it.
 
 // Opening checks a valid report that answers no update.

@@ -14,20 +14,6 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// A Claim is what a region signs for a round that may be the last: its report,
-// its result and its stand-in. These state many things twice, so others can
-// check them without the region's data.
-//
-// Each of the three must be valid, and all must be for the same equivalent.
-type Claim struct {
-	Report  *model.Report
-	Result  *model.Result
-	StandIn *model.StandIn
-	// These are the pool's, and no part of what the region signs.
-	Penalties     grid.Penalties
-	Contingencies grid.Contingencies
-}
-
 // How closely a claim must agree with itself.
 const (
 	// A stand-in's line limits hold at the signed angles to within LineLimitErrorMW. That is
@@ -54,7 +40,8 @@ func Report(r *model.Report, e *model.Equivalent, o *grid.Outline, buses int) er
 		if seen[l.Branch] {
 			return fmt.Errorf("it monitors line %d twice", l.Branch)
 		}
-		if seen[l.Branch] = true; l.LowMW != -l.HighMW { // or else its rent could be negative
+		seen[l.Branch] = true
+		if l.LowMW != -l.HighMW { // or else its rent could be negative
 			return fmt.Errorf("it gives line %d another limit each way", l.Branch)
 		}
 	}
@@ -90,24 +77,6 @@ func (c Claim) checkBinding() error {
 		return errors.New("it gives a shadow price to a branch that is not one of the lines that it describes")
 	}
 	return model.ValidateLimits(c.Result.Priced, &c.StandIn.Equivalent)
-}
-
-// imbalanceMW bounds how far a region's published outputs less its load may be
-// from its exports. Each figure is rounded, and meets the stopping rule.
-func imbalanceMW(o *model.Outputs) float64 {
-	return model.LastDecimal * float64(len(o.Gens)+len(o.Prices)+3)
-}
-
-// servedMW is the load less its shortages.
-func servedMW(o *model.Outputs) float64 { return o.LoadMW - model.TotalMW(o.Shortages) }
-
-// surplusMW is generation less the load that is served and the output that is dumped.
-func surplusMW(o *model.Outputs) float64 {
-	mw := -servedMW(o) - model.TotalMW(o.Surpluses)
-	for _, g := range o.Gens {
-		mw += g.MW
-	}
-	return mw
 }
 
 // checkBalance compares outputs less load with the injections at the boundary.

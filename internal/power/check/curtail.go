@@ -3,10 +3,8 @@ package check
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -80,23 +78,4 @@ func (c Claim) checkExhausted(k ToleranceFactor) error {
 		}
 	}
 	return checkBounds(b.Islands, &c.StandIn.Equivalent, c.StandIn.Equivalent.BoundsMW(b.Curtail, c.Report.Exports), b.RelaxationMW, k)
-}
-
-// checkBounds checks a region's share of that sum. If held exchanges gave way by the island's relaxation less
-// than they should, every unit would be at its bound, and the price could be anything. Half that relaxation is left for rounding.
-func checkBounds(list model.IslandTies, e *model.Equivalent, boundsMW []float64, relaxationMW float64, k ToleranceFactor) error {
-	if boundsMW == nil {
-		return nil
-	}
-	list = slices.Clone(list)
-	for i := range list {
-		list[i].SurplusMW = list[i].BoundMW
-	}
-	roots, err := Trees(list, e, boundsMW, SummedMW, k)
-	for _, root := range roots {
-		if !dense.Within(k*model.IslandRelaxationMW(relaxationMW)/2, root.SurplusMW) {
-			return fmt.Errorf("in the island of bus %d, held exchanges give way by %.3g MW more or less than they must", e.Buses[root.bus], math.Abs(root.SurplusMW))
-		}
-	}
-	return err
 }

@@ -10,10 +10,6 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// ScheduledMW is how far a stand-in's injections may be from the scheduled ones.
-// A Region copies them, and every processor computes them alike: see dot.
-const ScheduledMW = model.ConvergedMismatchMW / 10
-
 // MayAnswer sees that a slice fits the report that it was computed from, and may end the interval.
 func (c Claim) MayAnswer(basedOn *model.Report, s *model.Slice) error {
 	if err := s.Validate(&c.StandIn.Equivalent, len(basedOn.Monitored), basedOn.Bids.Count()); err != nil {

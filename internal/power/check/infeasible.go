@@ -161,7 +161,8 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 			perH += dense.Dot(m.Buses(p.Prices, i), m.HeldMW(i))
 		} else {
 			x, reach := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i)), in.Report.Support
-			if dense.AddScaled(x, -1, reach.Prices); !dense.Within(tolerance*dense.Largest(p.Multipliers), x...) {
+			dense.AddScaled(x, -1, reach.Prices)
+			if !dense.Within(tolerance*dense.Largest(p.Multipliers), x...) {
 				return Finding{}
 			}
 			perH, f.spareMW = perH+reach.PerH, f.spareMW+reach.SparePerH/heaviest
@@ -182,7 +183,8 @@ func Weigh(m *market.Problem, weights []model.Weight) *market.Point {
 	}
 	used := 0
 	for j := range m.Rows {
-		if p.Multipliers[j] = byKey[m.Rows[j].Key]; p.Multipliers[j] != 0 && hard(m, j) {
+		p.Multipliers[j] = byKey[m.Rows[j].Key]
+		if p.Multipliers[j] != 0 && hard(m, j) {
 			used++
 		}
 	}

@@ -13,6 +13,10 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
+// This file is the seal's side of N-1 security. It works from stand-ins, which every region leaves in every
+// dispatch. So a region that is present and one that is absent are checked in one way, by the region's own
+// agent or by its auditors. It also judges a proof that a leader lied about a pair.
+
 // newCase lays out some inputs for a proof about a pair. Those of the evidence's regions must have their
 // sheets. It returns nil if the inputs would have kept an honest leader from screening.
 func newCase(in []model.Input, contingencies grid.Contingencies, e *contingency.Evidence) *contingency.Case {
@@ -20,7 +24,7 @@ func newCase(in []model.Input, contingencies grid.Contingencies, e *contingency.
 	if err != nil || !contingencies.On() {
 		return nil
 	}
-	c, ratesMW := &contingency.Case{Evidence: e, Equivalents: model.ForScreening(n.Equivalents), Contingencies: contingencies}, n.TieRatesMW(in)
+	c, ratesMW := &contingency.Case{Evidence: e, Equivalents: model.ForScreening(n.Equivalents), Contingencies: contingencies}, market.TieRatesMW(n, in)
 	for k, region := range e.Regions {
 		i, ok := slices.BinarySearchFunc(in, region, func(x model.Input, id int) int { return x.Region - id })
 		if ok {

@@ -122,3 +122,21 @@ func checkPublished(r *model.Result) error {
 	}
 	return nil
 }
+
+// imbalanceMW bounds how far a region's published outputs less its load may be
+// from its exports. Each figure is rounded, and meets the stopping rule.
+func imbalanceMW(o *model.Outputs) float64 {
+	return model.LastDecimal * float64(len(o.Gens)+len(o.Prices)+3)
+}
+
+// servedMW is the load less its shortages.
+func servedMW(o *model.Outputs) float64 { return o.LoadMW - model.TotalMW(o.Shortages) }
+
+// surplusMW is generation less the load that is served and the output that is dumped.
+func surplusMW(o *model.Outputs) float64 {
+	mw := -servedMW(o) - model.TotalMW(o.Surpluses)
+	for _, g := range o.Gens {
+		mw += g.MW
+	}
+	return mw
+}

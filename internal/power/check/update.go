@@ -23,18 +23,6 @@ const (
 
 func (v Verdict) String() string { return [...]string{"follows", "doubtful", "contradicts"}[v] }
 
-// The check solves nothing. It puts the update into the market's equations and
-// measures each residual against a tolerance: relativeError times the size of
-// the terms that were summed. Two processors' sums differ by about 1e-16 of
-// that size for each term, however ill-conditioned the market is, so their
-// excesses (residual over tolerance) differ by far less than these steps.
-const (
-	relativeError = 1e-12
-	IssuedExcess  = 1  // an honest leader issues nothing worse
-	FollowsExcess = 2  // a witness countersigns nothing worse
-	ProvenExcess  = 10 // and anything worse than this is a lie
-)
-
 // Measure returns the point that an update describes, and the equation of the market that it
 // misses most. The update must fit. The point is nil if the update describes none.
 func Measure(m *market.Problem, u *model.Update) (*market.Point, Fault) {
@@ -49,7 +37,8 @@ func Measure(m *market.Problem, u *model.Update) (*market.Point, Fault) {
 	if len(u.Slices) > 0 {
 		got, want := u.Slices[0].Signals, m.Signals(p, mismatchMW)
 		worst.note(got.ErrorMW-want.ErrorMW, errorToleranceMW(m, sizeMW), "it misstates its own error", 0)
-		if got.ErrorMW = want.ErrorMW; got != want {
+		got.ErrorMW = want.ErrorMW
+		if got != want {
 			worst.note(math.Inf(1), 1, "its signals are not those of its reports", worst.Input)
 		}
 	}
@@ -110,7 +99,8 @@ func read(m *market.Problem, u *model.Update) (p *market.Point, ok bool) {
 		a, b := m.Ties[k].Ends[0], m.Ties[k].Ends[1]
 		shadow := u.Slices[a.Input].TieShadows[a.Index]
 		ok = ok && shadow == u.Slices[b.Input].TieShadows[b.Index]
-		if p.Multipliers[len(m.Roots)+k] = shadow; shadow != 0 {
+		p.Multipliers[len(m.Roots)+k] = shadow
+		if shadow != 0 {
 			priced -= 2
 		}
 	}

@@ -104,7 +104,8 @@ func (c cholesky) amend(v []float64, weight float64) bool {
 			t[j+1] = t[j] + x*x
 		}
 	} else {
-		if t[len(p)] = 1/weight + dense.Dot(p, p); !(t[len(p)] < 0) {
+		t[len(p)] = 1/weight + dense.Dot(p, p)
+		if !(t[len(p)] < 0) {
 			return false
 		}
 		for j, x := range slices.Backward(p) {

@@ -117,7 +117,8 @@ func (d *dual) solve() {
 		j, side := d.keenest()
 		if j < 0 {
 			d.catchUp()
-			if j, side = d.keenest(); j < 0 {
+			j, side = d.keenest()
+			if j < 0 {
 				return
 			}
 		}
@@ -135,7 +136,8 @@ func (d *dual) catchUp() {
 			r.flowMW -= dense.Dot(d.response[j], d.missed)
 		}
 		mw, _ := r.wish()
-		if r.followed = r.active || mw > activateMW; r.followed && !r.active {
+		r.followed = r.active || mw > activateMW
+		if r.followed && !r.active {
 			d.candidates = append(d.candidates, j)
 		}
 	}

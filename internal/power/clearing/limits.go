@@ -5,7 +5,7 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// Bids.
+// An auction's bounds.
 const (
 	iterationsPerOffer = 6
 	leastIterations    = 300
@@ -40,14 +40,17 @@ const (
 	sprintStalls    = 3
 )
 
-// The stages of an interval (see fallback.go), and when the last gives up. Under plain ADMM the clock
-// starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
-const (
-	MaxCentralWork = 2 * market.MaxDualWork
-)
+// MaxCentralWork bounds the multiplications of a whole central solve.
+const MaxCentralWork = 2 * market.MaxDualWork
 
 // Bounds on work and memory.
 const (
 	maxPasses   = 100 // over all limits, in one solve
 	rowsPerPass = 100 // limits that a pass adds to the working set
+)
+
+// When a solve is near enough, and when it gives up refining.
+const (
+	nearMW        = 1e-5 // an auction admits more rows once the active ones are this near their bounds
+	maxRefinement = 12   // passes in a row that admit nothing
 )

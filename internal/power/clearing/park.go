@@ -23,14 +23,15 @@ func (a *auction) park() {
 // those that have none any more, or must share it with another sum.
 func (a *auction) followParked() {
 	a.parked = slices.DeleteFunc(a.parked, func(r activeRow) bool {
-		o, g := a.overloadOf(r.index), a.Rows[r.index].Sum.Overload
-		overMW := o.takenMW() + a.FlowMW(a.point, r.index) - r.highMW
-		if o.parked = overMW > 0 && a.alone(r.index); !o.parked {
+		o, g := a.overloadOf(r.index), a.problem.Rows[r.index].Sum.Overload
+		overMW := o.takenMW() + a.problem.FlowMW(a.point, r.index) - r.highMW
+		o.parked = overMW > 0 && a.alone(r.index)
+		if !o.parked {
 			a.activate(r.index, 1, r.factors)
 			return true
 		}
 		o.lift = overMW / o.slope
-		a.point.Multipliers[r.index], a.OverMW(a.point.TakenMW)[g] = a.Overloads[g].Price+o.lift, o.takenMW()
+		a.point.Multipliers[r.index], a.problem.OverMW(a.point.TakenMW)[g] = a.problem.Overloads[g].Price+o.lift, o.takenMW()
 		return false
 	})
 }
@@ -64,14 +65,14 @@ func (a *auction) shortlistOverloads() {
 
 // overloadOf returns the offer by which row j gives way, or nil.
 func (a *auction) overloadOf(j int) *offer {
-	if s := a.Rows[j].Sum; s != nil && s.Overload >= 0 {
-		return &a.offers[a.FirstBid[len(a.In)]+s.Overload]
+	if s := a.problem.Rows[j].Sum; s != nil && s.Overload >= 0 {
+		return &a.offers[a.problem.FirstBid[len(a.problem.In)]+s.Overload]
 	}
 	return nil
 }
 
 // alone reports whether the rest of row j's group is idle.
 func (a *auction) alone(j int) bool {
-	group := a.Overloads[a.Rows[j].Sum.Overload].Rows
+	group := a.problem.Overloads[a.problem.Rows[j].Sum.Overload].Rows
 	return !slices.ContainsFunc(group, func(k int) bool { return k != j && (a.isActive[k] || a.point.Multipliers[k] != 0) })
 }

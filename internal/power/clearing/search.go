@@ -27,7 +27,8 @@ func (a *auction) search(offers []*offer, direction []float64, longest float64) 
 	}
 	// A breach that is only rounding must not drive a multiplier to the ceiling.
 	if gain < 100*noise {
-		if noise = 0; longest > 1 {
+		noise = 0
+		if longest > 1 {
 			longest, blocker = 1, -1
 		}
 	}
@@ -62,7 +63,7 @@ func (a *auction) search(offers []*offer, direction []float64, longest float64) 
 				sum -= o.move * (min(max(o.slope*(o.lift+o.move*length), o.lowMW), o.highMW) - min(max(nowMW, o.lowMW), o.highMW))
 			}
 		}
-		a.Work += int64(8 * len(movers))
+		a.problem.Work += int64(8 * len(movers))
 		return sum
 	}
 	low, lowGain, high, highGain := 0.0, gain, longest, gainAt(longest)
@@ -93,7 +94,8 @@ func (a *auction) search(offers []*offer, direction []float64, longest float64) 
 		}
 		bends = slices.DeleteFunc(bends, func(at float64) bool { return at <= low || at >= high })
 	}
-	if length = low + (high-low)*min(1, lowGain/(lowGain-highGain)); length >= longest {
+	length = low + (high-low)*min(1, lowGain/(lowGain-highGain))
+	if length >= longest {
 		return longest, blocker
 	}
 	return length, -1

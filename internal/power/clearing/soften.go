@@ -26,7 +26,8 @@ func (a *auction) soften(limit int64) {
 		a.unlist()
 		a.factorOf(a.findMarginal(a.all))
 		a.iterate(limit, check.AdmitMW)
-		if width /= widthRatio; width < lastWidth || a.Work >= limit {
+		width /= widthRatio
+		if width < lastWidth || a.problem.Work >= limit {
 			width = 0
 			a.unpark()
 		}
@@ -43,14 +44,15 @@ func (a *auction) soften(limit int64) {
 // It also works out the lifts afresh. The first stages' long steps leave a drift in them, which
 // would otherwise be found only at the end, and throw flat offers off the margin.
 func (a *auction) widen(slopes []float64, width float64) {
-	a.Work += a.surveyWork
+	a.problem.Work += a.surveyWork
 	for k := range slopes {
 		a.point.TakenMW[k] = a.offers[k].takenMW()
 	}
 	a.measureLifts()
 	for k, slope := range slopes {
 		o := &a.offers[k]
-		if o.slope = slope; width > 0 && o.highMW > o.lowMW && !o.parked {
+		o.slope = slope
+		if width > 0 && o.highMW > o.lowMW && !o.parked {
 			o.slope = min(slope, min(o.highMW-o.lowMW, softMW)/width)
 		}
 		o.lift += (1/o.slope - 1/slope) * a.point.TakenMW[k]

@@ -22,14 +22,9 @@ type sprint struct {
 	changed bool      // the pattern has
 }
 
-// gap is how far an offer's price must move before more or less of it is taken.
-func (o *offer) gap() float64 {
-	return max(0, o.lowMW/o.slope-o.lift, o.lift-o.highMW/o.slope)
-}
-
 // nearGap estimates the gap within which the nearest offers lie.
 func (a *auction) nearGap() float64 {
-	a.Work += int64(20 * len(a.offers))
+	a.problem.Work += int64(20 * len(a.offers))
 	gaps := make([]float64, 0, len(a.offers)/gapStride+1)
 	for k := 0; k < len(a.offers); k += gapStride {
 		gaps = append(gaps, a.offers[k].gap())
@@ -63,51 +58,38 @@ func (a *auction) unlist() {
 	})
 }
 
-// enlist gives offers the columns that they keep for as long as they are listed.
-func (a *auction) enlist(offers []*offer) {
-	const run = 16 // neighbours read the same shift factors
-	dense.InParallel((len(offers)+run-1)/run, func(k int) {
-		for _, o := range offers[run*k : min(run*k+run, len(offers))] {
-			a.fillColumn(o)
-		}
-	})
-	for _, o := range offers {
-		o.listed = true
-		a.Work += int64(len(a.active) * (10 + len(o.shiftFactors)/4))
-	}
-	a.listed = append(a.listed, offers...)
-}
-
 // sprint takes steps until the active rows seem to be at their bounds, or their flows are in
 // doubt. It reports whether the pattern changed.
 func (a *auction) sprint(limit int64) bool {
-	s := &sprint{auction: a, pending: make([]float64, len(a.Rows))}
+	s := &sprint{auction: a, pending: make([]float64, len(a.problem.Rows))}
 	a.shortlist()
 	a.shortlistOverloads()
-	for stalls := 0; stalls < sprintStalls && a.Work < limit && a.sprintSteps > 0; {
+	for stalls := 0; stalls < sprintStalls && a.problem.Work < limit && a.sprintSteps > 0; {
 		rows := len(a.active)
 		a.sprintSteps--
 		if !s.step() {
 			break
 		}
-		if stalls++; a.amend(a.listed) || len(a.active) < rows {
+		stalls++
+		if a.amend(a.listed) || len(a.active) < rows {
 			stalls, a.last, s.changed = 0, nil, true
 		}
 		if dense.Largest(a.breachesMW()) <= check.AdmitMW/10 {
 			break
 		}
 	}
-	if s.catchUp(); a.Wide { // see advance
-		a.Reprice(a.point)
+	s.catchUp()
+	if a.problem.Wide { // see advance
+		a.problem.Reprice(a.point)
 	} else {
-		a.PinRoots(a.point)
+		a.problem.PinRoots(a.point)
 	}
 	return s.changed
 }
 
 // step takes one step, and reports whether the active rows' flows are still known.
 func (s *sprint) step() bool {
-	s.Work += int64(len(s.listed)*(len(s.active)/3+60) + 1000)
+	s.problem.Work += int64(len(s.listed)*(len(s.active)/3+60) + 1000)
 	direction, longest := s.heading()
 	s.listedMoves(direction)
 	squares := 0.0
@@ -148,7 +130,7 @@ func (s *sprint) listedMoves(direction []float64) {
 
 // leap takes a step that is too long to trust to the shortlist.
 func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
-	change := make([]float64, len(s.Rows))
+	change := make([]float64, len(s.problem.Rows))
 	for i, r := range s.active {
 		change[r.index] = direction[i]
 	}
@@ -171,7 +153,8 @@ func (s *sprint) catchUp() (moved, known bool) {
 		return false, true
 	}
 	dense.AddScaled(s.point.Prices, 1, s.unlistedMoves(s.pending))
-	if moved, known = s.moveUnlisted(1); moved {
+	moved, known = s.moveUnlisted(1)
+	if moved {
 		s.radius = s.drift * radiusShrink
 	} else {
 		s.radius = max(s.radius, 2*s.drift)
@@ -183,8 +166,8 @@ func (s *sprint) catchUp() (moved, known bool) {
 
 // unlistedMoves sets the unlisted offers' moves for a change of the multipliers, and returns the buses'.
 func (s *sprint) unlistedMoves(change []float64) []float64 {
-	s.Work += s.surveyWork / 2
-	prices := priceChanges(s.auction.Problem, change).Coarse
+	s.problem.Work += s.surveyWork / 2
+	prices := priceChanges(s.auction.problem, change).Coarse
 	s.eachPrice(prices, change, func(k int, price float64) {
 		if o := &s.offers[k]; !o.listed {
 			o.move = price
@@ -201,7 +184,7 @@ func (s *sprint) move(offers []*offer, length float64) {
 		o.lift += length * o.move
 		if mw := o.takenMW() - beforeMW; mw != 0 {
 			dense.AddScaled(flowsMW, mw, o.column)
-			s.Work += int64(len(flowsMW) / 3)
+			s.problem.Work += int64(len(flowsMW) / 3)
 		}
 	}
 	for i, mw := range flowsMW {
@@ -243,7 +226,8 @@ func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
 		return true, false
 	}
 	s.enlist(taken)
-	if s.move(taken, length); len(near) <= listedAtOnce {
+	s.move(taken, length)
+	if len(near) <= listedAtOnce {
 		s.enlist(near)
 	}
 	return len(taken) > 0, true

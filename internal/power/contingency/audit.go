@@ -50,7 +50,8 @@ func (p *Patch) Open(s Standing, b *Brief) (*Audit, error) {
 	}
 	a := &Audit{Patch: p, Standing: s, brief: b, flowsMW: p.flowsMW(s.LocalMW, angles)}
 	var err error
-	if a.own, err = p.list(a.flowsMW, b.Grades, signedMargin); err != nil {
+	a.own, err = p.list(a.flowsMW, b.Grades, signedMargin)
+	if err != nil {
 		return nil, err
 	}
 	if len(b.Tops) != len(regions) || !b.opens(p.regionIndex, a.own.tails[0], b.Path) {

@@ -85,7 +85,8 @@ func (s *Skeleton) open(k *branch, listed bool) bool {
 		k.opening.change.Set(bus, k.opening.angles.At(bus).Minus(alone.At(bus)))
 	}
 	share := k.self - FlowAt(k.terms, k.opening.change)/k.mwPerRad
-	if k.round = math.Abs(share*k.mwPerRad) / bridgeMWPerRad; !k.bridge() {
+	k.round = math.Abs(share*k.mwPerRad) / bridgeMWPerRad
+	if !k.bridge() {
 		k.gain = 1 / share
 	}
 	return true

@@ -122,7 +122,8 @@ func (c *Case) suspects() (s *Skeleton, both [2]*suspect, ok bool) {
 		k, v := &suspect{branch: branch{id: id, regionIndex: regionIndex, mwPerRad: 1}, along: c.Along[i]}, &c.Views[i]
 		if at := slices.IndexFunc(v.Sheet, func(l Line) bool { return l.Branch == id }); at >= 0 {
 			k.branch, k.found, k.rateMW = s.newBranch(regionIndex, v.Sheet[at]), true, v.RatesMW[at]
-			if k.optional = v.Absent; len(v.LocalMW) > 0 {
+			k.optional = v.Absent
+			if len(v.LocalMW) > 0 {
 				k.localMW = v.LocalMW[at]
 			}
 		} else if at := slices.IndexFunc(s.ties[regionIndex], func(t branch) bool { return t.id == id }); at >= 0 {
@@ -169,8 +170,10 @@ func (c *Case) Misstated(pairs []Pair) string {
 	at, listed := slices.BinarySearchFunc(pairs, c.Name, Pair.Compare)
 	own, isOwn := slices.BinarySearchFunc(notes, c.Name, OwnPair.Compare)
 	coupling := 0.0
-	if isOwn = isOwn && c.Regions[0] == c.Regions[1]; isOwn {
-		if coupling = notes[own].Coupling; len(line.terms) == 0 {
+	isOwn = isOwn && c.Regions[0] == c.Regions[1]
+	if isOwn {
+		coupling = notes[own].Coupling
+		if len(line.terms) == 0 {
 			line.rateMW = notes[own].RateMW
 		}
 		if len(lost.terms) == 0 {

@@ -33,7 +33,8 @@ func NewInside(e Equivalent, lines []grid.Branch, c grid.Contingencies, terms fu
 	hidden, alone := false, sync.OnceValue(func() *network { return ownNetwork(lines) })
 	for l, line := range lines {
 		shares, entry := along(l), Line{Branch: line.ID, Terms: terms(l), MWPerRad: line.MWPerRad}
-		if in.self[l], entry.Self = shares[l], shares[l]; c.Has(line.ID) && !in.stub[l] {
+		in.self[l], entry.Self = shares[l], shares[l]
+		if c.Has(line.ID) && !in.stub[l] {
 			in.coupling[l] = shares
 		}
 		if in.coupling[l] != nil && sparse.Stiff(line.MWPerRad) && alone() != nil {

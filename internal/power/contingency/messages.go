@@ -134,7 +134,8 @@ func (l *Line) Code(c *wire.Coder) {
 		c.Float(&t.MWPerRad)
 	})
 	screened := l.MWPerRad != 0
-	if c.Bool(&screened); screened {
+	c.Bool(&screened)
+	if screened {
 		c.Float(&l.MWPerRad)
 		c.Float(&l.Self)
 		if l.MWPerRad == 0 {

@@ -299,7 +299,8 @@ func (w *worst) note(outage int, factor, flowMW float64) {
 			kept, lastMW = append(kept, c), c.flowMW
 		}
 	}
-	if w.list = kept; len(kept) == newPerLine {
+	w.list = kept
+	if len(kept) == newPerLine {
 		w.floorMW = max(w.floorMW, math.Abs(lastMW)-twinMW)
 	}
 }

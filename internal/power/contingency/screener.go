@@ -98,7 +98,8 @@ func (c *Screener) index() {
 	for regionIndex, p := range c.patches {
 		for i := range p.branches {
 			b := &p.branches[i]
-			if c.places[b.id] = (place{regionIndex, i}); b.gain != 0 {
+			c.places[b.id] = (place{regionIndex, i})
+			if b.gain != 0 {
 				outages = append(outages, b)
 			}
 		}
@@ -284,7 +285,8 @@ func (f *Flow) Screen() []Finding {
 	c := f.c
 	outages, tops := parallel.Map(len(c.patches), f.outages), make([]float32, len(c.patches))
 	for j, list := range outages {
-		if tops[j] = float32(math.NaN()); len(list) > 0 {
+		tops[j] = float32(math.NaN())
+		if len(list) > 0 {
 			tops[j] = float32(list[0].strengthMW * (1 + 1e-6))
 		}
 	}

@@ -44,7 +44,8 @@ type Skeleton struct {
 func NewSkeleton(regions []Equivalent) (s *Skeleton, err error) {
 	s = joined(regions)
 	edges := s.edges(-1)
-	if s.factor, err = sparse.Eliminate(edges, make([]bool, s.buses())); err != nil {
+	s.factor, err = sparse.Eliminate(edges, make([]bool, s.buses()))
+	if err != nil {
 		return s, err
 	}
 	s.whole = &network{edges, s.buses(), s.factor}

@@ -12,13 +12,6 @@ import (
 // maxSuspects bounds the pairs that it tries that with.
 const maxSuspects = 8
 
-// suspect notes a pair that a check has found wrong. Those that are further off come first.
-type suspect struct {
-	contingency.Name
-	regions [2]int // as the round states them; zero if it does not
-	off     float64
-}
-
 // Suspicions returns the evidence on the pairs for which the last Check or CheckSecure failed.
 func (s *Solver) Suspicions() (list []*contingency.Evidence) {
 	slices.SortStableFunc(s.suspects, func(a, b suspect) int { return cmp.Compare(b.off, a.off) })

@@ -1,7 +1,6 @@
 package coordinator
 
-// The stages of an interval (see fallback.go), and when the last gives up. Under plain ADMM the clock
-// starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
+// When a central solve gives up, and how the time that is left is shared.
 const (
 	maxCentralRounds = 200
 	centralBidRounds = 25
@@ -13,7 +12,7 @@ const (
 	roundParts = 4
 )
 
-// Bounds on work and memory.
+// Bounds on Progress.
 const (
 	maxLead       = 8   // rounds that are worth sending ahead of the slowest region's answer
 	trackedRounds = 256 // rounds that Progress remembers

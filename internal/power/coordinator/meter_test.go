@@ -125,8 +125,8 @@ func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
 	t.Parallel()
 	regions, in := opened(t, priced(gridtest.Random(1, 1200, 2).Regions()))
 	liar, branches := region.Copy{Region: regions[1]}, []int{}
-	for l, line := range liar.Network.Lines {
-		liar.Network.Lines[l].LimitMW = 0.01
+	for l, line := range liar.Region.Network.Lines {
+		liar.Region.Network.Lines[l].LimitMW = 0.01
 		branches = append(branches, line.ID)
 	}
 	in[1].Report = liar.Reopen(branches)

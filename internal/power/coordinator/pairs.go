@@ -37,11 +37,12 @@ func (s *Solver) screens(in []model.Input) bool {
 
 // survey shows the screener a market's inputs, and returns their views.
 func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
-	ratesMW := m.TieRatesMW(m.In)
+	ratesMW := market.TieRatesMW(m.Network, m.In)
 	views := make([]contingency.View, len(m.In))
 	for i := range m.In {
 		var ok bool
-		if views[i], ok = m.In[i].View(); !ok {
+		views[i], ok = m.In[i].View()
+		if !ok {
 			return nil, market.ErrInputs
 		}
 		views[i].TieRateMW = ratesMW
@@ -104,7 +105,8 @@ func (s *Solver) missed(m *market.Problem, views []contingency.View) (missed []c
 	}
 	for _, found := range s.flowAt(u, views).Screen() {
 		at, listed := slices.BinarySearchFunc(u.Pairs, found.Name, contingency.Pair.Compare)
-		if s.screener.Hold(found.Name, false); found.BreachMW > contingency.MissedMW/2 && !(listed && u.Pairs[at].Metered) {
+		s.screener.Hold(found.Name, false)
+		if found.BreachMW > contingency.MissedMW/2 && !(listed && u.Pairs[at].Metered) {
 			missed = append(missed, found)
 		}
 	}
@@ -243,69 +245,6 @@ func (s *Solver) Pairs(in []model.Input, more ...contingency.Name) ([]contingenc
 		s.screener.Hold(n, false)
 	}
 	return s.screener.Pairs(), nil
-}
-
-// SolveWith is Solve for a caller that chooses the pairs itself, as any leader is free to. It takes them as they
-// are, and does not screen its update. They must be in order.
-func (s *Solver) SolveWith(in []model.Input, pairs []contingency.Pair) (*model.Update, error) {
-	if !s.screens(in) {
-		return s.Solve(in)
-	}
-	m, err := s.market(in)
-	if err != nil {
-		return nil, err
-	}
-	views, err := s.survey(m)
-	if err != nil {
-		return nil, err
-	}
-	pairs, m.Breached = slices.Clone(pairs), breaks(s.missed(m, views))
-	markMetered(m, pairs)
-	m.AddSums(pairSums(pairs, m.ContingencyPriceCap))
-	u, err := s.next(m)
-	if err == nil && !u.Slices[0].Disclose {
-		s.complete(m, u, pairs, nil)
-	}
-	return u, err
-}
-
-// addWeighedPairs gives a market the pairs that a proof of infeasibility weighs. The proof has only their names,
-// and the witness works out the rest from the signed sheets, or from the disclosures.
-func (s *Solver) addWeighedPairs(m *market.Problem, weights []model.Weight) error {
-	var names []contingency.Name
-	for _, w := range weights {
-		if w.Kind == model.PairSum {
-			names = append(names, contingency.Name{Line: w.Branch, Outage: max(w.Case, -w.Case), Reverse: w.Case < 0})
-		}
-	}
-	if len(names) == 0 || !s.Contingencies.On() {
-		return nil
-	}
-	surveyor, surveyed := s, m
-	if m.Disclosed() {
-		c, err := openCopiesUnder(m, s.Contingencies, model.Method{})
-		if err != nil {
-			return err
-		}
-		for i, r := range c.regions {
-			if r != nil {
-				c.in[i].Report.Note = r.NoteOf(names)
-			}
-		}
-		surveyor = c.solver
-		if surveyed, err = surveyor.market(c.in); err != nil {
-			return err
-		}
-	}
-	if _, err := surveyor.survey(surveyed); err != nil {
-		return err
-	}
-	var sums []model.Sum
-	for _, p := range surveyor.screener.Describe(names) {
-		sums = append(sums, model.SumOfPair(p, m.ContingencyPriceCap))
-	}
-	m.AddSums(sums)
-	return nil
 }
 
 // foresee screens an update, holds what it finds, and returns those pairs that are new and over. The flows

@@ -25,12 +25,6 @@ type centralSolve struct {
 	update  *model.Update
 }
 
-// Trial returns a solver that can run beside s, with caches of its own. The two share only their central
-// solves. So a witness that has tried the leader's solve does not make it again to check the result.
-func (s *Solver) Trial(m grid.Market) *Solver {
-	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: s.schedules}
-}
-
 // get returns the schedule for a market's disclosures. It waits for a solver that is already
 // at work on those, and otherwise calls solve. A failure is not remembered, since more time might mend it.
 func (c *schedules) get(m *market.Problem, rules grid.Market, solve func() (*model.Update, error)) (u *model.Update, err error) {
@@ -50,4 +44,10 @@ func (c *schedules) get(m *market.Problem, rules grid.Market, solve func() (*mod
 		entry.update, err = solve()
 	}
 	return entry.update, err
+}
+
+// sameData reports whether two inputs to a central solve say the same.
+func sameData(a, b model.Input) bool {
+	return a.Interval == b.Interval && a.StandIn == b.StandIn && (a.StandIn != nil ||
+		slices.Equal(a.Equivalent.Buses, b.Equivalent.Buses) && a.Report.Disclosure.Equal(b.Report.Disclosure))
 }

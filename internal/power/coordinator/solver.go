@@ -1,10 +1,9 @@
 package coordinator
 
 import (
-	"errors"
+	"math"
 	"time"
 
-	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -52,6 +51,19 @@ func SolverUnder(m grid.Market) *Solver {
 	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: new(schedules)}
 }
 
+// Trial returns a solver that can run beside s, with caches of its own. The two share only their central
+// solves. So a witness that has tried the leader's solve does not make it again to check the result.
+func (s *Solver) Trial(m grid.Market) *Solver {
+	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: s.schedules}
+}
+
+// suspect notes a pair that a check has found wrong. Those that are further off come first.
+type suspect struct {
+	contingency.Name
+	regions [2]int // as the round states them; zero if it does not
+	off     float64
+}
+
 func (s *Solver) rules() grid.Market {
 	return grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}
 }
@@ -73,83 +85,22 @@ func (s *Solver) market(in []model.Input) (*market.Problem, error) {
 	return m, nil
 }
 
-// Solve returns the next update, which passes Check with a wide margin, on any
-// processor. Ordinarily it clears the market on the regions' reports. If those
-// lead nowhere, it asks the regions to disclose their data for
-// a central solve: see fallback.go.
-//
-// The error is an *Infeasible if the reports prove that there is no dispatch,
-// and an *Unfit if one region's disclosed figures are beyond the solver. It is
-// a *Failure if the inputs cannot be solved and no one region is to blame.
-func (s *Solver) Solve(in []model.Input) (*model.Update, error) {
-	s.allow(1)
-	m, err := s.market(in)
-	if err != nil {
-		return nil, err
+// Worked is about how long all the solver's calls so far would have taken on one core. It
+// depends only on what they were given.
+func (s *Solver) Worked() time.Duration { return s.gauge().Spent }
+
+func (s *Solver) gauge() *market.Meter {
+	if s.meter == nil {
+		s.meter = market.NewMeter()
 	}
-	if m.Disclosed() {
-		return s.solveCentrally(m)
-	}
-	s.allow(roundParts)
-	u, err := s.withPairs(m, s.next)
-	if _, failed := errors.AsType[*model.Failure](err); failed {
-		return clearing.Request(m), nil
-	}
-	return u, err
+	return s.meter
 }
 
-// next returns the update that a market leads to, which may be the request for a central solve.
-func (s *Solver) next(m *market.Problem) (*model.Update, error) {
-	if proof := s.refute(m); proof != nil {
-		return nil, proof
-	}
-	if s.givesWay(m) {
-		return clearing.Request(m), nil
-	}
-	return s.clear(m)
-}
-
-// refute looks for a proof that the interval is infeasible.
-func (s *Solver) refute(m *market.Problem) *model.Infeasible {
-	if m.Factorise() != nil {
-		return nil
-	}
-	proof := check.FindInfeasible(m, s.last)
-	if proof != nil {
-		s.last = nil
-	}
-	return proof
-}
-
-// clear solves the market of the regions' models.
-func (s *Solver) clear(m *market.Problem) (*model.Update, error) {
-	if err := m.Factorise(); err != nil {
-		return nil, err
-	}
-	defer s.factors.Trim(len(m.Island))
-	// Multipliers left by a runaway interval can be a worse start than none.
-	var worst check.Fault
-	for _, warm := range []map[market.RowKey]float64{s.last, nil} {
-		p := clearing.Solve(m, warm, s.factors)
-		if u := clearing.Update(m, p); check.Issuable(m, u, check.IssuedExcess) {
-			s.remember(m, p)
-			return u, nil
-		}
-		if warm == nil {
-			m.Supply(p)
-			worst = check.WorstFault(m, p)
-			break
-		}
-	}
-	s.last = nil
-	return nil, &model.Failure{Cause: "the market could not be cleared accurately: " + worst.What, Suspects: []int{m.In[worst.Input].Region}}
-}
-
-func (s *Solver) remember(m *market.Problem, p *market.Point) {
-	s.last = map[market.RowKey]float64{}
-	for j, multiplier := range p.Multipliers {
-		if multiplier != 0 {
-			s.last[m.Rows[j].Key] = multiplier
-		}
+// allow lets the call that begins now use one part in so many of the time that is left.
+func (s *Solver) allow(parts time.Duration) {
+	g := s.gauge()
+	g.Limit = math.MaxInt64
+	if s.TimeLeft > 0 {
+		g.Limit = g.Spent + s.TimeLeft/parts
 	}
 }

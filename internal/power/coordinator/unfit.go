@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,10 +12,9 @@ import (
 	"tieline.dev/tieline/internal/power/region"
 )
 
-// The range of figures that real grids have. A region may go beyond it, and
-// nothing comes of that unless a central solve fails or takes too long.
+// What real regions do. One may go beyond it, and nothing comes of that unless a central solve
+// fails or takes too long. The figures that a region discloses are judged in region/oddity.go.
 const (
-
 	// These are of a region in a round of the central solve: see burdens.
 	ordinaryExchangeMW = 1e4
 	ordinaryFullLimits = 400
@@ -37,14 +35,6 @@ func (u *Unfit) Error() string {
 	return fmt.Sprintf("the central solve failed or took too long, and its %s is the most unusual figure in the pool", u.Figure)
 }
 
-// CheckUnfit reports whether the witness's own central solve also fails, and
-// points at that region. It takes as long as the leader's did.
-func (s *Solver) CheckUnfit(in []model.Input, region int) bool {
-	_, err := (&Solver{TimeLeft: s.TimeLeft, Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
-	unfit, ok := errors.AsType[*Unfit](err)
-	return ok && unfit.Region == region
-}
-
 // A culprit is the region to leave out should the central solve fail. A region
 // whose figures are all ordinary is never one, whatever the others disclose.
 type culprit struct {
@@ -63,7 +53,7 @@ func (c *copies) strangest(m *market.Problem) *culprit {
 	worst := new(culprit)
 	for i, r := range c.regions {
 		if r != nil {
-			worst.consider(r.Data.ID, r.Strangest(m.In[i].Saved))
+			worst.consider(r.Region.Data.ID, r.Strangest(m.In[i].Saved))
 		}
 	}
 	return worst
@@ -84,7 +74,7 @@ func (c *copies) burdens(worst *culprit, round uint64, u *model.Update) {
 			if r.Restarted(round) {
 				continue
 			}
-			injectionsMW, lines, full = r.ScheduledMW(round), len(r.Data.Lines), r.FullLimits(round)
+			injectionsMW, lines, full = r.ScheduledMW(round), len(r.Region.Data.Lines), r.FullLimits(round)
 		} else {
 			injectionsMW, lines = in.StandIn.InjectionsMW, len(in.StandIn.LineLimits)
 		}

@@ -3,10 +3,13 @@ package coordinator
 import (
 	"bytes"
 	"errors"
+	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/wire"
@@ -76,12 +79,54 @@ func (s *Solver) examine(in []model.Input, u *model.Update) (flaw *check.Flaw, r
 	}
 }
 
-// CheckInfeasible reports whether a proof, which may be hostile, holds for the
-// inputs, and states its cause truly.
-func (s *Solver) CheckInfeasible(in []model.Input, proof *model.Infeasible) bool {
-	m, err := s.market(in)
-	if err != nil || proof == nil || s.addWeighedPairs(m, proof.Weights) != nil {
+// examineSchedule judges an update that fits, when every region has disclosed.
+// The optimality conditions leave equal offers open, so a witness also makes the solve itself. That
+// starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
+// A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
+func (s *Solver) examineSchedule(m *market.Problem, u *model.Update) (flaw *check.Flaw, rest func() check.Verdict) {
+	c, err := openCopies(m, model.Method{})
+	if err != nil {
+		return nil, nil
+	}
+	if optimal(m, c, u, check.FollowsTolerance) != nil {
+		if err := optimal(m, c, u, check.ProvenTolerance); err != nil {
+			return &check.Flaw{What: err.Error()}, nil
+		}
+		return nil, nil
+	}
+	return nil, func() check.Verdict {
+		if s.Contingencies.On() && secureSchedule(m, s.Contingencies, u) != nil {
+			return check.Doubtful
+		}
+		if own, err := s.solveCentrally(m); err != nil || !slices.EqualFunc(own.Slices, u.Slices, sameSchedule) {
+			return check.Doubtful
+		}
+		return check.Follows
+	}
+}
+
+// sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent. The shadow
+// prices count too, since the prices inside a region follow from those.
+func sameSchedule(a, b model.Slice) bool {
+	near := func(bound float64) func(x, y float64) bool {
+		return func(x, y float64) bool { return dense.Within(bound+1e-9*math.Abs(x), x-y) }
+	}
+	samePrice := near(1e-3)
+	if !slices.EqualFunc(slices.Concat(a.Prices, a.TieShadows, a.LineShadows), slices.Concat(b.Prices, b.TieShadows, b.LineShadows), samePrice) {
 		return false
 	}
-	return find(m, proof.Weights, 10*check.EchoError).Proves(proof)
+	if a.Schedule == nil {
+		return true
+	}
+	ours, theirs := model.Boundary{Binding: a.Schedule.Binding}, model.Boundary{Binding: b.Schedule.Binding}
+	differs := func(c model.Constraint) bool { return !samePrice(ours.Shadow(c.Branch), theirs.Shadow(c.Branch)) }
+	return !slices.ContainsFunc(slices.Concat(ours.Binding, theirs.Binding), differs) && slices.EqualFunc(a.Schedule.OutputMW, b.Schedule.OutputMW, near(0.01))
+}
+
+// CheckUnfit reports whether the witness's own central solve also fails, and
+// points at that region. It takes as long as the leader's did.
+func (s *Solver) CheckUnfit(in []model.Input, region int) bool {
+	_, err := (&Solver{TimeLeft: s.TimeLeft, Penalties: s.Penalties, Contingencies: s.Contingencies}).Solve(in)
+	unfit, ok := errors.AsType[*Unfit](err)
+	return ok && unfit.Region == region
 }

@@ -115,7 +115,8 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 			err = f.checkHeader(fields)
 		case first && !strings.ContainsAny(fields[0], "0123456789"):
 		default:
-			if err = f.parseRow(columns, fields, row); err == nil {
+			err = f.parseRow(columns, fields, row)
+			if err == nil {
 				err = take(line)
 			}
 		}

@@ -58,7 +58,8 @@ func (c Curve) Pieces(fromMW, toMW float64) (pieces []Piece) {
 	for i := 0; ; i++ {
 		endMW := toMW
 		if i < len(c) && c[i].MW < toMW {
-			if endMW = c[i].MW; endMW < fromMW+wattMW {
+			endMW = c[i].MW
+			if endMW < fromMW+wattMW {
 				continue
 			}
 		}
@@ -67,7 +68,8 @@ func (c Curve) Pieces(fromMW, toMW float64) (pieces []Piece) {
 			p.Rise = (c[i].Price - c[i-1].Price) / (c[i].MW - c[i-1].MW)
 			p.Price += p.Rise * max(0, fromMW-c[i-1].MW)
 		}
-		if pieces, fromMW = append(pieces, p), endMW; endMW == toMW {
+		pieces, fromMW = append(pieces, p), endMW
+		if endMW == toMW {
 			return pieces
 		}
 	}

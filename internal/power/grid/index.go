@@ -62,7 +62,8 @@ type Reference struct {
 
 // UnmarshalJSON implements json.Unmarshaler.
 func (r *Reference) UnmarshalJSON(text []byte) error {
-	if r.named = text[0] == '"'; r.named {
+	r.named = text[0] == '"'
+	if r.named {
 		return json.Unmarshal(text, &r.name)
 	}
 	return json.Unmarshal(text, &r.id)

@@ -28,7 +28,8 @@ func (p *parser) readNames(field string) {
 		}
 	}
 	// One row lists them all. Of several, each begins with a name, as RTS-GMLC's do.
-	if p.names[field] = nil; len(rows) == 1 {
+	p.names[field] = nil
+	if len(rows) == 1 {
 		p.names[field] = rows[0]
 		return
 	}

@@ -101,7 +101,8 @@ func (p *parser) statement(first token) error {
 		if len(p.tables) > 0 || p.next().text != "=" {
 			return p.computed(first)
 		}
-		if first = p.next(); first.text != "struct" && first.text != "[" { // any other start may be a case of its own
+		first = p.next()
+		if first.text != "struct" && first.text != "[" { // any other start may be a case of its own
 			return p.computed(token{p.result, first.line})
 		}
 	}
@@ -165,7 +166,8 @@ func (p *parser) skip(first token) error {
 		case "[", "{", "(":
 			depth++
 		case "]", "}", ")":
-			if depth--; depth < 0 {
+			depth--
+			if depth < 0 {
 				return p.errorAt(t.line, "this %s closes nothing", t.text)
 			}
 		case "":

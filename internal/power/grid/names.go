@@ -127,7 +127,8 @@ func tidyName(name string, maxBytes int) string {
 // keyedName joins what people call a thing to the key by which the file tells it from all
 // others. An Index finds it by either.
 func keyedName(name, key string) string {
-	if name = tidyName(name, max(0, MaxNameBytes-len(key)-len(" ()"))); name == "" {
+	name = tidyName(name, max(0, MaxNameBytes-len(key)-len(" ()")))
+	if name == "" {
 		return key
 	}
 	return fmt.Sprintf("%s (%s)", name, key)

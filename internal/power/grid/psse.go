@@ -102,7 +102,8 @@ func (p *rawParser) readHeading() {
 	if r.number(0, "IC", 0) != 0 {
 		r.failf("IC is not 0, so the file holds only changes to another case: save the whole case")
 	}
-	if p.baseMVA = r.number(1, "SBASE", 100); !(p.baseMVA > 0 && p.baseMVA <= MaxMW) {
+	p.baseMVA = r.number(1, "SBASE", 100)
+	if !(p.baseMVA > 0 && p.baseMVA <= MaxMW) {
 		r.failf("SBASE is %g, but must be a positive number of MVA", p.baseMVA)
 	}
 	p.version = r.whole(2, "REV", 0, 0, MaxID)

@@ -92,7 +92,8 @@ func (s *rawScanner) atEnd() bool {
 		if !found {
 			break
 		}
-		if text = strings.Trim(text, rawBlanks+dosEndOfFile); text != "" && text[0] != '/' {
+		text = strings.Trim(text, rawBlanks+dosEndOfFile)
+		if text != "" && text[0] != '/' {
 			return false
 		}
 	}
@@ -110,7 +111,8 @@ func (r *rawRecord) split(text string) {
 		}
 		var f rawField
 		if quote := text[:1]; quote == "'" || quote == `"` {
-			if f.text, text, f.quoted = strings.Cut(text[1:], quote); !f.quoted {
+			f.text, text, f.quoted = strings.Cut(text[1:], quote)
+			if !f.quoted {
 				r.failf("the quote before %.20q is never closed", f.text)
 			}
 		} else if end := strings.IndexAny(text, rawBlanks+",/"); end >= 0 {

@@ -1,20 +1,17 @@
 package model
 
 import (
-	"errors"
 	"math"
-	"slices"
 
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // ADMM rounds spend most of their time in finding out which generators are
 // marginal. A region that knows roughly what its prices will be can say so at once.
 // It bids the offers that are at those prices, exactly, and holds its other
-// generators at their limits. The leader clears the bids (auction.go). The round is
+// generators at their limits. The leader clears the bids (clearing/auction.go). The round is
 // the last unless it makes a generator at a limit want to move, or overloads a line that
-// was not monitored. The region then adds that to its report (bidding.go).
+// was not monitored. The region then adds that to its report (region/bidding.go).
 
 // A Method is the pool's choice of how regions describe their supply. The zero
 // value is plain ADMM in every round.
@@ -93,41 +90,6 @@ func (b *Bids) At(k int) *Bid {
 	return &b.Aggregates[k-len(b.Offers)]
 }
 
-// ValidateBids also bounds the work that a report can cause. Consistent then holds a
-// region to as many bids as it can have units.
-func (r *Report) ValidateBids() error {
-	n := r.Bids.Count()
-	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || n*len(r.BaseMW) > MaxShiftFactors {
-		return errors.New("a report with bids must be whole, and may have no other model and only so many bids")
-	}
-	for k := range n {
-		b := r.Bids.At(k)
-		if len(b.ShiftFactors) != len(r.BaseMW) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
-			!dense.Within(MaxPrice, b.Price, b.Rise) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
-			return errors.New("a bid needs a sane size, shift factors and price, and the price must rise with the amount taken")
-		}
-	}
-	return nil
-}
-
-// Extends reports whether r says all that an earlier report with bids did, apart from
-// its aggregates. It may have more offers and monitor more lines.
-func (r *Report) Extends(earlier *Report) bool {
-	return startsWith(r.Monitored, earlier.Monitored, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
-		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
-			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise && a.Twin == b.Twin &&
-				startsWith(a.ShiftFactors, b.ShiftFactors, same)
-		})
-}
-
-func startsWith[T any](list, start []T, equal func(T, T) bool) bool {
-	return len(list) >= len(start) && slices.EqualFunc(list[:len(start)], start, equal)
-}
-
-func same(a, b float64) bool { return a == b }
-
-func HasBids(r *Report) bool { return r.Bids != nil }
-
 // Regret is by how many $/MWh a price makes the bidder wish that more or less had been taken.
 func (b *Bid) Regret(price, takenMW float64) float64 {
 	margin := price - b.Price - b.Rise*takenMW
@@ -137,31 +99,35 @@ func (b *Bid) Regret(price, takenMW float64) float64 {
 	return math.Abs(margin)
 }
 
-func SameLimit(a, b Limit) bool {
-	return a.Branch == b.Branch && a.LowMW == b.LowMW && a.HighMW == b.HighMW && slices.Equal(a.Terms, b.Terms)
+// An Abridgement marks a report that leaves out the offers and the monitored lines, or else the disclosure,
+// of the same region's report on an earlier round. It is not valid until it has been restored.
+type Abridgement struct {
+	Since uint64 // that round
+	// Whole is for the sender to fill in with the digest that it signed, for those who only watch a link.
+	Whole [32]byte
+	// Tails are what the lines that are new add to the earlier offers' shift factors, offer by offer.
+	// Twins have none.
+	Tails []float64
 }
 
-// Offered appends to x the prices that a region's model is a function of.
-func Offered(x, prices, lineShadows []float64) []float64 {
-	x = append(x, prices...)
-	for _, shadow := range lineShadows {
-		x = append(x, -shadow)
-	}
-	return x
+// Code implements wire.Value.
+func (a *Abridgement) Code(c *wire.Coder) {
+	wire.Uint(c, &a.Since)
+	c.Fixed(a.Whole[:])
+	wire.Each(c, &a.Tails, MaxShiftFactors, codeMostlyZero)
 }
 
-// At evaluates the model at those prices, with so much taken of each bid. It reuses the
-// memory of mw.
-func (r *Report) At(x, takenMW, mw []float64) []float64 {
-	mw = append(mw[:0], r.BaseMW...)
-	for k, taken := range takenMW {
-		if taken != 0 {
-			dense.AddScaled(mw, taken, r.Bids.At(k).ShiftFactors)
+// joinTwins gives each twin its shift factors. It reports false if one has no offer to take that
+// from, or if a few bytes would stand for more numbers than any report may have.
+func (b *Bids) joinTwins() bool {
+	numbers := 0
+	for k := range b.Offers {
+		o := &b.Offers[k]
+		if uint(o.Twin) > uint(k) {
+			return false
 		}
+		o.ShiftFactors = b.Offers[k-o.Twin].ShiftFactors
+		numbers += len(o.ShiftFactors)
 	}
-	for _, v := range r.Slopes {
-		skip := len(x) - len(v)
-		dense.AddScaled(mw[skip:], dense.Dot(v, x[skip:]), v)
-	}
-	return mw
+	return numbers <= MaxShiftFactors
 }

@@ -2,12 +2,10 @@ package model
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -63,9 +61,6 @@ func ShareAt(shares []float64, bus int) float64 {
 // Curtails reports whether held exchanges can give way in a pool.
 func Curtails(p grid.Penalties) bool { return p.ShortagePrice > 0 || p.SurplusPrice > 0 }
 
-// Pieces numbers the parts of an equivalent that its links join, as [sparse.Pieces] does.
-func (e *Equivalent) Pieces() (piece, first []int) { return sparse.Pieces(e.Links, len(e.Buses)) }
-
 // Exchanges sums fixed injections by piece. Each span is a single value.
 func (e *Equivalent) Exchanges(injectionsMW []float64) []Span {
 	piece, first := e.Pieces()
@@ -75,38 +70,6 @@ func (e *Equivalent) Exchanges(injectionsMW []float64) []Span {
 		spans[piece[bus]].MostMW += mw
 	}
 	return spans
-}
-
-// Curtailed returns the injections that valid shares leave. A piece whose exchange has the sign
-// of its share loses that share of it, from the buses whose injections have that sign, in proportion.
-func (s *StandIn) Curtailed(shares []float64) []float64 {
-	injectionsMW := slices.Clone(s.InjectionsMW)
-	if len(shares) == 0 {
-		return injectionsMW
-	}
-	piece, first := s.Equivalent.Pieces()
-	held, offendingMW := s.Equivalent.Exchanges(s.InjectionsMW), make([]float64, len(first))
-	for bus, mw := range s.InjectionsMW {
-		if mw*shares[bus] > 0 {
-			offendingMW[piece[bus]] += mw
-		}
-	}
-	for bus, mw := range s.InjectionsMW {
-		if exchangeMW := held[piece[bus]].LeastMW; mw*shares[bus] > 0 && exchangeMW*shares[bus] > 0 {
-			injectionsMW[bus] -= float64(math.Abs(shares[bus]) * exchangeMW * (mw / offendingMW[piece[bus]])) // see dot
-		}
-	}
-	return injectionsMW
-}
-
-// Curtailments lists what valid shares take from the stand-in, rounded as it is published.
-func (s *StandIn) Curtailments(shares []float64) (list Curtailments) {
-	for bus, mw := range s.Curtailed(shares) {
-		if mw = Rounded(mw-s.InjectionsMW[bus], StepsPerUnit); mw != 0 {
-			list = append(list, Curtailment{s.Equivalent.Buses[bus], mw})
-		}
-	}
-	return list
 }
 
 // BoundsMW is what a region adds to that sum, by boundary bus. For one that is present, that is the bound
@@ -125,9 +88,4 @@ func (e *Equivalent) BoundsMW(shares []float64, exports []Span) []float64 {
 		}
 	}
 	return mw
-}
-
-// BoundsMW is that of an absent region: what is left of its held exchange.
-func (s *StandIn) BoundsMW(shares []float64) []float64 {
-	return s.Equivalent.BoundsMW(shares, s.Equivalent.Exchanges(s.Curtailed(shares)))
 }

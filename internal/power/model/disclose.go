@@ -1,10 +1,8 @@
 package model
 
 import (
-	"errors"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -16,7 +14,7 @@ import (
 //
 //  1. The leader asks every region to disclose its data to the replicas.
 //  2. The leader finds the optimum by itself, and sends each region its
-//     schedule. Witnesses check that against the data (central.go).
+//     schedule. Witnesses check that against the data (coordinator/central.go).
 //
 // A region can always do what these two rounds ask, however slowly it was
 // converging, so one that does not is left out. One that does has no say left.
@@ -78,13 +76,4 @@ func (s *Schedule) Code(c *wire.Coder) {
 func (d *Disclosure) Equal(e *Disclosure) bool {
 	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
-}
-
-func Discloses(r *Report) bool { return r.Disclosure != nil }
-
-func (r *Report) validateBlank() error {
-	if !dense.Within(0, r.BaseMW...) || len(r.Slopes)+len(r.Monitored) > 0 || r.Support != nil || r.Note != nil {
-		return errors.New("a report that discloses its data must leave its model blank")
-	}
-	return nil
 }

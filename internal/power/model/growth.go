@@ -3,8 +3,6 @@ package model
 import (
 	"errors"
 	"slices"
-
-	"tieline.dev/tieline/internal/wire"
 )
 
 // A report with bids has a number for each pair of an offer and a monitored line. How many of
@@ -19,24 +17,6 @@ import (
 // WholeAnswers is how many answers' worth a whole report may hold. A replica that has restarted
 // needs it whole, and the region must still not be late.
 const WholeAnswers = 3
-
-// An Abridgement marks a report that leaves out the offers and the monitored lines, or else the disclosure,
-// of the same region's report on an earlier round. It is not valid until it has been restored.
-type Abridgement struct {
-	Since uint64 // that round
-	// Whole is for the sender to fill in with the digest that it signed, for those who only watch a link.
-	Whole [32]byte
-	// Tails are what the lines that are new add to the earlier offers' shift factors, offer by offer.
-	// Twins have none.
-	Tails []float64
-}
-
-// Code implements wire.Value.
-func (a *Abridgement) Code(c *wire.Coder) {
-	wire.Uint(c, &a.Since)
-	c.Fixed(a.Whole[:])
-	wire.Each(c, &a.Tails, MaxShiftFactors, codeMostlyZero)
-}
 
 // Abridgement returns the mark of an abridged report, or nil if the report is whole.
 func (r *Report) Abridgement() *Abridgement {
@@ -97,19 +77,4 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 		return nil, errMisfit
 	}
 	return &whole, nil
-}
-
-// joinTwins gives each twin its shift factors. It reports false if one has no offer to take that
-// from, or if a few bytes would stand for more numbers than any report may have.
-func (b *Bids) joinTwins() bool {
-	numbers := 0
-	for k := range b.Offers {
-		o := &b.Offers[k]
-		if uint(o.Twin) > uint(k) {
-			return false
-		}
-		o.ShiftFactors = b.Offers[k-o.Twin].ShiftFactors
-		numbers += len(o.ShiftFactors)
-	}
-	return numbers <= MaxShiftFactors
 }

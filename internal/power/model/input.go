@@ -1,11 +1,31 @@
 package model
 
 import (
-	"fmt"
-
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 )
+
+// An Input is what the coordinator holds of one region: an Equivalent and a
+// Report, or a StandIn alone if the region is absent. All must have passed
+// Validate, and are never modified. A list of inputs is ascending by Region.
+type Input struct {
+	Region     int
+	Interval   uint64 // the same in all of a list
+	Equivalent *Equivalent
+	Report     *Report
+	Round      uint64 // the one that Report answers
+	StandIn    *StandIn
+	// Present says that the stand-in is not an absent region's, but what the region leaves in the dispatch that is being checked.
+	Present bool
+	// Saved is the stand-in that a region which is present left in the last saved
+	// dispatch, if any. It only decides whom an *Infeasible or an *Unfit names
+	// (see check/saved.go), so the leader and the witness of one must be given the same.
+	Saved *StandIn
+	// Only a pool with contingencies needs these, and a proof does not. Lines are the region's
+	// sheet, and Answered is the update of Round, or nil if the caller lacks that.
+	Lines    Lines
+	Answered *Update
+}
 
 // Bids returns a region's bids, or nil if it has none or is absent.
 func (in *Input) Bids() *Bids {
@@ -62,15 +82,6 @@ func (in *Input) Ratings() *Ratings {
 	}
 	return &in.Report.Ratings
 }
-
-// A Failure says that some inputs could not be solved, and whose look wrong.
-// That is a lead for an operator, not a proof.
-type Failure struct {
-	Cause    string
-	Suspects []int // regions
-}
-
-func (f *Failure) Error() string { return fmt.Sprintf("%s (look at regions %v)", f.Cause, f.Suspects) }
 
 func (in Input) Huge() bool {
 	if in.StandIn != nil {

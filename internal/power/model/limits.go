@@ -61,45 +61,33 @@ const (
 // Runaway prices.
 const (
 	ProbePrice        = 1e5  // from here on, regions help to look for a proof of infeasibility
-	MaxMultiplier     = 1e11 // see market.ceiling
+	MaxMultiplier     = 1e11 // see market.Problem
 	MaxPublishedPrice = 5e8  // a dispatch has room for only 15 digits
 )
 
-// Bids.
-const (
-	// Every offer is taken to rise by at least this many $/MWh over its range (or over
-	// NeutralMW, if that is less). Equal offers then run at equal shares of their ranges, and
-	// no price moves by more than the stopping rule has always allowed.
-	TieRise = 2 * ConvergedPrice
-)
+// Every offer is taken to rise by at least TieRise $/MWh over its range (or over
+// NeutralMW, if that is less). Equal offers then run at equal shares of their ranges, and
+// no price moves by more than the stopping rule has always allowed.
+const TieRise = 2 * ConvergedPrice
 
-// The stages of an interval (see fallback.go), and when the last gives up. Under plain ADMM the clock
-// starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
+// The stages of an interval: see market/clock.go. In a pool that has chosen ADMM rounds the clock starts
+// at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
 const (
 	ColdSteps   = 6
 	BidStep     = 50           // ADMM rounds take 5 to 25 steps, and more with stepped offers
 	CentralStep = BidStep + 11 // bids take 1 to 5
 )
 
-// Bounds on work and memory.
-const (
-	MaxWorkingSet = 4000 // limits
-)
+// MaxWorkingSet bounds the limits that may bind at once.
+const MaxWorkingSet = 4000 // limits
 
-// How many regions and branches a refusal names.
-const (
-	NamedRegions = 3
-)
+// NamedRegions is how many regions a refusal names.
+const NamedRegions = 3
 
-// What a region tolerates in a dispatch that it signs. Each is a small multiple
-// of the stopping rule, so that a converged round passes, and no more, because
-// a coordinator could use up every region's tolerance in the same direction.
-const (
-	SignedPrice = 1.5 * MaxPriceFactor * ConvergedPrice
-)
+// SignedPrice is how far, in $/MWh, a price may be from an offer or a cap in a dispatch that a region signs.
+const SignedPrice = 1.5 * MaxPriceFactor * ConvergedPrice
 
-// How generators choose their slopes, which are in MW per $/MWh. The values
-// are from a search over many grids; none is delicate.
+// What regions and replicas must agree on, of how generators choose their slopes: see region/supply.go.
 const (
 	NeutralMW = 3000.0 // larger ranges count as this much
 
@@ -111,8 +99,5 @@ const (
 	LeastSlopeScale = 1e-20
 )
 
-// The range of figures that real grids have. A region may go beyond it, and
-// nothing comes of that unless a central solve fails or takes too long.
-const (
-	OrdinaryMW = 1e5
-)
+// OrdinaryMW is the most that a real load or generator has.
+const OrdinaryMW = 1e5

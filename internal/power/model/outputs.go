@@ -2,19 +2,9 @@ package model
 
 import (
 	"errors"
-	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/wire"
-)
-
-// Published numbers are whole multiples of a decimal step, so that they
-// survive JSON exactly and anyone can redo their encoding with integers.
-const (
-	StepsPerUnit   = 1e6  // MW and $/MWh
-	StepsPerDollar = 1e4  // $/h
-	maxSteps       = 1e15 // 15 digits, which a float64 always carries
 )
 
 // Outputs are a region's public part of a dispatch. Each list is ascending by
@@ -71,30 +61,26 @@ type Price struct {
 	LMP float64
 }
 
+// An Unbalance is a bus's shortage or surplus. It is always above 0.
+type Unbalance struct {
+	Bus int
+	MW  float64
+}
+
+func (v *Unbalance) fields() (*int, *float64) { return &v.Bus, &v.MW }
+
+func TotalMW(list []Unbalance) (mw float64) {
+	for _, v := range list {
+		mw += v.MW
+	}
+	return mw
+}
+
 // A Constraint is a binding branch. Shadow is positive if it binds from→to.
 type Constraint struct {
 	Branch int
 	Shadow float64
 }
-
-// Rounded returns the nearest multiple of 1/steps, and never negative zero.
-func Rounded(x, steps float64) float64 { return float64(int64(math.Round(x*steps))) / steps }
-
-func onStep(x, steps float64) bool { return math.Abs(x*steps) < maxSteps && Rounded(x, steps) == x }
-
-// roundedSum is rounded for a figure that may have any size. With penalty prices even an absurd load is
-// dispatched, and its payment must be published as it is. Beyond 15 digits a float64 has no decimal to spare.
-func roundedSum(x, steps float64) float64 {
-	if math.Abs(x*steps) < maxSteps {
-		return Rounded(x, steps)
-	}
-	return x
-}
-
-func validSum(x, steps float64) bool { return dense.Within(MaxMoney, x) && roundedSum(x, steps) == x }
-
-// RoundedPerH rounds a sum in $/h as a dispatch publishes it.
-func RoundedPerH(x float64) float64 { return roundedSum(x, StepsPerDollar) }
 
 func (o *Output) fields() (*int, *float64)     { return &o.Gen, &o.MW }
 func (p *Price) fields() (*int, *float64)      { return &p.Bus, &p.LMP }
@@ -125,37 +111,6 @@ func (o *Outputs) CodePrices(c *wire.Coder) {
 	c.Float(&o.GenRevenuePerH)
 }
 
-func codeSeries[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64), differences bool) {
-	lastID, base := 0, int64(0)
-	wire.Each(c, list, MaxEntries, func(c *wire.Coder, entry *T) {
-		id, value := fields(entry)
-		gap := *id - lastID
-		wire.Uint(c, &gap)
-		if gap == 0 || gap > MaxID-lastID {
-			c.Fail("an ID is repeated or out of range")
-		}
-		if lastID += gap; c.Decoding() {
-			*id = lastID
-		}
-		if k := codeSteps(c, value, StepsPerUnit, base); differences {
-			base = k
-		}
-	})
-}
-
-// codeSteps codes v as a count of steps less base, and returns the count.
-func codeSteps(c *wire.Coder, v *float64, steps float64, base int64) int64 {
-	difference := int64(math.Round(*v*steps)) - base
-	wire.Int(c, &difference)
-	k := base + difference
-	if c.Decoding() {
-		if *v = float64(k) / steps; !onStep(*v, steps) {
-			c.Fail("a number has over 15 digits")
-		}
-	}
-	return k
-}
-
 // Validate rejects outputs that the encoding would not carry exactly.
 func (o *Outputs) Validate() error {
 	if !validSeries(o.Gens, (*Output).fields) || !validSeries(o.Prices, (*Price).fields) ||
@@ -170,28 +125,16 @@ func (o *Outputs) Validate() error {
 	return nil
 }
 
-func validSeries[T any](list []T, fields func(*T) (*int, *float64)) bool {
-	lastID := 0
-	for i := range list {
-		id, value := fields(&list[i])
-		if *id <= lastID || *id > MaxID || !onStep(*value, StepsPerUnit) {
-			return false
-		}
-		lastID = *id
-	}
-	return len(list) <= MaxEntries
-}
-
-// What a region tolerates in a dispatch that it signs. Each is a small multiple
-// of the stopping rule, so that a converged round passes, and no more, because
-// a coordinator could use up every region's tolerance in the same direction.
-const (
-	LastDecimal = 1 / StepsPerUnit
-)
-
 func (o *Outputs) Price(bus int) (lmp float64, ok bool) {
 	if at, ok := slices.BinarySearchFunc(o.Prices, bus, func(p Price, bus int) int { return p.Bus - bus }); ok {
 		return o.Prices[at].LMP, true
 	}
 	return 0, false
 }
+
+func codeConstraint(c *wire.Coder, l *Constraint) {
+	wire.Uint(c, &l.Branch)
+	c.Float(&l.Shadow)
+}
+
+func byBranch(a, b Constraint) int { return a.Branch - b.Branch }

@@ -3,7 +3,6 @@ package model
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -38,19 +37,6 @@ func (r Rating) Lower(other Rating) Rating {
 }
 
 func RatingOf(b *grid.Branch) Rating { return Rating{b.LimitMW, b.EmergencyMW} }
-
-func Unrated(b grid.Branch) grid.Branch {
-	b.LimitMW, b.EmergencyMW = 0, 0
-	return b
-}
-
-func UnratedTies(ties []grid.Tie) []grid.Tie {
-	ties = slices.Clone(ties)
-	for i := range ties {
-		ties[i].Branch = Unrated(ties[i].Branch)
-	}
-	return ties
-}
 
 // Equal reports whether two regions' ratings are the same.
 func (r *Ratings) Equal(other *Ratings) bool {
@@ -110,13 +96,6 @@ func (r *Ratings) validateWith(ties []grid.Tie, limits []Limit) error {
 	return nil
 }
 
-// RatedTie returns a valid boundary's i-th tie, with the ratings that its own region gives it.
-func (b *Boundary) RatedTie(i int) grid.Tie {
-	t, rating := b.Ties[i], b.Ratings.Ties[i]
-	t.LimitMW, t.EmergencyMW = rating.LimitMW, rating.EmergencyMW
-	return t
-}
-
 // Code implements wire.Value.
 func (r *Ratings) Code(c *wire.Coder) {
 	wire.Each(c, &r.Ties, MaxTies, func(c *wire.Coder, t *Rating) {
@@ -124,48 +103,6 @@ func (r *Ratings) Code(c *wire.Coder) {
 		codeRating(c, &t.EmergencyMW)
 	})
 	wire.Each(c, &r.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
-}
-
-// codeRating codes a whole number of hundredths of a MW, as nearly every rating is, as one more
-// than that number. Any other is a 0 and then a float.
-func codeRating(c *wire.Coder, mw *float64) {
-	const stepsPerMW = 100
-	isRound := func() bool { return *mw >= 0 && onStep(*mw, stepsPerMW) }
-	var short uint64
-	if !c.Decoding() && isRound() {
-		short = uint64(math.Round(*mw*stepsPerMW)) + 1
-	}
-	wire.Uint(c, &short)
-	if short == 0 {
-		c.Float(mw)
-	} else if c.Decoding() {
-		*mw = float64(short-1) / stepsPerMW
-	}
-	if isRound() != (short > 0) {
-		c.Fail("a rating is not written in its shortest form")
-	}
-}
-
-// CodeInterface codes an interface's number and its branches.
-func CodeInterface(c *wire.Coder, f *grid.Interface) {
-	wire.Uint(c, &f.ID)
-	wire.Each(c, &f.Branches, grid.MaxInterfaceBranches, wire.Int[int])
-}
-
-func codeLimitedInterface(c *wire.Coder, f *grid.LimitedInterface) {
-	CodeInterface(c, &f.Interface)
-	codeBound(c, &f.MinMW, -grid.NoBound())
-	codeBound(c, &f.MaxMW, grid.NoBound())
-}
-
-func codeBound(c *wire.Coder, b *grid.Bound, none grid.Bound) {
-	limited := *b != none
-	c.Bool(&limited)
-	if limited {
-		c.Float((*float64)(b))
-	} else if c.Decoding() {
-		*b = none
-	}
 }
 
 // LinesMW returns what the region's lines add to each of its interfaces. flowsMW has no tie.
@@ -182,12 +119,4 @@ func (r *Ratings) LinesMW(flowsMW map[int]float64) (sums []float64) {
 		sums = append(sums, mw)
 	}
 	return sums
-}
-
-// InterfaceAt returns an interface's index in the region's list, or -1.
-func (b *Boundary) InterfaceAt(id int) int {
-	if at, ok := slices.BinarySearchFunc(b.Ratings.Interfaces, id, func(f grid.LimitedInterface, id int) int { return f.ID - id }); ok {
-		return at
-	}
-	return -1
 }

@@ -1,9 +1,13 @@
 package model
 
 import (
+	"errors"
+	"fmt"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -51,12 +55,6 @@ func (s *StandIn) Boundary(slice *Slice) (*Boundary, error) {
 	return b, nil
 }
 
-// HeldMW is the part of a limited line's flow that the boundary's angles do not cause. A line limit's
-// bounds are the line's rating either way, less that. For a line that a report monitors it is 0.
-func (l *Limit) HeldMW() float64 { return -(l.LowMW + l.HighMW) / 2 }
-
-func (l *Limit) RatingMW() float64 { return (l.HighMW - l.LowMW) / 2 }
-
 // FlowsMW returns the flows, by ID, of the lines that count in the region's interfaces.
 func (s *StandIn) FlowsMW(angles sparse.Vector) map[int]float64 {
 	flowsMW := map[int]float64{}
@@ -73,4 +71,131 @@ func (s *StandIn) LineLimit(branch int) *Limit {
 		return &s.LineLimits[i]
 	}
 	return nil
+}
+
+// Curtailed returns the injections that valid shares leave. A piece whose exchange has the sign
+// of its share loses that share of it, from the buses whose injections have that sign, in proportion.
+func (s *StandIn) Curtailed(shares []float64) []float64 {
+	injectionsMW := slices.Clone(s.InjectionsMW)
+	if len(shares) == 0 {
+		return injectionsMW
+	}
+	piece, first := s.Equivalent.Pieces()
+	held, offendingMW := s.Equivalent.Exchanges(s.InjectionsMW), make([]float64, len(first))
+	for bus, mw := range s.InjectionsMW {
+		if mw*shares[bus] > 0 {
+			offendingMW[piece[bus]] += mw
+		}
+	}
+	for bus, mw := range s.InjectionsMW {
+		if exchangeMW := held[piece[bus]].LeastMW; mw*shares[bus] > 0 && exchangeMW*shares[bus] > 0 {
+			injectionsMW[bus] -= float64(math.Abs(shares[bus]) * exchangeMW * (mw / offendingMW[piece[bus]])) // see dot
+		}
+	}
+	return injectionsMW
+}
+
+// Curtailments lists what valid shares take from the stand-in, rounded as it is published.
+func (s *StandIn) Curtailments(shares []float64) (list Curtailments) {
+	for bus, mw := range s.Curtailed(shares) {
+		mw = Rounded(mw-s.InjectionsMW[bus], StepsPerUnit)
+		if mw != 0 {
+			list = append(list, Curtailment{s.Equivalent.Buses[bus], mw})
+		}
+	}
+	return list
+}
+
+// BoundsMW is that of an absent region: what is left of its held exchange.
+func (s *StandIn) BoundsMW(shares []float64) []float64 {
+	return s.Equivalent.BoundsMW(shares, s.Equivalent.Exchanges(s.Curtailed(shares)))
+}
+
+// View is what a valid stand-in shows the screener, but for its ties' ratings.
+func (s *StandIn) View(absent bool) (v contingency.View) {
+	if sc := s.Screened; sc != nil {
+		v = contingency.View{Sheet: sc.Sheet, Note: contingency.Note{LocalMW: make([]float64, len(sc.Sheet)), RatesMW: sc.RatesMW, Pairs: sc.Pairs}}
+		for i, line := range sc.Sheet {
+			v.LocalMW[i] = s.LineLimit(line.Branch).HeldMW()
+		}
+		if absent {
+			v.RatesMW, v.Pairs = sc.kept()
+		}
+	}
+	v.Absent, v.InjectionsMW = absent, s.InjectionsMW
+	return v
+}
+
+func (s *StandIn) Count() (n contingency.Count) {
+	if s.Screened != nil {
+		n = s.Screened.Count
+	}
+	return n
+}
+
+// Validate checks a stand-in from a sender who may be hostile.
+func (s *StandIn) Validate() error {
+	if err := s.Equivalent.Validate(); err != nil {
+		return err
+	}
+	if len(s.InjectionsMW) != len(s.Equivalent.Buses) || !dense.Within(MaxMWPerRad, s.InjectionsMW...) || !validRelaxation(s.RelaxationMW) {
+		return errors.New("a stand-in needs one sane injection for each boundary bus, and a relaxation of a few kW at most")
+	}
+	if len(s.LineLimits) > MaxLineLimits || !Ascending(s.LineLimits, func(l Limit) int { return l.Branch }) {
+		return fmt.Errorf("a stand-in may have at most %d line limits, in ascending order", MaxLineLimits)
+	}
+	return errors.Join(ValidateLimits(s.LineLimits, &s.Equivalent), s.Ratings.validateWith(s.Equivalent.Ties, s.LineLimits), s.validateScreened())
+}
+
+// validateScreened takes a stand-in whose line limits are valid.
+func (s *StandIn) validateScreened() error {
+	sc := s.Screened
+	if sc == nil {
+		return nil
+	}
+	note := contingency.Note{RatesMW: sc.RatesMW, Pairs: sc.Pairs}
+	if err := errors.Join(sc.Sheet.Validate(), note.Validate()); err != nil {
+		return err
+	}
+	ok := note.Fits(sc.Sheet) && Ascending(sc.Kept, func(id int) int { return id })
+	for i := range sc.Sheet {
+		line, g := &sc.Sheet[i], s.LineLimit(sc.Sheet[i].Branch)
+		ok = ok && line.Validate() == nil && g != nil && slices.Equal(g.Terms, line.Terms)
+	}
+	// A line that is in a pair, but not in the sheet, must be one that the boundary cannot move.
+	fixed := func(id int) bool {
+		_, inSheet := slices.BinarySearchFunc(sc.Sheet, id, func(l Line, id int) int { return l.Branch - id })
+		return inSheet || s.LineLimit(id) != nil && len(s.LineLimit(id).Terms) == 0
+	}
+	for _, p := range sc.Pairs {
+		ok = ok && fixed(p.Line) && (p.Outage == 0 || fixed(p.Outage))
+	}
+	if !ok {
+		return errors.New("a stand-in must limit each line of its sheet and of its pairs, as its sheet describes it")
+	}
+	return nil
+}
+
+// codeScreened codes a stand-in's Screened, after its line limits. The sheet's terms are the line limits', so they are never coded again.
+func (s *StandIn) codeScreened(c *wire.Coder, abridged bool) {
+	screened := s.Screened != nil
+	c.Bool(&screened)
+	if !screened {
+		return
+	}
+	if c.Decoding() {
+		s.Screened = new(Screened)
+	}
+	s.Screened.codeAbridged(c)
+	if abridged {
+		return
+	}
+	wire.Each(c, (*[]Line)(&s.Screened.Sheet), MaxLineLimits, func(c *wire.Coder, l *Line) {
+		wire.Uint(c, &l.Branch)
+		c.Float(&l.MWPerRad)
+		c.Float(&l.Self)
+		if g := s.LineLimit(l.Branch); g != nil && c.Decoding() {
+			l.Terms = g.Terms
+		}
+	})
 }

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -24,11 +22,6 @@ import (
 // leave them behind in its stand-in. Nobody could then be left out for it. So the central
 // solve, which is the last resort, always has fine parts.
 const HugeMW = 1e6
-
-// Stiff reports whether the region's boundary values need their fine parts.
-func (e *Equivalent) Stiff() bool {
-	return AnyStiff(e.Links) || slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && sparse.Stiff(t.MWPerRad) })
-}
 
 func AnyStiff(edges []sparse.Edge) bool {
 	return slices.ContainsFunc(edges, func(e sparse.Edge) bool { return sparse.Stiff(e.Weight) })
@@ -53,25 +46,4 @@ func StiffnessOf(edges []sparse.Edge, n int) []float64 {
 // last digits of coarse. Whoever reads coarse alone is then not misled.
 func validFine(fine, coarse []float64) bool {
 	return len(fine) == 0 || slices.EqualFunc(fine, coarse, func(f, c float64) bool { return c+f == c })
-}
-
-func (s *Slice) WideAngles() sparse.Vector {
-	return sparse.Vector{Coarse: s.Angles, Fine: s.FineAngles}
-}
-func (b *Boundary) WideAngles() sparse.Vector {
-	return sparse.Vector{Coarse: b.Angles, Fine: b.FineAngles}
-}
-func (b *Boundary) WidePrices() sparse.Vector {
-	return sparse.Vector{Coarse: b.Prices, Fine: b.FinePrices}
-}
-
-// PullOn adds a line's pull on the prices of the buses that drive its flow. It
-// is the transpose of FlowAt.
-func PullOn(pull sparse.Vector, terms []Term, shadow float64) {
-	origin := contingency.LargestTerm(terms)
-	for i, t := range terms {
-		if i != origin {
-			pull.Move(t.Bus, terms[origin].Bus, shadow, t.MWPerRad)
-		}
-	}
 }

@@ -20,19 +20,6 @@ const (
 	aggregateRise = 0.1 // over an aggregate's size, as a share of its distance
 )
 
-// A book is what lies behind a report's bids. It is never modified.
-type book struct {
-	fromMW  []float64 // each unit's output in the report's base; any other unit's is at a limit
-	offered []int     // units, in the order of the report's offers
-}
-
-// bidOf is a movable unit's offer, measured from some output and without its shift factors.
-// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
-func bidOf(u *interior.Unit, fromMW float64) model.Bid {
-	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
-	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
-}
-
 // distanceOf is how far a price would have to move before some of a bid is taken.
 func distanceOf(b *model.Bid, price float64) float64 {
 	switch {
@@ -122,7 +109,7 @@ func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *mode
 		if twin, ok := lastAt[bus]; ok {
 			bid.Twin, bid.ShiftFactors = k-twin, report.Bids.Offers[twin].ShiftFactors
 		} else {
-			bid.ShiftFactors = r.addShiftFactors(nil, 1, bus, s.monitored)
+			bid.ShiftFactors = addShiftFactors(r.Network, nil, 1, bus, s.monitored)
 		}
 		lastAt[bus], offered[i] = k, true
 		report.Bids.Offers = append(report.Bids.Offers, bid)
@@ -176,7 +163,7 @@ func (r *Region) aggregate(units []int, edge float64, prices []float64, monitore
 	for _, i := range units {
 		u := &r.Units[i]
 		share := interior.SpanMW(u.Gen) / totalMW
-		b.Price, b.ShiftFactors = b.Price+share*prices[u.BusIndex], r.addShiftFactors(b.ShiftFactors, share, u.BusIndex, monitored)
+		b.Price, b.ShiftFactors = b.Price+share*prices[u.BusIndex], addShiftFactors(r.Network, b.ShiftFactors, share, u.BusIndex, monitored)
 	}
 	mw := math.Copysign(min(totalMW, model.MaxMW), edge)
 	b.LowMW, b.HighMW, b.Rise = min(0, mw), max(0, mw), max(aggregateRise*edge/mw, model.TieRise/model.NeutralMW)
@@ -184,12 +171,12 @@ func (r *Region) aggregate(units []int, edge float64, prices []float64, monitore
 }
 
 // addShiftFactors adds what an injection at a bus does to each entry of a report's base.
-func (r *Region) addShiftFactors(sum []float64, mw float64, bus int, monitored []*monitoredLine) []float64 {
-	boundary := len(r.Network.Equivalent.Buses)
+func addShiftFactors(n *interior.Network, sum []float64, mw float64, bus int, monitored []*monitoredLine) []float64 {
+	boundary := len(n.Equivalent.Buses)
 	if sum == nil {
 		sum = make([]float64, boundary+len(monitored))
 	}
-	for _, t := range r.Network.SharesOf(bus) {
+	for _, t := range n.SharesOf(bus) {
 		sum[t.Bus] += mw * t.MWPerRad
 	}
 	for i, w := range monitored {
@@ -201,7 +188,7 @@ func (r *Region) addShiftFactors(sum []float64, mw float64, bus int, monitored [
 // take answers an update that cleared the region's bids. Offered units run as they were
 // told to, and the others stay put. The region has converged if none would rather move.
 func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals, []float64) {
-	prices, x := r.prices(from, slice.Prices, slice.LineShadows), &model.Residuals{}
+	prices, x := busPrices(r.Network, from, slice.Prices, slice.LineShadows), &model.Residuals{}
 	next := &state{steps: from.steps + 1, slice: slice, supplies: make([]supply, len(r.Units)),
 		promisedMW: from.report.At(model.Offered(nil, slice.Prices, slice.LineShadows), slice.TakenMW, nil)}
 	takenMW, isOffered := make([]float64, len(r.Units)), make([]bool, len(r.Units))
@@ -228,10 +215,10 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 	if overtakenMW(from.report.Bids, slice.TakenMW) > check.FollowsExcess*check.ExactMW { // or a leader could hide an island's relaxation there
 		x.MismatchMW = max(x.MismatchMW, 2*model.ConvergedMismatchMW)
 	}
-	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
+	worstMW, shadows, loading := inspectLines(r.Network, from, slice, angles)
 	newest := r.states[len(r.states)-1] // which may know more than the state answered
 	x.OverloadMW, next.book = worstMW, r.extend(from.book, prices, newest.book)
-	monitored, breachMW := r.screen(from, next, r.startMonitoring(joinMonitored(from.monitored, newest.monitored), loading), angles)
+	monitored, breachMW := r.screen(from, next, startMonitoring(r.Network, joinMonitored(from.monitored, newest.monitored), loading), angles)
 	x.OverloadMW = max(x.OverloadMW, breachMW)
 	next.setMonitored(monitored, shadows)
 	return next, x, prices
@@ -247,18 +234,4 @@ func overtakenMW(b *model.Bids, takenMW []float64) (mw float64) {
 		}
 	}
 	return mw
-}
-
-// joinMonitored returns the first list, followed by what only the second has.
-func joinMonitored(first, second []*monitoredLine) []*monitoredLine {
-	joined, known := slices.Clone(first), map[int]bool{}
-	for _, w := range first {
-		known[w.line] = true
-	}
-	for _, w := range second {
-		if !known[w.line] && len(joined) < model.MaxMonitored {
-			joined = append(joined, w)
-		}
-	}
-	return joined
 }

@@ -31,7 +31,8 @@ func isNear(u *interior.Unit, price, blur float64) bool {
 // sharpen narrows a blur until the price is no longer near, or it is no more than enough.
 func sharpen(u *interior.Unit, blur, price, enough float64) float64 {
 	for blur > enough && isNear(u, price, blur) {
-		if blur /= blurStep; blur < narrowestBlur {
+		blur /= blurStep
+		if blur < narrowestBlur {
 			return 0
 		}
 	}

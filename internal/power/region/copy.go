@@ -16,7 +16,9 @@ import (
 
 // A Copy is a region as its disclosure describes it. A replica plays the rounds with copies in a
 // central solve, and checks a region's answer to that solve against its copy.
-type Copy struct{ *Region }
+type Copy struct {
+	Region *Region
+}
 
 // OpenCopy starts a copy of the region, with the boundary of its equivalent. Its
 // links are worked out afresh, and may differ from the equivalent's by rounding.
@@ -47,16 +49,17 @@ func ValidateReport(r *model.Report, e *model.Equivalent) error {
 
 func validateDisclosure(r *model.Report, e *model.Equivalent) error {
 	disclosed, err := OpenCopy(r.Disclosure, e, grid.Market{}, model.Method{})
-	if err == nil && !disclosed.ratings.Equal(&r.Ratings) {
+	if err == nil && !disclosed.Region.ratings.Equal(&r.Ratings) {
 		return errors.New("the disclosed data has other ratings or interfaces than the report")
 	}
 	return err
 }
 
 // Schedule restates a round in which the copy converged, for the real region.
-func (r Copy) Schedule(round uint64) *model.Schedule {
+func (c Copy) Schedule(round uint64) *model.Schedule {
+	r := c.Region
 	s := r.state(round)
-	plan := &model.Schedule{Binding: r.result(s).Boundary.Binding, InjectionsMW: dense.Copy(r.ScheduledMW(round))}
+	plan := &model.Schedule{Binding: r.result(s).Boundary.Binding, InjectionsMW: dense.Copy(c.ScheduledMW(round))}
 	for _, supply := range s.supplies {
 		plan.OutputMW = append(plan.OutputMW, supply.mw)
 	}
@@ -64,16 +67,17 @@ func (r Copy) Schedule(round uint64) *model.Schedule {
 }
 
 // ScheduledMW returns the injections at the boundary that a round scheduled.
-func (r Copy) ScheduledMW(round uint64) []float64 {
-	s := r.state(round)
+func (c Copy) ScheduledMW(round uint64) []float64 {
+	s := c.Region.state(round)
 	return s.promisedMW[:len(s.slice.Prices)]
 }
 
 // Restarted reports whether the copy's answer to a round outgrew the limits, so that it started afresh.
-func (r Copy) Restarted(round uint64) bool { return r.state(round).slice == nil }
+func (c Copy) Restarted(round uint64) bool { return c.Region.state(round).slice == nil }
 
 // ClaimOn returns the claim with which the real region must answer a slice that has its schedule.
-func (r Copy) ClaimOn(slice *model.Slice) (check.Claim, error) {
+func (c Copy) ClaimOn(slice *model.Slice) (check.Claim, error) {
+	r := c.Region
 	s, err := r.adopt(slice)
 	if err != nil {
 		return check.Claim{}, err
@@ -83,20 +87,22 @@ func (r Copy) ClaimOn(slice *model.Slice) (check.Claim, error) {
 }
 
 // Resurvey measures the copy's lines against the pool's network, as Step would.
-func (r Copy) Resurvey(s *contingency.Skeleton) error {
+func (c Copy) Resurvey(s *contingency.Skeleton) error {
+	r := c.Region
 	r.Survey(s)
 	return r.screening.resurvey()
 }
 
 // Reopen returns the copy's opening report, once it also monitors some lines.
-func (r Copy) Reopen(branches []int) *model.Report {
+func (c Copy) Reopen(branches []int) *model.Report {
+	r := c.Region
 	s, monitoring := r.states[0], map[int]bool{}
 	for _, w := range s.monitored {
 		monitoring[w.line] = true
 	}
 	for _, id := range branches {
 		if l, ok := r.Network.Line(id); ok && !monitoring[l] {
-			monitoring[l], s.monitored = true, append(s.monitored, r.newMonitoredLine(l))
+			monitoring[l], s.monitored = true, append(s.monitored, newMonitoredLine(r.Network, l))
 		}
 	}
 	return r.report(s, model.ColdSlopeScale)
@@ -104,25 +110,28 @@ func (r Copy) Reopen(branches []int) *model.Report {
 
 // SupportAt returns the copy's part of a proof of infeasibility, at some boundary prices and at
 // the shadow prices of the lines that its opening report monitors.
-func (r Copy) SupportAt(prices, shadows []float64) (*model.Support, []model.Span) {
+func (c Copy) SupportAt(prices, shadows []float64) (*model.Support, []model.Span) {
+	r := c.Region
 	s := r.states[0]
 	s.slice, s.shadows = &model.Slice{Prices: prices}, shadows
-	return r.support(s, r.prices(s, prices, shadows)), r.exports
+	return r.support(s, busPrices(r.Network, s, prices, shadows)), r.exports
 }
 
 // NoteOf returns a note that has those of some pairs which are on the region's lines.
-func (r Copy) NoteOf(names []contingency.Name) *contingency.Note {
+func (c Copy) NoteOf(names []contingency.Name) *contingency.Note {
+	r := c.Region
 	pairs := map[contingency.Name]float64{}
 	for _, n := range names {
-		pairs[r.ownName(n)] = 1
+		pairs[ownName(r.Network, n)] = 1
 	}
-	return r.note(nil, sparse.Vector{}, pairs)
+	return r.screening.note(nil, sparse.Vector{}, pairs)
 }
 
 // checkDisclosedSheet sees that a region's answer to a central solve shows the other regions the very network,
 // flows and ratings that it disclosed. r is the copy of that region, in the state that runs to the schedule. Other
 // agents check their pairs against the answer, so a region could otherwise make them decline the schedule.
-func (r Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.ToleranceFactor) error {
+func (c Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.ToleranceFactor) error {
+	r := c.Region
 	if r.screening.inside == nil {
 		return nil
 	}
@@ -198,23 +207,24 @@ func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check
 	if err != nil {
 		return err
 	}
-	adopted, err := r.adopt(s)
+	adopted, err := r.Region.adopt(s)
 	if err != nil {
 		return err
 	}
-	want := r.result(adopted)
+	want := r.Region.result(adopted)
 	if !b.Repeats(s) || !slices.Equal(b.Binding, want.Boundary.Binding) || !check.OutputsAgree(&c.Result.Outputs, want.Outputs) ||
-		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !check.StatesLines(b, r.scheduledFlowsMW(adopted), k*check.ScheduledMW) {
+		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !check.StatesLines(b, scheduledFlowsMW(r.Region.pinned, adopted), k*check.ScheduledMW) {
 		return errors.New("its result is not the schedule that it was sent")
 	}
-	if !c.HasBorderOf(r.Network.Equivalent, want.Priced, k) {
+	if !c.HasBorderOf(r.Region.Network.Equivalent, want.Priced, k) {
 		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
 	}
 	return r.checkDisclosedSheet(adopted, c.StandIn, k)
 }
 
 // FullLimits counts the lines that the copy monitors in a round, or has yet to, and its pairs.
-func (r Copy) FullLimits(round uint64) int {
+func (c Copy) FullLimits(round uint64) int {
+	r := c.Region
 	s := r.state(round)
 	angles, _ := r.powerFlow(s)
 	over := 0

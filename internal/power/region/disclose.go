@@ -19,7 +19,8 @@ func (r *Region) disclose(from *state, slice *model.Slice) (next *state, err err
 		if from.report.Disclosure == nil {
 			return nil, errors.New("a central solve must follow from a disclosure")
 		}
-		if next, err = r.adopt(slice); err != nil {
+		next, err = r.adopt(slice)
+		if err != nil {
 			return nil, err
 		}
 		residuals = &model.Residuals{}
@@ -43,13 +44,13 @@ func (r *Region) adopt(slice *model.Slice) (*state, error) {
 		if !ok || c.Shadow == 0 || !dense.Within(model.MaxMultiplier, c.Shadow) {
 			return nil, fmt.Errorf("the schedule cannot price branch %d", c.Branch)
 		}
-		s.monitored, s.shadows = append(s.monitored, r.newMonitoredLine(l)), append(s.shadows, c.Shadow)
+		s.monitored, s.shadows = append(s.monitored, newMonitoredLine(r.Network, l)), append(s.shadows, c.Shadow)
 	}
-	prices := r.prices(s, slice.Prices, s.shadows)
+	prices := busPrices(r.Network, s, slice.Prices, s.shadows)
 	for i, u := range r.Units { // the next interval starts from these
 		s.supplies = append(s.supplies, supply{mw: plan.OutputMW[i], price: prices[u.BusIndex], slope: u.Neutral})
 	}
-	r.screenSchedule(s)
+	r.screening.screenSchedule(s)
 	if len(r.pinned) > 0 { // an ordinary round schedules their local flows too
 		angles := r.injections(s, func(_ *interior.Unit, s supply) float64 { return s.mw })
 		r.Network.Spread(angles, sparse.Vector{})

@@ -1,13 +1,10 @@
 package region
 
-// The stopping rule. Each region applies it to itself, so the mismatch is
-// small enough for those of thousands of regions to add up to under 0.01 MW.
+// When a small mismatch could still show in the prices.
 const (
 	sensitivePrice      = 1000 // see pricesInDoubt
 	doubtlessSlopeScale = 1e-17
 )
 
-// Bounds on work and memory.
-const (
-	KeptRounds = 256 // reports that a region can still be answered on
-)
+// KeptRounds bounds the states that a region holds.
+const KeptRounds = 256 // reports that a region can still be answered on

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -21,23 +23,15 @@ const (
 	releaseLoading  = 0.75
 )
 
-// A monitoredLine is never modified, so states share it.
-type monitoredLine struct {
-	line  int
-	limit model.Limit
-	ptdf  []float64
-}
-
-func (r *Region) newMonitoredLine(l int) *monitoredLine {
-	line := r.Network.Lines[l]
+func newMonitoredLine(n *interior.Network, l int) *monitoredLine {
+	line := n.Lines[l]
 	limitMW := cmp.Or(line.LimitMW, model.MaxUnitMW) // a sum may need a line that has no rating
-	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: r.Network.Terms(l)}, r.Network.PTDF(l)}
+	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: n.Terms(l)}, n.PTDF(l)}
 }
 
 // inspectLines returns the worst breach of a limit at the angles that a slice scheduled
 // on a state, and each line's shadow price and loading.
-func (r *Region) inspectLines(from *state, slice *model.Slice, angles sparse.Vector) (worstMW float64, shadows, loading []float64) {
-	n := r.Network
+func inspectLines(n *interior.Network, from *state, slice *model.Slice, angles sparse.Vector) (worstMW float64, shadows, loading []float64) {
 	shadows, loading = make([]float64, len(n.Lines)), make([]float64, len(n.Lines))
 	for i, w := range from.monitored {
 		shadows[w.line] = slice.LineShadows[i]
@@ -50,14 +44,6 @@ func (r *Region) inspectLines(from *state, slice *model.Slice, angles sparse.Vec
 		rounding = min(max(rounding, math.Abs(flow)/1e5), 100)
 	}
 	return worstMW / rounding, shadows, loading
-}
-
-// setMonitored gives a state its lines, and picks theirs from all lines' shadow prices.
-func (s *state) setMonitored(monitored []*monitoredLine, shadows []float64) {
-	s.monitored = monitored
-	for _, w := range monitored {
-		s.shadows = append(s.shadows, shadows[w.line])
-	}
 }
 
 // keepMonitoring returns the pinned lines, those that have a shadow price, and then those of the
@@ -73,7 +59,7 @@ func (r *Region) keepMonitoring(from *state, shadows, loading []float64) (monito
 	newest := r.states[len(r.states)-1].monitored
 	for _, w := range newest {
 		switch l := w.line; {
-		case r.isPinned(l), shadows[l] != 0, len(monitored) == model.MaxMonitored:
+		case isPinned(r.pinned, l), shadows[l] != 0, len(monitored) == model.MaxMonitored:
 		case len(newest) == model.MaxMonitored && loading[l] < 1:
 		case len(newest) > manyMonitored && loading[l] < releaseLoading && !r.released[l]:
 			r.released[l] = true
@@ -85,7 +71,7 @@ func (r *Region) keepMonitoring(from *state, shadows, loading []float64) (monito
 }
 
 // startMonitoring adds the most loaded of the other lines.
-func (r *Region) startMonitoring(monitored []*monitoredLine, loading []float64) []*monitoredLine {
+func startMonitoring(n *interior.Network, monitored []*monitoredLine, loading []float64) []*monitoredLine {
 	known := make([]bool, len(loading))
 	for _, w := range monitored {
 		known[w.line] = true
@@ -97,9 +83,61 @@ func (r *Region) startMonitoring(monitored []*monitoredLine, loading []float64) 
 		}
 	}
 	slices.SortStableFunc(loaded, func(a, b int) int { return cmp.Compare(loading[b], loading[a]) })
-	room := min(max(newLinesAtLeast, len(r.Network.Buses)/20), model.MaxMonitored-len(monitored))
+	room := min(max(newLinesAtLeast, len(n.Buses)/20), model.MaxMonitored-len(monitored))
 	for _, l := range loaded[:min(room, len(loaded))] {
-		monitored = append(monitored, r.newMonitoredLine(l))
+		monitored = append(monitored, newMonitoredLine(n, l))
 	}
 	return monitored
+}
+
+// pin returns the lines that the region monitors in every report of an interval, and before all others.
+func (r *Region) pin() (pinned []*monitoredLine) {
+	for _, id := range r.ratings.Lines(r.Data.Ties) {
+		l, _ := r.Network.Line(id)
+		pinned = append(pinned, newMonitoredLine(r.Network, l))
+	}
+	return slices.Clip(pinned) // each state appends to it
+}
+
+func isPinned(pinned []*monitoredLine, line int) bool {
+	_, found := slices.BinarySearchFunc(pinned, line, func(w *monitoredLine, line int) int { return w.line - line })
+	return found
+}
+
+// scheduledFlowsMW returns the flows of the pinned lines, by ID, as a state's slice scheduled them.
+func scheduledFlowsMW(pinned []*monitoredLine, s *state) map[int]float64 {
+	flowsMW, localMW := make(map[int]float64, len(pinned)), s.promisedMW[len(s.slice.Angles):]
+	for i, w := range pinned {
+		flowsMW[w.limit.Branch] = localMW[i] + contingency.FlowAt(w.limit.Terms, s.slice.WideAngles())
+	}
+	return flowsMW
+}
+
+// alsoMonitor adds at most so many of some lines.
+func alsoMonitor(n *interior.Network, monitored []*monitoredLine, branches []int, most int) []*monitoredLine {
+	known := make([]bool, len(n.Lines))
+	for _, w := range monitored {
+		known[w.line] = true
+	}
+	most = min(len(monitored)+most, model.MaxMonitored)
+	for _, id := range branches {
+		if l, ok := n.Line(id); ok && !known[l] && len(monitored) < most {
+			known[l], monitored = true, append(monitored, newMonitoredLine(n, l))
+		}
+	}
+	return monitored
+}
+
+// joinMonitored returns the first list, followed by what only the second has.
+func joinMonitored(first, second []*monitoredLine) []*monitoredLine {
+	joined, known := slices.Clone(first), map[int]bool{}
+	for _, w := range first {
+		known[w.line] = true
+	}
+	for _, w := range second {
+		if !known[w.line] && len(joined) < model.MaxMonitored {
+			joined = append(joined, w)
+		}
+	}
+	return joined
 }

@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// The range of figures that real grids have. A region may go beyond it, and
+// The range of figures that real grids have, with model.OrdinaryMW. A region may go beyond it, and
 // nothing comes of that unless a central solve fails or takes too long.
 const (
 	ordinaryLineMW   = 1e4
@@ -26,7 +27,7 @@ const (
 // open, if it came to a central solve and that failed or took too long. It is empty if all
 // the region's loads and offers are ordinary. It is for the region's own operator.
 func (r *Region) Outlier() string {
-	if o := r.strangestAmount(); o.Excess > 1 {
+	if o := strangestAmount(r.Data, r.Units); o.Excess > 1 {
 		return o.Figure
 	}
 	return ""
@@ -37,9 +38,9 @@ func (r *Region) Outlier() string {
 // than it costs to overload a line and leave another's load unserved. Such an offer buys its way
 // through line after line, so each MW counts as many times as its price is beyond that bound.
 // It also returns the generator that adds most.
-func (r *Region) outbidMW() (totalMW float64, gen int) {
-	p, mostMW := r.Data.Penalties, 0.0
-	for _, u := range r.Units {
+func outbidMW(data *grid.Region, units []interior.Unit) (totalMW float64, gen int) {
+	p, mostMW := data.Penalties, 0.0
+	for _, u := range units {
 		if u.Kind != interior.Generator || p.LinePriceCap == 0 {
 			continue
 		}
@@ -50,7 +51,8 @@ func (r *Region) outbidMW() (totalMW float64, gen int) {
 		if times := u.Offer(u.Clip(0)) / (p.LinePriceCap + p.ShortagePrice); times > 1 {
 			mw += times * (u.Clip(0) - u.MinMW)
 		}
-		if totalMW += mw; mw > mostMW {
+		totalMW += mw
+		if mw > mostMW {
 			mostMW, gen = mw, u.ID
 		}
 	}
@@ -70,29 +72,30 @@ func (o *Oddity) Note(value, ordinary float64, format string, id int) {
 }
 
 // strangestAmount looks at the region's loads and offers.
-func (r *Region) strangestAmount() (o Oddity) {
+func strangestAmount(data *grid.Region, units []interior.Unit) (o Oddity) {
 	note := o.Note
 	totalMW := 0.0
-	for _, b := range r.Data.Buses {
+	for _, b := range data.Buses {
 		totalMW += math.Abs(b.LoadMW + b.ShuntMW)
 		note(b.LoadMW+b.ShuntMW, model.OrdinaryMW, "load at bus %d", b.ID)
 	}
-	note(totalMW, 10*model.OrdinaryMW, "total load, over %d buses,", len(r.Data.Buses))
-	for _, u := range r.Units {
+	note(totalMW, 10*model.OrdinaryMW, "total load, over %d buses,", len(data.Buses))
+	for _, u := range units {
 		if u.Kind != interior.Generator {
 			continue
 		}
 		note(dense.Largest([]float64{u.MinMW, u.MaxMW}), model.OrdinaryMW, "limit on generator %d", u.ID)
 		note(dense.Largest([]float64{u.Offer(u.MinMW), u.Offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
 	}
-	outbidMW, gen := r.outbidMW()
-	note(outbidMW, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)
+	mw, gen := outbidMW(data, units)
+	note(mw, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)
 	return o
 }
 
 // Strangest looks at the region's network too.
-func (r Copy) Strangest(saved *model.StandIn) Oddity {
-	o := r.strangestAmount()
+func (c Copy) Strangest(saved *model.StandIn) Oddity {
+	r := c.Region
+	o := strangestAmount(r.Data, r.Units)
 	note := o.Note
 	// An outage that would throw more onto the other regions than any real line carries can overload
 	// every branch in the pool at once, and no solve gets through that many pairs.

@@ -19,7 +19,7 @@ func (r *Region) report(s *state, slopeScale float64) *model.Report {
 			slopes[r.Units[i].BusIndex] += s.supplies[i].slope
 		}
 	}
-	report.Slopes = triangulate(r.weightedShiftFactors(slopes, s.monitored))
+	report.Slopes = triangulate(weightedShiftFactors(r.Network, slopes, s.monitored))
 	if s.slice != nil { // so far the base is the supply at the anchor; a report's is at no price
 		x := model.Offered(nil, s.slice.Prices, s.shadows)
 		dense.AddScaled(report.BaseMW, -1, (&model.Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).At(x, nil, nil))
@@ -47,7 +47,7 @@ func (r *Region) base(injections sparse.Vector, monitored []*monitoredLine, slop
 
 // weightedShiftFactors returns a column for each entry of a report. It says what each bus
 // that has a slope adds to that entry, if it injects the slope's square root.
-func (r *Region) weightedShiftFactors(slopes []float64, monitored []*monitoredLine) [][]float64 {
+func weightedShiftFactors(n *interior.Network, slopes []float64, monitored []*monitoredLine) [][]float64 {
 	var buses []int
 	var roots []float64
 	for bus, slope := range slopes {
@@ -55,14 +55,14 @@ func (r *Region) weightedShiftFactors(slopes []float64, monitored []*monitoredLi
 			buses, roots = append(buses, bus), append(roots, math.Sqrt(slope))
 		}
 	}
-	boundary := len(r.Network.Equivalent.Buses)
+	boundary := len(n.Equivalent.Buses)
 	columns := make([][]float64, boundary+len(monitored))
 	cells := make([]float64, len(columns)*len(buses))
 	for j := range columns {
 		columns[j] = cells[j*len(buses):][:len(buses)]
 	}
 	for k, bus := range buses {
-		for _, t := range r.Network.SharesOf(bus) {
+		for _, t := range n.SharesOf(bus) {
 			columns[t.Bus][k] = roots[k] * t.MWPerRad
 		}
 	}

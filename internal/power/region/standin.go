@@ -49,7 +49,7 @@ func (r *Region) standIn(s *state) *model.StandIn {
 		add(w.line, w.limit.Terms)
 	}
 	if s.survey != nil {
-		standIn.Screened = r.leaveScreened(s, add)
+		standIn.Screened = r.screening.leaveScreened(s, add)
 	}
 	slices.SortFunc(standIn.LineLimits, func(a, b model.Limit) int { return a.Branch - b.Branch })
 	return standIn

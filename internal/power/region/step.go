@@ -100,18 +100,18 @@ func (r *Region) answer(from *state, slice *model.Slice) *state {
 
 // advance is one step of ADMM. It also returns every bus's price.
 func (r *Region) advance(from *state, slice *model.Slice) (*state, *model.Residuals, []float64) {
-	prices, changes := r.prices(from, slice.Prices, slice.LineShadows), r.changes(from, slice)
+	prices, changes := busPrices(r.Network, from, slice.Prices, slice.LineShadows), priceChanges(r.Network, from, slice)
 	angles := r.injections(from, func(u *interior.Unit, s supply) float64 { return s.scheduled(changes[u.BusIndex]) })
 	promisedMW := from.report.At(model.Offered(nil, slice.Prices, slice.LineShadows), nil, nil)
 	next := &state{steps: from.steps + 1, slice: slice, supplies: slices.Clone(from.supplies), promisedMW: promisedMW}
 	next.easeSlopes(from, model.DistanceMW(r.Network.Spread(angles, slice.WideAngles()), promisedMW)/r.size)
-	residuals, heldMW := r.slide(next, prices, changes)
+	residuals, heldMW := slideAll(r.Units, next, prices, changes)
 	// Generators' gaps can cancel at the boundary, or, behind series capacitors,
 	// grow there. Both must be small.
 	_, boundaryMW := r.powerFlow(next)
 	residuals.MismatchMW = max(residuals.MismatchMW, model.DistanceMW(boundaryMW, promisedMW))/r.size + slice.ErrorMW
-	worstMW, shadows, loading := r.inspectLines(from, slice, angles)
-	monitored, breachMW := r.screen(from, next, r.startMonitoring(r.keepMonitoring(from, shadows, loading), loading), angles)
+	worstMW, shadows, loading := inspectLines(r.Network, from, slice, angles)
+	monitored, breachMW := r.screen(from, next, startMonitoring(r.Network, r.keepMonitoring(from, shadows, loading), loading), angles)
 	residuals.OverloadMW = max(worstMW, breachMW)
 	next.setMonitored(monitored, shadows)
 	// An ADMM round shares equal offers by the path that led to it, so it is not the last if bids can follow.
@@ -121,13 +121,13 @@ func (r *Region) advance(from *state, slice *model.Slice) (*state, *model.Residu
 	return next, residuals, prices
 }
 
-// slide moves every generator from its supply line back onto its offer curve,
+// slideAll moves every generator from its supply line back onto its offer curve,
 // and measures how far that was. heldMW is the part of the mismatch that comes
 // from generators at a limit.
-func (r *Region) slide(next *state, prices, changes []float64) (x *model.Residuals, heldMW float64) {
+func slideAll(units []interior.Unit, next *state, prices, changes []float64) (x *model.Residuals, heldMW float64) {
 	pace, x := newPace(next.slice, next.steps, prices, next.steepest), &model.Residuals{}
 	for i, s := range next.supplies {
-		if u := &r.Units[i]; u.Kind != interior.Generator && s.slope == 0 {
+		if u := &units[i]; u.Kind != interior.Generator && s.slope == 0 {
 			bid := bidOf(u, s.mw)
 			next.supplies[i], x.Price = wake(u, s, prices[u.BusIndex]), max(x.Price, bid.Regret(prices[u.BusIndex], 0))
 			next.supplies[i].anchor = prices[u.BusIndex]

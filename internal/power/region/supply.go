@@ -171,3 +171,10 @@ func injectedMW(units []interior.Unit, supplies []supply) map[interior.Source]fl
 	}
 	return sums
 }
+
+// bidOf is a movable unit's offer, measured from some output and without its shift factors.
+// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
+func bidOf(u *interior.Unit, fromMW float64) model.Bid {
+	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
+	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
+}

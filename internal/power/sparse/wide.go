@@ -67,7 +67,8 @@ func (v Vector) At(node int) Wide {
 
 // Set changes a node's number.
 func (v Vector) Set(node int, x Wide) {
-	if v.Coarse[node] = x.Coarse; v.Fine != nil {
+	v.Coarse[node] = x.Coarse
+	if v.Fine != nil {
 		v.Fine[node] = x.Fine
 	}
 }
@@ -181,7 +182,8 @@ func (v Vector) Solve(f *Factor, held Vector) (reduced Vector) {
 	reduced = NewVector(make([]float64, len(f.Kept)), v.Fine != nil)
 	for i, node := range f.Kept {
 		reduced.Set(i, v.At(node))
-		if v.Set(node, Wide{}); len(held.Coarse) > 0 {
+		v.Set(node, Wide{})
+		if len(held.Coarse) > 0 {
 			v.Set(node, held.At(i))
 		}
 	}

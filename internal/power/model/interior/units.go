@@ -153,21 +153,8 @@ func Size(units []Unit) float64 {
 	return max(1, float64(len(BySource(units)))/model.UnitsPerShare)
 }
 
-// A report sums its generators' supply lines, but a replica that knows the region's
-// network can often take the sum apart, and a line's slope and intercept both follow
-// from the offer. So in ADMM rounds a generator does not work from its offer at all,
-// but from the middle of a cell of prices that holds it. The cell's width is its blur.
-//
-// The cells are fixed, and each narrower one lies within a wider one. So whatever a
-// report says, and however many are averaged or compared, it tells no more of the offer
-// than the narrowest cell that has been used. That takes no secret and no randomness.
-//
-// A generator whose price is well outside its cell belongs at the same limit whatever
-// its offer is. Only one whose price comes near has to sharpen its offer, and only as
-// fast as the pool converges. A marginal one ends with no blur.
-const (
-	WidestBlur = 1.0 // $/MWh
-)
+// WidestBlur is the width of the cell of prices that hides an offer at first: see region/blur.go.
+const WidestBlur = 1.0 // $/MWh
 
 // Blurred returns the unit with its offer curve moved to the middle of its cell. Each
 // generator's cells start elsewhere, so that the errors neither add up nor make ties.
@@ -179,8 +166,7 @@ func (u Unit) Blurred(blur float64) *Unit {
 	return &u
 }
 
-// How generators choose their slopes, which are in MW per $/MWh. The values
-// are from a search over many grids; none is delicate.
+// A unit's Neutral slope, from which its ADMM steps start: see region/supply.go.
 const (
 	neutralSweep = 7.0 // $/MWh over which a neutral line sweeps a generator's range
 	sweepShare   = 0.3 // or this share of its offer, if more: scarcity is priced in thousands

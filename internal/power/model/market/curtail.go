@@ -25,7 +25,7 @@ func (m *Problem) curtail() {
 	})
 	shares := make([]float64, len(m.Roots))
 	for island, t := range islands {
-		// The share leaves the island's relaxation unused, so that nothing fits exactly: see relaxation.go.
+		// The share leaves the island's relaxation unused, so that nothing fits exactly: see model/relaxation.go.
 		switch relaxationMW := m.Rows[island].HighMW; {
 		case m.SurplusPrice > 0 && t.leastMW > relaxationMW && t.heldExportMW > 0:
 			shares[island] = min(t.leastMW/t.heldExportMW, 1)
@@ -86,4 +86,15 @@ func (m *Problem) Exports(do func(in *model.Input, island int, s model.Span)) {
 			do(in, m.Island[m.Start[i]+bus], spans[piece])
 		}
 	}
+}
+
+// InjectionsMW is what an update that fits has region i inject at each of its boundary buses.
+func (m *Problem) InjectionsMW(i int, s *model.Slice) []float64 {
+	switch {
+	case m.In[i].StandIn != nil:
+		return m.HeldMW(i)
+	case s.Schedule != nil:
+		return s.Schedule.InjectionsMW
+	}
+	return m.In[i].Report.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)[:len(s.Prices)]
 }

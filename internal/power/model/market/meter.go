@@ -17,7 +17,7 @@ const (
 	ReportNumberNs   = 8    // to read one number of a report, and check an update against it
 	CopiedBusNs      = 10_000
 	SteppedBusNs     = 1_500
-	// Numbers with fine parts (stiff.go) make an auction and a sparse solve so many times slower.
+	// Numbers with fine parts (model/stiff.go) make an auction and a sparse solve so many times slower.
 	WideAuction, WideSolve = 3, 10
 )
 

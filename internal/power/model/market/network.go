@@ -107,11 +107,6 @@ func (n *Network) Describes(in []model.Input) bool {
 	return true
 }
 
-// NewVector returns zeros by bus, with fine parts if they are needed.
-func (m *Problem) NewVector() sparse.Vector {
-	return sparse.NewVector(make([]float64, len(m.Island)), m.Wide)
-}
-
 // Owner returns the input that a bus belongs to.
 func (n *Network) Owner(bus int) int {
 	next, _ := slices.BinarySearch(n.Start, bus+1)
@@ -149,7 +144,7 @@ func (n *Network) Factorise() error {
 }
 
 // TieRatesMW gives each tie's emergency rating, by its number.
-func (n *Network) TieRatesMW(in []model.Input) func(tie int) float64 {
+func TieRatesMW(n *Network, in []model.Input) func(tie int) float64 {
 	ratesMW := make(map[int]float64, len(n.Ties))
 	for i := range n.Ties {
 		ratesMW[n.Ties[i].ID] = tieRating(in, &n.Ties[i]).EmergencyMW

@@ -29,6 +29,11 @@ func (m *Problem) NewPoint() *Point {
 		supplyMW: make([]float64, buses), localMW: make([]float64, rows)}
 }
 
+// NewVector returns zeros by bus, with fine parts if they are needed.
+func (m *Problem) NewVector() sparse.Vector {
+	return sparse.NewVector(make([]float64, len(m.Island)), m.Wide)
+}
+
 func (p *Point) WidePrices() sparse.Vector {
 	return sparse.Vector{Coarse: p.Prices, Fine: p.FinePrices}
 }
@@ -64,6 +69,21 @@ func (m *Problem) FlowMW(p *Point, j int) float64 {
 		return m.sumMW(p, r.Sum)
 	}
 	return contingency.FlowAt(r.Terms, p.wideAngles().From(r.Start)) + r.ShiftMW + p.localMW[j]
+}
+
+// BranchMW is the whole flow of the branch in row j.
+func (m *Problem) BranchMW(p *Point, j int) float64 { return m.FlowMW(p, j) + m.Rows[j].HeldMW }
+
+// sumMW is a sum's value, less its overload. It adds up its branches' flows and not their terms,
+// which cancel only within each branch: see contingency.LargestTerm.
+func (m *Problem) sumMW(p *Point, s *sumRow) (mw float64) {
+	for k, part := range s.Rows {
+		mw += s.Parts[k].Weight * m.BranchMW(p, part)
+	}
+	if s.Overload >= 0 {
+		mw -= m.OverMW(p.TakenMW)[s.Overload]
+	}
+	return mw
 }
 
 // BreachMW is how far row j is from where its multiplier says it should be.

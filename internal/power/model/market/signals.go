@@ -1,8 +1,6 @@
 package market
 
 import (
-	"slices"
-
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -10,28 +8,6 @@ import (
 // closingResidual is the mean weighted residual below which a round may be the last. Above it
 // the next round hardly ever has every region converged, so results would be sent in vain.
 const closingResidual = 1e-6
-
-// echo returns the median of a value that reports echo, or 0 if there are
-// none. That is the previous update's value, whatever a few late or hostile
-// regions say.
-func (m *Problem) echo(value func(*model.Report) float64) float64 {
-	var echoes []float64
-	for _, in := range m.In {
-		if in.Report != nil {
-			echoes = append(echoes, value(in.Report))
-		}
-	}
-	if len(echoes) == 0 {
-		return 0
-	}
-	slices.Sort(echoes)
-	return echoes[len(echoes)/2]
-}
-
-// AnyReport reports whether something is true of a region that is present.
-func (m *Problem) AnyReport(is func(*model.Report) bool) bool {
-	return slices.ContainsFunc(m.In, func(in model.Input) bool { return in.Report != nil && is(in.Report) })
-}
 
 // Signals derives what all slices share. Apart from ErrorMW, they come from
 // sums, quotients and comparisons alone, which every processor rounds alike, so
@@ -44,7 +20,8 @@ func (m *Problem) Signals(p *Point, mismatchMW []float64) model.Signals {
 	for _, in := range m.In {
 		if in.Report != nil && in.Report.Residuals != nil && in.Report.Bids == nil {
 			// A region can hold up the closing only by being seen not to converge.
-			if movable, answered = movable+in.Report.Movable, true; !in.Report.Converged() {
+			movable, answered = movable+in.Report.Movable, true
+			if !in.Report.Converged() {
 				weighted += in.Report.Residuals.Weighted
 			}
 		}

@@ -7,20 +7,6 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// A sumRow is what a sum adds to a row.
-type sumRow struct {
-	*model.Sum
-	Rows     []int // of its parts
-	told     []int // the inputs that learn of its price, ascending
-	Overload int   // its group's among the market's overloads, or -1
-}
-
-// An overload is the bid by which a group gives way.
-type overload struct {
-	model.Bid
-	Rows []int
-}
-
 // BranchRows finds the row of each tie, and of each line that is monitored, or limited by its stand-in, by its ID.
 func (m *Problem) BranchRows() map[int]int {
 	rowOf := make(map[int]int, m.FirstSum())
@@ -44,7 +30,8 @@ func RowsOfParts(s *model.Sum, rowOf map[int]int) (rows []int, ok bool) {
 // AddSums appends a row for each sum whose parts all have rows. A sum needs at least one part, and
 // is a limit of the region that has the first.
 func (m *Problem) AddSums(sums []model.Sum) {
-	if m.Pairs = sums; len(sums) == 0 {
+	m.Pairs = sums
+	if len(sums) == 0 {
 		return
 	}
 	m.DirectWork = directWork
@@ -103,49 +90,6 @@ func (m *Problem) overloadOfGroup(s *model.Sum) int {
 	return m.groups[group]
 }
 
-func (m *Problem) FirstSum() int { return m.FirstLine[len(m.In)] }
-
-// OverMW returns the overloads' part of a list by bid.
-func (m *Problem) OverMW(takenMW []float64) []float64 { return takenMW[m.FirstBid[len(m.In)]:] }
-
-func (o *overload) TotalShadow(multipliers []float64) (sum float64) {
-	for _, j := range o.Rows {
-		sum += multipliers[j]
-	}
-	return sum
-}
-
-// Net adds each sum's multiplier to those of its branches. Prices follow from the branches' alone.
-func (m *Problem) Net(multipliers []float64) []float64 {
-	if m.FirstSum() == len(m.Rows) {
-		return multipliers
-	}
-	net := slices.Clone(multipliers[:m.FirstSum()])
-	for j := m.FirstSum(); j < len(m.Rows); j++ {
-		if s := m.Rows[j].Sum; multipliers[j] != 0 {
-			for k, part := range s.Rows {
-				net[part] += float64(s.Parts[k].Weight * multipliers[j])
-			}
-		}
-	}
-	return net
-}
-
-// BranchMW is the whole flow of the branch in row j.
-func (m *Problem) BranchMW(p *Point, j int) float64 { return m.FlowMW(p, j) + m.Rows[j].HeldMW }
-
-// sumMW is a sum's value, less its overload. It adds up its branches' flows and not their terms,
-// which cancel only within each branch: see contingency.LargestTerm.
-func (m *Problem) sumMW(p *Point, s *sumRow) (mw float64) {
-	for k, part := range s.Rows {
-		mw += s.Parts[k].Weight * m.BranchMW(p, part)
-	}
-	if s.Overload >= 0 {
-		mw -= m.OverMW(p.TakenMW)[s.Overload]
-	}
-	return mw
-}
-
 // ratingSum returns the side of the rating in row j that a multiplier prices.
 //
 // A market has thousands of ratings, and few bind. So both sides of one share their branch's row, whose
@@ -171,11 +115,6 @@ func (m *Problem) OverloadMW(p *Point, j int) float64 {
 		return min(model.BreachMW(flowMW, r.LowMW, r.HighMW, 0), model.BreachMW(flowMW, r.LowMW, r.HighMW, p.Multipliers[j]), model.MaxUnitMW)
 	}
 	return 0
-}
-
-// capped reports whether row j gives way at its ceiling, and that is a real price.
-func (m *Problem) capped(j int) bool {
-	return j >= len(m.Roots) && m.Rows[j].Sum == nil && m.Rows[j].Ceiling == m.LinePriceCap
 }
 
 // Pricing returns what each region is told of a point's sums.

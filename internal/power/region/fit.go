@@ -40,7 +40,8 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 		if s.book != nil {
 			s.book.offered = s.book.offered[:offers+moreOffers]
 		}
-		if report = noted(); !r.oversized(report, earlier) {
+		report = noted()
+		if !r.oversized(report, earlier) {
 			break
 		}
 	}

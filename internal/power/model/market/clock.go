@@ -9,7 +9,7 @@ import "tieline.dev/tieline/internal/power/model"
 // clock run faster.
 //
 // The clock takes an interval through three stages, and never back: ADMM rounds, bids from
-// BidStep, and a central solve at CentralStep (disclose.go). The leader asks for that by an update
+// BidStep, and a central solve at CentralStep (model/disclose.go). The leader asks for that by an update
 // that holds nothing but the request, and a witness countersigns it only if it would have asked too.
 // A warm pool that bids starts at BidStep, so it has ten steps of bids, the request and the schedule.
 

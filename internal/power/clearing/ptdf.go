@@ -80,3 +80,28 @@ func (s *ShiftFactors) Trim(buses int) {
 	}
 	s.solves++
 }
+
+// meterSolves counts some solves with the network's factor.
+func meterSolves(m *market.Problem, count int) {
+	eachNs := float64(market.SparseEntryNs)
+	if m.Wide {
+		eachNs *= market.WideSolve
+	}
+	m.Meter.Add(int64(count)*int64(m.Factor.Size()+len(m.Island)), eachNs)
+}
+
+// priceChanges returns how a change of the multipliers moves each bus's price.
+func priceChanges(m *market.Problem, change []float64) sparse.Vector {
+	x, atRoots := m.Pull(change), make([]float64, len(m.Roots))
+	dense.AddScaled(atRoots, -1, change[:len(m.Roots)])
+	x.Solve(m.Factor, sparse.Plain(atRoots))
+	return x
+}
+
+// A keptFactor is what an auction leaves for the next, which mostly has the same rows
+// and the same marginal offers, even in the next interval.
+type keptFactor struct {
+	factor   cholesky
+	rows     []market.RowKey
+	marginal []offer // only their slopes and columns count
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -16,71 +17,15 @@ import (
 type Network struct {
 	Buses      []int
 	InService  []grid.Branch
-	Lines      []grid.Branch // the same, but for any that are stranded: see cancel.go
+	Lines      []grid.Branch // the same, but for any that are stranded: see capacitors.go
 	edges      []sparse.Edge // one for each line
-	stiff      bool          // some line is; see stiff.go
+	stiff      bool          // some line is; see model/stiff.go
 	factor     *sparse.Factor
 	Equivalent *model.Equivalent
 	origins    []int // for each boundary bus, the first that the region's lines join it to
 
 	shares  [][]model.Term // see sharesOf
 	bundled []*Bundle      // see bundles
-}
-
-// New factors a valid region's lines. The ends of its ties, and any bus whose
-// ID is in promoted, become boundary buses.
-func New(data *grid.Region, promoted []int) (*Network, error) {
-	inService := linesInService(data)
-	n, err := factorLines(data, inService, promoted)
-	if err != nil {
-		return nil, err
-	}
-	if live := n.withoutStranded(); len(live) < len(inService) {
-		if n, err = factorLines(data, live, promoted); err != nil {
-			return nil, err
-		}
-	}
-	n.InService, n.Equivalent.Links = inService, n.rejoin(n.Equivalent.Links)
-	return n, n.Equivalent.Validate()
-}
-
-func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Network, error) {
-	n := &Network{Buses: busIDs(data), Lines: lines}
-	for _, l := range n.Lines {
-		n.edges = append(n.edges, sparse.Edge{From: n.Index(l.From), To: n.Index(l.To), Weight: l.MWPerRad})
-	}
-	n.stiff = model.AnyStiff(n.edges)
-	keep := make([]bool, len(n.Buses))
-	for i := range data.Ties {
-		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); at >= 0 {
-			keep[at] = true
-		}
-	}
-	for _, id := range promoted {
-		if at := n.Index(id); at >= 0 {
-			keep[at] = true
-		}
-	}
-	var err error
-	if n.factor, err = sparse.Eliminate(n.edges, keep); err != nil {
-		return nil, err
-	}
-	e := &model.Equivalent{Region: data.ID, Ties: model.UnratedTies(data.Ties)}
-	piece, _ := sparse.Pieces(n.edges, len(n.Buses))
-	origins := map[int]int{}
-	for at, bus := range n.factor.Kept {
-		if _, known := origins[piece[bus]]; !known {
-			origins[piece[bus]] = at
-		}
-		e.Buses, n.origins = append(e.Buses, n.Buses[bus]), append(n.origins, origins[piece[bus]])
-	}
-	for _, l := range n.factor.Edges {
-		l.From, _ = slices.BinarySearch(n.factor.Kept, l.From)
-		l.To, _ = slices.BinarySearch(n.factor.Kept, l.To)
-		e.Links = append(e.Links, l)
-	}
-	n.Equivalent = e
-	return n, nil
 }
 
 func busIDs(data *grid.Region) []int {
@@ -267,4 +212,61 @@ func (n *Network) FlowsMW(angles sparse.Vector) []float64 {
 		mw[l] = n.FlowMW(l, angles)
 	}
 	return mw
+}
+
+// A Bundle is the lines whose flows move in proportion, as those in series or
+// in parallel do. At most one of them can bind each way.
+type Bundle struct {
+	terms []model.Term // of its first line
+	Lines []bundled
+}
+
+type bundled struct {
+	Line  int
+	Terms []model.Term
+	Ratio float64 // of its flow's changes to the first line's
+}
+
+// Bundles sorts the lines that the boundary's angles can move, whether or not they have a rating now.
+func (n *Network) Bundles() []*Bundle {
+	if n.bundled != nil {
+		return n.bundled
+	}
+	type ends struct{ first, last, count int }
+	alike := map[ends][]*Bundle{}
+nextLine:
+	for l := range n.Lines {
+		terms := n.Terms(l)
+		if terms == nil {
+			continue
+		}
+		key := ends{terms[0].Bus, terms[len(terms)-1].Bus, len(terms)}
+		for _, b := range alike[key] {
+			if ratio, ok := proportion(terms, b.terms); ok {
+				b.Lines = append(b.Lines, bundled{l, terms, ratio})
+				continue nextLine
+			}
+		}
+		b := &Bundle{terms, []bundled{{l, terms, 1}}}
+		alike[key], n.bundled = append(alike[key], b), append(n.bundled, b)
+	}
+	return n.bundled
+}
+
+// proportion finds the ratio by which a is a multiple of b, to within a watt
+// for each radian. They have equal lengths.
+func proportion(a, b []model.Term) (ratio float64, ok bool) {
+	top := 0
+	for i := range b {
+		if math.Abs(b[i].MWPerRad) > math.Abs(b[top].MWPerRad) {
+			top = i
+		}
+	}
+	ratio = a[top].MWPerRad / b[top].MWPerRad
+	for i := range a {
+		if a[i].Bus != b[i].Bus || !dense.Within(1e-6, a[i].MWPerRad-ratio*b[i].MWPerRad) {
+			return 0, false
+		}
+	}
+	return ratio, true
 }

@@ -72,7 +72,7 @@ func (r *Region) CheckClaim(c check.Claim, k check.ToleranceFactor) error {
 
 func (r *Region) result(s *state) *model.Result {
 	b := model.NewBoundary(r.Network.Equivalent, s.slice, s.shadows, func(i int) int { return s.monitored[i].limit.Branch })
-	b.Ratings, b.InterfaceLinesMW = r.ratings, r.ratings.LinesMW(r.scheduledFlowsMW(s))
+	b.Ratings, b.InterfaceLinesMW = r.ratings, r.ratings.LinesMW(scheduledFlowsMW(r.pinned, s))
 	if s.survey != nil {
 		b.Contingencies = s.survey.Count
 	}
@@ -87,5 +87,5 @@ func (r *Region) result(s *state) *model.Result {
 	for i, w := range s.monitored {
 		limits[i] = w.limit
 	}
-	return &model.Result{Outputs: interior.Publish(r.Data, r.Network, amounts, r.prices(s, s.slice.Prices, s.shadows), b), Boundary: *b, Priced: b.Priced(limits)}
+	return &model.Result{Outputs: interior.Publish(r.Data, r.Network, amounts, busPrices(r.Network, s, s.slice.Prices, s.shadows), b), Boundary: *b, Priced: b.Priced(limits)}
 }

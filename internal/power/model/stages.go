@@ -17,14 +17,3 @@ func (r *Report) SkipsADMMRounds() bool {
 // MustClaim reports whether an answer to this slice owes a result, provided
 // that the pool has run the rounds that its settings ask for.
 func (r *Report) MustClaim(s *Slice) bool { return s.Closing && r.Converged() }
-
-// Unmeasured stands for residuals that were not measured, and so are not converged.
-func Unmeasured() *Residuals { return &Residuals{MismatchMW: 1} }
-
-// Converged reports whether the round that r answers may be the last, as far as
-// its region is concerned.
-func (r *Report) Converged() bool { return r.Residuals != nil && r.Residuals.Converged() }
-
-func (x *Residuals) Converged() bool {
-	return x.MismatchMW <= ConvergedMismatchMW && x.Price <= ConvergedPrice && x.OverloadMW <= ConvergedOverloadMW
-}

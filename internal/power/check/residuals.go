@@ -9,6 +9,18 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
+// The check solves nothing. It puts the update into the market's equations and
+// measures each residual against a tolerance: relativeError times the size of
+// the terms that were summed. Two processors' sums differ by about 1e-16 of
+// that size for each term, however ill-conditioned the market is, so their
+// excesses (residual over tolerance) differ by far less than these steps.
+const (
+	relativeError = 1e-12
+	IssuedExcess  = 1  // an honest leader issues nothing worse
+	FollowsExcess = 2  // a witness countersigns nothing worse
+	ProvenExcess  = 10 // and anything worse than this is a lie
+)
+
 // A Fault is the equation that a point misses by the most tolerances.
 type Fault struct {
 	Excess float64
@@ -206,6 +218,7 @@ func errorToleranceMW(m *market.Problem, size *sizes) float64 {
 	return ExactMW + relativeError*max(worst, dense.Largest(size.rows))
 }
 
+// How exactly a market is cleared, and so how closely an update is held to it.
 const (
 	AdmitMW = 1e-8 // a row that is breached by less stays out of the working set
 	ExactMW = 1e-8 // refinement ends at this error, or when it stops paying

@@ -9,19 +9,13 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
-	"tieline.dev/tieline/internal/power/sparse"
-)
-
-const (
-	nearMW        = 1e-5 // an auction admits more rows once the active ones are this near their bounds
-	maxRefinement = 12   // passes in a row that admit nothing
 )
 
 // A activeSet solves one market. Few of its thousands of rows ever bind, so it
 // solves for a working set, looks at all rows, admits those that are breached,
 // and repeats.
 type activeSet struct {
-	*market.Problem
+	problem *market.Problem
 	point   *market.Point
 	factors *ShiftFactors
 	dual    dual
@@ -33,7 +27,7 @@ type activeSet struct {
 // runActiveSet solves the market, starting from the multipliers of an earlier one. If
 // it runs out of passes or work, the point that it returns will fail the check.
 func runActiveSet(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
-	c := &activeSet{Problem: m, point: m.NewPoint(), factors: factors, dual: dual{budget: m.Budget}, member: make([]bool, len(m.Rows))}
+	c := &activeSet{problem: m, point: m.NewPoint(), factors: factors, dual: dual{budget: m.Budget}, member: make([]bool, len(m.Rows))}
 	var start []int
 	for j := range m.Rows {
 		r := &m.Rows[j]
@@ -54,12 +48,13 @@ func runActiveSet(m *market.Problem, warm map[market.RowKey]float64, factors *Sh
 			break
 		}
 		if len(breached) > 0 {
-			c.admit(breached, scaleFactors(c.Problem, breached, factors.of(m, breached)))
+			c.admit(breached, scaleFactors(c.problem, breached, factors.of(m, breached)))
 			quiet, lastMW = 0, math.Inf(1)
 			continue
 		}
 		stalled := worstMW > lastMW/2
-		if quiet++; quiet == maxRefinement || (worstMW <= check.ExactMW || stalled) && check.WorstFault(m, c.point).Excess <= check.IssuedExcess/100.0 {
+		quiet++
+		if quiet == maxRefinement || (worstMW <= check.ExactMW || stalled) && check.WorstFault(m, c.point).Excess <= check.IssuedExcess/100.0 {
 			break
 		}
 		lastMW = worstMW
@@ -73,14 +68,14 @@ func runActiveSet(m *market.Problem, warm map[market.RowKey]float64, factors *Sh
 // them, and the work grows with the square of their number. A wrong guess costs only
 // time, since the row is then breached and comes back.
 func (c *activeSet) cull(start []int) (kept []int, scaled []scaledFactors) {
-	p, all := c.point, scaleFactors(c.Problem, start, c.factors.of(c.Problem, start))
+	p, all := c.point, scaleFactors(c.problem, start, c.factors.of(c.problem, start))
 	var idle []int
 	for k, j := range start {
-		roomMW := c.Rows[j].HighMW - c.FlowMW(p, j)
+		roomMW := c.problem.Rows[j].HighMW - c.problem.FlowMW(p, j)
 		if p.Multipliers[j] < 0 {
-			roomMW = c.FlowMW(p, j) - c.Rows[j].LowMW
+			roomMW = c.problem.FlowMW(p, j) - c.problem.Rows[j].LowMW
 		}
-		if v := all[k].values; j >= len(c.Roots) && roomMW > math.Abs(p.Multipliers[j])*dense.Dot(v, v) {
+		if v := all[k].values; j >= len(c.problem.Roots) && roomMW > math.Abs(p.Multipliers[j])*dense.Dot(v, v) {
 			idle = append(idle, j)
 		} else {
 			kept, scaled = append(kept, j), append(scaled, all[k])
@@ -92,8 +87,8 @@ func (c *activeSet) cull(start []int) (kept []int, scaled []scaledFactors) {
 	for _, j := range idle {
 		p.Multipliers[j] = 0
 	}
-	c.Reprice(p)
-	c.Flow(p)
+	c.problem.Reprice(p)
+	c.problem.Flow(p)
 	return kept, scaled
 }
 
@@ -101,32 +96,32 @@ func (c *activeSet) cull(start []int) (kept []int, scaled []scaledFactors) {
 func (c *activeSet) step() {
 	p := c.point
 	for i, j := range c.members {
-		c.dual.rows[i].flowMW, c.dual.rows[i].change = c.FlowMW(p, j), 0
+		c.dual.rows[i].flowMW, c.dual.rows[i].change = c.problem.FlowMW(p, j), 0
 	}
 	c.dual.solve()
-	change := make([]float64, len(c.Rows))
+	change := make([]float64, len(c.problem.Rows))
 	for i, j := range c.members {
 		p.Multipliers[j], change[j] = c.dual.rows[i].multiplier, c.dual.rows[i].change
 	}
-	if !c.Wide && dense.Largest(change) < 1e-3*dense.Largest(p.Multipliers) {
-		nudge(c.Problem, p, change)
+	if !c.problem.Wide && dense.Largest(change) < 1e-3*dense.Largest(p.Multipliers) {
+		nudge(c.problem, p, change)
 	} else {
-		c.Reprice(p)
+		c.problem.Reprice(p)
 	}
-	c.Flow(p)
+	c.problem.Flow(p)
 }
 
 // survey returns the worst rows outside the working set, and the worst breach
 // inside it.
 func (c *activeSet) survey() (breached []int, worstMW float64) {
 	severity := map[int]float64{}
-	for j := range c.Rows {
-		if mw := c.BreachMW(c.point, j); c.member[j] {
+	for j := range c.problem.Rows {
+		if mw := c.problem.BreachMW(c.point, j); c.member[j] {
 			if c.point.Multipliers[j] != 0 || mw > activateMW {
 				worstMW = max(worstMW, mw)
 			}
-		} else if mw > check.AdmitMW || j < len(c.Roots) && mw > 0 {
-			breached, severity[j] = append(breached, j), mw/(c.Rows[j].HighMW-c.Rows[j].LowMW)
+		} else if mw > check.AdmitMW || j < len(c.problem.Roots) && mw > 0 {
+			breached, severity[j] = append(breached, j), mw/(c.problem.Rows[j].HighMW-c.problem.Rows[j].LowMW)
 		}
 	}
 	slices.SortStableFunc(breached, func(a, b int) int { return cmp.Compare(severity[b], severity[a]) })
@@ -140,10 +135,10 @@ func (c *activeSet) admit(rows []int, scaled []scaledFactors) {
 	c.scaled = append(c.scaled, scaled...)
 	d.response = extendResponse(d.response, c.scaled)
 	for _, im := range scaled {
-		c.Meter.Add(int64(len(c.scaled))*int64(im.end-im.start), market.BlockedProductNs)
+		c.problem.Meter.Add(int64(len(c.scaled))*int64(im.end-im.start), market.BlockedProductNs)
 	}
 	for k, j := range rows {
-		r, multiplier := &c.Rows[j], c.point.Multipliers[j]
+		r, multiplier := &c.problem.Rows[j], c.point.Multipliers[j]
 		c.member[j] = true
 		d.rows = append(d.rows, dualRow{lowMW: r.LowMW, highMW: r.HighMW, ceiling: r.Ceiling, multiplier: multiplier})
 		if (multiplier != 0 || r.LowMW == r.HighMW) && math.Abs(multiplier) < r.Ceiling && d.work < d.budget {
@@ -153,48 +148,10 @@ func (c *activeSet) admit(rows []int, scaled []scaledFactors) {
 	}
 }
 
-// metered runs one try at clearing, with budgets that end it when the meter's limit is reached.
-func metered(m *market.Problem, isAuction bool, try func() *market.Point) *market.Point {
-	eachNs := market.MultiplicationNs
-	if m.Wide && isAuction {
-		eachNs *= market.WideAuction
-	}
-	left, before := int64(min(float64(m.Meter.Limit-m.Meter.Spent)/eachNs, MaxCentralWork)), m.Work
-	m.Budget, m.AuctionBudget = min(m.Budget, left), min(m.AuctionBudget, before+left)
-	p := try()
-	m.Meter.Add(m.Work-before, eachNs)
-	return p
-}
-
-// meterSolves counts some solves with the network's factor.
-func meterSolves(m *market.Problem, count int) {
-	eachNs := float64(market.SparseEntryNs)
-	if m.Wide {
-		eachNs *= market.WideSolve
-	}
-	m.Meter.Add(int64(count)*int64(m.Factor.Size()+len(m.Island)), eachNs)
-}
-
 // nudge moves the prices by a small change of the multipliers. reprice would
 // round them afresh, and a steep supply line turns that 14th digit into watts.
 // Wide prices need no nudging, and must follow the multipliers to the last digit.
 func nudge(m *market.Problem, p *market.Point, change []float64) {
 	p.WidePrices().Add(priceChanges(m, change))
 	m.PinRoots(p)
-}
-
-// priceChanges returns how a change of the multipliers moves each bus's price.
-func priceChanges(m *market.Problem, change []float64) sparse.Vector {
-	x, atRoots := m.Pull(change), make([]float64, len(m.Roots))
-	dense.AddScaled(atRoots, -1, change[:len(m.Roots)])
-	x.Solve(m.Factor, sparse.Plain(atRoots))
-	return x
-}
-
-// Solve returns a point that clears the market, unless it runs out of work.
-func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
-	if m.AnyReport(model.HasBids) || m.FirstSum() < len(m.Rows) {
-		return metered(m, true, func() *market.Point { return runAuction(m, warm, factors) })
-	}
-	return metered(m, false, func() *market.Point { return runActiveSet(m, warm, factors) })
 }

@@ -11,19 +11,11 @@ import (
 
 // This file keeps an auction's factor in step with its active rows and marginal offers.
 
-// A keptFactor is what an auction leaves for the next, which mostly has the same rows
-// and the same marginal offers, even in the next interval.
-type keptFactor struct {
-	factor   cholesky
-	rows     []market.RowKey
-	marginal []offer // only their slopes and columns count
-}
-
 // keep hands over the factor. The auction is of no use afterwards.
 func (a *auction) keep() *keptFactor {
 	kept := &keptFactor{factor: a.factor}
 	for _, r := range a.active {
-		kept.rows = append(kept.rows, a.Rows[r.index].Key)
+		kept.rows = append(kept.rows, a.problem.Rows[r.index].Key)
 	}
 	for _, o := range a.offers {
 		if o.marginal {
@@ -41,12 +33,12 @@ func (a *auction) begin(rows []int, kept *keptFactor) {
 			index[key] = i + 1
 		}
 	}
-	at := func(j int) int { return index[a.Rows[j].Key] }
+	at := func(j int) int { return index[a.problem.Rows[j].Key] }
 	reuse := kept != nil && len(rows) == len(kept.rows) && !slices.ContainsFunc(rows, func(j int) bool { return at(j) == 0 })
 	if reuse {
 		slices.SortFunc(rows, func(i, j int) int { return at(i) - at(j) })
 	}
-	for i, factors := range a.factors.of(a.Problem, rows) {
+	for i, factors := range a.factors.of(a.problem, rows) {
 		a.addRow(rows[i], math.Copysign(1, a.point.Multipliers[rows[i]]), factors)
 	}
 	if marginal := a.findMarginal(a.all); reuse {
@@ -79,32 +71,33 @@ func (a *auction) adopt(kept *keptFactor, marginal []*offer) {
 			leaving = append(leaving, o)
 		}
 	}
-	if a.factor = kept.factor; a.tooMany(len(joining)+len(leaving), len(marginal)) || !a.exchange(joining, leaving) {
+	a.factor = kept.factor
+	if a.tooMany(len(joining)+len(leaving), len(marginal)) || !a.exchange(joining, leaving) {
 		a.factorOf(marginal)
 	}
 }
 
 func (a *auction) addRow(j int, side float64, factors []float64) *activeRow {
-	r := &a.Rows[j]
+	r := &a.problem.Rows[j]
 	a.isActive[j], a.last, a.hint = true, nil, nil
 	a.active = append(a.active, activeRow{dualRow{lowMW: r.LowMW, highMW: r.HighMW, ceiling: r.Ceiling,
-		flowMW: a.FlowMW(a.point, j), multiplier: a.point.Multipliers[j], side: side}, j, factors})
+		flowMW: a.problem.FlowMW(a.point, j), multiplier: a.point.Multipliers[j], side: side}, j, factors})
 	return &a.active[len(a.active)-1]
 }
 
 // effect is what one MW of an offer adds to a row's flow.
-func (a *auction) effect(o *offer, r *activeRow) float64 {
-	s := a.Rows[r.index].Sum
+func effect(m *market.Problem, o *offer, r *activeRow) float64 {
+	s := m.Rows[r.index].Sum
 	if o.input < 0 {
 		if s != nil && s.Overload == -1-o.input {
 			return -1
 		}
 		return 0
 	}
-	first, end, v := a.FirstLine[o.input], a.FirstLine[o.input+1], o.shiftFactors
+	first, end, v := m.FirstLine[o.input], m.FirstLine[o.input+1], o.shiftFactors
 	sum := 0.0
 	if buses := len(v) - (end - first); buses > 0 {
-		sum = dense.Dot(v[:buses], r.factors[a.Start[o.input+1]-buses:])
+		sum = dense.Dot(v[:buses], r.factors[m.Start[o.input+1]-buses:])
 	}
 	if at := len(v) - (end - r.index); r.index >= first && r.index < end && at >= 0 {
 		sum += v[at]
@@ -119,10 +112,25 @@ func (a *auction) effect(o *offer, r *activeRow) float64 {
 	return sum
 }
 
+// enlist gives offers the columns that they keep for as long as they are listed.
+func (a *auction) enlist(offers []*offer) {
+	const run = 16 // neighbours read the same shift factors
+	dense.InParallel((len(offers)+run-1)/run, func(k int) {
+		for _, o := range offers[run*k : min(run*k+run, len(offers))] {
+			a.fillColumn(o)
+		}
+	})
+	for _, o := range offers {
+		o.listed = true
+		a.problem.Work += int64(len(a.active) * (10 + len(o.shiftFactors)/4))
+	}
+	a.listed = append(a.listed, offers...)
+}
+
 func (a *auction) fillColumn(o *offer) {
 	o.column = slices.Grow(o.column[:0], len(a.active)+rowsPerPass)
 	for i := range a.active {
-		o.column = append(o.column, a.effect(o, &a.active[i]))
+		o.column = append(o.column, effect(a.problem, o, &a.active[i]))
 	}
 }
 
@@ -136,7 +144,8 @@ func (a *auction) findMarginal(among []*offer) (marginal []*offer) {
 		if o.inside() && !o.listed {
 			joining = append(joining, o)
 		}
-		if o.marginal = o.inside(); o.marginal {
+		o.marginal = o.inside()
+		if o.marginal {
 			marginal = append(marginal, o)
 		}
 	}
@@ -154,7 +163,7 @@ func (a *auction) factorOf(marginal []*offer) {
 		scaled[i] = newScaledFactors(values)
 	})
 	response := extendResponse(nil, scaled)
-	a.Work += int64(len(scaled)) * int64(len(scaled)) * int64(len(marginal)+len(scaled)) / 6
+	a.problem.Work += int64(len(scaled)) * int64(len(scaled)) * int64(len(marginal)+len(scaled)) / 6
 	a.factor = a.factor[:0]
 	for len(a.factor) < len(response) && a.damping < model.MaxMoney {
 		if !a.grow(slices.Clone(response[len(a.factor)][:len(a.factor)+1])) {
@@ -177,16 +186,17 @@ func (a *auction) activate(j int, side float64, factors []float64) {
 	r := a.addRow(j, side, factors)
 	row := make([]float64, len(a.active))
 	for _, o := range a.listed {
-		effect := a.effect(o, r)
-		if o.column = append(o.column, effect); o.marginal && effect != 0 {
-			dense.AddScaled(row, o.slope*effect, o.column)
-			a.Work += int64(len(row))
+		mw := effect(a.problem, o, r)
+		o.column = append(o.column, mw)
+		if o.marginal && mw != 0 {
+			dense.AddScaled(row, o.slope*mw, o.column)
+			a.problem.Work += int64(len(row))
 		}
 	}
 	if !a.grow(row) {
 		a.refactor()
 	}
-	a.Work += int64(len(row)*len(row) + len(a.Island) + 20*len(a.listed))
+	a.problem.Work += int64(len(row)*len(row) + len(a.problem.Island) + 20*len(a.listed))
 }
 
 func (a *auction) deactivate(i int) {
@@ -195,7 +205,7 @@ func (a *auction) deactivate(i int) {
 	for _, o := range a.listed {
 		o.column = slices.Delete(o.column, i, i+1)
 	}
-	a.Work += int64(len(a.active) * (len(a.active) + len(a.listed)/4))
+	a.problem.Work += int64(len(a.active) * (len(a.active) + len(a.listed)/4))
 }
 
 // amend brings the factor in line with the offers that are marginal now, and reports
@@ -239,7 +249,7 @@ func (a *auction) tooMany(changes, marginal int) bool {
 // exchange amends the factor, and reports whether rounding let it. Offers that join go
 // first, since the matrix may be all but singular without them.
 func (a *auction) exchange(joining, leaving []*offer) bool {
-	a.Work += int64((len(joining) + len(leaving)) * 2 * len(a.active) * len(a.active))
+	a.problem.Work += int64((len(joining) + len(leaving)) * 2 * len(a.active) * len(a.active))
 	for _, o := range joining {
 		a.factor.amend(o.column, o.slope)
 	}

@@ -2,43 +2,55 @@ package coordinator
 
 import (
 	"cmp"
-	"slices"
+	"errors"
+	"fmt"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// Briefs returns what each region of a dispatch must be shown of the pool's outages. It takes every region's
-// stand-in and boundary values, which must be valid and for one equivalent, and the regions that are absent.
-// The leader gives no grades, and is given some. A witness gives the leader's, which are checked.
-func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int, boundaries []model.Boundary, grades [][]contingency.Grade) ([][]contingency.Grade, []*contingency.Brief, error) {
-	in := make([]model.Input, len(standIns))
-	for i, s := range standIns {
-		in[i] = model.Input{Region: s.Equivalent.Region, Interval: interval, StandIn: s, Present: !slices.Contains(absent, s.Equivalent.Region)}
+// optimal checks every region's part of the optimality conditions.
+func optimal(m *market.Problem, c *copies, u *model.Update, k check.ToleranceFactor) error {
+	claims, boundaries := make([]check.Claim, len(m.In)), map[int]*model.Boundary{}
+	for i, in := range m.In {
+		slice := &u.Slices[i]
+		if slice.Signals != centralSignals(m) || (in.StandIn == nil) == (slice.Schedule == nil) {
+			return errors.New("the update is not a central solve")
+		}
+		if in.StandIn != nil {
+			b, err := in.StandIn.Boundary(slice)
+			boundaries[in.Region] = b
+			if err != nil {
+				return err
+			}
+			continue
+		}
+		claim, err := c.regions[i].ClaimOn(slice)
+		if err != nil {
+			return err
+		}
+		claims[i] = claim
+		if err := claims[i].Result.Validate(); err != nil {
+			return err
+		}
+		boundaries[in.Region] = &claims[i].Result.Boundary
 	}
-	m, err := s.market(in)
-	if err != nil {
-		return nil, nil, err
+	errs := make([]error, len(m.In))
+	dense.InParallel(len(m.In), func(i int) {
+		in := &m.In[i]
+		if in.StandIn != nil {
+			errs[i] = check.StandInWithin(in.StandIn, boundaries[in.Region], k, boundaries)
+		} else if err := errors.Join(c.regions[i].Region.CheckClaim(claims[i], k), claims[i].CheckBorderWithin(k, boundaries)); err != nil {
+			errs[i] = fmt.Errorf("region %d: %w", in.Region, err)
+		}
+	})
+	if err := errors.Join(errs...); err != nil {
+		return err
 	}
-	views, err := s.survey(m)
-	if err != nil {
-		return nil, nil, err
-	}
-	u, priced := &model.Update{Slices: make([]model.Slice, len(boundaries))}, make([][]contingency.Priced, len(boundaries))
-	for i := range boundaries {
-		b := &boundaries[i]
-		u.Slices[i], priced[i] = model.Slice{Angles: b.Angles, FineAngles: b.FineAngles, Pricing: b.Pricing, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}, check.PricedPairs(b)
-	}
-	flow := s.flowAt(u, views)
-	if grades == nil {
-		grades = flow.Grades()
-	}
-	briefs, err := flow.Briefs(grades, priced)
-	return grades, briefs, err
+	return cmp.Or(check.SomeInterfaces(boundaries, k, check.EveryInterface), c.audit(claims, boundaries, k))
 }
 
 // secureSchedule is a witness's check that a central solve is secure, and that its pairs are real.

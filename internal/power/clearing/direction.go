@@ -1,0 +1,74 @@
+package clearing
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// heading returns the direction of the next step, and how long that may be.
+func (a *auction) heading() (direction []float64, longest float64) {
+	hint := a.hint
+	a.hint = nil
+	if hint != nil && dense.Dot(hint, a.breachesMW()) > 0 {
+		return hint, 1
+	}
+	// The first step on a new pattern is at most Newton's. A longer one would overshoot the
+	// breaches that it can mend, and push offers off the margin, time after time.
+	direction, longest = a.direction(), math.Inf(1)
+	if a.last == nil {
+		longest = 1
+	}
+	return a.conjugate(direction), longest
+}
+
+// direction solves for the change of multipliers that would bring the active rows to their
+// bounds. It first lets go of those whose multipliers have no room to change that way.
+func (a *auction) direction() []float64 {
+	for {
+		direction := a.breachesMW()
+		a.factor.solve(direction)
+		a.problem.Work += int64(len(direction) * len(direction))
+		for i := len(a.active) - 1; i >= 0; i-- {
+			if room, _ := a.active[i].room(direction[i]); room <= 0 {
+				a.deactivate(i)
+			}
+		}
+		if len(a.active) == len(direction) {
+			return direction
+		}
+	}
+}
+
+// conjugate bends Newton's direction by the last one, if the pattern has not changed. Where
+// damping outweighs the true response, plain steps would zigzag for thousands of iterations.
+func (a *auction) conjugate(direction []float64) []float64 {
+	breachMW := a.breachesMW()
+	last, next := a.last, &stride{breachMW, direction, dense.Dot(direction, breachMW)}
+	a.last = next
+	if last != nil && last.gain > 0 {
+		next.direction = slices.Clone(direction)
+		dense.AddScaled(next.direction, max(0, (next.gain-dense.Dot(direction, last.breachMW))/last.gain), last.direction)
+		if !(dense.Dot(next.direction, breachMW) > next.gain/2) {
+			next.direction = direction
+		}
+	}
+	return next.direction
+}
+
+// shift moves the active rows' multipliers, and lets go of the one that ended the step.
+func (a *auction) shift(direction []float64, length float64, blocker int) {
+	for i := range a.active {
+		r := &a.active[i]
+		_, stop := r.room(direction[i])
+		r.multiplier = min(max(r.multiplier+length*direction[i], -r.ceiling), r.ceiling)
+		if i == blocker {
+			r.multiplier = stop
+		}
+		a.point.Multipliers[r.index] = r.multiplier
+	}
+	if blocker >= 0 {
+		a.deactivate(blocker)
+	}
+}

@@ -1,0 +1,122 @@
+package clearing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// iterate runs until every row is where its multiplier says that it should be. It admits
+// more rows only once the active ones are at their bounds, or as near as rounding lets
+// them get. Admitting them sooner makes the same rows come and go.
+// The last steps, which only remove rounding, go through the network.
+func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
+	bestMW, stalls := math.Inf(1), 0
+	a.last = nil
+	for ; a.problem.Work < limit && a.iterations > 0; a.iterations-- {
+		a.survey()
+		changed := a.amend(a.all)
+		worstMW := a.measureBreach()
+		stalls++
+		if changed || worstMW < 0.9*bestMW {
+			stalls, bestMW = 0, worstMW
+		}
+		stalled := stalls >= maxStalls
+		if (worstMW <= nearMW || stalled) && a.admit() {
+			stalls, bestMW, worstMW = 0, math.Inf(1), math.Inf(1)
+		} else if worstMW <= toleranceMW || stalled {
+			return true
+		}
+		if changed {
+			a.last = nil
+		}
+		rows := len(a.active)
+		if worstMW > check.AdmitMW && a.sprintSteps > 0 {
+			if a.sprint(limit) {
+				bestMW = math.Inf(1)
+			}
+		} else {
+			a.advance()
+		}
+		if len(a.active) < rows {
+			bestMW = math.Inf(1)
+		}
+	}
+	return false
+}
+
+// survey measures what is taken of every offer, and finds the angles through the network.
+func (a *auction) survey() {
+	a.problem.Work += a.surveyWork + int64(len(a.active)*len(a.active))
+	for k := range a.point.TakenMW {
+		a.point.TakenMW[k] = a.offers[k].takenMW()
+	}
+	a.problem.Flow(a.point)
+	a.followParked()
+}
+
+// measureBreach reads the active rows' flows from the angles, and returns the worst breach.
+func (a *auction) measureBreach() float64 {
+	for i := range a.active {
+		r := &a.active[i]
+		r.flowMW = a.problem.FlowMW(a.point, r.index)
+	}
+	return dense.Largest(a.breachesMW())
+}
+
+// admit activates the rows that most want to be, and reports whether there were any.
+func (a *auction) admit() bool {
+	type candidate struct {
+		index          int
+		side, severity float64
+	}
+	var list []candidate
+	for j := range a.problem.Rows {
+		if r := &a.problem.Rows[j]; !a.isActive[j] && !math.IsInf(r.HighMW, 1) {
+			row := dualRow{lowMW: r.LowMW, highMW: r.HighMW, flowMW: a.problem.FlowMW(a.point, j), multiplier: a.point.Multipliers[j]}
+			if mw, side := row.wish(); mw > check.AdmitMW || j < len(a.problem.Roots) && mw > check.ExactMW/20 {
+				widthMW := r.HighMW - r.LowMW
+				if r.Sum != nil {
+					widthMW = 2 * math.Abs(r.HighMW)
+				}
+				list = append(list, candidate{j, side, mw / widthMW})
+			}
+		}
+	}
+	slices.SortStableFunc(list, func(a, b candidate) int { return cmp.Compare(b.severity, a.severity) })
+	list = list[:min(len(list), rowsPerAdmission, model.MaxWorkingSet-len(a.active))]
+	rows := make([]int, len(list))
+	for i, c := range list {
+		rows[i] = c.index
+	}
+	for i, factors := range a.factors.of(a.problem, rows) {
+		a.activate(rows[i], list[i].side, factors)
+	}
+	return len(list) > 0
+}
+
+// advance takes one step of Newton's method, with an eye on every offer.
+func (a *auction) advance() {
+	direction, longest := a.heading()
+	change := make([]float64, len(a.problem.Rows))
+	for i, r := range a.active {
+		change[r.index] = direction[i]
+	}
+	p, prices := a.point, priceChanges(a.problem, change)
+	a.eachPrice(prices.Coarse, change, func(k int, price float64) { a.offers[k].move = price })
+	length, blocker := a.search(a.all, direction, longest)
+	for k := range p.TakenMW {
+		a.offers[k].lift += length * a.offers[k].move
+	}
+	a.shift(direction, length, blocker)
+	if a.problem.Wide { // such prices must follow the multipliers to the last digit
+		a.problem.Reprice(p)
+	} else {
+		dense.AddScaled(p.Prices, length, prices.Coarse)
+		a.problem.PinRoots(p)
+	}
+}

@@ -1,0 +1,38 @@
+package coordinator
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// Briefs returns what each region of a dispatch must be shown of the pool's outages. It takes every region's
+// stand-in and boundary values, which must be valid and for one equivalent, and the regions that are absent.
+// The leader gives no grades, and is given some. A witness gives the leader's, which are checked.
+func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int, boundaries []model.Boundary, grades [][]contingency.Grade) ([][]contingency.Grade, []*contingency.Brief, error) {
+	in := make([]model.Input, len(standIns))
+	for i, s := range standIns {
+		in[i] = model.Input{Region: s.Equivalent.Region, Interval: interval, StandIn: s, Present: !slices.Contains(absent, s.Equivalent.Region)}
+	}
+	m, err := s.market(in)
+	if err != nil {
+		return nil, nil, err
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return nil, nil, err
+	}
+	u, priced := &model.Update{Slices: make([]model.Slice, len(boundaries))}, make([][]contingency.Priced, len(boundaries))
+	for i := range boundaries {
+		b := &boundaries[i]
+		u.Slices[i], priced[i] = model.Slice{Angles: b.Angles, FineAngles: b.FineAngles, Pricing: b.Pricing, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}, check.PricedPairs(b)
+	}
+	flow := s.flowAt(u, views)
+	if grades == nil {
+		grades = flow.Grades()
+	}
+	briefs, err := flow.Briefs(grades, priced)
+	return grades, briefs, err
+}

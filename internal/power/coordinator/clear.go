@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/clearing"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+)
+
+// clear solves the market of the regions' models.
+func (s *Solver) clear(m *market.Problem) (*model.Update, error) {
+	if err := m.Factorise(); err != nil {
+		return nil, err
+	}
+	defer s.factors.Trim(len(m.Island))
+	// Multipliers left by a runaway interval can be a worse start than none.
+	var worst check.Fault
+	for _, warm := range []map[market.RowKey]float64{s.last, nil} {
+		p := clearing.Solve(m, warm, s.factors)
+		if u := clearing.Update(m, p); check.Issuable(m, u, check.IssuedExcess) {
+			s.remember(m, p)
+			return u, nil
+		}
+		if warm == nil {
+			m.Supply(p)
+			worst = check.WorstFault(m, p)
+			break
+		}
+	}
+	s.last = nil
+	return nil, &model.Failure{Cause: "the market could not be cleared accurately: " + worst.What, Suspects: []int{m.In[worst.Input].Region}}
+}
+
+func (s *Solver) remember(m *market.Problem, p *market.Point) {
+	s.last = map[market.RowKey]float64{}
+	for j, multiplier := range p.Multipliers {
+		if multiplier != 0 {
+			s.last[m.Rows[j].Key] = multiplier
+		}
+	}
+}
+
+// refute looks for a proof that the interval is infeasible.
+func (s *Solver) refute(m *market.Problem) *model.Infeasible {
+	if m.Factorise() != nil {
+		return nil
+	}
+	proof := check.FindInfeasible(m, s.last)
+	if proof != nil {
+		s.last = nil
+	}
+	return proof
+}

@@ -1,0 +1,154 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An Equivalent is a region's network as seen from outside: its boundary
+// buses, joined by links that behave exactly as its own lines do.
+type Equivalent struct {
+	Region int
+	// Buses are the boundary buses' IDs, ascending: every end of a tie, in
+	// service or not, and one bus of each piece of the region that has no tie.
+	// Links, Terms and a slice's prices name a bus by its index here.
+	Buses []int
+	// Links are ascending, with From < To and weights in MW a radian. Sending
+	// links rather than a matrix means that no equivalent, however hostile,
+	// can create or swallow power.
+	Links []sparse.Edge
+	Ties  []grid.Tie // ascending by ID, and without their ratings: see Ratings
+}
+
+// Code implements wire.Value.
+func (e *Equivalent) Code(c *wire.Coder) {
+	wire.Uint(c, &e.Region)
+	wire.Each(c, &e.Buses, MaxBoundaryBuses, wire.Uint[int])
+	wire.Each(c, &e.Links, MaxLinks, func(c *wire.Coder, l *sparse.Edge) {
+		wire.Uint(c, &l.From)
+		wire.Uint(c, &l.To)
+		c.Float(&l.Weight)
+	})
+	wire.Each(c, &e.Ties, MaxTies, codeTie)
+}
+
+// Validate checks an equivalent from a sender who may be hostile.
+func (e *Equivalent) Validate() error {
+	if err := validateBorder(e.Region, e.Buses, e.Ties); err != nil {
+		return err
+	}
+	if len(e.Links) > MaxLinks {
+		return fmt.Errorf("an equivalent may have at most %d links", MaxLinks)
+	}
+	var last sparse.Edge
+	for _, l := range e.Links {
+		inOrder := l.From > last.From || l.From == last.From && l.To > last.To
+		if !inOrder || l.From >= l.To || l.To >= len(e.Buses) || l.Weight == 0 || !dense.Within(maxStiffMWPerRad, l.Weight) {
+			return errors.New("links must join boundary buses, in ascending order, with sane weights")
+		}
+		last = l
+	}
+	if e.linkedWithoutTies() > MaxKeptInside {
+		return fmt.Errorf("links may join at most %d buses that have no tie", MaxKeptInside)
+	}
+	return nil
+}
+
+// linkedWithoutTies counts such buses. An honest region has them only where reactances cancel. Links grow with
+// the square of their number, and in a pool with contingencies every agent must take them all in.
+func (e *Equivalent) linkedWithoutTies() int {
+	linked := map[int]bool{}
+	for _, l := range e.Links {
+		linked[l.From], linked[l.To] = true, true
+	}
+	for i := range e.Ties {
+		at, _ := OwnEnd(e.Buses, &e.Ties[i])
+		delete(linked, at)
+	}
+	return len(linked)
+}
+
+func validateBorder(region int, buses []int, ties []grid.Tie) error {
+	if region < 1 || len(buses) > MaxBoundaryBuses || !Ascending(buses, func(id int) int { return id }) {
+		return fmt.Errorf("a region needs a number, and at most %d boundary buses in ascending order", MaxBoundaryBuses)
+	}
+	if len(ties) > MaxTies || !Ascending(ties, func(t grid.Tie) int { return t.ID }) {
+		return fmt.Errorf("a region may list at most %d ties, in ascending order", MaxTies)
+	}
+	for i := range ties {
+		t := &ties[i]
+		if at, _ := OwnEnd(buses, t); at < 0 || t.Neighbour == region || !validBranch(&t.Branch) {
+			return fmt.Errorf("tie %d must join a boundary bus to another region, with a sane reactance, and its ratings apart", t.ID)
+		}
+	}
+	return nil
+}
+
+func validBranch(b *grid.Branch) bool {
+	return dense.Within(maxStiffMWPerRad, b.MWPerRad, b.ShiftMW) && *b == Unrated(*b) &&
+		(!b.InService || math.Abs(b.MWPerRad) >= 1/MaxMWPerRad && dense.Within(MaxMWPerRad, b.ShiftMW))
+}
+
+func Unrated(b grid.Branch) grid.Branch {
+	b.LimitMW, b.EmergencyMW = 0, 0
+	return b
+}
+
+func UnratedTies(ties []grid.Tie) []grid.Tie {
+	ties = slices.Clone(ties)
+	for i := range ties {
+		ties[i].Branch = Unrated(ties[i].Branch)
+	}
+	return ties
+}
+
+// Pieces numbers the parts of an equivalent that its links join, as [sparse.Pieces] does.
+func (e *Equivalent) Pieces() (piece, first []int) { return sparse.Pieces(e.Links, len(e.Buses)) }
+
+// Stiff reports whether the region's boundary values need their fine parts.
+func (e *Equivalent) Stiff() bool {
+	return AnyStiff(e.Links) || slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && sparse.Stiff(t.MWPerRad) })
+}
+
+// OwnEnd returns the index among buses of the tie's end there, and whether
+// that is its From end. The index is -1 unless exactly one end is there.
+func OwnEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
+	from, isFrom := slices.BinarySearch(buses, t.From)
+	to, isTo := slices.BinarySearch(buses, t.To)
+	switch {
+	case isFrom == isTo:
+		return -1, false
+	case isFrom:
+		return from, true
+	}
+	return to, false
+}
+
+func FindTie(ties []grid.Tie, id int) (int, bool) {
+	return slices.BinarySearchFunc(ties, id, func(t grid.Tie, id int) int { return t.ID - id })
+}
+
+func (e *Equivalent) ForScreening() contingency.Equivalent {
+	return contingency.Equivalent{Region: e.Region, Buses: e.Buses, Links: e.Links, Ties: e.Ties}
+}
+
+func ForScreening(equivalents []*Equivalent) []contingency.Equivalent {
+	list := make([]contingency.Equivalent, len(equivalents))
+	for i, e := range equivalents {
+		list[i] = e.ForScreening()
+	}
+	return list
+}
+
+// NewSkeleton joins valid equivalents, which are ascending by region.
+func NewSkeleton(equivalents []*Equivalent) (*contingency.Skeleton, error) {
+	return contingency.NewSkeleton(ForScreening(equivalents))
+}

@@ -1,0 +1,67 @@
+package interior
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// New factors a valid region's lines. The ends of its ties, and any bus whose
+// ID is in promoted, become boundary buses.
+func New(data *grid.Region, promoted []int) (*Network, error) {
+	inService := linesInService(data)
+	n, err := factorLines(data, inService, promoted)
+	if err != nil {
+		return nil, err
+	}
+	if live := n.withoutStranded(); len(live) < len(inService) {
+		n, err = factorLines(data, live, promoted)
+		if err != nil {
+			return nil, err
+		}
+	}
+	n.InService, n.Equivalent.Links = inService, n.rejoin(n.Equivalent.Links)
+	return n, n.Equivalent.Validate()
+}
+
+func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Network, error) {
+	n := &Network{Buses: busIDs(data), Lines: lines}
+	for _, l := range n.Lines {
+		n.edges = append(n.edges, sparse.Edge{From: n.Index(l.From), To: n.Index(l.To), Weight: l.MWPerRad})
+	}
+	n.stiff = model.AnyStiff(n.edges)
+	keep := make([]bool, len(n.Buses))
+	for i := range data.Ties {
+		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); at >= 0 {
+			keep[at] = true
+		}
+	}
+	for _, id := range promoted {
+		if at := n.Index(id); at >= 0 {
+			keep[at] = true
+		}
+	}
+	var err error
+	n.factor, err = sparse.Eliminate(n.edges, keep)
+	if err != nil {
+		return nil, err
+	}
+	e := &model.Equivalent{Region: data.ID, Ties: model.UnratedTies(data.Ties)}
+	piece, _ := sparse.Pieces(n.edges, len(n.Buses))
+	origins := map[int]int{}
+	for at, bus := range n.factor.Kept {
+		if _, known := origins[piece[bus]]; !known {
+			origins[piece[bus]] = at
+		}
+		e.Buses, n.origins = append(e.Buses, n.Buses[bus]), append(n.origins, origins[piece[bus]])
+	}
+	for _, l := range n.factor.Edges {
+		l.From, _ = slices.BinarySearch(n.factor.Kept, l.From)
+		l.To, _ = slices.BinarySearch(n.factor.Kept, l.To)
+		e.Links = append(e.Links, l)
+	}
+	n.Equivalent = e
+	return n, nil
+}

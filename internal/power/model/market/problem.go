@@ -1,0 +1,151 @@
+package market
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// A Problem is the coordinator's problem in one round: find a multiplier for
+// each row such that, at the prices they imply, the regions' linear models keep
+// every row within its bounds, and at a bound wherever its multiplier is not 0.
+type Problem struct {
+	*Network
+	grid.Penalties
+	Stiff        []bool // by region: it is sent fine parts; see model/stiff.go
+	Wide         bool   // some region is
+	In           []model.Input
+	RelaxationMW float64
+	// At a multiplier of ceiling, a row gives way, so that every market clears.
+	// It rises only as fast as prices do: far above them, the linear models
+	// would promise absurd outputs, and thousands of lines would bind.
+	ceiling float64
+	// Rows are each island's balance, then the ties, then each region's lines, and then the other sums.
+	// A balance's multiplier is minus the price at the island's root, and any
+	// other is a shadow price.
+	Rows      []Row
+	FirstLine []int          // each region's first row, and one past the last
+	FirstBid  []int          // likewise among a point's takenMW
+	Overloads []overload     // of the sums, whose rows come last; they follow the bids in takenMW
+	groups    map[RowKey]int // each group's index in overloads
+	Pairs     []model.Sum    // as given to AddSums, even those that have no row
+	Central   bool           // it is a round of a central solve
+	Breached  bool           // the answers break a pair that no region can see by itself: see Solver.missed
+	// curtailShares and curtailedMW are by bus, and nil unless a held exchange gives way: see model/curtail.go.
+	curtailShares, curtailedMW []float64
+	Meter                      *Meter
+	// Budget bounds the multiplications of one try at clearing it, and work sums those spent.
+	Budget, Work  int64
+	AuctionBudget int64 // for all tries at an auction together
+	DirectWork    int64 // that an auction spends before it turns to easier markets; only pairs make those pay
+}
+
+type Row struct {
+	Key           RowKey
+	Input         int // the region that it comes from
+	LowMW, HighMW float64
+	ShiftMW       float64
+	ratingMW      float64 // of a branch, without its relaxation
+	HeldMW        float64 // the local flow that a line limit's bounds leave out
+	Terms         []model.Term
+	Start         int     // the bus that terms count from
+	Ceiling       float64 // the market's, or the cap on a branch's shadow price if that is lower
+	Sum           *sumRow // nil unless it is one
+}
+
+// A RowKey names a row from one round to the next. A balance has no branch,
+// and goes by the ID of its root bus. A sum has its group for a branch.
+type RowKey struct {
+	Kind                          model.SumKind
+	Region, Branch, Root, SumCase int
+}
+
+// A sumRow is what a sum adds to a row.
+type sumRow struct {
+	*model.Sum
+	Rows     []int // of its parts
+	told     []int // the inputs that learn of its price, ascending
+	Overload int   // its group's among the market's overloads, or -1
+}
+
+// An overload is the bid by which a group gives way.
+type overload struct {
+	model.Bid
+	Rows []int
+}
+
+func (o *overload) TotalShadow(multipliers []float64) (sum float64) {
+	for _, j := range o.Rows {
+		sum += multipliers[j]
+	}
+	return sum
+}
+
+// Buses returns region i's part of a list by bus.
+func (m *Problem) Buses(list []float64, i int) []float64 { return list[m.Start[i]:m.Start[i+1]] }
+
+// Taken returns region i's part of a list by bid.
+func (m *Problem) Taken(list []float64, i int) []float64 { return list[m.FirstBid[i]:m.FirstBid[i+1]] }
+
+// Lines returns region i's part of a list by row.
+func (m *Problem) Lines(list []float64, i int) []float64 {
+	return list[m.FirstLine[i]:m.FirstLine[i+1]]
+}
+
+func KeyOfWeight(w model.Weight) RowKey { return RowKey{w.Kind, w.Region, w.Branch, w.Bus, w.Case} }
+
+func KeyOfSum(s *model.Sum) RowKey { return RowKey{Kind: s.Kind, Branch: s.Group, SumCase: s.Case} }
+
+func (m *Problem) FirstSum() int { return m.FirstLine[len(m.In)] }
+
+// OverMW returns the overloads' part of a list by bid.
+func (m *Problem) OverMW(takenMW []float64) []float64 { return takenMW[m.FirstBid[len(m.In)]:] }
+
+// Net adds each sum's multiplier to those of its branches. Prices follow from the branches' alone.
+func (m *Problem) Net(multipliers []float64) []float64 {
+	if m.FirstSum() == len(m.Rows) {
+		return multipliers
+	}
+	net := slices.Clone(multipliers[:m.FirstSum()])
+	for j := m.FirstSum(); j < len(m.Rows); j++ {
+		if s := m.Rows[j].Sum; multipliers[j] != 0 {
+			for k, part := range s.Rows {
+				net[part] += float64(s.Parts[k].Weight * multipliers[j])
+			}
+		}
+	}
+	return net
+}
+
+// capped reports whether row j gives way at its ceiling, and that is a real price.
+func (m *Problem) capped(j int) bool {
+	return j >= len(m.Roots) && m.Rows[j].Sum == nil && m.Rows[j].Ceiling == m.LinePriceCap
+}
+
+// AnyReport reports whether something is true of a region that is present.
+func (m *Problem) AnyReport(is func(*model.Report) bool) bool {
+	return slices.ContainsFunc(m.In, func(in model.Input) bool { return in.Report != nil && is(in.Report) })
+}
+
+// Disclosed reports whether every region that is present has given its data.
+func (m *Problem) Disclosed() bool {
+	return m.AnyReport(model.Discloses) && !m.AnyReport(func(r *model.Report) bool { return !model.Discloses(r) })
+}
+
+// echo returns the median of a value that reports echo, or 0 if there are
+// none. That is the previous update's value, whatever a few late or hostile
+// regions say.
+func (m *Problem) echo(value func(*model.Report) float64) float64 {
+	var echoes []float64
+	for _, in := range m.In {
+		if in.Report != nil {
+			echoes = append(echoes, value(in.Report))
+		}
+	}
+	if len(echoes) == 0 {
+		return 0
+	}
+	slices.Sort(echoes)
+	return echoes[len(echoes)/2]
+}

@@ -1,0 +1,60 @@
+package model
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+)
+
+// SumOfPair returns a pair as the market takes it.
+func SumOfPair(p contingency.Pair, priceCap float64) Sum {
+	side := p.Side()
+	s := Sum{Kind: PairSum, Group: p.Line, Case: int(side) * p.Outage, Parts: []Part{{p.Regions[0], p.Line, side}}, HighMW: p.RateMW, Cap: priceCap}
+	if p.Factor != 0 {
+		s.Parts = append(s.Parts, Part{p.Regions[1], p.Outage, side * p.Factor})
+	}
+	return s
+}
+
+// Pair is the inverse of SumOfPair. It reports false for a sum that is no pair's.
+func (s *Sum) Pair() (p contingency.Pair, ok bool) {
+	if s.Kind != PairSum || len(s.Parts) == 0 || s.Case == 0 {
+		return p, false
+	}
+	last := s.Parts[len(s.Parts)-1]
+	p = contingency.Pair{Name: contingency.Name{Line: s.Group, Outage: max(s.Case, -s.Case), Reverse: s.Case < 0},
+		Regions: [2]int{s.Parts[0].Region, last.Region}, RateMW: s.HighMW, Metered: true}
+	if len(s.Parts) > 1 {
+		p.Factor = p.Side() * last.Weight
+	}
+	return p, s.Equal(new(SumOfPair(p, s.Cap)))
+}
+
+// PricedLines lists, ascending, those of a region's lines that have a priced pair.
+func (p *Pricing) PricedLines(e *Equivalent) (lines []int) {
+	for i := range p.Sums {
+		pair, ok := p.Sums[i].Pair()
+		if _, isTie := FindTie(e.Ties, pair.Line); ok && pair.Regions[0] == e.Region && !isTie {
+			lines = append(lines, pair.Line)
+		}
+	}
+	slices.Sort(lines)
+	return slices.Compact(lines)
+}
+
+// Give says how far pairs give way under these prices, in a round whose limits all give way by relaxation.
+func (p *Pricing) Give(relaxation float64) contingency.Give {
+	overMW := map[int]float64{}
+	for _, s := range p.Sums {
+		if s.Kind == PairSum {
+			overMW[s.Group] = s.OverMW
+		}
+	}
+	return contingency.Give{
+		OverMW: func(line int) float64 { return overMW[line] },
+		RelaxationMW: func(line, outage int, factor float64) float64 {
+			s := SumOfPair(contingency.Pair{Name: contingency.Name{Line: line, Outage: outage}, Factor: factor}, 0)
+			return s.RelaxationMW(relaxation)
+		},
+	}
+}
