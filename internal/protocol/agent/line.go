@@ -129,7 +129,7 @@ func (l *line) sendCopies(it *interval) {
 
 // onGetByDigest sends a replica the region's equivalent, its lines, its piece of the dispatch
 // that the latest lock is on, or the whole of its answer to a round.
-func (l *line) onNeed(it *interval, in *inbox, t signed.Topology, id int, m *message.GetByDigest) {
+func (l *line) onGetByDigest(it *interval, in *inbox, t signed.Topology, id int, m *message.GetByDigest) {
 	if it != nil && it.abridged.Abridged() && slices.Contains(m.Digests, it.report.Answers) &&
 		it.sentWhole[id].Due(l.clock.Running, limits.TimingOf(l.roster()).AllowedDelay) {
 		l.out.Post(pool.Replica(id), it.report)

@@ -123,11 +123,11 @@ func checkDecision(p *pool.Pool, region int, n *message.Decision) error {
 	dispatch := n.Dispatch()
 	_, named := n.Latest.InForce()
 	if _, shown := dispatch.InForce(); shown != named || dispatch != nil && !dispatch.Saved() {
-		return errors.New("the notice does not show the dispatch in force")
+		return errors.New("the decision does not show the dispatch in force")
 	}
 	if dispatch == nil {
 		if n.Part != nil {
-			return errors.New("the notice has outputs but no dispatch")
+			return errors.New("the decision has outputs but no dispatch")
 		}
 		return nil
 	}

@@ -31,7 +31,7 @@ type ownRegion struct {
 	unmapped  []int  // likewise, the interfaces
 }
 
-// open starts the optimiser on an interval's inputs. notice has the dispatch in force, and may be nil.
+// open starts the optimiser on an interval's inputs. decision has the dispatch in force, and may be nil.
 func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.Decision) (*model.Equivalent, *model.Report, error) {
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)

@@ -14,7 +14,7 @@ import (
 
 // A library finds what a round names by digest: its reports, stand-ins and skeleton, or its
 // dispatch. Whatever it returns has the digest that was asked for, so it does not matter who sent it.
-// Skeletons are only for a pool with contingencies: see protocol/security.go.
+// Skeletons are only for a pool with contingencies: see dispatch/security.go.
 type library struct {
 	it            *interval
 	chain         *history.Chain

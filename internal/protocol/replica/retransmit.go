@@ -110,10 +110,10 @@ func (c *retransmitter) onAgentStatus(region, index int, m *message.AgentStatus)
 
 // probeAgents asks the agents to echo the replica's probe.
 func (c *retransmitter) probeAgents() {
-	statusToAgent := &message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents()}
+	status := &message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents()}
 	for _, agent := range c.it.roster.Agents {
 		if c.link(agent.Party.ID).connected && c.prober.Awaits(agent.Party) {
-			c.out.Post(agent.Party, statusToAgent)
+			c.out.Post(agent.Party, status)
 		}
 	}
 }
@@ -162,9 +162,9 @@ func (c *retransmitter) answer(l *link, index int, pending, hasVote bool) (answe
 	if lacked := l.briefing.Due(c.clock.Running, c.self.pool(), m.Version); lacked != nil {
 		c.out.Post(to, lacked)
 	}
-	statusToAgent := message.StatusToAgent{Progress: own, Probe: c.prober.ForAgents()}
+	status := message.StatusToAgent{Progress: own, Probe: c.prober.ForAgents()}
 	if rep := c.it.reports.Newest(index); rep != nil {
-		statusToAgent.Incarnation, statusToAgent.BornMs = rep.Incarnation, rep.BornMs
+		status.Incarnation, status.BornMs = rep.Incarnation, rep.BornMs
 	}
 	if c.self.active() && (!starting || admitted) {
 		c.sendOutcomes(m, to, hasVote)
@@ -173,15 +173,15 @@ func (c *retransmitter) answer(l *link, index int, pending, hasVote bool) (answe
 		}
 	}
 	if admitted {
-		statusToAgent.Challenge, l.probe = m.Challenge, 0
+		status.Challenge, l.probe = m.Challenge, 0
 	}
-	_, statusToAgent.LacksReport = c.lacksReport(l, index, pending)
+	_, status.LacksReport = c.lacksReport(l, index, pending)
 	if at := (reached{m.Progress, m.Shown, m.Report}); l.reasked != at {
 		l.reasked, l.reask = at, timer.Backoff{}
 	}
-	statusToAgent.LacksVotes = m.Committed == own.Committed && (pending || c.lacksVotes(m, index, hasVote)) && l.reask.Due(c.clock.Running, limits.Retry)
-	if admitted || statusToAgent.LacksReport || statusToAgent.LacksVotes || !own.Covers(m.Progress) || c.prober.Awaits(to) {
-		c.out.Post(to, &statusToAgent)
+	status.LacksVotes = m.Committed == own.Committed && (pending || c.lacksVotes(m, index, hasVote)) && l.reask.Due(c.clock.Running, limits.Retry)
+	if admitted || status.LacksReport || status.LacksVotes || !own.Covers(m.Progress) || c.prober.Awaits(to) {
+		c.out.Post(to, &status)
 	}
 	return !starting || admitted
 }
@@ -296,17 +296,17 @@ func (c *retransmitter) followLargeReports(pending func(index int) bool) {
 		if !member {
 			return true
 		}
-		l, statusToAgent := c.link(region), message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents()}
+		l, status := c.link(region), message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.ForAgents()}
 		if held := c.newestHeld(index); held != l.held {
 			l.held = held
 			if l.asked {
-				statusToAgent.HasReport = &held
+				status.HasReport = &held
 			}
 		}
 		lacks, ask := c.lacksReport(l, index, pending(index))
-		statusToAgent.LacksReport = ask && (!l.asked || statusToAgent.HasReport != nil)
-		if statusToAgent.LacksReport || statusToAgent.HasReport != nil {
-			c.out.Post(pool.Agent(region), &statusToAgent)
+		status.LacksReport = ask && (!l.asked || status.HasReport != nil)
+		if status.LacksReport || status.HasReport != nil {
+			c.out.Post(pool.Agent(region), &status)
 		}
 		l.asked = lacks && (l.asked || ask)
 		return !lacks
