@@ -15,6 +15,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
@@ -29,6 +30,7 @@ var (
 	chosen       = flag.String("choice", "", "measure a leader's choice on these workload folders (a glob), or on twins:N or awkward:N random pools")
 	chosenFrom   = flag.Uint64("choice-from", 0, "the first seed of the random pools")
 	chosenHonest = flag.Bool("choice-honest", false, "play only the honest leader")
+	stride       = flag.Int("choice-stride", 47, "number the branches of twin pools so far apart")
 )
 
 // A day gives each interval's regions before ramp limits. Intervals count from 1.
@@ -47,7 +49,7 @@ func twinPool(seed uint64) day {
 		b := grid.CaseBranch{From: from, To: to, InService: true, ReactancePU: 0.05 * float64(1+random.IntN(2)), LimitMW: 50 * float64(1+random.IntN(4))}
 		rateMW := b.LimitMW + 50*float64(random.IntN(2))
 		for range 1 + random.IntN(3)/2 {
-			b.ID = len(c.Branches) + 1
+			b.ID = *stride * (len(c.Branches) + 1)
 			c.Branches, ratesMW[b.ID] = append(c.Branches, b), rateMW
 		}
 	}
@@ -122,14 +124,14 @@ func withTwins(s *coordinator.Solver, in []model.Input) ([]contingency.Pair, err
 	var twins []contingency.Name
 	for _, p := range u.Pairs {
 		for _, step := range [][2]int{{0, -1}, {0, 1}, {-1, 0}, {1, 0}, {-1, 1}, {1, -1}} {
-			twins = append(twins, contingency.Name{Line: p.Line + step[0], Outage: p.Outage + step[1], Reverse: p.Reverse})
+			twins = append(twins, contingency.Name{Line: p.Line + *stride*step[0], Outage: p.Outage + *stride*step[1], Reverse: p.Reverse})
 		}
 	}
 	return s.Pairs(in, twins...)
 }
 
 // steering first clears a market whose figures are a few kW off, in a direction drawn at random, and starts the true
-// one from there. Where prices are not unique, it stays there. It also bends each factor as far as a witness allows.
+// one from there. Where prices are not unique, it stays there. It also bends each pair's rating as far as a witness allows.
 func steering(seed uint64, scaleMW float64) ploy {
 	draw := func(a, b int) float64 {
 		return scaleMW * rand.New(rand.NewPCG(seed, uint64(a)<<32+uint64(b))).NormFloat64()
@@ -141,9 +143,7 @@ func steering(seed uint64, scaleMW float64) ploy {
 		}
 		pairs, other := slices.Clone(truth), slices.Clone(in)
 		for i, p := range truth {
-			if pairs[i].RateMW += draw(p.Line, p.Outage); p.Factor != 0 {
-				truth[i].Factor += math.Copysign(1.9e-11, draw(p.Outage, p.Line))
-			}
+			pairs[i].RateMW += draw(p.Line, p.Outage)
 		}
 		for i := range other {
 			report := *in[i].Report
@@ -153,8 +153,33 @@ func steering(seed uint64, scaleMW float64) ploy {
 			}
 		}
 		_, _ = s.SolveWith(other, pairs)
+		witness := coordinator.SolverUnder(grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies})
+		for _, edgeMW := range []float64{3.5e-8, 1e-9, 2e-12} {
+			for i, p := range truth {
+				pairs[i].RateMW = p.RateMW + math.Copysign(edgeMW, draw(p.Line, p.Outage))
+			}
+			if u, err := s.SolveWith(in, pairs); err == nil && witness.Check(in, withRoundRatings(u)) == check.Follows {
+				return u, nil
+			}
+		}
 		return s.SolveWith(in, truth)
 	}
+}
+
+// withRoundRatings hides that an update was solved with bent ratings.
+func withRoundRatings(u *model.Update) *model.Update {
+	round := func(mw *float64) { *mw = math.Round(*mw*1e6) / 1e6 }
+	for i := range u.Pairs {
+		round(&u.Pairs[i].RateMW)
+	}
+	for _, s := range u.Slices {
+		for i := range s.Sums {
+			if s.Sums[i].Kind == model.PairSum {
+				round(&s.Sums[i].HighMW)
+			}
+		}
+	}
+	return u
 }
 
 // forgetting holds no pair of an earlier round, but for those that it must.

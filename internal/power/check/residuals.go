@@ -41,7 +41,7 @@ func (f *Fault) note(residual, tolerance float64, what string, input int) {
 // sizes holds the size of the terms behind each of a point's supplies.
 type sizes struct {
 	buses, rows  []float64
-	total        float64
+	total, norm  float64 // of the buses: their sum, and the root of the sum of their squares
 	price, angle float64 // the largest of each
 }
 
@@ -56,6 +56,12 @@ const lastDigits = 2e-15
 const (
 	BidError   = 1e-14
 	DriftError = 2e-14
+)
+
+// The bounds of blurMW: a microwatt, and a fiftieth of a watt.
+const (
+	leastBlurMW = 1e-12
+	mostBlurMW  = 2e-8
 )
 
 // PriceError is how far rounding may move a price, in $/MWh, if the largest price in
@@ -98,7 +104,7 @@ func sizesMW(m *market.Problem, p *market.Point) *sizes {
 	for bus := range s.buses {
 		s.buses[bus] += math.Abs(m.ShiftMW[bus])
 		s.rows[m.Island[bus]] += s.buses[bus]
-		s.total += s.buses[bus]
+		s.total, s.norm = s.total+s.buses[bus], math.Hypot(s.norm, s.buses[bus])
 	}
 	for j := range m.Rows {
 		s.rows[j] += rowWeight(m, &m.Rows[j])*s.angle + math.Abs(m.Rows[j].ShiftMW)
@@ -187,12 +193,12 @@ func checkBids(m *market.Problem, worst *Fault, p *market.Point, net []float64, 
 	}
 }
 
-// PriceDrift measures, in tolerances, how far the prices of a round that may be the last
+// priceDrift measures, in tolerances, how far the prices of a round that may be the last
 // are from those that its multipliers imply. Each bus's equation may be off a little,
 // and across a grid that could add up to TieRise, and let a leader choose among equal
 // offers after all. Measuring it takes a solve, whose rounding depends on the grid. So a
 // drift keeps a witness from countersigning, but is no proof.
-func PriceDrift(m *market.Problem, p *market.Point) float64 {
+func priceDrift(m *market.Problem, p *market.Point) float64 {
 	if m.FirstBid[len(m.In)] == 0 || m.AggregateTaken(p) || dense.Largest(p.Multipliers) >= model.ProbePrice {
 		return 0
 	}
@@ -204,6 +210,51 @@ func PriceDrift(m *market.Problem, p *market.Point) float64 {
 	peak := max(1, dense.Largest(p.Prices, p.Multipliers))
 	return dense.Largest(x.Coarse) / (DriftError * peak)
 }
+
+// flowDrift measures, in tolerances, how far the flows of a round of bids that may be the last are from exact. Where two
+// limits fill together, the one with less relaxation has the price. A leader can choose the other if it may misplace a flow by the
+// difference. So an auction goes on until only the last digits are wrong, and a witness allows no more, in any row or
+// in any flow that the buses' mismatches would move. As with priceDrift, a drift is no proof.
+//
+// The central solve is the last resort, so it need not come this close. Witnesses repeat it instead.
+func flowDrift(m *market.Problem, p *market.Point) float64 {
+	if m.Central || !m.BidsMayClose(p) {
+		return 0
+	}
+	if m.Factorise() != nil {
+		return math.Inf(1)
+	}
+	var worst Fault
+	size, correction := sizesMW(m, p), sparse.NewVector(m.MismatchMW(p), m.Wide)
+	correction.Solve(m.Factor, sparse.Vector{})
+	for _, e := range m.Edges {
+		worst.note(e.Weight*correction.Between(e.From, e.To), size.blurMW(model.RoundedWeight(e.Weight)*size.angle), "", 0)
+	}
+	for j := range m.Rows {
+		worst.note(m.BreachMW(p, j), size.blurMW(size.rows[j]), "", 0)
+	}
+	overtakenMW := 0.0
+	for i := range m.In {
+		if bids := m.In[i].Bids(); bids != nil {
+			overtakenMW += bids.OvertakenMW(m.Taken(p.TakenMW, i))
+		}
+	}
+	worst.note(overtakenMW, leastBlurMW, "", 0)
+	return worst.Excess
+}
+
+// blurMW is how far rounding may move a flow whose own terms have some size. The buses' roundings are independent,
+// so they add up as squares. A region can make its figures as large as it likes, and must not widen a leader's
+// choice by that. So there is a cap, and a market that cannot be cleared within it goes to the central solve.
+func (s *sizes) blurMW(termsMW float64) float64 {
+	return min(leastBlurMW+lastDigits*(s.norm+termsMW/4), mostBlurMW)
+}
+
+// BlurMW is how closely a witness holds even the least of a point's flows.
+func BlurMW(m *market.Problem, p *market.Point) float64 { return sizesMW(m, p).blurMW(0) }
+
+// Drift is the worse of priceDrift and flowDrift.
+func Drift(m *market.Problem, p *market.Point) float64 { return max(priceDrift(m, p), flowDrift(m, p)) }
 
 // errorToleranceMW bounds the rounding in ErrorMW.
 func errorToleranceMW(m *market.Problem, size *sizes) float64 {

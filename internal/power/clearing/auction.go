@@ -38,6 +38,9 @@ type auction struct {
 	factor  cholesky
 	damping float64
 
+	// A row stays out unless it is breached by admitMW, and a breach under noiseMW may be only rounding. Both fall in polish.
+	admitMW, noiseMW float64
+
 	last       *stride   // nil unless the pattern is the same as then
 	hint       []float64 // a direction for the next step, or nil; see predict
 	iterations int       // how many more it may take

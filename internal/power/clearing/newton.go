@@ -78,7 +78,7 @@ func (a *auction) admit() bool {
 	for j := range a.problem.Rows {
 		if r := &a.problem.Rows[j]; !a.isActive[j] && !math.IsInf(r.HighMW, 1) {
 			row := dualRow{lowMW: r.LowMW, highMW: r.HighMW, flowMW: a.problem.FlowMW(a.point, j), multiplier: a.point.Multipliers[j]}
-			if mw, side := row.wish(); mw > check.AdmitMW || j < len(a.problem.Roots) && mw > check.ExactMW/20 {
+			if mw, side := row.wish(); mw > a.admitMW || j < len(a.problem.Roots) && mw > check.ExactMW/20 {
 				widthMW := r.HighMW - r.LowMW
 				if r.Sum != nil {
 					widthMW = 2 * math.Abs(r.HighMW)

@@ -3,8 +3,6 @@ package clearing
 import (
 	"math"
 	"slices"
-
-	"tieline.dev/tieline/internal/power/check"
 )
 
 // search returns how far to move the multipliers in a direction, up to longest, given each offer's move
@@ -17,7 +15,7 @@ func (a *auction) search(offers []*offer, direction []float64, longest float64) 
 	gain, noise, blocker := 0.0, 0.0, -1
 	for i := range a.active {
 		r := &a.active[i]
-		gain, noise = gain+direction[i]*(r.flowMW-r.targetMW()), noise+math.Abs(direction[i])*check.ExactMW/1000
+		gain, noise = gain+direction[i]*(r.flowMW-r.targetMW()), noise+math.Abs(direction[i])*a.noiseMW/100
 		if room, _ := r.room(direction[i]); room < longest && direction[i] != 0 {
 			longest, blocker = room, i
 		}

@@ -59,6 +59,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	// have been far higher on the way. Each pass starts from prices worked out afresh.
 	limit := m.AuctionBudget
 	for pass := range auctionPasses {
+		a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
 		a.measureLifts()
 		if pass == 0 {
 			a.begin(start, kept)
@@ -66,11 +67,22 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 				a.soften(limit)
 			}
 		}
-		a.iterate(limit, check.ExactMW/20)
-		if m.Work >= limit || a.iterations == 0 || max(check.WorstFault(m, a.point).Excess, check.PriceDrift(m, a.point)/10) <= check.IssuedExcess/20.0 {
+		done := a.iterate(limit, check.ExactMW/20)
+		if done && m.BidsMayClose(a.point) {
+			a.polish(limit)
+		}
+		if m.Work >= limit || a.iterations == 0 || max(check.WorstFault(m, a.point).Excess, check.Drift(m, a.point)/10) <= check.IssuedExcess/20.0 {
 			break
 		}
 	}
 	factors.kept = a.keep()
 	return a.point
+}
+
+// polish goes on until the flows are right to their last digits, as check.Drift demands. That takes a step or two,
+// and more only if it turns out that a limit's twin is the tighter by a hair.
+func (a *auction) polish(limit int64) {
+	blurMW := check.BlurMW(a.problem, a.point)
+	a.admitMW, a.noiseMW = blurMW/4, min(a.noiseMW, blurMW/8)
+	a.iterate(limit, a.noiseMW)
 }

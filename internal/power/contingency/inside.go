@@ -193,7 +193,7 @@ func (v *Survey) Screen(f Flows) (found []Finding) {
 	}
 	for k, factors := range v.factors {
 		for l, factor := range factors {
-			if mw := f.MW[l] + factor*f.MW[k]; math.Abs(mw) > floorMW[l] && l != k {
+			if mw := f.MW[l] + float64(factor*f.MW[k]); math.Abs(mw) > floorMW[l] && l != k {
 				lines[l].note(v.lines[k].id, factor, mw)
 				floorMW[l] = lines[l].floorMW
 			}

@@ -10,9 +10,9 @@ const (
 
 // By how much a pair may be over its rating, its relaxation and its line's overload.
 const (
-	// MissedMW is for a pair that was not in the market. It is far less than any two relaxations differ
-	// by, so a leader cannot choose between twin circuits by leaving one out.
-	MissedMW = 2e-8
+	// MissedMW is for a pair that was not in the market. It is next to nothing, so that a leader
+	// cannot choose between twin circuits by leaving one out.
+	MissedMW = 1e-11
 	// signedMW is for the seal, which cannot see a relaxation.
 	signedMW = 4e-4
 )
@@ -24,10 +24,9 @@ const (
 	FaintFactor = 1e-7
 	noFactor    = 1e-10 // and a smaller one counts as zero
 
-	// A witness and an agent work out each LODF again, and allow these errors for each unit of blur. A
+	// An agent works out each LODF again, and allows this error for each unit of blur. A
 	// schedule's factors come from disclosed data, which may differ a little from the signed sheets.
-	vouchedFactor = 1e-11
-	signedFactor  = 1e-8
+	signedFactor = 1e-8
 
 	// A branch is a bridge if less than this share of a transfer between its ends goes round it.
 	bridgeShare = 1e-8

@@ -50,7 +50,7 @@ func (k *branch) measure(carried float64, listed bool) {
 	if k.spans {
 		share = 0
 	}
-	k.round, k.gain, k.size, k.listed = math.Abs(share)/(bridgeShare*math.Abs(1-k.self)+rounding), 0, 0, listed
+	k.round, k.gain, k.size, k.listed = math.Abs(share)/(float64(bridgeShare*math.Abs(1-k.self))+rounding), 0, 0, listed
 	if listed && !k.bridge() {
 		k.gain = 1 / share
 	}

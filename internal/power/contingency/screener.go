@@ -129,11 +129,11 @@ func (c *Screener) Elsewhere(regionIndex int) int {
 }
 
 // describe works out a pair that is not a region's own, and reports whether it is a real one.
-func (c *Screener) describe(n Name) (pair Pair, blur float64, real bool) {
+func (c *Screener) describe(n Name) (pair Pair, real bool) {
 	at, found := c.places[n.Line]
 	lostAt, lostFound := c.places[n.Outage]
 	if !found || !lostFound || at == lostAt {
-		return pair, 0, false
+		return pair, false
 	}
 	line, lost, p := c.branch(at), c.branch(lostAt), c.patches[at.regionIndex]
 	pair = Pair{Name: n, Regions: [2]int{p.region(), c.patches[lostAt.regionIndex].region()}, RateMW: p.rateMW(&c.views[at.regionIndex], at.index)}
@@ -141,38 +141,30 @@ func (c *Screener) describe(n Name) (pair Pair, blur float64, real bool) {
 		pair.Factor = lost.lodf(c.x.through(line, lost))
 	}
 	ownRegions := !line.tie && (line.unmoved() || !lost.outside(at.regionIndex))
-	return pair, lost.blur(), !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
-}
-
-// A worked pair comes with its outage's blur, by which rounding grows.
-type worked struct {
-	Pair
-	blur float64
+	return pair, !ownRegions && pair.RateMW > 0 && lost.gain != 0 && within(maxFactor, pair.Factor)
 }
 
 // list works out the pairs in the regions' notes and those of some others that are real, in order.
-func (c *Screener) list(others []Name) (pairs []worked) {
+func (c *Screener) list(others []Name) (pairs []Pair) {
 	for regionIndex, p := range c.patches {
 		for _, own := range c.views[regionIndex].Pairs {
-			if pair, blur, real := p.ownPair(&c.views[regionIndex], own, c.Elsewhere(regionIndex)); real {
-				pairs = append(pairs, worked{pair, blur})
+			if pair, _, real := p.ownPair(&c.views[regionIndex], own, c.Elsewhere(regionIndex)); real {
+				pairs = append(pairs, pair)
 			}
 		}
 	}
 	for _, n := range others {
-		if pair, blur, real := c.describe(n); real {
-			pairs = append(pairs, worked{pair, blur})
+		if pair, real := c.describe(n); real {
+			pairs = append(pairs, pair)
 		}
 	}
-	slices.SortStableFunc(pairs, func(a, b worked) int { return a.Compare(b.Name) })
-	return slices.CompactFunc(pairs, func(a, b worked) bool { return a.Name == b.Name })
+	slices.SortStableFunc(pairs, func(a, b Pair) int { return a.Compare(b.Name) })
+	return slices.CompactFunc(pairs, func(a, b Pair) bool { return a.Name == b.Name })
 }
 
 // Describe works out the pairs in the regions' notes, and those of some others that are real, in order. The caller sets Metered.
-func (c *Screener) Describe(others []Name) (pairs []Pair) {
-	for _, w := range c.list(others) {
-		pairs = append(pairs, w.Pair)
-	}
+func (c *Screener) Describe(others []Name) []Pair {
+	pairs := c.list(others)
 	return pairs[:min(len(pairs), MaxPairs)]
 }
 
@@ -188,12 +180,15 @@ func (c *Screener) TakeWork() (ns int) {
 
 // Real reports whether a pair that is not a region's own is a limit in this network.
 func (c *Screener) Real(n Name) bool {
-	_, _, real := c.describe(n)
+	_, real := c.describe(n)
 	return real
 }
 
 // Vouch calls doubt with each of a round's valid pairs that is not real, or has another factor or rating
 // than its regions signed for. off is how far its factor is from the true one, if that is all.
+//
+// Every processor works out the same bits for a factor, so none is allowed any rounding. A leader could
+// use an allowance to loosen one of two twins.
 func (c *Screener) Vouch(pairs []Pair, doubt func(p Pair, off float64)) {
 	names := make([]Name, len(pairs))
 	for i, p := range pairs {
@@ -201,12 +196,12 @@ func (c *Screener) Vouch(pairs []Pair, doubt func(p Pair, off float64)) {
 	}
 	want := c.list(names)
 	for _, p := range pairs {
-		switch at, real := slices.BinarySearchFunc(want, p.Name, worked.Compare); {
+		switch at, real := slices.BinarySearchFunc(want, p.Name, Pair.Compare); {
 		case !real:
 			doubt(p, 1)
 		case p.Regions != want[at].Regions || p.RateMW != want[at].RateMW:
 			doubt(p, math.Inf(1))
-		case !sameFactor(p.Factor, want[at].Factor, want[at].blur, vouchedFactor):
+		case p.Factor != want[at].Factor:
 			doubt(p, math.Abs(p.Factor-want[at].Factor))
 		}
 	}
@@ -326,7 +321,7 @@ func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, sh
 			}
 			if k.branch != line && (line.tie || k.outside(at.regionIndex)) {
 				factor := k.lodf(k.sends(line, shares))
-				w.note(k.id, factor, flowMW+factor*k.flowMW)
+				w.note(k.id, factor, flowMW+float64(factor*k.flowMW))
 			}
 		}
 		roomMW = float32(w.floorMW - math.Abs(flowMW))
@@ -335,7 +330,7 @@ func (f *Flow) screen(w *worst, at place, outages [][]ranked, tops []float32, sh
 
 // loading is a pair's flow over its rating. It is 0 if the pair is no longer real, and 1 if a flow is not known.
 func (f *Flow) loading(n Name) float64 {
-	pair, _, real := f.c.describe(n)
+	pair, real := f.c.describe(n)
 	if !real {
 		return 0
 	}

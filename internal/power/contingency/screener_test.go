@@ -24,7 +24,7 @@ func TestACapacitorMayLeaveAsLittleAsTheWeakestLink(t *testing.T) {
 		if !usable {
 			continue
 		}
-		if pairs := c.Describe([]Name{{Line: 1, Outage: 2}}); len(pairs) != 1 || math.Abs(pairs[0].Factor-1) > vouchedFactor {
+		if pairs := c.Describe([]Name{{Line: 1, Outage: 2}}); len(pairs) != 1 || math.Abs(pairs[0].Factor-1) > 1e-11 {
 			t.Errorf("with %g MW/rad left, the line does not take all of the capacitor's flow: %+v", leftMWPerRad, pairs)
 		}
 	}

@@ -215,7 +215,7 @@ func (x columns) fill(shares []float64, l *branch, buses []int) {
 	for _, t := range l.terms {
 		column := x[t.Bus]
 		for _, bus := range buses {
-			shares[bus] += t.MWPerRad * column[bus]
+			shares[bus] += float64(t.MWPerRad * column[bus])
 		}
 	}
 }

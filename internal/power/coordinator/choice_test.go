@@ -482,7 +482,7 @@ func (s *choices) attack(t *testing.T, name string, honest *game, replay func(pl
 		}
 		return x
 	}
-	edgesMW := [][]float64{{3e-7, 1e-7, 3.5e-8, 0}}
+	edgesMW := [][]float64{{3e-7, 1e-7, 3.5e-8, 1e-9, 2e-12, 0}}
 	if s.alone { // only the regions will say what is too much, so each takes a play of its own
 		edgesMW = [][]float64{{9e-7}, {2.8e-7}, {9e-8}}
 	}

@@ -99,6 +99,18 @@ func (b *Bid) Regret(price, takenMW float64) float64 {
 	return math.Abs(margin)
 }
 
+// OvertakenMW sums what is taken of the offers beyond their sizes, and of the aggregates at all. No unit delivers that.
+func (b *Bids) OvertakenMW(takenMW []float64) (mw float64) {
+	for k, taken := range takenMW {
+		if k < len(b.Offers) {
+			mw += max(0, b.Offers[k].LowMW-taken, taken-b.Offers[k].HighMW)
+		} else {
+			mw += math.Abs(taken)
+		}
+	}
+	return mw
+}
+
 // An Abridgement marks a report that leaves out the offers and the monitored lines, or else the disclosure,
 // of the same region's report on an earlier round. It is not valid until it has been restored.
 type Abridgement struct {

@@ -66,33 +66,21 @@ func BranchRelaxationMW(branch int, relaxation float64) float64 {
 	return relaxation + float64(SpreadMW*fraction(stir(math.Float64bits(relaxation), branch)))
 }
 
-// Twin circuits, and lines in series, make several sums that limit the same flow. If two of those had all
-// but the same relaxation, a leader could price whichever it liked. Shares of SpreadMW that were drawn by a hash
-// would come that close for a few twins in a hundred, and for the same twins in every interval.
+// RelaxationMW is how far a sum gives way. Twin circuits, and lines in series, make several sums that limit the same flow,
+// and only their relaxations say which is priced. So each sum draws its own share of SpreadMW, by its group and, for a
+// pair, by its contingency's part. The share does not follow from Case, which is only a name, nor from which other sums are held.
 //
-// So a sum takes one of RelaxationSlots shares, which lie further apart than a witness's check can blur on a grid of
-// 10,000 buses. Two pairs take different slots if they differ in just their line, or just their contingency, or are
-// each other's mirror image, unless those two numbers differ by a multiple of RelaxationSlots. They also do if both
-// their lines and their contingencies are under OutageStride apart. Cases give twins neighbouring numbers.
-const (
-	RelaxationSlots = 47 // a prime, modulo which no two numbers have the same cube
-	OutageStride    = 7
-)
-
-// RelaxationMW is how far a sum gives way. Its slot follows from its group and, for a pair, from its contingency's
-// part. It does not follow from Case, which is only a name, nor from which other sums are held.
-//
-// The interval scales all shares alike, so the same twin is always the tighter. If that changed, every warm auction
-// would have to move its twins' shadow prices across, led by a few watts, and some would run out of work.
+// Operators choose their branches' numbers, so no rule on numbers alone can keep all shares apart. So each interval
+// draws an eighth of the share afresh, which is still thousands of times what a witness allows for rounding. The rest
+// is steady. If twins took turns to be the tighter, every warm auction would have to move their shadow prices across.
 func (s *Sum) RelaxationMW(relaxation float64) float64 {
-	slot := s.Group % RelaxationSlots
+	outage := 0
 	if s.Kind == PairSum && len(s.Parts) > 1 && math.Abs(s.Parts[1].Weight) > contingency.FaintFactor {
-		slot += OutageStride * (s.Parts[1].Branch % RelaxationSlots)
+		outage = s.Parts[1].Branch
 	}
-	// Cubing shuffles the slots. Evenly spaced relaxations on neighbouring lines would add up to each other's.
-	share := (float64(slot*slot*slot%RelaxationSlots) + 0.5) / RelaxationSlots
-	scale := 1 - fraction(stir(math.Float64bits(relaxation), 0))/4
-	return relaxation + float64(SpreadMW*scale*share)
+	name := stir(stir(uint64(s.Kind)<<32, s.Group), outage)
+	steady, fresh := fraction(name), fraction(stir(name^math.Float64bits(relaxation), 0))
+	return relaxation + float64(SpreadMW/8*(float64(7*steady)+fresh))
 }
 
 // stir mixes a number into a hash.

@@ -212,7 +212,7 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 	}
 	angles, boundaryMW := r.powerFlow(next)
 	x.MismatchMW = model.DistanceMW(boundaryMW, next.promisedMW)/r.size + slice.ErrorMW
-	if overtakenMW(from.report.Bids, slice.TakenMW) > check.FollowsExcess*check.ExactMW { // or a leader could hide an island's relaxation there
+	if from.report.Bids.OvertakenMW(slice.TakenMW) > check.FollowsExcess*check.ExactMW { // or a leader could hide an island's relaxation there
 		x.MismatchMW = max(x.MismatchMW, 2*model.ConvergedMismatchMW)
 	}
 	worstMW, shadows, loading := inspectLines(r.Network, from, slice, angles)
@@ -222,16 +222,4 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 	x.OverloadMW = max(x.OverloadMW, breachMW)
 	next.setMonitored(monitored, shadows)
 	return next, x, prices
-}
-
-// overtakenMW sums what is taken of the offers beyond their sizes, and of the aggregates at all. No unit delivers that.
-func overtakenMW(b *model.Bids, takenMW []float64) (mw float64) {
-	for k, taken := range takenMW {
-		if k < len(b.Offers) {
-			mw += max(0, b.Offers[k].LowMW-taken, taken-b.Offers[k].HighMW)
-		} else {
-			mw += math.Abs(taken)
-		}
-	}
-	return mw
 }

@@ -7,6 +7,10 @@
 // has two merits. A pivot is a sum of weights, never a difference, so it keeps
 // its digits. And if some nodes are spared, the edges left between them are
 // the network's equivalent at those nodes.
+//
+// Every processor gets the same bits, so a witness can insist on a leader's exact
+// LODFs. For that, each product that meets a sum is converted to float64, which
+// forbids the compiler to fuse the two.
 package sparse
 
 import (
@@ -104,7 +108,7 @@ func (f *Factor) Reduce(x []float64) {
 		} else if injection := x[f.removals[k].node]; injection != 0 {
 			to, share := f.star(k)
 			for i, node := range to {
-				x[node] += share[i] * injection
+				x[node] += float64(share[i] * injection)
 			}
 		}
 	}
@@ -123,9 +127,9 @@ func (f *Factor) Extend(x []float64) {
 		}
 		r := f.removals[k]
 		to, share := f.star(k)
-		potential := x[r.node] * r.inverse
+		potential := float64(x[r.node] * r.inverse)
 		for i, node := range to {
-			potential += share[i] * x[node]
+			potential += float64(share[i] * x[node])
 		}
 		x[r.node] = potential
 	}
@@ -148,7 +152,7 @@ func (f *Factor) Solve(x, held []float64) {
 // given potentials.
 func Drain(x []float64, edges []Edge, potential []float64) {
 	for _, e := range edges {
-		flow := e.Weight * (potential[e.From] - potential[e.To])
+		flow := float64(e.Weight * (potential[e.From] - potential[e.To]))
 		x[e.From] -= flow
 		x[e.To] += flow
 	}

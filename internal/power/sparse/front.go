@@ -133,7 +133,7 @@ func (f *Factor) extendFront(x []float64, run front, scratch []float64) []float6
 	values := f.gather(scratch, x, run)
 	for i, r := range slices.Backward(f.removals[run.first:run.end]) {
 		_, share := f.star(run.first + i)
-		values[i] = values[i]*r.inverse + dense.Dot(share, values[i+1:])
+		values[i] = float64(values[i]*r.inverse) + dense.Dot(share, values[i+1:])
 		x[r.node] = values[i]
 	}
 	return values

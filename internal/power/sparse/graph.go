@@ -134,7 +134,7 @@ func (g *graph) mesh(tip arc, centre int32, star []arc, inverse float64) {
 			continue
 		}
 		if at := g.slot[a.to]; at > 0 {
-			a.weight += tip.weight * star[at-1].weight * inverse
+			a.weight += float64(tip.weight * star[at-1].weight * inverse)
 			g.seen[at-1] = true
 		}
 		arcs = append(arcs, a)

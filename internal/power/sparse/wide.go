@@ -34,7 +34,7 @@ func (a Wide) Minus(b Wide) Wide { return a.Plus(Wide{-b.Coarse, -b.Fine}) }
 // Times returns a times k.
 func (a Wide) Times(k float64) Wide {
 	product := float64(a.Coarse * k) // the conversion forbids fusing it with a later sum
-	return exactSum(product, math.FMA(a.Coarse, k, -product)+a.Fine*k)
+	return exactSum(product, math.FMA(a.Coarse, k, -product)+float64(a.Fine*k))
 }
 
 // A Vector has a number for each node. Fine is nil on a network with no stiff
@@ -95,8 +95,8 @@ func (v Vector) Add(x Vector) {
 // Move takes a times b from one node, and gives it to another.
 func (v Vector) Move(from, to int, a, b float64) {
 	if v.Fine == nil {
-		v.Coarse[from] -= a * b
-		v.Coarse[to] += a * b
+		v.Coarse[from] -= float64(a * b)
+		v.Coarse[to] += float64(a * b)
 		return
 	}
 	v.move(from, to, Wide{Coarse: a}.Times(b))
@@ -166,9 +166,9 @@ func (v Vector) Extend(f *Factor) {
 		r := f.removals[k]
 		to, share := f.star(k)
 		nearest := nearestOf(to, share)
-		step := v.Coarse[r.node] * r.inverse
+		step := float64(v.Coarse[r.node] * r.inverse)
 		for i, node := range to {
-			step += share[i] * v.Between(int(node), nearest)
+			step += float64(share[i] * v.Between(int(node), nearest))
 		}
 		v.Set(int(r.node), v.At(nearest).Plus(Wide{Coarse: step}))
 	}

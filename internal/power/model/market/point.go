@@ -112,7 +112,7 @@ func (m *Problem) Strain(p *Point) sparse.Vector {
 }
 
 // ExactStrain is strain, summed with fine parts. The pulls at a bus all but cancel, and near a series capacitor
-// a solve magnifies the rounding of an ordinary sum beyond the last digits that PriceDrift allows.
+// a solve magnifies the rounding of an ordinary sum beyond the last digits that priceDrift allows.
 func (m *Problem) ExactStrain(p *Point) sparse.Vector {
 	x := m.addPull(sparse.NewVector(make([]float64, len(m.Island)), true), p.Multipliers)
 	x.Drain(m.Edges, p.WidePrices())

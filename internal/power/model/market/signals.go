@@ -32,9 +32,16 @@ func (m *Problem) Signals(p *Point, mismatchMW []float64) model.Signals {
 		s.Closing = weighted <= closingResidual
 	}
 	if m.AnyReport(model.HasBids) {
-		s.Closing = (s.Closing || !m.AnyReport(func(r *model.Report) bool { return r.Bids == nil })) && !m.AggregateTaken(p) && !m.leavesAChoice(p)
+		s.Closing = m.BidsMayClose(p)
 	}
 	return s
+}
+
+// BidsMayClose reports whether a round of bids may be the last. Every region must bid in it, since the
+// rounding of one ADMM report would blur every flow: see flowDrift.
+func (m *Problem) BidsMayClose(p *Point) bool {
+	allBid := m.AnyReport(model.HasBids) && !m.AnyReport(func(r *model.Report) bool { return !model.HasBids(r) })
+	return allBid && !m.AggregateTaken(p) && !m.leavesAChoice(p)
 }
 
 // leavesAChoice reports whether a point has so high a price that a leader could choose among equal offers. What a
