@@ -20,7 +20,10 @@ import (
 var tree = []string{
 	"internal/wire", "internal/parallel", "internal/sleep", "internal/timer",
 	"internal/crypto/",
-	"internal/power/",
+	"internal/power/dense", "internal/power/sparse", "internal/power/grid", "internal/power/csvfile", "internal/power/schedule",
+	"internal/power/contingency", "internal/power/model", "internal/power/model/interior", "internal/power/model/market",
+	"internal/power/check", // before both solvers, so that it can rest on neither
+	"internal/power/",      // region, clearing and coordinator
 	"internal/protocol/pool", "internal/protocol/limits", "internal/protocol/bounds", "internal/protocol/dispatch",
 	"internal/protocol/signed", "internal/protocol/figures", "internal/protocol/message", "internal/protocol/machine",
 	"internal/protocol/turn", "internal/protocol/signer", "internal/protocol/evidence",
@@ -151,7 +154,8 @@ func TestOnlyTheSignerNamesASecretKey(t *testing.T) {
 // An if or a switch may begin by declaring a variable, but not by changing something.
 func TestNoConditionBeginsWithASideEffect(t *testing.T) {
 	for _, s := range sources() {
-		if !slices.Contains([]string{"internal/protocol/agent", "internal/protocol/replica", "internal/protocol/signer"}, s.dir) {
+		held := []string{"internal/protocol/agent", "internal/protocol/replica", "internal/protocol/signer"}
+		if !slices.Contains(held, s.dir) && !strings.HasPrefix(s.dir, "internal/power/") {
 			continue
 		}
 		ast.Inspect(s.File, func(n ast.Node) bool {

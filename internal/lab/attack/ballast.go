@@ -100,8 +100,8 @@ func (b *Ballast) amendments(members int) message.Message {
 	return &message.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
 }
 
-func (b *Ballast) standIn(guards int) *model.StandIn {
-	return &model.StandIn{LineLimits: slices.Repeat([]model.Limit{{Terms: make([]model.Term, 1000)}}, guards)}
+func (b *Ballast) standIn(lineLimits int) *model.StandIn {
+	return &model.StandIn{LineLimits: slices.Repeat([]model.Limit{{Terms: make([]model.Term, 1000)}}, lineLimits)}
 }
 
 func (b *Ballast) forReplica() []message.Message {

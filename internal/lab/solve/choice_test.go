@@ -22,7 +22,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// These tests carry admm's survey of a leader's choice over to N-1. Each interval is played honestly, and
+// These tests carry package coordinator's survey of a leader's choice over to N-1. Each interval is played honestly, and
 // again from the same start by leaders that want other prices. A play counts only if a witness accepts
 // every update, every region converges, and every agent would seal.
 

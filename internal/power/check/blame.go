@@ -69,6 +69,7 @@ func (f Finding) mayName(regions []int) bool {
 	return true
 }
 
+// Cause words a refusal. A witness insists on this very text.
 func (f Finding) Cause(missMW float64, regions []int) string {
 	decimals := min(max(2, 2-int(math.Floor(math.Log10(missMW)))), 6)
 	text := "no feasible dispatch: " + f.words + " " + strconv.FormatFloat(missMW, 'f', decimals, 64) + " MW"

@@ -52,6 +52,7 @@ func Report(r *model.Report, e *model.Equivalent, o *grid.Outline, buses int) er
 // The result must list one output for each generator of the outline.
 func (c Claim) Consistent(o *grid.Outline) error { return c.ConsistentWithin(o, 1) }
 
+// ConsistentWithin is Consistent with k times its tolerances.
 func (c Claim) ConsistentWithin(o *grid.Outline, k ToleranceFactor) error {
 	if !c.Report.Converged() {
 		return errors.New("it shows a result, but says that it has not converged")

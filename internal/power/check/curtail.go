@@ -47,7 +47,7 @@ func Exports(r *model.Report, e *model.Equivalent, p grid.Penalties) error {
 	return nil
 }
 
-// checkCurtailShares sees that each piece of the region was told one share. checkBorder
+// checkCurtailShares sees that each piece of the region was told one share. Border
 // compares the two ends of each tie, and so the whole island has one.
 func checkCurtailShares(b *model.Boundary, e *model.Equivalent) error {
 	if len(b.Curtail) > 0 && slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return b.Curtail[l.From] != b.Curtail[l.To] }) {

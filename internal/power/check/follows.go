@@ -66,20 +66,21 @@ func (c Claim) HasBorderOf(e *model.Equivalent, priced []model.Limit, k Toleranc
 	return ok
 }
 
-// CheckBorder checks, from a consistent claim alone, all of Result that
+// CheckBorder checks, from a consistent claim alone, all of [Result] that
 // depends on the region's neighbours or on the leader's numbers. It is stricter,
 // so an honest region approves any dispatch in which its claim passes.
-// neighbours are as for Result, and must be valid.
+// neighbours are as for [Result], and must be valid.
 func (c Claim) CheckBorder(neighbours map[int]*model.Boundary) error {
 	return c.CheckBorderWithin(borderTolerance, neighbours)
 }
 
+// CheckBorderWithin is CheckBorder with k times the tolerances of [Result].
 func (c Claim) CheckBorderWithin(k ToleranceFactor, neighbours map[int]*model.Boundary) error {
 	b := &c.Result.Boundary
 	return Border(b, &c.StandIn.Equivalent, slices.Clone(c.StandIn.InjectionsMW), c.Result.Priced, 0, k, neighbours)
 }
 
-// StandInBorder is to StandIn what Claim.CheckBorder is to Result.
+// StandInBorder is to [StandIn] what Claim.CheckBorder is to [Result].
 func StandInBorder(s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Boundary) error {
 	return StandInWithin(s, own, borderTolerance, neighbours)
 }

@@ -19,7 +19,7 @@ func StatesLines(b *model.Boundary, flowsMW map[int]float64, toleranceMW float64
 
 // Interfaces checks a dispatch against each interface that a region shares: that its flow is
 // within the tightest limits, that it has a price only at a limit and an overload only at the cap, and
-// that every region was told the same of it. Result has checked the region's own part.
+// that every region was told the same of it. [Result] has checked the region's own part.
 //
 // others must hold every other region in the dispatch, absent or not, that has an end of a branch of one
 // of those interfaces. The pool's map and its roster say which those are, and no leader may be asked.
@@ -35,14 +35,16 @@ func Interfaces(own *model.Boundary, others map[int]*model.Boundary) error {
 	return SomeInterfaces(all, 1, func(id int) bool { return own.InterfaceAt(id) >= 0 })
 }
 
-// AllInterfaces is to Interfaces what Claim.CheckBorder is to Result, for a whole
+// AllInterfaces is to [Interfaces] what Claim.CheckBorder is to [Result], for a whole
 // dispatch at once. The boundaries must be valid.
 func AllInterfaces(all map[int]*model.Boundary) error {
 	return SomeInterfaces(all, borderTolerance, EveryInterface)
 }
 
+// EveryInterface asks SomeInterfaces for them all.
 func EveryInterface(int) bool { return true }
 
+// SomeInterfaces is [Interfaces] for those that are wanted, with k times its tolerances. The boundaries must be valid.
 func SomeInterfaces(all map[int]*model.Boundary, k ToleranceFactor, wanted func(id int) bool) error {
 	var sharers []market.Sharer
 	var boundaries []*model.Boundary

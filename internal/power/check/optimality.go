@@ -45,8 +45,8 @@ func Result(data *grid.Region, own *model.Result, neighbours map[int]*model.Boun
 	return Border(b, n.Equivalent, injectionsMW, priced, allowedMW, 1, neighbours)
 }
 
-// Inside is the part of Result that needs no neighbour, with some
-// tolerance. It returns what the published outputs inject at the boundary,
+// Inside is the part of [Result] that needs no neighbour, with k times
+// its tolerances. It returns what the published outputs inject at the boundary,
 // and how far that may be from what was scheduled.
 func Inside(n *interior.Network, data *grid.Region, own *model.Result, k ToleranceFactor) (injectionsMW []float64, allowedMW float64, err error) {
 	b, units := &own.Boundary, interior.Units(data, n)
@@ -102,7 +102,7 @@ func Inside(n *interior.Network, data *grid.Region, own *model.Result, k Toleran
 	return injectionsMW, k*signedMismatchMW*interior.Size(units) + roundingMW, nil
 }
 
-// StandIn is Result for an absent region, which has no generator to
+// StandIn is [Result] for an absent region, which has no generator to
 // check. s must be valid.
 func StandIn(s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Boundary) error {
 	if err := validateAround(own, neighbours); err != nil {
@@ -111,6 +111,7 @@ func StandIn(s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Bo
 	return StandInWithin(s, own, 1, neighbours)
 }
 
+// StandInWithin is [StandIn] with k times its tolerances. The boundaries must be valid.
 func StandInWithin(s *model.StandIn, own *model.Boundary, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
 	if !own.IsOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) || own.Contingencies != s.Count() {
 		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings, or its count of contingencies")

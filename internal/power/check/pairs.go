@@ -112,7 +112,7 @@ func PatchOf(s *model.StandIn, skeleton *contingency.Skeleton, c grid.Contingenc
 }
 
 // OpenBrief begins the check of a region's branches against every outage in the pool: see contingency.Patch.Open.
-// s is the region's valid stand-in in the dispatch, and p the patch of that. neighbours are as for Result.
+// s is the region's valid stand-in in the dispatch, and p the patch of that. neighbours are as for [Result].
 func OpenBrief(p *contingency.Patch, s *model.StandIn, own *model.Boundary, neighbours map[int]*model.Boundary, absent bool, brief *contingency.Brief) (*contingency.Audit, error) {
 	if err := validateAround(own, neighbours); err != nil {
 		return nil, err

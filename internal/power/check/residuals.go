@@ -132,6 +132,7 @@ func rowWeight(m *market.Problem, r *market.Row) (mwPerRad float64) {
 	return mwPerRad
 }
 
+// WorstFault returns the equation that a point misses most. The point's supplies must be up to date.
 func WorstFault(m *market.Problem, p *market.Point) Fault {
 	return faultOf(m, p, m.MismatchMW(p), sizesMW(m, p))
 }

@@ -10,7 +10,7 @@ import (
 // a coordinator could use up every region's tolerance in the same direction.
 const (
 	// signedMismatchMW is allowed once between the scheduled injections and the
-	// flows at the border, and once for each share (see Size) between those
+	// flows at the border, and once for each share (see interior.Size) between those
 	// injections and the region's outputs.
 	signedMismatchMW = 1.5 * model.ConvergedMismatchMW
 	signedOverloadMW = 3e-4                          // a line's flow is worked out from rounded outputs,
@@ -21,7 +21,7 @@ const (
 )
 
 // ScheduledMW is how far a stand-in's injections may be from the scheduled ones.
-// A Region copies them, and every processor computes them alike: see dot.
+// A Region copies them, and every processor computes them alike: see package dense.
 const ScheduledMW = model.ConvergedMismatchMW / 10
 
 // A ToleranceFactor is a multiple of a check's tolerances. Each party that checks a thing

@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 )
 
-// randomImages have zeros at either end, and span several blocks.
+// randomScaledFactors have zeros at either end, and span several blocks.
 func randomScaledFactors(n int, random *rand.Rand) (scaled []scaledFactors) {
 	for range n {
 		values := make([]float64, 2*blockValues+7)

@@ -5,8 +5,8 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// scaledFactors are what every region's slopes make of a row's shift factors. The dot
-// product of two rows' scaled factors is how one answers to the other's multiplier.
+// Let a be a row's shift factors (PTDFs), and R'R the regions' supply slopes. Its scaledFactors are Ra. So the
+// dot product of two rows' is an entry of the dual Hessian: how far one's flow moves with the other's multiplier.
 type scaledFactors struct {
 	values []float64
 	// Outside these bounds the values are zero. Many lines that bind are radial,

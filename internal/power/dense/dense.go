@@ -1,7 +1,7 @@
 // Package dense has the three loops over lists of numbers in which the
-// optimiser spends most of its time.
+// optimiser spends most of its time, and a few small helpers for such lists.
 //
-// Each gives the same bits on every processor. A lying leader can send prices
+// Each loop gives the same bits on every processor. A lying leader can send prices
 // and angles so large that rounding exceeds any tolerance, and a region's check
 // of its own claim must still come out as a witness's does. So the order of the
 // additions is fixed, and each product is converted to float64, which forbids

@@ -66,10 +66,12 @@ func (b *Boundary) Repeats(s *Slice) bool {
 		b.Pricing.equal(&s.Pricing) && slices.Equal(b.Islands, s.Islands)
 }
 
+// WideAngles returns the angles with their fine parts.
 func (b *Boundary) WideAngles() sparse.Vector {
 	return sparse.Vector{Coarse: b.Angles, Fine: b.FineAngles}
 }
 
+// WidePrices returns the prices with their fine parts.
 func (b *Boundary) WidePrices() sparse.Vector {
 	return sparse.Vector{Coarse: b.Prices, Fine: b.FinePrices}
 }
@@ -173,10 +175,12 @@ func (b *Boundary) Priced(lines []Limit) (priced []Limit) {
 	return priced
 }
 
+// IsOf reports whether b has the equivalent's region, buses and ties.
 func (b *Boundary) IsOf(e *Equivalent) bool {
 	return b.Region == e.Region && slices.Equal(b.Buses, e.Buses) && slices.Equal(b.Ties, e.Ties)
 }
 
+// Shadow returns the net shadow price of one of the region's lines, or 0.
 func (b *Boundary) Shadow(branch int) float64 {
 	if i, ok := slices.BinarySearchFunc(b.Binding, Constraint{Branch: branch}, byBranch); ok {
 		return b.Binding[i].Shadow

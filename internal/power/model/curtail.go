@@ -51,6 +51,7 @@ func validShares(shares []float64, buses int) bool {
 	return len(shares) == 0 || len(shares) == buses && dense.Within(1, shares...) && !dense.Within(0, shares...)
 }
 
+// ShareAt returns a boundary bus's share, from a list that is empty if all are 0.
 func ShareAt(shares []float64, bus int) float64 {
 	if len(shares) == 0 {
 		return 0

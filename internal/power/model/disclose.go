@@ -73,6 +73,7 @@ func (s *Schedule) Code(c *wire.Coder) {
 	wire.Each(c, &s.Binding, MaxMonitored, codeConstraint)
 }
 
+// Equal reports whether two disclosures are the same in every figure.
 func (d *Disclosure) Equal(e *Disclosure) bool {
 	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)

@@ -97,11 +97,13 @@ func validBranch(b *grid.Branch) bool {
 		(!b.InService || math.Abs(b.MWPerRad) >= 1/MaxMWPerRad && dense.Within(MaxMWPerRad, b.ShiftMW))
 }
 
+// Unrated returns a branch without its ratings, as an equivalent has it.
 func Unrated(b grid.Branch) grid.Branch {
 	b.LimitMW, b.EmergencyMW = 0, 0
 	return b
 }
 
+// UnratedTies returns a copy of some ties without their ratings.
 func UnratedTies(ties []grid.Tie) []grid.Tie {
 	ties = slices.Clone(ties)
 	for i := range ties {
@@ -132,14 +134,17 @@ func OwnEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 	return to, false
 }
 
+// FindTie finds a tie by its ID, in a list that is ascending.
 func FindTie(ties []grid.Tie, id int) (int, bool) {
 	return slices.BinarySearchFunc(ties, id, func(t grid.Tie, id int) int { return t.ID - id })
 }
 
+// ForScreening returns the equivalent as package contingency takes it.
 func (e *Equivalent) ForScreening() contingency.Equivalent {
 	return contingency.Equivalent{Region: e.Region, Buses: e.Buses, Links: e.Links, Ties: e.Ties}
 }
 
+// ForScreening returns some equivalents as package contingency takes them.
 func ForScreening(equivalents []*Equivalent) []contingency.Equivalent {
 	list := make([]contingency.Equivalent, len(equivalents))
 	for i, e := range equivalents {

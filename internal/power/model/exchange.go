@@ -35,7 +35,7 @@ func (b *Boundary) Exchanges(neighbours map[int]*Boundary, present func(region i
 	with := map[int]Exchange{}
 	for i := range b.Ties {
 		tie, far, farBus, err := b.AcrossTie(i, neighbours)
-		if err != nil || !tie.InService { // a border with such an error does not pass checkBorder
+		if err != nil || !tie.InService { // a border with such an error does not pass check.Border
 			continue
 		}
 		bus, isFrom := OwnEnd(b.Buses, &b.Ties[i])

@@ -35,6 +35,7 @@ func (in *Input) Bids() *Bids {
 	return in.Report.Bids
 }
 
+// Limits returns the lines that the region monitors, or those that its stand-in limits.
 func (in *Input) Limits() []Limit {
 	if in.StandIn != nil {
 		return in.StandIn.LineLimits
@@ -42,6 +43,7 @@ func (in *Input) Limits() []Limit {
 	return in.Report.Monitored
 }
 
+// Slopes returns those of the region's report, or nil if it is absent.
 func (in *Input) Slopes() [][]float64 {
 	if in.StandIn != nil {
 		return nil
@@ -49,6 +51,7 @@ func (in *Input) Slopes() [][]float64 {
 	return in.Report.Slopes
 }
 
+// Ward returns the region's Ward equivalent, which is its stand-in's if it is absent.
 func (in *Input) Ward() *Equivalent {
 	if in.StandIn != nil {
 		return &in.StandIn.Equivalent
@@ -56,6 +59,7 @@ func (in *Input) Ward() *Equivalent {
 	return in.Equivalent
 }
 
+// AbsentOf lists the regions that have a stand-in for their input.
 func AbsentOf(in []Input) (regions []int) {
 	for _, x := range in {
 		if x.StandIn != nil {
@@ -76,6 +80,7 @@ func (in *Input) View() (v contingency.View, ok bool) {
 	return contingency.View{Sheet: in.Lines, Note: *in.Report.Note}, in.Report.Note.Fits(in.Lines)
 }
 
+// Ratings returns those of the region's report, or of its stand-in.
 func (in *Input) Ratings() *Ratings {
 	if in.StandIn != nil {
 		return &in.StandIn.Ratings
@@ -83,6 +88,7 @@ func (in *Input) Ratings() *Ratings {
 	return &in.Report.Ratings
 }
 
+// Huge reports whether the region has a figure beyond HugeMW.
 func (in Input) Huge() bool {
 	if in.StandIn != nil {
 		return !dense.Within(HugeMW, in.StandIn.InjectionsMW...)

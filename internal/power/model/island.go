@@ -53,12 +53,14 @@ func (list *IslandTies) Code(c *wire.Coder) {
 	})
 }
 
+// Valid reports whether the list is empty, or has a sane entry for each of so many ties.
 func (list IslandTies) Valid(ties int) bool {
 	return (len(list) == 0 || len(list) == ties) && !slices.ContainsFunc(list, func(t IslandTie) bool {
 		return t.Depth < 0 || t.Depth > MaxID || !dense.Within(maxAngle, t.SurplusMW, t.BoundMW) || t.Depth == 0 && (t.FromBelow || t.SurplusMW != 0 || t.BoundMW != 0)
 	})
 }
 
+// At returns a tie's entry, which is zero if the list is empty.
 func (list IslandTies) At(tie int) IslandTie {
 	if len(list) == 0 {
 		return IslandTie{}

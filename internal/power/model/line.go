@@ -27,8 +27,10 @@ type Term = contingency.Term
 // bounds are the line's rating either way, less that. For a line that a report monitors it is 0.
 func (l *Limit) HeldMW() float64 { return -(l.LowMW + l.HighMW) / 2 }
 
+// RatingMW is the line's rating, either way.
 func (l *Limit) RatingMW() float64 { return (l.HighMW - l.LowMW) / 2 }
 
+// SameLimit reports whether two limits are the same to the bit.
 func SameLimit(a, b Limit) bool {
 	return a.Branch == b.Branch && a.LowMW == b.LowMW && a.HighMW == b.HighMW && slices.Equal(a.Terms, b.Terms)
 }

@@ -31,6 +31,7 @@ func (s BindingSum) compare(t BindingSum) int {
 	return cmp.Or(s.Interface-t.Interface, s.Branch-t.Branch, s.Contingency-t.Contingency)
 }
 
+// SameGroup reports whether two sums share one overload.
 func (s BindingSum) SameGroup(t BindingSum) bool {
 	return s.Branch == t.Branch && s.Interface == t.Interface
 }

@@ -69,6 +69,7 @@ type Unbalance struct {
 
 func (v *Unbalance) fields() (*int, *float64) { return &v.Bus, &v.MW }
 
+// TotalMW adds up some shortages or surpluses.
 func TotalMW(list []Unbalance) (mw float64) {
 	for _, v := range list {
 		mw += v.MW
@@ -125,6 +126,7 @@ func (o *Outputs) Validate() error {
 	return nil
 }
 
+// Price finds a bus's price.
 func (o *Outputs) Price(bus int) (lmp float64, ok bool) {
 	if at, ok := slices.BinarySearchFunc(o.Prices, bus, func(p Price, bus int) int { return p.Bus - bus }); ok {
 		return o.Prices[at].LMP, true

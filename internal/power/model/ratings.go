@@ -36,6 +36,7 @@ func (r Rating) Lower(other Rating) Rating {
 	return Rating{least(r.LimitMW, other.LimitMW), least(r.EmergencyMW, other.EmergencyMW)}
 }
 
+// RatingOf returns a branch's two ratings.
 func RatingOf(b *grid.Branch) Rating { return Rating{b.LimitMW, b.EmergencyMW} }
 
 // Equal reports whether two regions' ratings are the same.

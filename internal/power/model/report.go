@@ -46,7 +46,7 @@ type Report struct {
 
 // Residuals say how far an update was from the optimum.
 type Residuals struct {
-	MismatchMW float64 // between what was scheduled and what generators would produce; see Size
+	MismatchMW float64 // between what was scheduled and what generators would produce; see interior.Size
 	Price      float64 // the largest gap between a price and an offer, in $/MWh
 	OverloadMW float64 // the largest excess over a limit, or distance from a priced one
 	Weighted   float64 // the mismatch, squared and weighted; it sets the next SlopeScale
@@ -91,6 +91,7 @@ func (r *Report) At(x, takenMW, mw []float64) []float64 {
 // its region is concerned.
 func (r *Report) Converged() bool { return r.Residuals != nil && r.Residuals.Converged() }
 
+// Converged is the stopping rule.
 func (x *Residuals) Converged() bool {
 	return x.MismatchMW <= ConvergedMismatchMW && x.Price <= ConvergedPrice && x.OverloadMW <= ConvergedOverloadMW
 }
@@ -98,8 +99,10 @@ func (x *Residuals) Converged() bool {
 // Unmeasured stands for residuals that were not measured, and so are not converged.
 func Unmeasured() *Residuals { return &Residuals{MismatchMW: 1} }
 
+// HasBids reports whether a report has bids in the place of slopes.
 func HasBids(r *Report) bool { return r.Bids != nil }
 
+// Discloses reports whether a report has its region's data in the place of a model.
 func Discloses(r *Report) bool { return r.Disclosure != nil }
 
 // Extends reports whether r says all that an earlier report with bids did, apart from
@@ -119,8 +122,8 @@ func startsWith[T any](list, start []T, equal func(T, T) bool) bool {
 func same(a, b float64) bool { return a == b }
 
 // ValidateShape checks a report from a sender who may be hostile, against that sender's equivalent,
-// which must be valid. It does not look inside a disclosure: that takes a copy of the region, and
-// a report from another party is valid only once that has been opened too.
+// which must be valid. It does not look inside a disclosure: that takes a copy of the region. So a report
+// from another party goes through region.ValidateReport, which does both.
 func (r *Report) ValidateShape(e *Equivalent) error {
 	size := len(e.Buses) + len(r.Monitored)
 	if len(r.Monitored) > MaxMonitored || len(r.BaseMW) != size || !dense.Within(MaxBaseMW, r.BaseMW...) {

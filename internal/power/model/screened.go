@@ -19,8 +19,10 @@ type Screened struct {
 	Kept []int
 }
 
+// MoreKept bounds the lines without a priced pair in Screened.Kept.
 const MoreKept = 100
 
+// Keeps reports whether a line's emergency rating holds while the region is absent.
 func (s *Screened) Keeps(line int) bool {
 	_, found := slices.BinarySearch(s.Kept, line)
 	return found

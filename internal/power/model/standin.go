@@ -89,7 +89,7 @@ func (s *StandIn) Curtailed(shares []float64) []float64 {
 	}
 	for bus, mw := range s.InjectionsMW {
 		if exchangeMW := held[piece[bus]].LeastMW; mw*shares[bus] > 0 && exchangeMW*shares[bus] > 0 {
-			injectionsMW[bus] -= float64(math.Abs(shares[bus]) * exchangeMW * (mw / offendingMW[piece[bus]])) // see dot
+			injectionsMW[bus] -= float64(math.Abs(shares[bus]) * exchangeMW * (mw / offendingMW[piece[bus]])) // see package dense
 		}
 	}
 	return injectionsMW
@@ -126,6 +126,7 @@ func (s *StandIn) View(absent bool) (v contingency.View) {
 	return v
 }
 
+// Count returns the contingencies that the region owns, as it last counted them.
 func (s *StandIn) Count() (n contingency.Count) {
 	if s.Screened != nil {
 		n = s.Screened.Count

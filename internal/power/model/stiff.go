@@ -21,8 +21,11 @@ import (
 // A hostile region can make such angles from ordinary figures too, by a weak line, and can
 // leave them behind in its stand-in. Nobody could then be left out for it. So the central
 // solve, which is the last resort, always has fine parts.
+
+// HugeMW is the figure beyond which all regions are sent fine parts.
 const HugeMW = 1e6
 
+// AnyStiff reports whether some edge is stiff enough to need fine parts.
 func AnyStiff(edges []sparse.Edge) bool {
 	return slices.ContainsFunc(edges, func(e sparse.Edge) bool { return sparse.Stiff(e.Weight) })
 }

@@ -53,6 +53,7 @@ type Signals struct {
 	Disclose bool
 }
 
+// WideAngles returns the angles with their fine parts.
 func (s *Slice) WideAngles() sparse.Vector {
 	return sparse.Vector{Coarse: s.Angles, Fine: s.FineAngles}
 }

@@ -94,7 +94,7 @@ func (r *Region) extend(b *book, prices []float64, other *book) *book {
 }
 
 // bidReport describes a state's book. The base and the offers are computed alike in
-// every round, so each report repeats the last one's to the bit, as Answer demands.
+// every round, so each report repeats the last one's to the bit, as check.Answer demands.
 func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *model.Report {
 	injections := slices.Clone(r.IdleMW)
 	for i, u := range r.Units {

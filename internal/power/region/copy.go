@@ -128,7 +128,7 @@ func (c Copy) NoteOf(names []contingency.Name) *contingency.Note {
 }
 
 // checkDisclosedSheet sees that a region's answer to a central solve shows the other regions the very network,
-// flows and ratings that it disclosed. r is the copy of that region, in the state that runs to the schedule. Other
+// flows and ratings that it disclosed. c is the copy of that region, in the state that runs to the schedule. Other
 // agents check their pairs against the answer, so a region could otherwise make them decline the schedule.
 func (c Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.ToleranceFactor) error {
 	r := c.Region

@@ -65,6 +65,7 @@ type Oddity struct {
 	Figure string
 }
 
+// Note keeps a figure if it is the strangest so far. format and id name it.
 func (o *Oddity) Note(value, ordinary float64, format string, id int) {
 	if e := math.Abs(value) / ordinary; e > o.Excess {
 		*o = Oddity{e, fmt.Sprintf(format, id)}

@@ -18,7 +18,7 @@ type Region struct {
 	Units    []interior.Unit
 	ratings  model.Ratings
 	pinned   []*monitoredLine // see pin
-	size     float64          // see Size
+	size     float64          // see interior.Size
 	IdleMW   []float64        // each bus's injection with every unit at zero
 	exports  []model.Span     // see spans
 	released []bool           // by line: it was monitored and let go in this interval

@@ -29,7 +29,7 @@ type state struct {
 
 // A book is what lies behind a report's bids. It is never modified.
 type book struct {
-	fromMW  []float64 // each unit's output in the report's base; any other unit's is at a limit
+	fromMW  []float64 // each unit's output in the report's base; one that is not offered is at a limit
 	offered []int     // units, in the order of the report's offers
 }
 

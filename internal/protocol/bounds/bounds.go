@@ -34,7 +34,7 @@ func ofRegion(count func(pool.Extent) int) bound {
 	return func(_ *pool.Extents, own pool.Extent) uint64 { return uint64(count(own)) }
 }
 
-// maxFigure bounds every float, so that no product of three can overflow. Package admm holds
+// maxFigure bounds every float, so that no product of three can overflow. Package model holds
 // each kind of figure to a range of its own as well.
 const maxFigure = 1e100
 

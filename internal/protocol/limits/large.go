@@ -38,7 +38,7 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 	if !Large(r, bytes) || r.Member(pool.Agent(region)) == nil {
 		return false
 	}
-	// Slopes and footprints have a row for each bus at most, and a column for each end of
+	// Slopes and shift factors have a row for each bus at most, and a column for each end of
 	// a tie and each line. Beside them come a few figures for each part of the region.
 	const bytesPerSlope, bytesPerPart = 9, 64
 	t := &r.Member(pool.Agent(region)).Territory

@@ -52,10 +52,10 @@ func TestReportCannotOutgrowItsTerritory(t *testing.T) {
 // decoded by itself, but the two together have too many.
 func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
 	p := pooltest.New(4, 2000)
-	proof, footprint := p.DoubleReport(), make([]float64, 2000)
+	proof, factors := p.DoubleReport(), make([]float64, 2000)
 	for offers := 250; offers <= 8000; offers += offers / 2 {
 		for _, rep := range proof.Reports {
-			rep.Values.Bids = &model.Bids{Offers: slices.Repeat([]model.Bid{{ShiftFactors: footprint}}, offers/2), Aggregates: slices.Repeat([]model.Bid{{ShiftFactors: footprint}}, offers/2)}
+			rep.Values.Bids = &model.Bids{Offers: slices.Repeat([]model.Bid{{ShiftFactors: factors}}, offers/2), Aggregates: slices.Repeat([]model.Bid{{ShiftFactors: factors}}, offers/2)}
 			rep.Sign(p.Secret(proof.Accused()))
 		}
 		proof = signed.ProveDoubleReport(proof.Reports[0], proof.Reports[1])

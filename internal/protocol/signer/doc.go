@@ -36,6 +36,6 @@
 //   - Progress is what its sender said over an authenticated link, and the outcomes on the
 //     party's disk are passed to [Signer.Advance] before it rejoins. The first matters only with an
 //     old disk, and failing at the second is the same as having one.
-//   - The figures in a report or an update are right. That is mathematics, which package admm
+//   - The figures in a report or an update are right. That is mathematics, which package check
 //     checks before it returns them, and a signer does not look at it.
 package signer

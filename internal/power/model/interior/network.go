@@ -24,8 +24,8 @@ type Network struct {
 	Equivalent *model.Equivalent
 	origins    []int // for each boundary bus, the first that the region's lines join it to
 
-	shares  [][]model.Term // see sharesOf
-	bundled []*Bundle      // see bundles
+	shares  [][]model.Term // see SharesOf
+	bundled []*Bundle      // see Bundles
 }
 
 func busIDs(data *grid.Region) []int {
@@ -108,6 +108,7 @@ func (n *Network) AtBoundaryMW(x []float64) (mw float64) {
 	return mw
 }
 
+// FlowMW returns a line's flow at the angles of all the region's buses.
 func (n *Network) FlowMW(l int, angles sparse.Vector) float64 {
 	e := n.edges[l]
 	return e.Weight*angles.Between(e.From, e.To) + n.Lines[l].ShiftMW
@@ -206,6 +207,7 @@ func (n *Network) Along(k int) []float64 {
 	return mw
 }
 
+// FlowsMW is FlowMW for every line.
 func (n *Network) FlowsMW(angles sparse.Vector) []float64 {
 	mw := make([]float64, len(n.Lines))
 	for l := range mw {

@@ -5,6 +5,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
+// Ratings returns what a region states of its ties' limits and its interfaces.
 func Ratings(data *grid.Region, n *Network) (r model.Ratings) {
 	for i := range data.Ties {
 		r.Ties = append(r.Ties, model.RatingOf(&data.Ties[i].Branch))

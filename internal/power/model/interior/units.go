@@ -172,9 +172,17 @@ const (
 	sweepShare   = 0.3 // or this share of its offer, if more: scarcity is priced in thousands
 )
 
+// SpanMW is a generator's range, as far as that counts towards its slope.
 func SpanMW(g grid.Gen) float64 { return min(max(g.MaxMW-g.MinMW, 1e-9), model.NeutralMW) }
 
-func (u *Unit) Movable() bool            { return u.MaxMW > u.MinMW }
+// Movable reports whether the unit has any range.
+func (u *Unit) Movable() bool { return u.MaxMW > u.MinMW }
+
+// Marginal reports whether an output is strictly between the unit's limits.
 func (u *Unit) Marginal(mw float64) bool { return mw > u.MinMW && mw < u.MaxMW }
-func (u *Unit) Clip(mw float64) float64  { return min(max(mw, u.MinMW), u.MaxMW) }
+
+// Clip returns the nearest output that is within the unit's limits.
+func (u *Unit) Clip(mw float64) float64 { return min(max(mw, u.MinMW), u.MaxMW) }
+
+// Offer is the unit's marginal cost at an output, in $/MWh.
 func (u *Unit) Offer(mw float64) float64 { return u.C1 + u.Rise*mw }

@@ -63,6 +63,7 @@ func (m *Problem) HeldMW(i int) []float64 {
 	return m.Buses(m.curtailedMW, i)
 }
 
+// BoundsMW is what region i adds to its islands' sums of bounds: see model/curtail.go.
 func (m *Problem) BoundsMW(i int) []float64 {
 	if s := m.In[i].StandIn; s != nil {
 		return s.BoundsMW(m.SharesOf(i))

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
+// ErrInputs says that the caller's list of inputs is malformed. It is no evidence against a leader.
 var ErrInputs = errors.New("inputs must be ascending by region, each with its own equivalent and report, or its stand-in")
 
 // CheckInputs sees that a list of inputs has the form that Input describes.

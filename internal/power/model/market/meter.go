@@ -27,6 +27,7 @@ type Meter struct {
 	Limit time.Duration // the reading at which the present call gives up
 }
 
+// NewMeter returns a meter without a limit.
 func NewMeter() *Meter { return &Meter{Limit: math.MaxInt64} }
 
 // Cut gives the present call at most so much more work, if it has a limit at all.
@@ -36,6 +37,8 @@ func (g *Meter) Cut(more time.Duration) {
 	}
 }
 
+// Add counts so many steps of work.
 func (g *Meter) Add(count int64, eachNs float64) { g.Spent += time.Duration(float64(count) * eachNs) }
 
+// Exhausted reports whether the present call should give up.
 func (g *Meter) Exhausted() bool { return g.Spent >= g.Limit }

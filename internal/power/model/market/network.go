@@ -25,6 +25,7 @@ type Network struct {
 	Factor *sparse.Factor // made on first need; a check has none
 }
 
+// A Tie is one that is in service, as both its ends describe it.
 type Tie struct {
 	grid.Branch
 	Terms []model.Term
@@ -34,6 +35,7 @@ type Tie struct {
 // A listedAt is where one of the two equivalents lists a tie.
 type listedAt struct{ Input, Index int }
 
+// NewNetwork joins the inputs' equivalents. It fails if the two ends of a tie disagree.
 func NewNetwork(in []model.Input) (*Network, error) {
 	n := &Network{Start: []int{0}}
 	for i := range in {

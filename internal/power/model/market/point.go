@@ -21,6 +21,7 @@ type Point struct {
 	localMW  []float64 // by row: the part of its flow that does not follow from angles
 }
 
+// NewPoint returns the point at which every figure is zero.
 func (m *Problem) NewPoint() *Point {
 	buses, rows := len(m.Island), len(m.Rows)
 	prices, angles := m.NewVector(), m.NewVector()
@@ -34,6 +35,7 @@ func (m *Problem) NewVector() sparse.Vector {
 	return sparse.NewVector(make([]float64, len(m.Island)), m.Wide)
 }
 
+// WidePrices returns the prices with their fine parts.
 func (p *Point) WidePrices() sparse.Vector {
 	return sparse.Vector{Coarse: p.Prices, Fine: p.FinePrices}
 }
@@ -151,6 +153,7 @@ func (m *Problem) Reprice(p *Point) {
 	m.PinRoots(p)
 }
 
+// PinRoots sets the price at each island's root from the multiplier of its balance.
 func (m *Problem) PinRoots(p *Point) {
 	for island, root := range m.Roots {
 		p.WidePrices().Set(root, sparse.Wide{Coarse: -p.Multipliers[island]})

@@ -41,6 +41,7 @@ type Problem struct {
 	DirectWork    int64 // that an auction spends before it turns to easier markets; only pairs make those pay
 }
 
+// A Row is one constraint: it keeps Problem.FlowMW between LowMW and HighMW.
 type Row struct {
 	Key           RowKey
 	Input         int // the region that it comes from
@@ -75,6 +76,7 @@ type overload struct {
 	Rows []int
 }
 
+// TotalShadow adds up the shadow prices of the group's sums, which is what its overload earns.
 func (o *overload) TotalShadow(multipliers []float64) (sum float64) {
 	for _, j := range o.Rows {
 		sum += multipliers[j]
@@ -93,10 +95,13 @@ func (m *Problem) Lines(list []float64, i int) []float64 {
 	return list[m.FirstLine[i]:m.FirstLine[i+1]]
 }
 
+// KeyOfWeight names the row that a weight is for.
 func KeyOfWeight(w model.Weight) RowKey { return RowKey{w.Kind, w.Region, w.Branch, w.Bus, w.Case} }
 
+// KeyOfSum names a sum's row.
 func KeyOfSum(s *model.Sum) RowKey { return RowKey{Kind: s.Kind, Branch: s.Group, SumCase: s.Case} }
 
+// FirstSum is the first row after the lines'.
 func (m *Problem) FirstSum() int { return m.FirstLine[len(m.In)] }
 
 // OverMW returns the overloads' part of a list by bid.

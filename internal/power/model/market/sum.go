@@ -16,6 +16,7 @@ func (m *Problem) BranchRows() map[int]int {
 	return rowOf
 }
 
+// RowsOfParts finds the row of each of a sum's branches. It reports false if one has none.
 func RowsOfParts(s *model.Sum, rowOf map[int]int) (rows []int, ok bool) {
 	for _, p := range s.Parts {
 		j, found := rowOf[p.Branch]
