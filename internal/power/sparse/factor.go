@@ -13,19 +13,6 @@
 // forbids the compiler to fuse the two.
 package sparse
 
-import (
-	"cmp"
-	"errors"
-	"slices"
-)
-
-// An Edge carries Weight times the potential at From less that at To. Weight
-// may be negative, and edges may be parallel.
-type Edge struct {
-	From, To int
-	Weight   float64
-}
-
 // A Factor is a network with all nodes removed but the Kept ones. It is never
 // modified, so goroutines may share it.
 type Factor struct {
@@ -45,46 +32,6 @@ type Factor struct {
 type removal struct {
 	node, end int32 // end bounds its part of to and share
 	inverse   float64
-}
-
-// ErrTooDense says that a factor would take over some seconds or some hundred
-// megabytes, which no power grid's does.
-var ErrTooDense = errors.New("the network is too densely meshed to factor")
-
-// Eliminate removes from a network of len(keep) nodes every node that it can,
-// except those marked in keep.
-func Eliminate(edges []Edge, keep []bool) (*Factor, error) {
-	g := newGraph(edges, keep)
-	f := &Factor{}
-	for node, ok := g.next(); ok; node, ok = g.next() {
-		star := g.arcs[node]
-		pivot, _ := g.pivot(node)
-		for _, a := range star {
-			f.to = append(f.to, a.to)
-			f.share = append(f.share, a.weight/pivot)
-		}
-		f.removals = append(f.removals, removal{node, int32(len(f.to)), 1 / pivot})
-		if degree := int64(len(star)); g.work > maxWork || g.fill+degree*degree > maxFill {
-			return nil, ErrTooDense
-		}
-		g.remove(node, pivot)
-		if len(star) >= leastFront {
-			g.removeTwins(star, f)
-		}
-	}
-	for node, arcs := range g.arcs {
-		if g.removed[node] {
-			continue
-		}
-		f.Kept = append(f.Kept, node)
-		slices.SortFunc(arcs, func(a, b arc) int { return cmp.Compare(a.to, b.to) })
-		for _, a := range arcs {
-			if int(a.to) > node && a.weight != 0 {
-				f.Edges = append(f.Edges, Edge{node, int(a.to), a.weight})
-			}
-		}
-	}
-	return f, nil
 }
 
 // star returns the neighbours that the k-th removed node had, and their shares.
@@ -146,45 +93,6 @@ func (f *Factor) Solve(x, held []float64) {
 		}
 	}
 	f.Extend(x)
-}
-
-// Drain subtracts from x what the edges carry away from each node at the
-// given potentials.
-func Drain(x []float64, edges []Edge, potential []float64) {
-	for _, e := range edges {
-		flow := float64(e.Weight * (potential[e.From] - potential[e.To]))
-		x[e.From] -= flow
-		x[e.To] += flow
-	}
-}
-
-// Pieces numbers the connected pieces of a network of n nodes. It returns each
-// node's piece, and each piece's first node.
-func Pieces(edges []Edge, n int) (piece, first []int) {
-	parent := make([]int, n)
-	for node := range parent {
-		parent[node] = node
-	}
-	root := func(node int) int {
-		for parent[node] != node {
-			parent[node] = parent[parent[node]]
-			node = parent[node]
-		}
-		return node
-	}
-	for _, e := range edges {
-		a, b := root(e.From), root(e.To)
-		parent[max(a, b)] = min(a, b)
-	}
-	piece = make([]int, n)
-	for node := range piece {
-		if r := root(node); r != node {
-			piece[node] = piece[r]
-		} else {
-			piece[node], first = len(first), append(first, node)
-		}
-	}
-	return piece, first
 }
 
 // Size is the number of multiplications in a Reduce, or in an Extend.

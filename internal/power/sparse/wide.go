@@ -49,6 +49,9 @@ func NewVector(coarse []float64, wide bool) Vector {
 	return Vector{coarse, make([]float64, len(coarse))}
 }
 
+// Plain is a list as a vector without fine parts.
+func Plain(list []float64) Vector { return Vector{Coarse: list} }
+
 // From returns the part of v that starts at a node. It shares v's memory.
 func (v Vector) From(node int) Vector {
 	if v.Fine == nil {

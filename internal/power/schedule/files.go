@@ -1,0 +1,75 @@
+package schedule
+
+import (
+	"fmt"
+
+	"tieline.dev/tieline/internal/power/csvfile"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+var (
+	loadsCSV       = csvfile.Format{Name: "loads.csv", Header: "interval,bus,mw", Whole: 2}
+	offersCSV      = csvfile.Format{Name: "offers.csv", Header: "interval,gen,pmin,pmax,c2,c1", Whole: 2, Blank: 2}
+	curvesCSV      = csvfile.Format{Name: "curves.csv", Header: "interval,gen,mw,price", Whole: 2, Repeats: true}
+	rampsCSV       = csvfile.Format{Name: "ramps.csv", Header: "interval,gen,up,down", Whole: 2}
+	telemetryCSV   = csvfile.Format{Name: "telemetry.csv", Header: "interval,gen,mw", Whole: 2}
+	outagesCSV     = csvfile.Format{Name: "outages.csv", Header: "interval,branch,status", Whole: 2}
+	ratingsCSV     = csvfile.Format{Name: "ratings.csv", Header: "interval,branch,rate_a,rate_c", Whole: 2, Sparse: true}
+	interfacesCSV  = csvfile.Format{Name: "interfaces.csv", Header: "interval,interface,min_mw,max_mw", Whole: 2, Sparse: true, Infinite: true}
+	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
+)
+
+// FileCount is how many Files there are.
+const FileCount = 9
+
+// equipment is what a schedule may mention.
+type equipment struct {
+	owner       string
+	buses, gens map[int]bool
+	branches    map[int]error // why the branch may not be switched in, or nil
+	interfaces  map[int]grid.LimitedInterface
+	outside     map[int]bool // networks
+	names       *grid.Directory
+}
+
+func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
+	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]bool{}, names.Directory()}
+	for _, f := range interfaces {
+		e.interfaces[f.ID] = f
+	}
+	return e
+}
+
+func equipmentOf(r *grid.Region) *equipment {
+	e := newEquipment(fmt.Sprintf("region %d", r.ID), &r.Names, r.Interfaces)
+	for _, b := range r.Buses {
+		e.buses[b.ID] = true
+	}
+	for _, g := range r.Gens {
+		e.gens[g.ID] = true
+	}
+	for _, b := range r.Lines {
+		e.branches[b.ID] = b.CanSwitchIn()
+	}
+	for _, t := range r.Ties {
+		e.branches[t.ID] = t.CanSwitchIn()
+	}
+	for _, o := range r.Outside {
+		e.outside[o.ID] = true
+	}
+	return e
+}
+
+func equipmentOfCase(c *grid.Case) *equipment {
+	e := newEquipment("the case", &c.Names, c.Interfaces)
+	for _, b := range c.Buses {
+		e.buses[b.ID] = true
+	}
+	for _, g := range c.Gens {
+		e.gens[g.ID] = true
+	}
+	for _, b := range c.Branches {
+		e.branches[b.ID] = b.Branch(c.BaseMVA).CanSwitchIn()
+	}
+	return e
+}
