@@ -95,6 +95,7 @@ func (r *poolReport) pool(p *pool.Pool) {
 	}
 	r.say("  rules        %s", rulesOf(now))
 	r.say("  market       %s", describeMarket(now.Settings.Market))
+	r.unknownBranches(now)
 	r.tightLimits(now)
 }
 
@@ -156,6 +157,31 @@ func (r *poolReport) looseTies(roster *pool.Roster) {
 	}
 }
 
+// unknownBranches warns of a slip that would leave a contingency or an interface unguarded for good.
+// It is no error, since the branch may be that of a region which has yet to join.
+func (r *poolReport) unknownBranches(roster *pool.Roster) {
+	unknown, market := map[int]bool{}, roster.Settings.Market
+	for _, branch := range market.Contingencies.Branches {
+		unknown[branch] = true
+	}
+	for _, f := range market.Interfaces {
+		for _, signed := range f.Branches {
+			unknown[max(signed, -signed)] = true
+		}
+	}
+	for _, m := range roster.Agents {
+		for _, line := range m.Territory.Lines {
+			delete(unknown, line)
+		}
+		for _, tie := range m.Territory.Ties {
+			delete(unknown, tie.Branch)
+		}
+	}
+	if len(unknown) > 0 {
+		r.say("Warning: no member has these branches of the contingencies or interfaces, so they count for nothing: %s.", listSome(slices.Sorted(maps.Keys(unknown))))
+	}
+}
+
 func memberTitle(m *pool.Member) string {
 	if m.Name == "" {
 		return m.Party.String()
@@ -168,6 +194,13 @@ func memberOutline(m *pool.Member) string {
 		return fmt.Sprintf("links at %q, API at %q", m.Address, m.API)
 	}
 	t := &m.Territory
-	return strings.Join([]string{plural(len(t.Buses), "bus", "buses"), plural(len(t.Gens), "generator", "generators"),
-		plural(len(t.Lines), "line", "lines"), plural(len(t.Ties), "tie", "ties")}, ", ")
+	parts := []string{plural(len(t.Buses), "bus", "buses"), plural(len(t.Gens), "generator", "generators"),
+		plural(len(t.Lines), "line", "lines"), plural(len(t.Ties), "tie", "ties")}
+	if t.Capacitors {
+		parts = append(parts, "a series capacitor (so its inner prices are its own word)")
+	}
+	if t.Shifters {
+		parts = append(parts, "a phase shifter (so its loads' payment is its own word)")
+	}
+	return strings.Join(parts, ", ")
 }

@@ -154,6 +154,18 @@ func TestOperatorConsentsToOneAmendmentForAVersion(t *testing.T) {
 	}
 }
 
+func TestNobodyConsentsToAnAmendmentTooLargeForAClientToFollow(t *testing.T) {
+	dir, p := wholePool(t)
+	newcomer := pool.Member{Party: pool.Agent(900)}
+	for bus := range 900_000 {
+		newcomer.Territory.Buses = append(newcomer.Territory.Buses, 100_000+bus)
+	}
+	a := proposal(p, "a newcomer")
+	a.Enrol = []*pool.Member{pool.Enrol(p.Founding.Name, newcomer, pool.SecretFromSeed(pool.Hash{9}))}
+	_, err := must(Open(Dir(dir, pool.Agent(1)))).Consent(p, a)
+	refused(t, err, "could not take")
+}
+
 // separate enrols a pool whose parties share nothing, and confirms none of them.
 func separate(t *testing.T) (root string, p *pool.Pool) {
 	root = t.TempDir()

@@ -101,7 +101,14 @@ func (p *Pool) Preview(a *Amendment) (*Roster, error) {
 		}
 		delete(members, Agent(region))
 	}
+	// Operators consent to how two rosters differ. An enrolment that a later one replaced would be in
+	// neither, so nobody would see or check it, though every party would have to carry it.
+	enrolled := map[Party]bool{}
 	for _, m := range a.Enrol {
+		if enrolled[m.Party] {
+			return nil, fmt.Errorf("it enrols %s twice", m.Party)
+		}
+		enrolled[m.Party] = true
 		if err := p.checkEnrolment(m); err != nil {
 			return nil, err
 		}

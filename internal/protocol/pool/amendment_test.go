@@ -63,6 +63,12 @@ func TestReadmissionNeedsAGenuineQuorum(t *testing.T) {
 	}
 }
 
+func TestAnAmendmentCannotHideOneEnrolmentBehindAnother(t *testing.T) {
+	p := must(Found(founding()))
+	_, err := p.Preview(proposal(p, enrolled(Agent(4), 2), enrolled(Agent(4), 1)))
+	refused(t, err, "agent-4 twice")
+}
+
 func TestRetiredKeyNeitherConsentsNorReturns(t *testing.T) {
 	first := must(Found(founding()))
 	p := must(first.Amend(consented(proposal(first, enrolled(Agent(4), 1)), 1, 2, 3)))

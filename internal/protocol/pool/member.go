@@ -3,6 +3,7 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -132,6 +133,9 @@ func (m *Member) checkShape() error {
 		}
 		return m.checkNames()
 	}
+	if err := m.checkRanges(); err != nil {
+		return err
+	}
 	if len(t.Buses) == 0 {
 		return errors.New("its region has no bus")
 	}
@@ -153,6 +157,23 @@ func (m *Member) checkShape() error {
 		}
 	}
 	return m.checkNames()
+}
+
+// checkRanges holds an agent's enrolment to what a region's file may state. Messages have no room for
+// more, so a party that adopted such a roster could never tell the others of it.
+func (m *Member) checkRanges() error {
+	t := &m.Territory
+	numbers := slices.Concat([]int{m.Party.ID}, t.Buses, t.Gens, t.Lines)
+	for _, tie := range t.Ties {
+		numbers = append(numbers, tie.Branch, tie.From, tie.To, tie.Neighbour)
+		if math.Abs(tie.MWPerRad) > grid.BreakerMWPerRad || math.Abs(tie.ShiftMW) > 2*math.Pi*grid.BreakerMWPerRad {
+			return fmt.Errorf("tie %d has a susceptance or a phase shift that no branch can have", tie.Branch)
+		}
+	}
+	if slices.Min(numbers) < 1 || slices.Max(numbers) > grid.MaxID {
+		return fmt.Errorf("the numbers of regions and equipment must be from 1 to %d", grid.MaxID)
+	}
+	return nil
 }
 
 func (m *Member) digest() Hash { return Digest("member", Fields(m.codeSigned)) }

@@ -116,7 +116,8 @@ func (r *Roster) checkDistinct() error {
 			}
 		}
 		for _, tie := range t.Ties {
-			if t.HasBus(tie.From) {
+			// Whoever lists a branch may limit its interfaces, so a tie that no other member vouches for is claimed from either end.
+			if t.HasBus(tie.From) || r.Member(Agent(tie.Neighbour)) == nil {
 				things = append(things, thing{kind: "branch", id: tie.Branch})
 			}
 		}
@@ -127,6 +128,17 @@ func (r *Roster) checkDistinct() error {
 				return fmt.Errorf("%s and %s both claim %s %d", first, m.Party, th.kind, th.id)
 			}
 			owners[th] = m.Party
+		}
+	}
+	// A tie to a region that is not in the pool counts as open. If its far bus is a member's,
+	// the two disagree on whose that is, and a closed tie would be left out of every dispatch.
+	for _, m := range r.Agents {
+		for _, tie := range m.Territory.Ties {
+			for _, bus := range []int{tie.From, tie.To} {
+				if owner, owned := owners[thing{kind: "bus", id: bus}]; owned && owner != m.Party && owner != Agent(tie.Neighbour) {
+					return fmt.Errorf("%s has tie %d lead to region %d at bus %d, which is %s's", m.Party, tie.Branch, tie.Neighbour, bus, owner)
+				}
+			}
 		}
 	}
 	return nil

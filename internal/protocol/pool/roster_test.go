@@ -57,6 +57,15 @@ func TestHostileEnrolmentIsRefused(t *testing.T) {
 		{"a generator at another's bus", "at one of its buses", func(m, _ *Member) { m.Territory.GenBuses = []int{10} }},
 		{"another's line", "both claim branch 1", func(m, _ *Member) { m.Territory.Lines = []int{1, 4} }},
 		{"another's tie as a line", "both claim branch 101", func(m, _ *Member) { m.Territory.Lines = []int{4, 101} }},
+		{"another's line as the far end of a tie to nobody", "both claim branch 1", func(m, _ *Member) {
+			m.Territory.Ties = slices.Insert(m.Territory.Ties, 0, Tie{Branch: 1, From: 990, To: 40, Neighbour: 99, MWPerRad: 500})
+		}},
+		{"a member's bus as one outside the pool", "which is agent-1's", func(m, _ *Member) { m.Territory.Ties[1].To = 10 }},
+		{"a bus that no message can name", "numbers", func(m, _ *Member) { m.Territory.Buses = []int{40, 41, 1 << 31} }},
+		{"a generator that no message can name", "numbers", func(m, _ *Member) { m.Territory.Gens = []int{1 << 31} }},
+		{"a neighbour that no message can name", "numbers", func(m, _ *Member) { m.Territory.Ties[1].Neighbour = 1 << 31 }},
+		{"a far bus that no message can name", "numbers", func(m, _ *Member) { m.Territory.Ties[1].To = 1 << 31 }},
+		{"a tie that no message can hold", "susceptance", func(m, _ *Member) { m.Territory.Ties[1].MWPerRad = 1e200 }},
 		{"a bus twice", "rising order", func(m, _ *Member) { m.Territory.Buses = []int{40, 41, 41} }},
 		{"no bus", "no bus", func(m, _ *Member) { m.Territory = Territory{} }},
 		{"a weakened tie", "describe tie 103 differently", func(m, _ *Member) { m.Territory.Ties[0].MWPerRad = 5 }},
@@ -118,6 +127,11 @@ func TestMisshapenFoundingIsRefused(t *testing.T) {
 		{"odd number of replicas", func(f *Founding) { f.Members = f.Members[3:] }},
 		{"numbered from 1", func(f *Founding) { f.Members[2] = enrolled(Replica(4), 0) }},
 		{"agents", func(f *Founding) { f.Members = f.Members[:3] }},
+		{"numbers", func(f *Founding) {
+			m := Member{Party: Agent(1 << 31), Territory: Territory{Buses: []int{7}}}
+			f.Members = append(f.Members, Enrol(testName, m, secretOf(m.Party, 0)))
+		}},
+		{"max_absent", func(f *Founding) { f.Settings.MaxAbsent = 1 << 60 }},
 		{"listed twice", func(f *Founding) { f.Members = append(f.Members, enrolled(Agent(1), 1)) }},
 		{"empty", func(f *Founding) { f.Members = append(f.Members, nil) }},
 		{"link key", func(f *Founding) { f.Name = "eastmark" }},

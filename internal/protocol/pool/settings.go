@@ -95,6 +95,8 @@ func (s Settings) check(agents int) error {
 		return errors.New("the deadline must be between half a second and a day")
 	case !s.OnDemand() && s.PeriodMs < s.DeadlineMs:
 		return errors.New("the period must be at least as long as the deadline")
+	case s.MaxAbsent > grid.MaxID:
+		return fmt.Errorf("max_absent must be at most %d", grid.MaxID)
 	case s.MinRounds > maxMinRounds:
 		return errors.New("min_rounds must be at most 1000")
 	case s.Quorum != 0 && (s.Quorum <= agents/2 || s.Quorum > agents):
