@@ -36,7 +36,8 @@ func chain(ctx context.Context, from, to uint64, get func(context.Context, uint6
 				}
 				return
 			}
-			if last = o; !yield(o, nil) {
+			last = o
+			if !yield(o, nil) {
 				return
 			}
 		}

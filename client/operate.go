@@ -44,7 +44,8 @@ func (c *Client) Status(ctx context.Context) []Status {
 
 func (c *Client) status(ctx context.Context, r replica) Status {
 	s := Status{URL: r.url}
-	if s.Raw, _, s.Err = c.do(ctx, r, request{path: "/v1/status"}); s.Err == nil {
+	s.Raw, _, s.Err = c.do(ctx, r, request{path: "/v1/status"})
+	if s.Err == nil {
 		s.Err = json.Unmarshal(s.Raw, &s)
 	}
 	if s.Err != nil {

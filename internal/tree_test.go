@@ -154,8 +154,7 @@ func TestOnlyTheSignerNamesASecretKey(t *testing.T) {
 // An if or a switch may begin by declaring a variable, but not by changing something.
 func TestNoConditionBeginsWithASideEffect(t *testing.T) {
 	for _, s := range sources() {
-		held := []string{"internal/protocol/agent", "internal/protocol/replica", "internal/protocol/signer"}
-		if !slices.Contains(held, s.dir) && !strings.HasPrefix(s.dir, "internal/power/") {
+		if strings.HasPrefix(s.dir, "internal/lab/") {
 			continue
 		}
 		ast.Inspect(s.File, func(n ast.Node) bool {

@@ -78,7 +78,8 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	started := sizeAgentHeap(len(dirs))
 	parties := make([]*folder.Party, len(dirs))
 	for i, dir := range dirs {
-		if parties[i], err = flags.open(dir); err != nil {
+		parties[i], err = flags.open(dir)
+		if err != nil {
 			return err
 		}
 		parties[i].Config.WaitForInputs = parties[i].Config.WaitForInputs || waitForInputs

@@ -55,7 +55,8 @@ lies to two regions. It runs until Ctrl-C.`,
 			}
 			w.Scenario.Faults = []workload.Fault{demoLie}
 			if demo.Out == "" {
-				if demo.Out, err = os.MkdirTemp("", "tieline-demo-"); err != nil {
+				demo.Out, err = os.MkdirTemp("", "tieline-demo-")
+				if err != nil {
 					return err
 				}
 			}

@@ -63,10 +63,12 @@ func (f *nodeFlags) open(dir string) (*folder.Party, error) {
 		return nil, errors.New("give both --tls-cert and --tls-key, or neither")
 	}
 	if f.tlsCert != "" { // paths in a config start from its folder, and these from here
-		if c.TLSCert, err = filepath.Abs(f.tlsCert); err != nil {
+		c.TLSCert, err = filepath.Abs(f.tlsCert)
+		if err != nil {
 			return nil, err
 		}
-		if c.TLSKey, err = filepath.Abs(f.tlsKey); err != nil {
+		c.TLSKey, err = filepath.Abs(f.tlsKey)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -104,7 +104,8 @@ func methodNamed(name string) string {
 // founding returns a new pool's settings. The flags change the market that is given.
 func (s *settingsFlags) founding(start time.Time, market grid.Market, branches grid.Index) (settings pool.Settings, err error) {
 	if s.start != "" {
-		if start, err = time.Parse(time.RFC3339, s.start); err != nil {
+		start, err = time.Parse(time.RFC3339, s.start)
+		if err != nil {
 			return settings, errors.New("write --start as a date and time with its zone, such as 2030-01-01T00:00:00Z")
 		}
 	}

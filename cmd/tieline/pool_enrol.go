@@ -47,7 +47,8 @@ a replica's addresses or a region's outline, and no load or offer.`,
 			case regionFile == "" && bounds != grid.InputBounds{}:
 				return errors.New("--max-load-mw and the other bounds are for an agent: a replica has no inputs")
 			case regionFile != "":
-				if region, err = folder.ReadRegion(regionFile); err != nil {
+				region, err = folder.ReadRegion(regionFile)
+				if err != nil {
 					return err
 				}
 				m.Party, config.API = pool.Agent(region.ID), defaultAgentAPI

@@ -74,7 +74,8 @@ func readEnrolments(poolName string, paths []string) (string, []*pool.Member, er
 		if err != nil {
 			return "", nil, err
 		}
-		if poolName = cmp.Or(poolName, e.Pool); e.Pool != poolName {
+		poolName = cmp.Or(poolName, e.Pool)
+		if e.Pool != poolName {
 			return "", nil, fmt.Errorf("%s is for pool %q, not %q: its owner must enrol again with that --pool-name", path, e.Pool, poolName)
 		}
 		if other, twice := files[e.Member.Party]; twice {

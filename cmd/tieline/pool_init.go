@@ -52,7 +52,8 @@ DIR holds everybody's keys. A real pool begins with 'tieline pool enrol' instead
 			if !cmd.Flags().Changed("replicas") {
 				o.Replicas = w.Scenario.Replicas
 			}
-			if o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second), marketFor(from, w), w.Case.Names.Directory().Branch); err != nil {
+			o.Settings, err = settings.founding(time.Now().Truncate(time.Second).Add(time.Second), marketFor(from, w), w.Case.Names.Directory().Branch)
+			if err != nil {
 				return err
 			}
 			if highest := 65535 - folder.PortsBeforeAgents - len(o.Regions); port < 1024 || port > highest {

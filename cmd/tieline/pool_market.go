@@ -57,7 +57,8 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, branches grid.Ind
 		}
 	}
 	if f.Changed("contingencies") {
-		if base.Contingencies, err = m.contingencies.parse(branches); err != nil {
+		base.Contingencies, err = m.contingencies.parse(branches)
+		if err != nil {
 			return base, err
 		}
 	}

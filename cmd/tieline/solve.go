@@ -105,7 +105,8 @@ func (p *solvePrinter) Interval(r workload.IntervalReport, d *solve.Dispatch) {
 func describeViolations(list []solve.Violation) (text string) {
 	mw := 0.0
 	for i, v := range list {
-		if mw += v.MW; i+1 == len(list) || list[i+1].Kind != v.Kind {
+		mw += v.MW
+		if i+1 == len(list) || list[i+1].Kind != v.Kind {
 			text, mw = text+fmt.Sprintf("  %s %.3f MW", v.Kind, mw), 0
 		}
 	}

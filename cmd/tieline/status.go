@@ -283,7 +283,8 @@ func printClocks(out io.Writer, now *replica.Snapshot) {
 		if aheadMs[i] < medianMs {
 			way = "behind"
 		}
-		if wrong++; wrong <= mostNamed {
+		wrong++
+		if wrong <= mostNamed {
 			fmt.Fprintf(out, "clock       %s is %.1f s %s the pool\n", c.Party, offMs/1000, way)
 		}
 	}

@@ -139,7 +139,8 @@ func (u *upPrinter) watch(ctx context.Context, c *client.Client) error {
 		}
 		u.outcome(o)
 		if committed := o.Opened.Add(time.Duration(o.Notes.ElapsedMs) * time.Millisecond); o.Saved && committed.After(began) {
-			if saved++; saved == u.limit {
+			saved++
+			if saved == u.limit {
 				break
 			}
 		}

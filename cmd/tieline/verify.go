@@ -93,7 +93,8 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
-	if v.Kind, err = document.Kind(data); err != nil {
+	v.Kind, err = document.Kind(data)
+	if err != nil {
 		return err
 	}
 	if v.Kind == document.KindProof {
@@ -177,7 +178,8 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if v.Contrast, err = document.NewContrast(p, proof); err != nil {
+	v.Contrast, err = document.NewContrast(p, proof)
+	if err != nil {
 		return err
 	}
 	_, v.Interval, v.Round = proof.When()

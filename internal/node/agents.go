@@ -119,7 +119,8 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 		return nil, err
 	}
 	n := new(agentNode)
-	if n.host, err = newHost(party, p, data, log, as.running.Go); err != nil {
+	n.host, err = newHost(party, p, data, log, as.running.Go)
+	if err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
@@ -130,7 +131,8 @@ func (as *Agents) loadAgent(party *folder.Party, p *pool.Pool, log *slog.Logger,
 		return nil, err
 	}
 	rules := operator.Rules{InputBounds: party.Config.InputBounds, WaitForInputs: party.Config.WaitForInputs, Feeds: party.Config.Feeds}
-	if n.inputs, err = operator.OpenInputs(party.Region, rules, party.InputsDir(), accepted); err != nil {
+	n.inputs, err = operator.OpenInputs(party.Region, rules, party.InputsDir(), accepted)
+	if err != nil {
 		return nil, err
 	}
 	if problem := n.inputs.Status().Problem; problem != "" {
@@ -152,7 +154,8 @@ func (as *Agents) serveAPI(first *folder.Party, console Console, log *slog.Logge
 		}
 		region := operator.Region{Tokens: tokens, Inputs: n.inputs, State: n.state}
 		if console != nil {
-			if region.Console, err = console(n.seat()); err != nil {
+			region.Console, err = console(n.seat())
+			if err != nil {
 				return err
 			}
 		}

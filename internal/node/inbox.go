@@ -88,7 +88,8 @@ func (s *sender) put(a arrival) {
 	in := s.inbox
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if s.queue = append(s.queue, a); len(s.queue) == 1 {
+	s.queue = append(s.queue, a)
+	if len(s.queue) == 1 {
 		s.had = max(s.had, in.clock) // time that it did not use is not saved up
 		heap.Push(&in.waiting, s)
 	}
@@ -128,7 +129,8 @@ func (in *inbox) serve(deliver func(arrival)) bool {
 	defer in.mu.Unlock()
 	s.had += 1 + time.Since(started)/time.Duration(s.weight)
 	s.queue[0] = arrival{}
-	if s.queue = s.queue[1:]; len(s.queue) > 0 {
+	s.queue = s.queue[1:]
+	if len(s.queue) > 0 {
 		heap.Push(&in.waiting, s)
 	}
 	if len(in.waiting) > 0 {

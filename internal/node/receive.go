@@ -116,7 +116,8 @@ func (ls *links) read(ctx context.Context, raw *transport.Link) {
 		if !from.reserve(ctx, a.credits) {
 			return
 		}
-		if a.message, err = ls.check(ctx, l.party, frame); err != nil {
+		a.message, err = ls.check(ctx, l.party, frame)
+		if err != nil {
 			from.refund(a.credits)
 			if !ls.leftBehind(err) {
 				ls.reject(l.party, err)
@@ -148,7 +149,8 @@ func (ls *links) check(ctx context.Context, from pool.Party, frame []byte) (mess
 		sleep.For(ctx, badFramePause)
 		return nil, err
 	}
-	if err = message.PrecheckFrame(known, frame, m); err != nil {
+	err = message.PrecheckFrame(known, frame, m)
+	if err != nil {
 		sleep.For(ctx, badFramePause)
 		if ls.pool.Load() != known {
 			err = message.Precheck(ls.pool.Load(), m)

@@ -65,7 +65,8 @@ func (s *secrets) reload() (err error) {
 	defer s.mu.Unlock()
 	read := map[*rights.Tokens]rights.Grants{}
 	for party, tokens := range s.tokens {
-		if read[tokens], err = party.FreshGrants(); err != nil {
+		read[tokens], err = party.FreshGrants()
+		if err != nil {
 			return err
 		}
 	}

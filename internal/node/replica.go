@@ -91,10 +91,12 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if err != nil {
 		return err
 	}
-	if r.host, err = newHost(party, p, data, log, r.running.Go); err != nil {
+	r.host, err = newHost(party, p, data, log, r.running.Go)
+	if err != nil {
 		return err
 	}
-	if r.ledger, err = ledger.Open(r.data); err != nil {
+	r.ledger, err = ledger.Open(r.data)
+	if err != nil {
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
 	r.committed, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
@@ -160,7 +162,8 @@ func (r *Replica) scrub() {
 			if err != nil && !errors.Is(err, ledger.ErrDamaged) {
 				r.alarm("scrub", "the ledger fails its check: "+err.Error())
 			}
-			if next = max(next, after); next > r.ledger.Last() {
+			next = max(next, after)
+			if next > r.ledger.Last() {
 				next, restUntil = 1, time.Now().Add(scrubRest)
 			}
 		}

@@ -214,7 +214,8 @@ func (s *Server) sync(ctx context.Context) (latest uint64, confirmed bool) {
 // reach returns how far the ledger goes, with the barrier only if it stops
 // short of the interval wanted.
 func (s *Server) reach(ctx context.Context, interval uint64) (latest uint64, confirmed bool) {
-	if latest, _ = s.replica.Committed(); latest >= interval {
+	latest, _ = s.replica.Committed()
+	if latest >= interval {
 		return latest, true
 	}
 	latest, confirmed = s.sync(ctx)

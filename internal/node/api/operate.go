@@ -61,7 +61,8 @@ func (s *Server) amendments(w http.ResponseWriter, req *http.Request) error {
 			if err != nil {
 				return nil, err
 			}
-			if size += len(entry); size > amendmentsPageBytes && len(page) > 0 {
+			size += len(entry)
+			if size > amendmentsPageBytes && len(page) > 0 {
 				break
 			}
 			page = append(page, entry)

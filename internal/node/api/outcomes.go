@@ -85,8 +85,10 @@ func (s *Server) standing(latest uint64) (*standing, error) {
 	if !o.Outcome.Saved() {
 		st.refusal = o
 	}
-	if st.InForce, _ = o.Outcome.InForce(); st.InForce > 0 {
-		if st.dispatch, err = s.cached(st.InForce); err != nil {
+	st.InForce, _ = o.Outcome.InForce()
+	if st.InForce > 0 {
+		st.dispatch, err = s.cached(st.InForce)
+		if err != nil {
 			return nil, err
 		}
 		st.AgeMs = new(max(0, time.Now().UnixMilli()-st.dispatch.Outcome.Head.OpenedMs))

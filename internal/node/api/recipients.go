@@ -23,7 +23,8 @@ func (s *Server) recipients(w http.ResponseWriter, req *http.Request) error {
 	m, mirrors := s.replica.(Mirror)
 	var gathered [2][]int
 	if mirrors {
-		if gathered, err = m.Recipients(req.Context(), in.Proof); err != nil {
+		gathered, err = m.Recipients(req.Context(), in.Proof)
+		if err != nil {
 			return err
 		}
 	}

@@ -19,10 +19,12 @@ import (
 
 // regionParams reads the path's region, and a range that is short enough for one answer.
 func (s *Server) regionParams(req *http.Request) (region int, r span, err error) {
-	if region, err = strconv.Atoi(req.PathValue("region")); err != nil || region < 1 {
+	region, err = strconv.Atoi(req.PathValue("region"))
+	if err != nil || region < 1 {
 		return 0, r, badRequest("the path's region must be a region's number")
 	}
-	if r, err = s.spanParams(req, 1); err != nil {
+	r, err = s.spanParams(req, 1)
+	if err != nil {
 		return 0, r, err
 	}
 	return region, r, r.bounded()
@@ -149,7 +151,8 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 		return p
 	}
 	p.Absent = !head.Covers(part.Region)
-	if p.Stale = !p.Absent && part.Inputs < head.Interval; part.Covered == 0 {
+	p.Stale = !p.Absent && part.Inputs < head.Interval
+	if part.Covered == 0 {
 		return p
 	}
 	p.Totals = new(tables.Sum(*part))

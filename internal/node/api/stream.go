@@ -26,7 +26,8 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.Recovering() {
 		if s.await(req.Context(), next, keepAlive) {
-			if next, err = s.sendEvent(w, req, next, view == "summary"); err != nil {
+			next, err = s.sendEvent(w, req, next, view == "summary")
+			if err != nil {
 				s.abort(req, err)
 			}
 		} else if _, confirmed := s.sync(req.Context()); confirmed {
@@ -65,7 +66,8 @@ func (s *Server) sendEvent(w http.ResponseWriter, req *http.Request, interval ui
 	}
 	if brief {
 		kind = "summary"
-		if data, err = json.Marshal(s.summarise(o.Record)); err != nil {
+		data, err = json.Marshal(s.summarise(o.Record))
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -109,7 +109,8 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	}
 	sum := s.summarise(record)
 	if !record.Outcome.Saved() && sum.InForce > 0 {
-		if record, err = s.record(req.Context(), sum.InForce); err != nil {
+		record, err = s.record(req.Context(), sum.InForce)
+		if err != nil {
 			return err
 		}
 	}

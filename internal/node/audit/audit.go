@@ -116,7 +116,10 @@ func (r *Report) add(before, l link) {
 	r.InForce, r.Digest = o.InForce()
 	if !o.Saved() {
 		r.Refused += o.Last() - interval + 1
-	} else if r.Saved++; len(o.Head.Absent) > 0 {
+		return
+	}
+	r.Saved++
+	if len(o.Head.Absent) > 0 {
 		r.Partial++
 	}
 }

@@ -183,10 +183,12 @@ func Readmit(dir string, parties ...pool.Party) (*pool.Amendment, error) {
 		}
 		a.Enrol = append(a.Enrol, pool.Enrol(p.Founding.Name, *m, secret))
 	}
-	if a.Consents, err = everyConsent(dir, now, a.Digest()); err != nil {
+	a.Consents, err = everyConsent(dir, now, a.Digest())
+	if err != nil {
 		return nil, err
 	}
-	if p, err = p.Amend(a); err != nil {
+	p, err = p.Amend(a)
+	if err != nil {
 		return nil, err
 	}
 	return a, SavePool(filepath.Join(dir, PoolFile), p)

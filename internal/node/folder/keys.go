@@ -44,7 +44,8 @@ func Extend(ring, others pool.Keyring) pool.Keyring {
 }
 
 func readKeys(dir string, self pool.Party) (lent, own pool.Keyring, err error) {
-	if lent, err = readCredentials(self); err != nil {
+	lent, err = readCredentials(self)
+	if err != nil {
 		return nil, nil, err
 	}
 	path := filepath.Join(dir, KeysFile)

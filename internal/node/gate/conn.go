@@ -45,7 +45,8 @@ func (p *Port) newConn(open context.Context, raw net.Conn) *conn {
 func (c *conn) moveTo(enter func(name string, evict func()) (leave func())) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leave(); c.life.Err() == nil {
+	c.leave()
+	if c.life.Err() == nil {
 		c.leave = enter(c.name, c.evict)
 	}
 }
@@ -89,7 +90,8 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		}
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if closed, Write says so
 		n, err := c.Conn.Write(piece)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}
@@ -127,7 +129,8 @@ func (c *conn) awaitHandshake() error {
 // admit comes before each request.
 func (c *conn) admit(holder string) error {
 	c.mu.Lock()
-	if c.class, c.name = &c.port.guests, c.source; holder != "" {
+	c.class, c.name = &c.port.guests, c.source
+	if holder != "" {
 		c.class, c.name = &c.port.members, holder
 	}
 	c.mu.Unlock()

@@ -32,7 +32,8 @@ func (t *Turns) Take(ctx context.Context, name string) error {
 		return nil
 	}
 	granted := make(chan struct{})
-	if t.waiting[name] = append(t.waiting[name], granted); len(t.waiting[name]) == 1 {
+	t.waiting[name] = append(t.waiting[name], granted)
+	if len(t.waiting[name]) == 1 {
 		t.rotation = append(t.rotation, name)
 	}
 	t.mu.Unlock()
@@ -54,7 +55,8 @@ func (t *Turns) withdraw(name string, granted chan struct{}) bool {
 	if at < 0 {
 		return false
 	}
-	if t.waiting[name] = slices.Delete(t.waiting[name], at, at+1); len(t.waiting[name]) == 0 {
+	t.waiting[name] = slices.Delete(t.waiting[name], at, at+1)
+	if len(t.waiting[name]) == 0 {
 		delete(t.waiting, name)
 		t.rotation = slices.DeleteFunc(t.rotation, func(other string) bool { return other == name })
 	}

@@ -45,7 +45,8 @@ func Start(spec Spec) (*Process, error) {
 	binary := spec.Binary
 	if binary == "" {
 		var err error
-		if binary, err = os.Executable(); err != nil {
+		binary, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -57,7 +58,8 @@ func Start(spec Spec) (*Process, error) {
 		if err != nil {
 			return nil, err
 		}
-		if p.cmd.Stdout = log; spec.PipeLog {
+		p.cmd.Stdout = log
+		if spec.PipeLog {
 			p.cmd.Stdout, closeLog = struct{ io.Writer }{log}, log.Close // exec makes a pipe for all but a file
 		} else {
 			defer log.Close()

@@ -38,7 +38,8 @@ func (l *Ledger) Append(records ...Record) error {
 	if err != nil || len(chained) == 0 {
 		return err
 	}
-	if err = l.tidy(); err == nil {
+	err = l.tidy()
+	if err == nil {
 		err = l.extend(chained)
 	}
 	if err != nil {
@@ -79,7 +80,8 @@ func (l *Ledger) extend(records []located) error {
 			v.segments = append(slices.Clip(v.segments), records[0].first)
 		}
 		var err error
-		if records, err = t.write(l.fs, records); err != nil {
+		records, err = t.write(l.fs, records)
+		if err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,8 @@ func (l *Ledger) recover() error {
 	r := l.newReader()
 	defer r.close()
 	r.view = view{head: noted, segments: numbered(names, segmentPrefix)}
-	if l.repairTail, err = r.recoverRepairs(numbered(names, repairPrefix)); err != nil {
+	l.repairTail, err = r.recoverRepairs(numbered(names, repairPrefix))
+	if err != nil {
 		return err
 	}
 	if err := r.recoverLast(); err != nil {

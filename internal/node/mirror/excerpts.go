@@ -26,7 +26,8 @@ func (m *Mirror) Excerpts(ctx context.Context, region int, from, to uint64) (exc
 		encodings := [][]byte{m.shelf.encodings[place{region, next}]}
 		m.mu.Unlock()
 		if encodings[0] == nil {
-			if encodings, err = m.fetchExcerpts(ctx, region, next, to); err != nil {
+			encodings, err = m.fetchExcerpts(ctx, region, next, to)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -54,7 +55,8 @@ func (m *Mirror) fetchExcerpts(ctx context.Context, region int, from, to uint64)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, e := range excerpts {
-		if m.shelf.sizeBytes += len(e.Encoding); m.shelf.encodings == nil || m.shelf.sizeBytes > keptExcerptBytes {
+		m.shelf.sizeBytes += len(e.Encoding)
+		if m.shelf.encodings == nil || m.shelf.sizeBytes > keptExcerptBytes {
 			m.shelf = shelf{map[place][]byte{}, len(e.Encoding)}
 		}
 		m.shelf.encodings[place{region, max(e.First, from)}], encodings = e.Encoding, append(encodings, e.Encoding)

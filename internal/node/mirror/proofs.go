@@ -75,7 +75,8 @@ func (m *Mirror) askForProofs(r *upstream) {
 		cases, err := m.readProofs(c, r.source, cases)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if d.cases, d.asking, d.asked = cases, false, time.Now(); err == nil {
+		d.cases, d.asking, d.asked = cases, false, time.Now()
+		if err == nil {
 			d.listed = d.asked
 		}
 	}()

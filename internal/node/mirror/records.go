@@ -90,7 +90,8 @@ func (m *Mirror) recordOf(c *client.Client, o *client.Outcome) (*machine.Record,
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.records = append(m.records, record); len(m.records) > keptRecords {
+	m.records = append(m.records, record)
+	if len(m.records) > keptRecords {
 		m.records = slices.Delete(m.records, 0, 1)
 	}
 	return record, nil

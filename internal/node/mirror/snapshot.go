@@ -30,7 +30,8 @@ func (m *Mirror) Snapshot() replica.Snapshot {
 	m.askForWord()
 	s := m.word.snapshot
 	s.Version, s.Committed, s.Barred, s.Recovering = m.pool.Current().Version, m.committed(), m.barred(), false
-	if s.InForce = 0; m.inForce != nil {
+	s.InForce = 0
+	if m.inForce != nil {
 		s.InForce = m.inForce.Outcome.Last()
 	}
 	if m.word.from == nil {
@@ -71,7 +72,8 @@ func (m *Mirror) askForWord() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		w.asking, w.asked, w.from, w.snapshot = false, time.Now(), r, snapshot
-		if w.snapshot.Replica = r.number; err != nil {
+		w.snapshot.Replica = r.number
+		if err != nil {
 			w.from, w.next = nil, w.next+1
 		}
 	}()

@@ -155,14 +155,16 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 // targetOf reads the intervals that a request is for and builds on. The query is strict, because
 // without its "after" a request passes for one that restates its lists.
 func targetOf(r *http.Request) (interval, after uint64, err error) {
-	if interval, err = strconv.ParseUint(r.PathValue("interval"), 10, 64); err != nil {
+	interval, err = strconv.ParseUint(r.PathValue("interval"), 10, 64)
+	if err != nil {
 		return 0, 0, errors.New("an interval is a whole number from 1")
 	}
 	if r.URL.RawQuery == "" {
 		return interval, 0, nil
 	}
 	text, named := strings.CutPrefix(r.URL.RawQuery, "after=")
-	if after, err = strconv.ParseUint(text, 10, 64); err != nil || !named {
+	after, err = strconv.ParseUint(text, 10, 64)
+	if err != nil || !named {
 		return 0, 0, errors.New("the only query is ?after= and an interval's number")
 	}
 	return interval, after, nil

@@ -134,7 +134,8 @@ func (o *Outbox) Next(maxBytes int, last Lane) (Chunk, bool) {
 		if c.Last() {
 			o.lanes[lane][0] = nil
 			o.lanes[lane], o.queuedBytes = o.lanes[lane][1:], o.queuedBytes-it.cost()
-			if it.end = o.sent; !it.route.Repeat || it.route.Topic != 0 {
+			it.end = o.sent
+			if !it.route.Repeat || it.route.Topic != 0 {
 				o.unacked = append(o.unacked, it)
 			}
 			o.watch(it.frame, Sent)

@@ -79,7 +79,8 @@ func Maintain(ctx context.Context, addr string, self Identity, server func() Key
 		for link != nil {
 			current := link
 			handling.Go(func() { use(ctx, current, handle) })
-			if link = current.awaitSpare(ctx, dial); link != nil {
+			link = current.awaitSpare(ctx, dial)
+			if link != nil {
 				time.AfterFunc(minBackoff, current.Close)
 			}
 		}

@@ -33,7 +33,8 @@ func clientIf(ctx context.Context, raw net.Conn, self ed25519.PrivateKey, server
 		var peer Key
 		// This runs before our certificate is sent, so we sign nothing for an impostor.
 		config.VerifyConnection = func(state tls.ConnectionState) (err error) {
-			if peer, err = peerKey(state); err == nil && peer != server {
+			peer, err = peerKey(state)
+			if err == nil && peer != server {
 				err = wrongKey(peer)
 			}
 			return err

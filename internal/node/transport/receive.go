@@ -125,7 +125,8 @@ func (l *Link) skipChunk(p *partial) error {
 		return err
 	}
 	l.received.Add(uint64(headerBytes + len(chunk)))
-	if p.skipped += len(chunk); p.skipped == p.length {
+	p.skipped += len(chunk)
+	if p.skipped == p.length {
 		*p = partial{}
 	}
 	return nil
@@ -183,7 +184,8 @@ func (l *Link) fill(b []byte) error {
 			_ = l.conn.SetReadDeadline(l.reader.deadline) // if closed, Read says so
 		}
 		n, err := l.conn.Read(b)
-		switch b = b[n:]; {
+		b = b[n:]
+		switch {
 		case err == nil || len(b) == 0:
 			l.heard.Add(1)
 			throttle(l.life, &l.reader.bytes, n)

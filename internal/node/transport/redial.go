@@ -41,7 +41,8 @@ func (l *Link) awaitSpare(ctx context.Context, dial func(ctx context.Context, wa
 			}
 			attempt, cancel := context.WithTimeout(ctx, spareTimeout)
 			spare, err := dial(attempt, wanted)
-			if cancel(); err == nil {
+			cancel()
+			if err == nil {
 				return spare
 			}
 		}

@@ -96,7 +96,8 @@ func (l *Link) drain() {
 	defer buffers.Put(buffer)
 	for {
 		l.awaitRoom()
-		if *buffer = l.nextBatch((*buffer)[:0]); len(*buffer) == 0 {
+		*buffer = l.nextBatch((*buffer)[:0])
+		if len(*buffer) == 0 {
 			return
 		}
 		l.writer.uncheckedBytes += len(*buffer)
@@ -146,7 +147,8 @@ func (l *Link) nextBatch(batch []byte) []byte {
 		if !ok {
 			break
 		}
-		if needed = true; c.From == 0 {
+		needed = true
+		if c.From == 0 {
 			batch = appendHeader(batch, firstChunk|byte(c.Lane), uint32(len(c.Frame)))
 		} else {
 			batch = appendHeader(batch, nextChunk|byte(c.Lane), 0)
@@ -156,7 +158,8 @@ func (l *Link) nextBatch(batch []byte) []byte {
 	if l.outbox.Ask() || l.owed == ask {
 		batch, needed = appendHeader(batch, ask, uint32(received)), true
 	}
-	if l.writing = needed; !needed {
+	l.writing = needed
+	if !needed {
 		return batch[:0]
 	}
 	l.owed, l.reported, l.written = 0, received, time.Now()

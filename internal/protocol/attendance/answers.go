@@ -53,7 +53,8 @@ func (r *Register) enter(l *AnswerSet, index int, now time.Duration) {
 		l.heard, l.firstAt = make([]bool, len(r.agents)), now
 	}
 	l.heard[index] = true
-	if l.count++; l.count == r.roster.Quorum() {
+	l.count++
+	if l.count == r.roster.Quorum() {
 		l.quorate, l.quorumAt = true, now
 	}
 }
@@ -64,7 +65,8 @@ func (r *Register) Answer(l *AnswerSet, index int, now time.Duration) {
 	if l.Has(index) {
 		return
 	}
-	if r.enter(l, index, now); !l.quorate || now-l.quorumAt <= l.shortGrace() {
+	r.enter(l, index, now)
+	if !l.quorate || now-l.quorumAt <= l.shortGrace() {
 		r.agents[index].keepingUp = true
 	} else if !l.closed && r.agents[index].keepingUp {
 		r.agents[index].awaited += now - l.quorumAt - l.shortGrace()

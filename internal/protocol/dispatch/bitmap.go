@@ -31,7 +31,8 @@ func codeBitmap(c *wire.Coder, regions *[]int) {
 		}
 		octets[len(octets)-1].bits[0] |= 1 << (region & 7)
 	}
-	if wire.List(c, &octets, pool.MaxAgents); !c.Decoding() {
+	wire.List(c, &octets, pool.MaxAgents)
+	if !c.Decoding() {
 		return
 	}
 	for _, o := range octets {

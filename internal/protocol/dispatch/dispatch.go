@@ -313,7 +313,8 @@ func (p *Path) Code(c *wire.Coder) {
 // CodeRare codes a hash that only a pool with contingencies sets, in one byte if it is zero.
 func CodeRare(c *wire.Coder, h *pool.Hash) {
 	set := !h.IsZero()
-	if c.Bool(&set); set {
+	c.Bool(&set)
+	if set {
 		h.Code(c)
 	}
 	if set == h.IsZero() {

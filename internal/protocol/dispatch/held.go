@@ -46,7 +46,8 @@ func NewHolding(p *pool.Pool, r *pool.Roster, last *Head, absent []int) (*Holdin
 		return g, nil
 	}
 	var err error
-	if g.then, err = p.Roster(last.Roster); err != nil {
+	g.then, err = p.Roster(last.Roster)
+	if err != nil {
 		return nil, err
 	}
 	var lapse func(region int)

@@ -41,7 +41,8 @@ func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *sign
 	key, i, found := a.find(r, h)
 	if found {
 		old := *a.byKey[key][i]
-		if old.Signature = h.Signature; old == *h {
+		old.Signature = h.Signature
+		if old == *h {
 			return false, nil
 		}
 		return false, signed.ProveEquivocation(*a.byKey[key][i], *h)
@@ -50,7 +51,8 @@ func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *sign
 		a.byKey = map[pool.Key][]*signed.Header{}
 	}
 	kept := slices.Insert(a.byKey[key], i, new(*h))
-	if a.byKey[key] = kept; len(kept) > limits.HeadersKept {
+	a.byKey[key] = kept
+	if len(kept) > limits.HeadersKept {
 		if past, _ := slices.BinarySearchFunc(kept, &a.present, bySlot); past > limits.HeadersKept/2 {
 			a.byKey[key] = kept[1:]
 		} else {

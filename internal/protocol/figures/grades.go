@@ -33,7 +33,8 @@ func Grade(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skelet
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil
 	}
-	if d.Grades, briefs, err = solver.Briefs(d.Head.Interval, standInsOf(d, r, m), d.Head.Absent, d.Boundaries, nil); err == nil {
+	d.Grades, briefs, err = solver.Briefs(d.Head.Interval, standInsOf(d, r, m), d.Head.Absent, d.Boundaries, nil)
+	if err == nil {
 		d.Head.Outages = dispatch.OutagesDigest(skeleton, briefs[0])
 	}
 	return briefs, err

@@ -47,12 +47,14 @@ func LoadDispatchStore(stored map[string][]byte) (*DispatchStore, error) {
 		switch {
 		case strings.HasPrefix(key, dispatchPrefix):
 			content := new(dispatch.Body)
-			if err = machine.Load(stored, key, content); err == nil {
+			err = machine.Load(stored, key, content)
+			if err == nil {
 				s.Put(content)
 			}
 		case strings.HasPrefix(key, standInPrefix):
 			kept := new(standIn)
-			if err = kept.load(stored, key); err == nil {
+			err = kept.load(stored, key)
+			if err == nil {
 				s.standIns[dispatch.StandInDigest(kept.StandIn)] = kept
 			}
 		case strings.HasPrefix(key, equivalentPrefix), strings.HasPrefix(key, linesPrefix):
@@ -153,7 +155,8 @@ func (s *DispatchStore) store(key string, v wire.Value, out *machine.Output) {
 		delete(s.stored, old)
 		out.Put(old, nil)
 	}
-	if s.garbage = nil; !s.stored[key] {
+	s.garbage = nil
+	if !s.stored[key] {
 		s.stored[key] = true
 		out.Put(key, v)
 	}

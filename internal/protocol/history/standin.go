@@ -23,7 +23,8 @@ type standIn struct {
 }
 
 func (s *standIn) Code(c *wire.Coder) {
-	if s.equivalent.Code(c); s.equivalent.IsZero() {
+	s.equivalent.Code(c)
+	if s.equivalent.IsZero() {
 		s.StandIn.Code(c)
 	} else {
 		s.CodeAbridged(c)

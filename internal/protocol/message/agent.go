@@ -98,10 +98,12 @@ type Amendments struct {
 
 func (s *Share) Code(c *wire.Coder) {
 	s.Header.Code(c)
-	if c.Bool(&s.Signed); s.Signed {
+	c.Bool(&s.Signed)
+	if s.Signed {
 		c.Fixed(s.Share[:])
 	}
-	if c.Bool(&s.Sealed); s.Sealed {
+	c.Bool(&s.Sealed)
+	if s.Sealed {
 		c.Fixed(s.Seal[:])
 	}
 	c.Bool(&s.Declined)

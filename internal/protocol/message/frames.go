@@ -36,7 +36,8 @@ func LimitOf(r *pool.Roster, kind byte, from pool.Party) limits.Limit {
 	case reflect.TypeFor[signed.Lines]():
 		most = own / 2
 	case reflect.TypeFor[signed.Proof]():
-		if most = limits.ProofLimit(r).Bytes + wrapping; !from.IsReplica() {
+		most = limits.ProofLimit(r).Bytes + wrapping
+		if !from.IsReplica() {
 			most = limits.SmallProofBytes // an agent can only prove equivocation
 		}
 	default:
@@ -112,7 +113,8 @@ func batches[T wire.Value](list []T) (runs [][]T) {
 	for i := 0; i < len(list) && len(list) > 1; i++ {
 		cost := wire.Measure(list[i])
 		size := max(cost.Bytes, cost.Memory/limits.MemoryPerByte)
-		if taken += size; taken > limits.BatchBytes && i > start {
+		taken += size
+		if taken > limits.BatchBytes && i > start {
 			runs, start, taken = append(runs, list[start:i]), i, size
 		}
 	}
@@ -127,7 +129,8 @@ func batches[T wire.Value](list []T) (runs [][]T) {
 func Excess[T any](r *pool.Roster, oldestFirst []T, most int, message func(T) Message) int {
 	first := max(len(oldestFirst)-most, 0)
 	for i, taken := len(oldestFirst)-2, 0; i >= first; i-- {
-		if taken += wire.Measure(message(oldestFirst[i])).Memory; taken > limits.PeerShare(r) {
+		taken += wire.Measure(message(oldestFirst[i])).Memory
+		if taken > limits.PeerShare(r) {
 			return i + 1
 		}
 	}

@@ -120,7 +120,8 @@ func (s *Skeleton) Factor() (*contingency.Skeleton, error) {
 
 // Code implements wire.Value, for an agent's disk.
 func (s *Skeleton) Code(c *wire.Coder) {
-	if wire.List(c, &s.Equivalents, pool.MaxAgents); c.Decoding() {
+	wire.List(c, &s.Equivalents, pool.MaxAgents)
+	if c.Decoding() {
 		*s = *NewSkeleton(s.Equivalents)
 	}
 }

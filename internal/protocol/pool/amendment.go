@@ -116,7 +116,8 @@ func (p *Pool) Preview(a *Amendment) (*Roster, error) {
 	}
 	settings := now.Settings
 	if a.Settings != nil {
-		if settings = *a.Settings; settings.StartMs != now.Settings.StartMs || settings.PeriodMs != now.Settings.PeriodMs {
+		settings = *a.Settings
+		if settings.StartMs != now.Settings.StartMs || settings.PeriodMs != now.Settings.PeriodMs {
 			return nil, errors.New("the start and the period number the intervals, and cannot change")
 		}
 	}

@@ -20,7 +20,8 @@ func (m *memo[T]) do(key string, compute func() (T, error)) (T, error) {
 	m.mu.Lock()
 	run := m.young[key]
 	if run == nil {
-		if run = m.old[key]; run == nil {
+		run = m.old[key]
+		if run == nil {
 			run = fresh
 		}
 		if len(m.young) >= m.size {

@@ -69,7 +69,8 @@ func read(r io.Reader, fingerprint Hash) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p, err = p.Amend(amendments...); err != nil {
+	p, err = p.Amend(amendments...)
+	if err != nil {
 		return nil, err
 	}
 	if format != p.Format {

@@ -95,7 +95,8 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 				numbers = append(numbers, e.number)
 			}
 		}
-		if slices.Sort(numbers); len(numbers) < count {
+		slices.Sort(numbers)
+		if len(numbers) < count {
 			return 0
 		}
 		return numbers[len(numbers)-count]

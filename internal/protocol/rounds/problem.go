@@ -53,7 +53,8 @@ func (rs *Reports) LookUp(inputs signed.Inputs, saved func(region int) *model.St
 func (rs *Reports) Topologies() map[pool.Hash]message.Message {
 	index := map[pool.Hash]message.Message{}
 	for _, rep := range rs.byDigest {
-		if index[rep.Equivalent] = rep.Network; rep.NeedsLines() {
+		index[rep.Equivalent] = rep.Network
+		if rep.NeedsLines() {
 			index[rep.Network.Lines] = rep.Topology().Lines
 		}
 	}

@@ -205,7 +205,8 @@ func (rs *Reports) trim(s *series) {
 		if rep == newest || slices.Contains(s.used, rep) {
 			continue
 		}
-		if weight += rep.weightBeside(newest); weight > limits.PeerShare(rs.roster) {
+		weight += rep.weightBeside(newest)
+		if weight > limits.PeerShare(rs.roster) {
 			delete(rs.byDigest, rep.Digest())
 			s.named = slices.DeleteFunc(s.named, func(other *Report) bool { return other == rep })
 			s.incarnation = slices.DeleteFunc(slices.Clone(s.incarnation), func(other *Report) bool { return other == rep })

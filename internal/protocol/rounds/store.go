@@ -225,7 +225,8 @@ func (b *Store) Add(h *signed.Header, now time.Duration) *Round {
 	count := 0
 	for _, rd := range b.rounds {
 		if rd.Header.Leader == h.Leader && rd != b.newest && rd != b.update {
-			if count++; lowest == nil || rd.Header.Ballot().Before(lowest.Header.Ballot()) {
+			count++
+			if lowest == nil || rd.Header.Ballot().Before(lowest.Header.Ballot()) {
 				lowest = rd
 			}
 		}

@@ -96,7 +96,8 @@ func (ts *Topologies) For(from pool.Party, rep *signed.Report) (t signed.Topolog
 	s := ts.slot(from, rep.Region)
 	t = ts.Find(rep.Region, rep.Equivalent)
 	enough = t.Equivalent != nil && (!rep.NeedsLines() || t.Lines != nil)
-	if s.report = nil; !enough {
+	s.report = nil
+	if !enough {
 		s.report = rep
 	}
 	var wanted pool.Hash
@@ -198,7 +199,8 @@ func (ts *Topologies) Overtaken() (regions []int) {
 // lines. It calls ever more seldom, unless ask answers that it has put the request off.
 func (ts *Topologies) Ask(now time.Duration, ask func(from pool.Party, digest pool.Hash, lines bool) (sent bool)) {
 	due := ts.fresh
-	if ts.fresh = nil; ts.again.Due(now, limits.Tick) {
+	ts.fresh = nil
+	if ts.again.Due(now, limits.Tick) {
 		due = slices.SortedFunc(maps.Keys(ts.asking), func(a, b *slot) int { return a.order - b.order })
 	}
 	for _, s := range due {

@@ -152,7 +152,8 @@ func (b *Ballot) Code(c *wire.Coder) {
 
 func (l *Lock) Code(c *wire.Coder) {
 	l.Certificate.Code(c)
-	if wire.Optional(c, &l.Head); l.Head != nil {
+	wire.Optional(c, &l.Head)
+	if l.Head != nil {
 		l.Seal.Code(c)
 	} else {
 		wire.Ref(c, &l.Refusal)
@@ -161,7 +162,8 @@ func (l *Lock) Code(c *wire.Coder) {
 
 func (p *Proposal) Code(c *wire.Coder) {
 	p.Header.Code(c)
-	if wire.Optional(c, &p.Earlier); p.Earlier == nil {
+	wire.Optional(c, &p.Earlier)
+	if p.Earlier == nil {
 		wire.Ref(c, &p.Refusal)
 		p.Inputs.Code(c)
 		wire.Optional(c, &p.Cause)

@@ -271,7 +271,8 @@ func (o *Outcome) verifyConfirmations(voters *pool.Roster) error {
 }
 
 func (o *Outcome) Code(c *wire.Coder) {
-	if wire.Optional(c, &o.Head); o.Saved() {
+	wire.Optional(c, &o.Head)
+	if o.Saved() {
 		o.Seal.Code(c)
 		wire.List(c, &o.Parts, pool.MaxAgents)
 	} else {

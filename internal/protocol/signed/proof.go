@@ -280,7 +280,9 @@ func (p *Proof) pairFlaw(r *pool.Roster, problem []model.Input) (flaw *check.Fla
 			return nil, err
 		}
 		i, _ := r.Index(rep.Region)
-		if problem[i].Lines, sheets = sheets[0].List, sheets[1:]; draft != nil {
+		problem[i].Lines = sheets[0].List
+		sheets = sheets[1:]
+		if draft != nil {
 			problem[i] = model.Input{Region: rep.Region, StandIn: &whole.Result.StandIn, Present: true}
 		}
 	}

@@ -13,7 +13,8 @@ import (
 // is then no longer in a pool of thousands than in a pool of forty.
 func CodeSigners(c *wire.Coder, signers *bls.Bitmap) {
 	packed := packRuns(*signers)
-	if c.Bytes(&packed); !c.Decoding() {
+	c.Bytes(&packed)
+	if !c.Decoding() {
 		return
 	}
 	for i := 0; i < len(packed) && len(*signers) <= pool.MaxAgents/8; i++ {
@@ -35,7 +36,9 @@ func packRuns(bitmap []byte) (packed []byte) {
 		for i+run < len(bitmap) && bitmap[i+run] == 0xff && run < 0xff {
 			run++
 		}
-		if packed, i = append(packed, bitmap[i]), i+max(run, 1); run > 0 {
+		packed = append(packed, bitmap[i])
+		i += max(run, 1)
+		if run > 0 {
 			packed = append(packed, byte(run))
 		}
 	}

@@ -118,7 +118,8 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 		return nil, err
 	}
 	whole := *rep
-	if whole.topology = t; rep.Values.Note != nil {
+	whole.topology = t
+	if rep.Values.Note != nil {
 		if err := t.Lines.List.ValidateSheet(network); err != nil || !rep.Values.Note.Fits(t.Lines.List) {
 			return nil, cmp.Or(err, errors.New("the note is for another sheet than the region's"))
 		}

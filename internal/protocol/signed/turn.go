@@ -72,7 +72,8 @@ func RoundCeiling(turn, certified uint64) uint64 {
 }
 
 func codeTurn(c *wire.Coder, turn *uint64) {
-	if wire.Uint(c, turn); *turn > limits.MaxTurn {
+	wire.Uint(c, turn)
+	if *turn > limits.MaxTurn {
 		c.Fail("a turn is out of range")
 	}
 }

@@ -142,7 +142,8 @@ func (l layout[T]) read(run []byte) ([]T, error) {
 		id, badID := strconv.Atoi(string(s.number(l.id, ',')))
 		value, badValue := strconv.ParseFloat(string(s.number(l.value, ',')), 64)
 		region, badRegion := strconv.Atoi(string(s.number(regionKey, '}')))
-		if s.expect("}"); s.failed || badID != nil || badValue != nil || badRegion != nil {
+		s.expect("}")
+		if s.failed || badID != nil || badValue != nil || badRegion != nil {
 			return nil, errLayout
 		}
 		list = append(list, l.join(id, value, region))
@@ -158,7 +159,8 @@ type scanner struct {
 
 func (s *scanner) expect(text string) {
 	var found bool
-	if s.rest, found = bytes.CutPrefix(s.rest, []byte(text)); !found {
+	s.rest, found = bytes.CutPrefix(s.rest, []byte(text))
+	if !found {
 		s.failed = true
 	}
 }
@@ -167,7 +169,8 @@ func (s *scanner) expect(text string) {
 func (s *scanner) list(open string) (text []byte) {
 	s.expect(open)
 	var closed bool
-	if text, s.rest, closed = bytes.Cut(s.rest, []byte("]")); !closed {
+	text, s.rest, closed = bytes.Cut(s.rest, []byte("]"))
+	if !closed {
 		s.failed = true
 	}
 	return text

@@ -131,7 +131,8 @@ func (t *Table) Walk(p *pool.Pool, from, to uint64, get func(uint64) (*signed.Ou
 	var err error
 	for n := from; n <= to; n++ {
 		if n > o.Last() {
-			if o, err = get(n); err != nil {
+			o, err = get(n)
+			if err != nil {
 				return err
 			}
 		}
@@ -141,7 +142,8 @@ func (t *Table) Walk(p *pool.Pool, from, to uint64, get func(uint64) (*signed.Ou
 		case o.Saved():
 			dispatch = o
 		case dispatch.Last() != inForce:
-			if dispatch, err = get(inForce); err != nil {
+			dispatch, err = get(inForce)
+			if err != nil {
 				return err
 			}
 		}
