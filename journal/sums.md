@@ -56,5 +56,6 @@ The last row is the limit that [SECURITY.md](../SECURITY.md) states: the seal ca
 - **Adding up a sum's terms** is wrong across two breakers, whose terms are 1e18 and cancel only within each branch. A sum adds up its branches' flows instead. We found that by reading.
 - **The check of a cap assumed the tilt.** A rating has none, so with an overload of 1e8 MW honest regions never settled. The tests of absurd loads caught it.
 - **A line kept at most eight pairs.** In one random interval of 2,000 a line had that many priced, so the ninth was never held, and a feasible interval was refused.
-  Priced pairs now leave room for two more, up to 16 in all. That is still a bound, which no grid of ours has reached.
+  We then left room for two more, up to 16 in all, and guessed that no real grid would reach that. Forty plants with backups to one hub did: 34 pairs
+  bind on the hub's line, and the interval was refused. A line now keeps every priced pair. Only a note's total is bounded, by what an optimum can need.
 - **One of the survey's dishonest leaders never finished a play,** because of a slip in the test, and so seemed harmless. The test now counts the plays that do not end.

@@ -138,3 +138,24 @@ func without(regions []*grid.Region, branch int) (rest []*grid.Region) {
 	}
 	return rest
 }
+
+// PlantsWithOneBackup has some plants, each with its own line to a city and a backup to a hub, from which line 1 leads
+// on. The loss of any plant's line fills line 1, so that has a priced pair for each plant that runs. regionOf takes a plant's number.
+func PlantsWithOneBackup(plants int, regionOf func(plant int) int) []*grid.Region {
+	const city, hub = 1, 2
+	c, regions := grid.Case{BaseMVA: 100}, map[int]int{city: 1, hub: 1}
+	branch := func(from, to int, reactancePU, emergencyMW float64) {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: len(c.Branches) + 1, From: from, To: to, InService: true, ReactancePU: reactancePU, EmergencyMW: emergencyMW})
+	}
+	c.Buses = []grid.CaseBus{{Bus: grid.Bus{ID: city, LoadMW: 200 * float64(plants)}}, {Bus: grid.Bus{ID: hub}}}
+	c.Gens = []grid.Gen{{ID: 1, Bus: city, InService: true, MaxMW: 1e5, C1: 60}}
+	branch(hub, city, 0.001, 100+5*float64(plants))
+	for plant := range plants {
+		bus := 3 + plant
+		c.Buses, regions[bus] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus}}), regionOf(plant)
+		c.Gens = append(c.Gens, grid.Gen{ID: 2 + plant, Bus: bus, InService: true, MaxMW: 300, C1: 20 + float64(plant)/10})
+		branch(bus, city, 0.01, 0)
+		branch(bus, hub, 1, 0)
+	}
+	return c.Split(regions)
+}

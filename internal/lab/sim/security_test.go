@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
@@ -52,6 +53,24 @@ func TestARunningPoolCanChangeItsContingencies(t *testing.T) {
 		s.Faults = append(s.Faults, Fault{At: Moment{Interval: uint64(i + 2)}, Whom: Leader, What: NewMarket(m)})
 	}
 	play(t, s, allSaved)
+}
+
+// Some thirty pairs bind on one line, whether the region lists them or the leader does.
+func TestAPoolDispatchesALineWithManyPricedPairs(t *testing.T) {
+	t.Parallel()
+	for _, own := range []int{0, 37} {
+		s := Calm(1)
+		s.Regions, s.Settings.Market = 4, grid.Market{Contingencies: grid.Contingencies{All: true}}
+		s.Data = func(uint64) []*grid.Region {
+			return gridtest.PlantsWithOneBackup(40, func(plant int) int {
+				if plant < own {
+					return 1
+				}
+				return 2 + plant%3
+			})
+		}
+		play(t, s, allSaved, namesNobody)
+	}
 }
 
 // pairsBind is a calm pool in whose second interval pairs bind, both inside a region and across two.

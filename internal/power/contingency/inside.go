@@ -246,7 +246,7 @@ func (in *Inside) Pairs(rank map[Name]float64, ratesMW []float64) (pairs []OwnPa
 		}
 		pairs = append(pairs, p)
 	}
-	return pairs
+	return pairs[:min(len(pairs), PairsPerLine*len(in.lines))]
 }
 
 // Check sees that every line holds after the loss of any other line of the region. The tolerance is

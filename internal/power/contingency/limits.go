@@ -5,7 +5,6 @@ const (
 	nearlyFull   = 0.9 // of its rating: a pair is then taken up, and kept for the next interval
 	newPerLine   = 2   // pairs that one screening may add for a line
 	usualPerLine = 8   // beyond which the emptiest that have no price are let go
-	MaxPerLine   = 16  // priced or not
 )
 
 // By how much a pair may be over its rating, its relaxation and its line's overload.
@@ -58,6 +57,9 @@ const (
 const (
 	MaxLines = 1 << 17 // of one region
 	MaxPairs = 1 << 17 // in one round
+	// PairsPerLine bounds a note's pairs, on average over the region's lines. One line may have any number that are
+	// priced. But an optimum needs no more priced pairs than it has angles and overloads to fix, which is three for each line.
+	PairsPerLine = 2 * usualPerLine
 
 	maxRegions  = 1 << 16
 	maxTerms    = 1 << 13

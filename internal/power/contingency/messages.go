@@ -105,8 +105,8 @@ func (n *Note) Validate() error {
 	}
 	for i, p := range n.Pairs {
 		if !p.valid() || !(p.RateMW > 0) || !within(maxMW, p.RateMW) || !within(maxShare, p.Coupling, p.Self) ||
-			i > 0 && p.Compare(n.Pairs[i-1].Name) <= 0 || i >= MaxPerLine && n.Pairs[i-MaxPerLine].Line == p.Line {
-			return errors.New("a note's pairs must be sane and in order, with only a few for each line")
+			i > 0 && p.Compare(n.Pairs[i-1].Name) <= 0 {
+			return errors.New("a note's pairs must be sane and in order")
 		}
 	}
 	return nil

@@ -319,7 +319,7 @@ func (w *worst) findings(rateMW float64) (found []Finding) {
 }
 
 // thin sorts some pairs by name, and lets go of a line's emptiest if it has too many. A priced pair's
-// loading is infinite. However many of those a line has, there must be room for the next that is over.
+// loading is infinite. However many of those a line has, they all stay, and there is room for the next that is over.
 func thin(loading map[Name]float64) []Name {
 	names := make([]Name, 0, len(loading))
 	for n := range loading {
@@ -329,7 +329,7 @@ func thin(loading map[Name]float64) []Name {
 	var kept []Name
 	all, unpriced := map[int]int{}, map[int]int{} // by line
 	for _, n := range names {
-		if all[n.Line] < usualPerLine || unpriced[n.Line] < newPerLine && all[n.Line] < MaxPerLine {
+		if all[n.Line] < usualPerLine || unpriced[n.Line] < newPerLine {
 			kept = append(kept, n)
 			all[n.Line]++
 			if !math.IsInf(loading[n], 1) {

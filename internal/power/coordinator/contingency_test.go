@@ -245,3 +245,26 @@ func TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened(t *testing.T) {
 	p.absent = map[int]bool{liar: true}
 	p.solve(t, regions())
 }
+
+func TestALineMayHaveAnyNumberOfPricedPairs(t *testing.T) {
+	const plants = 40
+	for layout, regionOf := range []func(int) int{func(int) int { return 1 }, func(plant int) int { return 1 + plant%3 }, func(plant int) int { return 2 + plant }} {
+		for _, priceCap := range []float64{0, 5000} {
+			p := newTestPool()
+			for interval := range 2 {
+				data := gridtest.PlantsWithOneBackup(plants, regionOf)
+				for _, r := range data {
+					r.Contingencies.All, r.ContingencyPriceCap = true, priceCap
+				}
+				iv, err := p.play(data)
+				if err != nil {
+					t.Errorf("layout %d, cap %g, interval %d, round %d: %v", layout, priceCap, interval, iv.round, err)
+					break
+				}
+				if priced := len(iv.security(iv.data).Shadow); priced < 30 || interval > 0 && iv.round > 3 {
+					t.Errorf("layout %d, cap %g, interval %d: %d pairs have a price after %d rounds", layout, priceCap, interval, priced, iv.round)
+				}
+			}
+		}
+	}
+}

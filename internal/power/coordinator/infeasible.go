@@ -100,7 +100,7 @@ func (s *Solver) addWeighedPairs(m *market.Problem, weights []model.Weight) erro
 	var names []contingency.Name
 	for _, w := range weights {
 		if w.Kind == model.PairSum {
-			names = append(names, contingency.Name{Line: w.Branch, Outage: max(w.Case, -w.Case), Reverse: w.Case < 0})
+			names = append(names, model.PairName(w.Branch, w.Case))
 		}
 	}
 	if len(names) == 0 || !s.Contingencies.On() {

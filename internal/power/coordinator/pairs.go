@@ -207,6 +207,11 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 	}
 	breached := breaks(s.missed(plain, views))
 	s.adopt(answered(plain.In))
+	for key := range s.last { // an opening report answers no update, and a line may have more priced pairs than it usually keeps
+		if key.Kind == model.PairSum {
+			s.screener.Hold(model.PairName(key.Branch, key.SumCase), true)
+		}
+	}
 	for clearings := 1; ; clearings++ {
 		pairs := s.screener.Pairs()
 		markMetered(plain, pairs)

@@ -22,7 +22,7 @@ func (s *Sum) Pair() (p contingency.Pair, ok bool) {
 		return p, false
 	}
 	last := s.Parts[len(s.Parts)-1]
-	p = contingency.Pair{Name: contingency.Name{Line: s.Group, Outage: max(s.Case, -s.Case), Reverse: s.Case < 0},
+	p = contingency.Pair{Name: PairName(s.Group, s.Case),
 		Regions: [2]int{s.Parts[0].Region, last.Region}, RateMW: s.HighMW, Metered: true}
 	if len(s.Parts) > 1 {
 		p.Factor = p.Side() * last.Weight
@@ -57,4 +57,9 @@ func (p *Pricing) Give(relaxation float64) contingency.Give {
 			return s.RelaxationMW(relaxation)
 		},
 	}
+}
+
+// PairName is that of the pair whose sum has this group and case.
+func PairName(group, sumCase int) contingency.Name {
+	return contingency.Name{Line: group, Outage: max(sumCase, -sumCase), Reverse: sumCase < 0}
 }

@@ -87,7 +87,7 @@ var (
 	branches = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties })
 	// columns are those of a report's model: its boundary buses, and the lines that it watches.
 	columns    = ofRegion(func(e pool.Extent) int { return e.Buses + e.Lines })
-	notedPairs = ofRegion(func(e pool.Extent) int { return contingency.MaxPerLine * e.Lines })
+	notedPairs = ofRegion(func(e pool.Extent) int { return contingency.PairsPerLine * e.Lines })
 	listedSums = ofRegion(func(e pool.Extent) int { return PairsPerBranch*(e.Lines+e.Ties) + grid.MaxInterfaces })
 	// units are the pieces of the generators' offers, and a shortage and a surplus at each bus.
 	units = ofRegion(limits.UnitsIn)
@@ -96,7 +96,7 @@ var (
 )
 
 // PairsPerBranch are a region's own, those that a round was cleared with, and those found since.
-const PairsPerBranch = 3 * contingency.MaxPerLine
+const PairsPerBranch = 3 * contingency.PairsPerLine
 
 // linkedBuses is how many boundary buses one piece of a region can have. They are the ends of
 // its ties, and the odd bus that cannot be eliminated because its reactances cancel exactly.
