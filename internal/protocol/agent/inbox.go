@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -103,84 +102,6 @@ func (in *inbox) certified() uint64 {
 	return in.certificate.Header.Round
 }
 
-// inspect checks that a header is signed and for the inbox's interval, and files
-// it. If it contradicts another, the agent holds the proof and sends it at once.
-// A nil roster with no error means that the header is merely stale.
-func (a *Agent) inspect(h *signed.Header) (roster *pool.Roster, first bool, err error) {
-	roster, err = a.pool.Roster(h.Roster)
-	if err != nil {
-		return nil, false, err
-	}
-	if h.Interval != a.inbox.number || roster.Version < a.latest().Version(a.pool) {
-		return nil, false, nil
-	}
-	if err := h.Verify(roster); err != nil {
-		return nil, false, err
-	}
-	a.inbox.headers.Reach(a.inbox.number, a.inbox.certified())
-	first, proof := a.inbox.headers.Add(roster, h)
-	if liar := &a.line.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
-		liar.proof = proof
-		a.line.broadcast(proof)
-		a.event(machine.Event{Kind: machine.Proved, Interval: h.Interval, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
-	}
-	return roster, first, nil
-}
-
-// take keeps a delivery whose content is what its header commits to. Whoever
-// passes a round on could spoil its content, so that is never held against the
-// leader, and never stops the agent from taking a good copy.
-func (a *Agent) take(from int, d *delivery) error {
-	roster, first, err := a.inspect(&d.header)
-	if roster == nil {
-		return err
-	}
-	in := a.inbox
-	d.digest, d.first = d.header.Digest(), first
-	if known := in.find(d.digest); known != nil {
-		d = known
-		a.repeatAnswer(from, d)
-	} else if err := a.checkContent(roster, d); err != nil {
-		if first {
-			in.spoilt[from] = &message.Share{Header: d.header}
-			a.line.show(a.inbox, in.spoilt[from])
-		}
-		return err
-	}
-	list := in.deliveries[from]
-	if slices.Contains(list, d) {
-		return nil
-	}
-	list = append(list, d)
-	excess := message.Excess(roster, list, deliveriesKept, (*delivery).content)
-	for _, old := range list[:excess] {
-		if old.share == nil && old.first {
-			a.line.show(a.inbox, &message.Share{Header: old.header})
-		}
-	}
-	in.deliveries[from] = slices.Delete(list, 0, excess)
-	return nil
-}
-
-func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
-	index, member := roster.Index(a.self.ID)
-	switch {
-	case !member:
-		return errors.New("the round is for a roster without this region")
-	case d.proposal != nil:
-		return d.proposal.Verify(a.pool)
-	case d.final != nil:
-		opened, err := d.final.Open(roster, a.self.ID)
-		if err == nil {
-			_, err = a.interval.openBrief(roster, d.final, opened)
-		}
-		return err
-	case !d.update.Opens(roster, index):
-		return errors.New("the slice is not the one that the header holds for this region")
-	}
-	return a.interval.takeSkeleton(roster, a.inbox, d)
-}
-
 // maySignAnother rations the headers that the agent signs, for the same reason. A leader has
 // all the round numbers of earlier turns to ask for. Each certificate pays for one signature,
 // so the ration never holds up rounds that get anywhere.
@@ -197,50 +118,83 @@ func (in *inbox) renewRations(now time.Duration) {
 	}
 }
 
-func (a *Agent) onCertificate(from int, c *signed.Certificate) error {
-	in, h := a.inbox, &c.Header
-	roster, _, err := a.inspect(h)
-	newest, useful := h.Round > in.certified(), !h.Final && a.signer.Fresh(h)
-	if roster == nil || !newest && !useful {
-		return err
+// pieceKeys are the two places on disk for pieces. A piece can be large, so it has a
+// key of its own and is written once. A later interval's piece replaces it.
+var pieceKeys = [2]string{"piece 1", "piece 2"}
+
+// loadPieces takes back the stored pieces of the oldest uncommitted interval. A piece
+// is no promise, and the replica that asks for it checks it. So one that cannot be
+// read is passed over, and does not keep the agent from starting.
+func (in *inbox) loadPieces(stored map[string][]byte) {
+	for slot, key := range pieceKeys {
+		piece := new(message.Piece)
+		if machine.Load(stored, key, piece) == nil && piece.Final.Header.Interval == in.number {
+			in.pieces, in.stored[slot] = append(in.pieces, piece), piece
+		}
 	}
-	if err := c.Verify(roster); err != nil {
-		return err
+}
+
+// storePieces keeps two pieces on disk: that of the dispatch last sealed, and that of
+// the latest lock. The first cannot wait for the lock, because a rebuild needs every
+// region's piece, and a quorum can lock without this agent.
+//
+// It only adds to a write that is due anyway, which is nearly always the voter's
+// promise in the final round. So it costs no sync.
+func (in *inbox) storePieces(out *machine.Output) {
+	if len(out.Store) == 0 || len(in.pieces) == 0 {
+		return
 	}
-	if useful {
-		in.updates[from] = c
+	wanted := []*message.Piece{in.pieces[len(in.pieces)-1]}
+	if locked := in.lockedPiece(); locked != nil {
+		wanted = append(wanted, locked)
 	}
-	if newest {
-		in.certificate = c
-		in.signedInVain[h.Leader] = max(in.signedInVain[h.Leader]-1, 0)
-		a.turns.Reach(h.Turn, &a.out)
+	for _, piece := range wanted {
+		if slices.Contains(in.stored[:], piece) {
+			continue
+		}
+		slot := slices.Index(in.stored[:], nil)
+		if slot < 0 { // at most one of the two is wanted, since this piece is neither
+			slot = slices.IndexFunc(in.stored[:], func(p *message.Piece) bool { return !slices.Contains(wanted, p) })
+		}
+		in.stored[slot] = piece
+		out.Put(pieceKeys[slot], piece)
 	}
-	if d := in.find(h.Digest()); d != nil && d.update != nil {
-		d.certified = true
+}
+
+// lockedPiece is the agent's piece of the dispatch that the latest lock is on, or nil.
+func (in *inbox) lockedPiece() *message.Piece {
+	for _, piece := range in.pieces {
+		if in.lock != nil && in.lock.Digest() == piece.Final.Header.Update {
+			return piece
+		}
 	}
 	return nil
 }
 
-// onLock keeps the latest lock from anyone, so as to show it to the next leader.
-// But only its own leader can ask for it to be confirmed.
-func (a *Agent) onLock(from int, l *signed.Lock) error {
-	in := a.inbox
-	roster, _, err := a.inspect(&l.Certificate.Header)
-	if roster == nil {
-		return err
-	}
-	if in.lock.Ballot().Before(l.Ballot()) {
-		if err := l.Verify(a.pool); err != nil {
-			return err
+// skeleton returns one that an earlier update has brought, or nil. A replica sends a large one only once.
+func (in *inbox) skeleton(digest pool.Hash) *message.Skeleton {
+	for _, d := range slices.Concat(in.deliveries[:]...) {
+		if d.skeleton != nil && d.skeleton.Digest() == digest {
+			return d.skeleton
 		}
-		if !l.Outcome().Follows(a.pool, a.latest()) {
-			return errors.New("the lock's outcome does not follow the dispatch in force")
+	}
+	return nil
+}
+
+// uncertified lists the agent's answers to all but certified updates. Any of their
+// headers may be a lie told while the agent was cut off, or while the replicas crashed.
+func (in *inbox) uncertified() (shares []*message.Share) {
+	for _, list := range in.deliveries {
+		for _, d := range list {
+			if d.share != nil && !d.certified {
+				shares = append(shares, d.share)
+			}
 		}
-		in.lock = l
-		a.turns.Reach(l.Ballot().Turn, &a.out)
 	}
-	if in.lock.Ballot() == l.Ballot() && from == signed.LeaderOf(roster, l.Ballot().Turn) {
-		in.asked = l.Ballot()
+	for _, s := range in.spoilt {
+		if s != nil {
+			shares = append(shares, s)
+		}
 	}
-	return a.onCertificate(from, &l.Certificate)
+	return shares
 }

@@ -2,59 +2,14 @@ package agent
 
 import (
 	"fmt"
-	"time"
 
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
-	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
-	"tieline.dev/tieline/internal/timer"
 )
-
-// An interval is the agent's work on the one that it has open, which is always the
-// oldest uncommitted one.
-type interval struct {
-	region int
-	number uint64
-	inputs *grid.Region // as the operator gave them
-	dated  uint64       // the interval that they date from
-	data   *grid.Region // the inputs under the market's rules: see grid.Region.Under
-	opened time.Time
-	begun  time.Duration // when the agent took it up, by its running time
-
-	// The agent's present incarnation in this interval: see signed.Report.
-	incarnations int
-	report       *signed.Report // the newest
-	abridged     *signed.Report // the same, as it travels
-	reportDigest pool.Hash
-	reportBytes  int
-	unusedSince  time.Duration                       // from when on no round has been based on its newest report: see line.sendCopies
-	answered     *signed.Certificate                 // of the round that it answers
-	sent         []sentReport                        // those that an update may be based on
-	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
-	candidates   []*candidate
-	draws        int // how many audits it has begun
-}
-
-type sentReport struct {
-	digest   pool.Hash
-	round    uint64
-	skeleton *message.Skeleton // that it said it held
-}
-
-// findSent returns the report of the present incarnation with this digest, or nil. it may be nil.
-func (it *interval) findSent(digest pool.Hash) *sentReport {
-	for i := 0; it != nil && i < len(it.sent); i++ {
-		if it.sent[i].digest == digest {
-			return &it.sent[i]
-		}
-	}
-	return nil
-}
 
 // open starts the next interval when it is due and its inputs are there.
 //
@@ -162,12 +117,6 @@ func (a *Agent) sendReport(report *signed.Report, abridged *model.Report) {
 		a.line.postReport(a.interval, replica.Party)
 	}
 	a.line.pause()
-}
-
-// reportIsLarge reports whether the newest report should cross the agent's line only
-// once: see limits.Large.
-func (it *interval) reportIsLarge(roster *pool.Roster) bool {
-	return limits.LargeReport(roster, it.region, it.reportBytes)
 }
 
 // answerable finds the newest certified update that the agent can answer, and the

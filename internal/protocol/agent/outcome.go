@@ -6,28 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
-
-// latest is the newest outcome that the agent holds, or nil.
-func (a *Agent) latest() *signed.Outcome {
-	if a.decision == nil {
-		return nil
-	}
-	return a.decision.Latest
-}
-
-// inForce is the head of the dispatch in force, or nil.
-func (a *Agent) inForce() *dispatch.Head {
-	if a.decision == nil || a.decision.Dispatch() == nil {
-		return nil
-	}
-	return a.decision.Dispatch().Head
-}
 
 // nextInterval turns to the oldest interval that is not committed.
 func (a *Agent) nextInterval() {

@@ -1,88 +1,10 @@
 package agent
 
 import (
-	"slices"
-
 	"tieline.dev/tieline/internal/protocol/limits"
-	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/signed"
-	"tieline.dev/tieline/internal/timer"
 )
-
-func (a *Agent) progress() signed.Progress {
-	return signed.Progress{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Committed: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
-}
-
-// rejoin lets the agent take part once the signer finds that it has caught up.
-func (a *Agent) rejoin() {
-	rejoined := a.signer.Rejoin(a.inbox.lock, &a.out)
-	if rejoined {
-		a.event(machine.Event{Kind: machine.Rejoined, Interval: a.latest().Last()})
-	}
-}
-
-// onStatusToAgent sends a replica whatever it lacks. Agents are thereby the outside
-// witnesses of a replica's old disk.
-func (a *Agent) onStatusToAgent(id int, v *message.StatusToAgent) {
-	r, to, own := &a.line.replicas[id], pool.Replica(id), a.progress()
-	r.probe = v.Probe
-	a.signer.Heard(id, v.Challenge, v.Progress)
-	if it := a.interval; it == nil || v.Incarnation != it.report.Incarnation {
-		r.bornMs = max(r.bornMs, v.BornMs)
-		a.outliveEarlierIncarnations()
-	}
-	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, limits.Heartbeat) {
-		if lacked := r.briefing.Due(a.clock.Running, a.pool, v.Version); lacked != nil {
-			a.out.Post(to, lacked)
-		}
-		if v.Turn < own.Turn {
-			a.out.Post(to, a.turns.NewView())
-		}
-		if v.Committed < own.Committed {
-			a.out.Post(to, a.latest())
-		}
-		if v.LacksLock(own) {
-			a.out.Post(to, a.inbox.lock)
-		}
-		if v.LacksVotes {
-			a.line.repeatVotes(a.interval, a.inbox, to)
-		}
-	}
-	if v.HasReport != nil && *v.HasReport == r.posted {
-		a.withdrawCopy(id)
-	}
-	if v.HasReport != nil && *v.HasReport == r.resent {
-		r.wantsCopy = false
-	}
-	if it := a.interval; it != nil && v.LacksReport {
-		if r.resent != it.reportDigest {
-			r.resent, r.resend = it.reportDigest, timer.Backoff{}
-		}
-		r.wantsCopy = r.wantsCopy || r.resend.Due(a.clock.Running, limits.RetryOf(a.pool.Current(), it.reportBytes))
-	}
-}
-
-// outliveEarlierIncarnations dates the agent's incarnation after any other that a majority of the replicas hold,
-// and starts over if it must. It has forgotten such an incarnation, and its clock has since gone back. One
-// of the majority is honest, so no liar can make the agent start over, or use up the dates.
-func (a *Agent) outliveEarlierIncarnations() {
-	roster := a.pool.Current()
-	var held []uint64
-	for _, m := range roster.Replicas {
-		held = append(held, a.line.replicas[m.Party.ID].bornMs)
-	}
-	slices.Sort(held)
-	bornMs := held[len(held)-roster.Majority()]
-	if bornMs == 0 || bornMs < a.bornMs {
-		return
-	}
-	a.bornMs = bornMs
-	if a.interval != nil {
-		a.begin()
-	}
-}
 
 // withdrawCopy takes the report that a replica was last sent off the line, if it is still there.
 func (a *Agent) withdrawCopy(id int) {
@@ -99,34 +21,6 @@ func (a *Agent) withdrawCopies() {
 		if r := &a.line.replicas[m.Party.ID]; r.posted == a.interval.reportDigest && r.resent == r.posted {
 			a.withdrawCopy(m.Party.ID)
 		}
-	}
-}
-
-// uncertified lists the agent's answers to all but certified updates. Any of their
-// headers may be a lie told while the agent was cut off, or while the replicas crashed.
-func (in *inbox) uncertified() (shares []*message.Share) {
-	for _, list := range in.deliveries {
-		for _, d := range list {
-			if d.share != nil && !d.certified {
-				shares = append(shares, d.share)
-			}
-		}
-	}
-	for _, s := range in.spoilt {
-		if s != nil {
-			shares = append(shares, s)
-		}
-	}
-	return shares
-}
-
-// greet tells a replica on a new link all that it may have missed.
-func (a *Agent) greet(id int) {
-	to := pool.Replica(id)
-	a.sendAgentStatus(id)
-	a.line.repeatVotes(a.interval, a.inbox, to)
-	if a.interval != nil {
-		a.line.postReport(a.interval, to)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// This file gives every number and length in every message its bound. CheckBounds applies
+// This file gives every number and length in every message its bound. Check applies
 // them before anything else reads a message, and a test fails on a field that has none.
 //
 // A bound is never reached by rounding or by bad luck: no honest party can exceed one, whatever
@@ -141,7 +141,7 @@ var messageBounds = map[string]fields{
 	"ViewChange":    {"Turn": {aTurn}, "Replica": {replicas}},
 
 	// Rounds. Two headers for one round are proof of a lie whatever its number. But one whose
-	// number is beyond its turn's is never filed, signed or certified: see Header.InTurn.
+	// number is beyond its turn's is never filed, signed or certified: see signed.Header.InTurn.
 	"Header":           {"Interval": {aCount}, "Turn": {aTurn}, "Round": {aToken}, "Leader": {replicas}},
 	"Round":            {"Inputs": {agents}},
 	"Update":           {"Path": {atMost(limits.MaxPathLength)}, "Survey": {agents}},

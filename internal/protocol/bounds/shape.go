@@ -19,7 +19,7 @@ import (
 // of bounds under a roster that p does not hold yet, the error is a pool.ErrUnknownRoster.
 func Check(p *pool.Pool, m wire.Value) error { return CheckUnder(p, p.Current(), m) }
 
-// CheckUnder is CheckBounds under a given roster, which need not be the current one.
+// CheckUnder is Check under a given roster, which need not be the current one.
 func CheckUnder(p *pool.Pool, r *pool.Roster, m wire.Value) error {
 	v := reflect.ValueOf(m)
 	w := walk{pool: p, all: &r.Extents, own: r.Extents.Widest}

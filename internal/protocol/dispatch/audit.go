@@ -187,3 +187,16 @@ func (e *AuditReply) Code(c *wire.Coder) {
 	wire.List(c, &e.Partners, pool.MaxAgents)
 	wire.Optional(c, &e.Brief)
 }
+
+// OpenHeld is OpenBrief for an audit reply that v has taken. skeleton is the factored one with that digest.
+func (v Neighbourhood) OpenHeld(r *pool.Roster, head *Head, e *AuditReply, digest pool.Hash, skeleton *contingency.Skeleton) (*contingency.Audit, error) {
+	s := &e.Held.StandIn
+	if err := StandsIn(r, e.Region, s); err != nil {
+		return nil, err
+	}
+	patch, err := check.PatchOf(s, skeleton, r.Settings.Market.Contingencies, true)
+	if err != nil {
+		return nil, err
+	}
+	return v.OpenBrief(r, head, e.Region, s, digest, patch, e.Brief)
+}

@@ -154,3 +154,31 @@ func (o *Inclusion) Code(c *wire.Coder) {
 	o.Exchanges.Code(c)
 	o.Path.Code(c)
 }
+
+// partners lists, in order, the regions that one with these boundary values must be shown though they are not
+// its neighbours: those that its priced pairs name, and those that share an interface with it.
+func partners(r *pool.Roster, region int, b *model.Boundary) []int {
+	regions, near := b.Partners(), Surroundings(r, region)
+	if len(b.Ratings.Interfaces) > 0 {
+		regions = append(regions, r.SharingInterfaces(region)...)
+	}
+	regions = slices.DeleteFunc(regions, func(region int) bool {
+		_, member := r.Index(region)
+		return !member || slices.Contains(near, region)
+	})
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+// CheckOverloads sees that a region's boundary values are for the pool's cap on shadow
+// prices, and that its leaf lists just the overloads that they have. Whoever checks those
+// values against the flows thereby checks what is published. They must be valid.
+func (o *Inclusion) CheckOverloads(r *pool.Roster) error {
+	if o.Boundary.LineCap != r.Settings.Market.LinePriceCap {
+		return errors.New("its boundary values are for another cap on shadow prices than the pool's")
+	}
+	if o.Leaf.Overloads != OverloadsDigest(o.Boundary.Overloads(), o.Boundary.Curtailed, o.Boundary.Listing()) {
+		return errors.New("its published overloads are not those of its boundary values")
+	}
+	return nil
+}

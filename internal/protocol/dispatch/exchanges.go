@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/model"
@@ -13,9 +12,6 @@ import (
 // exchanges out from the boundary values, so a region's endorsement does not cover them. The witnesses
 // work out all of them again. Each agent does so for its own, and for the absent regions that it audits,
 // and sees that every neighbour lists the same figures with the signs reversed.
-
-// ExchangesDigest names a region's exchanges in its leaf.
-func ExchangesDigest(list model.Exchanges) pool.Hash { return pool.Digest("exchanges", &list) }
 
 // Bind gives each part its exchanges, and the head the root of the parts. The boundary
 // values must be valid, and the head must list the absent.
@@ -46,22 +42,4 @@ func (v Neighbourhood) CheckExchanges(r *pool.Roster, head *Head, region int) er
 		}
 	}
 	return nil
-}
-
-// checkExchanges is the check that needs only what is published: each of a part's exchanges is
-// with a neighbour, which lists it too. parts must have passed CheckParts.
-func (p *Part) checkExchanges(r *pool.Roster, parts []Part) error {
-	ties := r.Member(pool.Agent(p.Region)).Territory.Ties
-	for _, x := range p.Exchanges {
-		index, member := r.Index(x.Neighbour)
-		adjacent := slices.ContainsFunc(ties, func(t pool.Tie) bool { return t.Neighbour == x.Neighbour })
-		if !member || !adjacent || !parts[index].Exchanges.Mirrors(p.Region, x) {
-			return errMirror(x.Neighbour)
-		}
-	}
-	return nil
-}
-
-func errMirror(neighbour int) error {
-	return fmt.Errorf("its exchange with region %d is not listed by such a neighbour, with the signs reversed", neighbour)
 }

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"errors"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
@@ -31,21 +30,6 @@ func OutagesDigest(skeleton pool.Hash, b *contingency.Brief) pool.Hash {
 	}))
 }
 
-// partners lists, in order, the regions that one with these boundary values must be shown though they are not
-// its neighbours: those that its priced pairs name, and those that share an interface with it.
-func partners(r *pool.Roster, region int, b *model.Boundary) []int {
-	regions, near := b.Partners(), Surroundings(r, region)
-	if len(b.Ratings.Interfaces) > 0 {
-		regions = append(regions, r.SharingInterfaces(region)...)
-	}
-	regions = slices.DeleteFunc(regions, func(region int) bool {
-		_, member := r.Index(region)
-		return !member || slices.Contains(near, region)
-	})
-	slices.Sort(regions)
-	return slices.Compact(regions)
-}
-
 // AddPartners keeps the inclusions of the partners of a region that v holds.
 func (v Neighbourhood) AddPartners(r *pool.Roster, head *Head, region int, inclusions []Inclusion) error {
 	return v.Add(r, head, partners(r, region, &v[region].Boundary), inclusions)
@@ -62,19 +46,6 @@ func (v Neighbourhood) CheckSums(r *pool.Roster, region int) error {
 		return err
 	}
 	return check.Interfaces(own, others)
-}
-
-// OpenHeld is OpenBrief for an audit reply that v has taken. skeleton is the factored one with that digest.
-func (v Neighbourhood) OpenHeld(r *pool.Roster, head *Head, e *AuditReply, digest pool.Hash, skeleton *contingency.Skeleton) (*contingency.Audit, error) {
-	s := &e.Held.StandIn
-	if err := StandsIn(r, e.Region, s); err != nil {
-		return nil, err
-	}
-	patch, err := check.PatchOf(s, skeleton, r.Settings.Market.Contingencies, true)
-	if err != nil {
-		return nil, err
-	}
-	return v.OpenBrief(r, head, e.Region, s, digest, patch, e.Brief)
 }
 
 // OpenBrief begins the check of a region against every outage in the pool. The stand-in must be that of the

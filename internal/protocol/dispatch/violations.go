@@ -11,7 +11,6 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // Shortages and surpluses are among a region's outputs, and are held with them while it is
@@ -90,18 +89,6 @@ func PenaltyPerH(list []Violation) float64 {
 	return math.Floor(float64(sum*1e4)+0.5) / 1e4
 }
 
-// OverloadsDigest names a region's overloads in its leaf, and with them its curtailments. Those
-// are the violations that are not held with its outputs.
-func OverloadsDigest(list model.Overloads, curtailed model.Curtailments, listing model.Listing) pool.Hash {
-	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
-		list.Code(c)
-		curtailed.Code(c)
-		if !listing.IsZero() {
-			listing.Code(c)
-		}
-	}))
-}
-
 // checkViolations makes the checks of a part's violations that need only what is published.
 // An absent region has no prices, so only a fresh part's are compared with its violations.
 func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
@@ -140,17 +127,4 @@ func (p *Part) checkListing(r *pool.Roster) error {
 		}
 	}
 	return check.Caps(l, m.Penalties)
-}
-
-// CheckOverloads sees that a region's boundary values are for the pool's cap on shadow
-// prices, and that its leaf lists just the overloads that they have. Whoever checks those
-// values against the flows thereby checks what is published. They must be valid.
-func (o *Inclusion) CheckOverloads(r *pool.Roster) error {
-	if o.Boundary.LineCap != r.Settings.Market.LinePriceCap {
-		return errors.New("its boundary values are for another cap on shadow prices than the pool's")
-	}
-	if o.Leaf.Overloads != OverloadsDigest(o.Boundary.Overloads(), o.Boundary.Curtailed, o.Boundary.Listing()) {
-		return errors.New("its published overloads are not those of its boundary values")
-	}
-	return nil
 }

@@ -23,8 +23,8 @@ import (
 //
 //	Verify, Fits and Whole   the report is garbage, and counts as silence
 //	Report.Consistent        the report proves that its agent lied
-//	Report.Follows           the region is left out of the interval
-//	Draft.Check              the dispatch is not signed, and nobody is blamed
+//	CheckAnswer              the region is left out of the interval
+//	CheckDraft              the dispatch is not signed, and nobody is blamed
 //
 // An honest agent never fails the first three, whatever it is sent. If all the
 // answers to a correct round pass them, the dispatch passes the fourth. And an
@@ -129,7 +129,7 @@ func checkPart(d *dispatch.Draft, r *pool.Roster, index int, rep *signed.Report,
 // results that all answer one round, which left out the same regions. closing is
 // that round, or nil if the caller lacks it.
 //
-// Draft.Check shows that a dispatch is right without this. But where several are
+// CheckDraft shows that a dispatch is right without this. But where several are
 // right, this keeps a leader to one that the witnesses saw computed.
 func CheckResults(r *signed.Round, m signed.Objects, closing *signed.Round) error {
 	d, reports, standIns := r.Draft, 0, 0

@@ -14,7 +14,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// standInsOf returns those that a draft's regions leave in it. m is as for Check.
+// standInsOf returns those that a draft's regions leave in it. m is as for CheckDraft.
 func standInsOf(d *dispatch.Draft, r *pool.Roster, m signed.Objects) []*model.StandIn {
 	standIns := make([]*model.StandIn, len(d.Parts))
 	for i := range standIns {
@@ -40,7 +40,7 @@ func Grade(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skelet
 	return briefs, err
 }
 
-// CheckGrades is a witness's check of that step, for a draft that has passed Check. It returns the same briefs.
+// CheckGrades is a witness's check of that step, for a draft that has passed CheckDraft. It returns the same briefs.
 func CheckGrades(d *dispatch.Draft, r *pool.Roster, solver *coordinator.Solver, skeleton pool.Hash, m signed.Objects) ([]*contingency.Brief, error) {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil, nil

@@ -27,6 +27,9 @@ const (
 	// MemoryPerByte is what a frame of the largest size may take in memory for each of its bytes.
 	// What is large is mostly floats, which take as much, and terms, which take 1.6 times.
 	MemoryPerByte = 2
+	// FetchMemory bounds what the outcomes in one Records message take once decoded. Equal prices take
+	// eight times their bytes, and a receiver throws away a frame that takes more than its limit: see message.LimitOf.
+	FetchMemory = MemoryPerByte * leastCeiling
 	// BatchBytes is the size at which a list of reports, stand-ins or amendments is sent in parts.
 	BatchBytes = 1 << 20
 )

@@ -2,7 +2,6 @@ package limits
 
 import (
 	"cmp"
-	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -18,18 +17,6 @@ import (
 // not charged for that time: see attendance.Register.Transfer. A replica that gets
 // the report passed on after all says so, and the agent withdraws that copy. Otherwise
 // the copies would delay the next report, and be asked for again in every round.
-
-// TransferTime is how long some bytes take on the slowest link that a pool allows for.
-func TransferTime(bytes int) time.Duration {
-	return time.Duration(bytes) * (time.Second / SlowestLinkBytesPerS)
-}
-
-// Large reports whether the witnesses' copies of a message would take longer on such
-// a link than a round waits. Anything smaller goes to every replica at once, so that
-// no one link can hold it up.
-func Large(r *pool.Roster, bytes int) bool {
-	return TransferTime(bytes*(len(r.Replicas)-1)) > LongGrace
-}
 
 // LargeReport reports whether a region's report of this size is passed on. One that is
 // larger than its territory explains is not, and earns no time either. So a small

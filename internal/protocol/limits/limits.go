@@ -10,7 +10,7 @@ import (
 
 // Sizes. Whatever a peer sends, these bound what a node keeps.
 const (
-	// MaxFrameBytes bounds a frame in any pool. Those that a member may send are far smaller: see LimitOf.
+	// MaxFrameBytes bounds a frame in any pool. Those that a member may send are far smaller: see message.LimitOf.
 	MaxFrameBytes = 256 << 20
 	// MaxQueuedForAgentBytes bounds what waits on either end of an agent's link.
 	MaxQueuedForAgentBytes = 32 << 20
@@ -25,9 +25,9 @@ const (
 	// RoundWindow is how many recent rounds a party remembers. An answer to an
 	// older round still informs the next update, but cannot end the interval.
 	RoundWindow = 32
-	// RoundsPerTurn is how many round numbers each turn adds: see LastRound.
+	// RoundsPerTurn is how many round numbers each turn adds: see signed.LastRound.
 	RoundsPerTurn = 100_000
-	// RoundsSetAside is how many of those are for refusing without the agents: see SetAside.
+	// RoundsSetAside is how many of those are for refusing without the agents: see signed.SetAside.
 	RoundsSetAside = 10
 	// MaxRoundJump is how far past the last certified round a new one may lie.
 	MaxRoundJump = 64
@@ -43,10 +43,10 @@ const (
 	// stores, for one interval in one turn.
 	MaxDispatchesPerTurn = 16
 	// AuditMiss bounds the chance that no honest agent audits a given absent
-	// region of a dispatch: see AuditSize.
+	// region of a dispatch: see dispatch.AuditSize.
 	AuditMiss = 1e-6
 	// LargeAuditReplyBytes is the size beyond which an absent region is audited by no more
-	// agents than that takes: see DrawAudit.
+	// agents than that takes: see dispatch.DrawAudit.
 	LargeAuditReplyBytes = 16 << 10
 	// MaxAuditRequests is how many of an agent's audit requests a replica keeps until it can answer
 	// them. A first audit makes at most 15.
@@ -66,9 +66,6 @@ const (
 	SlowestLinkMbitS = 1
 	// FetchBytes bounds the outcomes in one Records message, unless it has only one.
 	FetchBytes = 4 << 20
-	// FetchMemory likewise bounds what they take once decoded. Equal prices take eight times their
-	// bytes, and a receiver throws away a frame that takes more than its limit: see LimitOf.
-	FetchMemory = MemoryPerByte * leastCeiling
 	// FetchRecords is the most outcomes that it carries.
 	FetchRecords = 1024
 
@@ -275,4 +272,16 @@ func ShortestDeadline(r *pool.Roster) time.Duration {
 		}
 	}
 	return 0
+}
+
+// TransferTime is how long some bytes take on the slowest link that a pool allows for.
+func TransferTime(bytes int) time.Duration {
+	return time.Duration(bytes) * (time.Second / SlowestLinkBytesPerS)
+}
+
+// Large reports whether the witnesses' copies of a message would take longer on such
+// a link than a round waits. Anything smaller goes to every replica at once, so that
+// no one link can hold it up.
+func Large(r *pool.Roster, bytes int) bool {
+	return TransferTime(bytes*(len(r.Replicas)-1)) > LongGrace
 }

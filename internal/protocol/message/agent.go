@@ -46,7 +46,7 @@ type AgentStatus struct {
 	Interval    uint64    // the interval that it has open, or 0
 	AgeMs       int64     // since it opened that interval, by its running time: a leap of its clock must not age the interval
 	Report      pool.Hash // its newest report
-	ReportBytes int       // the size of that: see Large
+	ReportBytes int       // the size of that: see limits.Large
 	Acted       uint64    // it acts only on later rounds than this
 
 	// Withdraws ends the sending of the last report, which the replica has got another

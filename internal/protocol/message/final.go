@@ -19,7 +19,7 @@ type Final struct {
 	Endorsement pool.Signature
 	Inclusions  []dispatch.Inclusion // of the agent's region and its neighbours
 	Partners    []dispatch.Inclusion // of the other regions that share a priced pair or an interface with it
-	Brief       *contingency.Brief   // see security.go
+	Brief       *contingency.Brief   // see dispatch/security.go
 }
 
 // FinalOf is the share of a final round that the agent at an index is sent, but for its brief.

@@ -24,7 +24,7 @@ type Header struct {
 
 	Previous pool.Hash // the last saved dispatch
 	Parent   pool.Hash // the header of the interval's last certified round; zero in a Proposal
-	Inputs   pool.Hash // the reports and stand-ins used; for a new dispatch, also the endorsements; see Proposal.Commit
+	Inputs   pool.Hash // the reports and stand-ins used; for a new dispatch, also the endorsements; see Proposal.Bind
 	Update   pool.Hash // the root of the slices; if Final, the outcome's digest
 	// Nonces is the sum of the agents' nonces for the seal of a new dispatch.
 	// Witnesses check it, so a share of the seal that fails is its sender's fault.

@@ -32,7 +32,7 @@ type Report struct {
 	// because it may have acted on this one in an earlier incarnation.
 	After uint64
 	// BornMs is the agent's clock when this incarnation began. It only puts incarnations in order, so it is
-	// later than that of any earlier incarnation, whatever the clock shows: see StatusToAgent.BornMs.
+	// later than that of any earlier incarnation, whatever the clock shows: see message.StatusToAgent.BornMs.
 	BornMs uint64
 
 	Equivalent pool.Hash // the region's network, which is sent apart
@@ -61,7 +61,7 @@ type Result struct {
 	Overloads                     model.Overloads
 	Listing                       model.Listing
 
-	Inputs, HeadroomMW uint64 // see Part
+	Inputs, HeadroomMW uint64 // see dispatch.Part
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature

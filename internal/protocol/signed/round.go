@@ -25,7 +25,7 @@ type Round struct {
 	// Skeleton names the equivalents of an update's inputs. It is zero in a pool without contingencies.
 	Skeleton pool.Hash
 
-	signed *merkle.Tree // kept by Commit, for Updates
+	signed *merkle.Tree // kept by Bind, for Updates
 }
 
 // Inputs say what an update was computed from, region by region.
@@ -47,7 +47,7 @@ type Update struct {
 	Path    dispatch.Path
 
 	// Skeleton is the round's, and Survey has those of its equivalents that the report BasedOn
-	// did not hold: see security.go.
+	// did not hold: see dispatch/security.go.
 	Skeleton pool.Hash
 	Survey   []model.Equivalent
 }

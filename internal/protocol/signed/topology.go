@@ -19,7 +19,7 @@ import (
 // An agent sends a new Equivalent unasked, since the first round needs it. Lines are
 // ten times as large and only a result needs them, so a replica that lacks them asks
 // with a GetByDigest, and they come behind everything else while the rounds go on. A large
-// region is asked by one replica only: see Large. In a pool with contingencies the lines are the
+// region is asked by one replica only: see limits.Large. In a pool with contingencies the lines are the
 // region's sheet, and every round needs them.
 
 // An Equivalent is a region's network as seen from its boundary, and its ties.

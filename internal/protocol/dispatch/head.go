@@ -9,10 +9,8 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
-	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -125,114 +123,10 @@ func (h *Head) CheckSums(r *pool.Roster, parts []Part) error {
 	return balance.Check(len(h.Absent) > 0)
 }
 
-// A Part is one region's share of a dispatch. An absent region's part repeats
-// the outputs, the date of the inputs, the headroom and the stand-in of the last dispatch that
-// covered it, without the prices, or else is Undispatched.
-type Part struct {
-	Region  int
-	Covered uint64 // the interval in which the region computed these outputs; 0 if it is undispatched
-	// Inputs is the newest interval for which its operator had then given loads,
-	// offers and outages, or said that they were unchanged. It is 0 if the region
-	// has only its base case.
-	Inputs uint64
-	// HeadroomMW is how much more its generators then offered than these outputs, rounded down. It is
-	// for people, and only the region's word: nothing is checked against it, and nothing rests on it.
-	HeadroomMW uint64
-	Outputs    model.Outputs
-	// Overloads are as they are in this dispatch, even if the region is absent.
-	Overloads model.Overloads
-	// Curtailed is how far an absent region's held exchange gave way in this dispatch.
-	Curtailed model.Curtailments
-	// Listing has the pairs and interfaces that bind in this dispatch, even if the region is absent.
-	Listing model.Listing
-	// Exchanges are what it owes its neighbours in this dispatch, even if it is absent.
-	Exchanges model.Exchanges
-	Boundary  pool.Hash // its boundary values, which only its neighbours need
-	StandIn   pool.Hash // what it leaves behind in case it is absent next
-}
-
-// CheckTerritory sees that a part speaks for exactly its own region's equipment.
-func (p *Part) CheckTerritory(r *pool.Roster) error {
-	t, out := &r.Member(pool.Agent(p.Region)).Territory, &p.Outputs
-	if !slices.EqualFunc(out.Gens, t.Gens, func(o model.Output, gen int) bool { return o.Gen == gen }) ||
-		!slices.EqualFunc(out.Prices, t.Buses, func(o model.Price, bus int) bool { return o.Bus == bus }) ||
-		slices.ContainsFunc(out.Constraints, func(c model.Constraint) bool { return !t.Prices(c.Branch) }) {
-		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
-	}
-	return nil
-}
-
-// Equal compares all that a region endorses.
-func (p *Part) Equal(q Part) bool {
-	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs && p.HeadroomMW == q.HeadroomMW &&
-		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Overloads, q.Overloads) &&
-		slices.Equal(p.Curtailed, q.Curtailed) && p.Listing.Equal(&q.Listing)
-}
-
-// A Leaf is a Part with its lists hashed: what the Merkle tree holds. Its outputs have two digests,
-// so that an agent can see that an absent region keeps its quantities and loses its prices.
-type Leaf struct {
-	Region                                                   int
-	Covered, Inputs, HeadroomMW                              uint64
-	Outputs, Prices, Overloads, Exchanges, Boundary, StandIn pool.Hash
-}
-
-// Leaf is p's leaf.
-func (p *Part) Leaf() Leaf {
-	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, QuantitiesDigest(&p.Outputs), PricesDigest(&p.Outputs),
-		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
-}
-
-func QuantitiesDigest(o *model.Outputs) pool.Hash {
-	return pool.Digest("outputs", pool.Fields(o.CodeQuantities))
-}
-
-func PricesDigest(o *model.Outputs) pool.Hash {
-	return pool.Digest("prices", pool.Fields(o.CodePrices))
-}
-
-func (l Leaf) hash() merkle.Hash {
-	digest := pool.Digest("leaf", &l)
-	return merkle.Leaf(digest[:])
-}
-
 // In reports whether the path puts l in its region's place under the head.
 func (l Leaf) In(r *pool.Roster, head *Head, path Path) bool {
 	i, ok := r.Index(l.Region)
 	return ok && head.Roster == r.Hash && merkle.Verify(head.Parts, l.hash(), i, len(r.Agents), path)
-}
-
-// endorsement leaves out the exchanges, which a region cannot know until it sees its neighbours' values.
-func (l Leaf) endorsement(roster pool.Hash) pool.Hash {
-	l.Exchanges = pool.Hash{}
-	return pool.Digest("endorsement", pool.Fields(func(c *wire.Coder) {
-		roster.Code(c)
-		l.Code(c)
-	}))
-}
-
-// Endorse puts the leaf forward, with its own region's key.
-func (l Leaf) Endorse(roster pool.Hash, secret *pool.Secret) pool.Signature {
-	return secret.Sign(l.endorsement(roster))
-}
-
-// Endorsed checks that the leaf is one that its own region put forward.
-func (l Leaf) Endorsed(r *pool.Roster, sig pool.Signature) error {
-	digest := l.endorsement(r.Hash)
-	return r.Once(pool.Digest("check/endorsement", pool.Fields(func(c *wire.Coder) {
-		digest.Code(c)
-		sig.Code(c)
-	})), func() error {
-		if m := r.Member(pool.Agent(l.Region)); m == nil || !m.Keys.Message.Verify(digest, sig) {
-			return fmt.Errorf("region %d's outputs and prices are not those that it signed", l.Region)
-		}
-		return nil
-	})
-}
-
-// PartsTree is the Merkle tree whose root a Head holds.
-func PartsTree(parts []Part) *merkle.Tree {
-	return merkle.New(parallel.Map(len(parts), func(i int) merkle.Hash { return parts[i].Leaf().hash() }))
 }
 
 func (h *Head) Code(c *wire.Coder) {
@@ -248,33 +142,6 @@ func (h *Head) code(c *wire.Coder, codeAbsent func(*wire.Coder, *[]int)) {
 	h.Rounds.Code(c)
 	codeAbsent(c, &h.Absent)
 	h.Parts.Code(c)
-}
-
-func (p *Part) Code(c *wire.Coder) {
-	wire.Uint(c, &p.Region)
-	wire.Uint(c, &p.Covered)
-	wire.Uint(c, &p.Inputs)
-	wire.Uint(c, &p.HeadroomMW)
-	p.Outputs.Code(c)
-	p.Overloads.Code(c)
-	p.Curtailed.Code(c)
-	p.Listing.Code(c)
-	p.Exchanges.Code(c)
-	p.Boundary.Code(c)
-	p.StandIn.Code(c)
-}
-
-func (l *Leaf) Code(c *wire.Coder) {
-	wire.Uint(c, &l.Region)
-	wire.Uint(c, &l.Covered)
-	wire.Uint(c, &l.Inputs)
-	wire.Uint(c, &l.HeadroomMW)
-	l.Outputs.Code(c)
-	l.Prices.Code(c)
-	l.Overloads.Code(c)
-	l.Exchanges.Code(c)
-	l.Boundary.Code(c)
-	l.StandIn.Code(c)
 }
 
 // Body is a dispatch without its signatures.
@@ -297,19 +164,6 @@ func (m *Body) Code(c *wire.Coder) {
 	wire.List(c, &m.Parts, pool.MaxAgents)
 }
 
-// StandInDigest names a stand-in in a dispatch.
-func StandInDigest(s *model.StandIn) pool.Hash { return pool.Digest("stand-in", s) }
-
-// BoundaryDigest names a region's boundary values in a dispatch.
-func BoundaryDigest(b *model.Boundary) pool.Hash { return pool.Digest("boundary", b) }
-
-// A Path leads from a leaf to the root of a Merkle tree.
-type Path []merkle.Hash
-
-func (p *Path) Code(c *wire.Coder) {
-	wire.Each(c, (*[]merkle.Hash)(p), limits.MaxPathLength, func(c *wire.Coder, h *merkle.Hash) { c.Fixed(h[:]) })
-}
-
 // CodeRare codes a hash that only a pool with contingencies sets, in one byte if it is zero.
 func CodeRare(c *wire.Coder, h *pool.Hash) {
 	set := !h.IsZero()
@@ -320,4 +174,22 @@ func CodeRare(c *wire.Coder, h *pool.Hash) {
 	if set == h.IsZero() {
 		c.Fail("a zero is written out in full")
 	}
+}
+
+// checkExchanges is the check that needs only what is published: each of a part's exchanges is
+// with a neighbour, which lists it too. parts must have passed CheckParts.
+func (p *Part) checkExchanges(r *pool.Roster, parts []Part) error {
+	ties := r.Member(pool.Agent(p.Region)).Territory.Ties
+	for _, x := range p.Exchanges {
+		index, member := r.Index(x.Neighbour)
+		adjacent := slices.ContainsFunc(ties, func(t pool.Tie) bool { return t.Neighbour == x.Neighbour })
+		if !member || !adjacent || !parts[index].Exchanges.Mirrors(p.Region, x) {
+			return errMirror(x.Neighbour)
+		}
+	}
+	return nil
+}
+
+func errMirror(neighbour int) error {
+	return fmt.Errorf("its exchange with region %d is not listed by such a neighbour, with the signs reversed", neighbour)
 }

@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// rejoin lets the agent take part once the signer finds that it has caught up.
+func (a *Agent) rejoin() {
+	rejoined := a.signer.Rejoin(a.inbox.lock, &a.out)
+	if rejoined {
+		a.event(machine.Event{Kind: machine.Rejoined, Interval: a.latest().Last()})
+	}
+}
+
+// onStatusToAgent sends a replica whatever it lacks. Agents are thereby the outside
+// witnesses of a replica's old disk.
+func (a *Agent) onStatusToAgent(id int, v *message.StatusToAgent) {
+	r, to, own := &a.line.replicas[id], pool.Replica(id), a.progress()
+	r.probe = v.Probe
+	a.signer.Heard(id, v.Challenge, v.Progress)
+	if it := a.interval; it == nil || v.Incarnation != it.report.Incarnation {
+		r.bornMs = max(r.bornMs, v.BornMs)
+		a.outliveEarlierIncarnations()
+	}
+	if (v.LacksVotes || !v.Covers(own)) && r.help.Due(a.clock.Running, limits.Heartbeat) {
+		if lacked := r.briefing.Due(a.clock.Running, a.pool, v.Version); lacked != nil {
+			a.out.Post(to, lacked)
+		}
+		if v.Turn < own.Turn {
+			a.out.Post(to, a.turns.NewView())
+		}
+		if v.Committed < own.Committed {
+			a.out.Post(to, a.latest())
+		}
+		if v.LacksLock(own) {
+			a.out.Post(to, a.inbox.lock)
+		}
+		if v.LacksVotes {
+			a.line.repeatVotes(a.interval, a.inbox, to)
+		}
+	}
+	if v.HasReport != nil && *v.HasReport == r.posted {
+		a.withdrawCopy(id)
+	}
+	if v.HasReport != nil && *v.HasReport == r.resent {
+		r.wantsCopy = false
+	}
+	if it := a.interval; it != nil && v.LacksReport {
+		if r.resent != it.reportDigest {
+			r.resent, r.resend = it.reportDigest, timer.Backoff{}
+		}
+		r.wantsCopy = r.wantsCopy || r.resend.Due(a.clock.Running, limits.RetryOf(a.pool.Current(), it.reportBytes))
+	}
+}
+
+// outliveEarlierIncarnations dates the agent's incarnation after any other that a majority of the replicas hold,
+// and starts over if it must. It has forgotten such an incarnation, and its clock has since gone back. One
+// of the majority is honest, so no liar can make the agent start over, or use up the dates.
+func (a *Agent) outliveEarlierIncarnations() {
+	roster := a.pool.Current()
+	var held []uint64
+	for _, m := range roster.Replicas {
+		held = append(held, a.line.replicas[m.Party.ID].bornMs)
+	}
+	slices.Sort(held)
+	bornMs := held[len(held)-roster.Majority()]
+	if bornMs == 0 || bornMs < a.bornMs {
+		return
+	}
+	a.bornMs = bornMs
+	if a.interval != nil {
+		a.begin()
+	}
+}
+
+// greet tells a replica on a new link all that it may have missed.
+func (a *Agent) greet(id int) {
+	to := pool.Replica(id)
+	a.sendAgentStatus(id)
+	a.line.repeatVotes(a.interval, a.inbox, to)
+	if a.interval != nil {
+		a.line.postReport(a.interval, to)
+	}
+}

@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"io"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/turn"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// Config is what an agent starts from.
+type Config struct {
+	Signer *signer.Agent     // newly made, from the same Stored
+	Random io.Reader         // must be secure: audits are drawn from it
+	Stored map[string][]byte // all that earlier outputs stored, as far as the disk knows
+
+	// UplinkMbitS is the rate of the agent's line, or 0 if that is not known.
+	UplinkMbitS float64
+	// PrivateHeadroom has the agent state a headroom of 0, so that the pool's figure errs low.
+	PrivateHeadroom bool
+
+	// Inputs returns the region's data for an interval, or nil if its operator
+	// has not given it yet. It is asked at each step until it returns some.
+	// dated is the interval that the data dates from: see dispatch.Part.Inputs.
+	Inputs func(interval uint64) (data *grid.Region, dated uint64)
+}
+
+// An Agent serves one region. It is not safe for concurrent use.
+type Agent struct {
+	cfg    Config
+	self   pool.Party
+	signer *signer.Agent
+	pool   *pool.Pool // the signer's
+	clock  timer.Clock
+	out    machine.Output
+
+	// These are on disk.
+	decision *message.Decision // nil until the first outcome
+	turns    *turn.Tracker     // the signer's
+
+	line   *line
+	region *ownRegion
+
+	final      *message.Final // see Status
+	reach      *grid.Region   // likewise
+	inbox      *inbox         // for the oldest interval that is not committed
+	interval   *interval      // the one that it is working on; nil between intervals
+	bornMs     uint64         // of its newest incarnation, which is the latest even if the clock was put back
+	complained uint64         // the last interval whose inputs it could not use
+}
+
+const decisionKey = "notice"
+
+func (a *Agent) event(e machine.Event) {
+	if e.Interval == 0 && a.interval != nil {
+		e.Interval = a.interval.number
+	}
+	a.out.Events = append(a.out.Events, e)
+}
+
+// latest is the newest outcome that the agent holds, or nil.
+func (a *Agent) latest() *signed.Outcome {
+	if a.decision == nil {
+		return nil
+	}
+	return a.decision.Latest
+}
+
+// inForce is the head of the dispatch in force, or nil.
+func (a *Agent) inForce() *dispatch.Head {
+	if a.decision == nil || a.decision.Dispatch() == nil {
+		return nil
+	}
+	return a.decision.Dispatch().Head
+}
+
+func (a *Agent) progress() signed.Progress {
+	return signed.Progress{Version: a.pool.Current().Version, Turn: a.turns.Turn(), Committed: a.latest().Last(), Locked: a.inbox.lock.Ballot()}
+}

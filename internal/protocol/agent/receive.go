@@ -1,0 +1,137 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// inspect checks that a header is signed and for the inbox's interval, and files
+// it. If it contradicts another, the agent holds the proof and sends it at once.
+// A nil roster with no error means that the header is merely stale.
+func (a *Agent) inspect(h *signed.Header) (roster *pool.Roster, first bool, err error) {
+	roster, err = a.pool.Roster(h.Roster)
+	if err != nil {
+		return nil, false, err
+	}
+	if h.Interval != a.inbox.number || roster.Version < a.latest().Version(a.pool) {
+		return nil, false, nil
+	}
+	if err := h.Verify(roster); err != nil {
+		return nil, false, err
+	}
+	a.inbox.headers.Reach(a.inbox.number, a.inbox.certified())
+	first, proof := a.inbox.headers.Add(roster, h)
+	if liar := &a.line.replicas[h.Leader]; proof != nil && liar.proof == nil && proof.Bars(a.pool, a.pool.Current()) {
+		liar.proof = proof
+		a.line.broadcast(proof)
+		a.event(machine.Event{Kind: machine.Proved, Interval: h.Interval, Round: h.Round, Party: proof.Accused(), Digest: proof.Digest()})
+	}
+	return roster, first, nil
+}
+
+// take keeps a delivery whose content is what its header commits to. Whoever
+// passes a round on could spoil its content, so that is never held against the
+// leader, and never stops the agent from taking a good copy.
+func (a *Agent) take(from int, d *delivery) error {
+	roster, first, err := a.inspect(&d.header)
+	if roster == nil {
+		return err
+	}
+	in := a.inbox
+	d.digest, d.first = d.header.Digest(), first
+	if known := in.find(d.digest); known != nil {
+		d = known
+		a.repeatAnswer(from, d)
+	} else if err := a.checkContent(roster, d); err != nil {
+		if first {
+			in.spoilt[from] = &message.Share{Header: d.header}
+			a.line.show(a.inbox, in.spoilt[from])
+		}
+		return err
+	}
+	list := in.deliveries[from]
+	if slices.Contains(list, d) {
+		return nil
+	}
+	list = append(list, d)
+	excess := message.Excess(roster, list, deliveriesKept, (*delivery).content)
+	for _, old := range list[:excess] {
+		if old.share == nil && old.first {
+			a.line.show(a.inbox, &message.Share{Header: old.header})
+		}
+	}
+	in.deliveries[from] = slices.Delete(list, 0, excess)
+	return nil
+}
+
+func (a *Agent) checkContent(roster *pool.Roster, d *delivery) error {
+	index, member := roster.Index(a.self.ID)
+	switch {
+	case !member:
+		return errors.New("the round is for a roster without this region")
+	case d.proposal != nil:
+		return d.proposal.Verify(a.pool)
+	case d.final != nil:
+		opened, err := d.final.Open(roster, a.self.ID)
+		if err == nil {
+			_, err = a.interval.openBrief(roster, d.final, opened)
+		}
+		return err
+	case !d.update.Opens(roster, index):
+		return errors.New("the slice is not the one that the header holds for this region")
+	}
+	return a.interval.takeSkeleton(roster, a.inbox, d)
+}
+
+func (a *Agent) onCertificate(from int, c *signed.Certificate) error {
+	in, h := a.inbox, &c.Header
+	roster, _, err := a.inspect(h)
+	newest, useful := h.Round > in.certified(), !h.Final && a.signer.Fresh(h)
+	if roster == nil || !newest && !useful {
+		return err
+	}
+	if err := c.Verify(roster); err != nil {
+		return err
+	}
+	if useful {
+		in.updates[from] = c
+	}
+	if newest {
+		in.certificate = c
+		in.signedInVain[h.Leader] = max(in.signedInVain[h.Leader]-1, 0)
+		a.turns.Reach(h.Turn, &a.out)
+	}
+	if d := in.find(h.Digest()); d != nil && d.update != nil {
+		d.certified = true
+	}
+	return nil
+}
+
+// onLock keeps the latest lock from anyone, so as to show it to the next leader.
+// But only its own leader can ask for it to be confirmed.
+func (a *Agent) onLock(from int, l *signed.Lock) error {
+	in := a.inbox
+	roster, _, err := a.inspect(&l.Certificate.Header)
+	if roster == nil {
+		return err
+	}
+	if in.lock.Ballot().Before(l.Ballot()) {
+		if err := l.Verify(a.pool); err != nil {
+			return err
+		}
+		if !l.Outcome().Follows(a.pool, a.latest()) {
+			return errors.New("the lock's outcome does not follow the dispatch in force")
+		}
+		in.lock = l
+		a.turns.Reach(l.Ballot().Turn, &a.out)
+	}
+	if in.lock.Ballot() == l.Ballot() && from == signed.LeaderOf(roster, l.Ballot().Turn) {
+		in.asked = l.Ballot()
+	}
+	return a.onCertificate(from, &l.Certificate)
+}

@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// An audit is the agent's check of the absent regions that it has drawn for one
+// dispatch: see dispatch.DrawAudit. It shares them out among the replicas and asks for
+// them together, so small regions take one round trip in all. A replica that is down or
+// withholds holds up only its own part, until another is asked for that.
+type audit struct {
+	final     *message.Final
+	candidate *candidate
+	holding   *dispatch.Holding
+	opened    dispatch.Neighbourhood
+	open      []*subject // those not yet seen, the largest first
+	seen      []*dispatch.AuditReply
+	briefs    map[int]*contingency.Audit // of those, by region, if the pool has contingencies
+	asked     [pool.MaxReplicas + 1]request
+}
+
+// A subject is one region of an audit.
+type subject struct {
+	*dispatch.AuditRequest
+	transfer time.Duration // how long its audit reply takes on a thin link
+	next     time.Duration // when another replica may be asked for it
+}
+
+// A request is what a replica has been asked for, and has until some time to send.
+type request struct {
+	regions []int
+	until   time.Duration
+}
+
+// auditOf returns the unfinished audit of the dispatch with this header, or nil. it may be nil.
+func (it *interval) auditOf(final pool.Hash) *audit {
+	for i := 0; it != nil && i < len(it.candidates); i++ {
+		if au := it.candidates[i].audit; au != nil && au.final.Header.Digest() == final {
+			return au
+		}
+	}
+	return nil
+}
+
+// An interval is the agent's work on the one that it has open, which is always the
+// oldest uncommitted one.
+type interval struct {
+	region int
+	number uint64
+	inputs *grid.Region // as the operator gave them
+	dated  uint64       // the interval that they date from
+	data   *grid.Region // the inputs under the market's rules: see grid.Region.Under
+	opened time.Time
+	begun  time.Duration // when the agent took it up, by its running time
+
+	// The agent's present incarnation in this interval: see signed.Report.
+	incarnations int
+	report       *signed.Report // the newest
+	abridged     *signed.Report // the same, as it travels
+	reportDigest pool.Hash
+	reportBytes  int
+	unusedSince  time.Duration                       // from when on no round has been based on its newest report: see line.sendCopies
+	answered     *signed.Certificate                 // of the round that it answers
+	sent         []sentReport                        // those that an update may be based on
+	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
+	candidates   []*candidate
+	draws        int // how many audits it has begun
+}
+
+type sentReport struct {
+	digest   pool.Hash
+	round    uint64
+	skeleton *message.Skeleton // that it said it held
+}
+
+// findSent returns the report of the present incarnation with this digest, or nil. it may be nil.
+func (it *interval) findSent(digest pool.Hash) *sentReport {
+	for i := 0; it != nil && i < len(it.sent); i++ {
+		if it.sent[i].digest == digest {
+			return &it.sent[i]
+		}
+	}
+	return nil
+}
+
+// reportIsLarge reports whether the newest report should cross the agent's line only
+// once: see limits.Large.
+func (it *interval) reportIsLarge(roster *pool.Roster) bool {
+	return limits.LargeReport(roster, it.region, it.reportBytes)
+}
+
+// A candidate is a result that the agent has shown, in answer to a round that may be
+// the last. It comes with a nonce for the seal, which the signer keeps.
+//
+// A nonce signs only once. So a candidate is taken
+// up once, by the first dispatch that names its round. A leader that wants to try
+// again must first run another ordinary round. Candidates are kept until the interval
+// ends, because a witness would accept a dispatch made of any of them.
+type candidate struct {
+	round  signed.Header // the one that the result answers
+	digest pool.Hash     // of that header
+	result *signed.Result
+	answer *message.Share // to the dispatch that took it up
+	audit  *audit         // of that dispatch, until the agent has sealed or declined it
+
+	// In a pool with contingencies: the round's skeleton, and the region's sheet as measured on it.
+	skeleton pool.Hash
+	patch    *contingency.Patch
+}
+
+// candidateFor returns the candidate that a dispatch would take up, or nil. it may be nil.
+func (it *interval) candidateFor(head *dispatch.Head) *candidate {
+	if it != nil {
+		if i := slices.IndexFunc(it.candidates, func(o *candidate) bool { return o.digest == head.Rounds }); i >= 0 {
+			return it.candidates[i]
+		}
+	}
+	return nil
+}

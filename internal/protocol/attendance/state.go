@@ -1,0 +1,161 @@
+package attendance
+
+import (
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A window is the running time in which an agent's clock has the interval open.
+type window struct{ from, to time.Duration }
+
+// early reports whether the interval has yet to open by an agent's clock.
+func (a *agent) early(now time.Duration) bool { return a.window != nil && now < a.window.from }
+
+// postpone puts off an agent's debts, while the replica's own clock agrees that it is too early. A quorum
+// of agents whose clocks are ahead would otherwise have those left out whose clocks are right.
+func (a *agent) postpone(now time.Duration) {
+	for i := range a.debts {
+		a.debts[i].since = now
+	}
+}
+
+// oldestDebt is nil if the agent owes nothing.
+func (a *agent) oldestDebt() *debt {
+	if len(a.debts) > 0 && (a.seal == nil || a.debts[0].since < a.seal.since) {
+		return &a.debts[0]
+	}
+	return a.seal
+}
+
+// owed words one of the agent's debts, or the lack of any.
+func (a *agent) owed(d *debt) string {
+	switch {
+	case d == nil && a.repeats > 0:
+		return "it keeps setting the interval back"
+	case d == nil:
+		return "it has fallen silent"
+	case d == a.seal:
+		return fmt.Sprintf("it gave no good share of the seal in round %d", d.round)
+	case d.round == 0:
+		return "it has not opened the interval"
+	}
+	return fmt.Sprintf("it has not answered round %d", d.round)
+}
+
+// A Register is one replica's account of the agents in one interval. Agents are
+// named by their index in the roster.
+type Register struct {
+	roster *pool.Roster
+	timing limits.Timing
+	agents []agent
+
+	opening   AnswerSet
+	hurried   bool
+	tickedAt  time.Duration
+	deafAt    time.Duration // when the replica last heard less than a quorum
+	heldUp    bool          // at the last Tick
+	heldUpFor time.Duration
+	graceLost time.Duration // in rolls that ended with someone still missing
+	changes   []Change
+}
+
+// An agent is what the register holds of one.
+type agent struct {
+	heardAt      time.Duration
+	incarnations int     // how often it has opened the interval
+	window       *window // nil if it has reported since it last said what its clock shows
+	keepingUp    bool
+	awaited      time.Duration // by rolls, beyond their short grace
+
+	debts   []debt        // the reports that it owes, oldest first
+	seal    *debt         // a share of the seal that it owes
+	silence time.Duration // the age of the oldest of those
+	late    time.Duration // how much of its allowance it has used
+	repeats int           // how many of its next answers only repeat those that it has itself made useless
+
+	largeBytes int // the size of its newest report, if that is large: see Transfer
+	// While its answer waits for its topology to arrive, its clock stands: see Excuse.
+	excusable, excused time.Duration
+	spared             bool // it stood at the last Tick
+
+	// The leader goes by out. A witness goes by mayBeOut, which comes sooner and is
+	// never taken back, so that it has made up its mind when asked.
+	out, mayBeOut bool
+	overruled     bool // too many other replicas still wait for it: see Overrule
+
+	reason   string
+	outAt    time.Duration
+	atFault  bool // it has signed something that no honest agent does
+	returned bool
+}
+
+// leftOut reports whether the replica, as leader, would go on without the agent.
+func (a *agent) leftOut() bool { return a.out && (a.atFault || !a.overruled) }
+
+// A debt is an answer that a quorum has given. Round 0 is the opening.
+type debt struct {
+	round uint64
+	since time.Duration
+}
+
+// A Change is a region that has been left out, with the reason, or taken back.
+type Change struct {
+	Region int
+	Out    bool
+	Reason string
+}
+
+// New starts the register of an interval. From the one before, if any, it takes
+// over only when each agent was last heard, and when this replica last heard no quorum.
+func New(roster *pool.Roster, before *Register, now time.Duration) *Register {
+	r := &Register{roster: roster, timing: limits.TimingOf(roster), agents: make([]agent, len(roster.Agents)), tickedAt: now}
+	if before != nil {
+		r.deafAt = before.deafAt
+	}
+	for i := range r.agents {
+		r.agents[i] = agent{heardAt: now, keepingUp: true}
+		if before == nil {
+			continue
+		}
+		if j, ok := before.roster.Index(roster.Region(i)); ok {
+			r.agents[i].heardAt = before.agents[j].heardAt
+		}
+	}
+	return r
+}
+
+func (r *Register) leaveOut(index int, reason string, now time.Duration) {
+	if a := &r.agents[index]; !a.out {
+		a.out, a.mayBeOut, a.reason, a.outAt = true, true, reason, now
+		a.keepingUp = false // so no round gives it a grace
+		r.changes = append(r.changes, Change{r.roster.Region(index), true, reason})
+	}
+}
+
+// HearsQuorum reports whether a quorum of the agents has been heard lately.
+func (r *Register) HearsQuorum(now time.Duration) bool {
+	count := 0
+	for i := range r.agents {
+		if now-r.agents[i].heardAt < limits.IdleHeartbeat+r.timing.Silence {
+			count++
+		}
+	}
+	return count >= r.roster.Quorum()
+}
+
+// spare makes the agent's debts younger by as much of elapsed as is excused.
+func (a *agent) spare(elapsed time.Duration) time.Duration {
+	spared := min(elapsed, a.excusable-a.excused)
+	a.excusable = 0
+	if spared <= 0 || len(a.debts) == 0 {
+		return 0
+	}
+	a.excused += spared
+	for i := range a.debts {
+		a.debts[i].since += spared
+	}
+	return spared
+}

@@ -1,0 +1,172 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Part is one region's share of a dispatch. An absent region's part repeats
+// the outputs, the date of the inputs, the headroom and the stand-in of the last dispatch that
+// covered it, without the prices, or else is Undispatched.
+type Part struct {
+	Region  int
+	Covered uint64 // the interval in which the region computed these outputs; 0 if it is undispatched
+	// Inputs is the newest interval for which its operator had then given loads,
+	// offers and outages, or said that they were unchanged. It is 0 if the region
+	// has only its base case.
+	Inputs uint64
+	// HeadroomMW is how much more its generators then offered than these outputs, rounded down. It is
+	// for people, and only the region's word: nothing is checked against it, and nothing rests on it.
+	HeadroomMW uint64
+	Outputs    model.Outputs
+	// Overloads are as they are in this dispatch, even if the region is absent.
+	Overloads model.Overloads
+	// Curtailed is how far an absent region's held exchange gave way in this dispatch.
+	Curtailed model.Curtailments
+	// Listing has the pairs and interfaces that bind in this dispatch, even if the region is absent.
+	Listing model.Listing
+	// Exchanges are what it owes its neighbours in this dispatch, even if it is absent.
+	Exchanges model.Exchanges
+	Boundary  pool.Hash // its boundary values, which only its neighbours need
+	StandIn   pool.Hash // what it leaves behind in case it is absent next
+}
+
+// CheckTerritory sees that a part speaks for exactly its own region's equipment.
+func (p *Part) CheckTerritory(r *pool.Roster) error {
+	t, out := &r.Member(pool.Agent(p.Region)).Territory, &p.Outputs
+	if !slices.EqualFunc(out.Gens, t.Gens, func(o model.Output, gen int) bool { return o.Gen == gen }) ||
+		!slices.EqualFunc(out.Prices, t.Buses, func(o model.Price, bus int) bool { return o.Bus == bus }) ||
+		slices.ContainsFunc(out.Constraints, func(c model.Constraint) bool { return !t.Prices(c.Branch) }) {
+		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
+	}
+	return nil
+}
+
+// Equal compares all that a region endorses.
+func (p *Part) Equal(q Part) bool {
+	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs && p.HeadroomMW == q.HeadroomMW &&
+		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Overloads, q.Overloads) &&
+		slices.Equal(p.Curtailed, q.Curtailed) && p.Listing.Equal(&q.Listing)
+}
+
+// A Leaf is a Part with its lists hashed: what the Merkle tree holds. Its outputs have two digests,
+// so that an agent can see that an absent region keeps its quantities and loses its prices.
+type Leaf struct {
+	Region                                                   int
+	Covered, Inputs, HeadroomMW                              uint64
+	Outputs, Prices, Overloads, Exchanges, Boundary, StandIn pool.Hash
+}
+
+// Leaf is p's leaf.
+func (p *Part) Leaf() Leaf {
+	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, QuantitiesDigest(&p.Outputs), PricesDigest(&p.Outputs),
+		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
+}
+
+func QuantitiesDigest(o *model.Outputs) pool.Hash {
+	return pool.Digest("outputs", pool.Fields(o.CodeQuantities))
+}
+
+func PricesDigest(o *model.Outputs) pool.Hash {
+	return pool.Digest("prices", pool.Fields(o.CodePrices))
+}
+
+func (l Leaf) hash() merkle.Hash {
+	digest := pool.Digest("leaf", &l)
+	return merkle.Leaf(digest[:])
+}
+
+// endorsement leaves out the exchanges, which a region cannot know until it sees its neighbours' values.
+func (l Leaf) endorsement(roster pool.Hash) pool.Hash {
+	l.Exchanges = pool.Hash{}
+	return pool.Digest("endorsement", pool.Fields(func(c *wire.Coder) {
+		roster.Code(c)
+		l.Code(c)
+	}))
+}
+
+// Endorse puts the leaf forward, with its own region's key.
+func (l Leaf) Endorse(roster pool.Hash, secret *pool.Secret) pool.Signature {
+	return secret.Sign(l.endorsement(roster))
+}
+
+// Endorsed checks that the leaf is one that its own region put forward.
+func (l Leaf) Endorsed(r *pool.Roster, sig pool.Signature) error {
+	digest := l.endorsement(r.Hash)
+	return r.Once(pool.Digest("check/endorsement", pool.Fields(func(c *wire.Coder) {
+		digest.Code(c)
+		sig.Code(c)
+	})), func() error {
+		if m := r.Member(pool.Agent(l.Region)); m == nil || !m.Keys.Message.Verify(digest, sig) {
+			return fmt.Errorf("region %d's outputs and prices are not those that it signed", l.Region)
+		}
+		return nil
+	})
+}
+
+// PartsTree is the Merkle tree whose root a Head holds.
+func PartsTree(parts []Part) *merkle.Tree {
+	return merkle.New(parallel.Map(len(parts), func(i int) merkle.Hash { return parts[i].Leaf().hash() }))
+}
+
+func (p *Part) Code(c *wire.Coder) {
+	wire.Uint(c, &p.Region)
+	wire.Uint(c, &p.Covered)
+	wire.Uint(c, &p.Inputs)
+	wire.Uint(c, &p.HeadroomMW)
+	p.Outputs.Code(c)
+	p.Overloads.Code(c)
+	p.Curtailed.Code(c)
+	p.Listing.Code(c)
+	p.Exchanges.Code(c)
+	p.Boundary.Code(c)
+	p.StandIn.Code(c)
+}
+
+func (l *Leaf) Code(c *wire.Coder) {
+	wire.Uint(c, &l.Region)
+	wire.Uint(c, &l.Covered)
+	wire.Uint(c, &l.Inputs)
+	wire.Uint(c, &l.HeadroomMW)
+	l.Outputs.Code(c)
+	l.Prices.Code(c)
+	l.Overloads.Code(c)
+	l.Exchanges.Code(c)
+	l.Boundary.Code(c)
+	l.StandIn.Code(c)
+}
+
+// StandInDigest names a stand-in in a dispatch.
+func StandInDigest(s *model.StandIn) pool.Hash { return pool.Digest("stand-in", s) }
+
+// BoundaryDigest names a region's boundary values in a dispatch.
+func BoundaryDigest(b *model.Boundary) pool.Hash { return pool.Digest("boundary", b) }
+
+// A Path leads from a leaf to the root of a Merkle tree.
+type Path []merkle.Hash
+
+func (p *Path) Code(c *wire.Coder) {
+	wire.Each(c, (*[]merkle.Hash)(p), limits.MaxPathLength, func(c *wire.Coder, h *merkle.Hash) { c.Fixed(h[:]) })
+}
+
+// ExchangesDigest names a region's exchanges in its leaf.
+func ExchangesDigest(list model.Exchanges) pool.Hash { return pool.Digest("exchanges", &list) }
+
+// OverloadsDigest names a region's overloads in its leaf, and with them its curtailments. Those
+// are the violations that are not held with its outputs.
+func OverloadsDigest(list model.Overloads, curtailed model.Curtailments, listing model.Listing) pool.Hash {
+	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
+		list.Code(c)
+		curtailed.Code(c)
+		if !listing.IsZero() {
+			listing.Code(c)
+		}
+	}))
+}
