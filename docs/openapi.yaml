@@ -433,7 +433,7 @@ paths:
 components:
   securitySchemes:
     bearer: {type: http, scheme: bearer}
-    browser: {type: http, scheme: basic, description: "Any name, and the token as the password."}
+    browser: {type: http, scheme: basic, description: "Any name, and the token as the password. It only reads."}
 
   parameters:
     n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/Interval"}}

@@ -19,6 +19,10 @@ const (
 )
 
 func (s *Server) authorise(w http.ResponseWriter, req *http.Request, right rights.Right, need access) error {
+	// A browser repeats a password by itself, whichever page made the request, so one only reads.
+	if _, _, password := req.BasicAuth(); password {
+		right = min(right, rights.Read)
+	}
 	onLoopback := arrivedOnLoopback(req)
 	if need != anyone && !onLoopback && req.TLS == nil {
 		return &failure{http.StatusForbidden, "unauthorized", "off loopback this API needs TLS"}
@@ -27,7 +31,7 @@ func (s *Server) authorise(w http.ResponseWriter, req *http.Request, right right
 	case need == anyone, right == rights.Administer, need == readers && (s.config.PublicRead || right >= rights.Read):
 		return nil
 	case right != rights.None:
-		return &failure{http.StatusForbidden, "unauthorized", "this token may only read: use one from this replica's admin_tokens"}
+		return &failure{http.StatusForbidden, "unauthorized", "this token may only read: send one from this replica's admin_tokens as a bearer token"}
 	case need == administrators:
 	// A web page can point a name of its own at 127.0.0.1, and a proxy can
 	// pass strangers on to it. Neither is a user on this machine.

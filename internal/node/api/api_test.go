@@ -267,6 +267,9 @@ func TestStrangersNeedTLSAndAToken(t *testing.T) {
 		{read, "wrong", remote, false, false},
 		{read, "reader", remote, false, true},
 		{console, "", func(r *http.Request) { remote(r); r.SetBasicAuth("me", "reader") }, false, true},
+		// A browser repeats a password by itself, whichever page made the request.
+		{open, "", func(r *http.Request) { remote(r); r.SetBasicAuth("me", "own") }, false, false},
+		{console, "", func(r *http.Request) { remote(r); r.SetBasicAuth("me", "own") }, false, true},
 		{read, "", remote, true, true},
 		{amend, "", remote, true, false},
 		{amend, "reader", remote, true, false},

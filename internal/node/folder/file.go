@@ -2,13 +2,16 @@ package folder
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -36,6 +39,44 @@ func readJSON(path string, v any) error {
 	return nil
 }
 
+// checkStated sees that a file which was read into v has every field that v always writes. Package
+// json takes one that is left out, or null, for 0 or false.
+func checkStated(path string, v any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	written, err := json.Marshal(v)
+	var has, needs any
+	if err := cmp.Or(err, json.Unmarshal(data, &has), json.Unmarshal(written, &needs)); err != nil {
+		return err
+	}
+	return findUnstated(path, has, needs)
+}
+
+func findUnstated(place string, has, needs any) error {
+	switch needs := needs.(type) {
+	case []any:
+		entries, _ := has.([]any)
+		for i := range min(len(needs), len(entries)) {
+			if err := findUnstated(fmt.Sprintf("%s[%d]", place, i), entries[i], needs[i]); err != nil {
+				return err
+			}
+		}
+	case map[string]any:
+		fields, _ := has.(map[string]any)
+		for _, name := range slices.Sorted(maps.Keys(needs)) {
+			if fields[name] == nil && needs[name] != nil { // a list may be left out
+				return fmt.Errorf("%s lacks %q", place, name)
+			}
+			if err := findUnstated(place+": "+name, fields[name], needs[name]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func writeJSON(path string, v any, mode fs.FileMode) error {
 	data, err := json.MarshalIndent(v, "", "  ")
 	if err != nil {
@@ -51,6 +92,11 @@ func writeFile(path string, data []byte, mode fs.FileMode) error {
 		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
 	_, err = f.Write(data)
+	if old, missing := os.Stat(path); missing == nil && os.Geteuid() == 0 {
+		// A service could never read its keys again if root, in rotating them, became their owner.
+		owner := old.Sys().(*syscall.Stat_t)
+		err = errors.Join(err, f.Chown(int(owner.Uid), int(owner.Gid)))
+	}
 	err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close())
 	if err == nil {
 		err = os.Rename(f.Name(), path)

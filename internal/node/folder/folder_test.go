@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/synth"
@@ -265,5 +267,34 @@ func BenchmarkInit4000Regions(b *testing.B) {
 		if must(OpenPool(dir)).Fingerprint() != p.Fingerprint() {
 			b.Fatal("the pool does not read back")
 		}
+	}
+}
+
+// A field that is left out would read as a line out of service, a free unit or no load.
+func TestARegionsFileMustStateWhatHasNoDefault(t *testing.T) {
+	path := filepath.Join(t.TempDir(), RegionFile)
+	ok(WriteRegion(path, smallGrid().Base()[0]))
+	whole := string(must(os.ReadFile(path)))
+	must(ReadRegion(path))
+	for _, field := range []string{"in_service", "c1", "pmin", "load_mw"} {
+		line := regexp.MustCompile(`,\n *"` + field + `": [^,\n]+`)
+		for _, instead := range []string{"", `, "` + field + `": null`} {
+			ok(os.WriteFile(path, []byte(strings.Replace(whole, line.FindString(whole), instead, 1)), 0o600))
+			_, err := ReadRegion(path)
+			refused(t, err, `lacks "`+field+`"`)
+		}
+	}
+}
+
+func TestARotationByRootLeavesTheKeysToTheirService(t *testing.T) {
+	const service = 990
+	dir, _ := wholePool(t)
+	party := must(Open(Dir(dir, pool.Agent(1))))
+	if os.Chown(party.Path(KeysFile), service, service) != nil {
+		t.Skip("only root can give a file away")
+	}
+	must(party.NewKeys())
+	if owner := must(os.Stat(party.Path(KeysFile))).Sys().(*syscall.Stat_t).Uid; owner != service {
+		t.Errorf("the keys now belong to user %d", owner)
 	}
 }

@@ -92,3 +92,15 @@ func TestEveryKindOfInputCanBeBounded(t *testing.T) {
 	f.expect(f.put(c, "8", `{}`), nil)
 	f.expect(f.put(c, "9", `{"loads": [{"bus": 1, "mw": 11}]}`), nil) // what was planned does not keep out the loads
 }
+
+func TestATrueStepGetsInThoughAnotherDeskSpeaksInEveryInterval(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.Put(1, 0, load(1, 50)), nil)
+	for n, want := range []error{ErrBeyondBound, ErrBeyondBound, nil} {
+		f.dispatch(uint64(n + 1))
+		f.expect(f.Put(uint64(n+2), 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: 70}}}), nil)
+		f.expect(f.Put(uint64(n+2), 0, load(1, 64)), want)
+	}
+	f.dispatch(4)
+	f.expect(f.Put(5, 0, load(1, 70)), ErrBeyondBound)
+}

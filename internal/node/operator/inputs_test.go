@@ -73,6 +73,7 @@ func (f *fixture) expectLoads(interval uint64, exact bool, wantMW ...float64) {
 func (f *fixture) keptInputs() int {
 	stored := f.store.All()
 	delete(stored, progressKey)
+	delete(stored, numberingKey)
 	return len(stored)
 }
 

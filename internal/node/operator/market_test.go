@@ -70,7 +70,7 @@ func TestEachPartOfAnOfferStaysUntilItIsReplaced(t *testing.T) {
 			t.Fatalf("interval %d has %+v, want %+v", n, got.Gens[0], want.Gens[0])
 		}
 	}
-	if kept := len(f.store.All()); kept > keptWhole+5 {
+	if kept := f.keptInputs(); kept > keptWhole+5 {
 		t.Errorf("%d entries are kept", kept)
 	}
 }
