@@ -154,6 +154,7 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
 | [processor-time](processor-time.md) | On one machine most processor time went on waking threads, not on signatures. Batches of Ed25519 would save 6 ms of one core a round, and are not worth a second rule. |
 | [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
+| [upgrades](upgrades.md) | A switch of format is an amendment that every program can verify. A party that does not know the format gets no link, so it looks down and never dishonest. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
 | [attack-time](attack-time.md) | Ordinary figures could fill a thousand lines and have the interval refused, and so could a stand-in or a closed breaker. A central solve now measures what each region does. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |

@@ -52,6 +52,10 @@ func (s *stage) Snapshot() replica.Snapshot {
 		Progress: []replica.Convergence{{Round: 2, MismatchMW: 800}, {Round: 3, MismatchMW: 12.5}}, LastProgress: []replica.Convergence{},
 		Late: []int{5}, Absent: []int{8, 9, 11}, Disconnected: []int{}, Barred: []pool.Party{pool.Agent(2)},
 		Turn: 4, LeftOut: []replica.LeftOut{{Region: 8, Reason: "it is silent"}, {Region: 9, Reason: "it is silent"}, {Region: 11, Reason: hostile}},
+		Format: 2, Programs: []replica.Program{
+			{Version: hostile, Format: 1, Parties: []pool.Party{pool.Agent(8)}},
+			{Version: "v2", Format: 2, Parties: []pool.Party{pool.Replica(1), pool.Replica(2), pool.Agent(1), pool.Agent(2)}},
+		},
 	}
 }
 

@@ -54,7 +54,7 @@ function name(r, s) {
 // versions says who runs which program. It takes one line, unless an upgrade is under way.
 function versions({ programs = [], format }) {
   const [mostPrograms, mostNamed] = [4, 3];
-  const who = ({ parties }) => (programs.length === 1 ? 'everyone' : parties?.length <= mostNamed ? parties.join(', ') : `${parties?.length ?? 0} parties`);
+  const who = ({ parties }) => (parties?.length <= mostNamed ? parties.join(', ') : `${parties?.length ?? 0} parties`);
   return programs.length > 0 && h('ul.versions', programs.slice(0, mostPrograms).map((p) =>
     h('li', h('span.quiet.unsigned', 'Version ', foreign(p.version), `, up to format ${p.format}: `, foreign(who(p))),
       p.format < format && [' ', tag('bad', `Left behind: needs format ${format}`)])));
