@@ -3,7 +3,7 @@
 Why Tieline is as it is. Each entry gives the problem, the options, what was measured and what we
 guessed wrong. Where an option that lost was built, its code is in the folder of the entry's name, as a
 patch that names its commit, so that nobody has to keep it compiling. An entry's commands are for the commit of its day.
-An entry is true of the day it was written; [docs/](../docs) describes the system as it is now.
+An entry is true of the day it was written, and has [the words of its day](signed.md#the-words); [docs/](../docs) describes the system as it is now.
 
 Three phrases recur. *The design* is the plan from which the work began; [its
 promises](../docs/promises.md) are cited by number. *The public workloads* are
@@ -63,7 +63,7 @@ was: 1,000 dispatches take 9 s and 101 MB, against about 7 s and 51 MB in a prot
 **9. Only a signer signs, and it never reuses a round number.** Two headers for one round convict, so an honest leader must not repeat a number that it has forgotten. Writing each down fails with an old disk,
 and asking the agents misses a header that only a liar saw. So each turn has its own range, which is used after a restart. Such rules once lay among 274 methods that could touch a key, and now 47 can, in one package.
 A test that asks real signers for anything notices the removal of each of 41 rules. We had guessed that a uniformly random caller would do, and it missed 11.
-[signer](signer.md), [round-numbers](round-numbers.md)
+[signer](signer.md), [signed](signed.md), [round-numbers](round-numbers.md)
 
 **10. An absent region leaves a stand-in, which agents audit at random.** Power still flows through a silent region, so it leaves its Ward equivalent and its lines' limits. When every agent checked every absent region,
 an interval with 26 of 400 absent took 36 s on thin links. Neighbours may all be dishonest, and a leader can steer a panel that follows from the roster or from a digest. So each agent draws in secret, once the digest is
@@ -121,6 +121,7 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | [turns](turns.md) | Leaders take turns, and a majority ends one. A witness times a long solve by making it too. Doubling the timeouts helped only the liar. |
 | [round-numbers](round-numbers.md) | Any two headers for one round are proof. A restarted leader stays safe by starting above every earlier turn's numbers. |
 | [signer](signer.md) | One package of about 1,000 lines holds the keys and every rule for using them. A caller that asks for anything breaks none, and notices each of 41 that is removed. A uniformly random one missed 11. |
+| [signed](signed.md) | The package of all messages becomes seven, and an auditor reads 3,000 lines. We had thought that the table of bounds forbade it. The protocol has a third more code than at 2c36cc6, not less. |
 | [tails](tails.md) | Replicas pass each other late shares, a late opener gets no second grace, and the rounds go on while a silent region has its patience. |
 | [time limits](time-limits.md) | Fifteen limits and their sum: a share that nothing excuses, and a chess clock for an agent. It replaces most rules of the next two entries. |
 | [time budget](time-budget.md) | The rounds end before the pool hurries, a wait is charged to one party, silence counts from the last word, and an idle pool changes its leader. |

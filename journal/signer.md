@@ -83,7 +83,7 @@ from the earlier survey. Our count of that commit gives 9,729 lines of code, and
 | comments | 36% | 19% | 16% | 15%, and 23% in the signer |
 | the replica's files that form one loop | | | 25 of 26 | 4 of 35 |
 
-**What is still short of the aims.**
+**What was still short of the aims.** [A later entry](signed.md) splits the package, and measures all this again.
 
 - There is a third more protocol code, not less. Contingencies, the bounds on every field and the ledger's mesh came in between.
   This change added to it too: naming each part's needs is longer than sharing everything.

@@ -73,8 +73,8 @@ func TestTheRampWindowNeverWidens(t *testing.T) {
 func TestAnAgentReportsNothingUntilItKnowsWhereItsGeneratorsStart(t *testing.T) {
 	for name, forget := range map[string]func(*bench){
 		"the decision is late": func(*bench) {},
-		"its disk is old":    func(b *bench) { b.restart(); b.admit() },
-		"its disk is empty":  func(b *bench) { clear(b.stored); b.restart(); b.admit() },
+		"its disk is old":      func(b *bench) { b.restart(); b.admit() },
+		"its disk is empty":    func(b *bench) { clear(b.stored); b.restart(); b.admit() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := ramping(t)

@@ -24,7 +24,7 @@ import (
 //	Verify, Fits and Whole   the report is garbage, and counts as silence
 //	Report.Consistent        the report proves that its agent lied
 //	CheckAnswer              the region is left out of the interval
-//	CheckDraft              the dispatch is not signed, and nobody is blamed
+//	CheckDraft               the dispatch is not signed, and nobody is blamed
 //
 // An honest agent never fails the first three, whatever it is sent. If all the
 // answers to a correct round pass them, the dispatch passes the fourth. And an

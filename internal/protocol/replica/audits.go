@@ -75,14 +75,14 @@ func (x *auditServer) answer(region int, a *auditor, q *dispatch.AuditRequest) b
 	if !d.Head.Outages.IsZero() && rd.Briefs == nil {
 		return false // they come of checking the dispatch
 	}
-	if rd.Exhibited[region] < dispatch.MostAudited(roster, len(d.Head.Absent), limits.MaxRounds) {
+	if rd.AuditReplies[region] < dispatch.MostAudited(roster, len(d.Head.Absent), limits.MaxRounds) {
 		a.excess = timer.Backoff{}
 	} else if !a.excess.Due(x.clock.Running, limits.Retry) {
 		return false
 	}
 	held, ok := x.absence.held(x.absence.holding(d.Head.Absent), q.Region)
 	if ok {
-		rd.Exhibited[region]++
+		rd.AuditReplies[region]++
 		index, _ := roster.Index(q.Region)
 		e := q.Answer(roster, x.it.number, held, rd.Openings())
 		e.Brief = rd.Brief(index)

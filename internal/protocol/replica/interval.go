@@ -13,7 +13,8 @@ import (
 	"tieline.dev/tieline/internal/protocol/turn"
 )
 
-// An interval is what a replica holds, in memory only, of the one under way.
+// An interval is what a replica holds, in memory only, of the one under way. Every role may read it.
+// The rounds, reports and register change only by their own methods, and nearly every other field has one writer.
 type interval struct {
 	*lasting
 

@@ -35,9 +35,9 @@ type Round struct {
 	Checked bool
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 	// AuditTime is what its auditors are allowed for their work: see dispatch.AuditTime.
-	AuditTime time.Duration
-	Briefs    []*contingency.Brief // of a checked new dispatch, by index, if the pool has contingencies
-	Exhibited map[int]int          // how many audit replies this replica has sent each region
+	AuditTime    time.Duration
+	Briefs       []*contingency.Brief // of a checked new dispatch, by index, if the pool has contingencies
+	AuditReplies map[int]int          // how many audit replies this replica has sent each region
 
 	Auditing  map[int]time.Duration // by index: when an agent said that it holds the dispatch, and will answer later
 	Shown     attendance.AnswerSet  // the others that have shown the header
@@ -234,7 +234,7 @@ func (b *Store) Add(h *signed.Header, now time.Duration) *Round {
 	if count >= limits.RoundWindow {
 		b.rounds = slices.DeleteFunc(slices.Clone(b.rounds), func(rd *Round) bool { return rd == lowest })
 	}
-	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]time.Duration{}, Exhibited: map[int]int{}, Witnesses: map[int]*signed.Countersignature{}}
+	rd := &Round{Header: *h, Digest: digest, Seen: now, Shares: vote.NewTally(b.roster, digest), Auditing: map[int]time.Duration{}, AuditReplies: map[int]int{}, Witnesses: map[int]*signed.Countersignature{}}
 	b.rounds = append(b.rounds, rd)
 	return rd
 }

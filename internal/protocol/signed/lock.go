@@ -85,14 +85,14 @@ func (p *Proposal) Outcome() *Outcome {
 	return &Outcome{Refusal: p.Refusal, Voters: p.Header.Roster}
 }
 
-// Bind binds the header, which has yet to be signed, to the outcome.
+// Bind commits the header, which has yet to be signed, to the outcome.
 func (p *Proposal) Bind() {
 	o := p.Outcome()
 	p.Header.Final, p.Header.Refuses, p.Header.Update = true, !o.Saved(), o.Digest()
 	p.Header.Inputs = p.grounds()
 }
 
-// Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
+// Sign binds the header and signs it, whatever it says. An honest leader asks its signer instead.
 func (p *Proposal) Sign(secret *pool.Secret) {
 	p.Bind()
 	p.Header.Sign(secret)

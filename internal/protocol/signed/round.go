@@ -88,13 +88,13 @@ func (r *Round) roots() (inputs, update pool.Hash, tree *merkle.Tree) {
 	})), r.Draft.Head.Digest(), nil
 }
 
-// Bind binds the header, which has yet to be signed, to the round's content.
+// Bind commits the header, which has yet to be signed, to the round's content.
 func (r *Round) Bind() {
 	r.Header.Final = r.Draft != nil
 	r.Header.Inputs, r.Header.Update, r.signed = r.roots()
 }
 
-// Sign commits the header and signs it, whatever it says. An honest leader asks its signer instead.
+// Sign binds the header and signs it, whatever it says. An honest leader asks its signer instead.
 func (r *Round) Sign(secret *pool.Secret) {
 	r.Bind()
 	r.Header.Sign(secret)
