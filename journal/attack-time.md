@@ -40,8 +40,6 @@ back in one run, with or without that. The simulator's impostor now goes on answ
 - If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked. A longer second share
   [would help a liar](#a-longer-second-share-was-tried).
 
-Only read: a large region can grade all its outages as strong, so that every brief holds its whole sheet. That is some 700 kB, or 5.6 s on 1 Mbit/s.
-
 ## A longer second share was tried
 
 A turn's share grows by twice the long solves of the turn before. We tried three larger growths in the simulator, with three replicas and every job

@@ -42,6 +42,17 @@ The second row ends in a central solve, so one agent can cost the pool that time
 such a line as a bridge, for the next switching to close a loop around. So an absent region's line is no outage if it would throw over 100,000 MW onto a branch.
 We did not bound a note's flows by its ratings, since those are the same agent's word.
 
+## Long briefs
+
+A large region can make every one of its outages matter to another's full line. That brief is then its whole sheet. We played one of 710 kB, and its
+honest reader on 1 Mbit/s was left out: the copy takes 5.7 s, and both witnesses sent theirs too.
+
+No tighter bound helps, since the outages can really be equally bad. Showing only the strongest would let the replicas break a pair with a weaker one.
+Having the owner check in the reader's place only moves the bytes, when both regions are large. So the reader is given time, and the copies go one after another.
+
+We first gave that time afresh for each dispatch. It outlasted a turn, each new leader sent a new copy, and the interval took 31 s. Any agent could also have done that to its
+own brief. Now an agent has one patience for all its briefs in an interval. The 710 kB are then read in time. If the leader withholds its copy too, 350 kB are and 470 kB are not.
+
 ## How it grows
 
 These are drills of `goc2000-40-market`, with no delay, and of `goc10000-400-market` at 40 ms. The latter's times are of six runs on 32 idle cores.

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -113,4 +114,65 @@ func TestAgentsOnThinLinesNeedNotBeToldTheirRate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// withLongBriefs is a pool in which the first region has all the contingencies, with 590 bytes of its sheet for each. Each could
+// matter to the second region, whose tie is full, so that region's brief holds the whole sheet. Any region that large could
+// bring this about for a tie of its choice.
+func withLongBriefs(replicas, circuits int, faults ...Fault) Scenario {
+	const ports, inner, outer = 62, 1000, 2000
+	c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
+	bus := func(id, region int, loadMW float64) {
+		c.Buses, regionOf[id] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: id, LoadMW: loadMW}}), region
+	}
+	branch := func(from, to int, mwPerRad, emergencyMW float64) int {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: len(c.Branches) + 1, From: from, To: to, InService: true, ReactancePU: 100 / mwPerRad, EmergencyMW: emergencyMW})
+		return len(c.Branches)
+	}
+	for port := 1; port <= ports; port++ {
+		bus(port, 1, 0)
+		branch(port, outer+port%6, 100, 0)
+		branch(port, inner, 10, 0)
+	}
+	bus(inner, 1, 0)
+	s := audited(replicas, 2, faults...)
+	for range circuits {
+		s.Settings.Market.Contingencies.Branches = append(s.Settings.Market.Contingencies.Branches, branch(inner, 1, 1, 0))
+	}
+	for i := range 6 {
+		bus(outer+i, 2+i, 50)
+		c.Gens = append(c.Gens, grid.Gen{ID: 1 + i, Bus: outer + i, InService: true, MaxMW: 150, C1: float64(10 + 5*i), C2: 0.05})
+		branch(outer+i, outer+(i+1)%6, 1000, float64(1+1000*i))
+	}
+	s.Data = func(uint64) []*grid.Region { return c.Split(regionOf) }
+	s.Bandwidth = Bandwidth{Agent: 100 * limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
+	return s
+}
+
+func TestALongBriefDoesNotMakeAnAgentOnAThinLineLate(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s, longest := withLongBriefs(replicas, 1200, from2(1, Throttle(limits.SlowestLinkBytesPerS))), 0
+		s.Tap = func(_, to pool.Party, frame []byte) {
+			if to == pool.Agent(2) && message.PeekName(frame) == "Final" {
+				longest = max(longest, len(frame))
+			}
+		}
+		if it := play(t, s, allSaved, savedWithin(8*time.Second)).Intervals[2]; limits.TransferTime(longest) <= limits.PatienceOf(s.Settings) {
+			t.Errorf("a brief of %d bytes is too short for this test, and the interval took %v", longest, it.Took())
+		}
+	})
+}
+
+// The witnesses wait for the leader's copy, and the agent must not pay for that wait.
+func TestALeaderThatWithholdsALongBriefCannotMakeAnAgentLate(t *testing.T) {
+	t.Parallel()
+	withholds := treachery("withholds a brief", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			if p.From == t.party && p.To == pool.Agent(2) && message.Name(p.Message) == "Final" {
+				return nil
+			}
+			return []packet{p}
+		}
+	})
+	play(t, withLongBriefs(3, 600, from2(1, Throttle(limits.SlowestLinkBytesPerS)), Fault{At: Moment{Interval: 2}, Whom: Leader, What: withholds}), allSaved)
 }

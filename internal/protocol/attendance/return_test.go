@@ -129,3 +129,23 @@ func TestAnAgentPaysForOneDelayOnlyOnceWhileTheRoundsRunOn(t *testing.T) {
 		t.Error("a region that holds nobody up may be left out")
 	}
 }
+
+func TestLongBriefsEarnOnePatienceInAnIntervalAndNoneOnceItHurries(t *testing.T) {
+	const bytes = 100 * limits.SlowestLinkBytesPerS
+	owe := func(b *bench, round uint64) *bench {
+		b.OweSeal(slow, round, true, b.now)
+		b.Briefed(slow, bytes)
+		return b
+	}
+	b := owe(opened(4), 1)
+	if b.wait(timing.Patience).MaySendBrief(slow, bytes, 1, b.now) || b.Agrees(slow) {
+		t.Error("the agent's time runs while its brief is on the way")
+	}
+	if !owe(b, 2).wait(limits.Heartbeat).MaySendBrief(slow, bytes, 1, 0) || !b.wait(timing.Patience).out("seal") {
+		t.Error("it is charged for a copy that was not sent, or a second dispatch has earned it more time")
+	}
+	b = owe(opened(4).wait(timing.Hurry-time.Second), 1)
+	if !b.wait(timing.Patience + 2*time.Second).out("seal") {
+		t.Error("it keeps its time once the pool hurries")
+	}
+}

@@ -80,6 +80,9 @@ type agent struct {
 	// While its answer waits for its topology to arrive, its clock stands: see Excuse.
 	excusable, excused time.Duration
 	spared             bool // it stood at the last Tick
+	// It has been given this much time for large briefs, last in this round: see Briefed.
+	briefed      time.Duration
+	briefedRound uint64
 
 	// The leader goes by out. A witness goes by mayBeOut, which comes sooner and is
 	// never taken back, so that it has made up its mind when asked.

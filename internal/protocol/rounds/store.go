@@ -19,6 +19,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vote"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A Round is one header, and what has gathered around it.
@@ -51,8 +52,9 @@ type Round struct {
 	Announced   bool                 // by this replica
 	Answered    attendance.AnswerSet // the agents that have reported on it
 
-	cut      func(index int) message.Message
-	openings dispatch.Inclusions
+	briefBytes []int
+	cut        func(index int) message.Message
+	openings   dispatch.Inclusions
 }
 
 // Content is the round as a witness gets it, or nil.
@@ -118,6 +120,19 @@ func (rd *Round) Brief(index int) *contingency.Brief {
 		return nil
 	}
 	return rd.Briefs[index]
+}
+
+// BriefBytes is the size of that brief.
+func (rd *Round) BriefBytes(index int) int {
+	if rd.Briefs == nil {
+		return 0
+	}
+	if rd.briefBytes == nil {
+		for _, b := range rd.Briefs {
+			rd.briefBytes = append(rd.briefBytes, wire.Measure(b).Bytes)
+		}
+	}
+	return rd.briefBytes[index]
 }
 
 func (rd *Round) cutter(roster *pool.Roster) func(index int) message.Message {
