@@ -22,10 +22,10 @@ With the signer's 1,029 lines, `signed` comes to 2,987. None of the options diff
   check of the names, but nobody could have read all the bounds at once. Tables that register themselves would make a check depend on what a
   program imports. A wrong name leaves a field without a bound, and a test fails on that. It caught three such slips in the renaming below.
 - **Seven packages, not two.** With two, `signed` would have held `limits`, `bounds` and `dispatch` as well: 4,100 lines. The price is
-  about twenty helpers that are now exported, and 254 lines of code, of which 248 are imports.
+  about thirty helpers that are now exported, and 254 lines of code, of which 248 are imports.
 - **The signer still imports `machine`,** for the `Output` into which it puts its promises, and that imports `message`. It names nothing of `message`.
-- **A program made the move,** from the type checker's references and a list of destinations. It could be run again on any commit, so
-  work that was under way crossed over without a merge by hand.
+- **A program made the move,** from the type checker's references and a list of destinations. It can be run on any commit, so
+  work that was under way was converted and not merged.
 
 ## The words
 
@@ -77,8 +77,8 @@ Of the 3,563 more, 540 are imports and package clauses. We looked for lines to d
 functions are reached by tests alone. What a search for copies finds is imports, encoders of the same shape, and the lists of fields in which the
 leader and the witness name their needs. Sharing those lists would bring back the one embedded state. Less code now means fewer mechanisms.
 
-**We also missed the aim of 50 methods, for one type.** Every role of a replica holds the open `interval`, and 168 functions use it. Most want only its roster,
-number or time limits, which never change. No field that does change is named by more than 40 functions, or assigned by more than 3, and none is a key or a promise. But only
-custom keeps it so. Giving each role those fields one by one would add to the lists above, and we did not build it.
+**We also missed the aim of 50 methods, for one type.** Every role of a replica holds the open `interval`, and 168 functions use it. Of those, 101 read its
+roster, which never changes. No field that does change is named by more than 40 functions, or assigned by more than 3, and none is a key or a promise. But nothing
+enforces that. Giving each role those fields one by one would add to the lists above, and we did not build it.
 
 A timer's `Due` still sets the timer, in about 40 conditions.

@@ -191,6 +191,16 @@ func TestOnlyAPoolThatBeginsTogetherNeedsEveryRegionInItsFirstDispatch(t *testin
 	}
 }
 
+func TestABodyHoldsItsHeadsPartsUnderAKnownRoster(t *testing.T) {
+	p := pooltest.NewSaved()
+	o := p.NextDispatch()
+	type body = *dispatch.Body
+	pooltest.EachSpoiled(t, &dispatch.Body{Head: *o.Head, Parts: o.Parts}, func(b body) error { return b.Verify(p.Pool) }, []pooltest.Spoiler[body]{
+		{pool.ErrUnknownRoster.Error(), func(b body) { b.Head.Roster[0]++ }},
+		{"not those that the digest covers", func(b body) { b.Parts[0].StandIn[0]++ }},
+	}...)
+}
+
 func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	p, run := pooltest.Running(3)
 	r := p.Pool.Current()
@@ -212,6 +222,7 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 		{"not the result that it signed", func(rd round) { rd.Draft.Endorsements[0][0]++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Region++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Covered++ }},
+		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].HeadroomMW++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].Boundary[0]++ }},
 		{"not the result that it signed", func(rd round) { rd.Draft.Parts[0].StandIn[0]++ }},
 	}...)
