@@ -216,10 +216,8 @@ func priceDrift(m *market.Problem, p *market.Point) float64 {
 // limits fill together, the one with less relaxation has the price. A leader can choose the other if it may misplace a flow by the
 // difference. So an auction goes on until only the last digits are wrong, and a witness allows no more, in any row or
 // in any flow that the buses' mismatches would move. As with priceDrift, a drift is no proof.
-//
-// The central solve is the last resort, so it need not come this close. Witnesses repeat it instead.
 func flowDrift(m *market.Problem, p *market.Point) float64 {
-	if m.Central || !m.BidsMayClose(p) {
+	if !m.BidsMayClose(p) {
 		return 0
 	}
 	if m.Factorise() != nil {

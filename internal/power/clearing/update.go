@@ -11,7 +11,7 @@ import (
 
 // Request asks the regions to disclose their data.
 func Request(m *market.Problem) *model.Update {
-	return cut(m, m.NewPoint(), model.Signals{SlopeScale: model.ColdSlopeScale, Disclose: true})
+	return Cut(m, m.NewPoint(), model.Signals{SlopeScale: model.ColdSlopeScale, Disclose: true})
 }
 
 // SumIslands gives an update its islands' trees, which it finds breadth first.
@@ -83,15 +83,15 @@ func Update(m *market.Problem, p *market.Point) *model.Update {
 		}
 	}
 	signals := m.Signals(p, m.MismatchMW(p))
-	u := cut(m, p, signals)
+	u := Cut(m, p, signals)
 	if signals.Closing {
 		SumIslands(m, u)
 	}
 	return u
 }
 
-// cut cuts a point into slices.
-func cut(m *market.Problem, p *market.Point, signals model.Signals) *model.Update {
+// Cut cuts a point into slices.
+func Cut(m *market.Problem, p *market.Point, signals model.Signals) *model.Update {
 	u, net, pricing := &model.Update{Slices: make([]model.Slice, len(m.In))}, m.Net(p.Multipliers), m.Pricing(p)
 	for i, e := range m.Equivalents {
 		u.Slices[i] = model.Slice{Prices: dense.Copy(m.Buses(p.Prices, i)), Angles: dense.Copy(m.Buses(p.Angles, i)),

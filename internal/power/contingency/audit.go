@@ -94,7 +94,10 @@ func (a *Audit) shows(outage int) bool {
 // those among the region's own lines, which the region checked before it signed its result. The tolerance is a
 // multiple of what the seal allows.
 func (a *Audit) Check(toleranceFactor float64) error {
-	unproven := slices.Clone(a.Priced)
+	unproven := map[int][]Priced{} // by line
+	for _, p := range a.Priced {
+		unproven[p.Line] = append(unproven[p.Line], p)
+	}
 	check := func(pair Pair, blur, lineMW, outageMW float64) error {
 		mw := lineMW + pair.Factor*outageMW
 		overMW := math.Abs(mw) - pair.RateMW - a.OverMW(pair.Line) - a.RelaxationMW(pair.Line, pair.Outage, pair.Factor)
@@ -102,8 +105,11 @@ func (a *Audit) Check(toleranceFactor float64) error {
 		if !(overMW <= toleranceMW) {
 			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", pair.Line, overMW, pair.Outage)
 		}
-		unproven = slices.DeleteFunc(unproven, func(p Priced) bool {
-			return p.Line == pair.Line && p.Reverse == (mw < 0) && p.RateMW == pair.RateMW && overMW >= -toleranceMW && (pair.Outage == 0 && p.Factor == 0 ||
+		if overMW < -toleranceMW {
+			return nil
+		}
+		unproven[pair.Line] = slices.DeleteFunc(unproven[pair.Line], func(p Priced) bool {
+			return p.Reverse == (mw < 0) && p.RateMW == pair.RateMW && (pair.Outage == 0 && p.Factor == 0 ||
 				p.Outage == pair.Outage && (p.Factor == 0 || p.Regions == pair.Regions) && sameFactor(p.Factor, pair.Factor, blur, toleranceFactor*signedFactor))
 		})
 		return nil
@@ -111,8 +117,10 @@ func (a *Audit) Check(toleranceFactor float64) error {
 	if err := errors.Join(a.eachOwnPair(check), a.eachOtherPair(check)); err != nil {
 		return err
 	}
-	if len(unproven) > 0 {
-		return fmt.Errorf("the limit on branch %d for the loss of branch %d has a price, but is not real or not reached", unproven[0].Line, unproven[0].Outage)
+	for _, priced := range a.Priced {
+		if left := unproven[priced.Line]; len(left) > 0 {
+			return fmt.Errorf("the limit on branch %d for the loss of branch %d has a price, but is not real or not reached", left[0].Line, left[0].Outage)
+		}
 	}
 	return nil
 }

@@ -2,100 +2,82 @@ package coordinator
 
 import (
 	"errors"
-	"time"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // solveCentrally returns the schedule for the regions' disclosures.
 func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
-	return s.schedules.get(m, s.rules(), func() (*model.Update, error) { return s.playCopies(m) })
+	return s.schedules.get(m, s.rules(), func() (*model.Update, error) { return s.solveWhole(m) })
 }
 
-// playCopies plays the ordinary rounds with copies of the regions: with bids, and
-// if those fail, without.
-func (s *Solver) playCopies(m *market.Problem) (*model.Update, error) {
-	// Nothing is private any more, so the copies bid widely.
-	c, err := openCopiesUnder(m, s.Contingencies, model.Method{Bids: true, Window: centralWindow})
+// solveWhole finds the optimum, or a proof that there is none. If it can do neither, it points at the
+// region with the most unusual figure, if there is one.
+func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
+	c, err := openCopiesUnder(m, s.Contingencies)
 	if err != nil {
 		return nil, err
 	}
-	worst := c.strangest(m)
-	if worst.unfit != nil { // the pool must be left the time to go on without that region
-		s.allow(unfitParts)
-	}
-	afterRound := func(c *copies, round uint64, u *model.Update) {
-		before := worst.unfit
-		c.burdens(worst, round, u)
-		if before == nil && worst.unfit != nil {
-			m.Meter.Cut(max(s.TimeLeft/unfitParts, time.Duration(disclosedBuses(m))*ordinaryBusTime))
+	u, err := c.solve(m)
+	if _, failed := errors.AsType[*model.Failure](err); failed {
+		if unfit := c.strangest(m); unfit != nil {
+			return nil, unfit
 		}
-	}
-	u, err := c.solve(m, centralBidRounds, afterRound)
-	if _, failed := errors.AsType[*model.Failure](err); failed && !m.Meter.Exhausted() {
-		c, err = openCopiesUnder(m, s.Contingencies, model.Method{})
-		if err == nil {
-			u, err = c.solve(m, maxCentralRounds, afterRound)
-		}
-	}
-	if _, failed := errors.AsType[*model.Failure](err); failed && worst.unfit != nil {
-		return nil, worst.unfit
 	}
 	return u, err
 }
 
-// solve plays at most so many rounds, and calls afterRound after each.
-func (c *copies) solve(m *market.Problem, rounds uint64, afterRound func(c *copies, round uint64, u *model.Update)) (*model.Update, error) {
-	solver, work := c.solver, int64(0)
-	clear := func(linear *market.Problem) (*model.Update, error) {
-		if proof := solver.refuteCentrally(m, linear); proof != nil {
-			return nil, proof
-		}
-		linear.Central = true
-		linear.Budget, linear.AuctionBudget = market.MaxDualWork, clearing.MaxCentralWork-work
-		u, err := solver.clear(linear)
-		work += linear.Work
-		return u, err
+// solve takes the market of the disclosures.
+func (c *copies) solve(disclosed *market.Problem) (*model.Update, error) {
+	opening, err := c.survey()
+	if err != nil {
+		return nil, err
 	}
-	for round := uint64(1); round <= rounds && work < clearing.MaxCentralWork && !m.Meter.Exhausted(); round++ {
-		m.Meter.Add(disclosedBuses(m), market.SteppedBusNs)
-		for _, in := range c.in { // a schedule always has fine parts (see model/stiff.go), and plain copies stay plain
-			if r := in.Report; r != nil {
-				r.Huge = true
-				if r.Steps < model.BidStep-model.ColdSteps {
-					r.Steps = 0
-				}
-			}
+	if f := find(disclosed, nil, check.EchoError); f.MissMW > check.ProvenMissMW {
+		return nil, f.Proof(nil)
+	}
+	// Where hard limits cannot be met, their shadow prices dwarf the offers, and nearly always prove that. If
+	// the miss is too small for it, a second solve leaves the offers' prices out.
+	for _, costs := range []float64{1, 0} {
+		w := c.whole(opening, costs)
+		if err := w.solve(); err != nil {
+			return nil, err
 		}
-		plain, err := solver.market(c.in)
+		multipliers := w.multipliers()
+		m, err := w.cleared(multipliers)
 		if err != nil {
 			return nil, err
 		}
-		u, err := solver.withPairs(plain, clear)
-		if err != nil {
-			return nil, err
-		}
-		if err := c.each(func(i int, in *model.Input) (err error) {
-			c.regions[i].Region.Survey(solver.Skeleton())
-			in.Round, in.Answered = round, u
-			in.Report, err = c.regions[i].Region.Step(round, round-1, &u.Slices[i])
-			return err
-		}); err != nil {
-			return nil, err
-		}
-		afterRound(c, round, u)
-		if len(c.unconverged()) == 0 && solver.Secure(c.in) == nil {
-			u = c.schedule(round, u, centralSignals(m))
-			if linear, err := solver.market(c.in); err == nil { // it has the copies' equivalents, which the check will use
-				clearing.SumIslands(linear, u)
+		weights, heaviest := check.WeightsOf(m, multipliers)
+		if costs > 0 && heaviest < model.MaxPublishedPrice {
+			u := w.schedule(m, multipliers)
+			if !check.Fits(disclosed, u) {
+				return nil, &model.Failure{Cause: "the central solve's prices or angles are out of range"}
 			}
-			if check.Fits(m, u) && optimal(m, c, u, check.IssuedTolerance) == nil {
-				return u, nil
+			if err := optimal(disclosed, c, u, check.IssuedTolerance); err != nil {
+				return nil, &model.Failure{Cause: "the central solve is not accurate enough: " + err.Error()}
 			}
+			return u, nil
+		}
+		// Witnesses will not have the copies' market, so the proof is worked out as they will do it.
+		disclosed.Pairs = m.Pairs
+		if f := find(disclosed, weights, check.EchoError); f.MissMW > check.ProvenMissMW {
+			return nil, f.Proof(weights)
 		}
 	}
-	return nil, &model.Failure{Cause: "the central solve did not converge", Suspects: c.unconverged()}
+	return nil, &model.Failure{Cause: "the hard limits can be met only at prices that are too high to publish, if at all"}
+}
+
+// survey returns the market of the copies' opening reports, and has them study the outages in its network.
+func (c *copies) survey() (*market.Problem, error) {
+	m, err := c.solver.market(c.in)
+	if err != nil || !c.solver.Contingencies.On() {
+		return m, err
+	}
+	if _, err := c.solver.survey(m); err != nil {
+		return nil, err
+	}
+	return m, c.each(func(i int, _ *model.Input) error { return c.regions[i].Resurvey(c.solver.Skeleton()) })
 }

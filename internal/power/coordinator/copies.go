@@ -20,17 +20,17 @@ type copies struct {
 
 // openCopies opens every region cold, so that nothing that was sent in the rounds
 // before has any bearing on the central solve.
-func openCopies(m *market.Problem, method model.Method) (*copies, error) {
-	return openCopiesUnder(m, grid.Contingencies{}, method)
+func openCopies(m *market.Problem) (*copies, error) {
+	return openCopiesUnder(m, grid.Contingencies{})
 }
 
 // openCopiesUnder are copies that screen their lines. Only a solve or a witness needs those, and never a proof.
-func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies, method model.Method) (*copies, error) {
+func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copies, error) {
 	c := &copies{make([]*region.Copy, len(m.In)), slices.Clone(m.In), SolverUnder(grid.Market{Penalties: m.Penalties, Contingencies: contingencies})}
 	c.solver.meter = m.Meter
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs)
 	return c, c.each(func(i int, in *model.Input) error {
-		r, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, c.solver.rules(), method)
+		r, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, c.solver.rules())
 		if err == nil {
 			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.Region.Network.Equivalent, r.Region.Reported(0), nil
 		}
@@ -50,28 +50,6 @@ func (c *copies) each(do func(i int, in *model.Input) error) error {
 		}
 	})
 	return errors.Join(errs...)
-}
-
-func (c *copies) unconverged() (regions []int) {
-	for _, in := range c.in {
-		if in.Report != nil && !in.Report.Converged() {
-			regions = append(regions, in.Region)
-		}
-	}
-	return regions
-}
-
-// schedule restates a round in which every copy converged, for the real regions.
-func (c *copies) schedule(round uint64, u *model.Update, signals model.Signals) *model.Update {
-	u = &model.Update{Slices: slices.Clone(u.Slices)}
-	for i, r := range c.regions {
-		slice := &u.Slices[i]
-		slice.Signals, slice.Monitor = signals, nil
-		if r != nil {
-			slice.LineShadows, slice.TakenMW, slice.Schedule = nil, nil, r.Schedule(round)
-		}
-	}
-	return u
 }
 
 func centralSignals(m *market.Problem) model.Signals {

@@ -35,7 +35,7 @@ func find(m *market.Problem, weights []model.Weight, tolerance float64) check.Fi
 // the weights do not fit the disclosures.
 func probe(m *market.Problem, weights []model.Weight) *market.Problem {
 	weighed := weighedLines(m, weights)
-	c, err := openCopies(m, model.Method{})
+	c, err := openCopies(m)
 	if err != nil || c.each(func(i int, in *model.Input) error {
 		in.Report = c.regions[i].Reopen(weighed[in.Region])
 		return region.ValidateReport(in.Report, in.Equivalent)
@@ -76,24 +76,6 @@ func weighedLines(m *market.Problem, weights []model.Weight) map[int][]int {
 	return lines
 }
 
-// refuteCentrally looks for a proof in the copies' market, which it states for the disclosed one.
-// Witnesses will not have the copies' reports, so the proof is worked out again as they will do it.
-func (s *Solver) refuteCentrally(disclosed, linear *market.Problem) *model.Infeasible {
-	// The copies' support is for prices that include those of limits that give way, so where hard and
-	// soft limits both bind it proves nothing. Once the hard ones' prices have run away, those alone may.
-	weights, heaviest := check.WeightsOf(linear, s.last)
-	if proof := s.refute(linear); proof != nil {
-		weights = proof.Weights
-	} else if heaviest < model.MaxMultiplier/100 {
-		return nil
-	}
-	disclosed.Pairs = linear.Pairs
-	if f := find(disclosed, weights, check.EchoError); f.MissMW > check.ProvenMissMW {
-		return f.Proof(weights)
-	}
-	return nil
-}
-
 // addWeighedPairs gives a market the pairs that a proof of infeasibility weighs. The proof has only their names,
 // and the witness works out the rest from the signed sheets, or from the disclosures.
 func (s *Solver) addWeighedPairs(m *market.Problem, weights []model.Weight) error {
@@ -108,7 +90,7 @@ func (s *Solver) addWeighedPairs(m *market.Problem, weights []model.Weight) erro
 	}
 	surveyor, surveyed := s, m
 	if m.Disclosed() {
-		c, err := openCopiesUnder(m, s.Contingencies, model.Method{})
+		c, err := openCopiesUnder(m, s.Contingencies)
 		if err != nil {
 			return err
 		}

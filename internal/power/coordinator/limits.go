@@ -1,15 +1,22 @@
 package coordinator
 
-// When a central solve gives up, and how the time that is left is shared.
+import "tieline.dev/tieline/internal/power/model"
+
+// The stages of an interval (see market/clock.go), and when the last gives up. Under plain ADMM the clock
+// starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
 const (
-	maxCentralRounds = 200
-	centralBidRounds = 25
-	centralWindow    = 1.0 // $/MWh
-	// A central solve gets one part in so many of the time that is left, if some region
-	// could be left out for its failure. That is less than a leader may go without a round.
-	unfitParts = 8
+	maxCentralIterations = 400 // an honest pool takes 20 to 40, and the worst attack that we know about 100
+	// Within so many MW of zero, a central solve tilts an offer as its bid would be: see addUnit.
+	tiltedMW = 9 * model.NeutralMW
 	// An ordinary round gets one part in so many, and then asks for the central solve while there is time for that.
 	roundParts = 4
+)
+
+// How a central solve takes in pairs. These change how long it takes, and never its answer: see journal/central-solve.md.
+const (
+	firstScreenedGap = 1e4 // $/h; the flows are too wild before
+	// The method goes back to a gap of so many times what the worst new pair's overload costs, or all of theirs.
+	worstRewound, totalRewound = 0.1, 1e-4
 )
 
 // Bounds on Progress.

@@ -37,8 +37,8 @@ func TestASolveEndsWhenTheTimeThatIsLeftDoes(t *testing.T) {
 	}
 }
 
-// Such an offer is dispatched like any other, but the pool does not stake the interval on it.
-func TestAnOfferThatOutbidsThePenaltyPricesGetsAShareOfTheTime(t *testing.T) {
+// Such an offer is dispatched like any other, and its operator is warned.
+func TestAnOfferThatOutbidsThePenaltyPricesIsDispatchedInTime(t *testing.T) {
 	for _, c := range []struct {
 		offer   grid.Gen
 		outlier bool
@@ -53,8 +53,7 @@ func TestAnOfferThatOutbidsThePenaltyPricesGetsAShareOfTheTime(t *testing.T) {
 		in, needed := disclosures(t, data)
 		s := NewSolver(penalties)
 		s.TimeLeft = needed
-		_, err := s.Solve(in)
-		if unfit, _ := errors.AsType[*Unfit](err); c.outlier != (unfit != nil) || unfit == nil && err != nil || unfit != nil && unfit.Region != 2 {
+		if _, err := s.Solve(in); err != nil {
 			t.Errorf("%+v: the solve ended in %v", g, err)
 		}
 		r := region.New()
@@ -77,8 +76,8 @@ func opened(t *testing.T, data []*grid.Region) (regions []*region.Region, in []m
 	return regions, in
 }
 
-// No one of these figures is unusual, but together they would keep the solver busy until the interval was refused.
-func TestARegionThatFillsHundredsOfLinesGetsAShareOfTheTime(t *testing.T) {
+// No one of these figures is unusual, but together they make hundreds of limits bind. Nobody may be left out for that.
+func TestARegionThatFillsHundredsOfLinesCostsNobodyItsPlace(t *testing.T) {
 	t.Parallel()
 	for name, fill := range map[string]func(*grid.Region){
 		"its own": func(r *grid.Region) {
@@ -115,7 +114,7 @@ func TestARegionThatFillsHundredsOfLinesGetsAShareOfTheTime(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = s.Solve(in)
-		if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != liar.ID || s.Worked() > s.TimeLeft/2 {
+		if err != nil || s.Worked() > s.TimeLeft/8 {
 			t.Errorf("with %s lines full, the solve ended after %v in %v", name, s.Worked(), err)
 		}
 	}
@@ -138,21 +137,5 @@ func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
 	}
 	if verdict := witness.Check(in, u); verdict != check.Follows || witness.Worked() > witness.TimeLeft/4 {
 		t.Errorf("after %v the witness says %v", witness.Worked(), verdict)
-	}
-}
-
-func TestOnlyARegionThatStandsOutIsABurden(t *testing.T) {
-	for name, c := range map[string]struct {
-		list    []burden
-		unusual bool
-	}{
-		"alone":                      {[]burden{{1, 50, 100}, {2, 900, 100}, {3, 60, 100}}, true},
-		"in a grid that is all full": {[]burden{{1, 500, 100}, {2, 900, 100}, {3, 60, 1000}}, false},
-		"large":                      {[]burden{{1, 50, 100}, {2, 900, 1000}, {3, 60, 100}}, false},
-		"in a quiet grid":            {[]burden{{1, 5, 100}, {2, 90, 100}, {3, 6, 100}}, false},
-	} {
-		if region, o := heaviest(c.list, 400, "%d"); region != 2 || o.Excess > 1 != c.unusual {
-			t.Errorf("%s: region %d has %g times the ordinary", name, region, o.Excess)
-		}
 	}
 }

@@ -55,18 +55,11 @@ func optimal(m *market.Problem, c *copies, u *model.Update, k check.ToleranceFac
 
 // secureSchedule is a witness's check that a central solve is secure, and that its pairs are real.
 func secureSchedule(m *market.Problem, contingencies grid.Contingencies, u *model.Update) error {
-	c, err := openCopiesUnder(m, contingencies, model.Method{})
+	c, err := openCopiesUnder(m, contingencies)
 	if err != nil {
 		return err
 	}
-	plain, err := c.solver.market(c.in)
-	if err != nil {
-		return err
-	}
-	if _, err := c.solver.survey(plain); err != nil {
-		return err
-	}
-	if err := c.each(func(i int, _ *model.Input) error { return c.regions[i].Resurvey(c.solver.Skeleton()) }); err != nil {
+	if _, err := c.survey(); err != nil {
 		return err
 	}
 	return optimal(m, c, u, check.FollowsTolerance)

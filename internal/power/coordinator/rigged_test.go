@@ -159,14 +159,17 @@ func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
 		in[1].Report.Exports[0].LeastMW -= model.IslandRelaxationMW(iv.boundaries[1].RelaxationMW) + 5e-7
 		s := NewSolver(penalties)
 		m, _ := s.market(in)
-		m.Central = true // so that it may close at any price
 		u, err := s.clear(m)
 		if err != nil || u.Slices[1].Prices[0] > -1e4 {
 			t.Fatal("the price should run away:", err)
 		}
-		if m.In = truth; trueSums {
-			clearing.SumIslands(m, u)
+		if trueSums {
+			m.In = truth
 		}
+		for i := range u.Slices { // an honest leader would not close at such a price
+			u.Slices[i].Closing = true
+		}
+		clearing.SumIslands(m, u)
 		held, _ := p.standIns[1].Boundary(&u.Slices[0])
 		told := map[int]*model.Boundary{1: held}
 		for i, x := range in[1:] {

@@ -84,7 +84,7 @@ func (s *Solver) examine(in []model.Input, u *model.Update) (flaw *check.Flaw, r
 // starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
 // A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
 func (s *Solver) examineSchedule(m *market.Problem, u *model.Update) (flaw *check.Flaw, rest func() check.Verdict) {
-	c, err := openCopies(m, model.Method{})
+	c, err := openCopies(m)
 	if err != nil {
 		return nil, nil
 	}

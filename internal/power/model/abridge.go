@@ -14,7 +14,7 @@ import (
 func (r *Result) CodeAbridged(c *wire.Coder) {
 	r.Outputs.Code(c)
 	r.Boundary.codeValues(c, func() {})
-	wire.List(c, &r.Priced, MaxMonitored)
+	wire.List(c, &r.Priced, MaxLineLimits)
 }
 
 // Restored returns a copy of an abridged result with the equivalent's buses and ties.

@@ -70,7 +70,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 func (s *Schedule) Code(c *wire.Coder) {
 	c.Floats(&s.OutputMW)
 	c.Floats(&s.InjectionsMW)
-	wire.Each(c, &s.Binding, MaxMonitored, codeConstraint)
+	wire.Each(c, &s.Binding, MaxLineLimits, codeConstraint)
 }
 
 // Equal reports whether two disclosures are the same in every figure.

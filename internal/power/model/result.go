@@ -20,7 +20,7 @@ type Result struct {
 func (r *Result) Code(c *wire.Coder) {
 	r.Outputs.Code(c)
 	r.Boundary.Code(c)
-	wire.List(c, &r.Priced, MaxMonitored)
+	wire.List(c, &r.Priced, MaxLineLimits)
 }
 
 // Validate checks the shape of a result from a sender who may be hostile.

@@ -20,6 +20,13 @@ const (
 	aggregateRise = 0.1 // over an aggregate's size, as a share of its distance
 )
 
+// BidOf is a movable unit's offer, measured from some output and without its shift factors.
+// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
+func BidOf(u *interior.Unit, fromMW float64) model.Bid {
+	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
+	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
+}
+
 // distanceOf is how far a price would have to move before some of a bid is taken.
 func distanceOf(b *model.Bid, price float64) float64 {
 	switch {
@@ -85,7 +92,7 @@ func (r *Region) extend(b *book, prices []float64, other *book) *book {
 	next := &book{b.fromMW, slices.Clone(b.offered)}
 	for i := range r.Units {
 		if u := &r.Units[i]; u.Movable() && !known[i] {
-			if bid := bidOf(u, b.fromMW[i]); wanted[i] || distanceOf(&bid, prices[u.BusIndex]) <= r.method.Window {
+			if bid := BidOf(u, b.fromMW[i]); wanted[i] || distanceOf(&bid, prices[u.BusIndex]) <= r.method.Window {
 				next.offered = append(next.offered, i)
 			}
 		}
@@ -105,7 +112,7 @@ func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *mode
 	offered := make([]bool, len(r.Units))
 	lastAt := map[int]int{} // the index of each bus's last offer
 	for k, i := range s.book.offered {
-		bid, bus := bidOf(&r.Units[i], s.book.fromMW[i]), r.Units[i].BusIndex
+		bid, bus := BidOf(&r.Units[i], s.book.fromMW[i]), r.Units[i].BusIndex
 		if twin, ok := lastAt[bus]; ok {
 			bid.Twin, bid.ShiftFactors = k-twin, report.Bids.Offers[twin].ShiftFactors
 		} else {
@@ -142,7 +149,7 @@ func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *mode
 // edges would close in on an offer over many rounds. They go by the far side of its cell instead.
 func bandOf(u *interior.Unit, fromMW, price float64) float64 {
 	blur := sharpen(u, interior.WidestBlur, price, firstBand)
-	bid, edge := bidOf(u.Blurred(blur), fromMW), firstBand
+	bid, edge := BidOf(u.Blurred(blur), fromMW), firstBand
 	for edge <= distanceOf(&bid, price)+blur/2 {
 		edge *= bandRatio
 	}
@@ -180,7 +187,7 @@ func addShiftFactors(n *interior.Network, sum []float64, mw float64, bus int, mo
 		sum[t.Bus] += mw * t.MWPerRad
 	}
 	for i, w := range monitored {
-		sum[boundary+i] += mw * w.ptdf[bus]
+		sum[boundary+i] += mw * w.ptdf()[bus]
 	}
 	return sum
 }
@@ -203,7 +210,7 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 		if !u.Movable() {
 			continue
 		}
-		bid := bidOf(u, fromMW)
+		bid := BidOf(u, fromMW)
 		regret := bid.Regret(prices[u.BusIndex], takenMW[i]) / toleranceFactor
 		if regret > 0 && !isOffered[i] { // however little it gains, it is owed its share among equal offers
 			regret = max(regret, 2*model.ConvergedPrice)

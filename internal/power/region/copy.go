@@ -14,17 +14,17 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// A Copy is a region as its disclosure describes it. A replica plays the rounds with copies in a
-// central solve, and checks a region's answer to that solve against its copy.
+// A Copy is a region as its disclosure describes it. A replica states a central solve
+// from copies, and checks a region's answer to that solve against its copy.
 type Copy struct {
 	Region *Region
 }
 
 // OpenCopy starts a copy of the region, with the boundary of its equivalent. Its
 // links are worked out afresh, and may differ from the equivalent's by rounding.
-func OpenCopy(d *model.Disclosure, e *model.Equivalent, m grid.Market, method model.Method) (*Copy, error) {
+func OpenCopy(d *model.Disclosure, e *model.Equivalent, m grid.Market) (*Copy, error) {
 	r, data := New(), d.Region
-	r.method, data.Penalties, data.Contingencies = method, m.Penalties, m.Contingencies
+	data.Penalties, data.Contingencies = m.Penalties, m.Contingencies
 	own, _, err := r.open(&data, e.Buses)
 	if err != nil {
 		return nil, fmt.Errorf("the disclosed data is not valid: %w", err)
@@ -48,32 +48,37 @@ func ValidateReport(r *model.Report, e *model.Equivalent) error {
 }
 
 func validateDisclosure(r *model.Report, e *model.Equivalent) error {
-	disclosed, err := OpenCopy(r.Disclosure, e, grid.Market{}, model.Method{})
+	disclosed, err := OpenCopy(r.Disclosure, e, grid.Market{})
 	if err == nil && !disclosed.Region.ratings.Equal(&r.Ratings) {
 		return errors.New("the disclosed data has other ratings or interfaces than the report")
 	}
 	return err
 }
 
-// Schedule restates a round in which the copy converged, for the real region.
-func (c Copy) Schedule(round uint64) *model.Schedule {
+// Fixed returns the report of the copy with each unit held at an output, and with some lines monitored.
+func (c Copy) Fixed(outputsMW []float64, branches []int) *model.Report {
 	r := c.Region
-	s := r.state(round)
-	plan := &model.Schedule{Binding: r.result(s).Boundary.Binding, InjectionsMW: dense.Copy(c.ScheduledMW(round))}
-	for _, supply := range s.supplies {
-		plan.OutputMW = append(plan.OutputMW, supply.mw)
+	injectionsMW, monitored := slices.Clone(r.IdleMW), r.pinned
+	for i, u := range r.Units {
+		injectionsMW[u.BusIndex] += outputsMW[i]
 	}
-	return plan
+	for _, id := range branches {
+		if l, _ := r.Network.Line(id); !isPinned(r.pinned, l) {
+			monitored = append(monitored, newMonitoredLine(r.Network, l))
+		}
+	}
+	return r.base(r.Network.Vector(injectionsMW), monitored, model.ColdSlopeScale)
 }
 
-// ScheduledMW returns the injections at the boundary that a round scheduled.
-func (c Copy) ScheduledMW(round uint64) []float64 {
-	s := c.Region.state(round)
-	return s.promisedMW[:len(s.slice.Prices)]
+// Screen returns a note of the lines' flows, and of the copy's own pairs that those leave nearly full.
+func (c Copy) Screen(flowsMW []float64, boundary sparse.Vector, give contingency.Give, elsewhere bool) *contingency.Note {
+	r := c.Region
+	pairs := map[contingency.Name]float64{}
+	for _, found := range r.screening.survey.Screen(contingency.Flows{MW: flowsMW, RatesMW: r.screening.ratesMW, Give: give, Elsewhere: elsewhere}) {
+		pairs[found.Name] = 1
+	}
+	return r.screening.note(flowsMW, boundary, pairs)
 }
-
-// Restarted reports whether the copy's answer to a round outgrew the limits, so that it started afresh.
-func (c Copy) Restarted(round uint64) bool { return c.Region.state(round).slice == nil }
 
 // ClaimOn returns the claim with which the real region must answer a slice that has its schedule.
 func (c Copy) ClaimOn(slice *model.Slice) (check.Claim, error) {
@@ -203,7 +208,7 @@ func follows(c check.Claim, basedOn *model.Report, s *model.Slice, k check.Toler
 // the claim's, so both must come to the same at these angles and prices.
 func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check.ToleranceFactor) error {
 	b := &c.Result.Boundary
-	r, err := OpenCopy(d, &c.StandIn.Equivalent, grid.Market{Penalties: c.Penalties, Contingencies: c.Contingencies}, model.Method{})
+	r, err := OpenCopy(d, &c.StandIn.Equivalent, grid.Market{Penalties: c.Penalties, Contingencies: c.Contingencies})
 	if err != nil {
 		return err
 	}
@@ -220,22 +225,4 @@ func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check
 		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
 	}
 	return r.checkDisclosedSheet(adopted, c.StandIn, k)
-}
-
-// FullLimits counts the lines that the copy monitors in a round, or has yet to, and its pairs.
-func (c Copy) FullLimits(round uint64) int {
-	r := c.Region
-	s := r.state(round)
-	angles, _ := r.powerFlow(s)
-	over := 0
-	for l, line := range r.Network.Lines {
-		if math.Abs(r.Network.FlowMW(l, angles)) > model.BoundMW(line.LimitMW, 0) {
-			over++
-		}
-	}
-	full := max(len(s.monitored)-len(r.pinned), over)
-	if s.note != nil {
-		full += len(s.note.Pairs)
-	}
-	return full
 }

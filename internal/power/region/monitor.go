@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
@@ -24,9 +25,10 @@ const (
 )
 
 func newMonitoredLine(n *interior.Network, l int) *monitoredLine {
-	line := n.Lines[l]
+	n, line := n, n.Lines[l]
+	ptdf := sync.OnceValue(func() []float64 { return n.PTDF(l) })
 	limitMW := cmp.Or(line.LimitMW, model.MaxUnitMW) // a sum may need a line that has no rating
-	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: n.Terms(l)}, n.PTDF(l)}
+	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: n.Terms(l)}, ptdf}
 }
 
 // inspectLines returns the worst breach of a limit at the angles that a slice scheduled

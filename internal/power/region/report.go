@@ -67,8 +67,9 @@ func weightedShiftFactors(n *interior.Network, slopes []float64, monitored []*mo
 		}
 	}
 	for i, w := range monitored {
+		ptdf := w.ptdf()
 		for k, bus := range buses {
-			columns[boundary+i][k] = roots[k] * w.ptdf[bus]
+			columns[boundary+i][k] = roots[k] * ptdf[bus]
 		}
 	}
 	return columns

@@ -37,7 +37,7 @@ type book struct {
 type monitoredLine struct {
 	line  int
 	limit model.Limit
-	ptdf  []float64
+	ptdf  func() []float64 // worked out on first need: a schedule may price thousands of lines, and needs none
 }
 
 // setMonitored gives a state its lines, and picks theirs from all lines' shadow prices.

@@ -157,7 +157,7 @@ func wake(u *interior.Unit, s supply, price float64) supply {
 		return supply{mw: s.mw}
 	}
 	s.slope, s.price, s.blur, s.atLimit = u.Neutral, u.C1, 0, !u.Marginal(s.mw)
-	if bid := bidOf(u, s.mw); bid.Regret(price, 0) == 0 {
+	if bid := BidOf(u, s.mw); bid.Regret(price, 0) == 0 {
 		s.slope, s.price = u.Neutral/warmSpread, price
 	}
 	return s
@@ -170,11 +170,4 @@ func injectedMW(units []interior.Unit, supplies []supply) map[interior.Source]fl
 		sums[u.Source] += supplies[i].mw + u.OffsetMW
 	}
 	return sums
-}
-
-// bidOf is a movable unit's offer, measured from some output and without its shift factors.
-// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
-func bidOf(u *interior.Unit, fromMW float64) model.Bid {
-	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
-	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
 }

@@ -97,3 +97,12 @@ func (f *Factor) Solve(x, held []float64) {
 
 // Size is the number of multiplications in a Reduce, or in an Extend.
 func (f *Factor) Size() int { return len(f.share) }
+
+// Order lists the nodes as they were removed, and then the kept ones.
+func (f *Factor) Order() []int {
+	order := make([]int, 0, len(f.removals)+len(f.Kept))
+	for _, r := range f.removals {
+		order = append(order, int(r.node))
+	}
+	return append(order, f.Kept...)
+}

@@ -13,9 +13,9 @@ import (
 // A series capacitor can cancel the lines beside it exactly. Together they then carry no net
 // power, and leave no link in the equivalent, though each still has a flow.
 
-// faintMWPerRad is the weight of a link that stands for lines whose reactances cancel. At any
+// FaintMWPerRad is the weight of a link that stands for lines whose reactances cancel. At any
 // real angle it carries a thousandth of a watt, which no check can see.
-const faintMWPerRad = 1e-9
+const FaintMWPerRad = 1e-9
 
 // rejoin adds a faint link wherever reactances have cancelled exactly, and so left no link
 // between boundary buses that lines do join. Those lines still carry power round their loop,
@@ -27,7 +27,7 @@ func (n *Network) rejoin(links []sparse.Edge) []sparse.Edge {
 	for _, bus := range firsts {
 		piece := joined[n.factor.Kept[bus]]
 		if anchor, ok := anchors[piece]; ok {
-			links = append(links, sparse.Edge{From: anchor, To: bus, Weight: faintMWPerRad})
+			links = append(links, sparse.Edge{From: anchor, To: bus, Weight: FaintMWPerRad})
 		} else {
 			anchors[piece] = bus
 		}

@@ -11,12 +11,12 @@ import (
 
 // What each kind of work costs, in nanoseconds.
 const (
-	MultiplicationNs = 0.7  // as market.work counts them
-	BlockedProductNs = 0.25 // in a product of matrices
-	SparseEntryNs    = 2    // of a factor, in one solve
-	ReportNumberNs   = 8    // to read one number of a report, and check an update against it
+	MultiplicationNs = 0.7    // as market.work counts them
+	BlockedProductNs = 0.25   // in a product of matrices
+	SparseEntryNs    = 2      // of a factor, in one solve
+	ReportNumberNs   = 8      // to read one number of a report, and check an update against it
+	FoundPairNs      = 10_000 // in a central solve's screening
 	CopiedBusNs      = 10_000
-	SteppedBusNs     = 1_500
 	// Numbers with fine parts (model/stiff.go) make an auction and a sparse solve so many times slower.
 	WideAuction, WideSolve = 3, 10
 )
@@ -29,13 +29,6 @@ type Meter struct {
 
 // NewMeter returns a meter without a limit.
 func NewMeter() *Meter { return &Meter{Limit: math.MaxInt64} }
-
-// Cut gives the present call at most so much more work, if it has a limit at all.
-func (g *Meter) Cut(more time.Duration) {
-	if g.Limit != math.MaxInt64 {
-		g.Limit = min(g.Limit, g.Spent+more)
-	}
-}
 
 // Add counts so many steps of work.
 func (g *Meter) Add(count int64, eachNs float64) { g.Spent += time.Duration(float64(count) * eachNs) }

@@ -48,7 +48,7 @@ func (m *Problem) BidsMayClose(p *Point) bool {
 // witness allows for rounding grows with the pool's highest price, which any region can raise in a corner of its own.
 // Such an interval ends in the central solve, which witnesses repeat.
 func (m *Problem) leavesAChoice(p *Point) bool {
-	return !m.Central && dense.Largest(p.Prices, p.Multipliers) >= model.ProbePrice
+	return dense.Largest(p.Prices, p.Multipliers) >= model.ProbePrice
 }
 
 // AggregateTaken reports whether the point takes any of an aggregate. Some generator at a limit then

@@ -1,0 +1,215 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/clearing"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// solve steps to the optimum. With contingencies it screens the flows on the way, each time that the gap has
+// fallen tenfold, so that most pairs are taken in while the method has room for them.
+func (w *whole) solve() error {
+	meter, screenAt := w.market.Meter, firstScreenedGap
+	for w.problem.Iterations() < maxCentralIterations && !meter.Exhausted() {
+		done, err := w.problem.Step()
+		meter.Add(w.problem.TakeWork(), 1)
+		if err != nil {
+			return &model.Failure{Cause: err.Error()}
+		}
+		if w.solver.Contingencies.On() && (done || w.problem.Gap() < screenAt) {
+			found, err := w.screen()
+			if err != nil {
+				return err
+			}
+			added := w.takeIn(found)
+			done, screenAt = done && !added, w.problem.Gap()/10
+		}
+		if done {
+			return nil
+		}
+	}
+	return &model.Failure{Cause: "the central solve did not converge"}
+}
+
+// screen returns the pairs that are over or nearly full, and those that stand-ins list.
+func (w *whole) screen() ([]contingency.Pair, error) {
+	m, screener := w.market, &w.solver.screener
+	give := new(model.Pricing).Give(m.RelaxationMW)
+	give.OverMW = w.pairOverloadMW
+	angles, localMW := make([]sparse.Vector, len(w.in)), make([][]float64, len(w.in))
+	dense.InParallel(len(w.in), func(i int) {
+		angles[i] = sparse.NewVector(make([]float64, m.Start[i+1]-m.Start[i]), true)
+		for bus := range angles[i].Coarse {
+			angles[i].Set(bus, w.problem.Angle(m.Start[i]+bus))
+		}
+		r := w.regions[i]
+		if r == nil {
+			localMW[i] = w.in[i].StandIn.View(true).LocalMW
+			return
+		}
+		flowsMW := make([]float64, len(r.Region.Network.Lines))
+		for l, line := range r.Region.Network.Lines {
+			flowsMW[l] = w.problem.EdgeMW(w.firstEdge[i]+l) + line.ShiftMW
+		}
+		w.in[i].Report.Note = r.Screen(flowsMW, angles[i], give, screener.Elsewhere(i) != 0)
+		localMW[i] = w.in[i].Report.Note.LocalMW
+	})
+	if _, err := w.solver.survey(m); err != nil {
+		return nil, err
+	}
+	var names []contingency.Name
+	for _, f := range screener.Flow(angles, localMW, give).Screen() {
+		names = append(names, f.Name)
+	}
+	found := screener.Describe(names)
+	m.Meter.Add(int64(len(found)), market.FoundPairNs)
+	m.Meter.Add(w.ownPairs(), market.MultiplicationNs)
+	return found, nil
+}
+
+// takeIn adds those of some pairs that are new, unless none of them is over, and reports whether it did. None
+// is ever let go, so that this must end.
+func (w *whole) takeIn(pairs []contingency.Pair) bool {
+	pairs = slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[heldName(p)] })
+	worstMW, totalMW := 0.0, 0.0
+	for _, p := range pairs {
+		flow, highMW := w.limitOf(new(model.SumOfPair(p, 0)))
+		overMW := max(0, w.problem.FlowMW(flow)-highMW-w.pairOverloadMW(p.Line))
+		worstMW, totalMW = max(worstMW, overMW), totalMW+overMW
+	}
+	if worstMW <= contingency.MissedMW/4 {
+		return false
+	}
+	for _, p := range pairs {
+		if !w.held[heldName(p)] {
+			w.held[heldName(p)], w.pairs = true, append(w.pairs, model.SumOfPair(p, w.market.ContingencyPriceCap))
+			w.addSum(&w.pairs[len(w.pairs)-1])
+		}
+	}
+	w.problem.Rewind(min(worstMW*worstRewound, totalMW*totalRewound) * cmp.Or(w.market.ContingencyPriceCap, w.hardCap()))
+	return true
+}
+
+// heldName is one name for all the outages that leave a line alone, since those make one and the same limit.
+func heldName(p contingency.Pair) contingency.Name {
+	if p.Factor == 0 {
+		p.Outage = 0
+	}
+	return p.Name
+}
+
+// ownPairs counts the pairs that the copies screen among their own lines.
+func (w *whole) ownPairs() (count int64) {
+	for _, r := range w.regions {
+		if r != nil {
+			count += int64(len(r.Region.Network.Lines)) * int64(len(r.Region.Network.Lines))
+		}
+	}
+	return count
+}
+
+func (w *whole) pairOverloadMW(line int) float64 {
+	return w.overloadMW(market.RowKey{Kind: model.PairSum, Branch: line})
+}
+
+func (w *whole) overloadMW(group market.RowKey) float64 {
+	if o := w.overloads[group]; o != nil {
+		return w.problem.OverloadMW(o)
+	}
+	return 0
+}
+
+// multipliers returns those that are not zero, as the market's rows have them.
+func (w *whole) multipliers() map[market.RowKey]float64 {
+	multipliers := map[market.RowKey]float64{}
+	note := func(key market.RowKey, multiplier float64) {
+		if multiplier != 0 {
+			multipliers[key] = multiplier
+		}
+	}
+	for island, root := range w.market.Roots {
+		if r := &w.market.Rows[island]; math.Abs(w.problem.Value(w.imbalances[island])) == r.HighMW {
+			note(r.Key, -w.problem.Price(root))
+		}
+	}
+	for _, r := range w.ratings {
+		note(r.key, w.problem.Value(r.upper)-w.problem.Value(r.lower))
+	}
+	for key, at := range w.sums {
+		note(key, w.problem.Value(at))
+	}
+	return multipliers
+}
+
+// cleared restates the optimum as a market in which the copies monitor the lines that have a price, and
+// have only the optimum's outputs to offer.
+func (w *whole) cleared(multipliers map[market.RowKey]float64) (*market.Problem, error) {
+	priced := slices.DeleteFunc(slices.Clone(w.pairs), func(s model.Sum) bool { return multipliers[market.KeyOfSum(&s)] == 0 })
+	slices.SortFunc(priced, func(a, b model.Sum) int { return cmp.Or(a.Group-b.Group, a.Case-b.Case) })
+	metered := map[int]bool{}
+	for _, s := range priced {
+		for _, part := range s.Parts {
+			metered[part.Branch] = true
+		}
+	}
+	in := slices.Clone(w.in)
+	w.outputsMW = make([][]float64, len(in))
+	dense.InParallel(len(in), func(i int) {
+		r := w.regions[i]
+		if r == nil {
+			return
+		}
+		var lines []int
+		for k := range r.Region.Units {
+			w.outputsMW[i] = append(w.outputsMW[i], w.outputMW(&r.Region.Units[k], w.outputs[i][k]))
+		}
+		for _, line := range r.Region.Network.Lines {
+			if metered[line.ID] || multipliers[market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}] != 0 {
+				lines = append(lines, line.ID)
+			}
+		}
+		in[i].Report = r.Fixed(w.outputsMW[i], lines)
+		in[i].Report.Huge, in[i].Report.LargestMultiplier = true, model.MaxMultiplier // a schedule always has fine parts: see model/stiff.go
+	})
+	m, err := w.solver.market(in)
+	if err != nil {
+		return nil, err
+	}
+	m.AddSums(priced)
+	return m, m.Factorise()
+}
+
+// schedule cuts the optimum into slices. It works out the prices and angles again from the shadow prices and
+// outputs, which have been rounded, so that they agree to the last digit.
+func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64) *model.Update {
+	p := m.NewPoint()
+	for j, r := range m.Rows {
+		p.Multipliers[j] = multipliers[r.Key]
+		if r.Sum != nil && r.Sum.Overload >= 0 {
+			m.OverMW(p.TakenMW)[r.Sum.Overload] = w.overloadMW(market.RowKey{Kind: r.Sum.Kind, Branch: r.Sum.Group})
+		}
+	}
+	m.Reprice(p)
+	m.Flow(p)
+	m.Flow(p)
+	u := clearing.Cut(m, p, centralSignals(m))
+	for i, r := range w.regions {
+		slice := &u.Slices[i]
+		slice.Elsewhere = w.solver.screener.Elsewhere(i) != 0
+		if r == nil {
+			continue
+		}
+		report := m.In[i].Report
+		b := model.NewBoundary(m.Equivalents[i], slice, slice.LineShadows, func(k int) int { return report.Monitored[k].Branch })
+		slice.LineShadows, slice.Schedule = nil, &model.Schedule{OutputMW: w.outputsMW[i], InjectionsMW: dense.Copy(report.BaseMW[:len(slice.Prices)]), Binding: b.Binding}
+	}
+	clearing.SumIslands(m, u)
+	return u
+}

@@ -1,0 +1,197 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/ipm"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A whole is the pool's problem as a central solve states it for package ipm. It has every bus and line of the
+// regions that are present, and the equivalent of each that is absent. Its first buses are the market's.
+type whole struct {
+	*copies
+	market  *market.Problem // of the copies' opening reports
+	problem *ipm.Problem
+	// costs is 1, or 0 if the solve only looks for the least overload of the limits that are hard.
+	costs float64
+
+	firstEdge  []int              // of each region's lines
+	branches   map[int]wholeFlow  // by ID
+	outputs    [][][]ipm.Response // by region, unit and piece
+	imbalances []ipm.Response     // by island
+	ratings    []wholeRating
+	sums       map[market.RowKey]ipm.Response
+	overloads  map[market.RowKey]*ipm.Overload // by group
+	pairs      []model.Sum
+	outputsMW  [][]float64 // by region and unit, once it is solved
+	held       map[contingency.Name]bool
+}
+
+// A wholeFlow is a branch's: what the angles drive through it, and the rest.
+type wholeFlow struct {
+	driven  ipm.Flow
+	fixedMW float64
+}
+
+type wholeRating struct {
+	key          market.RowKey
+	lower, upper ipm.Response
+}
+
+func (c *copies) whole(m *market.Problem, costs float64) *whole {
+	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
+		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[contingency.Name]bool{}}
+	buses := w.join()
+	for i, r := range c.regions {
+		if r != nil {
+			w.addRegion(i, buses[i])
+		}
+	}
+	for j := range m.Rows {
+		switch r := &m.Rows[j]; {
+		case j < len(m.Roots): // an island's relaxation is an offer at no price
+			w.imbalances = append(w.imbalances, w.problem.AddOffer(m.Roots[j], r.LowMW, r.HighMW, 0, 0))
+		case r.Sum != nil:
+			w.addSum(r.Sum.Sum)
+		case j < m.FirstLine[0] || c.regions[r.Input] == nil:
+			flow := drivenBy(r.Terms, r.Start)
+			w.branches[r.Key.Branch] = wholeFlow{flow, r.ShiftMW + r.HeldMW}
+			if r.HighMW-r.LowMW < model.MaxUnitMW {
+				w.addRating(r.Key, flow, r.LowMW-r.ShiftMW, r.HighMW-r.ShiftMW)
+			}
+		}
+	}
+	return w
+}
+
+// join makes the network, and returns the buses of each region that is present.
+func (w *whole) join() (buses [][]int) {
+	m, buses := w.market, make([][]int, len(w.in))
+	injectionsMW, edges := slices.Clone(m.ShiftMW), slices.Clone(m.Edges[len(m.Edges)-len(m.Ties):])
+	for i, r := range w.regions {
+		w.firstEdge = append(w.firstEdge, len(edges))
+		if r == nil {
+			dense.AddScaled(m.Buses(injectionsMW, i), 1, m.HeldMW(i))
+		} else {
+			buses[i] = make([]int, len(r.Region.IdleMW))
+			for at, id := range r.Region.Network.Buses {
+				boundary, kept := slices.BinarySearch(r.Region.Network.Equivalent.Buses, id)
+				buses[i][at] = m.Start[i] + boundary
+				if !kept {
+					buses[i][at], injectionsMW = len(injectionsMW), append(injectionsMW, 0)
+				}
+				injectionsMW[buses[i][at]] += r.Region.IdleMW[at]
+			}
+			for _, l := range r.Region.Network.Lines {
+				edges = append(edges, sparse.Edge{From: buses[i][r.Region.Network.Index(l.From)], To: buses[i][r.Region.Network.Index(l.To)], Weight: l.MWPerRad})
+			}
+		}
+		for _, l := range m.Equivalents[i].Links {
+			if r == nil || l.Weight == interior.FaintMWPerRad {
+				edges = append(edges, sparse.Edge{From: m.Start[i] + l.From, To: m.Start[i] + l.To, Weight: l.Weight})
+			}
+		}
+	}
+	w.problem = ipm.New(edges, injectionsMW)
+	return buses
+}
+
+// drivenBy restates the terms of a tie or of an absent region's line as FlowAt sums them.
+func drivenBy(terms []model.Term, start int) (flow ipm.Flow) {
+	origin := contingency.LargestTerm(terms)
+	for _, t := range terms {
+		flow = append(flow, sparse.Edge{From: start + t.Bus, To: start + terms[origin].Bus, Weight: t.MWPerRad})
+	}
+	return flow
+}
+
+func (w *whole) addRegion(i int, buses []int) {
+	r := w.regions[i]
+	for k := range r.Region.Units {
+		w.outputs[i] = append(w.outputs[i], w.addUnit(&r.Region.Units[k], buses[r.Region.Units[k].BusIndex]))
+	}
+	for _, line := range r.Region.Network.Lines {
+		flow := ipm.Flow{{From: buses[r.Region.Network.Index(line.From)], To: buses[r.Region.Network.Index(line.To)], Weight: line.MWPerRad}}
+		w.branches[line.ID] = wholeFlow{flow, line.ShiftMW}
+		if line.LimitMW > 0 {
+			bound := model.BoundMW(line.LimitMW, model.BranchRelaxationMW(line.ID, w.market.RelaxationMW))
+			w.addRating(market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}, flow, -bound-line.ShiftMW, bound-line.ShiftMW)
+		}
+	}
+}
+
+// addUnit tilts a unit's offer as its bid would be, so that equal offers are shared alike by either method. Over
+// a vast range that tilt would add up to more than a region accepts. So it all but ends at tiltedMW either way.
+func (w *whole) addUnit(u *interior.Unit, bus int) (pieces []ipm.Response) {
+	bid, middleMW := region.BidOf(u, 0), u.Clip(0)
+	lowMW, highMW := u.Clip(middleMW-tiltedMW), u.Clip(middleMW+tiltedMW)
+	// A piece is measured from an output at which it joins the piece in the middle.
+	add := func(fromMW, lowMW, highMW, rise float64) {
+		if lowMW < highMW {
+			price := bid.Price + float64(bid.Rise*fromMW)
+			at := w.problem.AddOffer(bus, lowMW-fromMW, highMW-fromMW, w.costs*price, w.costs*rise)
+			pieces = append(pieces, at)
+		}
+	}
+	outerRise := max(u.Rise, model.TieRise/(u.MaxMW-u.MinMW))
+	add(lowMW, u.MinMW, lowMW, outerRise)
+	add(0, lowMW, highMW, bid.Rise)
+	add(highMW, highMW, u.MaxMW, outerRise)
+	if lowMW == highMW {
+		w.problem.Inject(bus, lowMW)
+	}
+	return pieces
+}
+
+// outputMW is that of a unit, whose pieces fill in order.
+func (w *whole) outputMW(u *interior.Unit, pieces []ipm.Response) float64 {
+	mw := 0.0
+	for _, piece := range pieces {
+		mw += w.problem.Value(piece)
+	}
+	return u.Clip(mw)
+}
+
+func (w *whole) addRating(key market.RowKey, flow ipm.Flow, lowMW, highMW float64) {
+	if priceCap := w.market.LinePriceCap; priceCap == 0 || w.costs > 0 {
+		lower, upper := w.problem.AddRating(flow, lowMW, highMW, cmp.Or(priceCap, w.hardCap()))
+		w.ratings = append(w.ratings, wholeRating{key, lower, upper})
+	}
+}
+
+// hardCap is the price at which a hard limit gives way. A schedule that needs it cannot be published.
+func (w *whole) hardCap() float64 { return max(2*model.MaxPublishedPrice*w.costs, model.ProbePrice) }
+
+// limitOf restates a sum as a bound on what the angles drive.
+func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW float64) {
+	highMW = s.HighMW + s.RelaxationMW(w.market.RelaxationMW)
+	for _, part := range s.Parts {
+		branch := w.branches[part.Branch]
+		highMW -= float64(part.Weight * branch.fixedMW)
+		for _, e := range branch.driven {
+			flow = append(flow, sparse.Edge{From: e.From, To: e.To, Weight: part.Weight * e.Weight})
+		}
+	}
+	return flow, highMW
+}
+
+func (w *whole) addSum(s *model.Sum) {
+	flow, highMW := w.limitOf(s)
+	switch group := (market.RowKey{Kind: s.Kind, Branch: s.Group}); {
+	case s.Cap == 0:
+		w.sums[market.KeyOfSum(s)] = w.problem.AddLimit(flow, highMW, w.hardCap())
+	case w.costs > 0:
+		if w.overloads[group] == nil {
+			w.overloads[group] = w.problem.AddOverload(s.Cap, model.OverloadRise)
+		}
+		w.sums[market.KeyOfSum(s)] = w.problem.AddSharedLimit(flow, highMW, w.overloads[group])
+	}
+}

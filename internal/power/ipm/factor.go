@@ -1,0 +1,258 @@
+package ipm
+
+import (
+	"cmp"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// With the responses eliminated, Newton's equations for the changes of angles and prices are
+//
+//	[ H   L ] [ dθ ]
+//	[ L  -D ] [ dλ ]
+//
+// where H sums weight × a a' over the limits, and D does so over the offers. A node's angle and price are
+// eliminated together, so the factor has the shape of the Laplacian's. Neither H nor D is ever negative, so
+// such a pivot is sound whenever the Laplacian's own would be, and one order serves every iteration.
+
+// A factor is the block LDL' of that matrix. Its columns, and the rows in them, go by the order of elimination.
+type factor struct {
+	order   []int // the node of each column
+	columns []column
+	at      []int32 // scratch: where each row is in the column at hand
+	workNs  float64
+}
+
+type column struct {
+	rows      []int32 // ascending, starting with its own
+	laplacian []wide
+	entries   []block // what is left of the matrix once the earlier columns are gone
+	shares    []block // minus those times the inverse of the first; but the first share is minus that inverse
+	earlier   []entry // the columns that have a row for this one
+	signals   []use
+	fixed     [2]bool // by kind: that unknown does not move
+}
+
+type entry struct{ column, position int32 }
+
+// A use is a signal's terms from one column on, with columns in place of nodes.
+type use struct {
+	signal int
+	terms  []term
+}
+
+// After no more new signals than this, the old order of elimination is still good.
+const fewSignals = 100
+
+// analyse finds the shape of the factor.
+func (p *Problem) analyse() (*factor, error) {
+	neighbours := p.neighbours()
+	if p.order == nil || len(p.signals) > p.ordered+fewSignals {
+		if err := p.reorder(neighbours); err != nil {
+			return nil, err
+		}
+	}
+	for node := len(p.order); node < len(p.nodes); node++ {
+		p.order = slices.Insert(p.order, 0, node)
+	}
+	f := &factor{order: p.order, columns: make([]column, len(p.nodes)), at: make([]int32, len(p.nodes))}
+	columnOf := make([]int32, len(p.nodes))
+	for j, node := range f.order {
+		columnOf[node], f.columns[j].fixed[price] = int32(j), node >= len(p.parent)
+	}
+	for _, root := range p.roots {
+		f.columns[columnOf[root]].fixed[angle] = true
+	}
+	f.shape(neighbours, columnOf)
+	f.place(p, columnOf)
+	p.workNs += f.workNs
+	return f, nil
+}
+
+// reorder takes the order in which package sparse would eliminate the buses. That is by minimum degree, but puts
+// off any bus whose reactances cancel. Edges that are too faint to change a pivot stand for the limits.
+func (p *Problem) reorder(neighbours [][]int32) error {
+	edges, keep := slices.Clone(p.edges), make([]bool, len(p.nodes))
+	for node, list := range neighbours {
+		for _, other := range list {
+			if node < int(other) {
+				edges = append(edges, sparse.Edge{From: node, To: int(other), Weight: 1e-30})
+			}
+		}
+	}
+	for _, root := range p.roots {
+		keep[root] = true
+	}
+	eliminated, err := sparse.Eliminate(edges, keep)
+	if err != nil {
+		return err
+	}
+	p.order, p.ordered = eliminated.Order(), len(p.signals)
+	p.workNs += float64(4 * entryNs * eliminated.Size())
+	return nil
+}
+
+// neighbours lists, for each node, the nodes that share a line or a signal with it.
+func (p *Problem) neighbours() [][]int32 {
+	shared := make([][][]term, len(p.nodes))
+	share := func(terms []term) {
+		for _, t := range terms {
+			shared[t.node] = append(shared[t.node], terms)
+		}
+	}
+	for _, l := range p.lines {
+		share(l.terms)
+	}
+	for i := range p.signals {
+		share(p.signals[i].terms)
+	}
+	neighbours, seenBy := make([][]int32, len(p.nodes)), slices.Repeat([]int{-1}, len(p.nodes))
+	for node, lists := range shared {
+		for _, terms := range lists {
+			for _, t := range terms {
+				if seenBy[t.node] != node {
+					seenBy[t.node], neighbours[node] = node, append(neighbours[node], t.node)
+				}
+			}
+		}
+	}
+	return neighbours
+}
+
+// shape finds each column's rows. A column hands its rows on to the first of them.
+func (f *factor) shape(neighbours [][]int32, columnOf []int32) {
+	size := 0
+	for j := range int32(len(f.columns)) {
+		c := &f.columns[j]
+		c.rows = append(c.rows, j)
+		for _, node := range neighbours[f.order[j]] {
+			if columnOf[node] > j {
+				c.rows = append(c.rows, columnOf[node])
+			}
+		}
+		slices.Sort(c.rows)
+		c.rows = slices.Clone(slices.Compact(c.rows))
+		for position, row := range c.rows[1:] {
+			f.columns[row].earlier = append(f.columns[row].earlier, entry{j, int32(1 + position)})
+		}
+		if len(c.rows) > 1 {
+			heir := &f.columns[c.rows[1]]
+			heir.rows = append(heir.rows, c.rows[2:]...)
+		}
+		size += len(c.rows)
+		f.workNs += float64(len(c.rows) * (entryNs + productNs*len(c.rows)/2))
+	}
+	laplacian, entries, shares := make([]wide, size), make([]block, size), make([]block, size)
+	for j := range f.columns {
+		c := &f.columns[j]
+		n := len(c.rows)
+		c.laplacian, c.entries, c.shares = laplacian[:n], entries[:n], shares[:n]
+		laplacian, entries, shares = laplacian[n:], entries[n:], shares[n:]
+	}
+}
+
+// place enters the lines and the signals in the columns.
+func (f *factor) place(p *Problem, columnOf []int32) {
+	byColumn := func(terms []term) []term {
+		terms = slices.Clone(terms)
+		for i := range terms {
+			terms[i].node = columnOf[terms[i].node]
+		}
+		slices.SortFunc(terms, func(a, b term) int { return cmp.Compare(a.node, b.node) })
+		return terms
+	}
+	for _, l := range p.lines {
+		terms := byColumn(l.terms)
+		for i, t := range terms {
+			c := &f.columns[t.node]
+			for _, u := range terms[i:] {
+				at, _ := slices.BinarySearch(c.rows, u.node)
+				c.laplacian[at] = addProduct(c.laplacian[at], product(t.times, exactly(l.weight)), u.times)
+			}
+		}
+	}
+	for signal := range p.signals {
+		terms := byColumn(p.signals[signal].terms)
+		for i, t := range terms {
+			f.columns[t.node].signals = append(f.columns[t.node].signals, use{signal, terms[i:]})
+		}
+		f.workNs += float64(len(terms) * (termNs + addendNs*len(terms)/2))
+	}
+}
+
+// factorise works through the columns from the left, at the signals' present weights.
+func (f *factor) factorise(p *Problem) {
+	for j := range f.columns {
+		c := &f.columns[j]
+		for position, row := range c.rows {
+			l := c.laplacian[position]
+			f.at[row] = int32(position)
+			c.entries[position] = block{[4]float64{1: l.Coarse, 2: l.Coarse}, [4]float64{1: l.Fine, 2: l.Fine}}
+		}
+		c.entries[0].set(angle, angle, exactly(p.nodes[f.order[j]].rise))
+		for _, u := range c.signals {
+			s := &p.signals[u.signal]
+			weight := product(s.weight, u.terms[0].times)
+			if s.kind == price {
+				weight = negative(weight)
+			}
+			for _, t := range u.terms {
+				c.entries[f.at[t.node]].addProduct(s.kind, s.kind, weight, t.times)
+			}
+		}
+		for _, e := range c.earlier {
+			k := &f.columns[e.column]
+			addProducts(c.entries, f.at, k.rows[e.position:], k.shares[e.position:], &k.entries[e.position])
+		}
+		clear(c.shares)
+		c.shares[0] = c.negativeInverse()
+		addProducts(c.shares, f.at, c.rows[1:], c.entries[1:], &c.shares[0])
+	}
+}
+
+// negativeInverse inverts the column's pivot, less any unknown that is fixed.
+func (c *column) negativeInverse() (inverse block) {
+	pivot := &c.entries[0]
+	h, l, d := pivot.at(angle, angle), pivot.at(price, angle), pivot.at(price, price)
+	switch {
+	case c.fixed[angle]:
+		inverse.set(price, price, negative(reciprocal(d)))
+	case c.fixed[price]:
+		inverse.set(angle, angle, negative(reciprocal(h)))
+	default:
+		scale := reciprocal(addProduct(product(l, l), negative(h), d))
+		across := negative(product(l, scale))
+		inverse.set(angle, angle, product(d, scale))
+		inverse.set(price, price, product(h, scale))
+		inverse.set(angle, price, across)
+		inverse.set(price, angle, across)
+	}
+	return inverse
+}
+
+// solve turns what each node's equations lack into the changes of its unknowns.
+func (f *factor) solve(byNode []pair) {
+	v := make([]pair, len(f.order))
+	for j, node := range f.order {
+		v[j] = byNode[node]
+	}
+	for j := range f.columns {
+		c, own := &f.columns[j], v[j]
+		for i := 1; i < len(c.rows); i++ {
+			share, to := &c.shares[i], &v[c.rows[i]]
+			to[0] = addProduct(addProduct(to[0], share.at(0, 0), own[0]), share.at(0, 1), own[1])
+			to[1] = addProduct(addProduct(to[1], share.at(1, 0), own[0]), share.at(1, 1), own[1])
+		}
+	}
+	for j := len(f.columns) - 1; j >= 0; j-- {
+		c, sum := &f.columns[j], pair{}
+		v[j] = pair{negative(v[j][0]), negative(v[j][1])}
+		for i, row := range c.rows {
+			share, from := &c.shares[i], &v[row]
+			sum[0] = addProduct(addProduct(sum[0], share.at(0, 0), from[0]), share.at(1, 0), from[1])
+			sum[1] = addProduct(addProduct(sum[1], share.at(0, 1), from[0]), share.at(1, 1), from[1])
+		}
+		v[j], byNode[f.order[j]] = sum, sum
+	}
+}
