@@ -15,7 +15,7 @@ import (
 //
 // The region then sits out, since being held at the last dispatch is nearer the truth than the base
 // case is, or last week's loads. To be as new is not enough to bring it back: {} or a planned outage
-// would pass the old loads off as fresh. Each of its Rules.Feeds has to be restated.
+// would pass the old loads off as fresh. Each of its Rules.Feeds has to be restated since the agent started.
 
 const progressKey = "progress"
 
@@ -25,20 +25,15 @@ type progress struct {
 	Lost bool   `json:"lost"` // from when a loss is found until the region bids again
 }
 
-// restoreProgress comes after the inputs have been restored.
 func (in *Inputs) restoreProgress(stored []byte) error {
 	if stored != nil {
 		if err := json.Unmarshal(stored, &in.kept); err != nil {
 			return fmt.Errorf("the inputs kept in %s cannot be read: %w", in.dir, err)
 		}
 	}
-	damaged := in.store.Damaged()
-	in.kept.Lost = in.kept.Lost && !damaged
-	in.progress = progress{in.kept.Bid, in.kept.Lost || damaged}
-	if !in.kept.Lost { // what was restated before a loss cannot make up for it
-		for n, g := range in.given {
-			in.given[n] = newGiven(g.Inputs, nil)
-		}
+	in.progress = in.kept
+	if in.store.Damaged() {
+		in.kept.Lost, in.progress.Lost = false, true // so that it is written, whatever the store had
 	}
 	_ = in.write(in.given) // should this fail, the damage is still there to be found next time
 	return nil
@@ -59,9 +54,6 @@ func (in *Inputs) KeepBid() error {
 // write stores next in place of what was given, with the progress, and only then uses it.
 func (in *Inputs) write(next map[uint64]given) error {
 	writes := difference(in.given, next)
-	if in.progress.Lost && !in.kept.Lost { // the store's copies may still claim to restate
-		writes = append(writes, difference(nil, next)...)
-	}
 	if in.progress != in.kept {
 		encoded, _ := json.Marshal(in.progress)
 		writes = append(writes, disk.Change{Key: progressKey, Value: encoded})

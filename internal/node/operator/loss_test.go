@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,8 +56,6 @@ func TestAnOldDiskWithPlansForTheSignedIntervalIsNotTakenForWhole(t *testing.T) 
 				f.expectLoads(3, false)
 			}
 			f.expect(f.Put(3, 0, load(1, 81)), nil)
-			f.restart()
-			f.Passed(2, 2, 2)
 			f.expectLoads(3, false, 81, 20)
 		})
 	}
@@ -135,4 +135,69 @@ func TestAPlannedOutageDoesNotEndTheWaitForInputs(t *testing.T) {
 	f.expect(f.Put(1, 0, load(1, 11)), nil)
 	f.expectLoads(1, true, 11, 20)
 	f.expectLoads(2, true)
+}
+
+// An operator plans ahead, sends changes, takes them back and restates, while its agent restarts, is
+// absent, and comes back with any earlier disk. The agent must bid what the operator has said, or sit
+// out because it has lost something that it signed for. Every old disk here lacks such inputs.
+func TestAnAgentBidsWhatItWasToldOrSitsOut(t *testing.T) {
+	for seed := range uint64(40) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))
+		told := map[uint64]float64{} // the load at bus 1, by the interval that it is for
+		var covered, signed uint64
+		disks, older := []*disktest.FS{disktest.New()}, 0 // so many of those are from before the last signed inputs
+		lost := false
+		for n := uint64(1); n <= 60; n++ {
+			switch at := n + random.Uint64N(3)*random.Uint64N(4); random.IntN(8) {
+			case 0:
+				f.expect(f.Put(at, 0, lineOut), nil)
+			case 1:
+				f.expect(f.Put(at, 0, grid.Inputs{}), nil)
+			case 2:
+				f.expect(f.Delete(at, "outages"), nil)
+			case 3, 4, 5:
+				if !lost || at == n {
+					told[at], lost = float64(random.IntN(1000)), false
+					f.expect(f.Put(at, 0, load(1, told[at])), nil)
+				}
+			}
+			disks = append(disks, f.disk.Clone())
+			data, dated := f.Open(n, false)
+			f.expect(f.KeepBid(), nil)
+			wantMW := 10.0
+			for at := range n + 1 {
+				if mw, given := told[at]; given {
+					wantMW = mw
+				}
+			}
+			if (data == nil) != lost || data != nil && data.Buses[0].LoadMW != wantMW {
+				t.Fatalf("seed %d, interval %d: lost is %v and the load %g MW, but the agent has %+v", seed, n, lost, wantMW, data)
+			}
+			if data != nil && random.IntN(5) > 0 {
+				if dated > signed {
+					older = 1 + slices.IndexFunc(disks[1:], func(d *disktest.FS) bool { return bidOn(d) >= dated })
+					older = cmp.Or(older, len(disks))
+				}
+				covered, signed = n, dated
+			}
+			if random.IntN(12) == 0 && older > 0 {
+				f.disk, lost = disks[random.IntN(older)].Clone(), true
+				disks, older, told = disks[:1], 1, map[uint64]float64{}
+				f.restart()
+				for _, held := range f.Held() { // the operator reads what is left, and takes it as its plan
+					for _, l := range held.Inputs.Loads {
+						told[held.Interval] = l.MW
+					}
+				}
+			} else if random.IntN(4) == 0 {
+				f.restart()
+			}
+			f.Passed(n, covered, signed)
+		}
+	}
+}
+
+func bidOn(d *disktest.FS) uint64 {
+	in, _ := OpenInputs(testRegion(), Rules{}, os.DevNull, d.Clone())
+	return in.progress.Bid
 }
