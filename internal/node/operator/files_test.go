@@ -3,6 +3,7 @@ package operator
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -48,4 +49,24 @@ func TestAFileThatIsReplacedIsReadWhateverItsDate(t *testing.T) {
 	f.expect(os.Rename(path+".new", path), nil)
 	f.expect(f.poll(), nil)
 	f.expectLoads(1, false, 12, 20)
+}
+
+// A pipe stands in for a network share that has stopped answering.
+func TestAFileThatIsSlowToReadDoesNotHoldUpAnInterval(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.writeLoads("1,1,11\n"), nil)
+	path := filepath.Join(f.folder, "outages.csv")
+	f.expect(syscall.Mkfifo(path, 0o600), nil)
+	polled := make(chan error)
+	go func() { polled <- f.poll() }()
+	share, err := os.OpenFile(path, os.O_WRONLY, 0) // which returns once the agent is reading
+	f.expect(err, nil)
+	if f.mu.TryLock() {
+		f.mu.Unlock()
+		f.expectLoads(1, false, 11, 20)
+	} else {
+		t.Error("no interval can open")
+	}
+	share.Close()
+	<-polled
 }

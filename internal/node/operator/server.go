@@ -176,17 +176,30 @@ func intervalOf(r *http.Request) uint64 {
 	return interval
 }
 
-func getInputs(w http.ResponseWriter, r *http.Request, region Region) {
-	read, err := region.Inputs.Read(intervalOf(r))
+// replyInTurn answers with what is costly to make or to hold. Otherwise a token that may only read
+// could have a thousand requests wait for the inputs' lock, and the agent behind them all.
+func replyInTurn(w http.ResponseWriter, r *http.Request, work func() (any, error)) {
+	body, err := gate.Work(r.Context(), func() ([]byte, error) {
+		answer, err := work()
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(answer)
+	})
 	if err != nil {
 		replyRejected(w, err)
 		return
 	}
-	reply(w, http.StatusOK, read)
+	writeHead(w, http.StatusOK)
+	_, _ = w.Write(append(body, '\n')) // only a client that has gone makes it fail
 }
 
-func getHeld(w http.ResponseWriter, _ *http.Request, region Region) {
-	reply(w, http.StatusOK, region.Inputs.Held())
+func getInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	replyInTurn(w, r, func() (any, error) { return region.Inputs.Read(intervalOf(r)) })
+}
+
+func getHeld(w http.ResponseWriter, r *http.Request, region Region) {
+	replyInTurn(w, r, func() (any, error) { return region.Inputs.Held(), nil })
 }
 
 func deleteInputs(w http.ResponseWriter, r *http.Request, region Region) {
@@ -212,8 +225,8 @@ func getDispatch(w http.ResponseWriter, _ *http.Request, region Region) {
 	reply(w, http.StatusOK, describe(region.Inputs.base, region.State(), region.Inputs.Status(), time.Now()))
 }
 
-func getDetail(w http.ResponseWriter, _ *http.Request, region Region) {
-	reply(w, http.StatusOK, detail(region.Inputs, region.State(), time.Now()))
+func getDetail(w http.ResponseWriter, r *http.Request, region Region) {
+	replyInTurn(w, r, func() (any, error) { return detail(region.Inputs, region.State(), time.Now()), nil })
 }
 
 func getOpenAPI(w http.ResponseWriter, _ *http.Request) {
@@ -235,9 +248,13 @@ func (s server) getReady(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(w, "ok")
 }
 
-func reply(w http.ResponseWriter, status int, body any) {
+func writeHead(w http.ResponseWriter, status int) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	writeHead(w, status)
 	_ = json.NewEncoder(w).Encode(body) // only a client that has gone makes it fail
 }

@@ -5,12 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/agent"
@@ -132,4 +137,32 @@ func TestATokenThatIsWithdrawnCannotFinishASlowRequest(t *testing.T) {
 		api.ServeHTTP(httptest.NewRecorder(), req)
 	}()
 	f.expectLoads(1, false, 10, 20)
+}
+
+// Each reader of the inputs holds the lock that the agent needs to open an interval.
+func TestScreensCannotQueueUpAheadOfTheAgent(t *testing.T) {
+	const screens = 20
+	f := newFixture(t)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	f.expect(err, nil)
+	api := Handler(map[int]Region{7: {Tokens: ourTokens(), Inputs: f.Inputs}}, http.NotFoundHandler())
+	go gate.NewPort(2*screens, nil).Serve(t.Context(), l, nil, api, 0, nil)
+	screen := &Client{URL: "http://" + l.Addr().String(), Region: 7, Token: "screen"}
+	inside := func(function string) int {
+		stacks := make([]byte, 1<<20)
+		return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(function))
+	}
+	var reading sync.WaitGroup
+	f.mu.Lock()
+	for range screens {
+		reading.Go(func() { screen.Inputs(t.Context(), 1) })
+	}
+	for inside("operator.getInputs(") < screens {
+		time.Sleep(time.Millisecond)
+	}
+	if queued := inside("(*Inputs).Read("); queued > gate.Workers() {
+		t.Errorf("%d readers are ahead of the agent", queued)
+	}
+	f.mu.Unlock()
+	reading.Wait()
 }
