@@ -85,6 +85,7 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | entry | conclusion |
 | --- | --- |
 | [optimiser](optimiser.md) | ADMM in price space, with a slope for each generator that adapts, takes 5 to 19 rounds. Textbook ADMM had not converged after 2,000. |
+| [optimiser in parts](optimiser-in-parts.md) | One loop of 63 files became a model, its checks and two solvers that the checks cannot import. The dispatches are the same to the byte. |
 | [bids](bids.md) | Regions name the offers at their price, and a warm interval takes 1 to 5 rounds. A tiny tilt settles equal offers. Narrow bands proved more private than wide ones. |
 | [auction](auction.md) | Newton's method with an amended factor clears 700 binding lines in a fraction of the time of plain rounds. |
 | [crowded-auctions](crowded-auctions.md) | Sprints on a shortlist, and easier markets first, clear 400 binding pairs in about 2 s. The stages begin by work spent, which no bid can switch off. |
