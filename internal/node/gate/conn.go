@@ -159,9 +159,13 @@ func Reserve(ctx context.Context) (err error) {
 	return err
 }
 
-// Outside returns a context for which Reserve and Work do not wait. It is for a
-// trusted caller whose work is mostly waiting on the network.
-func Outside(ctx context.Context) context.Context { return context.WithValue(ctx, connKey{}, nil) }
+type turnsKey struct{}
+
+// WithTurns returns a context in which Work takes one of these turns, and not one of the port's
+// few workers. It is for work that mostly waits on the network.
+func WithTurns(ctx context.Context, turns *Turns) context.Context {
+	return context.WithValue(ctx, turnsKey{}, turns)
+}
 
 // Release says that a request no longer holds anything large.
 func Release(ctx context.Context) {
@@ -181,10 +185,14 @@ func Work[T any](ctx context.Context, work func() (T, error)) (none T, err error
 		return none, err
 	}
 	if c, ok := ctx.Value(connKey{}).(*conn); ok {
-		if err := c.port.workers.Take(ctx, c.name); err != nil {
+		turns, own := ctx.Value(turnsKey{}).(*Turns)
+		if !own {
+			turns = c.port.workers
+		}
+		if err := turns.Take(ctx, c.name); err != nil {
 			return none, err
 		}
-		defer c.port.workers.Done()
+		defer turns.Done()
 	}
 	return work()
 }

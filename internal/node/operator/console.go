@@ -14,15 +14,18 @@ import (
 // each such folder, so one process can show rivals each their own.
 const consolePrefix = "/console/"
 
-// getConsole serves a region's pages, and the verified API that they read.
-func getConsole(w http.ResponseWriter, r *http.Request, region Region) {
-	if region.Console == nil {
-		reply(w, http.StatusNotFound, failure{"this agent serves no console"})
-		return
+// consoles serves a region's pages, and the verified API that they read. A console waits for replicas,
+// which must not keep one of the port's few workers. But it shares the agent's line and cores, so it has turns of its own.
+func consoles() func(http.ResponseWriter, *http.Request, Region) {
+	turns := gate.NewTurns(consoleTurns)
+	return func(w http.ResponseWriter, r *http.Request, region Region) {
+		if region.Console == nil {
+			reply(w, http.StatusNotFound, failure{"this agent serves no console"})
+			return
+		}
+		r = r.WithContext(gate.WithTurns(r.Context(), turns))
+		http.StripPrefix(consolePrefix+r.PathValue("region"), region.Console).ServeHTTP(w, r)
 	}
-	// A console waits for replicas, which must not keep one of the port's few workers.
-	r = r.WithContext(gate.Outside(r.Context()))
-	http.StripPrefix(consolePrefix+r.PathValue("region"), region.Console).ServeHTTP(w, r)
 }
 
 // getHome leads a browser to the console. It tells nothing that the roster does not.

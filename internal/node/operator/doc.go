@@ -26,6 +26,8 @@ const (
 	// maxInputBytes bounds the files together, and also all that is kept
 	// of what the API was given.
 	maxInputBytes = 16 << 20
+	// smallBodyBytes is about what a connection holds anyway.
+	smallBodyBytes = 64 << 10
 	// maxAhead bounds the intervals to come that have inputs: two weeks' worth.
 	maxAhead = 4096
 	// keptWhole is how many past intervals' inputs stay exactly as they were
@@ -33,6 +35,9 @@ const (
 	keptWhole = 4
 	// So many rejections are remembered, each with this much of its reason.
 	keptRejections, maxReasonBytes = 20, 500
+	// consoleTurns is how many outcomes the consoles of one process may fetch and verify at
+	// once. It is more than one browser asks for.
+	consoleTurns = 8
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
 

@@ -71,7 +71,7 @@ func Handler(regions map[int]Region, metrics http.Handler) gate.Handler {
 		mux.HandleFunc(pattern, serve)
 	}
 	mux.HandleFunc("GET /{$}", s.getHome)
-	mux.HandleFunc("GET "+consolePrefix+"{region}/", s.guard(rights.Read, getConsole))
+	mux.HandleFunc("GET "+consolePrefix+"{region}/", s.guard(rights.Read, consoles()))
 	mux.HandleFunc("GET "+consolePrefix+"{region}/v1/region", s.guard(rights.Read, getDetail))
 	return handler{mux, s}
 }
@@ -133,7 +133,8 @@ func putInputs(w http.ResponseWriter, r *http.Request, region Region) {
 		reply(w, http.StatusBadRequest, failure{err.Error()})
 		return
 	}
-	if gate.Reserve(r.Context()) != nil {
+	// A feed's usual request does not queue for memory behind the screens' answers.
+	if small := 0 <= r.ContentLength && r.ContentLength <= smallBodyBytes; !small && gate.Reserve(r.Context()) != nil {
 		return // the connection is gone
 	}
 	changes, err := decodeInputs(http.MaxBytesReader(w, r.Body, maxInputBytes), region.Inputs.names)

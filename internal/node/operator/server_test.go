@@ -139,28 +139,53 @@ func TestATokenThatIsWithdrawnCannotFinishASlowRequest(t *testing.T) {
 	f.expectLoads(1, false, 10, 20)
 }
 
+// crowd makes many requests at once by one screen's token, at a real port.
+func (f *fixture) crowd(region Region, path string, requests int) *sync.WaitGroup {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	f.expect(err, nil)
+	region.Tokens, region.Inputs = ourTokens(), f.Inputs
+	go gate.NewPort(2*requests, nil).Serve(f.Context(), l, nil, Handler(map[int]Region{7: region}, http.NotFoundHandler()), 0, nil)
+	screen := &Client{URL: "http://" + l.Addr().String(), Region: 7, Token: "screen"}
+	reading := new(sync.WaitGroup)
+	for range requests {
+		reading.Go(func() { screen.do(f.Context(), http.MethodGet, path, nil) })
+	}
+	return reading
+}
+
+// inside counts the goroutines that are in a function, once so many are in another.
+func inside(function string, once int, areIn string) int {
+	stacks := make([]byte, 1<<20)
+	for ; ; time.Sleep(time.Millisecond) {
+		if now := stacks[:runtime.Stack(stacks, true)]; bytes.Count(now, []byte(areIn)) >= once {
+			return bytes.Count(now, []byte(function))
+		}
+	}
+}
+
+func TestScreensCannotTakeTheAgentsLineWithItsConsole(t *testing.T) {
+	const screens = 3 * consoleTurns
+	fetched := make(chan struct{})
+	console := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		gate.Work(r.Context(), func() (any, error) { return fetchFromReplica(fetched), nil })
+	})
+	reading := newFixture(t).crowd(Region{Console: console}, "/console/7/v1/intervals/1", screens)
+	if fetching := inside("operator.fetchFromReplica(", screens, "gate.Work["); fetching > consoleTurns {
+		t.Errorf("%d dispatches are fetched at once", fetching)
+	}
+	close(fetched)
+	reading.Wait()
+}
+
+func fetchFromReplica(fetched chan struct{}) any { return <-fetched }
+
 // Each reader of the inputs holds the lock that the agent needs to open an interval.
 func TestScreensCannotQueueUpAheadOfTheAgent(t *testing.T) {
 	const screens = 20
 	f := newFixture(t)
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	f.expect(err, nil)
-	api := Handler(map[int]Region{7: {Tokens: ourTokens(), Inputs: f.Inputs}}, http.NotFoundHandler())
-	go gate.NewPort(2*screens, nil).Serve(t.Context(), l, nil, api, 0, nil)
-	screen := &Client{URL: "http://" + l.Addr().String(), Region: 7, Token: "screen"}
-	inside := func(function string) int {
-		stacks := make([]byte, 1<<20)
-		return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(function))
-	}
-	var reading sync.WaitGroup
 	f.mu.Lock()
-	for range screens {
-		reading.Go(func() { screen.Inputs(t.Context(), 1) })
-	}
-	for inside("operator.getInputs(") < screens {
-		time.Sleep(time.Millisecond)
-	}
-	if queued := inside("(*Inputs).Read("); queued > gate.Workers() {
+	reading := f.crowd(Region{}, "/v1/regions/7/inputs/1", screens)
+	if queued := inside("(*Inputs).Read(", screens, "operator.getInputs("); queued > gate.Workers() {
 		t.Errorf("%d readers are ahead of the agent", queued)
 	}
 	f.mu.Unlock()

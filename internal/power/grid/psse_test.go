@@ -358,3 +358,15 @@ func TestARawRecordThatIsTooLongIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASubstationThatIsNotAsItsBusesSayIsRefused(t *testing.T) {
+	for what, records := range map[string]string{
+		"a closed coupler between two buses": "1,'S'\n1,'N',1\n2,'M',2\n0\n1,2,'1','B',2,1\n0\n0",
+		"a dead node of a live bus":          "1,'S'\n1,'N',1\n2,'M',1,0\n0\n0\n1,2,'M','1'\n0",
+	} {
+		_, err := grid.ParseRaw("case.raw", rawFile(35, map[string]string{"substation": records}), grid.RawOptions{})
+		if e, ok := errors.AsType[*grid.UnmodelledError](err); !ok || e.Table != "substation" {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func (p *rawParser) readLaterSections() {
 		p.section("induction machine", func(r rawRecord) { p.refuseIf(r.inService(2), r, rawInduction) })
 	}
 	if !p.atEnd() && p.version >= 34 {
-		p.section("substation", p.refuseOpenSwitches)
+		p.section("substation", p.refuseOtherTopology)
 	}
 	for !p.atEnd() {
 		p.section("last", func(r rawRecord) {
@@ -79,13 +79,21 @@ func (p *rawParser) refuseGNE(r rawRecord) {
 	}
 }
 
-// refuseOpenSwitches reads one substation's nodes, switches and terminals. While all its
-// switches are closed, its buses are as the rest of the file states them. An open one may split a bus.
-func (p *rawParser) refuseOpenSwitches(rawRecord) {
+// refuseOtherTopology reads one substation's nodes, switches and terminals. We take its buses as the rest
+// of the file states them. But an open switch or a dead node may split a bus, and a closed switch may join two.
+func (p *rawParser) refuseOtherTopology(rawRecord) {
+	const nodeBus, nodeStatus = 2, 3
 	const status, open, stuckClosed = 5, 0, 2
-	p.section("substation node", func(rawRecord) {})
+	busOf := map[float64]*rawBus{} // by node
+	p.section("substation node", func(r rawRecord) {
+		bus := p.bus(r, nodeBus)
+		busOf[r.number(0, "NI", required)] = bus
+		p.refuseIf(!r.inService(nodeStatus) && !bus.Isolated, r, rawSubstation)
+	})
 	p.section("substation switching device", func(r rawRecord) {
-		p.refuseIf(r.whole(status, "the status", 1, open, stuckClosed) == open, r, rawSubstation)
+		from, to := busOf[r.number(0, "NI", required)], busOf[r.number(1, "NJ", 0)]
+		joinsTwo := from != nil && to != nil && from != to
+		p.refuseIf(joinsTwo || r.whole(status, "the status", 1, open, stuckClosed) == open, r, rawSubstation)
 	})
 	p.section("substation terminal", func(rawRecord) {})
 }
