@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 
 	"tieline.dev/tieline/internal/power/check"
@@ -22,7 +23,7 @@ func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 	}
 	u, err := c.solve(m)
 	if _, failed := errors.AsType[*model.Failure](err); failed {
-		if unfit := c.strangest(m); unfit != nil {
+		if unfit := cmp.Or(resonator(m), c.strangest(m)); unfit != nil {
 			return nil, unfit
 		}
 	}

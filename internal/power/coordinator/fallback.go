@@ -23,7 +23,7 @@ func (s *Solver) Due(in []model.Input) bool {
 // checkRequest judges a request. Whether one is called for can depend on a clock or on
 // rounding, so one that seems not to be proves nothing.
 func (s *Solver) checkRequest(plain *market.Problem) check.Verdict {
-	s.allow(2 * roundParts) // so that it runs out whenever an honest leader did
+	s.allow(s.roundTime(plain) / 2) // so that it runs out whenever an honest leader did
 	_, err := s.withPairs(plain, func(m *market.Problem) (*model.Update, error) {
 		if u := s.clearWarily(m); u != nil {
 			return u, nil

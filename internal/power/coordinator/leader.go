@@ -19,7 +19,7 @@ import (
 // and an *Unfit if one region's disclosed figures are beyond the solver. It is
 // a *Failure if the inputs cannot be solved and no one region is to blame.
 func (s *Solver) Solve(in []model.Input) (*model.Update, error) {
-	s.allow(1)
+	s.allow(s.TimeLeft)
 	m, err := s.market(in)
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func (s *Solver) Solve(in []model.Input) (*model.Update, error) {
 	if m.Disclosed() {
 		return s.solveCentrally(m)
 	}
-	s.allow(roundParts)
+	s.allow(s.roundTime(m))
 	u, err := s.withPairs(m, s.next)
 	if _, failed := errors.AsType[*model.Failure](err); failed {
 		return clearing.Request(m), nil

@@ -1,6 +1,10 @@
 package coordinator
 
-import "tieline.dev/tieline/internal/power/model"
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/power/model"
+)
 
 // The stages of an interval (see market/clock.go), and when the last gives up. Under plain ADMM the clock
 // starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
@@ -8,8 +12,17 @@ const (
 	maxCentralIterations = 400 // an honest pool takes 20 to 40, and the worst attack that we know about 100
 	// Within so many MW of zero, a central solve tilts an offer as its bid would be: see addUnit.
 	tiltedMW = 9 * model.NeutralMW
-	// An ordinary round gets one part in so many, and then asks for the central solve while there is time for that.
-	roundParts = 4
+	// A network resonates if 1 MW drives more than so many round a loop.
+	resonantGain   = 10
+	factoredEdgeNs = 100
+)
+
+// An ordinary round gets one part in roundParts of the time that is left, and then asks for the central solve. So
+// the leader's try and the witnesses' fit in one turn, however many limits a region has made bind. A very
+// large pool's round gets roundBusTime for each boundary bus, up to one part in largeRoundParts.
+const (
+	roundParts, largeRoundParts = 16, 4
+	roundBusTime                = time.Millisecond
 )
 
 // How a central solve takes in pairs. These change how long it takes, and never its answer: see journal/central-solve.md.

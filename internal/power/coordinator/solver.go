@@ -96,11 +96,16 @@ func (s *Solver) gauge() *market.Meter {
 	return s.meter
 }
 
-// allow lets the call that begins now use one part in so many of the time that is left.
-func (s *Solver) allow(parts time.Duration) {
+// allow lets the call that begins now work for so long, unless the caller has set no TimeLeft.
+func (s *Solver) allow(work time.Duration) {
 	g := s.gauge()
 	g.Limit = math.MaxInt64
 	if s.TimeLeft > 0 {
-		g.Limit = g.Spent + s.TimeLeft/parts
+		g.Limit = g.Spent + work
 	}
+}
+
+// roundTime is how long an ordinary round may work.
+func (s *Solver) roundTime(m *market.Problem) time.Duration {
+	return min(max(s.TimeLeft/roundParts, time.Duration(len(m.Island))*roundBusTime), s.TimeLeft/largeRoundParts)
 }

@@ -20,7 +20,7 @@ import (
 // whether it is Contradicts does not depend on Overdue or Contingencies either.
 func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	s.suspects = nil
-	s.allow(1)
+	s.allow(s.TimeLeft)
 	switch flaw, rest := s.examine(in, u); {
 	case flaw != nil:
 		return check.Contradicts

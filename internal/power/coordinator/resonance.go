@@ -1,0 +1,58 @@
+package coordinator
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A series capacitor can cancel the lines that close a loop with it. One MW then drives millions round that loop, and
+// no solve is accurate. Those lines may be another region's, and each have an ordinary reactance, so no one
+// region's figures show it. But the last saved dispatch was solved, on the networks that its stand-ins have.
+
+// resonator finds the region whose change of network has made the pool's resonate, or returns nil. Holding that
+// region at its last saved network must calm the pool's, so a region that has switched elsewhere is never the one.
+func resonator(m *market.Problem) (unfit *Unfit) {
+	calmest := loopGain(m.In, m.Meter)
+	if calmest <= resonantGain {
+		return nil
+	}
+	for i, x := range m.In {
+		if x.StandIn != nil || x.Saved == nil || m.Meter.Exhausted() ||
+			slices.Equal(x.Equivalent.Links, x.Saved.Equivalent.Links) && slices.Equal(x.Equivalent.Ties, x.Saved.Equivalent.Ties) {
+			continue
+		}
+		held := slices.Clone(m.In)
+		held[i] = model.Input{Region: x.Region, StandIn: x.Saved}
+		if gain := loopGain(held, m.Meter); gain < calmest/2 {
+			unfit, calmest = &Unfit{x.Region, "change of network, after which the reactances of a loop all but cancel,"}, gain
+		}
+	}
+	return unfit
+}
+
+// loopGain is the largest flow that some arbitrary injections drive, over their total. Without
+// capacitors that is at most 1. It is infinite for a network that cannot be solved at all.
+func loopGain(in []model.Input, meter *market.Meter) (gain float64) {
+	n, err := market.NewNetwork(in)
+	if err != nil || n.Factorise() != nil {
+		return math.Inf(1)
+	}
+	meter.Add(int64(n.Factor.Size()+len(n.Edges)), factoredEdgeNs)
+	random, angles, totalMW := rand.New(rand.NewPCG(1, 1)), make([]float64, len(n.Island)), 0.0
+	for bus := range angles {
+		angles[bus] = random.Float64() - 0.5
+		totalMW += math.Abs(angles[bus])
+	}
+	n.Factor.Solve(angles, nil)
+	for _, e := range n.Edges {
+		if !sparse.Stiff(e.Weight) { // a breaker's ends have the same angle to the last digit
+			gain = max(gain, math.Abs(e.Weight*(angles[e.From]-angles[e.To]))/totalMW)
+		}
+	}
+	return gain
+}
