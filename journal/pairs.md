@@ -27,7 +27,7 @@ took 9.9 to 11.1 s and 198 MB in four runs on a busy machine. In the one whose l
 **A proof that solves nothing.** A factor takes a solve of the skeleton. So the accuser brings the angles, and a verifier multiplies them out. What is left over
 bounds their error, by the reactance of a spanning tree. Series capacitors could defeat that bound, so a leader refuses a skeleton that exceeds it tenfold.
 That refused an honest pool once in a campaign of 67,000 seeds (0.65 rad/MW against a bound of 0.12). A skeleton with a capacitor may now reach 10 rad/MW, as one with
-the weakest link that counts already could. One that cancels more closely still is refused as before.
+the weakest link that counts already could. One that cancels more closely still is [not used](#capacitors-that-cancel).
 The price is a gap: an error in a factor of under about 10⁻⁶ is refused, and names nobody.
 
 **A region that floods the pool.** One line whose loss throws a great flow outside overloads thousands of branches at once. We gave one region such a line, with
@@ -38,9 +38,44 @@ a shortage price too high to relieve it. Each figure is of one run:
 | 10⁶ MW | 1,636 limits bind: saved in 2.5 s | 1,477 bind: 7.1 s, and 8.2 s once the region is absent |
 | 10⁸ MW | the region is left out: saved in 15 s | the same, in 27 to 34 s |
 
-The second row ends in a central solve, so one agent can cost the pool that time and its privacy. An absent region cannot be left out, and could leave
-such a line as a bridge, for the next switching to close a loop around. So an absent region's line is no outage if it would throw over 100,000 MW onto a branch.
-We did not bound a note's flows by its ratings, since those are the same agent's word.
+We meant to bound a note's flows, and measured first. False flows of up to 10⁸ MW in the notes alone cost 1.6 s on seven regions, since a pair that binds takes its flows from the reports.
+And real flows need not be absurd: with about 1,000 MW round each line of the largest of forty regions, the interval took 31 s. No bound that admits real lines
+would help. One by ratings would be the same agent's word, or a neighbour's. What took the time was one ordinary round, which could work for a quarter of the time left. It outlasted its turn, and was done again.
+
+| flows round every line | at first | with the interior-point central solve | and a round's work cut to a sixteenth |
+| --- | --- | --- | --- |
+| 10³ MW | 31 s, and the region is left out | 26 s | 10.5 s, with every region |
+| 10⁴ MW | 33 s, likewise | 31 s | 10.5 s |
+| 10⁵ MW | 35 s, likewise | | 10.5 s |
+
+An honest pool with 430 to 510 binding limits still needs no central solve.
+
+An absent region cannot be left out, and could leave such a line as a bridge, for the next switching to close a loop around. No bound on its flows would bound what that throws,
+since the factor follows from the others' networks. So an absent region's line is no outage if it would throw over 100,000 MW onto a branch.
+
+## Capacitors that cancel
+
+**After an outage.** Two seeds of the simulator fail, both because an outage leaves a capacitor all but cancelling a line. One MW then drives 4,500 or 25,000 round that loop.
+Their islands are 3 to 4 W out of balance, [on purpose](unique-prices.md), and a checker must take those watts out at some bus. The referee's choice differs from ours, which moves a pair by 0.02 or 0.03 MW.
+
+We found no cure. Outputs have six decimals and loads need not, so even the exact optimum can be 0.5 W out of balance once it is written down, which is 0.013 MW in the worse seed. Tightening such a
+pair leaves it priced and not full. Skipping the outage leaves the dispatch insecure. It would take more decimals, and each island's imbalance published at its bus.
+The outside judge has the same limit. On six rings of four buses, it failed so many answers:
+
+| factor | 1,300 | 13,000 | 44,000 | 130,000 | 1,300,000 |
+| --- | --- | --- | --- | --- | --- |
+| of ours | 0 | 0 | 1 | 6 | 6 |
+| of its own | 1 | 2 | 3 | 5 | 6 |
+
+**With every branch in service.** We had taken this for a limit of N-1, but a pool without contingencies fails too, a little closer to resonance. And one region could bring it about,
+by giving an ordinary line the reactance that cancels a capacitor on a tie. None of its figures was unusual, so the interval was refused. Now, if the central solve fails and the
+network resonates, each region that has switched is tried at its last saved network, and the one that calms the pool most is left out. A region that has switched elsewhere is safe.
+One that switched within the same loop, in the same interval as a liar, may not be.
+
+## What the simulator draws
+
+`Limited` draws lists of contingencies, hard and capped pairs, each end's own ratings for a tie, interfaces whose limits cross, and amendments to the contingencies.
+34 of its first 600 seeds failed, all for one reason: an agent kept its old sheet after such an amendment, so switching N-1 on stopped a running pool.
 
 ## Long briefs
 
