@@ -35,3 +35,7 @@ have frozen the store's own layout, and a file with content can be damaged, whic
 
 `TestRollingUpgrade` builds a second program, with a format in which receipts are signed differently and a `View` has one more field. It takes three replicas and seven agents
 through the procedure at 3 s an interval, with one agent left behind and one replica put back on the old program. None of its 14 or so intervals is refused, and no message is rejected.
+With the check in the handshake taken out, the agent that is left behind rejects its replicas' messages, and the test fails.
+
+Our first version of that test had the generator's default of 9,000 buses by mistake. On a busy machine it had intervals refused before anyone was upgraded, since
+3 s is no deadline for such a grid. It now has 140 buses.

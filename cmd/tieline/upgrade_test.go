@@ -90,7 +90,7 @@ func newUpgradeTrial(t *testing.T) *upgradeTrial {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	u.ctx = ctx
-	w, err := synth.Generate(synth.Options{Regions: upgradeRegions, Seed: 1})
+	w, err := synth.Generate(synth.Options{Buses: 20 * upgradeRegions, Regions: upgradeRegions, Seed: 1})
 	u.check(err)
 	ports, err := launch.FreePorts(6 + upgradeRegions)
 	u.check(err)

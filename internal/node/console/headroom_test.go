@@ -12,7 +12,7 @@ func TestThePoolsHeadroomLeavesOutTheAbsentAndNamesWhoMakesUpMostOfIt(t *testing
 	s.pool.Save(3, 4)
 	s.show(2)
 	b.open(s.url)
-	b.shows("#standing .figure", "Headroom", "50MW", "as stated", "−10 MW in")
+	b.shows("#standing .figure", "Headroom", "50MW stated", "−10 MW in")
 	s.pool.SaveAltered(func(parts []dispatch.Part) { parts[6].HeadroomMW = 9000 })
 	s.show(3)
 	b.shows("#standing .figure", "Headroom", "9,055MW", "most in region 7")
