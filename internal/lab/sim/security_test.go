@@ -216,3 +216,17 @@ func TestARegionCannotStopThePoolByTuningALineToACapacitor(t *testing.T) {
 		}
 	}
 }
+
+// With contingencies, an opening report cannot be read without its region's lines. The agent
+// crashes before it is asked for them, and is back well within its patience.
+func TestAgentThatRestartsBeforeItHasSentItsLinesKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{1800, 2800, 3600, 3900} {
+		crash := Fault{At: Moment{Interval: 1, Message: "Report", Delay: 30 * time.Millisecond}, Whom: Sender, For: away * time.Millisecond, What: Crash(PowerLost, KeptDisk)}
+		s := Secured(faulty(crash))
+		s.Intervals, s.Settings.DeadlineMs = 1, 60_000
+		if o := play(t, s).Intervals[1].Outcome; !o.Saved() || len(o.Head.Absent) > 0 {
+			t.Errorf("an agent that was away for %v has been left out", crash.For)
+		}
+	}
+}

@@ -29,11 +29,19 @@ func (in *receiver) onLines(from pool.Party, lines *signed.Lines) error {
 // retake tries again with a report that was waiting for its topology.
 func (in *receiver) retake(from pool.Party, m *signed.Report) { in.out.reject(from, in.take(from, m)) }
 
+// askForTopologies puts off a request while its agent is quiet. The waits between requests would
+// otherwise grow during an outage, and an agent that came back within its patience could be left out
+// before it was asked again.
 func (in *receiver) askForTopologies() {
 	in.topologies.Ask(in.clock.Running, func(from pool.Party, digest pool.Hash, lines bool) bool {
-		switch p := in.peers.find(from); {
-		case p != nil:
+		if p := in.peers.find(from); p != nil {
 			p.requests.remind(digest)
+			return true
+		}
+		index, _ := in.it.roster.Index(from.ID)
+		switch {
+		case in.it.register.Quiet(index, in.clock.Running):
+			return false
 		case lines && !in.mayAskForLines(from.ID, digest):
 			return false
 		default:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -17,12 +18,16 @@ import (
 // Nobody can know what a silent agent received, nor undo a round for a header
 // that is sent after it. But if the agents were sent differing headers before a
 // quorum had signed either, and are keeping up, then neither is certified, and
-// the liar is named before the next round begins.
+// the liar is named before the next round begins. A header can also reach its agent
+// after its turn has ended, when the next leader has nothing to wait for. Neither is
+// certified then either, and the liar is named before that leader's second round begins.
 type equivocation struct {
 	certified    map[place]hash
 	shown        table[showing, hash]   // to honest replicas, by honest agents
 	shownHeaders map[slot][]shownHeader // the first that each honest agent was sent
 	split        []slot                 // with offers that differ
+	turn         uint64                 // the newest that an honest party follows
+	overtaken    map[slot]place         // splits that came after their turn, and the round in which each must be named
 }
 
 type showing struct {
@@ -36,12 +41,17 @@ type shownHeader struct {
 }
 
 func newEquivocation() *equivocation {
-	return &equivocation{certified: map[place]hash{}, shown: table[showing, hash]{}, shownHeaders: map[slot][]shownHeader{}}
+	return &equivocation{certified: map[place]hash{}, shown: table[showing, hash]{}, shownHeaders: map[slot][]shownHeader{}, overtaken: map[slot]place{}}
 }
 
 func (c *equivocation) check(f *facts, observation any) error {
 	if heard, ok := observation.(Heard); ok && f.honest(heard.To) {
 		c.hear(f, heard)
+	}
+	if logged, ok := observation.(Logged); ok && logged.Event.Kind == machine.Following && f.honest(logged.Party) {
+		var turn uint64
+		_, _ = fmt.Sscanf(logged.Event.Detail, "turn %d", &turn) // the check of promise 6 insists on this form
+		c.turn = max(c.turn, turn)
 	}
 	for _, v := range f.news.signed {
 		if err := c.checkVote(f, v); err != nil {
@@ -49,7 +59,14 @@ func (c *equivocation) check(f *facts, observation any) error {
 		}
 	}
 	for i, s := range c.split {
-		if at := (place{s.Interval, s.Round}); f.movedOn(at) {
+		at := place{s.Interval, s.Round}
+		if due, ok := c.overtaken[s]; ok {
+			if due == at && f.movedOn(at) {
+				c.overtaken[s] = f.reached
+			}
+			at = c.overtaken[s]
+		}
+		if f.movedOn(at) {
 			c.split = slices.Delete(c.split, i, i+1)
 			return c.checkCaught(f, s)
 		}
@@ -79,6 +96,9 @@ func (c *equivocation) hear(f *facts, heard Heard) {
 	}
 	if len(shownHeaders) > 0 && shownHeaders[0].header != digest && !slices.Contains(c.split, s) {
 		c.split = append(c.split, s)
+		if h.Turn < c.turn {
+			c.overtaken[s] = place{s.Interval, s.Round}
+		}
 	}
 	c.shownHeaders[s] = append(shownHeaders, shownHeader{heard.To, digest})
 }
