@@ -171,6 +171,7 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | [strict-json](strict-json.md) | A document is verified by writing it out again, so no value in it escapes the signatures. |
 | [stale-inputs](stale-inputs.md) | Each region signs the interval that its inputs date from, and only an entry for that very interval counts. |
 | [misread-inputs](misread-inputs.md) | Each list of inputs is replaced by itself, and what could be read in two ways is an error. After a lost disk, inputs that are merely newer would have passed the base case off as fresh. |
+| [attack-inputs](attack-inputs.md) | An enrolment that no roster showed could stop the pool for good, an old disk with a forecast on it passed for whole, and a screen's token could have its region left out. |
 | [wrong-clocks](wrong-clocks.md) | An agent leaves an interval that its clock says is not open. Its heartbeats still cost 5 s in every interval, until the replicas read its clock from them. |
 | [client-reads](client-reads.md) | What is newest takes a majority's answers; what became of one interval takes a single verified one. |
 | [console](console.md) | The map is made up from the graph of ties. The pages check no signature, since a liar could serve any page. |

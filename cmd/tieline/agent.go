@@ -32,6 +32,7 @@ Each takes its inputs from these files in its inputs folder:
   interfaces.csv  interval,interface,min_mw,max_mw  empty stays, and ±Inf is no limit
   interchange.csv interval,network,export_mw        of a network outside the pool
 
+Write each under another name and rename it, so that half a file is never read.
 A bus, generator or branch may be given by its name in region.json. Inputs come
 from those files, or from the operator API, which also tells the set points and
 prices in force. The API needs the region's token file, which allows everything, or a

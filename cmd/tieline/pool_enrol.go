@@ -174,8 +174,8 @@ func (d *memberFlags) apply(m *pool.Member, config *folder.Config) error {
 		m.Address, config.Listen = d.address, net.JoinHostPort(loopbackOr(host, ""), port)
 	}
 	if d.url != "" {
-		u, err := url.Parse(d.url)
-		if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		u, usable := parseAPI(d.url)
+		if !usable {
 			return errors.New("write --url as an http or https URL, such as https://one.example.net:7101")
 		}
 		// Opening the API to other machines takes a certificate, and so is a step of its own.
@@ -184,6 +184,12 @@ func (d *memberFlags) apply(m *pool.Member, config *folder.Config) error {
 	}
 	m.Name, config.Listen, config.API = cmp.Or(d.name, m.Name), cmp.Or(d.listen, config.Listen), cmp.Or(d.api, config.API)
 	return nil
+}
+
+// parseAPI reads the URL of a replica's API.
+func parseAPI(text string) (u *url.URL, usable bool) {
+	u, err := url.Parse(text)
+	return u, err == nil && u.Hostname() != "" && (u.Scheme == "http" || u.Scheme == "https")
 }
 
 func loopbackOr(host, otherwise string) string {

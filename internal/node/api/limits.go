@@ -10,8 +10,9 @@ const (
 	// maxOutcomes and maxPageBytes end a page of history.
 	maxOutcomes  = 100
 	maxPageBytes = 32 << 20
-	// amendmentsPageBytes ends a page of amendments, unless it has only one.
-	amendmentsPageBytes = 1 << 20
+	// amendmentsPageBytes ends a page of amendments, unless it has only one. It is less than the
+	// values that a client parses, so a page is readable even if its names are all commas.
+	amendmentsPageBytes = 1 << 19
 	// maxSpan is the most intervals in any other range: a day's.
 	maxSpan = 288
 	// defaultSummaries is how many of the newest are listed if no range is given.

@@ -113,3 +113,16 @@ func TestAMisnamedFileIsReportedAndTheLastGoodOnesStay(t *testing.T) {
 	}
 	f.expectLoads(1, true, 11, 20)
 }
+
+// The store forgets what such inputs overruled, so to take them back would bring back the base case.
+func TestInputsForAnIntervalThatPassedWithoutTheRegionCannotBeTakenBack(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, lineOut), nil)
+	f.expect(f.Put(2, 0, lineOut), nil)
+	f.Passed(10, 0, 0)
+	f.expect(f.Put(11, 0, grid.Inputs{}), nil)
+	err := f.Delete(2, "outages")
+	if data, _ := f.Open(11, false); data.Lines[0].InService {
+		t.Errorf("the outage from interval 1 is gone, after %v", err)
+	}
+}

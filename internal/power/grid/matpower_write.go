@@ -33,6 +33,9 @@ func (c *Case) Format() []byte {
 		}
 		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, b.EmergencyMW, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
+	if slices.ContainsFunc(c.Gens, func(g Gen) bool { return g.Unpriced }) { // costs of 0 would make the units free
+		return c.appendNames(c.appendInterfaces(out))
+	}
 	width := 0 // MATLAB wants rows of one length
 	for _, g := range c.Gens {
 		width = max(width, len(g.costRow()))
