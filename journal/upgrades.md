@@ -38,4 +38,4 @@ through the procedure at 3 s an interval, with one agent left behind and one rep
 With the check in the handshake taken out, the agent that is left behind rejects its replicas' messages, and the test fails.
 
 Our first version of that test had the generator's default of 9,000 buses by mistake. On a busy machine it had intervals refused before anyone was upgraded, since
-3 s is no deadline for such a grid. It now has 140 buses.
+3 s is no deadline for such a grid. It now has 140 buses. Run once with 9,000 buses and 20 s, it passed too.

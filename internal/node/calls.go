@@ -180,7 +180,12 @@ func (r *Replica) Amend(ctx context.Context, a *pool.Amendment) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return r.do(ctx, func(now time.Time) error { return r.machine.Amend(now, a) })
+	return r.do(ctx, func(now time.Time) error {
+		err := r.machine.Amend(now, a)
+		// This very step may speak a new format, so the links must know by then who cannot read that.
+		r.track(r.machine.Pool())
+		return err
+	})
 }
 
 // awaitBoundary waits for the running interval to end. It does not wait for one
