@@ -55,10 +55,3 @@ Regions attach their results to a report, so that closing takes no extra exchang
 mean energy has fallen to 1e-3. That is 3.4 rounds of a warm interval. It cost no round in 55 clean
 warm intervals, and one in 55 with each kind of lateness. A region can hold back the hint only by being
 seen not to settle. We later [lowered the threshold](sending-once.md#results-in-fewer-rounds) to 1e-6.
-
-## A back-off must not grow during an outage
-
-With contingencies, an opening report cannot be read until its region's lines have come. The replica asked for those after 0.25, 0.75, 1.75, 3.75 and 7.75 s.
-An agent that crashed just after its report, and was back in 3.6 s, had missed the fourth request, and was left out before the fifth. One seed in 96,000 showed it.
-We first thought to ask again whenever a report has a new incarnation. That misses a link that breaks without a restart. So a request is now put off,
-and its back-off starts afresh, for as long as the agent's heartbeats are missing. A liar gains only that it is asked twice a second.

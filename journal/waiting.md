@@ -60,3 +60,10 @@ seconds to meet that. So the rounds start after 2.75 s, and only the final round
   interval whenever that straggler has in fact died.
 - A leader whose own link is slow made every round slow (14.5 s for 12 rounds at 500 ms, found by the
   outside check). Witnesses now time their round trips to each other, and depose it after a second.
+
+## A back-off must not grow during an outage
+
+With contingencies, an opening report cannot be read until its region's lines have come. The replica asked for those after 0.25, 0.75, 1.75, 3.75 and 7.75 s.
+An agent that crashed just after its report, and was back in 3.6 s, had missed the fourth request, and was left out before the fifth. One seed in 96,000 showed it.
+We first thought to ask again whenever a report has a new incarnation. That misses a link that breaks without a restart. So a request is now put off,
+and its back-off starts afresh, for as long as the agent's heartbeats are missing. A liar gains only that it is asked twice a second.
