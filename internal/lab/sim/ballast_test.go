@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -56,6 +57,7 @@ var wholeHour = flag.Bool("hour", false, "send the heaviest frames through an ho
 
 // Without -hour this plays two minutes on seven regions.
 func TestAnHourOfTheHeaviestFramesGrowsNoPartyMuch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const most = 100e6
 	for _, role := range []pool.Role{pool.ReplicaRole, pool.AgentRole} {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -87,6 +88,7 @@ var doler = treachery("doles out history", pool.ReplicaRole, func(t traitor) plo
 
 // Replica 2 is away for 40 intervals. Which peer it asks first depends on the seed.
 func TestReplicaCannotSlowAnothersCatchingUp(t *testing.T) {
+	longtest.Only(t)
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { returnTo(t, 1+2*int(seed%2), seed) })
 	}

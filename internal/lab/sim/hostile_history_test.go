@@ -60,6 +60,7 @@ func TestHistoryReachesAWitnessThatALiarKeepsFromCatchingUp(t *testing.T) {
 
 // Of five replicas, one doles out history while another comes back with an empty disk.
 func TestHistoryReachesAnEmptyDiskThoughALiarDolesOut(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		took := time.Duration(0)

@@ -140,6 +140,7 @@ var dripper = treachery("doles history out", pool.ReplicaRole, func(t traitor) p
 // One replica lies while another catches up: with an empty disk among five, and after an
 // absence among three. From the first history that is sent to it, that must not take long.
 func TestReplicaCannotDoleOutHistory(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		for seed := range uint64(4) {

@@ -335,6 +335,7 @@ func TestHistoryCannotHaveAnUnreadableRecordPlanted(t *testing.T) {
 
 // The liar sends just enough new history to look generous, just before it would be given up on.
 func TestHistoryIsNotDoledOutInHalfBatches(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	honest := map[int]time.Duration{}
 	withEitherLiar(t, func(t *testing.T, replicas, liar int) {
@@ -352,6 +353,7 @@ func TestHistoryIsNotDoledOutInHalfBatches(t *testing.T) {
 
 // No replica lies. Each line has the time to catch up, and the bytes sent for each that was needed.
 func TestHistoryOnThinLinesAndSlowMachines(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, replicas := range longtest.Choose([]int{3}, []int{3, 5}) {
 		for _, c := range []struct {

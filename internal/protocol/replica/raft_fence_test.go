@@ -50,6 +50,7 @@ func forgedRaft(random *rand.Rand, last uint64, records []*machine.Record) (*mes
 // Replica 1 forges every field to everybody, with genuine records out of order. The
 // others restart, replica 2 with an old or empty disk, and replica 3 has a damaged record.
 func TestRaftFenceHoldsAgainstForgedFields(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) { fenceHolds(t, replicas) })
