@@ -20,9 +20,21 @@ The first four options were ruled out by arithmetic, and not built.
 | enough agents to be sure of an honest one | That is over a third of the pool for each region, so each agent checks half of the absent. |
 | **agents that draw in secret, once the digest is fixed** | It costs a round trip, and the guarantee becomes a probability. |
 
-We chose the last. [SECURITY.md](../SECURITY.md#absent-regions) has the odds. It rules out sending stand-ins
+We chose the last. It rules out sending stand-ins
 while the rounds run, because the leader would learn the draw while it could still choose its victim.
-An agent draws at least one region, so a lone absent region is still checked by all.
+An agent draws at least one region, so a lone absent region is still checked by all. This is the chance that no honest agent audits a wronged region:
+
+| agents | absent | each agent audits | with all agents honest | with just under a third dishonest |
+| --- | --- | --- | --- | --- |
+| any | 1 | it | 0 | 0 |
+| up to 19 | any | all | 0 | 0 |
+| 40 | 13 | 9 | 2 × 10⁻¹⁴ | 7 × 10⁻⁸ |
+| 400 | 26 | 2 | 1 × 10⁻¹³ | 4 × 10⁻⁹ |
+| 400 | 133 | 14 | 1 × 10⁻¹³ | 3 × 10⁻⁷ |
+| 4,000 | 80 | 1 | 4 × 10⁻²² | 7 × 10⁻¹⁵ |
+| 4,000 | 1,333 | 14 | 6 × 10⁻¹³ | 8 × 10⁻⁷ |
+
+Those are for small regions. One with more than 2,048 lines times ties goes to only as many agents as keep the chance at one in a million.
 
 **The agent pulls, from every replica.** Had witnesses pushed to whoever seemed late, as they do with rounds,
 a thin link would have carried three copies just when it was full. One region at a time from each replica

@@ -13,6 +13,7 @@
 //	Caps                            model.CheckGroup
 //	Prices                          Inside works them out again; Border balances them at the boundary
 //
+// Result does not call [Islands]. A region has done so, in [Claim.Consistent], before it endorses its part.
 // [StandIn] does the same for an absent region. The tolerances are in tolerances.go, and published.go has
 // the checks that any reader of a dispatch can make.
 //

@@ -10,4 +10,6 @@
 //	report.go    an agent's answer to a round; topology.go has what that names
 //	round.go     all that a header commits to
 //	proof.go     the four offences; consistent.go has the check behind the last
+//
+// abridged.go and signers.go are only about how reports and signatures travel, and can wait.
 package signed

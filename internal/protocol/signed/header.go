@@ -55,7 +55,7 @@ func (h *Header) Proposes(o *Outcome) bool {
 // Digest is what the leader signs, and the agents after it.
 func (h *Header) Digest() pool.Hash { return pool.Digest("header", pool.Fields(h.codeSigned)) }
 
-// Sign signs h as its leader.
+// Sign signs h as its leader, whatever it says. An honest leader asks its signer instead.
 func (h *Header) Sign(secret *pool.Secret) { h.Signature = secret.Sign(h.Digest()) }
 
 // Verify checks the leader's signature.
@@ -163,7 +163,8 @@ func (a *Aggregate) Code(c *wire.Coder) {
 // an outcome or to answer a probe. A quorum of the agents with a majority of the
 // replicas always is. All the replicas together are too, but never for a
 // dispatch or an update: that lets a pool refuse on time, and restart, while
-// many agents are away. Any two sets that are enough share a correct voter.
+// many agents are away. Any two sets that are enough share a correct voter: one
+// that is honest, and has lost nothing from its disk in this interval.
 func Enough(r *pool.Roster, quorum bool, replicas int, replicasSuffice bool) bool {
 	return quorum && replicas >= r.Majority() || replicasSuffice && replicas == len(r.Replicas)
 }

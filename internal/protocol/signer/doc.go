@@ -1,6 +1,7 @@
 // Package signer alone holds a party's keys, and every rule for using them. The state machines
 // in packages agent and replica decide when to ask for a signature, and a signer decides
-// whether to give it. So a bug in a state machine can cost time, but never a signature.
+// whether to give it. So a state machine that asks for the wrong thing can cost time, but never
+// a signature. It must still verify what it shows the signer: see the last section.
 //
 // A signer has no clock, socket or disk. Each request returns a signature or a [Refusal], and
 // puts whatever must be remembered into a machine.Output, which the node makes durable before it
@@ -31,11 +32,11 @@
 // # What a signer takes on trust
 //
 //   - Headers, updates, certificates, locks and outcomes have passed their own checks in package
-//     protocol, and are not changed afterwards. The signer does not repeat those checks.
+//     signed, and are not changed afterwards. The signer does not repeat those checks.
 //   - The node keeps the contract of machine.Output.
 //   - Progress is what its sender said over an authenticated link, and the outcomes on the
 //     party's disk are passed to [Signer.Advance] before it rejoins. The first matters only with an
 //     old disk, and failing at the second is the same as having one.
-//   - The figures in a report or an update are right. That is mathematics, which package check
-//     checks before it returns them, and a signer does not look at it.
+//   - The figures in a report, an update or a dispatch to be sealed are right. That is
+//     mathematics, which the state machine leaves to package check, and a signer does not look at it.
 package signer

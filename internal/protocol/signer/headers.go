@@ -7,9 +7,11 @@ import (
 )
 
 // This file keeps an honest replica from signing two headers for one round, which would be proof
-// that it had lied. While it runs, it just signs rising numbers. But it writes no number down, since
-// that would put a disk in the path of every round, and it cannot tell whether its disk is old. So
-// these rules keep it clear of whatever it signed before it started. model/headers searches them.
+// that it had lied. While it runs, it just signs rising numbers. But it writes no number down: that
+// would put a disk in the path of every round, and would not help if the disk came back old. So these
+// rules keep it clear of whatever it signed before it started. The first three rule out a header of the
+// same turn and kind of set, the fourth one of the other kind, and the last one of an earlier turn.
+// model/headers searches them.
 //
 //   - The handshake. It signs nothing in a turn until a set of voters is in that turn. There are
 //     two kinds of set: see Set.

@@ -16,9 +16,9 @@ import (
 // Why can no second outcome be committed? Suppose that one is committed in some ballot, and take the
 // first later ballot that certifies a different one. The voters who confirmed the first and those
 // who signed the second share a correct voter. That voter cannot have signed before it confirmed, by
-// the second rule, so it was locked when it signed. By the first rule it was then shown a
-// certificate for the different outcome, from a ballot between the two. But we took the first such
-// ballot, so there is none.
+// the second rule, so it was locked when it signed. A lock moves only to a later certified ballot, so
+// it was still on the first outcome. By the first rule the voter was then shown a certificate for the
+// different outcome, from a ballot between the two. But we took the first such ballot, so there is none.
 //
 // Neither step needs any particular voter, which is why nobody can hold it up.
 
