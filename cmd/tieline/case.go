@@ -69,7 +69,7 @@ func loadWorkload(path string, load workload.Options) (*workload.Workload, error
 	}
 	w, err := workload.Load(path, load)
 	if unmodelled := (*grid.UnmodelledError)(nil); errors.As(err, &unmodelled) {
-		return nil, fmt.Errorf("%w: restate it as docs/model.md says, or leave it out with --ignore-table %s", err, unmodelled.Table)
+		return nil, fmt.Errorf("%w: restate it as docs/inputs.md says, or leave it out with --ignore-table %s", err, unmodelled.Table)
 	}
 	return w, err
 }

@@ -9,8 +9,9 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// A tally holds, for each boundary bus, the power and the pull on its price that
-// are not yet accounted for.
+// A tally holds what is left over, at each boundary bus, of two conditions in docs/model.md.
+// surplusMW is the residual of Balance. Pull, which is also called strain, is that of Prices: the
+// sum over the bus's branches of ±MWPerRad × (lmp[From] - lmp[To] + shadow). Both vanish at the optimum.
 type tally struct {
 	surplusMW []float64
 	Pull      sparse.Vector

@@ -1,7 +1,7 @@
 // Package check decides whether figures are right, whoever computed them. It is the part of the optimiser
-// that an auditor reads. It imports neither solver and optimises nothing: it puts the figures into the
-// equations of docs/model.md, and compares what is left over with a tolerance. So a bug in package region or
-// clearing can cost an interval, but cannot get a seal for a dispatch that is not least-cost.
+// that an auditor reads. It imports no solver and optimises nothing: it puts the figures into the
+// equations of docs/model.md, and compares what is left over with a tolerance. So a bug in package region,
+// clearing or ipm can cost an interval, but cannot get a seal for a dispatch that is not least-cost.
 //
 // # A dispatch is optimal
 //

@@ -13,11 +13,12 @@ import (
 	"tieline.dev/tieline/internal/power/model/interior"
 )
 
-// Result checks a region's own part of the optimality conditions: its
+// Result checks a region's own part of the KKT conditions in docs/model.md: its
 // generators run at their best response, every bus balances, every line and
-// tie is within its limit and priced only if at it, prices follow from shadow
-// prices, and the sums are right. If that holds in every region, the dispatch
-// is feasible and least-cost, whoever computed it.
+// tie is within its rating and priced only if at it, prices follow from shadow
+// prices, and its published totals add up. Limits that can span regions are left to
+// [Interfaces], [OpenBrief] and [Pairs]. If all of those hold in every region, the
+// dispatch is feasible and least-cost, whoever computed it.
 //
 // neighbours must hold every neighbouring region in the dispatch, absent or
 // not. A tie to any other counts as open.
@@ -72,10 +73,12 @@ func Inside(n *interior.Network, data *grid.Region, own *model.Result, k Toleran
 	for _, u := range units {
 		amounts[u.Source] = listed[u.Source]
 	}
+	// Prices: the boundary's LMPs and the lines' shadow prices fix every LMP inside.
 	prices := n.Prices(b.Prices, lines, shadows)
 	if !OutputsAgree(&own.Outputs, interior.Publish(data, n, amounts, prices, b)) {
 		return nil, 0, errors.New("the published prices, constraints or sums do not follow from the boundary values")
 	}
+	// Best response. Meanwhile angles gathers each bus's net injection, until Spread turns those into angles.
 	angles, roundingMW := n.Vector(n.Withdrawals(data)), min(b.RoundingMW, 10*model.LastDecimal*float64(len(sources)))
 	tolerance := k * model.SignedPrice * RoundingOf(prices)
 	for _, pieces := range sources {
@@ -85,6 +88,7 @@ func Inside(n *interior.Network, data *grid.Region, own *model.Result, k Toleran
 		}
 		angles.Coarse[u.BusIndex] += amounts[u.Source]
 	}
+	// Balance and limits: this DC power flow balances every interior bus, and gives each line's flow.
 	injectionsMW = n.Spread(angles, b.WideAngles())
 	for l, line := range n.Lines {
 		if err := checkRating(b, line.ID, n.FlowMW(l, angles), line.LimitMW, k*signedOverloadMW); err != nil {

@@ -1,5 +1,5 @@
 // Package coordinator is a replica's side of the optimisation in docs/model.md. It connects packages clearing
-// and check, and region too when a replica must solve everything by itself.
+// and check, and region and ipm too when a replica must solve everything by itself.
 //
 // As leader (leader.go), [Solver.Solve] clears each round's market, adds the N-1 pairs that its own update would
 // break (pairs.go), and issues only what a witness will pass. [Progress] says when every region has converged.

@@ -2,11 +2,12 @@
 // encoding, and the bounds that each must keep. It solves nothing. Like the rest of the optimiser, it
 // has no I/O, clock or cryptography. Units are MW, $/MWh and radians.
 //
-// docs/model.md states the problem, in these names. One interval goes:
+// docs/model.md states the problem, in these names. There y is a region's boundary injections and
+// monitored flows, and x their prices. One interval goes:
 //
 //	region -> replicas   Equivalent   its Ward equivalent: Links between boundary Buses, and its Ties
 //	region -> replicas   Report       y = BaseMW + Σ ShiftFactors[j] × TakenMW[j], or y = BaseMW + W × x
-//	leader -> regions    Update       a Slice for each: x, which is Prices and LineShadows, and Angles
+//	leader -> regions    Update       a Slice for each: x, which is Prices and minus LineShadows, and Angles
 //	                                  ... and so on, until every report says Converged ...
 //	region -> replicas   Result       its Outputs, which are published, and its Boundary values
 //	region -> replicas   StandIn      what takes its place if it is absent later

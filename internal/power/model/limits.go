@@ -75,7 +75,7 @@ const TieRise = 2 * ConvergedPrice
 const (
 	ColdSteps   = 6
 	BidStep     = 50           // ADMM rounds take 5 to 25 steps, and more with stepped offers
-	CentralStep = BidStep + 11 // bids take 1 to 5
+	CentralStep = BidStep + 11 // bids take 1 to 6
 )
 
 // MaxWorkingSet bounds the limits that may bind at once.

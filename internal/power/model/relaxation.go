@@ -23,7 +23,7 @@ import (
 // and those have the last amounts in them.
 
 // LeastRelaxationMW is how far limits give way in an interval in which nobody is absent. It is between
-// relaxationMW and twice that, and intervals that are close together are far apart in it. The conversion
+// RelaxationMW and twice that, and intervals that are close together are far apart in it. The conversion
 // forbids fusing the product with a later sum, since every processor must get the same bits.
 func LeastRelaxationMW(interval uint64) float64 {
 	return float64(RelaxationMW * (1 + fraction(interval*golden)))

@@ -9,8 +9,8 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Report is a region's linear model of its own supply. At prices x (those of
-// its boundary buses, then minus the shadow price of each monitored line) it
+// A Report is a region's model of its own supply. In an ADMM round, at prices x
+// (those of its boundary buses, then minus the shadow price of each monitored line) it
 // yields BaseMW + W x: its injection at each boundary bus, then the local part
 // of each monitored line's flow. A report with Bids has no W, and yields BaseMW
 // plus what is taken of those.
