@@ -190,6 +190,7 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | [drill](drill.md) | Faults come from a proxy that holds the keys, so the product has no switch that makes it lie. |
 | [model](model.md) | *Superseded by settling.* In the first design, safety held in Spin from the first run. Modelling found seven holes in progress, refusals and reads. |
 | [review](review.md) | The signatures held. The holes were unsigned data beside signed data, and bounds that also stopped the honest. |
+| [cold-readings](cold-readings.md) | Readers who began at the README could explain the lock and the seal, but not at first why a restarted leader cannot be framed. |
 | [second-review](second-review.md) | A leader must check its update as a witness will. A weak line let one region stop the pool, until the central solve had fine parts. |
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, a clock that kept a region out, and halts after lost disks. |
 | [changed-tests](changed-tests.md) | A second reading found six tests looser for no reason, and restored them. One then showed a timeout that doubled too soon. |

@@ -62,7 +62,8 @@ func (v *Voter) Lock() *signed.Lock { return v.lock }
 
 // Sign is the first rule. A voter signs final rounds in rising order of their ballots. Once it is
 // locked it signs for no other outcome, unless it is shown a certificate for that outcome from a
-// later ballot than its lock's. earlier is such a certificate, or nil.
+// later ballot than its lock's. earlier is such a certificate, or nil. signed.Proposal.Verify has seen
+// that it is from before h's ballot.
 //
 // If Sign returns nil, the voter has promised that it signs h.
 func (v *Voter) Sign(h *signed.Header, earlier *signed.Lock, out *machine.Output) error {
