@@ -239,7 +239,7 @@ func (s *session) finish(final uint64) error {
 	for i, result := range shown {
 		boundaries[s.data[i].ID] = &result.Boundary
 	}
-	if err := s.eachRegion(func(i int) error { return s.check(s.data[i], own[i], boundaries) }); err != nil {
+	if err := s.eachRegion(func(i int) error { return s.check(s.data[i], s.regions[i].Claim(final), boundaries) }); err != nil {
 		return err
 	}
 	if err := s.checkOutages(final, own, standIns, boundaries); err != nil {
@@ -253,8 +253,8 @@ func (s *session) finish(final uint64) error {
 	return nil
 }
 
-func (s *session) check(data *grid.Region, own *model.Result, boundaries map[int]*model.Boundary) (err error) {
-	neighbours := map[int]*model.Boundary{}
+func (s *session) check(data *grid.Region, claim *check.Claim, boundaries map[int]*model.Boundary) (err error) {
+	own, neighbours := claim.Result, map[int]*model.Boundary{}
 	for _, t := range data.Ties {
 		if b := boundaries[t.Neighbour]; b != nil && neighbours[t.Neighbour] == nil {
 			if neighbours[t.Neighbour], err = send(&s.link, b); err != nil {
@@ -262,7 +262,11 @@ func (s *session) check(data *grid.Region, own *model.Result, boundaries map[int
 			}
 		}
 	}
-	if err := check.Result(data, own, neighbours); err != nil || len(data.Interfaces) == 0 {
+	err = check.Result(data, own, neighbours)
+	if err == nil && s.Method.Bids {
+		err = claim.ExactBorder(1, neighbours)
+	}
+	if err != nil || len(data.Interfaces) == 0 {
 		return err
 	}
 	sharing := map[int]*model.Boundary{}
@@ -273,7 +277,7 @@ func (s *session) check(data *grid.Region, own *model.Result, boundaries map[int
 			}
 		}
 	}
-	return check.Interfaces(&own.Boundary, sharing)
+	return check.Interfaces(&own.Boundary, sharing, s.Method)
 }
 
 func sharesAnInterface(a, b *grid.Region) bool {

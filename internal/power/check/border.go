@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
 )
@@ -55,15 +56,14 @@ func TallyInside(b *model.Boundary, e *model.Equivalent, injectionsMW []float64,
 	return t
 }
 
-// Border checks the ties, and that both power and prices balance at each
-// boundary bus. It allows allowedMW of imbalance on top of its own tolerance.
-func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit, allowedMW float64, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
-	if err := checkCurtailShares(b, e); err != nil {
-		return err
-	}
-	t := TallyInside(b, e, injectionsMW, priced)
-	surplusMW, pull, stiffness := t.surplusMW, t.Pull, t.stiffness
-	allowedMW += k * signedMismatchMW
+// A tieFlow is a closed tie as both its ends have it, with its flow from→to and the size of the terms behind that.
+type tieFlow struct {
+	grid.Branch
+	flowMW, sizeMW float64
+}
+
+// addTies completes a tally, and has each closed tie checked.
+func (t *tally) addTies(b *model.Boundary, neighbours map[int]*model.Boundary, check func(tieFlow) error) error {
 	for i := range b.Ties {
 		tie, far, farBus, err := b.AcrossTie(i, neighbours)
 		if err != nil {
@@ -80,20 +80,36 @@ func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, pric
 		if isFrom {
 			outward = 1
 		}
-		exportMW := tie.MWPerRad*b.WideAngles().At(bus).Minus(far.WideAngles().At(farBus)).Coarse + outward*tie.ShiftMW
-		toleranceMW := k * signedTieMW / model.BreachWeight(exportMW, b.Rating(tie.ID).Shadow, b.LineCap)
-		if err := checkRating(b, tie.ID, outward*exportMW, tie.LimitMW, toleranceMW); err != nil {
+		exportMW := float64(tie.MWPerRad*b.WideAngles().At(bus).Minus(far.WideAngles().At(farBus)).Coarse) + outward*tie.ShiftMW
+		angle := roundedAngle(b.WideAngles(), b.Angles[bus]) + roundedAngle(far.WideAngles(), far.Angles[farBus])
+		if err := check(tieFlow{tie, outward * exportMW, math.Abs(exportMW) + math.Abs(tie.ShiftMW) + math.Abs(tie.MWPerRad)*angle}); err != nil {
 			return err
 		}
-		surplusMW[bus] -= exportMW
+		t.surplusMW[bus] -= exportMW
 		gap := b.WidePrices().At(bus).Minus(far.WidePrices().At(farBus)).Plus(sparse.Wide{Coarse: outward * b.TieShadows[i]})
-		pull.Set(bus, pull.At(bus).Minus(gap.Times(tie.MWPerRad)))
-		stiffness[bus] += model.RoundedWeight(tie.MWPerRad)
+		t.Pull.Set(bus, t.Pull.At(bus).Minus(gap.Times(tie.MWPerRad)))
+		t.stiffness[bus] += model.RoundedWeight(tie.MWPerRad)
 	}
+	return nil
+}
+
+// Border checks the ties, and that both power and prices balance at each
+// boundary bus. It allows allowedMW of imbalance on top of its own tolerance.
+func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit, allowedMW float64, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
+	if err := checkCurtailShares(b, e); err != nil {
+		return err
+	}
+	t := TallyInside(b, e, injectionsMW, priced)
+	if err := t.addTies(b, neighbours, func(tie tieFlow) error {
+		return checkRating(b, tie.ID, tie.flowMW, tie.LimitMW, k*signedTieMW/model.BreachWeight(tie.flowMW, b.Rating(tie.ID).Shadow, b.LineCap))
+	}); err != nil {
+		return err
+	}
+	allowedMW += k * signedMismatchMW
 	mismatchMW := 0.0
 	piece, nodes := NodesOf(b.Islands, e, nil)
 	for bus, id := range b.Buses {
-		mismatchMW += math.Abs(surplusMW[bus])
+		mismatchMW += math.Abs(t.surplusMW[bus])
 		// An island's root gathers the rounding of all its other buses, and the island's
 		// relaxation. Its equations follow from theirs, and from Islands.
 		tolerance := k * t.StrainAllowed(bus)
@@ -101,7 +117,7 @@ func Border(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, pric
 			tolerance *= 1e4
 			allowedMW += model.IslandRelaxationMW(b.RelaxationMW)
 		}
-		if !dense.Within(tolerance, pull.Coarse[bus]) {
+		if !dense.Within(tolerance, t.Pull.Coarse[bus]) {
 			return fmt.Errorf("the price at bus %d does not follow from its neighbours' and the shadow prices", id)
 		}
 	}

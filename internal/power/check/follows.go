@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -25,28 +24,26 @@ func (c Claim) MayAnswer(basedOn *model.Report, s *model.Slice) error {
 // must repeat that slice, and what the region's own report schedules at the slice's prices.
 func (c Claim) FollowsReport(basedOn *model.Report, s *model.Slice, k ToleranceFactor) error {
 	e, b := &c.StandIn.Equivalent, &c.Result.Boundary
-	sent := model.NewBoundary(e, s, s.LineShadows, func(i int) int { return basedOn.Monitored[i].Branch })
+	sent, promisedMW := scheduledBoundary(e, basedOn, s)
 	if !b.Repeats(s) || !slices.Equal(b.Binding, sent.Binding) {
 		return errors.New("its result does not repeat the angles, prices and shadow prices that it was sent")
 	}
 	if !slices.EqualFunc(c.Result.Priced, b.Priced(basedOn.Monitored), model.SameLimit) {
 		return errors.New("it describes a binding line otherwise than in the report that the round was solved with")
 	}
-	promisedMW := basedOn.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)
-	if mw := model.DistanceMW(c.StandIn.InjectionsMW, promisedMW); !dense.Within(k*ScheduledMW, mw) {
+	// Every processor works out the same bits for what a report schedules.
+	if mw := model.DistanceMW(c.StandIn.InjectionsMW, promisedMW); mw != 0 {
 		return fmt.Errorf("its injections are %.3g MW from those that its own report scheduled at these prices", mw)
 	}
 	// A line limit is the line's limits less the flow that the region itself causes.
-	flowsMW := make(map[int]float64, len(basedOn.Monitored))
 	for i, l := range basedOn.Monitored {
 		localMW := promisedMW[len(e.Buses)+i]
-		flowsMW[l.Branch] = localMW + contingency.FlowAt(l.Terms, s.WideAngles())
 		if g := c.StandIn.LineLimit(l.Branch); g != nil &&
 			(!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*LineLimitErrorMW, g.LowMW+localMW-l.LowMW, g.HighMW+localMW-l.HighMW)) {
 			return fmt.Errorf("its stand-in does not leave line %d the room that its own report scheduled", l.Branch)
 		}
 	}
-	if !StatesLines(b, flowsMW, k*ScheduledMW) {
+	if !slices.Equal(b.InterfaceLinesMW, sent.InterfaceLinesMW) {
 		return errors.New("its lines do not add to an interface what its own report scheduled")
 	}
 	return nil

@@ -120,7 +120,7 @@ func StandInWithin(s *model.StandIn, own *model.Boundary, k ToleranceFactor, nei
 	if !own.IsOf(&s.Equivalent) || !own.Ratings.Equal(&s.Ratings) || own.Contingencies != s.Count() {
 		return errors.New("the boundary values do not list the stand-in's buses, ties and ratings, or its count of contingencies")
 	}
-	if !StatesLines(own, s.FlowsMW(own.WideAngles()), k*ScheduledMW) {
+	if !StatesLines(own, s.FlowsMW(own.WideAngles()), 0) {
 		return errors.New("the boundary values misstate what the stand-in's lines add to an interface")
 	}
 	for _, g := range s.LineLimits {

@@ -20,10 +20,6 @@ const (
 	signedStrain = 10
 )
 
-// ScheduledMW is how far a stand-in's injections may be from the scheduled ones.
-// A Region copies them, and every processor computes them alike: see package dense.
-const ScheduledMW = model.ConvergedMismatchMW / 10
-
 // A ToleranceFactor is a multiple of a check's tolerances. Each party that checks a thing
 // has more than the one before it, by far more than processors differ.
 type ToleranceFactor = float64

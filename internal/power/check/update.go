@@ -53,7 +53,7 @@ func Issuable(m *market.Problem, u *model.Update, drift float64) bool {
 		return false
 	}
 	p, worst := Measure(m, u)
-	return worst.Excess <= IssuedExcess && Drift(m, p) <= drift
+	return worst.Excess <= IssuedExcess && Drift(m, p) <= drift && ExactBorders(m, u, drift*IssuedTolerance) == nil
 }
 
 // Fits reports whether every region would accept the shape of its slice.

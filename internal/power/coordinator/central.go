@@ -53,7 +53,10 @@ func (c *copies) solve(disclosed *market.Problem) (*model.Update, error) {
 		}
 		weights, heaviest := check.WeightsOf(m, multipliers)
 		if costs > 0 && heaviest < model.MaxPublishedPrice {
-			u := w.schedule(m, multipliers)
+			u, err := w.schedule(m, multipliers)
+			if err != nil {
+				return nil, err
+			}
 			if !check.Fits(disclosed, u) {
 				return nil, &model.Failure{Cause: "the central solve's prices or angles are out of range"}
 			}

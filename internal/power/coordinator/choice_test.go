@@ -135,6 +135,8 @@ type game struct {
 type ploy struct {
 	// updates lists those that it would like to issue, the best first.
 	updates func(g *game, try func(*model.Update) bool)
+	// doctor has it ask for the regions' data at once, and changes that before the central solve.
+	doctor func(d *model.Disclosure)
 	// ignores says whose answer to a round it treats as late.
 	ignores func(region int, round uint64) bool
 }
@@ -184,6 +186,9 @@ func (tb *table) play(data []*grid.Region, absent map[int]bool, p ploy, leader, 
 }
 
 func (g *game) issue(p ploy) (u *model.Update, err error) {
+	if p.doctor != nil {
+		return g.fakeCentralSolve(p.doctor)
+	}
 	if p.updates != nil && !g.fellBack && !slices.ContainsFunc(g.in, func(in model.Input) bool { return in.Report != nil && in.Report.Steps >= model.CentralStep-3 }) {
 		p.updates(g, func(wanted *model.Update) bool {
 			if wanted != nil && (g.alone || g.witness.Check(g.in, wanted) == check.Follows) {
@@ -205,6 +210,37 @@ func (g *game) issue(p ploy) (u *model.Update, err error) {
 	return u, nil
 }
 
+func (g *game) fakeCentralSolve(doctor func(*model.Disclosure)) (*model.Update, error) {
+	if g.round > 1 {
+		return nil, errors.New("a region does not take the schedule")
+	}
+	in := slices.Clone(g.in)
+	for i := range in {
+		if r := in[i].Report; r != nil && r.Disclosure != nil {
+			d := *r.Disclosure
+			d.Buses, d.Gens = slices.Clone(d.Buses), slices.Clone(d.Gens)
+			doctor(&d)
+			in[i].Report = new(*r)
+			in[i].Report.Disclosure = &d
+		}
+	}
+	g.leader.Overdue = true
+	return g.leader.Solve(in)
+}
+
+// faking solves centrally for loads that are each a little off, and for offers that are.
+func faking(seed uint64, scaleMW, scalePrice float64) ploy {
+	draw := func(id int) float64 { return 2*rand.New(rand.NewPCG(seed, uint64(id))).Float64() - 1 }
+	return ploy{doctor: func(d *model.Disclosure) {
+		for i := range d.Buses {
+			d.Buses[i].ShuntMW += scaleMW * (draw(d.Buses[i].ID) + 0.5)
+		}
+		for i := range d.Gens {
+			d.Gens[i].C1 += scalePrice * draw(-d.Gens[i].ID)
+		}
+	}}
+}
+
 // seal makes the checks of a final round.
 func (g *game) seal(u *model.Update) (err error) {
 	boundaries := map[int]*model.Boundary{}
@@ -223,7 +259,13 @@ func (g *game) seal(u *model.Update) (err error) {
 	for i, in := range g.in {
 		if in.StandIn != nil {
 			err = errors.Join(err, check.StandInBorder(in.StandIn, boundaries[in.Region], boundaries))
+			if g.method.Bids {
+				err = errors.Join(err, check.ExactStandIn(in.StandIn, boundaries[in.Region], 1, boundaries))
+			}
 			continue
+		}
+		if g.method.Bids {
+			err = errors.Join(err, g.regions[in.Region].Claim(g.round).ExactBorder(1, boundaries))
 		}
 		if err = errors.Join(err, check.Result(g.data[i], g.results[in.Region], boundaries)); !g.alone {
 			err = errors.Join(err, g.regions[in.Region].Claim(g.round).CheckBorder(boundaries))
@@ -275,7 +317,10 @@ func steering(edges []float64, wanted func(g *game, i int) []float64) ploy {
 				if j >= len(m.Roots) {
 					mw = min(max(mw, -edgeMW), edgeMW)
 					r.LowMW, r.HighMW = r.LowMW-mw, r.HighMW-mw
-				} else if g.alone { // only the regions stand between it and any balance within an island's relaxation
+				} else if g.alone && edgeMW < 1e-8 {
+					mw = min(max(mw, -edgeMW), edgeMW)
+					r.LowMW, r.HighMW = r.LowMW-mw, r.HighMW-mw
+				} else if g.alone && edgeMW > 1e-7 { // only the regions stand between it and any balance within an island's relaxation
 					r.LowMW = -math.Copysign(r.HighMW, mw)
 					r.HighMW = r.LowMW + 1e-9
 				}
@@ -342,42 +387,44 @@ func scattered(r *region.Region, _ *model.Outputs) map[int]float64 {
 }
 
 // favouring wants every other region to run more, among equal offers and equal shortages.
-// It shades those regions' offers and prices by as much as a witness allows for rounding.
-var favouring = ploy{updates: func(g *game, try func(*model.Update) bool) {
-	m, err := g.leader.market(g.in)
-	if err != nil || !m.AnyReport(model.HasBids) || m.Factorise() != nil {
-		return
-	}
-	truth := clearing.Solve(m, g.leader.last, g.leader.factors)
-	peak, start := max(1, dense.Largest(truth.Prices, truth.Multipliers)), map[market.RowKey]float64{}
-	for j, multiplier := range truth.Multipliers {
-		start[m.Rows[j].Key] = multiplier
-	}
-	for _, share := range []float64{1, 0.5, 0.2, 0.1, 0.05, 0.02, 0.01, 0.003} {
-		shaded, drift := slices.Clone(g.in), make([]float64, len(g.in))
-		for i := 1; i < len(shaded); i++ { // drift is measured from the first
-			if shaded[i].Bids() == nil {
-				continue
-			}
-			report, side := *shaded[i].Report, share*float64(2*(i%2)-1)
-			report.Bids, drift[i] = &model.Bids{Offers: slices.Clone(report.Bids.Offers), Aggregates: report.Bids.Aggregates}, side*1.8*check.DriftError*peak
-			for k := range report.Bids.Offers {
-				b := &report.Bids.Offers[k]
-				b.Price -= drift[i] + side*1.6*check.BidError*max(math.Abs(b.Price), model.OrdinaryPrice)
-			}
-			shaded[i].Report = &report
-		}
-		p := clearing.Solve(market.On(m.Network, shaded, m.Penalties), start, g.leader.factors)
-		for bus := range p.Prices {
-			if m.Owner(m.Roots[m.Island[bus]]) == 0 {
-				p.Prices[bus] += drift[m.Owner(bus)]
-			}
-		}
-		if u := clearing.Update(m, p); check.Fits(m, u) && try(u) {
+// It shades those regions' offers and prices by some times what a witness allows for rounding.
+func favouring(times float64) ploy {
+	return ploy{updates: func(g *game, try func(*model.Update) bool) {
+		m, err := g.leader.market(g.in)
+		if err != nil || !m.AnyReport(model.HasBids) || m.Factorise() != nil {
 			return
 		}
-	}
-}}
+		truth := clearing.Solve(m, g.leader.last, g.leader.factors)
+		peak, start := max(1, dense.Largest(truth.Prices, truth.Multipliers)), map[market.RowKey]float64{}
+		for j, multiplier := range truth.Multipliers {
+			start[m.Rows[j].Key] = multiplier
+		}
+		for _, share := range []float64{1, 0.5, 0.2, 0.1, 0.05, 0.02, 0.01, 0.003} {
+			shaded, drift := slices.Clone(g.in), make([]float64, len(g.in))
+			for i := 1; i < len(shaded); i++ { // drift is measured from the first
+				if shaded[i].Bids() == nil {
+					continue
+				}
+				report, side := *shaded[i].Report, times*share*float64(2*(i%2)-1)
+				report.Bids, drift[i] = &model.Bids{Offers: slices.Clone(report.Bids.Offers), Aggregates: report.Bids.Aggregates}, side*1.8*check.DriftError*peak
+				for k := range report.Bids.Offers {
+					b := &report.Bids.Offers[k]
+					b.Price -= drift[i] + side*1.6*check.BidError*max(math.Abs(b.Price), model.OrdinaryPrice)
+				}
+				shaded[i].Report = &report
+			}
+			p := clearing.Solve(market.On(m.Network, shaded, m.Penalties), start, g.leader.factors)
+			for bus := range p.Prices {
+				if m.Owner(m.Roots[m.Island[bus]]) == 0 {
+					p.Prices[bus] += drift[m.Owner(bus)]
+				}
+			}
+			if u := clearing.Update(m, p); check.Fits(m, u) && try(u) {
+				return
+			}
+		}
+	}}
+}
 
 // delaying solves honestly, but treats some answers to the early rounds as late.
 func delaying(seed uint64) ploy {
@@ -484,7 +531,7 @@ func (s *choices) attack(t *testing.T, name string, honest *game, replay func(pl
 	}
 	edgesMW := [][]float64{{3e-7, 1e-7, 3.5e-8, 1e-9, 2e-12, 0}}
 	if s.alone { // only the regions will say what is too much, so each takes a play of its own
-		edgesMW = [][]float64{{9e-7}, {2.8e-7}, {9e-8}}
+		edgesMW = [][]float64{{9e-7}, {2.8e-7}, {9e-8}, {8e-10}}
 	}
 	var steers []ploy
 	for _, scale := range []float64{1e-5, -1e-5} {
@@ -492,7 +539,12 @@ func (s *choices) attack(t *testing.T, name string, honest *game, replay func(pl
 			steers = append(steers, atBuses(generation, honest, scale, edges), atBuses(served, honest, scale, edges), atBuses(scattered, honest, scale, edges))
 		}
 	}
-	steered, favoured, delayed := worst(steers...), worst(favouring), worst(delaying(1), delaying(2))
+	favours := []ploy{favouring(1)}
+	if s.alone {
+		steers = append(steers, faking(1, 1e-5, 0), faking(1, -1e-5, 0), faking(2, 4e-7, 0), faking(2, -4e-7, 0), faking(3, 2e-10, 0), faking(3, -2e-10, 0))
+		favours = append(favours, favouring(5), favouring(100), favouring(1e4), faking(4, 0, 1e-5), faking(4, 0, 8e-10))
+	}
+	steered, favoured, delayed := worst(steers...), worst(favours...), worst(delaying(1), delaying(2))
 	s.steered, s.favoured, s.delayed = append(s.steered, steered), append(s.favoured, favoured), append(s.delayed, delayed)
 	if x := steered.max(favoured).max(delayed); *chosen != "" && (x.price > 0.01 || x.runMW+x.cutMW > 1) {
 		t.Logf("%s: fell back %t, steered %.4g, favoured %.4g, delayed %.4g", name, honest.fellBack, steered, favoured, delayed)

@@ -125,7 +125,7 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 			all[id] = resend(t, b)
 		}
 		c.spoil(all)
-		wantReason(t, i, check.Interfaces(all[1], all), c.want)
+		wantReason(t, i, check.Interfaces(all[1], all, usualMethod), c.want)
 	}
 }
 
@@ -253,7 +253,7 @@ func TestARegionChecksOnlyItsOwnInterfaces(t *testing.T) {
 	far := resend(t, iv.boundaries[2])
 	far.Ratings.Interfaces = append(far.Ratings.Interfaces, grid.LimitedInterface{Interface: grid.Interface{ID: 9}, MinMW: 5, MaxMW: 6})
 	far.InterfaceLinesMW = append(far.InterfaceLinesMW, 0)
-	if err := check.Interfaces(iv.boundaries[1], map[int]*model.Boundary{2: far}); err != nil {
+	if err := check.Interfaces(iv.boundaries[1], map[int]*model.Boundary{2: far}, usualMethod); err != nil {
 		t.Error(err)
 	}
 }

@@ -2,19 +2,17 @@ package coordinator
 
 import (
 	"time"
-
-	"tieline.dev/tieline/internal/power/model"
 )
 
 // The stages of an interval (see market/clock.go), and when the last gives up. Under plain ADMM the clock
 // starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
 const (
 	maxCentralIterations = 400 // an honest pool takes 20 to 40, and the worst attack that we know about 100
-	// Within so many MW of zero, a central solve tilts an offer as its bid would be: see addUnit.
-	tiltedMW = 9 * model.NeutralMW
 	// A network resonates if 1 MW drives more than so many round a loop.
 	resonantGain   = 10
 	factoredEdgeNs = 100
+	// The rounding of a schedule's outputs may move a flow by so much, and by a share of the largest: see rings.
+	ringingMW, ringingShare = 3e-7, 1e-13
 )
 
 // An ordinary round gets one part in roundParts of the time that is left, and then asks for the central solve. So

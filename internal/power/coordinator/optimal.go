@@ -40,17 +40,18 @@ func optimal(m *market.Problem, c *copies, u *model.Update, k check.ToleranceFac
 	}
 	errs := make([]error, len(m.In))
 	dense.InParallel(len(m.In), func(i int) {
-		in := &m.In[i]
+		in, own := &m.In[i], boundaries[m.In[i].Region]
 		if in.StandIn != nil {
-			errs[i] = check.StandInWithin(in.StandIn, boundaries[in.Region], k, boundaries)
-		} else if err := errors.Join(c.regions[i].Region.CheckClaim(claims[i], k), claims[i].CheckBorderWithin(k, boundaries)); err != nil {
+			errs[i] = cmp.Or(check.StandInWithin(in.StandIn, own, k, boundaries), check.ExactStandIn(in.StandIn, own, k, boundaries))
+		} else if err := cmp.Or(c.regions[i].Region.CheckClaim(claims[i], k), claims[i].CheckBorderWithin(k, boundaries),
+			c.regions[i].CheckExact(&u.Slices[i], k), claims[i].ExactBorder(k, boundaries)); err != nil {
 			errs[i] = fmt.Errorf("region %d: %w", in.Region, err)
 		}
 	})
 	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return cmp.Or(check.SomeInterfaces(boundaries, k, check.EveryInterface), c.audit(claims, boundaries, k))
+	return cmp.Or(check.ExactInterfaces(boundaries, k, check.EveryInterface), c.audit(claims, boundaries, k))
 }
 
 // secureSchedule is a witness's check that a central solve is secure, and that its pairs are real.

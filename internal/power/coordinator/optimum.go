@@ -186,9 +186,10 @@ func (w *whole) cleared(multipliers map[market.RowKey]float64) (*market.Problem,
 	return m, m.Factorise()
 }
 
-// schedule cuts the optimum into slices. It works out the prices and angles again from the shadow prices and
-// outputs, which have been rounded, so that they agree to the last digit.
-func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64) *model.Update {
+// schedule cuts the optimum into slices. It works out the prices again from the shadow prices, which have been rounded,
+// so that they agree to the last digit. The angles are the optimum's own, and each region is scheduled the injections
+// that those call for. The rounding of one region's outputs, however large they are, then moves no flow in another.
+func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64) (*model.Update, error) {
 	p := m.NewPoint()
 	for j, r := range m.Rows {
 		p.Multipliers[j] = multipliers[r.Key]
@@ -197,8 +198,11 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 		}
 	}
 	m.Reprice(p)
-	m.Flow(p)
-	m.Flow(p)
+	for bus := range p.Angles {
+		p.WideAngles().Set(bus, w.problem.Angle(bus))
+	}
+	m.Supply(p)
+	injectionsMW := w.injectionsMW(m, p.WideAngles())
 	u := clearing.Cut(m, p, centralSignals(m))
 	for i, r := range w.regions {
 		slice := &u.Slices[i]
@@ -208,8 +212,37 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 		}
 		report := m.In[i].Report
 		b := model.NewBoundary(m.Equivalents[i], slice, slice.LineShadows, func(k int) int { return report.Monitored[k].Branch })
-		slice.LineShadows, slice.Schedule = nil, &model.Schedule{OutputMW: w.outputsMW[i], InjectionsMW: dense.Copy(report.BaseMW[:len(slice.Prices)]), Binding: b.Binding}
+		slice.LineShadows, slice.Schedule = nil, &model.Schedule{OutputMW: w.outputsMW[i], InjectionsMW: dense.Copy(m.Buses(injectionsMW, i)), Binding: b.Binding}
 	}
 	clearing.SumIslands(m, u)
-	return u
+	if w.rings(m, p) {
+		return nil, &model.Failure{Cause: "reactances so nearly cancel that the outputs' last digits decide the flows"}
+	}
+	return u, nil
+}
+
+// rings reports whether a power flow at a point's outputs is far from its angles. Each bus can balance to its
+// last digit while a loop that resonates carries any flow at all, and no operator could run such a dispatch.
+func (w *whole) rings(m *market.Problem, p *market.Point) bool {
+	correction := sparse.NewVector(m.MismatchMW(p), true)
+	correction.Solve(m.Factor, sparse.Vector{})
+	movedMW, largestMW := 0.0, dense.Largest(w.outputsMW...)
+	for _, e := range m.Edges {
+		movedMW = max(movedMW, math.Abs(e.Weight*correction.Between(e.From, e.To)))
+		largestMW = max(largestMW, math.Abs(e.Weight*p.WideAngles().Between(e.From, e.To)))
+	}
+	return !(movedMW <= ringingMW+ringingShare*largestMW)
+}
+
+// injectionsMW returns what the optimum's angles carry away from each of a market's buses. It sums with fine
+// parts, since a huge flow may pass through a bus that injects little.
+func (w *whole) injectionsMW(m *market.Problem, angles sparse.Vector) []float64 {
+	left := sparse.NewVector(slices.Clone(m.ShiftMW), true)
+	left.Drain(m.Edges, angles)
+	for island, root := range m.Roots {
+		left.Set(root, left.At(root).Plus(sparse.Wide{Coarse: w.problem.Value(w.imbalances[island])}))
+	}
+	injectionsMW := make([]float64, len(left.Coarse))
+	dense.AddScaled(injectionsMW, -1, left.Coarse)
+	return injectionsMW
 }

@@ -354,6 +354,9 @@ func (iv *interval) sign(in model.Input, data *grid.Region) error {
 	if in.StandIn != nil {
 		own := iv.boundaries[in.Region]
 		iv.record(iv.published[in.Region], own)
+		if err := check.ExactStandIn(in.StandIn, own, 1, iv.boundaries); err != nil && iv.method.Bids {
+			return err
+		}
 		return errors.Join(check.StandInBorder(in.StandIn, own, iv.boundaries), check.StandIn(in.StandIn, own, iv.boundaries))
 	}
 	result := iv.results[in.Region]
@@ -365,8 +368,11 @@ func (iv *interval) sign(in model.Input, data *grid.Region) error {
 		iv.dispatch.Shadow[c.Branch] = c.Shadow
 	}
 	claim := iv.regions[in.Region].Claim(iv.final)
+	if err := claim.ExactBorder(1, iv.boundaries); err != nil && iv.method.Bids {
+		return err
+	}
 	return errors.Join(claim.CheckBorder(iv.boundaries), check.Result(data, result, iv.boundaries),
-		check.Interfaces(&result.Boundary, iv.boundaries), check.AllInterfaces(iv.boundaries))
+		check.Interfaces(&result.Boundary, iv.boundaries, iv.method), check.AllInterfaces(iv.boundaries))
 }
 
 // record enters a region's amounts in the dispatch, whether they are fresh or held.

@@ -10,7 +10,6 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
-	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -75,7 +74,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 // join makes the network, and returns the buses of each region that is present.
 func (w *whole) join() (buses [][]int) {
 	m, buses := w.market, make([][]int, len(w.in))
-	injectionsMW, edges := slices.Clone(m.ShiftMW), slices.Clone(m.Edges[len(m.Edges)-len(m.Ties):])
+	injectionsMW, edges := make([]float64, len(m.ShiftMW)), slices.Clone(m.Edges[len(m.Edges)-len(m.Ties):])
 	for i, r := range w.regions {
 		w.firstEdge = append(w.firstEdge, len(edges))
 		if r == nil {
@@ -101,6 +100,9 @@ func (w *whole) join() (buses [][]int) {
 		}
 	}
 	w.problem = ipm.New(edges, injectionsMW)
+	for bus, mw := range m.ShiftMW { // a tie's shift may be so large that a plain sum would round the bus's own load
+		w.problem.Inject(bus, mw)
+	}
 	return buses
 }
 
@@ -129,10 +131,10 @@ func (w *whole) addRegion(i int, buses []int) {
 }
 
 // addUnit tilts a unit's offer as its bid would be, so that equal offers are shared alike by either method. Over
-// a vast range that tilt would add up to more than a region accepts. So it all but ends at tiltedMW either way.
+// a vast range that tilt would add up to more than a region accepts. So it all but ends at model.TiltedMW either way.
 func (w *whole) addUnit(u *interior.Unit, bus int) (pieces []ipm.Response) {
-	bid, middleMW := region.BidOf(u, 0), u.Clip(0)
-	lowMW, highMW := u.Clip(middleMW-tiltedMW), u.Clip(middleMW+tiltedMW)
+	bid, middleMW := u.Bid(0), u.Clip(0)
+	lowMW, highMW := u.Clip(middleMW-model.TiltedMW), u.Clip(middleMW+model.TiltedMW)
 	// A piece is measured from an output at which it joins the piece in the middle.
 	add := func(fromMW, lowMW, highMW, rise float64) {
 		if lowMW < highMW {

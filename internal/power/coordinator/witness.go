@@ -74,6 +74,9 @@ func (s *Solver) examine(in []model.Input, u *model.Update) (flaw *check.Flaw, r
 		if s.vouch(m, u) != nil || worst.Excess > check.FollowsExcess || !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
 			return check.Doubtful
 		}
+		if check.ExactBorders(m, u, check.FollowsTolerance) != nil {
+			return check.Doubtful
+		}
 		s.remember(m, p)
 		return check.Follows
 	}

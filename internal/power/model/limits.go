@@ -70,6 +70,9 @@ const (
 // no price moves by more than the stopping rule has always allowed.
 const TieRise = 2 * ConvergedPrice
 
+// TiltedMW is how far from zero a central solve tilts an offer as its bid would be. It hardly does beyond.
+const TiltedMW = 9 * NeutralMW
+
 // The stages of an interval: see market/clock.go. In a pool that has chosen ADMM rounds the clock starts
 // at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
 const (

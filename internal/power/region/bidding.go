@@ -20,13 +20,6 @@ const (
 	aggregateRise = 0.1 // over an aggregate's size, as a share of its distance
 )
 
-// BidOf is a movable unit's offer, measured from some output and without its shift factors.
-// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
-func BidOf(u *interior.Unit, fromMW float64) model.Bid {
-	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
-	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
-}
-
 // distanceOf is how far a price would have to move before some of a bid is taken.
 func distanceOf(b *model.Bid, price float64) float64 {
 	switch {
@@ -92,7 +85,7 @@ func (r *Region) extend(b *book, prices []float64, other *book) *book {
 	next := &book{b.fromMW, slices.Clone(b.offered)}
 	for i := range r.Units {
 		if u := &r.Units[i]; u.Movable() && !known[i] {
-			if bid := BidOf(u, b.fromMW[i]); wanted[i] || distanceOf(&bid, prices[u.BusIndex]) <= r.method.Window {
+			if bid := u.Bid(b.fromMW[i]); wanted[i] || distanceOf(&bid, prices[u.BusIndex]) <= r.method.Window {
 				next.offered = append(next.offered, i)
 			}
 		}
@@ -112,7 +105,7 @@ func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *mode
 	offered := make([]bool, len(r.Units))
 	lastAt := map[int]int{} // the index of each bus's last offer
 	for k, i := range s.book.offered {
-		bid, bus := BidOf(&r.Units[i], s.book.fromMW[i]), r.Units[i].BusIndex
+		bid, bus := r.Units[i].Bid(s.book.fromMW[i]), r.Units[i].BusIndex
 		if twin, ok := lastAt[bus]; ok {
 			bid.Twin, bid.ShiftFactors = k-twin, report.Bids.Offers[twin].ShiftFactors
 		} else {
@@ -149,7 +142,7 @@ func (r *Region) bidReport(s *state, prices []float64, slopeScale float64) *mode
 // edges would close in on an offer over many rounds. They go by the far side of its cell instead.
 func bandOf(u *interior.Unit, fromMW, price float64) float64 {
 	blur := sharpen(u, interior.WidestBlur, price, firstBand)
-	bid, edge := BidOf(u.Blurred(blur), fromMW), firstBand
+	bid, edge := u.Blurred(blur).Bid(fromMW), firstBand
 	for edge <= distanceOf(&bid, price)+blur/2 {
 		edge *= bandRatio
 	}
@@ -205,12 +198,12 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 	toleranceFactor := min(max(dearness(prices), slice.LargestMultiplier/model.ProbePrice), model.MaxPriceFactor) * check.RoundingOf(prices)
 	for i := range r.Units {
 		u, fromMW := &r.Units[i], from.book.fromMW[i]
-		mw := u.Clip(fromMW + takenMW[i])
+		mw := outputMW(u, fromMW, takenMW[i])
 		next.supplies[i] = supply{mw: mw, price: prices[u.BusIndex], slope: u.Neutral, atLimit: u.Movable() && !u.Marginal(snap(u, mw))}
 		if !u.Movable() {
 			continue
 		}
-		bid := BidOf(u, fromMW)
+		bid := u.Bid(fromMW)
 		regret := bid.Regret(prices[u.BusIndex], takenMW[i]) / toleranceFactor
 		if regret > 0 && !isOffered[i] { // however little it gains, it is owed its share among equal offers
 			regret = max(regret, 2*model.ConvergedPrice)
@@ -229,4 +222,15 @@ func (r *Region) take(from *state, slice *model.Slice) (*state, *model.Residuals
 	x.OverloadMW = max(x.OverloadMW, breachMW)
 	next.setMonitored(monitored, shadows)
 	return next, x, prices
+}
+
+// outputMW is a unit's output once so much is taken of its bid. A bid that is taken to its end leaves the unit exactly at its limit.
+func outputMW(u *interior.Unit, fromMW, takenMW float64) float64 {
+	switch {
+	case takenMW >= u.MaxMW-fromMW:
+		return u.MaxMW
+	case takenMW <= u.MinMW-fromMW:
+		return u.MinMW
+	}
+	return u.Clip(fromMW + takenMW)
 }

@@ -44,11 +44,24 @@ func (r *Region) attachClaim(from, s *state) {
 		return
 	}
 	c := r.claim(s)
-	if r.CheckClaim(c, check.OwnTolerance) == nil && follows(c, from.report, s.slice, check.OwnTolerance) == nil {
+	err := cmp.Or(r.CheckClaim(c, check.OwnTolerance), follows(c, from.report, s.slice, check.OwnTolerance))
+	if isADMM := from.book == nil && s.slice.Schedule == nil; err == nil && !isADMM {
+		err = r.checkExact(s, check.OwnTolerance)
+	}
+	if err == nil {
 		s.claim = &c
 	} else {
 		s.report.Residuals.MismatchMW = 2 * model.ConvergedMismatchMW
 	}
+}
+
+// checkExact holds a state's unrounded outputs and flows to the exact checks.
+func (r *Region) checkExact(s *state, k check.ToleranceFactor) error {
+	setting := check.Setting{Prices: busPrices(r.Network, s, s.slice.Prices, s.shadows), InjectionsMW: s.promisedMW, Slice: s.slice}
+	for _, supply := range s.supplies {
+		setting.OutputMW = append(setting.OutputMW, supply.mw)
+	}
+	return check.ExactInside(r.Network, r.Units, r.IdleMW, setting, k)
 }
 
 func (r *Region) claim(s *state) check.Claim {

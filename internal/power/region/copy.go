@@ -91,6 +91,15 @@ func (c Copy) ClaimOn(slice *model.Slice) (check.Claim, error) {
 	return r.claim(s), nil
 }
 
+// CheckExact makes the exact checks that the real region will make of a slice that has its schedule.
+func (c Copy) CheckExact(slice *model.Slice, k check.ToleranceFactor) error {
+	s, err := c.Region.adopt(slice)
+	if err != nil {
+		return err
+	}
+	return c.Region.checkExact(s, k)
+}
+
 // Resurvey measures the copy's lines against the pool's network, as Step would.
 func (c Copy) Resurvey(s *contingency.Skeleton) error {
 	r := c.Region
@@ -218,7 +227,7 @@ func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check
 	}
 	want := r.Region.result(adopted)
 	if !b.Repeats(s) || !slices.Equal(b.Binding, want.Boundary.Binding) || !check.OutputsAgree(&c.Result.Outputs, want.Outputs) ||
-		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !check.StatesLines(b, scheduledFlowsMW(r.Region.pinned, adopted), k*check.ScheduledMW) {
+		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !check.StatesLines(b, scheduledFlowsMW(r.Region.pinned, adopted), 0) {
 		return errors.New("its result is not the schedule that it was sent")
 	}
 	if !c.HasBorderOf(r.Region.Network.Equivalent, want.Priced, k) {

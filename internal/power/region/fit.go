@@ -28,7 +28,7 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 	var newOffers []int
 	if s.book != nil {
 		distance := func(i int) float64 {
-			return distanceOf(new(BidOf(&r.Units[i], s.book.fromMW[i])), prices[r.Units[i].BusIndex])
+			return distanceOf(new(r.Units[i].Bid(s.book.fromMW[i])), prices[r.Units[i].BusIndex])
 		}
 		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered)}
 		newOffers = s.book.offered[offers:]

@@ -128,7 +128,7 @@ func slideAll(units []interior.Unit, next *state, prices, changes []float64) (x 
 	pace, x := newPace(next.slice, next.steps, prices, next.steepest), &model.Residuals{}
 	for i, s := range next.supplies {
 		if u := &units[i]; u.Kind != interior.Generator && s.slope == 0 {
-			bid := BidOf(u, s.mw)
+			bid := u.Bid(s.mw)
 			next.supplies[i], x.Price = wake(u, s, prices[u.BusIndex]), max(x.Price, bid.Regret(prices[u.BusIndex], 0))
 			next.supplies[i].anchor = prices[u.BusIndex]
 		} else if u.Movable() {

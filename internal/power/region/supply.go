@@ -157,7 +157,7 @@ func wake(u *interior.Unit, s supply, price float64) supply {
 		return supply{mw: s.mw}
 	}
 	s.slope, s.price, s.blur, s.atLimit = u.Neutral, u.C1, 0, !u.Marginal(s.mw)
-	if bid := BidOf(u, s.mw); bid.Regret(price, 0) == 0 {
+	if bid := u.Bid(s.mw); bid.Regret(price, 0) == 0 {
 		s.slope, s.price = u.Neutral/warmSpread, price
 	}
 	return s

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -36,6 +37,7 @@ func TestAnHonestDispatchIsSealed(t *testing.T) {
 func TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined(t *testing.T) {
 	for reason, change := range map[string]func(*signed.Round){
 		"out of balance":       func(rd *signed.Round) { shift(rd.Draft.Boundaries[1].Angles, 0.01) },
+		"an exact balance":     func(rd *signed.Round) { shift(rd.Draft.Boundaries[1].Angles, 1e-10) },
 		"does not follow from": func(rd *signed.Round) { shift(rd.Draft.Boundaries[1].Prices, 5) },
 		"misstates when":       func(rd *signed.Round) { rd.Draft.Head.OpenedMs++ },
 	} {
@@ -54,6 +56,21 @@ func TestNoDispatchPassesAfterItsDeadline(t *testing.T) {
 	deadline := b.interval.opened.Add(roster.Settings.Deadline())
 	if b.interval.checkFinal(roster, f, deadline.Add(-1)) != nil || b.interval.checkFinal(roster, f, deadline) == nil {
 		t.Error("a dispatch must pass until the deadline, and not from then on")
+	}
+}
+
+func TestADispatchMustHoldTheVeryResultThatWasCheckedExactly(t *testing.T) {
+	for i, forget := range []func(*interval, *candidate){
+		func(it *interval, _ *candidate) { it.candidates = nil },
+		func(_ *interval, o *candidate) { o.result.StandInDigest[0]++ },
+		func(_ *interval, o *candidate) { o.result.BoundaryDigest[0]++ },
+	} {
+		b := ready(t).close()
+		f := b.final()
+		forget(b.interval, b.interval.candidateFor(&f.Head))
+		if err := b.interval.checkFinal(b.pool.Current(), f, b.now); !errors.Is(err, errOtherPart) {
+			t.Errorf("case %d: got %v", i, err)
+		}
 	}
 }
 
@@ -88,6 +105,7 @@ func TestLimitsDoNotGiveWayWithNobodyAbsent(t *testing.T) {
 func TestEveryAgentChecksALoneAbsentRegion(t *testing.T) {
 	for reason, change := range map[string]func(*dispatch.Draft){
 		"out of balance":             func(d *dispatch.Draft) { d.Boundaries[2].Angles[0] += 0.01 },
+		"an exact balance":           func(d *dispatch.Draft) { d.Boundaries[2].Angles[0] += 1e-10 },
 		"stand-in does not limit":    func(d *dispatch.Draft) { pooltest.PriceLine(&d.Boundaries[2], 7, 3) },
 		"not held as it last signed": func(d *dispatch.Draft) { d.Parts[2].Outputs.Gens[0].MW = 199 },
 	} {

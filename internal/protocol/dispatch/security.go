@@ -45,7 +45,7 @@ func (v Neighbourhood) CheckSums(r *pool.Roster, region int) error {
 	if err := check.Pairs(own, others, r.Settings.Market); err != nil || len(own.Ratings.Interfaces) == 0 {
 		return err
 	}
-	return check.Interfaces(own, others)
+	return check.Interfaces(own, others, r.Settings.Optimiser())
 }
 
 // OpenBrief begins the check of a region against every outage in the pool. The stand-in must be that of the

@@ -2,6 +2,7 @@ package interior
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -111,7 +112,7 @@ func (n *Network) AtBoundaryMW(x []float64) (mw float64) {
 // FlowMW returns a line's flow at the angles of all the region's buses.
 func (n *Network) FlowMW(l int, angles sparse.Vector) float64 {
 	e := n.edges[l]
-	return e.Weight*angles.Between(e.From, e.To) + n.Lines[l].ShiftMW
+	return float64(e.Weight*angles.Between(e.From, e.To)) + n.Lines[l].ShiftMW
 }
 
 // sources returns how hard the shadow prices of some lines pull on the prices at
@@ -271,4 +272,21 @@ func proportion(a, b []model.Term) (ratio float64, ok bool) {
 		}
 	}
 	return ratio, true
+}
+
+// Magnification estimates how many times the region's lines can magnify an error in its injections. That is 1 unless
+// a series capacitor all but cancels a loop. A trial with injections of unrelated sizes and signs then sets the loop ringing.
+func (n *Network) Magnification() float64 {
+	if !slices.ContainsFunc(n.edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+		return 1
+	}
+	x, random := n.Vector(make([]float64, len(n.Buses))), rand.New(rand.NewPCG(1, 1))
+	for bus := range x.Coarse {
+		x.Coarse[bus] = random.Float64() - 0.5
+	}
+	most := dense.Largest(n.Spread(x, sparse.Vector{}))
+	for _, e := range n.edges {
+		most = max(most, math.Abs(e.Weight*x.Between(e.From, e.To)))
+	}
+	return max(1, 10*most)
 }

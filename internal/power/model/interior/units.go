@@ -87,7 +87,7 @@ func appendGenerator(units []Unit, g grid.Gen, bus int) []Unit {
 		return append(units, NewUnit(g, UnitKey{Source: from}, bus, 0, g.C1))
 	}
 	for i, p := range g.Curve.Pieces(g.MinMW, g.MaxMW) {
-		line, offsetMW := grid.Gen{ID: g.ID, Bus: g.Bus, MinMW: p.FromMW, MaxMW: p.ToMW, C2: p.Rise / 2, C1: p.Price - p.Rise*p.FromMW}, 0.0
+		line, offsetMW := grid.Gen{ID: g.ID, Bus: g.Bus, MinMW: p.FromMW, MaxMW: p.ToMW, C2: p.Rise / 2, C1: p.Price - float64(p.Rise*p.FromMW)}, 0.0
 		if i > 0 {
 			offsetMW = -p.FromMW
 		}
@@ -185,4 +185,11 @@ func (u *Unit) Marginal(mw float64) bool { return mw > u.MinMW && mw < u.MaxMW }
 func (u *Unit) Clip(mw float64) float64 { return min(max(mw, u.MinMW), u.MaxMW) }
 
 // Offer is the unit's marginal cost at an output, in $/MWh.
-func (u *Unit) Offer(mw float64) float64 { return u.C1 + u.Rise*mw }
+func (u *Unit) Offer(mw float64) float64 { return u.C1 + float64(u.Rise*mw) }
+
+// Bid is a movable unit's offer, measured from some output and without its shift factors.
+// An offer that is flat, or nearly so, is tilted about its output nearest to zero.
+func (u *Unit) Bid(fromMW float64) model.Bid {
+	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
+	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
+}

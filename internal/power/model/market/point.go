@@ -40,7 +40,8 @@ func (p *Point) WidePrices() sparse.Vector {
 	return sparse.Vector{Coarse: p.Prices, Fine: p.FinePrices}
 }
 
-func (p *Point) wideAngles() sparse.Vector {
+// WideAngles are the angles with their fine parts.
+func (p *Point) WideAngles() sparse.Vector {
 	return sparse.Vector{Coarse: p.Angles, Fine: p.FineAngles}
 }
 
@@ -70,7 +71,7 @@ func (m *Problem) FlowMW(p *Point, j int) float64 {
 	if r.Sum != nil {
 		return m.sumMW(p, r.Sum)
 	}
-	return contingency.FlowAt(r.Terms, p.wideAngles().From(r.Start)) + r.ShiftMW + p.localMW[j]
+	return contingency.FlowAt(r.Terms, p.WideAngles().From(r.Start)) + r.ShiftMW + p.localMW[j]
 }
 
 // BranchMW is the whole flow of the branch in row j.
@@ -101,7 +102,7 @@ func (m *Problem) BreachMW(p *Point, j int) float64 {
 // MismatchMW returns what is left at each bus once the angles' flows are gone.
 func (m *Problem) MismatchMW(p *Point) []float64 {
 	x := slices.Clone(p.supplyMW)
-	sparse.Plain(x).Drain(m.Edges, p.wideAngles())
+	sparse.Plain(x).Drain(m.Edges, p.WideAngles())
 	return x
 }
 
@@ -165,7 +166,7 @@ func (m *Problem) Flow(p *Point) {
 	m.Supply(p)
 	x := sparse.NewVector(m.MismatchMW(p), m.Wide)
 	x.Solve(m.Factor, sparse.Vector{})
-	p.wideAngles().Add(x)
+	p.WideAngles().Add(x)
 }
 
 // ErrorMW is what a point leaves over that no region could see for itself: the

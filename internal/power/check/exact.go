@@ -1,0 +1,224 @@
+package check
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// The other checks show that a dispatch is an optimum, to the watt that it is published in. That is too coarse to
+// show that it is the one optimum which the relaxations and the tilts leave: see model/relaxation.go. So in a pool that
+// bids, agents also hold the unrounded figures to a milliwatt, whether an auction or a central solve found them. Replicas
+// that all lie then have no choice, unless two limits happen to fill within that of each other.
+//
+// Each tolerance follows only the terms of the equation in hand, so nobody else can widen it. The true optimum
+// therefore passes, once it is rounded, however large another region's figures are. An auction that
+// cannot come so close gives way to the central solve.
+const (
+	exactMW    = 1e-9
+	exactPrice = 1e-9 // $/MWh, which is a two-thousandth of the tilt on an offer
+	// exactInterfaces scales the tolerance of an interface. No region sees the terms behind another's part of one.
+	exactInterfaces ToleranceFactor = 0.05
+)
+
+func exactToleranceMW(termsMW float64) float64 { return exactMW + float64(lastDigits*termsMW) }
+
+func exactTolerancePrice(highest float64) float64 { return exactPrice * max(1, highest/1e4) }
+
+// A Setting is a region's unrounded part of a dispatch.
+type Setting struct {
+	OutputMW     []float64 // by unit
+	Prices       []float64 // by bus
+	InjectionsMW []float64 // at the boundary, as the slice scheduled them
+	Slice        *model.Slice
+}
+
+// ExactInside sees that each unit runs just as its price asks, that the outputs give the scheduled
+// injections, and that each line keeps to its relaxed rating, and has a price only there.
+func ExactInside(n *interior.Network, units []interior.Unit, idleMW []float64, s Setting, k ToleranceFactor) error {
+	angles, sizeMW := n.Vector(dense.Copy(idleMW)), 0.0
+	for _, mw := range idleMW {
+		sizeMW += math.Abs(mw)
+	}
+	for i, mw := range s.OutputMW {
+		angles.Coarse[units[i].BusIndex] += mw
+		sizeMW += math.Abs(mw)
+	}
+	injectionsMW := n.Spread(angles, s.Slice.WideAngles())
+	flowsMW := n.FlowsMW(angles)
+	magnification := n.Magnification()
+	sizeMW = magnification * (sizeMW + dense.Largest(flowsMW))
+
+	highest := dense.Largest(s.Prices)
+	for _, sum := range s.Slice.Sums {
+		highest = max(highest, sum.Shadow)
+	}
+	for i, mw := range s.OutputMW {
+		if err := exactResponse(&units[i], mw, s.Prices[units[i].BusIndex], magnification*exactTolerancePrice(highest), k); err != nil {
+			return err
+		}
+	}
+	angle, linksMWPerRad := roundedAngle(angles, dense.Largest(angles.Coarse)), 0.0
+	for _, l := range n.Equivalent.Links {
+		linksMWPerRad += math.Abs(l.Weight)
+	}
+	if mw := model.DistanceMW(injectionsMW, s.InjectionsMW); !dense.Within(k*exactToleranceMW(sizeMW+linksMWPerRad*angle), mw) {
+		return fmt.Errorf("its outputs are %.3g MW from the injections that were scheduled", mw)
+	}
+	for l, line := range n.Lines {
+		toleranceMW := k * exactToleranceMW(sizeMW+math.Abs(line.MWPerRad)*angle)
+		if err := exactRating(&s.Slice.Pricing, s.Slice.RelaxationMW, line.ID, flowsMW[l], line.LimitMW, toleranceMW); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exactResponse holds a unit to its tilted offer, which is what shares out equal offers and equal shortages.
+func exactResponse(u *interior.Unit, mw, price, tolerance float64, k ToleranceFactor) error {
+	if mw != u.Clip(mw) {
+		return fmt.Errorf("%v is outside its limits", u.Source)
+	}
+	if !u.Movable() {
+		return nil
+	}
+	bid, untiltedMW := u.Bid(mw), max(0, math.Abs(mw-u.Clip(0))-model.TiltedMW)
+	tolerance = k*(tolerance+bid.Rise*exactToleranceMW(math.Abs(mw))) + (bid.Rise-u.Rise)*untiltedMW
+	if !dense.Within(tolerance, bid.Regret(price, 0)) {
+		return fmt.Errorf("%v does not run exactly as its price asks", u.Source)
+	}
+	return nil
+}
+
+// roundedAngle is the size by which one of some angles counts in a tolerance. Fine parts take it 16 digits further.
+func roundedAngle(angles sparse.Vector, angle float64) float64 {
+	if len(angles.Fine) > 0 {
+		angle *= lastDigits
+	}
+	return math.Abs(angle)
+}
+
+// exactRating leaves the size of an overload to checkRating, since no price depends on that.
+func exactRating(p *model.Pricing, relaxationMW float64, branch int, flowMW, ratingMW, toleranceMW float64) error {
+	priced, boundMW := p.Rating(branch), model.BoundMW(ratingMW, model.BranchRelaxationMW(branch, relaxationMW))
+	if priced.OverMW > 0 && float64(priced.Case)*flowMW > boundMW {
+		return nil
+	}
+	if mw := model.BreachMW(flowMW, -boundMW, boundMW, priced.SignedShadow()); !dense.Within(toleranceMW, mw) {
+		return fmt.Errorf("branch %d is %.3g MW over its relaxed limit, or that far from it though it has a price", branch, mw)
+	}
+	return nil
+}
+
+// exactBorder is Border, to the last digits.
+func exactBorder(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
+	angles, sizeMW := b.WideAngles(), 0.0
+	for _, mw := range injectionsMW {
+		sizeMW += math.Abs(mw)
+	}
+	for _, l := range e.Links {
+		sizeMW += math.Abs(l.Weight) * (math.Abs(angles.Between(l.From, l.To)) + roundedAngle(angles, b.Angles[l.From]))
+	}
+	t := TallyInside(b, e, dense.Copy(injectionsMW), priced)
+	if err := t.addTies(b, neighbours, func(tie tieFlow) error {
+		sizeMW += tie.sizeMW
+		return exactRating(&b.Pricing, b.RelaxationMW, tie.ID, tie.flowMW, tie.LimitMW, k*exactToleranceMW(tie.sizeMW))
+	}); err != nil {
+		return err
+	}
+	mismatchMW, boundMW := 0.0, model.IslandRelaxationMW(b.RelaxationMW)
+	piece, nodes := NodesOf(b.Islands, e, nil)
+	for bus, id := range b.Buses {
+		if n := &nodes[piece[bus]]; n.parents == 0 && n.bus == bus { // the island's whole surplus is left at its root
+			if angles.At(bus) != (sparse.Wide{}) { // or else every tolerance could be made as wide as one liked
+				return fmt.Errorf("the angles of its island are not measured from bus %d", id)
+			}
+			mismatchMW += model.BreachMW(t.surplusMW[bus], -boundMW, boundMW, -b.Prices[bus])
+			continue
+		}
+		mismatchMW += math.Abs(t.surplusMW[bus])
+		if !dense.Within(k*exactTolerancePrice(max(t.peak, t.dearest[bus]))*(t.stiffness[bus]+100), t.Pull.Coarse[bus]) {
+			return fmt.Errorf("the price at bus %d does not follow exactly from its neighbours' and the shadow prices", id)
+		}
+	}
+	if !dense.Within(k*exactToleranceMW(sizeMW), mismatchMW) {
+		return fmt.Errorf("the region's boundary buses are %.3g MW from an exact balance", mismatchMW)
+	}
+	return nil
+}
+
+// ExactBorder is the part of the exact checks that needs a region's neighbours. The region made the rest before
+// it signed this claim, which must have passed Result.
+func (c Claim) ExactBorder(k ToleranceFactor, neighbours map[int]*model.Boundary) error {
+	return exactBorder(&c.Result.Boundary, &c.StandIn.Equivalent, c.StandIn.InjectionsMW, c.Result.Priced, k, neighbours)
+}
+
+// ExactStandIn makes the exact checks of an absent region, which must have passed StandIn.
+func ExactStandIn(s *model.StandIn, own *model.Boundary, k ToleranceFactor, neighbours map[int]*model.Boundary) error {
+	angles := own.WideAngles()
+	for _, g := range s.LineLimits {
+		sizeMW, origin := math.Abs(g.LowMW)+math.Abs(g.HighMW), contingency.LargestTerm(g.Terms)
+		for _, t := range g.Terms {
+			sizeMW += math.Abs(t.MWPerRad) * (math.Abs(angles.Between(t.Bus, g.Terms[origin].Bus)) + roundedAngle(angles, own.Angles[t.Bus]))
+		}
+		flowMW := contingency.FlowAt(g.Terms, angles) + g.HeldMW()
+		if err := exactRating(&own.Pricing, own.RelaxationMW, g.Branch, flowMW, g.RatingMW(), k*exactToleranceMW(sizeMW)); err != nil {
+			return err
+		}
+	}
+	return exactBorder(own, &s.Equivalent, s.Curtailed(own.Curtail), own.Priced(s.LineLimits), k, neighbours)
+}
+
+// ExactInterfaces is SomeInterfaces, finely enough to see a relaxation.
+func ExactInterfaces(all map[int]*model.Boundary, k ToleranceFactor, wanted func(id int) bool) error {
+	return SomeInterfaces(all, k*exactInterfaces, wanted)
+}
+
+// ExactBorders runs, on a round of bids that fits, the exact checks that agents and auditors will make at the seal if
+// it is the last. Those rest on nothing but the round, so no honest agent has to decline one that has passed here.
+func ExactBorders(m *market.Problem, u *model.Update, k ToleranceFactor) error {
+	if !m.AnyReport(model.HasBids) || !u.Slices[0].Closing || u.Slices[0].ErrorMW > model.ConvergedMismatchMW {
+		return nil
+	}
+	boundaries, promisedMW := map[int]*model.Boundary{}, make([][]float64, len(m.In))
+	for i, in := range m.In {
+		var err error
+		if in.StandIn != nil {
+			boundaries[in.Region], err = in.StandIn.Boundary(&u.Slices[i])
+		} else {
+			boundaries[in.Region], promisedMW[i] = scheduledBoundary(in.Equivalent, in.Report, &u.Slices[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	errs := make([]error, len(m.In))
+	for i, in := range m.In {
+		if b := boundaries[in.Region]; in.StandIn != nil {
+			errs[i] = ExactStandIn(in.StandIn, b, k, boundaries)
+		} else {
+			errs[i] = exactBorder(b, in.Equivalent, promisedMW[i][:len(b.Buses)], b.Priced(in.Report.Monitored), k, boundaries)
+		}
+	}
+	return cmp.Or(errors.Join(errs...), ExactInterfaces(boundaries, k, EveryInterface))
+}
+
+// scheduledBoundary returns the boundary values with which a region must answer a slice, and what that schedules of its report.
+func scheduledBoundary(e *model.Equivalent, r *model.Report, s *model.Slice) (*model.Boundary, []float64) {
+	b := model.NewBoundary(e, s, s.LineShadows, func(i int) int { return r.Monitored[i].Branch })
+	promisedMW := r.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)
+	flowsMW := make(map[int]float64, len(r.Monitored))
+	for i, l := range r.Monitored {
+		flowsMW[l.Branch] = promisedMW[len(e.Buses)+i] + contingency.FlowAt(l.Terms, s.WideAngles())
+	}
+	b.Ratings, b.InterfaceLinesMW = r.Ratings, r.Ratings.LinesMW(flowsMW)
+	return b, promisedMW
+}
