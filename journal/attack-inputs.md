@@ -57,9 +57,11 @@ Of the cases in MATPOWER's, PowerModels' and PowSyBl's repositories and our own 
 - Outside networks, in 6,834 random intervals with breakers, open and isolated equipment, interfaces and outages: every member's flow was within 0.05 MW of the whole grid's.
 - 3,000 random histories of plans, deletions, absences, restarts and old disks, after the cure. The agent never bid a wrong load, nor sat out with a whole disk.
 - Names that are all commas, which a client counts as values, did not make a page of amendments unreadable. The margin was thin, so pages are now half as long.
+- Real processes: 300 SIGHUPs with a bad list of tokens, a withdrawn stream, and two rotations with the keys in credentials. Regions numbered up to 2³¹ − 1.
+- 950 connections of one token on each of four of an agent's routes, after the cure. No interval took over 0.3 s, and the agent stayed under 140 MB.
 - A drill with five old or empty disks of agents, which the outside judge passed.
 
-Only read, and not played: the fields of each RAW version, from our knowledge of the format; reloading and credentials; visits and the switch of format; the ports' rooms; names in exports; and the commands that write files.
+Only read, and not played: the fields of each RAW version, from our knowledge of the format; visits and the switch of format; the ports' rooms; names in exports; and the commands that write files.
 
 ## What nothing here can see
 
