@@ -28,8 +28,17 @@ func twoFaced(replicas ...int) Harm {
 
 // leadersKeepTheirShares fails a test in which any replica is done with a leader before its share is used.
 func leadersKeepTheirShares(t *testing.T, s Scenario) Scenario {
+	yielded := map[pool.Party]bool{} // it has given up the end of its share, which it could not use
 	s.Events = func(replica pool.Party, e machine.Event) {
-		if e.Kind == machine.Deposed && !strings.Contains(e.Detail, "its share") {
+		if e.Kind == machine.Following && e.Party == replica {
+			yielded[replica] = false
+		}
+		if e.Kind != machine.Deposed {
+			return
+		}
+		used := strings.Contains(e.Detail, "its share")
+		yielded[replica] = yielded[replica] || used && e.Party == replica
+		if !used && !(yielded[e.Party] && e.Detail == "it has resigned") {
 			t.Errorf("%s is done with the honest %s: %s", replica, e.Party, e.Detail)
 		}
 	}

@@ -214,11 +214,9 @@ func TestHonestLeadersLongSolveIsNotAStall(t *testing.T) {
 			if took := play(t, s, allSaved, keepsItsLeader).Intervals[2].Took(); took < 9*time.Second {
 				t.Errorf("the interval took %v, so no job was long", took)
 			}
-			// Not even a solve lets a turn outlast its share, but the interval is still saved.
+			// A solve that outlasts a whole share is not thrown away either.
 			s = audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 15 * time.Second, What: LongJobs(20 * time.Second)})
-			if it := play(t, s, allSaved).Intervals[2]; it.Turns == 0 {
-				t.Errorf("the leader kept its turn for %v", it.Took())
-			}
+			play(t, s, allSaved, keepsItsLeader, savedWithin(21*time.Second))
 		}
 	})
 }

@@ -76,7 +76,7 @@ func (a *Agent) begin() {
 	}
 	a.region.warnOfOutlier()
 	a.bornMs = max(a.bornMs+1, uint64(max(a.clock.Wall.UnixMilli(), 0)))
-	it.incarnations, it.answered, it.sent, it.candidates = it.incarnations+1, nil, nil, nil
+	it.incarnations, it.answered, it.base, it.sent, it.candidates = it.incarnations+1, nil, 0, nil, nil
 	report := a.newReport(values)
 	if err := a.signer.Open(report, &a.out); err != nil {
 		a.interval = nil
@@ -163,8 +163,10 @@ func (a *Agent) act() {
 		}
 		return
 	}
-	it.answered = c
-	if d.update.BasedOn == it.reportDigest {
+	// The rounds that a pool is held to may outrun the line, and witnesses then expect only progress.
+	keepsUp := h.Round < a.pool.Current().Settings.MinRounds && base > it.base
+	it.answered, it.base = c, base
+	if d.update.BasedOn == it.reportDigest || keepsUp {
 		it.unusedSince = a.clock.Running
 	}
 	if a.interval.reportIsLarge(a.pool.Current()) && d.update.BasedOn == it.reportDigest {

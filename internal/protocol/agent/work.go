@@ -71,6 +71,7 @@ type interval struct {
 	reportBytes  int
 	unusedSince  time.Duration                       // from when on no round has been based on its newest report: see line.sendCopies
 	answered     *signed.Certificate                 // of the round that it answers
+	base         uint64                              // the round of the report that this round was based on
 	sent         []sentReport                        // those that an update may be based on
 	sentWhole    [pool.MaxReplicas + 1]timer.Backoff // to a replica that could not restore an abridged one
 	candidates   []*candidate

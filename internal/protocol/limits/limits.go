@@ -232,35 +232,59 @@ const (
 	SlowRegion = time.Second
 	// RoundTime is a round with nobody late: two round trips of 40 ms, and the solve.
 	RoundTime = 100 * time.Millisecond
+	// Margin is left over when every other term of the sum is used up.
+	Margin = time.Second
 
 	// AnswersToEnd end an interval from any point: the answer that is under way, the region's
 	// data, its result, and its share of the seal.
 	AnswersToEnd = 4
 	// AnswersToRestart are the last three of those, which a region gives again after a restart.
 	AnswersToRestart = 3
-	// AnswersToReseal are the last two, which are needed again without a region or under a new leader.
+	// AnswersToReseal are the last two, which all give again after a restart, or without a region.
 	AnswersToReseal = 2
+	// Dispatches may be needed once the pool hurries: the first, one after a hostile agent's restart,
+	// one without that agent, and one after a fault. Each has a central solve and its check.
+	Dispatches = 4
+	// JobsToEnd are the solves and checks of the request for the data, the schedule and the dispatch.
+	JobsToEnd = 6
 )
+
+// answer (1.15 s) is what the pool waits for an agent that takes all its allowed delay.
+func (t Timing) answer() time.Duration { return t.AllowedDelay + RoundTime }
+
+// LastCall (5.4 s) is how far into its share a leader may begin an update. The rest holds the results,
+// an audit and the seal, with one answer to spare.
+func (t Timing) LastCall() time.Duration { return max(t.Turn-4*t.answer(), t.Turn/3) }
+
+// LongestJob (0.625 s) is what the sum allows each central solve, and each check of one.
+func (t Timing) LongestJob() time.Duration { return t.Deadline / 12 / (2 * Dispatches) }
+
+// HurryWith is Hurry for a pool in which every solve and check takes so long. It leaves time for the
+// round that is under way, for the ending, and for one leader that wastes its share and four jobs.
+func (t Timing) HurryWith(job time.Duration) time.Duration {
+	return min(t.Hurry, t.GiveUp-AnswersToEnd*t.answer()-t.Turn-(2+JobsToEnd+4)*job)
+}
 
 // Reserve is the most that an interval can take once the pool hurries, with one hostile
 // party, one ordinary fault and a slow region.
 func (t Timing) Reserve() time.Duration {
-	answer := t.AllowedDelay + RoundTime
-	hostileAgent := (AnswersToRestart+AnswersToReseal)*answer + t.Allowance()
-	hostileLeader := t.Turn
-	// A party falls silent and may then restart. Or a witness does, and times a bad leader afresh.
-	fault := t.Patience + AnswersToRestart*answer
-	faultBesideLeader := max(fault, t.Turn-AnswersToReseal*answer)
-	work := AnswersToEnd*answer + max(hostileAgent+fault, hostileLeader+faultBesideLeader)
-	// Honest leaders' turns run out meanwhile, and each change lengthens the time in which they can.
-	change := AnswersToReseal * answer
-	changes := 1 + work/max(t.Turn-change, 1)
-	return work + min(changes, t.Deadline/change)*change
+	reseal := AnswersToReseal * t.answer()
+	audit := t.answer() + LongGrace // for its stand-ins to travel
+	fault := t.Patience + reseal
+	// If the fault leaves its region absent, every dispatch after the first is audited.
+	hostileAgent := reseal + t.Allowance() + reseal + fault + (Dispatches-1)*audit
+	// A witness that restarts times a hostile leader afresh.
+	hostileLeader := t.Turn + max(fault+audit, t.Turn)
+	work := AnswersToEnd*t.answer() + max(hostileAgent, hostileLeader)
+	changes := 1 + work/t.LastCall()
+	return work + changes*RoundTime + 2*Dispatches*t.LongestJob() + Margin
 }
 
 // Fits reports whether the limits add up: an interval is then saved in spite of one hostile
 // party and one ordinary fault, with a slow region still in it.
-func (t Timing) Fits() bool { return t.AllowedDelay > SlowRegion && t.Hurry+t.Reserve() <= t.GiveUp }
+func (t Timing) Fits() bool {
+	return t.AllowedDelay > SlowRegion && t.Hurry+t.Reserve() <= t.GiveUp && t.LastCall()+4*t.answer() <= t.Turn
+}
 
 // ShortestDeadline is the least, in whole seconds, that Fits a pool with its other settings as
 // they are. It is 0 if none does, which takes a patience that is too short for a slow region.
@@ -281,7 +305,9 @@ func TransferTime(bytes int) time.Duration {
 
 // Large reports whether the witnesses' copies of a message would take longer on such
 // a link than a round waits. Anything smaller goes to every replica at once, so that
-// no one link can hold it up.
+// no one link can hold it up. But a pool that is held to many rounds sends those copies in
+// each, and they may not take over a third of its deadline in all.
 func Large(r *pool.Roster, bytes int) bool {
-	return TransferTime(bytes*(len(r.Replicas)-1)) > LongGrace
+	copies := TransferTime(bytes * (len(r.Replicas) - 1))
+	return copies > LongGrace || copies*time.Duration(r.Settings.MinRounds) > r.Settings.Deadline()/3
 }

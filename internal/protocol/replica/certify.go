@@ -90,6 +90,7 @@ func (c *certifier) noteCertificate(rd *rounds.Round, cert *signed.Certificate) 
 	if h.Round > it.certified() {
 		it.certificate = cert
 		c.worker.countAfresh()
+		it.watch.Certified()
 		if it.optimisingSince == 0 && h.Round >= it.roster.Settings.MinRounds {
 			it.optimisingSince = c.clock.Running
 		}

@@ -99,9 +99,34 @@ func (l *leader) nextRound() {
 	}
 	retry := l.round != nil && l.round != last && l.obstacle == ""
 	required := overdue || it.certified() < it.roster.Settings.MinRounds || !l.sameAbsent(last) || l.allAnswered(last)
-	if retry || l.unused && (required || l.progress.Worthwhile()) {
+	switch {
+	case !retry && !(l.unused && (required || l.progress.Worthwhile())):
+	case !l.tooLateToBegin():
 		l.solve(inputs)
+	case !resumed && l.sameAbsent(last) && !l.allAnswered(last): // the last answers may yet make a dispatch
+	default:
+		l.yield()
 	}
+}
+
+// yield offers the turn to the next leader.
+func (l *leader) yield() {
+	if l.yieldedAt == 0 {
+		l.yieldedAt = l.clock.Running
+	}
+}
+
+// tooLateToBegin reports whether the leader should leave the next update to its successor. A dispatch
+// must close on a round of its own turn, so a turn that ran out between the two would waste the
+// answers to both. A change of leader before the update wastes nothing.
+//
+// A quick pool has little to waste, and keeps its leader for the whole share. And if the other
+// replicas do not end the turn when the leader offers it, they may be unable to, so the leader goes on.
+func (l *leader) tooLateToBegin() bool {
+	it := l.it
+	mayHurry := it.opening.age(l.clock.Wall)+it.timing.Turn > it.timing.Hurry
+	declined := l.yieldedAt != 0 && l.clock.Since(l.yieldedAt) > it.timing.Silence
+	return it.watch.LastCall() && (mayHurry || it.register.HasStraggler()) && !declined
 }
 
 // gathered reports whether the wait for answers to the last certified round is over.
@@ -159,10 +184,11 @@ func (l *leader) sameAbsent(rd *rounds.Round) bool {
 // so the leader never signs a header that could be held against it.
 func (l *leader) solve(inputs signed.Inputs) {
 	p, _ := l.library.problem(inputs)
-	l.unused = false
+	l.unused, l.solving = false, true
 	l.whileLeading(func(solver *coordinator.Solver) func() {
 		update, err := l.clear(solver, p.Inputs)
 		return func() {
+			l.solving = false
 			if cause, infeasible := errors.AsType[*model.Infeasible](err); infeasible {
 				l.onInfeasible(inputs, cause)
 			} else if err == nil {

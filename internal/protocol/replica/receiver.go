@@ -360,8 +360,11 @@ func (in *receiver) chargeSeal() {
 
 // auditing reports whether an agent has only just begun an audit, so that its debt for the seal starts
 // afresh. Its audit requests were an answer of their own. A slow region would otherwise pay for every dispatch
-// from which another is absent. Once the pool hurries there are few dispatches left, and it does pay.
+// from which another is absent.
+// The notice counts as if it had come within the allowed delay, so an agent cannot put the audit off.
 func (in *receiver) auditing(index int, rd *rounds.Round) bool {
 	begun, audits := rd.Auditing[index]
-	return audits && len(rd.Draft().Head.Absent) > 0 && !in.it.register.Hurried() && in.clock.Since(begun) < rd.AuditTime+2*limits.Tick
+	sending := rd.AuditTime + 2*limits.Tick
+	return audits && len(rd.Draft().Head.Absent) > 0 && in.clock.Since(begun) < sending &&
+		!rd.Shown.QuorateFor(in.it.timing.AllowedDelay+sending, in.clock.Running)
 }

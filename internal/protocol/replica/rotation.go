@@ -63,8 +63,10 @@ func (r *rotation) wait(trial bool) turn.Wait {
 	switch {
 	case trial || r.longJob() || r.awaitsCheck():
 		return turn.ForSolver
-	case deaf && !r.self.leads() || register.HeldUp():
-		return turn.ForAgents
+	case register.HeldUp():
+		return turn.ForAgent
+	case deaf && !r.self.leads():
+		return turn.ForQuorum
 	case r.worker.busy || r.peerAtWork():
 		return turn.Unexplained
 	case deaf:

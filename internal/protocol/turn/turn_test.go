@@ -91,9 +91,9 @@ func TestNoLeaderKeepsAnIntervalForLong(t *testing.T) {
 		"leaves the pool idle":                {0, ForLeader, false, 2},
 		"claims to be at work":                {0, Unexplained, false, 8},
 		"makes endless progress":              {0, ForLeader, true, 11},
-		"always has a good excuse":            {0, ForAgents, true, 11},
-		"always has a long solve":             {0, ForSolver, true, 11},
-		"does not refuse when the time is up": {time.Minute, ForAgents, true, 3},
+		"always has a good excuse":            {0, ForQuorum, true, 11},
+		"always has a long solve":             {0, ForSolver, true, 13},
+		"does not refuse when the time is up": {time.Minute, ForQuorum, true, 3},
 	} {
 		w, age := NewWatch(timing), c.age
 		if got := lasts(w, func() {
@@ -101,6 +101,7 @@ func TestNoLeaderKeepsAnIntervalForLong(t *testing.T) {
 			age += time.Second
 			if c.progress {
 				w.Progress()
+				w.Certified()
 			}
 		}); got != c.want {
 			t.Errorf("a leader that %s gets %d s, want %d", name, got, c.want)
@@ -122,20 +123,33 @@ func TestTimeoutsDoubleWithEachTurnAndStartShortAgainForTheRefusal(t *testing.T)
 		t.Errorf("after many turns a share is %d s, and it must not grow", got)
 	}
 	for i, want := range []int{3, 5, 9, 11, 11, 11} {
-		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, ForAgents) }); got != want {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Deadline, ForQuorum) }); got != want {
 			t.Errorf("leader %d gets %d s to refuse, want %d", i+1, got, want)
 		}
 	}
 }
 
-func TestLongSolvesLengthenOnlyTheNextTurn(t *testing.T) {
+func TestLongJobsLengthenATurnByOneUpdateAndItsDispatch(t *testing.T) {
 	w := NewWatch(timing)
-	for i, c := range []struct {
-		wait Wait
-		want int
-	}{{ForSolver, 11}, {ForAgents, 33}, {ForAgents, 11}} {
-		if got := lasts(w, func() { w.Run(time.Second, timing.Hurry, c.wait) }); got != c.want {
-			t.Errorf("leader %d gets %d s, want %d", i+1, got, c.want)
+	for leader := range 3 {
+		seconds := 0
+		got := lasts(w, func() {
+			w.Run(time.Second, timing.Hurry, ForSolver)
+			if seconds++; seconds%8 == 0 { // a solve and a check of 4 s each
+				w.Certified()
+			}
+		})
+		if got != 21 { // the share, and the time from the last call until the second certificate
+			t.Errorf("leader %d gets %d s", leader+1, got)
+		}
+	}
+}
+
+func TestLateAgentsLengthenTheTurnsByTwoAllowancesInAll(t *testing.T) {
+	w := NewWatch(timing)
+	for i, want := range []int{19, 11} {
+		if got := lasts(w, func() { w.Run(time.Second, timing.Hurry, ForAgent) }); got != want {
+			t.Errorf("leader %d gets %d s, want %d", i+1, got, want)
 		}
 	}
 }

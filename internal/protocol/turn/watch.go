@@ -14,22 +14,26 @@ import (
 // A leader must not keep the pool waiting. That timeout starts short, and doubles with
 // each turn that ends, so a pool that is merely slow soon gets a long enough one.
 //
-// And a turn ends when it has lasted for its share of the interval. The share is fixed when the
-// turn begins, and nothing stops that clock. So it does not matter what a leader can make the
-// other replicas believe or do.
+// And a turn ends when it has lasted for its share of the interval. That clock stands only for
+// what this replica measures itself, and what no leader can repeat:
 //
-// If solves are so long that one share cannot hold them, every leader would fail alike. So a
-// share grows by twice the time that this replica spent on long solves in the turn before. A liar
-// can only lengthen the next leader's turn that way, and never its own.
+//   - While an agent uses up its allowance, for two allowances in an interval. The pool would lose
+//     that time under any leader.
+//   - After the last call, during the solves and checks of one update and of the dispatch that is made
+//     of it. Otherwise solves that are too long for one share would make every leader fail alike.
+//
+// So whatever a leader can make the other replicas believe or do, it has its share and four jobs.
 type Watch struct {
 	timing limits.Timing
 
 	overdue bool          // the refusal is due
 	ended   int           // turns, since the interval opened or the refusal fell due
-	share   time.Duration // of the present turn
-	led     time.Duration // how long that has lasted
-	solving time.Duration // how much of that has gone on long solves
+	heldUp  time.Duration // how long the shares' clock has stood for agents
+	led     time.Duration // how much of its share the present leader has used
 	idle    time.Duration // how long the leader has kept the pool waiting, since anything last happened
+
+	overtime  bool // the share's clock has stood for a job in this turn
+	certified int  // how many rounds have been certified since
 }
 
 // A Wait is a replica's view of why the pool is standing still.
@@ -41,26 +45,34 @@ const (
 	// Unexplained means that there may be a reason which this replica cannot confirm, such
 	// as a peer's word that it is at work. The leader gets the benefit of the doubt, for a while.
 	Unexplained
-	// ForAgents means that this replica sees for itself that some are late, or too few are up.
-	ForAgents
+	// ForQuorum means that this replica sees for itself that too few agents are up.
+	ForQuorum
+	// ForAgent means that this replica is charging some agent's allowance.
+	ForAgent
 	// ForSolver means that the solve, or its check, is taking long here too.
 	ForSolver
 )
 
 // NewWatch starts to time an interval.
-func NewWatch(timing limits.Timing) *Watch { return &Watch{timing: timing, share: timing.Turn} }
+func NewWatch(timing limits.Timing) *Watch { return &Watch{timing: timing} }
 
 // Begin starts the timing of a new turn.
 func (w *Watch) Begin() {
 	if w.led > 0 {
 		w.ended++
 	}
-	w.share = w.timing.Turn + 2*w.solving
-	w.led, w.solving, w.idle = 0, 0, 0
+	w.led, w.idle, w.overtime, w.certified = 0, 0, false, 0
 }
 
 // Progress notes that the interval has got a step further.
 func (w *Watch) Progress() { w.idle = 0 }
+
+// Certified notes that a further round has been certified.
+func (w *Watch) Certified() {
+	if w.overtime {
+		w.certified++
+	}
+}
 
 // Run adds some time in which the interval was open, and had this age.
 func (w *Watch) Run(elapsed, age time.Duration, wait Wait) {
@@ -68,16 +80,28 @@ func (w *Watch) Run(elapsed, age time.Duration, wait Wait) {
 		// The refusal must be read by the deadline, so the timeouts start short again.
 		w.overdue, w.ended, w.led, w.idle = true, 0, 0, 0
 	}
-	w.led += elapsed
-	switch wait {
-	case ForLeader:
+	switch {
+	case wait == ForLeader:
 		w.idle += elapsed
-	case Unexplained:
+	case wait == Unexplained:
 		w.idle += elapsed / limits.BenefitOfDoubt
-	case ForSolver:
-		w.solving += elapsed
+	case w.overdue:
+	case wait == ForAgent && w.heldUp < 2*w.timing.Allowance():
+		w.heldUp += elapsed
+		return
+	case wait == ForSolver && w.LastCall() && w.certified <= 1:
+		w.overtime = true
+		return
 	}
+	w.led += elapsed
 }
+
+// LastCall reports whether the rest of the share is too short for another update and a dispatch,
+// if agents take all their slack.
+func (w *Watch) LastCall() bool { return w.led > w.timing.LastCall() }
+
+// Finishing reports whether the turn's last update has been certified, after jobs that outlasted the last call.
+func (w *Watch) Finishing() bool { return w.certified > 0 }
 
 // Expired says why the leader's time is up, or returns nil.
 func (w *Watch) Expired() error {
@@ -87,7 +111,7 @@ func (w *Watch) Expired() error {
 	case w.overdue:
 	case w.idle > w.Scale(w.timing.Idle):
 		return errors.New("the pool stands idle, waiting for it")
-	case w.led > w.share:
+	case w.led > w.timing.Turn:
 		return errors.New("it has used its share of the deadline")
 	}
 	return nil
