@@ -34,14 +34,14 @@ type complaint struct {
 // levels lists the events that are not logged at the Info level.
 var levels = map[machine.EventKind]slog.Level{
 	machine.Acted: slog.LevelDebug, machine.Certified: slog.LevelDebug,
-	machine.Refused: slog.LevelWarn, machine.Rejected: slog.LevelWarn, machine.Declined: slog.LevelWarn,
+	machine.Refused: slog.LevelWarn, machine.Rejected: slog.LevelWarn, machine.Declined: slog.LevelWarn, machine.Slow: slog.LevelWarn,
 	machine.Deposed: slog.LevelWarn, machine.Absent: slog.LevelWarn, machine.LeftOut: slog.LevelWarn, machine.Withdrew: slog.LevelWarn,
 	machine.Proved: slog.LevelError, machine.Trouble: slog.LevelError,
 }
 
 func newEventLog(log *slog.Logger, self pool.Party) *eventLog {
 	// Alerts on an increase need a counter that starts at 0, not at its first event.
-	counts := map[machine.EventKind]uint64{machine.Saved: 0, machine.Refused: 0, machine.Rejected: 0, machine.Proved: 0, machine.Trouble: 0}
+	counts := map[machine.EventKind]uint64{machine.Saved: 0, machine.Refused: 0, machine.Rejected: 0, machine.Proved: 0, machine.Trouble: 0, machine.Slow: 0}
 	return &eventLog{Logger: log.With("self", self.String()), counts: counts, rejections: map[pool.Party]uint64{}, complaints: map[subject]complaint{}}
 }
 

@@ -128,8 +128,12 @@ func TestARestartOrANewDispatchDoesNotRenewThePatience(t *testing.T) {
 
 func TestAnAgentCannotStartOverForEver(t *testing.T) {
 	b := opened(4)
-	for range limits.MaxIncarnations - 1 {
-		b.Reported(slow, 0, true, b.now)
+	for incarnation := range uint64(limits.MaxIncarnations) {
+		if b.AtFault(slow) {
+			t.Fatalf("the agent is out after %d incarnations", incarnation)
+		}
+		b.Incarnated(slow, incarnation, b.now)
+		b.Incarnated(slow, 0, b.now) // a replay is none
 	}
 	if !b.out("over") || !b.AtFault(slow) {
 		t.Error("the agent is still in")

@@ -65,8 +65,9 @@ type Register struct {
 // An agent is what the register holds of one.
 type agent struct {
 	heardAt      time.Duration
-	incarnations int     // how often it has opened the interval
-	window       *window // nil if it has reported since it last said what its clock shows
+	incarnations int      // how often it has opened the interval
+	known        []uint64 // the incarnations that any replica has filed
+	window       *window  // nil if it has reported since it last said what its clock shows
 	keepingUp    bool
 	awaited      time.Duration // by rolls, beyond their short grace
 

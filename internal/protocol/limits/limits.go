@@ -139,7 +139,7 @@ type Timing struct {
 	// GiveUp (56 s) is how long after its opening an unsaved interval is
 	// refused: early enough for the refusal to be read by the deadline.
 	GiveUp time.Duration
-	// Hurry (26 s) is when rounds that have led nowhere are ended with a central solve, and
+	// Hurry (24.7 s) is when rounds that have led nowhere are ended with a central solve, and
 	// agents get no more second chances. It leaves the Reserve, if the deadline is long enough.
 	Hurry time.Duration
 	// Turn (10 s) is a leader's share of the interval.
@@ -160,6 +160,10 @@ type Timing struct {
 	// Objection (2 s) is how long a witness lets a leader go on with something
 	// that an honest leader would have put right in one round trip.
 	Objection time.Duration
+
+	// Small says that the pool has no quorum without three of its agents: a hostile one,
+	// a faulty one and a slow one. With the usual quorum it then has under ten.
+	Small bool
 }
 
 // BenefitOfDoubt is how many times longer than Idle a leader may keep the pool waiting for
@@ -170,11 +174,11 @@ const BenefitOfDoubt = 5
 func (t Timing) Stall() time.Duration { return BenefitOfDoubt * t.Idle }
 
 // TimingOf works out a roster's limits.
-func TimingOf(r *pool.Roster) Timing { return timingOf(r.Settings, len(r.Agents), len(r.Replicas)) }
+func TimingOf(r *pool.Roster) Timing { return timingOf(r.Settings, r) }
 
-func timingOf(settings pool.Settings, agents, replicas int) Timing {
-	deadline := settings.Deadline()
-	t := Timing{Deadline: deadline, Patience: PatienceOf(settings)}
+func timingOf(settings pool.Settings, r *pool.Roster) Timing {
+	deadline, agents, replicas := settings.Deadline(), len(r.Agents), len(r.Replicas)
+	t := Timing{Deadline: deadline, Patience: PatienceOf(settings), Small: agents-r.Quorum() < 3}
 	t.GiveUp = deadline - min(deadline/5, 4*time.Second)
 	t.AllowedDelay = max(t.Patience/5, min(t.Patience/2, SlowRegion+SlowRegion/20))
 	t.Silence = min(max(deadline/20, 5*Heartbeat), time.Second)
@@ -249,12 +253,24 @@ const (
 	JobsToEnd = 6
 )
 
-// answer (1.15 s) is what the pool waits for an agent that takes all its allowed delay.
-func (t Timing) answer() time.Duration { return t.AllowedDelay + RoundTime }
+// answer (1.15 s) is what the pool waits for an agent that takes all its allowed delay. A small pool
+// may wait three times: for a slow region's share, for its report, and for a hostile agent after that.
+func (t Timing) answer() time.Duration {
+	if t.Small {
+		return 3*t.AllowedDelay + RoundTime
+	}
+	return t.AllowedDelay + RoundTime
+}
 
 // LastCall (5.4 s) is how far into its share a leader may begin an update. The rest holds the results,
-// an audit and the seal, with one answer to spare.
-func (t Timing) LastCall() time.Duration { return max(t.Turn-4*t.answer(), t.Turn/3) }
+// an audit and the seal, with one answer to spare. If a small pool's share cannot hold those at their
+// worst, it goes by a large pool's answers: shorter turns would only bring a hostile leader round sooner.
+func (t Timing) LastCall() time.Duration {
+	if t.Turn-4*t.answer() < t.Turn/3 {
+		t.Small = false
+	}
+	return max(t.Turn-4*t.answer(), t.Turn/3)
+}
 
 // LongestJob (0.625 s) is what the sum allows each central solve, and each check of one.
 func (t Timing) LongestJob() time.Duration { return t.Deadline / 12 / (2 * Dispatches) }
@@ -291,7 +307,7 @@ func (t Timing) Fits() bool {
 func ShortestDeadline(r *pool.Roster) time.Duration {
 	settings := r.Settings
 	for settings.DeadlineMs = 1000; settings.Deadline() <= 24*time.Hour; settings.DeadlineMs += 1000 {
-		if timingOf(settings, len(r.Agents), len(r.Replicas)).Fits() {
+		if timingOf(settings, r).Fits() {
 			return settings.Deadline()
 		}
 	}

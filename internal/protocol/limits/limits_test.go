@@ -26,23 +26,29 @@ type term struct {
 
 // theSum works out that table from the limits, without Timing.Reserve.
 func theSum(t limits.Timing) []term {
-	answer := t.AllowedDelay + limits.RoundTime
-	silentParty := t.Patience + 3*answer
+	answer := answerOf(t)
+	silentParty, audit := t.Patience+2*answer, answer+limits.LongGrace
 	terms := []term{
 		{name: "until the pool hurries", agent: t.Hurry, leader: t.Hurry},
 		{name: "the last four answers", agent: 4 * answer, leader: 4 * answer},
-		{name: "the hostile party", agent: 5*answer + t.Allowance(), leader: t.Turn},
-		{name: "the ordinary fault", agent: silentParty, leader: max(silentParty, t.Turn-2*answer)},
+		{name: "the hostile party", agent: 4*answer + t.Allowance(), leader: t.Turn},
+		{name: "the ordinary fault", agent: silentParty, leader: max(silentParty, t.Turn-audit)},
+		{name: "audits", agent: 3 * audit, leader: audit},
 	}
-	// The first turn may be about to end, and then each lasts its share.
-	changes := time.Duration(1)
-	for ; changes < 100; changes++ {
-		if total := sumOf(terms[1:]); max(total.agent, total.leader)+changes*2*answer < changes*t.Turn {
-			break
-		}
-	}
-	terms = append(terms, term{name: fmt.Sprintf("%d changes of leader", changes), agent: changes * 2 * answer, leader: changes * 2 * answer})
+	// The first turn may be about to end, and then each lasts until its last call.
+	work := sumOf(terms[1:])
+	changes := 1 + max(work.agent, work.leader)/t.LastCall()
+	terms = append(terms,
+		term{name: fmt.Sprintf("%d changes of leader", changes), agent: changes * limits.RoundTime, leader: changes * limits.RoundTime},
+		term{name: "eight central solves or checks", agent: 8 * t.LongestJob(), leader: 8 * t.LongestJob()})
 	return append(terms, sumOf(terms))
+}
+
+func answerOf(t limits.Timing) time.Duration {
+	if t.Small {
+		return 3*t.AllowedDelay + limits.RoundTime
+	}
+	return t.AllowedDelay + limits.RoundTime
 }
 
 func sumOf(terms []term) term {
@@ -57,16 +63,23 @@ func sumOf(terms []term) term {
 func addsUp(t limits.Timing) bool {
 	terms := theSum(t)
 	total := terms[len(terms)-1]
-	return max(total.agent, total.leader) <= t.GiveUp && t.AllowedDelay > limits.SlowRegion
+	finishes := t.LastCall()+4*answerOf(t) <= t.Turn // or a change of leader would repeat answers
+	return max(total.agent, total.leader)+time.Second <= t.GiveUp && t.AllowedDelay > limits.SlowRegion && finishes
 }
 
 func TestTheTimeLimitsAddUpFromTheShortestDeadlineOn(t *testing.T) {
-	for _, replicas := range []int{3, 5} {
-		shortest := limits.ShortestDeadline(rosterWith(time.Minute, 0, replicas))
+	for _, size := range []struct{ agents, replicas int }{{40, 3}, {40, 5}, {10, 3}, {9, 3}, {4, 5}} {
+		roster := rosterWith(time.Minute, 0, size.replicas)
+		roster.Agents = roster.Agents[:size.agents]
+		shortest := limits.ShortestDeadline(roster)
+		if small := size.agents < 10; limits.TimingOf(roster).Small != small || (shortest > time.Minute) != small {
+			t.Errorf("%+v: the shortest deadline is %v", size, shortest)
+		}
 		for deadline := time.Second; deadline <= 10*time.Minute; deadline += time.Second {
-			timing := limits.TimingOf(rosterWith(deadline, 0, replicas))
+			roster.Settings.DeadlineMs = deadline.Milliseconds()
+			timing := limits.TimingOf(roster)
 			if want := deadline >= shortest; addsUp(timing) != want || timing.Fits() != want {
-				t.Errorf("%d replicas, %v: the sum holds: %t, and Fits says %t, with %v the shortest", replicas, deadline, addsUp(timing), timing.Fits(), shortest)
+				t.Errorf("%+v, %v: the sum holds: %t, and Fits says %t, with %v the shortest", size, deadline, addsUp(timing), timing.Fits(), shortest)
 			}
 		}
 	}
@@ -98,7 +111,12 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 	roster := rosterWith(time.Minute, 0, 3)
 	timing := limits.TimingOf(roster)
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%g s", float64(d.Milliseconds())/1000) }
-	want := []string{"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**"}
+	small := *roster
+	small.Agents = roster.Agents[:9]
+	want := []string{
+		"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**", "needs **" + seconds(limits.ShortestDeadline(&small)) + "**",
+		"**" + seconds(timing.LongestJob()) + "** each", "**last call**, " + seconds(timing.LastCall()),
+	}
 	for name, limit := range map[string]time.Duration{
 		"GiveUp": timing.GiveUp, "Hurry": timing.Hurry, "Turn": timing.Turn, "Patience": timing.Patience, "AllowedDelay": timing.AllowedDelay,
 		"Silence": timing.Silence, "Idle": timing.Idle, "Objection": timing.Objection,

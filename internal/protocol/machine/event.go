@@ -47,5 +47,6 @@ const (
 	Absent    EventKind = "absent" // Detail says why Party is left out
 	Returned  EventKind = "returned"
 	Disclosed EventKind = "disclosed" // a certified round has asked the regions for their data
+	Slow      EventKind = "slow"      // a solve or check took longer than the sum of the time limits allows for
 	Receipted EventKind = "receipted"
 )

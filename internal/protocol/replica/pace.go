@@ -120,13 +120,15 @@ func (l *leader) yield() {
 // must close on a round of its own turn, so a turn that ran out between the two would waste the
 // answers to both. A change of leader before the update wastes nothing.
 //
-// A quick pool has little to waste, and keeps its leader for the whole share. And if the other
-// replicas do not end the turn when the leader offers it, they may be unable to, so the leader goes on.
+// That matters only once the pool is about to hurry. Until then a leader keeps its whole share, since each
+// early change would bring a hostile leader round sooner. And if the other replicas do not end the turn
+// when the leader offers it, they may be unable to, so it goes on.
 func (l *leader) tooLateToBegin() bool {
-	it := l.it
-	mayHurry := it.opening.age(l.clock.Wall)+it.timing.Turn > it.timing.Hurry
-	declined := l.yieldedAt != 0 && l.clock.Since(l.yieldedAt) > it.timing.Silence
-	return it.watch.LastCall() && (mayHurry || it.register.HasStraggler()) && !declined
+	it, t := l.it, l.it.timing
+	needed := t.Turn - t.LastCall()
+	mayClose := it.certified()+1 >= it.roster.Settings.MinRounds
+	declined := l.yieldedAt != 0 && l.clock.Since(l.yieldedAt) > t.Silence
+	return it.watch.LastCall() && it.opening.age(l.clock.Wall)+needed > t.Hurry && mayClose && !declined
 }
 
 // gathered reports whether the wait for answers to the last certified round is over.

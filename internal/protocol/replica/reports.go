@@ -137,13 +137,13 @@ func (in *receiver) consider(rep *rounds.Report, direct bool) {
 		in.court.expel(rep, fault)
 		return
 	}
-	opened := it.reports.Newest(index) != nil
+	before := it.reports.Newest(index)
 	filed, newIncarnation := it.reports.File(rep)
+	if filed || !direct {
+		in.countIncarnation(rep, before, direct)
+	}
 	if !filed {
 		return
-	}
-	if opened && newIncarnation && direct {
-		in.passOnRestart(rep.Report)
 	}
 	it.register.Sending(index, rep.Cost().Bytes)
 	it.register.Reported(index, rep.Round, newIncarnation, in.clock.Running)
@@ -164,8 +164,19 @@ func (in *receiver) consider(rep *rounds.Report, direct bool) {
 	in.filed = append(in.filed, filing{rep, newIncarnation})
 }
 
-// passOnRestart shows the peers that an agent has started over. It could otherwise do so at some
+// countIncarnation shows the peers that an agent has started over. It could otherwise do so at some
 // replicas only, and those would disagree with the rest about what it owes and how many incarnations it has had.
+// before is the report that was its newest here. The agent may have given each replica another first incarnation.
+func (in *receiver) countIncarnation(rep, before *rounds.Report, direct bool) {
+	count := in.it.register.Incarnated(rep.Index, rep.Incarnation, in.clock.Running)
+	if count == 2 && before != nil {
+		in.passOnRestart(before.Report)
+	}
+	if count >= 2 && direct {
+		in.passOnRestart(rep.Report)
+	}
+}
+
 func (in *receiver) passOnRestart(m *signed.Report) {
 	if !limits.LargeReport(in.it.roster, m.Region, message.Size(m)) { // or it has been passed on already
 		in.peers.send(&signed.Objects{Reports: []*signed.Report{m}})

@@ -139,7 +139,7 @@ func TestLongJobsLengthenATurnByOneUpdateAndItsDispatch(t *testing.T) {
 				w.Certified()
 			}
 		})
-		if got != 21 { // the share, and the time from the last call until the second certificate
+		if want := 16 + int((timing.Turn-timing.LastCall())/time.Second) + 1; got != want { // two rounds, and the rest of the share
 			t.Errorf("leader %d gets %d s", leader+1, got)
 		}
 	}

@@ -97,7 +97,7 @@ func (w *Watch) Run(elapsed, age time.Duration, wait Wait) {
 }
 
 // LastCall reports whether the rest of the share is too short for another update and a dispatch,
-// if agents take all their slack.
+// if agents take all their allowed delay.
 func (w *Watch) LastCall() bool { return w.led > w.timing.LastCall() }
 
 // Finishing reports whether the turn's last update has been certified, after jobs that outlasted the last call.
