@@ -29,6 +29,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const (
@@ -76,6 +77,7 @@ func run(binary string) (worstMB float64) {
 		}
 	}()
 	fmt.Printf("%-10s %-10s %-34s %9s %9s  %s\n", "from", "to", "frame", "sent, MB", "grew, MB", "barred")
+	worstMB = c.fillEveryShare()
 	for i, pair := range [][2]pool.Party{{pool.Agent(widest.ID), pool.Replica(2)}, {pool.Replica(1), pool.Agent(widest.ID)}, {pool.Replica(1), pool.Replica(2)}} {
 		from, to := pair[0], pair[1]
 		c.stop(from.String())
@@ -89,6 +91,35 @@ func run(binary string) (worstMB float64) {
 		c.start(from.String())
 	}
 	return worstMB
+}
+
+// fillEveryShare has a leader send all its heavy frames in its own turn, with rounds for a later turn
+// among them, and beside frames that stay unfinished in the other lanes. A link of ours cannot send while it
+// withholds its acknowledgements, so the most that the victim would then queue is added to the figure.
+func (c *cluster) fillEveryShare() (grewMB float64) {
+	const turn = 1 + 5*replicas
+	from, to, third, roster := pool.Replica(1), pool.Replica(2), pool.Replica(3), c.pool.Current()
+	c.stop(from.String())
+	c.stop(third.String()) // so that the turn cannot end
+	defer c.start(from.String())
+	defer c.start(third.String())
+	begun := &signed.NewView{}
+	for _, p := range []pool.Party{from, third} {
+		begun.Changes = append(begun.Changes, signed.SignViewChange(roster, turn-1, p.ID, c.party(p).Keys[0]))
+	}
+	b := &attack.Ballast{Roster: roster, From: from, Secret: c.party(from).Keys[0], Interval: 1}
+	frames := [][]byte{message.Encode(begun)}
+	for i := range uint64(10) {
+		b.Turn = turn + i%2*replicas
+		for _, m := range b.For(to) {
+			frames = append(frames, message.Encode(m))
+		}
+	}
+	unfinished := [][]byte{message.Encode(b.For(to)[4]), make([]byte, limits.FetchBytes)}
+	unfinished[1][0] = frames[1][0]
+	grewMB = c.measure(from, to, frames, unfinished...) + outbox.SpareBytes/1e6
+	fmt.Printf("%-10s %-10s %-34s %9s %9.0f  %t\n", from, to, "every share at once, as the leader", "", grewMB, c.hasNamed(to, from))
+	return grewMB
 }
 
 // A volley is what one fresh process is sent.
@@ -146,7 +177,7 @@ func (c *cluster) stop(name string) {
 func (c *cluster) party(p pool.Party) *folder.Party { return must(folder.Open(folder.Dir(c.dir, p))) }
 
 // measure restarts a victim, sends it some frames, and returns by how much its peak has risen.
-func (c *cluster) measure(from, to pool.Party, frames [][]byte) (grewMB float64) {
+func (c *cluster) measure(from, to pool.Party, frames [][]byte, unfinished ...[]byte) (grewMB float64) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	c.stop(to.String())
@@ -162,6 +193,10 @@ func (c *cluster) measure(from, to pool.Party, frames [][]byte) (grewMB float64)
 	const resetPeak = "5" // or the peak might be that of the start
 	must(0, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", pid), []byte(resetPeak), 0))
 	before := memoryMB(pid, "VmRSS")
+	for i, frame := range unfinished { // each has begun when a more urgent lane overtakes it
+		link.Post(frame, outbox.Route{Lane: outbox.Evidence - outbox.Lane(i)})
+		time.Sleep(time.Millisecond)
+	}
 	for _, frame := range frames {
 		if !link.Post(frame, outbox.Route{Lane: outbox.Bulk}) {
 			log.Panic("the victim has closed the link")

@@ -8,7 +8,7 @@
 //   - A frame is dropped if an identical one is still queued or unacknowledged.
 //   - A frame replaces a queued one of the same topic, and may withdraw another topic's.
 //   - The frames of an interval are dropped when that interval is committed.
-//   - A frame that will be asked for again is dropped if its lane is already full.
+//   - A frame that will be asked for again is dropped if too many bytes of such frames wait.
 //   - Frames leave in chunks, the most urgent lane first, so a heartbeat waits
 //     for one chunk of a large frame and not for all of it.
 //

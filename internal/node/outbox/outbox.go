@@ -76,7 +76,7 @@ func (o *Outbox) Push(frame []byte, route Route) error {
 		o.watch(frame, Duplicate)
 		return nil
 	}
-	if route.Spare && o.waitingIn(route.Lane) > SpareBytes {
+	if route.Spare && !o.makeRoom(it) {
 		o.watch(frame, Duplicate)
 		return nil
 	}
@@ -108,10 +108,34 @@ func (o *Outbox) twin(it *item) *item {
 	return twin
 }
 
-// waitingIn is the bytes that are queued in one lane.
-func (o *Outbox) waitingIn(lane Lane) (bytes int) {
-	for _, it := range o.lanes[lane] {
-		bytes += it.cost()
+// makeRoom reports whether a spare frame may be queued. The spare frames of all lanes draw on one account,
+// so those of less urgent lanes give way to it, the last first. A frame that is alone always fits.
+func (o *Outbox) makeRoom(it *item) bool {
+	ahead := o.spareUpTo(it.route.Lane)
+	if ahead > 0 && ahead+it.cost() > SpareBytes {
+		return false
+	}
+	excess := o.spareUpTo(Evidence) + it.cost() - SpareBytes
+	for lane := Evidence; lane > it.route.Lane; lane-- {
+		for i := len(o.lanes[lane]) - 1; i >= 0 && excess > 0; i-- {
+			if other := o.lanes[lane][i]; other.route.Spare {
+				excess -= other.cost()
+				o.lanes[lane] = slices.Delete(o.lanes[lane], i, i+1)
+				o.drop(other, Replaced)
+			}
+		}
+	}
+	return true
+}
+
+// spareUpTo is the bytes of the spare frames that are queued in the lanes up to last.
+func (o *Outbox) spareUpTo(last Lane) (bytes int) {
+	for _, queue := range o.lanes[:last+1] {
+		for _, it := range queue {
+			if it.route.Spare {
+				bytes += it.cost()
+			}
+		}
 	}
 	return bytes
 }

@@ -170,3 +170,16 @@ func TestAFullLaneOfProofsDropsOnlyProofs(t *testing.T) {
 		t.Error("history waits behind a proof")
 	}
 }
+
+func TestSpareFramesOfAllLanesShareOneAccount(t *testing.T) {
+	o := New(1<<30, nil)
+	for i := range 30 {
+		lane := Evidence - Lane(i/10) // the least urgent first, which a share for each lane would not stop
+		if err := o.Push(make([]byte, 2<<20+i), Route{Lane: lane, Spare: true}); err != nil || o.queuedBytes > SpareBytes {
+			t.Fatalf("after frame %d, %d bytes wait: %v", i+1, o.queuedBytes, err)
+		}
+		if first, _, _ := o.Waiting(); first != lane {
+			t.Fatalf("frame %d gave way to a less urgent one", i+1)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type Route struct {
 	Interval uint64
 	// Repeat says to send the frame even if an identical one is on its way.
 	Repeat bool
-	// Spare says that the frame will be asked for again, and so is dropped if SpareBytes wait in its lane.
+	// Spare says that the frame will be asked for again, and so may be dropped to keep within SpareBytes.
 	Spare bool
 }
 
@@ -37,7 +37,7 @@ const (
 	Duplicate Fate = iota
 	Queued
 	Sent      // its last chunk was taken
-	Replaced  // by a newer frame of its topic, or one that withdraws it
+	Replaced  // by a newer frame of its topic, one that withdraws it, or a more urgent spare frame
 	Committed // its interval was
 	Lost      // the link ended
 
@@ -69,7 +69,8 @@ const (
 	// and they stop at twice that. It is as much as Linux lets TCP have in flight
 	// by default, so it does not slow a fast, long link.
 	WindowBytes = 4 << 20
-	// SpareBytes is room for the two batches of history that an honest peer can be owed.
+	// SpareBytes bounds the spare frames of all lanes together. It has room for the two batches of
+	// history that an honest peer can be owed, and as much as another of reports.
 	SpareBytes = 12 << 20
 	// AskBytes is how much is sent before an acknowledgement is asked for. A
 	// round of an ordinary region is far less, and so costs no extra message.

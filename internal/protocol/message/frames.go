@@ -125,10 +125,15 @@ func batches[T wire.Value](list []T) (runs [][]T) {
 }
 
 // Excess is how many of the oldest of one sender's messages a party should let go: those beyond
-// a count, or beyond that sender's PeerShare. The newest always stays.
+// a count, or beyond that sender's PeerShare. The newest always stays, and whatever it weighs beyond
+// a share of its own comes out of the others'.
 func Excess[T any](r *pool.Roster, oldestFirst []T, most int, message func(T) Message) int {
-	first := max(len(oldestFirst)-most, 0)
-	for i, taken := len(oldestFirst)-2, 0; i >= first; i-- {
+	first, newest := max(len(oldestFirst)-most, 0), len(oldestFirst)-1
+	if newest <= first {
+		return first
+	}
+	taken := max(wire.Measure(message(oldestFirst[newest])).Memory-limits.PeerShare(r), 0)
+	for i := newest - 1; i >= first; i-- {
 		taken += wire.Measure(message(oldestFirst[i])).Memory
 		if taken > limits.PeerShare(r) {
 			return i + 1

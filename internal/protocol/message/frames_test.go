@@ -134,7 +134,7 @@ func TestOneSendersOlderMessagesAreKeptByCountAndByWeight(t *testing.T) {
 	weighing := func(mb int) message.Message {
 		return &signed.Update{Slice: model.Slice{Prices: make([]float64, mb<<20/8)}}
 	}
-	for want, list := range [][]int{{0, 3, 3, 16}, {0, 0, 0, 0, 0}, {0, 5, 5, 0}} {
+	for want, list := range [][]int{{0, 3, 3, 7}, {0, 0, 0, 0, 0}, {0, 5, 5, 0}, {0, 3, 3, 16}} {
 		if got := message.Excess(r, list, 4, weighing); got != want {
 			t.Errorf("of messages of %v MB, %d go", list, got)
 		}

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A receiver files what agents and peers send about the open interval, and takes
@@ -146,7 +147,10 @@ func (in *receiver) onRound(p *peer, h *signed.Header, content message.Message) 
 	case h.Leader != p.party.ID || !h.InTurn(in.it.roster):
 		return errors.New("it sent a round that is not its own to lead")
 	case rd == nil || h.Turn > turn:
-		in.ahead[p] = aheadRound{h, content}
+		// Keeping it only saves asking for it later. A heavy one would add to all else that its leader has here.
+		if wire.Measure(content).Memory <= limits.PeerShare(in.it.roster)/4 {
+			in.ahead[p] = aheadRound{h, content}
+		}
 		return nil
 	case h.Turn < turn:
 		return nil
