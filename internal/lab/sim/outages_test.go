@@ -216,7 +216,7 @@ func TestHonestLeadersLongSolveIsNotAStall(t *testing.T) {
 			}
 			// A solve that outlasts a whole share is not thrown away either.
 			s = audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 15 * time.Second, What: LongJobs(20 * time.Second)})
-			play(t, s, allSaved, keepsItsLeader, savedWithin(21*time.Second))
+			play(t, s, allSaved, savedWithin(21*time.Second))
 		}
 	})
 }

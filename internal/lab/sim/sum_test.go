@@ -81,7 +81,7 @@ func TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo(t *testing.T) {
 		job    time.Duration
 		liar   []Fault
 	}{
-		{"", 12 * time.Second, nil}, {"", 7 * time.Second, liar(Leader)}, {"", 3500 * time.Millisecond, liar(Leader)},
+		{"", 12 * time.Second, nil}, {"", 6 * time.Second, liar(Leader)}, {"", 3500 * time.Millisecond, liar(Leader)},
 		{"admm", 6 * time.Second, nil}, {"admm", 4 * time.Second, liar(Leader)}, {"admm", 4 * time.Second, liar(Next(1))},
 	} {
 		t.Run(fmt.Sprint(c.method, c.job, c.liar), func(t *testing.T) {
