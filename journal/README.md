@@ -71,9 +71,9 @@ fixed. That interval now takes 9 s, and a wronged region escapes notice once in 
 [stand-in](stand-in.md), [audits](audits.md), [curtailment](curtailment.md)
 
 **11. Fifteen time limits, which add up.** There were 65, which excused one another, and nobody could say why an interval fitted its deadline. A leader's clock that stops for a good excuse has no limit for
-whoever can invent the excuse. So a leader has a hard share, and an agent a chess clock. The worst hostile agent that we played takes 21.5 s, against an aim of 20. The loss is that a pool whose solves take 7 s
-is now refused, where 12 s once passed. We guessed that a longer second share would cost nothing, but it helps a liar who leads next.
-[time-limits](time-limits.md), [attack-time](attack-time.md#a-longer-second-share-was-tried), [attack-rounds](attack-rounds.md)
+whoever can invent the excuse. So a leader has a hard share, and an agent a chess clock. The worst hostile agent that we played takes 21.5 s, against an aim of 20. A hard share threw away a slow pool's work.
+We guessed that a longer second share would cost nothing, but it helps a liar who leads next. A last call for each turn mended that, and gave the sum its margin.
+[time-limits](time-limits.md), [last-call](last-call.md), [attack-time](attack-time.md#a-longer-second-share-was-tried), [attack-rounds](attack-rounds.md)
 
 **12. A check must be shown able to fail.** The simulator passed runs in which one party halted the pool, because its referee asked for progress only once the faults were over. And an audit removed nine
 checks with no test failing, because in a whole pool a second party checks again. The referee now has no waivers, and a linear program of its own. In place of a patch for each planted bug, one build removes
@@ -125,6 +125,7 @@ every check in turn: at first, two packages' own tests missed the loss of 176 co
 | [signed](signed.md) | The package of all messages becomes seven, and an auditor reads 3,000 lines. We had thought that the table of bounds forbade it. The protocol has a third more code than at 2c36cc6, not less. |
 | [tails](tails.md) | Replicas pass each other late shares, a late opener gets no second grace, and the rounds go on while a silent region has its patience. |
 | [time limits](time-limits.md) | Fifteen limits and their sum: a share that nothing excuses, and a chess clock for an agent. It replaces most rules of the next two entries. |
+| [last call](last-call.md) | A leader finishes the dispatch that it has begun, and begins none that it cannot finish. That pays for audits, solves and a margin in the sum. Small pools need a longer deadline. |
 | [time budget](time-budget.md) | The rounds end before the pool hurries, a wait is charged to one party, silence counts from the last word, and an idle pool changes its leader. |
 | [slow pools](slow-pools.md) | A replica says when it is at work, a starved pool stops changing its leader, and an audit takes one round trip. |
 | [attendance](attendance.md) | A replica charges an agent only for an answer that it has itself made possible. Six first tries at the details were wrong. |

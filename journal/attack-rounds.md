@@ -42,10 +42,10 @@ Most of these lie where a rule for honest traffic met a pace that the leader cho
   its turn, and is not named, as when it shows no witness the content.
 - Requests and their lifetimes; the parts of a `Final`, an `Exhibit` and a brief that a sender could leave out; the ballots of refusals; the node's loop, whose batches are too short to stop a turn's clock.
 
-## What the sum still leaves out
+## What the sum left out
 
 - Once the pool hurries, each dispatch from which a region is absent takes a slow region two answers, and it pays for the second.
 - In a pool of up to six agents, one that signs nothing makes the slow region's share necessary, so each round takes two of its answers.
 - An agent that starts over seven times at one replica, in backdated lives, is at fault there alone. That replica loses its next turn after 1 s.
 
-None of these was played to a refusal.
+[All three have since been removed or counted](last-call.md#the-three-costs).

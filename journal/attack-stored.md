@@ -44,11 +44,18 @@ from 123 to 90 MB. The median interval was 214 ms with it and without.
 
 Our first guess for pacing the amendments was wrong too: "no faster than the slowest line" is exactly enough to fill that line.
 
-## Still open
+## All shares at once
 
-Each share is bounded, but they are not bounded together. By adding them up, a leader that fills all at once (the rounds of its turn,
-one for a later turn, a frame being decoded, three lanes of a queue that it does not read, and the garbage) could take about 150 MB.
-That was not played. The cure is one account for each peer, which all of those draw on.
+Each share was bounded, but by their sum a leader that filled them all could take about 150 MB. `bench/frames` now plays that: heavy rounds in its own turn and for a
+later one, every other heavy frame, and two lanes left unfinished. It grew a replica by 97 MB, before any queue. One account across the link and the
+state machine would have tied the two together, so we took away what no honest peer needs:
+
+- A heavy round for a later turn is not kept. The replica asks for it when that turn comes.
+- What the newest round weighs beyond a share comes out of the older ones'.
+- A replica lends only its own rounds. A leader could ask for its own back, and never read them.
+- Whatever is sent on request draws on one account of 12 MiB, in place of one for each lane.
+
+Three runs then gave 73, 79 and 81 MB. Our own links cannot send while they withhold acknowledgements, so the queue is not played but added: 85 to 93 MB.
 
 ## What held
 

@@ -37,8 +37,6 @@ back in one run, with or without that. The simulator's impostor now goes on answ
 - **A stand-in's normal ratings must all hold.** With 1,500 lines a hair short of those, a central solve takes 7 to 9 s, and nothing bounds that for a larger region.
   The cure is for such a stand-in to lapse, on evidence that agents can check.
 - The measures are no proof. An honest region that stands out is left out if a central solve is slow, and a pool that is congested all over gives a liar more room.
-- If every job takes 7 s, the first turn's work is thrown away, and the second turn ends 3 s before its dispatch is checked. A longer second share
-  [would help a liar](#a-longer-second-share-was-tried).
 
 ## A longer second share was tried
 
@@ -55,4 +53,4 @@ equally long. For the liar we altered the leader so that in turn 2 it goes on wi
 Those figures are for bids. Under plain rounds, jobs of 3.5 s have even an honest pool's interval refused.
 
 We had guessed that a liar gains nothing, since it cannot lengthen its own turn. But it need only lead after an honest turn that was slow, and what is added
-to its share is taken from its successor. So the rule stays: a pool with such jobs can choose a longer deadline, and cannot choose who lies.
+to its share is taken from its successor. So the rule stayed, until [a last call](last-call.md#slow-jobs) replaced it.

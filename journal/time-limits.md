@@ -47,7 +47,7 @@ With so little to spare, it mattered that a straggler paid for one delay in ever
 | the same, plus the long solves of the turn before | 3 s passed, and 5 s did not with five replicas. |
 | **hard, 10 s, plus twice those solves** | Jobs of 3, 5 and 6 s are saved in 24, 30 and 36 s. |
 
-**That is a real loss.** With three replicas, jobs of 6 s used to take 24 s, and jobs of 12 s were saved in 48 s. From 7 s on the interval is now refused, since a solve, the draft and
+**That was a real loss,** [since made good](last-call.md#slow-jobs). With three replicas, jobs of 6 s used to take 24 s, and jobs of 12 s were saved in 48 s. From 7 s on the interval is now refused, since a solve, the draft and
 their two checks must fit one turn. A pool that slow needs a longer deadline.
 
 The earlier prototype had no stall timer, so a leader that only claimed to be at work lasted its whole share. The idle clock now runs at a fifth of its
