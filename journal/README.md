@@ -12,73 +12,20 @@ interval centrally and checks our answer. Neither of those two is in this reposi
 
 ## Twelve decisions
 
-Begin here. The figures are those of the entries, so each is of its own day. The tables further down list every entry.
+Begin with [these](decisions.md). Each takes a page, and links to the entries behind it. The tables further down list every entry.
 
-**1. ADMM in price space, with a slope for each generator.** Every round is signed and costs two round trips, so rounds are what counts.
-In Python prototypes, textbook consensus ADMM had not converged after 2,000 rounds, nor had fixed penalties on an exact network after 200.
-Slopes that adapt in every round took 9 to 22. We built the closest rival, a barrier method, and raced it on real clusters: it was 3 to 8% faster on three
-workloads and slower on three, and once gave a wrong price. ADMM stays, because a witness can check its update without solving anything.
-We had guessed that congestion would be the rival's best case and stragglers its worst. Late messages were its best.
-[optimiser](optimiser.md), [barrier](barrier.md), [checking-updates](checking-updates.md)
-
-**2. Regions bid their marginal offers.** A warm interval's 6 to 17 rounds went on finding out which generators are marginal, which each region
-could simply say. With bids, 483 of 504 warm intervals on PGLib's grids took three rounds or fewer. That left the leader a choice among equal offers.
-Sharing pro rata misses equal offers at different buses, and a second solve needs a threshold that a leader could play with, so every flat offer is tilted.
-We had guessed that wide price bands would hide more. But they make prices overshoot, which showed 21% of one grid's held offers where narrow bands showed 4%.
-[bids](bids.md), [auction](auction.md), [privacy](privacy.md)
-
-**3. Every limit gives way by a few watts.** Our checks showed that a dispatch was *an* optimum. Where load ended on a step, a leader could publish $300 for $35,
-worth $5.4M an hour, and be sealed. Having witnesses recompute the same bytes lost: in a prototype late reports still moved prices, and on another processor 7 updates of
-1,225 matched. With 5 to 20 W of slack no price moved in 10,000 intervals of round numbers. A tenth of that left one open, and ten times that moved true prices by two cents.
-We first thought that one bus could check an island's balance, but a leader can shift all the angles. Some twin circuits are still open.
-[unique-prices](unique-prices.md), [sums](sums.md), [attack-money](attack-money.md)
-
-**4. Rounds that lead nowhere end in a central solve.** Reports cannot show who keeps the rounds from converging, and one agent could stretch a warm interval to 52 rounds.
-Now one clock runs from plain rounds to bids to full disclosure, in 12 steps at most. We also built a design with no central solve. It was faster against a staller,
-9.6 s against 16.4, but left out an honest region in 23 of 20,000 intervals with absurd loads. We had guessed that it would at least keep data private. One hostile bidder
-drew out 68 to 100% of the held offers all the same. (These figures are from prototypes.)
-[one-clock](one-clock.md), [hostile-regions](hostile-regions.md), [bounded-solving](bounded-solving.md), [attack-time](attack-time.md)
-
-**5. N-1 is screened by regions and replicas, and checked at the seal.** Of over a hundred million pairs about forty bind, and nobody has the whole network.
-Regions could have asked for one another's flows, which hides more from the replicas, but by our count takes three or four rounds to add a pair. Showing an agent every outage
-would take 0.4 to 1.6 MB, so outages are listed by strength, and a bound rules out the rest. A warm interval at 400 agents takes 1.1 s, and the price is that replicas see line flows.
-We first resent the reduced network until it was acknowledged, which took up to 1.8 GB and had two first intervals of six refused.
-[pairs](pairs.md), [crowded-auctions](crowded-auctions.md)
-
-**6. BLS signs the rounds, and MuSig2 the dispatch.** We built three rivals. MuSig2 in every round ties until shares are late, and then takes 1.75 times as long, unless witnesses pool them.
-Agents that tell each other directly are 15% faster at 40 ms, but 400 of them need 79,800 links. With no attestation an interval took 1.08 s against 1.80, which is
-the price of catching liars. We had expected BLS to take nine times the processor time, and in the whole system it took 9% more. The dispatch keeps MuSig2, which OpenSSL can check.
-[attestation](attestation.md), [signatures](signatures.md)
-
-**7. A seal binds nobody, and a quorum commits.** At first the step that could not be undone needed every agent, and seven kinds of fault stopped the pool until a person acted.
-CometBFT among the replicas decided in 57 to 68 ms, but decided nothing with one site of three lost. So the agents' certificates decide, under Tendermint's lock, with no more round trips than before.
-We guessed that a voter may lock on any certificate that it sees, and that it does not matter who sends a lock. Either lets one liar stall the pool for ever, and each is now a case in the formal model.
-[settling](settling.md), [turns](turns.md); the design that lost is in [saving](saving.md)
-
-**8. Raft copies history, and decides nothing.** One liar can make Raft commit two entries at one index, so it carries only outcomes that signatures have settled. With the leader as the only
-source, a prototype stopped in 15 runs of 15 when one replica was gone and another's disk was empty. So every replica feeds every other. That is neither faster nor smaller than our own fetching
-was: 1,000 dispatches take 9 s and 101 MB, against about 7 s and 51 MB in a prototype. We chose it so that resending is a well-kept library's work. Our benchmark's first liar hardly lied, and gave a flattering 6 s.
-[mesh](mesh.md), [replication](replication/README.md), [ledger](ledger.md)
-
-**9. Only a signer signs, and it never reuses a round number.** Two headers for one round convict, so an honest leader must not repeat a number that it has forgotten. Writing each down fails with an old disk,
-and asking the agents misses a header that only a liar saw. So each turn has its own range, which is used after a restart. Such rules once lay among 274 methods that could touch a key, and now 47 can, in one package.
-A test that asks real signers for anything notices the removal of each of 41 rules. We had guessed that a uniformly random caller would do, and it missed 11.
-[signer](signer.md), [signed](signed.md), [round-numbers](round-numbers.md)
-
-**10. An absent region leaves a stand-in, which agents audit at random.** Power still flows through a silent region, so it leaves its Ward equivalent and its lines' limits. When every agent checked every absent region,
-an interval with 26 of 400 absent took 36 s on thin links. Neighbours may all be dishonest, and a leader can steer a panel that follows from the roster or from a digest. So each agent draws in secret, once the digest is
-fixed. That interval now takes 9 s, and a wronged region escapes notice once in a million at most. We had guessed that stand-ins were the bulk of an audit, but they were 1.0 kB of 6.7.
-[stand-in](stand-in.md), [audits](audits.md), [curtailment](curtailment.md)
-
-**11. Fifteen time limits, which add up.** There were 65, which excused one another, and nobody could say why an interval fitted its deadline. A leader's clock that stops for a good excuse has no limit for
-whoever can invent the excuse. So a leader has a hard share, and an agent a chess clock. The worst hostile agent that we played takes 21.5 s, against an aim of 20. A hard share threw away a slow pool's work.
-We guessed that a longer second share would cost nothing, but it helps a liar who leads next. A last call for each turn mended that, and gave the sum its margin.
-[time-limits](time-limits.md), [last-call](last-call.md), [attack-time](attack-time.md#a-longer-second-share-was-tried), [attack-rounds](attack-rounds.md)
-
-**12. A check must be shown able to fail.** The simulator passed runs in which one party halted the pool, because its referee asked for progress only once the faults were over. And an audit removed nine
-checks with no test failing, because in a whole pool a second party checks again. The referee now has no waivers, and a linear program of its own. In place of a patch for each planted bug, one build removes
-every check in turn: at first, two packages' own tests missed the loss of 176 conditions of 316. We once took a failing seed for rounding, and changed the referee to allow it. A second reader showed that the product was at fault.
-[referee](referee.md), [mutants](mutants.md), [simulator](simulator.md), [changed-tests](changed-tests.md)
+1. [ADMM in price space, with a slope for each generator.](decisions.md#1-admm-in-price-space-with-a-slope-for-each-generator) Textbook ADMM had not converged after 2,000 rounds, and this takes 9 to 22.
+2. [Regions bid their marginal offers.](decisions.md#2-regions-bid-their-marginal-offers) Most warm intervals then take three rounds or fewer, at some cost in privacy.
+3. [Every limit gives way by a few watts.](decisions.md#3-every-limit-gives-way-by-a-few-watts) Otherwise a leader could publish $300 for $35.
+4. [Rounds that lead nowhere end in a central solve.](decisions.md#4-rounds-that-lead-nowhere-end-in-a-central-solve) Doing without was faster, but left honest regions out.
+5. [N-1 is screened by regions and replicas, and checked at the seal.](decisions.md#5-n-1-is-screened-by-regions-and-replicas-and-checked-at-the-seal) Of a hundred million pairs about forty bind, and nobody has the whole network.
+6. [BLS signs the rounds, and MuSig2 the dispatch.](decisions.md#6-bls-signs-the-rounds-and-musig2-the-dispatch) We raced three rivals. Catching liars costs 0.7 s of 1.8.
+7. [A seal binds nobody, and a quorum commits.](decisions.md#7-a-seal-binds-nobody-and-a-quorum-commits) Our first design was safe, but seven kinds of fault stopped it.
+8. [Raft copies history, and decides nothing.](decisions.md#8-raft-copies-history-and-decides-nothing) One liar can make Raft commit two entries at one index.
+9. [Only a signer signs, and it never reuses a round number.](decisions.md#9-only-a-signer-signs-and-it-never-reuses-a-round-number) So an old disk cannot make an honest leader look guilty.
+10. [An absent region leaves a stand-in, which agents audit at random.](decisions.md#10-an-absent-region-leaves-a-stand-in-which-agents-audit-at-random) A leader can steer any panel that it can foresee.
+11. [A few time limits, which add up.](decisions.md#11-a-few-time-limits-which-add-up) There were 65, and they excused one another.
+12. [A check must be shown able to fail.](decisions.md#12-a-check-must-be-shown-able-to-fail) Nine checks were once removed with no test failing.
 
 ## The mathematics
 
