@@ -77,4 +77,4 @@ the same figures, and the seal needs them all. *The mathematics was clear at onc
 | console.md | 1,604 | 1,311 | |
 | journal/README.md | 4,517 | 3,430, and 3,697 in decisions.md | |
 
-We missed the aims, and the README grew. What is left of the guide and the runbook is commands, one answer for each alert, and caveats that an operator needs. The twelve decisions grew on purpose, from a paragraph each to [a page](decisions.md).
+We missed the aims, and the README and the runbook grew. What is left of the guide and the runbook is commands, one answer for each alert, and caveats that an operator needs. The twelve decisions grew on purpose, from a paragraph each to [a page](decisions.md).

@@ -225,14 +225,16 @@ Nobody could say why an interval fitted its deadline. We cut them to fifteen, an
 | It stops while there is a good excuse.† | Whoever can invent the excuse has no limit. |
 | A share of the time that is left. | Not built. A late turn could not hold a slow region's last two answers. |
 | 14 s at first, and then 10 s. | With five replicas, a pool whose every solve takes 3 s was refused. |
-| **10 s, plus twice the long solves of the turn before.** | Solves of up to 6 s are saved. |
+| 10 s, plus twice the long solves of the turn before. | A pool whose solves take up to 6 s is saved, where 12 s had once passed. With a hostile leader, only 3.25 s. |
+| **A last call: a leader finishes the dispatch that it has begun, and begins none that it cannot finish.** | Solves of up to 12 s are saved, or 6 s with a hostile leader. |
 
-The worst hostile agent that we then played took 21.5 s, against an aim of 20. There was also a real loss: a pool whose solves take 7 s was now refused, where 12 s had once passed. Such a pool needs a longer deadline.
+The worst hostile agent that we then played took 21.5 s, against an aim of 20. Our first sum had no margin, and took solves and audits to be free. The last call paid for those,
+but a pool of under ten agents needs a deadline of 117 s for the sum to hold.
 
 **We guessed wrong** that a longer second share would cost nothing, since a liar cannot lengthen its own turn. But it need only lead after a slow honest turn. We also first charged an agent heavily for declining
 a dispatch, and an honest one whose clock leapt for a moment was left out after 0.56 s.
 
-Entries: [time-limits](time-limits.md), [attack-time](attack-time.md#a-longer-second-share-was-tried), [attack-rounds](attack-rounds.md).
+Entries: [time-limits](time-limits.md), [last-call](last-call.md), [attack-time](attack-time.md#a-longer-second-share-was-tried), [attack-rounds](attack-rounds.md).
 
 ## 12. A check must be shown able to fail
 
