@@ -149,11 +149,6 @@ func BenchmarkHostileAgent(b *testing.B) {
 // BenchmarkRounds finds the most rounds of a warm interval with nobody late or restarted,
 // with the final one. An agent that never converges draws them out.
 func BenchmarkRounds(b *testing.B) {
-	stubborn := misreporting("converges only when it must", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
-		if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
-			rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
-		}
-	})
 	most := 0
 	for seed := range uint64(20) {
 		s := inRing(3+2*int(seed%2), from2(int(seed%7), stubborn))

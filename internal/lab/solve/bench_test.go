@@ -2,6 +2,7 @@ package solve
 
 import (
 	"os"
+	"strconv"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/synth"
@@ -36,7 +37,8 @@ func benchWorkload(b *testing.B) *workload.Workload {
 	if path == "" {
 		return generate(b, synth.Options{Seed: 1})
 	}
-	w, err := workload.Load(path, workload.Options{})
+	regions, _ := strconv.Atoi(os.Getenv("TIELINE_REGIONS"))
+	w, err := workload.Load(path, workload.Options{Regions: regions})
 	if err != nil {
 		b.Fatal(err)
 	}
