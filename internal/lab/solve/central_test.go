@@ -3,6 +3,7 @@ package solve
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -13,15 +14,18 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
 )
 
 // centrally plays an interval that goes straight to the central solve, and times that by the clock and by the solver's meter.
-func centrally(t testing.TB, regions []*grid.Region) (out Outcome, took, metered time.Duration) {
-	out = new(Pool).Interval(t.Context(), regions, Options{lead: func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
+func centrally(t testing.TB, pool *Pool, regions []*grid.Region) (out Outcome, took, metered time.Duration) {
+	out = pool.Interval(t.Context(), regions, Options{lead: func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		s.Overdue, s.TimeLeft = true, 45*time.Second
 		start, before := time.Now(), s.Worked()
 		u, err := s.Solve(in)
@@ -31,34 +35,36 @@ func centrally(t testing.TB, regions []*grid.Region) (out Outcome, took, metered
 	return out, took, metered
 }
 
-// BenchmarkCentralSolve has the largest region of a pool of 9,000 buses do its worst.
-func BenchmarkCentralSolve(b *testing.B) {
-	for _, pool := range []struct {
-		name string
-		synth.Options
-	}{
-		{"40", synth.Options{Seed: 1, Ramps: true}}, {"40-secure", synth.Options{Seed: 1, Market: true}},
-		{"3", synth.Options{Seed: 1, Regions: 3, Ramps: true}}, {"3-secure", synth.Options{Seed: 1, Regions: 3, Market: true}},
-	} {
-		b.Run(pool.name, func(b *testing.B) {
-			w := generate(b, pool.Options)
-			for _, name := range slices.Sorted(maps.Keys(gridtest.Burdens)) {
-				b.Run(name, func(b *testing.B) {
-					regions := cloned(w.Regions(1), w.Market)
-					gridtest.Burdens[name](gridtest.Largest(regions), regions, w.Market.Penalties)
-					for b.Loop() {
-						out, took, metered := centrally(b, regions)
-						if out.Refusal != nil {
-							b.Error(took, out.Refusal)
-						}
-						b.ReportMetric(took.Seconds(), "solve-s")
-						b.ReportMetric(metered.Seconds(), "metered-s")
-						b.ReportMetric(float64(len(gridtest.Largest(regions).Lines)), "lines")
-					}
-				})
-			}
-		})
+// eachBurden has the largest region of a pool of 9,000 buses do its worst. In pools of 40, 8 and 3 regions,
+// that has about 1,500, 4,000 and 9,000 lines.
+func eachBurden(b *testing.B, do func(b *testing.B, w *workload.Workload, burden string, data []*grid.Region)) {
+	for _, regions := range []int{40, 8, 3} {
+		for _, kind := range []string{"plain", "secure"} {
+			b.Run(fmt.Sprint(regions, "-", kind), func(b *testing.B) {
+				w := generate(b, synth.Options{Seed: 1, Regions: regions, Ramps: true, Secure: kind == "secure"})
+				for _, burden := range slices.Sorted(maps.Keys(gridtest.Burdens)) {
+					b.Run(burden, func(b *testing.B) {
+						data := cloned(w.Regions(1), w.Market)
+						gridtest.Burdens[burden](gridtest.Largest(data), data, w.Market.Penalties)
+						do(b, w, burden, data)
+					})
+				}
+			})
+		}
 	}
+}
+
+func BenchmarkCentralSolve(b *testing.B) {
+	eachBurden(b, func(b *testing.B, _ *workload.Workload, _ string, data []*grid.Region) {
+		for b.Loop() {
+			out, took, metered := centrally(b, new(Pool), data)
+			if out.Refusal != nil {
+				b.Error(out.Refusal)
+			}
+			b.ReportMetric(took.Seconds(), "solve-s")
+			b.ReportMetric(metered.Seconds(), "metered-s")
+		}
+	})
 }
 
 func cloned(regions []*grid.Region, m grid.Market) (copies []*grid.Region) {
@@ -117,7 +123,7 @@ func TestTheCentralSolveEndsInADispatchOrAProof(t *testing.T) {
 		if i%3 == 0 {
 			abuse(liar, rand.New(rand.NewPCG(seed, 0)))
 		}
-		out, _, _ := centrally(t, regions)
+		out, _, _ := centrally(t, new(Pool), regions)
 		unfit, _ := errors.AsType[*coordinator.Unfit](out.Refusal)
 		switch {
 		case out.Refusal == nil:
@@ -147,7 +153,7 @@ func BenchmarkCentralWorkload(b *testing.B) {
 		slowest, refused := time.Duration(0), 0.0
 		for n := 1; n <= w.Scenario.Intervals; n++ {
 			regions := cloned(w.Regions(n), w.Market)
-			out, took, _ := centrally(b, regions)
+			out, took, _ := centrally(b, new(Pool), regions)
 			if slowest = max(slowest, took); errors.As(out.Refusal, new(*model.Infeasible)) {
 				refused++
 			} else if out.Refusal != nil {
@@ -157,4 +163,49 @@ func BenchmarkCentralWorkload(b *testing.B) {
 		b.ReportMetric(slowest.Seconds(), "slowest-s")
 		b.ReportMetric(refused, "refused")
 	}
+}
+
+// BenchmarkCentralStandIn has the largest region absent, once the others' loads have moved. It has left the stand-in
+// of a burden. That of the honest dispatch is altered so that every line is 10 kW short of its rating.
+func BenchmarkCentralStandIn(b *testing.B) {
+	eachBurden(b, func(b *testing.B, w *workload.Workload, burden string, data []*grid.Region) {
+		pool, liar := new(Pool), gridtest.Largest(data).ID
+		out, _, _ := centrally(b, pool, data)
+		result, standIn, ok := pool.regions[liar].Result(uint64(out.Rounds))
+		if !ok {
+			b.Fatal(out.Refusal)
+		}
+		for i := 0; burden == "honest" && i < len(standIn.LineLimits); i++ {
+			l := &standIn.LineLimits[i]
+			heldMW := l.HeldMW()
+			ratingMW := math.Abs(contingency.FlowAt(l.Terms, result.Boundary.WideAngles())+heldMW) + 0.01
+			l.LowMW, l.HighMW = -ratingMW-heldMW, ratingMW-heldMW
+		}
+		in := disclosed(b, cloned(w.Regions(6), w.Market), standIn)
+		for b.Loop() {
+			s := coordinator.SolverUnder(w.Market)
+			if _, err := s.Solve(in); err != nil {
+				b.Error(err)
+			}
+			b.ReportMetric(s.Worked().Seconds(), "metered-s")
+		}
+		b.ReportMetric(float64(len(standIn.LineLimits)), "lines")
+	})
+}
+
+// disclosed returns the inputs of a central solve with one region absent.
+func disclosed(t testing.TB, data []*grid.Region, standIn *model.StandIn) (in []model.Input) {
+	for _, d := range data {
+		if d.ID == standIn.Equivalent.Region {
+			in = append(in, model.Input{Region: d.ID, StandIn: standIn})
+			continue
+		}
+		e, opening, err := region.New().Open(d)
+		if err != nil {
+			t.Fatal(err)
+		}
+		report := &model.Report{BaseMW: make([]float64, len(e.Buses)), Ratings: opening.Ratings, Exports: opening.Exports, Disclosure: &model.Disclosure{Region: *d}}
+		in = append(in, model.Input{Region: d.ID, Equivalent: e, Report: report})
+	}
+	return in
 }

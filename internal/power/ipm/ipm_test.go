@@ -1,0 +1,100 @@
+package ipm
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+func solve(t *testing.T, p *Problem) {
+	t.Helper()
+	for p.Iterations() < 100 {
+		done, err := p.Step()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if done {
+			return
+		}
+	}
+	t.Fatalf("the gap is still %g", p.Gap())
+}
+
+func near(t *testing.T, what string, got, want float64) {
+	t.Helper()
+	if !(math.Abs(got-want) < 1e-10) {
+		t.Errorf("%s is %.15g, want %.15g", what, got, want)
+	}
+}
+
+// triangle has equal lines, offers at $10 and $30 at buses 0 and 1, and 300 MW of load at bus 2.
+// Its last edge, from bus 0 to bus 2, carries 100 MW and a third of the cheap output.
+func triangle() (p *Problem, last Flow, cheap Response) {
+	edges := []sparse.Edge{{From: 0, To: 1, Weight: 1000}, {From: 1, To: 2, Weight: 1000}, {From: 0, To: 2, Weight: 1000}}
+	p = New(edges, []float64{0, 0, -300})
+	p.AddOffer(1, 0, 500, 30, 0)
+	return p, edges[2:], p.AddOffer(0, 0, 500, 10, 0)
+}
+
+// Unique prices depend on this.
+func TestOfTwoLimitsAMilliwattApartOnlyTheTighterHasAPrice(t *testing.T) {
+	p, last, cheap := triangle()
+	looser := p.AddLimit(last, 150+1e-9, 1000)
+	lower, tighter := p.AddRating(last, -150, 150, 1000)
+	solve(t, p)
+	near(t, "the cheap output", p.Value(cheap), 150)
+	near(t, "the load's price", p.Price(2), 50)
+	near(t, "the shadow price", p.Value(tighter), 60)
+	if p.Value(looser) != 0 || p.Value(lower) != 0 {
+		t.Errorf("limits that do not bind are priced at %g and %g", p.Value(looser), p.Value(lower))
+	}
+}
+
+func TestALimitThatIsAddedAtTheOptimumGivesWayAtItsCap(t *testing.T) {
+	p, last, cheap := triangle()
+	solve(t, p)
+	overload := p.AddOverload(45, 0)
+	tighter, looser := p.AddSharedLimit(last, 150, overload), p.AddSharedLimit(last, 160, overload)
+	p.Rewind(1)
+	solve(t, p)
+	near(t, "the cheap output", p.Value(cheap), 300)
+	near(t, "the overload", p.OverloadMW(overload), 50)
+	near(t, "the tighter limit's price", p.Value(tighter), 45)
+	near(t, "the looser limit's price", p.Value(looser), 0)
+}
+
+// The angles at the breakers' ends differ only in their seventeenth digit.
+func TestALoopOfClosedBreakersSharesItsFlowAndCanBind(t *testing.T) {
+	edges := []sparse.Edge{{From: 0, To: 1, Weight: 10}, {From: 1, To: 2, Weight: 1e18}, {From: 2, To: 3, Weight: 1e18}, {From: 1, To: 3, Weight: 1e18}}
+	p := New(edges, []float64{0, 0, 0, -300})
+	p.AddOffer(0, 0, 500, 10, 0)
+	dear := p.AddOffer(3, 0, 500, 30, 0)
+	_, upper := p.AddRating(edges[3:], -100, 100, 1000)
+	solve(t, p)
+	near(t, "the dear output", p.Value(dear), 150)
+	near(t, "the longer way's flow", p.EdgeMW(1), 50)
+	near(t, "the shadow price", p.Value(upper), 30)
+}
+
+func TestEveryProcessorGetsTheSameBits(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	blocks := make([]block, 41)
+	for i := range blocks {
+		for k := range 4 {
+			blocks[i].set(k/2, k%2, reciprocal(exactly(random.NormFloat64()*math.Exp(10*random.NormFloat64()))))
+		}
+	}
+	at, rows := make([]int32, 20), make([]int32, 20)
+	for i := range at {
+		at[i], rows[i] = random.Int32N(20), random.Int32N(20)
+	}
+	fast, plain := slices.Clone(blocks[:20]), slices.Clone(blocks[:20])
+	addProducts(fast, at, rows, blocks[20:40], &blocks[40])
+	addProductsPlainly(plain, at, rows, blocks[20:40], &blocks[40])
+	if !slices.Equal(fast, plain) {
+		t.Error("the vector loop differs from the plain one")
+	}
+}
