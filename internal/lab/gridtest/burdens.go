@@ -9,7 +9,7 @@ import (
 // Burdens are ways for one region to make thousands of limits bind, though none of its figures is unusual.
 var Burdens = map[string]func(liar *grid.Region, pool []*grid.Region, p grid.Penalties){
 	"honest":  func(*grid.Region, []*grid.Region, grid.Penalties) {},
-	"ratings": func(liar *grid.Region, _ []*grid.Region, _ grid.Penalties) { derate(liar) },
+	"ratings": func(liar *grid.Region, pool []*grid.Region, _ grid.Penalties) { derate(liar, pool) },
 	"offers": func(liar *grid.Region, _ []*grid.Region, p grid.Penalties) {
 		for i := range liar.Lines {
 			liar.Lines[i].LimitMW, liar.Lines[i].EmergencyMW = 0, 0
@@ -34,16 +34,21 @@ var Burdens = map[string]func(liar *grid.Region, pool []*grid.Region, p grid.Pen
 				r.Lines[i].LimitMW, r.Lines[i].EmergencyMW = r.Lines[i].LimitMW*0.6, r.Lines[i].EmergencyMW*0.6
 			}
 		}
-		derate(liar)
+		derate(liar, pool)
 	},
 }
 
-func derate(r *grid.Region) {
-	for i := range r.Lines {
-		r.Lines[i].LimitMW, r.Lines[i].EmergencyMW = 0.01, 0.01
+// derate lowers the ratings of all a region's branches. Its ties get those at both ends, as the lower end's would hold.
+func derate(liar *grid.Region, pool []*grid.Region) {
+	for i := range liar.Lines {
+		liar.Lines[i].LimitMW, liar.Lines[i].EmergencyMW = 0.01, 0.01
 	}
-	for i := range r.Ties {
-		r.Ties[i].LimitMW, r.Ties[i].EmergencyMW = 0.01, 0.01
+	for _, r := range pool {
+		for i := range r.Ties {
+			if t := &r.Ties[i]; r == liar || t.Neighbour == liar.ID {
+				t.LimitMW, t.EmergencyMW = 0.01, 0.01
+			}
+		}
 	}
 }
 

@@ -139,3 +139,26 @@ func TestARoundThatIsSlowToClearLeavesTimeForTheCentralSolve(t *testing.T) {
 		t.Errorf("after %v the witness says %v", witness.Worked(), verdict)
 	}
 }
+
+// An absent region cannot be left out, so the time must not depend on what it has left behind.
+func TestAStandInWithEveryLineFullIsSolvedInTheUsualTime(t *testing.T) {
+	t.Parallel()
+	var worked []time.Duration
+	for _, burden := range []string{"honest", "ratings"} {
+		p, data := overduePool(), priced(gridtest.Random(1, 1800, 3).Regions())
+		liar := gridtest.Largest(data)
+		gridtest.Burdens[burden](liar, data, penalties)
+		p.solve(t, data)
+		data = priced(gridtest.Random(1, 1800, 3).Regions())
+		for _, r := range data {
+			r.Buses[0].LoadMW += 20
+		}
+		p.absent, p.judgeHeld = map[int]bool{liar.ID: true}, true
+		before := p.leader.Worked()
+		p.solve(t, data)
+		worked = append(worked, p.leader.Worked()-before)
+	}
+	if worked[1] > 3*worked[0] {
+		t.Errorf("an ordinary stand-in took %v, and the full one %v", worked[0], worked[1])
+	}
+}

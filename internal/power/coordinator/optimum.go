@@ -13,8 +13,8 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// solve steps to the optimum. With contingencies it screens the flows on the way, each time that the gap has
-// fallen tenfold, so that most pairs are taken in while the method has room for them.
+// solve steps to the optimum. With contingencies it screens the flows on the way,
+// so that most pairs are taken in while the method has room for them.
 func (w *whole) solve() error {
 	meter, screenAt := w.market.Meter, firstScreenedGap
 	for w.problem.Iterations() < maxCentralIterations && !meter.Exhausted() {
@@ -28,8 +28,10 @@ func (w *whole) solve() error {
 			if err != nil {
 				return err
 			}
-			added := w.takeIn(found)
-			done, screenAt = done && !added, w.problem.Gap()/10
+			screenAt = w.problem.Gap() / quietFall
+			if w.takeIn(found) {
+				done, screenAt = false, w.problem.Gap()/busyFall
+			}
 		}
 		if done {
 			return nil

@@ -54,6 +54,7 @@ type testPool struct {
 
 	method    model.Method
 	absent    map[int]bool
+	judgeHeld bool // the prices of a dispatch with stand-ins are checked too
 	minRounds uint64
 	lateness  func(region int, round uint64) int  // ticks by which an answer is late
 	before    func(iv *interval)                  // runs before each solve
@@ -337,6 +338,9 @@ func (iv *interval) finish() (err error) {
 		err = cmp.Or(iv.witness.CheckSecure(iv.in), iv.checkOutages(standIns), iv.judgeOutages(judged))
 	} else if len(iv.absent)+len(iv.leftOut) > 0 {
 		err = iv.dispatch.CheckFeasible(judged)
+		if iv.judgeHeld {
+			err = gridtest.CheckOptimalInPart(judged, iv.dispatch, nil, nil)
+		}
 	} else {
 		err = gridtest.CheckOptimal(judged, iv.dispatch)
 	}
@@ -354,6 +358,9 @@ func (iv *interval) sign(in model.Input, data *grid.Region) error {
 	if in.StandIn != nil {
 		own := iv.boundaries[in.Region]
 		iv.record(iv.published[in.Region], own)
+		for _, c := range own.Constraints() {
+			iv.dispatch.Shadow[c.Branch] = c.Shadow
+		}
 		if err := check.ExactStandIn(in.StandIn, own, 1, iv.boundaries); err != nil && iv.method.Bids {
 			return err
 		}

@@ -21,7 +21,7 @@ type factor struct {
 	order   []int // the node of each column
 	columns []column
 	at      []int32 // scratch: where each row is in the column at hand
-	workNs  float64
+	workNs  int64
 }
 
 type column struct {
@@ -42,8 +42,10 @@ type use struct {
 	terms  []term
 }
 
-// After no more new signals than this, the old order of elimination is still good.
-const fewSignals = 100
+const (
+	fewSignals    = 100 // after no more new ones, the old order of elimination is still good
+	hubNeighbours = 400 // such as the ends of an outage that is the worst for hundreds of lines
+)
 
 // analyse finds the shape of the factor.
 func (p *Problem) analyse() (*factor, error) {
@@ -72,24 +74,29 @@ func (p *Problem) analyse() (*factor, error) {
 
 // reorder takes the order in which package sparse would eliminate the buses. That is by minimum degree, but puts
 // off any bus whose reactances cancel. Edges that are too faint to change a pivot stand for the limits.
+// Hubs go last but for the roots, as they would anyway. Leaving them out makes the search many times faster.
 func (p *Problem) reorder(neighbours [][]int32) error {
-	edges, keep := slices.Clone(p.edges), make([]bool, len(p.nodes))
+	edges, keep, isRoot := slices.Clone(p.edges), make([]bool, len(p.nodes)), make([]bool, len(p.nodes))
+	for node, list := range neighbours {
+		keep[node] = len(list) > hubNeighbours
+	}
 	for node, list := range neighbours {
 		for _, other := range list {
-			if node < int(other) {
+			if node < int(other) && !keep[node] && !keep[other] {
 				edges = append(edges, sparse.Edge{From: node, To: int(other), Weight: 1e-30})
 			}
 		}
 	}
 	for _, root := range p.roots {
-		keep[root] = true
+		keep[root], isRoot[root] = true, true
 	}
 	eliminated, err := sparse.Eliminate(edges, keep)
 	if err != nil {
 		return err
 	}
-	p.order, p.ordered = eliminated.Order(), len(p.signals)
-	p.workNs += float64(4 * entryNs * eliminated.Size())
+	p.order = append(slices.DeleteFunc(eliminated.Order(), func(node int) bool { return isRoot[node] }), p.roots...)
+	p.ordered = len(p.signals)
+	p.workNs += entryNs*int64(len(edges)) + orderingNs*eliminated.Work()
 	return nil
 }
 
@@ -141,7 +148,7 @@ func (f *factor) shape(neighbours [][]int32, columnOf []int32) {
 			heir.rows = append(heir.rows, c.rows[2:]...)
 		}
 		size += len(c.rows)
-		f.workNs += float64(len(c.rows) * (entryNs + productNs*len(c.rows)/2))
+		f.workNs += int64(len(c.rows) * (entryNs + productNs*len(c.rows)/2))
 	}
 	laplacian, entries, shares := make([]wide, size), make([]block, size), make([]block, size)
 	for j := range f.columns {
@@ -177,7 +184,7 @@ func (f *factor) place(p *Problem, columnOf []int32) {
 		for i, t := range terms {
 			f.columns[t.node].signals = append(f.columns[t.node].signals, use{signal, terms[i:]})
 		}
-		f.workNs += float64(len(terms) * (termNs + addendNs*len(terms)/2))
+		f.workNs += int64(len(terms) * (termNs + addendNs*len(terms)/2))
 	}
 }
 

@@ -53,7 +53,7 @@ type Problem struct {
 	changes    []pair  // by node, in the step at hand
 	marks      []mark
 	iterations int
-	workNs     float64
+	workNs     int64
 }
 
 // A node has two unknowns. An overload is its node's angle, and that node has no price.
@@ -240,7 +240,7 @@ func (p *Problem) OverloadMW(o *Overload) float64 {
 // TakeWork returns about how many nanoseconds of one core the problem has taken since the last call.
 // It is the same on every machine.
 func (p *Problem) TakeWork() (ns int64) {
-	ns, p.workNs = int64(p.workNs), 0
+	ns, p.workNs = p.workNs, 0
 	return ns
 }
 

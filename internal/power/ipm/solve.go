@@ -27,6 +27,7 @@ const (
 	termNs     = 60
 	entryNs    = 150 // of the factor
 	productNs  = 4   // of two blocks
+	orderingNs = 4   // for each step of sparse.Factor.Work
 	addendNs   = 5   // of a signal's matrix
 )
 
@@ -56,7 +57,7 @@ func (p *Problem) Step() (done bool, err error) {
 	}
 	p.mark()
 	p.iterations++
-	p.workNs += p.factor.workNs + responseNs*count
+	p.workNs += p.factor.workNs + responseNs*int64(count)
 	p.factor.factorise(p)
 	lacks := p.lacks()
 

@@ -31,6 +31,7 @@ func Eliminate(edges []Edge, keep []bool) (*Factor, error) {
 			g.removeTwins(star, f)
 		}
 	}
+	f.work = g.work
 	for node, arcs := range g.arcs {
 		if g.removed[node] {
 			continue

@@ -24,6 +24,7 @@ type Factor struct {
 	Edges []Edge
 
 	removals []removal
+	work     int64
 	fronts   []front   // ascending
 	to       []int32   // each removed node's neighbours, one after another
 	share    []float64 // the part of its injection that each of them takes
@@ -97,6 +98,9 @@ func (f *Factor) Solve(x, held []float64) {
 
 // Size is the number of multiplications in a Reduce, or in an Extend.
 func (f *Factor) Size() int { return len(f.share) }
+
+// Work counts the updates of edges that the elimination took.
+func (f *Factor) Work() int64 { return f.work }
 
 // Order lists the nodes as they were removed, and then the kept ones.
 func (f *Factor) Order() []int {
