@@ -5,7 +5,7 @@ Can someone who has just arrived explain why Tieline is safe? Each reader began 
 ## As a security auditor
 
 The reading was of 28dd387, from the README alone, by a reader who knew Tendermint but had not seen this project. It took in the documents, most of `signed`, all of `signer`, `agent/seal.go`,
-and the files of `check` that the reading order names. It did not reach `signed/report.go`, `round.go`, most of `dispatch`, or the code of `crypto`. It found no bug in the code.
+and the files of `check` that the reading order names. The rest of `signed`, and the main files of `dispatch` and `crypto`, were read only after the mending. It found no bug in the code.
 
 **Why two dispatches cannot be saved.** Saving takes a quorum of agents that lock on the dispatch, and any later certificate needs one of those who is correct. That agent signs for something else only when shown that it
 already has a later certificate, so no other dispatch can be the first to get one. *This was clear at once, but not the claim that it holds if every replica lies:* the replicas alone can certify a refusal,
@@ -26,14 +26,14 @@ only a turn that it has watched begin, with numbers that no earlier turn could u
 | A signer was said to be safe "whatever the rest of the code does". It trusts its caller to verify signatures and figures. | The architecture and `signer/doc.go` say so. |
 | `signer/doc.go` named a package `protocol`, which is gone. `signed/doc.go` left out two files, and the table of packages left out `ipm`. | Corrected. |
 | The reading order never reached the test that convicts a leader, which is in `check/update.go` and `coordinator`. | A step of its own. |
-| `signer.Refusal` is an error and not a refusal; "correct" and "candidate" were undefined in the code; `Header.Sign` looked like a way round the signer. | Comments and the glossary. |
+| `signer.Refusal` is an error and not a refusal; "correct" and "candidate" were undefined in the code; `Header.Sign` looked like a way round the signer; "share" also meant an agent's piece of a round. | Comments and the glossary. |
 | Timers, byte budgets and retries filled most of Part 1, and `SECURITY.md` gave some limits three times. | Cut to the rule and its reason, with a link to the code. What an agent reveals is sorted by who sees it. |
 
 | words | before | after | aim |
 | --- | --- | --- | --- |
-| protocol.md, Part 1 | 9,204 | 6,605 | 3,000 |
+| protocol.md, Part 1 | 9,204 | 6,691 | 3,000 |
 | protocol.md, Part 2 | 4,590 | 4,634 | 3,600 |
-| SECURITY.md | 5,810 | 4,188 | 2,500 |
+| SECURITY.md | 5,810 | 4,069 | 2,500 |
 | architecture.md | 1,841 | 1,336 | 1,500 with the next and the README |
 | CONTRIBUTING.md | 576 | 674 |  |
 | glossary.md | 1,210 | 1,484 | 600 |

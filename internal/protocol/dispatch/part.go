@@ -12,7 +12,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Part is one region's share of a dispatch. An absent region's part repeats
+// A Part is what a dispatch says of one region. An absent region's part repeats
 // the outputs, the date of the inputs, the headroom and the stand-in of the last dispatch that
 // covered it, without the prices, or else is Undispatched.
 type Part struct {

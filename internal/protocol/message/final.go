@@ -11,7 +11,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Final is one agent's share of the final round.
+// A Final is what one agent is sent of the final round.
 type Final struct {
 	Header      signed.Header
 	Head        dispatch.Head
@@ -22,7 +22,7 @@ type Final struct {
 	Brief       *contingency.Brief   // see dispatch/security.go
 }
 
-// FinalOf is the share of a final round that the agent at an index is sent, but for its brief.
+// FinalOf is what the agent at an index is sent of a final round, but for its brief.
 func FinalOf(r *signed.Round, roster *pool.Roster, index int, all dispatch.Inclusions) *Final {
 	d, region := r.Draft, roster.Region(index)
 	return &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[index].Outputs, Endorsement: d.Endorsements[index],

@@ -37,7 +37,7 @@ type Input struct {
 	Digest pool.Hash
 }
 
-// An Update is one agent's share of a round: its slice, and the path from that
+// An Update is what one agent is sent of a round: its slice, and the path from that
 // to the header's root. The roster fixes the leaf's index, so one root
 // cannot hold two slices for one agent.
 type Update struct {
