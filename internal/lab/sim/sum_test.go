@@ -98,6 +98,15 @@ func TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo(t *testing.T) {
 	}
 }
 
+// The leader hands over as it leaves the agent out, a moment before its successor would have. The successor
+// once made another dispatch with the agent, and waited again for its seal.
+func TestNextLeaderDoesNotWaitAgainForAnAgentThatWasJustLeftOut(t *testing.T) {
+	if *plainFlag {
+		t.Skip("the timing is that of bids")
+	}
+	play(t, inRing(5, from2(1, timeWaster{returns: true}.harm())), carriesOn, savedWithin(21*time.Second))
+}
+
 // An agent could be at fault at one replica alone, which would then spend a second of each of
 // its turns on a round that the witnesses do not sign.
 func TestAgentThatStartsOverAtOneReplicaIsAtFaultAtAll(t *testing.T) {

@@ -70,6 +70,11 @@ func (it *interval) certified() uint64 {
 	return it.certificate.Header.Round
 }
 
+// aboutToHurry reports whether an update that is begun now, and its dispatch, could last until the pool hurries.
+func (it *interval) aboutToHurry(now time.Time) bool {
+	return it.opening.age(now)+it.timing.Turn-it.timing.LastCall() > it.timing.Hurry
+}
+
 // overdue is the newest interval whose time is up at a given moment, or 0. It is
 // later than this one if the pool has been down.
 func (it *interval) overdue(now time.Time) uint64 {

@@ -125,10 +125,9 @@ func (l *leader) yield() {
 // when the leader offers it, they may be unable to, so it goes on.
 func (l *leader) tooLateToBegin() bool {
 	it, t := l.it, l.it.timing
-	needed := t.Turn - t.LastCall()
 	mayClose := it.certified()+1 >= it.roster.Settings.MinRounds
 	declined := l.yieldedAt != 0 && l.clock.Since(l.yieldedAt) > t.Silence
-	return it.watch.LastCall() && it.opening.age(l.clock.Wall)+needed > t.Hurry && mayClose && !declined
+	return it.watch.LastCall() && it.aboutToHurry(l.clock.Wall) && mayClose && !declined
 }
 
 // gathered reports whether the wait for answers to the last certified round is over.

@@ -320,6 +320,31 @@ func (in *receiver) compareAccounts() {
 	}
 }
 
+// takeOverAccounts is for a new leader. Once time is short it does not wait again for a region that a
+// majority of the replicas have given up on. The last leader may have handed over for just that reason,
+// and an agent that is late at some replicas only would otherwise have an allowance under each leader.
+func (in *receiver) takeOverAccounts() {
+	it, own := in.it, in.self.progress()
+	if !it.aboutToHurry(in.clock.Wall) {
+		return
+	}
+	for index := range it.roster.Agents {
+		givenUp := 0
+		if it.register.Agrees(index) {
+			givenUp++
+		}
+		for _, p := range in.peers.all {
+			s := &p.status
+			if in.peers.hears(p) && s.Version == own.Version && s.Committed == own.Committed && !s.Awaited.Has(index) {
+				givenUp++
+			}
+		}
+		if givenUp >= it.roster.Majority() {
+			it.register.Concur(index, in.clock.Running)
+		}
+	}
+}
+
 // chargeReports notes who has not answered the newest round that a quorum has. It
 // counts only a round whose update and certificate this replica holds. The retransmitter
 // can then send them, so a leader cannot make an agent late by withholding them.
