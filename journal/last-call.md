@@ -5,7 +5,7 @@ All times are simulated, at a deadline of 60 s and 40 ms round trips. [`sum_test
 ## The problem
 
 [The sum](../docs/protocol.md#the-sum) came to exactly the 56 s at which an interval is refused. It took solves and audits to be free, and left out
-[three costs](attack-rounds.md#what-the-sum-left-out). Played together, they had the interval of a pool of four refused. Yet 6.9 s of the sum went on honest leaders
+[three costs](attack-rounds.md#what-the-sum-left-out). Played together, they had the interval of a pool of four refused, even with the rule below. Yet 6.9 s of the sum went on honest leaders
 whose shares ran out between a closing round and its seal. The same waste had every pool refused whose jobs took 7 s.
 
 ## Where a turn ends
@@ -22,16 +22,19 @@ whose shares ran out between a closing round and its seal. The same waste had ev
 After the last call the share's clock also stands during the replica's own solves and checks, for one update and its dispatch. That is an excuse, but
 a counted one: a liar gets four jobs, and cannot ask for a fifth. It stands too while an agent's allowance runs, which the sum has counted already.
 
+We had guessed that handing over between updates wastes nothing. But a leader hands over just as it leaves an agent out, and its successor's own account
+may be a moment behind. It made another dispatch with that agent: 22.3 s for 20.0. A new leader now goes by the majority's accounts.
+
 ## The three costs
 
 - **An audit once the pool hurries** was charged to the slow region. That special case is gone, and the sum has a row for audits.
 - **A small pool needs the slow region's share.** We found no rule that removes this, since a hostile agent need only act like a second slow one. It is
   worse than we had thought: it reaches pools of nine when a fault has taken one agent, and an answer can take three allowed delays. So those pools
-  hurry at 20 s, and are told that the sum needs 117 s. At 60 s, the worst of 72 runs with four or seven agents then took 50.6 s. Among ten it took 44.5 s.
+  hurry at 20 s, and are told that the sum needs 117 s. At 60 s, the worst of 74 runs with four or seven agents then took 50.5 s.
 - **An agent at fault at one replica alone.** Each replica now counts the incarnations that its peers show it, even backdated ones, so all come to seven together.
 
-A restart repeats two of the slow region's answers and not three, since the others' data is at hand. What was saved went to the audits, 5 s for
-solves, and a margin of 1 s. The pool hurries at 24.7 s in place of 26.05.
+A restart repeats two of the slow region's answers and not three, since the others' data is at hand. What was saved went to the audits, 6 s for
+solves, and a margin of 1 s. The pool hurries at 23.7 s in place of 26.05. We had allowed 5 s, until Westmark's central solve turned out to take 0.71 s.
 
 ## Slow jobs
 
@@ -45,7 +48,7 @@ Every solve and check takes equally long, in a pool of seven. The liar is the wo
 | ADMM rounds, with a hostile leader | | 4 s |
 
 Those are near what arithmetic allows: one round and a dispatch are four jobs, a central solve six, and a liar may waste four more. The sum itself, with a fault
-and a slow region too, promises only 0.625 s for each central solve. A replica logs `slow` beyond that.
+and a slow region too, promises only 0.75 s for each central solve. A replica logs `slow` beyond that.
 
 A slow pool hurries sooner. It goes by the *shorter* of a solve and a check: a pool that is merely large has long solves and short checks, and its central solve
 would be far longer than its rounds. Nor does it hurry once the six jobs no longer fit, since bids may need only four.

@@ -139,7 +139,7 @@ type Timing struct {
 	// GiveUp (56 s) is how long after its opening an unsaved interval is
 	// refused: early enough for the refusal to be read by the deadline.
 	GiveUp time.Duration
-	// Hurry (24.7 s) is when rounds that have led nowhere are ended with a central solve, and
+	// Hurry (23.7 s) is when rounds that have led nowhere are ended with a central solve, and
 	// agents get no more second chances. It leaves the Reserve, if the deadline is long enough.
 	Hurry time.Duration
 	// Turn (10 s) is a leader's share of the interval.
@@ -272,8 +272,8 @@ func (t Timing) LastCall() time.Duration {
 	return max(t.Turn-4*t.answer(), t.Turn/3)
 }
 
-// LongestJob (0.625 s) is what the sum allows each central solve, and each check of one.
-func (t Timing) LongestJob() time.Duration { return t.Deadline / 12 / (2 * Dispatches) }
+// LongestJob (0.75 s) is what the sum allows each central solve, and each check of one. Westmark's takes 0.7 s.
+func (t Timing) LongestJob() time.Duration { return t.Deadline / 10 / (2 * Dispatches) }
 
 // HurryWith is Hurry for a pool in which every solve and check takes so long. It leaves time for the
 // round that is under way, for the ending, and for one leader that wastes its share and four jobs.
