@@ -185,7 +185,7 @@ func ExactInterfaces(all map[int]*model.Boundary, k ToleranceFactor, wanted func
 // ExactBorders runs, on a round of bids that fits, the exact checks that agents and auditors will make at the seal if
 // it is the last. Those rest on nothing but the round, so no honest agent has to decline one that has passed here.
 func ExactBorders(m *market.Problem, u *model.Update, k ToleranceFactor) error {
-	if !m.AnyReport(model.HasBids) || !u.Slices[0].Closing || u.Slices[0].ErrorMW > model.ConvergedMismatchMW {
+	if !m.AnyReport(model.HasBids) || !u.Slices[0].Closing {
 		return nil
 	}
 	boundaries, promisedMW := map[int]*model.Boundary{}, make([][]float64, len(m.In))

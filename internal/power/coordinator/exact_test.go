@@ -41,9 +41,11 @@ func TestAScheduleIsHeldToItsLastDigits(t *testing.T) {
 		return u
 	}
 	// The rating that a schedule states must be the true one.
-	rated := func(u *model.Update) *model.Update {
+	rated := func(u *model.Update, ratingMW float64) *model.Update {
 		for _, s := range u.Slices {
-			s.Sums[0].HighMW = tie()[0].Ties[0].LimitMW
+			for i := range s.Sums {
+				s.Sums[i].HighMW = ratingMW
+			}
 		}
 		return u
 	}
@@ -55,7 +57,8 @@ func TestAScheduleIsHeldToItsLastDigits(t *testing.T) {
 		"exactly as its price asks":    {pocket, doctored(t, pocket(), func(d []*grid.Region) { d[0].Gens[0].MaxMW -= tinyMW })},
 		"does not run exactly":         {equal, doctored(t, equal(), func(d []*grid.Region) { d[0].Gens[0].C1 += 1e-7 })},
 		"that were scheduled":          {line, doctored(t, line(), func(d []*grid.Region) { d[1].Buses[0].ShuntMW += tinyMW })},
-		"branch 2 is 5e-08 MW over":    {tie, rated(doctored(t, tie(), func(d []*grid.Region) { d[1].Ties[0].LimitMW -= tinyMW }))},
+		"branch 2 is 5e-08 MW over":    {tie, rated(doctored(t, tie(), func(d []*grid.Region) { d[1].Ties[0].LimitMW -= tinyMW }), tie()[0].Ties[0].LimitMW)},
+		"branch 1 is 5e-08 MW over":    {line, rated(doctored(t, line(), func(d []*grid.Region) { d[0].Lines[0].LimitMW -= tinyMW }), line()[0].Lines[0].LimitMW)},
 		"from an exact balance":        {pocket, altered(pocket, func(u *model.Update) { u.Slices[1].Angles[0] += 1e-10 })},
 		"are not measured from bus":    {pocket, altered(pocket, func(u *model.Update) { u.Slices[0].Angles[0] += 1e-20 })},
 		"does not follow exactly from": {dear, altered(dear, func(u *model.Update) { u.Slices[1].Prices[0] += 2e-8 })},
@@ -99,8 +102,12 @@ func TestAWitnessPassesNoDriftThatAnAgentWouldDecline(t *testing.T) {
 	in[1].Report.BaseMW[0] -= 1e7
 	in[1].Report.Bids.Offers = append(in[1].Report.Bids.Offers, model.Bid{HighMW: 1e7, Price: -1000, Rise: 1e-6, ShiftFactors: []float64{1}})
 	for byMW, want := range map[float64]check.Verdict{0: check.Follows, 1e-8: check.Doubtful} {
-		if got := NewSolver(hard).Check(in, bent(t, in, 2, byMW)); got != want {
+		u := bent(t, in, 2, byMW)
+		if got := NewSolver(hard).Check(in, u); got != want {
 			t.Errorf("a tie that is %g MW over %v", byMW, got)
+		}
+		if m, _ := NewSolver(hard).market(in); check.Issuable(m, u, check.IssuedExcess) != (want == check.Follows) {
+			t.Errorf("with a tie that is %g MW over, an honest leader and its witness differ", byMW)
 		}
 	}
 }

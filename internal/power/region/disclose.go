@@ -11,8 +11,8 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// disclose answers either of the two rounds. A region takes a schedule on the
-// witnesses' word, and checks it like any other result before it signs.
+// disclose answers either of the two rounds. A region checks a schedule
+// as finely as a round of bids before it signs: see attachClaim.
 func (r *Region) disclose(from *state, slice *model.Slice) (next *state, err error) {
 	next, residuals := &state{}, model.Unmeasured()
 	if slice.Closing {
