@@ -218,7 +218,7 @@ func (g *game) fakeCentralSolve(doctor func(*model.Disclosure)) (*model.Update, 
 	for i := range in {
 		if r := in[i].Report; r != nil && r.Disclosure != nil {
 			d := *r.Disclosure
-			d.Buses, d.Gens = slices.Clone(d.Buses), slices.Clone(d.Gens)
+			d.Buses, d.Gens, d.Lines = slices.Clone(d.Buses), slices.Clone(d.Gens), slices.Clone(d.Lines)
 			doctor(&d)
 			in[i].Report = new(*r)
 			in[i].Report.Disclosure = &d
@@ -237,6 +237,15 @@ func faking(seed uint64, scaleMW, scalePrice float64) ploy {
 		}
 		for i := range d.Gens {
 			d.Gens[i].C1 += scalePrice * draw(-d.Gens[i].ID)
+		}
+	}}
+}
+
+// derating solves centrally as if every line inside a region carried a little less.
+func derating(mw float64) ploy {
+	return ploy{doctor: func(d *model.Disclosure) {
+		for i := range d.Lines {
+			d.Lines[i].LimitMW = max(0, d.Lines[i].LimitMW-mw)
 		}
 	}}
 }
@@ -542,6 +551,7 @@ func (s *choices) attack(t *testing.T, name string, honest *game, replay func(pl
 	favours := []ploy{favouring(1)}
 	if s.alone {
 		steers = append(steers, faking(1, 1e-5, 0), faking(1, -1e-5, 0), faking(2, 4e-7, 0), faking(2, -4e-7, 0), faking(3, 2e-10, 0), faking(3, -2e-10, 0))
+		steers = append(steers, derating(1e-4), derating(8e-10))
 		favours = append(favours, favouring(5), favouring(100), favouring(1e4), faking(4, 0, 1e-5), faking(4, 0, 8e-10))
 	}
 	steered, favoured, delayed := worst(steers...), worst(favours...), worst(delaying(1), delaying(2))
