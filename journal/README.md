@@ -36,7 +36,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [bids](bids.md) | Regions name the offers at their price, and a warm interval takes 1 to 5 rounds. A tiny tilt settles equal offers. Narrow bands proved more private than wide ones. |
 | [auction](auction.md) | Newton's method with an amended factor clears 700 binding lines in a fraction of the time of plain rounds. |
 | [crowded-auctions](crowded-auctions.md) | Sprints on a shortlist, and easier markets first, clear 400 binding pairs in about 2 s. The stages begin by work spent, which no bid can switch off. |
-| [sums](sums.md) | A rating, a pair and an interface are each a bounded sum of flows. Ratings travel with the reports, and twins take their slacks from separate slots. |
+| [sums](sums.md) | A rating, a pair and an interface are each a bounded sum of flows. Ratings travel with the reports. |
 | [privacy](privacy.md) | Generators work from offers that are blurred to $1 until the price comes near. An attack on the reports then finds 2 to 9% of the held offers, not 80%. |
 | [cold-solve](cold-solve.md) | Blocked products, dense fronts and a lazier active set cut the work of a large cold solve to a quarter. |
 | [penalty-prices](penalty-prices.md) | A shortage is a unit that runs from all the load up to none, so an absurd load never enters a sum. Steps cost bids a round, and plain rounds twenty. |
@@ -49,6 +49,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [bounded-solving](bounded-solving.md) | The solver counts its work as time. Size is cheap and so is price, but an offer with both gets an eighth of the time that is left. |
 | [curtailment](curtailment.md) | A held exchange gives way before the market is cleared, and at no price, since any price would have become the island's. |
 | [unique-prices](unique-prices.md) | Every limit gives way by 5 to 20 W, so a leader has no price to choose. A tenth of that is too little, and having witnesses recompute the same bytes lost. |
+| [last-digits](last-digits.md) | Witnesses hold flows to 1e-10 MW or less, and agents to 1e-9, in a central solve too. No numbering of twins then helps a leader. Pairs still rest on the witnesses. |
 | [exchanges](exchanges.md) | Regions settle on tie flows at the mean of both ends' prices, which cancel exactly. An absent region has no prices, and no sum is clipped. |
 | [checking-updates](checking-updates.md) | A witness checks residuals and solves nothing, so rounding never makes a leader look like a liar. |
 | [stand-in](stand-in.md) | An absent region leaves its equivalent and a guard for each line. Limits must then give way by 250 W. |
@@ -157,5 +158,5 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [large-reports](large-reports.md) | A large report goes to the leader alone, which passes it on. A cold start on 1.5 Mbit/s that was refused takes 6 s. |
 | [swelling](swelling.md) | One false load made an honest report late. Sending only what is new was not enough: an answer must also be cut to fit the agent's line. |
 | [market-checks](market-checks.md) | The checks of curves, ramps and penalties were written from the specification, and agree with the outside judge on 259 random markets. Absurd inputs overflowed two published sums. |
-| [attack-money](attack-money.md) | One agent's weak link hid an honest region's overload, and switched N-1 off for half the pool. Ten findings are mended, and four are open. |
+| [attack-money](attack-money.md) | One agent's weak link hid an honest region's overload, and switched N-1 off for half the pool. Its findings are mended. |
 | [rights](rights.md) | The password of a screen also wrote offers. Tokens now have rights, a withdrawn token ends its streams, and a rotation never writes an encrypted key back to disk. |

@@ -26,14 +26,10 @@ and each of those would then have cost the regions their privacy. We also weighe
 The simulator once said that a skewed update could be certified, and the referee was wrong. The leader's own state machine had asked for the regions' data, and the referee took
 that request's zeros for the right prices. With that mended, the seed passes on the commit where it failed.
 
-## Found and open
+## Found then, and mended later
 
-- **With no honest witness, a faked central solve moves a price** wherever something fits exactly. A region checks a schedule to 300 W, which cannot see a slack. It could check one as finely
-  as it does bids. But the central solve falls back on plain rounds, which do not come that close, and huge flows need that fallback.
-- **With no honest witness, about one interval in 10,000 has two slacks closer than the regions can tell.** In the two that we traced, a bid was 0.08 and 0.19 W from its limit, and regions
-  allow 0.1 W on a line and 0.3 W on a tie. A witness allows 0.04 W, so no tolerance would make the chance nil.
-- **Twins whose numbers differ by a multiple of 47 share a slack.** With every branch so numbered, a leader moved a price in 4 of 600 intervals of the survey of twins, for up to $90,000/h,
-  though the witness was honest. The slots are already as close as a witness can tell apart, so more would need a wider spread.
+[Holding a dispatch to its last digits](last-digits.md) mended three more. With no honest witness, a faked central solve moved a price wherever something fitted exactly, and one interval
+in 10,000 had two relaxations closer than the regions could tell. And twins whose numbers differed by a multiple of 47 shared a relaxation, so that one leader moved up to $90,000/h.
 
 ## What held, and what was only read
 

@@ -30,6 +30,8 @@ hard interfaces, under each method, every refusal had a proof that a new witness
 
 ## The slack of twins
 
+The slots below [have since been replaced](last-digits.md).
+
 Twin circuits make sums that limit the same flow, and only their [slacks](unique-prices.md) say which is priced. A witness cannot tell apart slacks that are within 0.08 to 0.16 W, and there
 are 10 W to share out. A hash of the branch numbers therefore fails for a few twins in a hundred, and for the same ones in every interval.
 

@@ -31,7 +31,9 @@ slack. Hence `island.go`: injections are added along a spanning tree, which also
 That left 5 intervals of 10,000, for up to $10,800/h. We took those for two branches whose slacks differ by less than the watt that regions allowed. Allowing a tenth
 everywhere failed 144 of 600 awkward intervals, because an overload is rounded to whole watts. So a branch that is priced at its cap keeps the watt.
 
-## What a leader can still move
+## What a leader could still move
+
+These figures are from before [checks went to the last digits](last-digits.md).
 
 | pools | intervals | a price moved by over a cent | most money | most shortage |
 | --- | --- | --- | --- | --- |
@@ -50,7 +52,6 @@ allows each equal offer, added up over thousands of buses.
 
 ## What is left
 
-- With no honest witness, a leader can fake a central solve, which regions take to within a watt for each generator. The survey does not try that.
 - On `8387_pegase` with steps and ramps, every warm interval now falls back to a central solve, and takes 7 s. Before the slack and the one clock it took 0.5 to 1.7 s.
   The cause was [the auction's budget](crowded-auctions.md#two-failures-that-were-not-about-pairs), which has since been mended. The survey did not finish on that grid, so it is not among the 58.
 - The public workloads take the same rounds as at `2c36cc6`. `tieline solve` on six of them took 4.35 s against 4.02 s, as medians of three alternate runs
