@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/figures"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // NewSecure founds a pool of four Regions in which every branch is a contingency. Regions 1 and 3,
@@ -42,4 +43,25 @@ func (r *Run) Brief(index int) *contingency.Brief {
 		return nil
 	}
 	return r.briefs[index]
+}
+
+// ProvePair proves that a round on the newest reports is wrong: a dispatch that ignores a pair, or
+// an update that misstates its first.
+func (r *Run) ProvePair(rd *signed.Round) *signed.Proof {
+	roster := r.p.Pool.Current()
+	solver := coordinator.NewSolver(roster.Settings.Market.Penalties)
+	solver.Contingencies = roster.Settings.Market.Contingencies
+	var evidence *contingency.Evidence
+	if rd.Draft != nil {
+		_ = solver.CheckSecure(r.problem())
+		evidence = solver.Suspicions()[0]
+	} else {
+		evidence = r.solver.Evidence(rd.Update.Pairs[0].Name)
+	}
+	_, m := r.Inputs()
+	for i, rep := range m.Reports {
+		index, _ := roster.Index(rep.Region)
+		m.Reports[i] = must(rep.Whole(roster, r.Topologies[index]))
+	}
+	return signed.ProvePair(*rd, m, evidence)
 }
