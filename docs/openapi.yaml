@@ -550,7 +550,7 @@ components:
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
         checked_contingencies: {type: integer, description: "How many outages the dispatch survives. Left out if 0."}
-        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island. Left out if 0."}
+        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island or leave it singular. Left out if 0."}
         generators:
           type: array
           items:
@@ -806,7 +806,7 @@ components:
         max_lmp: {type: number}
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
-        skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
+        skipped_contingencies: {type: integer, description: Those whose loss would split an island or leave it singular.}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}
         surplus_mw: {type: number}

@@ -55,17 +55,23 @@ since the factor follows from the others' networks. So an absent region's line i
 
 ## Capacitors that cancel
 
-**After an outage.** Two seeds of the simulator fail, both because an outage leaves a capacitor all but cancelling a line. One MW then drives 4,500 or 25,000 round that loop.
-Their islands are 3 to 4 W out of balance, [on purpose](unique-prices.md), and a checker must take those watts out at some bus. The referee's choice differs from ours, which moves a pair by 0.02 or 0.03 MW.
+**After an outage.** Two seeds of the simulator failed, both because an outage leaves a capacitor all but cancelling a line. One MW then drives 4,500 or 25,000 round that loop.
+Their islands are 3 to 4 W out of balance, [on purpose](unique-prices.md), and a checker must take those watts out at some bus. The referee's choice differed from ours, which moved a pair by 0.02 or 0.03 MW.
 
-We found no cure. Outputs have six decimals and loads need not, so even the exact optimum can be 0.5 W out of balance once it is written down, which is 0.013 MW in the worse seed. Tightening such a
-pair leaves it priced and not full. Skipping the outage leaves the dispatch insecure. It would take more decimals, and each island's imbalance published at its bus.
+No dispatch could have passed every checker. Outputs have six decimals and loads need not, so even the exact optimum can be 0.5 W out of balance once it is written down, which is 0.013 MW in the worse seed.
 The outside judge has the same limit. On six rings of four buses, it failed so many answers:
 
 | factor | 1,300 | 13,000 | 44,000 | 130,000 | 1,300,000 |
 | --- | --- | --- | --- | --- | --- |
 | of ours | 0 | 0 | 1 | 6 | 6 |
 | of its own | 1 | 2 | 3 | 5 | 6 |
+
+Tightening such a pair leaves it priced and not full. More decimals only move the edge. So there are two public rules: each island has a slack bus that anyone can work out, and an outage with
+an LODF above 1,000 is skipped and counted, as an exactly singular one always was. That gives up security against an outage for which the DC model says nothing useful. The checker now allows less than before,
+since no factor that is kept can magnify a price's rounding past half a cent. We tuned 4,035 random intervals to factors of 100 to 30,000 under each method. One more fault came of that:
+a region's check of its own pairs had not allowed for the rounding of its outputs, and had an interval refused at a factor of 941.
+
+The rule goes by the ties and the outage's own region, because its owner sees no other lines. A larger factor on a third region's lines alone is kept.
 
 **With every branch in service.** We had taken this for a limit of N-1, but a pool without contingencies fails too, a little closer to resonance. And one region could bring it about,
 by giving an ordinary line the reactance that cancels a capacitor on a tie. None of its figures was unusual, so the interval was refused. Now, if the central solve fails and the

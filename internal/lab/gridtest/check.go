@@ -78,7 +78,7 @@ func CheckOptimal(regions []*grid.Region, d Dispatch) error {
 	if err != nil {
 		return err
 	}
-	if err := n.pricesFollowShadows(d, Pulls{}); err != nil {
+	if err := n.pricesFollowShadows(d); err != nil {
 		return err
 	}
 	if err := n.shadowsFitFlows(d, flowMW, func(int) bool { return false }); err != nil {
@@ -135,7 +135,7 @@ func (n *network) feasible(d Dispatch) (flowMW map[int]float64, _ error) {
 
 // pricesFollowShadows checks that, within an island, prices differ only by
 // what one more MW at each bus would do to the priced lines.
-func (n *network) pricesFollowShadows(d Dispatch, pulls Pulls) error {
+func (n *network) pricesFollowShadows(d Dispatch) error {
 	congestion, _ := n.drive(make([]float64, len(n.buses)), func(b grid.Branch) float64 { return -d.Shadow[b.ID] - n.interfacePull(d, b.ID) })
 	priced := map[int]bool{} // with nothing to dispatch, an island has no price
 	for _, g := range n.gens {
@@ -146,7 +146,7 @@ func (n *network) pricesFollowShadows(d Dispatch, pulls Pulls) error {
 	for i, b := range n.buses {
 		lmp, listed := d.LMP[b.ID]
 		want := d.LMP[n.buses[n.island[i]].ID] + congestion[i]
-		if priced[n.island[i]] && (!listed || exceeds(math.Abs(lmp-want), pulls.tolerance(b.ID))) {
+		if priced[n.island[i]] && (!listed || exceeds(math.Abs(lmp-want), TolerancePrice)) {
 			return fmt.Errorf("bus %d has the price %g, but the shadow prices make it %g", b.ID, lmp, want)
 		}
 	}

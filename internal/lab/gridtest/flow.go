@@ -20,6 +20,9 @@ type network struct {
 	index      map[int]int // from a bus's ID to its place in buses
 	steps      []star
 	island     []int // for each bus, the last of its island to be removed
+	// slack has, by island, the bus that takes up the watts by which that is out of balance. It is
+	// the first end of a tie, region by region, or else the last bus.
+	slack map[int]int
 }
 
 // A star is a bus at the moment of its removal.
@@ -32,8 +35,18 @@ type star struct {
 
 func assemble(regions []*grid.Region) *network {
 	n := &network{index: map[int]int{}, priceCap: map[int]float64{}, interfaces: assembleInterfaces(regions)}
+	var ends, inner []int
 	for _, r := range regions {
+		hasTie := map[int]bool{}
+		for _, t := range r.Ties {
+			hasTie[t.From], hasTie[t.To] = true, true
+		}
 		for _, b := range r.Buses {
+			if hasTie[b.ID] {
+				ends = append(ends, len(n.buses))
+			} else {
+				inner = append(inner, len(n.buses))
+			}
 			n.index[b.ID] = len(n.buses)
 			n.buses = append(n.buses, b)
 		}
@@ -60,6 +73,11 @@ func assemble(regions []*grid.Region) *network {
 		if len(s.neighbours) > 0 {
 			n.island[s.bus] = n.island[s.neighbours[0]]
 		}
+	}
+	n.slack = map[int]int{}
+	slices.Reverse(inner)
+	for _, bus := range slices.Backward(append(ends, inner...)) {
+		n.slack[n.island[bus]] = bus
 	}
 	return n
 }
@@ -141,6 +159,9 @@ func (n *network) flows(mw map[int]float64) (flowMW, surplusMW map[int]float64) 
 		injection[n.index[b.To]] += b.ShiftMW
 	}
 	_, surplusMW = n.solve(injection)
+	for island, bus := range n.slack {
+		injection[bus] -= surplusMW[island]
+	}
 	_, drivenMW := n.drive(injection, func(grid.Branch) float64 { return 0 })
 	flowMW = make(map[int]float64, len(n.branches))
 	for i, b := range n.branches {

@@ -30,6 +30,9 @@ func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool
 		}
 		return weights
 	}
+	toSlack := func(shares []float64) []float64 {
+		return byGen(func(bus int) float64 { return shares[bus] - shares[n.slack[n.island[bus]]] })
+	}
 	var conditions []condition
 	for _, island := range slices.Sorted(maps.Keys(surplusMW)) {
 		members := byGen(func(bus int) float64 { return n.inIsland(bus, island) })
@@ -38,23 +41,23 @@ func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool
 	for _, b := range n.branches {
 		if b.LimitMW > 0 && n.priceCap[b.ID] == 0 {
 			shares := n.shares(b)
-			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.LimitMW+toleranceMW)})
+			conditions = append(conditions, condition{toSlack(shares), around(-idleMW[b.ID], b.LimitMW+toleranceMW)})
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.interfaces)) {
 		if f := n.interfaces[id]; f.priceCap == 0 {
 			shares, mw := n.interfaceShares(f), f.flowMW(idleMW)
 			room := span{f.minMW - mw - toleranceMW, f.maxMW - mw + toleranceMW}
-			conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), room})
+			conditions = append(conditions, condition{toSlack(shares), room})
 		}
 	}
 	if regions[0].ContingencyPriceCap == 0 {
-		_, _ = eachOutage(regions, regions[0].Contingencies.Has, func(_ grid.Branch, rest *network) error {
+		_, _ = eachOutage(regions, regions[0].Contingencies.Has, func(_ grid.Branch, rest *network, limited []grid.Branch) error {
 			idleMW, _ := rest.flows(nil)
-			for _, b := range rest.branches {
+			for _, b := range limited {
 				if b.EmergencyMW > 0 {
 					shares := rest.shares(b)
-					conditions = append(conditions, condition{byGen(func(bus int) float64 { return shares[bus] }), around(-idleMW[b.ID], b.EmergencyMW+toleranceMW)})
+					conditions = append(conditions, condition{toSlack(shares), around(-idleMW[b.ID], b.EmergencyMW+toleranceMW)})
 				}
 			}
 			return nil
@@ -164,7 +167,7 @@ func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[
 	var conditions []condition
 	for i, b := range n.buses {
 		if lmp, listed := d.LMP[b.ID]; listed && priced[n.island[i]] {
-			c := condition{span: around(lmp-known[i], pulls.tolerance(b.ID))}
+			c := condition{span: around(lmp-known[i], TolerancePrice)}
 			for _, effect := range effects {
 				c.weights = append(c.weights, effect[i])
 			}

@@ -34,20 +34,51 @@ func SecurityOf(regions []*grid.Region) Security {
 	return s
 }
 
-// eachOutage calls do with the network that each contingency leaves, and counts those that would split an island.
-func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network) error) (skipped int, _ error) {
+// mostFactor is the most MW that a branch may carry for each MW that an outage displaces. Beyond it, the documents
+// call the network that is left singular.
+const mostFactor = 1e3
+
+// eachOutage calls do with the network that each contingency leaves, and the branches that are limited in it. It counts those that
+// would split an island or leave it singular. If only lines of the outage's own region show that, the other regions' are still limited.
+func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (skipped int, _ error) {
+	owner := map[int]int{} // of each line; 0 for a tie
+	for _, r := range regions {
+		for _, l := range r.Lines {
+			owner[l.ID] = r.ID
+		}
+	}
 	for _, k := range assemble(regions).branches {
 		if grid.IsEquivalent(k.ID) || listed != nil && !listed(k.ID) {
 			continue
 		}
 		n := assemble(without(regions, k.ID))
-		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
+		singular, limited := n.singularAt(k, owner), n.branches
+		if n.island[n.index[k.From]] != n.island[n.index[k.To]] || singular[0] {
 			skipped++
-		} else if err := do(k, n); err != nil {
+			continue
+		}
+		if singular[owner[k.ID]] {
+			skipped++
+			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
+		}
+		if err := do(k, n, limited); err != nil {
 			return 0, err
 		}
 	}
 	return skipped, nil
+}
+
+// singularAt marks the owners of the branches that carry too much of 1 MW sent between the ends of one that is lost.
+func (n *network) singularAt(lost grid.Branch, owner map[int]int) map[int]bool {
+	sent, singular := make([]float64, len(n.buses)), map[int]bool{}
+	sent[n.index[lost.From]], sent[n.index[lost.To]] = 1, -1
+	_, flowMW := n.drive(sent, func(grid.Branch) float64 { return 0 })
+	for i, b := range n.branches {
+		if exceeds(math.Abs(flowMW[i]), mostFactor) {
+			singular[owner[b.ID]] = true
+		}
+	}
+	return singular
 }
 
 // CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.
@@ -59,27 +90,18 @@ func CheckSecure(regions []*grid.Region, d Dispatch, s Security) error {
 	return CheckPulled(regions, d, pulls)
 }
 
-// A dispatch gives its prices to six decimals, so each may be halfStep from the right one. An outage that leaves a
-// capacitor all but cancelling a line magnifies the rounding of a pair's price, and the exact optimum could then fail
-// once it was written down. Only where that rounding exceeds TolerancePrice does it take that tolerance's place.
-const halfStep = 5e-7
-
 // Pulls is what the pairs do to the prices.
 type Pulls struct {
-	shadow   map[int]float64 // what they add to each branch's shadow price
-	rounding map[int]float64 // how far the rounding of their shadow prices can move each bus's price
+	shadow map[int]float64 // what they add to each branch's shadow price
 }
-
-// tolerance is that of a bus's price.
-func (p Pulls) tolerance(bus int) float64 { return max(TolerancePrice, p.rounding[bus]+2*halfStep) }
 
 // Pulls checks the pairs, and returns what they do to the prices.
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
-	whole, pulls := assemble(regions), Pulls{map[int]float64{}, map[int]float64{}}
+	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
-	skipped, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network) error {
+	skipped, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(d.injections())
-		for _, b := range n.branches {
+		for _, b := range limited {
 			if !s.Optional[b.ID] && !s.Optional[k.ID] {
 				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
 			}
@@ -91,9 +113,6 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 				sums[b.ID], priced = sums[b.ID]+math.Abs(shadow), priced+1
 				pulls.shadow[b.ID] += shadow
 				pulls.shadow[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
-				for i, bus := range n.buses {
-					pulls.rounding[bus.ID] += halfStep * math.Abs(shares[i]-shares[whole.island[i]])
-				}
 			}
 		}
 		return nil
@@ -126,14 +145,16 @@ func CheckPulled(regions []*grid.Region, d Dispatch, pulls Pulls) error {
 	for branch, pull := range pulls.shadow {
 		net.Shadow[branch] += pull
 	}
-	return cmp.Or(n.pricesFollowShadows(net, pulls), n.shadowsFitFlows(d, flowMW, func(int) bool { return false }), n.bestResponses(d))
+	return cmp.Or(n.pricesFollowShadows(net), n.shadowsFitFlows(d, flowMW, func(int) bool { return false }), n.bestResponses(d))
 }
 
 func without(regions []*grid.Region, branch int) (rest []*grid.Region) {
 	for _, r := range regions {
 		r = r.Clone()
 		r.Lines = slices.DeleteFunc(r.Lines, func(b grid.Branch) bool { return b.ID == branch })
-		r.Ties = slices.DeleteFunc(r.Ties, func(t grid.Tie) bool { return t.ID == branch })
+		for i := range r.Ties {
+			r.Ties[i].InService = r.Ties[i].InService && r.Ties[i].ID != branch
+		}
 		rest = append(rest, r)
 	}
 	return rest

@@ -8,12 +8,12 @@ import (
 )
 
 // After the loss of line 1, line 2 carries gain times what bus 1 sends, since capacitor 3 cancels the rest of it.
-func TestRoundingExcusesOnlyWhatSixDecimalsCannotSay(t *testing.T) {
+func TestAMagnifiedPairIsHeldToTheUsualToleranceAndASingularOneHasNoPrice(t *testing.T) {
 	const rateMW = 30
 	for _, c := range []struct {
 		gain, offPrice float64 // the error is in bus 1's price
 		right          bool
-	}{{2, 0, true}, {2, 0.006, false}, {1e3, 0.006, false}, {1e5, 0, true}, {1e5, 0.1, false}, {1e5, -0.1, false}} {
+	}{{2, 0, true}, {2, 0.006, false}, {999, 0, true}, {999, 0.006, false}, {999, -0.006, false}, {1001, 0, false}, {1e5, 0, false}} {
 		const cheap, dear = 10, 20.04
 		r := &grid.Region{ID: 1, Buses: []grid.Bus{{ID: 1}, {ID: 2, LoadMW: 50}},
 			Gens: []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 100, C1: cheap + c.offPrice}, {ID: 2, Bus: 2, InService: true, MaxMW: 100, C1: dear}}}

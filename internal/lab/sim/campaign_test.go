@@ -68,6 +68,16 @@ func TestTurnsLostInAnOutageDoNotLetALiarHoldUpTheRefusal(t *testing.T) {
 	}
 }
 
+// In each of these an outage leaves a capacitor all but cancelling a line.
+func TestAnOutageNearResonanceLeavesNoFlowInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2208577, 4017193} {
+		if r := Run(traced(Secured(Mixed(seed)))); r.Failure != nil {
+			t.Error(seed, r.Failure)
+		}
+	}
+}
+
 func TestClockThatGoesBackForAMomentInMidIntervalCostsNoRegionItsPlace(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), For: 2 * time.Second, What: ClockJump(-time.Minute)})

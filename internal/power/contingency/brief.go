@@ -118,7 +118,8 @@ func (k *branch) deserves(g Grade, flowMW, margin float64) bool {
 	if doubt := k.round > 1/bridgeDoubt && k.round < bridgeDoubt; doubt && margin == signedMargin && k.listed && (g == 0 || k.gain == 0) {
 		return true
 	}
-	if margin == signedMargin && k.thrownMW > mostThrownMW/margin && k.thrownMW < mostThrownMW*margin {
+	near := func(figure, bound float64) bool { return figure > bound/margin && figure < bound*margin }
+	if margin == signedMargin && (near(k.thrownMW, mostThrownMW) || near(k.tieFactor, MostFactor)) {
 		return true
 	}
 	if k.gain == 0 {

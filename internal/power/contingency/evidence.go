@@ -162,7 +162,7 @@ func (k *suspect) leftOverMW(edges []sparse.Edge) (mw float64) {
 // rating or factor than its regions signed for, or is left out though its region lists it. It returns "" if
 // an honest leader could have done so.
 func (c *Case) Misstated(pairs []Pair) string {
-	_, both, ok := c.suspects()
+	s, both, ok := c.suspects()
 	if !ok {
 		return ""
 	}
@@ -182,7 +182,7 @@ func (c *Case) Misstated(pairs []Pair) string {
 	}
 	subject := fmt.Sprintf("the limit on branch %d for the loss of branch %d", c.Line, c.Outage)
 	if !listed {
-		if isOwn && c.Outage != 0 && len(pairs) < MaxPairs && !lost.optional && line.rateMW > 0 && c.Contingencies.Has(c.Outage) && lost.meshed() && lost.plausible(line, coupling) {
+		if isOwn && c.Outage != 0 && len(pairs) < MaxPairs && !lost.optional && lost.regular(s) && line.rateMW > 0 && c.Contingencies.Has(c.Outage) && lost.meshed() && lost.plausible(line, coupling) {
 			return subject + " is left out, though its region lists it"
 		}
 		return ""
@@ -207,6 +207,14 @@ func (c *Case) Misstated(pairs []Pair) string {
 	return ""
 }
 
+// regular reports whether no honest party could skip the branch's loss for its factor on a tie: see MostFactor.
+func (k *suspect) regular(s *Skeleton) bool {
+	return !slices.ContainsFunc(slices.Concat(s.ties...), func(tie branch) bool {
+		share, errorShare := (&suspect{branch: tie}).carries(k)
+		return tie.id != k.id && !(math.Abs(share)+errorShare < MostFactor/2*(math.Abs(k.roundShare)-k.roundError))
+	})
+}
+
 // plausible reports whether the loss of a meshed branch has a factor on a line that a round could state.
 func (k *suspect) plausible(line *suspect, coupling float64) bool {
 	share, errorShare := line.carries(k)
@@ -223,7 +231,7 @@ func (c *Case) Broken(angles []sparse.Vector, give Give) string {
 	}
 	line, lost := both[0], both[1]
 	if !line.found || !lost.found || line.id == lost.id || len(line.terms) == 0 || !line.tie && !lost.outside(line.regionIndex) ||
-		line.rateMW == 0 || !c.Contingencies.Has(lost.id) || lost.optional || !line.meshed() || !lost.meshed() || !lost.plausible(line, 0) {
+		line.rateMW == 0 || !c.Contingencies.Has(lost.id) || lost.optional || !lost.regular(s) || !line.meshed() || !lost.meshed() || !lost.plausible(line, 0) {
 		return ""
 	}
 	share, errorShare := line.carries(lost)

@@ -139,6 +139,10 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 				v.factors[k][l] = lost.lodf(flowOf(line.terms, angles)/lost.mwPerRad + in.coupling[k][l])
 			}
 		}
+		v.factors[k][k] = 0
+		if !within(MostFactor, v.factors[k]...) {
+			v.factors[k] = nil
+		}
 	}
 	v.count()
 	return v, nil
@@ -156,7 +160,7 @@ func (v *Survey) count() {
 	for i, bridge := range v.inside.bridges(func(bus int) int { return piece[s.start[v.regionIndex]+bus] }, ties) {
 		switch b := owned[i]; {
 		case !v.inside.contingencies.Has(b.id):
-		case bridge || b.gain == 0:
+		case bridge || b.gain == 0 || i < len(v.lines) && v.factors[i] == nil:
 			v.Count.Skipped++
 		default:
 			v.Count.Checked++
@@ -225,6 +229,13 @@ func (v *Survey) Loading(f Flows, n Name) float64 {
 	return n.Side() * mw / f.RatesMW[l]
 }
 
+// Skips reports whether a pair is of two of the region's lines, and its outage is none that the region screens for.
+func (v *Survey) Skips(n Name) bool {
+	_, own := v.inside.line(n.Line)
+	k, inner := v.inside.line(n.Outage)
+	return own && inner && v.factors[k] == nil
+}
+
 // NearlyFull reports whether a pair is worth keeping for the next interval.
 func (v *Survey) NearlyFull(f Flows, n Name) bool { return v.Loading(f, n) >= nearlyFull }
 
@@ -253,7 +264,12 @@ func (in *Inside) Pairs(rank map[Name]float64, ratesMW []float64) (pairs []OwnPa
 // a multiple of what the seal allows.
 func (v *Survey) Check(f Flows, toleranceFactor float64) error {
 	for _, found := range v.Screen(f) {
-		if !(found.BreachMW <= toleranceFactor*signedMW) {
+		factor := 0.0
+		if k, inner := v.inside.line(found.Outage); inner {
+			l, _ := v.inside.line(found.Line)
+			factor = v.factors[k][l]
+		}
+		if !(found.BreachMW <= toleranceFactor*(signedMW+roundedMW*math.Abs(factor))) {
 			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
 		}
 	}

@@ -14,6 +14,8 @@ const (
 	MissedMW = 1e-11
 	// signedMW is for the seal, which cannot see a relaxation.
 	signedMW = 4e-4
+	// roundedMW is added for each unit of a factor, which magnifies the rounding of a region's published outputs.
+	roundedMW = 5e-6
 )
 
 // Rounding.
@@ -43,6 +45,12 @@ const (
 	twinMW = 2e-5 // more than any two relaxations differ by
 	sameMW = 1e-9
 )
+
+// MostFactor is the largest LODF that an outage may have. Without series capacitors none is above 1. One above this
+// means that the outage leaves a capacitor all but cancelling the rest of a loop. That network is as good as
+// singular: the last decimal of an output moves its flows by more than a dispatch may be wrong by. So the outage is skipped
+// and counted, like a bridge. Every party can tell so by the ties. A region also goes by its own lines, for its own pairs.
+const MostFactor = 1e3
 
 // An outage that overloads every branch in the pool at once is too much for any solve. A region that is present
 // is then left out. One that is absent cannot be, and could have left such an outage as a bridge that the

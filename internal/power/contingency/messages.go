@@ -77,7 +77,7 @@ type Pair struct {
 // A Count is of the contingencies in service that a region owns.
 type Count struct {
 	Checked int
-	Skipped int // their loss would split an island
+	Skipped int // their loss would split an island, or leave it singular: see MostFactor
 }
 
 func within(bound float64, values ...float64) bool {

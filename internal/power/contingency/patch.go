@@ -25,10 +25,11 @@ type branch struct {
 	opening *opening
 
 	// measure sets these.
-	round  float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
-	gain   float64 // 0 unless it is a contingency, and no bridge
-	size   float64 // how much of that transfer leaves the region
-	listed bool    // the pool counts it among its contingencies
+	round     float64 // how much of a transfer between its ends goes round it, in units of what makes a bridge
+	gain      float64 // 0 unless it is a contingency, and no bridge
+	size      float64 // how much of that transfer leaves the region
+	listed    bool    // the pool counts it among its contingencies
+	tieFactor float64 // its largest LODF on any tie, or 0 if that is known to be ordinary
 
 	// These are 0 but for an absent region's line: see mostThrownMW.
 	heftMW, thrownMW float64
@@ -115,6 +116,9 @@ func (s *Skeleton) patch(x columns, regionIndex int, v *View, c grid.Contingenci
 			b.measure(x.through(b, b), c.Has(b.id))
 		}
 		p.reach = append(p.reach, p.supportOf(b, shares))
+		if p.reach[i] != nil && b.gain != 0 && (s.capacitors || b.strength(1) > MostFactor/2) {
+			p.skipIfSingular(b, shares)
+		}
 	}
 	if !v.Absent {
 		return p
@@ -129,6 +133,29 @@ func (s *Skeleton) patch(x columns, regionIndex int, v *View, c grid.Contingenci
 		}
 	}
 	return p
+}
+
+// skipIfSingular takes a branch off the list of outages if it has too large a factor on a tie: see MostFactor.
+// shares are the branch's, unless it has its own.
+func (p *Patch) skipIfSingular(k *branch, shares []float64) {
+	if k.shares != nil {
+		shares = k.shares
+	}
+	for _, ties := range p.skeleton.ties {
+		for i := range ties {
+			tie := &ties[i]
+			share := flowOf(tie.terms, shares) / k.mwPerRad // by reciprocity
+			if tie.shares != nil || k.opening != nil {
+				share = p.x.through(tie, k)
+			}
+			if tie.id != k.id {
+				k.tieFactor = max(k.tieFactor, math.Abs(k.lodf(share)))
+			}
+		}
+	}
+	if !(k.tieFactor <= MostFactor) {
+		k.gain = 0
+	}
 }
 
 // weigh takes an absent region's line off the list of outages, if its loss would throw too much onto a tie.

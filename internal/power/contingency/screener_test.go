@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 func TestACapacitorMayLeaveAsLittleAsTheWeakestLink(t *testing.T) {
@@ -26,6 +27,28 @@ func TestACapacitorMayLeaveAsLittleAsTheWeakestLink(t *testing.T) {
 		}
 		if pairs := c.Describe([]Name{{Line: 1, Outage: 2}}); len(pairs) != 1 || math.Abs(pairs[0].Factor-1) > 1e-11 {
 			t.Errorf("with %g MW/rad left, the line does not take all of the capacitor's flow: %+v", leftMWPerRad, pairs)
+		}
+	}
+}
+
+// The loss of the first of three ties leaves the other two, which all but cancel.
+func TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular(t *testing.T) {
+	for factor, named := range map[float64]bool{MostFactor / 4: true, MostFactor * 2: false} {
+		regions := []Equivalent{{Region: 1, Buses: []int{1}}, {Region: 2, Buses: []int{2}}}
+		for i, mwPerRad := range []float64{5000, 1000, 1000/factor - 1000} {
+			b := grid.Branch{ID: 1 + i, From: 1, To: 2, InService: true, MWPerRad: mwPerRad}
+			regions[0].Ties = append(regions[0].Ties, grid.Tie{Branch: b, Neighbour: 2})
+			regions[1].Ties = append(regions[1].Ties, grid.Tie{Branch: b, Neighbour: 1})
+		}
+		view, all, pair := View{TieRateMW: func(int) float64 { return 100 }}, grid.Contingencies{All: true}, Name{Line: 2, Outage: 1}
+		var c Screener
+		if err := c.Use(regions, []View{view, view}, all); err != nil || c.Real(pair) != named {
+			t.Fatalf("at a factor of %g the pair is real: %v (%v)", factor, c.Real(pair), err)
+		}
+		proof := Case{Evidence: c.Evidence(pair), Equivalents: regions, Views: [2]View{view, view}, Contingencies: all}
+		give := Give{func(int) float64 { return 0 }, func(int, int, float64) float64 { return 0 }}
+		if broken := proof.Broken([]sparse.Vector{{Coarse: []float64{0.01}}, {Coarse: []float64{0}}}, give); (broken != "") != named {
+			t.Errorf("at a factor of %g the proof says %q", factor, broken)
 		}
 	}
 }

@@ -29,12 +29,13 @@ func (e Equivalent) Equal(other Equivalent) bool {
 // A Skeleton is all the equivalents, joined by the ties. Regions go by their index in it, and its buses are
 // theirs, region by region. It is never modified, so goroutines may share it.
 type Skeleton struct {
-	regions []Equivalent
-	start   []int      // of each region's buses, and one past the last
-	ties    [][]branch // those in service that each region owns, because it has the From end
-	ports   [][]int    // each region's buses, and then the far ends of those ties
-	piece   []int      // of each bus, as the ties and all but the weakest links join them
-	factor  *sparse.Factor
+	regions    []Equivalent
+	start      []int      // of each region's buses, and one past the last
+	ties       [][]branch // those in service that each region owns, because it has the From end
+	ports      [][]int    // each region's buses, and then the far ends of those ties
+	piece      []int      // of each bus, as the ties and all but the weakest links join them
+	factor     *sparse.Factor
+	capacitors bool // some edge has a negative weight
 	// These serve for the loss of a breaker: all the edges, and each region's links alone.
 	whole *network
 	alone []func() *network
@@ -48,6 +49,7 @@ func NewSkeleton(regions []Equivalent) (s *Skeleton, err error) {
 	if err != nil {
 		return s, err
 	}
+	s.capacitors = slices.ContainsFunc(edges, func(e sparse.Edge) bool { return e.Weight < 0 })
 	s.whole = &network{edges, s.buses(), s.factor}
 	for i, e := range regions {
 		s.alone = append(s.alone, sync.OnceValue(func() *network {

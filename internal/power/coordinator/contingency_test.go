@@ -268,3 +268,34 @@ func TestALineMayHaveAnyNumberOfPricedPairs(t *testing.T) {
 		}
 	}
 }
+
+// The loss of line 6 leaves a capacitor all but cancelling a ring, which has ties in it or lies inside one region. Switching
+// takes the pool from a factor at which pairs bind to one at which that outage is skipped, and back.
+func TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted(t *testing.T) {
+	for name, regionOf := range map[string]map[int]int{"ties": {1: 1, 2: 2, 3: 2, 4: 1, 5: 2}, "lines": {1: 1, 2: 1, 3: 1, 4: 1, 5: 2}} {
+		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+			for _, factor := range []float64{900, 1100, 900, 2e4, 1e7, 1e12, 900} {
+				c := grid.Case{BaseMVA: 100}
+				for bus := 1; bus <= len(regionOf); bus++ {
+					c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus, LoadMW: 50 + 1/float64(bus+2)}})
+					c.Gens = append(c.Gens, grid.Gen{ID: bus, Bus: bus, InService: true, MaxMW: 150, C1: float64(10 * bus), C2: 0.05})
+				}
+				for i, b := range [][3]float64{{1, 2, 1000}, {2, 3, 1000}, {3, 4, 1000}, {4, 1, 1000}, {1, 2, -4000.0 / 3 * (1 - 1/factor)}, {1, 2, 9000}, {4, 5, 1000}} {
+					c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: int(b[0]), To: int(b[1]), InService: true, ReactancePU: 100 / b[2], EmergencyMW: 400})
+				}
+				data := priced(c.Split(regionOf))
+				for _, r := range data {
+					r.Contingencies, r.ContingencyPriceCap = grid.Contingencies{Branches: []int{6}}, 2000
+				}
+				iv, err := p.play(data)
+				if err != nil {
+					t.Fatalf("%s, factor %g: %v", name, factor, err)
+				}
+				s := iv.security(data)
+				if singular := factor > contingency.MostFactor; (s.Skipped == 1) != singular || (len(s.Shadow) == 0) != singular {
+					t.Errorf("%s, factor %g: %d outages are skipped, and %d pairs priced", name, factor, s.Skipped, len(s.Shadow))
+				}
+			}
+		}
+	}
+}

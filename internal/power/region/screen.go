@@ -81,6 +81,14 @@ func (r *Region) screen(from, next *state, monitored []*monitoredLine, angles sp
 			hold(s.note.Pairs[i].Name)
 		}
 	}
+	for n, rank := range pairs { // switching may have left an outage as good as singular, and its pairs must lose their prices
+		if sc.survey.Skips(n) {
+			delete(pairs, n)
+			if math.IsInf(rank, 1) {
+				breachMW = 2 * model.ConvergedOverloadMW
+			}
+		}
+	}
 	wild := len(from.note.LocalMW) < len(from.note.RatesMW) && !slice.Closing
 	if wild && next.steps < wildSteps {
 		f.MW = nil

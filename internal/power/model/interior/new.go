@@ -43,13 +43,21 @@ func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Netwo
 			keep[at] = true
 		}
 	}
+	// A piece without a tie is an island. Its last bus is its slack bus, so that anyone can tell which that is.
+	piece, firsts := sparse.Pieces(n.edges, len(n.Buses))
+	tied, lasts := make([]bool, len(firsts)), make([]int, len(firsts))
+	for at := range keep {
+		tied[piece[at]], lasts[piece[at]] = tied[piece[at]] || keep[at], at
+	}
+	for k, last := range lasts {
+		keep[last] = keep[last] || !tied[k]
+	}
 	var err error
 	n.factor, err = sparse.Eliminate(n.edges, keep)
 	if err != nil {
 		return nil, err
 	}
 	e := &model.Equivalent{Region: data.ID, Ties: model.UnratedTies(data.Ties)}
-	piece, _ := sparse.Pieces(n.edges, len(n.Buses))
 	origins := map[int]int{}
 	for at, bus := range n.factor.Kept {
 		if _, known := origins[piece[bus]]; !known {
