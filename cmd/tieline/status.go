@@ -161,7 +161,7 @@ func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 		return replicaStatus{URL: status.URL, Error: "it does not answer"}
 	case status.Err != nil:
 		return replicaStatus{URL: status.URL, Error: status.Err.Error()}
-	case document.Parse(status.Raw, mostStatusValues, &answer) != nil || answer.Fingerprint != p.Fingerprint():
+	case document.ParseToRepeat(status.Raw, mostStatusValues, &answer) != nil || answer.Fingerprint != p.Fingerprint():
 		return replicaStatus{URL: status.URL, Error: "it is not a replica of this pool"}
 	}
 	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot}

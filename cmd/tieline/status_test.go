@@ -1,9 +1,13 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -38,5 +42,13 @@ func TestOneReplicaCannotHaveStatusCallAnybodyBarred(t *testing.T) {
 	var out strings.Builder
 	if s.print(&out); !strings.Contains(out.String(), "barred      agent-4\n") || strings.Contains(out.String(), "barred      replica-2") {
 		t.Errorf("got %s", &out)
+	}
+}
+
+func TestOneReplicaCannotKeepStatusFromPrintingJSON(t *testing.T) {
+	p := pooltest.New(4, 2).Pool
+	raw := fmt.Appendf(nil, `{"fingerprint":"%s","snapshot":{"opened":"2027-01-05T00:00:00+24:00"}}`, p.Fingerprint())
+	if err := printIndented(io.Discard, replicaStatusOf(client.Status{Raw: raw}, p)); err != nil {
+		t.Error(err)
 	}
 }

@@ -30,7 +30,7 @@ func (m *Mirror) Snapshot() replica.Snapshot {
 	m.askForWord()
 	s := m.word.snapshot
 	s.Version, s.Committed, s.Barred, s.Recovering = m.pool.Current().Version, m.committed(), m.barred(), false
-	s.InForce = 0
+	s.Format, s.InForce = max(m.pool.Current().Format, m.needsFormat), 0
 	if m.inForce != nil {
 		s.InForce = m.inForce.Outcome.Last()
 	}
@@ -107,7 +107,7 @@ func readSnapshot(status []byte, r *pool.Roster) (none replica.Snapshot, err err
 	var claim struct {
 		Snapshot replica.Snapshot `json:"snapshot"`
 	}
-	if err := document.Parse(status, valuesEach*entries, &claim); err != nil {
+	if err := document.ParseToRepeat(status, valuesEach*entries, &claim); err != nil {
 		return none, err
 	}
 	return claim.Snapshot, nil

@@ -92,6 +92,16 @@ func Parse(data []byte, limit int, v any) error {
 	return unmarshal(data, v)
 }
 
+// ParseToRepeat is Parse for what the reader will write out again as JSON. Go reads some values
+// that it refuses to write, such as a time whose zone is 24 hours ahead, and those are turned away here.
+func ParseToRepeat(data []byte, limit int, v any) error {
+	if err := Parse(data, limit, v); err != nil {
+		return err
+	}
+	_, err := json.Marshal(v)
+	return err
+}
+
 // The entries of many lists are too large for a count of values to be enough, and
 // no roster bounds an amendment at all. So a first pass, which keeps nothing, sees that each
 // entry of each list is at least half as long in JSON as in memory. The keys and
