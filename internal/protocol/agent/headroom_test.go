@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 )
 
 func TestAnAgentStatesItsHeadroomUnlessThatIsPrivate(t *testing.T) {
@@ -25,6 +27,23 @@ func TestAnAgentStatesItsHeadroomUnlessThatIsPrivate(t *testing.T) {
 		}
 		if result.HeadroomMW != uint64(wantMW) {
 			t.Errorf("it states %d MW in place of %g", result.HeadroomMW, wantMW)
+		}
+	}
+}
+
+// Readers add up the regions' figures, and one of 9 × 10¹⁵ would leave nothing of the others'.
+func TestNoRegionStatesMoreHeadroomThanAnHonestAgentCould(t *testing.T) {
+	p := pooltest.New(4, 2)
+	b := startedIn(t, p)
+	b.admit()
+	b.open()
+	b.close()
+	rep := *b.interval.report
+	for mw, allowed := range map[uint64]bool{1e6: true, 1e6 + 1: false, 1<<53 - 1: false} {
+		rep.Result.HeadroomMW = mw
+		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].HeadroomMW = mw })
+		if inReport, inDispatch := bounds.Check(p.Pool, &rep), o.Verify(p.Pool); (inReport == nil) != allowed || (inDispatch == nil) != allowed {
+			t.Errorf("%d MW: in a report, %v; in a dispatch, %v", mw, inReport, inDispatch)
 		}
 	}
 }

@@ -53,6 +53,8 @@ var (
 	aBitmap = ofPool(func(x *pool.Extents) int { return x.Agents/8 + 1 })
 	// aTime is in milliseconds. It ends in the year 2248, and fits a time.Duration.
 	aTime = atMost(1 << 43)
+	// aHeadroom is in MW.
+	aHeadroom = atMost(limits.MaxHeadroomMW)
 	// enrolled is for what an amendment brings, which no roster so far can know of.
 	enrolled = atMost(1 << 20)
 )
@@ -149,13 +151,13 @@ var messageBounds = map[string]fields{
 	"Certificate":      {"Witnesses": {replicas}},
 	"Aggregate":        {"Signers": {aBitmap}},
 	"Report":           {"Interval": {aCount}, "Region": {anID}, "Incarnation BornMs": {aToken}, "Round After": {aRound}},
-	"Result":           {"Overloads": {branches}, "Inputs HeadroomMW": {aCount}},
+	"Result":           {"Overloads": {branches}, "Inputs": {aCount}, "HeadroomMW": {aHeadroom}},
 	"Lines":            {"Region": {anID}, "List": {lines}},
 
 	// Outcomes.
 	"Head":         {"Interval": {aCount}, "OpenedMs": {aTime}, "Absent": {agents, anID}},
-	"Part":         {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
-	"Leaf":         {"Region": {anID}, "Covered Inputs HeadroomMW": {aCount}},
+	"Part":         {"Region": {anID}, "Covered Inputs": {aCount}, "HeadroomMW": {aHeadroom}, "Overloads": {branches}, "Curtailed": {buses}, "Exchanges": {ties}},
+	"Leaf":         {"Region": {anID}, "Covered Inputs": {aCount}, "HeadroomMW": {aHeadroom}},
 	"Draft":        {"Parts Boundaries Endorsements": {agents}, "Grades": {agents, branches}},
 	"Final":        {"Inclusions Partners": {agents}},
 	"Inclusion":    {"Exchanges": {ties}, "Path": {atMost(limits.MaxPathLength)}},

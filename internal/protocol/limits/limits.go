@@ -20,6 +20,8 @@ const (
 	MaxRetiredKeys = 1024
 	// MaxReasonBytes bounds the text of a refusal.
 	MaxReasonBytes = 1024
+	// MaxHeadroomMW is the most headroom that a region may state. An offer with no real limit counts as that.
+	MaxHeadroomMW = 1_000_000
 	// MaxRounds is the most rounds that a leader runs for one interval.
 	MaxRounds = 2500
 	// RoundWindow is how many recent rounds a party remembers. An answer to an
