@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -71,5 +72,19 @@ func TestAClientThatIsYearsBehindGetsTheAmendmentsInPages(t *testing.T) {
 	reader := c.client()
 	if err := reader.Refresh(c.ctx); err != nil || reader.Version() != 21 || pages.Load() < 3 {
 		t.Errorf("version %d after %d pages: %v", reader.Version(), pages.Load(), err)
+	}
+}
+
+func TestAReplicaThatPassesOffOneIntervalAsAnotherIsNamed(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	p.Save()
+	c := newCluster(t, p)
+	c.config.URLs = c.config.URLs[:1]
+	var named atomic.Bool
+	c.config.Unverified = func(string, error) { named.Store(true) }
+	c.misbehave(substituting("/v1/intervals/1"))
+	if _, err := c.client().Outcome(c.ctx, 2); !errors.Is(err, ErrUnverified) || !named.Load() {
+		t.Errorf("named: %t, with %v", named.Load(), err)
 	}
 }

@@ -348,7 +348,7 @@ paths:
     get:
       operationId: getAmendments
       summary: The amendments after a version, a page at a time
-      description: A page has a megabyte at most, or else one amendment. Ask again until one is empty. Each must be verified against the roster before it.
+      description: A page has a megabyte at most, or else one amendment, and a switch of format is alone on its page. Ask again until one is empty. Each must be verified against the roster before it.
       parameters:
         - {name: after, in: query, schema: {type: integer, minimum: 1, default: 1}, description: The version that the reader has.}
       responses:

@@ -113,13 +113,25 @@ func (p *Pool) SetMarket(m grid.Market) *pool.Amendment {
 	return p.amend(&pool.Amendment{Reason: "new market rules", Settings: &settings})
 }
 
+// SwitchFormat switches to a format that this program does not know. It returns the pool as a newer
+// program would serve it, and leaves p as it is.
+func (p *Pool) SwitchFormat() *pool.Pool {
+	switched := *p.Pool
+	switched.Amendments = append(slices.Clip(switched.Amendments), p.consent(&pool.Amendment{Reason: "a new release", Format: pool.NewestFormat + 1}))
+	return &switched
+}
+
 func (p *Pool) amend(a *pool.Amendment) *pool.Amendment {
+	p.Pool = must(p.Pool.Amend(p.consent(a)))
+	return a
+}
+
+func (p *Pool) consent(a *pool.Amendment) *pool.Amendment {
 	r := p.Pool.Current()
 	a.Version, a.Parent = r.Version+1, r.Hash
 	for _, m := range r.Agents {
 		a.Consent(m.Party.ID, p.Secret(m.Party))
 	}
-	p.Pool = must(p.Pool.Amend(a))
 	return a
 }
 

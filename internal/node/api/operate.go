@@ -48,7 +48,8 @@ func (s *Server) pool(w http.ResponseWriter, req *http.Request) error {
 }
 
 // amendments serves a page of those after a version, so that a reader can bound each
-// answer however far behind it is.
+// answer however far behind it is. A switch of format has a page to itself. An older reader can then
+// take what came before the switch, and is never sent what came after, which it might not parse.
 func (s *Server) amendments(w http.ResponseWriter, req *http.Request) error {
 	after, err := strconv.Atoi(cmp.Or(req.URL.Query().Get("after"), "1"))
 	if err != nil || after < 1 {
@@ -62,10 +63,13 @@ func (s *Server) amendments(w http.ResponseWriter, req *http.Request) error {
 				return nil, err
 			}
 			size += len(entry)
-			if size > amendmentsPageBytes && len(page) > 0 {
+			if (size > amendmentsPageBytes || a.Format != 0) && len(page) > 0 {
 				break
 			}
 			page = append(page, entry)
+			if a.Format != 0 {
+				break
+			}
 		}
 		return json.Marshal(map[string]any{"amendments": page})
 	})
