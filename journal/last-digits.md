@@ -64,6 +64,9 @@ that moved a price in 4 of 400 intervals, and over 1 MW between equal offers in 
 | twins 47 apart, and no honest witness | 7800000 | **179**, 74 with money, up to $360,000/h | |
 | twins with the same steady part, and no honest witness | 7700000 | **195**, 87 with money, up to $1.5M/h | |
 
+We ran the first five rows again at `215c57d`, from seeds 530001, 540001, 510001, 520001 and 7900000, and again no price moved. In about 4% of the intervals with twins a leader can still choose
+which of a branch's pairs is named, which changed no bus's price and no branch's shadow price. With no witness, that run of twins had 227 prices moved, for up to $620,000/h.
+
 On 59 PGLib grids with steps and ramps, no price moved by a cent in 295 intervals, where one had for $343/h. Up to 7.9 MW of shortage still moves on 10,000 buses. The public workloads take the same rounds as before.
 
     go test ./internal/power/coordinator -v -timeout 0 -run SurveyOfALeaders -choice round:330001-332500    # add -choice-absent or -choice-no-witness
