@@ -57,6 +57,23 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 	}
 }
 
+func TestOnlyALargeRegionMayTrailAndOnlyInTheRoundsThatAPoolIsHeldTo(t *testing.T) {
+	for _, c := range []struct {
+		bytes int
+		round uint64
+		owes  bool
+	}{{reportBytes, 9, false}, {reportBytes, 10, true}, {100, 9, true}} {
+		b := large(1000)
+		b.roster.Settings.MinRounds = 10
+		b.Sending(slow, c.bytes)
+		b.Owe(slow, c.round, b.now)
+		b.Reported(slow, 1, false, b.now)
+		if b.Progressed(slow, c.round); b.Owes(slow) != c.owes {
+			t.Errorf("%+v: it owes: %t", c, b.Owes(slow))
+		}
+	}
+}
+
 func TestAWitnessAsksForALargeReportByItsAnnouncementOrByTheAgentsDebt(t *testing.T) {
 	b := large(1000)
 	b.Sending(slow, reportBytes)

@@ -147,11 +147,7 @@ func (in *receiver) consider(rep *rounds.Report, direct bool) {
 	}
 	it.register.Sending(index, rep.Cost().Bytes)
 	it.register.Reported(index, rep.Round, newIncarnation, in.clock.Running)
-	if it.certified() < it.roster.Settings.MinRounds && it.register.Transfer(index) > 0 {
-		// The rounds that a pool is held to may outrun a thin line. No dispatch waits for those,
-		// so a large region need only keep its reports coming.
-		it.register.Forgive(index)
-	}
+	it.register.Progressed(index, it.certified())
 	if rd != nil {
 		it.register.Answer(&rd.Answered, index, in.clock.Running)
 	}

@@ -204,3 +204,24 @@ func TestABarredReplicaCannotKeepTheLoopReadingItsProofs(t *testing.T) {
 		t.Error("its next proof was read")
 	}
 }
+
+func TestAHeavyRoundIsNeitherKeptForLaterNorLentBack(t *testing.T) {
+	b := wide(t)
+	roster := b.p.Pool.Current()
+	heavy := func(turn uint64) *signed.Round {
+		ballast := &attack.Ballast{Roster: roster, From: leader1, Secret: b.p.Secret(leader1), Interval: b.it.number, Turn: turn}
+		list := ballast.For(peer2)
+		return list[slices.IndexFunc(list, func(m message.Message) bool { return message.Name(m) == "Round" })].(*signed.Round)
+	}
+	b.send(leader1, heavy(1+uint64(len(roster.Replicas))))
+	if len(b.receiver.ahead) > 0 {
+		t.Error("a heavy round waits for its turn")
+	}
+	rd := heavy(1)
+	b.send(leader1, rd)
+	b.forget()
+	b.send(leader1, &message.GetByDigest{Digests: []pool.Hash{rd.Header.Digest()}})
+	if b.it.roundStore.Find(rd.Header.Digest()).Body == nil || sent[signed.Round](b.wait(limits.Heartbeat)) != nil {
+		t.Error("a round in its turn is not kept, or is sent back to its leader")
+	}
+}
