@@ -198,3 +198,24 @@ func TestEveryBatchIsWithinItsReceiversLimits(t *testing.T) {
 		t.Errorf("a batch of %d outcomes: %v", len(batch.Outcomes), err)
 	}
 }
+
+// A replica that has been away may be sent history before the amendments that it rests on.
+func TestHistoryThatComesBeforeItsAmendmentIsNotHeldAgainstItsSender(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	away := *p
+	sealed := p.NextDispatch()
+	p.Rotate(pool.Agent(2))
+	records := &message.Records{After: 2, Outcomes: []*signed.Outcome{p.Commit(sealed)}}
+	s := newStage(t, &away)
+	s.Receive(1, records)
+	if s.step(0); s.rejected > 0 || s.chain.Latest().Last() != 1 {
+		t.Errorf("%d messages were rejected, and the ledger ends at %d", s.rejected, s.chain.Latest().Last())
+	}
+	s.p = p
+	s.step(limits.Retry)
+	s.Receive(1, records)
+	if s.step(0); s.chain.Latest().Last() != 2 {
+		t.Error("it is not taken once the amendment has come")
+	}
+}
