@@ -205,3 +205,19 @@ func TestRoundsAreReservedOnDiskBesideAnotherWrite(t *testing.T) {
 		t.Errorf("the agent signed rounds of interval 2, but its disk has the interval and round %v", stored)
 	}
 }
+
+// A record that came from a peer has the same outcome as the one that was lost, but other notes.
+func TestBackupsGoOnAfterAReplicaHasFetchedItsLedgerAgain(t *testing.T) {
+	p, second, backup := runningPool(t), pool.Replica(2), t.TempDir()
+	p.read(2, 1)
+	must(Backup(p.party(second), backup))
+	p.stop(second)
+	p.wipe(second)
+	p.start(second)
+	p.save(2)
+	p.read(2, 2)
+	p.until("it has caught up", func() bool { return !p.replicas[2].Recovering() })
+	if last, err := Backup(p.party(second), backup); err != nil || last != 2 {
+		t.Errorf("the backup ends at interval %d: %v", last, err)
+	}
+}

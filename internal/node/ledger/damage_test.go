@@ -56,7 +56,7 @@ func TestAFlipInAnyByteCostsOneRecordAndIsNeverServed(t *testing.T) {
 		if lost != 1 {
 			t.Fatalf("byte %d cost %d records", offset, lost)
 		}
-		wantError(t, l.Backup(disktest.New()), ErrDamaged)
+		wantError(t, l.Backup(disktest.New(), bytes.Equal), ErrDamaged)
 		more := randomRecords(seeded(1), last, 1)
 		ok(t, l.Append(more...))
 		heal(t, l, records)

@@ -202,7 +202,7 @@ func TestReadersAndBackupsBesideARunningReplica(t *testing.T) {
 			t.Fatalf("the audit saw up to %d, with %d confirmed", audit.Last(), confirmed)
 		}
 		wantError(t, audit.Append(Record{}), ErrReadOnly)
-		ok(t, audit.Backup(backup))
+		ok(t, audit.Backup(backup, bytes.Equal))
 	}
 	backup.PowerLoss(seeded(1))
 	expect(t, must(Open(backup)), records)
@@ -214,7 +214,7 @@ func TestABackupNeverMixesTwoLedgers(t *testing.T) {
 		folder, other, records := filled(t, 2, n)
 		records = append(records, Record{First: other.Last() + 1, Last: other.Last() + 1, Data: []byte("other")})
 		ok(t, other.Append(records[n]))
-		if l.Backup(folder) == nil {
+		if l.Backup(folder, bytes.Equal) == nil {
 			t.Fatal("added to another ledger")
 		}
 		expect(t, must(Open(folder)), records)
