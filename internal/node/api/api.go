@@ -226,6 +226,10 @@ func (s *Server) reach(ctx context.Context, interval uint64) (latest uint64, con
 func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration) bool {
 	timeout := time.After(limit)
 	defer gate.Idle(ctx)()
+	var ask <-chan time.Time
+	if _, isMirror := s.replica.(Mirror); isMirror { // which hears of nothing unless it asks
+		ask = time.Tick(mirrorAsksEvery)
+	}
 	for {
 		latest, changed := s.replica.Committed()
 		if latest >= interval {
@@ -233,6 +237,8 @@ func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration
 		}
 		select {
 		case <-changed:
+		case <-ask:
+			s.sync(ctx)
 		case <-timeout:
 			return false
 		case <-ctx.Done():

@@ -299,3 +299,21 @@ func TestAnAnswerOnItsWayVouchesForNoLaterRead(t *testing.T) {
 		t.Errorf("after interval 2 was committed, Sync gave %d and %v", latest, err)
 	}
 }
+
+// A mirror hears of nothing unless it asks, and no page is open to make it.
+func TestAProgramThatWaitsAtAMirrorGetsEachDispatchWhenItIsSaved(t *testing.T) {
+	f := newFixture(t)
+	server := httptest.NewServer(f.Handler(nil))
+	defer server.Close()
+	f.expect(1)
+	f.untilStates(api.Vouching, api.Vouching, api.Vouching)
+	f.pool.Save()
+	time.AfterFunc(500*time.Millisecond, func() { f.sites.Show(f.pool) })
+	resp, err := (&http.Client{Timeout: 30 * time.Second}).Get(server.URL + "/v1/intervals/2?wait=60")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if resp.Body.Close(); resp.StatusCode != http.StatusOK {
+		t.Error(resp.Status)
+	}
+}
