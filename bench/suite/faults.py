@@ -16,16 +16,16 @@ LIED_TO = ("one", 0.5, 0.6, 1, "skew")
 GONE_FOR = 10  # intervals, after the one in which the region falls silent
 
 
-def straggler(bench):
-    yield from strike(bench, "straggler", 2.3, lambda i, regions: {"kind": "slow", "agents": [next(regions.telling)], "delay_ms": 500})
+def straggler(bench, name="straggler", limit=2.3, switches=()):
+    yield from strike(bench, name, limit, lambda i, regions: {"kind": "slow", "agents": [next(regions.telling)], "delay_ms": 500}, switches=switches)
 
 
 def late(bench):
     yield from strike(bench, "1% late", 1.5, lambda i, regions: {"kind": "slow", "share": 0.01, "delay_ms": 500})
 
 
-def cut(bench):
-    yield from strike(bench, "silent region", 6.3, lambda i, regions: {"kind": "cut", "agents": [next(regions.telling)], "round": STEPS[i % 7]})
+def cut(bench, name="silent region", limit=6.3, switches=()):
+    yield from strike(bench, name, limit, lambda i, regions: {"kind": "cut", "agents": [next(regions.telling)], "round": STEPS[i % 7]}, switches=switches)
 
 
 def kill(bench):
@@ -37,7 +37,7 @@ def silent(bench):
     yield from strike(bench, "silent leader", 2.2, lambda i, regions: {"kind": ("cut", "pause")[i % 2], "replica": "leader", "round": STEPS[i % 7]}, every=2)
 
 
-def lie(bench):
+def lie(bench, name="lie", limit=1.3, switches=()):
     def fault(i, regions):
         share, when = LIED_TO[i % 5], {"round": ROUNDS[i % 7]}
         if share == "skew":
@@ -45,7 +45,7 @@ def lie(bench):
         count = 1 if share == "one" else round(share * len(regions.all))
         return {"kind": "equivocate", "agents": sorted(bench.random.sample(regions.all, count))} | when
 
-    yield from strike(bench, "lie", 1.3, fault)
+    yield from strike(bench, name, limit, fault, switches=switches)
 
 
 def gone(bench):
@@ -64,12 +64,12 @@ def gone(bench):
     bench.hold("gone beforehand", struck, 1)
 
 
-def strike(bench, name, limit, fault, every=1):
+def strike(bench, name, limit, fault, every=1, switches=()):
     """Hold the slowest interval to the limit, with fault(i, regions) in the i-th."""
     count, struck = bench.samples(SAMPLES, 7), []
     for done in range(0, count, EACH):
         numbers = range(2, 2 + min(EACH, count - done) * every, every)
-        workload = bench.synth(numbers[-1])
+        workload = bench.synth(numbers[-1], switches=switches)
         regions = Regions(bench, workload)
         faults = [fault(i, regions) | {"interval": n} for i, n in enumerate(numbers, done)]
         for run in bench.play(name.replace(" ", "-"), [bench.vary(workload, faults=faults, seed=bench.random.randrange(1, 10**9))]):

@@ -104,9 +104,9 @@ class Bench:
         subprocess.run([self.own, "synth", *switches] + [f"--{k}={v}" for k, v in flags.items()], check=True, stdout=subprocess.DEVNULL)
         return self.vary(folder, **{"network": WAN, **scenario})
 
-    def grids(self, samples, each, *switches):
+    def grids(self, samples, each, *switches, agents=None):
         """Synthetic grids with that many warm intervals in all, after a cold one on each."""
-        return [self.synth(1 + min(each, samples - done), switches=switches) for done in range(0, samples, each)]
+        return [self.synth(1 + min(each, samples - done), agents, switches=switches) for done in range(0, samples, each)]
 
     def public_names(self):
         folder = SHARED / "workloads"

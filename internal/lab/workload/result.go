@@ -14,7 +14,8 @@ type Report struct {
 	Intervals []IntervalReport `json:"intervals"`
 
 	// CPUSeconds are for each replica, for all "agents", and for the "drill".
-	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
+	CPUSeconds     map[string]float64 `json:"cpu_seconds,omitempty"`
+	RestCPUSeconds map[string]float64 `json:"rest_cpu_seconds,omitempty"` // the same, while the pool lay idle afterwards
 	// PeakMemoryBytes are of the largest "replica", "agent" and "drill" process.
 	PeakMemoryBytes map[string]int64 `json:"peak_memory_bytes,omitempty"`
 	// Crashes lists the processes that ended without a fault asking for it.
