@@ -105,7 +105,7 @@ func newAdversary(t traitor, s strategy) *adversary {
 		}
 		a.impostor = attack.NewImpostor(t.party, loot, func(rep *signed.Report, e *signed.Equivalent) {
 			if a.alterInPlace("Equivalent", e); rep.Result != nil {
-				rep.Result.Result, rep.Result.StandIn.Equivalent = rep.Result.Restored(&e.Network), e.Network
+				rep.Result.Result, rep.Result.StandIn.Equivalent = rep.Result.Restored(&e.Network, nil), e.Network
 			}
 		})
 	}

@@ -17,7 +17,13 @@ import (
 // so that most pairs are taken in while the method has room for them.
 func (w *whole) solve() error {
 	meter, screenAt := w.market.Meter, firstScreenedGap
+	halfTime := meter.Spent + (meter.Limit-meter.Spent)/2
 	for w.problem.Iterations() < maxCentralIterations && !meter.Exhausted() {
+		if meter.Spent > halfTime {
+			if unfit := w.flooder(); unfit != nil {
+				return unfit
+			}
+		}
 		done, err := w.problem.Step()
 		meter.Add(w.problem.TakeWork(), 1)
 		if err != nil {
@@ -72,7 +78,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	}
 	found := screener.Describe(names)
 	m.Meter.Add(int64(len(found)), market.FoundPairNs)
-	m.Meter.Add(w.ownPairs(), market.MultiplicationNs)
+	m.Meter.Add(w.ownPairs(), 2*market.MultiplicationNs)
 	return found, nil
 }
 

@@ -32,3 +32,24 @@ func (c *copies) strangest(m *market.Problem) (unfit *Unfit) {
 	}
 	return unfit
 }
+
+// flooder finds a region that is present, and has most of a solve's pairs on its own branches, and several for each.
+// Pairs are the one thing that can make the work outgrow the network: a region of thousands of lines with next to no
+// emergency ratings brings seven for each. A line that others overload brings about two. The region is left out
+// only once the solve has used half the time, so that the pool can still go on without it.
+func (w *whole) flooder() *Unfit {
+	pairs := map[int]int{}
+	for _, s := range w.pairs {
+		pairs[s.Parts[0].Region]++
+	}
+	for _, r := range w.regions {
+		if r == nil {
+			continue
+		}
+		data := r.Region.Data
+		if branches := len(data.Lines) + len(data.Ties); 2*pairs[data.ID] > len(w.pairs) && pairs[data.ID] > floodedPairs*branches {
+			return &Unfit{data.ID, fmt.Sprintf("number of emergency ratings in play, on %d branches,", branches)}
+		}
+	}
+	return nil
+}

@@ -23,12 +23,12 @@ const (
 
 // What each kind of work costs in one iteration, in nanoseconds.
 const (
-	responseNs = 300
-	termNs     = 60
-	entryNs    = 150 // of the factor
-	productNs  = 4   // of two blocks
+	responseNs = 550
+	termNs     = 80
+	entryNs    = 200 // of the factor
+	productNs  = 7   // of two blocks
 	orderingNs = 4   // for each step of sparse.Factor.Work
-	addendNs   = 5   // of a signal's matrix
+	addendNs   = 7   // of a signal's matrix
 )
 
 // ErrRounding says that the figures are beyond the method's 32 digits.

@@ -10,15 +10,16 @@ import (
 // the equivalent, the ties, and the terms of the line limits. So they travel abridged,
 // and the receiver restores them from the Equivalent and the Lines that it holds.
 
-// CodeAbridged codes all but the boundary's buses and ties.
+// CodeAbridged codes all but the boundary's buses and ties, and the priced lines' terms.
 func (r *Result) CodeAbridged(c *wire.Coder) {
 	r.Outputs.Code(c)
 	r.Boundary.codeValues(c, func() {})
-	wire.List(c, &r.Priced, MaxLineLimits)
+	wire.Each(c, &r.Priced, MaxLineLimits, func(c *wire.Coder, l *Limit) { l.codeBounds(c) })
 }
 
-// Restored returns a copy of an abridged result with the equivalent's buses and ties.
-func (r Result) Restored(e *Equivalent) Result {
+// Restored returns a copy of an abridged result with the equivalent's buses and ties, and the lines' terms.
+func (r Result) Restored(e *Equivalent, lines Lines) Result {
+	r.Priced = lines.describe(r.Priced)
 	r.Boundary.Region, r.Boundary.Buses, r.Boundary.Ties = e.Region, e.Buses, e.Ties
 	return r
 }
@@ -36,18 +37,24 @@ func (s *StandIn) CodeAbridged(c *wire.Coder) {
 // terms with lines, which must be valid. A line limit that is not among them has no terms: the
 // boundary cannot move its line. The copy has yet to be validated.
 func (s StandIn) Restored(e *Equivalent, lines Lines) StandIn {
-	s.Equivalent, s.LineLimits = *e, slices.Clone(s.LineLimits)
+	s.Equivalent, s.LineLimits = *e, lines.describe(s.LineLimits)
 	if s.Screened != nil {
 		s.Screened = new(*s.Screened)
 		s.Screened.Sheet = lines
 	}
-	for i := range s.LineLimits {
-		for len(lines) > 0 && lines[0].Branch < s.LineLimits[i].Branch {
+	return s
+}
+
+// describe returns a copy of some ascending limits, with the terms that the lines give them.
+func (lines Lines) describe(limits []Limit) []Limit {
+	limits = slices.Clone(limits)
+	for i := range limits {
+		for len(lines) > 0 && lines[0].Branch < limits[i].Branch {
 			lines = lines[1:]
 		}
-		if len(lines) > 0 && lines[0].Branch == s.LineLimits[i].Branch {
-			s.LineLimits[i].Terms, lines = lines[0].Terms, lines[1:]
+		if len(lines) > 0 && lines[0].Branch == limits[i].Branch {
+			limits[i].Terms, lines = lines[0].Terms, lines[1:]
 		}
 	}
-	return s
+	return limits
 }

@@ -129,7 +129,7 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 	}
 	res := *rep.Result
 	res.StandIn = res.StandIn.Restored(network, t.Lines.List)
-	res.Result = res.Restored(network)
+	res.Result = res.Restored(network, t.Lines.List)
 	if err := errors.Join(res.Validate(), res.StandIn.Validate()); err != nil {
 		return nil, err
 	}

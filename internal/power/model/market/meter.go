@@ -15,7 +15,7 @@ const (
 	BlockedProductNs = 0.25   // in a product of matrices
 	SparseEntryNs    = 2      // of a factor, in one solve
 	ReportNumberNs   = 8      // to read one number of a report, and check an update against it
-	FoundPairNs      = 10_000 // in a central solve's screening
+	FoundPairNs      = 20_000 // in a central solve's screening
 	CopiedBusNs      = 10_000
 	// Numbers with fine parts (model/stiff.go) make an auction and a sparse solve so many times slower.
 	WideAuction, WideSolve = 3, 10
