@@ -46,7 +46,8 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [infeasibility](infeasibility.md) | A refusal carries a proof that names the lines or the island, and that a witness can check. |
 | [hostile-regions](hostile-regions.md) | Reports cannot show who keeps the rounds from settling. So after 50 steps the regions disclose their data and the leader solves alone. |
 | [one-clock](one-clock.md) | Plain rounds, bids, a central solve, and never back: a warm interval has 12 steps at most, where it had 52. Without the central solve, honest regions were left out. |
-| [bounded-solving](bounded-solving.md) | The solver counts its work as time. Size is cheap and so is price, but an offer with both gets an eighth of the time that is left. |
+| [bounded-solving](bounded-solving.md) | The solver counts its work as time. Its shorter time for an unusual offer is superseded by central-solve. |
+| [central-solve](central-solve.md) | An interior-point method in 32 digits takes 20 to 100 factorisations however many limits bind, so no region need be blamed for filling lines. |
 | [curtailment](curtailment.md) | A held exchange gives way before the market is cleared, and at no price, since any price would have become the island's. |
 | [unique-prices](unique-prices.md) | Every limit gives way by 5 to 20 W, so a leader has no price to choose. A tenth of that is too little, and having witnesses recompute the same bytes lost. |
 | [last-digits](last-digits.md) | Witnesses hold flows to 1e-10 MW or less, and agents to 1e-9, in a central solve too. No numbering of twins then helps a leader. Pairs still rest on the witnesses. |
@@ -107,7 +108,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
 | [upgrades](upgrades.md) | A switch of format is an amendment that every program can verify. A party that does not know the format gets no link, so it looks down and never dishonest. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |
-| [attack-time](attack-time.md) | Ordinary figures could fill a thousand lines and have the interval refused, and so could a stand-in or a closed breaker. A central solve now measures what each region does. |
+| [attack-time](attack-time.md) | Ordinary figures could fill a thousand lines and have the interval refused, and so could a stand-in or a closed breaker. The measures that mended that are superseded by central-solve. |
 | [audits](audits.md) | Each agent checks at most 14 absent regions, which it draws in secret once the digest is fixed. With 26 of 400 absent on thin links, an interval fell from 36 s to 9. |
 | [sending-once](sending-once.md) | What depends only on the topology is sent and stored once, and results go in half as many rounds. A large region's result fell from 61 kB to 6. An agent in a pool of 4,000 takes 48 MB, where it took 106. |
 | [outbox](outbox.md) | A link drops copies, replaces old news and lets heartbeats pass. It redials when TCP backs off: 0.15 s at worst after a blackout, where it was 1.5 s. |

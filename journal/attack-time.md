@@ -1,6 +1,7 @@
 # An attack on the time that a solve takes
 
 One party's keys, against promises 8 and 9. Times are the solver's own meter, on Westmark with every contingency unless said.
+[The central solve](central-solve.md) has since been replaced, and the measures of what a region does are gone.
 Aims are: 2 a wrong dispatch, 3 an honest region left out or blamed, 4 a feasible interval refused.
 
 ## Found and mended
@@ -31,12 +32,6 @@ back in one run, with or without that. The simulator's impostor now goes on answ
 - False flows of 10³, 10⁵ and 10¹² MW in every note: a central solve, and saved within 6 s on seven regions.
 - A leader that holds eight real pairs for every line: saved in under 4 s on seven regions. With one for each line on 1 Mbit/s it took 17.5 s, and the regions had to disclose their data.
 - Six regions each tried six ways to have the measures above blame another. Each solve ended within 8.3 s, or blamed the attacker.
-
-## Still open
-
-- **A stand-in's normal ratings must all hold.** With 1,500 lines a hair short of those, a central solve takes 7 to 9 s, and nothing bounds that for a larger region.
-  The cure is for such a stand-in to lapse, on evidence that agents can check.
-- The measures are no proof. An honest region that stands out is left out if a central solve is slow, and a pool that is congested all over gives a liar more room.
 
 ## A longer second share was tried
 

@@ -29,6 +29,8 @@ So size alone is cheap, because the penalty prices bound it. What is dear is siz
 
 ## Decision
 
+The meter stands. The eighth went when [the central solve](central-solve.md) was replaced.
+
 The solver has one meter, which states its work as time on one core, and no call goes on past the time that is left. If some region
 could be left out for a failure, a central solve gets an eighth of that. The pool then has time to go on without the region.
 

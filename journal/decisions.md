@@ -92,7 +92,9 @@ region's own checks before it is asked to sign, and without that another's absur
 **We guessed wrong** that doing without would at least keep the regions' data private. One agent can bid for the whole pool's load and offer as much. That drew out 68 to 100% of
 the others' hidden offers, with nobody named.† So the documents say plainly that offers are not secret from the replicas.
 
-Entries: [one-clock](one-clock.md), [hostile-regions](hostile-regions.md), [bounded-solving](bounded-solving.md), [attack-time](attack-time.md).
+That solve first played the ordinary rounds on copies of the regions, so one region could make it endless. It is now an interior-point method on the whole network.
+
+Entries: [one-clock](one-clock.md), [central-solve](central-solve.md), [hostile-regions](hostile-regions.md), [bounded-solving](bounded-solving.md), [attack-time](attack-time.md).
 
 ## 5. N-1 is screened by regions and replicas, and checked at the seal
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
@@ -28,6 +29,14 @@ func burdened(w *workload.Workload, burden string, mbitS int) (s Scenario, liar 
 	s = audited(3, 3, from2(liar%len(w.Regions(1)), stubborn), Fault{At: Moment{Interval: 3}, Whom: Agents(liar - 1), What: gone})
 	s.Regions, s.Settings.Market = len(w.Regions(1)), w.Market
 	s.Bandwidth = Bandwidth{Agent: mbitS * limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
+	if mbitS == 1 { // the burden swells the liar's own messages most, so it buys a faster line
+		s.Bandwidth.Agent, s.Bandwidth.Untold = s.Bandwidth.Replica, true
+		for i := range s.Regions {
+			if i != liar-1 {
+				s.Faults = append(s.Faults, from2(i, Throttle(limits.SlowestLinkBytesPerS)))
+			}
+		}
+	}
 	s.Data = func(n uint64) []*grid.Region {
 		regions := w.Regions(int(n))
 		for i, r := range regions {
@@ -54,7 +63,17 @@ func mustKeepTheHonest(t testing.TB, r *Result, liar int) {
 	}
 }
 
-// BenchmarkBurden plays each burden on Westmark, which takes a few minutes of one core. Its largest region has 1,525 lines.
+func TestARegionThatMakesEveryLimitBindCostsNobodyItsPlace(t *testing.T) {
+	t.Parallel()
+	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 210, Ramps: true, Secure: true}))
+	for _, burden := range longtest.Choose([]string{"offers"}, slices.Sorted(maps.Keys(gridtest.Burdens))) {
+		s, liar := burdened(w, burden, 10)
+		mustKeepTheHonest(t, Run(traced(s)), liar)
+	}
+}
+
+// BenchmarkBurden plays each burden on Westmark, whose largest region has 1,525 lines. The referee is not made for
+// that: it takes many minutes over a secure dispatch, and its simplex method gives up on a stand-in with 1,400 full lines.
 func BenchmarkBurden(b *testing.B) {
 	for _, name := range []string{"plain", "secure"} {
 		for _, burden := range slices.Sorted(maps.Keys(gridtest.Burdens)) {

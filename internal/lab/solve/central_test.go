@@ -209,3 +209,26 @@ func disclosed(t testing.TB, data []*grid.Region, standIn *model.StandIn) (in []
 	}
 	return in
 }
+
+// With little time left, the region whose ratings bring the pairs is left out, and never one whose lines another overloads.
+func TestAFloodOfPairsCostsOnlyTheRegionThatBringsIt(t *testing.T) {
+	t.Parallel()
+	w := generate(t, synth.Options{Seed: 2, Regions: 7, Buses: 700, Ramps: true, Secure: true})
+	for burden, leftOut := range map[string]bool{"ratings": true, "offers": false} {
+		data := cloned(w.Regions(1), w.Market)
+		liar := gridtest.Largest(data)
+		gridtest.Burdens[burden](liar, data, w.Market.Penalties)
+		out, _, needed := centrally(t, new(Pool), data)
+		if out.Refusal != nil {
+			t.Fatalf("%s, with time enough: %v", burden, out.Refusal)
+		}
+		out = new(Pool).Interval(t.Context(), data, Options{lead: func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
+			s.Overdue, s.TimeLeft = true, needed*3/2
+			return s.Solve(in)
+		}})
+		unfit, _ := errors.AsType[*coordinator.Unfit](out.Refusal)
+		if leftOut && (unfit == nil || unfit.Region != liar.ID) || !leftOut && out.Refusal != nil {
+			t.Errorf("%s, with %v left: %v", burden, needed*3/2, out.Refusal)
+		}
+	}
+}

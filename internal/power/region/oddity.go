@@ -13,7 +13,7 @@ import (
 )
 
 // The range of figures that real grids have, with model.OrdinaryMW. A region may go beyond it, and
-// nothing comes of that unless a central solve fails or takes too long.
+// nothing comes of that unless a central solve fails.
 const (
 	ordinaryLineMW   = 1e4
 	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
@@ -24,7 +24,7 @@ const (
 )
 
 // Outlier names the figure for which the region could be left out of the interval that is
-// open, if it came to a central solve and that failed or took too long. It is empty if all
+// open, if it came to a central solve and that failed. It is empty if all
 // the region's loads and offers are ordinary. It is for the region's own operator.
 func (r *Region) Outlier() string {
 	if o := strangestAmount(r.Data, r.Units); o.Excess > 1 {
