@@ -160,10 +160,20 @@ func (n *Network) SharesOf(bus int) []model.Term {
 	return n.shares[bus]
 }
 
+// A heavy line's terms are worked out with fine parts, and kept down to heavyRounding. A term that was lost, times the line's
+// shadow price, would move the prices at the boundary by more than a region accepts, and no central solve could then pass.
+const (
+	heavyMWPerRad = 1e5
+	heavyRounding = 1e-11 // MW a radian
+)
+
 // Terms returns the flow that each boundary angle drives through a line.
 func (n *Network) Terms(l int) []model.Term {
 	var terms []model.Term
-	sum, rounding := 0.0, 1e-14*model.RoundedWeight(n.edges[l].Weight) // as on a radial line
+	sum, rounding := 0.0, 1e-14*math.Abs(n.edges[l].Weight) // as on a radial line
+	if math.Abs(n.edges[l].Weight) > heavyMWPerRad {
+		rounding = heavyRounding
+	}
 	for bus, mwPerRad := range n.denseTerms(l) {
 		if math.Abs(mwPerRad) >= rounding {
 			terms, sum = append(terms, model.Term{bus, mwPerRad}), sum+mwPerRad
@@ -178,10 +188,12 @@ func (n *Network) Terms(l int) []model.Term {
 
 func (n *Network) denseTerms(l int) []float64 {
 	e := n.edges[l]
-	if sparse.Stiff(e.Weight) {
-		// The shares of its two ends are equal to the last digit. But the network's
+	if math.Abs(e.Weight) > heavyMWPerRad {
+		// The shares of its two ends are equal to nearly the last digit. But the network's
 		// equations are symmetric, so its terms are also the pull of a shadow price of -1.
-		return n.Spread(n.sources([]int{l}, []float64{-1}), sparse.Vector{})
+		x := sparse.NewVector(make([]float64, len(n.Buses)), true)
+		x.Move(e.From, e.To, e.Weight, -1)
+		return x.Solve(n.factor, sparse.Vector{}).Coarse
 	}
 	dense := make([]float64, len(n.factor.Kept))
 	for _, t := range n.SharesOf(e.From) {
