@@ -221,3 +221,32 @@ func BenchmarkStoreWrite(b *testing.B) {
 		})
 	}
 }
+
+// A sync that fails may have dropped what it was to write, and the next one would not say so.
+func TestNothingIsAddedToAFileWhoseSyncHasFailed(t *testing.T) {
+	folder := disktest.New()
+	store := must(disk.OpenStore(folder))
+	write(t, store, set("a", "old"))
+	doubtful := must(folder.Open("state"))
+	folder.FailAfter(1) // the batch is written, and its sync fails
+	if store.Write([]disk.Change{set("a", "failed")}) == nil {
+		t.Fatal("a write was confirmed without a sync")
+	}
+	folder.FailAfter(-1)
+	write(t, store, set("b", "new"))
+	if err := doubtful.Truncate(0); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, must(disk.OpenStore(folder)), state{"a": "old", "b": "new"})
+}
+
+// An older program that found newer records without their mark would cut them off as damage.
+func TestAPowerLossTakesAwayNoMarkOfAFormat(t *testing.T) {
+	folder := disktest.New()
+	if err := disk.MarkFormat(folder, 1); err != nil {
+		t.Fatal(err)
+	}
+	if format := must(disk.FormatOf(folder.Durable())); format != 1 {
+		t.Fatalf("the folder is marked with format %d", format)
+	}
+}

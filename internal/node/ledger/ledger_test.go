@@ -220,3 +220,13 @@ func TestABackupNeverMixesTwoLedgers(t *testing.T) {
 		expect(t, must(Open(folder)), records)
 	}
 }
+
+// A segment vouches for all that comes before it, so one that came back would
+// pass off the intervals of a failed append as confirmed.
+func TestAPowerLossBringsBackNoSegmentOfAFailedAppend(t *testing.T) {
+	folder, l, records := filled(t, 1, slotsPerSegment-2)
+	batch := randomRecords(seeded(2), l.Last(), 3)
+	folder.SetCapacity(folder.UsedBytes() + tableBytes/2) // room for the records, but not for a new segment
+	wantError(t, l.Append(batch...), disktest.ErrFull)
+	expect(t, must(Open(folder.Durable())), records)
+}

@@ -317,3 +317,31 @@ func TestAProgramThatWaitsAtAMirrorGetsEachDispatchWhenItIsSaved(t *testing.T) {
 		t.Error(resp.Status)
 	}
 }
+
+func TestARefusedIntervalIsNotShownAsInForce(t *testing.T) {
+	f := newFixture(t)
+	f.pool.Refuse(1, "no feasible dispatch")
+	f.sites.Show(f.pool)
+	f.expect(2)
+	if s := f.Snapshot(); s.Committed != 2 || s.InForce != 1 {
+		t.Errorf("interval %d is shown as committed, and %d as in force", s.Committed, s.InForce)
+	}
+}
+
+func TestReadingAnIntervalAgainAddsNoProofToIt(t *testing.T) {
+	f := newFixture(t)
+	lie := f.pool.Equivocation()
+	f.pool.Save()
+	f.sites.Show(f.pool)
+	f.sites[3].Change(func(s *apitest.State) { s.Incidents = []evidence.Incident{{Proof: lie}} })
+	f.until("the lie is known", func() bool { return f.Findings().Proofs == 1 })
+	for range 2 {
+		record, err := f.Record(2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(record.Proofs) != 1 {
+			t.Fatalf("one lie has %d proofs", len(record.Proofs))
+		}
+	}
+}

@@ -87,6 +87,23 @@ func TestOneKeyCannotHoldManyLinks(t *testing.T) {
 	}
 }
 
+func TestAMemberGetsItsOwnLimitsAndNotAnothers(t *testing.T) {
+	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	self := func() ed25519.PrivateKey { return serverSecret }
+	maxFrameBytes := map[Key]int{KeyOf(clientSecret): 10, KeyOf(strangerSecret): 20}
+	limitsFor := func(key Key) Limits { return Limits{MaxFrameBytes: maxFrameBytes[key]} }
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = Serve(t.Context(), l, NewLobby(8), self, anyone, limitsFor, echo) })
+	t.Cleanup(serving.Wait)
+	for _, member := range []ed25519.PrivateKey{clientSecret, strangerSecret} {
+		link, most := must(Dial(t.Context(), l.Addr().String(), member, KeyOf(serverSecret), Limits{})), maxFrameBytes[KeyOf(member)]
+		defer link.Close()
+		if !echoes(link, make([]byte, most)) || echoes(link, make([]byte, most+1)) {
+			t.Errorf("a member is not held to its limit of %d bytes", most)
+		}
+	}
+}
+
 func TestMaintainRedialsWithTheRotatedKeyAndStopsWithItsContext(t *testing.T) {
 	addr := serveEcho(t, only(clientSecret), Limits{})
 	ctx, stop := context.WithCancel(t.Context())

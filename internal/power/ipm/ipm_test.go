@@ -98,3 +98,15 @@ func TestEveryProcessorGetsTheSameBits(t *testing.T) {
 		t.Error("the vector loop differs from the plain one")
 	}
 }
+
+// A limit that is added starts the count of what is unmet again, but a rewind may come without one.
+func TestAnEarlierPointIsNotTakenToMeetTheEquations(t *testing.T) {
+	p, _, cheap := triangle()
+	solve(t, p)
+	p.Rewind(math.Inf(1))
+	if p.unmet < leastUnmet {
+		t.Errorf("the first point is taken to lack only %g of what it did", p.unmet)
+	}
+	solve(t, p)
+	near(t, "the cheap output", p.Value(cheap), 300)
+}

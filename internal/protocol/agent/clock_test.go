@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -34,5 +35,18 @@ func TestAClockThatIsPutBackDoesNotEndAnIntervalThatHasRounds(t *testing.T) {
 	b.play()
 	if !b.at(-time.Minute) {
 		t.Error("the agent left an interval in which it had acted")
+	}
+}
+
+// A replica that could date the agent's incarnation by itself could void every round, or use up the dates.
+func TestOnlyAMajorityCanMakeAnAgentStartOver(t *testing.T) {
+	b := ready(t)
+	first := b.run.Reports[0]
+	later := &message.StatusToAgent{Incarnation: first.Incarnation + 1, BornMs: first.BornMs + 1000}
+	if b.send(1, later); b.interval.report.Incarnation != first.Incarnation {
+		t.Fatal("the agent started over on one replica's word")
+	}
+	if b.send(2, later); b.interval.report.BornMs <= later.BornMs {
+		t.Error("the agent did not outlive an incarnation that a majority hold")
 	}
 }

@@ -92,6 +92,20 @@ func TestACourtBarsOnlyForAProofThatHoldsAndThePeersThenShunTheLiar(t *testing.T
 	}
 }
 
+func TestACourtBlamesTheRightRegionOnceAnotherHasLeftThePool(t *testing.T) {
+	k := newKit()
+	founding := k.p.Pool.Current()
+	leave := &pool.Amendment{Version: founding.Version + 1, Parent: founding.Hash, Reason: "it leaves", Remove: []int{1}}
+	roster := must(k.p.Pool.Preview(leave))
+	k.it = newInterval(&lasting{number: 1}, roster, nil, 0)
+	k.court().blame(&coordinator.Unfit{Region: 3})
+	for index := range roster.Agents {
+		if region, blamed := roster.Region(index), k.it.register.AtFault(index); blamed != (region == 3) {
+			t.Errorf("region %d is blamed: %t", region, blamed)
+		}
+	}
+}
+
 func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 	for _, movesOn := range []bool{false, true} {
 		k, taken := newKit(), false

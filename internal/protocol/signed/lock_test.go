@@ -57,6 +57,14 @@ func TestALockMayBeCertifiedUnderANewerRosterButNotAnOlder(t *testing.T) {
 	pooltest.Expect(t, "older", before.Lock(p.NextDispatch(), late).Verify(p.Pool), "older roster")
 }
 
+// A lock that an amendment had made unreadable could neither be shown to a new leader nor release a voter.
+func TestALockOutlivesTheRosterThatCertifiedIt(t *testing.T) {
+	p := pooltest.NewSaved()
+	l := p.Lock(p.NextDispatch(), early)
+	p.Rotate(pool.Agent(1))
+	pooltest.Expect(t, "after an amendment", l.Verify(p.Pool), "")
+}
+
 func TestAProposalCarriesWhatItsHeaderCommitsTo(t *testing.T) {
 	p := pooltest.NewSaved()
 	dispatch, refusal := p.NextDispatch(), p.NextRefusal(1, "late")

@@ -61,3 +61,13 @@ func TestAVotersLeastClaimCounts(t *testing.T) {
 		t.Errorf("a voter that has moved on is taken to have begun at %+v", got)
 	}
 }
+
+// Statuses may arrive out of order, as they do over an old link and its replacement.
+func TestALateStatusTakesBackNoHandshake(t *testing.T) {
+	all := sightings{}
+	all.add(pool.Agent(1), signed.Progress{Turn: 4})
+	all.add(pool.Agent(1), signed.Progress{Turn: 3})
+	if got := all[pool.Agent(1)].furthestTurn; got != 4 {
+		t.Errorf("a voter that has followed into turn 4 is taken to be in turn %d", got)
+	}
+}
