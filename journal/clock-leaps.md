@@ -37,6 +37,9 @@ both ways. One seed in 30,000 (`MixedFaults` 2101498) set an agent's clock back 
 error, and was left out of the next interval. So a step forward is now taken at any time within the period, and a step back moves the reckoning no further
 than that outcome's deadline. A reckoning that lies before the newest outcome is plainly wrong, and is dropped.
 
+Seed 11014975 restarted every agent on a clock that was 23 s behind, and mended those after the opening. The pool stood still for 23 s. So until an outcome has borne
+its reckoning out, a party also takes a step into the next interval's time, short of its deadline.
+
 **Two things cannot be had.** If all the replicas and most agents *start* on the same wrong clock, nothing tells that from an outage. And if
 many start after an outage on clocks that show the time at which it began, and those are then mended, they stay on the old time until they are restarted.
 We prefer that to believing a lasting step, since a restart undoes it and nothing undoes a refusal. Each party says so in its log and in

@@ -85,3 +85,14 @@ func TestClockThatGoesBackForAMomentInMidIntervalCostsNoRegionItsPlace(t *testin
 		play(t, s, allSaved)
 	})
 }
+
+// In the first, every agent starts on a clock that is behind, and is mended after the opening.
+// In the second, a clock goes back for 2 s between the opening and its agent's next step.
+func TestClocksThatAreBehindAroundAnOpeningCostNothingOnceMended(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{11014975, 11007399} {
+		if r := Run(traced(Mixed(seed))); r.Failure != nil {
+			t.Errorf("seed %d: %v", seed, r.Failure)
+		}
+	}
+}

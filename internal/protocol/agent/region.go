@@ -70,7 +70,7 @@ func (r *ownRegion) warnOfOutlier() {
 	figure := r.optimiser.Outlier()
 	if figure != "" && figure != r.outlier {
 		r.event(machine.Event{Kind: machine.Trouble, Detail: "the region's " + figure +
-			" is far beyond any real grid's; it is taken at its word, but the region will be left out if the pool cannot solve with it in time"})
+			" is far beyond any real grid's; it is taken at its word, but the region will be left out if a solve fails on it"})
 	}
 	r.outlier = figure
 }

@@ -38,6 +38,12 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 		"a start that was behind, mended while the pool is stalled": {
 			{0, -day, 1, -day}, {time.Hour, 0, 1, 0},
 		},
+		"a start that was behind, mended while the next interval is open": {
+			{period, -time.Minute, 1, -time.Minute}, {period + time.Second, 0, 1, 0},
+		},
+		"the same step, once an outcome has borne the reckoning out": {
+			{0, 0, 0, 0}, {time.Second, 0, 1, 0}, {period - time.Minute, time.Minute, 1, 0},
+		},
 		"a step back just as an outcome comes": {
 			{0, 0, 0, 0}, {4 * time.Second, -2 * time.Second, 1, -2 * time.Second}, {period, 0, 1, 0},
 		},

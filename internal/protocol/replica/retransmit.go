@@ -44,7 +44,8 @@ type link struct {
 	answer      timer.Timer
 	briefing    message.Briefing
 
-	clockAheadMs int64 // see ClockOffset
+	clockAheadMs int64  // see ClockOffset
+	putBackIn    uint64 // the last interval during which that fell
 
 	// These are of its large reports: see large.go.
 	announcedAt time.Duration // when a status first named the report that this one does
@@ -84,15 +85,20 @@ func (c *retransmitter) onAgentStatus(region, index int, m *message.AgentStatus)
 	if m.Report != l.agentStatus.Report {
 		l.announcedAt = c.clock.Running
 	}
+	heardBefore := l.agentStatus.ClockMs != 0
 	l.connected, l.agentStatus = true, *m
 	c.timetable.heard(region, m)
-	l.clockAheadMs = m.ClockMs - c.clock.Wall.UnixMilli()
+	aheadMs, opening := m.ClockMs-c.clock.Wall.UnixMilli(), c.it.roster.Settings.Opening(c.it.number)
+	if heardBefore && l.clockAheadMs-aheadMs > c.it.timing.ClockError().Milliseconds() && !c.clock.Wall.Before(opening) {
+		l.putBackIn = c.it.number
+	}
+	l.clockAheadMs = aheadMs
 	c.heard(pool.Agent(region), m.Echo, m.Progress)
 	if m.Interval != c.it.number {
-		// A clock that has gone back since the agent reported may be wrong only for a moment.
+		// A clock that has gone back since the interval opened, or the agent reported, may be wrong only for a moment.
 		// That agent gets the patience of one that falls silent in mid-interval.
 		shows := time.UnixMilli(m.ClockMs)
-		if c.it.reports.Newest(index) == nil || c.it.roster.Settings.IntervalAt(shows) >= c.it.number {
+		if c.it.reports.Newest(index) == nil && l.putBackIn != c.it.number || c.it.roster.Settings.IntervalAt(shows) >= c.it.number {
 			c.it.register.Clock(index, c.it.number, shows, c.clock.Running)
 		}
 	} else {
