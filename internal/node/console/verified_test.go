@@ -121,3 +121,31 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	b.click(`nav a[href="#/intervals"]`)
 	b.shows("tbody tr", "Refused", "region 4 “North” adds most")
 }
+
+// A browser runs out of stack on the first of these accounts, and out of time on the second. Either
+// would leave old prices on a page that calls itself live.
+func TestNoReplicasAccountFreezesTheVerifiedConsole(t *testing.T) {
+	for _, list := range []string{"progress", "left_out"} {
+		t.Run(list, func(t *testing.T) {
+			b := newBrowser(t)
+			account := fmt.Sprintf(`{"snapshot":{"phase":"optimising","%s":[%s{}]}}`, list, strings.Repeat("{},", 70_000))
+			p, sites := apitest.NewSites(t, stagedRegions, func(id int, r *apitest.Replica) http.Handler {
+				honest := replicaAPI(id, r)
+				return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+					if req.URL.Path == "/v1/status" { // only one is asked, so any may be the liar
+						fmt.Fprint(w, account)
+					} else {
+						honest.ServeHTTP(w, req)
+					}
+				})
+			})
+			p.Save()
+			sites.Show(p)
+			b.open(serveMirror(t, p.Pool))
+			b.shows("#attendance .word", "word")
+			p.Save()
+			sites.Show(p)
+			b.shows(".map .heading", "Interval 2")
+		})
+	}
+}

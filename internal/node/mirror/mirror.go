@@ -48,7 +48,7 @@ const (
 	readTimeout = 30 * time.Second
 	// yieldAtMost is how long each read of history waits for the line to be free.
 	yieldAtMost = 5 * time.Second
-	// maxDetailBytes cuts short an error, which may quote a hostile replica.
+	// maxDetailBytes cuts short a text that may come from a hostile replica.
 	maxDetailBytes = 300
 )
 

@@ -178,9 +178,10 @@ func (m *Mirror) noteFork(err error) {
 	}
 }
 
-func detail(err error) string {
-	text := err.Error()
-	return strings.ToValidUTF8(text[:min(len(text), maxDetailBytes)], "")
+func detail(err error) string { return short(err.Error()) }
+
+func short[T ~string](text T) T {
+	return T(strings.ToValidUTF8(string(text[:min(len(text), maxDetailBytes)]), ""))
 }
 
 // Findings says how each replica has answered.

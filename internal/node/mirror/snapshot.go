@@ -97,7 +97,7 @@ func (m *Mirror) speaker() *upstream {
 	return nil
 }
 
-// readSnapshot turns away an account that is too long to be true, or to draw.
+// readSnapshot turns away an account that is too long to be true, and cuts down the rest.
 func readSnapshot(status []byte, r *pool.Roster) (none replica.Snapshot, err error) {
 	const bytesEach, valuesEach = 512, 15 // for each region, and each round of two intervals
 	entries := len(r.Agents) + 2*limits.MaxRounds
@@ -110,5 +110,25 @@ func readSnapshot(status []byte, r *pool.Roster) (none replica.Snapshot, err err
 	if err := document.ParseToRepeat(status, valuesEach*entries, &claim); err != nil {
 		return none, err
 	}
+	cutDown(&claim.Snapshot, r)
 	return claim.Snapshot, nil
 }
+
+// cutDown holds each list and text of an account to what a pool of this size could have. The bound
+// on the whole leaves room for one list to take it all, and a browser that tried to draw that
+// would stop, with old prices on its screen.
+func cutDown(s *replica.Snapshot, r *pool.Roster) {
+	agents, members := len(r.Agents), len(r.Members())
+	s.Progress, s.LastProgress = last(s.Progress, limits.MaxRounds), last(s.LastProgress, limits.MaxRounds)
+	s.Late, s.Absent, s.Disconnected = last(s.Late, agents), last(s.Absent, agents), last(s.Disconnected, agents)
+	s.Peers, s.Clocks = last(s.Peers, len(r.Replicas)), last(s.Clocks, members)
+	s.LeftOut, s.Programs, s.Phase = last(s.LeftOut, agents), last(s.Programs, members), short(s.Phase)
+	for i := range s.LeftOut {
+		s.LeftOut[i].Reason = short(s.LeftOut[i].Reason)
+	}
+	for i, program := range s.Programs {
+		s.Programs[i].Version, s.Programs[i].Parties = short(program.Version), list(last(program.Parties, members))
+	}
+}
+
+func last[T any](items []T, most int) []T { return items[max(len(items)-most, 0):] }
