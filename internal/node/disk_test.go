@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
@@ -219,5 +220,31 @@ func TestBackupsGoOnAfterAReplicaHasFetchedItsLedgerAgain(t *testing.T) {
 	p.until("it has caught up", func() bool { return !p.replicas[2].Recovering() })
 	if last, err := Backup(p.party(second), backup); err != nil || last != 2 {
 		t.Errorf("the backup ends at interval %d: %v", last, err)
+	}
+}
+
+// The runbook backs up pool.json apart from the data, so the two may come back from different days.
+func TestAPartyStartsThoughItsPoolFileIsOlderThanItsData(t *testing.T) {
+	p := newPool(t, onDemand())
+	p.separate()
+	founded := must(folder.OpenPool(p.dir)).Marshal()
+	must(folder.Readmit(p.dir, pool.Agent(1)))
+	for party := range p.full {
+		check(folder.SavePool(p.party(party).PoolPath(), must(folder.OpenPool(p.dir))))
+	}
+	p.startAll()
+	first := p.save(1)
+	p.stopAll()
+	for party := range p.full {
+		check(os.WriteFile(p.party(party).PoolPath(), founded, 0o644))
+	}
+	p.start(pool.Replica(1))
+	if p.replicas[1].Pool().Current().Version != 2 {
+		t.Error("a replica cannot verify its own ledger")
+	}
+	p.stop(pool.Replica(1))
+	p.startAll()
+	if p.save(2).Previous() != first.Digest() {
+		t.Error("history changed")
 	}
 }

@@ -73,6 +73,15 @@ const amendmentsKey = "amendments"
 // PutPool asks for p's amendments to be stored.
 func (o *Output) PutPool(p *pool.Pool) { o.Put(amendmentsKey, &message.Amendments{List: p.Amendments}) }
 
+// KeepPool is PutPool for a party that is starting, if pool.json has amendments that its store lacks.
+// What it stores from now on may name those rosters, and must stay readable if an older pool.json comes back.
+func (o *Output) KeepPool(p *pool.Pool, stored map[string][]byte) {
+	var kept message.Amendments
+	if Load(stored, amendmentsKey, &kept) == nil && len(kept.List) < len(p.Amendments) {
+		o.PutPool(p)
+	}
+}
+
 // StoredPool returns p with any newer amendments that PutPool has stored.
 func StoredPool(p *pool.Pool, stored map[string][]byte) (*pool.Pool, error) {
 	var kept message.Amendments
