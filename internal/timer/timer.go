@@ -19,6 +19,12 @@ func (t *Timer) Due(now, period time.Duration) bool {
 // Set makes the timer due at a given time.
 func (t *Timer) Set(at time.Duration) { *t = Timer(at) }
 
+// UntilBeat is the time until the wall clock next shows a multiple of a period. Parties that send their
+// heartbeats on the beat wake the receiver once between them, and waking costs more than a heartbeat does.
+func UntilBeat(wall time.Time, period time.Duration) time.Duration {
+	return wall.Truncate(period).Add(period).Sub(wall)
+}
+
 // A Backoff is a Timer whose period doubles each time, up to 16 times the first.
 // It suits sending again what may only be delayed. The zero Backoff is due.
 type Backoff struct {

@@ -73,7 +73,7 @@ type Link struct {
 	credit    int    // bytes that the uplink has granted
 	applying  bool   // for more
 	keepalive *time.Timer
-	written   time.Time // when the last write began
+	written   bool // since the keepalive last looked
 }
 
 func newLink(raw, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Duration) *Link {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/outbox"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // Links borrow a buffer, and have a writing goroutine, only while they have
@@ -64,20 +65,21 @@ func (l *Link) owe(record byte) {
 	l.wake()
 }
 
-// keepAlive sends an acknowledgement whenever nothing has been written for a period.
+// keepAlive sends an acknowledgement whenever nothing has been written from one beat to the next, so
+// the link is never quiet for more than two periods. All links share the beat, and wake their process once.
 func (l *Link) keepAlive(period time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.keepalive = time.AfterFunc(period, func() {
+	l.keepalive = time.AfterFunc(sleep.Beat(period), func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		wait := period - time.Since(l.written)
-		if wait <= 0 {
-			l.owed, wait = max(l.owed, acknowledgement), period
+		if !l.written {
+			l.owed = max(l.owed, acknowledgement)
 			l.wake()
 		}
+		l.written = false
 		if l.life.Err() == nil {
-			l.keepalive.Reset(wait)
+			l.keepalive.Reset(sleep.Beat(period))
 		}
 	})
 }
@@ -162,7 +164,7 @@ func (l *Link) nextBatch(batch []byte) []byte {
 	if !needed {
 		return batch[:0]
 	}
-	l.owed, l.reported, l.written = 0, received, time.Now()
+	l.owed, l.reported, l.written = 0, received, true
 	return batch
 }
 

@@ -4,6 +4,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
 )
 
 // withdrawCopy takes the report that a replica was last sent off the line, if it is still there.
@@ -28,7 +29,7 @@ func (a *Agent) withdrawCopies() {
 // begun or a probe has come, and otherwise whenever it has been kept waiting. Each
 // answers with whatever the agent lacks, which is the cure for any lost message.
 func (a *Agent) sendAgentStatuses() {
-	wait := limits.IdleHeartbeat
+	wait := timer.UntilBeat(a.clock.Wall.Add(limits.IdleHeartbeat/2), limits.IdleHeartbeat) // between the whole seconds, at which intervals open
 	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
 	if a.interval != nil || overdue || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = limits.NudgeAfter(len(a.pool.Current().Agents))

@@ -209,6 +209,9 @@ func (t Timing) Allowance() time.Duration { return t.Patience - t.AllowedDelay }
 // RestartPrice (0.4 s) comes out of the allowance of an agent that starts an interval over.
 func (t Timing) RestartPrice() time.Duration { return t.Allowance() / 10 }
 
+// RestingHeartbeat (0.2 s) is how often a replica sends its status while nothing else happens.
+func (t Timing) RestingHeartbeat() time.Duration { return t.Silence / 5 }
+
 // GoneWait (0.5 s) is how long an interval waits for a region that was gone before the
 // opening. It lets one in whose link has only just come back.
 func (t Timing) GoneWait() time.Duration { return t.Silence / 2 }
