@@ -175,7 +175,7 @@ func (a *Audit) eachOtherPair(do visit) error {
 	}
 	shares := make([]float64, a.skeleton.buses())
 	for _, e := range append(slices.Clone(a.brief.Excerpts), Excerpt{Index: a.regionIndex, Outages: a.own.outages}) {
-		outages, err := a.measure(e)
+		outages, err := a.describe(e)
 		if err != nil {
 			return err
 		}
@@ -188,8 +188,17 @@ func (a *Audit) eachOtherPair(do visit) error {
 	return nil
 }
 
-// measure works out the gain of each outage in an excerpt.
-func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
+// A shown outage is one of an excerpt's. Its gain takes a solve on the whole skeleton, and a region is shown
+// hundreds, so that waits until some pair needs it.
+type shown struct {
+	*branch
+	flowMW   float64
+	boundMW  float64 // on its strength, from its grade
+	measured bool
+}
+
+// describe puts the outages of an excerpt into the skeleton. It measures those that take no solve, and the stiff ones.
+func (a *Audit) describe(e Excerpt) (outages []shown, err error) {
 	s := a.skeleton
 	for _, o := range e.Outages {
 		var k branch
@@ -200,35 +209,52 @@ func (a *Audit) measure(e Excerpt) (outages []ranked, err error) {
 		} else {
 			k = s.newBranch(e.Index, o.Line)
 		}
+		measured := true
 		switch {
 		case s.open(&k, true):
 		case e.Index == a.regionIndex || k.shares != nil:
 			k.measure(a.x.through(&k, &k), true)
 		default:
-			k.measure(flowOf(k.terms, s.along(&k)), true)
+			k.size, measured = k.leaving(), false
 		}
-		outages = append(outages, ranked{&k, o.FlowMW, boundMW(o.Grade)})
+		outages = append(outages, shown{&k, o.FlowMW, boundMW(o.Grade), measured})
 	}
 	return outages, nil
 }
 
 // eachOutage visits the pairs of one of the region's branches with some outages of the region at an index.
-func (a *Audit) eachOutage(i, regionIndex int, outages []ranked, shares []float64, do visit) error {
+func (a *Audit) eachOutage(i, regionIndex int, outages []shown, shares []float64, do visit) error {
 	line, rateMW := &a.branches[i], a.rateMW(&a.View, i)
 	if rateMW == 0 || line.unmoved() || len(outages) == 0 {
 		return nil
 	}
 	priced := slices.ContainsFunc(a.Priced, func(p Priced) bool { return p.Line == line.id })
-	if !priced && math.Abs(a.flowsMW[i])+float64(a.reach[i][regionIndex])*outages[0].strengthMW <= rateMW {
+	if !priced && math.Abs(a.flowsMW[i])+float64(a.reach[i][regionIndex])*outages[0].boundMW <= rateMW {
 		return nil
 	}
 	a.x.fill(shares, line, a.skeleton.ports[regionIndex])
-	for _, k := range outages {
-		if k.gain == 0 || k.id == line.id || !line.tie && !k.outside(a.regionIndex) {
+	roomMW := rateMW + a.OverMW(line.id) - math.Abs(a.flowsMW[i])
+	for n := range outages {
+		k := &outages[n]
+		if k.id == line.id || !line.tie && !k.outside(a.regionIndex) {
+			continue
+		}
+		share := k.sends(line, shares)
+		if !k.measured {
+			// The loss moves the line's flow by share * gain * flow, and the grade bounds gain * flow * size.
+			// That is the bound by which Open ruled out the outages that are not shown, with the true share for the reach.
+			harmless := math.Abs(share)*k.boundMW < roomMW*k.size
+			if harmless && !(priced && slices.ContainsFunc(a.Priced, func(p Priced) bool { return p.Line == line.id && p.Outage == k.id })) {
+				continue
+			}
+			k.measure(flowOf(k.terms, a.skeleton.along(k.branch)), true)
+			k.measured = true
+		}
+		if k.gain == 0 {
 			continue
 		}
 		pair := Pair{Name: Name{Line: line.id, Outage: k.id}, Regions: [2]int{a.region(), a.skeleton.regions[regionIndex].Region},
-			Factor: k.lodf(k.sends(line, shares)), RateMW: rateMW}
+			Factor: k.lodf(share), RateMW: rateMW}
 		if err := do(pair, k.blur(), a.flowsMW[i], k.flowMW); err != nil {
 			return err
 		}

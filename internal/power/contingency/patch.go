@@ -51,13 +51,18 @@ func (k *branch) measure(carried float64, listed bool) {
 	if k.spans {
 		share = 0
 	}
-	k.round, k.gain, k.size, k.listed = math.Abs(share)/(float64(bridgeShare*math.Abs(1-k.self))+rounding), 0, 0, listed
+	k.round, k.gain, k.size, k.listed = math.Abs(share)/(float64(bridgeShare*math.Abs(1-k.self))+rounding), 0, k.leaving(), listed
 	if listed && !k.bridge() {
 		k.gain = 1 / share
 	}
+}
+
+// leaving works out the branch's size.
+func (k *branch) leaving() (size float64) {
 	for _, t := range k.terms {
-		k.size += math.Abs(t.MWPerRad/k.mwPerRad) / 2
+		size += math.Abs(t.MWPerRad/k.mwPerRad) / 2
 	}
+	return size
 }
 
 func (k *branch) bridge() bool { return !(k.round > 1) }
