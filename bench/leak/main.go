@@ -20,7 +20,7 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -44,14 +44,16 @@ type tally struct {
 func main() {
 	intervals := flag.Int("intervals", 10, "how many to play, if the workload has so many")
 	plain := flag.Bool("admm", false, "play ADMM rounds only, in place of bids")
-	window := flag.Float64("window-cents", 1, "how near its price an offer is bid")
+	window := flag.Int("window-cents", 0, "how near its price an offer is bid; 0 is a pool's default")
 	flag.Parse()
+	method := pool.Settings{WindowCents: *window}.Optimiser()
+	method.Bids = !*plain
 	for _, path := range flag.Args() {
 		w, err := workload.Load(path, workload.Options{})
 		if err != nil {
 			log.Fatal(err)
 		}
-		played, err := play(w, min(*intervals, w.Scenario.Intervals), model.Method{Bids: !*plain, Window: *window * cent})
+		played, err := play(w, min(*intervals, w.Scenario.Intervals), method)
 		if err != nil {
 			log.Fatal(err)
 		}

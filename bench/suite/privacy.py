@@ -16,7 +16,7 @@ def privacy(bench):
     for name in ("goc10000-400", "goc10000-400-congested"):
         grids |= {name: changes.drift(bench, w, INTERVALS) for w in bench.public(name)}
     options, program = bench.options, bench.build("./bench/leak")
-    flags = ["-admm"] if options.method == "admm" else [f"-window-cents={options.window_cents or 1}"]
+    flags = ["-admm"] if options.method == "admm" else [f"-window-cents={options.window_cents or 0}"]
     for name, workload in grids.items():
         if not bench.wants(f"privacy-{name}"):
             continue

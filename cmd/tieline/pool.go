@@ -55,7 +55,7 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for a twelfth of it, up to 5s (a new pool: 0)")
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
-	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (a new pool: 1)")
+	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 4% of the price, from 1 to 100)")
 	s.market.add(f)
 }
 

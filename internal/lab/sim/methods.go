@@ -22,7 +22,7 @@ func withMethod(s Scenario) Scenario {
 	if d.IntN(3) == 0 {
 		d.Settings.Method = pool.ADMM
 	} else {
-		d.Settings.WindowCents = pick(d.Rand, 0, 0, 0, 100, 100_000)
+		d.Settings.WindowCents = pick(d.Rand, 0, 0, 1, 100, 100_000)
 	}
 	// An amendment starts an interval's rounds over, for which a pool that owes
 	// every dispatch on time has made no allowance.

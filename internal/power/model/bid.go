@@ -20,9 +20,26 @@ type Method struct {
 	// Window is how close to its bus's price an offer must be to be bid before it has
 	// to be, in $/MWh. A wider one saves rounds, and shows more offers.
 	Window float64
+	// Relative narrows the window where prices are low: see WindowAt.
+	Relative bool
 	// AnswerBytes is the most that the region's own line can carry in time for one round, or 0
 	// for no limit: see growth.go. Unlike the rest, it is each region's own choice.
 	AnswerBytes int
+}
+
+// Prices move from round to round by a share of their height, and so a relative window is a share too. Near
+// zero that keeps the offers of wind and sun out of it, which are most of what a fixed window would show.
+const (
+	windowShare     = 0.04
+	narrowestWindow = 0.01 // $/MWh
+)
+
+// WindowAt is the window at a bus that has this price. It is never wider than Window.
+func (m Method) WindowAt(price float64) float64 {
+	if m.Relative {
+		return min(max(windowShare*math.Abs(price), narrowestWindow), m.Window)
+	}
+	return m.Window
 }
 
 // Bids take the place of a report's slopes.

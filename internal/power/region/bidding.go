@@ -85,7 +85,7 @@ func (r *Region) extend(b *book, prices []float64, other *book) *book {
 	next := &book{b.fromMW, slices.Clone(b.offered)}
 	for i := range r.Units {
 		if u := &r.Units[i]; u.Movable() && !known[i] {
-			if bid := u.Bid(b.fromMW[i]); wanted[i] || distanceOf(&bid, prices[u.BusIndex]) <= r.method.Window {
+			if bid, price := u.Bid(b.fromMW[i]), prices[u.BusIndex]; wanted[i] || distanceOf(&bid, price) <= r.method.WindowAt(price) {
 				next.offered = append(next.offered, i)
 			}
 		}

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -50,7 +51,8 @@ type Settings struct {
 	BeginTogether bool `json:"begin_together,omitempty"`
 	// Method is ADMM, or empty for the default, in which regions bid the offers at their price.
 	Method string `json:"method,omitempty"`
-	// WindowCents is how close to that price an offer must be, in cents for each MWh; 0 means 1.
+	// WindowCents is how close to that price an offer must be, in cents for each MWh; 0 means 4% of the price,
+	// from one cent up to a dollar.
 	WindowCents int `json:"window_cents,omitempty"`
 	// Market has the ramp time, the contingencies, the map of interfaces and the penalty prices.
 	// Without those prices, every limit is hard.
@@ -60,9 +62,12 @@ type Settings struct {
 // ADMM is the method in which no region ever bids.
 const ADMM = "admm"
 
+// usualWindowCents is the most that the default window comes to.
+const usualWindowCents = 100
+
 // Optimiser is the method as the optimiser takes it.
 func (s Settings) Optimiser() model.Method {
-	return model.Method{Bids: s.Method != ADMM, Window: float64(max(s.WindowCents, 1)) / 100}
+	return model.Method{Bids: s.Method != ADMM, Window: float64(cmp.Or(s.WindowCents, usualWindowCents)) / 100, Relative: s.WindowCents == 0}
 }
 
 // OnDemand reports whether intervals open on their inputs, not on the clock.
