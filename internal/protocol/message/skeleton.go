@@ -65,6 +65,9 @@ func (s *Skeleton) Since(earlier *Skeleton) (changed []model.Equivalent) {
 	if earlier == nil {
 		return s.Equivalents
 	}
+	if earlier.digest == s.digest { // a leader asks this for every agent in every round
+		return nil
+	}
 	for i, e := range s.Equivalents {
 		if at, found := earlier.index(e.Region); !found || earlier.digests[at] != s.digests[i] {
 			changed = append(changed, e)
