@@ -60,21 +60,23 @@ type activeRow struct {
 	factors []float64 // see ShiftFactors
 }
 
-// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers.
+// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
 func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price float64)) {
-	var x []float64
 	net := a.problem.Net(multipliers)
-	for k := range a.offers {
-		o := &a.offers[k]
-		if o.input < 0 {
-			do(k, a.problem.Overloads[-1-o.input].TotalShadow(multipliers))
-			continue
+	dense.InRuns(len(a.offers), offerNs, func(from, to int) {
+		var x []float64
+		for k := from; k < to; k++ {
+			o := &a.offers[k]
+			if o.input < 0 {
+				do(k, a.problem.Overloads[-1-o.input].TotalShadow(multipliers))
+				continue
+			}
+			if k == from || o.input != a.offers[k-1].input {
+				x = model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
+			}
+			do(k, dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):]))
 		}
-		if k == 0 || o.input != a.offers[k-1].input {
-			x = model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
-		}
-		do(k, dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):]))
-	}
+	})
 }
 
 func (a *auction) measureLifts() {

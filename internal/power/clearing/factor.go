@@ -185,10 +185,16 @@ func (a *auction) grow(row []float64) bool {
 func (a *auction) activate(j int, side float64, factors []float64) {
 	r := a.addRow(j, side, factors)
 	row := make([]float64, len(a.active))
+	dense.InRuns(len(a.listed), 2*offerNs, func(from, to int) {
+		for _, o := range a.listed[from:to] {
+			o.column = append(o.column, effect(a.problem, o, r))
+		}
+	})
 	for _, o := range a.listed {
-		mw := effect(a.problem, o, r)
-		o.column = append(o.column, mw)
-		if o.marginal && mw != 0 {
+		if !o.marginal {
+			continue
+		}
+		if mw := o.column[len(row)-1]; mw != 0 {
 			dense.AddScaled(row, o.slope*mw, o.column)
 			a.problem.Work += int64(len(row))
 		}
@@ -202,9 +208,11 @@ func (a *auction) activate(j int, side float64, factors []float64) {
 func (a *auction) deactivate(i int) {
 	a.isActive[a.active[i].index], a.last, a.hint = false, nil, nil
 	a.active, a.factor = slices.Delete(a.active, i, i+1), a.factor.shrink(i)
-	for _, o := range a.listed {
-		o.column = slices.Delete(o.column, i, i+1)
-	}
+	dense.InRuns(len(a.listed), 2*offerNs, func(from, to int) {
+		for _, o := range a.listed[from:to] {
+			o.column = slices.Delete(o.column, i, i+1)
+		}
+	})
 	a.problem.Work += int64(len(a.active) * (len(a.active) + len(a.listed)/4))
 }
 

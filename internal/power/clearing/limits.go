@@ -40,6 +40,9 @@ const (
 	sprintStalls    = 3
 )
 
+// offerNs is about how long it takes to fetch an offer and work out one figure for it.
+const offerNs = 25
+
 // MaxCentralWork bounds the multiplications of a whole central solve.
 const MaxCentralWork = 2 * market.MaxDualWork
 

@@ -5,8 +5,8 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 )
 
-// soften clears some easier markets. An auction that has pairs turns to it when it has not found its answer within
-// directWork. Nothing else decides that, so no region can switch the stages off by what it bids.
+// soften clears some easier markets. An auction that has pairs, or very many bids, turns to it when it has not found
+// its answer within directWork. Nothing else decides that, so no region can switch the stages off by what it bids.
 //
 // A flat offer spans a millionth of a dollar, so a step can make only one of them marginal, and
 // the first to leave the margin ends it. In an easier market an offer also pays for straying from

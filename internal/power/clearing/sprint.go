@@ -121,11 +121,13 @@ func (s *sprint) step() bool {
 // listedMoves sets the listed offers' moves for a change of the active rows' multipliers.
 func (s *sprint) listedMoves(direction []float64) {
 	at := func(k int) *offer { return s.listed[min(k, len(s.listed)-1)] } // the last fills any that are missing
-	for k := 0; k < len(s.listed); k += 4 {
-		a, b, c, d := at(k), at(k+1), at(k+2), at(k+3)
-		da, db, dc, dd := dense.Dot4(direction, a.column, b.column, c.column, d.column)
-		a.move, b.move, c.move, d.move = -da, -db, -dc, -dd
-	}
+	dense.InRuns((len(s.listed)+3)/4, offerNs+len(direction), func(from, to int) {
+		for k := 4 * from; k < 4*to; k += 4 {
+			a, b, c, d := at(k), at(k+1), at(k+2), at(k+3)
+			da, db, dc, dd := dense.Dot4(direction, a.column, b.column, c.column, d.column)
+			a.move, b.move, c.move, d.move = -da, -db, -dc, -dd
+		}
+	})
 }
 
 // leap takes a step that is too long to trust to the shortlist.

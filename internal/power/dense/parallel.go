@@ -23,7 +23,19 @@ func InParallel(n int, do func(i int)) {
 	workers.Wait()
 }
 
+// InRuns cuts the numbers below n into runs, and calls do for each as InParallel does. eachNs is about how long one
+// number takes. A loop that is too short to be worth waking another core is a single run.
+func InRuns(n, eachNs int, do func(from, to int)) {
+	runs := min(n*eachNs/leastRunNs, 4*maxWorkers, n)
+	if runs < 8 || runtime.GOMAXPROCS(0) == 1 {
+		do(0, n)
+		return
+	}
+	InParallel(runs, func(i int) { do(i*n/runs, (i+1)*n/runs) })
+}
+
 // Bounds on work and memory.
 const (
+	leastRunNs = 20_000
 	maxWorkers = 8
 )

@@ -85,6 +85,9 @@ func On(n *Network, in []model.Input, penalties grid.Penalties) *Problem {
 	// Hundreds of lines may bind inside regions that have few boundary buses.
 	m.AuctionBudget = min(auctionBudgets*roundWorkPerBus*int64(max(len(n.Island)+len(m.Rows), leastBuses)), maxAuctionWork)
 	m.DirectWork = math.MaxInt64 / 2
+	if m.FirstBid[len(in)] >= manyBids {
+		m.DirectWork = directWork
+	}
 	m.addInterfaces()
 	m.curtail()
 	return m

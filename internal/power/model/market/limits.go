@@ -10,8 +10,11 @@ const (
 	maxAuctionWork = 1.2e10 // about five seconds
 )
 
-// Most auctions with pairs end within directWork, a tenth of a second, and easier markets would only slow those down.
-const directWork = 2.4e8
+// Most auctions end within directWork, a twentieth of a second, and easier markets would only slow those down.
+const directWork = 8e7
+
+// Without pairs, easier markets pay only where there are manyBids. With few bids and hundreds of binding lines they take five times as long.
+const manyBids = 10_000
 
 const (
 	// Absurd reports can overload every line at once, and make a market very slow to

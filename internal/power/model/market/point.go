@@ -47,17 +47,20 @@ func (p *Point) WideAngles() sparse.Vector {
 
 // Supply evaluates every region's model at the point's prices.
 func (m *Problem) Supply(p *Point) {
-	var x, mw []float64
+	const regionNs = 250
 	net := m.Net(p.Multipliers)
-	for i, in := range m.In {
-		if in.StandIn != nil {
-			copy(m.Buses(p.supplyMW, i), m.HeldMW(i))
-			continue
+	dense.InRuns(len(m.In), regionNs, func(from, to int) {
+		var x, mw []float64
+		for i := from; i < to; i++ {
+			if m.In[i].StandIn != nil {
+				copy(m.Buses(p.supplyMW, i), m.HeldMW(i))
+				continue
+			}
+			x = model.Offered(x[:0], m.Buses(p.Prices, i), m.Lines(net, i))
+			mw = m.In[i].Report.At(x, m.Taken(p.TakenMW, i), mw)
+			copy(m.Lines(p.localMW, i), mw[copy(m.Buses(p.supplyMW, i), mw):])
 		}
-		x = model.Offered(x[:0], m.Buses(p.Prices, i), m.Lines(net, i))
-		mw = in.Report.At(x, m.Taken(p.TakenMW, i), mw)
-		copy(m.Lines(p.localMW, i), mw[copy(m.Buses(p.supplyMW, i), mw):])
-	}
+	})
 	clear(p.localMW[:len(m.Roots)])
 	for bus, shiftMW := range m.ShiftMW {
 		p.supplyMW[bus] += shiftMW

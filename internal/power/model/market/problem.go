@@ -37,7 +37,7 @@ type Problem struct {
 	// Budget bounds the multiplications of one try at clearing it, and work sums those spent.
 	Budget, Work  int64
 	AuctionBudget int64 // for all tries at an auction together
-	DirectWork    int64 // that an auction spends before it turns to easier markets; only pairs make those pay
+	DirectWork    int64 // that an auction spends before it turns to easier markets; only pairs or manyBids make those pay
 }
 
 // A Row is one constraint: it keeps Problem.FlowMW between LowMW and HighMW.
