@@ -49,20 +49,6 @@ func (c Claim) FollowsReport(basedOn *model.Report, s *model.Slice, k ToleranceF
 	return nil
 }
 
-// HasBorderOf reports whether the claim's border balances as it would with other links and priced lines.
-func (c Claim) HasBorderOf(e *model.Equivalent, priced []model.Limit, k ToleranceFactor) bool {
-	b := &c.Result.Boundary
-	const gap = 0.05 // half of what lies between FollowsTolerance and borderTolerance
-	claimed := TallyInside(b, &c.StandIn.Equivalent, slices.Clone(c.StandIn.InjectionsMW), c.Result.Priced)
-	disclosed := TallyInside(b, e, slices.Clone(c.StandIn.InjectionsMW), priced)
-	ok := dense.Within(k*gap*signedMismatchMW, model.DistanceMW(claimed.surplusMW, disclosed.surplusMW))
-	for bus := range b.Buses {
-		strain := claimed.Pull.At(bus).Minus(disclosed.Pull.At(bus)).Coarse
-		ok = ok && dense.Within(k*gap*min(claimed.StrainAllowed(bus), disclosed.StrainAllowed(bus)), strain)
-	}
-	return ok
-}
-
 // CheckBorder checks, from a consistent claim alone, all of [Result] that
 // depends on the region's neighbours or on the leader's numbers. It is stricter,
 // so an honest region approves any dispatch in which its claim passes.

@@ -27,10 +27,7 @@ func Result(data *grid.Region, own *model.Result, neighbours map[int]*model.Boun
 	if err := errors.Join(data.Validate(), own.Outputs.Validate(), validateAround(b, neighbours)); err != nil {
 		return err
 	}
-	n, err := interior.New(data, nil)
-	if err == nil && !slices.Equal(n.Equivalent.Buses, b.Buses) { // another processor chose them
-		n, err = interior.New(data, b.Buses)
-	}
+	n, err := interior.New(data)
 	if err != nil {
 		return err
 	}

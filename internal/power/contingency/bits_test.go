@@ -12,16 +12,17 @@ import (
 )
 
 // A witness insists on the leader's exact LODFs. If the compiler fused a product with a sum on the way to one,
-// replicas on different processors would never countersign each other's rounds.
+// replicas on different processors would never countersign each other's rounds. Replicas also insist on the exact
+// equivalent and sheet of the data that a region discloses.
 func TestNoProcessorFusesTheArithmeticOfAFactor(t *testing.T) {
 	longtest.Only(t)
-	build := exec.Command("go", "build", "-gcflags=-S", ".", "../sparse")
+	build := exec.Command("go", "build", "-gcflags=-S", ".", "../sparse", "../model/interior")
 	build.Env = append(os.Environ(), "GOARCH=arm64", "CGO_ENABLED=0")
 	listing, err := build.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %.500s", err, listing)
 	}
-	fused := regexp.MustCompile(`/(sparse/\w+|contingency/(?:skeleton|breaker))\.go:(\d+)\)\s+FN?M(?:ADD|SUB)D`)
+	fused := regexp.MustCompile(`/(sparse/\w+|interior/(?:network|new|capacitors)|contingency/(?:skeleton|breaker))\.go:(\d+)\)\s+FN?M(?:ADD|SUB)D`)
 	deliberate := false
 	for _, at := range fused.FindAllStringSubmatch(string(listing), -1) {
 		source, _ := os.ReadFile("../" + at[1] + ".go")

@@ -114,14 +114,6 @@ func (k *branch) blur() float64 {
 	return k.gain * usualMWPerRad / k.mwPerRad
 }
 
-// Scale is the size beside which an error in the line's Self, or in a Coupling for its loss, is to be judged.
-func (l *Line) Scale() float64 {
-	if !sparse.Stiff(l.MWPerRad) || len(l.Terms) == 0 {
-		return 1
-	}
-	return min(1, math.Abs(l.Self)+10*usualMWPerRad/math.Abs(l.MWPerRad))
-}
-
 // ownNetwork is that of a region's lines, with its ties open.
 func ownNetwork(lines []grid.Branch) *network {
 	nodes := map[int]int{}

@@ -46,7 +46,7 @@ func (w weakling) Open(data *grid.Region) (*model.Equivalent, *model.Report, err
 	if _, _, err := w.Region.Open(&unscreened); err != nil {
 		return nil, nil, err
 	}
-	n, _ := interior.New(&weak, nil)
+	n, _ := interior.New(&weak)
 	n.InService = data.Lines
 	*w.Network = *n
 	e, report, err := w.Region.Open(data)

@@ -92,7 +92,7 @@ func (iv *interval) security(judged []*grid.Region) gridtest.Security {
 
 // judgeOutages leaves out the prices if a region is absent, since that has none.
 func (iv *interval) judgeOutages(judged []*grid.Region) error {
-	if len(iv.absent) == 0 {
+	if len(iv.absent)+len(iv.leftOut) == 0 {
 		return gridtest.CheckSecure(judged, iv.dispatch, iv.security(judged))
 	}
 	s := iv.security(judged)

@@ -247,6 +247,10 @@ func (iv *interval) issue() error {
 	if iv.observe != nil {
 		iv.observe(iv, u)
 	}
+	skeleton := iv.leader.Skeleton()
+	if signals := u.Slices[0].Signals; signals.Disclose && signals.Closing && skeleton != nil { // a region may have been left out since
+		skeleton, _ = model.NewSkeleton(iv.leader.network.Equivalents)
+	}
 	for i, in := range iv.in {
 		late := 0
 		if iv.lateness != nil {
@@ -255,7 +259,7 @@ func (iv *interval) issue() error {
 		if in.StandIn != nil || late == lost {
 			continue
 		}
-		iv.regions[in.Region].Survey(iv.leader.Skeleton())
+		iv.regions[in.Region].Survey(skeleton)
 		report, err := iv.optimiser(in.Region).Step(iv.round, iv.basedOn[in.Region], &u.Slices[i])
 		if err != nil {
 			return err

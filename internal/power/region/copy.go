@@ -20,17 +20,21 @@ type Copy struct {
 	Region *Region
 }
 
-// OpenCopy starts a copy of the region, with the boundary of its equivalent. Its
-// links are worked out afresh, and may differ from the equivalent's by rounding.
+// OpenCopy starts a copy of the region. The data must give the very equivalent that the region signed. A central solve
+// takes its LODFs from the data, and the agents who check it take theirs from the equivalents. With any difference, a region
+// could have an outage skipped by the one and counted by the others, which would then be left out for failing to converge.
 func OpenCopy(d *model.Disclosure, e *model.Equivalent, m grid.Market) (*Copy, error) {
 	r, data := New(), d.Region
 	data.Penalties, data.Contingencies = m.Penalties, m.Contingencies
-	own, _, err := r.open(&data, e.Buses)
+	own, _, err := r.Open(&data)
 	if err != nil {
 		return nil, fmt.Errorf("the disclosed data is not valid: %w", err)
 	}
 	if own.Region != e.Region || !slices.Equal(own.Buses, e.Buses) || !slices.Equal(own.Ties, e.Ties) {
 		return nil, errors.New("the disclosed data has other boundary buses or ties than the equivalent")
+	}
+	if !slices.Equal(own.Links, e.Links) {
+		return nil, errors.New("the links of its equivalent are not those of the data that it disclosed")
 	}
 	return &Copy{r}, nil
 }
@@ -150,35 +154,8 @@ func (c Copy) checkDisclosedSheet(s *state, signed *model.StandIn, k check.Toler
 		return nil
 	}
 	const share, flowMW = 1e-11, 1e-6
-	near := func(a, b, size float64) bool { return dense.Within(k*share*size, a-b) }
-	n, sc, sheet := r.Network, signed.Screened, r.screening.inside.Sheet
-	stiffness := model.StiffnessOf(n.Equivalent.Links, len(n.Equivalent.Buses))
-	weights := map[[2]int]float64{}
-	for _, l := range n.Equivalent.Links {
-		weights[[2]int{l.From, l.To}] = l.Weight
-	}
-	for _, l := range signed.Equivalent.Links {
-		weights[[2]int{l.From, l.To}] -= l.Weight
-	}
-	ok := slices.Equal(sc.RatesMW, s.note.RatesMW) && slices.EqualFunc(sc.Pairs, s.note.Pairs, func(a, b contingency.OwnPair) bool {
-		size := 1.0
-		if at, exposed := slices.BinarySearchFunc(sheet, b.Outage, func(l model.Line, id int) int { return l.Branch - id }); exposed {
-			size = sheet[at].Scale()
-		}
-		return a.Name == b.Name && a.RateMW == b.RateMW && near(a.Coupling, b.Coupling, size) && near(a.Self, b.Self, size)
-	}) && slices.EqualFunc(sc.Sheet, sheet, func(a, b model.Line) bool {
-		gaps := make([]float64, len(n.Equivalent.Buses))
-		for _, t := range a.Terms {
-			gaps[t.Bus] += t.MWPerRad
-		}
-		for _, t := range b.Terms {
-			gaps[t.Bus] -= t.MWPerRad
-		}
-		return a.Branch == b.Branch && a.MWPerRad == b.MWPerRad && near(a.Self, b.Self, b.Scale()) && near(dense.Largest(gaps), 0, model.RoundedWeight(b.MWPerRad))
-	})
-	for ends, gap := range weights {
-		ok = ok && near(gap, 0, min(stiffness[ends[0]], stiffness[ends[1]]))
-	}
+	n, sc := r.Network, signed.Screened
+	ok := slices.Equal(sc.RatesMW, s.note.RatesMW) && slices.Equal(sc.Pairs, s.note.Pairs) && contingency.SameSheet(sc.Sheet, r.screening.inside.Sheet)
 	angles, _ := r.powerFlow(s)
 	for _, g := range signed.LineLimits {
 		l, inService := n.Line(g.Branch)
@@ -213,8 +190,7 @@ func follows(c check.Claim, basedOn *model.Report, s *model.Slice, k check.Toler
 
 // followsSchedule checks the answer to a central solve. The region has disclosed
 // its data, so nothing is left to its word. Witnesses checked the schedule's
-// borders with links and lines worked out from that data, and CheckBorder will use
-// the claim's, so both must come to the same at these angles and prices.
+// borders with lines worked out from that data, and CheckBorder will use the claim's, so both must be the same.
 func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check.ToleranceFactor) error {
 	b := &c.Result.Boundary
 	r, err := OpenCopy(d, &c.StandIn.Equivalent, grid.Market{Penalties: c.Penalties, Contingencies: c.Contingencies})
@@ -230,8 +206,8 @@ func followsSchedule(c check.Claim, d *model.Disclosure, s *model.Slice, k check
 		!slices.Equal(c.StandIn.InjectionsMW, s.Schedule.InjectionsMW) || !check.StatesLines(b, scheduledFlowsMW(r.Region.pinned, adopted), 0) {
 		return errors.New("its result is not the schedule that it was sent")
 	}
-	if !c.HasBorderOf(r.Region.Network.Equivalent, want.Priced, k) {
-		return errors.New("its equivalent or its binding lines are not those of the data that it disclosed")
+	if !slices.EqualFunc(c.Result.Priced, want.Priced, model.SameLimit) {
+		return errors.New("its binding lines are not those of the data that it disclosed")
 	}
 	return r.checkDisclosedSheet(adopted, c.StandIn, k)
 }

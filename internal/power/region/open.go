@@ -14,18 +14,13 @@ import (
 // returns report 0. The equivalent is the same pointer while the region's
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*model.Equivalent, *model.Report, error) {
-	return r.open(data, nil)
-}
-
-// open also makes a boundary bus of any whose ID is in promoted.
-func (r *Region) open(data *grid.Region, promoted []int) (*model.Equivalent, *model.Report, error) {
 	r.states = nil
 	if err := data.Validate(); err != nil {
 		return nil, nil, err
 	}
 	var err error
 	if r.Network == nil || !r.Network.Describes(data) {
-		r.Network, err = interior.New(data, promoted)
+		r.Network, err = interior.New(data)
 	}
 	if err != nil {
 		r.Network = nil

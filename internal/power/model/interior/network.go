@@ -279,7 +279,7 @@ func proportion(a, b []model.Term) (ratio float64, ok bool) {
 	}
 	ratio = a[top].MWPerRad / b[top].MWPerRad
 	for i := range a {
-		if a[i].Bus != b[i].Bus || !dense.Within(1e-6, a[i].MWPerRad-ratio*b[i].MWPerRad) {
+		if a[i].Bus != b[i].Bus || !dense.Within(1e-6, a[i].MWPerRad-float64(ratio*b[i].MWPerRad)) {
 			return 0, false
 		}
 	}
@@ -294,7 +294,7 @@ func (n *Network) Magnification() float64 {
 	}
 	x, random := n.Vector(make([]float64, len(n.Buses))), rand.New(rand.NewPCG(1, 1))
 	for bus := range x.Coarse {
-		x.Coarse[bus] = random.Float64() - 0.5
+		x.Coarse[bus] = float64(random.Float64()) - 0.5
 	}
 	most := dense.Largest(n.Spread(x, sparse.Vector{}))
 	for _, e := range n.edges {

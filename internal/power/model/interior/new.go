@@ -8,16 +8,16 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// New factors a valid region's lines. The ends of its ties, and any bus whose
-// ID is in promoted, become boundary buses.
-func New(data *grid.Region, promoted []int) (*Network, error) {
+// New factors a valid region's lines. The ends of its ties become boundary buses. Every processor
+// works out the same bits for the equivalent, and for each line's terms and shares.
+func New(data *grid.Region) (*Network, error) {
 	inService := linesInService(data)
-	n, err := factorLines(data, inService, promoted)
+	n, err := factorLines(data, inService)
 	if err != nil {
 		return nil, err
 	}
 	if live := n.withoutStranded(); len(live) < len(inService) {
-		n, err = factorLines(data, live, promoted)
+		n, err = factorLines(data, live)
 		if err != nil {
 			return nil, err
 		}
@@ -26,7 +26,7 @@ func New(data *grid.Region, promoted []int) (*Network, error) {
 	return n, n.Equivalent.Validate()
 }
 
-func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Network, error) {
+func factorLines(data *grid.Region, lines []grid.Branch) (*Network, error) {
 	n := &Network{Buses: busIDs(data), Lines: lines}
 	for _, l := range n.Lines {
 		n.edges = append(n.edges, sparse.Edge{From: n.Index(l.From), To: n.Index(l.To), Weight: l.MWPerRad})
@@ -35,11 +35,6 @@ func factorLines(data *grid.Region, lines []grid.Branch, promoted []int) (*Netwo
 	keep := make([]bool, len(n.Buses))
 	for i := range data.Ties {
 		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); at >= 0 {
-			keep[at] = true
-		}
-	}
-	for _, id := range promoted {
-		if at := n.Index(id); at >= 0 {
 			keep[at] = true
 		}
 	}

@@ -17,6 +17,10 @@ import (
 // (a negative output) up to zero. A surplus is its mirror image. Measured that way, a load
 // of a hundred million MW never enters a sum, but only the little of it that is served.
 
+// A range of less than a microwatt counts as none. An offer's tilt is a price over its range, and must stay finite.
+// A million such ranges together are less than an island's relaxation.
+const leastRangeMW = 1e-12
+
 // A Source is what a dispatch publishes an amount for.
 type Source struct {
 	Kind kind
@@ -65,13 +69,13 @@ func Units(data *grid.Region, n *Network) (units []Unit) {
 		}
 	}
 	for bus, b := range data.Buses {
-		if mw := max(b.LoadMW+b.ShuntMW, 0) + takesMW[bus]; mw > 0 && data.ShortagePrice > 0 {
+		if mw := max(b.LoadMW+b.ShuntMW, 0) + takesMW[bus]; mw >= leastRangeMW && data.ShortagePrice > 0 {
 			line := grid.Gen{ID: b.ID, Bus: b.ID, MinMW: -mw, C1: data.ShortagePrice}
 			units = append(units, NewUnit(line, UnitKey{Source: Source{shortage, b.ID}}, bus, mw, line.C1))
 		}
 	}
 	for bus, b := range data.Buses {
-		if mw := max(-b.LoadMW-b.ShuntMW, 0) + givesMW[bus]; mw > 0 && data.SurplusPrice > 0 {
+		if mw := max(-b.LoadMW-b.ShuntMW, 0) + givesMW[bus]; mw >= leastRangeMW && data.SurplusPrice > 0 {
 			line := grid.Gen{ID: b.ID, Bus: b.ID, MaxMW: mw, C1: -data.SurplusPrice}
 			units = append(units, NewUnit(line, UnitKey{Source: Source{Surplus, b.ID}}, bus, -mw, line.C1))
 		}
@@ -98,6 +102,9 @@ func appendGenerator(units []Unit, g grid.Gen, bus int) []Unit {
 
 // NewUnit is also given a price that is typical of the unit's offer.
 func NewUnit(line grid.Gen, key UnitKey, bus int, offsetMW, price float64) Unit {
+	if line.MaxMW-line.MinMW < leastRangeMW {
+		line.MaxMW = line.MinMW
+	}
 	u := Unit{Gen: line, UnitKey: key, OffsetMW: offsetMW, BusIndex: bus, Rise: 2 * line.C2}
 	typical := u
 	typical.C1 = price
