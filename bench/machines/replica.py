@@ -51,7 +51,7 @@ class Replica:
         # Only the replica that led at the opening is killed, or its successor would be too.
         note = {"interval": n, "led": self.status()["leader"] == self.number}
         before = self.process.usage()
-        if note["led"] and moment_of(n):
+        if note["led"] and moment_of(n) and self.run.rtt_ms:
             note["kill"] = self.kill(n, moment_of(n))
         if note.get("kill"):
             before["cpu_s"] -= note["kill"]["cpu_s"]

@@ -92,7 +92,7 @@ func connect(dir string, urls []string) (*client.Client, error) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificate)
 	transport := &http.Transport{ // as the client's own, but for whom it trusts
-		TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: serverName}, ForceAttemptHTTP2: true, DisableCompression: true,
+		TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: serverName}, ForceAttemptHTTP2: true,
 	}
 	return client.New(client.Config{Pool: file, URLs: urls, Tokens: tokens, HTTPClient: &http.Client{Transport: transport}})
 }

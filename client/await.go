@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/sleep"
+)
+
+// Await waits for an interval to be committed. It waits at every replica at
+// once, through any outage, and returns as soon as one has sent the outcome.
+//
+// Only the replica that was quickest last time is asked for the document. The others just
+// say when they have it, and are asked for it if no good copy is arriving by then.
+func (c *Client) Await(ctx context.Context, interval uint64) (*Outcome, error) {
+	if interval == 0 {
+		return nil, errIntervalZero
+	}
+	if interval <= c.seen() {
+		if o, err := c.Outcome(ctx, interval); err == nil || errors.Is(err, ErrForked) {
+			return o, err
+		}
+	}
+	w := &wait{client: c, interval: interval, quickest: int(c.preferred.Load()), floor: make(chan struct{}, 1)}
+	return first(ctx, c, 0, func(ctx context.Context, r replica) (*Outcome, error) {
+		vouches := r != c.replicas[w.quickest]
+		for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+			o, err := w.poll(ctx, r, vouches)
+			if err == nil || errors.Is(err, ErrForked) || needsNewerClient(err) || code(err) == "unauthorized" {
+				return o, err
+			}
+			if !sleep.For(ctx, pause) {
+				return nil, fmt.Errorf("%w; its last answer: %v", ctx.Err(), err)
+			}
+		}
+	})
+}
+
+// A wait is one call of Await.
+type wait struct {
+	client   *Client
+	interval uint64
+	quickest int
+	// floor is held by the replica whose document is being read and checked.
+	floor chan struct{}
+}
+
+// poll waits once at one replica.
+func (w *wait) poll(ctx context.Context, r replica, vouches bool) (o *Outcome, err error) {
+	c, held := w.client, false
+	// The floor is free again only if this copy fails. A good one ends the whole wait.
+	defer func() {
+		if held && err != nil {
+			<-w.floor
+		}
+	}()
+	q := request{wait: pollWait}
+	if vouches {
+		_, _, err := c.download(ctx, r, w.interval, request{method: http.MethodHead, wait: pollWait})
+		if err == nil {
+			held = w.take(ctx, c.headStart())
+		}
+		// A HEAD's failure has no body to say why. The request that follows then finds out, at once.
+		q.wait = 0
+	} else {
+		q.begun = sync.OnceFunc(func() { held = w.take(ctx, 0) })
+	}
+	raw, notes, err := c.download(ctx, r, w.interval, q)
+	if err != nil {
+		return nil, err
+	}
+	return c.accept(ctx, r, w.interval, raw, notes)
+}
+
+// take waits for the floor up to a limit, and reports whether it got it. The caller goes on
+// either way, so a replica that holds the floor and stalls costs no more than that limit.
+func (w *wait) take(ctx context.Context, limit time.Duration) bool {
+	select {
+	case w.floor <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case w.floor <- struct{}{}:
+		return true
+	case <-time.After(limit):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// headStart goes by a verified document, so no replica can lengthen it.
+func (c *Client) headStart() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest == nil {
+		return headStart
+	}
+	return headStart + time.Duration(len(c.newest.Raw))*headStartPerByte
+}
