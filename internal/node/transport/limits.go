@@ -31,6 +31,9 @@ const (
 	// and so what it can add to any queue on the way: 20 ms at 100 Mbit/s.
 	backgroundWindowBytes = 256 << 10
 
+	// resendMargin is the least that TCP adds to a round trip before it takes a packet for lost, in
+	// place of Linux's 200 ms. The other end delays an acknowledgement for at most half of it.
+	resendMargin = 20 * time.Millisecond
 	// watchEvery is how often a dialler looks whether TCP is backing off.
 	watchEvery = 400 * time.Millisecond
 	// answerWait is the old link's head start over a spare.

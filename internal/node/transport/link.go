@@ -83,6 +83,7 @@ func newLink(raw, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Dura
 	l.reader.bytes = gate.Bucket{PerSecond: lim.ReadBytesPerSecond, Burst: burst}
 	l.reader.frames = gate.Bucket{PerSecond: lim.ReadFramesPerSecond, Burst: burst}
 	gate.LimitUnsent(raw, unsentBytes)
+	resendSoon(raw)
 	if peerIdleTimeout > 0 {
 		l.keepAlive(max(peerIdleTimeout/4, minKeepalivePeriod))
 	}

@@ -28,6 +28,18 @@ func awaitWritable(conn net.Conn) {
 	}
 }
 
+// resendSoon shortens TCP's wait before it sends a lost packet again. Most messages fit in a packet
+// or two, so nothing follows them that would reveal a loss, and among hundreds of agents some packet
+// is lost in every round. Linux has had these options since 6.15. No bound rests on them.
+func resendSoon(conn net.Conn) {
+	if raw := rawSocket(conn); raw != nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resendMargin.Microseconds()))
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, int(resendMargin.Microseconds()/2))
+		})
+	}
+}
+
 func stateOf(conn net.Conn) (s tcpState) {
 	if raw := rawSocket(conn); raw != nil {
 		_ = raw.Control(func(fd uintptr) { // a closed socket has nothing in flight

@@ -9,4 +9,6 @@ import "net"
 
 func awaitWritable(net.Conn) {}
 
+func resendSoon(net.Conn) {}
+
 func stateOf(net.Conn) tcpState { return tcpState{} }
