@@ -248,21 +248,19 @@ func CodeGrades(c *wire.Coder, grades *[]Grade) {
 	wire.Each(c, grades, 2*MaxLines, func(c *wire.Coder, g *Grade) { wire.Uint(c, g) })
 }
 
-func codePath(c *wire.Coder, path *[]merkle.Hash) {
-	const longest = 16 // for maxRegions
-	wire.Each(c, path, longest, func(c *wire.Coder, h *merkle.Hash) { c.Fixed(h[:]) })
-}
-
 // Code implements wire.Value.
 func (b *Brief) Code(c *wire.Coder) {
+	const longestPath = 16 // for maxRegions
 	CodeGrades(c, &b.Tops)
 	c.Fixed(b.Root[:])
 	CodeGrades(c, &b.Grades)
-	codePath(c, &b.Path)
+	wire.Path(c, &b.Path, nil, longestPath)
+	before := b.Path
 	wire.Each(c, &b.Excerpts, maxRegions, func(c *wire.Coder, e *Excerpt) {
 		wire.Uint(c, &e.Index)
 		wire.List(c, &e.Outages, 2*MaxLines)
 		e.Rest.Code(c)
-		codePath(c, &e.Path)
+		wire.Path(c, &e.Path, before, longestPath)
+		before = e.Path
 	})
 }

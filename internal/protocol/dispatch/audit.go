@@ -188,8 +188,8 @@ func (e *AuditReply) Code(c *wire.Coder) {
 	wire.Uint(c, &e.Region)
 	wire.Uint(c, &e.Interval)
 	e.Held.Code(c)
-	wire.List(c, &e.Inclusions, pool.MaxAgents)
-	wire.List(c, &e.Partners, pool.MaxAgents)
+	CodeInclusions(c, &e.Inclusions)
+	CodeInclusions(c, &e.Partners)
 	wire.Optional(c, &e.Brief)
 }
 

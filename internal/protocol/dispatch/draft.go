@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -148,11 +150,16 @@ func (d *Draft) Code(c *wire.Coder) {
 	wire.Each(c, &d.Grades, pool.MaxAgents, contingency.CodeGrades)
 }
 
-func (o *Inclusion) Code(c *wire.Coder) {
-	o.Leaf.Code(c)
-	o.Boundary.Code(c)
-	o.Exchanges.Code(c)
-	o.Path.Code(c)
+// CodeInclusions codes some of one dispatch's.
+func CodeInclusions(c *wire.Coder, list *[]Inclusion) {
+	var before Path
+	wire.Each(c, list, pool.MaxAgents, func(c *wire.Coder, o *Inclusion) {
+		o.Leaf.Code(c)
+		o.Boundary.Code(c)
+		o.Exchanges.Code(c)
+		wire.Path(c, (*[]merkle.Hash)(&o.Path), before, limits.MaxPathLength)
+		before = o.Path
+	})
 }
 
 // partners lists, in order, the regions that one with these boundary values must be shown though they are not

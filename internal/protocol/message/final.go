@@ -65,7 +65,7 @@ func (f *Final) Code(c *wire.Coder) {
 	f.Head.Code(c)
 	f.Outputs.Code(c)
 	f.Endorsement.Code(c)
-	wire.List(c, &f.Inclusions, pool.MaxAgents)
-	wire.List(c, &f.Partners, pool.MaxAgents)
+	dispatch.CodeInclusions(c, &f.Inclusions)
+	dispatch.CodeInclusions(c, &f.Partners)
 	wire.Optional(c, &f.Brief)
 }
