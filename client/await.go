@@ -66,6 +66,9 @@ func (w *wait) poll(ctx context.Context, r replica, vouches bool) (o *Outcome, e
 		}
 		// A HEAD's failure has no body to say why. The request that follows then finds out, at once.
 		q.wait = 0
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 	} else {
 		q.begun = sync.OnceFunc(func() { held = w.take(ctx, 0) })
 	}
