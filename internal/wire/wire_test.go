@@ -15,6 +15,8 @@ func TestSecondEncodingOfAValueIsRefused(t *testing.T) {
 	var (
 		unsigned = func(c *Coder) { Uint(c, new(uint64)) }
 		float    = func(c *Coder) { c.Float(new(float64)) }
+		path     = func(c *Coder) { Path(c, new([][32]byte), [][32]byte{{}}, 2) }
+		zeroHash = hex.EncodeToString(make([]byte, 32))
 	)
 	for _, c := range []struct {
 		name, good, bad string
@@ -32,6 +34,9 @@ func TestSecondEncodingOfAValueIsRefused(t *testing.T) {
 		{"infinity", "ffefffffffffffff", "fff0000000000000", float},
 		{"a text over its limit", "0161", "026161", func(c *Coder) { c.String(new(string), 1) }},
 		{"a list over its limit", "0100", "020000", func(c *Coder) { Each(c, new([]int), 1, Uint[int]) }},
+		{"a path that repeats what it shares", "0100", "0001" + zeroHash, path},
+		{"a path that shares what is not there", "0100", "0200", path},
+		{"a path over its limit", "0101" + zeroHash, "0102" + zeroHash + zeroHash, path},
 		{"more floats than follow", "00", "ffffffffffffffff7f", func(c *Coder) { c.Floats(new([]float64)) }},
 		{"more bytes than follow", "00", "ffffffffffffffffff01", func(c *Coder) { c.Bytes(new([]byte)) }},
 	} {
