@@ -113,3 +113,37 @@ func TestClientsGetOnlyPartOfTheLineWhileRoundsRun(t *testing.T) {
 		}
 	})
 }
+
+func TestAPacedLineServesFarPeersFirstAndStarvesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tenMs = 1125 // bytes, on this line
+		line, served := NewUplink(1), make(chan time.Duration, 3)
+		line.Spend(t.Context(), "agents", 10*tenMs, 0)
+		for _, trip := range []time.Duration{0, 0, 20 * time.Millisecond, 80 * time.Millisecond} {
+			go func() {
+				if line.Spend(t.Context(), "agents", tenMs, trip); len(served) < cap(served) {
+					served <- trip
+				}
+			}()
+			synctest.Wait()
+		}
+		time.Sleep(time.Second)
+		if first, second, third := <-served, <-served, <-served; first != 0 || second <= third || third == 0 {
+			t.Errorf("after the one that had its turn, it served %v and %v", second, third)
+		}
+
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		for range 3 {
+			go func() {
+				for line.Spend(ctx, "agents", tenMs, time.Hour) == nil && ctx.Err() == nil {
+				}
+			}()
+		}
+		synctest.Wait()
+		began := time.Now()
+		if line.Spend(ctx, "agents", tenMs, 0); time.Since(began) > maxHeadStart+50*time.Millisecond {
+			t.Errorf("peers that feign distance kept a near one waiting for %v", time.Since(began))
+		}
+	})
+}

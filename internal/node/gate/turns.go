@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,22 +18,31 @@ type Turns struct {
 	mu       sync.Mutex
 	free     int
 	rotation []string
-	waiting  map[string][]chan struct{}
+	waiting  map[string][]waiter
+}
+
+type waiter struct {
+	granted chan struct{}
+	since   time.Time
 }
 
 // NewTurns returns n turns, all free.
-func NewTurns(n int) *Turns { return &Turns{free: n, waiting: map[string][]chan struct{}{}} }
+func NewTurns(n int) *Turns { return &Turns{free: n, waiting: map[string][]waiter{}} }
 
 // Take waits for a turn. Unless it fails, the caller must call Done.
-func (t *Turns) Take(ctx context.Context, name string) error {
+func (t *Turns) Take(ctx context.Context, name string) error { return t.take(ctx, name, 0) }
+
+// take serves the caller, among those of its name, as if it had come earlier by its head start.
+func (t *Turns) take(ctx context.Context, name string, headStart time.Duration) error {
 	t.mu.Lock()
 	if t.free > 0 {
 		t.free--
 		t.mu.Unlock()
 		return nil
 	}
-	granted := make(chan struct{})
-	t.waiting[name] = append(t.waiting[name], granted)
+	granted, since := make(chan struct{}), time.Now().Add(-headStart)
+	place := sort.Search(len(t.waiting[name]), func(i int) bool { return t.waiting[name][i].since.After(since) })
+	t.waiting[name] = slices.Insert(t.waiting[name], place, waiter{granted, since})
 	if len(t.waiting[name]) == 1 {
 		t.rotation = append(t.rotation, name)
 	}
@@ -51,7 +61,7 @@ func (t *Turns) Take(ctx context.Context, name string) error {
 func (t *Turns) withdraw(name string, granted chan struct{}) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	at := slices.Index(t.waiting[name], granted)
+	at := slices.IndexFunc(t.waiting[name], func(w waiter) bool { return w.granted == granted })
 	if at < 0 {
 		return false
 	}
@@ -72,7 +82,7 @@ func (t *Turns) Done() {
 		return
 	}
 	name := t.rotation[0]
-	close(t.waiting[name][0])
+	close(t.waiting[name][0].granted)
 	t.rotation, t.waiting[name] = t.rotation[1:], t.waiting[name][1:]
 	if len(t.waiting[name]) > 0 {
 		t.rotation = append(t.rotation, name)
@@ -123,7 +133,11 @@ func NewBudget(perSecond int, burst time.Duration) *Budget {
 
 // Spend waits until n more units are within the rate.
 func (b *Budget) Spend(ctx context.Context, name string, n int) error {
-	if err := b.turn.Take(ctx, name); err != nil {
+	return b.spend(ctx, name, n, 0)
+}
+
+func (b *Budget) spend(ctx context.Context, name string, n int, headStart time.Duration) error {
+	if err := b.turn.take(ctx, name, headStart); err != nil {
 		return err
 	}
 	defer b.turn.Done()

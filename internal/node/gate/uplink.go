@@ -49,11 +49,15 @@ func (u *Uplink) Busy() bool { return u != nil && time.Now().Before(*u.busyUntil
 func (u *Uplink) Paced() bool { return u != nil && u.pace != nil }
 
 // Spend waits until the line has room for n bytes. Names are served in rotation.
-func (u *Uplink) Spend(ctx context.Context, name string, n int) error {
+//
+// Within a name, the farthest peer goes first. A round waits for the last answer, so the far ones, and the
+// repair of whatever is lost on the way, should travel while the near peers are served. A peer can
+// feign distance, but passes only those who came less than maxHeadStart before it.
+func (u *Uplink) Spend(ctx context.Context, name string, n int, roundTrip time.Duration) error {
 	if !u.Paced() {
 		return nil
 	}
-	return u.pace.Spend(ctx, name, n)
+	return u.pace.spend(ctx, name, n, min(tripsAhead*roundTrip, maxHeadStart))
 }
 
 func (u *Uplink) spendOnClient(ctx context.Context, member bool, name string, n int) error {
@@ -66,7 +70,7 @@ func (u *Uplink) spendOnClient(ctx context.Context, member bool, name string, n 
 			return err
 		}
 	}
-	return u.Spend(ctx, "clients", n)
+	return u.Spend(ctx, "clients", n, 0)
 }
 
 // Figures reports how often each of the uplink's budgets made a write wait.

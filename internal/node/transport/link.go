@@ -58,6 +58,8 @@ type Link struct {
 	life     context.Context // its cause is why the link ended
 	end      context.CancelCauseFunc
 
+	roundTrip time.Duration // the shortest during the handshake, or 0 if the system does not say
+
 	reader   reader
 	received atomic.Uint64 // bytes of chunks
 	heard    atomic.Uint64 // rises whenever anything arrives
@@ -84,6 +86,7 @@ func newLink(raw, conn net.Conn, peer Key, lim Limits, peerIdleTimeout time.Dura
 	l.reader.frames = gate.Bucket{PerSecond: lim.ReadFramesPerSecond, Burst: burst}
 	gate.LimitUnsent(raw, unsentBytes)
 	resendSoon(raw)
+	l.roundTrip = stateOf(raw).roundTrip
 	if peerIdleTimeout > 0 {
 		l.keepAlive(max(peerIdleTimeout/4, minKeepalivePeriod))
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"tieline.dev/tieline/internal/sleep"
 )
@@ -20,6 +21,8 @@ type tcpState struct {
 	inFlight   bool // something is sent and not acknowledged
 	unsent     bool // something waits behind that
 	backingOff bool // a timeout has passed, and nothing was acknowledged since
+
+	roundTrip time.Duration // the shortest that it has seen
 }
 
 // full reports whether the connection is working through a backlog.

@@ -193,7 +193,7 @@ func (l *Link) nextChunk() (outbox.Chunk, bool) {
 }
 
 func (l *Link) applyForCredit(bytes int) {
-	if l.limits.Uplink.Spend(l.life, l.limits.Share, bytes) != nil {
+	if l.limits.Uplink.Spend(l.life, l.limits.Share, bytes, l.roundTrip) != nil {
 		return // the link has ended
 	}
 	l.mu.Lock()

@@ -86,3 +86,21 @@ func TestAFullLinkIsKeptAndItsQueueStaysInTheOutbox(t *testing.T) {
 		t.Error("the link was replaced")
 	}
 }
+
+func TestALinkDoesNotWaitLinuxsUsualTimeToSendAgain(t *testing.T) {
+	near, _ := tcpPair(t)
+	link := newLink(near, near, Key{}, Limits{}, 0)
+	defer link.Close()
+	_ = rawSocket(near).Control(func(fd uintptr) {
+		us, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+		if err != nil {
+			t.Skip("this kernel has no such option")
+		}
+		if margin := time.Duration(us) * time.Microsecond; margin > 2*resendMargin {
+			t.Errorf("the margin is %v", margin)
+		}
+	})
+	if d := link.roundTrip; d <= 0 || d > time.Second {
+		t.Errorf("the other end is %v away", d)
+	}
+}
