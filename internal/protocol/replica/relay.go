@@ -22,8 +22,12 @@ type shortfall struct {
 	again timer.Backoff
 }
 
+// The last answers are few if at most one agent in so many still owes one. Over lossy links they
+// trickle in as TCP repairs each, and a peer can pass them on sooner, for a few bytes.
+const fewAnswers = 24
+
 // ask asks the peers for the answers that the replica lacks, once a quorum has answered
-// and the rest have stopped coming in.
+// and the rest are few or have stopped coming in.
 func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack message.GetAnswers, lacks func(index int) bool) {
 	roster := it.roster
 	for index, agent := range roster.Agents {
@@ -34,10 +38,11 @@ func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack mess
 			}
 		}
 	}
-	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || len(lack.Regions) != len(f.lack.Regions) {
+	few := len(roster.Agents) / fewAnswers
+	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || max(len(lack.Regions), few) != max(len(f.lack.Regions), few) {
 		*f = shortfall{lack: lack, after: now + limits.ShortGrace}
 	}
-	if len(lack.Regions) > 0 && now >= f.after && f.again.Due(now, limits.Tick) {
+	if len(lack.Regions) > 0 && (len(lack.Regions) <= few || now >= f.after) && f.again.Due(now, limits.Tick) {
 		peers.send(&lack)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -53,5 +54,20 @@ func TestALiarCannotCutItsVictimsGraceShort(t *testing.T) {
 		if b.send(leader1, b.relayed(rd.Header, rd.Header, 4)); b.signed(rd) {
 			t.Error("a peer that sends bad shares can have the witness check one after another")
 		}
+	}
+}
+
+func TestTheLastFewSharesAreAskedForAtOnce(t *testing.T) {
+	b := readyIn(t, pooltest.New(fewAnswers, 3))
+	rd := b.run.Round()
+	b.send(leader1, rd)
+	for region := 1; region < fewAnswers; region++ {
+		if lack := sent[message.GetAnswers](b); lack != nil {
+			t.Fatalf("it asked for %v while they were coming in", lack.Regions)
+		}
+		b.send(pool.Agent(region), &message.Share{Header: rd.Header})
+	}
+	if lack := sent[message.GetAnswers](b); lack == nil || !slices.Equal(lack.Regions, []int{fewAnswers}) {
+		t.Errorf("it asked for %v", lack)
 	}
 }
