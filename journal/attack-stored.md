@@ -62,3 +62,35 @@ Three runs then gave 73, 79 and 81 MB. Our own links cannot send while they with
 The older attacks on the mesh and its fence still fail. The rest was only read: the numbers that reach the Raft library; repairs; that a
 leaf commits to all of a part; the round trip of violations and pairs through JSON; a stored notice, lock, turn and proof at a start;
 the rebuilding of a dispatch from pieces; the client's majorities; and that the console writes no markup from a replica's text.
+
+# A second pass
+
+Another reader took the same area, with the signer's durable state, formats and the signed headroom. Nothing was found against agreement.
+Each finding has a test that failed first, and all are mended.
+
+| aim | what could happen | cause | cure |
+| --- | --- | --- | --- |
+| 1 | An agent could not start if its `pool.json` came back older than its data. A replica could not verify its own ledger until a peer had helped. | Amendments were stored only when they were news, so those that `pool.json` brought never were. | A party stores them when it starts. |
+| 1 | After a replica had fetched its ledger again, every later backup to the old folder failed. | Records were compared by their bytes, and a fetched one has other notes. | They are compared by their outcomes. |
+| 1 | One replica could freeze a verified console, whose map kept old prices. | The first pass bounded its account as a whole, and one list could take it all: 70,000 rounds overflowed the browser's stack, and as many reasons hung it. | Each list and text is cut to what the roster allows. |
+| 1 | One replica could make a verified console say that it had stopped, and `tieline status --json` fail. | Go reads a time whose zone is +24:00, and refuses to write it. | What is passed on must first be written out once. |
+| 1 | With one replica away, an old client that watched the pool waited for ever at a switch of format. | It gave up only when every replica had. | A majority is enough. One replica is not, or a liar could deny it the older history. |
+| 1 | An old client could not read what was saved between its own roster and a switch. It never learned of the switch if a later amendment was beyond its parser. | They all came on one page, which is taken whole or not at all. Visits had a rule for this, and the API had none. | A switch has a page to itself. |
+| 3 | An old client or console blamed every honest replica for a document of a newer format. | It asked for amendments only if it had got as far as the document's roster. | It asks after any failure, and blames only then. |
+| 3 | A replica that had been away logged its honest peer's history as rejected. | An outcome may be confirmed under a newer roster than its own. | That is forgiven, as for any other message. |
+| 5 | A region could sign 9 × 10¹⁵ MW of headroom, where an honest agent stops at 10⁶. | The limit was the sender's only. | It is a bound. |
+| 5 | A replica that sent one interval's document for another's was not named. A verified console gave the format in force by one replica's word. | Neither went through the checks. | Both do. |
+| 5 | A program that waited at a verified console got a dispatch up to a minute late. | A mirror hears of nothing unless it asks, and only pages made it ask. | A request that waits does too. |
+
+The newer formats in these tests are made-up documents, since the worked example changes none. The recipe for a format had a gap as well:
+it said when to send a new encoding, but not that a new program must refuse one before the switch.
+
+## What held
+
+- Real nodes whose files were at random deleted, cut short, flipped, swapped for older ones or restored from a backup, amid rotations of keys. That found
+  the first row, which reading had missed.
+- 120 runs of seven intervals in which up to a fifth of the replicas' reads, writes and syncs failed, with backups taken meanwhile.
+- 2,014 mirrors that read every kind of page while one replica put odd values into its answers, some 23,000 in all. Each page was served, and no honest replica was blamed.
+
+The rest was only read: the order of the ledger's and the store's writes, the voter and the reserved round numbers, the read barrier, greetings and visits across
+a switch, the count of who is ready, amendments that are too large for a client, and the round trip of proofs through JSON.
