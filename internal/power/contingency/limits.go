@@ -2,7 +2,7 @@ package contingency
 
 // Which pairs are held. These change how many rounds an interval takes, and never its answer.
 const (
-	nearlyFull   = 0.9 // of its rating: a pair is then taken up, and kept for the next interval
+	nearlyFull   = 0.8 // of its rating: a pair is then taken up, and kept for the next interval
 	newPerLine   = 2   // pairs that one screening may add for a line
 	usualPerLine = 8   // beyond which the emptiest that have no price are let go
 )

@@ -86,7 +86,7 @@ func On(n *Network, in []model.Input, penalties grid.Penalties) *Problem {
 	m.AuctionBudget = min(auctionBudgets*roundWorkPerBus*int64(max(len(n.Island)+len(m.Rows), leastBuses)), maxAuctionWork)
 	m.DirectWork = math.MaxInt64 / 2
 	if m.FirstBid[len(in)] >= manyBids {
-		m.DirectWork = directWork
+		m.DirectWork = largeDirectWork
 	}
 	m.addInterfaces()
 	m.curtail()

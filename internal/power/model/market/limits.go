@@ -14,7 +14,8 @@ const (
 const directWork = 8e7
 
 // Without pairs, easier markets pay only where there are manyBids. With few bids and hundreds of binding lines they take five times as long.
-const manyBids = 10_000
+// Every step costs more there, and so do the easier markets themselves.
+const manyBids, largeDirectWork = 10_000, 4 * directWork
 
 const (
 	// Absurd reports can overload every line at once, and make a market very slow to
