@@ -78,15 +78,16 @@ def blackout(rng, folder, ends, frail, intervals):
     return {"kind": "cut", "agents": sorted(dark), "interval": n, "until_interval": n + 1}
 
 
-def add(seed, folder, intervals, faults):
+def add(seed, folder, intervals, faults, whole=False):
+    """With `whole`, there are always contingencies and interfaces."""
     rng = random.Random(f"limits {seed}")
-    if seed < FIRST_SEED or rng.random() < 1 / 3:
+    if (seed < FIRST_SEED or rng.random() < 1 / 3) and not whole:
         return
     path = folder / "market.json"
     market = json.loads(path.read_text()) if path.exists() else {}
     rate_a, ends = branches(folder)
     safe = [branch for branch, pair in ends.items() if not set(pair) & set(faults.frail)]
-    ratings = add_contingencies(rng, market, rate_a) if rng.random() < 0.75 else []
+    ratings = add_contingencies(rng, market, rate_a) if rng.random() < 0.75 or whole else []
     write_rows(folder / "ratings.csv", "interval,branch,rate_a,rate_c", ratings + changing_ratings(rng, market, rate_a, safe, intervals))
     add_interfaces(rng, folder, market, rate_a, ends, safe, intervals)
     if market:

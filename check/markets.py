@@ -38,13 +38,15 @@ def add_offers(rng, folder, intervals, gentle):
         write_rows(folder / f"{name}.csv", f"interval,gen,{header}", sorted(rows, key=lambda row: row[0]))
 
 
-def add(seed, folder, intervals):
-    """Of the markets, one in four keeps every limit hard, so that units also have to ramp on after a refusal."""
+def add(seed, folder, intervals, whole=False):
+    """Of the markets, one in four keeps every limit hard, so that units also have to ramp on after a refusal.
+    With `whole`, there is always a market, and it has penalty prices.
+    """
     rng = random.Random(f"market {seed}")
-    if rng.random() < 0.5:
+    if rng.random() < 0.5 and not whole:
         return
     other_prices = {name: rng.choice([250, 1000, 2000, 5000]) for name in USUAL_PRICES}
-    prices = rng.choice([{}, USUAL_PRICES, USUAL_PRICES, other_prices])
+    prices = rng.choice([{}, USUAL_PRICES, USUAL_PRICES, other_prices]) or (USUAL_PRICES if whole else {})
     (folder / "market.json").write_text(json.dumps({"ramp_minutes": rng.choice([1, 5, 5])} | prices))
     add_offers(rng, folder, intervals, gentle=not prices)
     for n in rng.sample(range(1, intervals + 1), rng.randint(0, 2) if prices else 0):

@@ -1,15 +1,19 @@
 """The promises that the pool keeps going, that its answers are right, and that the drill plays what it is told."""
 import re
 import subprocess
+from collections import defaultdict
 from types import SimpleNamespace
 
 from assumptions import excuse, gone_before_the_opening, lie_arrived, may_be_absent, out_of_action, proven_on_arrival, too_few_replicas, too_few_to_refuse
 from documents import slot
 from record import HEADER_CARRIERS, check
-from workloads import AGENT_LIES, IMPOSTURES, OUTAGES
+from workloads import AGENT_LIES, IMPOSTURES, OUTAGES, REPLICA_LIES
+
+JOB_US = 750_000  # the longest solve or check that the time limits allow for
+FILES_AT_ONCE = 200
 
 
-@check("intervals")
+@check("intervals", needs="report")
 def keeps_going(run):
     """A feasible interval is saved by its deadline, while its faults last, unless they take away a majority of the
     replicas or a quorum of the agents for most of that time. A refusal can be read by the deadline.
@@ -17,12 +21,27 @@ def keeps_going(run):
     for entry in run.report["intervals"]:
         n = entry["interval"]
         entry["excuse"] = entry["status"] == "refused" and excuse(run, entry)
-        yield entry["excuse"] is not None, f"interval {n} is feasible and within the assumptions, but was refused: {entry.get('reason')}"
+        yield entry["excuse"] is not None, f"interval {n} is feasible and within the assumptions, but was refused {run.circumstances(n)}: {entry.get('reason')}"
         seconds = entry.get("committed_seconds", entry["seconds"])
-        yield seconds * 1e6 <= run.deadline_us or too_few_to_refuse(run, n), f"interval {n} was unknown until {seconds} s"
+        yield seconds * 1e6 <= run.deadline_us or too_few_to_refuse(run, n), f"interval {n} was unknown until {seconds} s, {run.circumstances(n)}"
 
 
-@check("dispatches")
+@check("turns")
+def turns_end(run):
+    """No leader keeps an interval for more than its share and four jobs, last call included, unless the others were
+    waiting for an agent or were themselves hindered.
+    """
+    times = defaultdict(list)
+    for f in run.delivered("Update", "Final"):
+        times[f["header"]["interval"], f["header"]["turn"]].append((f["header"]["digest"], f["start_us"]))
+    for (n, turn), sent in times.items():
+        if all(f["kind"] in REPLICA_LIES + ("tamper", "replay") or f["kind"] == "slow" and "replica" not in f for f in run.during(n)):
+            begun = dict(sorted(sent, key=lambda first: -first[1])).values()
+            kept_us = max(begun) - min(begun)
+            yield kept_us <= run.deadline_us / 6 + 4 * JOB_US, f"turn {turn} kept interval {n} for {kept_us / 1e6:.1f} s, {run.circumstances(n)}"
+
+
+@check("dispatches", needs="report")
 def absent_only_if_away(run):
     """A region is absent only if it lied or was away. A slow one, one gone for a second or two, and a leader's
     victim are not.
@@ -49,7 +68,7 @@ def beyond_the_judge(run, n, failure):
     return "s deadline" in failure and too_few_to_refuse(run, n)
 
 
-@check("intervals")
+@check("intervals", needs="report")
 def right_answer(run):
     """A saved dispatch is feasible and least-cost with the right prices, and holds absent regions at their last
     outputs: the outside judge passes the result.
@@ -77,15 +96,16 @@ def right_answer_on_the_clock(run):
         yield not row["failures"], f"the judge fails interval {d['interval']}: {row['failures']}"
 
 
-@check("files and ledgers")
+@check("files and ledgers", needs="report")
 def own_tools_agree(run):
     """`tieline verify` accepts every dispatch and proof, `tieline audit` every replica's ledger, and no process crashes."""
     def tool(verb, *paths):
         done = subprocess.run([run.tieline, verb, "--pool", run.folder / "pool.json", *paths], capture_output=True, text=True)
         return done.returncode == 0, f"tieline {verb} {paths[0]}: {(done.stdout + done.stderr)[-300:]}"
 
-    for path in [*run.folder.glob("dispatches/*.json"), *run.folder.glob("proofs/*.json")]:
-        yield tool("verify", path)
+    files = [*run.folder.glob("dispatches/*.json"), *run.folder.glob("proofs/*.json")]
+    for some in (files[i:i + FILES_AT_ONCE] for i in range(0, len(files), FILES_AT_ONCE)):
+        yield from [tool("verify", *some)] * len(some)
     for path in run.folder.glob("*/replica-*/data"):
         passed, complaint = tool("audit", path.parent)
         emptied = max(run.process_times(path.parent.name, "disk emptied"), default=0)
@@ -127,7 +147,10 @@ def drill_is_faithful(run):
     for entry in run.report["intervals"]:
         n, o = entry["interval"], run.outcomes[entry["interval"]]
         seconds = entry.get("committed_seconds", entry["seconds"])
+        settings = run.pool.founding.settings
+        from_the_opening = (o["start_us"] == (settings["start_ms"] + (n - 1) * settings["period_ms"]) * 1000 if settings["period_ms"]
+                            else all(i["start_us"] >= o["start_us"] for i in run.of("inputs") if i["interval"] == n))
         yield (abs(seconds - (o["time_us"] - o["start_us"]) / 1e6) < 0.01 and (entry["status"] == "saved") == o["saved"]
-               and all(i["start_us"] >= o["start_us"] for i in run.of("inputs") if i["interval"] == n)), f"the report misstates interval {n}"
+               and from_the_opening), f"the report misstates interval {n}"
         sent = {slot(u["header"]) for u in run.delivered("Update", "Final", "Proposal") if u["header"]["interval"] == n and u["time_us"] < o["time_us"]}
         yield entry["rounds"] >= len(sent), f"interval {n} had {len(sent)} rounds, but {entry['rounds']} are reported"

@@ -16,7 +16,7 @@ CHECKS = []
 def check(unit, needs="drill"):
     """Lists a check. Its docstring is the promise. It yields (holds, complaint) for each `unit` that it looks at.
 
-    `needs` is "drill" for frames and a report, "watch" for a record by check/watch, or "reads" for either.
+    `needs` is "drill" for a drill's frames, "report" for its report, "watch" for a record by check/watch, or "reads" for any.
     """
     def add(function):
         CHECKS.append((function, unit, needs))
@@ -45,6 +45,9 @@ class Record:
         self.report = json.loads((folder / "report.json").read_text()) if (folder / "report.json").exists() else None
         lines = [json.loads(line) for path in sorted(folder.glob("*.jsonl*")) for line in read_text(path).splitlines()]
         self.lines = sorted(lines, key=lambda line: line["time_us"])
+
+    def has(self, needs):
+        return needs in (("reads", "watch") if not self.report else ("reads", "report") if self.start.get("sparse") else ("reads", "report", "drill"))
 
     @cached_property
     def index(self):
@@ -112,6 +115,13 @@ class Record:
     def during(self, n):
         """The faults that were active at some time in interval n."""
         return [f for f in self.faults if f["from_us"] <= self.outcomes[n]["time_us"] and f["to_us"] >= self.opened[n]]
+
+    def circumstances(self, n):
+        """What may explain a slow interval: its faults, and how crowded the machine was. It excuses nothing."""
+        faults = [f"{f['kind']} of {' '.join(f['targets']) or 'messages'}" for f in self.during(n)]
+        loads = [line for line in self.index["load"] if self.opened[n] - 1e6 <= line["time_us"] <= self.outcomes[n]["time_us"] + 1e6]
+        worst = max(loads, key=lambda line: line["load"], default=None)
+        return f"under {', '.join(faults) or 'no fault'}" + (f", at a load of {worst['load']:.0f} on {worst['cores']} cores" if worst else "")
 
     def liars(self, n, kinds=REPLICA_LIES + AGENT_LIES):
         return {party for f in self.during(n) if f["kind"] in kinds for party in f["faulty"]}

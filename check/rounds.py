@@ -98,7 +98,7 @@ def lies_are_caught(run):
             yield (f["targets"][0], f["interval"]) in proofs, f"the {f['kind']} of interval {f['interval']} has no proof"
 
 
-@check("accusations")
+@check("accusations", needs="report")
 def only_the_guilty(run):
     """No honest party is named, in any message, log or proof. Every proof verifies from `pool.json` alone."""
     for p in run.of("proof", "Proof", "proved"):

@@ -10,7 +10,7 @@ SLOW_S = 10  # pointed out, but no failure: the machine may be crowded
 def examine(run):
     counts, complaints = Counter(), []
     for function, _, needs in CHECKS:
-        if needs in ("reads", "drill" if run.report else "watch"):
+        if run.has(needs):
             try:
                 verdicts = list(function(run))
             except Exception as e:  # a record that a check cannot read has not passed it
@@ -22,6 +22,7 @@ def examine(run):
     settings = run.pool.founding.settings
     counts["method", settings.get("method") or "bids"] = 1
     counts.update(("with", k) for k in ("contingencies", "interfaces") if settings.get("market", {}).get(k))
+    counts["with", "a wall clock"] = int(settings["period_ms"] > 0)
     for f in {f["started"]["number"]: f for f in run.faults}.values():
         counts["fault", f["kind"] + (f" with an {f['disk']} disk" if f.get("disk") in ("old", "empty") else "")] += 1
     if not run.report:
@@ -33,7 +34,7 @@ def examine(run):
             counts["excuse", entry.get("excuse") or "no excuse"] += 1
         if entry["seconds"] > SLOW_S and entry.get("excuse") in (False, "infeasible"):
             counts["slow"] += 1
-            complaints.append(f"slow: interval {entry['interval']} was {entry['status']} after {entry['seconds']:.1f} s")
+            complaints.append(f"slow: interval {entry['interval']} was {entry['status']} after {entry['seconds']:.1f} s {run.circumstances(entry['interval'])}")
     return counts, complaints
 
 

@@ -51,6 +51,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 	f.StringVar(&options.Out, "out", "", "the result `folder`")
 	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see docs/record.md)")
 	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
+	f.BoolVar(&options.Sparse, "record-sparsely", false, "a record for a long run: no frames, no debug logs, and few reads")
 	f.DurationVar(&options.Rest, "rest", 0, "after the last interval, leave the pool idle for this long, and report what that costs")
 	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")
 	addCaseFlags(cmd, &load)

@@ -45,6 +45,7 @@ type cluster struct {
 	http       *http.Client
 	client     *client.Client
 	stage      *stage
+	resting    atomic.Bool // the next interval waits for the clock
 
 	warnings sync.Mutex
 }
@@ -77,7 +78,7 @@ func (c *cluster) start(ctx context.Context, name string, regions []*grid.Region
 	}
 	c.stage = newStage(c)
 	config.Tap = c.stage.tap
-	if c.record != nil {
+	if c.record != nil && !c.options.Sparse {
 		config.Ended = c.record.frame
 	}
 	if err := errors.Join(c.startNetwork(config), c.connectClient(), c.stage.copyDisks(0)); err != nil {
@@ -134,7 +135,7 @@ func (c *cluster) plan(founded *pool.Pool) error {
 	m := &membership{founded, map[pool.Party]pool.Keyring{}}
 	c.hosts = map[pool.Party]*process{}
 	level := "info"
-	if c.record != nil && !c.options.Quiet {
+	if c.options.Record && !c.options.Quiet {
 		level = "debug"
 	}
 	for _, spec := range launch.Plan(c.dir, founded.Current(), c.scenario.AgentsPerProcess, c.loners()...) {

@@ -20,6 +20,9 @@ import (
 // stopTakes is ample time for a SIGSTOP to reach every thread of a process.
 const stopTakes = 10 * time.Millisecond
 
+// copiesKept bounds the copies of one process's disks, which a long run would pile up.
+const copiesKept = 8
+
 // A diskCopy holds the disks of a process's parties as they were before an
 // interval opened.
 type diskCopy struct {
@@ -85,7 +88,12 @@ func (p *process) copyDisk(dir string, before int) error {
 		}
 	}
 	p.copies = append(p.copies, c)
-	return nil
+	if len(p.copies) <= copiesKept {
+		return nil
+	}
+	oldest := p.copies[1] // the founding's is the last resort, and stays
+	p.copies = slices.Delete(p.copies, 1, 2)
+	return os.RemoveAll(oldest.dir)
 }
 
 // oldDisk returns what puts back the newest copy that lacks the dispatch of

@@ -19,6 +19,9 @@ const (
 	replicaReadPause = 40 * time.Millisecond
 	agentReadPause   = 200 * time.Millisecond
 	readTimeout      = 5 * time.Second
+	// sparseness is how many reads are left out for each one that is made, in a
+	// sparse record and while a pool waits for its clock.
+	sparseness = 25
 )
 
 // readThroughout keeps clients reading every API for the record, until the
@@ -37,6 +40,9 @@ func (c *cluster) readThroughout(ctx context.Context) (stop func()) {
 		readers.Go(func() {
 			// Pausing at random spreads the reads over each phase of a round.
 			for sleep.For(ctx, pause/2+rand.N(pause)) {
+				if (c.options.Sparse || c.resting.Load()) && rand.N(sparseness+1) > 0 {
+					continue
+				}
 				ctx, cancel := context.WithTimeout(ctx, readTimeout)
 				read(ctx)
 				cancel()
@@ -68,7 +74,8 @@ func (c *cluster) describe() fields {
 			regions = append(regions, m.Party.ID)
 		}
 	}
-	return fields{"format": 2, "scenario": c.scenario, "regions": regions, "processes": processes, "roster": c.roster().Hash, "relays": len(c.relays)}
+	return fields{"format": 2, "scenario": c.scenario, "regions": regions, "processes": processes, "roster": c.roster().Hash, "relays": len(c.relays),
+		"sparse": c.options.Sparse}
 }
 
 // someInterval is the open interval half of the time, and else any so far.

@@ -48,7 +48,7 @@ func newRecorder(options Options) (*recorder, error) {
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	if !options.Record && !options.Quiet {
+	if !options.Record && !options.Quiet && !options.Sparse {
 		return nil, nil
 	}
 	file, err := os.Create(path)

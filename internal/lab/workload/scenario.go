@@ -17,6 +17,8 @@ type Scenario struct {
 	Replicas         int     `json:"replicas"`
 	AgentsPerProcess int     `json:"agents_per_process"`
 	Seed             int64   `json:"seed"`
+	// PeriodS, unless it is 0, has the pool's own clocks open the intervals, as in production.
+	PeriodS float64 `json:"period_s,omitempty"`
 	// MinRounds keeps the optimisation going even after it has converged.
 	MinRounds int `json:"min_rounds,omitempty"`
 	// Quorum is how many agents a certificate needs; 0 means just over two thirds.
@@ -62,6 +64,9 @@ func DefaultScenario(intervals int) Scenario {
 // Deadline is how long an interval may take.
 func (s Scenario) Deadline() time.Duration { return duration(s.DeadlineS, time.Second) }
 
+// Period is the time from one opening to the next, or 0 if intervals run back to back.
+func (s Scenario) Period() time.Duration { return duration(s.PeriodS, time.Second) }
+
 // AgentRTT is the round trip between an agent and a replica.
 func (n Network) AgentRTT() time.Duration { return duration(n.AgentRTTMS, time.Millisecond) }
 
@@ -82,6 +87,7 @@ func (s Scenario) Validate() error {
 	}{
 		{"intervals", float64(s.Intervals), 1, maxIntervals},
 		{"deadline_s", s.DeadlineS, 0.001, maxSeconds},
+		{"period_s", cmp.Or(s.PeriodS, s.DeadlineS), s.DeadlineS, maxSeconds},
 		{"replicas", float64(s.Replicas), 1, maxReplicas},
 		{"agents_per_process", float64(s.AgentsPerProcess), 1, 1e6},
 		{"window_cents", float64(s.WindowCents), 0, 1e6},

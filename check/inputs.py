@@ -1,0 +1,64 @@
+"""The promises that tie a dispatch to what the operators put in, whatever the faults and the liars did."""
+import copy
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+from record import check
+
+SAME_MW = 0.01
+SAME_PRICE = 0.001  # in $/MWh
+
+
+@check("regions and dispatches", needs="report")
+def inputs_are_used(run):
+    """A region that takes part bids the inputs that its agent accepted in time, and never older ones, whatever became
+    of its disk. An absent region keeps the date and the headroom that it last signed.
+    """
+    on_demand, parts = not run.pool.founding.settings["period_ms"], {d["digest"]: {r["region"]: r for r in d["regions"]} for d in run.dispatches}
+    in_time = {(i["party"], i["interval"]) for i in run.of("inputs") if on_demand or i["time_us"] < run.opened[i["interval"]]}
+    for d in run.dispatches:
+        n = d["interval"]
+        for r in d["regions"]:
+            where = f"region {r['region']} in interval {n}"
+            if r["region"] not in d["absent"] and (f"agent-{r['region']}", n) in in_time:
+                yield r["inputs"] == n, f"{where} bids the inputs of interval {r['inputs']}"
+            elif r["region"] in d["absent"] and r["covered"]:
+                before = parts[d["previous"]][r["region"]]
+                yield all(r[k] == before[k] for k in ("inputs", "headroom_mw")), f"{where} is absent, but its date or its headroom has moved"
+
+
+@check("regions and dispatches", needs="report")
+def headroom_is_true(run):
+    """An honest region's headroom is what its generators offered beyond their outputs, to the MW."""
+    if not run.judge:
+        return
+    w = copy.copy(run.judge.Workload(run.workload))
+    w.market = {key: value for key, value in w.market.items() if key != "ramp_minutes"}  # headroom takes no account of ramps
+    for d in run.dispatches:
+        spare = (run.judge.Grid(w, d["interval"]).pmax - run.judge.read_units(w, d)[0][:len(w.gen)]).clip(0)
+        liars = run.liars(d["interval"])
+        for r in d["regions"]:
+            if r["region"] not in d["absent"] and f"agent-{r['region']}" not in liars:
+                offered = min(1e6, spare[w.region[w.at] == r["region"]].sum())
+                yield abs(r["headroom_mw"] - offered) <= 1, f"region {r['region']} has {offered:.1f} MW to spare in interval {d['interval']}, and not {r['headroom_mw']}"
+
+
+@check("outputs and prices", needs="report")
+def faults_move_no_money(run):
+    """In a pool that bids, outputs and prices follow from the inputs alone. Until the first absence or refusal, they are
+    those of `tieline solve`, which has no leader, no network and no faults: to 0.01 MW, and a tenth of a cent.
+    """
+    if run.pool.founding.settings.get("method") == "admm":
+        return
+    with tempfile.TemporaryDirectory() as out:
+        subprocess.run([run.tieline, "solve", run.workload, "--out", out], check=True, capture_output=True)
+        for n, d in enumerate(sorted(run.dispatches, key=lambda d: d["interval"]), 1):
+            if d["interval"] != n or d["absent"]:
+                return
+            calm = json.loads(Path(out, "dispatches", f"{n}.json").read_text())
+            for name, key, field, tolerance in (("generators", "gen", "mw", SAME_MW), ("buses", "bus", "lmp", SAME_PRICE)):
+                due = {entry[key]: entry[field] for entry in calm[name]}
+                for entry in d[name]:
+                    yield abs(entry[field] - due[entry[key]]) <= tolerance, f"in interval {n}, {key} {entry[key]} has {field} {entry[field]}, but {due[entry[key]]} with no faults"
