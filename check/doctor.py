@@ -135,6 +135,12 @@ def thin_notices(run):
             del line["outcome"]["receipts"][1:]
 
 
+def endless_turn(run):
+    """An interval with no fault gets one more round in its last turn, 14 s later."""
+    last = [u for u in run.lines if u.get("kind") == "Final" and u["header"]["interval"] == 1 and u["fate"] == "delivered"][-1]
+    flip(again(run, last, start_us=last["start_us"] + 14_000_000)["header"], "digest")
+
+
 def invented_shortage(run):
     bus = run.dispatches[0]["buses"][0]
     run.dispatches[0]["violations"].append({"kind": "shortage", "bus": bus["bus"], "mw": 1, "price": 5000, "region": bus["region"]})
@@ -228,6 +234,10 @@ FORGERIES = [
     ("keeps_going", "refused for one agent and one replica", refused_amid(("kill", "agent-4", 1, 56), ("usurp", "replica-2", 0, 56))),
     ("keeps_going", "saved after the deadline", lambda r: r.report["intervals"][0].update(seconds=61)),
     ("drill_is_faithful", "a fault lifted early", lambda r: find(r, type="fault", what="ended", number=1).update(time_us=find(r, 0, type="fault")["time_us"] + 1)),
+    ("turns_end", "a leader outstays its share", endless_turn),
+    ("inputs_are_used", "the last interval's inputs bid", lambda r: r.dispatches[1]["regions"][0].update(inputs=1)),
+    ("headroom_is_true", "headroom overstated", lambda r: nudge(r.dispatches[0]["regions"][0], "headroom_mw", 3)),
+    ("faults_move_no_money", "a price moved by a fifth of a cent", lambda r: nudge(r.dispatches[1]["buses"][0], "lmp", 0.002)),
     ("absent_only_if_away", "a region wrongly absent", lambda r: r.dispatches[0].update(absent=[4])),
     ("drill_is_faithful", "a fault skipped", lambda r: drop(r, type="fault", number=2)),
     ("own_tools_agree", "a megawatt moved", moved_megawatt),
@@ -242,6 +252,7 @@ MARKET_FORGERIES = [
     ("genuine", "other outages under one digest", lambda r: flip(r.dispatches[0]["certificate"], "outages")),
     ("books_balance", "a settlement understated", lambda r: nudge(r.dispatches[0]["regions"][0], "settlement", -0.01)),
     ("books_balance", "a region names its own payment", lambda r: nudge(r.dispatches[0]["exchanges"][0], "payment", -1)),
+    ("inputs_are_used", "an absent region's headroom changed", lambda r: nudge(r.dispatches[1]["regions"][DARK - 1], "headroom_mw", 1)),
     ("absent_have_no_prices", "an old price kept", old_price_kept),
     ("absent_have_no_prices", "an absent region earns", lambda r: r.dispatches[1]["regions"][DARK - 1].update(generator_revenue=1)),
     ("settlement_follows_flows", "a false payment agreed on", agreed_on("payment", 50)),
@@ -250,7 +261,7 @@ MARKET_FORGERIES = [
     ("held_exchange_gives_way_last", "an exchange cut for no need", needless_cut),
     ("right_answer", "a contingency overload hidden", on_disk(lambda r: having(r.dispatches[0]["violations"], "contingency").update(mw=0))),
 ]
-NEED_THE_JUDGE = "right_answer", "settlement_follows_flows", "held_exchange_gives_way_last"
+NEED_THE_JUDGE = "right_answer", "settlement_follows_flows", "held_exchange_gives_way_last", "headroom_is_true"
 
 
 def main(tieline, folder, judge):

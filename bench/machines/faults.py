@@ -18,6 +18,9 @@ def blows(row, at_s, hosts, buses):
     def power(parties, for_s, **more):
         return cut(parties, until=at_s + for_s, kill=True, **more)
 
+    def beside(party):
+        return [p for p in hosts if hosts[p] == hosts[party]]
+
     sites = [[p for p in hosts if site_of(p) == site] for site in range(3)]
     replicas = [p for p in hosts if p.startswith("replica")]
     some = [f"agent-{r}" for r in random.Random(1).sample(sorted(buses), min(26, len(buses) // 4))]
@@ -34,7 +37,11 @@ def blows(row, at_s, hosts, buses):
         "power": [power(replicas, 6)],
         "kept": [cut(["replica-3"], since=-5), power(["replica-1"], 6)],
         "empty": [cut(["replica-3"], since=-5), power(["replica-1"], 6, empty=True)],
-        "agent-power": [power([p for p in hosts if hosts[p] == hosts["agent-1"]], 4)],
+        "old": [power(["replica-1"], 6, old=True)],
+        "agent-power": [power(beside("agent-1"), 4)],
+        "ahead": [cut(beside("replica-1"), ahead_s=90)],
+        "behind": [cut(beside("replica-1"), ahead_s=-90)],
+        "agents-behind": [cut(beside("agent-1"), ahead_s=-90)],
     }[row]
 
 

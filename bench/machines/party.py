@@ -2,6 +2,7 @@
 import json
 import os
 import shutil
+import signal
 import socket
 import ssl
 import time
@@ -10,8 +11,20 @@ import urllib.request
 from machine import Process
 
 
+EPOCH_S = time.time() - time.monotonic()
+
+
+def now():
+    """The right time, whatever a blow has done to the machine's clock."""
+    return EPOCH_S + time.monotonic()
+
+
 def sleep_until(moment):
-    time.sleep(max(0, moment - time.time()))
+    time.sleep(max(0, moment - now()))
+
+
+def set_clock(ahead_s):
+    time.clock_settime(time.CLOCK_REALTIME, now() + ahead_s)
 
 
 class Party:
@@ -25,15 +38,27 @@ class Party:
         """May begin in the middle of a run, as it does after the machine has really lost power."""
         for n, interval in enumerate(self.run["intervals"], 1):
             for blow in interval["blows"]:
-                if self.name in blow["parties"] and time.time() < interval["opens_s"] + blow["until_s"]:
-                    self.suffer(n, blow, interval["opens_s"] + blow["from_s"], interval["opens_s"] + blow["until_s"])
+                if self.name in blow["parties"] and now() < interval["opens_s"] + blow["until_s"]:
+                    (self.mistime if "ahead_s" in blow else self.suffer)(n, blow, interval["opens_s"] + blow["from_s"], interval["opens_s"] + blow["until_s"])
         self.start()
         sleep_until(self.run["ends_s"])
         self.note("ended", **self.process.end())
 
+    def mistime(self, n, blow, since, until):
+        self.start()
+        sleep_until(since)
+        set_clock(blow["ahead_s"])
+        self.note("struck", interval=n)
+        sleep_until(until)
+        set_clock(0)
+        self.note("mended", interval=n)
+
     def suffer(self, n, blow, since, until):
-        if time.time() < since:
+        if now() < since:
             self.start()
+        if blow.get("old"):
+            sleep_until(self.run["intervals"][n - 2]["opens_s"] - 2)
+            self.copy_disk()
         sleep_until(since - 0.3)
         if blow.get("only_leader") and not self.leads():
             return
@@ -44,12 +69,20 @@ class Party:
         if blow.get("kill") and self.process:
             self.note("killed", **self.process.end())
             self.process = None
-        if blow.get("empty"):
+        if blow.get("empty") or blow.get("old"):
             shutil.rmtree(self.folder / "data", ignore_errors=True)
+            if blow.get("old"):
+                (self.folder / "old-data").rename(self.folder / "data")
             os.sync()  # or a real loss of power would bring the files back
         sleep_until(until)
         self.start()
         self.note("mended", interval=n)
+
+    def copy_disk(self):
+        """The process is stopped meanwhile, so the copy is what a crash would have left."""
+        self.process.child.send_signal(signal.SIGSTOP)
+        shutil.copytree(self.folder / "data", self.folder / "old-data")
+        self.process.child.send_signal(signal.SIGCONT)
 
     def start(self):
         self.line.mend()
@@ -65,4 +98,4 @@ class Party:
 
     def note(self, what, **more):
         with open(self.out / "parties.jsonl", "a") as f:
-            f.write(json.dumps({"party": self.name, "what": what, "time_s": time.time(), **more}) + "\n")
+            f.write(json.dumps({"party": self.name, "what": what, "time_s": now(), **more}) + "\n")

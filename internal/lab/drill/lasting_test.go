@@ -171,3 +171,17 @@ func TestAnAgentThatAnswersAmissCostsOnlyItsOwnRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestAPoolWithAPeriodOpensItsOwnIntervals(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	w := small(t, 2, scripted{Kind: workload.Equivocate, Interval: 2, Round: 1, Agents: regions{3}})
+	w.Scenario.DeadlineS, w.Scenario.PeriodS = 12, 12
+	r := play(t, w, Options{})
+	r.expectClean(1)
+	r.expect(2, nil, "replica")
+	opened := filter(r.checkPromises(), func(l line) bool { return l.Type == "open" })
+	if apart := opened[1].TimeUs - opened[0].TimeUs; apart != w.Scenario.Period().Microseconds() {
+		t.Errorf("the intervals opened %d µs apart", apart)
+	}
+}
