@@ -90,6 +90,7 @@ it said when to send a new encoding, but not that a new program must refuse one 
 - Real nodes whose files were at random deleted, cut short, flipped, swapped for older ones or restored from a backup, amid rotations of keys. That found
   the first row, which reading had missed.
 - 120 runs of seven intervals in which up to a fifth of the replicas' reads, writes and syncs failed, with backups taken meanwhile.
+- 64 runs in which the whole pool lost power at a random write of each of seven intervals, half of them with an amendment under way.
 - 2,014 mirrors that read every kind of page while one replica put odd values into its answers, some 23,000 in all. Each page was served, and no honest replica was blamed.
 
 The rest was only read: the order of the ledger's and the store's writes, the voter and the reserved round numbers, the read barrier, greetings and visits across

@@ -30,7 +30,7 @@ func (a *Agent) withdrawCopies() {
 // answers with whatever the agent lacks, which is the cure for any lost message.
 func (a *Agent) sendAgentStatuses() {
 	wait := timer.UntilBeat(a.clock.Wall.Add(limits.IdleHeartbeat/2), limits.IdleHeartbeat) // between the whole seconds, at which intervals open
-	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
+	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number          // it cannot open the next until it hears of this one
 	if a.interval != nil || overdue || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = limits.NudgeAfter(len(a.pool.Current().Agents))
 	}
