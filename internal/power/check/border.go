@@ -135,7 +135,7 @@ func validateAround(b *model.Boundary, neighbours map[int]*model.Boundary) error
 	seen := map[int]bool{}
 	for _, tie := range b.Ties {
 		if far := neighbours[tie.Neighbour]; far != nil && !seen[tie.Neighbour] {
-			if err := far.Validate(); err != nil {
+			if err := far.ValidateBorder(); err != nil {
 				return fmt.Errorf("region %d: %w", tie.Neighbour, err)
 			}
 			seen[tie.Neighbour] = true

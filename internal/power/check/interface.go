@@ -28,7 +28,7 @@ func Interfaces(own *model.Boundary, others map[int]*model.Boundary, method mode
 	maps.Copy(all, others)
 	all[own.Region] = own
 	for region, b := range all {
-		if err := b.Validate(); err != nil {
+		if err := b.ValidateBorder(); err != nil {
 			return fmt.Errorf("region %d: %w", region, err)
 		}
 	}

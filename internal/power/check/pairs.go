@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -144,10 +145,29 @@ func OpenBrief(p *contingency.Patch, s *model.StandIn, own *model.Boundary, neig
 	return p.Open(standing, brief)
 }
 
-// Pairs sees that each priced pair that a region has a branch in is priced alike in both its regions, and that
-// the pairs on the region's own branches keep to the pool's cap. Whether a pair is real is for the audit of its line's
-// region. own must be valid, and others must hold its Partners.
+// Pairs makes the check of OwnPairs, and sees that each of a region's priced pairs is priced alike in all its
+// regions. own must be valid, and others must hold its partners whole.
 func Pairs(own *model.Boundary, others map[int]*model.Boundary, m grid.Market) error {
+	if err := OwnPairs(own, m); err != nil {
+		return err
+	}
+	shared := own.SharedPairs()
+	for _, partner := range slices.Sorted(maps.Keys(shared)) {
+		if b := others[partner]; b == nil || !slices.EqualFunc(shared[partner], b.SharedPairs()[own.Region], model.PricedSum.Equal) {
+			return Untold(partner)
+		}
+	}
+	return nil
+}
+
+// Untold is the error for a partner that does not have the same priced pairs.
+func Untold(partner int) error {
+	return fmt.Errorf("region %d was not told the same of the priced pairs that it shares", partner)
+}
+
+// OwnPairs sees that a valid boundary's priced pairs are the pool's, and that those on the region's own branches
+// keep to the pool's cap. Whether a pair is real is for the audit of its line's region.
+func OwnPairs(own *model.Boundary, m grid.Market) error {
 	groups := map[int][]model.PricedSum{}
 	for _, s := range own.Sums {
 		if s.Kind != model.PairSum {
@@ -157,11 +177,6 @@ func Pairs(own *model.Boundary, others map[int]*model.Boundary, m grid.Market) e
 		if !ok || !m.Contingencies.Has(p.Outage) || s.Cap != m.ContingencyPriceCap || s.Lister != p.Regions[0] ||
 			slices.ContainsFunc(groups[s.Group], func(t model.PricedSum) bool { return t.Case == s.Case }) {
 			return fmt.Errorf("a priced limit on branch %d is no pair under the pool's rules", s.Group)
-		}
-		for _, region := range p.Regions {
-			if b := others[region]; region != own.Region && (b == nil || !slices.ContainsFunc(b.Sums, s.Equal)) {
-				return fmt.Errorf("region %d was not told the same of the limit on branch %d for the loss of branch %d", region, p.Line, p.Outage)
-			}
 		}
 		groups[s.Group] = append(groups[s.Group], s)
 	}

@@ -120,14 +120,43 @@ func (b *Boundary) ownRatings() []PricedSum {
 	return slices.DeleteFunc(slices.Clone(b.Sums), func(s PricedSum) bool { return s.Kind != RatingSum || s.Lister != b.Region })
 }
 
-// Partners lists, in no order, the regions that the boundary's priced pairs name.
-func (b *Boundary) Partners() (regions []int) {
+// Border is all that another region needs of b, but for the pairs that they share. It leaves out the shadow
+// prices of the region's lines, which may be thousands. Of the priced sums it keeps only the interfaces.
+func (b *Boundary) Border() Boundary {
+	border := *b
+	border.Binding, border.Pricing = nil, Pricing{}
 	for _, s := range b.Sums {
-		for i := 0; s.Kind == PairSum && i < len(s.Parts); i++ {
-			regions = append(regions, s.Parts[i].Region)
+		if s.Kind == InterfaceSum {
+			border.Sums = append(border.Sums, s)
 		}
 	}
-	return regions
+	return border
+}
+
+// SharedPairs returns, for each partner, the priced pairs that both regions must have been told alike. Those
+// are the pairs with a branch in each, and the pairs with a tie between the two.
+func (b *Boundary) SharedPairs() map[int][]PricedSum {
+	shared := map[int][]PricedSum{}
+	for _, s := range b.Sums {
+		if s.Kind != PairSum {
+			continue
+		}
+		var partners []int
+		named := slices.ContainsFunc(s.Parts, func(p Part) bool { return p.Region == b.Region })
+		for _, p := range s.Parts {
+			if named && p.Region != b.Region {
+				partners = append(partners, p.Region)
+			}
+			if i, isTie := FindTie(b.Ties, p.Branch); isTie {
+				partners = append(partners, b.Ties[i].Neighbour)
+			}
+		}
+		slices.Sort(partners)
+		for _, partner := range slices.Compact(partners) {
+			shared[partner] = append(shared[partner], s)
+		}
+	}
+	return shared
 }
 
 // AcrossTie returns b's i-th tie as both ends have it, and its far end.
@@ -190,6 +219,14 @@ func (b *Boundary) Shadow(branch int) float64 {
 
 // Validate checks boundary values from a sender who may be hostile.
 func (b *Boundary) Validate() error {
+	if err := b.ValidateBorder(); err != nil {
+		return err
+	}
+	return b.checkNet()
+}
+
+// ValidateBorder checks all but that the shadow prices add up, which b's Border does not show.
+func (b *Boundary) ValidateBorder() error {
 	if err := validateBorder(b.Region, b.Buses, b.Ties); err != nil {
 		return err
 	}
@@ -204,15 +241,12 @@ func (b *Boundary) Validate() error {
 	if !ok {
 		return errors.New("boundary values must be sane, one for each bus and tie, with binding lines ascending")
 	}
-	return errors.Join(b.Ratings.Validate(b.Ties), b.Curtailed.Validate(), b.checkNet())
+	return errors.Join(b.Ratings.Validate(b.Ties), b.Curtailed.Validate(), b.Pricing.ValidateRanges())
 }
 
 // checkNet sees that each branch's net shadow price is what its sums make it, and that each rating
 // keeps to the cap. Whether a sum is real is for the checks of its kind, so it must be one that those will look at.
 func (b *Boundary) checkNet() error {
-	if err := b.Pricing.ValidateRanges(); err != nil {
-		return err
-	}
 	net := map[int]float64{}
 	for _, s := range b.Sums {
 		own := s.Kind == InterfaceSum && b.InterfaceAt(s.Group) >= 0
@@ -291,4 +325,10 @@ func (b *Boundary) codeValues(c *wire.Coder, ties func()) {
 	b.Contingencies.Code(c)
 	c.Bool(&b.Elsewhere)
 	codeMostlyZero(c, &b.RoundingMW)
+}
+
+// CodeInterior codes what Border leaves out.
+func (b *Boundary) CodeInterior(c *wire.Coder) {
+	wire.Each(c, &b.Binding, MaxLineLimits, codeConstraint)
+	b.Pricing.Code(c)
 }

@@ -137,23 +137,24 @@ type AuditReply struct {
 	Held       Held
 	Inclusions []Inclusion
 	Partners   []Inclusion        // as in a Final
+	Sharings   []Sharing          // likewise
 	Brief      *contingency.Brief // likewise
 }
 
 // Answer is the audit reply that an audit request asks for, but for its brief.
-func (q *AuditRequest) Answer(r *pool.Roster, interval uint64, held Held, all Inclusions) *AuditReply {
+func (q *AuditRequest) Answer(r *pool.Roster, interval uint64, held Held, all *Inclusions) *AuditReply {
 	unwanted := func(o Inclusion) bool { return !slices.Contains(q.Show, o.Leaf.Region) }
 	return &AuditReply{Final: q.Final, Region: q.Region, Interval: interval, Held: held,
-		Inclusions: slices.DeleteFunc(all.Around(r, q.Region), unwanted), Partners: all.Partners(r, q.Region)}
+		Inclusions: slices.DeleteFunc(all.Around(r, q.Region), unwanted), Partners: all.Partners(r, q.Region), Sharings: all.Sharings(r, q.Region)}
 }
 
 // Take checks that an audit reply answers one of v's own Requests with what the head
 // commits to, and that the region is held as it last signed. It keeps the inclusions.
 func (v Neighbourhood) Take(r *pool.Roster, head *Head, g *Holding, q *AuditRequest, e *AuditReply) error {
-	if err := v.Add(r, head, q.Show, e.Inclusions); err != nil {
+	if err := v.Add(r, head, q.Region, q.Show, e.Inclusions); err != nil {
 		return err
 	}
-	return cmp.Or(e.Held.Opens(g, v[q.Region]), v.AddPartners(r, head, q.Region, e.Partners))
+	return cmp.Or(e.Held.Opens(g, v[q.Region]), v.AddPartners(r, head, q.Region, e.Partners, e.Sharings))
 }
 
 // CheckHeld sees that an absent region's stand-in is in balance and within its limits,
@@ -190,6 +191,7 @@ func (e *AuditReply) Code(c *wire.Coder) {
 	e.Held.Code(c)
 	CodeInclusions(c, &e.Inclusions)
 	CodeInclusions(c, &e.Partners)
+	wire.List(c, &e.Sharings, pool.MaxAgents)
 	wire.Optional(c, &e.Brief)
 }
 

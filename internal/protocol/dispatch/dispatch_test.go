@@ -100,7 +100,11 @@ func TestAnAgentOpensOnlyWhatTheHeaderCommitsTo(t *testing.T) {
 		{"not the one that the header", func(f final) { f.Head.OpenedMs++ }},
 		{"at most 1 may be", recommitted(func(d *dispatch.Draft) { d.Head.Absent = []int{2, 3} })},
 		{"is not shown", func(f final) { f.Inclusions = f.Inclusions[:2] }},
-		{"not those of the dispatch", func(f final) { f.Inclusions[1] = f.Inclusions[0] }},
+		{"not those of the dispatch", func(f final) { f.Inclusions[1] = f.Inclusions[2] }},
+		{"not those of the dispatch", func(f final) { f.Inclusions[1].Interior.Prices[0]++ }},
+		{"not those of the dispatch", func(f final) { f.Inclusions[1].Interior.Shared[0]++ }},
+		{"too much or too little", func(f final) { f.Inclusions[1] = f.Inclusions[0] }},
+		{"too much or too little", func(f final) { f.Inclusions[0] = message.FinalsOf(rd, r)(1).Inclusions[0] }},
 		{"not those of the dispatch", func(f final) { f.Inclusions[1].Boundary.Prices[0]++ }},
 		{"not those of the dispatch", func(f final) {
 			o := &f.Inclusions[1]

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
@@ -28,7 +29,8 @@ type Draft struct {
 // An Inclusion shows one region's boundary values and exchanges under a dispatch's digest.
 type Inclusion struct {
 	Leaf      Leaf
-	Boundary  model.Boundary
+	Boundary  model.Boundary // only its border, if there is an Interior
+	Interior  *Interior      // nil for the reader's own region, and for one that is absent
 	Exchanges model.Exchanges
 	Path      Path
 }
@@ -64,34 +66,50 @@ func (d *Draft) CheckEndorsements(r *pool.Roster) error {
 	return nil
 }
 
-// Inclusions are those of a draft's regions, by index.
-type Inclusions []Inclusion
-
-// Inclusions opens every region of the draft.
-func (d *Draft) Inclusions() Inclusions {
-	tree := PartsTree(d.Parts)
-	return parallel.Map(len(d.Parts), func(i int) Inclusion {
-		return Inclusion{d.Parts[i].Leaf(), d.Boundaries[i], d.Parts[i].Exchanges, tree.Path(i)}
-	})
+// Inclusions are those of a draft's regions. The lists are by index.
+type Inclusions struct {
+	whole, toOthers []Inclusion
+	shared          []sharedTree
 }
 
-func (all Inclusions) of(r *pool.Roster, regions []int) (inclusions []Inclusion) {
+// Inclusions opens every region of the draft. One that is absent is shown whole to all: its auditors
+// check it, and its neighbours keep its part in case the dispatch has to be rebuilt.
+func (d *Draft) Inclusions() *Inclusions {
+	tree, n := PartsTree(d.Parts), len(d.Parts)
+	all := &Inclusions{whole: make([]Inclusion, n), shared: make([]sharedTree, n)}
+	all.toOthers = parallel.Map(n, func(i int) Inclusion {
+		o := Inclusion{Leaf: d.Parts[i].Leaf(), Boundary: d.Boundaries[i], Exchanges: d.Parts[i].Exchanges, Path: tree.Path(i)}
+		interior, shared := interiorOf(&o.Boundary)
+		all.whole[i], all.shared[i] = o, shared
+		if d.Head.Covers(o.Leaf.Region) {
+			o.Boundary, o.Interior = o.Boundary.Border(), interior
+		}
+		return o
+	})
+	return all
+}
+
+func (all *Inclusions) of(r *pool.Roster, reader int, regions []int) (inclusions []Inclusion) {
 	for _, region := range regions {
 		i, _ := r.Index(region)
-		inclusions = append(inclusions, all[i])
+		if region == reader {
+			inclusions = append(inclusions, all.whole[i])
+		} else {
+			inclusions = append(inclusions, all.toOthers[i])
+		}
 	}
 	return inclusions
 }
 
 // Around picks out a region and its neighbours.
-func (all Inclusions) Around(r *pool.Roster, region int) []Inclusion {
-	return all.of(r, Surroundings(r, region))
+func (all *Inclusions) Around(r *pool.Roster, region int) []Inclusion {
+	return all.of(r, region, Surroundings(r, region))
 }
 
 // Partners picks out a region's partners.
-func (all Inclusions) Partners(r *pool.Roster, region int) []Inclusion {
+func (all *Inclusions) Partners(r *pool.Roster, region int) []Inclusion {
 	i, _ := r.Index(region)
-	return all.of(r, partners(r, region, &all[i].Boundary))
+	return all.of(r, region, partners(r, region, &all.whole[i].Boundary))
 }
 
 // Surroundings lists a region and its neighbours, in order.
@@ -115,14 +133,18 @@ func (v Neighbourhood) Around(r *pool.Roster, region int) map[int]*model.Boundar
 	return Neighbours(r, region, func(j int) *model.Boundary { return &v[r.Region(j)].Boundary })
 }
 
-// Add keeps some inclusions, which must be those of these regions under the head.
-func (v Neighbourhood) Add(r *pool.Roster, head *Head, regions []int, inclusions []Inclusion) error {
+// Add keeps some inclusions, which must be those of these regions under the head. They are for the check of
+// one region. That one and the absent must be shown whole, or a leader could have a right dispatch declined.
+func (v Neighbourhood) Add(r *pool.Roster, head *Head, checked int, regions []int, inclusions []Inclusion) error {
 	if len(regions) != len(inclusions) {
 		return errors.New("a region or its neighbour is not shown")
 	}
 	for k, region := range regions {
 		o := &inclusions[k]
-		if o.Leaf.Region != region || o.Leaf.Boundary != BoundaryDigest(&o.Boundary) || o.Leaf.Exchanges != ExchangesDigest(o.Exchanges) ||
+		if whole := region == checked || !head.Covers(region); whole != (o.Interior == nil) {
+			return fmt.Errorf("region %d is shown with too much or too little of its boundary values", region)
+		}
+		if o.Leaf.Region != region || o.Leaf.Boundary != o.boundaryDigest() || o.Leaf.Exchanges != ExchangesDigest(o.Exchanges) ||
 			!o.Leaf.In(r, head, o.Path) {
 			return fmt.Errorf("region %d's boundary values are not those of the dispatch", region)
 		}
@@ -156,6 +178,7 @@ func CodeInclusions(c *wire.Coder, list *[]Inclusion) {
 	wire.Each(c, list, pool.MaxAgents, func(c *wire.Coder, o *Inclusion) {
 		o.Leaf.Code(c)
 		o.Boundary.Code(c)
+		wire.Optional(c, &o.Interior)
 		o.Exchanges.Code(c)
 		wire.Path(c, (*[]merkle.Hash)(&o.Path), before, limits.MaxPathLength)
 		before = o.Path
@@ -163,9 +186,9 @@ func CodeInclusions(c *wire.Coder, list *[]Inclusion) {
 }
 
 // partners lists, in order, the regions that one with these boundary values must be shown though they are not
-// its neighbours: those that its priced pairs name, and those that share an interface with it.
+// its neighbours: those that share a priced pair or an interface with it.
 func partners(r *pool.Roster, region int, b *model.Boundary) []int {
-	regions, near := b.Partners(), Surroundings(r, region)
+	regions, near := slices.Collect(maps.Keys(b.SharedPairs())), Surroundings(r, region)
 	if len(b.Ratings.Interfaces) > 0 {
 		regions = append(regions, r.SharingInterfaces(region)...)
 	}

@@ -34,7 +34,7 @@ type Part struct {
 	Listing model.Listing
 	// Exchanges are what it owes its neighbours in this dispatch, even if it is absent.
 	Exchanges model.Exchanges
-	Boundary  pool.Hash // its boundary values, which only its neighbours need
+	Boundary  pool.Hash // its boundary values, which only its agent and its neighbours need
 	StandIn   pool.Hash // what it leaves behind in case it is absent next
 }
 
@@ -145,9 +145,6 @@ func (l *Leaf) Code(c *wire.Coder) {
 
 // StandInDigest names a stand-in in a dispatch.
 func StandInDigest(s *model.StandIn) pool.Hash { return pool.Digest("stand-in", s) }
-
-// BoundaryDigest names a region's boundary values in a dispatch.
-func BoundaryDigest(b *model.Boundary) pool.Hash { return pool.Digest("boundary", b) }
 
 // A Path leads from a leaf to the root of a Merkle tree.
 type Path []merkle.Hash

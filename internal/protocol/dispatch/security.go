@@ -30,19 +30,23 @@ func OutagesDigest(skeleton pool.Hash, b *contingency.Brief) pool.Hash {
 	}))
 }
 
-// AddPartners keeps the inclusions of the partners of a region that v holds.
-func (v Neighbourhood) AddPartners(r *pool.Roster, head *Head, region int, inclusions []Inclusion) error {
-	return v.Add(r, head, partners(r, region, &v[region].Boundary), inclusions)
+// AddPartners keeps the inclusions of the partners of a region that v holds with its neighbours. It sees that
+// every pair that the region shares is priced alike for all who share it.
+func (v Neighbourhood) AddPartners(r *pool.Roster, head *Head, region int, inclusions []Inclusion, sharings []Sharing) error {
+	if err := v.Add(r, head, region, partners(r, region, &v[region].Boundary), inclusions); err != nil {
+		return err
+	}
+	return v.checkSharings(region, sharings)
 }
 
-// CheckSums sees that every pair and interface that a region shares is priced alike for all who share it, and
-// that its interfaces hold. v must hold the region, its neighbours and its partners.
+// CheckSums sees that a region's priced pairs keep the pool's rules, and that its interfaces hold and are
+// priced alike for all who share them. v must hold the region, its neighbours and its partners.
 func (v Neighbourhood) CheckSums(r *pool.Roster, region int) error {
 	own, others := &v[region].Boundary, v.Around(r, region)
 	for _, partner := range partners(r, region, own) {
 		others[partner] = &v[partner].Boundary
 	}
-	if err := check.Pairs(own, others, r.Settings.Market); err != nil || len(own.Ratings.Interfaces) == 0 {
+	if err := check.OwnPairs(own, r.Settings.Market); err != nil || len(own.Ratings.Interfaces) == 0 {
 		return err
 	}
 	return check.Interfaces(own, others, r.Settings.Optimiser())

@@ -98,7 +98,7 @@ func TestAWitnessChecksTheViolationsOfADraft(t *testing.T) {
 
 func TestBoundaryValuesMustBeForThePoolsCap(t *testing.T) {
 	p, run := strained()
-	inclusion, roster := run.Final().Draft.Inclusions()[0], *p.Pool.Current()
+	inclusion, roster := run.Final().Draft.Inclusions().Around(p.Pool.Current(), 1)[0], *p.Pool.Current()
 	pooltest.Expect(t, "the pool's own", inclusion.CheckOverloads(&roster), "")
 	roster.Settings.Market.LinePriceCap++
 	pooltest.Expect(t, "another", inclusion.CheckOverloads(&roster), "another cap")

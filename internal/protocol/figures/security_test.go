@@ -170,23 +170,35 @@ func TestAPricedPairIsThePoolsAndTheSameForBothItsRegions(t *testing.T) {
 	const noPair, untold = "no pair under the pool's rules", "was not told the same"
 	for i, c := range []struct {
 		want  string
-		spoil func(own, other *model.Boundary)
+		spoil func(own *model.Boundary)
 	}{
-		{"", func(_, _ *model.Boundary) {}},
-		{noPair, func(own, _ *model.Boundary) { own.Sums[0].Parts[0].Weight *= 2 }},
-		{noPair, func(own, _ *model.Boundary) { own.Sums[0].Cap = 5 }},
-		{noPair, func(own, _ *model.Boundary) { own.Sums[0].Lister = 2 }},
-		{noPair, func(own, _ *model.Boundary) { own.Sums = append(own.Sums, own.Sums[0]) }},
-		{untold, func(_, other *model.Boundary) { other.Sums[0].Shadow++ }},
-		{"after an outage, branch", func(own, other *model.Boundary) { own.Sums[0].OverMW, other.Sums[0].OverMW = 1, 1 }},
+		{"", func(*model.Boundary) {}},
+		{noPair, func(own *model.Boundary) { own.Sums[0].Parts[0].Weight *= 2 }},
+		{noPair, func(own *model.Boundary) { own.Sums[0].Cap = 5 }},
+		{noPair, func(own *model.Boundary) { own.Sums[0].Lister = 2 }},
+		{noPair, func(own *model.Boundary) { own.Sums = append(own.Sums, own.Sums[0]) }},
+		{"after an outage, branch", func(own *model.Boundary) { own.Sums[0].OverMW = 1 }},
 	} {
 		v, err := pooltest.Copy(message.FinalsOf(final, r)(0)).Open(r, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		c.spoil(&v[1].Boundary, &v[2].Boundary)
+		c.spoil(&v[1].Boundary)
 		pooltest.Expect(t, fmt.Sprint("case ", i), v.CheckSums(r, 1), c.want)
 	}
+	// The other region's pairs are not shown, so the agent must tell by their hashes.
+	otherTold := func(change func(other *model.Boundary)) func(*message.Final) {
+		return func(f *message.Final) {
+			*f = *message.FinalsOf(run.Sign(pooltest.Changed(final, func(rd *signed.Round) { change(&rd.Draft.Boundaries[1]) })), r)(0)
+		}
+	}
+	pooltest.EachSpoiled(t, message.FinalsOf(final, r)(0), func(f *message.Final) error { _, err := f.Open(r, 1); return err }, []pooltest.Spoiler[*message.Final]{
+		{untold, otherTold(func(other *model.Boundary) { other.Sums[0].Shadow++ })},
+		{untold, otherTold(func(other *model.Boundary) { other.Sums = nil })},
+		{untold, otherTold(func(other *model.Boundary) { other.Sums = append(other.Sums, other.Sums[0]) })},
+		{untold, func(f *message.Final) { f.Sharings = nil }},
+		{untold, func(f *message.Final) { f.Sharings[0].Count++ }},
+	}...)
 	own, m := &final.Draft.Boundaries[0], r.Settings.Market
 	pooltest.WantError(t, check.Pairs(own, nil, m), untold)
 	m.Contingencies = grid.Contingencies{Branches: []int{p.Regions[3].Lines[0].ID}}

@@ -19,14 +19,15 @@ type Final struct {
 	Endorsement pool.Signature
 	Inclusions  []dispatch.Inclusion // of the agent's region and its neighbours
 	Partners    []dispatch.Inclusion // of the other regions that share a priced pair or an interface with it
+	Sharings    []dispatch.Sharing   // of the pairs that it shares: see dispatch/border.go
 	Brief       *contingency.Brief   // see dispatch/security.go
 }
 
 // FinalOf is what the agent at an index is sent of a final round, but for its brief.
-func FinalOf(r *signed.Round, roster *pool.Roster, index int, all dispatch.Inclusions) *Final {
+func FinalOf(r *signed.Round, roster *pool.Roster, index int, all *dispatch.Inclusions) *Final {
 	d, region := r.Draft, roster.Region(index)
 	return &Final{Header: r.Header, Head: d.Head, Outputs: d.Parts[index].Outputs, Endorsement: d.Endorsements[index],
-		Inclusions: all.Around(roster, region), Partners: all.Partners(roster, region)}
+		Inclusions: all.Around(roster, region), Partners: all.Partners(roster, region), Sharings: all.Sharings(roster, region)}
 }
 
 // FinalsOf cuts a final round into what each agent is sent, but for the briefs.
@@ -47,10 +48,10 @@ func (f *Final) Open(r *pool.Roster, region int) (dispatch.Neighbourhood, error)
 		return nil, err
 	}
 	opened := dispatch.Neighbourhood{}
-	if err := opened.Add(r, head, dispatch.Surroundings(r, region), f.Inclusions); err != nil {
+	if err := opened.Add(r, head, region, dispatch.Surroundings(r, region), f.Inclusions); err != nil {
 		return nil, err
 	}
-	if err := opened.AddPartners(r, head, region, f.Partners); err != nil {
+	if err := opened.AddPartners(r, head, region, f.Partners, f.Sharings); err != nil {
 		return nil, err
 	}
 	own := opened[region].Leaf
@@ -67,5 +68,6 @@ func (f *Final) Code(c *wire.Coder) {
 	f.Endorsement.Code(c)
 	dispatch.CodeInclusions(c, &f.Inclusions)
 	dispatch.CodeInclusions(c, &f.Partners)
+	wire.List(c, &f.Sharings, pool.MaxAgents)
 	wire.Optional(c, &f.Brief)
 }

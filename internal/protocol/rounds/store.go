@@ -54,7 +54,7 @@ type Round struct {
 
 	briefBytes []int
 	cut        func(index int) message.Message
-	openings   dispatch.Inclusions
+	openings   *dispatch.Inclusions
 }
 
 // Content is the round as a witness gets it, or nil.
@@ -107,7 +107,7 @@ func (rd *Round) For(roster *pool.Roster, index int) message.Message {
 }
 
 // Openings are those of the round's new dispatch.
-func (rd *Round) Openings() dispatch.Inclusions {
+func (rd *Round) Openings() *dispatch.Inclusions {
 	if rd.openings == nil {
 		rd.openings = rd.Draft().Inclusions()
 	}
