@@ -246,6 +246,20 @@ func TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened(t *testing.T) {
 	p.solve(t, regions())
 }
 
+func TestAStandInKeepsOnlyTheWorstOfThousandsOfPricedLines(t *testing.T) {
+	const lines = 2000
+	var pricing model.Pricing
+	for line := 1; line <= lines; line++ {
+		pair := contingency.Pair{Name: contingency.Name{Line: line, Outage: lines + 1}, Regions: [2]int{1, 1}, Factor: 1, RateMW: 1}
+		pricing.Sums = append(pricing.Sums, model.PricedSum{Sum: model.SumOfPair(pair, lines), Shadow: float64(line)})
+	}
+	pricing.Sums[0].Shadow, pricing.Sums[0].OverMW = lines, 5
+	kept := pricing.WorstLines(&model.Equivalent{Region: 1})
+	if len(kept) != model.MostPricedKept || kept[0] != 1 || kept[1] != lines-model.MostPricedKept+2 {
+		t.Errorf("it keeps %d lines, from %v", len(kept), kept[:2])
+	}
+}
+
 func TestALineMayHaveAnyNumberOfPricedPairs(t *testing.T) {
 	const plants = 40
 	for layout, regionOf := range []func(int) int{func(int) int { return 1 }, func(plant int) int { return 1 + plant%3 }, func(plant int) int { return 2 + plant }} {

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -30,16 +32,22 @@ func (s *Sum) Pair() (p contingency.Pair, ok bool) {
 	return p, s.Equal(new(SumOfPair(p, s.Cap)))
 }
 
-// PricedLines lists, ascending, those of a region's lines that have a priced pair.
-func (p *Pricing) PricedLines(e *Equivalent) (lines []int) {
-	for i := range p.Sums {
+// WorstLines lists, ascending, those of a region's lines that have a priced pair. Of more than MostPricedKept
+// it takes those with the largest overloads, and then those with the highest shadow prices.
+func (p *Pricing) WorstLines(e *Equivalent) []int {
+	overMW, shadow := map[int]float64{}, map[int]float64{}
+	for i, s := range p.Sums {
 		pair, ok := p.Sums[i].Pair()
 		if _, isTie := FindTie(e.Ties, pair.Line); ok && pair.Regions[0] == e.Region && !isTie {
-			lines = append(lines, pair.Line)
+			overMW[pair.Line], shadow[pair.Line] = s.OverMW, shadow[pair.Line]+s.Shadow
 		}
 	}
+	lines := slices.SortedFunc(maps.Keys(shadow), func(a, b int) int {
+		return cmp.Or(cmp.Compare(overMW[b], overMW[a]), cmp.Compare(shadow[b], shadow[a]), a-b)
+	})
+	lines = lines[:min(len(lines), MostPricedKept)]
 	slices.Sort(lines)
-	return slices.Compact(lines)
+	return lines
 }
 
 // Give says how far pairs give way under these prices, in a round whose limits all give way by relaxation.

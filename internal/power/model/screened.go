@@ -13,14 +13,17 @@ type Screened struct {
 	RatesMW []float64 // by line of the sheet
 	Pairs   []contingency.OwnPair
 	Count   contingency.Count
-	// Kept are the lines whose emergency ratings still hold while the region is absent, ascending: all that
-	// had a priced pair, and at most MoreKept others. A region could otherwise leave a thousand lines that are
-	// each a hair short of full. No solve would get through those, and nobody could be left out for them.
+	// Kept are the lines whose emergency ratings still hold while the region is absent, ascending: its
+	// WorstLines, and at most MoreKept others. A region could otherwise leave a thousand lines that are each
+	// overloaded, or a hair short of full. A solve would be slow over those, and nobody could be left out for them.
 	Kept []int
 }
 
-// MoreKept bounds the lines without a priced pair in Screened.Kept.
-const MoreKept = 100
+// These bound Screened.Kept. A whole pool usually has a few tens of priced pairs.
+const (
+	MostPricedKept = 200
+	MoreKept       = 100
+)
 
 // Keeps reports whether a line's emergency rating holds while the region is absent.
 func (s *Screened) Keeps(line int) bool {
