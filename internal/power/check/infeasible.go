@@ -11,7 +11,11 @@ import (
 
 // Proves reports whether what a proof's weights show is what the proof says that they do.
 func (f Finding) Proves(proof *model.Infeasible) bool {
-	return f.MissMW > ProvenMissMW/2 && dense.Within(ProvenMissMW/2+1e-6*f.MissMW, f.MissMW-proof.MissMW) &&
+	leastMW := ProvenMissMW / 2
+	if len(proof.Weights) == 0 { // an island's miss is beyond its relaxation, which is itself more than rounding
+		leastMW = 0
+	}
+	return f.MissMW > leastMW && dense.Within(ProvenMissMW/2+1e-6*f.MissMW, f.MissMW-proof.MissMW) &&
 		f.mayName(proof.Regions) && proof.Cause == f.Cause(proof.MissMW, proof.Regions)
 }
 

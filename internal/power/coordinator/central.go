@@ -17,11 +17,8 @@ func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
 // solveWhole finds the optimum, or a proof that there is none. If it can do neither, it points at the
 // region with the most unusual figure, if there is one.
 func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
-	switch f := find(m, nil, check.EchoError); { // the method needs every island to be able to balance
-	case f.MissMW > check.ProvenMissMW:
+	if f := find(m, nil, check.EchoError); f.MissMW > 0 { // the method needs every island to be able to balance
 		return nil, f.Proof(nil)
-	case f.MissMW > 0:
-		return nil, &model.Failure{Cause: "an island cannot balance, though by too little to prove"}
 	}
 	c, err := openCopiesUnder(m, s.Contingencies)
 	if err != nil {
@@ -41,6 +38,9 @@ func (c *copies) solve(disclosed *market.Problem) (*model.Update, error) {
 	opening, err := c.survey()
 	if err != nil {
 		return nil, err
+	}
+	if unfit := c.selfCancelling(opening); unfit != nil {
+		return nil, unfit
 	}
 	// Where hard limits cannot be met, their shadow prices dwarf the offers, and nearly always prove that. If
 	// the miss is too small for it, a second solve leaves the offers' prices out.

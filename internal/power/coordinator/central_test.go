@@ -158,7 +158,11 @@ func garble(r *grid.Region, random *rand.Rand) {
 func TestWildFiguresCostOnlyTheirOwnRegion(t *testing.T) {
 	t.Parallel()
 	ends := map[string]int{}
+	seeds := []int{401, 2528} // an island that is out by under a watt, and a capacitor that cancels the line beside it
 	for seed := range 20 * *Grids {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		data := gridtest.Simulated(seed, 2)
 		liar := data[seed%len(data)]
 		garble(liar, rand.New(rand.NewPCG(uint64(seed), 0)))

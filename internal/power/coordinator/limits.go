@@ -11,6 +11,7 @@ const (
 	// A network resonates if 1 MW drives more than so many round a loop.
 	resonantGain   = 10
 	factoredEdgeNs = 100
+	cancellingGain = 1e4 // a watt that is lost in rounding then moves a flow by 0.01 MW
 	// The rounding of a schedule's outputs may move a flow by so much, and by a share of the largest: see rings.
 	ringingMW, ringingShare = 3e-7, 1e-13
 )

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -43,16 +44,51 @@ func loopGain(in []model.Input, meter *market.Meter) (gain float64) {
 		return math.Inf(1)
 	}
 	meter.Add(int64(n.Factor.Size()+len(n.Edges)), factoredEdgeNs)
-	random, angles, totalMW := rand.New(rand.NewPCG(1, 1)), make([]float64, len(n.Island)), 0.0
-	for bus := range angles {
-		angles[bus] = random.Float64() - 0.5
-		totalMW += math.Abs(angles[bus])
+	angles, totalMW := arbitraryAngles(n)
+	return largestFlowMW(n, angles) / totalMW
+}
+
+// arbitraryAngles are those of up to half a MW, either way, at each bus of a factored network.
+func arbitraryAngles(n *market.Network) (angles []float64, totalMW float64) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range n.Island {
+		mw := random.Float64() - 0.5
+		angles, totalMW = append(angles, mw), totalMW+math.Abs(mw)
 	}
 	n.Factor.Solve(angles, nil)
+	return angles, totalMW
+}
+
+func largestFlowMW(n *market.Network, angles []float64) (mw float64) {
 	for _, e := range n.Edges {
 		if !sparse.Stiff(e.Weight) { // a breaker's ends have the same angle to the last digit
-			gain = max(gain, math.Abs(e.Weight*(angles[e.From]-angles[e.To]))/totalMW)
+			mw = max(mw, math.Abs(e.Weight*(angles[e.From]-angles[e.To])))
 		}
 	}
-	return gain
+	return mw
+}
+
+// selfCancelling finds a region whose own lines cancel on the only way between two parts of the pool, or returns nil.
+// The last decimal of an output then decides what goes round that loop. No equivalent shows such a flow, since it
+// stays within the region. For the same reason it cannot be the work of another region's reactances.
+func (c *copies) selfCancelling(opening *market.Problem) *Unfit {
+	if opening.Factorise() != nil {
+		return nil
+	}
+	boundary, _ := arbitraryAngles(opening.Network)
+	mostMW := cancellingGain * max(1, largestFlowMW(opening.Network, boundary))
+	for i, r := range c.regions {
+		if r == nil {
+			continue
+		}
+		n := r.Region.Network
+		angles := n.Vector(make([]float64, len(n.Buses)))
+		n.Spread(angles, sparse.Plain(opening.Buses(boundary, i)))
+		for l, line := range n.Lines {
+			if line.MWPerRad < 0 && math.Abs(n.FlowMW(l, angles)-line.ShiftMW) > mostMW {
+				return &Unfit{r.Region.Data.ID, fmt.Sprintf("series compensation on branch %d, which cancels its own lines,", line.ID)}
+			}
+		}
+	}
+	return nil
 }
