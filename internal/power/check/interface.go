@@ -27,6 +27,9 @@ func Interfaces(own *model.Boundary, others map[int]*model.Boundary, method mode
 	all := map[int]*model.Boundary{}
 	maps.Copy(all, others)
 	all[own.Region] = own
+	if err := own.Validate(); err != nil {
+		return err
+	}
 	for region, b := range all {
 		if err := b.ValidateBorder(); err != nil {
 			return fmt.Errorf("region %d: %w", region, err)
