@@ -45,7 +45,12 @@ func loopGain(in []model.Input, meter *market.Meter) (gain float64) {
 	}
 	meter.Add(int64(n.Factor.Size()+len(n.Edges)), factoredEdgeNs)
 	angles, totalMW := arbitraryAngles(n)
-	return largestFlowMW(n, angles) / totalMW
+	for _, e := range n.Edges {
+		if !sparse.Stiff(e.Weight) { // a breaker's ends have the same angle to the last digit
+			gain = max(gain, math.Abs(e.Weight*(angles[e.From]-angles[e.To]))/totalMW)
+		}
+	}
+	return gain
 }
 
 // arbitraryAngles are those of up to half a MW, either way, at each bus of a factored network.
@@ -59,33 +64,26 @@ func arbitraryAngles(n *market.Network) (angles []float64, totalMW float64) {
 	return angles, totalMW
 }
 
-func largestFlowMW(n *market.Network, angles []float64) (mw float64) {
-	for _, e := range n.Edges {
-		if !sparse.Stiff(e.Weight) { // a breaker's ends have the same angle to the last digit
-			mw = max(mw, math.Abs(e.Weight*(angles[e.From]-angles[e.To])))
-		}
-	}
-	return mw
-}
-
 // selfCancelling finds a region whose own lines cancel on the only way between two parts of the pool, or returns nil.
-// The last decimal of an output then decides what goes round that loop. No equivalent shows such a flow, since it
-// stays within the region. For the same reason it cannot be the work of another region's reactances.
+// The last decimal of an output then decides what goes round that loop. The loop's flow is measured against what
+// crosses the region, so no other region's reactances can get one left out whose own lines do not cancel.
 func (c *copies) selfCancelling(opening *market.Problem) *Unfit {
 	if opening.Factorise() != nil {
 		return nil
 	}
-	boundary, _ := arbitraryAngles(opening.Network)
-	mostMW := cancellingGain * max(1, largestFlowMW(opening.Network, boundary))
+	all, _ := arbitraryAngles(opening.Network)
 	for i, r := range c.regions {
 		if r == nil {
 			continue
 		}
-		n := r.Region.Network
+		n, boundary, crossingMW := r.Region.Network, opening.Buses(all, i), 1.0
+		for _, link := range n.Equivalent.Links {
+			crossingMW += math.Abs(link.Weight * (boundary[link.From] - boundary[link.To]))
+		}
 		angles := n.Vector(make([]float64, len(n.Buses)))
-		n.Spread(angles, sparse.Plain(opening.Buses(boundary, i)))
+		n.Spread(angles, sparse.Plain(boundary))
 		for l, line := range n.Lines {
-			if line.MWPerRad < 0 && math.Abs(n.FlowMW(l, angles)-line.ShiftMW) > mostMW {
+			if line.MWPerRad < 0 && math.Abs(n.FlowMW(l, angles)-line.ShiftMW) > cancellingGain*crossingMW {
 				return &Unfit{r.Region.Data.ID, fmt.Sprintf("series compensation on branch %d, which cancels its own lines,", line.ID)}
 			}
 		}
