@@ -27,6 +27,7 @@ const (
 	exactPrice = 1e-9 // $/MWh, which is a two-thousandth of the tilt on an offer
 	// exactInterfaces scales the tolerance of an interface. No region sees the terms behind another's part of one.
 	exactInterfaces ToleranceFactor = 0.05
+	fineShare                       = 5e-17 // of an angle, which is the most that its fine part can be
 )
 
 func exactToleranceMW(termsMW float64) float64 { return exactMW + float64(lastDigits*termsMW) }
@@ -67,6 +68,9 @@ func ExactInside(n *interior.Network, units []interior.Unit, idleMW []float64, s
 		}
 	}
 	angle, linksMWPerRad := roundedAngle(angles, dense.Largest(angles.Coarse)), 0.0
+	if len(angles.Fine) > 0 { // the slice's angles were rounded before the region measured them from a bus of its own
+		angle += fineShare * dense.Largest(s.Slice.Angles)
+	}
 	for _, l := range n.Equivalent.Links {
 		linksMWPerRad += math.Abs(l.Weight)
 	}

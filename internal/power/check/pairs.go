@@ -128,12 +128,6 @@ func OpenBrief(p *contingency.Patch, s *model.StandIn, own *model.Boundary, neig
 	}
 	standing := contingency.Standing{View: s.View(absent), Give: own.Give(own.RelaxationMW), Priced: PricedPairs(own), Elsewhere: own.Elsewhere}
 	standing.TieRateMW = func(tie int) float64 { return ratesMW[tie] }
-	standing.FixedMW = func(line int) (mw float64) {
-		if g := s.LineLimit(line); g != nil {
-			mw = g.HeldMW()
-		}
-		return mw
-	}
 	standing.Angles = func(region int) sparse.Vector {
 		if region == own.Region {
 			return own.WideAngles()

@@ -18,9 +18,8 @@ type Priced struct {
 
 // A Standing is one region's place in a dispatch, whether it is present or absent.
 type Standing struct {
-	View                           // from its stand-in
-	FixedMW func(line int) float64 // likewise, the flow of a line in its pairs that the boundary cannot move
-	Angles  func(region int) sparse.Vector
+	View   // from its stand-in
+	Angles func(region int) sparse.Vector
 	Give
 	Priced    []Priced // on its own branches
 	Elsewhere bool     // as the region was told; see Flows

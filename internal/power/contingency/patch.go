@@ -225,6 +225,8 @@ type View struct {
 	Note
 	Absent       bool
 	InjectionsMW []float64 // that an absent region is held at, by boundary bus
+	// FixedMW is a stand-in's flow on a line in its pairs that the boundary cannot move.
+	FixedMW func(line int) float64
 	// TieRateMW is the lower of the emergency ratings that a tie's two ends give.
 	TieRateMW func(tie int) float64
 }
@@ -277,6 +279,9 @@ func (p *Patch) ownPair(v *View, own OwnPair, elsewhere int) (pair Pair, blur fl
 		lost = &p.branches[i]
 	} else {
 		lost.measure(0, p.under.Has(own.Outage))
+		if v.Absent {
+			lost.heftMW = math.Abs(v.FixedMW(own.Outage))
+		}
 	}
 	if len(line.terms) == 0 || !line.radial() {
 		pair.Factor = lost.lodf(p.x.through(line, lost) + own.Coupling)

@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // In these tests one region works at making the others' part of a solve fail, with figures that pass every check of its own.
@@ -76,6 +77,101 @@ func TestARegionThatDisclosesAnotherNetworkHasNobodyElseLeftOut(t *testing.T) {
 		p.centrally().hostile = map[int]Optimiser{2: twoFaced{p.regions[2], times, p.leader.Skeleton()}}
 		if iv, err := p.play(data); err != nil || iv.leftOut[2] == nil {
 			t.Errorf("with a link that is %v times the true one: left out for %v, and then %v", times, iv.leftOut[2], err)
+		}
+	}
+}
+
+// overBreaker is the chain, with a closed breaker between the two boundary buses of region 3.
+func overBreaker() []*grid.Region {
+	data := underPenalties(chain())
+	data[2].Lines[0].MWPerRad, data[2].Buses[1].LoadMW = grid.BreakerMWPerRad, 33.3
+	return data
+}
+
+// Region 2 sends 100 GW along a row of weak lines. No one figure is unusual, but the angles beyond
+// it are so large that region 3's breaker has too few digits.
+func TestOrdinaryFiguresInARowCannotHideTheFlowOnAnothersBreaker(t *testing.T) {
+	for _, lines := range []int{1, 10, 100, 1000} {
+		data, p := overBreaker(), newTestPool()
+		p.solve(t, data)
+		r := data[1].Clone()
+		r.Buses[1].LoadMW, r.Gens = model.OrdinaryMW, []grid.Gen{{ID: 3, Bus: 3, InService: true, MaxMW: model.OrdinaryMW}}
+		r.Lines[0].MWPerRad = region.LeastMWPerRad
+		for id := 100; id < 99+lines; id++ {
+			last := &r.Lines[len(r.Lines)-1]
+			next := grid.Branch{ID: id, From: id, To: last.To, InService: true, MWPerRad: last.MWPerRad}
+			last.To = id
+			r.Buses, r.Lines = append(r.Buses, grid.Bus{ID: id}), append(r.Lines, next)
+		}
+		p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
+		if iv, err := p.play([]*grid.Region{data[0], r, data[2]}); err != nil || lines < 100 && iv.leftOut[2] != nil {
+			t.Errorf("with %d lines: %v, and left out for %v", lines, err, iv.leftOut[2])
+		}
+	}
+}
+
+// Region 2 leaves a stand-in with a false link, and a line with false terms that is all but full. The ring then opens, and the
+// load falls so far that power is forced through both. Unless replicas refuse that stand-in, the pool must solve with it.
+func TestAStandInThatIsTakenCanBeSolvedWhateverComesLater(t *testing.T) {
+	taken := 0
+	for _, link := range []float64{1e-30, 1e-9, 1e-6, 0.011, 1000, 1e9} {
+		for _, gain := range []float64{1, 999, 1e6, 1e12} {
+			p, data := newTestPool(), overBreaker()
+			data[0].Ties[1].InService, data[2].Ties[1].InService, data[1].Lines[0].LimitMW = true, true, 1000
+			p.solve(t, data)
+			s, mwPerRad := p.standIns[2], gain*link
+			s.Equivalent.Links = []sparse.Edge{{From: 0, To: 1, Weight: link}}
+			s.LineLimits = []model.Limit{{Branch: 2, LowMW: -1, HighMW: 1, Terms: []model.Term{{Bus: 0, MWPerRad: mwPerRad}, {Bus: 1, MWPerRad: -mwPerRad}}}}
+			if s.Validate() != nil || s.Equivalent.Gains(model.Lines{{Branch: 2, Terms: s.LineLimits[0].Terms}}).CheckStandIn(s) != nil {
+				continue
+			}
+			taken++
+			p.absent = map[int]bool{2: true}
+			for _, loadMW := range []float64{150, 0} {
+				data = overBreaker()
+				data[0].Gens[0].InService, data[2].Buses[0].LoadMW = loadMW > 0, loadMW
+				if iv, err := p.play(data); iv.results == nil { // the independent check knows only the true lines
+					t.Errorf("with a link of %g MW/rad, a gain of %g and a load of %g MW: %v", link, gain, loadMW, err)
+				}
+			}
+		}
+	}
+	if taken != 6 {
+		t.Errorf("%d stand-ins were taken", taken)
+	}
+}
+
+// Nobody but region 2 screens its own pairs while it is present, and a flow is its own word.
+func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
+	carrying := func(branch int, mw float64) model.Limit {
+		return model.Limit{Branch: branch, LowMW: -2*mw - 1, HighMW: 1}
+	}
+	for name, spoil := range map[string]func(s *model.StandIn, mw float64){
+		"a line that is full at a vast rating": func(s *model.StandIn, mw float64) { s.LineLimits[0].LowMW, s.LineLimits[0].HighMW = -2*mw, 1 },
+		"a line that is over its emergency rating": func(s *model.StandIn, mw float64) {
+			s.LineLimits = append(s.LineLimits, carrying(98, mw))
+			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: contingency.Name{Line: 98}, RateMW: 1}}
+		},
+		"an outage with a vast factor": func(s *model.StandIn, mw float64) {
+			s.LineLimits = append(s.LineLimits, carrying(98, 1), carrying(99, mw))
+			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: contingency.Name{Line: 98, Outage: 99}, Coupling: 1e6, RateMW: 1}}
+		},
+	} {
+		for _, mw := range []float64{1e4, 1e8, 1e11} {
+			p, data := newTestPool().centrally(), underPenalties(securedRing())
+			p.solve(t, data)
+			s := p.standIns[2]
+			spoil(s, mw)
+			if err := s.Validate(); err != nil {
+				t.Fatal(err)
+			}
+			if s.Equivalent.Gains(s.Screened.Sheet).CheckStandIn(s) != nil && mw > grid.MaxLoadMW {
+				continue
+			}
+			p.absent = map[int]bool{2: true}
+			if iv, err := p.play(data); iv.results == nil { // the independent check knows only the true lines
+				t.Errorf("%s, of %g MW: %v", name, mw, err)
+			}
 		}
 	}
 }

@@ -123,6 +123,12 @@ func (s *StandIn) View(absent bool) (v contingency.View) {
 		}
 	}
 	v.Absent, v.InjectionsMW = absent, s.InjectionsMW
+	v.FixedMW = func(line int) (mw float64) {
+		if g := s.LineLimit(line); g != nil {
+			mw = g.HeldMW()
+		}
+		return mw
+	}
 	return v
 }
 

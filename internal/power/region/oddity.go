@@ -21,6 +21,7 @@ const (
 	LeastMWPerRad    = 1e-1
 	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
 	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
+	ordinaryRadians  = 1e6 // by model.Gains.Radians; far larger angles hide the flow on a closed breaker
 )
 
 // Outlier names the figure for which the region could be left out of the interval that is
@@ -93,6 +94,17 @@ func strangestAmount(data *grid.Region, units []interior.Unit) (o Oddity) {
 	return o
 }
 
+// drivingMW bounds the power that a region's own loads, units and phase shifters can send along its lines.
+func drivingMW(r *Region) (mw float64) {
+	for _, idleMW := range r.IdleMW {
+		mw += math.Abs(idleMW)
+	}
+	for _, u := range r.Units {
+		mw += max(-u.MinMW, u.MaxMW)
+	}
+	return mw
+}
+
 // Strangest looks at the region's network too.
 func (c Copy) Strangest(saved *model.StandIn) Oddity {
 	r := c.Region
@@ -126,6 +138,7 @@ func (c Copy) Strangest(saved *model.StandIn) Oddity {
 		note(min(l.MWPerRad, 0), mostNegative, "reactance of branch %d", l.ID)
 		note(1/l.MWPerRad, 1/LeastMWPerRad, "reactance of branch %d", l.ID)
 	}
+	note(r.Network.Equivalent.Gains(nil).Radians(drivingMW(r)), ordinaryRadians, "reactance between its %d boundary buses", len(r.Network.Equivalent.Buses))
 	for bus, id := range r.Network.Buses {
 		for _, share := range r.Network.SharesOf(bus) {
 			note(share.MWPerRad, ordinaryLoopGain, "series compensation around bus %d", id)

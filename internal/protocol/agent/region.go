@@ -61,7 +61,13 @@ func (r *ownRegion) adopt(network *model.Equivalent, under grid.Contingencies) (
 	old := r.topology.Equivalent
 	r.network, r.topology = network, signed.NewTopology(network, r.optimiser)
 	e := r.topology.Equivalent
-	return e.Verify() == nil && (old == nil || old.Digest() != e.Digest())
+	if e.Verify() != nil {
+		return false
+	}
+	if err := r.topology.Gains().CheckStandIn(&model.StandIn{}); err != nil {
+		r.event(machine.Event{Kind: machine.Trouble, Detail: "the region will be left out until its branches change, because " + err.Error()})
+	}
+	return old == nil || old.Digest() != e.Digest()
 }
 
 // warnOfOutlier tells the operator of a figure that may cost the region its place in an

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
@@ -28,6 +29,7 @@ type Equivalent struct {
 	Lines   pool.Hash
 
 	verified pool.Hash
+	gains    atomic.Pointer[model.Gains] // see Topology.Gains
 }
 
 // Lines are the terms of the line limits in a region's stand-ins.
@@ -49,6 +51,14 @@ func NewTopology(network *model.Equivalent, region *region.Region) Topology {
 	lines := &Lines{Region: network.Region, List: region.Lines()}
 	_ = lines.Verify() // to remember the digest; replicas will say if it fails
 	return Topology{&Equivalent{Network: *network, Lines: lines.Digest()}, lines}
+}
+
+// Gains measures a topology whose parts have passed Verify, and belong together. It does so only once.
+func (t Topology) Gains() model.Gains {
+	if t.Equivalent.gains.Load() == nil {
+		t.Equivalent.gains.Store(new(t.Equivalent.Network.Gains(t.Lines.List)))
+	}
+	return *t.Equivalent.gains.Load()
 }
 
 // Digest names the equivalent in a report.
@@ -140,6 +150,9 @@ func (rep *Report) Whole(r *pool.Roster, t Topology) (*Report, error) {
 	// A line limit's branch is published as overloaded, should it ever be, while the region is absent.
 	if !dispatch.OwnLines(territory, res.StandIn.LineLimits) {
 		return nil, errors.New("the stand-in limits lines that are not the region's")
+	}
+	if err := t.Gains().CheckStandIn(&res.StandIn); err != nil {
+		return nil, err
 	}
 	whole.Result = &res
 	whole.contradiction = whole.checkClaim(r)
