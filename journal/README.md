@@ -36,6 +36,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [bids](bids.md) | Regions name the offers at their price, and a warm interval takes 1 to 5 rounds. A tiny tilt settles equal offers. Narrow bands proved more private than wide ones. |
 | [auction](auction.md) | Newton's method with an amended factor clears 700 binding lines in a fraction of the time of plain rounds. |
 | [crowded-auctions](crowded-auctions.md) | Sprints on a shortlist, and easier markets first, clear 400 binding pairs in about 2 s. The stages begin by work spent, which no bid can switch off. |
+| [market-rounds](market-rounds.md) | Most extra rounds are for offers that were not bid. A window of 4% of the price saves half a round, and shows more offers on a congested grid. |
 | [sums](sums.md) | A rating, a pair and an interface are each a bounded sum of flows. Ratings travel with the reports. |
 | [privacy](privacy.md) | Generators work from offers that are blurred to $1 until the price comes near. An attack on the reports then finds 2 to 9% of the held offers, not 80%. |
 | [cold-solve](cold-solve.md) | Blocked products, dense fronts and a lazier active set cut the work of a large cold solve to a quarter. |
