@@ -103,13 +103,33 @@ func TestALeaderCannotChooseAPriceInsideARegionInACentralSolve(t *testing.T) {
 	}
 }
 
+// An island with no load and no generator would be in balance at any price, but for its relaxation.
+func TestALeaderCannotChooseThePriceOfAnEmptyIslandInACentralSolve(t *testing.T) {
+	c := grid.Case{BaseMVA: 100, Buses: []grid.CaseBus{{Bus: grid.Bus{ID: 1}}, {Bus: grid.Bus{ID: 2, LoadMW: 50}}, {Bus: grid.Bus{ID: 3}}, {Bus: grid.Bus{ID: 4}}}}
+	c.Gens = []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 100, C1: 20}}
+	c.Branches = []grid.CaseBranch{{ID: 1, From: 1, To: 2, InService: true, ReactancePU: 0.1}, {ID: 2, From: 3, To: 4, InService: true, ReactancePU: 0.1}}
+	in, u := scheduled(t, c.Split(map[int]int{1: 1, 2: 2, 3: 1, 4: 2}))
+	if verdict := NewSolver(hard).Check(in, u); verdict != check.Follows {
+		t.Fatalf("the honest schedule: %v", verdict)
+	}
+	for i := range u.Slices {
+		u.Slices[i].Prices[1]++
+	}
+	if NewSolver(hard).Check(in, u) == check.Follows {
+		t.Error("a schedule follows with the empty island's price raised by a dollar")
+	}
+}
+
 // By waiting, a leader can leave a witness as little time as it likes.
 func TestAWitnessThatIsShortOfTimeDoesNotTakeAScheduleOnTrust(t *testing.T) {
-	in, _ := scheduled(t, twinOffers(0))
+	in, honest := scheduled(t, twinOffers(0))
 	_, rigged := scheduled(t, twinOffers(1e-5))
 	witness := NewSolver(hard)
 	if witness.TimeLeft = time.Nanosecond; witness.Check(in, rigged) == check.Follows {
 		t.Errorf("a schedule follows that gives the first generator %.0f MW of its 40", rigged.Slices[0].Schedule.OutputMW[0])
+	}
+	if witness.Check(in, honest) == check.Follows {
+		t.Error("a schedule follows that the witness had no time to solve for itself")
 	}
 }
 

@@ -213,9 +213,24 @@ func TestHistoryThatComesBeforeItsAmendmentIsNotHeldAgainstItsSender(t *testing.
 		t.Errorf("%d messages were rejected, and the ledger ends at %d", s.rejected, s.chain.Latest().Last())
 	}
 	s.p = p
+	s.Receive(1, records)
+	if s.step(0); s.chain.Latest().Last() != 1 {
+		t.Error("a peer whose history has just failed a check can have it checked again at once")
+	}
 	s.step(limits.Retry)
 	s.Receive(1, records)
 	if s.step(0); s.chain.Latest().Last() != 2 {
 		t.Error("it is not taken once the amendment has come")
+	}
+}
+
+func TestForgedHistoryIsHeldAgainstItsSender(t *testing.T) {
+	p := pooltest.New(4, 2)
+	s := newStage(t, p)
+	forged := p.Refuse(1, "late")
+	forged.Receipts[0].Signature[0]++
+	s.Receive(1, &message.Records{Outcomes: []*signed.Outcome{forged}})
+	if s.step(0); s.rejected != 1 || s.chain.Latest().Last() != 0 {
+		t.Errorf("%d messages were rejected, and the ledger ends at %d", s.rejected, s.chain.Latest().Last())
 	}
 }
