@@ -168,6 +168,20 @@ func (v *Survey) count() {
 	}
 }
 
+// ExcessFactors sums, over the region's lines, how far the largest of each one's LODFs is beyond 1.
+func (v *Survey) ExcessFactors() (sum float64) {
+	for l := range v.lines {
+		largest := 1.0
+		for _, factors := range v.factors {
+			if factors != nil {
+				largest = max(largest, math.Abs(factors[l]))
+			}
+		}
+		sum += largest - 1
+	}
+	return sum
+}
+
 // Of reports whether v, which may be nil, is the survey of this network within this skeleton.
 func (v *Survey) Of(in *Inside, s *Skeleton) bool {
 	return v != nil && v.inside == in && v.skeleton == s

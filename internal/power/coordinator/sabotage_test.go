@@ -175,3 +175,55 @@ func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
 		}
 	}
 }
+
+// A stand-in gives a line's rating as two bounds, less the flow that the region causes. Those must not round to one number.
+func TestARatingOfNextToNothingCannotBreakTheCentralSolve(t *testing.T) {
+	data := underPenalties(ring())
+	r := data[1]
+	r.Buses = append(r.Buses, grid.Bus{ID: 7})
+	r.Lines = append(r.Lines, grid.Branch{ID: 7, From: 4, To: 7, InService: true, MWPerRad: 1000, ShiftMW: 500},
+		grid.Branch{ID: 8, From: 4, To: 7, InService: true, MWPerRad: 1000, LimitMW: 1e-15})
+	newTestPool().centrally().solve(t, data)
+}
+
+// Each case adds a loop to region 2 that leaves its equivalent as it was. A phase shifter overloads the
+// loop's lines, and a capacitor magnifies their shadow prices until some bus's price has too many digits.
+func TestARegionThatMagnifiesPricesBeyondPublishingIsTheOneLeftOut(t *testing.T) {
+	line := func(id, from, to int, mwPerRad float64) grid.Branch {
+		return grid.Branch{ID: id, From: from, To: to, InService: true, MWPerRad: mwPerRad}
+	}
+	// row joins bus 4 to bus 100 by lines in series, which together have 1,000 MW a radian.
+	row := func(r *grid.Region, lines int, limitMW, emergencyMW float64) {
+		for i := range lines {
+			l := line(100+i, 100+i, 101+i, 1000*float64(lines))
+			l.LimitMW, l.EmergencyMW = limitMW, emergencyMW
+			r.Buses, r.Lines = append(r.Buses, grid.Bus{ID: 100 + i}), append(r.Lines, l)
+		}
+		r.Lines[len(r.Lines)-1].To, r.Lines[len(r.Lines)-1].ShiftMW = 4, 100
+	}
+	for name, add := range map[string]func(r *grid.Region){
+		"as the network is": func(r *grid.Region) {
+			row(r, 1500, 1, 0)
+			r.Lines = append(r.Lines, line(9000, 4, 100, -990.05))
+		},
+		"after an outage": func(r *grid.Region) {
+			row(r, 600, 0, 1)
+			r.Lines = append(r.Lines, line(9000, 4, 100, -998.99), line(9001, 4, 100, 1000))
+		},
+	} {
+		data, p := underPenalties(ring()), newTestPool()
+		for _, r := range data {
+			if name == "after an outage" {
+				r.Contingencies.Branches = []int{9001}
+			}
+		}
+		p.solve(t, data)
+		data[1] = data[1].Clone()
+		add(data[1])
+		p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
+		p.judge = func(judged []*grid.Region) { judged[1].Contingencies = data[0].Contingencies }
+		if iv, err := p.play(data); err != nil || iv.leftOut[2] == nil {
+			t.Errorf("%s: %v, and left out for %v", name, err, iv.leftOut[2])
+		}
+	}
+}

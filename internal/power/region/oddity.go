@@ -15,13 +15,14 @@ import (
 // The range of figures that real grids have, with model.OrdinaryMW. A region may go beyond it, and
 // nothing comes of that unless a central solve fails.
 const (
-	ordinaryLineMW   = 1e4
-	ordinaryOffer    = 1e5 // $/MWh, anywhere in a generator's range
-	ordinaryOutbidMW = 1e4 // see outbidMW
-	LeastMWPerRad    = 1e-1
-	mostNegative     = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
-	ordinaryLoopGain = 100 // MW of flow for each MW injected; over 1 only near series capacitors
-	ordinaryRadians  = 1e6 // by model.Gains.Radians; far larger angles hide the flow on a closed breaker
+	ordinaryLineMW    = 1e4
+	ordinaryOffer     = 1e5 // $/MWh, anywhere in a generator's range
+	ordinaryOutbidMW  = 1e4 // see outbidMW
+	LeastMWPerRad     = 1e-1
+	mostNegative      = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
+	ordinaryLoopGain  = 100 // MW of flow for each MW injected; over 1 only near series capacitors
+	ordinaryPriceGain = 1e4 // see priceGain
+	ordinaryRadians   = 1e6 // by model.Gains.Radians; far larger angles hide the flow on a closed breaker
 )
 
 // Outlier names the figure for which the region could be left out of the interval that is
@@ -105,6 +106,19 @@ func drivingMW(r *Region) (mw float64) {
 	return mw
 }
 
+// priceGain is how many times series capacitors can magnify a cap on shadow prices, with all the region's lines
+// overloaded at once. Each line adds what it can carry beyond 1 MW for each MW, as the network is and after an outage.
+func priceGain(r *Region, gains model.Gains) float64 {
+	gain := 1 + gains.Excess
+	for l := range r.Network.Lines {
+		gain += max(0, dense.Largest(r.Network.PTDF(l))-1)
+	}
+	if survey := r.screening.survey; survey != nil {
+		gain *= 1 + survey.ExcessFactors()
+	}
+	return gain
+}
+
 // Strangest looks at the region's network too.
 func (c Copy) Strangest(saved *model.StandIn) Oddity {
 	r := c.Region
@@ -138,7 +152,12 @@ func (c Copy) Strangest(saved *model.StandIn) Oddity {
 		note(min(l.MWPerRad, 0), mostNegative, "reactance of branch %d", l.ID)
 		note(1/l.MWPerRad, 1/LeastMWPerRad, "reactance of branch %d", l.ID)
 	}
-	note(r.Network.Equivalent.Gains(nil).Radians(drivingMW(r)), ordinaryRadians, "reactance between its %d boundary buses", len(r.Network.Equivalent.Buses))
+	gains, totalMW := r.Network.Equivalent.Gains(r.Lines()), drivingMW(r)
+	note(totalMW, grid.MaxLoadMW, "total capacity, over %d buses,", len(r.Data.Buses))
+	note(gains.Radians(totalMW), ordinaryRadians, "reactance between its %d boundary buses", len(r.Network.Equivalent.Buses))
+	if r.Data.Outline().Capacitors {
+		note(priceGain(r, gains), ordinaryPriceGain, "series compensation, over %d lines,", len(r.Network.Lines))
+	}
 	for bus, id := range r.Network.Buses {
 		for _, share := range r.Network.SharesOf(bus) {
 			note(share.MWPerRad, ordinaryLoopGain, "series compensation around bus %d", id)

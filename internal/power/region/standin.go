@@ -2,6 +2,7 @@ package region
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -21,7 +22,8 @@ func (r *Region) standIn(s *state) *model.StandIn {
 	limited := make([]bool, len(n.Lines))
 	limitOf := func(l int, terms []model.Term) model.Limit {
 		limitMW, localMW := cmp.Or(n.Lines[l].LimitMW, model.MaxUnitMW), n.FlowMW(l, angles)-contingency.FlowAt(terms, s.slice.WideAngles())
-		return model.Limit{Branch: n.Lines[l].ID, LowMW: -limitMW - localMW, HighMW: limitMW - localMW, Terms: terms}
+		lowMW := -limitMW - localMW // a tiny rating must not round to none
+		return model.Limit{Branch: n.Lines[l].ID, LowMW: lowMW, HighMW: max(limitMW-localMW, math.Nextafter(lowMW, math.Inf(1))), Terms: terms}
 	}
 	add := func(l int, terms []model.Term) {
 		if !limited[l] {
