@@ -69,7 +69,6 @@ Taking only the pairs that are over, or one for each line, made an iteration up 
 
 ## Still open
 
-- **Bytes.** The offers above price thousands of pairs, and an honest agent's final message grows from 60 to 500 kB. With N-1 and every honest agent on 1 Mbit/s, one was left out and the
-  interval was still open after 56 s. After the ratings above, the interval in which that region was absent was still open after 53 s. Before, the liar was left out and no such dispatch was made.
+- The offers above price thousands of pairs, which stopped a pool on 1 Mbit/s. [Floods of pairs](floods.md) says how much of that is mended.
 - The rule for pairs is no proof, and cannot touch an absent region. A stand-in's lines cost the square of its boundary buses each, and ours had at most 49.
 - An ordinary round with such a stand-in still spends its sixteenth of the time before it gives way.

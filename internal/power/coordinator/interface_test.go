@@ -119,6 +119,7 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 		{"priced under it", everywhere(func(b *model.Boundary) { b.Sums[0].OverMW = 1 })},
 		{"no part in it", everywhere(func(b *model.Boundary) { b.Sums[0].Group++ })},
 		{"out of range", everywhere(func(b *model.Boundary) { b.Sums[0].OverMW = -1 })},
+		{"out of range", func(all map[int]*model.Boundary) { all[2].Sums[0].OverMW = -1 }},
 	} {
 		all := maps.Clone(iv.boundaries)
 		for id, b := range all {
