@@ -35,6 +35,9 @@ func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 
 // solve takes the market of the disclosures.
 func (c *copies) solve(disclosed *market.Problem) (*model.Update, error) {
+	if unfit := c.tangled(); unfit != nil {
+		return nil, unfit
+	}
 	opening, err := c.survey()
 	if err != nil {
 		return nil, err

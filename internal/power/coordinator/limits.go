@@ -8,6 +8,8 @@ import (
 // starts at 0. Otherwise it starts at BidStep, or ColdSteps before that if the regions know no prices.
 const (
 	maxCentralIterations = 400 // an honest pool takes 20 to 40, and the worst attack that we know about 100
+	// See tangled. No region of PGLib's grids takes over 2.2 million updates, or over 152 for each line.
+	tangledWork, tangledWorkPerLine = 3e6, 500
 	// A network resonates if 1 MW drives more than so many round a loop.
 	resonantGain   = 10
 	factoredEdgeNs = 100

@@ -1,8 +1,10 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -225,5 +227,26 @@ func TestARegionThatMagnifiesPricesBeyondPublishingIsTheOneLeftOut(t *testing.T)
 		if iv, err := p.play(data); err != nil || iv.leftOut[2] == nil {
 			t.Errorf("%s: %v, and left out for %v", name, err, iv.leftOut[2])
 		}
+	}
+}
+
+// Region 2 says that its 4,000 lines join its buses at random. With twice as many, a solve would take over 30 s.
+func TestARegionCannotUseUpTheCentralSolveByTanglingItsLines(t *testing.T) {
+	const buses, lines = 1000, 4000
+	data, p, random := underPenalties(ring()), newTestPool(), rand.New(rand.NewPCG(1, 1))
+	p.solve(t, data)
+	r := data[1].Clone()
+	for i := range lines {
+		from := i % buses
+		to := (from + 1 + random.IntN(buses-1)) % buses
+		r.Lines = append(r.Lines, grid.Branch{ID: 100 + i, From: 100 + from, To: 100 + to, InService: true, MWPerRad: 1000})
+		if i < buses {
+			r.Buses = append(r.Buses, grid.Bus{ID: 100 + i})
+		}
+	}
+	p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
+	p.leader.TimeLeft, p.witness.TimeLeft = time.Second, time.Second
+	if iv := p.solve(t, []*grid.Region{data[0], r, data[2]}); iv.leftOut[2] == nil {
+		t.Error("the region was not left out")
 	}
 }

@@ -33,6 +33,21 @@ func (c *copies) strangest(m *market.Problem) (unfit *Unfit) {
 	return unfit
 }
 
+// tangled finds a region whose own network takes far more work to factor than any real one of its size, or returns nil.
+// A region enrols only its lines' numbers, and can say that they join its buses at random. Each step of the
+// solve would then take the cube of their number.
+func (c *copies) tangled() *Unfit {
+	for _, r := range c.regions {
+		if r == nil {
+			continue
+		}
+		if lines := len(r.Region.Data.Lines); r.Region.Network.Work() > tangledWork+tangledWorkPerLine*int64(lines) {
+			return &Unfit{r.Region.Data.ID, fmt.Sprintf("degree of meshing, among %d lines,", lines)}
+		}
+	}
+	return nil
+}
+
 // flooder finds a region that is present, and has most of a solve's pairs on its own branches, and several for each.
 // Pairs are the one thing that can make the work outgrow the network: a region of thousands of lines with next to no
 // emergency ratings brings seven for each. A line that others overload brings about two. The region is left out

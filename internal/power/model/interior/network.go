@@ -56,6 +56,9 @@ func (n *Network) Rerate(data *grid.Region) {
 	}
 }
 
+// Work counts the updates of edges that factoring the network took.
+func (n *Network) Work() int64 { return n.factor.Work() }
+
 // Index finds a bus by its ID, or returns -1.
 func (n *Network) Index(id int) int {
 	if at, ok := slices.BinarySearch(n.Buses, id); ok {
