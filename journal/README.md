@@ -145,7 +145,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [cold-readings](cold-readings.md) | Readers who began at the README could explain the lock and the seal, but not at first why a restarted leader cannot be framed. |
 | [second-review](second-review.md) | A leader must check its update as a witness will. A weak line let one region stop the pool, until the central solve had fine parts. |
 | [outside-check](outside-check.md) | No record broke a promise about a dispatch. It found slow recoveries, two wordings of one refusal, a clock that kept a region out, and halts after lost disks. |
-| [changed-tests](changed-tests.md) | A second reading found six tests looser for no reason, and restored them. One then showed a timeout that doubled too soon. |
+| [changed-tests](changed-tests.md) | A second reading found six tests looser for no reason, and restored them. One then showed a timeout that doubled too soon. A third restored five more. |
 | [both-methods](both-methods.md) | Every fault test runs under bids and under plain rounds. A fault that strikes is not yet an attack that bites. Rigged bids found nothing in the product. |
 | [test-time](test-time.md) | The simulator has no hot spot, so its costliest cases run only when asked for. Starved cores showed one fault of the product and one of a test. |
 

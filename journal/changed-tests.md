@@ -75,3 +75,40 @@ now spares the last of those disks. A second reader found the old test wrong, si
 **The sweep's limit on one step.** It was 5 s on the wall, and failed once at a load of 100 on 32 cores. That step was the adversary's own search for the longest list that still
 decodes, which takes up to 3 s of processor time. That search no longer counts. We first also replaced the wall by 1 s of the thread's processor time, but a second reader saw that this misses work on other
 goroutines, so both limits now apply.
+
+## The tests that changed after `ae05232`
+
+A third reader, who had written none of it, read each commit's changes to the tests, the referee, the generators, `gridtest`, `check/` and the lists of mutants.
+The splits and renames were compared by their test names, numbers and counts of assertions, and lost none. Where a case had been taken out, it was put back and run.
+
+### Looser, and now restored
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| `sim`: `HonestLeadersLongSolveIsNotAStall` | The 20 s solve must now be saved in 21 s, which is stricter. But a later commit dropped the demand that the leader stay, since ADMM fails it. | It must stay under bids. ADMM gets one change. |
+| `sim`: `PoolWhoseEveryJobIsLong...` | The same commit cut the jobs under a hostile leader from 7 s to 6, without saying why. | 7 s had passed by luck: in 2 of 6 seeds then, and 1 of 6 now. Eight such jobs take all 56 s. A row of 6.5 s, which holds in all six, is added. |
+| `solve`: `...AmongTwinCircuits` | Twins were renumbered 47 apart, so the usual, consecutive numbers were no longer played. | Both. |
+| the same | No play bent an LODF by a hair any more, since a witness refuses that. No test showed that it does. | `AWitnessDoubtsAFactorThatIsWrongInItsLastBit`. |
+| `coordinator`: `...InPoolsOfRoundNumbers` | The play at 9·10⁻⁸ MW no longer flipped the island's balance. | It does again, beside the play that does not. |
+
+### Looser, and left so
+
+| test | the demand that went | verdict |
+| --- | --- | --- |
+| `RollingUpgrade...` | Its grid went from 9,000 buses to 140, after it had failed. | **A workload changed to pass, and the failure is real.** The old grid still fails, twice of twice on a crowded machine, once with 5 of 15 intervals refused. Within 0.8 s of a 3 s deadline the pool hurries into a central solve that cannot fit, though the rounds had saved the first interval in 0.8 s. No upgrade is involved, and the sum promises nothing at that deadline. The smaller grid tests upgrades as strictly. **No test holds a large grid to so short a deadline.** |
+| `gridtest` | The pairs of an outage with an LODF over 1,000 are no longer demanded. | It follows a new public rule, and is no wider: 999 and 1,001 are pinned, and the count must be exact. But the rule is a real loss of N-1 cover, and a checker that skips only bridges would disagree on such a grid. |
+| `operator`: `AnOldDiskWithPlans...` | Inputs that mend a loss went on mending it after a restart. | Needed, since an old disk could bring them back. The region sits out, and never bids wrongly. The test now pins that, and that a bid ends it. The runbook says so. |
+| `turn` | A turn of long solves lasts 13 s and not 11, or 21 s with jobs of 4 s. One with late agents lasts 19 s, once in an interval. | By design, and each figure is exact. The next turn could last 33 s before. That the stopped clock covers only one job after each certificate is the replica's rule, which these tests do not see. |
+| `sim`: `leadersKeepTheirShares` | An honest leader may resign. | Only after it has itself said that its share is too short. |
+| the referee's `equivocation` | A header that arrives after its turn must be named by the next leader's second round, and not its first. | Sound: that leader has nothing to wait for. The round must still never be certifiable, and the delay ends with the interval. `SECURITY.md` now says so. The seed that showed it passes under the old rule too by now, so no known run uses the exception. |
+| the referee | Hard pairs can make an interval infeasible, and a hold lapses when contingencies are switched. | New ground: neither was drawn before. |
+| `harmless.txt` | Four conditions were added, and two went. | Two repeat other checks. Two only decide when an agent sends a report again. |
+
+### As strict as before, or stricter
+
+- `gridtest`'s slack bus moves only the watts of an imbalance. The N-1 tests of `gridtest`, `coordinator` and `solve` that were tried pass without it too. Its price tolerance is tighter.
+- The deleted tests of burdens and of the 47 slots went with their code. Their successors demand a schedule where a region could be left out, and a right price between limits a milliwatt apart.
+- `coordinator`'s harness skips the prices under N-1 when a liar is left out, as it did without N-1. A region that is left out has none.
+- The simulator still draws the window of one cent, in one seed of five and not three. It skips the steps of a resting replica, as the program does.
+- The seven tests that became long ones are unchanged, and CI runs them. The warning's test has ten agents, and `limits` pins the small pools. `check/`'s short deadline is a second shorter.
+- The other changes to the tests of `operator`, `attendance`, `agent`, `message`, `ledger` and `client`, to the drill and to `check/` keep their limits.

@@ -216,7 +216,10 @@ func TestHonestLeadersLongSolveIsNotAStall(t *testing.T) {
 			}
 			// A solve that outlasts a whole share is not thrown away either.
 			s = audited(replicas, 2, Fault{At: at, Whom: AllReplicas, For: 15 * time.Second, What: LongJobs(20 * time.Second)})
-			play(t, s, allSaved, savedWithin(21*time.Second))
+			it := play(t, s, allSaved, savedWithin(21*time.Second)).Intervals[2]
+			if it.Turns > 1 || it.Turns > 0 && !*plainFlag { // ADMM needs further rounds, which are the next leader's
+				t.Errorf("the leader changed %d times", it.Turns)
+			}
 		}
 	})
 }

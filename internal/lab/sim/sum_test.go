@@ -82,6 +82,7 @@ func TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo(t *testing.T) {
 		liar   []Fault
 	}{
 		{"", 12 * time.Second, nil}, {"", 6 * time.Second, liar(Leader)}, {"", 3500 * time.Millisecond, liar(Leader)},
+		{"", 6500 * time.Millisecond, liar(Leader)}, // at 7 s, the liar's four jobs and its successor's take all 56 s
 		{"admm", 6 * time.Second, nil}, {"admm", 4 * time.Second, liar(Leader)}, {"admm", 4 * time.Second, liar(Next(1))},
 	} {
 		t.Run(fmt.Sprint(c.method, c.job, c.liar), func(t *testing.T) {

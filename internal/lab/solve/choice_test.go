@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
@@ -381,7 +382,15 @@ func TestSurveyOfALeadersChoice(t *testing.T) {
 	}
 }
 
+// Twins usually have consecutive numbers. Those that were 47 apart once got the same relaxation.
 func TestLeaderHasNoChoiceOfPricesAmongTwinCircuits(t *testing.T) {
+	defer func(given int) { *stride = given }(*stride)
+	for _, *stride = range longtest.Choose([]int{*stride}, []int{*stride, 1}) {
+		t.Run(fmt.Sprint(*stride, " apart"), leaveNoChoiceAmongTwins)
+	}
+}
+
+func leaveNoChoiceAmongTwins(t *testing.T) {
 	var c choices
 	for seed := range uint64(50) {
 		c.add(t, twinPool(seed))

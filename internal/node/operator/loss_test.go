@@ -56,6 +56,18 @@ func TestAnOldDiskWithPlansForTheSignedIntervalIsNotTakenForWhole(t *testing.T) 
 				f.expectLoads(3, false)
 			}
 			f.expect(f.Put(3, 0, load(1, 81)), nil)
+			restated := f.disk.Clone()
+			f.expectLoads(3, false, 81, 20)
+			f.dispatch(3)
+			f.restart()
+			f.Passed(3, 3, 3)
+			f.expectLoads(4, false, 81, 20)
+			// A restatement that was never bid could be an old disk's, so it does not outlast a restart.
+			f.disk = restated
+			f.restart()
+			f.Passed(2, 2, 2)
+			f.expectLoads(3, false)
+			f.expect(f.Put(3, 0, load(1, 81)), nil)
 			f.expectLoads(3, false, 81, 20)
 		})
 	}

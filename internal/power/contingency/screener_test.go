@@ -31,6 +31,30 @@ func TestACapacitorMayLeaveAsLittleAsTheWeakestLink(t *testing.T) {
 	}
 }
 
+// A leader could use any allowance to loosen one of two twins.
+func TestAWitnessDoubtsAFactorThatIsWrongInItsLastBit(t *testing.T) {
+	regions := []Equivalent{{Region: 1, Buses: []int{1}}, {Region: 2, Buses: []int{2}}}
+	for i, mwPerRad := range []float64{5000, 1000, 700} {
+		b := grid.Branch{ID: 1 + i, From: 1, To: 2, InService: true, MWPerRad: mwPerRad}
+		regions[0].Ties = append(regions[0].Ties, grid.Tie{Branch: b, Neighbour: 2})
+		regions[1].Ties = append(regions[1].Ties, grid.Tie{Branch: b, Neighbour: 1})
+	}
+	view := View{TieRateMW: func(int) float64 { return 100 }}
+	var c Screener
+	if err := c.Use(regions, []View{view, view}, grid.Contingencies{All: true}); err != nil {
+		t.Fatal(err)
+	}
+	truth := c.Describe([]Name{{Line: 2, Outage: 1}})[0]
+	for _, factor := range []float64{truth.Factor, math.Nextafter(truth.Factor, 0), math.Nextafter(truth.Factor, 1)} {
+		pair, doubted := truth, false
+		pair.Factor = factor
+		c.Vouch([]Pair{pair}, func(Pair, float64) { doubted = true })
+		if doubted != (factor != truth.Factor) {
+			t.Errorf("a factor of %v for %v is doubted: %t", factor, truth.Factor, doubted)
+		}
+	}
+}
+
 // The loss of the first of three ties leaves the other two, which all but cancel.
 func TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular(t *testing.T) {
 	for factor, named := range map[float64]bool{MostFactor / 4: true, MostFactor * 2: false} {

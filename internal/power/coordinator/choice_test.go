@@ -329,7 +329,7 @@ func steering(edges []float64, wanted func(g *game, i int) []float64) ploy {
 				} else if g.alone && edgeMW < 1e-8 {
 					mw = min(max(mw, -edgeMW), edgeMW)
 					r.LowMW, r.HighMW = r.LowMW-mw, r.HighMW-mw
-				} else if g.alone && edgeMW > 1e-7 { // only the regions stand between it and any balance within an island's relaxation
+				} else if g.alone && edgeMW >= 9e-8 { // only the regions stand between it and any balance within an island's relaxation
 					r.LowMW = -math.Copysign(r.HighMW, mw)
 					r.HighMW = r.LowMW + 1e-9
 				}
@@ -540,7 +540,7 @@ func (s *choices) attack(t *testing.T, name string, honest *game, replay func(pl
 	}
 	edgesMW := [][]float64{{3e-7, 1e-7, 3.5e-8, 1e-9, 2e-12, 0}}
 	if s.alone { // only the regions will say what is too much, so each takes a play of its own
-		edgesMW = [][]float64{{9e-7}, {2.8e-7}, {9e-8}, {8e-10}}
+		edgesMW = [][]float64{{9e-7}, {2.8e-7}, {9e-8}, {8.9e-8}, {8e-10}}
 	}
 	var steers []ploy
 	for _, scale := range []float64{1e-5, -1e-5} {
