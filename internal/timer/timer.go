@@ -34,12 +34,22 @@ type Backoff struct {
 
 // Due reports whether the wait is over and, if so, starts a longer one.
 func (b *Backoff) Due(now, first time.Duration) bool {
-	const mostDoublings = 4
-	if !b.timer.Due(now, first<<b.doublings) {
+	if !b.Over(now) {
 		return false
 	}
-	b.doublings = min(b.doublings+1, mostDoublings)
+	b.Start(now, first, first<<mostDoublings)
 	return true
+}
+
+const mostDoublings = 4
+
+// Over reports whether the wait is over.
+func (b *Backoff) Over(now time.Duration) bool { return now >= time.Duration(b.timer) }
+
+// Start begins the next wait, which is twice the last, but no more than longest.
+func (b *Backoff) Start(now, first, longest time.Duration) {
+	b.timer.Set(now + min(first<<b.doublings, longest))
+	b.doublings = min(b.doublings+1, mostDoublings)
 }
 
 // A Clock counts only the time during which its owner was running. A process

@@ -120,6 +120,12 @@ func RetryOf(r *pool.Roster, bytes int) time.Duration {
 	return TransferTime(len(r.Replicas) * bytes)
 }
 
+// LongestResend is the longest wait before a replica sends an agent a round of some size again. The agent is
+// charged for that wait, so it grows only until all the replicas' copies take under half of the slowest line.
+func LongestResend(r *pool.Roster, bytes int) time.Duration {
+	return max(2*Retry, 2*TransferTime(len(r.Replicas)*bytes))
+}
+
 // sendingToAll is how long a replica may need merely to send something to every agent.
 func sendingToAll(agents int) time.Duration { return time.Duration(agents) * time.Millisecond / 2 }
 

@@ -79,8 +79,11 @@ func (l *leader) nextRound() {
 	if !l.gathered(last, resumed) || !l.news && !overdue {
 		return
 	}
-	l.news = false
 	inputs := l.absence.newestInputs(l.absent)
+	if inputs != nil && l.awaitsLastUpdate(inputs) {
+		return
+	}
+	l.news = false
 	if inputs == nil || l.issued >= limits.MaxRounds {
 		return
 	}
@@ -107,6 +110,27 @@ func (l *leader) nextRound() {
 	default:
 		l.yield()
 	}
+}
+
+// awaitsLastUpdate reports whether a new leader is fetching the round that its inputs answer. Under N-1 a witness
+// that holds that round insists on the pairs which it priced, and the last leader may have kept it from this
+// replica. The wait is short and comes once in a turn, since every replica that held the round may have restarted.
+func (l *leader) awaitsLastUpdate(inputs signed.Inputs) bool {
+	if l.started || !l.it.roster.Settings.Market.Contingencies.On() {
+		return false
+	}
+	p, _ := l.library.problem(inputs)
+	lacking := l.it.roundStore.LinkAnswers(p)
+	if lacking.IsZero() {
+		return false
+	}
+	if l.fetchedAt == 0 {
+		l.fetchedAt = l.clock.Running
+		for _, peer := range l.peers.all {
+			peer.requests.remind(lacking)
+		}
+	}
+	return l.clock.Since(l.fetchedAt) < limits.LongGrace
 }
 
 // yield offers the turn to the next leader.

@@ -45,6 +45,8 @@ type receiver struct {
 	marked  uint64                // the newest round that the agents have been charged for
 	tick    timer.Timer
 
+	shownLater map[int]uint64 // by index: see showLaterIncarnation
+
 	// These are by region: see large.go.
 	passed   map[int]passed
 	restored map[restorer]uint64 // the newest round for which each has had one restored
@@ -60,7 +62,7 @@ type aheadRound struct {
 // restart takes up whatever arrived early for the interval that has just begun.
 func (in *receiver) restart() {
 	in.waiting, in.filed, in.marked, in.tick = map[int]waitingReport{}, nil, 0, 0
-	in.restored = map[restorer]uint64{}
+	in.restored, in.shownLater = map[restorer]uint64{}, map[int]uint64{}
 	in.passed, in.lines = map[int]passed{}, map[int]*linesWait{}
 	in.topologies.Restart(in.it.roster)
 	for _, agent := range in.it.roster.Agents {
@@ -134,8 +136,9 @@ func (in *receiver) onProof(from pool.Party, proof *signed.Proof) error {
 	return in.court.convict(proof)
 }
 
-// onRound takes a round's content, only from its leader and only during its turn, whether or
-// not it was asked for. This shows only that the content is what was signed.
+// onRound takes a round's content from its leader during its turn, whether or not it was asked for.
+// Afterwards it takes that of a certified round, from any peer: see leader.awaitsLastUpdate.
+// This shows only that the content is what was signed.
 func (in *receiver) onRound(p *peer, h *signed.Header, content message.Message) error {
 	rd, err := in.observe(h)
 	if err != nil && !errors.Is(err, pool.ErrUnknownRoster) {
@@ -144,6 +147,7 @@ func (in *receiver) onRound(p *peer, h *signed.Header, content message.Message) 
 	switch turn := in.turns.Turn(); {
 	case h.Interval < in.it.number || rd != nil && rd.Content() != nil:
 		return nil
+	case rd != nil && rd.Certificate != nil && h.Turn < turn:
 	case h.Leader != p.party.ID || !h.InTurn(in.it.roster):
 		return errors.New("it sent a round that is not its own to lead")
 	case rd == nil || h.Turn > turn:
@@ -374,8 +378,10 @@ func (in *receiver) chargeReports() {
 func (in *receiver) chargeSeal() {
 	it := in.it
 	rd := it.roundStore.Latest(in.turns.Turn())
-	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.QuorateFor(rd.AuditTime, in.clock.Running) &&
-		it.lock == nil && !it.roundStore.Rivalled(rd, rd.Closing)
+	due := rd != nil && rd.Draft() != nil && rd.Checked && rd.Shown.Quorate() && it.lock == nil && !it.roundStore.Rivalled(rd, rd.Closing)
+	if due && rd.SealDueAt == 0 {
+		rd.SealDueAt = in.clock.Running
+	}
 	for index := range it.roster.Agents {
 		if due {
 			owes := !rd.LeavesOut(index) && !rd.Seal.Has(index) && !in.it.restarted(index, rd) && !in.auditing(index, rd)
@@ -391,9 +397,11 @@ func (in *receiver) chargeSeal() {
 // afresh. Its audit requests were an answer of their own. A slow region would otherwise pay for every dispatch
 // from which another is absent.
 // The notice counts as if it had come within the allowed delay, so an agent cannot put the audit off.
+//
+// All this counts from when the seal fell due here, since only then can this replica send the agent the dispatch.
+// The quorum's answers are no guide: a leader can have the agents show a header long before a witness has its content.
 func (in *receiver) auditing(index int, rd *rounds.Round) bool {
 	begun, audits := rd.Auditing[index]
-	sending := rd.AuditTime + 2*limits.Tick
-	return audits && len(rd.Draft().Head.Absent) > 0 && in.clock.Since(begun) < sending &&
-		!rd.Shown.QuorateFor(in.it.timing.AllowedDelay+sending, in.clock.Running)
+	begun = min(max(begun, rd.SealDueAt), rd.SealDueAt+in.it.timing.AllowedDelay)
+	return audits && len(rd.Draft().Head.Absent) > 0 && in.clock.Since(begun) < rd.AuditTime+2*limits.Tick
 }

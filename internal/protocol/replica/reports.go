@@ -143,6 +143,9 @@ func (in *receiver) consider(rep *rounds.Report, direct bool) {
 		in.countIncarnation(rep, before, direct)
 	}
 	if !filed {
+		if direct && before != nil && before.Incarnation != rep.Incarnation {
+			in.showLaterIncarnation(index)
+		}
 		return
 	}
 	it.register.Sending(index, rep.Cost().Bytes)
@@ -170,6 +173,17 @@ func (in *receiver) countIncarnation(rep, before *rounds.Report, direct bool) {
 	}
 	if count >= 2 && direct {
 		in.passOnRestart(rep.Report)
+	}
+}
+
+// showLaterIncarnation shows the peers, once, an incarnation that is dated after the one in which its agent speaks.
+// The agent has forgotten it, and will date a new one after it only when a majority hold it. A leader that had the
+// only copy could otherwise keep one witness in that incarnation, and ask for answers that the agent cannot give.
+func (in *receiver) showLaterIncarnation(index int) {
+	first := in.it.reports.Of(index)[0]
+	if shown, ok := in.shownLater[index]; !ok || shown != first.Incarnation {
+		in.shownLater[index] = first.Incarnation
+		in.peers.send(&signed.Objects{Reports: []*signed.Report{first.Report}})
 	}
 }
 

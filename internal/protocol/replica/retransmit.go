@@ -54,7 +54,7 @@ type link struct {
 
 	challenge, probe uint64 // of its present start, and the probe begun for that
 
-	// Rounds are sent again ever more seldom while they get no answer.
+	// Rounds are sent again ever more seldom while they get no answer: see limits.LongestResend.
 	resend timer.Backoff
 	resent [3]pool.Hash // the agent's newest report then, the certified update, and the final round if any
 	// So are requests for its votes, which it may never have been asked to give.
@@ -223,38 +223,46 @@ func (c *retransmitter) helpAge() time.Duration {
 // what is younger than minAge, and reports whether it has sent anything.
 func (c *retransmitter) sendRounds(l *link, index int, minAge time.Duration) bool {
 	it := c.it
-	var send []message.Message
+	var certificate *signed.Certificate
+	var due []*rounds.Round
 	var state [3]pool.Hash
 	if rep := it.reports.Newest(index); rep != nil {
 		state[0] = rep.Digest()
 	}
 	if rd := it.reports.Deliverable(index, it.roundStore); rd != nil && c.clock.Since(rd.CertifiedAt) >= minAge &&
 		!(l.agentStatus.Interval == it.number && l.agentStatus.Acted >= rd.Header.Round && minAge > 0) {
-		send = append(send, rd.Certificate, c.library.forAgent(rd, index))
+		certificate, due = rd.Certificate, append(due, rd)
 		state[1] = rd.Digest
 		it.announce = it.announce || c.self.leads()
 	} else if minAge > 0 && l.agentStatus.Certified < it.certified() &&
 		signed.RoundCeiling(c.turns.Turn(), l.agentStatus.Certified) <= it.certified()+limits.MaxRoundJump/2 {
-		send = append(send, it.certificate) // it lets the agent sign the rounds that follow
+		certificate = it.certificate // it lets the agent sign the rounds that follow
 	}
 	if rd := it.roundStore.Latest(c.turns.Turn()); rd != nil && rd.Checked && c.clock.Since(rd.Seen) >= minAge && c.awaits(rd, index) {
-		send = append(send, c.library.forAgent(rd, index))
+		due = append(due, rd)
 		if rd.Header.Final {
 			state[2] = rd.Digest
 		}
 	}
-	if len(send) == 0 {
+	if certificate == nil && len(due) == 0 {
 		return false
 	}
 	if state != l.resent {
 		l.resent, l.resend = state, timer.Backoff{}
 	}
-	if !l.resend.Due(c.clock.Running, min(it.timing.HelpAfter(), limits.Retry)) {
+	if !l.resend.Over(c.clock.Running) {
 		return false
 	}
-	for _, m := range send {
-		c.out.Post(c.it.agent(index), m)
+	if certificate != nil {
+		c.out.Post(c.it.agent(index), certificate)
 	}
+	bytes := 0
+	for _, rd := range due {
+		m := c.library.forAgent(rd, index) // only now, since that counts a skeleton as sent
+		c.out.Post(c.it.agent(index), m)
+		bytes += message.Size(m)
+	}
+	l.resend.Start(c.clock.Running, min(it.timing.HelpAfter(), limits.Retry), limits.LongestResend(it.roster, bytes))
 	return true
 }
 

@@ -74,19 +74,23 @@ func (rs *Reports) Result(part *dispatch.Part) *signed.Report {
 }
 
 // LinkAnswers gives each of a problem's reports the update that it answers, as far as the book has those. It
-// returns the digest of a round that it lacks, or else zero.
+// returns the digest of the newest round that they answer if it lacks that one, or else zero.
 func (b *Store) LinkAnswers(p Problem) (lacking pool.Hash) {
-	reports := p.Objects.Reports
+	reports, newest := p.Objects.Reports, uint64(0)
 	for i := range p.Inputs {
 		if p.Inputs[i].Report == nil {
 			continue
 		}
 		rep := reports[0]
 		reports = reports[1:]
+		if rep.Round > newest {
+			newest, lacking = rep.Round, rep.Answers
+		}
 		if rd := b.Find(rep.Answers); rd != nil && rd.Body != nil {
 			p.Inputs[i].Answered = rd.Body.Update
-		} else if rep.Round > 0 {
-			lacking = rep.Answers
+			if rep.Answers == lacking {
+				lacking = pool.Hash{}
+			}
 		}
 	}
 	return lacking

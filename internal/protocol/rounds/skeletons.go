@@ -67,3 +67,6 @@ func (ss *Surveys) OnItsWay(basedOn *signed.Report, u *signed.Update, now, wait 
 	ss.sent[basedOn.Region] = survey{u.Skeleton, basedOn.Incarnation, now}
 	return false
 }
+
+// Lost is called when an agent has a new link. Whatever was still on the old one will never arrive.
+func (ss *Surveys) Lost(region int) { delete(ss.sent, region) }

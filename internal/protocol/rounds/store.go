@@ -37,6 +37,7 @@ type Round struct {
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
 	// AuditTime is what its auditors are allowed for their work: see dispatch.AuditTime.
 	AuditTime    time.Duration
+	SealDueAt    time.Duration        // when a quorum had shown it and this replica had checked it, or 0
 	Briefs       []*contingency.Brief // of a checked new dispatch, by index, if the pool has contingencies
 	AuditReplies map[int]int          // how many audit replies this replica has sent each region
 

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// In this file a party is held to something that it was never given, because a leader kept it back or a link lost it.
+
+// shunner is a leader that sends the first agent nothing, and leaves its region out instead of completing a seal.
+var shunner = treachery("sends one agent nothing", pool.ReplicaRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		victim := t.w.agents[0].party
+		switch m := p.Message.(type) {
+		case *message.Relay:
+			return nil
+		case *message.Share:
+			if p.From == victim {
+				return nil
+			}
+		case *signed.Certificate:
+			if m.Header.Final {
+				return nil
+			}
+		}
+		if p.To == victim {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// The witnesses' copies are lost while the agent is cut off. The next must not wait until its allowance is spent.
+func TestStarvedRegionIsSentItsRoundSoonAfterItsLineComesBack(t *testing.T) {
+	t.Parallel()
+	for _, way := range []Way{Both, Inbound} {
+		s := inRing(3, from2(0, Slow(Outbound, limits.SlowRegion)), Fault{At: Moment{Interval: 2}, Whom: Leader, What: shunner},
+			Fault{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(0), For: 2 * time.Second, What: Cut(way)})
+		play(t, s, allSaved, blamesNobody)
+	}
+}
+
+// reissuer is a leader that sends the first agent no dispatch or stand-in, and the witnesses each a moment after the other
+// agents have shown its header. It completes none that covers that agent: its core takes each for declined.
+var reissuer = treachery("shows the witnesses each dispatch late", pool.ReplicaRole, func(t traitor) plot {
+	victim, finals := t.w.agents[0].party, map[pool.Hash]bool{}
+	return func(p packet) []packet {
+		switch m := p.Message.(type) {
+		case *signed.Round:
+			if m.Header.Final && !m.Absent(0) {
+				finals[m.Header.Digest()] = true
+				t.later(200*time.Millisecond, p)
+				return nil
+			}
+		case *message.Final:
+			if p.To == victim {
+				return nil
+			}
+			return carrying(p, &signed.Update{Header: m.Header}, m) // a spoilt copy is shown at once, without an audit
+		case *dispatch.AuditReply:
+			if p.To == victim {
+				return nil
+			}
+		case *message.Share:
+			if p.From == victim && m.Sealed {
+				return carrying(p, &message.Share{Header: m.Header, Declined: true})
+			}
+		case *signed.Countersignature:
+			if finals[m.Header] {
+				return nil
+			}
+		case *message.Relay:
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+func TestLeaderCannotChargeASlowRegionForAuditsByShowingItsDispatchesLate(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		s := inRing(replicas, from2(0, Slow(Outbound, limits.SlowRegion)), Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(3), What: gone},
+			Fault{At: Moment{Interval: 2}, Whom: Leader, What: reissuer})
+		s.Regions, s.Data = 10, meshed(10)
+		play(t, s, onlyAbsent(2, 3))
+	})
+}
+
+// hoarder is a leader that keeps its rounds from the second witness, and stops for good once the
+// regions have converged. As a witness it signs nothing.
+var hoarder = treachery("keeps its rounds from one witness", pool.ReplicaRole, func(t traitor) plot {
+	ignorant, turn := Next(2)(t.w, nil)[0].party, t.w.turn
+	unfinished := func(rep *signed.Report) bool { return rep.Result == nil }
+	return func(p packet) []packet {
+		if !opensRound(p.Message) {
+			return []packet{p}
+		}
+		r := t.whole(p.Message)
+		if r == nil || r.Header.Turn != turn || p.To == ignorant {
+			return nil
+		}
+		if answers, _ := t.w.wiretap.objects(r.Inputs); !slices.ContainsFunc(answers.Reports, unfinished) {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// The last round's answers break a pair. The replica that lacked that round could not check the other's
+// next update, and its own left out a pair which that round had priced. So neither could lead, until the pool hurried.
+func TestLeaderCannotStopTheNextTwoByKeepingARoundFromOne(t *testing.T) {
+	t.Parallel()
+	hides := lyingAboutPairs(HiddenPairs)
+	hides.At.Interval = 1
+	s := audited(3, 1, Fault{At: hides.At, Whom: Leader, What: hoarder}, hides)
+	s.Seed = 31
+	if turns := play(t, Secured(s), allSaved, keepsPrivacy).Intervals[1].Turns; turns > 1 {
+		t.Errorf("%d turns ended, and only the liar's should have", turns)
+	}
+}
+
+// necromancer is a leader that has the only copy of the first agent's opening from before its restart. It
+// shows that to the next replica alone, and has it certify a round which the agent cannot answer.
+var necromancer = treachery("shows one witness an earlier incarnation", pool.ReplicaRole, func(t traitor) plot {
+	victim, dupe, other := t.w.agents[0].party, Next(1)(t.w, nil), Next(2)(t.w, nil)[0].party
+	var dead *signed.Report
+	return func(p packet) []packet {
+		switch m := p.Message.(type) {
+		case *signed.Report:
+			if p.From == victim && dead == nil && m.Interval == 2 {
+				dead = m
+				t.later(t.w.Latency, t.to(dupe, &signed.Objects{Reports: []*signed.Report{m}})...)
+			}
+		case *message.StatusToAgent:
+			return nil
+		case *signed.Round, *signed.Objects:
+			if p.To == other && dead != nil {
+				return nil
+			}
+		}
+		return []packet{p}
+	}
+})
+
+// The agent's second incarnation is dated before its first, and it dates a third only on a majority's word.
+func TestLeaderCannotKeepOneWitnessInAnAgentsEarlierIncarnation(t *testing.T) {
+	t.Parallel()
+	play(t, inRing(3, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: necromancer},
+		Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), For: 200 * time.Millisecond, What: Cut(ToWitnesses)},
+		Fault{At: Moment{Interval: 2, Message: "Update"}, Whom: Agents(0), What: startsWithClockOff(-time.Second)}), allSaved)
+}
+
+// In a pool of this size each replica sends the skeleton only once. All three copies are lost with the agent's links.
+func TestAgentWhoseLinksBreakIsSentALargeSkeletonAgain(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	first := Moment{Interval: 1, Message: "Update"}
+	s := audited(3, 1, Fault{At: first, Whom: Agents(0), For: time.Second, What: Cut(Both)},
+		Fault{At: Moment{Interval: 1, Message: "Update", Delay: time.Second}, Whom: Agents(0), What: Reset})
+	s.Regions = 64
+	play(t, Secured(s), allSaved)
+}
