@@ -32,6 +32,7 @@ type cast struct {
 	leader, witness, agent *pool.Roster
 	links                  []chan arrival // to goroutines that last, as those of links do
 	checked                chan error
+	jitter                 time.Duration
 	spent                  map[string]time.Duration
 }
 
@@ -48,8 +49,15 @@ type arrival struct {
 // witness that countersigns also aggregates, as one of three replicas does.
 // The witness's check of the round's content is left
 // out of the total, since it runs while updates and shares are on the wire.
-func BenchmarkCriticalPath(b *testing.B) {
+func BenchmarkCriticalPath(b *testing.B) { play(b, 0) }
+
+// BenchmarkWithJitter spreads the reports over the 5 ms of jitter that the other benchmarks
+// have. Their check counts from when the last was due, since the leader could not go on before.
+func BenchmarkWithJitter(b *testing.B) { play(b, 5*time.Millisecond) }
+
+func play(b *testing.B, jitter time.Duration) {
 	c := newCast(b)
+	c.jitter = jitter
 	for number := uint64(1); b.Loop(); number++ {
 		c.certify(c.update(number, c.report(number)))
 	}
@@ -83,6 +91,7 @@ func newCast(b *testing.B) *cast {
 		c.check(err)
 		c.secrets[m.Party] = party.Keys.For(c.leader, m.Party)
 	}
+	pool.PrepareKeys(c.leader)
 	c.checked = make(chan error, agents)
 	for range agents {
 		link := make(chan arrival, 1)
@@ -110,13 +119,9 @@ func (c *cast) time(step string, do func() error) {
 }
 
 func (c *cast) report(number uint64) []*signed.Report {
-	values := model.Report{BaseMW: make([]float64, boundaryBuses)}
-	for i := range boundaryBuses {
-		values.Slopes = append(values.Slopes, make([]float64, boundaryBuses-i))
-	}
 	reports, arrivals := make([]*signed.Report, agents), make([]arrival, agents)
 	for i, m := range c.leader.Agents {
-		reports[i] = &signed.Report{Roster: c.leader.Hash, Interval: 1, Region: m.Party.ID, Round: number - 1, Values: values}
+		reports[i] = &signed.Report{Roster: c.leader.Hash, Interval: 1, Region: m.Party.ID, Round: number - 1, Values: values(&m.Territory)}
 		rand.Read(reports[i].Answers[:])
 		reports[i].Result = result(&m.Territory, number)
 		c.check(c.sign(reports[i]))
@@ -127,7 +132,11 @@ func (c *cast) report(number uint64) []*signed.Report {
 	}
 	c.time("sign-report", func() error { return c.sign(reports[0]) })
 	c.time("check-reports", func() (err error) {
+		start := time.Now()
+		c.spent["check-reports"] -= c.jitter
 		for i, a := range arrivals {
+			for time.Since(start) < c.jitter*time.Duration(i+1)/agents { // a sleep is too coarse
+			}
 			c.links[i] <- a
 		}
 		for range reports {
@@ -139,6 +148,16 @@ func (c *cast) report(number uint64) []*signed.Report {
 		reports[i] = a.report.(*signed.Report)
 	}
 	return reports
+}
+
+// values are for as many boundary buses as a usual region has, or as this one may have.
+func values(t *pool.Territory) model.Report {
+	buses := min(boundaryBuses, len(t.Buses), len(t.Ties))
+	v := model.Report{BaseMW: make([]float64, buses)}
+	for i := range buses {
+		v.Slopes = append(v.Slopes, make([]float64, buses-i))
+	}
+	return v
 }
 
 // result differs from round to round, so that no check of it is remembered.
@@ -164,7 +183,7 @@ func (c *cast) sign(rep *signed.Report) error {
 }
 
 func (c *cast) update(number uint64, reports []*signed.Report) (first *signed.Update) {
-	round := &signed.Round{Header: signed.Header{Roster: c.leader.Hash, Interval: 1, Round: number, Leader: 1}, Update: &model.Update{}}
+	round := &signed.Round{Header: signed.Header{Roster: c.leader.Hash, Interval: 1, Turn: 1, Round: number, Leader: 1}, Update: &model.Update{}}
 	values := make([]float64, boundaryBuses)
 	for _, rep := range reports {
 		round.Inputs = append(round.Inputs, signed.Input{Digest: rep.Digest()})

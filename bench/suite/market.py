@@ -48,8 +48,8 @@ def clean(bench, name, agents, median_limit, slowest_limit):
 
 
 def idle(bench):
-    """A period is the mean of five intervals, the cold one among them, and five minutes of rest. A shorter rest is scaled up."""
-    count, rest_s = 5, bench.samples(PERIOD_S, 5)
+    """A period is the mean of ten intervals, the cold one among them, and five minutes of rest. A shorter rest is scaled up."""
+    count, rest_s = 10, bench.samples(PERIOD_S, 5)
     runs = bench.play("idle", [bench.synth(count, switches=MARKET)], f"--rest={rest_s}s")
     yield
     for run in runs:

@@ -29,8 +29,9 @@ func (a *Agent) withdrawCopies() {
 // begun or a probe has come, and otherwise whenever it has been kept waiting. Each
 // answers with whatever the agent lacks, which is the cure for any lost message.
 func (a *Agent) sendAgentStatuses() {
-	wait := timer.UntilBeat(a.clock.Wall.Add(limits.IdleHeartbeat/2), limits.IdleHeartbeat) // between the whole seconds, at which intervals open
-	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number          // it cannot open the next until it hears of this one
+	// Between intervals all agents share a beat, which keeps clear of the whole seconds at which intervals open.
+	wait := timer.UntilBeat(a.clock.Wall.Add(limits.IdleHeartbeat/2), limits.IdleHeartbeat)
+	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
 	if a.interval != nil || overdue || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = limits.NudgeAfter(len(a.pool.Current().Agents))
 	}

@@ -83,7 +83,7 @@ func Encode(m Message) []byte {
 	t := reflect.TypeOf(m).Elem()
 	for i, k := range kinds {
 		if k.of == t {
-			return wire.Append(append(make([]byte, 0, 512), byte(i)), m)
+			return wire.Append([]byte{byte(i)}, m)
 		}
 	}
 	panic("message: " + t.String() + " is not a message")

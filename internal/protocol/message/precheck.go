@@ -97,12 +97,5 @@ func PrecheckFrame(p *pool.Pool, frame []byte, m Message) error {
 	if !ok || rep.Abridged() {
 		return Precheck(p, m)
 	}
-	r, err := p.Roster(rep.Roster)
-	if err == nil {
-		err = bounds.Check(p, rep)
-	}
-	if err != nil {
-		return unlessEarly(err)
-	}
-	return rep.VerifyEncoded(r, frame[1:])
+	return unlessEarly(rep.VerifyEncoded(p, frame[1:]))
 }

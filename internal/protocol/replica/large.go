@@ -24,7 +24,7 @@ type passed struct {
 // need not be readable yet: its lines may take seconds, and meanwhile the peers would
 // ask the agent for copies. It goes on as it was sent, which may be abridged.
 func (in *receiver) passOnReport(m, sent *signed.Report) {
-	it, bytes := in.it, message.Size(m)
+	it, bytes := in.it, m.Cost().Bytes
 	if !limits.LargeReport(it.roster, m.Region, bytes) || it.reports.Find(m.Digest()) != nil {
 		return
 	}

@@ -22,15 +22,6 @@ type Report struct {
 
 	judged bool
 	fault  error
-	cost   wire.Cost // zero until it is needed
-}
-
-// Cost is the length of the report's encoding, and the memory that it takes without its topology.
-func (a *Report) Cost() wire.Cost {
-	if a.cost.Bytes == 0 {
-		a.cost = wire.Measure(a.Report)
-	}
-	return a.cost
 }
 
 // Later reports whether a is a later report of its agent than b: by incarnation, and

@@ -38,7 +38,7 @@ func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Rep
 // WithValues returns a copy of the report with its values abridged or restored.
 func (rep *Report) WithValues(values *model.Report) *Report {
 	other := *rep
-	other.Values, other.verified, other.prepared = *values, pool.Hash{}, preparation{}
+	other.Values, other.verified, other.bounded, other.prepared = *values, pool.Hash{}, nil, preparation{}
 	if mark := values.Abridgement(); mark != nil {
 		mark.Whole = rep.Digest()
 	}

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
@@ -45,7 +46,9 @@ type Report struct {
 	// Verify remembers its success, so that the work can be done before the
 	// report reaches a state machine.
 	verified pool.Hash
-	prepared preparation // see Prepare
+	cost     wire.Cost    // of what was verified
+	bounded  *pool.Roster // the one under which it passed CheckBounds
+	prepared preparation  // see Prepare
 	// Whole sets these.
 	topology      Topology
 	contradiction error // in the result
@@ -91,6 +94,23 @@ func (rep *Report) Digest() pool.Hash {
 	return pool.Digest(reportLabel, pool.Fields(rep.codeSigned))
 }
 
+// Cost is the length of the report's encoding, and the memory that it takes without its topology.
+func (rep *Report) Cost() wire.Cost {
+	if !rep.verified.IsZero() {
+		return rep.cost
+	}
+	return wire.Measure(rep)
+}
+
+// CheckBounds is bounds.Check. A report that has passed it on its link under this very roster
+// need not be read again by the state machine, which the whole pool is waiting for.
+func (rep *Report) CheckBounds(p *pool.Pool) error {
+	if rep.bounded == p.Current() && !rep.verified.IsZero() {
+		return nil
+	}
+	return bounds.Check(p, rep)
+}
+
 // Contradicts reports whether no honest agent would sign both reports. One incarnation
 // opens once and answers a round number once, and a header is based on a report of one incarnation,
 // which alone can answer it. The round number by itself is not enough: if all
@@ -102,7 +122,7 @@ func (rep *Report) Contradicts(other *Report) bool {
 
 // Sign signs the report, and endorses its result, which must be whole. It returns the report's digest.
 func (rep *Report) Sign(secret *pool.Secret) pool.Hash {
-	rep.verified, rep.topology, rep.prepared = pool.Hash{}, Topology{}, preparation{}
+	rep.verified, rep.bounded, rep.topology, rep.prepared = pool.Hash{}, nil, Topology{}, preparation{}
 	if res := rep.Result; res != nil {
 		res.BoundaryDigest, res.StandInDigest = dispatch.BoundaryDigest(&res.Boundary), dispatch.StandInDigest(&res.StandIn)
 		res.Overloads, res.Listing = res.Boundary.Overloads(), res.Boundary.Listing()
@@ -137,8 +157,16 @@ func (rep *Report) Verify(r *pool.Roster) error {
 	return rep.verify(r, rep.Digest())
 }
 
-// VerifyEncoded is Verify for a report that has just been decoded from these bytes.
-func (rep *Report) VerifyEncoded(r *pool.Roster, encoded []byte) error {
+// VerifyEncoded is CheckBounds and Verify for a report that has just been decoded from these bytes.
+func (rep *Report) VerifyEncoded(p *pool.Pool, encoded []byte) error {
+	r, err := p.Roster(rep.Roster)
+	if err != nil {
+		return err
+	}
+	if err := bounds.Check(p, rep); err != nil {
+		return err
+	}
+	rep.bounded = p.Current()
 	covered := encoded[:len(encoded)-len(rep.Signature)]
 	return rep.verify(r, pool.Digest(reportLabel, pool.Fields(func(c *wire.Coder) { c.Fixed(covered) })))
 }
@@ -153,7 +181,7 @@ func (rep *Report) verify(r *pool.Roster, digest pool.Hash) error {
 			return err
 		}
 	}
-	rep.verified = digest
+	rep.verified, rep.cost = digest, wire.Measure(rep)
 	return nil
 }
 
