@@ -219,7 +219,7 @@ func TestHistoryThatComesBeforeItsAmendmentIsNotHeldAgainstItsSender(t *testing.
 	}
 	s.step(limits.Retry)
 	s.Receive(1, records)
-	if s.step(0); s.chain.Latest().Last() != 2 {
+	if s.step(0); s.chain.Latest().Last() != 2 || s.rejected > 0 {
 		t.Error("it is not taken once the amendment has come")
 	}
 }
