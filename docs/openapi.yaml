@@ -58,7 +58,7 @@ paths:
     get:
       operationId: getOutcome
       summary: One interval's dispatch or refusal
-      description: The body is the bare document, which `tieline verify` accepts. An interval that is not committed is 404, with the code `unknown`.
+      description: The body is the bare document, which `tieline verify` accepts. An interval that is not committed is 404, with the code `unknown`. HEAD waits in the same way, so a reader can wait at every replica and fetch from one.
       parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/wait"}]
       responses:
         "200":
