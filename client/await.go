@@ -96,12 +96,11 @@ func (w *wait) take(ctx context.Context, limit time.Duration) bool {
 	return false
 }
 
-// headStart goes by a verified document, so no replica can lengthen it.
+// headStart goes by the roster, so no replica can lengthen it.
 func (c *Client) headStart() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.newest == nil {
-		return headStart
+	limit := headStart
+	for _, agent := range c.pool.Load().Current().Agents {
+		limit += time.Duration(len(agent.Territory.Buses)) * headStartPerBus
 	}
-	return headStart + time.Duration(len(c.newest.Raw))*headStartPerByte
+	return limit
 }

@@ -40,8 +40,10 @@ func (tt *timetable) RoundTrip(req *http.Request) (*http.Response, error) {
 		tt.mu.Unlock()
 		answer.Body = io.NopCloser(io.MultiReader(pause{req.Context(), r.takes}, bytes.NewReader(r.document)))
 	}
-	sleep.For(req.Context(), r.begins)
-	return answer, req.Context().Err()
+	if !sleep.For(req.Context(), r.begins) {
+		return nil, req.Context().Err()
+	}
+	return answer, nil
 }
 
 type pause struct {
@@ -68,7 +70,7 @@ func TestOneReplicaSendsTheOutcomeAndABadOneCostsLittle(t *testing.T) {
 	}{
 		"all are honest":       {near, far, 25 * ms, []string{"a"}},
 		"the first is silent":  {timed{time.Hour, 0, good}, near, 30 * ms, []string{"a", "b"}},
-		"the first stalls":     {timed{0, time.Hour, good}, near, headStart + 30*ms, nil},
+		"the first stalls":     {timed{0, time.Hour, good}, near, headStart + 8*headStartPerBus + 30*ms, nil},
 		"the first lies":       {timed{ms, 0, []byte("{}")}, near, 35 * ms, nil},
 		"another holds us off": {near, timed{0, time.Hour, good}, 25 * ms, []string{"a", "b"}},
 	} {
