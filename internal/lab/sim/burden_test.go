@@ -44,6 +44,8 @@ func burdened(w *workload.Workload, burden string, mbitS int) (s Scenario, liar 
 		}
 		if n >= 2 {
 			gridtest.Burdens[burden](regions[liar-1], regions, w.Market.Penalties)
+		} else if burden == "phases" { // its agent will not bid with phase shifters unless it has enrolled one
+			regions[liar-1].Lines[0].ShiftMW = 1
 		}
 		return regions
 	}
