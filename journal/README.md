@@ -107,7 +107,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [links](links.md) | Mutual TLS with a greeting, a lobby that evicts, and no goroutine for an idle writer. |
 | [node-loop](node-loop.md) | One loop owns each state machine. Links check the signatures, and each may fill only a window of the queue. |
 | [processor-time](processor-time.md) | On one machine most processor time went on waking threads, not on signatures. Batches of Ed25519 would save 6 ms of one core a round, and are not worth a second rule. |
-| [resting](resting.md) | Idling cost wakes, not work, so replicas rest and heartbeats share a beat. Reports are verified from tables. Both limits are still missed. |
+| [resting](resting.md) | Idling cost wakes, not work, so replicas rest and heartbeats share a beat. Tables of our own for Ed25519 were not worth their risk. Both limits are still missed. |
 | [visits](visits.md) | Parties that have missed a change of keys cannot link, so they pass on amendments over a connection that needs no trust. |
 | [upgrades](upgrades.md) | A switch of format is an amendment that every program can verify. A party that does not know the format gets no link, so it looks down and never dishonest. |
 | [strangers](strangers.md) | Rooms sized by the limit on files evict whoever holds most. A member knocks before TLS: 100 of 100 get through a flood from their own address, and none did before. |

@@ -33,12 +33,13 @@ quickened before it, which a pool on demand cannot know to do. Cutting a resting
 
 Each report with a result has two signatures. Checking 400 signatures on one core:
 
-| standard library | as before | expanded keys | the library's tables, 40 kB a key | **`crypto/comb`, 20 kB a key** | batches of 10 |
+| standard library | **as before** | expanded keys | the library's tables, 40 kB a key | a comb of our own, 20 kB a key | batches of 10 |
 | --- | --- | --- | --- | --- | --- |
-| 23 ms | 17 | 15 | 13, without the hash | **11** | 8 |
+| 23 ms | **17** | 15 | 13, without the hash | 11 | 8 |
 
 Batches need the cofactored rule, which accepts signatures that OpenSSL refuses. The comb computes the stock equation, and a test holds it to
-the standard library's answers on points of small order. Only replicas build the tables.
+the standard library's answers on points of small order. We built it in, and [took it out again](resting/comb.patch). It saves 12 ms of work in a round, which is under half a millisecond
+on 32 cores. For that, an auditor would have had to check curve arithmetic of our own, and every replica would hold 8 MB more. The figures below were taken with it in.
 
 A round's signing and verifying went from 21.9 ms to 18.1, and **misses its 5 ms.** Of that, 13 ms is the 400 reports, though they are under 30 ms of work for 32 cores:
 [idle virtual cores wake slowly](processor-time.md#what-is-left). With the reports spread over 5 ms of jitter, the round takes 13.3 ms there, and took 5.1 on the

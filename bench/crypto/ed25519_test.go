@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-
-	"tieline.dev/tieline/internal/crypto/comb"
 )
 
 // BenchmarkEd25519 times the ways to check one signature from each agent, on one
@@ -15,12 +13,10 @@ func BenchmarkEd25519(b *testing.B) {
 	message := make([]byte, 32)
 	var keys []voi.PublicKey
 	var expanded []*voi.ExpandedPublicKey
-	var tables []*comb.Key
 	var signatures [][]byte
 	for range agents {
 		key, secret, _ := voi.GenerateKey(nil)
 		e, _ := voi.NewExpandedPublicKey(key)
-		tables = append(tables, comb.NewKey([32]byte(key)))
 		keys, expanded, signatures = append(keys, key), append(expanded, e), append(signatures, voi.Sign(secret, message))
 	}
 	stock := &voi.Options{Verify: voi.VerifyOptionsStdLib}
@@ -41,7 +37,6 @@ func BenchmarkEd25519(b *testing.B) {
 		{"standard-library", func(i int) bool { return ed25519.Verify([]byte(keys[i]), message, signatures[i]) }},
 		{"one-by-one", func(i int) bool { return voi.VerifyWithOptions(keys[i], message, signatures[i], stock) }},
 		{"expanded-keys", func(i int) bool { return voi.VerifyExpandedWithOptions(expanded[i], message, signatures[i], stock) }},
-		{"tables", func(i int) bool { return tables[i].Verify([32]byte(message), [64]byte(signatures[i])) }},
 		{"batches-of-10", batchOf(10)},
 		{"batches-of-50", batchOf(50)},
 	} {

@@ -91,7 +91,6 @@ func newCast(b *testing.B) *cast {
 		c.check(err)
 		c.secrets[m.Party] = party.Keys.For(c.leader, m.Party)
 	}
-	pool.PrepareKeys(c.leader)
 	c.checked = make(chan error, agents)
 	for range agents {
 		link := make(chan arrival, 1)

@@ -46,7 +46,6 @@ type Replica struct {
 
 	// These belong to the loop.
 	machine  *replica.Replica // nil after a failed write
-	prepared *pool.Roster     // the last whose keys were given tables
 	stepping []*call          // wait for this step's write
 	reading  []*call          // wait at the read barrier, in the order of their tickets
 }

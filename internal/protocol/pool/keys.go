@@ -5,12 +5,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"sync/atomic"
 
 	fasted25519 "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/crypto/comb"
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -66,23 +64,7 @@ var stockRule = &fasted25519.Options{Verify: fasted25519.VerifyOptionsStdLib}
 // Verify checks a signature on a labelled digest, by the stock Ed25519 rule. Every
 // replica checks every report, and the next round waits for that.
 func (k Key) Verify(digest Hash, sig Signature) bool {
-	if tables := keyTables.Load(); tables != nil && (*tables)[k] != nil {
-		return (*tables)[k].Verify(digest, sig)
-	}
 	return fasted25519.VerifyWithOptions(k[:], digest[:], sig[:], stockRule)
-}
-
-// keyTables only saves time: a key accepts the same signatures with a table as without.
-var keyTables atomic.Pointer[map[Key]*comb.Key]
-
-// PrepareKeys makes the signatures of a roster's agents quicker to verify in this process, for 20 kB
-// each, and lets go of the last roster's tables.
-func PrepareKeys(r *Roster) {
-	tables := map[Key]*comb.Key{}
-	for _, m := range r.Agents {
-		tables[m.Keys.Message] = comb.NewKey(m.Keys.Message)
-	}
-	keyTables.Store(&tables)
 }
 
 // A Keyring holds every generation of one party's keys. During a rotation it
