@@ -109,6 +109,7 @@ A hundred agents shared each machine of 8 cores, and the replicas were told 2,00
 
 Three of the 27 queued behind a slow one, and the second seed had two more readers. The leader's solves are most of what varies: 0.3 to 0.8 s in the first warm intervals, and 13 and 9.5 s in the two slowest.
 The rest is 2.3 s or more. The one-way trips are about 0.4 s of that and reading 0.5, and the remainder is replicas of 8 cores dealing with 4,000 messages a step.
+The judge passed the first four dispatches of the first seed. With the next two it had not finished after eight minutes, and we stopped it. No others were judged.
 
 ### What we saw and left
 
