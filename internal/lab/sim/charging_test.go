@@ -167,3 +167,40 @@ func TestAgentWhoseLinksBreakIsSentALargeSkeletonAgain(t *testing.T) {
 	s.Regions = 64
 	play(t, Secured(s), allSaved)
 }
+
+// miser is a leader that has the agents show each dispatch before they have audited it, and sends the fourth agent
+// no stand-in. It leaves that region out instead of completing a seal.
+var miser = treachery("withholds a large stand-in", pool.ReplicaRole, func(t traitor) plot {
+	victim := t.w.agents[3].party
+	return func(p packet) []packet {
+		switch m := p.Message.(type) {
+		case *message.Final:
+			if p.To != victim {
+				return carrying(p, &signed.Update{Header: m.Header}, m)
+			}
+		case *dispatch.AuditReply:
+			if p.To == victim {
+				return nil
+			}
+		case *message.Share:
+			if m.Header.Final && !m.Auditing && (p.From == victim || !m.Signed) {
+				return nil
+			}
+		case *signed.Certificate:
+			if m.Header.Final {
+				return nil
+			}
+		case *message.Relay:
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// The auditor cannot tell a copy that is withheld from one that is still on its thin line, and so asks again late.
+func TestLeaderCannotMakeAnAuditorLateByWithholdingALargeStandIn(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t)
+	play(t, withLargeRegion(3, 2, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), What: gone},
+		Fault{At: Moment{Interval: 2}, Whom: Leader, What: miser}), onlyAbsent(2, 0))
+}

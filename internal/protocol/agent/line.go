@@ -26,6 +26,10 @@ type line struct {
 	nudge    timer.Timer   // until the agent next tells the replicas that it is kept waiting
 	stoodAt  time.Duration // when the agent last told all the replicas where it stands
 
+	// obliging is the replica that last sent a stand-in for which the agent had to ask again, or 0. The interval's
+	// later audits begin with it, or one that withholds its copies would cost the agent that wait in every dispatch.
+	obliging int
+
 	linesBytes  int           // the size of the topology's lines
 	linesSentBy time.Duration // when the slowest link will have carried their last copy
 }

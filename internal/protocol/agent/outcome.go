@@ -15,6 +15,7 @@ import (
 // nextInterval turns to the oldest interval that is not committed.
 func (a *Agent) nextInterval() {
 	a.signer.Advance(a.latest())
+	a.line.obliging = 0
 	a.inbox = &inbox{number: a.latest().Last() + 1, lock: a.signer.Lock()}
 }
 

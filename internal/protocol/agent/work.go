@@ -34,6 +34,8 @@ type subject struct {
 	*dispatch.AuditRequest
 	transfer time.Duration // how long its audit reply takes on a thin link
 	next     time.Duration // when another replica may be asked for it
+	// askedAgain says that the first replica has kept the agent waiting.
+	askedAgain bool
 }
 
 // A request is what a replica has been asked for, and has until some time to send.

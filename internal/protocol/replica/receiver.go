@@ -386,7 +386,9 @@ func (in *receiver) chargeSeal() {
 		if due {
 			owes := !rd.LeavesOut(index) && !rd.Seal.Has(index) && !in.it.restarted(index, rd) && !in.auditing(index, rd)
 			it.register.OweSeal(index, rd.Header.Round, owes, in.clock.Running)
-			it.register.Briefed(index, rd.BriefBytes(index))
+			if owes {
+				it.register.Briefed(index, rd.AwaitedBytes(it.roster, index))
+			}
 		} else {
 			it.register.OweSeal(index, 0, false, in.clock.Running)
 		}

@@ -136,6 +136,18 @@ func (rd *Round) BriefBytes(index int) int {
 	return rd.briefBytes[index]
 }
 
+// AwaitedBytes is the size of what an agent may be waiting for before it can seal the round's dispatch. That is
+// its brief or, once it has begun to audit, the largest stand-in. The agent knows that size only from the roster.
+func (rd *Round) AwaitedBytes(roster *pool.Roster, index int) (bytes int) {
+	if _, audits := rd.Auditing[index]; !audits || len(rd.Draft().Head.Absent) == 0 {
+		return rd.BriefBytes(index)
+	}
+	for _, region := range rd.Draft().Head.Absent {
+		bytes = max(bytes, dispatch.AuditReplyBytes(roster, region))
+	}
+	return bytes
+}
+
 func (rd *Round) cutter(roster *pool.Roster) func(index int) message.Message {
 	if p := rd.Proposal; p != nil {
 		short := &signed.Proposal{Header: p.Header, Earlier: p.Earlier, Refusal: p.Refusal}
