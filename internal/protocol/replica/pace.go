@@ -272,10 +272,9 @@ func (l *leader) commit(body *signed.Round) bool {
 	return true
 }
 
-// recoverByMajority carries on from the update that most agents were sent in the
-// round that the last leader left unfinished, if this replica has checked it against
-// the signed reports. It gets a new round number.
-func (l *leader) recoverByMajority() bool {
+// inherit keeps the update that most agents were sent in the round that the last leader left unfinished, if this
+// replica has checked it against the signed reports. The replica is about to forget all else of that turn.
+func (l *leader) inherit() {
 	it := l.it
 	var best *rounds.Round
 	number, reported := it.roundStore.Highest(l.turns.Turn()), 0
@@ -287,16 +286,24 @@ func (l *leader) recoverByMajority() bool {
 			}
 		}
 	}
+	if best != nil && 2*best.Shown.Count() > reported && best.Checked && !best.Header.Final {
+		l.inherited, l.reported = best, reported
+	}
+}
+
+// recoverByMajority carries on from that update, under a new round number, unless it is out of date.
+func (l *leader) recoverByMajority() bool {
+	best := l.inherited
+	l.inherited = nil
 	e := machine.Event{Kind: machine.Recovered, Round: l.nextNumber(), Detail: "recomputed the update from the signed reports"}
 	defer func() { l.out.event(e) }()
-	if best == nil || 2*best.Shown.Count() <= reported || !best.Checked || best.Header.Final || !l.sameAbsent(best) {
+	// Whether the regions' data is needed is for each leader to judge by its own clock. And a
+	// check that was made without the round before has not looked for that round's pairs.
+	if best == nil || best.Discloses() || l.fetchedAt != 0 || !l.sameAbsent(best) || !slices.Equal(best.Body.Inputs, l.absence.newestInputs(l.absent)) {
 		return false
 	}
-	p, missing := l.library.problem(best.Body.Inputs)
-	if len(missing) > 0 {
-		return false
-	}
-	e.Detail = fmt.Sprintf("took up the update that %d of %d agents reported for round %d", best.Shown.Count(), reported, number)
+	p, _ := l.library.problem(best.Body.Inputs)
+	e.Detail = fmt.Sprintf("took up the update that %d of %d agents reported for round %d", best.Shown.Count(), l.reported, best.Header.Round)
 	l.issueUpdate(best.Body.Inputs, best.Body.Update, p)
 	return true
 }
