@@ -74,9 +74,21 @@ a region's check of its own pairs had not allowed for the rounding of its output
 The rule goes by the ties and the outage's own region, because its owner sees no other lines. A larger factor on a third region's lines alone is kept.
 
 **With every branch in service.** We had taken this for a limit of N-1, but a pool without contingencies fails too, a little closer to resonance. And one region could bring it about,
-by giving an ordinary line the reactance that cancels a capacitor on a tie. None of its figures was unusual, so the interval was refused. Now, if the central solve fails and the
-network resonates, each region that has switched is tried at its last saved network, and the one that calms the pool most is left out. A region that has switched elsewhere is safe.
-One that switched within the same loop, in the same interval as a liar, may not be.
+by giving an ordinary line the reactance that cancels a capacitor on a tie. None of its figures was unusual, so the interval was refused.
+
+Our first mend acted only once the central solve had failed, and left out the region whose last saved network halved the magnification. That missed a pool that was founded so, and a region that came in small steps.
+On a loop of four buses, factors of 1e9 and more had the first interval refused. From 1e5 to 1e8 the solve did not fail: an exchange was up to $31/h out, or a line 0.06 MW over its limit.
+
+Now the bound is absolute, and the same as after an outage. No leader solves, and no witness countersigns, on a network in which a tie or a link of negative weight carries over 1,000 MW for 1 MW sent between two boundary buses.
+That takes only the signed equivalents, so nobody discloses anything. Every saved network is then within the bound, so there is always one to go back to. The regions that have switched are let in one by one,
+those with a capacitor last, and the one that tips the network over is left out. Halving finds it. In a new pool that is a region with a capacitor, and its ties count as open.
+`pool init` refuses such a case and `solve` such an interval, and both name the capacitor. An amendment cannot be checked beforehand, since an enrolment has no reactance of an inside line.
+
+Over 161 partitions of PGLib's grids and the public workloads, the largest factor is 13.5. Measuring takes at most 15 ms for each new network, and nothing if no weight is negative.
+Beyond 16 capacitors only the 16 busiest under four arbitrary injections are measured, so one that is just over the bound can hide among many that are just under it.
+
+We weighed always blaming the capacitor's owner, which needs no saved network. But its stand-in has the capacitor too, and opening its ties would put wrong flows on its neighbours' lines, at the wish of any region on the loop.
+What is left is in [SECURITY.md](../SECURITY.md#known-bugs): the equivalents cannot tell a region that tuned its line beforehand from one that did not.
 
 ## What the simulator draws
 

@@ -189,18 +189,6 @@ func TestAllReplicasTogetherSealNoLieAboutPairs(t *testing.T) {
 // line the reactance that cancels that loop, while region 3 happens to change a line too.
 func TestARegionCannotStopThePoolByTuningALineToACapacitor(t *testing.T) {
 	t.Parallel()
-	regions := func(tunedMWPerRad float64) []*grid.Region {
-		c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{1: 1, 4: 1, 2: 2, 3: 2, 5: 3, 6: 3, 7: 4}
-		for bus := 1; bus <= len(regionOf); bus++ {
-			c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus, LoadMW: 50}})
-			c.Gens = append(c.Gens, grid.Gen{ID: bus, Bus: bus, InService: true, MaxMW: 150, C1: float64(10 * bus), C2: 0.05})
-		}
-		for i, b := range [][3]float64{{1, 2, -250}, {2, 3, tunedMWPerRad}, {3, 4, 1000}, {4, 1, 1000}, {4, 5, 1000}, {4, 6, 1000}, {5, 6, 2 * tunedMWPerRad}, {6, 7, 1000}} {
-			c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: int(b[0]), To: int(b[1]), InService: true, ReactancePU: 100 / b[2], LimitMW: 100, EmergencyMW: 120})
-		}
-		return c.Split(regionOf)
-	}
-	tunes := treachery("tunes a line", pool.AgentRole, func(traitor) plot { return func(p packet) []packet { return []packet{p} } })
 	for _, secure := range []bool{false, true} {
 		for _, offMWPerRad := range []float64{0, 1e-9, 1e-6} {
 			s := audited(3, 2, from2(1, tunes))
@@ -208,9 +196,9 @@ func TestARegionCannotStopThePoolByTuningALineToACapacitor(t *testing.T) {
 			s.Settings.Market.Contingencies.All = secure
 			s.Data = func(interval uint64) []*grid.Region {
 				if interval == 2 {
-					return regions(500 + offMWPerRad)
+					return tunedLoop(500 + offMWPerRad)
 				}
-				return regions(100)
+				return tunedLoop(100)
 			}
 			play(t, s, onlyAbsent(2, 1))
 		}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -59,6 +60,9 @@ func (o *InitOptions) Loopback(port int) {
 // Init founds a pool whose parties all live in dir, which must be new or empty.
 // Whoever runs it holds every key, so it is for trials and tests.
 func Init(dir string, o InitOptions) (*pool.Pool, error) {
+	if err := coordinator.CheckResonance(o.Regions); err != nil {
+		return nil, err
+	}
 	parties, members, err := o.parties(dir)
 	if err != nil {
 		return nil, err

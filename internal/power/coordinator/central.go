@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
 
 	"tieline.dev/tieline/internal/power/check"
@@ -26,7 +25,7 @@ func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 	}
 	u, err := c.solve(m)
 	if _, failed := errors.AsType[*model.Failure](err); failed {
-		if unfit := cmp.Or(resonator(m), c.strangest(m)); unfit != nil {
+		if unfit := c.strangest(m); unfit != nil {
 			return nil, unfit
 		}
 	}

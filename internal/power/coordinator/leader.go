@@ -16,12 +16,15 @@ import (
 // a central solve: see market/clock.go.
 //
 // The error is an *Infeasible if the reports prove that there is no dispatch,
-// and an *Unfit if one region's disclosed figures are beyond the solver. It is
+// and an *Unfit if one region's network or disclosed figures are beyond the solver. It is
 // a *Failure if the inputs cannot be solved and no one region is to blame.
 func (s *Solver) Solve(in []model.Input) (*model.Update, error) {
 	s.allow(s.TimeLeft)
 	m, err := s.market(in)
 	if err != nil {
+		return nil, err
+	}
+	if err := resonance(m); err != nil {
 		return nil, err
 	}
 	if m.Disclosed() {

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"time"
+
+	"tieline.dev/tieline/internal/power/contingency"
 )
 
 // The stages of an interval (see market/clock.go), and when the last gives up. Under plain ADMM the clock
@@ -10,10 +12,9 @@ const (
 	maxCentralIterations = 400 // an honest pool takes 20 to 40, and the worst attack that we know about 100
 	// See tangled. No region of PGLib's grids takes over 2.2 million updates, or over 152 for each line.
 	tangledWork, tangledWorkPerLine = 3e6, 500
-	// A network resonates if 1 MW drives more than so many round a loop.
-	resonantGain   = 10
-	factoredEdgeNs = 100
-	cancellingGain = 1e4 // a watt that is lost in rounding then moves a flow by 0.01 MW
+	// A network resonates if 1 MW drives more than so many round a loop. The same holds after an outage.
+	mostMagnification = contingency.MostFactor
+	cancellingGain    = 1e4 // a watt that is lost in rounding then moves a flow by 0.01 MW
 	// The rounding of a schedule's outputs may move a flow by so much, and by a share of the largest: see rings.
 	ringingMW, ringingShare = 3e-7, 1e-13
 )

@@ -7,14 +7,18 @@ import (
 )
 
 // Unfit says that the disclosed data could not be solved, and that one region's
-// figures are further than any other's from what a real grid has. That region is
+// figures are further than any other's from what a real grid has, or that its network makes the pool's resonate. That region is
 // to be left out. Its text completes the sentence "Region N is left out because".
 type Unfit struct {
 	Region int
 	Figure string // the kind, and never its value, which is private
+	Loop   string // in place of a figure: see resonance
 }
 
 func (u *Unfit) Error() string {
+	if u.Loop != "" {
+		return fmt.Sprintf("with the network that region %d now has, %s", u.Region, u.Loop)
+	}
 	return fmt.Sprintf("the central solve failed or took too long, and its %s is the most unusual figure in the pool", u.Figure)
 }
 
@@ -27,7 +31,7 @@ func (c *copies) strangest(m *market.Problem) (unfit *Unfit) {
 			continue
 		}
 		if o := r.Strangest(m.In[i].Saved); o.Excess > excess {
-			unfit, excess = &Unfit{r.Region.Data.ID, o.Figure}, o.Excess
+			unfit, excess = &Unfit{Region: r.Region.Data.ID, Figure: o.Figure}, o.Excess
 		}
 	}
 	return unfit
@@ -42,7 +46,7 @@ func (c *copies) tangled() *Unfit {
 			continue
 		}
 		if lines := len(r.Region.Data.Lines); r.Region.Network.Work() > tangledWork+tangledWorkPerLine*int64(lines) {
-			return &Unfit{r.Region.Data.ID, fmt.Sprintf("degree of meshing, among %d lines,", lines)}
+			return &Unfit{Region: r.Region.Data.ID, Figure: fmt.Sprintf("degree of meshing, among %d lines,", lines)}
 		}
 	}
 	return nil
@@ -63,7 +67,7 @@ func (w *whole) flooder() *Unfit {
 		}
 		data := r.Region.Data
 		if branches := len(data.Lines) + len(data.Ties); 2*pairs[data.ID] > len(w.pairs) && pairs[data.ID] > floodedPairs*branches {
-			return &Unfit{data.ID, fmt.Sprintf("number of emergency ratings in play, on %d branches,", branches)}
+			return &Unfit{Region: data.ID, Figure: fmt.Sprintf("number of emergency ratings in play, on %d branches,", branches)}
 		}
 	}
 	return nil

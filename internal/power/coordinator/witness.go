@@ -24,7 +24,7 @@ func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	switch flaw, rest := s.examine(in, u); {
 	case flaw != nil:
 		return check.Contradicts
-	case rest == nil:
+	case rest == nil, resonates(s.network, s.gauge()):
 		return check.Doubtful
 	default:
 		return rest()

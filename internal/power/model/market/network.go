@@ -22,7 +22,9 @@ type Network struct {
 	Island      []int     // of each bus
 	Roots       []int     // each island's first bus, whose angle is zero
 
-	Factor *sparse.Factor // made on first need; a check has none
+	Factor *sparse.Factor // made on first need; a check has none, unless there are capacitors
+
+	magnification *Magnification
 }
 
 // A Tie is one that is in service, as both its ends describe it.
