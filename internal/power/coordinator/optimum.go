@@ -144,7 +144,7 @@ func (w *whole) multipliers() map[market.RowKey]float64 {
 	}
 	for island, root := range w.market.Roots {
 		if r := &w.market.Rows[island]; math.Abs(w.problem.Value(w.imbalances[island])) == r.HighMW {
-			note(r.Key, -w.problem.Price(root))
+			note(r.Key, -w.problem.Price(root).Coarse)
 		}
 	}
 	for _, r := range w.ratings {
@@ -194,9 +194,8 @@ func (w *whole) cleared(multipliers map[market.RowKey]float64) (*market.Problem,
 	return m, m.Factorise()
 }
 
-// schedule cuts the optimum into slices. It works out the prices again from the shadow prices, which have been rounded,
-// so that they agree to the last digit. The angles are the optimum's own, and each region is scheduled the injections
-// that those call for. The rounding of one region's outputs, however large they are, then moves no flow in another.
+// schedule cuts the optimum into slices. The prices and the angles are the optimum's own, and each region is scheduled the injections
+// that those call for. The rounding of one region's figures, however large they are, then moves no price or flow in another.
 func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64) (*model.Update, error) {
 	p := m.NewPoint()
 	for j, r := range m.Rows {
@@ -205,7 +204,9 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 			m.OverMW(p.TakenMW)[r.Sum.Overload] = w.overloadMW(market.RowKey{Kind: r.Sum.Kind, Branch: r.Sum.Group})
 		}
 	}
-	m.Reprice(p)
+	if err := w.setPrices(m, p); err != nil {
+		return nil, err
+	}
 	for bus := range p.Angles {
 		p.WideAngles().Set(bus, w.problem.Angle(bus))
 	}
@@ -227,6 +228,38 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 		return nil, &model.Failure{Cause: "reactances so nearly cancel that the outputs' last digits decide the flows"}
 	}
 	return u, nil
+}
+
+// setPrices gives a point the optimum's prices. The point's multipliers have been rounded, and across a closed breaker the
+// prices must agree with them to the last digit. So the prices are corrected, with each tethered to where it was by an
+// edge that only a breaker outweighs. Without those, one region's rounding would spread through its whole island.
+func (w *whole) setPrices(m *market.Problem, p *market.Point) error {
+	ground, edges := len(p.Prices), slices.Clone(m.Edges)
+	keep := append(make([]bool, ground), true)
+	for bus := range ground {
+		p.WidePrices().Set(bus, w.problem.Price(bus))
+		edges = append(edges, sparse.Edge{From: bus, To: ground, Weight: tetherMWPerRad})
+	}
+	for _, root := range m.Roots {
+		keep[root] = true
+	}
+	factor, err := sparse.Eliminate(edges, keep)
+	if err != nil {
+		return &model.Failure{Cause: err.Error()}
+	}
+	held := sparse.NewVector(make([]float64, len(factor.Kept)), true)
+	for island, root := range m.Roots {
+		at, _ := slices.BinarySearch(factor.Kept, root)
+		held.Set(at, sparse.Wide{Coarse: -p.Multipliers[island]}.Minus(p.WidePrices().At(root)))
+	}
+	strain := m.ExactStrain(p)
+	change := sparse.Vector{Coarse: append(strain.Coarse, 0), Fine: append(strain.Fine, 0)}
+	change.Solve(factor, held)
+	for bus := range ground {
+		p.WidePrices().Set(bus, p.WidePrices().At(bus).Plus(change.At(bus)))
+	}
+	m.PinRoots(p)
+	return nil
 }
 
 // rings reports whether a power flow at a point's outputs is far from its angles. Each bus can balance to its

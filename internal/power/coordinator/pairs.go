@@ -119,6 +119,16 @@ func breaks(missed []contingency.Finding) bool {
 	return slices.ContainsFunc(missed, func(f contingency.Finding) bool { return f.BreachMW > contingency.MissedMW })
 }
 
+// worstOf names the worst of each line's missed pairs, if that is over by more than so much.
+func worstOf(missed []contingency.Finding, overMW float64) (names []contingency.Name) {
+	for i, found := range missed {
+		if isWorst := i == 0 || missed[i-1].Line != found.Line; isWorst && found.BreachMW > overMW {
+			names = append(names, found.Name)
+		}
+	}
+	return names
+}
+
 // adopt holds an update's pairs, which is how a witness comes to hold the leader's.
 func (s *Solver) adopt(u *model.Update) {
 	if u == nil {
@@ -205,13 +215,20 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 	if err != nil {
 		return nil, err
 	}
-	breached := breaks(s.missed(plain, views))
+	missed := s.missed(plain, views)
+	breached := breaks(missed)
 	s.adopt(answered(plain.In))
 	for key := range s.last { // an opening report answers no update, and a line may have more priced pairs than it usually keeps
 		if key.Kind == model.PairSum {
 			s.screener.Hold(model.PairName(key.Branch, key.SumCase), true)
 		}
 	}
+	holdOwed := func() { // witnesses ask for these, however many others their lines have
+		for _, n := range worstOf(missed, 0) {
+			s.screener.Hold(n, true)
+		}
+	}
+	holdOwed()
 	for clearings := 1; ; clearings++ {
 		pairs := s.screener.Pairs()
 		markMetered(plain, pairs)
@@ -228,6 +245,7 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		found := s.foresee(m, u, views)
 		s.adopt(u)
 		s.adopt(answered(plain.In))
+		holdOwed()
 		next := s.screener.Pairs()
 		markMetered(plain, next)
 		if clearings == maxClearings || !mends(next, found) {
@@ -357,10 +375,8 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	if last := answered(m.In); last != nil {
 		owed = append(owed, slices.DeleteFunc(pricedPairs(last), func(n contingency.Name) bool { return !s.screener.Real(n) })...)
 	}
-	for i, found := range missed {
-		if isWorst := i == 0 || missed[i-1].Line != found.Line; isWorst && m.Breached && found.BreachMW > 2*contingency.MissedMW {
-			owed = append(owed, found.Name)
-		}
+	if m.Breached {
+		owed = append(owed, worstOf(missed, 2*contingency.MissedMW)...)
 	}
 	for _, n := range owed {
 		if at, listed := slices.BinarySearchFunc(u.Pairs, n, contingency.Pair.Compare); !listed || u.Pairs[at].Metered != meterable[at].Metered {

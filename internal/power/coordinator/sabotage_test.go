@@ -250,3 +250,35 @@ func TestARegionCannotUseUpTheCentralSolveByTanglingItsLines(t *testing.T) {
 		t.Error("the region was not left out")
 	}
 }
+
+// A row of overloaded lines takes the price at the island's first bus to millions of dollars. If the other prices were worked out
+// from that, through the row's rounded reactance, they would be further out than any region allows.
+func TestAVastPriceAtAnIslandsFirstBusCannotBlurTheOthers(t *testing.T) {
+	const lines = 3000
+	data := underPenalties(chain())
+	r := data[0]
+	r.Gens[0].Bus, r.Gens[0].C1 = 2, 10.1
+	r.Lines[0].ShiftMW = 1000
+	for i := range lines {
+		r.Buses = append(r.Buses, grid.Bus{ID: 100 + i})
+		r.Lines = append(r.Lines, grid.Branch{ID: 100 + i, From: 100 + i, To: 101 + i, InService: true, MWPerRad: 1e5, LimitMW: 1})
+	}
+	r.Lines[1].From, r.Lines[lines].To, r.Lines[0].MWPerRad = 1, 2, 0.1
+	p := newTestPool().centrally()
+	wantNear(t, "the price at bus 1", p.solve(t, data).dispatch.LMP[1], 2.1e7, 1e5)
+}
+
+// A screener lets go of a line's emptiest pairs if it has many. Here a capacitor beside a line puts that over after any outage.
+// The pair that the last answers broke must stay among them, or witnesses would not countersign an honest round.
+func TestALeaderKeepsThePairsThatWitnessesAskFor(t *testing.T) {
+	const seed = 101239
+	p, data := newTestPool(), secured(underPenalties(awkward(seed)), seed, 2, 2000)
+	p.solve(t, secured(underPenalties(awkward(seed)), seed, 1, 2000))
+	r := data[2]
+	r.Gens[1].MinMW, r.Gens[1].MaxMW, r.Gens[1].C2 = 3865.3205052880935, 3866.3205052880935, 0
+	capacitor := r.Lines[4]
+	capacitor.ID, capacitor.MWPerRad = 10137, -160267.97849770403
+	r.Lines[4].MWPerRad, r.Lines[25].MWPerRad = 160122.99491797006, -62759.23975502392
+	r.Lines = append(r.Lines, capacitor)
+	p.solve(t, data)
+}

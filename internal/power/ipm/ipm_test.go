@@ -46,7 +46,7 @@ func TestOfTwoLimitsAMilliwattApartOnlyTheTighterHasAPrice(t *testing.T) {
 	lower, tighter := p.AddRating(last, -150, 150, 1000)
 	solve(t, p)
 	near(t, "the cheap output", p.Value(cheap), 150)
-	near(t, "the load's price", p.Price(2), 50)
+	near(t, "the load's price", p.Price(2).Coarse, 50)
 	near(t, "the shadow price", p.Value(tighter), 60)
 	if p.Value(looser) != 0 || p.Value(lower) != 0 {
 		t.Errorf("limits that do not bind are priced at %g and %g", p.Value(looser), p.Value(lower))

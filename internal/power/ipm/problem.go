@@ -211,7 +211,7 @@ func (p *Problem) sum(kind int, terms []term) (sum wide) {
 func (p *Problem) Angle(bus int) sparse.Wide { return p.sum(angle, p.busTerms(bus)) }
 
 // Price returns a bus's price.
-func (p *Problem) Price(bus int) float64 { return p.sum(price, p.busTerms(bus)).Coarse }
+func (p *Problem) Price(bus int) sparse.Wide { return p.sum(price, p.busTerms(bus)) }
 
 // EdgeMW returns the flow on one of the network's edges.
 func (p *Problem) EdgeMW(edge int) float64 {
