@@ -164,4 +164,5 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [swelling](swelling.md) | One false load made an honest report late. Sending only what is new was not enough: an answer must also be cut to fit the agent's line. |
 | [market-checks](market-checks.md) | The checks of curves, ramps and penalties were written from the specification, and agree with the outside judge on 259 random markets. Absurd inputs overflowed two published sums. |
 | [attack-money](attack-money.md) | One agent's weak link hid an honest region's overload, and switched N-1 off for half the pool. Its findings are mended. |
+| [attack-optimiser](attack-optimiser.md) | One region could leave a stand-in that no later interval could be solved with, or fail the central solve with figures that were each ordinary. Its findings are mended. |
 | [rights](rights.md) | The password of a screen also wrote offers. Tokens now have rights, a withdrawn token ends its streams, and a rotation never writes an encrypted key back to disk. |
