@@ -24,11 +24,12 @@ import (
 // cannot come so close gives way to the central solve.
 const (
 	exactMW    = 1e-9
-	exactPrice = 1e-9 // $/MWh, which is a two-thousandth of the tilt on an offer
-	// exactInterfaces scales the tolerance of an interface. No region sees the terms behind another's part of one.
-	exactInterfaces ToleranceFactor = 0.05
-	fineShare                       = 5e-17 // of an angle, which is the most that its fine part can be
+	exactPrice = 1e-9  // $/MWh, which is a two-thousandth of the tilt on an offer
+	fineShare  = 5e-17 // of an angle, which is the most that its fine part can be
 )
+
+// exactInterfaces scales the tolerance of an interface. No region sees the terms behind another's part of one.
+const exactInterfaces ToleranceFactor = 0.05
 
 func exactToleranceMW(termsMW float64) float64 { return exactMW + float64(lastDigits*termsMW) }
 
