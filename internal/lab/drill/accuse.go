@@ -74,6 +74,10 @@ func (c *cluster) convict(p *client.Proof) (party pool.Party, barred bool, err e
 // accuse files each new proof under the interval of its lie, which may be an
 // earlier one, and returns the parties that are barred.
 func (r *run) accuse(ctx context.Context, interval int) (barred []pool.Party, err error) {
+	// Reading every proof again takes a long run ever more time. Any that no link has shown is filed at its end.
+	if r.options.Sparse && interval < r.scenario.Intervals && !r.unfiled(interval) {
+		return nil, nil
+	}
 	for _, p := range r.proofs(ctx, interval) {
 		party, bars, err := r.convict(p)
 		if err != nil {
@@ -90,6 +94,18 @@ func (r *run) accuse(ctx context.Context, interval int) (barred []pool.Party, er
 		}
 	}
 	return barred, nil
+}
+
+// unfiled reports whether the links have shown a proof that is not yet filed, of this interval or a recent one.
+func (r *run) unfiled(interval int) bool {
+	for n := uint64(max(1, interval-sightsKept+1)); n <= uint64(interval); n++ {
+		for party := range r.stage.detections(n) {
+			if !r.filed[charge{party, n}] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // file writes a proof to the result folder, and adds it to the report.
