@@ -37,7 +37,7 @@ def headroom_is_true(run):
     w = copy.copy(run.judge.Workload(run.workload))
     w.market = {key: value for key, value in w.market.items() if key != "ramp_minutes"}  # headroom takes no account of ramps
     for d in run.dispatches:
-        spare = (run.judge.Grid(w, d["interval"]).pmax - run.judge.read_units(w, d)[0][:len(w.gen)]).clip(0)
+        spare = (run.judge.Grid(w, d["interval"]).pmax - run.judge.vector(d["generators"], "gen", "mw", len(w.gen))).clip(0)
         liars = run.liars(d["interval"])
         for r in d["regions"]:
             if r["region"] not in d["absent"] and f"agent-{r['region']}" not in liars:
