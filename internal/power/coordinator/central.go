@@ -58,17 +58,7 @@ func (c *copies) solve(disclosed *market.Problem) (*model.Update, error) {
 		}
 		weights, heaviest := check.WeightsOf(m, multipliers)
 		if costs > 0 && heaviest < model.MaxPublishedPrice {
-			u, err := w.schedule(m, multipliers)
-			if err != nil {
-				return nil, err
-			}
-			if !check.Fits(disclosed, u) {
-				return nil, &model.Failure{Cause: "the central solve's prices or angles are out of range"}
-			}
-			if err := optimal(disclosed, c, u, check.IssuedTolerance); err != nil {
-				return nil, &model.Failure{Cause: "the central solve is not accurate enough: " + err.Error()}
-			}
-			return u, nil
+			return w.checkedSchedule(disclosed, m, multipliers)
 		}
 		// Witnesses will not have the copies' market, so the proof is worked out as they will do it.
 		disclosed.Pairs = m.Pairs
@@ -77,6 +67,26 @@ func (c *copies) solve(disclosed *market.Problem) (*model.Update, error) {
 		}
 	}
 	return nil, &model.Failure{Cause: "the hard limits can be met only at prices that are too high to publish, if at all"}
+}
+
+// checkedSchedule returns the optimum as a schedule that every region will accept. Rounding leaves its prices a little at odds with
+// the equivalents. Working them out afresh puts all of that on the offers, and tethering them puts it on the borders
+// nearby. One region's figures can make either too much for the exact checks, so both are tried.
+func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[market.RowKey]float64) (u *model.Update, err error) {
+	for _, tethered := range []bool{false, true} {
+		u, err = w.schedule(m, multipliers, tethered)
+		if err != nil {
+			return nil, err
+		}
+		if !check.Fits(disclosed, u) {
+			return nil, &model.Failure{Cause: "the central solve's prices or angles are out of range"}
+		}
+		err = optimal(disclosed, w.copies, u, check.IssuedTolerance)
+		if err == nil {
+			return u, nil
+		}
+	}
+	return nil, &model.Failure{Cause: "the central solve is not accurate enough: " + err.Error()}
 }
 
 // survey returns the market of the copies' opening reports, and has them study the outages in its network.

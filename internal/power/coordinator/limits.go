@@ -15,7 +15,7 @@ const (
 	// A network resonates if 1 MW drives more than so many round a loop. The same holds after an outage.
 	mostMagnification = contingency.MostFactor
 	cancellingGain    = 1e4 // a watt that is lost in rounding then moves a flow by 0.01 MW
-	tetherMWPerRad    = 1e5 // see setPrices
+	tetherMWPerRad    = 1e5 // see tetherPrices
 	// The rounding of a schedule's outputs may move a flow by so much, and by a share of the largest: see rings.
 	ringingMW, ringingShare = 3e-7, 1e-13
 )

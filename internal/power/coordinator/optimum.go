@@ -194,9 +194,10 @@ func (w *whole) cleared(multipliers map[market.RowKey]float64) (*market.Problem,
 	return m, m.Factorise()
 }
 
-// schedule cuts the optimum into slices. The prices and the angles are the optimum's own, and each region is scheduled the injections
-// that those call for. The rounding of one region's figures, however large they are, then moves no price or flow in another.
-func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64) (*model.Update, error) {
+// schedule cuts the optimum into slices. Unless they are to be tethered, it works out the prices again from the shadow prices, which have
+// been rounded, so that they agree to the last digit. The angles are the optimum's own, and each region is scheduled the injections
+// that those call for. The rounding of one region's outputs, however large they are, then moves no flow in another.
+func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64, tethered bool) (*model.Update, error) {
 	p := m.NewPoint()
 	for j, r := range m.Rows {
 		p.Multipliers[j] = multipliers[r.Key]
@@ -204,7 +205,9 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 			m.OverMW(p.TakenMW)[r.Sum.Overload] = w.overloadMW(market.RowKey{Kind: r.Sum.Kind, Branch: r.Sum.Group})
 		}
 	}
-	if err := w.setPrices(m, p); err != nil {
+	if !tethered {
+		m.Reprice(p)
+	} else if err := w.tetherPrices(m, p); err != nil {
 		return nil, err
 	}
 	for bus := range p.Angles {
@@ -230,10 +233,10 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	return u, nil
 }
 
-// setPrices gives a point the optimum's prices. The point's multipliers have been rounded, and across a closed breaker the
+// tetherPrices gives a point the optimum's prices. The point's multipliers have been rounded, and across a closed breaker the
 // prices must agree with them to the last digit. So the prices are corrected, with each tethered to where it was by an
 // edge that only a breaker outweighs. Without those, one region's rounding would spread through its whole island.
-func (w *whole) setPrices(m *market.Problem, p *market.Point) error {
+func (w *whole) tetherPrices(m *market.Problem, p *market.Point) error {
 	ground, edges := len(p.Prices), slices.Clone(m.Edges)
 	keep := append(make([]bool, ground), true)
 	for bus := range ground {
