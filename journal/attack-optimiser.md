@@ -16,8 +16,8 @@ The first three outlast their author: each stopped the pool for as long as the r
 | 4 | A load or a generator of 10⁻³⁰⁰ MW. | The tilt on its offer overflowed, and no figure was unusual. | A range under a microwatt is none. |
 | 4 | A rating of 10⁻¹⁵ MW on a loaded line. | Its stand-in's two bounds rounded to one, so the solve failed its own check. | They are kept a digit apart. |
 | 4 | Ten weak lines in a row, each ordinary, and 100 GW along them. An honest region's breaker then failed the exact check. | The tolerance left out the rounding of the angles as they were sent. | It allows for that. Beyond 10⁶ radians the row counts as unusual. |
-| 4 | A row of overloaded lines took the island's first bus to $2 × 10⁷, or a capacitor magnified a shadow price. Other prices were then out by 10⁻⁹ and more, and failed the exact check. | All prices were worked out again from that one, through rounded equivalents. | If those fail, the optimum's own prices are tried, corrected only across breakers. Taking those always failed another draw, at a neighbour's border. |
-| 4 | 1,500 lines that each carry 100 times a transfer, or 600 that do 1,000 times after an outage, made a price that cannot be published. | Each line was ordinary by itself. | The sum over its lines counts as a figure. |
+| 4 | A row of overloaded lines took the island's first bus to $2 × 10⁷, or a capacitor magnified a shadow price. Other prices were then out by 10⁻⁹ and more, and failed the exact check. | All prices were worked out again from that one, through rounded equivalents. | If those fail, the optimum's own prices are tried, corrected only across breakers. One draw with a capacitor failed both ways, so a magnification of over 100 in all counts as unusual. |
+| 4 | 1,500 lines that each carry 100 times a transfer, or 600 that do 1,000 times after an outage, made a price that cannot be published. | Each line was ordinary by itself. | That sum over its lines counts here too. |
 | 4 | It said that its lines join its buses at random. With 4,200 lines a solve took 9 s for 1, and with 8,900 it used up 30 s. | Only the lines' numbers are enrolled. | A network that takes over 500 updates a line to factor, and three million more, is left out of a central solve. PGLib's worst is 152. |
 | 4 | A capacitor put one line over after every outage, and witnesses would not countersign an honest leader's round. | The leader let go of the pair that they insist on, since that line had too many. | It keeps that pair as it does a priced one. |
 

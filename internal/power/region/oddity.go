@@ -21,7 +21,7 @@ const (
 	LeastMWPerRad     = 1e-1
 	mostNegative      = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
 	ordinaryLoopGain  = 100 // MW of flow for each MW injected; over 1 only near series capacitors
-	ordinaryPriceGain = 1e4 // see priceGain
+	ordinaryPriceGain = 100 // see priceGain
 	ordinaryRadians   = 1e6 // by model.Gains.Radians; far larger angles hide the flow on a closed breaker
 )
 
