@@ -18,6 +18,7 @@ The first three outlast their author: each stopped the pool for as long as the r
 | 4 | Ten weak lines in a row, each ordinary, and 100 GW along them. An honest region's breaker then failed the exact check. | The tolerance left out the rounding of the angles as they were sent. | It allows for that. Beyond 10⁶ radians the row counts as unusual. |
 | 4 | A row of overloaded lines took the island's first bus to $2 × 10⁷, or a capacitor magnified a shadow price. Other prices were then out by 10⁻⁹ and more, and failed the exact check. | All prices were worked out again from that one, through rounded equivalents. | If those fail, the optimum's own prices are tried, corrected only across breakers. One draw with a capacitor failed both ways, so a magnification of over 100 in all counts as unusual. |
 | 4 | 1,500 lines that each carry 100 times a transfer, or 600 that do 1,000 times after an outage, made a price that cannot be published. | Each line was ordinary by itself. | That sum over its lines counts here too. |
+| 4 | A line of 5 × 10⁶ MW a radian bound. An honest region could do this too. | Its pull on the prices was summed without fine parts, and the exact check failed. | A heavy line that is monitored gets them. |
 | 4 | It said that its lines join its buses at random. With 4,200 lines a solve took 9 s for 1, and with 8,900 it used up 30 s. | Only the lines' numbers are enrolled. | A network that takes over 500 updates a line to factor, and three million more, is left out of a central solve. PGLib's worst is 152. |
 | 4 | A capacitor put one line over after every outage, and witnesses would not countersign an honest leader's round. | The leader let go of the pair that they insist on, since that line had too many. | It keeps that pair as it does a priced one. |
 
@@ -32,7 +33,7 @@ We also weighed having an unfit stand-in lapse. Agents could not tell that from 
 - Tuning a loop to within 10⁻⁶ of resonance, so that far outages are skipped as singular, got the tuner left out. At 10⁻⁴ it hid a neighbour's overload after an outage, and took a price
   from $90 to $10. That is a false reactance, which is the region's word. A magnification of over 1,000 is [now refused](pairs.md#capacitors-that-cancel).
 - About 2,500 draws of stand-ins with false limits, links, sheets and pairs were each refused or solved. Draws of extreme data for one region, among honest breakers, capacitors and
-  interfaces, found four of the rows above. Unlike the older fuzzing, they went down to the smallest numbers, and then took the region away.
+  interfaces, found five of the rows above. Unlike the older fuzzing, they went down to the smallest numbers, and then took the region away.
 
 ## Only read
 
@@ -41,7 +42,7 @@ the choice of a slack bus moves only watts.
 
 ## Still weak
 
-A failed central solve still blames the most unusual figure, or nobody. Six rows above were new ways to fail with no unusual figure, so there are probably more. And a region with a capacitor counts as
+A failed central solve still blames the most unusual figure, or nobody. Seven rows above were new ways to fail with no unusual figure, so there are probably more. And a region with a capacitor counts as
 slightly unusual in any interval in which it has switched, so the next such way would have it left out.
 
-In one draw of some thousands, a leader could not clear a round and asked for the data, while its witness could. That costs the leader its turn, and we left it.
+In two draws of some thousands, a leader could not clear a round and asked for the data, while its witness could. That costs the leader its turn, and we left it.

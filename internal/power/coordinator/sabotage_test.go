@@ -282,3 +282,17 @@ func TestALeaderKeepsThePairsThatWitnessesAskFor(t *testing.T) {
 	r.Lines = append(r.Lines, capacitor)
 	p.solve(t, data)
 }
+
+// A shadow price pulls on its line's ends by the line's weight, so a plain solve loses the prices' last digits beside a heavy line.
+func TestAHeavyLineThatBindsCannotBreakTheCentralSolve(t *testing.T) {
+	for i := range 10 {
+		data := underPenalties(ring())
+		r := data[1]
+		r.Buses = append(r.Buses, grid.Bus{ID: 7}, grid.Bus{ID: 8, LoadMW: 50})
+		r.Gens = []grid.Gen{{ID: 3, Bus: 7, InService: true, MaxMW: 100, C2: 0.1, C1: 5}}
+		r.Lines = append(r.Lines, grid.Branch{ID: 7, From: 4, To: 7, InService: true, MWPerRad: 101.3},
+			grid.Branch{ID: 8, From: 7, To: 8, InService: true, MWPerRad: 9e6 + 1234.567*float64(i), LimitMW: 20},
+			grid.Branch{ID: 9, From: 8, To: 3, InService: true, MWPerRad: 0.377})
+		newTestPool().centrally().solve(t, data)
+	}
+}
