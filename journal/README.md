@@ -93,7 +93,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [lies-taken-back](lies-taken-back.md) | A witness judges the rounds that a leader drops, and an agent keeps the header of a round that it turns away. |
 | [one-way-in](one-way-in.md) | One table bounds every field of every message, and gives each frame its limit. Requests have a kind and a lifetime, and a proof is checked without a solve. |
 | [attack-stored](attack-stored.md) | A fresh attack on what is stored and read back. Most of what it found was a bound on a count, where the cost is in bytes. A second pass took formats, backups and what a console draws. |
-| [attack-rounds](attack-rounds.md) | A fresh attack on rounds, attendance and the clocks. A leader that chose the pace could have an honest region left out in several ways, and one wrong clock could serve a liar. |
+| [attack-rounds](attack-rounds.md) | A fresh attack on rounds, attendance and the clocks. A leader that chose the pace could have an honest region left out in several ways, and one wrong clock could serve a liar. A second attack found parties held to what they were never given. |
 | [stakes](stakes.md) | Kept up, the demo's lie would move $30 an hour, and no check of the total cost would see it. |
 
 ## Running it

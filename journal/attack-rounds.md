@@ -49,3 +49,43 @@ Most of these lie where a rule for honest traffic met a pace that the leader cho
 - An agent that starts over seven times at one replica, in backdated lives, is at fault there alone. That replica loses its next turn after 1 s.
 
 [All three have since been removed or counted](last-call.md#the-three-costs).
+
+## A second attack
+
+Another reader attacked the same area, after the last call, the resting replicas and the quicker verification of reports had been added. Every finding
+again came from reading, and failed in the simulator before it was mended. The tests are in [`charging_test.go`](../internal/lab/sim/charging_test.go), but for the last.
+
+| aim | the attack | the cause | the cure |
+| --- | --- | --- | --- |
+| 3 | A leader ignores an agent whose link to one witness is broken. | That witness and the leader were a majority, though the other witness heard the agent. | A witness lets one turn pass rather than side with the leader against another witness. If it leads next, it gives the region its time afresh. |
+| 3 | A leader has the agents show each dispatch from a spoilt copy, and sends the witnesses the content 0.2 s later. One region is absent and one is slow. | The time for an audit ran from the quorum's answers, before any witness could send the dispatch. The slow region paid over a second for each of three. | It runs from when the witness could. |
+| 3 | A replica withholds a large absent region's stand-in from an auditor on 1 Mbit/s. | The auditor waits 4 s for a copy that may be on its line, and an audit had 2 s. | That stand-in earns time as a long brief does, and only the time used is counted. Later audits begin with the replica that obliged. |
+| 3 | A leader starves a slow region, whose line then drops for 2 s. | The witnesses' next copy was due only after 3.75 s. | The wait stops growing at half a second, or when the copies take half of the slowest line. |
+| 3 | Nobody: an agent's links break for 1 s while it is sent the skeleton of 64 regions. | Each replica took its copy to be on its way for 10 s. It also counted copies that a back-off had kept it from sending. | A new link forgets that, and only what is sent counts. |
+| 3 | A leader has the only copy of an agent's opening from before a restart on a clock that went back. It shows that to one witness. | The agent dates a new incarnation only on a majority's word, and that witness charged it for answers in the old one. | A replica that hears an agent in an earlier incarnation than it holds shows its peers the later one. |
+| 5 | Under N-1 a leader hides a pair, keeps its rounds from one witness, and stops when the regions have converged. Seven turns ended, and the regions had to disclose their data. | A round was lent only by its leader. The replica without it could not check the other's update, and its own left out a pair that the other insisted on. | Any replica lends a certified round, and a new leader fetches the one that its inputs answer. |
+| none | No new leader ever took up the update that most agents were sent. | It had forgotten that round's content a moment before, with the rest of the turn. No test asked. | It keeps that one round, and uses it if the inputs are still the newest. |
+
+The first six break one rule: a replica may charge an agent only for an answer that it has itself made possible. To have sent something, or to have seen a quorum answer, is not that.
+
+### Wrong guesses
+
+- The round that one witness lacks was expected to stop the pool. It does so only until the pool hurries, because a request for the data needs no earlier round.
+- That attack first seemed to fail on every seed. The attacker's own state machine was countersigning for the honest leaders.
+- For the broken link, withholding the signature was not enough. The deaf witness led next with the region already given up, and the liar countersigned.
+- That cure first held for any region, and an agent and a replica with the same wrong clock then cost 15 s. It now holds only where the witness hears nothing. It still has a price:
+  beside an agent that is really down, a lying witness can make each honest leader lose a turn.
+
+### Still open
+
+The cures for the broken link and the withheld stand-in both give an agent more time, and the sum has none to give once the pool hurries. So they end there. One
+party cannot bring that about and also be the hostile replica, but a long run of rounds or another fault can. Neither case has been played.
+
+### What held, and what was only read
+
+Ten kinds of agent that waste time, under both methods, cost a large region on 1 Mbit/s nothing, and the interval 30.7 s at most.
+
+A replica can claim that its round trips take no time. Where the others take over 0.1 s, each honest one should then give up on the other for its slow link, and the liar
+lead again at once. We could not make that happen.
+
+Only read: the signer's rules, the last call and the share's clock, the rows of the sum, resting between intervals, and the tables that verify reports.

@@ -204,3 +204,35 @@ func TestLeaderCannotMakeAnAuditorLateByWithholdingALargeStandIn(t *testing.T) {
 	play(t, withLargeRegion(3, 2, Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), What: gone},
 		Fault{At: Moment{Interval: 2}, Whom: Leader, What: miser}), onlyAbsent(2, 0))
 }
+
+// ostrich is a leader that has nothing to do with the first agent, and neither heeds the second witness nor shows it a round.
+// It passes on that agent's opening, so that the same from the second witness will be no news to the first.
+var ostrich = treachery("ignores one agent", pool.ReplicaRole, func(t traitor) plot {
+	victim, other := t.w.agents[0].party, Next(2)(t.w, nil)[0].party
+	return func(p packet) []packet {
+		if rep, ok := p.Message.(*signed.Report); ok && p.From == victim && rep.Round == 0 {
+			t.later(t.w.Latency, t.to(Replicas(2)(t.w, nil), &signed.Objects{Reports: []*signed.Report{rep}})...)
+		}
+		if p.From == victim || p.To == victim || p.From == other || p.To == other && opensRound(p.Message) {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// The leader and the witness that cannot hear the agent are a majority.
+func TestLeaderAndOneBrokenLinkLeaveNoRegionOut(t *testing.T) {
+	t.Parallel()
+	broken := Harm{"one link is cut", func(w *world, n *node) func() {
+		deaf, untroubled := Next(1)(w, nil)[0].party, w.trouble(n)
+		mend := w.hatch(func(p packet) []packet {
+			if p.From == n.party && p.To == deaf || p.From == deaf && p.To == n.party {
+				return nil
+			}
+			return []packet{p}
+		})
+		return func() { mend(); untroubled() }
+	}}
+	before := Moment{Interval: 1, Message: "Decision"}
+	play(t, inRing(3, Fault{At: before, Whom: Leader, What: ostrich}, Fault{At: before, Whom: Agents(0), What: broken}), allSaved)
+}

@@ -24,12 +24,13 @@ type interval struct {
 	roundStore *rounds.Store
 	reports    *rounds.Reports
 	register   *attendance.Register
-	suspects   map[int]bool // the indices that have sent bad shares
-	defended   map[int]int  // by index: how many leaders it has objected to for ignoring that agent
-	disclosing map[int]bool // the indices that have disclosed their data
-	disclosed  bool         // they were asked to
-	declined   int          // how many checked dispatches some agent has declined
-	announce   bool         // an agent has gone without a witness's certificate
+	suspects   map[int]bool   // the indices that have sent bad shares
+	defended   map[int]int    // by index: how many leaders it has objected to for ignoring that agent
+	doubtedIn  map[int]uint64 // by index: see witness.wantsAnotherLeader; 0 once it has tried that region again
+	disclosing map[int]bool   // the indices that have disclosed their data
+	disclosed  bool           // they were asked to
+	declined   int            // how many checked dispatches some agent has declined
+	announce   bool           // an agent has gone without a witness's certificate
 }
 
 // lasting is the part of an interval that outlasts an amendment.
@@ -54,7 +55,7 @@ func newInterval(l *lasting, roster *pool.Roster, before *interval, now time.Dur
 	}
 	it := &interval{
 		lasting: l, roster: roster, timing: limits.TimingOf(roster), suspects: map[int]bool{}, defended: map[int]int{}, disclosing: map[int]bool{},
-		roundStore: rounds.NewStore(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
+		doubtedIn: map[int]uint64{}, roundStore: rounds.NewStore(roster), reports: rounds.NewReports(roster), register: attendance.New(roster, register, now),
 	}
 	if l.watch == nil {
 		l.watch = turn.NewWatch(it.timing)

@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"maps"
+	"slices"
 
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
@@ -312,9 +314,9 @@ func (in *receiver) compareAccounts() {
 	for index := range in.it.roster.Agents {
 		agreeing, waiting := 1, 0
 		for _, p := range in.peers.all {
-			switch s := &p.status; {
+			switch {
 			case !in.peers.hears(p):
-			case s.Version == own.Version && s.Committed == own.Committed && s.Awaited.Has(index):
+			case p.awaits(index, own):
 				waiting++
 			default:
 				agreeing++
@@ -327,9 +329,18 @@ func (in *receiver) compareAccounts() {
 // takeOverAccounts is for a new leader. Once time is short it does not wait again for a region that a
 // majority of the replicas have given up on. The last leader may have handed over for just that reason,
 // and an agent that is late at some replicas only would otherwise have an allowance under each leader.
+//
+// Until then, it gives one more chance to a region that it could not hear as a witness, though a peer did. Only a
+// leader is passed the answers that it misses: see witness.wantsAnotherLeader.
 func (in *receiver) takeOverAccounts() {
 	it, own := in.it, in.self.progress()
 	if !it.aboutToHurry(in.clock.Wall) {
+		for _, index := range slices.Sorted(maps.Keys(it.doubtedIn)) {
+			if it.doubtedIn[index] != 0 && slices.ContainsFunc(in.peers.all, func(p *peer) bool { return in.peers.hears(p) && p.awaits(index, own) }) {
+				it.doubtedIn[index] = 0
+				it.register.Retry(index, in.clock.Running)
+			}
+		}
 		return
 	}
 	for index := range it.roster.Agents {

@@ -177,7 +177,7 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 			continue
 		}
 		absent++
-		if it.register.Agrees(index) && !w.absence.needsEveryone() {
+		if it.register.Agrees(index) && !w.absence.needsEveryone() && !w.wantsAnotherLeader(leader, index) {
 			continue
 		}
 		agreed = false
@@ -200,6 +200,33 @@ func (w *witness) agreeOnAbsent(leader *peer, rd *rounds.Round) (agreed bool, er
 		return false, errors.New("it leaves out more regions than the pool allows")
 	}
 	return agreed, err
+}
+
+// wantsAnotherLeader reports whether this witness, which does not hear an agent, would give the leader its majority
+// against another witness that still waits. The fault may be in this replica's own link, and the leader a liar. So
+// it does not sign in this turn, and the next leader gets the agent's answers from the other witness. That witness
+// could be the liar instead, so this holds for one turn, and not once the pool hurries.
+func (w *witness) wantsAnotherLeader(leader *peer, index int) bool {
+	it, own := w.it, w.self.progress()
+	turn, doubted := it.doubtedIn[index]
+	if doubted && turn != own.Turn || it.register.AtFault(index) || it.register.Hurried() || w.timetable.hears(it.roster.Region(index)) {
+		return false
+	}
+	agreeing, waiting := 1, 0
+	for _, p := range w.peers.all {
+		switch {
+		case p == leader || !w.peers.hears(p):
+		case p.awaits(index, own):
+			waiting++
+		default:
+			agreeing++
+		}
+	}
+	if waiting == 0 || agreeing >= it.roster.Majority() {
+		return false
+	}
+	it.doubtedIn[index] = own.Turn
+	return true
 }
 
 // forward adds a report to those for the leader, unless it has been sent already.
