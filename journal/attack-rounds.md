@@ -64,6 +64,7 @@ again came from reading, and failed in the simulator before it was mended. The t
 | 3 | Nobody: an agent's links break for 1 s while it is sent the skeleton of 64 regions. | Each replica took its copy to be on its way for 10 s. It also counted copies that a back-off had kept it from sending. | A new link forgets that, and only what is sent counts. |
 | 3 | A leader has the only copy of an agent's opening from before a restart on a clock that went back. It shows that to one witness. | The agent dates a new incarnation only on a majority's word, and that witness charged it for answers in the old one. | A replica that hears an agent in an earlier incarnation than it holds shows its peers the later one. |
 | 5 | Under N-1 a leader hides a pair, keeps its rounds from one witness, and stops when the regions have converged. Seven turns ended, and the regions had to disclose their data. | A round was lent only by its leader. The replica without it could not check the other's update, and its own left out a pair that the other insisted on. | Any replica lends a certified round, and a new leader fetches the one that its inputs answer. |
+| 5 | Where round trips take 130 ms, a leader whose turn is ending makes its own seem to take none. | Each honest replica then gave up on the other for its slow link, and the liar led again at once. | Only an interval's first leader can lose its turn for that. |
 | none | No new leader ever took up the update that most agents were sent. | It had forgotten that round's content a moment before, with the rest of the turn. No test asked. | It keeps that one round, and uses it if the inputs are still the newest. |
 
 The first six break one rule: a replica may charge an agent only for an answer that it has itself made possible. To have sent something, or to have seen a quorum answer, is not that.
@@ -84,8 +85,5 @@ party cannot bring that about and also be the hostile replica, but a long run of
 ### What held, and what was only read
 
 Ten kinds of agent that waste time, under both methods, cost a large region on 1 Mbit/s nothing, and the interval 30.7 s at most.
-
-A replica can claim that its round trips take no time. Where the others take over 0.1 s, each honest one should then give up on the other for its slow link, and the liar
-lead again at once. We could not make that happen.
 
 Only read: the signer's rules, the last call and the share's clock, the rows of the sum, resting between intervals, and the tables that verify reports.

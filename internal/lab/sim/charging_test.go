@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -235,4 +236,27 @@ func TestLeaderAndOneBrokenLinkLeaveNoRegionOut(t *testing.T) {
 	}}
 	before := Moment{Interval: 1, Message: "Decision"}
 	play(t, inRing(3, Fault{At: before, Whom: Leader, What: ostrich}, Fault{At: before, Whom: Agents(0), What: broken}), allSaved)
+}
+
+// neighbour is a replica that makes its round trips seem to take no time, so that every other link looks slow.
+var neighbour = treachery("claims to be next door", pool.ReplicaRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		if m, ok := p.Message.(*message.ReplicaStatus); ok && p.From == t.party {
+			status := *m
+			status.YourMs = math.MaxInt32
+			return carrying(p, &status)
+		}
+		return []packet{p}
+	}
+})
+
+// Each honest replica once gave up on the other for its slow link, and the liar had a second share at once.
+func TestLeaderCannotLeadAgainByMakingTheOthersLookFarAway(t *testing.T) {
+	t.Parallel()
+	s := inRing(3, Fault{At: Moment{Interval: 2}, Whom: Leader, What: sluggard},
+		Fault{At: Moment{Interval: 2, Delay: time.Second}, Whom: Leader, What: neighbour})
+	s.Latency = 65 * time.Millisecond
+	if turns := play(t, s, allSaved).Intervals[2].Turns; turns > 1 {
+		t.Errorf("%d turns ended, and only the liar's should have", turns)
+	}
 }

@@ -139,8 +139,9 @@ func (r *rotation) objection() error {
 		return errors.New("it has restarted")
 	case r.turns.IsDone(leader.party.ID):
 		return errors.New("it has resigned")
-	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number:
-		r.lagged = r.it.number // only once, in case every leader looks slow from here
+	case leader.lags(r.it.timing) && r.it.opening.open && r.lagged != r.it.number && r.it.watch.FirstTurn():
+		// Only once in an interval, since a liar can make every other leader look slow, and so lead again.
+		r.lagged = r.it.number
 		return errors.New("its link is far slower than the other replicas'")
 	}
 	return r.it.watch.Expired()

@@ -64,6 +64,9 @@ func (w *Watch) Begin() {
 	w.led, w.idle, w.overtime, w.certified = 0, 0, false, 0
 }
 
+// FirstTurn reports whether no turn has ended since the interval opened, or since its refusal fell due.
+func (w *Watch) FirstTurn() bool { return w.ended == 0 }
+
 // Progress notes that the interval has got a step further.
 func (w *Watch) Progress() { w.idle = 0 }
 
