@@ -53,6 +53,9 @@ and a slow region too, promises only 0.75 s for each central solve. A replica lo
 A slow pool hurries sooner. It goes by the *shorter* of a solve and a check: a pool that is merely large has long solves and short checks, and its central solve
 would be far longer than its rounds. Nor does it hurry once the six jobs no longer fit, since bids may need only four.
 
+That rule first had no floor. At a deadline of 20 s there is no room for a wasteful leader even with quick jobs, so a pool hurried after a second or two, and a leader could have
+the regions' data for the asking. Eight seeds of 27,000 with rigged bids showed it, as did a slow cold start. The jobs are now counted back from two thirds of the deadline at the earliest.
+
 ## 150 rounds on thin lines
 
 With five replicas and lines of 1 Mbit/s, the first interval was refused. We had blamed the region whose reports are 72 kB. But those cross its line once, and

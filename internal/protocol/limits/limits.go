@@ -288,8 +288,12 @@ func (t Timing) LongestJob() time.Duration { return t.Deadline / 10 / (2 * Dispa
 
 // HurryWith is Hurry for a pool in which every solve and check takes so long. It leaves time for the
 // round that is under way, for the ending, and for one leader that wastes its share and four jobs.
+//
+// A short deadline has no room for that leader even with quick jobs. Such a pool must not hurry at
+// once, so the jobs are counted back from two thirds of the deadline at the earliest.
 func (t Timing) HurryWith(job time.Duration) time.Duration {
-	return min(t.Hurry, t.GiveUp-AnswersToEnd*t.answer()-t.Turn-(2+JobsToEnd+4)*job)
+	latest := max(t.GiveUp-AnswersToEnd*t.answer()-t.Turn, 2*t.Deadline/3)
+	return min(t.Hurry, latest-(2+JobsToEnd+4)*job)
 }
 
 // Reserve is the most that an interval can take once the pool hurries, with one hostile

@@ -134,3 +134,14 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 		}
 	}
 }
+
+// A central solve shows the replicas everything, and is slower than a few rounds. A pool whose jobs are
+// quick must not turn to it early, however short its deadline.
+func TestAPoolWithQuickJobsHurriesNoSoonerThanAThirdOfItsDeadline(t *testing.T) {
+	for _, deadline := range []time.Duration{3 * time.Second, 10 * time.Second, 20 * time.Second, 30 * time.Second, time.Minute} {
+		timing := limits.TimingOf(rosterWith(deadline, 0, 3))
+		if hurry := timing.HurryWith(deadline / 100); hurry < deadline/3 {
+			t.Errorf("with a deadline of %v it hurries after %v", deadline, hurry)
+		}
+	}
+}
