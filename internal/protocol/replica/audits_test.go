@@ -67,3 +67,16 @@ func TestAnAgentsDebtForTheSealStartsAfreshWhenItBeginsItsAudit(t *testing.T) {
 		t.Errorf("a silent agent is late after %v, and one that audits after %v", silent, auditing)
 	}
 }
+
+func TestAnAgentCannotPutOffItsSealForEverByAuditing(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	final := b.run.Final()
+	b.countersigns(final)
+	for _, i := range []int{0, 1} {
+		b.send(pool.Agent(i+1), &message.Share{Header: final.Header, Sealed: true, Seal: b.run.SealShare(final, i)})
+	}
+	b.send(pool.Agent(4), &message.Share{Header: final.Header, Auditing: true})
+	if !b.wait(20*time.Second).says(machine.Absent, "share of the seal") {
+		t.Errorf("the agent is never late: %v", b.events)
+	}
+}

@@ -203,3 +203,15 @@ func TestAWitnessCannotFillTheReplicasMemoryWithRoundsOrReports(t *testing.T) {
 		t.Error("it keeps an old report that it did not ask for")
 	}
 }
+
+func TestOnlyItsLeaderMaySendACertifiedRoundUntilItsTurnIsOver(t *testing.T) {
+	b := ready(t)
+	rd := b.run.Round()
+	b.run.Answer(rd)
+	b.send(peer2, b.run.Certificate)
+	b.rejects(peer2, rd, "not its own to lead")
+	b.send(peer2, b.statusOfPeer(2))
+	if b.send(peer2, rd); b.it.roundStore.Find(rd.Header.Digest()).Content() == nil {
+		t.Errorf("the round is not taken from a peer in the next turn: %v", b.events)
+	}
+}

@@ -184,3 +184,25 @@ func TestOneRegionCannotStartACentralSolve(t *testing.T) {
 		t.Error("a disclosure counts, though the witness has not seen the pool ask for it")
 	}
 }
+
+func TestALaterIncarnationIsShownOnceAndOnlyIfItsAgentHasForgottenIt(t *testing.T) {
+	b, agent := ready(t), pool.Agent(1)
+	forgetful := b.run.Reports[0]
+	later := b.p.Open().Alter(0, func(rep *signed.Report) { rep.Incarnation, rep.BornMs = rep.Incarnation+1, rep.BornMs+1 })
+	b.send(peer2, &signed.Objects{Reports: []*signed.Report{later}})
+	shownAfter := func(rep *signed.Report) bool {
+		b.forget()
+		b.send(agent, rep)
+		shown := sent[signed.Objects](b)
+		return shown != nil && shown.Reports[0].Digest() == later.Digest()
+	}
+	if shownAfter(later) {
+		t.Error("it is shown, though the agent has only repeated itself")
+	}
+	if !shownAfter(forgetful) {
+		t.Error("it is not shown, though the agent speaks in an earlier one")
+	}
+	if shownAfter(forgetful) {
+		t.Error("it is shown twice")
+	}
+}

@@ -105,6 +105,7 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 	}, []pooltest.Spoiler[report]{
 		{"boundary", func(rep report) { rep.Result.Boundary.Angles = nil }},
 		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
+		{"more power than any grid", func(rep report) { rep.Result.StandIn.InjectionsMW[0] = 3e8 }},
 		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
 		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].MWPerRad++ }},
 		{"limits lines that are not", func(rep report) {
