@@ -62,3 +62,17 @@ func TestALeaderCannotEscapeAnObjectionByDroppingItsRound(t *testing.T) {
 	b.deliver(leader1, b.changed(honest, func(rd *signed.Round) { rd.Header.Previous[0]++ }))
 	b.objects(b.changed(honest, func(rd *signed.Round) { rd.Header.Round++ }), "does not build on")
 }
+
+// A witness that mistook a broken link for a sound one would help a lying leader to leave the region out.
+func TestAnAgentThatHasNeverSpokenOrHasFallenSilentIsNotHeard(t *testing.T) {
+	k := newKit()
+	table := &timetable{self: k.self, clock: k.clock, it: k.it, agentClocks: agentClocks{}}
+	table.heard(1, new(message.AgentStatus))
+	if !table.hears(1) || table.hears(2) {
+		t.Error("just after a start, only the agent that has sent a status must be heard")
+	}
+	k.clock.Running += k.it.timing.Absence()
+	if table.hears(1) {
+		t.Error("a silent agent is still heard")
+	}
+}
