@@ -49,7 +49,7 @@ Begin with [these](decisions.md). Each takes a page, and links to the entries be
 | [one-clock](one-clock.md) | Plain rounds, bids, a central solve, and never back: a warm interval has 12 steps at most, where it had 52. Without the central solve, honest regions were left out. |
 | [bounded-solving](bounded-solving.md) | The solver counts its work as time. Its shorter time for an unusual offer is superseded by central-solve. |
 | [central-solve](central-solve.md) | An interior-point method in 32 digits takes 20 to 100 factorisations however many limits bind, so no region need be blamed for filling lines. |
-| [floods](floods.md) | A region's thousands of priced pairs made its neighbours late. They now see only its border, and its stand-in keeps 200 priced lines. Its audit on a thin line is still too slow. |
+| [floods](floods.md) | A region's thousands of priced pairs made its neighbours late. They now see only its border, and its stand-in keeps 200 priced lines. A turn's clock stands while its audit crosses a thin line. |
 | [curtailment](curtailment.md) | A held exchange gives way before the market is cleared, and at no price, since any price would have become the island's. |
 | [unique-prices](unique-prices.md) | Every limit gives way by 5 to 20 W, so a leader has no price to choose. A tenth of that is too little, and having witnesses recompute the same bytes lost. |
 | [last-digits](last-digits.md) | Witnesses hold flows to 1e-10 MW or less, and agents to 1e-9, in a central solve too. No numbering of twins then helps a leader. Pairs still rest on the witnesses. |

@@ -26,7 +26,7 @@ so every replica checks it. The price is that a region with more such lines, eve
 
 ## Results
 
-These are simulated seconds, each of one run, with the referee's N-1 check off because it is too slow for Westmark. The figures in brackets are from before.
+These are simulated seconds, each of one run, with the referee's N-1 check off because it is too slow for Westmark. The figures in brackets are from before. [Long audits](#long-audits) has what came of the two that were not saved.
 
 | | the liar is present | it is then absent | the largest honest final message |
 | --- | --- | --- | --- |
@@ -38,6 +38,25 @@ These are simulated seconds, each of one run, with the referee's N-1 check off b
 With that region honest and 1 Mbit/s, the two intervals took 12.8 and 21.5 s. Skipping an absent region's outages from 10,000 MW thrown, and not from 100,000, cut
 the 23.4 s to 19.2. We did not keep that: a liar could stay under it, and real outages near capacitors might not.
 
+## Long audits
+
+The audit of the absent liar is up to 790 kB: 540 for its stand-in, which is as large when it is honest, 160 for its brief and 60 for its boundary values. We had blamed the auditor's
+second request, and tried keeping the stand-in for the next audit and waiting for a copy that was under way. Neither helped, since each dispatch draws new auditors. A trace showed two other causes.
+
+- **The turn ended first.** The last call leaves 0.3 s for an audit's bytes, so every leader failed alike. The share's clock now stands while agents audit, once in a turn, for as long as the
+  largest part of the dispatch and the audit take on 1 Mbit/s. Each replica measures those bytes itself. An auditor's own time also goes by all of them, where it went by the stand-in alone and stopped at 2 s.
+- **Both witnesses sent the dispatch again.** They spaced their copies by the size of the brief, but the priced pairs had swollen the rest of the message. They now go by the whole.
+
+| 1 Mbit/s, the liar absent | before | with the time | and the copies spaced |
+| --- | --- | --- | --- |
+| offers | not saved | not saved in 49 s, when we stopped it | 31 s |
+| ratings | not saved | 23 s | 23 s |
+
+No honest region was left out. Other grids, and a second fault, were not tried at this size.
+
+**What a liar gains,** by arithmetic. An agent can pretend to audit, so what its audits take beyond 2 s each comes out of one patience for the interval. Unlike the time for briefs, that holds once the pool
+hurries, because the dispatch for the offers comes only then. A leader gains at most 12 s in a turn, and only while some agent has not finished its audit.
+
 ## Two wild figures
 
 - **An island that missed its balance by under a watt** was neither solved nor proven infeasible. Its miss is measured beyond its relaxation, which is already more than rounding. So any miss is now a proof.
@@ -46,9 +65,7 @@ the 23.4 s to 19.2. We did not keep that: a liar could stay under it, and real o
 
 ## Still open
 
-- **The audit of an absent liar** is up to 790 kB: 540 for its stand-in, which is as large when it is honest, 160 for its brief and 60 for its boundary values. That takes over 6 s on 1 Mbit/s, and after 5 s the agent
-  asks a second replica, whose copy shares the line. The turn ends first, and the next dispatch needs a new audit. We tried keeping the stand-in for the next audit, and then also waiting for a copy that was under way.
-  Neither saved the interval, so both were taken out. Each dispatch draws new auditors, who have no copy.
+- **The sum does not count a long audit.** It has no room, unless the pool hurries before a third of the deadline. The cure is a smaller stand-in, or one that is fetched while the rounds run without showing the draw.
 - **No rule on a region's own figures bounds the solve.** We looked for one, and found no gap between a congested region and a hostile one. With the emergency ratings of 4,225 lines at a half of their true values, the solve
   was metered at 3.2 s, at a fifth 8.0 s, and at 0.01 MW it takes 40 s. Huge offers flood the pool with no tiny rating at all. So the count of pairs still decides who is left out, and it is no proof.
 - **A pair is sent to the owner of its outage.** That was 15 kB here, but a liar could aim all its lines at one neighbour's outage. That owner needs only one net shadow price for each of its branches and each partner.

@@ -149,3 +149,22 @@ func TestLongBriefsEarnOnePatienceInAnIntervalAndNoneOnceItHurries(t *testing.T)
 		t.Error("it keeps its time once the pool hurries")
 	}
 }
+
+func TestLongAuditsEarnOnePatienceInAnIntervalEvenOnceItHurries(t *testing.T) {
+	b := opened(4).hearing(timing.Hurry + time.Second)
+	long := timing.Objection + timing.Patience*3/5
+	for i, c := range []struct {
+		round       uint64
+		needs, want time.Duration
+	}{
+		{1, limits.LongGrace, limits.LongGrace},
+		{2, long, long},
+		{2, long, long},
+		{3, long, timing.Objection + timing.Patience*2/5},
+		{4, long, timing.Objection},
+	} {
+		if got := b.Auditing(slow, c.round, c.needs); got != c.want {
+			t.Errorf("call %d gives %v, want %v", i+1, got, c.want)
+		}
+	}
+}

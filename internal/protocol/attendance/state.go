@@ -84,6 +84,9 @@ type agent struct {
 	// It has been given this much time for large briefs, last in this round: see Briefed.
 	briefed      time.Duration
 	briefedRound uint64
+	// Likewise for long audits, with what the last of them was given: see Auditing.
+	audited, auditTime time.Duration
+	auditedRound       uint64
 
 	// The leader goes by out. A witness goes by mayBeOut, which comes sooner and is
 	// never taken back, so that it has made up its mind when asked.

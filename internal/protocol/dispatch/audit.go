@@ -89,19 +89,24 @@ func DrawAudit(r *pool.Roster, absent []int, try int, random io.Reader) []int {
 	return drawn
 }
 
-// AuditTime is how much longer than the others an agent may take over its share of
-// the seal, because it may have drawn the largest of these stand-ins.
-func AuditTime(r *pool.Roster, standIns []*model.StandIn) time.Duration {
+// AuditTime is how much longer than the others an agent may take over its share of the seal, because it may have
+// drawn the largest of the absent regions. Each comes with its stand-in, its boundary values and its brief, if any.
+func (d *Draft) AuditTime(r *pool.Roster, standIns []*model.StandIn, briefs []*contingency.Brief) time.Duration {
 	var sizes []int
 	for _, s := range standIns {
-		sizes = append(sizes, len(wire.Append(nil, s)))
+		index, _ := r.Index(s.Equivalent.Region)
+		bytes := wire.Measure(s).Bytes + wire.Measure(&d.Boundaries[index]).Bytes
+		if briefs != nil {
+			bytes += wire.Measure(briefs[index]).Bytes
+		}
+		sizes = append(sizes, bytes)
 	}
 	slices.Sort(sizes)
 	var total time.Duration
 	for _, bytes := range sizes[len(sizes)-MostAudited(r, len(sizes), 1):] {
 		total += limits.TransferTime(bytes)
 	}
-	return min(total, limits.TimingOf(r).Objection)
+	return min(total, limits.TimingOf(r).LongestAudit())
 }
 
 // An AuditRequest asks a replica for one absent region of a new dispatch.

@@ -241,6 +241,9 @@ func (t Timing) Transfer(bytes int, r *pool.Roster) time.Duration {
 // LinesWait (15 s) is the most for which a large region's clock stands while its lines travel.
 func (t Timing) LinesWait() time.Duration { return t.Deadline / 4 }
 
+// LongestAudit (7 s) is the most that an audit's bytes are given to cross an agent's line.
+func (t Timing) LongestAudit() time.Duration { return t.Objection + t.Patience }
+
 // What the sum of the limits assumes, and how many answers it counts from the slowest region.
 const (
 	// SlowRegion is how late every answer of an honest region may be.

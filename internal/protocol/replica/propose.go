@@ -115,7 +115,7 @@ func (l *leader) issueDraft(body *signed.Round, closing *rounds.Round, p rounds.
 	}
 	l.library.store(body, p)
 	if rd := l.issue(&body.Header, body, nil, briefs); rd != nil {
-		rd.Closing, rd.AuditTime = closing.Header.Round, dispatch.AuditTime(l.it.roster, p.Objects.StandIns)
+		rd.Closing, rd.AuditTime = closing.Header.Round, body.Draft.AuditTime(l.it.roster, p.Objects.StandIns, briefs)
 		_ = rd.Seal.Open(l.it.roster, body, nonces(p)) // if the keys made no group, no agent could seal either
 	}
 }

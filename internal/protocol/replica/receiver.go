@@ -416,5 +416,6 @@ func (in *receiver) chargeSeal() {
 func (in *receiver) auditing(index int, rd *rounds.Round) bool {
 	begun, audits := rd.Auditing[index]
 	begun = min(max(begun, rd.SealDueAt), rd.SealDueAt+in.it.timing.AllowedDelay)
-	return audits && len(rd.Draft().Head.Absent) > 0 && in.clock.Since(begun) < rd.AuditTime+2*limits.Tick
+	return audits && len(rd.Draft().Head.Absent) > 0 &&
+		in.clock.Since(begun) < in.it.register.Auditing(index, rd.Header.Round, rd.AuditTime)+2*limits.Tick
 }

@@ -274,7 +274,7 @@ func (c *retransmitter) awaits(rd *rounds.Round, index int) bool {
 	if _, audits := rd.Auditing[index]; audits && !rd.Shown.Has(index) && !c.it.register.Owes(index) { // it has the round, and is at work
 		return false
 	}
-	if !c.it.register.MaySendBrief(index, rd.BriefBytes(index), c.self.turnsAfter(c.self.leader()), c.clock.Since(rd.Seen)) {
+	if !c.it.register.MaySendBrief(index, rd.BriefedBytes(c.it.roster, index), c.self.turnsAfter(c.self.leader()), c.clock.Since(rd.Seen)) {
 		return false
 	}
 	return rd.Certificate == nil && rd.Shares.Wants(index) || rd.Draft() != nil && !rd.Seal.Has(index)

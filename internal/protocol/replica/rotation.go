@@ -95,6 +95,9 @@ func (r *rotation) step(trial bool) {
 	// Turn 0 has no leader, so it is not timed, and its end doubles no timeout.
 	if it := r.it; r.turns.Turn() > 0 && (it.opening.open || it.register.Opened()) {
 		elapsed := min(r.clock.Since(r.steppedAt), limits.LongestStep)
+		if rd := it.roundStore.Latest(r.turns.Turn()); rd != nil && rd.AwaitsAudit() {
+			elapsed = it.watch.Audit(elapsed, rd.ReadingTime(it.roster))
+		}
 		it.watch.Run(elapsed, it.opening.age(r.clock.Wall), r.wait(trial))
 		if seen := r.activity(); seen != r.seen {
 			r.seen = seen

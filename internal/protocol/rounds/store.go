@@ -19,7 +19,6 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/vote"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // A Round is one header, and what has gathered around it.
@@ -35,7 +34,7 @@ type Round struct {
 	// Checked says that this replica made the content, or found it right.
 	Checked bool
 	Closing uint64 // of a checked new dispatch: the round whose answers it is made of
-	// AuditTime is what its auditors are allowed for their work: see dispatch.AuditTime.
+	// AuditTime is what its auditors are allowed for their work: see dispatch.Draft.AuditTime.
 	AuditTime    time.Duration
 	SealDueAt    time.Duration        // when a quorum had shown it and this replica had checked it, or 0
 	Briefs       []*contingency.Brief // of a checked new dispatch, by index, if the pool has contingencies
@@ -53,9 +52,9 @@ type Round struct {
 	Announced   bool                 // by this replica
 	Answered    attendance.AnswerSet // the agents that have reported on it
 
-	briefBytes []int
-	cut        func(index int) message.Message
-	openings   *dispatch.Inclusions
+	briefedBytes []int
+	cut          func(index int) message.Message
+	openings     *dispatch.Inclusions
 }
 
 // Content is the round as a witness gets it, or nil.
@@ -123,24 +122,35 @@ func (rd *Round) Brief(index int) *contingency.Brief {
 	return rd.Briefs[index]
 }
 
-// BriefBytes is the size of that brief.
-func (rd *Round) BriefBytes(index int) int {
-	if rd.Briefs == nil {
+// BriefedBytes is the size of the message that carries that brief, or 0 if there is none. Other regions'
+// pairs can swell the rest of that message as much as the brief itself.
+func (rd *Round) BriefedBytes(roster *pool.Roster, index int) int {
+	if rd.Briefs == nil || rd.LeavesOut(index) {
 		return 0
 	}
-	if rd.briefBytes == nil {
-		for _, b := range rd.Briefs {
-			rd.briefBytes = append(rd.briefBytes, wire.Measure(b).Bytes)
-		}
+	if rd.briefedBytes == nil {
+		rd.briefedBytes = make([]int, len(rd.Briefs))
 	}
-	return rd.briefBytes[index]
+	if rd.briefedBytes[index] == 0 {
+		rd.briefedBytes[index] = message.Size(rd.For(roster, index))
+	}
+	return rd.briefedBytes[index]
+}
+
+// ReadingTime is how long the last auditor may need, on a thin line, for its part of the dispatch and then for its audit.
+func (rd *Round) ReadingTime(roster *pool.Roster) time.Duration {
+	bytes := 0
+	for index := range rd.Briefs {
+		bytes = max(bytes, rd.BriefedBytes(roster, index))
+	}
+	return min(limits.TransferTime(bytes), limits.TimingOf(roster).Patience) + rd.AuditTime
 }
 
 // AwaitedBytes is the size of what an agent may be waiting for before it can seal the round's dispatch. That is
 // its brief or, once it has begun to audit, the largest stand-in. The agent knows that size only from the roster.
 func (rd *Round) AwaitedBytes(roster *pool.Roster, index int) (bytes int) {
 	if _, audits := rd.Auditing[index]; !audits || len(rd.Draft().Head.Absent) == 0 {
-		return rd.BriefBytes(index)
+		return rd.BriefedBytes(roster, index)
 	}
 	for _, region := range rd.Draft().Head.Absent {
 		bytes = max(bytes, dispatch.AuditReplyBytes(roster, region))

@@ -153,3 +153,15 @@ func TestLateAgentsLengthenTheTurnsByTwoAllowancesInAll(t *testing.T) {
 		}
 	}
 }
+
+func TestALongAuditLengthensEachTurnOnce(t *testing.T) {
+	w := NewWatch(timing)
+	for _, c := range []struct {
+		needs time.Duration
+		want  int
+	}{{timing.LongestAudit(), 17}, {timing.LongestAudit(), 17}, {0, 11}} {
+		if got := lasts(w, func() { w.Run(w.Audit(time.Second, c.needs), timing.Hurry, ForQuorum) }); got != c.want {
+			t.Errorf("with audits of %v without end, a leader gets %d s, want %d", c.needs, got, c.want)
+		}
+	}
+}

@@ -21,8 +21,9 @@ import (
 //     that time under any leader.
 //   - After the last call, during the solves and checks of one update and of the dispatch that is made
 //     of it. Otherwise solves that are too long for one share would make every leader fail alike.
+//   - For the same reason, while the bytes of one long audit cross the agents' lines.
 //
-// So whatever a leader can make the other replicas believe or do, it has its share and four jobs.
+// So whatever a leader can make the other replicas believe or do, it has its share, four jobs and one audit.
 type Watch struct {
 	timing limits.Timing
 
@@ -34,6 +35,8 @@ type Watch struct {
 
 	overtime  bool // the share's clock has stood for a job in this turn
 	certified int  // how many rounds have been certified since
+
+	audited time.Duration // how long the share's clock has stood for audits in this turn
 }
 
 // A Wait is a replica's view of why the pool is standing still.
@@ -61,7 +64,7 @@ func (w *Watch) Begin() {
 	if w.led > 0 {
 		w.ended++
 	}
-	w.led, w.idle, w.overtime, w.certified = 0, 0, false, 0
+	w.led, w.idle, w.overtime, w.certified, w.audited = 0, 0, false, 0, 0
 }
 
 // FirstTurn reports whether no turn has ended since the interval opened, or since its refusal fell due.
@@ -75,6 +78,17 @@ func (w *Watch) Certified() {
 	if w.overtime {
 		w.certified++
 	}
+}
+
+// Audit takes some time in which agents were fetching an audit that needs so long on a thin line, and returns the part
+// that counts against the leader. The last call leaves room for a short audit, so the clock stands only for the rest.
+func (w *Watch) Audit(elapsed, needs time.Duration) time.Duration {
+	if w.overdue {
+		return elapsed
+	}
+	stood := min(elapsed, max(needs-limits.LongGrace-w.audited, 0))
+	w.audited += stood
+	return elapsed - stood
 }
 
 // Run adds some time in which the interval was open, and had this age.
