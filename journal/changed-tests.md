@@ -112,3 +112,16 @@ The splits and renames were compared by their test names, numbers and counts of 
 - The simulator still draws the window of one cent, in one seed of five and not three. It skips the steps of a resting replica, as the program does.
 - The seven tests that became long ones are unchanged, and CI runs them. The warning's test has ten agents, and `limits` pins the small pools. `check/`'s short deadline is a second shorter.
 - The other changes to the tests of `operator`, `attendance`, `agent`, `message`, `ledger` and `client`, to the drill and to `check/` keep their limits.
+
+### What changed during that reading, up to `eee0172e`
+
+| test | verdict |
+| --- | --- |
+| `RollingUpgrade...` | **The system was mended:** at short deadlines nothing kept a pool from hurrying at once. The old grid was then played once more, at a load of 150 on 32 cores, and still failed, but only the cold first interval was refused. The small grid stays. |
+| `turn`: `ALongAuditLengthensEachTurnOnce` | A new test of a looser rule. Every turn may last 17 s if its audit is long, and the sum does not count that. |
+| `harmless.txt` | Three more conditions. One, a witness's comparison of a schedule with its own, is listed as untested, and is not harmless. |
+| the idle benchmark | Looser: the cold interval is now one in ten of the mean, and not one in five. |
+| `figures`, `dispatch`: another region's pairs and inclusions | Stricter. The old lies are still told, with more beside them. |
+| `sim`: the burden of phase shifters | A mending. The liar had enrolled none, so its attack was never played. |
+| `client`: a stalling replica; `check/`'s headroom; the moved tuned loop | As strict. The first gets 40 µs more, by the new rule. |
+| the drill reads proofs less often | Only in a soak, which still reads them all at its end. |
