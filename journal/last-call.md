@@ -63,3 +63,8 @@ it was the regions just under 9 kB that took 0.36 s of each round for their five
 
 Under ADMM the same pool had its large region left out, with three replicas as well. The rounds outran it, witnesses asked for copies, and those filled its line.
 In rounds that cannot end the interval it now need only keep its reports coming: 42 and 45 s.
+
+## A region that a majority have given up on
+
+A new leader first left out any such region when time was short. But a witness agrees to an absence at 80% of the patience, and never takes that back. So an agent that had
+restarted just in time was left out by a later leader, though it owed nothing. Two seeds of 156,000 showed it, both at short deadlines. The region must now also be late at that moment.

@@ -240,3 +240,15 @@ func TestAReplicaThatWasCutOffGivesTheLastToReconnectItsPatience(t *testing.T) {
 		t.Error("the agent is charged for the replica's own outage")
 	}
 }
+
+func TestARegionThatWasOnceNearlyTooLateIsNotGivenUpOnLater(t *testing.T) {
+	b := opened(3).wait(timing.Patience * 9 / 10)
+	b.Reported(slow, 0, true, b.now)
+	b.Owe(slow, 1, b.now)
+	if b.hearing(timing.AllowedDelay/2).Concur(slow, b.now); !b.Agrees(slow) || b.out("") {
+		t.Fatal("a witness must go on agreeing, but a new leader must keep a region whose answer is not late")
+	}
+	if b.hearing(timing.AllowedDelay*3/4).Concur(slow, b.now); !b.out("given up") {
+		t.Error("a new leader waits again for a region that is late")
+	}
+}
