@@ -46,3 +46,11 @@ A failed central solve still blames the most unusual figure, or nobody. Seven ro
 slightly unusual in any interval in which it has switched, so the next such way would have it left out.
 
 In two draws of some thousands, a leader could not clear a round and asked for the data, while its witness could. That costs the leader its turn, and we left it.
+
+## A cure that costs too much
+
+Refusing a stand-in with a vanishing link undid an earlier cure. Add the branch `21 22 0 -0.05 0 400 0 0 0 0 1 -360 360` to `deploy/rehearsal.m`, so that region 2's only line is cancelled exactly.
+`tieline solve` dispatches that grid, but a real pool now rejects region 2's result. The optimiser's own test of such grids did not notice, because its harness makes no check of stand-ins.
+
+We left it so, since the attack stops the pool for good and the cure costs only a contrived region its place. Exempting exact cancellation would let the attack back in.
+Two rules might do both jobs, and neither is built: take such a stand-in if a rated line bounds the angle across its faint link, or cover the region but treat it as undispatched if it is later absent.

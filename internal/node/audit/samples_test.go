@@ -25,7 +25,7 @@ import (
 //	audit.json   what an audit found
 //	documents/   each outcome and proof, as the API serves it
 
-var update = flag.Bool("update", false, "write the samples of the newest format afresh: only while that format is unreleased")
+var update = flag.Bool("update", false, "write the samples of the newest format afresh: only while that format is still being written")
 
 const unreadable = "If this format has been released, the program is wrong. If not, run: go test ./internal/node/audit -run Samples -update"
 
