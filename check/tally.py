@@ -1,5 +1,4 @@
-"""Runs the checks on a record, counts what they looked at, and writes the table of docs/promises.md."""
-import re
+"""Runs the checks on a record, counts what they looked at, and makes a table of that."""
 from collections import Counter
 
 from record import CHECKS
@@ -54,8 +53,7 @@ def summary(counts):
     return f"{spelt(counts, 'outcome')}, {sum(group(counts, 'fault').values())} faults: {'FAILED' if broken(counts) else 'ok'}"
 
 
-def table(counts, title, in_full):
-    """With `in_full`, each row spells out its promise; otherwise only those that the drills' table lacks."""
+def table(counts, title):
     intervals, faults = (sum(group(counts, name).values()) for name in ("outcome", "fault"))
     lines = [f"{title}: {spelt(counts, 'replicas', '{n:,} with {key} replicas')}; {spelt(counts, 'method', '{n:,} under {key}')}; "
              f"{spelt(counts, 'with', '{n:,} with {key}')}. **{intervals:,} intervals** ({spelt(counts, 'outcome')}) "
@@ -63,14 +61,10 @@ def table(counts, title, in_full):
     if group(counts, "excuse"):
         lines.append(f"Refusals: {spelt(counts, 'excuse', '{key} {n:,}')}. Intervals that were saved or infeasible but took over {SLOW_S} s: {counts['slow']}.")
     lines += ["", "| promise | check | times tested (on what) | result |", "| --- | --- | --- | --- |"]
-    for function, unit, needs in CHECKS:
+    for function, unit, _ in CHECKS:
         name = function.__name__
-        promise = " ".join(function.__doc__.split()) if in_full or needs == "watch" else "as above"
+        promise = " ".join(function.__doc__.split())
         if counts["looked", name] or counts["broken", name]:
             result = f"**broken {counts['broken', name]} times**" if counts["broken", name] else "held"
             lines.append(f"| {promise} | `{name}` | {counts['looked', name]:,} ({unit}) | {result} |")
     return "\n".join(lines)
-
-
-def update(page, section, text):
-    page.write_text(re.sub(rf"(<!-- {section} -->\n).*?(<!-- end -->)", lambda m: f"{m[1]}{text}\n{m[2]}", page.read_text(), flags=re.S))

@@ -5,7 +5,7 @@
 The simulator's referee was written beside the state machines and shares their types, and it runs
 neither sockets nor disks. A mistake in what the authors take "right" to mean would be in both. So
 [`check/`](../check) was written from the design and the documents by someone who had not read the Go
-code, in another language. [docs/promises.md](../docs/promises.md) has the last run's counts.
+code, in another language. [docs/promises.md](../docs/promises.md) has the last runs.
 
 ## Choices
 
@@ -261,10 +261,22 @@ of 20 s too. In the simulator, `RiggedBids` 503402 and 808033 and `MixedFaults` 
 Two things are left. By the arithmetic of 5081, a refusal can still be late if a whole quorum is 1 s slow and the turn changes just as the refusal falls due: the new
 leader needs three slow answers, and has 2 s for the first two. No run has shown that. And on a line of 1 Mbit/s the simulator's large region does not get through 150 cold rounds with five replicas, with or without the wait.
 
+## By the clock, with a liar throughout, and a soak
+
+The checks on rounds need frames, and the liars need the drill's proxy, so we gave the drill a period rather than give the recorder of separate machines a liar.
+A soak by the clock would need 200 pools for an hour, since a deadline under 51 s promises less. So the soak runs back to back, with a record that has no frames.
+[promises.md](../docs/promises.md) has the figures. The soak found what several hundred seeds of eight intervals had not: a region that is left out once more after a full disk.
+
+- A first soak slowed down as it went, since the drill fetched every proof again after each interval. We stopped it after 5,079 intervals, all saved, and mended the drill.
+- For separate machines we tried to make a liar from the honest program, by running one party twice with each half of the pool. The second agent sat idle, and the
+  doubled replica lost its turn at once. No lie was told, so we dropped it.
+- The check of headroom could not read seed 8113, where a held exchange gave way at a bus that also had a shortage. The same record passes since that was mended.
+- We guessed that 39 pools would fit on 16 cores, from their average cost. They all start cold at once, and the load reached 700.
+
 ## What it does not show
 
 - The liars are the drill's, who follow WORKLOADS.md. Cleverer ones are in the simulator only.
 - Frames are recorded by the drill's proxy, and `acted` and `rejoined` are a party's own word.
   A report's signature, and the arithmetic in a proof of miscomputation, are not checked here.
 - The record does not open a `Relay`, a bid or a report that a replica passes on. It sees each share and report as it leaves its agent.
-- No pool had more than 40 agents, and none ran on separate machines since bids and the market.
+- No pool had more than 40 agents, and none on separate machines had a liar.
