@@ -125,23 +125,31 @@ func TestDeafLeaderIsReplacedHoweverShortTheDeadline(t *testing.T) {
 
 func TestRegionThatDoesNotOpenCostsThePatienceAndNoMore(t *testing.T) {
 	t.Parallel()
-	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)})
-	patience := limits.PatienceOf(s.Settings)
-	rounds := 400 * time.Millisecond
-	if *plainFlag { // the rounds begin when the patience is up, and plain ones are many
-		rounds = play(t, punctual(), allSaved).Intervals[2].Took()
-	}
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < patience || took > patience+rounds {
-		t.Errorf("it took %v of simulated time; only %v of rounds should follow the patience of %v", took, rounds, patience)
-	}
+	costsOnePatience(t, punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), For: 10 * time.Second, What: Cut(Both)}))
 }
 
-func TestRegionThatWasGoneBeforeTheOpeningCostsNoWait(t *testing.T) {
+// A region may come back at any moment, so the time for which it was gone before the opening does not count against it.
+func TestRegionThatWasGoneBeforeTheOpeningHasTheWholePatience(t *testing.T) {
 	t.Parallel()
 	s := punctual(Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Agents(0), What: Cut(Both)})
 	s.Settings.PeriodMs = s.Settings.DeadlineMs
-	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took > limits.PatienceOf(s.Settings)/2 {
-		t.Errorf("it took %v of simulated time", took)
+	costsOnePatience(t, s)
+}
+
+// costsOnePatience demands that interval 2 waits the whole patience for the first region, and then ends at once without it.
+func costsOnePatience(t *testing.T, s Scenario) {
+	t.Helper()
+	calm := s
+	calm.Faults = nil
+	patience, rounds := limits.PatienceOf(s.Settings), play(t, calm, allSaved).Intervals[2].Took()
+	least, most := patience+rounds, patience+400*time.Millisecond
+	if *plainFlag {
+		// Plain rounds are many. To those of a calm interval come the tick at which the
+		// patience is found to be up, and the round trip in which the absent region is audited.
+		most = patience + rounds + limits.Tick + 2*s.Latency
+	}
+	if took := play(t, s, onlyAbsent(2, 0)).Intervals[2].Took(); took < least || took > most {
+		t.Errorf("it took %v of simulated time, and should take from %v to %v with a patience of %v", took, least, most, patience)
 	}
 }
 

@@ -163,14 +163,17 @@ func TestARegionAtFaultStaysOut(t *testing.T) {
 	}
 }
 
-func TestARegionThatStaysAwayCostsThePatienceOnlyOnce(t *testing.T) {
+func TestARegionThatStaysAwayHasTheWholePatienceInEachInterval(t *testing.T) {
 	b := opened(3).hearing(timing.Patience)
 	b.Register = New(roster, b.Register, b.now)
 	for i := range 3 {
 		b.Reported(i, 0, true, b.now)
 	}
-	if b.wait(timing.GoneWait()/2).out("") || !b.wait(timing.GoneWait()/2).out("") {
-		t.Error("the next interval must wait for it only a moment")
+	if b.hearing(timing.Patience*witnessPercent/100 - limits.Tick).Agrees(slow) {
+		t.Error("a witness counts the last interval's silence against it")
+	}
+	if b.hearing(timing.Patience*(100-witnessPercent)/100).out("") || !b.Agrees(slow) || !b.hearing(limits.Tick).out("has not opened") {
+		t.Error("the next interval must wait for it for the patience, and no longer")
 	}
 }
 

@@ -130,7 +130,7 @@ func TestAnAgentPaysForOneDelayOnlyOnceWhileTheRoundsRunOn(t *testing.T) {
 	}
 }
 
-func TestLongBriefsEarnOnePatienceInAnIntervalAndNoneOnceItHurries(t *testing.T) {
+func TestLongBriefsEarnOnePatienceInAnIntervalEvenOnceItHurries(t *testing.T) {
 	const bytes = 100 * limits.SlowestLinkBytesPerS
 	owe := func(b *bench, round uint64) *bench {
 		b.OweSeal(slow, round, true, b.now)
@@ -144,9 +144,11 @@ func TestLongBriefsEarnOnePatienceInAnIntervalAndNoneOnceItHurries(t *testing.T)
 	if !owe(b, 2).wait(limits.Heartbeat).MaySendBrief(slow, bytes, 1, 0) || !b.wait(timing.Patience).out("seal") {
 		t.Error("it is charged for a copy that was not sent, or a second dispatch has earned it more time")
 	}
-	b = owe(opened(4).wait(timing.Hurry-time.Second), 1)
-	if !b.wait(timing.Patience + 2*time.Second).out("seal") {
-		t.Error("it keeps its time once the pool hurries")
+	for _, age := range []time.Duration{timing.Hurry - time.Second, timing.Hurry + time.Second} {
+		b = owe(opened(4).wait(age.Round(limits.Tick)), 1)
+		if b.wait(2*timing.Patience-limits.Tick).out("") || !b.wait(limits.Tick).out("seal") {
+			t.Errorf("a brief that is sent after %v must earn one patience, and no more", age)
+		}
 	}
 }
 
