@@ -20,17 +20,26 @@ func TestMain(m *testing.M) {
 	// A run keeps little and makes much garbage, so collecting less often saves time. The long
 	// tests do without: under the race detector, their largest pools would then take 17 GB.
 	debug.SetGCPercent(longtest.Choose(400, 100))
-	code := m.Run()
+	flag.Parse()
 	chosen := false
 	flag.Visit(func(f *flag.Flag) { chosen = chosen || f.Name == "admm" || f.Name == "seeds" })
-	if longtest.Enabled() && !chosen {
-		*plainFlag = true
-		if m.Run() != 0 {
-			fmt.Println("The failures just above are under ADMM rounds: replay them with -admm.")
-			code = 1
-		}
+	if chosen || !longtest.Enabled() {
+		os.Exit(m.Run())
+	}
+	code := runUnder(m, "false")
+	if runUnder(m, "true") != 0 {
+		fmt.Println("The failures just above are under ADMM rounds: replay them with -admm.")
+		code = 1
 	}
 	os.Exit(code)
+}
+
+// runUnder sets -admm as the command line would, so that the process which plays an open bug is given it too.
+func runUnder(m *testing.M, admm string) int {
+	if err := flag.Set("admm", admm); err != nil {
+		panic(err)
+	}
+	return m.Run()
 }
 
 // needsBids skips a test that -admm would leave nothing to show.
