@@ -83,7 +83,7 @@ func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
 
 func TestADMMRoundsThatDoNotConvergeGiveWayToBids(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
-	p.method = model.Method{}
+	p.method = admm
 	p.solve(t, w.Regions(1))
 	p.before = func(iv *interval) {
 		if r := iv.in[0].Report; r.Bids == nil && r.Residuals != nil {
@@ -97,12 +97,14 @@ func TestADMMRoundsThatDoNotConvergeGiveWayToBids(t *testing.T) {
 }
 
 // Rounds that only repeat a converged one do not count on the clock.
-func TestAPoolCanBeHeldTo200ADMMRounds(t *testing.T) {
+// A pool of ADMM rounds starts with those, and ends with bids.
+func TestAPoolOfADMMRoundsCanBeHeldTo200Rounds(t *testing.T) {
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
-	p.method, p.minRounds = model.Method{}, 200
+	p.method, p.minRounds = admm, 200
 	for n := 1; n <= 2; n++ {
 		iv := p.solve(t, w.Regions(n))
-		if last := iv.inputs[iv.final-1][0].Report; iv.round != 200 || last.Bids != nil || last.Disclosure != nil {
+		first, last := iv.inputs[0][0].Report, iv.inputs[iv.final-1][0].Report
+		if iv.round != 200 || first.Bids != nil || last.Bids == nil || last.Disclosure != nil {
 			t.Errorf("interval %d took %d rounds, and ended at step %d", n, iv.round, last.Steps)
 		}
 	}

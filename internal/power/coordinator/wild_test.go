@@ -77,7 +77,7 @@ func TestNoReportGetsAnHonestLeaderDoubted(t *testing.T) {
 // leader must not issue what it has: flows that were measured before the last step, or never.
 func TestAnAuctionThatRunsOutOfWorkIssuesNothingWrong(t *testing.T) {
 	p := biddingPool(t)
-	p.method = model.Method{}
+	p.method = admm
 	in := slices.Clone(p.solve(t, congested()).inputs[0])
 	in[1].Report = resend(t, in[1].Report)
 	in[1].Report.Slopes, in[1].Report.Bids = nil, &model.Bids{}

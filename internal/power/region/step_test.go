@@ -13,10 +13,12 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The slices here are worse than any that a witness would let through.
+// The slices here are worse than any that a witness would let through. A slice that may be the last
+// ends the ADMM rounds, so every seed is played twice: with such slices from the start, and with none until round 60.
 func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
 	fallbacks := 0
-	for seed := range 20 * longtest.Choose(4, 12) {
+	for play := range 40 * longtest.Choose(4, 12) {
+		seed, firstClosing := play/2, uint64(play%2*60)
 		random, r := rand.New(rand.NewPCG(uint64(seed), 0)), New()
 		e, opening, err := r.Open(gridtest.Simulated(seed, 1)[0])
 		if err != nil {
@@ -33,7 +35,7 @@ func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
 			from, n := reports[basedOn], len(e.Buses)
 			slice := &model.Slice{Prices: wild(n, 16*random.Float64()), Angles: wild(n, 18), TieShadows: wild(len(e.Ties), 11),
 				LineShadows: wild(len(from.Monitored), 11), TakenMW: wild(from.Bids.Count(), 7), Signals: model.Signals{SlopeScale: math.Abs(gridtest.Wildly(random, 60)), LargestMultiplier: gridtest.Wildly(random, 11),
-					ErrorMW: math.Abs(gridtest.Wildly(random, 60)), Closing: random.IntN(2) == 0, Step: min(int(round), model.BidStep+5)}}
+					ErrorMW: math.Abs(gridtest.Wildly(random, 60)), Closing: random.IntN(2) == 0 && round >= firstClosing, Step: min(int(round), model.BidStep+5)}}
 			if s := r.state(basedOn); round%40 == 0 && len(s.supplies) > 0 && r.Units[0].Movable() {
 				s.supplies[0].slope = 1e70 // no slice has been found that does so much harm
 			}
@@ -46,7 +48,7 @@ func TestNoSliceMakesAnHonestAnswerFail(t *testing.T) {
 				err = errors.Join(ValidateReport(&sent, e), check.Answer(from, slice, &sent))
 			}
 			if reports = append(reports, answer); err != nil {
-				t.Fatalf("seed %d, round %d: %v", seed, round, err)
+				t.Fatalf("seed %d, closing from round %d, round %d: %v", seed, firstClosing, round, err)
 			}
 			if r.state(round).slice == nil {
 				fallbacks++

@@ -31,7 +31,11 @@ func TestHonestViolationsAreSealed(t *testing.T) {
 func TestTheAgentDeclinesLiesAboutItsOwnViolations(t *testing.T) {
 	for reason, change := range map[string]func(*signed.Result){
 		"do not follow from the boundary values": func(res *signed.Result) {
-			res.Outputs.Shortages[0].MW, res.Outputs.Shortages[1].MW = 1, 4
+			res.Outputs.Shortages[0].MW, res.Outputs.Shortages[1].MW = 1, 3
+		},
+		"branch 1 is 0.75 MW over": func(res *signed.Result) { // The sums still hold.
+			res.Outputs.Shortages[0].MW -= 1.5
+			res.Outputs.Shortages[1].MW += 1.5
 		},
 		"branch 1": func(res *signed.Result) { res.Boundary.Sums[0].OverMW = 1 },
 	} {

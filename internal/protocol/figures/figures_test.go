@@ -192,12 +192,22 @@ func BenchmarkDraftCheck(b *testing.B) {
 	}
 }
 
-func TestAPoolThatBidsTakesNoResultOfAPlainRound(t *testing.T) {
-	p := pooltest.New(4, 6)
-	p.Pool.Current().Settings.Method = pool.ADMM
-	c, roster := p.Close(), *p.Pool.Current()
-	roster.Settings.Method = ""
-	pooltest.WantError(t, figures.CheckAnswer(c.Answers.Reports[1], &roster, c.BasedOn[1], c.Answers.Equivalents[1], &c.Update.Slices[1]), "for an ADMM round")
+func TestNoPoolTakesTheResultOfAnADMMRound(t *testing.T) {
+	for _, method := range []string{"", pool.ADMM} {
+		p := pooltest.New(4, 6)
+		roster := p.Pool.Current()
+		roster.Settings.Method = method
+		c := p.Close()
+		answer, basedOn := c.Answers.Reports[1], *c.BasedOn[1]
+		judge := func() error {
+			return figures.CheckAnswer(answer, roster, &basedOn, c.Answers.Equivalents[1], &c.Update.Slices[1])
+		}
+		if err := judge(); err != nil {
+			t.Fatal(err)
+		}
+		basedOn.Values.Bids = nil
+		pooltest.WantError(t, judge(), "for an ADMM round")
+	}
 }
 
 func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {
