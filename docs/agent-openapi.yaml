@@ -47,11 +47,12 @@ paths:
         What is not mentioned stays as it is, except for telemetry. Each list in the body replaces
         that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
-        interval that has no inputs of its own, so put `{}` if nothing has changed.
+        interval that has no `loads` of its own, so put `{}` or `"loads": []` if they have not changed.
 
-        An agent that has lost inputs which it signed for sits out, and says so under `inputs.problem`. It
-        returns with the first request that has `loads` and no `after`, so send all that is in force with that one.
-        With `feeds` in its `config.json`, it waits for such a request for each of those lists.
+        An agent that has lost inputs which it signed for sits out, and says so under `inputs.problem`. It waits for each list
+        that its region can have, but for telemetry, and `inputs.awaited` names those that are still missing. A list counts once it
+        comes in a request with no `after`, so send all that is in force with that one, and `[]` for a list that you do not use.
+        With `feeds` in its `config.json`, it waits only for the loads and those lists.
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
@@ -67,7 +68,7 @@ paths:
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened with other data., content: *error}
-        "412": {description: "The agent lacks the inputs of `after`. Send everything again, without it.", content: *error}
+        "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: The disk failed. Try again., content: *error}
         "507": {description: The agent holds all the inputs that it has room for., content: *error}
@@ -310,6 +311,7 @@ components:
             newest: {type: integer, description: The last interval that has inputs of its own.}
             opened: {type: integer, description: Inputs up to this interval can no longer change.}
             problem: {type: string, description: "Why the files were rejected, or that inputs were lost."}
+            awaited: {type: array, items: {type: string}, description: "The lists that must be given again, after a loss, before the region can bid."}
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
 

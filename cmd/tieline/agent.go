@@ -46,13 +46,14 @@ token from the files that "read_tokens" and "write_tokens" in config.json name:
 console with a page for the region. Give any name, and a token as the password.
 
 Inputs hold until they are changed, but the dispatch calls a region stale in any
-interval that has none of its own. If nothing has changed, put {} for the
-interval before it opens, or repeat any one row under its number.
+interval that has no loads of its own. If they have not changed, put {} for the
+interval before it opens, or repeat any one row of loads.csv under its number.
 
 "max_load_mw" and the other bounds in config.json say what is plausible, and inputs
 beyond them are turned away. 'tieline pool enrol --help' lists them.
 
 An agent that has lost inputs which it signed for sits out until they are sent again.
+It waits for each list that its region can have, and its log names those that are missing.
 
 One process has one API, at the address in the first folder's config.json.`,
 		Example: "  tieline agent westmark/agent-7",

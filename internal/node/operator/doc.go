@@ -15,9 +15,9 @@
 // one interval, the API's. Telemetry is the exception: it holds for its own
 // interval alone.
 //
-// A dispatch says from which interval each region's inputs date, and calls them
+// A dispatch says from which interval each region's loads date, and calls it
 // stale unless that is its own. An operator with nothing to change says so by
-// putting {} for the interval, or by repeating any one row under its number.
+// putting {} for the interval, or by repeating any one load under its number.
 package operator
 
 import "time"

@@ -1,0 +1,110 @@
+package operator
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// loseDisk has the agent come back with an empty store and the default feeds, after it was dispatched in interval 2.
+func (f *fixture) loseDisk() {
+	f.rules.Feeds, f.disk = nil, disktest.New()
+	f.restart()
+	f.Passed(2, 2, 2)
+}
+
+func (f *fixture) expectAwaited(want ...string) {
+	f.Helper()
+	s := f.Status()
+	if !slices.Equal(s.Awaited, want) || !strings.Contains(s.Problem, strings.Join(want, ", ")) {
+		f.Fatalf("the agent waits for %q, want %q; its problem is %q", s.Awaited, want, s.Problem)
+	}
+}
+
+func TestAfterALossTheAgentWaitsOnlyForListsThatItsRegionCanHave(t *testing.T) {
+	bare := &grid.Region{ID: 7, Buses: []grid.Bus{{ID: 1}}}
+	gateway := &grid.Region{ID: 7, Buses: bare.Buses, Ties: make([]grid.Tie, 1), Outside: make([]grid.Outside, 1)}
+	for _, c := range []struct {
+		region      *grid.Region
+		feeds, want []string
+	}{
+		{testRegion(), nil, []string{"loads", "offers", "curves", "ramps", "outages", "ratings", "interfaces"}},
+		{bare, nil, []string{"loads"}},
+		{gateway, nil, []string{"loads", "outages", "ratings", "interchange"}},
+		{testRegion(), []string{"outages", "interchange", "telemetry"}, []string{"loads", "outages"}},
+	} {
+		f := newFixture(t)
+		var err error
+		f.Inputs, err = OpenInputs(c.region, Rules{Feeds: c.feeds}, f.folder, disktest.New())
+		f.expect(err, nil)
+		f.Passed(2, 2, 2)
+		f.expectAwaited(c.want...)
+	}
+}
+
+func TestAnOperatorThatUsesOnlyFilesRestatesAnEmptyListWithItsHeader(t *testing.T) {
+	f := newFixture(t)
+	f.loseDisk()
+	f.expect(f.writeLoads("3,1,81\n"), nil)
+	f.expect(f.writeFile("outages.csv", "interval,branch,status\n9000,1,0\n"), nil)
+	f.expectAwaited("offers", "curves", "ramps", "ratings", "interfaces")
+	for name, header := range map[string]string{
+		"offers": "gen,pmin,pmax,c2,c1", "curves": "gen,mw,price", "ramps": "gen,up,down", "ratings": "branch,rate_a,rate_c", "interfaces": "interface,min_mw,max_mw",
+	} {
+		f.expectLoads(3, false)
+		f.expect(f.writeFile(name+".csv", "interval,"+header+"\n"), nil)
+	}
+	f.expectLoads(3, false, 81, 20)
+}
+
+func TestOldLoadsAreNotRestatedByAnotherFileThatIsCurrent(t *testing.T) {
+	f := newFixture(t)
+	f.Passed(2, 2, 2)
+	f.expect(f.writeLoads("1,1,11\n"), nil)
+	f.expect(f.writeFile("telemetry.csv", "interval,gen,mw\n3,1,99\n"), nil)
+	f.expectLoads(3, false)
+}
+
+// The folder comes back without its store, and with something wrong that has nothing to do with the forecast.
+func TestMendingOneFileDoesNotPassTheOthersOffAsRestated(t *testing.T) {
+	for name, text := range map[string]string{"outage.csv": "misnamed", "offers.csv": "interval,gen,pmin,pmax,c2,c1"} {
+		f := newFixture(t)
+		f.putFileBack("loads.csv", "interval,bus,mw\n3,1,13\n")
+		f.putFileBack("outages.csv", "interval,branch,status\n")
+		f.putFileBack(name, text)
+		f.loseDisk()
+		f.expectAwaited("loads", "offers", "curves", "ramps", "outages", "ratings", "interfaces")
+		f.expect(os.Remove(filepath.Join(f.folder, name)), nil)
+		f.expect(f.poll(), nil)
+		f.expectAwaited("loads", "offers", "curves", "ramps", "outages", "ratings", "interfaces")
+	}
+}
+
+// The feed has never had anything but loads, and sends only what has changed, which may be nothing.
+func TestAFeedOfChangesIsToldWhichListsAreMissing(t *testing.T) {
+	f := newFixture(t)
+	f.loseDisk()
+	f.expect(f.Put(3, 0, load(1, 13)), nil)
+	for _, changes := range []grid.Inputs{load(1, 14), {}} {
+		if err := f.Put(4, 3, changes); !errors.Is(err, ErrGap) || !strings.Contains(err.Error(), "offers, curves, ramps, outages") {
+			t.Errorf("the region sits out, and its feed is told %v", err)
+		}
+	}
+}
+
+// Nothing is lost, but loads.csv has moved on to the interval after the next.
+func TestTrimmedLoadsDoNotMakeTheOtherListsAwaited(t *testing.T) {
+	f := newFixture(t)
+	f.rules.Feeds = nil
+	f.restart()
+	f.expect(f.writeLoads("1,1,80\n"), nil)
+	f.dispatch(1)
+	f.expect(f.writeLoads("3,1,82.0\n"), nil)
+	f.expectAwaited("loads")
+}
