@@ -94,3 +94,22 @@ func TestADispatchOfARoundThatWasNeverAnsweredIsNotScreened(t *testing.T) {
 		t.Error("the agent sealed it")
 	}
 }
+
+// A brief with thousands of closed breakers takes many steps. The test puts one such check before the region's own.
+func TestABriefThatTakesSeveralStepsIsCheckedToItsEndAndOnlyOnce(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		b := readySecure(t, pooltest.NewSecure()).close()
+		f, over := b.final(), false
+		o := b.interval.candidateFor(&f.Head)
+		o.briefs = append(o.briefs, func() (bool, error) { return over, nil })
+		if b.signs(f) || b.signs() || len(o.briefs) != 2 {
+			t.Fatalf("the agent did not wait, or has %d checks to make for 2: %v", len(o.briefs), b.events)
+		}
+		if over = true; late {
+			b.now = b.now.Add(b.pool.Current().Settings.Deadline())
+		}
+		if b.signs() == late {
+			t.Errorf("late: %t, but the agent's events are %v", late, b.events)
+		}
+	}
+}

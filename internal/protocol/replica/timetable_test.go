@@ -39,6 +39,22 @@ func TestReplicaThatHasJustStartedRefusesOnlyWithTheAgentsWord(t *testing.T) {
 	}
 }
 
+func TestAnIntervalThatIsKnownToHaveAnOutcomeIsNotRefusedForTime(t *testing.T) {
+	for claims, allowed := range []bool{true, true, false} { // of four agents, one may be dishonest
+		b := ready(t).wait(3 * time.Second)
+		for region := 1; region <= claims; region++ {
+			b.timetable.heard(region, &message.AgentStatus{Progress: signed.Progress{Committed: 1}, ClockMs: b.now.Add(time.Minute).UnixMilli()})
+		}
+		if b.timetable.allowsRefusal(1) != allowed {
+			t.Errorf("with %d agents that hold its outcome, a refusal is allowed: %t", claims, !allowed)
+		}
+	}
+	b := ready(t).wait(3 * time.Second)
+	if b.send(pool.Agent(1), b.p.Save().Summary()); b.timetable.allowsRefusal(1) {
+		t.Error("the replica has been shown the interval's dispatch, and would refuse it")
+	}
+}
+
 func TestWitnessJudgesARoundThatItsLeaderHasDropped(t *testing.T) {
 	b := ready(t)
 	honest := b.run.Round()
