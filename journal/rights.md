@@ -22,4 +22,4 @@ writes only the new key to `keys.json`, and the operator makes that file one mor
 would have put the key in use back on disk. The price is that the new key is on disk in the clear for a while. A running party now only ever
 adds to its ring, since the file may go before the next restart.
 
-**Left as it was.** A user on a replica's own machine may still submit an amendment without a token; it is the consents that give it force.
+**Left as it was.** A user on a replica's own machine may still submit an amendment without a token; it is the consents that give it force. [That now ends once `read_tokens` is set](bug-strangers-behind-a-proxy.md).

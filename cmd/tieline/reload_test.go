@@ -36,6 +36,58 @@ func TestSIGHUPReloadsTokensAndCertificateOrNothing(t *testing.T) {
 	t.Run("replica", func(t *testing.T) { testReload(t, "coordinator", pool.Replica(1), "/v1/status") })
 }
 
+// A reverse proxy that adds no header makes every stranger look like a user of the replica's own machine.
+func TestOnceReadTokensAreSetALocalCallerNeedsOneToo(t *testing.T) {
+	t.Parallel()
+	const reader = "the-token-of-a-reader"
+	p := newCrampedPool(t)
+	party := must(folder.Open(folder.Dir(p.dir, pool.Replica(1))))
+	write := func(name, text string) {
+		if err := os.WriteFile(party.Path(name), []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	start := func() (*exec.Cmd, func()) {
+		process := exec.CommandContext(p.ctx, "tieline", "coordinator", party.Dir)
+		if err := process.Start(); err != nil {
+			t.Fatal(err)
+		}
+		return process, func() { process.Process.Kill(); process.Wait() }
+	}
+	await := func(token string, status int) {
+		t.Helper()
+		p.retry("waiting for a status", func() error {
+			req := must(http.NewRequestWithContext(p.ctx, "GET", "http://"+party.Config.API+"/v1/status", nil))
+			req.Header.Set("Authorization", "Bearer "+token)
+			resp, err := http.DefaultClient.Do(req)
+			if err != nil {
+				return err
+			}
+			resp.Body.Close()
+			if resp.StatusCode != status {
+				return fmt.Errorf("with the token %q the status is %d, want %d", token, resp.StatusCode, status)
+			}
+			return nil
+		})
+	}
+	process, stop := start()
+	defer func() { stop() }()
+	await("", http.StatusOK)
+
+	write("readers", reader)
+	write(folder.ConfigFile, strings.Replace(string(must(os.ReadFile(party.Path(folder.ConfigFile)))), "{", `{"read_tokens": "readers",`, 1))
+	process.Process.Signal(syscall.SIGHUP)
+	await("", http.StatusUnauthorized)
+	await(reader, http.StatusOK)
+
+	// Withdrawing the last reader's token must not open the replica to all.
+	stop()
+	write("readers", "")
+	_, stop = start()
+	await(party.Token, http.StatusOK)
+	await("", http.StatusUnauthorized)
+}
+
 func testReload(t *testing.T, command string, self pool.Party, path string) {
 	const first, second = "the-first-of-two-tokens", "the-second-of-two-tokens"
 	p := newCrampedPool(t)

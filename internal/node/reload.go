@@ -31,6 +31,7 @@ func (s *secrets) loadTokens(p *folder.Party) (*rights.Tokens, error) {
 		s.tokens = map[*folder.Party]*rights.Tokens{}
 	}
 	s.tokens[p] = rights.NewTokens(grants)
+	s.tokens[p].Insist(p.InsistsOnTokens())
 	return s.tokens[p], nil
 }
 
@@ -60,12 +61,17 @@ func readCertificate(p *folder.Party) (*tls.Certificate, error) {
 // before it uses any, so after an error all is as it was.
 func (g *group) Reload() error { return g.secrets.reload() }
 
-func (s *secrets) reload() (err error) {
+func (s *secrets) reload() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	read := map[*rights.Tokens]rights.Grants{}
+	read, insists := map[*rights.Tokens]rights.Grants{}, map[*rights.Tokens]bool{}
 	for party, tokens := range s.tokens {
-		read[tokens], err = party.FreshGrants()
+		fresh, err := party.Reread()
+		if err != nil {
+			return err
+		}
+		insists[tokens] = fresh.InsistsOnTokens()
+		read[tokens], err = fresh.Grants()
 		if err != nil {
 			return err
 		}
@@ -79,6 +85,7 @@ func (s *secrets) reload() (err error) {
 	}
 	for tokens, grants := range read {
 		tokens.Replace(grants)
+		tokens.Insist(insists[tokens])
 	}
 	return nil
 }

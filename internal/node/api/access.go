@@ -13,18 +13,29 @@ type access int
 
 const (
 	anyone         access = iota // probes, which tell nothing but health
-	readers                      // whoever has a token or is on this machine, and everyone if reading is public
-	clerks                       // whoever has a token to administer, or is on this machine
+	readers                      // whoever has a token or is a local user, and everyone if reading is public
+	clerks                       // whoever has a token to administer, or is a local user
 	administrators               // only with a token to administer
 )
 
-func (s *Server) authorise(w http.ResponseWriter, req *http.Request, right rights.Right, need access) error {
+// caller finds who has made a request, and whether that is a local user who may do without a token.
+func (s *Server) caller(req *http.Request) (holder rights.Holder, local bool) {
+	holder = s.config.Tokens.Holder(presented(req))
+	// A web page can point a name of its own at 127.0.0.1, and a proxy can
+	// pass strangers on to it. Neither is a user on this machine.
+	proxied := req.Header.Get("X-Forwarded-For") != "" || req.Header.Get("Forwarded") != ""
+	if holder.Right != rights.None || proxied || !arrivedOnLoopback(req) || !isLoopback(req.Host) {
+		return holder, false
+	}
+	return s.config.Tokens.Local()
+}
+
+func (s *Server) authorise(w http.ResponseWriter, req *http.Request, right rights.Right, local bool, need access) error {
 	// A browser repeats a password by itself, whichever page made the request, so one only reads.
 	if _, _, password := req.BasicAuth(); password {
 		right = min(right, rights.Read)
 	}
-	onLoopback := arrivedOnLoopback(req)
-	if need != anyone && !onLoopback && req.TLS == nil {
+	if need != anyone && !arrivedOnLoopback(req) && req.TLS == nil {
 		return &failure{http.StatusForbidden, "unauthorized", "off loopback this API needs TLS"}
 	}
 	switch {
@@ -32,10 +43,7 @@ func (s *Server) authorise(w http.ResponseWriter, req *http.Request, right right
 		return nil
 	case right != rights.None:
 		return &failure{http.StatusForbidden, "unauthorized", "this token may only read: send one from this replica's admin_tokens as a bearer token"}
-	case need == administrators:
-	// A web page can point a name of its own at 127.0.0.1, and a proxy can
-	// pass strangers on to it. Neither is a user on this machine.
-	case onLoopback && isLoopback(req.Host) && req.Header.Get("X-Forwarded-For") == "" && req.Header.Get("Forwarded") == "":
+	case local && need != administrators:
 		return nil
 	}
 	w.Header().Set("WWW-Authenticate", `Basic realm="Tieline: give a token as the password"`)

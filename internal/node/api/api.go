@@ -120,9 +120,9 @@ func New(config Config) *Server {
 	}
 	for _, r := range append(s.routes(), route{"/v1/", readers, true, noSuchPath}, route{"/", readers, true, s.console}) {
 		s.mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) {
-			holder := s.config.Tokens.Holder(presented(req))
+			holder, local := s.caller(req)
 			holder.Serve(req, func(req *http.Request) {
-				if err := s.serve(r, holder.Right, w, req); err != nil {
+				if err := s.serve(r, holder.Right, local, w, req); err != nil {
 					s.fail(w, req, err)
 				}
 			})
@@ -140,8 +140,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	out.finish()
 }
 
-func (s *Server) serve(r route, right rights.Right, w http.ResponseWriter, req *http.Request) error {
-	if err := s.authorise(w, req, right, r.access); err != nil {
+func (s *Server) serve(r route, right rights.Right, local bool, w http.ResponseWriter, req *http.Request) error {
+	if err := s.authorise(w, req, right, local, r.access); err != nil {
 		return err
 	}
 	if !r.always && s.replica.Recovering() {

@@ -53,16 +53,17 @@ func (p *Party) Grants() (rights.Grants, error) {
 	return grants, nil
 }
 
-// FreshGrants is Grants by the config and the token file as they now are on disk.
-func (p *Party) FreshGrants() (rights.Grants, error) {
+// InsistsOnTokens reports whether users of a replica's own machine need a token too. A reverse proxy
+// there can make any stranger look like one, so they do as soon as the config says who may read.
+func (p *Party) InsistsOnTokens() bool { return p.Config.ReadTokens != "" }
+
+// Reread returns the party with its config and its token file as they now are on disk, and no keys.
+func (p *Party) Reread() (*Party, error) {
 	fresh, err := OpenConfig(p.Dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := fresh.loadToken(); err != nil {
-		return nil, err
-	}
-	return fresh.Grants()
+	return fresh, fresh.loadToken()
 }
 
 func unfitForAHeader(r rune) bool { return r <= ' ' || r > '~' }

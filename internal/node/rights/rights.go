@@ -22,7 +22,7 @@ const (
 // Grants give each token its right.
 type Grants map[string]Right
 
-// A Holder is whoever shows one token. The zero Holder is a stranger.
+// A Holder is whoever shows one token. The zero Holder is a stranger, and so is one whose Right is None.
 type Holder struct {
 	Name  string // tells one holder from another, and nothing about the token
 	Right Right
@@ -35,7 +35,7 @@ type Holder struct {
 // stream does not outlive its token. It then breaks the connection, because
 // a handler that gives up without a word would seem to have succeeded.
 func (h Holder) Serve(req *http.Request, serve func(*http.Request)) {
-	if h.Right == None {
+	if h.valid == nil {
 		serve(req)
 		return
 	}
@@ -55,13 +55,39 @@ type Tokens struct {
 	// Tokens are looked up by their hashes, so the time that a look-up takes
 	// tells nothing about how nearly a guess was right.
 	holders map[[sha256.Size]byte]Holder
+	// local stands for all who show no token on this machine. It has no context while they must show one.
+	local Holder
 }
 
 // NewTokens accepts the tokens that are granted a right.
 func NewTokens(grants Grants) *Tokens {
 	t := new(Tokens)
 	t.Replace(grants)
+	t.Insist(false)
 	return t
+}
+
+// Insist says whether a user of the party's own machine needs a token, as anyone else does.
+func (t *Tokens) Insist(always bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if always && t.local.valid != nil {
+		t.local.withdraw()
+		t.local = Holder{}
+	} else if !always && t.local.valid == nil {
+		t.local.valid, t.local.withdraw = context.WithCancel(context.Background())
+	}
+}
+
+// Local is a user of this machine who shows no token, and whether that is allowed.
+// Such a user's requests are broken off once it is not.
+func (t *Tokens) Local() (h Holder, allowed bool) {
+	if t == nil {
+		return Holder{}, true
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.local, t.local.valid != nil
 }
 
 // Replace accepts these tokens in place of the present ones. The holder of a
