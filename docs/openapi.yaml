@@ -24,8 +24,8 @@ info:
     `/metrics`, `/livez` and this file.
 
     **Access.** A request from the replica's own machine, to a loopback name and
-    not through a proxy, needs no token. Any other needs TLS, and a token unless
-    the replica sets `public_read`. A browser gives the token as the password. A token
+    not through a proxy, needs no token unless the replica sets `read_tokens`. Any other needs
+    TLS, and a token unless the replica sets `public_read`, which lets everyone read. A browser gives the token as the password. A token
     from `read_tokens` allows every GET, and gets 403 for a POST. One from
     `admin_tokens`, or the file `token` in the replica's folder, allows everything.
 
@@ -771,7 +771,7 @@ components:
     Summary:
       type: object
       additionalProperties: false
-      required: [interval, first_interval, status, state, in_force, digest, absent, penalty, rounds, elapsed_ms, proofs]
+      required: [interval, first_interval, status, state, in_force, digest, roster_version, absent, penalty, rounds, elapsed_ms, proofs]
       properties:
         interval: {$ref: "#/components/schemas/Interval"}
         first_interval: {$ref: "#/components/schemas/Interval"}
@@ -779,7 +779,8 @@ components:
         state: {$ref: "#/components/schemas/State"}
         in_force: {type: integer}
         digest: {$ref: "#/components/schemas/Hash"}
-        reason: {type: string, description: "The signed text, with the roster's names added after their numbers."}
+        roster_version: {type: integer, description: "The version of the roster under which it was signed, whose names apply to it."}
+        reason: {type: string, description: "The signed text, with that roster's names added after their numbers."}
         opened_ms: {type: integer}
         absent: {$ref: "#/components/schemas/Regions"}
         outdated: {$ref: "#/components/schemas/Outdated"}

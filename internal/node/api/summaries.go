@@ -19,6 +19,7 @@ type summary struct {
 	State       tables.State     `json:"state"`
 	InForce     uint64           `json:"in_force"`
 	Digest      pool.Hash        `json:"digest"`
+	Roster      int              `json:"roster_version"`
 	Reason      string           `json:"reason,omitempty"`
 	OpenedMs    int64            `json:"opened_ms,omitempty"`
 	Absent      []int            `json:"absent"`
@@ -36,6 +37,11 @@ func (s *Server) summarise(r *machine.Record) summary {
 		Status: "refused", State: tables.StateAfter(o), Digest: o.Digest(), Absent: []int{},
 		Rounds: r.Rounds, ElapsedMs: r.ElapsedMs, Proofs: []proofNote{},
 	}
+	roster, err := o.Roster(s.replica.Pool())
+	if err != nil {
+		roster = s.replica.Pool().Current()
+	}
+	sum.Roster = roster.Version
 	sum.First, sum.Interval = o.Span()
 	sum.InForce, _ = o.InForce()
 	if o.Saved() {
@@ -43,7 +49,7 @@ func (s *Server) summarise(r *machine.Record) summary {
 		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(tables.OutdatedIn(o))
 		sum.PenaltyPerH = dispatch.PenaltyPerH(dispatch.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
 	} else {
-		sum.Reason = s.replica.Pool().Current().WithNames(o.Refusal.Reason)
+		sum.Reason = roster.WithNames(o.Refusal.Reason)
 	}
 	for _, in := range s.filedWith(r) {
 		sum.Proofs = append(sum.Proofs, noteOf(in))

@@ -1,9 +1,13 @@
-// The roster in force, from pool.json.
+// The roster in force, from pool.json, and those before it.
 
 import { foreign, h } from './dom.js';
 
 export class Roster {
+  #file;
+  #earlier = new Map();
+
   constructor({ founding, amendments }) {
+    this.#file = { founding, amendments: amendments ?? [] };
     this.settings = founding.settings;
     this.version = 1;
     this.members = new Map(founding.members.map((m) => [m.party, m]));
@@ -21,6 +25,15 @@ export class Roster {
     const named = (kind) => new Map([...this.members.values()].flatMap((m) => m.names?.[kind] ?? []).map(({ id, name }) => [id, name]));
     this.names = { buses: named('buses'), generators: named('generators'), branches: named('branches') };
     this.tieEnds = new Map(this.regions.flatMap((r) => r.ties).map((tie) => [tie.branch, [tie.from, tie.to]]));
+  }
+
+  // of is the roster under which a dispatch was signed. Its regions and equipment may have had other names then.
+  of(market) {
+    const version = market?.summary.roster_version;
+    if (!(version < this.version)) return this;
+    const { founding, amendments } = this.#file;
+    if (!this.#earlier.has(version)) this.#earlier.set(version, new Roster({ founding, amendments: amendments.filter((a) => a.version <= version) }));
+    return this.#earlier.get(version);
   }
 
   // A link stands for all the ties between the regions at two positions.

@@ -17,7 +17,7 @@ const price = (x) => number(x, 2);
 const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const violatedIn = (r) => scarcities(r).map((text) => [' ', tag('bad', text)]);
 const columns = [
-  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, known.roster?.title(r.region) ?? r.region), violatedIn(r), warnings(r)] },
+  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, r.roster?.title(r.region) ?? r.region), violatedIn(r), warnings(r)] },
   numeric('Mean $/MWh', (r) => r.mean_lmp, price),
   numeric('Lowest', (r) => r.min_lmp, price),
   numeric('Highest', (r) => r.max_lmp, price),
@@ -29,14 +29,15 @@ const columns = [
 ];
 
 function record(s) {
+  const roster = known.roster?.of({ summary: s });
   return [
     heading('Record'),
     facts(
       s.opened_ms && ['Opened', moment(s.opened_ms)],
       s.reason && ['Reason', foreign(s.reason)],
       ['In force after', s.in_force ? h('a', { href: `#/intervals/${s.in_force}` }, `Interval ${s.in_force}`) : 'No dispatch'],
-      s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60))],
-      s.outdated?.stale.regions.length > 0 && ['Stale inputs', h('span.chips', regionList(s.outdated.stale.regions, 60))],
+      s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60, roster))],
+      s.outdated?.stale.regions.length > 0 && ['Stale inputs', h('span.chips', regionList(s.outdated.stale.regions, 60, roster))],
       proofsIn(s).length > 0 && ['Incidents', proofsIn(s).map((proof) => h('div', incidentLink(proof, s.interval)))],
       ['Digest', h('code', s.digest)]),
   ];
@@ -74,6 +75,7 @@ export function interval(main, n) {
     drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
+    const roster = known.roster?.of(market ?? value);
     patch(strip,
       figure('Outcome', [s.status === 'saved' ? 'Dispatch' : s.in_force ? `Interval ${s.in_force} holds` : 'No dispatch', outcomeTag(s)], explanation(s)),
       figure(unsigned('Took'), s.elapsed_ms ? seconds(s.elapsed_ms) : '–', s.rounds > 0 && count(s.rounds, 'round')),
@@ -82,7 +84,7 @@ export function interval(main, n) {
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
     patch(binding, bindingLines(market, Infinity));
-    drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions ?? []);
-    map.show(known.roster, market, new Map(), 'No dispatch was in force.');
+    drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions.map((r) => ({ ...r, roster })) ?? []);
+    map.show(roster, market, new Map(), 'No dispatch was in force.');
   };
 }

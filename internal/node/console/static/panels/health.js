@@ -25,7 +25,7 @@ export function trouble() {
 }
 
 // regionList names sorted regions. Runs are joined, as a lost machine takes a run.
-export function regionList(regions, most = maxNamed) {
+export function regionList(regions, most = maxNamed, roster = known.roster) {
   const runs = [];
   for (const id of regions) {
     if (runs.at(-1)?.[1] === id - 1) runs.at(-1)[1] = id;
@@ -34,8 +34,8 @@ export function regionList(regions, most = maxNamed) {
   const text = ([first, last]) => (first < last ? `${first}–${last}` : `${first}`);
   const rest = runs.slice(most);
   // A few regions have room for their names.
-  const name = ([first, last]) => first === last && regions.length <= 3 && known.roster?.region(first)?.name;
-  const title = ([first, last]) => [...new Set([first, last])].map((id) => known.roster?.plainTitle(id)).join(' to ');
+  const name = ([first, last]) => first === last && regions.length <= 3 && roster?.region(first)?.name;
+  const title = ([first, last]) => [...new Set([first, last])].map((id) => roster?.plainTitle(id)).join(' to ');
   return [
     runs.slice(0, most).map((run) => h('span.chip', { title: title(run) }, text(run), name(run) ? [' ', foreign(name(run))] : [])),
     rest.length > 0 && h('span.quiet', { title: rest.map(text).join(', ') }, `+${number(regions.length - regions.indexOf(rest[0][0]))} more`),

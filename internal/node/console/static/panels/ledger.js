@@ -61,13 +61,14 @@ const whole = (...content) => {
 
 export function bindingLines(market, most) {
   if (!market || !known.roster) return [heading('Binding limits'), trust() === 'connecting' || market ? loading() : empty('No dispatch is known.')];
-  const lines = known.roster.binding(market.regions);
-  const where = (l) => h('span', { title: (l.flow ?? [l.region]).map((id) => known.roster.plainTitle(id)).join(' → ') },
+  const roster = known.roster.of(market);
+  const lines = roster.binding(market.regions);
+  const where = (l) => h('span', { title: (l.flow ?? [l.region]).map((id) => roster.plainTitle(id)).join(' → ') },
     l.flow ? `Tie ${l.flow.join(' → ')}` : l.interface ? `At ${l.shadow_price > 0 ? 'maximum' : 'minimum'}` : `Region ${l.region}`);
   return [
     heading('Binding limits', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
     lines.length === 0 ? empty('No limit binds.') : table([
-      { title: 'Limit', cell: (l) => whole(known.roster.limit(l), l.overload_mw > 0 && [' ', tag('bad', `${megawatts(l.overload_mw)} MW over`)]), kind: 'wide wraps' },
+      { title: 'Limit', cell: (l) => whole(roster.limit(l), l.overload_mw > 0 && [' ', tag('bad', `${megawatts(l.overload_mw)} MW over`)]), kind: 'wide wraps' },
       { title: 'Where', cell: where },
       { title: 'Shadow price', cell: (l) => dollars(Math.abs(l.shadow_price)), kind: 'figure' },
     ], lines.slice(0, most)),

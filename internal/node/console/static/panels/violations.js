@@ -6,17 +6,19 @@ import { known } from '../watch.js';
 
 const kinds = { shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' };
 
-export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations);
+export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations).map((v) => ({ ...v, roster: known.roster?.of(market) }));
+
+const rosterOf = (v) => v.roster ?? known.roster;
 
 function place(v) {
-  if (v.kind === 'overload') return known.roster?.limit(v) ?? (v.interface ? `Interface ${v.interface}` : `Branch ${v.branch}`);
-  return [v.held ? 'Held exchange, at ' : '', known.roster?.bus(v.bus) ?? `Bus ${v.bus}`];
+  if (v.kind === 'overload') return rosterOf(v)?.limit(v) ?? (v.interface ? `Interface ${v.interface}` : `Branch ${v.branch}`);
+  return [v.held ? 'Held exchange, at ' : '', rosterOf(v)?.bus(v.bus) ?? `Bus ${v.bus}`];
 }
 
 const noun = (v) => (v.contingency ? 'Contingency overload' : kinds[v.kind]);
 const kindOf = (v) => noun(v) + (v.held ? ' of held exchange' : '');
 
-const regionOf = (v) => known.roster?.title(v.region) ?? `Region ${v.region}`;
+const regionOf = (v) => rosterOf(v)?.title(v.region) ?? `Region ${v.region}`;
 
 export const violationColumns = [
   { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kindOf(v)) },
