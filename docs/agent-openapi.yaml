@@ -314,6 +314,7 @@ components:
             awaited: {type: array, items: {type: string}, description: "The lists that must be given again, after a loss, before the region can bid."}
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
+        needs_switch: {type: boolean, description: "The pool is still in format 1, in which this program takes no part. See the runbook."}
 
     InForce:
       type: object

@@ -956,6 +956,7 @@ components:
                 properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}
             sync_ms: {type: number, description: The median time of the last nine syncs of its disk.}
             format: {type: integer, description: The format in force. A party whose program does not know it is left behind.}
+            needs_switch: {type: boolean, description: "The pool is still in format 1, in which this replica's program takes no part. See the runbook."}
             programs:
               type: array
               description: What this replica runs, and what each party said that it runs when it last connected.

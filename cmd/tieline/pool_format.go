@@ -140,6 +140,19 @@ func printPrograms(out io.Writer, now *replica.Snapshot) {
 	}
 }
 
+// printSwitch says what to do if a replica waits for a switch of format. Such a replica takes no part, so
+// who runs what is shown by its account if no other has one.
+func (s *poolStatus) printSwitch(out io.Writer) {
+	i := slices.IndexFunc(s.Replicas, func(r replicaStatus) bool { return r.Snapshot != nil && r.Snapshot.NeedsSwitch })
+	if i < 0 {
+		return
+	}
+	if s.bestInformed() == nil {
+		printPrograms(out, s.Replicas[i].Snapshot)
+	}
+	fmt.Fprintf(out, "format      %s says that %v\n", s.Replicas[i].URL, pool.ErrAwaitsSwitch)
+}
+
 // leftBehind reports whether a replica says that its own program does not know the format in force.
 func leftBehind(now *replica.Snapshot) bool {
 	return slices.ContainsFunc(now.Programs, func(p replica.Program) bool {

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -44,5 +48,26 @@ func TestNoSwitchLeavesThePoolAtTheMercyOfOneParty(t *testing.T) {
 		if got := fmt.Sprint(checkSwitch(r, c.accounts, 2, own, c.despite)); !strings.Contains(got, c.want) {
 			t.Errorf("%s: %s", name, got)
 		}
+	}
+}
+
+func TestStatusAndUpSayHowAPoolOfFormat1GoesOn(t *testing.T) {
+	waiting := &replica.Snapshot{Replica: 1, Recovering: true, Format: 1, NeedsSwitch: true,
+		Programs: []replica.Program{{Version: "v2", Format: 2, Parties: []pool.Party{pool.Replica(1), pool.Agent(3)}}}}
+	var out strings.Builder
+	(&poolStatus{Replicas: []replicaStatus{{URL: "http://site-1", Snapshot: waiting}}}).print(&out)
+	for _, want := range []string{"Upgrading from format 1", "up to format 2: replica-1 agent-3", "waiting for the switch"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("status does not say %q:\n%s", want, &out)
+		}
+	}
+	dir := t.TempDir()
+	site := &folder.Party{Dir: folder.Dir(dir, pool.Replica(1)), Config: folder.Config{Party: pool.Replica(1)}}
+	old := pooltest.New(4, 2).InFormat1().Pool.Marshal()
+	if err := errors.Join(os.Mkdir(site.Dir, 0o700), site.SaveConfig(), os.WriteFile(filepath.Join(dir, folder.PoolFile), old, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	if err := runUp(t.Context(), dir, 1, new(upPrinter)); !errors.Is(err, pool.ErrAwaitsSwitch) {
+		t.Errorf("up says: %v", err)
 	}
 }

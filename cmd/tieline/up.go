@@ -53,6 +53,9 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 	if err != nil {
 		return err
 	}
+	if p.Current().AwaitsSwitch() {
+		return fmt.Errorf("%s: %w", dir, pool.ErrAwaitsSwitch)
+	}
 	logs, err := disk.Open(filepath.Join(dir, "logs"))
 	if errors.Is(err, disk.ErrLocked) {
 		return fmt.Errorf("%s is up already: stop the other 'tieline up' first", dir)

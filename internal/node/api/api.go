@@ -82,6 +82,8 @@ type route struct {
 // A handler returns an error only if it has written nothing.
 type handler func(http.ResponseWriter, *http.Request) error
 
+const amendPattern = "POST /v1/amendments"
+
 func (s *Server) routes() []route {
 	return []route{
 		{"GET /v1/dispatch", readers, false, s.inForce},
@@ -99,7 +101,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/proofs/{digest}/recipients", readers, false, s.recipients},
 		{"GET /v1/pool", readers, false, s.pool},
 		{"GET /v1/amendments", readers, false, s.amendments},
-		{"POST /v1/amendments", clerks, false, s.amend},
+		{amendPattern, clerks, false, s.amend},
 		{"POST /v1/intervals/{n}/open", administrators, false, s.open},
 		{"GET /v1/status", readers, true, s.status},
 		{"GET /v1/openapi.yaml", readers, true, s.openAPI},
@@ -144,8 +146,12 @@ func (s *Server) serve(r route, right rights.Right, local bool, w http.ResponseW
 	if err := s.authorise(w, req, right, local, r.access); err != nil {
 		return err
 	}
-	if !r.always && s.replica.Recovering() {
+	switch {
+	case r.always || !s.replica.Recovering():
+	case !s.replica.Pool().Current().AwaitsSwitch():
 		return errRecovering
+	case r.pattern != amendPattern: // it cannot catch up before the switch, which comes as an amendment
+		return &failure{errRecovering.status, errRecovering.Code, pool.ErrAwaitsSwitch.Error()}
 	}
 	return r.serve(w, req)
 }

@@ -35,5 +35,5 @@ func Visit(ctx context.Context, addr string, self ed25519.PrivateKey, likely Key
 }
 
 // IsVisit reports whether the connection was made by Visit, or joins two ends of which one
-// does not know the other's format.
+// does not know the other's format, or takes no part in its own.
 func (l *Link) IsVisit() bool { return l.visit }
