@@ -5,13 +5,19 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // Join amends the pool to take in one of the Scenario's Joiners. Its agent starts
-// when the fault ends.
+// when the fault ends. If the agents cannot consent to that yet, nothing happens.
 var Join = Harm{"joins the pool", func(w *world, n *node) func() {
+	a := &pool.Amendment{Reason: "a region joins", Enrol: []*pool.Member{w.enrolment(n, 1)}}
+	if _, err := w.review(a); err != nil {
+		w.tracef("the operators do not consent: %v", err)
+		return func() {}
+	}
 	undo := w.trouble(n)
-	w.amend(&pool.Amendment{Reason: "a region joins", Enrol: []*pool.Member{w.enrolment(n, 1)}})
+	w.amend(a)
 	return func() {
 		n.poolFile, n.downs = w.pool, n.downs-1
 		w.start(n)
@@ -48,11 +54,17 @@ func (w *world) amend(a *pool.Amendment) {
 	w.announce(w.pool)
 }
 
+// review makes a the next amendment, and checks it as an operator would who has the dispatch in force.
+func (w *world) review(a *pool.Amendment) (*signer.Draft, error) {
+	a.Version, a.Parent = w.pool.Current().Version+1, w.pool.Current().Hash
+	inForce, _ := w.referee.Outcome(w.referee.Committed()).InForce()
+	return signer.Review(w.pool, a, w.referee.Outcome(inForce))
+}
+
 func (w *world) consent(a *pool.Amendment) {
-	roster := w.pool.Current()
-	a.Version, a.Parent = roster.Version+1, roster.Hash
-	for _, m := range roster.Agents {
-		a.Consent(m.Party.ID, w.byParty[m.Party].keys.For(roster, m.Party))
+	draft := must(w.review(a))
+	for _, m := range w.pool.Current().Agents {
+		a.Add(must(draft.Consent(m.Party.ID, w.byParty[m.Party].keys)))
 	}
 	w.pool = must(w.pool.Amend(a))
 }

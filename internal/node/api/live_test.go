@@ -116,7 +116,7 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 
 	a := &pool.Amendment{Version: 2, Parent: l.pool.Fingerprint(), Reason: "more time", Settings: &pool.Settings{DeadlineMs: 90000}}
 	for _, m := range l.pool.Current().Agents {
-		a.Consent(m.Party.ID, l.party(m.Party).Keys[0])
+		a.Add(pool.Consent{Region: m.Party.ID, Signature: l.party(m.Party).Keys[0].Sign(a.Digest())})
 	}
 	if err := must(client.New(client.Config{Pool: l.pool.Marshal()})).Amend(ctx, must(json.Marshal(a))); err != nil {
 		t.Fatal(err)

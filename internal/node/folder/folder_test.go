@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -124,7 +125,7 @@ func TestPoolFileNeitherGoesBackNorChangesSides(t *testing.T) {
 		t.Fatal("the readmission is not in force")
 	}
 	fork := proposal(first, "a fork")
-	fork.Consents = must(everyConsent(dir, first.Current(), fork.Digest()))
+	fork.Consents = must(everyConsent(dir, first, fork))
 	refused(t, SavePool(path, must(first.Amend(fork))), "a different version 2")
 }
 
@@ -207,7 +208,7 @@ func TestHistoryIsFoundedOnceAndNeverByAReplacement(t *testing.T) {
 
 	a, dir := proposal(p, "a new site"), filepath.Join(root, "new-site")
 	a.Enrol = append(a.Enrol, must(Enrol(dir, "trial", *p.Current().Replicas[0], Config{}, nil)).Member)
-	a.Consents = must(everyConsent(root, p.Current(), a.Digest()))
+	a.Consents = must(everyConsent(root, p, a))
 	p = must(p.Amend(a))
 	refused(t, must(Open(dir)).Confirm(p, Found), "must not found")
 	ok(must(Open(dir)).Confirm(p, Unstated))
@@ -240,7 +241,7 @@ func FuzzPublicFiles(f *testing.F) {
 	dir, p := wholePool(f)
 	path := filepath.Join(dir, "received.json")
 	a := must(Readmit(dir, pool.Agent(1)))
-	for _, v := range []any{a, Enrolment{"trial", a.Enrol[0]}, Consent{a.Digest(), a.Consents[0]}} {
+	for _, v := range []any{a, Enrolment{"trial", a.Enrol[0]}, Consent{Amendment: a.Digest(), Consent: a.Consents[0]}} {
 		ok(writeJSON(path, v, public))
 		f.Add(must(os.ReadFile(path)))
 	}
@@ -253,7 +254,7 @@ func FuzzPublicFiles(f *testing.F) {
 		if got, err := ReadAmendment(path); err == nil {
 			p.Preview(got)
 		}
-		if Collect(p.Current(), proposal(p, "never consented to"), []string{path}) == nil {
+		if _, err := Collect(p.Current(), proposal(p, "never consented to"), []string{path}); err == nil {
 			t.Fatal("a forged consent was accepted")
 		}
 	})
@@ -297,4 +298,46 @@ func TestARotationByRootLeavesTheKeysToTheirService(t *testing.T) {
 	if owner := must(os.Stat(party.Path(KeysFile))).Sys().(*syscall.Stat_t).Uid; owner != service {
 		t.Errorf("the keys now belong to user %d", owner)
 	}
+}
+
+func TestADraftIsAbandonedOnlyByNameAndWhileThePoolIsStopped(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	root, members := t.TempDir(), []*pool.Member{}
+	for _, r := range smallGrid().Base() {
+		members = append(members, must(Enrol(Dir(root, pool.Agent(r.ID)), "trial", pool.Member{Party: pool.Agent(r.ID)}, Config{}, r)).Member)
+	}
+	site := pool.Member{Party: pool.Replica(1), Address: listener.Addr().String()}
+	p := must(Assemble("trial", settings, append(members, must(Enrol(Dir(root, site.Party), "trial", site, Config{}, nil)).Member)))
+	party, first, second := must(Open(Dir(root, pool.Agent(1)))), proposal(p, "first"), proposal(p, "second")
+	abandon := func(rival pool.Hash) error { _, err := party.Abandon(p, rival, second); return err }
+
+	must(party.Consent(p, first))
+	ok(os.RemoveAll(party.Path(consentsDir)))
+	_, err := party.Consent(p, second)
+	refused(t, err, "already consented")
+	refused(t, abandon(first.Digest()), "replica-1 is running")
+	listener.Close()
+	running := must(disk.Open(party.DataDir()))
+	refused(t, abandon(first.Digest()), "beginning with this agent")
+	running.Close()
+	refused(t, abandon(pool.Hash{1}), "already consented")
+
+	ok(party.CheckSettled(p))
+	ok(abandon(first.Digest()))
+	if must(party.Consent(p, second)).Abandons != first.Digest() {
+		t.Error("a repeated consent hides that it abandons a draft")
+	}
+	refused(t, party.CheckSettled(p), "start it only after")
+	second.Consents = must(everyConsent(root, p, second))
+	ok(party.CheckSettled(must(p.Amend(second))))
+}
+
+func TestAFolderOfAnEarlierReleaseRemembersItsConsent(t *testing.T) {
+	dir, p := wholePool(t)
+	party := must(Open(Dir(dir, pool.Agent(1))))
+	must(party.Consent(p, proposal(p, "first")))
+	ok(os.Remove(party.Path(givenFile)))
+	_, err := party.Consent(p, proposal(p, "second"))
+	refused(t, err, "already consented")
 }

@@ -79,7 +79,7 @@ func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
 			a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash}
 			fill(p, a)
 			for _, m := range r.Agents {
-				a.Consent(m.Party.ID, p.Secret(m.Party))
+				a.Add(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(a.Digest())})
 			}
 			var err error
 			if p.Pool, err = p.Pool.Amend(a); err != nil {

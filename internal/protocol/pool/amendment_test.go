@@ -28,15 +28,15 @@ func TestReadmissionNeedsAGenuineQuorum(t *testing.T) {
 		{"a repeat set apart", "repeated", func(a *Amendment) { a.Consents = append(consented(a, 3, 4).Consents, a.Consents[0]) }},
 		{"its key under others' names", "not genuine", func(a *Amendment) {
 			for region := 2; region <= 4; region++ {
-				a.Consent(region, secretOf(Agent(4), 0))
+				signAs(a, region, secretOf(Agent(4), 0))
 			}
 		}},
 		{"the replicas", "not genuine", func(a *Amendment) {
 			for n := 1; n <= 3; n++ {
-				a.Consent(n, secretOf(Replica(n), 0))
+				signAs(a, n, secretOf(Replica(n), 0))
 			}
 		}},
-		{"the key that is being enrolled", "not genuine", func(a *Amendment) { consented(a, 2, 3).Consent(4, secretOf(Agent(4), 1)) }},
+		{"the key that is being enrolled", "not genuine", func(a *Amendment) { signAs(consented(a, 2, 3), 4, secretOf(Agent(4), 1)) }},
 		{"members that it brings along", "not genuine", func(a *Amendment) {
 			a.Enrol = append(a.Enrol, enrolled(Agent(5), 0), enrolled(Agent(6), 0))
 			consented(a, 4, 5, 6)

@@ -62,7 +62,7 @@ func proposal(p *Pool, enrol ...*Member) *Amendment {
 // consented adds the consents of these regions, by their founding keys.
 func consented(a *Amendment, regions ...int) *Amendment {
 	for _, region := range regions {
-		a.Consent(region, secretOf(Agent(region), 0))
+		signAs(a, region, secretOf(Agent(region), 0))
 	}
 	return a
 }
@@ -79,4 +79,9 @@ func refused(t *testing.T, err error, because string) {
 	if err == nil || !strings.Contains(err.Error(), because) {
 		t.Fatalf("got %v, want an error about %q", err, because)
 	}
+}
+
+// signAs adds a region's consent, by any key and with no check.
+func signAs(a *Amendment, region int, secret *Secret) {
+	a.Add(Consent{region, secret.Sign(a.Digest())})
 }
