@@ -15,6 +15,8 @@ type keys struct {
 	dir  string
 	self pool.Party
 
+	retired []ed25519.PrivateKey // the TLS keys of generations that had left the key file at the start
+
 	mu     sync.Mutex
 	ring   pool.Keyring // oldest first
 	loaded time.Time
@@ -42,8 +44,11 @@ func (k *keys) reload() {
 
 // anyLink returns each of the party's TLS keys in turn, from the newest back.
 func (k *keys) anyLink(turn int) ed25519.PrivateKey {
-	ring := k.all()
-	return ring[len(ring)-1-turn%len(ring)].Link
+	links := slices.Clone(k.retired)
+	for _, s := range k.all() {
+		links = append(links, s.Link)
+	}
+	return links[len(links)-1-turn%len(links)]
 }
 
 // link returns, at turn 0, the TLS key that the roster lists, and at later turns

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -19,10 +20,12 @@ import (
 // credentials, decrypted and in memory that is never swapped.
 const credentialsVariable = "CREDENTIALS_DIRECTORY"
 
-// keysFile is keys.json. Old generations stay, because a party that comes back
-// with an old disk needs the key of the old roster until it has caught up.
+// keysFile is keys.json. A generation's seed stays only until an amendment has retired it: see [Party.RetireKeys].
 type keysFile struct {
 	Seeds []pool.Hash `json:"secret_seeds"`
+	// RetiredLinks are the TLS keys of retired generations, which can sign nothing of the pool's. A replica
+	// that has missed the amendment knows the party by no other, and could not otherwise be told of it.
+	RetiredLinks []pool.Hash `json:"retired_link_keys,omitempty"`
 }
 
 // ReadKeys returns a party's keys, oldest first: those in its credentials, and
@@ -117,13 +120,63 @@ func (p *Party) loadKeys() (err error) {
 	return err
 }
 
-// saveKeys rewrites keys.json.
-func (p *Party) saveKeys(ring pool.Keyring) error {
+// RetiredLinks returns the TLS keys that keys.json has kept of retired generations, oldest first.
+func (p *Party) RetiredLinks() (keys []ed25519.PrivateKey) {
 	var file keysFile
+	_ = readJSON(p.Path(KeysFile), &file) // ReadKeys says what is wrong with it, and it may be missing
+	for _, seed := range file.RetiredLinks {
+		keys = append(keys, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	return keys
+}
+
+// saveKeys rewrites keys.json with a ring, and keeps the TLS keys of retired generations.
+func (p *Party) saveKeys(ring pool.Keyring, retired ...*pool.Secret) error {
+	var file keysFile
+	for _, key := range p.RetiredLinks() {
+		file.RetiredLinks = append(file.RetiredLinks, pool.Hash(key.Seed()))
+	}
+	for _, s := range retired {
+		file.RetiredLinks = append(file.RetiredLinks, pool.Hash(s.Link.Seed()))
+	}
 	for _, s := range ring {
 		file.Seeds = append(file.Seeds, s.Seed)
 	}
 	return writeJSON(p.Path(KeysFile), &file, private)
+}
+
+// RetireKeys takes out of keys.json the seeds that pl has retired. Keys that were stolen at different times could otherwise
+// add up to a whole roster's. It waits until the party's pool.json has retired them too, since no old disk can then take the party
+// back to a roster that lists them. It does nothing unless keys.json also holds the key in force.
+func (p *Party) RetireKeys(pl *pool.Pool) error {
+	self := p.Config.Party
+	split := func(pl *pool.Pool) (kept, retired pool.Keyring) {
+		_, own, _ := readKeys(p.Dir, self)
+		if own.For(pl.Current(), self) == nil {
+			return own, nil
+		}
+		for _, s := range own {
+			if pl.HasRetired(s.Key()) {
+				retired = append(retired, s)
+			} else {
+				kept = append(kept, s)
+			}
+		}
+		return kept, retired
+	}
+	if _, retired := split(pl); len(retired) == 0 {
+		return nil
+	}
+	filed, err := p.LoadPool()
+	if err != nil {
+		return err
+	}
+	return locked(p.Dir, func() error {
+		if kept, retired := split(filed); len(retired) > 0 {
+			return p.saveKeys(kept, retired...)
+		}
+		return nil
+	})
 }
 
 // NewKeys adds a generation of keys, which is on disk before anyone sees it.
