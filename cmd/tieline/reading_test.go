@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -80,6 +81,15 @@ func TestReadingScripts(t *testing.T) {
 	t.Cleanup(secure.Close)
 	secure2 := httptest.NewServer(secure.Config.Handler)
 	t.Cleanup(secure2.Close)
+	rekeyed := pooltest.New(4, 2)
+	history := []*signed.Outcome{rekeyed.Save(), rekeyed.RefuseWithoutAgents("no agent is up")}
+	rekeyed.Rotate(pool.Replica(1))
+	for i, o := range append(history, rekeyed.Save()) {
+		files[fmt.Sprintf("rekeyed-%d.json", i+1)], errs[i] = document.WriteOutcome(rekeyed.Pool, o)
+	}
+	if files["rekeyed-pool.json"] = rekeyed.Pool.Marshal(); errors.Join(errs[:]...) != nil {
+		t.Fatal(errs)
+	}
 	urls := []string{
 		"SECURE=" + secure.URL, "SECURE2=" + secure2.URL,
 		"SCARCE=" + short.URL,

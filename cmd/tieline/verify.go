@@ -24,7 +24,10 @@ func verifyCommand() *cobra.Command {
 		Short: "Check dispatches, refusals and proofs, offline",
 		Long: `Check files as the API returned them, against the pool's public keys alone. A
 FILE of - is standard input. Reformatting a file is harmless; changing, adding
-or repeating any value is not. The exit status is 1 unless every file is genuine.`,
+or repeating any value is not. The exit status is 1 unless every file is genuine.
+
+A refusal that only the replicas signed could be forged with their keys once those
+are retired. Give such a file together with the dispatches before and after it.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
   curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
 		Args: atLeastArgs(1),
@@ -53,23 +56,39 @@ type verdict struct {
 	Offence  string             `json:"offence,omitempty"`
 	Contrast *document.Contrast `json:"contrast,omitempty"`
 
-	words strings.Builder
+	outcome *signed.Outcome // if it is one, and its signatures are genuine
+	words   strings.Builder
 }
 
 func (v *verdict) say(format string, args ...any) { fmt.Fprintf(&v.words, format+"\n", args...) }
 
+func (v *verdict) reject(err error) {
+	*v = verdict{File: v.File, Error: strings.ReplaceAll(err.Error(), "\n", "; ")}
+	v.say("REJECTED: %s", v.Error)
+}
+
 func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) error {
 	var verdicts []*verdict
-	failed := 0
+	var outcomes []*signed.Outcome
 	for _, file := range files {
 		v := &verdict{File: file, Genuine: true}
 		if err := v.check(p, cmd.InOrStdin()); err != nil {
-			v, failed = &verdict{File: file, Error: strings.ReplaceAll(err.Error(), "\n", "; ")}, failed+1
-			v.say("REJECTED: %s", v.Error)
+			v.reject(err)
+		} else if v.outcome != nil {
+			outcomes = append(outcomes, v.outcome)
 		}
 		verdicts = append(verdicts, v)
+	}
+	failed := 0
+	for _, v := range verdicts {
+		if v.outcome != nil && !v.outcome.BorneOut(p, outcomes) {
+			v.reject(fmt.Errorf("%w; it counts only if given together with the dispatches before and after it", client.ErrRetiredKeys))
+		}
+		if !v.Genuine {
+			failed++
+		}
 		if !asJSON {
-			fmt.Fprintf(cmd.OutOrStdout(), "%s: %s", file, &v.words)
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: %s", v.File, &v.words)
 		}
 	}
 	if asJSON {
@@ -108,7 +127,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	// It has been verified under these rosters.
 	roster, _ := o.Roster(p)
 	voters, _ := p.Roster(o.Voters)
-	v.Interval, v.Digest = o.Last(), o.Digest()
+	v.Interval, v.Digest, v.outcome = o.Last(), o.Digest(), o.Summary()
 	if o.Saved() {
 		v.dispatch(read.Dispatch, o, roster)
 	} else {
