@@ -63,6 +63,8 @@ type StatusToAgent struct {
 	// before the agent started.
 	Challenge uint64
 	Probe     uint64 // a new number asks for an AgentStatus at once
+	// ClockMs is the replica's time, for an agent whose own is behind by more than the patience. Otherwise it is zero.
+	ClockMs int64
 
 	LacksReport bool
 	LacksVotes  bool // the agent's shares, certificates or confirmation
@@ -130,6 +132,7 @@ func (v *StatusToAgent) Code(c *wire.Coder) {
 	v.Progress.Code(c)
 	wire.Uint(c, &v.Challenge)
 	wire.Uint(c, &v.Probe)
+	wire.Uint(c, &v.ClockMs)
 	c.Bool(&v.LacksReport)
 	c.Bool(&v.LacksVotes)
 	wire.Optional(c, &v.HasReport)

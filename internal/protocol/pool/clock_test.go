@@ -57,3 +57,18 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentFollowsTheReplicasOnlyUntilAnOutcomeHasBorneOutItsClock(t *testing.T) {
+	start := time.UnixMilli(1767225600000)
+	settings := pool.Settings{StartMs: start.UnixMilli(), PeriodMs: 300_000, DeadlineMs: 60_000}
+	for committed, want := range []time.Duration{time.Hour, time.Second} {
+		var clock pool.Clock
+		clock.Now(start, 0, settings, 0)
+		clock.Now(start.Add(time.Second), time.Second, settings, uint64(committed))
+		system := start.Add(2 * time.Hour)
+		clock.Told(start.Add(time.Hour), system, time.Second)
+		if got := clock.Now(system, time.Second, settings, uint64(committed)).Sub(start); got != want {
+			t.Errorf("with %d outcomes the clock shows %v, not %v", committed, got, want)
+		}
+	}
+}
