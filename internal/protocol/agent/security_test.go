@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -101,7 +102,7 @@ func TestABriefThatTakesSeveralStepsIsCheckedToItsEndAndOnlyOnce(t *testing.T) {
 		b := readySecure(t, pooltest.NewSecure()).close()
 		f, over := b.final(), false
 		o := b.interval.candidateFor(&f.Head)
-		o.briefs = append(o.briefs, func() (bool, error) { return over, nil })
+		o.briefs = append(o.briefs, func(*contingency.Budget) (bool, error) { return over, nil })
 		if b.signs(f) || b.signs() || len(o.briefs) != 2 {
 			t.Fatalf("the agent did not wait, or has %d checks to make for 2: %v", len(o.briefs), b.events)
 		}
@@ -111,5 +112,20 @@ func TestABriefThatTakesSeveralStepsIsCheckedToItsEndAndOnlyOnce(t *testing.T) {
 		if b.signs() == late {
 			t.Errorf("late: %t, but the agent's events are %v", late, b.events)
 		}
+	}
+}
+
+// A leader may call many regions absent, and pad the brief of each to just under a step's work.
+func TestTheBriefsOfOneDispatchShareAStepsBudget(t *testing.T) {
+	var o candidate
+	for range 3 {
+		o.briefs = append(o.briefs, func(budget *contingency.Budget) (bool, error) {
+			paid := *budget > 0
+			*budget -= contingency.StepBudget
+			return paid, nil
+		})
+	}
+	if over, _ := o.checkBriefs(); over || len(o.briefs) != 2 {
+		t.Errorf("%d of 3 checks are left after one step", len(o.briefs))
 	}
 }
