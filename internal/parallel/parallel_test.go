@@ -3,6 +3,7 @@ package parallel
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -34,4 +35,18 @@ func TestMapKeepsTheOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A panic in a goroutine of its own would end the process, whatever the caller does to guard against one.
+func TestAWorkersPanicIsTheCallers(t *testing.T) {
+	defer func() {
+		if cause := fmt.Sprint(recover()); !strings.HasPrefix(cause, "out of range") {
+			t.Error("the caller saw", cause)
+		}
+	}()
+	Run(3, func(worker int) {
+		if worker == 2 {
+			panic("out of range")
+		}
+	})
 }

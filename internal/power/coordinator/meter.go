@@ -7,6 +7,11 @@ func numbers(m *market.Problem) int64 {
 	count := 4 * len(m.Edges)
 	for j := range m.Rows {
 		count += 4 + len(m.Rows[j].Terms)
+		if s := m.Rows[j].Sum; s != nil {
+			for _, part := range s.Rows {
+				count += len(m.Rows[part].Terms)
+			}
+		}
 	}
 	for i := range m.In {
 		if r := m.In[i].Report; r != nil {
