@@ -1,6 +1,23 @@
 package pool
 
-import "sync"
+import (
+	"sync"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/crypto/musig"
+)
+
+// memos hold the costly results of a roster in force, or of all the retired rosters of a pool together.
+// So each key begins with the roster's hash.
+type memos struct {
+	rounds *memo[*bls.Group]
+	seals  *memo[*musig.Group] // by who is absent
+	checks *memo[struct{}]     // see Roster.Once
+}
+
+func newMemos(members int) *memos {
+	return &memos{newMemo[*bls.Group](2), newMemo[*musig.Group](2), newMemo[struct{}](2*members + 64)}
+}
 
 // A memo remembers the recent successes of a pure function, between size and
 // twice size of them. Callers that ask at the same time share one run.
