@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -23,6 +24,16 @@ type Archive struct {
 // Reach tells the archive the open interval, and its newest certified round.
 func (a *Archive) Reach(interval, round uint64) {
 	a.present = signed.Header{Interval: interval, Round: round}
+}
+
+// Prune forgets the headers of any key that neither the roster in force nor the one before it lists.
+// Those of a key that has only just been replaced may yet turn out to be half of a proof.
+func (a *Archive) Prune(p *pool.Pool) {
+	now, before := p.Current(), p.Previous()
+	maps.DeleteFunc(a.byKey, func(key pool.Key, kept []*signed.Header) bool {
+		leader := pool.Replica(kept[0].Leader)
+		return key != now.Member(leader).Keys.Message && key != before.Member(leader).Keys.Message
+	})
 }
 
 func bySlot(x, y *signed.Header) int {

@@ -29,8 +29,9 @@ const (
 // A Store holds one proof for each key that has been convicted, and keeps them
 // on disk. Everything that it is given must have been verified.
 type Store struct {
-	cases  []*file // oldest first
-	barred map[pool.Party]*signed.Proof
+	cases     []*file // oldest first
+	barred    map[pool.Party]*signed.Proof
+	convicted []pool.Key // is replaced and never changed, so other goroutines may read it
 }
 
 // A file is an incident, and whether it is in the ledger yet.
@@ -107,8 +108,9 @@ func Stored(stored map[string][]byte) map[pool.Hash]*signed.Proof {
 
 // Review bars each party for which a roster lists a convicted key, and no other.
 func (d *Store) Review(roster *pool.Roster) {
-	d.barred = map[pool.Party]*signed.Proof{}
+	d.barred, d.convicted = map[pool.Party]*signed.Proof{}, nil
 	for _, f := range d.cases {
+		d.convicted = append(d.convicted, f.key)
 		if m := roster.Member(f.Proof.Accused()); m != nil && m.Keys.Message == f.key {
 			d.barred[m.Party] = f.Proof
 		}
@@ -137,6 +139,9 @@ func (d *Store) Retired() (keys []pool.Hash) {
 	}
 	return keys
 }
+
+// Convicted lists the keys against which it holds a proof, whether or not the roster still has them.
+func (d *Store) Convicted() []pool.Key { return d.convicted }
 
 // Incidents lists every proof, oldest first.
 func (d *Store) Incidents() []Incident {
@@ -174,7 +179,7 @@ func (d *Store) LackedBy(status *message.ReplicaStatus) (lacked []Parcel) {
 // File keeps an incident, and reports whether it is the first against its key.
 func (d *Store) File(p *pool.Pool, in Incident, out *machine.Output) bool {
 	key := in.Proof.Key(p)
-	if slices.ContainsFunc(d.cases, func(f *file) bool { return f.key == key }) {
+	if slices.Contains(d.convicted, key) {
 		return false
 	}
 	name := storeKey(proofPrefix, key)

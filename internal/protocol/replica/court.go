@@ -28,7 +28,12 @@ type court struct {
 
 // convict bars the party that a proof names, if the proof holds, and tells the
 // other replicas. If that party leads, the next step ends its turn.
+//
+// One proof for each key is enough. The holder of a convicted key can sign any number more, so none of those is checked.
 func (c *court) convict(proof *signed.Proof) error {
+	if proof.AccusesOneOf(c.self.pool(), c.evidenceStore.Convicted()) {
+		return nil
+	}
 	if err := proof.Verify(c.self.pool()); err != nil {
 		return err
 	}
@@ -38,9 +43,7 @@ func (c *court) convict(proof *signed.Proof) error {
 	if interval == c.it.number {
 		incident.DetectedRound = max(round, c.it.roundStore.Highest(c.turns.Turn()))
 	}
-	if !c.evidenceStore.File(c.self.pool(), incident, &c.out.Output) {
-		return nil
-	}
+	c.evidenceStore.File(c.self.pool(), incident, &c.out.Output)
 	// The peers have often found the same lie themselves, so a large proof waits for their statuses.
 	if message.Size(proof) <= limits.SmallProofBytes {
 		c.peers.send(proof)
