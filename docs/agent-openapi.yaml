@@ -53,6 +53,10 @@ paths:
         that its region can have, but for telemetry, and `inputs.awaited` names those that are still missing. A list counts once it
         comes in a request with no `after`, so send all that is in force with that one, and `[]` for a list that you do not use.
         With `feeds` in its `config.json`, it waits only for the loads and those lists.
+
+        An agent cannot tell whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
+        outcome, nor for any that has opened, until it has caught up. In a pool that runs on demand it takes none until it has caught up.
+        A request waits up to 20 s for the agent to catch up, and otherwise gets 503.
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
@@ -60,6 +64,7 @@ paths:
           in: query
           schema: {type: integer, minimum: 0}
           description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it has lost them.
+            It also says so if it cannot be sure. That happens once for each list, if the agent has started since and had not yet bid that list for that interval.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
         "204": {description: They are on the agent's disk.}
@@ -68,9 +73,9 @@ paths:
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened with other data., content: *error}
-        "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
+        "412": {description: "The agent lacks the inputs of `after`, or may, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
-        "503": {description: The disk failed. Try again., content: *error}
+        "503": {description: "The disk failed, or the agent has just started and may already have sealed the interval. Try again.", content: *error}
         "507": {description: The agent holds all the inputs that it has room for., content: *error}
     get:
       operationId: getInputs
@@ -93,7 +98,7 @@ paths:
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened., content: *error}
-        "503": {description: The disk failed. Try again., content: *error}
+        "503": {description: "The disk failed, or the agent has just started and may already have sealed the interval. Try again.", content: *error}
 
   /v1/regions/{region}/inputs/{interval}/{list}:
     delete:

@@ -38,6 +38,8 @@ const (
 	// consoleTurns is how many outcomes the consoles of one process may fetch and verify at
 	// once. It is more than one browser asks for.
 	consoleTurns = 8
+	// catchUpPatience is how long a request waits for an agent that must catch up before it can answer.
+	catchUpPatience = 20 * time.Second
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
 
