@@ -17,7 +17,10 @@ type rawScanner struct {
 	err  error
 	quit bool // a record Q has ended the data
 
-	mostFields map[string]int // by kind of record, once the version is known
+	mostFields map[string]int                  // by kind of record, once the version is known
+	decimals   map[string]func(field int) bool // likewise: which fields may have a fraction
+	short      map[string]bool                 // the kinds of which a record has left out its last fields
+	doubtful   map[string]rawComma             // the first comma in each kind that could be a decimal one
 }
 
 // A rawRecord is one line of data. A field that is empty or missing takes its default.
@@ -25,6 +28,13 @@ type rawRecord struct {
 	scanner *rawScanner
 	line    int
 	fields  []rawField
+	tight   []int // the fields that a comma alone, with no blank, keeps from the next
+}
+
+// A rawComma is two fields that could also be one number with a decimal comma.
+type rawComma struct {
+	line int
+	text string
 }
 
 type rawField struct {
@@ -65,7 +75,30 @@ func (s *rawScanner) record(what string) rawRecord {
 		r.failf("this line has %d fields, but one of %s data has at most %d: is there a comma for a decimal point, is REV wrong, or does the section lack its end?",
 			len(r.fields), what, most)
 	}
+	s.checkCommas(r, what)
 	return r
+}
+
+// checkCommas refuses "50,5" where a number may have a fraction, unless every record of that kind has all its fields.
+// A decimal comma then gives one too many. Otherwise it only moves the later fields, and nothing shows which was meant.
+func (s *rawScanner) checkCommas(r rawRecord, what string) {
+	if s.decimals[what] == nil || len(r.fields) == 0 {
+		return
+	}
+	digits := func(f rawField) bool { return !f.quoted && f.text != "" && strings.Trim(f.text, "0123456789") == "" }
+	for _, i := range r.tight {
+		whole, fraction := r.field(i), r.field(i+1)
+		whole.text = strings.TrimLeft(whole.text, "+-")
+		if _, found := s.doubtful[what]; !found && s.decimals[what](i) && digits(whole) && digits(fraction) {
+			s.doubtful[what] = rawComma{r.line, r.field(i).text + "," + fraction.text}
+		}
+	}
+	endsSection := len(r.fields) == 1 && (r.begins("0") || r.begins("Q"))
+	s.short[what] = s.short[what] || !endsSection && len(r.fields) != s.mostFields[what]
+	if comma, found := s.doubtful[what]; found && s.short[what] {
+		s.fail(comma.line, fmt.Errorf("%.40s could be two fields or a number with a decimal comma, since some %s data leave out their last fields: "+
+			"write numbers with a point, or put a blank after each comma that ends a field", comma.text, what))
+	}
 }
 
 // section passes each record of a section to read, which may take further lines. A section ends
@@ -119,6 +152,9 @@ func (r *rawRecord) split(text string) {
 			f.text, text = text[:end], text[end:]
 		} else {
 			f.text, text = text, ""
+		}
+		if len(text) > 1 && text[0] == ',' && !strings.ContainsAny(text[1:2], rawBlanks) {
+			r.tight = append(r.tight, len(r.fields))
 		}
 		r.fields = append(r.fields, f)
 		text = strings.TrimPrefix(strings.TrimLeft(text, rawBlanks), ",")

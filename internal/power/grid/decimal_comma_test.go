@@ -1,0 +1,33 @@
+package grid_test
+
+import (
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A record may leave out its last fields, so a decimal comma does not always give it one too many.
+func TestADecimalCommaInAShortRawRecordIsNotMisread(t *testing.T) {
+	for _, c := range []struct {
+		section, records string
+		clear            bool
+	}{
+		{"load", "2,'1',1,1,1,50·5,20.0", false},
+		{"load", "2,'1',1,1,1,50.0,-20·5", false},
+		{"load", "2,'1',1,1,1,50·5,2.0,0.0,0.0,0.0,0.0,1,1\n3,'1',1,1,1,9.0,2.0,0.0,0.0,0.0,0.0,1,1", false}, // as long as a whole one
+		{"bus", "4,'Mill',13·1", false},
+		{"shunt", "2,'1',1,1·5\n3,'1',1,2", false},
+		{"gen", "1,'2',<G>,1,,80·5", false},
+		{"branch", "1,2,'1',0.01,1·25", false},
+		{"transformer", "1,2,0,'1'\n0.0,0.1\n1·05\n1", false},
+		{"load", "2·'1'·1·1·1·50.5·20", true},
+		{"load", "2,'1',1,1,1,50, 5", true},
+		{"load", "2·'1'·1·1·1·50·5·0·0·0·0·1·1·0", true},
+	} {
+		_, err := grid.ParseRaw("case.raw", rawFile(33, map[string]string{c.section: c.records}), grid.RawOptions{})
+		if c.clear && err != nil || !c.clear && (err == nil || !strings.Contains(err.Error(), "decimal comma")) {
+			t.Errorf("the %s %q got %v", c.section, c.records, err)
+		}
+	}
+}
