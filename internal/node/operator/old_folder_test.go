@@ -92,3 +92,18 @@ func TestAFeedOfChangesOutlastsRestartsThatCanHaveLostNothing(t *testing.T) {
 		f.Passed(n, n, n)
 	}
 }
+
+func TestADiskThatSawTheRegionUndispatchedVouchesOnlyForThatRoster(t *testing.T) {
+	f := newFixture(t)
+	f.dispatch(1)
+	f.Passed(2, 0, 0)
+	f.Undispatched(2, true)
+	for later, awaited := range [][]string{nil, {"loads"}} {
+		for range 2 {
+			f.restart()
+			f.Passed(9, 0, 0)
+			f.Undispatched(uint64(2+later), false)
+			f.expectAwaited(awaited...)
+		}
+	}
+}
