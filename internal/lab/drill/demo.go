@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -127,7 +128,9 @@ func (r *demoRun) play(ctx context.Context, n int) error {
 func (r *demoRun) inputs(n int) map[int]grid.Inputs {
 	all := map[int]grid.Inputs{}
 	for _, region := range r.workload.Regions((n-1)%r.scenario.Intervals + 1) {
-		all[region.ID] = region.Restated()
+		var restated schedule.Schedule // which leaves out the units that are out of service
+		restated.Add(1, region.Restated())
+		all[region.ID] = restated.Inputs(region, 1)
 	}
 	return all
 }

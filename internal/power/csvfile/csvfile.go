@@ -100,6 +100,7 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 		lineOf[about] = line
 		return add(row)
 	}
+	ended := false
 	for first := true; ; first = false {
 		fields, err := r.Read()
 		if err == io.EOF {
@@ -111,6 +112,10 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 		line, _ := r.FieldPos(0)
 		switch {
 		case len(fields) == 1 && fields[0] == "":
+		case ended:
+			err = errors.New(`nothing may follow the line "end"`)
+		case !first && isEnd(strings.Join(fields, ",")):
+			ended = true
 		case first && !f.AnyHeader:
 			err = f.checkHeader(fields)
 		case first && !strings.ContainsAny(fields[0], "0123456789"):
@@ -124,6 +129,15 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 			return fmt.Errorf("%s:%d: %w", path, line, err)
 		}
 	}
+}
+
+// isEnd allows the empty fields with which a spreadsheet fills a row.
+func isEnd(line string) bool { return strings.EqualFold(strings.Trim(line, ", \t\r\""), "end") }
+
+// Ended reports whether a file's last line is the word "end", which shows that it was not cut off between two rows.
+func Ended(data []byte) bool {
+	data = bytes.TrimSpace(data)
+	return isEnd(string(data[bytes.LastIndexByte(data, '\n')+1:]))
 }
 
 // checkHeader guards against columns in another order, which would parse.

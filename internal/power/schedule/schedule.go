@@ -4,6 +4,7 @@ package schedule
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -79,7 +80,7 @@ func (s *Schedule) note(interval int) {
 
 // Inputs returns all the changes to r up to and including an interval. They
 // are cumulative, so r.With gives that interval's data whatever came before. The telemetry
-// is that of this interval alone.
+// is that of this interval alone. An offer for a unit that is out of service counts for nothing, and is left out.
 func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	var in grid.Inputs
 	for _, b := range r.Buses {
@@ -87,7 +88,7 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	}
 	for _, g := range r.Gens {
 		cost := s.costs.newest(g.ID, interval).value
-		if offer := s.limits.newest(g.ID, interval); offer.interval > 0 { // as it is if there is a polynomial
+		if offer := s.limits.newest(g.ID, interval); offer.interval > 0 && g.InService { // as it is if there is a polynomial
 			offer.value.Polynomial = cost.polynomial
 			in.Offers = append(in.Offers, offer.value)
 		}
@@ -122,6 +123,67 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	return in
 }
 
+// Changes returns what changes in r in each interval, in time that grows only with the rows and the equipment.
+// To apply them in order gives the same data as Inputs does.
+func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
+	changes := map[int]*grid.Inputs{}
+	for _, n := range s.intervals {
+		changes[n] = new(grid.Inputs)
+	}
+	for _, b := range r.Buses {
+		gather(changes, s.loads[b.ID], func(in *grid.Inputs, l grid.Load) { in.Loads = append(in.Loads, l) })
+	}
+	for _, g := range r.Gens {
+		for _, c := range s.limits[g.ID] {
+			if g.InService {
+				c.value.Polynomial = s.costs.newest(g.ID, c.interval).value.polynomial
+				changes[c.interval].Offers = append(changes[c.interval].Offers, c.value)
+			}
+		}
+		for _, c := range s.costs[g.ID] {
+			if curve := s.costs.newest(g.ID, c.interval).value.curve; curve != nil {
+				changes[c.interval].Curves = append(changes[c.interval].Curves, grid.OfferCurve{Gen: g.ID, Points: curve})
+			}
+		}
+		gather(changes, s.ramps[g.ID], func(in *grid.Inputs, ramp grid.Ramp) { in.Ramps = append(in.Ramps, ramp) })
+		gather(changes, s.telemetry[g.ID], func(in *grid.Inputs, t grid.Telemetry) { in.Telemetry = append(in.Telemetry, t) })
+	}
+	addBranch := func(id int) {
+		gather(changes, s.outages[id], func(in *grid.Inputs, o grid.Outage) { in.Outages = append(in.Outages, o) })
+		s.ratings.gather(changes, id, func(in *grid.Inputs, rateA, rateC *float64) {
+			in.Ratings = append(in.Ratings, grid.Rating{Branch: id, RateA: rateA, RateC: rateC})
+		})
+	}
+	for _, b := range r.Lines {
+		addBranch(b.ID)
+	}
+	for _, t := range r.Ties {
+		addBranch(t.ID)
+	}
+	for _, f := range r.Interfaces {
+		s.interfaces.gather(changes, f.ID, func(in *grid.Inputs, minMW, maxMW *grid.Bound) {
+			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
+		})
+	}
+	for _, o := range r.Outside {
+		gather(changes, s.interchange[o.ID], func(in *grid.Inputs, x grid.Interchange) { in.Interchange = append(in.Interchange, x) })
+	}
+	return changes
+}
+
+// CheckOffered sees that no offer says that a unit can run which is out of service in r. It would not
+// bring the unit back, though whoever made it must think so.
+func (s *Schedule) CheckOffered(r *grid.Region) error {
+	for _, g := range r.Gens {
+		for _, c := range s.limits[g.ID] {
+			if !g.InService && (c.value.MinMW != 0 || c.value.MaxMW != 0) {
+				return fmt.Errorf("generator %d has an offer, but is out of service in the region's file: leave it out of the offers, or put it in service there", g.ID)
+			}
+		}
+	}
+	return nil
+}
+
 // Interchange returns an outside network's interchange in an interval. It is empty if none is given.
 func (s *Schedule) Interchange(network, interval int) []grid.Interchange {
 	return s.interchange.appendInForce(nil, network, interval)
@@ -151,7 +213,13 @@ func (s *Schedule) Clone() *Schedule {
 func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own, e := new(Schedule), equipmentOf(r)
 	own.loads, own.outages = only(s.loads, e.buses, own.note), only(s.outages, e.branches, own.note)
-	own.limits, own.costs = only(s.limits, e.gens, own.note), only(s.costs, e.gens, own.note)
+	inService := map[int]bool{}
+	for _, g := range r.Gens {
+		if g.InService {
+			inService[g.ID] = true
+		}
+	}
+	own.limits, own.costs = only(s.limits, inService, own.note), only(s.costs, e.gens, own.note)
 	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
 	own.interchange = only(s.interchange, e.outside, own.note)
 	for side := range 2 {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A timeline holds each bus's, generator's or branch's changes, in order.
@@ -80,6 +82,13 @@ func only[T, V any](t timeline[T], ids map[int]V, note func(interval int)) (part
 	return part
 }
 
+// gather has add put each change among the inputs of its interval.
+func gather[T any](into map[int]*grid.Inputs, changes []change[T], add func(*grid.Inputs, T)) {
+	for _, c := range changes {
+		add(into[c.interval], c.value)
+	}
+}
+
 // A twoSided timeline is that of a file whose rows have two values, either of which may be
 // left as it is.
 type twoSided[T ~float64] [2]timeline[T]
@@ -101,6 +110,14 @@ func (t twoSided[T]) inForce(id, interval int) (first, second *T) {
 		}
 	}
 	return values[0], values[1]
+}
+
+// gather has add put the values in force among the inputs of each interval in which either changes.
+func (t twoSided[T]) gather(into map[int]*grid.Inputs, id int, add func(in *grid.Inputs, first, second *T)) {
+	for _, c := range slices.Concat(t[0][id], t[1][id]) {
+		first, second := t.inForce(id, c.interval)
+		add(into[c.interval], first, second)
+	}
 }
 
 // rows has one row for each ID and interval in which either value changes.
