@@ -235,6 +235,7 @@ components:
         offers:
           type: array
           description: Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives. Without both c2 and c1, only the limits change.
+            An offer cannot bring back a unit that the region's file has out of service, so one for such a unit is not valid unless both its limits are 0.
           items:
             type: object
             additionalProperties: false

@@ -595,7 +595,7 @@ components:
             properties:
               region: {type: integer}
               covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is held, and 0 if it is undispatched."}
-              inputs: {type: integer, description: "The interval that its loads, offers and outages dated from; 0 if it had only its base case."}
+              inputs: {type: integer, description: "The interval that its loads dated from; 0 if it had only its base case."}
               headroom_mw: {type: integer, description: "What its generators offered beyond their set points when it was last covered, by its own word; 0 if it keeps that private."}
               settlement: {type: number, description: "The figure to settle on: the sum of its exchanges' payments. Positive if it owes."}
               cost: {type: number, description: "The operator's own figure."}

@@ -1,0 +1,17 @@
+# `?after=` did not tell a desk that its inputs were lost
+
+**How it showed.** A disk went back to between two desks' requests for one interval. The second desk's outage was gone, and its next changes got 204. And after
+a lost disk and one more restart, a feed of changes got 204 for ever while its region sat out.
+
+**Cause.** The agent asked only whether it held anything at all for that interval.
+
+**Fix.** Every request with `?after=` gets 412 while lists are awaited. And the agent notes, for each list, the interval up to which its disk has had every
+request. It stores that with each bid, and no further than the bid, since later intervals can still change. A request that builds on more gets 412. So a desk is
+told of a lost correction too, and after any number of restarts.
+
+**Test.** `TestAfterTellsADeskOfItsOwnLostInputs`, `TestAfterTellsADeskThatItsCorrectionMayBeLost`, `TestAFeedOfChangesIsToldWhileItsRegionSitsOut` and
+`TestAFeedOfChangesOutlastsRestartsThatCanHaveLostNothing`.
+
+**Cost.** A plain restart between a request and its bid costs that feed one 412, and so does the first use of a list with `?after=`. A desk learns of the loss
+only with its next such request, and an interval that opens before then is bid without what was lost. The agent cannot know sooner: a copy from after the last
+bid is byte for byte what a restart at that moment would have found, and the pool has seen nothing later.
