@@ -12,6 +12,5 @@ told of a lost correction too, and after any number of restarts.
 **Test.** `TestAfterTellsADeskOfItsOwnLostInputs`, `TestAfterTellsADeskThatItsCorrectionMayBeLost`, `TestAFeedOfChangesIsToldWhileItsRegionSitsOut` and
 `TestAFeedOfChangesOutlastsRestartsThatCanHaveLostNothing`.
 
-**Cost.** A plain restart between a request and its bid costs that feed one 412, and so does the first use of a list with `?after=`. A desk learns of the loss
-only with its next such request, and an interval that opens before then is bid without what was lost. The agent cannot know sooner: a copy from after the last
-bid is byte for byte what a restart at that moment would have found, and the pool has seen nothing later.
+**Cost.** A plain restart between a request and its bid costs that feed one 412, and so does the first use of a list with `?after=`.
+[What is lost is still not noticed](bug-lost-before-any-bid.md) until that next request.

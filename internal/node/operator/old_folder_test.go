@@ -3,6 +3,7 @@ package operator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -105,5 +106,22 @@ func TestADiskThatSawTheRegionUndispatchedVouchesOnlyForThatRoster(t *testing.T)
 			f.Undispatched(uint64(2+later), false)
 			f.expectAwaited(awaited...)
 		}
+	}
+}
+
+// The copy is from after the last bid, and the desk of outages has no reason to speak again before the interval opens.
+func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
+	if openbug.Expect(t, `is bid with the line in service`) {
+		return
+	}
+	f := newFixture(t)
+	f.dispatch(1)
+	old := f.disk.Clone()
+	f.expect(f.Put(2, 0, lineOut), nil)
+	f.disk = old
+	f.restart()
+	f.Passed(1, 1, 1)
+	if data, _ := f.Open(2, false); data != nil && data.Lines[0].InService {
+		t.Error("interval 2 is bid with the line in service, though its outage was confirmed")
 	}
 }
