@@ -11,7 +11,7 @@ import ed25519
 raw = bytes.fromhex
 NONE = "00" * 32
 PRICES = {"shortage": "shortage_price", "surplus": "surplus_price", "overload": "line_price_cap"}
-COUNTS = "checked_contingencies", "skipped_contingencies"
+COUNTS = "checked_contingencies", "skipped_contingencies", "singular_contingencies"
 
 
 class Invalid(Exception):
@@ -244,7 +244,8 @@ def on_a_sum(entry):
 
 def listing(d, r):
     constraints, overloads = ([e for e in d[name] if e["region"] == r["region"] and on_a_sum(e)] for name in ("constraints", "violations"))
-    over, counts = {limit(v): v["mw"] for v in overloads}, [r.get(k, 0) for k in COUNTS]
+    over, (checked, skipped, singular) = {limit(v): v["mw"] for v in overloads}, (r.get(k, 0) for k in COUNTS)
+    counts = [2**31, singular, checked, skipped] if singular else [checked, skipped]
     need(len(over) == len(overloads) and over.keys() <= set(map(limit, constraints)), f"region {r['region']} has an overload that is not sealed")
     if not constraints and not any(counts):
         return b""

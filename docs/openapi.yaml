@@ -236,7 +236,7 @@ paths:
         - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
           it exports), `Mean LMP`, and in $/h `Settlement`, which is what it owes its neighbours and the figure
           to settle on. Then its operator's `Own Cost`, `Own Load Payment` and `Own Generator Revenue`,
-          `Shortage MW`, `Surplus MW`, `Contingencies Checked` and `Contingencies Skipped`.
+          `Shortage MW`, `Surplus MW`, `Contingencies Checked`, `Contingencies Skipped` and `Contingencies Unchecked`.
           An absent region's price, payment and revenue are empty.
         - `exchanges`: `Neighbour`, `Import MW` and the `Payment` that the region owes it, in $/h.
 
@@ -549,8 +549,9 @@ components:
         penalty: {type: number, description: "Of the violations, in $/h. The dispatch has the least sum of cost and penalty."}
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
-        checked_contingencies: {type: integer, description: "How many outages the dispatch survives. Left out if 0."}
-        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island or leave it singular. Left out if 0."}
+        checked_contingencies: {type: integer, description: "How many outages the dispatch survives, of those that the regions present own. An absent region's are in none of these three counts, and are unchecked. Left out if 0."}
+        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island. Left out if 0."}
+        singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular. The dispatch is N-1 secure only if there are none, and nobody is absent. Left out if 0."}
         generators:
           type: array
           items:
@@ -606,6 +607,7 @@ components:
               stand_in: {$ref: "#/components/schemas/Hash"}
               checked_contingencies: {type: integer, description: "Among its lines, and the ties that start in it."}
               skipped_contingencies: {type: integer}
+              singular_contingencies: {type: integer}
         certificate:
           type: object
           additionalProperties: false
@@ -807,7 +809,8 @@ components:
         max_lmp: {type: number}
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
-        skipped_contingencies: {type: integer, description: Those whose loss would split an island or leave it singular.}
+        skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
+        unchecked_contingencies: {type: integer, description: "All that absent regions own, and those whose loss would leave the network as good as singular. The dispatch is N-1 secure only if there are none."}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}
         surplus_mw: {type: number}

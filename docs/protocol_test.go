@@ -209,6 +209,13 @@ func TestThePythonExampleAgrees(t *testing.T) {
 			t.Errorf("of interval %d, with an undispatched region, it says: %s", o.Last(), out)
 		}
 	}
+	young.SaveSecure()
+	singular := must(document.WriteOutcome(young.Pool, young.SaveAltered(func(parts []dispatch.Part) { parts[1].Listing.Singular = 1 })))
+	for text, genuine := range map[string]bool{string(singular): true, strings.ReplaceAll(string(singular), "singular_", "skipped_"): false} {
+		if out, err := run(young.Pool.Marshal(), young.Pool.Fingerprint(), []byte(text), ""); (err == nil) != genuine {
+			t.Errorf("of an outage that is singular, or passed off as skipped, it says: %s", out)
+		}
+	}
 	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`, `"voters": "`, `"turn": `, `"round": `, `"signers": "0`} {
 		if out, err := run(poolFile, fingerprint, flip(second, marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
 			t.Errorf("with another %s %s", marker, out)

@@ -124,7 +124,11 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 // describePairs counts a dispatch's contingencies and binding pairs, and names the dearest pair.
 func describePairs(o *client.Outcome) string {
 	pairs := slices.DeleteFunc(limitsOf(o).Binding, func(b tables.Binding) bool { return b.Contingency == 0 })
-	text := fmt.Sprintf("N-1: %d contingencies checked, %d skipped; %s", o.Checked, o.Skipped, plural(len(pairs), "pair binds", "pairs bind"))
+	text := fmt.Sprintf("N-1: %d contingencies checked, %d skipped", o.Checked, o.Skipped)
+	if o.Unchecked > 0 {
+		text += fmt.Sprintf(", %d unchecked", o.Unchecked)
+	}
+	text += "; " + plural(len(pairs), "pair binds", "pairs bind")
 	if len(pairs) > 0 {
 		dearest := tables.DearestFirst(pairs)[0]
 		text += fmt.Sprintf(", led by %s ($%.2f/MWh)", dearest.Limit, math.Abs(dearest.ShadowPrice))

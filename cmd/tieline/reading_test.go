@@ -77,6 +77,12 @@ func TestReadingScripts(t *testing.T) {
 	if files["secure-pool.json"] = scarce.Pool.Marshal(); errs[6] != nil {
 		t.Fatal(errs[6])
 	}
+	partial := pooltest.New(4, 2)
+	partial.SaveSecure()
+	files["unchecked.json"], errs[6] = document.WriteOutcome(partial.Pool, partial.SaveSecure(4))
+	if files["unchecked-pool.json"] = partial.Pool.Marshal(); errs[6] != nil {
+		t.Fatal(errs[6])
+	}
 	secure := httptest.NewServer(api.New(api.Config{Replica: apitest.NewReplica(scarce), ID: 1}))
 	t.Cleanup(secure.Close)
 	secure2 := httptest.NewServer(secure.Config.Handler)

@@ -148,12 +148,12 @@ func (v *verdict) votes(o *signed.Outcome, voters *pool.Roster) {
 }
 
 func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.Roster) {
-	t, outdated := tables.Sum(o.Parts...), tables.OutdatedIn(o)
+	t, outdated := tables.SumUnder(names, o.Parts...), tables.OutdatedIn(o)
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
-	l := marketLimits{d.Checked, d.Skipped, tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
+	l := marketLimits{t.Checked, t.Skipped, t.Unchecked, tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
 	for _, line := range l.lines(names) {
 		v.say("  %-9s %s", line.label, line.text)
 	}

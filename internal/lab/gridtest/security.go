@@ -16,10 +16,13 @@ type Security struct {
 	Cap     float64
 	Shadow  map[[2]int]float64 // by branch and contingency
 	OverMW  map[int]float64
-	Skipped int
+	// These count the contingencies that would split an island, and those that would leave it singular.
+	Skipped, Singular int
 	// Optional, unless it is nil, marks the branches inside absent regions. A pair with one of
 	// those need not hold unless it is priced, and the count of skipped contingencies is then not judged.
 	Optional map[int]bool
+	// Kept are the pairs, by branch and contingency, that must hold both ways even so: see KeepPriced.
+	Kept map[[2]int]bool
 	// Listed, unless it is nil, says which branches are contingencies.
 	Listed func(branch int) bool
 }
@@ -34,13 +37,32 @@ func SecurityOf(regions []*grid.Region) Security {
 	return s
 }
 
+// KeepPriced sets Kept. covering has, for each absent region, the priced pairs of the last dispatch that covered it. A pair
+// must be kept if it had a price in that of each absent region that has one of its branches inside it.
+func (s *Security) KeepPriced(regions []*grid.Region, covering map[int]map[[2]int]float64) {
+	pricesOf := map[int]map[[2]int]float64{} // by line
+	for _, r := range regions {
+		for _, l := range r.Lines {
+			if s.Optional[l.ID] {
+				pricesOf[l.ID] = covering[r.ID]
+			}
+		}
+	}
+	s.Kept = map[[2]int]bool{}
+	for _, priced := range covering {
+		for pair := range priced {
+			s.Kept[pair] = !slices.ContainsFunc(pair[:], func(id int) bool { return s.Optional[id] && pricesOf[id][pair] == 0 })
+		}
+	}
+}
+
 // mostFactor is the most MW that a branch may carry for each MW that an outage displaces. Beyond it, the documents
 // call the network that is left singular.
 const mostFactor = 1e3
 
 // eachOutage calls do with the network that each contingency leaves, and the branches that are limited in it. It counts those that
 // would split an island or leave it singular. If only lines of the outage's own region show that, the other regions' are still limited.
-func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (skipped int, _ error) {
+func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (skipped, singulars int, _ error) {
 	owner := map[int]int{} // of each line; 0 for a tie
 	for _, r := range regions {
 		for _, l := range r.Lines {
@@ -53,19 +75,23 @@ func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lo
 		}
 		n := assemble(without(regions, k.ID))
 		singular, limited := n.singularAt(k, owner), n.branches
-		if n.island[n.index[k.From]] != n.island[n.index[k.To]] || singular[0] {
+		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
 			skipped++
 			continue
 		}
+		if singular[0] {
+			singulars++
+			continue
+		}
 		if singular[owner[k.ID]] {
-			skipped++
+			singulars++
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
 		if err := do(k, n, limited); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 	}
-	return skipped, nil
+	return skipped, singulars, nil
 }
 
 // singularAt marks the owners of the branches that carry too much of 1 MW sent between the ends of one that is lost.
@@ -99,10 +125,10 @@ type Pulls struct {
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
-	skipped, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network, limited []grid.Branch) error {
+	skipped, singular, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(d.injections())
 		for _, b := range limited {
-			if !s.Optional[b.ID] && !s.Optional[k.ID] {
+			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
 				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
 			}
 			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
@@ -120,8 +146,8 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	if err != nil {
 		return Pulls{}, err
 	}
-	if skipped != s.Skipped && len(s.Optional) == 0 || priced != len(s.Shadow) {
-		return Pulls{}, fmt.Errorf("%d contingencies are skipped, not %d, or a priced pair is none", skipped, s.Skipped)
+	if (skipped != s.Skipped || singular != s.Singular) && len(s.Optional) == 0 || priced != len(s.Shadow) {
+		return Pulls{}, fmt.Errorf("%d contingencies are skipped and %d singular, not %d and %d, or a priced pair is none", skipped, singular, s.Skipped, s.Singular)
 	}
 	for _, b := range whole.branches {
 		if rateMW := s.RatesMW[b.ID]; rateMW > 0 && exceeds(worstMW[b.ID]-rateMW-s.OverMW[b.ID], ToleranceMW) {

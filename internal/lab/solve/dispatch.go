@@ -28,6 +28,7 @@ type Dispatch struct {
 	Violations  []Violation  `json:"violations,omitempty"`
 	Checked     int          `json:"checked_contingencies,omitempty"`
 	Skipped     int          `json:"skipped_contingencies,omitempty"`
+	Singular    int          `json:"singular_contingencies,omitempty"`
 	Absent      []int        `json:"absent"`
 	Certificate struct{}     `json:"certificate"`
 }
@@ -103,7 +104,7 @@ func (d *Dispatch) add(o *model.Outputs) {
 
 // addSums lists the pairs and the interfaces that bind, with their overloads.
 func (d *Dispatch) addSums(l *model.Listing, penalties grid.Penalties) {
-	d.Checked, d.Skipped = d.Checked+l.Checked, d.Skipped+l.Skipped
+	d.Checked, d.Skipped, d.Singular = d.Checked+l.Checked, d.Skipped+l.Skipped, d.Singular+l.Singular
 	for _, s := range l.Sums {
 		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
 		if s.OverMW > 0 {

@@ -155,8 +155,8 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 	if part.Covered == 0 {
 		return p
 	}
-	p.Totals = new(tables.Sum(*part))
 	roster, err := e.Outcome.Roster(of)
+	p.Totals = new(tables.SumUnder(roster, *part))
 	if err != nil {
 		return p
 	}

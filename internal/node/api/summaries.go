@@ -45,7 +45,8 @@ func (s *Server) summarise(r *machine.Record) summary {
 	sum.First, sum.Interval = o.Span()
 	sum.InForce, _ = o.InForce()
 	if o.Saved() {
-		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(tables.Sum(o.Parts...))
+		roster, _ := o.Roster(s.replica.Pool()) // it was verified under that
+		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(tables.SumUnder(roster, o.Parts...))
 		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(tables.OutdatedIn(o))
 		sum.PenaltyPerH = dispatch.PenaltyPerH(dispatch.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
 	} else {
@@ -121,10 +122,11 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 		}
 	}
 	list, prices := []regionSummary{}, record.Outcome.Penalties(s.replica.Pool())
+	roster, _ := record.Outcome.Roster(s.replica.Pool())
 	for _, part := range record.Outcome.Parts {
 		list = append(list, regionSummary{
 			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs,
-			tables.Sum(part), tables.BindingIn(part), dispatch.Violations(prices, part),
+			tables.SumUnder(roster, part), tables.BindingIn(part), dispatch.Violations(prices, part),
 		})
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})

@@ -31,6 +31,15 @@ func TestPairsInterfacesAndHeldExchangesAreNamed(t *testing.T) {
 	}
 }
 
+func TestAnAbsentRegionsContingenciesAreShownAsUnchecked(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.SaveSecure()
+	s.pool.SaveSecure(4)
+	s.show(2)
+	b.open(s.url)
+	b.shows("#standing", "22checked", fmt.Sprintf("%d unchecked: not known to be secure", s.pool.Pool.Current().ContingenciesOf(4)))
+}
+
 func TestAPriceHasOneColourAndATimeNamesItsZone(t *testing.T) {
 	b := newBrowser(t)
 	server := httptest.NewServer(Handler())

@@ -32,7 +32,7 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 14
+	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 15
 	const perPair, perOverloadedPair = 4, 6
 	total, perBranch := maxOtherValues, 0
 	if hasHadContingencies(p) {

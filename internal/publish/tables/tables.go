@@ -54,10 +54,8 @@ type Totals struct {
 	ShortageMW     float64 `json:"shortage_mw"`
 	SurplusMW      float64 `json:"surplus_mw"`
 	OverloadMW     float64 `json:"overload_mw"`
-	// These count the contingencies in service. One whose loss would split an island is skipped.
-	Checked int `json:"checked_contingencies,omitempty"`
-	Skipped int `json:"skipped_contingencies,omitempty"`
-	*Prices     // nil if all the regions are absent
+	Contingencies          // only from SumUnder
+	*Prices                // nil if all the regions are absent
 }
 
 // Prices sum up the regions that are present. An absent one has no price, which is not a price of zero.
@@ -142,8 +140,6 @@ func (t *Totals) add(part *dispatch.Part) {
 	t.CostPerH += out.CostPerH
 	t.SettlementPerH += part.Exchanges.SettlementPerH()
 	t.Constraints += len(out.Constraints) + len(part.Listing.Sums)
-	t.Checked += part.Listing.Checked
-	t.Skipped += part.Listing.Skipped
 }
 
 // round drops the noise that adding decimals in binary leaves behind. Adding

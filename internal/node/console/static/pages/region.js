@@ -90,8 +90,9 @@ export function region(main) {
     const violated = d.in_force?.violations ?? [];
     boxes.violations.hidden = violated.length === 0;
     tables.violations(heading('Violations', 'the set points take these for granted, and only you can act on them'), violated);
-    const [checked, skipped] = [d.totals?.checked_contingencies ?? 0, d.totals?.skipped_contingencies ?? 0];
-    draw('limits', 'Binding limits', 'None of your limits binds.', checked + skipped > 0 && `of your own contingencies, ${number(checked)} were checked and ${number(skipped)} skipped`);
+    const [checked, skipped, unchecked] = ['checked', 'skipped', 'unchecked'].map((kind) => d.totals?.[`${kind}_contingencies`] ?? 0);
+    draw('limits', 'Binding limits', 'None of your limits binds.', checked + skipped + unchecked > 0 &&
+      `of your own contingencies, ${number(checked)} were checked and ${number(skipped)} skipped${unchecked > 0 ? `, and ${number(unchecked)} are unchecked` : ''}`);
     draw('lines', 'Lines', 'The region has no line inside it.', count(d.lines.length, 'line'));
     draw('outages', 'Outages', 'Everything is in service.', 'as dispatched');
     draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), ' · in MW and $/MWh', since && ` · ${since}`]);
