@@ -21,6 +21,8 @@ type Security struct {
 	// Optional, unless it is nil, marks the branches inside absent regions. A pair with one of
 	// those need not hold unless it is priced, and the count of skipped contingencies is then not judged.
 	Optional map[int]bool
+	// Unseen marks those of them whose flows and ratings are not known, so that a priced pair with one need not be full.
+	Unseen map[int]bool
 	// Kept are the pairs, by branch and contingency, that must hold both ways even so: see KeepPriced.
 	Kept map[[2]int]bool
 	// Listed, unless it is nil, says which branches are contingencies.
@@ -132,7 +134,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
 			}
 			if shadow, ok := s.Shadow[[2]int{b.ID, k.ID}]; ok {
-				if shadow != 0 && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
+				if shadow != 0 && !s.Unseen[b.ID] && !s.Unseen[k.ID] && exceeds(math.Abs(flowMW[b.ID]-math.Copysign(s.RatesMW[b.ID]+s.OverMW[b.ID], shadow)), ToleranceMW) {
 					return fmt.Errorf("branch %d is priced for the loss of %d, but would not be full", b.ID, k.ID)
 				}
 				shares := n.shares(b)
