@@ -76,3 +76,25 @@ func TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular(t *testing.T) {
 		}
 	}
 }
+
+// A region with a thousand breakers could otherwise have each opened again for every region that is shown it.
+func TestAReplicaOpensABreakerOnceForAllItsAudits(t *testing.T) {
+	regions := []Equivalent{{Region: 1, Buses: []int{1}}, {Region: 2, Buses: []int{2}}}
+	for i, mwPerRad := range []float64{1e8, 1000, 700} {
+		b := grid.Branch{ID: 1 + i, From: 1, To: 2, InService: true, MWPerRad: mwPerRad}
+		regions[0].Ties = append(regions[0].Ties, grid.Tie{Branch: b, Neighbour: 2})
+		regions[1].Ties = append(regions[1].Ties, grid.Tie{Branch: b, Neighbour: 1})
+	}
+	view, all := View{TieRateMW: func(int) float64 { return 100 }}, grid.Contingencies{All: true}
+	var c Screener
+	if err := c.Use(regions, []View{view, view}, all); err != nil {
+		t.Fatal(err)
+	}
+	replica, agent := Audit{Patch: c.Patch(1)}, Audit{Patch: c.Skeleton().Patch(1, &view, all)}
+	breaker := Excerpt{Outages: []Outage{{Line: Line{Branch: 1}, Grade: 1}}}
+	ours, _ := replica.describe(breaker)
+	theirs, _ := agent.describe(breaker)
+	if replica.solves != 0 || agent.solves != 1 || ours[0].gain != theirs[0].gain {
+		t.Errorf("a replica takes %d solves for a gain of %v, and an agent %d for %v", replica.solves, ours[0].gain, agent.solves, theirs[0].gain)
+	}
+}
