@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// restating has an agent change what each of its results says of pairs, alike in its note and its stand-in.
+func restating(change func(sc *model.Screened, round uint64)) Harm {
+	return misreporting("restates its pairs", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
+		if rep.Result == nil {
+			return
+		}
+		sc := rep.Result.StandIn.Screened
+		change(sc, rep.Round)
+		if note := rep.Values.Note; note != nil {
+			note.RatesMW, note.Pairs = sc.RatesMW, sc.Pairs
+		}
+	})
+}
+
+// The replicas run each region's audit before they issue a dispatch. A region's own figures can fail its own audit.
+func TestARegionThatFailsItsOwnAuditCannotStopThePool(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*model.Screened, uint64){
+		"drops its priced pairs": func(sc *model.Screened, _ uint64) { sc.Pairs = nil },
+		"misstates a factor": func(sc *model.Screened, round uint64) {
+			for i := range sc.Pairs {
+				sc.Pairs[i].Coupling += 0.01 * float64(round)
+			}
+		},
+		"adds a broken pair": func(sc *model.Screened, round uint64) {
+			sc.Pairs = slices.Insert(sc.Pairs, 0, contingency.OwnPair{Name: contingency.Name{Line: 2, Outage: 9, Reverse: true}, RateMW: 1, Coupling: -100})
+		},
+		"raises its ratings": func(sc *model.Screened, round uint64) {
+			for i := range sc.RatesMW {
+				sc.RatesMW[i] *= 1 + 0.01*float64(round)
+			}
+		},
+		"lowers its ratings": func(sc *model.Screened, round uint64) {
+			for i := range sc.RatesMW {
+				sc.RatesMW[i] /= 1 + 0.01*float64(round)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := onPlainRing(2, func(_ uint64, c *plainRing) {
+				c.Branches[1].EmergencyMW = 20
+				c.addBranch(3, 4, 1000).EmergencyMW = 20
+			}, from2(1, restating(change)))
+			r := play(t, s, savedWithAllButRegion2)
+			t.Log(r.Intervals[1].Outcome.Parts[1].Listing, r.Intervals[2].Outcome.Head.Absent, r.Intervals[2].Took(), r.Reasons)
+		})
+	}
+}
