@@ -158,6 +158,10 @@ func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
 			s.LineLimits = append(s.LineLimits, carrying(98, 1), carrying(99, mw))
 			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: contingency.Name{Line: 98, Outage: 99}, Coupling: 1e6, RateMW: 1}}
 		},
+		"an outage that had a price": func(s *model.StandIn, mw float64) {
+			s.LineLimits, s.Screened.HadPrice = append(s.LineLimits, carrying(98, 1), carrying(99, mw)), []contingency.Name{{Line: 98, Outage: 99}}
+			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: s.Screened.HadPrice[0], Coupling: 999, RateMW: 1}}
+		},
 	} {
 		for _, mw := range []float64{1e4, 1e8, 1e11} {
 			p, data := newTestPool().centrally(), underPenalties(securedRing())
