@@ -23,6 +23,7 @@ An absent region is still shown whole, since its neighbours keep its part for a 
 
 It kept the emergency rating of every line with a priced pair, so each later solve met the flood again. It now keeps the 200 that were most overloaded. That bound is on the region's own signed result,
 so every replica checks it. The price is that a region with more such lines, even as a victim, loses their N-1 protection while it is absent.
+[That cap has since gone](bug-priced-lines-beyond-two-hundred.md).
 
 ## Results
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -25,6 +26,7 @@ func restating(change func(sc *model.Screened, round uint64)) Harm {
 
 // The replicas run each region's audit before they issue a dispatch. A region's own figures can fail its own audit.
 func TestARegionThatFailsItsOwnAuditCannotStopThePool(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, change := range map[string]func(*model.Screened, uint64){
 		"drops its priced pairs": func(sc *model.Screened, _ uint64) { sc.Pairs = nil },
@@ -52,8 +54,7 @@ func TestARegionThatFailsItsOwnAuditCannotStopThePool(t *testing.T) {
 				c.Branches[1].EmergencyMW = 20
 				c.addBranch(3, 4, 1000).EmergencyMW = 20
 			}, from2(1, restating(change)))
-			r := play(t, s, savedWithAllButRegion2)
-			t.Log(r.Intervals[1].Outcome.Parts[1].Listing, r.Intervals[2].Outcome.Head.Absent, r.Intervals[2].Took(), r.Reasons)
+			play(t, s, savedWithAllButRegion2)
 		})
 	}
 }
