@@ -6,7 +6,7 @@ Any replica that had kept such a round could have had its leader barred, or show
 **Cause.** The check of a proof puts the update into the market's equations again. Cures had changed which limit holds when an interface's limits cross, and the price
 from which no round of bids is the last. The check applied the new rules whatever the roster's format.
 
-**Fix.** The inputs of a proof say whether they are of format 1, and [five rules](format-2.md#what-is-still-judged-by-format-1s-rules) then keep their old form.
+**Fix.** The inputs of a proof say whether they are of format 1, and [a few rules](format-2.md#what-is-still-judged-by-format-1s-rules) then keep their old form.
 
 **Test.** `TestAProofOfFormat1GetsTheVerdictThatItsOwnProgramGave`, in `internal/protocol/signed`. Without the fix, 28 of its honest rounds convict.
 

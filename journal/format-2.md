@@ -25,6 +25,7 @@ A proof is different, because its reader does the arithmetic again. These rules 
 | Two pairs make the same limit. | Each has its own sum. | Likewise, by reading. No recorded round had that. |
 | An absent region's own pairs | Each holds one way only. | A true proof could fail, by reading. |
 | The bound on angles beside series capacitors | It allows nothing for each capacitor. | Likewise. |
+| What a stand-in keeps | At most 200 priced lines, and it names no priced pair. | An honest agent is convicted. |
 
 The new bounds on what a message may hold apply to old proofs too: two parts to a pair, the work to factor a disclosed network, a stand-in's interfaces, and a tie's owner in a priced sum.
 They can only make a proof fail. Without them, a retired key could still crash or hold every reader.
