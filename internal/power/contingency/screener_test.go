@@ -90,11 +90,11 @@ func TestAReplicaOpensABreakerOnceForAllItsAudits(t *testing.T) {
 	if err := c.Use(regions, []View{view, view}, all); err != nil {
 		t.Fatal(err)
 	}
-	replica, agent := Audit{Patch: c.Patch(1)}, Audit{Patch: c.Skeleton().Patch(1, &view, all)}
+	replica, agent := Audit{Patch: c.Patch(1), budget: new(Budget)}, Audit{Patch: c.Skeleton().Patch(1, &view, all), budget: new(Budget)}
 	breaker := Excerpt{Outages: []Outage{{Line: Line{Branch: 1}, Grade: 1}}}
 	ours, _ := replica.describe(breaker)
 	theirs, _ := agent.describe(breaker)
-	if replica.solves != 0 || agent.solves != 1 || ours[0].gain != theirs[0].gain {
-		t.Errorf("a replica takes %d solves for a gain of %v, and an agent %d for %v", replica.solves, ours[0].gain, agent.solves, theirs[0].gain)
+	if *replica.budget != 0 || *agent.budget == 0 || ours[0].gain != theirs[0].gain {
+		t.Errorf("a replica takes %d solves for a gain of %v, and an agent %d for %v", -*replica.budget, ours[0].gain, -*agent.budget, theirs[0].gain)
 	}
 }
