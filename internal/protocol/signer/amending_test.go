@@ -118,11 +118,18 @@ func TestOnlyAnOutcomeThatItsAgentsConfirmedPutsTheOlderRostersBehindAPool(t *te
 }
 
 // In each case the draft is safe beside the present roster, and not beside the founding one.
-func TestADraftThatChangesOnlyTheQuorumOrOnlyTheRegionsIsHeldAgainstOlderRosters(t *testing.T) {
-	p := pooltest.New(10, 2)
-	enact(t, p, leaving(p, 0, 9, 10)) // six of eight, which bear two
-	for name, a := range map[string]*pool.Amendment{"the same quorum, with a promise of three": leaving(p, 6), "fewer regions": leaving(p, 0, 8)} {
-		_, err := signer.Review(p.Pool, a)
+func TestADraftThatChangesOnlyOneThingAboutTheVotersIsHeldAgainstOlderRosters(t *testing.T) {
+	eight, nine := pooltest.New(10, 2), pooltest.New(13, 2)
+	enact(t, eight, leaving(eight, 0, 9, 10))        // six are a quorum, and two may be faulty
+	enact(t, nine, leaving(nine, 0, 10, 11, 12, 13)) // seven are, and two may
+	swap := leaving(eight, 0, 8)
+	swap.Enrol = []*pool.Member{pool.Enrol("Example", pool.Member{Party: pool.Agent(11), Territory: pool.Territory{Buses: []int{900}}}, pool.SecretFromSeed(pool.Hash{1}))}
+	review := func(p *pooltest.Pool, a *pool.Amendment) error { _, err := signer.Review(p.Pool, a); return err }
+	for name, err := range map[string]error{
+		"how many may be faulty": review(eight, leaving(eight, 6)),
+		"the quorum":             review(nine, leaving(nine, 6)),
+		"the regions":            review(eight, swap),
+	} {
 		if overlap, ok := errors.AsType[*signer.OverlapError](err); !ok || overlap.Older != 1 {
 			t.Errorf("%s: %v", name, err)
 		}
