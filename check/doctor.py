@@ -26,7 +26,7 @@ def sound_record(tieline, folder, judge):
     # A pool that bids may be done after one round, and the lies must fall on ordinary rounds for the forgeries to use them.
     (workload / "scenario.json").write_text(json.dumps({"intervals": 6, "min_rounds": 5, "agents_per_process": 1, "faults": FAULTS,
                                                         "network": {"agent_rtt_ms": 40, "replica_rtt_ms": 20}}))
-    subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record", "--keep"], check=True, stdout=subprocess.DEVNULL)
     return lambda: Record(folder / "result", workload, tieline, judge)
 
 
@@ -127,6 +127,23 @@ def refused_amid(*faults):
             run.lines += [{"type": "fault", "what": what, "number": number, "fault": fault, "targets": [party], "time_us": opened + s * 1e6}
                           for what, s in zip(("started", "ended"), span)]
     return forge
+
+
+def absent_after(seconds):
+    """Region 4 is cut off for so long in interval 2, and is left out of it."""
+    def forge(run):
+        opened, fault = find(run, type="open", interval=2)["time_us"], {"kind": "cut", "agents": [4], "for_s": seconds}
+        run.lines += [{"type": "fault", "what": what, "number": 10, "fault": fault, "targets": ["agent-4"], "time_us": opened + s * 1e6}
+                      for what, s in (("started", 0), ("ended", seconds))]
+        run.dispatches[1].update(absent=[4])
+    return forge
+
+
+def endless_turn_with_one_away(run):
+    endless_turn(run)
+    leader = find(run, 0, kind="Final")["header"]["leader"]
+    run.lines.insert(0, {"type": "fault", "what": "started", "number": 10, "fault": {"kind": "cut", "replica": leader % 3 + 1},
+                         "targets": [f"replica-{leader % 3 + 1}"], "time_us": 0})
 
 
 def thin_notices(run):
@@ -232,12 +249,17 @@ FORGERIES = [
     ("keeps_going", "refused, with replicas down one after another", refused_amid(("kill", "replica-1", 0, 28), ("kill", "replica-2", 28, 56))),
     ("keeps_going", "refused, with one away and a restart", refused_amid(("cut", "replica-1", 0, 56), ("kill", "replica-2", 1, 3))),
     ("keeps_going", "refused for one agent and one replica", refused_amid(("kill", "agent-4", 1, 56), ("usurp", "replica-2", 0, 56))),
+    ("keeps_going", "refused, though all were back for 25 s", refused_amid(("kill", "replica-1", 0, 31), ("kill", "replica-2", 0, 31))),
     ("keeps_going", "saved after the deadline", lambda r: r.report["intervals"][0].update(seconds=61)),
     ("drill_is_faithful", "a fault lifted early", lambda r: find(r, type="fault", what="ended", number=1).update(time_us=find(r, 0, type="fault")["time_us"] + 1)),
     ("turns_end", "a leader outstays its share", endless_turn),
+    ("turns_end", "the same while a replica is away", endless_turn_with_one_away),
+    ("ledgers_hold_it_all", "an outcome that no disk holds", lambda r: again(r, find(r, type="outcome"), interval=7) and again(r, find(r, type="open"), interval=7)),
     ("inputs_are_used", "the last interval's inputs bid", lambda r: r.dispatches[1]["regions"][0].update(inputs=1)),
     ("headroom_is_true", "headroom overstated", lambda r: nudge(r.dispatches[0]["regions"][0], "headroom_mw", 3)),
     ("faults_move_no_money", "a price moved by a fifth of a cent", lambda r: nudge(r.dispatches[1]["buses"][0], "lmp", 0.002)),
+    ("faults_move_no_money", "the same after a refusal", lambda r: nudge(r.dispatches[-1]["buses"][0], "lmp", 0.002)),
+    ("absent_only_if_away", "absent for a fault of 3 s", absent_after(3)),
     ("absent_only_if_away", "a region wrongly absent", lambda r: r.dispatches[0].update(absent=[4])),
     ("drill_is_faithful", "a fault skipped", lambda r: drop(r, type="fault", number=2)),
     ("own_tools_agree", "a megawatt moved", moved_megawatt),

@@ -47,16 +47,20 @@ def headroom_is_true(run):
 
 @check("outputs and prices", needs="report")
 def faults_move_no_money(run):
-    """In a pool that bids, outputs and prices follow from the inputs alone. Until the first absence or refusal, they are
-    those of `tieline solve`, which has no leader, no network and no faults: to 0.01 MW, and a tenth of a cent.
+    """In a pool that bids, outputs and prices follow from the inputs alone. With no region absent they are those of
+    `tieline solve`, which has no leader, no network and no faults: to 0.01 MW, and a tenth of a cent. Where units ramp,
+    that holds until the first absence or refusal, since the two then ramp from different outputs.
     """
     if run.pool.founding.settings.get("method") == "admm":
         return
     with tempfile.TemporaryDirectory() as out:
         subprocess.run([run.tieline, "solve", run.workload, "--out", out], check=True, capture_output=True)
-        for n, d in enumerate(sorted(run.dispatches, key=lambda d: d["interval"]), 1):
-            if d["interval"] != n or d["absent"]:
+        for place, d in enumerate(sorted(run.dispatches, key=lambda d: d["interval"]), 1):
+            if (d["interval"] != place or d["absent"]) and run.pool.founding.settings.get("market", {}).get("ramp_minutes"):
                 return
+            if d["absent"]:
+                continue
+            n = d["interval"]
             calm = json.loads(Path(out, "dispatches", f"{n}.json").read_text())
             for name, key, field, tolerance in (("generators", "gen", "mw", SAME_MW), ("buses", "bus", "lmp", SAME_PRICE)):
                 due = {entry[key]: entry[field] for entry in calm[name]}
