@@ -249,7 +249,7 @@ def listing(d, r):
     need(len(over) == len(overloads) and over.keys() <= set(map(limit, constraints)), f"region {r['region']} has an overload that is not sealed")
     if not constraints and not any(counts):
         return b""
-    return listed(constraints, lambda c: uint(*limit(c)) + signed_int(steps(c["shadow_price"], 6)) + signed_int(steps(over.get(limit(c), 0), 6))) + uint(*counts)
+    return listed(constraints, lambda c: uint(*limit(c)) + signed_int(steps(c["shadow_price"], 6)) + signed_int(steps(over.pop(limit(c), 0), 6))) + uint(*counts)
 
 
 def leaf(d, r, roster):

@@ -77,7 +77,7 @@ func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool
 	}
 	for id, f := range n.interfaces {
 		if mw := f.flowMW(flowMW); f.priceCap > 0 {
-			d.InterfaceOverload[id] = max(0, mw-f.maxMW, f.minMW-mw)
+			d.InterfaceOverload[id] = f.overloadMW(mw)
 		}
 	}
 	_, err := n.feasible(d)
