@@ -226,7 +226,7 @@ paths:
         Between them:
 
         - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
-          `Energy` (the load-weighted mean price of the regions present), `Congestion` (`LMP` less
+          `Energy` (the `mean_lmp` of the regions present, which is weighted by load), `Congestion` (`LMP` less
           `Energy`) and `Loss` (0). An absent region has no rows.
         - `setpoints`: `Generator` and `MW`.
         - `constraints`: `Branch`, `Contingency` (the branch for whose loss it binds) or else `Interface`, `Direction`
@@ -805,7 +805,7 @@ components:
         load_payment: {type: number}
         generator_revenue: {type: number}
         min_lmp: {type: number}
-        mean_lmp: {type: number, description: "Weighted by the load that is served, if there is any."}
+        mean_lmp: {type: number, description: "Weighted by the load that is served. It is the plain mean of the buses' prices if there is none, or if negative loads would take it beyond all of them."}
         max_lmp: {type: number}
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}

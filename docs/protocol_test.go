@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -215,6 +216,16 @@ func TestThePythonExampleAgrees(t *testing.T) {
 		if out, err := run(young.Pool.Marshal(), young.Pool.Fingerprint(), []byte(text), ""); (err == nil) != genuine {
 			t.Errorf("of an outage that is singular, or passed off as skipped, it says: %s", out)
 		}
+	}
+	secured := pooltest.New(4, 3)
+	secured.SaveSecure()
+	crossed := secured.SaveAltered(func(parts []dispatch.Part) { // an interface whose regions' limits cross is at both
+		parts[1].Listing.Sums = []model.BindingSum{{Interface: 1, Shadow: -3485, OverMW: 50}, {Interface: 1, Shadow: 3515}}
+	})
+	written := must(document.WriteOutcome(secured.Pool, crossed))
+	_, refused := document.ReadOutcome(secured.Pool, written)
+	if out, err := run(secured.Pool.Marshal(), secured.Pool.Fingerprint(), written, ""); refused != nil || err != nil {
+		t.Errorf("with limits that cross: %v, %s", refused, out)
 	}
 	for _, marker := range []string{`"cost": `, `"mw": `, `"lmp": `, `"previous": "`, `"seal_key": "`, `"seal": "`, `"signature": "`, `"voters": "`, `"turn": `, `"round": `, `"signers": "0`} {
 		if out, err := run(poolFile, fingerprint, flip(second, marker), ""); err == nil || !strings.Contains(out, "REJECTED") {

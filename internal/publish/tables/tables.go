@@ -63,7 +63,7 @@ type Prices struct {
 	LoadPaymentPerH float64 `json:"load_payment"`
 	GenRevenuePerH  float64 `json:"generator_revenue"`
 	MinLMP          float64 `json:"min_lmp"`
-	MeanLMP         float64 `json:"mean_lmp"` // weighted by the load that is served, if there is any
+	MeanLMP         float64 `json:"mean_lmp"` // weighted by the load that is served, unless there is none, or that lies beyond all the prices
 	MaxLMP          float64 `json:"max_lmp"`
 }
 
@@ -105,8 +105,10 @@ func sumPrices(parts []dispatch.Part) *Prices {
 	}
 	// Under a megawatt, the rounding of the payment would show in the price.
 	t.MeanLMP = round(priceSum/float64(buses), 1e6)
-	if servedMW >= 1 {
-		t.MeanLMP = round(t.LoadPaymentPerH/servedMW, 1e6)
+	// Negative loads can take the weighted mean beyond every price, and a dispatch does not say which loads those are.
+	const roundingPrice = 0.01
+	if weighted := t.LoadPaymentPerH / servedMW; servedMW >= 1 && weighted >= t.MinLMP-roundingPrice && weighted <= t.MaxLMP+roundingPrice {
+		t.MeanLMP = min(max(round(weighted, 1e6), t.MinLMP), t.MaxLMP)
 	}
 	t.LoadPaymentPerH, t.GenRevenuePerH = model.RoundedPerH(t.LoadPaymentPerH), model.RoundedPerH(t.GenRevenuePerH)
 	return t

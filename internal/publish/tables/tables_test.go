@@ -143,7 +143,7 @@ func TestViolationsAreListedAtThePricesOfTheirOwnRoster(t *testing.T) {
 
 func TestTheMeanPriceIsThatOfTheLoadThatIsServed(t *testing.T) {
 	short := []model.Unbalance{{Bus: 1, MW: 60}, {Bus: 2, MW: 30}}
-	part := dispatch.Part{Region: 4, Outputs: model.Outputs{LoadMW: 100, Shortages: short, Prices: []model.Price{{Bus: 1}}, LoadPaymentPerH: 50000}}
+	part := dispatch.Part{Region: 4, Outputs: model.Outputs{LoadMW: 100, Shortages: short, Prices: []model.Price{{Bus: 1, LMP: 5000}, {Bus: 3, LMP: 20}}, LoadPaymentPerH: 50000}}
 	if got := Sum(part); got.MeanLMP != 5000 || got.NetExportMW != -10 {
 		t.Errorf("got %+v", got)
 	}
