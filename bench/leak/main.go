@@ -43,7 +43,7 @@ type tally struct {
 
 func main() {
 	intervals := flag.Int("intervals", 10, "how many to play, if the workload has so many")
-	plain := flag.Bool("admm", false, "play ADMM rounds only, in place of bids")
+	plain := flag.Bool("admm", false, "play ADMM rounds, with bids only at the end")
 	window := flag.Int("window-cents", 0, "how near its price an offer is bid; 0 is a pool's default")
 	flag.Parse()
 	method := pool.Settings{WindowCents: *window}.Optimiser()

@@ -15,7 +15,7 @@
 //
 // Result does not call [Islands]. A region has done so, in [Claim.Consistent], before it endorses its part.
 // [StandIn] does the same for an absent region. The tolerances are in tolerances.go, and published.go has
-// the checks that any reader of a dispatch can make. In a pool that bids, exact.go repeats these checks on the
+// the checks that any reader of a dispatch can make. exact.go repeats these checks on the
 // unrounded figures, which shows that the dispatch is the one optimum, and not just any.
 //
 // # A leader has solved its round

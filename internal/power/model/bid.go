@@ -14,7 +14,7 @@ import (
 // was not monitored. The region then adds that to its report (region/bidding.go).
 
 // A Method is the pool's choice of how regions describe their supply. The zero
-// value is plain ADMM in every round.
+// value is ADMM rounds until those have all but converged, and only then bids.
 type Method struct {
 	Bids bool
 	// Window is how close to its bus's price an offer must be to be bid before it has
