@@ -11,6 +11,7 @@ checked and listed as any other overload is, so no new message or check was need
 that was passed it then overstates what any one region suffers, though it is what the dispatch pays for.
 
 **Test.** `TestOneRegionCannotOverrideItsNeighboursInterfaceLimitUnlisted`, `TestALimitThatAnotherRegionsCrossesIsListedAsPassed` and `TestHardLimitsThatCrossAreProvenImpossible`.
+`TestADispatchWithEveryInterfaceAtBothItsLimitsCanBeRead` holds the bounds on messages and documents to the longer lists.
 The independent check in `internal/lab/gridtest` now demands that overload too, wherever a test draws limits that cross.
 
 **Cost.** Such an interface can be listed twice under `constraints`, once for each limit. The encoding is the same, but a verifier must give the overload to the first entry only.

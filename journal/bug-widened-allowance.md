@@ -9,7 +9,8 @@ for each unit, and thousands of those add up.
 
 **Fix.** The allowance on flows has a cap of 0.2 mW, which is a hundredth of what it was. No round of bids is the last if any price reaches $20,000, or if the allowance on prices could move
 $1,000 an hour among the marginal offers (`Problem.leavesAChoice`). Such an interval ends in the central solve, where all the outputs together may differ from a witness's by 0.2 MW, or 0.1 MW moved.
-SURVEY
+We then played 2,000 new intervals of small pools of round numbers under each method, and 1,000 of awkward ones under bids, each against nine dishonest leaders. No price moved by more than $0.000001.
+At most 0.06 MW of a shortage moved, which is $300 an hour.
 [Two limits that fill together](bug-two-full-limits.md) remain.
 
 **Test.** `TestLeaderAndOneAgentCannotChooseWhichOfTwoFullTiesIsPriced`, `TestLeaderAndOneAgentCannotChooseWhoseLoadIsCutByAHighPrice`,

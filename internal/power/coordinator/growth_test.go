@@ -58,6 +58,9 @@ func TestAnAbridgedReportIsRestoredToTheBit(t *testing.T) {
 	}
 	twins, tails := false, false
 	answers(t, 0, func(earlier, answer *model.Report) {
+		if answer.Disclosure != nil { // the surge leaves a shortage to share, and so ends in a central solve
+			return
+		}
 		short := resend(t, answer.Abridged(earlier, 0))
 		if whole, err := short.Restored(earlier); err != nil || !bytes.Equal(wire.Encode(whole), wire.Encode(answer)) || !whole.Extends(answer) {
 			t.Fatalf("it is restored to something else: %v", err)

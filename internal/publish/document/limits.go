@@ -34,7 +34,8 @@ const (
 func maxValues(p *pool.Pool) int {
 	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 15
 	const perPair, perOverloadedPair = 4, 6
-	total, perBranch := maxOtherValues, 0
+	const perInterface = 12 // two limits and an overload
+	total, perBranch := maxOtherValues+perInterface*grid.MaxInterfaces, 0
 	if hasHadContingencies(p) {
 		perBranch = perPair*bounds.PairsPerBranch + perOverloadedPair
 	}

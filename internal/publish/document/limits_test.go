@@ -2,11 +2,13 @@ package document
 
 import (
 	"encoding/base64"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -30,6 +32,22 @@ func TestADispatchWithAllThePairsThatItsBoundsAllowCanBeRead(t *testing.T) {
 	data := must(WriteOutcome(p.Pool, must(o, o.Verify(p.Pool))))
 	if _, err := ReadOutcome(p.Pool, data); err != nil || len(data) > MaxBytes(p.Pool) {
 		t.Errorf("%d bytes: %v", len(data), err)
+	}
+}
+
+// One region can make every interface's limits cross, and they may all be listed under a small neighbour.
+func TestADispatchWithEveryInterfaceAtBothItsLimitsCanBeRead(t *testing.T) {
+	p, m := pooltest.New(4, 3), pooltest.Market
+	var sums []model.BindingSum
+	for id := 1; id <= grid.MaxInterfaces; id++ {
+		m.Interfaces = append(m.Interfaces, grid.Interface{ID: id, Branches: p.Pool.Current().Agents[0].Territory.Lines[:1]})
+		sums = append(sums, model.BindingSum{Interface: id, Shadow: -3500, OverMW: 1}, model.BindingSum{Interface: id, Shadow: 3500})
+	}
+	p.SetMarket(m)
+	o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].Listing.Sums = sums })
+	data := must(WriteOutcome(p.Pool, o))
+	if _, err := ReadOutcome(p.Pool, data); errors.Join(err, bounds.Check(p.Pool, o)) != nil || len(data) > MaxBytes(p.Pool) {
+		t.Errorf("%d bytes: %v, %v", len(data), err, bounds.Check(p.Pool, o))
 	}
 }
 
