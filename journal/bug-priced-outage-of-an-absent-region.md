@@ -6,6 +6,6 @@
 
 **Fix.** A stand-in names the pairs that had a price for the loss of one of its lines, and the replicas check that list against the region's result. Such an outage counts for those pairs and no others, and a brief tells each agent which. Our first version had no bound at all. A liar could then have a pair priced at a tiny factor and wait for a switching, and an overload of 10¹⁰ MW failed every solve. So the exemption ends at 10⁷ MW, which is 10,000 MW at the largest factor that is ever checked. A pair whose factor was exactly 0 is not named, since its outage's region is never told of it.
 
-**Test.** `TestTheLossOfAnAbsentRegionsLineStillCountsIfItHadAPrice` in `internal/lab/sim`. In `internal/power/coordinator`, `TestAPricedPairOutlastsItsOutagesRegionWhateverItsFactor`, `TestAVastOutageOfAnAbsentRegionCountsOnlyWhereItHadAPrice`, `TestAPricedPairOfAnAbsentRegionCannotGrowTooLargeToList` and `TestAStandInMustNameExactlyThePairsThatItsOutagesPriced`.
+**Test.** `TestTheLossOfAnAbsentRegionsLineStillCountsIfItHadAPrice` in `internal/lab/sim`. In `internal/power/coordinator`, `TestAPricedPairOutlastsItsOutagesRegionWhateverItsFactor`, `TestAVastOutageInAStandInCountsOnlyWhereItHadAPrice`, `TestAPricedPairOfAnAbsentRegionCannotGrowTooLargeToList` and `TestAStandInMustNameExactlyThePairsThatItsOutagesPriced`.
 
 **Cost.** A few bytes in a stand-in for each such pair, and one for each outage in a brief. It is part of format 2. A stand-in of format 1 names no pair, so the old rule holds until its region returns.
