@@ -1,6 +1,6 @@
 # The watts by which limits give way can move a price by more than a cent
 
-**How it showed.** Behind a full tie, an offer that rises from $60 to $3,000 over one MW sets a price a few cents under the exact $1,530. About one small random market in a thousand has a price that is
+**How it showed.** Behind a full tie, an offer that rises from $60 to $3,000 over one MW sets a price a few cents under the exact $1,530. One of 1,600 small random markets had a price that was
 more than a cent from the exact problem's. The most that we have seen is $1.79/MWh, on a stressed grid with hard limits.
 
 **Cause.** Every limit gives way by 5 to 20 W, so that [prices are unique](unique-prices.md). The dispatch is the optimum of that altered problem, and where a price is very sensitive to a limit, those watts show.
