@@ -33,6 +33,8 @@ They can only make a proof fail. Without them, a retired key could still crash o
 To test this we had 582b9f50's simulator write out a sample of the rounds and reports that its witnesses judged, each dressed up as a proof, with that program's verdict:
 [`verdicts.patch`](format-2/verdicts.patch). Of 49,077, 963 honest rounds convicted their leader by the new rules. With the old forms, every verdict is the same as it was.
 The smallest of each kind, 123 in all, are kept for `TestAProofOfFormat1GetsTheVerdictThatItsOwnProgramGave`.
+We also checked 10,531 updates that the old solver made, mostly in its own tests of awkward grids, with 2,540 central solves among them. None is taken for a lie.
+And 965 outcomes from the old simulator verify, and are served with the same bytes.
 
 An agent's stored inputs also changed their meaning, which was [a bug of its own](bug-upgrade-taken-for-lost-inputs.md).
 
@@ -41,6 +43,9 @@ An agent's stored inputs also changed their meaning, which was [a bug of its own
 `scripts/check-upgrade` builds 582b9f50, lets it found and run three pools, and upgrades them as the runbook says. Two have the whole market under N-1, two caught liars and an absent region,
 and are killed with an interval open or locked. In the third, parties change programs one by one, go back, and miss the switch. Every old outcome and proof is still served and verifies,
 the liar stays barred, the pools go on saving, and no party logs a rejection. `TestAPoolOfFormat1CarriesOnWithItsHistoryOnceItIsSwitched` starts from the folders of the first.
+We also upgraded pools of 118 and 2,000 buses by hand, under both methods, with up to four regions absent.
+
+Going back before the switch needs care of its own. A party now drops its retired seeds from `keys.json`, in a form that the old program refuses, so it does that only once the pool is switched.
 
 ## What it cost
 
