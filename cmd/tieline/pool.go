@@ -49,7 +49,7 @@ type settingsFlags struct {
 // addChangeable adds the flags for the settings that an amendment may change.
 func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	s.flags = f
-	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or the period if shorter; much less draws a warning)")
+	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or about 2m for under ten agents, but at most the period; too little draws a warning)")
 	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: all that the quorum can spare)")
 	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
 	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for a twelfth of it, up to 5s (a new pool: 0)")
@@ -112,14 +112,8 @@ func (s *settingsFlags) founding(start time.Time, market grid.Market, branches g
 	if start.UnixMilli() < 0 || s.period < 0 || s.deadline < 0 || s.maxAbsent < 0 || s.quorum < 0 || s.patience < 0 {
 		return settings, errors.New("--period, --deadline, --max-absent, --quorum and --patience must not be negative, nor --start before 1970")
 	}
-	deadline := time.Minute
-	if s.period > 0 {
-		deadline = min(deadline, s.period)
-	}
-	return s.over(pool.Settings{
-		StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), DeadlineMs: deadline.Milliseconds(), MaxAbsent: pool.MaxAgents,
-		Market: market,
-	}, branches)
+	// The default deadline depends on the members, so it is left to folder.Assemble.
+	return s.over(pool.Settings{StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), MaxAbsent: pool.MaxAgents, Market: market}, branches)
 }
 
 // A poolReport is what a pool command has to say, to a person or to a script.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -121,5 +122,21 @@ func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
 		if !sending(timing.Patience).out("has not answered") {
 			t.Errorf("one that claims to be sending %d lines gets more than %v", lines, want)
 		}
+	}
+}
+
+func TestAnIntervalHurriesSoonerOnlyOnceALargeRegionIsLeftOut(t *testing.T) {
+	b := large(5000)
+	b.timing = limits.TimingOf(&pool.Roster{Settings: pool.Settings{DeadlineMs: 60_000}, Agents: make([]*pool.Member, 40), Replicas: roster.Replicas})
+	usual := b.timing.Hurry
+	if b.Hurry(false) != usual || b.Hurry(true) != usual {
+		t.Error("it hurries a large region that is present")
+	}
+	if b.agents[slow].mayBeOut = true; b.Hurry(false) != usual || b.Hurry(true) >= usual {
+		t.Error("only a witness may go by a region that is nearly out")
+	}
+	b.Fault(slow, "it is wrong", 0)
+	if b.Tick(0, usual-time.Second); !b.Hurried() {
+		t.Error("it leaves no time for the region's audits")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -18,6 +19,9 @@ func rosterWith(deadline, patience time.Duration, replicas int) *pool.Roster {
 	}
 }
 
+// largestStandIn is that of Westmark.
+var largestStandIn = limits.StandInBytes(1525, 48)
+
 // A term is a row of the sum in docs/protocol.md, with a hostile agent and with a hostile leader.
 type term struct {
 	name          string
@@ -25,15 +29,20 @@ type term struct {
 }
 
 // theSum works out that table from the limits, without Timing.Reserve.
-func theSum(t limits.Timing) []term {
+func theSum(t limits.Timing) []term { return theSumWith(t, limits.LongGrace) }
+
+// theSumWith is that table if an audit's stand-ins take so long to travel.
+func theSumWith(t limits.Timing, travel time.Duration) []term {
 	answer := answerOf(t)
-	silentParty, audit := t.Patience+2*answer, answer+limits.LongGrace
+	silentParty, audit := t.Patience+2*answer, answer+travel
+	// Each of three audits may take an Objection, and what they take beyond that comes out of one patience.
+	audits := 3*answer + 3*min(travel, t.Objection) + min(3*max(travel-t.Objection, 0), t.Patience)
 	terms := []term{
 		{name: "until the pool hurries", agent: t.Hurry, leader: t.Hurry},
 		{name: "the last four answers", agent: 4 * answer, leader: 4 * answer},
 		{name: "the hostile party", agent: 4*answer + t.Allowance(), leader: t.Turn},
 		{name: "the ordinary fault", agent: silentParty, leader: max(silentParty, t.Turn-audit)},
-		{name: "audits", agent: 3 * audit, leader: audit},
+		{name: "audits", agent: audits, leader: audit},
 	}
 	// The first turn may be about to end, and then each lasts until its last call.
 	work := sumOf(terms[1:])
@@ -97,8 +106,8 @@ func TestAPatienceCanBeTooLongOrTooShortForTheSum(t *testing.T) {
 
 func TestOneBadLeaderCannotWasteTheTimeUntilTheCentralSolve(t *testing.T) {
 	for deadline := 15 * time.Second; deadline <= 10*time.Minute; deadline += time.Second {
-		if timing := limits.TimingOf(rosterWith(deadline, 0, 3)); timing.Turn >= timing.Hurry-timing.ClockError() {
-			t.Errorf("%v: a turn of %v, and a central solve after %v", deadline, timing.Turn, timing.Hurry)
+		if timing := limits.TimingOf(rosterWith(deadline, 0, 3)); timing.Turn >= min(timing.Hurry, timing.HurryToAudit(largestStandIn))-timing.ClockError() {
+			t.Errorf("%v: a turn of %v, and a central solve after %v", deadline, timing.Turn, timing.HurryToAudit(largestStandIn))
 		}
 	}
 }
@@ -115,6 +124,7 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 	small.Agents = roster.Agents[:9]
 	want := []string{
 		"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**", "needs **" + seconds(limits.ShortestDeadline(&small)) + "**",
+		"hurries at **" + seconds(timing.HurryToAudit(largestStandIn)) + "**",
 		"**" + seconds(timing.LongestJob()) + "** each", "**last call**, " + seconds(timing.LastCall()),
 	}
 	for name, limit := range map[string]time.Duration{
@@ -143,5 +153,40 @@ func TestAPoolWithQuickJobsHurriesNoSoonerThanAThirdOfItsDeadline(t *testing.T) 
 		if hurry := timing.HurryWith(deadline / 100); hurry < deadline/3 {
 			t.Errorf("with a deadline of %v it hurries after %v", deadline, hurry)
 		}
+	}
+}
+
+func TestAPoolHurriesSoonEnoughForTheAuditsOfAnAbsentRegion(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		for bytes := 0; bytes < 2_000_000; bytes += 10_000 {
+			timing := limits.TimingOf(rosterWith(time.Minute, 0, replicas))
+			timing.Hurry = timing.HurryToAudit(bytes)
+			terms := theSumWith(timing, min(max(limits.TransferTime(bytes), limits.LongGrace), timing.LongestAudit()))
+			if total := terms[len(terms)-1]; max(total.agent, total.leader)+limits.Margin != timing.GiveUp {
+				t.Fatalf("with %d bytes to audit, it hurries after %v, and the sum is %+v", bytes, timing.Hurry, total)
+			}
+		}
+	}
+}
+
+func TestAPoolThatIsHeldToManyRoundsOrShortOfTimeHurriesNoSoonerForLongAudits(t *testing.T) {
+	held := rosterWith(time.Minute, 0, 3)
+	held.Settings.MinRounds = 150
+	for _, roster := range []*pool.Roster{held, rosterWith(30*time.Second, 0, 3)} {
+		if timing := limits.TimingOf(roster); timing.HurryToAudit(largestStandIn) != timing.Hurry {
+			t.Errorf("with %+v it hurries after %v", roster.Settings, timing.HurryToAudit(largestStandIn))
+		}
+	}
+}
+
+// Under N-1, Westmark's honest central solve takes 2.4 s, and so does a witness's check of it: see journal/central-solve.md.
+func TestTheSumAllowsForWestmarksCentralSolveUnderContingencies(t *testing.T) {
+	if openbug.Expect(t, `the sum allows a central solve only`) {
+		return
+	}
+	roster := rosterWith(time.Minute, 0, 3)
+	roster.Settings.Market.Contingencies.All, roster.Extents.Total.Buses = true, 9000
+	if timing := limits.TimingOf(roster); !timing.Fits() || timing.LongestJob() < 2400*time.Millisecond {
+		t.Error("the sum allows a central solve only", timing.LongestJob())
 	}
 }
