@@ -1,0 +1,15 @@
+# If every solve takes 7 s, one hostile leader has the interval refused
+
+**How it showed.** A fault test had a row in which every solve and check takes 7 s, and the leader deserts just before the dispatch. That row had failed, and
+had been shortened. Put back as it was, it is refused.
+
+**Cause.** The deserter's four jobs and its successor's four take 56 s, and a refusal falls due before that. Until it deserts, the leader does just what an
+honest one would.
+
+**Fix.** Still open. We tried no change. Ending the first turn sooner would refuse the intervals of an honest pool whose jobs take 12 s, which the same test
+demands be saved. The successor would have to take over its predecessor's checked work. Such a pool is nine times slower than [the
+sum](../docs/protocol.md#the-sum) allows, and logs `slow`.
+
+**Test.** `TestPoolWhoseJobsTakeSevenSecondsOutlastsADeserterAsItOnceDid`, which is expected to fail.
+
+**Cost.** None yet.

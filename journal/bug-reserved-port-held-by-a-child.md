@@ -1,0 +1,11 @@
+# A port that had just been reserved could be in use
+
+**How it showed.** Only when provoked: listening on a reserved port failed while other goroutines started processes.
+
+**Cause.** `FreePorts` probes a port by listening on it. A child that is forked in that moment holds the listener until its program starts.
+
+**Fix.** The probe holds `syscall.ForkLock`.
+
+**Test.** `TestAChildThatIsStartingHoldsNoReservedPort`.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# A small pool's default deadline was too short for its time limits
+
+**How it showed.** A pool of four, as the deployment guide founds it, had a hostile agent, a slow region and one restart. At the default 60 s its interval was
+refused, for 12 of 18 times of the restart.
+
+**Cause.** Under ten agents no quorum may be had without the slow region, so an answer can take three allowed delays. The sum then needs 117 s. Founders were
+only warned.
+
+**Fix.** Unless its founders name a deadline, a new pool gets the shortest at which the sum holds, and at least 60 s. A shorter `--deadline` or `--period` is
+taken as their choice, and still draws the warning. We did not refuse those, because rehearsals and drills depend on them.
+
+**Test.** `TestANewPoolGetsADeadlineAtWhichItsLimitsAddUp`, and `TestSmallPoolWithAHostileAgentAFaultAndASlowRegionSavesItsInterval`, which now has the default
+deadline and twenty times of the fault.
+
+**Cost.** Such a pool learns of a refusal after 111.5 s, and not 56. A calm interval is as fast as before. A pool that exists already, or that shrinks to under
+ten, must amend its deadline.
