@@ -5,8 +5,7 @@ for 3.8 s. Real nodes saved nothing in 60 s.
 
 **Cause.** A replica factors a disclosed network to validate the report, and the only bound on that work was 5 billion updates.
 
-**Fix.** It gives up at the bound by which a central solve already called a region tangled: 3 million updates, and 500 for each line. The review found that so
-large a region can still cost 0.6 s a report by splitting itself into islands. We have not changed that.
+**Fix.** It gives up at the bound by which a central solve already called a region tangled: 3 million updates, and 500 for each line. A disclosure of [thousands of islands](bug-disclosure-of-many-islands.md) is still costly.
 
 **Test.** `TestATangledDisclosureIsNotCostlyToFactor`, and `TestAgentCannotStopThePoolWithADisclosureThatIsCostlyToFactor` on real replicas. Both compare
 processor times. The second once had to save an interval of 20,000 buses first, which failed on crowded cores.

@@ -1,7 +1,8 @@
 # The sum of the time limits does not hold for a large pool under N-1
 
 **How it showed.** By reading. The sum allows 0.75 s for each of eight central solves and checks, and Westmark's honest one [takes 2.4 s under
-N-1](central-solve.md). Nor does it count the 5 s that an agent may be given to read long briefs. We know no run that fails for it: six with a hostile agent, a
+N-1](central-solve.md). Nor does it count the 5 s that an agent may be given to read long briefs,
+or the one allowed delay that it can gain by staying a round behind. We know no run that fails for it: six with a hostile agent, a
 fault and a slow region were saved in 26 to 44 s.
 
 **Cause.** The sum was worked out before the market had contingencies.
