@@ -14,7 +14,8 @@ func backupCommand() *cobra.Command {
 		Use:   "backup FOLDER BACKUP",
 		Short: "Copy a replica's ledger and state, while it runs",
 		Long: `Copy the data of the replica in FOLDER into the folder BACKUP, checking every
-record. Run again with the same BACKUP, it copies only what is new.
+record. Run again with the same BACKUP, it copies only what is new, and mends what
+has been damaged there since.
 
 A backup holds no keys, config or pool.json: keep those apart.`,
 		Example: "  tieline backup westmark/replica-1 /mnt/backup/replica-1",
