@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,5 +45,50 @@ func TestARegionOpensOnlyOnItsOwnTerritoryAndDescribesItOnce(t *testing.T) {
 		if err != nil || r.adopt(network, grid.Contingencies{}) != first {
 			t.Errorf("its network must be news the first time only: %v", err)
 		}
+	}
+}
+
+// shows hands the agent some messages, and reports whether it then shows a header.
+func (b *bench) shows(h signed.Header, messages ...message.Message) bool {
+	b.send(1, messages...)
+	return slices.ContainsFunc(b.sent, func(m message.Message) bool {
+		s, ok := m.(*message.Share)
+		return ok && s.Header == h
+	})
+}
+
+func TestASpentRationHidesNoHeaderThatCouldBeCertifiedNext(t *testing.T) {
+	const flood = 2 * limits.MaxShownPerSecond
+	b := ready(t)
+	unsigned := func(round uint64) *signed.Update { return b.update(numbered(round), inTurn(4, 1)) }
+	for round := uint64(1); round <= flood; round++ {
+		b.send(1, unsigned(round))
+	}
+	early := unsigned(flood + 2)
+	if b.shows(early.Header, early) {
+		t.Fatal("the ration is not spent")
+	}
+	if !b.shows(early.Header, b.run.Certify(b.update(numbered(flood+1)).Header)) {
+		t.Error("it does not show a header that it held back, once that may be the next round's")
+	}
+	next, further := unsigned(flood+3), unsigned(flood+4)
+	if !b.shows(next.Header, next) || b.shows(further.Header, further) {
+		t.Errorf("it must show %d headers beyond the certified round, and no more", limits.ShownAhead)
+	}
+}
+
+func TestAHeaderIsShownHoweverItFirstCame(t *testing.T) {
+	b := ready(t)
+	lie := b.update(inTurn(4, 1))
+	if !b.shows(lie.Header, &signed.Certificate{Header: lie.Header}, lie) {
+		t.Error("a false certificate keeps the agent from showing its header")
+	}
+}
+
+func TestAHeaderThatAWitnessShowsCompletesAProof(t *testing.T) {
+	b := ready(t)
+	b.send(1, b.update(inTurn(4, 1)))
+	if b.send(2, &message.Share{Header: b.update().Header}); sent[signed.Proof](b) == nil {
+		t.Error("the agent holds two headers for one round, and sends no proof")
 	}
 }

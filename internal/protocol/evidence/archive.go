@@ -73,6 +73,13 @@ func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *sign
 	return true, nil
 }
 
+// Beyond returns the first few of a replica's headers for an interval that come after some round. The caller must not change them.
+func (a *Archive) Beyond(r *pool.Roster, leader int, interval, round uint64, most int) []*signed.Header {
+	key, from, _ := a.find(r, &signed.Header{Leader: leader, Interval: interval, Round: round + 1})
+	_, to, _ := a.find(r, &signed.Header{Leader: leader, Interval: interval + 1})
+	return a.byKey[key][from:min(to, from+most)]
+}
+
 // Holds reports whether a header that was added is still there. If it is not, its
 // signer has flooded the archive with nearer ones, and a second header for its slot
 // could have gone unnoticed.

@@ -15,7 +15,7 @@ import (
 // things that they carry.
 
 // A Share shows the replicas a header that the agent was sent, and signs it if
-// the agent may.
+// the agent may. A witness sends one with only a header, for an agent to compare with those that it holds.
 type Share struct {
 	Header signed.Header
 	Signed bool

@@ -71,3 +71,25 @@ func TestTheLastFewSharesAreAskedForAtOnce(t *testing.T) {
 		t.Errorf("it asked for %v", lack)
 	}
 }
+
+// The usual grace for region 4 is nearly over when the witness learns that the leader may have spent that agent's ration.
+func TestAWitnessShowsTheHeaderToAnAgentThatAFloodMayHaveMuted(t *testing.T) {
+	for _, others := range []uint64{limits.ShownAhead - 1, limits.ShownAhead} {
+		b, rd := inGrace(t)
+		b.wait(limits.LongGrace - limits.Heartbeat)
+		for nth := range others {
+			junk := b.changed(rd, func(rd *signed.Round) { rd.Header.Round = 1<<40 + nth })
+			b.send(pool.Agent(4), &message.Share{Header: junk.Header})
+		}
+		flooded, shown := others == limits.ShownAhead, sent[message.Share](b)
+		if (shown != nil && shown.Header == rd.Header) != flooded {
+			t.Errorf("after %d other headers, it shows the agent %v", others, shown)
+		}
+		if b.wait(2*limits.Heartbeat).signed(rd) == flooded {
+			t.Errorf("after %d other headers, it has signed within the usual grace: %t", others, flooded)
+		}
+		if !b.wait(limits.LongGrace).signed(rd) {
+			t.Errorf("after %d other headers, it waits for longer than one more grace", others)
+		}
+	}
+}
