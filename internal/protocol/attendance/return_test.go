@@ -170,3 +170,25 @@ func TestLongAuditsEarnOnePatienceInAnIntervalEvenOnceItHurries(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentThatHasJustStartedHasItsTimeAfreshOnceAndNotInTheHurry(t *testing.T) {
+	const most = 3 * time.Second
+	starts := func(b *bench, round uint64) *bench {
+		b.Owe(slow, round, b.now)
+		b.wait(most).Starting(slow, b.now)
+		return b
+	}
+	b := starts(opened(4), 1)
+	if b.TimeHeldUp() != 0 {
+		t.Error("time that was given back still puts off the central solve")
+	}
+	if b.wait(most).Agrees(slow) {
+		t.Error("the time that it was down is held against it")
+	}
+	if b.Starting(slow, b.now); !b.wait(most).out("round 1") {
+		t.Error("it has had its time afresh twice")
+	}
+	if !starts(opened(4).wait(timing.Hurry), 1).wait(most).out("round 1") {
+		t.Error("it has had its time afresh although the pool hurries")
+	}
+}
