@@ -2,7 +2,6 @@ package referee
 
 import (
 	"fmt"
-	"slices"
 
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -39,15 +38,8 @@ func (*absence) check(f *facts, observation any) error {
 	return nil
 }
 
-// mayBeAbsent allows for brief trouble in one case only: a region that was long gone at
-// the opening costs no wait. How late in the interval the trouble came is no excuse, and
-// nor is being a little slow, for however long.
+// mayBeAbsent does not allow for brief trouble, however late in the interval it came, or however long
+// the region had been gone before the opening. Nor is it an excuse to be a little slow, for however long.
 func mayBeAbsent(f *facts, agent pool.Party, interval uint64) bool {
-	opened := f.opened[interval]
-	if f.honest(agent) && len(f.within(f.unfit[agent], opened-aftermath)) == 0 {
-		return false
-	}
-	return !f.honest(agent) || f.faulty(interval)[agent] || slices.ContainsFunc(f.spells[agent], func(s spell) bool {
-		return s.from < opened && opened < s.to+aftermath && s.to-s.from > f.brief()
-	})
+	return !f.honest(agent) || f.faulty(interval)[agent] && len(f.within(f.unfit[agent], f.opened[interval]-aftermath)) > 0
 }
