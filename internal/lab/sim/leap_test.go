@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 // leap sets a node's clock forward. Unlike ClockJump it does not tell the referee, which so excuses nothing.
@@ -66,7 +68,7 @@ func TestAgentAndReplicaThatAgreeOnAWrongTimeStopNothing(t *testing.T) {
 			at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 			s := audited(replicas, 2, Fault{At: at, Whom: replica, What: ClockJump(-10 * time.Minute)}, Fault{At: at, Whom: Agents(0), What: ClockJump(-10 * time.Minute)})
 			s.Settings.PeriodMs = 60_000
-			if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || it.Took() > 5*time.Second {
+			if it := play(t, s).Intervals[2]; !it.Outcome.Saved() || it.Took() > limits.PatienceOf(s.Settings)+4*time.Second {
 				t.Errorf("the interval took %v, and was saved: %t", it.Took(), it.Outcome.Saved())
 			}
 		}

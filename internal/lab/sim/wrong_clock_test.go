@@ -35,7 +35,6 @@ func TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	const twoIntervals = 170 * time.Second
 	silent := onTheClock(Cut(Both), twoIntervals)
-	silent.Faults[0].At, silent.Faults[0].For = Moment{Interval: 2, Message: "Update"}, 95*time.Second
 	cost := play(t, silent, savedWithin(time.Minute)).Intervals
 	for by, cause := range map[time.Duration]string{-30 * time.Second: "clock is behind", 70 * time.Second: "clock is ahead", time.Hour: "clock is ahead"} {
 		t.Run(by.String(), func(t *testing.T) {
@@ -118,5 +117,12 @@ func TestLiarAndALeapRefuseNoIntervalOnDemand(t *testing.T) {
 	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Leader, What: Refuser},
 		Fault{At: Moment{Interval: 2, Message: "Certificate"}, Whom: Next(1), For: 20 * time.Second, What: leap(time.Minute)})
 	s.Regions = 4
+	play(t, s, allSaved)
+}
+
+func TestRegionWhoseClockIsSetRightASecondAfterTheOpeningIsInTheDispatch(t *testing.T) {
+	t.Parallel()
+	s := onTheClock(startsWithClockOff(-30*time.Second), 75*time.Second) // it begins just over a second after the first opening
+	s.Intervals = 2
 	play(t, s, allSaved)
 }
