@@ -1,7 +1,7 @@
 # A few agents that collude can have every interval refused
 
 **How it showed.** Six agents of forty each answer a second late, and withhold their share of the seal once the one before has been left out. Every interval is refused, and nobody is named.
-Four are enough with a replica's help. Twelve that only restart once do the same beside one that wastes its time, and none of the twelve is ever left out.
+Four are enough with a replica's help. Twelve that only restart once do the same beside an agent and a replica that waste their time, and none of the twelve is ever left out.
 Twelve that were each late with one answer once did too. With a replica's help they now draw an interval out to 58 s, but we did not get it refused again.
 
 **Cause.** A seal takes every agent that the dispatch covers, and a colluder behaves well until its turn comes. So thirteen can force fourteen dispatches, which no deadline of a minute holds.
