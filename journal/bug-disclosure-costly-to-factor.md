@@ -7,7 +7,7 @@ for 3.8 s. Real nodes saved nothing in 60 s.
 
 **Fix.** It gives up at the bound by which a central solve already called a region tangled: 3 million updates, and 500 for each line. A disclosure of [thousands of islands](bug-disclosure-of-many-islands.md) is still costly.
 
-**Test.** `TestATangledDisclosureIsNotCostlyToFactor`, and `TestAgentCannotStopThePoolWithADisclosureThatIsCostlyToFactor` on real replicas. Both compare
+**Test.** `TestATangledDisclosureIsNotCostlyToFactor`, and `TestAgentCannotStopThePoolWithADisclosureThatIsCostlyToFactor` on a real replica. Both compare
 processor times. The second once had to save an interval of 20,000 buses first, which failed on crowded cores.
 
 **Cost.** An honest disclosure is factored twice. At 8,500 buses it takes about 65 ms to validate, and took 43.

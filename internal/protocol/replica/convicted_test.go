@@ -44,6 +44,13 @@ func TestHeadersOfKeysThatWereRetiredLongAgoAreForgotten(t *testing.T) {
 		if held := b.receiver.headers.Holds(founding, &first); held != (amendments < 2) {
 			t.Errorf("after %d amendments, the first key's header is held: %t", amendments, held)
 		}
+		next := h
+		next.Round += 10
+		next.Sign(b.p.Secret(leader1))
+		must(b.receiver.observe(&next))
+		if !b.receiver.headers.Holds(b.Pool().Current(), &h) {
+			t.Errorf("after %d amendments, a header of the key in force is forgotten", amendments)
+		}
 		b.amend(leader1)
 	}
 }
