@@ -64,3 +64,10 @@ func TestWhateverARosterTakesALinkCarries(t *testing.T) {
 		})
 	}
 }
+
+// A visit carries a switch of format in such a frame, to a program of any format.
+func TestNoFormatRenumbersTheFrameOfAnAmendment(t *testing.T) {
+	if kind := message.Encode(new(message.Amendments))[0]; kind != 17 {
+		t.Errorf("its kind is now %d: add a new kind of message at the end", kind)
+	}
+}
