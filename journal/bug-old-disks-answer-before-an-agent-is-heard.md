@@ -5,8 +5,8 @@ They then stopped answering, and committed nothing until their true disks were b
 
 **Cause.** The replicas pass one another's probes. Only an agent can show them a later outcome, and the agents had not yet dialled again. A disk that `tieline restore` did not fill has no mark to say that it is old.
 
-**Fix.** Still open, and not yet tried. A majority that have all just started could pass no read until they have heard a quorum of the agents. A pool would then answer no read after a power cut until its agents are back.
+**Fix.** Still open in part. After a start, reads [now wait](bug-second-history.md) for a quorum of the agents, or for a second. That is meant for agents that are running, and does not help if they take longer. Waiting without a limit was not tried: a pool would then answer no read after a power cut until its agents are back.
 
 **Test.** `TestReplicasThatAllGoBackVouchForNoOldIntervalBeforeAnAgentIsHeard` is expected to fail.
 
-**Cost.** None yet. The fault is beyond the assumptions, since most replicas are rolled back.
+**Cost.** First reads can take a second longer. The fault is beyond the assumptions, since most replicas are rolled back.

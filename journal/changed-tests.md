@@ -32,3 +32,15 @@ Seed 14033879, in which the rule against resonance leaves an honest region out, 
   The referee and `check/` compute these for themselves, and no tolerance grew.
 - **Setting-up only.** `--digest` is given to `pool consent`, a bid is kept before the past is rewritten, and a RAW bus with a generator has the type for one.
 - **One caution.** The drill, one test of real nodes and the operator's fixture now restate every list, or name their one feed. So none of them shows what becomes of a feed that sends only the lists that it has. That needs tests of its own.
+
+## Later replacements
+
+Each of these was read as a change against the test that it replaced. They were not run again without their cures.
+
+- **As strict or stricter.** A stand-in must keep all 2,000 priced lines, and not 200. The tests of a region that is away or has a long brief bound the wait from both sides. The tests that took an ADMM round for the last now demand the exact checks under both methods.
+  The tests of amendments play the same attacks, with consents given as operators give them. The test of a flipped bit in a backup has lost an early exit. The referee counts singular outages apart, demands an absent region's priced pairs both ways,
+  and judges N-1 dispatches with a liar in them, which it used to pass unseen.
+- **A limit that grew, for a reason.** Under ADMM, `TestRegionThatDoesNotOpenCostsThePatienceAndNoMore` allows one tick and one round trip more, which is the audit of the absent region. It had passed only because the patience began too early, which was a bug. Its lower bound rose.
+- **Another measure.** The tests of costly messages compare processor time with that for an ordinary message, where two of them waited for an interval by the wall clock. One of those no longer shows that an interval is saved under the attack.
+- **A new answer.** After a restart that follows inputs which were never bid, `TestStorageIsBoundedAndForgetsNothingInForce` expects a feed to be asked to restate them, since that disk cannot be told from an old one. It checks every load as before.
+- **Not as strict, by decision.** `TestOneRegionCannotChargeANeighbourForCarryingItsLoopFlow` now pins the rule of settlement, under which a region *can* be so charged. It no longer demands what its name says.
