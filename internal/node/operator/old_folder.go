@@ -45,7 +45,7 @@ func (in *Inputs) checkBuildsOn(interval, after uint64, names []string) error {
 	if after == 0 {
 		return nil
 	}
-	if awaited := in.awaited(interval); len(awaited) > 0 {
+	if awaited := in.awaited(max(interval, in.past()+1)); len(awaited) > 0 { // the loads of the past are older than those last bid
 		return fmt.Errorf("%w: %s", ErrGap, in.describeLoss(awaited))
 	}
 	if _, held := in.given[after]; !held {

@@ -125,3 +125,14 @@ func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
 		t.Error("interval 2 is bid with the line in service, though its outage was confirmed")
 	}
 }
+
+// The feed had no answer to its request for interval 2, and tries again once interval 3 has been bid.
+func TestALateRequestWithAfterIsNotToldOfALoss(t *testing.T) {
+	f := newFixture(t)
+	for n := uint64(1); n <= 3; n++ {
+		f.expect(f.Put(n, n-1, load(1, float64(n))), nil)
+		f.dispatch(n)
+	}
+	f.expect(f.Put(2, 1, load(1, 2)), nil)
+	f.expect(f.Put(2, 1, load(1, 50)), ErrOpened)
+}
