@@ -172,11 +172,11 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 }
 
 // CheckOffered sees that no offer says that a unit can run which is out of service in r. It would not
-// bring the unit back, though whoever made it must think so.
-func (s *Schedule) CheckOffered(r *grid.Region) error {
+// bring the unit back, though whoever made it must think so. Offers that earlier has too are from when the unit ran. earlier may be nil.
+func (s *Schedule) CheckOffered(r *grid.Region, earlier *Schedule) error {
 	for _, g := range r.Gens {
 		for _, c := range s.limits[g.ID] {
-			if !g.InService && (c.value.MinMW != 0 || c.value.MaxMW != 0) {
+			if !g.InService && (c.value.MinMW != 0 || c.value.MaxMW != 0) && (earlier == nil || earlier.limits.newest(g.ID, c.interval) != c) {
 				return fmt.Errorf("generator %d has an offer, but is out of service in the region's file: leave it out of the offers, or put it in service there", g.ID)
 			}
 		}
