@@ -6,7 +6,7 @@ and bid 25.4 MW as fresh.
 **Cause.** An undispatched part does not say when the region last took part, which was the only evidence of a loss.
 
 **Fix.** An agent that starts and finds its region undispatched, having missed intervals, waits for a restatement. It need not if it watched those intervals
-pass, or if its disk has already seen the region undispatched under the same roster. Without those two exceptions, a restart on a new `region.json` was taken
+pass, or if its disk has already seen the region undispatched since the last amendment that [could have made it so](bug-late-starter-doubted.md). Without those two exceptions, a restart on a new `region.json` was taken
 for a loss.
 
 **Test.** `TestAnUndispatchedRegionThatHasLostItsInputsSitsOut`, `TestAnAgentThatSawItsRegionBecomeUndispatchedHasLostNothing` and
