@@ -36,6 +36,12 @@ export class Roster {
     return this.#earlier.get(version);
   }
 
+  // holder is the member that last enrolled a key. Its place may since have gone to another company.
+  holder(party, key) {
+    const { founding, amendments } = this.#file;
+    return [...founding.members, ...amendments.flatMap((a) => a.enrol ?? [])].findLast((m) => m.party === party && m.keys.message === key);
+  }
+
   // A link stands for all the ties between the regions at two positions.
   #links() {
     return this.regions.flatMap((region, a) =>

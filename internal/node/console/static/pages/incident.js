@@ -83,7 +83,7 @@ export function incident(main, digest, filedIn) {
     const note = proofs.find((p) => p.digest === digest);
     if (!outcome) main.append(h('div.stack', proof.headers && told.element, statements), aside);
     outcome ??= lasting(async () => (await get(`v1/intervals/${proof.interval}/regions`)).summary);
-    const name = known.roster?.members.get(proof.party)?.name;
+    const name = known.roster?.holder(proof.party, proof.key)?.name;
     const [standing, terms] = sentence(proof);
     patch(title, h('h1', `Incident: ${deed(proof)}`));
     patch(strip,
