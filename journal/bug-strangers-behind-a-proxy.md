@@ -8,4 +8,4 @@
 
 **Test.** `TestOnceReadTokensAreSetALocalCallerNeedsOneToo` in `cmd/tieline` runs a real replica through a reload and a restart. Without the fix it gets 200 for 401.
 
-**Cost.** On such a replica's own machine, `status`, `export` and `pool amend` need `--token-file`, and so does a local Prometheus.
+**Cost.** On such a replica's own machine, `status`, `export` and `pool amend` need `--token-file`, and a local Prometheus or agent's console needs a token too.

@@ -63,7 +63,8 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 		return err
 	}
 	defer logs.Close()
-	c, err := client.New(client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String()})
+	tokens := replicaTokens(dir, p.Current())
+	c, err := client.New(client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String(), Tokens: tokens})
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	consoleURL, _, err := startConsole(ctx, anyLoopbackPort, p, client.Config{})
+	consoleURL, _, err := startConsole(ctx, anyLoopbackPort, p, client.Config{Tokens: tokens})
 	if err != nil {
 		return err
 	}
@@ -88,6 +89,18 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 	})
 	stop()
 	return errors.Join(err, <-watched)
+}
+
+// replicaTokens has, by URL, the token of each replica that wants one even on its own machine.
+// One whose folder cannot be read will say so itself as it starts.
+func replicaTokens(dir string, r *pool.Roster) map[string]string {
+	tokens := map[string]string{}
+	for _, m := range r.Replicas {
+		if replica, err := folder.Open(folder.Dir(dir, m.Party)); err == nil && replica.InsistsOnTokens() {
+			tokens[m.API] = replica.Token
+		}
+	}
+	return tokens
 }
 
 // An upPrinter prints outcomes to out, and all else to notes.

@@ -129,6 +129,21 @@ func TestUpRestartsChildrenLeavesNoneAndResumes(t *testing.T) {
 	}
 }
 
+func TestUpReadsItsOwnReplicasThoughTheyWantTokens(t *testing.T) {
+	u := newUpTrial(t)
+	for id := 1; id <= 3; id++ {
+		replica, err := folder.OpenConfig(folder.Dir(u.dir, pool.Replica(id)))
+		u.check(err)
+		replica.Config.ReadTokens = "readers"
+		u.check(os.WriteFile(replica.Path("readers"), nil, 0o600))
+		u.check(replica.SaveConfig())
+	}
+	said, err := exec.CommandContext(u.ctx, "tieline", "up", u.dir, "--intervals", "1").CombinedOutput()
+	if err != nil || !bytes.Contains(said, []byte("saved")) {
+		t.Fatalf("%v after: %s", err, said)
+	}
+}
+
 // A rule whose metric has been renamed would stay silent for ever.
 func TestAlertsUseRealMetricsAndEachHasARunbookSection(t *testing.T) {
 	u := newUpTrial(t)
