@@ -9,6 +9,9 @@ the line in service.
 would have to wait for every list after every restart, or have the replicas store a count of its requests before it confirms each. The first would hold a region whenever its
 agent restarts, and the second would take no inputs while the replicas are out of reach. We have built neither.
 
+We also weighed giving feeds a number that rises with each start or request. The old disk brings back the old number, so only the desk could compare the two, and the agent would have bid by then
+unless it waited for every desk after every start. A desk can already compare what it sent with `GET /v1/regions/{region}/inputs`. The files' inode numbers would show some copies, but no snapshot of a whole disk.
+
 **Test.** `TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver`, which is expected to fail.
 
 **Cost.** After restoring a copy, an operator must have its desks send their inputs again, as the runbook says.

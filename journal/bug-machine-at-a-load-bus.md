@@ -8,4 +8,4 @@
 
 **Test.** `TestAMachineAtALoadBusIsNotDispatchedInSilence` in `internal/power/grid`.
 
-**Cost.** Such a file must be corrected before it loads.
+**Cost.** Such a file must be corrected before it loads. Of 115 RAW files in the repositories of PowerModels, Sienna and RTS-GMLC, 72 load and 7 are refused for this, of which 6 are variants of one case.

@@ -44,3 +44,12 @@ Each of these was read as a change against the test that it replaced. They were 
 - **Another measure.** The tests of costly messages compare processor time with that for an ordinary message, where two of them waited for an interval by the wall clock. One of those no longer shows that an interval is saved under the attack.
 - **A new answer.** After a restart that follows inputs which were never bid, `TestStorageIsBoundedAndForgetsNothingInForce` expects a feed to be asked to restate them, since that disk cannot be told from an old one. It checks every load as before.
 - **Not as strict, by decision.** `TestOneRegionCannotChargeANeighbourForCarryingItsLoopFlow` now pins the rule of settlement, under which a region *can* be so charged. It no longer demands what its name says.
+
+## An agent's inputs
+
+- **`TestStorageIsBoundedAndForgetsNothingInForce`** now demands 412 after a restart between a request and its bid. That disk cannot be told from an old one, so the 204 that it expected was the bug. The request that follows states the same one load,
+  so every other load must still come from the store, and the bound is the same. Accepted.
+- **`TestALongAbsenceIsNotTakenForALossOfInputs`** seals the intervals that cover it, as an agent does, with the same demands. Accepted.
+- **`TestARestartTakesInputsForAnIntervalThatNoRoundHasOpened`** and **`TestRoundsAreReservedOnDiskBesideAnotherWrite`** lift the doubt that follows a start. That doubt has tests of its own, and neither test has lost a demand. Accepted.
+- **`TestCheckingALongScheduleDoesNotHoldUpAnInterval`** has eight times the schedule and the same ratio. A check that is made under the lock fails it at any length. Accepted.
+- **The RAW files of the tests** have a blank after each comma. That was less strict, since only loads were still read with bare commas. `TestARawFileWithNoBlanksAndWithPointsIsReadAlike` now reads buses, machines, branches and transformers so. Accepted with that.

@@ -1,6 +1,7 @@
 package grid_test
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -29,5 +30,21 @@ func TestADecimalCommaInAShortRawRecordIsNotMisread(t *testing.T) {
 		if c.clear && err != nil || !c.clear && (err == nil || !strings.Contains(err.Error(), "decimal comma")) {
 			t.Errorf("the %s %q got %v", c.section, c.records, err)
 		}
+	}
+}
+
+// The other tests' files have a blank after each comma.
+func TestARawFileWithNoBlanksAndWithPointsIsReadAlike(t *testing.T) {
+	spaced := strings.Replace(string(rawFile(33, map[string]string{
+		"load": "2,'1',1,,,50.0,20.0", "gen": "1,'2',<G>,1,,80.0,5.0", "branch": "1,2,'1',0.0,0.1,,100.0,110.0,120.0",
+		"transformer": "1,3,0,'1'\n0.0,0.1\n1.05,,0.0,90.0\n1.0",
+	})), "230,", "230.0,", 1)
+	want, err := grid.ParseRaw("case.raw", []byte(spaced), grid.RawOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	compact := strings.NewReplacer("A/B, C", "A/B, C", ", ", ",").Replace(spaced)
+	if got, err := grid.ParseRaw("case.raw", []byte(compact), grid.RawOptions{}); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v and %v, want %+v", got, err, want)
 	}
 }
