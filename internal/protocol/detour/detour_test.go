@@ -159,9 +159,9 @@ func TestNoDetourFromBeforeARestartIsTaken(t *testing.T) {
 }
 
 func TestADetourOutlivesARestartOfEitherEnd(t *testing.T) {
-	replica, agent := joined(t)
+	replica, _ := joined(t)
 	for _, random := range []uint64{1 << 50, 1 << 63} {
-		agent = start(t, replica.p, region, random)
+		agent := start(t, replica.p, region, random)
 		replica.now += limits.Retry
 		agent.take(replica.knock())
 		replica.take(agent.sent())
