@@ -95,7 +95,7 @@ func TestAWholeDiskIsNeverTakenForAnOldOne(t *testing.T) {
 		}
 		f.dispatch(n)
 		f.restart()
-		f.Passed(n, n, n-(n-1)%3)
+		f.Passed(n, n, 0) // outages date nothing
 	}
 }
 

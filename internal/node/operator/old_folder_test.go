@@ -58,6 +58,30 @@ func TestAnOldFolderIsFoundEvenIfItHasOpenedTheSealedIntervalAgain(t *testing.T)
 	f.expectLoads(4, false, 81, 20)
 }
 
+// The old folder lacks the loads of interval 2. A round uses its new report, and a later leader then finds the earlier seal and has that saved.
+func TestAnOldFolderIsFoundIfTheSavedBidHasAnotherDateThanItsOwn(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.dispatch(1)
+	old := f.disk.Clone()
+	f.expect(f.Put(2, 0, load(1, 80)), nil)
+	f.sealInterval(2)
+	f.disk = old
+	f.restart()
+	f.Passed(1, 1, 1)
+	f.sealInterval(2)
+	for range 2 {
+		f.Passed(2, 2, 2)
+		f.expectAwaited("loads")
+		f.restart()
+	}
+	f.Passed(2, 2, 2)
+	f.expect(f.Put(3, 0, load(1, 81)), nil)
+	f.expectLoads(3, false, 81, 20)
+	f.Passed(2, 2, 2)
+	f.expectAwaited()
+}
+
 func TestAfterTellsADeskThatItsCorrectionMayBeLost(t *testing.T) {
 	for name, restarts := range map[string]int{"at once": 0, "after another restart": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -120,9 +144,28 @@ func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
 	f.expect(f.Put(2, 0, lineOut), nil)
 	f.disk = old
 	f.restart()
-	f.Passed(1, 1, 1)
+	f.Passed(1, 1, 0)
 	if data, _ := f.Open(2, false); data != nil && data.Lines[0].InService {
 		t.Error("interval 2 is bid with the line in service, though its outage was confirmed")
+	}
+}
+
+// The agent bids interval 2 a second time, from a copy that lacks the outage. Its first seal is saved all the same.
+func TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn(t *testing.T) {
+	if openbug.Expect(t, `is bid with the line in service`) {
+		return
+	}
+	f := newFixture(t)
+	f.expect(f.Put(2, 0, load(1, 12)), nil)
+	old := f.disk.Clone()
+	f.expect(f.Put(2, 0, lineOut), nil)
+	f.sealInterval(2)
+	f.disk = old
+	f.restart()
+	f.sealInterval(2)
+	f.Passed(2, 2, 2)
+	if data, _ := f.Open(3, false); data != nil && data.Lines[0].InService {
+		t.Error("interval 3 is bid with the line in service, though interval 2 was saved with its outage")
 	}
 }
 
