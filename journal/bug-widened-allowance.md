@@ -9,12 +9,14 @@ for each unit, and thousands of those add up.
 
 **Fix.** The allowance on flows has a cap of 0.2 mW, which is a hundredth of what it was. No round of bids is the last if any price reaches $20,000, or if the allowance on prices could move
 $1,000 an hour among the marginal offers (`Problem.leavesAChoice`). Such an interval ends in the central solve, where all the outputs together may differ from a witness's by 0.2 MW, or 0.1 MW moved.
-We then played 2,000 new intervals of small pools of round numbers under each method, and 1,000 of awkward ones under bids, each against nine dishonest leaders. No price moved by more than $0.000001.
+At first only offers that were strictly between their limits counted. A leader could then push all but one of them to a limit, and so put the whole of a small shortage on one region: 0.21 MW, or $1,050 an hour.
+An offer at a limit now counts too, if its price is within the allowance of a marginal one's.
+Before that last change we played 2,000 new intervals of small pools of round numbers under each method, and 1,000 of awkward ones under bids, each against nine dishonest leaders. No price moved by more than $0.000001.
 At most 0.06 MW of a shortage moved, which is $300 an hour.
 [Two limits that fill together](bug-two-full-limits.md) remain.
 
 **Test.** `TestLeaderAndOneAgentCannotChooseWhichOfTwoFullTiesIsPriced`, `TestLeaderAndOneAgentCannotChooseWhoseLoadIsCutByAHighPrice`,
-`TestLeaderCannotMoveAThousandDollarsOfASharedShortage` and `TestSmallShiftsInACentralSolveCannotAddUp`.
+`TestLeaderCannotMoveAThousandDollarsOfASharedShortage`, `TestLeaderCannotEndAnIntervalWithASmallShortageAllInOneRegion` and `TestSmallShiftsInACentralSolveCannotAddUp`.
 
 **Cost.** More intervals end in the central solve, which takes two more rounds and shows the replicas all the regions' data. At a shortage price of $5,000, that is any in which over about 1,300 MW of
 load is partly cut. Of four market workloads that we tried, it was 7 of the 24 intervals of one on RTS-GMLC, and none on 2,000 or 10,000 buses.
