@@ -53,3 +53,12 @@ Each of these was read as a change against the test that it replaced. They were 
 - **`TestARestartTakesInputsForAnIntervalThatNoRoundHasOpened`** and **`TestRoundsAreReservedOnDiskBesideAnotherWrite`** lift the doubt that follows a start. That doubt has tests of its own, and neither test has lost a demand. Accepted.
 - **`TestCheckingALongScheduleDoesNotHoldUpAnInterval`** has eight times the schedule and the same ratio. A check that is made under the lock fails it at any length. Accepted.
 - **The RAW files of the tests** have a blank after each comma. That was less strict, since only loads were still read with bare commas. `TestARawFileWithNoBlanksAndWithPointsIsReadAlike` now reads buses, machines, branches and transformers so. Accepted with that.
+
+## Prices, interfaces and the seal
+
+- **The tests that took an ADMM round for the last** keep their seeds and demands. The two of the seal now demand the exact check's reason under both methods. One lie about a shortage became two, one for each check that can catch it. Accepted.
+- **The independent check of crossed limits** demands an overload where it demanded none, and takes hard ones for infeasible. That is stricter. But it copies the optimiser's rule for a flow that gives way, and so passed
+  [an overload that is too large](bug-overstated-crossing.md). That now has a test of its own. Accepted with that.
+- **`TestTheMeanPriceIsThatOfTheLoadThatIsServed`** has prices that fit its payment. Their plain mean is $2,510, so it still fails unless the mean is weighted by what is served. Accepted.
+- **`TestAnAbridgedReportIsRestoredToTheBit`** passes over disclosures, which its interval did not have before. It still fails unless it has seen twins and tails. Accepted.
+- **`TestOneRegionCannotChargeANeighbourForCarryingItsLoopFlow`** holds the settlement to $1 an hour of the rule, and of the figure in the market page. As said above, it is another test under the old name.
