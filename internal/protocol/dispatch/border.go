@@ -15,6 +15,7 @@ import (
 // those, it could make any of them late. So an agent is shown only the border of another region that is present,
 // and two hashes in place of the rest. It holds the pairs that they share already, among its own boundary
 // values. One Merkle path shows it that the other region has just the same.
+// It is also sent what that region publishes of its limits, which takes only a dozen bytes or so for each: see lists.go.
 
 // Interior stands for what a region's border leaves out of its boundary values.
 type Interior struct {
