@@ -62,7 +62,7 @@ hurries, because the dispatch for the offers comes only then. A leader gains at 
 
 - **An island that missed its balance by under a watt** was neither solved nor proven infeasible. Its miss is measured beyond its relaxation, which is already more than rounding. So any miss is now a proof.
 - **A capacitor cancelled the line beside it,** on the only way between two parts of the pool, and the last decimal of an output drove 170 MW round the two. No equivalent shows such a loop. A central solve
-  now leaves out a region in which a capacitor carries 10,000 times what crosses that region. Ordinary rounds do not look for this.
+  now leaves out a region in which a capacitor carries 10,000 times what crosses that region. After ordinary rounds a pool takes no result from such a region, and [`tieline solve` now refuses a wrong one](bug-solve-overloaded-a-loop-that-cancels.md).
 
 ## Still open
 
