@@ -62,3 +62,10 @@ Each of these was read as a change against the test that it replaced. They were 
 - **`TestTheMeanPriceIsThatOfTheLoadThatIsServed`** has prices that fit its payment. Their plain mean is $2,510, so it still fails unless the mean is weighted by what is served. Accepted.
 - **`TestAnAbridgedReportIsRestoredToTheBit`** passes over disclosures, which its interval did not have before. It still fails unless it has seen twins and tails. Accepted.
 - **`TestOneRegionCannotChargeANeighbourForCarryingItsLoopFlow`** holds the settlement to $1 an hour of the rule, and of the figure in the market page. As said above, it is another test under the old name.
+
+## N-1 cover and the central solve
+
+- **`TestAStandInKeepsEveryOneOfThousandsOfPricedLines`** has the same 2,000 priced lines as the test that demanded the worst 200. It demands them all, and that a stand-in which drops one is rejected. Accepted.
+- **The independent check** holds the skipped and the singular outages each to its own count, where it held their sum, and demands the pairs that an absent region must keep. The referee judges a dispatch with a liar's figures, which it used to pass unseen. Both are stricter. The table's rows have only gained a column. Accepted.
+- **The long chain of absences** is expected to fail for one reason only, and no longer for leaving an honest region out. Accepted.
+- **The tests of a round's room for pairs, of a breaker's one opening, and of the unchecked count** in the tables and the console were each seen to fail with their fix taken out.
