@@ -72,6 +72,7 @@ since no factor that is kept can magnify a price's rounding past half a cent. We
 a region's check of its own pairs had not allowed for the rounding of its outputs, and had an interval refused at a factor of 941.
 
 The rule goes by the ties and the outage's own region, because its owner sees no other lines. A larger factor on a third region's lines alone is kept.
+Since then, an outage of up to 10,000 is [guarded against again](bug-outage-beside-a-capacitor-not-guarded.md), though it is counted as unchecked.
 
 **With every branch in service.** We had taken this for a limit of N-1, but a pool without contingencies fails too, a little closer to resonance. And one region could bring it about,
 by giving an ordinary line the reactance that cancels a capacitor on a tie. None of its figures was unusual, so the interval was refused.

@@ -59,11 +59,11 @@ func (s *Security) KeepPriced(regions []*grid.Region, covering map[int]map[[2]in
 }
 
 // mostFactor is the most MW that a branch may carry for each MW that an outage displaces. Beyond it, the documents
-// call the network that is left singular.
-const mostFactor = 1e3
+// call the network that is left singular. Its limits must hold even so, up to mostGuardedFactor.
+const mostFactor, mostGuardedFactor = 1e3, 1e4
 
 // eachOutage calls do with the network that each contingency leaves, and the branches that are limited in it. It counts those that
-// would split an island or leave it singular. If only lines of the outage's own region show that, the other regions' are still limited.
+// would split an island or leave it singular. If only lines of the outage's own region are beyond guarding, the other regions' are still limited.
 func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (skipped, singulars int, _ error) {
 	owner := map[int]int{} // of each line; 0 for a tie
 	for _, r := range regions {
@@ -76,17 +76,18 @@ func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lo
 			continue
 		}
 		n := assemble(without(regions, k.ID))
-		singular, limited := n.singularAt(k, owner), n.branches
+		factors, limited := n.largestFactors(k, owner), n.branches
 		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
 			skipped++
 			continue
 		}
-		if singular[0] {
+		if exceeds(max(factors[0], factors[owner[k.ID]]), mostFactor) {
 			singulars++
+		}
+		if exceeds(factors[0], mostGuardedFactor) {
 			continue
 		}
-		if singular[owner[k.ID]] {
-			singulars++
+		if exceeds(factors[owner[k.ID]], mostGuardedFactor) {
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
 		if err := do(k, n, limited); err != nil {
@@ -96,17 +97,15 @@ func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lo
 	return skipped, singulars, nil
 }
 
-// singularAt marks the owners of the branches that carry too much of 1 MW sent between the ends of one that is lost.
-func (n *network) singularAt(lost grid.Branch, owner map[int]int) map[int]bool {
-	sent, singular := make([]float64, len(n.buses)), map[int]bool{}
+// largestFactors has, for each owner, the most that its branches carry of 1 MW sent between the ends of one that is lost.
+func (n *network) largestFactors(lost grid.Branch, owner map[int]int) map[int]float64 {
+	sent, factors := make([]float64, len(n.buses)), map[int]float64{}
 	sent[n.index[lost.From]], sent[n.index[lost.To]] = 1, -1
 	_, flowMW := n.drive(sent, func(grid.Branch) float64 { return 0 })
 	for i, b := range n.branches {
-		if exceeds(math.Abs(flowMW[i]), mostFactor) {
-			singular[owner[b.ID]] = true
-		}
+		factors[owner[b.ID]] = max(factors[owner[b.ID]], math.Abs(flowMW[i]))
 	}
-	return singular
+	return factors
 }
 
 // CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.

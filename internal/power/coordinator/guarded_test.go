@@ -1,0 +1,80 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// nearlySingular has a capacitor on branch 6, which cancels a loop once one of the twin branches 4 and 5 is lost, if its reactance is
+// about -0.171274. That loss then has a factor of thousands on the other twin. Every bus is a region.
+func nearlySingular(capacitorPU, limitMW float64) []*grid.Region {
+	c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
+	for i, loadMW := range []float64{0, 0, 5.776129, 45.515, 8.2, 0} {
+		c.Buses, regionOf[1+i] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 1 + i, LoadMW: loadMW}}), 1+i
+	}
+	c.Gens = []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 68.8, C1: 18.6}, {ID: 2, Bus: 5, InService: true, MinMW: 14.6, MaxMW: 217, C1: 61.7}}
+	for i, b := range [][4]float64{{2, 1, 0.066421, 63}, {2, 3, 0.053712, 1200}, {4, 2, 0.03, 198}, {2, 5, 0.016779, 31.9}, {5, 2, 0.016779, 31.9},
+		{6, 3, capacitorPU, 0}, {5, 6, 0.105687, 1000}, {5, 3, 0.942746, 1000}} {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: int(b[0]), To: int(b[1]), InService: true, ReactancePU: b[2], EmergencyMW: b[3]})
+	}
+	c.Branches[1].LimitMW = limitMW
+	return underEveryOutage(c.Split(regionOf))
+}
+
+func underEveryOutage(data []*grid.Region) []*grid.Region {
+	data = priced(data)
+	for _, r := range data {
+		r.Contingencies, r.ContingencyPriceCap = grid.Contingencies{All: true}, 2000
+	}
+	return data
+}
+
+// The factor magnifies the last digits of the pair's shadow price. The exact checks must not take that for a wrong price.
+func TestAPairWithAFactorOfThousandsLeavesNoRegionOut(t *testing.T) {
+	for step := range 60 {
+		if iv, err := newTestPool().centrally().play(nearlySingular(-0.1712705+5e-8*float64(step), 4.639)); iv.results == nil {
+			t.Errorf("step %d: %v", step, err)
+		}
+	}
+}
+
+// A shadow price is published with six decimals.
+func TestAPairWithAFactorOfThousandsHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
+	if openbug.Expect(t, `but the shadow prices make it`) {
+		return
+	}
+	newTestPool().solve(t, nearlySingular(-0.1712705, 0))
+}
+
+func TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst(t *testing.T) {
+	if openbug.Expect(t, `no pair has a price for the loss of a twin`) {
+		return
+	}
+	data := nearlySingular(-0.1712736, 0)
+	if s := newTestPool().solve(t, data).security(data); s.Shadow[[2]int{4, 5}] == 0 && s.Shadow[[2]int{5, 4}] == 0 {
+		t.Errorf("no pair has a price for the loss of a twin, and %d outages are unchecked", s.Singular)
+	}
+}
+
+// The loss of line 4 has a factor of about 830 on the capacitor, and an output at bus 1 twenty times that. So the rounding
+// of the outputs breaks that pair by more than its region allows for.
+func TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut(t *testing.T) {
+	if openbug.Expect(t, `honest region 1 would be left out`) {
+		return
+	}
+	for step := range 20 {
+		c := grid.Case{BaseMVA: 100}
+		for bus := 1; bus <= 4; bus++ {
+			c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus, LoadMW: 50 + 1/float64(2+bus+step)}})
+			c.Gens = append(c.Gens, grid.Gen{ID: bus, Bus: bus, InService: true, MaxMW: 150, C1: float64(10 * bus), C2: 0.05})
+		}
+		for i, b := range [][4]float64{{1, 2, -1.04994, 400}, {1, 3, 1, 0}, {2, 3, 0.05, 0}, {2, 3, 0.01, 0}, {3, 4, 0.1, 0}} {
+			c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: int(b[0]), To: int(b[1]), InService: true, ReactancePU: b[2], EmergencyMW: b[3]})
+		}
+		if iv, err := newTestPool().play(underEveryOutage(c.Split(map[int]int{1: 1, 2: 1, 3: 1, 4: 2}))); iv.results == nil {
+			t.Fatalf("step %d: %v", step, err)
+		}
+	}
+}
