@@ -119,7 +119,19 @@ func (a *Attack) Intercept(p Packet) []Packet {
 	if !a.Concerns(p.From, p.To) {
 		return []Packet{p}
 	}
+	// A core's own detours would take what it sends and learns past its attacker.
+	if d, ok := p.Message.(*message.Detour); ok && (a.wraps(d.From) || a.wraps(d.To)) {
+		return nil
+	}
 	return a.tactic.Intercept(p)
+}
+
+// wraps reports whether a party is a core whose messages the attacker alters. A replay alters only what its victims get.
+func (a *Attack) wraps(p pool.Party) bool {
+	if a.byAgent {
+		return a.names(p)
+	}
+	return a.fault.Kind != workload.Replay && a.strike != nil && p == a.strike.Party
 }
 
 // Concerns reports whether the attacker has any use for what passes between two

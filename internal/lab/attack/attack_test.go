@@ -170,3 +170,19 @@ func TestAnOldReportDoesNotMakeAnImpostorOpenTwice(t *testing.T) {
 		t.Errorf("it signed %d openings", len(openings))
 	}
 }
+
+// A replica that has just restarted opens detours to the agents that have yet to dial it.
+func TestACoreSendsNothingPastItsAttackerByADetour(t *testing.T) {
+	r := newRig(t, workload.Fault{Kind: workload.Churn, Round: 1, Agents: []int{victim.ID}})
+	if len(r.send(victim, witness, &message.Detour{From: victim, To: leader, Via: witness.ID})) > 0 {
+		t.Error("a hostile agent's true reports can reach the leader")
+	}
+	r = newRig(t, workload.Fault{Kind: workload.Skew, Round: 1})
+	r.send(leader, witness, r.round(1))
+	if len(r.send(leader, witness, &message.Detour{From: leader, To: victim, Via: witness.ID})) > 0 {
+		t.Error("a hostile leader's true update can reach an agent")
+	}
+	if len(r.send(victim, leader, &message.Detour{From: victim, To: witness, Via: leader.ID})) != 1 {
+		t.Error("it drops a detour that it only carries")
+	}
+}
