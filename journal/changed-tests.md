@@ -69,3 +69,8 @@ Each of these was read as a change against the test that it replaced. They were 
 - **The independent check** holds the skipped and the singular outages each to its own count, where it held their sum, and demands the pairs that an absent region must keep. The referee judges a dispatch with a liar's figures, which it used to pass unseen. Both are stricter. The table's rows have only gained a column. Accepted.
 - **The long chain of absences** is expected to fail for one reason only, and no longer for leaving an honest region out. Accepted.
 - **The tests of a round's room for pairs, of a breaker's one opening, and of the unchecked count** in the tables and the console were each seen to fail with their fix taken out.
+
+## Format 2
+
+- **`TestRollingUpgradeRefusesNoIntervalAndNamesNobody`** and its patch go from format 2 to 3, where they went from 1 to 2, and its consents give `--digest`. Every demand is the same. It does not cover the step from format 1, which stops the pool. Accepted.
+- **`TestAFolderOfANewerFormatIsRefusedAndLeftAlone`** renames the mark of the newest format, and demands the same. Accepted.
