@@ -26,6 +26,7 @@ A proof is different, because its reader does the arithmetic again. These rules 
 | An absent region's own pairs | Each holds one way only. | A true proof could fail, by reading. |
 | The bound on angles beside series capacitors | It allows nothing for each capacitor. | Likewise. |
 | What a stand-in keeps | At most 200 priced lines, and it names no priced pair. | An honest agent is convicted. |
+| An overloaded interface has a price at both limits. | It is listed once. | [Likewise](bug-old-result-listed-anew.md), if a majority of the replicas lied to it. |
 
 The new bounds on what a message may hold apply to old proofs too: two parts to a pair, the work to factor a disclosed network, a stand-in's interfaces, and a tie's owner in a priced sum.
 They can only make a proof fail. Without them, a retired key could still crash or hold every reader.
@@ -44,6 +45,7 @@ An agent's stored inputs also changed their meaning, which was [a bug of its own
 and are killed with an interval open or locked. In the third, parties change programs one by one, go back, and miss the switch. Every old outcome and proof is still served and verifies,
 the liar stays barred, the pools go on saving, and no party logs a rejection. `TestAPoolOfFormat1CarriesOnWithItsHistoryOnceItIsSwitched` starts from the folders of the first.
 We also upgraded pools of 118 and 2,000 buses by hand, under both methods, with up to four regions absent.
+So were 209 small, awkward pools drawn at random, each with a region or two absent across the switch. No party rejected anything, and each interval that was refused with them absent was refused by the old program too.
 
 Going back before the switch needs care of its own. A party now drops its retired seeds from `keys.json`, in a form that the old program refuses, so it does that only once the pool is switched.
 
@@ -51,6 +53,6 @@ Going back before the switch needs care of its own. A party now drops its retire
 
 - **The promise that a pool is upgraded party by party, without missing an interval, does not hold for this one step.** The pool saves nothing from when too few parties run the old program
   until the switch, and a replica that waits for it serves no dispatch. That fits between two intervals only if the operators act together. Later formats can roll again.
-- A true proof of format 1 whose figures are beyond the new bounds no longer convicts, and its party is no longer barred. `tieline audit` counts it as lost. None of the recorded proofs is such a one.
+- A true proof of format 1 whose figures are beyond the new bounds no longer convicts, and [its party is no longer barred](bug-bar-lifts-with-the-upgrade.md). `tieline audit` counts it as lost. None of the recorded proofs is such a one.
 - A dispatch that format 1 sealed wrongly stays in the ledger, and a stand-in that it left is held as it is, with at most 200 priced lines.
 - Whoever changes the arithmetic that a proof rests on must keep the old form. The 123 samples cannot show every such change.

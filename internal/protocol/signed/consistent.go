@@ -53,7 +53,7 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if res.Inputs > rep.Interval {
 		return errors.New("it dates its inputs from an interval that is yet to come")
 	}
-	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) || !res.Listing.Equal(new(res.Boundary.Listing())) {
+	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) || !res.Listing.Equal(new(res.Boundary.ListingUnder(r.Format == 1))) {
 		return errors.New("its published overloads are not those of its boundary values")
 	}
 	return rep.Claim(r).Consistent(&territory.Outline)
