@@ -6,11 +6,11 @@ refused, for 12 of 18 times of the restart.
 **Cause.** Under ten agents no quorum may be had without the slow region, so an answer can take three allowed delays. The sum then needs 117 s. Founders were
 only warned.
 
-**Fix.** Unless its founders name a deadline, a new pool gets the shortest at which the sum holds, and at least 60 s. A shorter `--deadline` or `--period` is
+**Fix.** Still open for a pool that has a deadline of 60 s, since the sum cannot be made to fit that. Unless its founders name a deadline, a new pool gets the shortest at which the sum holds, and at least 60 s. A shorter `--deadline` or `--period` is
 taken as their choice, and still draws the warning. We did not refuse those, because rehearsals and drills depend on them.
 
-**Test.** `TestANewPoolGetsADeadlineAtWhichItsLimitsAddUp`, and `TestSmallPoolWithAHostileAgentAFaultAndASlowRegionSavesItsInterval`, which now has the default
-deadline and twenty times of the fault.
+**Test.** `TestANewPoolGetsADeadlineAtWhichItsLimitsAddUp`, and `TestSmallPoolAtItsDefaultDeadlineOutlastsAHostileAgentAFaultAndASlowRegion`, with twenty times of the fault.
+`TestSmallPoolWithAHostileAgentAFaultAndASlowRegionSavesItsInterval` has 60 s, and is expected to fail.
 
 **Cost.** Such a pool learns of a refusal after 111.5 s, and not 56. A calm interval is as fast as before. A pool that exists already, or that shrinks to under
 ten, must amend its deadline.

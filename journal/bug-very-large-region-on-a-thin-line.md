@@ -2,11 +2,12 @@
 
 **How it showed.** In the first interval of ten regions on 1 Mbit/s, with no fault, an honest region of 4,200 lines was left out after 29 s. One of 2,900 lines stays in
 with bids, and is left out under ADMM. Westmark's largest has 1,525. By [earlier arithmetic](floods.md#long-audits), the audit of a stand-in of about 1 MB would not fit such a line either.
+It only just does for the region of 2,900 lines, whose audit is put at 8.5 s. While that region is down, a slow one that restarts has the interval refused or is left out, and one hostile agent has it refused.
 
 **Cause.** Nothing ties a region's size to its line. It is given time for its lines and its large reports only until the pool hurries, because a hostile one could claim that time too.
 
 **Fix.** Still open. We tried no change. The cure is to bound a region's size when it enrols, which needs the rates of the members' lines in the roster.
 
-**Test.** `TestVeryLargeRegionOnAThinLineStaysIn`, which is expected to fail.
+**Test.** `TestVeryLargeRegionOnAThinLineStaysIn` and `TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart`, which are expected to fail.
 
 **Cost.** None yet.

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/limits"
 )
 
 // coldStartOnThinLines is the first interval of ten regions on 1 Mbit/s. Nobody lies, and nothing fails.
@@ -35,4 +37,20 @@ func TestVeryLargeRegionOnAThinLineStaysIn(t *testing.T) {
 		return
 	}
 	play(t, coldStartOnThinLines(6000), allSaved)
+}
+
+// The region of 2,900 lines is down, so each dispatch waits over 8 s for its audits. Nobody lies.
+func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	needsBids(t)
+	if openbug.Expect(t, `interval 2 is feasible and its faults are tolerable, but it is refused|would leave agent-2 out of interval 2, although both are sound`) {
+		return
+	}
+	s := coldStartOnThinLines(4500)
+	s.Intervals, s.Faults = 2, []Fault{
+		from2(4, gone), from2(1, Slow(Outbound, limits.SlowRegion)),
+		{At: Moment{Interval: 2, Delay: 12 * time.Second}, Whom: Agents(1), For: time.Second, What: Crash(Killed, KeptDisk)},
+	}
+	play(t, s, allSaved)
 }

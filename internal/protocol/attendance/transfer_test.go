@@ -125,18 +125,21 @@ func TestTimeToSendANewTopologyIsGivenOnceAndBounded(t *testing.T) {
 	}
 }
 
-func TestAnIntervalHurriesSoonerOnlyOnceALargeRegionIsLeftOut(t *testing.T) {
+func TestTheRoundsEndSoonerOnlyOnceALargeRegionIsLeftOut(t *testing.T) {
 	b := large(5000)
 	b.timing = limits.TimingOf(&pool.Roster{Settings: pool.Settings{DeadlineMs: 60_000}, Agents: make([]*pool.Member, 40), Replicas: roster.Replicas})
 	usual := b.timing.Hurry
-	if b.Hurry(false) != usual || b.Hurry(true) != usual {
+	if b.EndOfRounds(false) != usual || b.EndOfRounds(true) != usual {
 		t.Error("it hurries a large region that is present")
 	}
-	if b.agents[slow].mayBeOut = true; b.Hurry(false) != usual || b.Hurry(true) >= usual {
+	if b.agents[slow].mayBeOut = true; b.EndOfRounds(false) != usual || b.EndOfRounds(true) >= usual {
 		t.Error("only a witness may go by a region that is nearly out")
 	}
 	b.Fault(slow, "it is wrong", 0)
-	if b.Tick(0, usual-time.Second); !b.Hurried() {
+	if b.EndOfRounds(false) >= usual-time.Second {
 		t.Error("it leaves no time for the region's audits")
+	}
+	if b.Tick(0, usual-time.Second); b.Hurried() {
+		t.Error("one region's absence takes the others' second chances away")
 	}
 }

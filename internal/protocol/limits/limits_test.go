@@ -124,7 +124,7 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 	small.Agents = roster.Agents[:9]
 	want := []string{
 		"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**", "needs **" + seconds(limits.ShortestDeadline(&small)) + "**",
-		"hurries at **" + seconds(timing.HurryToAudit(largestStandIn)) + "**",
+		"rounds end at **" + seconds(timing.HurryToAudit(largestStandIn)) + "**",
 		"**" + seconds(timing.LongestJob()) + "** each", "**last call**, " + seconds(timing.LastCall()),
 	}
 	for name, limit := range map[string]time.Duration{
