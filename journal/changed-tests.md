@@ -74,3 +74,14 @@ Each of these was read as a change against the test that it replaced. They were 
 
 - **`TestRollingUpgradeRefusesNoIntervalAndNamesNobody`** and its patch go from format 2 to 3, where they went from 1 to 2, and its consents give `--digest`. Every demand is the same. It does not cover the step from format 1, which stops the pool. Accepted.
 - **`TestAFolderOfANewerFormatIsRefusedAndLeftAlone`** renames the mark of the newest format, and demands the same. Accepted.
+
+## Costly checks and the time limits
+
+- **`TestSmallPoolWithAHostileAgentAFaultAndASlowRegionSavesItsInterval`** had its deadline raised from 60 s to a new pool's default. Not accepted: at 60 s it still fails, and pools can have that deadline.
+  The old case is back as an expected failure, and the longer deadline has a test of its own.
+- **The two tests of costly reports on real nodes** waited 20 s for an interval, under a report every 2 s. They now compare processor times. A ratio alone was not as strict, since it would pass if every report were slow.
+  Each report must now also take under a second, unless the race detector is on. The old tests were played once more against the cures, unchanged, and both passed.
+- **The other tests of costly messages** keep their ratio of ten, and the padded brief's limit fell from 5 s to 1.05 s. Accepted.
+- **The tests of refusals** place their fault by when a refusal falls due, which moved from 56 s to 54.5 s. Each is as far from that as before, and the deadline is the same. Accepted.
+- **The shortest deadline that `check/` draws** rose from 51 s to 55 s with the sum. That is a real loss for pools with a deadline between the two, and is [recorded as a cost](bug-refusal-after-the-deadline.md). Accepted.
+- **`TestLongAuditsFitTheDeadlineWheneverTheFaultStrikes`** was narrowed to one fault after it failed with two. The case that failed is kept as an expected failure, and the older case with two faults is unchanged. Accepted.
