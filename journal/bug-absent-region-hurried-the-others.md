@@ -11,4 +11,4 @@ So a large region could take those from all the others by staying away.
 **Test.** `TestLongAuditsCostNoSlowRegionItsTimeToRestart` and `TestTheRoundsEndSoonerOnlyOnceALargeRegionIsLeftOut`.
 
 **Cost.** A hostile agent has its second chances for up to 10 s after the rounds have ended, which the sum does not count. We played one that pretends to audit and
-starts over up to six times, in 16 ways, with and without a further fault. Every interval was saved, the slowest in 47 s. We did not play one that also claims to have just started.
+starts over up to six times, with and without a further fault, and with and without a claim that it has just started. All 28 such intervals were saved, the slowest in 47 s.
