@@ -4,7 +4,7 @@
 
 **Cause.** A party follows a step forward only as far as the next interval's deadline, and no outcome could come to correct it.
 
-**Fix.** A replica also moves on to a time that a quorum of the agents' clocks have shown, and never past its system's. Their clocks follow no leap either. An agent moves on to a time that a majority of the replicas tell it, but only until an outcome has borne out its own clock, since the agents are what stops replicas that start during a leap. If the clocks of both stood still, the correction cannot be told from a leap of them all, and `TielineClockLeapt` asks for a restart.
+**Fix.** A replica also moves on to a time that a quorum of the agents' clocks have shown, and never past its system's. Their clocks follow no leap either, [unless they start during it](bug-replicas-followed-agents-into-a-leap.md). An agent moves on to a time that a majority of the replicas tell it, but only until an outcome has borne out its own clock, since the agents are what stops replicas that start during a leap. If the clocks of both stood still, the correction cannot be told from a leap of them all, and `TielineClockLeapt` asks for a restart.
 
 **Test.** `TestPoolGoesOnOnceItsAgentsClocksThatStoppedInAnOutageAreRight`, `TestPoolGoesOnOnceClocksThatStoppedInAnOutageAreRight` and `TestReplicasThatStartOnAnOldTimeGoOnOnceTheirClocksAreRight`.
 

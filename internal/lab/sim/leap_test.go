@@ -74,3 +74,13 @@ func TestAgentAndReplicaThatAgreeOnAWrongTimeStopNothing(t *testing.T) {
 		}
 	})
 }
+
+// The replicas have kept time with these agents since they started, and so know better than the agents' new processes.
+func TestAgentsThatStartDuringALeapOfEveryClockUseUpNoFuture(t *testing.T) {
+	at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
+	s := periodic(audited(3, 3,
+		Fault{At: at, Whom: Everyone, For: 10 * time.Second, What: leap(24 * time.Hour)},
+		Fault{At: at, Whom: Agents(0, 1, 2, 3), For: time.Second, What: gone}))
+	s.Regions, s.Data = 4, meshed(4)
+	play(t, s, onTheTimetable, allSaved)
+}

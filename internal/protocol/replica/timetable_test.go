@@ -92,3 +92,17 @@ func TestAnAgentThatHasNeverSpokenOrHasFallenSilentIsNotHeard(t *testing.T) {
 		t.Error("a silent agent is still heard")
 	}
 }
+
+func TestOnlyAgentsThatWereAheadFromTheStartCanMoveAReplicasClock(t *testing.T) {
+	for first, follows := range map[time.Duration]bool{time.Second: false, time.Hour: true} {
+		b := started(t, Founded())
+		for _, ahead := range []time.Duration{first, time.Hour, time.Hour} {
+			for region := 1; region <= 3; region++ {
+				b.deliver(pool.Agent(region), &message.AgentStatus{ClockMs: b.now.Add(ahead).UnixMilli()})
+			}
+		}
+		if b.AgentsTime().After(b.now) != follows {
+			t.Errorf("the agents were at first %v ahead, and their time is %v", first, b.AgentsTime())
+		}
+	}
+}
