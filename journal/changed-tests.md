@@ -85,3 +85,12 @@ Each of these was read as a change against the test that it replaced. They were 
 - **The tests of refusals** place their fault by when a refusal falls due, which moved from 56 s to 54.5 s. Each is as far from that as before, and the deadline is the same. Accepted.
 - **The shortest deadline that `check/` draws** rose from 51 s to 55 s with the sum. That is a real loss for pools with a deadline between the two, and is [recorded as a cost](bug-refusal-after-the-deadline.md). Accepted.
 - **`TestLongAuditsFitTheDeadlineWheneverTheFaultStrikes`** was narrowed to one fault after it failed with two. The case that failed is kept as an expected failure, and the older case with two faults is unchanged. Accepted.
+
+## History, rosters and backups
+
+- **`TestAmendmentInAnOpenIntervalCannotHaveTwoDispatchesSaved`** has the same faults and verdict. Its operators now consent as real ones must, and it demands that the two safe amendments are made, so it cannot pass by refusing all. Accepted.
+- **`TestAbandoningADraftAsTheRunbookSaysCannotSplitThePool`** plays the original attack, and no longer takes its rule from the runbook's text. Stricter.
+- **`TestOneFlippedBitInABackupCostsOnlyItsOwnRecord`** has lost an early exit, and a later backup that would now mend the record before the restore. That backup has a test of its own. Stricter.
+- **The signer's hostile caller** keeps its seeds, moves and goals, and draws a further number only in a pool that has amendments. Accepted.
+- **Two tests of the read barrier** now have the agents send a status, or read a second after the start. Both still demand that the read waits for its own reason, which the new wait would otherwise have hidden. Accepted.
+- **The tests of dropping seeds** had never been seen to fail. They do, if no seed is dropped, if one is dropped before `pool.json` has retired it, or if the old TLS key is not kept. One of them now also checks that its parties have really lost their old seeds.
