@@ -20,3 +20,5 @@ Two replicas that cannot reach each other have no detour. If the third is then h
 
 **Cost.** Format 2 has a new kind of message, and a bitmap in each replica's status. Nothing that is stored or published changes. With the line and an agent down, a simulated interval takes
 about 6 s, of which 5 are the patience for that agent. A hostile replica can make an agent send its small messages to that replica twice. Its flood of detours drew a large region's cold interval out from 6.3 s to 11.7 s.
+A pool that is short of processor time knocks although no link is broken. With 400 agents on two cores, detours were 5% of the messages between agents and replicas, and with 40 the drill's counts did not change.
+Knocking a quarter of a second later removed three quarters of them, but saved no time that we could measure, so it was not kept.

@@ -94,3 +94,14 @@ Each of these was read as a change against the test that it replaced. They were 
 - **The signer's hostile caller** keeps its seeds, moves and goals, and draws a further number only in a pool that has amendments. Accepted.
 - **Two tests of the read barrier** now have the agents send a status, or read a second after the start. Both still demand that the read waits for its own reason, which the new wait would otherwise have hidden. Accepted.
 - **The tests of dropping seeds** had never been seen to fail. They do, if no seed is dropped, if one is dropped before `pool.json` has retired it, or if the old TLS key is not kept. One of them now also checks that its parties have really lost their old seeds.
+
+## Rounds, attendance and links
+
+- **Three tests demanded the shortcuts that left honest regions out:** half a second for a region that was gone, in the simulator and in the register, and no time for a long brief once the pool hurries.
+  Their successors bound the wait from both sides, the register's to one tick. Accepted.
+- **`TestRegionThatDoesNotOpenCostsThePatienceAndNoMore`** has a later upper limit under ADMM, by one tick and one round trip. Under bids it is unchanged. The old limit was the patience and a calm interval, which has no audit
+  of an absent region, so it could be met only by cutting the patience short. The lower limit has risen from the patience to the old upper one, so the test now passes a far narrower range of times. Accepted, as a test that was wrong.
+- **`TestAgentAndReplicaThatAgreeOnAWrongTimeStopNothing`** allows 9 s and not 5, since the wait for that region has grown on purpose by 4.5 s. The slowest case that we ran took 7.1 s. Accepted: it has less slack than it had.
+- **`TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy`** has a yardstick that falls silent when the clock goes wrong, and not in mid-interval. Its tolerance is the same, and the tests above pin that yardstick.
+  The register's test of wrong clocks now demands exactly the patience, and the reason. Accepted.
+- **The referee** has lost an excuse for an absence. **The attackers** of the simulator and the drill drop their own cores' detours, which would give a lie away or undo it. Both are stricter.
