@@ -4,8 +4,8 @@
 
 **Cause.** Outputs are published to six decimals, and a region checks its own pairs with those. It allows 5 W for each unit of the factor. But after the outage, an output elsewhere on the loop can be magnified twenty times more than the lost flow is.
 
-**Fix.** Still open. The pair really is broken by the published outputs, by 0.055 MW in that workload, so a wider allowance would seal a wrong answer. Tightening the pair [leaves it priced and not full](pairs.md#capacitors-that-cancel).
+**Fix.** Still open for an outage that is published as checked. The pair really is broken by the published outputs, so a wider allowance would seal a wrong answer. Tightening the pair [leaves it priced and not full](pairs.md#capacitors-that-cancel).
 
 **Test.** `TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut` in `internal/power/coordinator`, which is expected to fail.
 
-**Cost.** It can now happen up to a factor of 10,000, since [those outages are guarded against](bug-outage-beside-a-capacitor-not-guarded.md).
+**Cost.** None. An outage that is published as unchecked [has a wider allowance](bug-guarding-left-a-region-out.md), and the same can happen beyond that.

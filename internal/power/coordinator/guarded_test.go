@@ -64,13 +64,24 @@ func TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut(t *testing.T) {
 	if openbug.Expect(t, `honest region 1 would be left out`) {
 		return
 	}
+	playBesideCapacitor(t, -1.04994)
+}
+
+// Here that factor is from 1,250 to 8,300. The outage is published as unchecked, so guarding against it must not cost the region its place.
+func TestRoundedOutputsBesideAnUncheckedOutageLeaveNoRegionOut(t *testing.T) {
+	for _, capacitorPU := range []float64{-1.04996, -1.049988, -1.049994} {
+		playBesideCapacitor(t, capacitorPU)
+	}
+}
+
+func playBesideCapacitor(t *testing.T, capacitorPU float64) {
 	for step := range 20 {
 		c := grid.Case{BaseMVA: 100}
 		for bus := 1; bus <= 4; bus++ {
 			c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus, LoadMW: 50 + 1/float64(2+bus+step)}})
 			c.Gens = append(c.Gens, grid.Gen{ID: bus, Bus: bus, InService: true, MaxMW: 150, C1: float64(10 * bus), C2: 0.05})
 		}
-		for i, b := range [][4]float64{{1, 2, -1.04994, 400}, {1, 3, 1, 0}, {2, 3, 0.05, 0}, {2, 3, 0.01, 0}, {3, 4, 0.1, 0}} {
+		for i, b := range [][4]float64{{1, 2, capacitorPU, 400}, {1, 3, 1, 0}, {2, 3, 0.05, 0}, {2, 3, 0.01, 0}, {3, 4, 0.1, 0}} {
 			c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: int(b[0]), To: int(b[1]), InService: true, ReactancePU: b[2], EmergencyMW: b[3]})
 		}
 		if iv, err := newTestPool().play(underEveryOutage(c.Split(map[int]int{1: 1, 2: 1, 3: 1, 4: 2}))); iv.results == nil {
