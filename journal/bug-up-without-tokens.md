@@ -4,8 +4,8 @@
 
 **Cause.** [Such replicas now ask local users for a token](bug-strangers-behind-a-proxy.md). `up` sent none, and took each refusal for a replica that was still starting.
 
-**Fix.** `up` and its console send such a replica the token in its folder.
+**Fix.** `up` sends such a replica the token in its folder. Our first version gave its console that token too. A console asks its readers for none, so any user of the machine could then read the ledger. `up` now starts no console for such a pool, and says so.
 
 **Test.** `TestUpReadsItsOwnReplicasThoughTheyWantTokens`, which runs until its time limit without the fix.
 
-**Cost.** While `up` runs, any user of that machine can read the ledger through its console, as through `tieline console`.
+**Cost.** Whoever wants a console there must run `tieline console --token-file`, which any user of that machine can then read.

@@ -74,9 +74,13 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	consoleURL, _, err := startConsole(ctx, anyLoopbackPort, p, client.Config{Tokens: tokens})
-	if err != nil {
-		return err
+	// A console asks its readers for no token, so it would show every user of this machine what the replicas keep from them.
+	consoleURL := "none, since a replica sets read_tokens; 'tieline console --token-file' starts one"
+	if len(tokens) == 0 {
+		consoleURL, _, err = startConsole(ctx, anyLoopbackPort, p, client.Config{})
+		if err != nil {
+			return err
+		}
 	}
 	u.greet(p, len(specs), filepath.Join(dir, "logs"), consoleURL)
 	watched := make(chan error, 1)

@@ -142,6 +142,9 @@ func TestUpReadsItsOwnReplicasThoughTheyWantTokens(t *testing.T) {
 	if err != nil || !bytes.Contains(said, []byte("saved")) {
 		t.Fatalf("%v after: %s", err, said)
 	}
+	if !bytes.Contains(said, []byte("Console: none")) {
+		t.Errorf("a console shows the ledger to users who have no token: %s", said)
+	}
 }
 
 // A rule whose metric has been renamed would stay silent for ever.
