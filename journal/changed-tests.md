@@ -105,3 +105,10 @@ Each of these was read as a change against the test that it replaced. They were 
 - **`TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy`** has a yardstick that falls silent when the clock goes wrong, and not in mid-interval. Its tolerance is the same, and the tests above pin that yardstick.
   The register's test of wrong clocks now demands exactly the patience, and the reason. Accepted.
 - **The referee** has lost an excuse for an absence. **The attackers** of the simulator and the drill drop their own cores' detours, which would give a lie away or undo it. Both are stricter.
+
+## The last changes
+
+- **`TestNoReplicaStopsThePoolByUsurpingOrDeserting`** wants an honest replica to follow another leader, in that interval and after the fault, where it wanted an objection. A replica reports that only when the turn has changed, so it is the stronger demand. Accepted.
+- **Two tests of an agent's old disk** give the date 0 for a dispatch whose region was given only outages. That is the date which the agent itself signs, so the old one was that of no real dispatch. No demand changed. Accepted.
+- **The independent check of outages** demands limits up to a factor of 10,000, and counts the singular ones as before. `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` keeps every factor and demands a price at more of them. Both are stricter. Accepted.
+- **`TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular`** has its unguarded outage at 20,000, and not 2,000. Its demands are the same. Accepted, with this said plainly: it has no case between 500 and 10,000, where the witnesses stop a leader and no proof names it.
