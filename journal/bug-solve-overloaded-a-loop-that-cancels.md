@@ -8,4 +8,4 @@
 
 **Test.** `TestTheLastDecimalOfAnOutputOverloadsNoLoopInsideARegion` in `internal/lab/solve`.
 
-**Cost.** Such an interval is refused.
+**Cost.** Such an interval is refused. That includes some whose answer would have been right: of 143 workloads tuned to gains of 5,000 to 10⁶, one now has its four intervals refused, which the outside judge had passed. A real pool took no result from that region before, either.

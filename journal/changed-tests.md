@@ -112,3 +112,6 @@ Each of these was read as a change against the test that it replaced. They were 
 - **Two tests of an agent's old disk** give the date 0 for a dispatch whose region was given only outages. That is the date which the agent itself signs, so the old one was that of no real dispatch. No demand changed. Accepted.
 - **The independent check of outages** demands limits up to a factor of 10,000, and counts the singular ones as before. `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` keeps every factor and demands a price at more of them. Both are stricter. Accepted.
 - **`TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular`** has its unguarded outage at 20,000, and not 2,000. Its demands are the same. Accepted, with this said plainly: it has no case between 500 and 10,000, where the witnesses stop a leader and no proof names it.
+- **`TestKeysThatWereJustRetiredCannotRefuseTheIntervalsToCome`** sends the same forgery to one replica more and in two more ways, and demands that the interval be saved. That is stricter. Accepted.
+- **`TestTheRoundsEndSoonerOnlyOnceALargeRegionIsLeftOut`** demands of the end of the rounds what it demanded of the hurry, at the same age. Its one reversed demand had pinned a bug. Accepted.
+- **The drill's attackers** drop their own core's detours, which only takes a way of undoing their plot from an honest machine. Accepted.
