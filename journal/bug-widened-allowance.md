@@ -21,4 +21,4 @@ At most 0.06 MW of a shortage moved, which is $300 an hour.
 **Cost.** More intervals end in the central solve, which takes two more rounds and shows the replicas all the regions' data. At a shortage price of $5,000, that is any in which over about 1,300 MW of
 load is partly cut. Of four market workloads that we tried, it was 7 of the 24 intervals of one on RTS-GMLC, and none on 2,000 or 10,000 buses.
 With all loads 30% higher, it is that on both. Such an interval of 10,000 buses under N-1 then takes 5.7 s of one core without signatures, where it took 0.8 s: see [the idle rounds](bug-idle-rounds.md).
-A pool that is held to many rounds spends the rest of them on that solve. 150 rounds of 2,000 buses under N-1 took 40 s on two crowded cores, where they took 21 s.
+A pool that is held to many rounds [leaves that solve for the last](bug-held-rounds-spent-on-the-central-solve.md).
