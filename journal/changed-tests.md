@@ -115,3 +115,5 @@ Each of these was read as a change against the test that it replaced. They were 
 - **`TestKeysThatWereJustRetiredCannotRefuseTheIntervalsToCome`** sends the same forgery to one replica more and in two more ways, and demands that the interval be saved. That is stricter. Accepted.
 - **`TestTheRoundsEndSoonerOnlyOnceALargeRegionIsLeftOut`** demands of the end of the rounds what it demanded of the hurry, at the same age. Its one reversed demand had pinned a bug. Accepted.
 - **The drill's attackers** drop their own core's detours, which only takes a way of undoing their plot from an honest machine. Accepted.
+- **`TestLeaderCannotBeginWithoutASilentFounder`** takes a second spelling of the region's name, from the liar's turn alone. It still demands a refusal, that region 4 is named, and that the attack was tried. Accepted.
+  The same commit doubled the time that CI gives one package's tests, to 60 minutes. That bounds the whole run of a package, and is no test's own limit.
