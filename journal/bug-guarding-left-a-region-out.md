@@ -5,7 +5,8 @@
 **Cause.** The region held that outage's pairs to the allowance of one that is checked. The rounding of its outputs broke two of them, by 0.01 and 0.055 MW.
 
 **Fix.** An outage that is published as unchecked has ten times the allowance for rounding, which is 0.5 MW at the largest factor. No promise of 0.01 MW is made for it. With the allowance lifted, an outside judge found that workload at most 0.23 MW over a rating after the outage. With no guard it had been 343,000 MW over.
+A screening keeps only a line's two worst outages, so at first two unchecked ones within that allowance could hide a breach after one that is checked. The checked ones are now also screened by themselves.
 
-**Test.** `TestRoundedOutputsBesideAnUncheckedOutageLeaveNoRegionOut` in `internal/power/coordinator`. It passed before those outages were guarded against, and failed after.
+**Test.** `TestRoundedOutputsBesideAnUncheckedOutageLeaveNoRegionOut` in `internal/power/coordinator`. It passed before those outages were guarded against, and failed after. `TestUncheckedOutagesDoNotHideABreachAfterOneThatIsChecked` fails without the second screening.
 
 **Cost.** Such a pair may be that much over its rating. The checks of outages that are published as checked are the same.
