@@ -113,6 +113,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A proof of 5 MB took 5 GB to check, at every start](bug-proof-took-gigabytes.md)
 - [Two dispatches could be saved for one interval when regions joined or left](bug-quorums-of-two-rosters.md)
 - [A refusal came after the deadline](bug-refusal-after-the-deadline.md)
+- [A refusal that one replica of five had committed stopped the pool when keys changed](bug-refusal-held-by-one-replica.md)
 - [Agents that had restarted put off a refusal until long after the deadline](bug-refusal-put-off.md)
 - [The client waited half a minute for silent replicas before it gave a refusal](bug-refusal-waited-for-silent-replicas.md)
 - [A row of a file passed to other equipment that had taken its number](bug-renumbered-rows.md)
