@@ -14,6 +14,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [Replica keys that have just been retired still count, until the next outcome](bug-keys-just-retired.md)
 - [A leader that lies about an N-1 pair by a hair is stopped, but not named](bug-lie-by-a-hair.md)
+- [A lie was once named a round late, on a crowded machine](bug-lie-once-named-a-round-late.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
 - [Under hard limits, a long chain of overlapping absences has an interval refused](bug-long-chain-of-absences.md)
