@@ -77,12 +77,13 @@ def encode_member(m):
     def tie(t):
         return uint(t["branch"], t["from"], t["to"], t["neighbour"]) + struct.pack(">dd", t["mw_per_rad"], t.get("shift_mw", 0))
 
-    land = m.get("territory", {})
+    land, outside = m.get("territory", {}), m.get("outside_model")
     sizes = dict(message=32, link=32, link_proof=64, round=96, round_proof=48, seal=32, seal_proof=64)
     return b"".join([uint(1 + m["party"].startswith("agent"), number(m["party"])),
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
-                     listed(land.get("generator_buses", [])), bytes(land.get(k, False) for k in ("series_capacitors", "phase_shifters")),
+                     listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False), land.get("phase_shifters", False) + 2 * bool(outside)]),
+                     sized(outside.encode()) if outside else b"",
                      *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
                        for k in ("buses", "generators", "branches")),
                      *(raw(m["keys"].get(k, "00" * size)) for k, size in sizes.items()), raw(m["signature"])])

@@ -316,7 +316,7 @@ components:
           properties:
             newest: {type: integer, description: The last interval that has inputs of its own.}
             opened: {type: integer, description: Inputs up to this interval can no longer change.}
-            problem: {type: string, description: "Why the files were rejected, or that inputs were lost."}
+            problem: {type: string, description: "Why the files were rejected, that inputs were lost, or that a neighbour gave another interchange."}
             awaited: {type: array, items: {type: string}, description: "The lists that must be given again, after a loss, before the region can bid."}
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}

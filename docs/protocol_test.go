@@ -201,7 +201,11 @@ func TestThePythonExampleAgrees(t *testing.T) {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
-	young := pooltest.New(4, 2)
+	young := pooltest.New(4, 2, func(m *pool.Member) {
+		if m.Party == pool.Agent(2) {
+			m.OutsideModel = "0123456789abcdef"
+		}
+	})
 	undispatched := young.Save(3)
 	withCost := young.SaveAltered(func(parts []dispatch.Part) { parts[2].Outputs.CostPerH = 1 }, 3)
 	for o, genuine := range map[*signed.Outcome]bool{undispatched: true, withCost: false} {

@@ -137,5 +137,6 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")
+		s.flag("interchange_differs", "1 if a neighbour gave another export for an outside network, in the dispatch in force.", n.status.Load().differs != "")
 	}
 }

@@ -61,7 +61,7 @@ func (p *Party) Rotate(poolName string, m pool.Member) (*Enrolment, error) {
 
 func (p *Party) enrol(poolName string, m pool.Member, secret *pool.Secret) (*Enrolment, error) {
 	if p.Region != nil {
-		m.Territory, m.Names = pool.TerritoryOf(p.Region), p.Region.PublicNames()
+		m.Territory, m.Names, m.OutsideModel = pool.TerritoryOf(p.Region), p.Region.PublicNames(), p.Region.OutsideModel()
 	}
 	e := &Enrolment{poolName, pool.Enrol(poolName, m, secret)}
 	return e, writeJSON(p.Path(EnrolmentFile), e, public)

@@ -2,8 +2,11 @@ package grid
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -39,6 +42,9 @@ type Outside struct {
 	ID       int       `json:"network"` // the number of its region in the case
 	ExportMW float64   `json:"export_mw"`
 	Gateways []Gateway `json:"gateways"` // ascending
+	// Model names the equivalent of all the outside networks, as it was before its gateways were dealt out among the
+	// members. Their loads add up only if every member has the same. It is empty in a file from before format 2.
+	Model string `json:"model,omitempty"`
 }
 
 // A Gateway is a bus of an outside network, with the share of that network's export which appears there.
@@ -102,6 +108,32 @@ func exportsAt(networks []Outside) map[int]float64 {
 		}
 	}
 	return mw
+}
+
+// outsideModel is a digest of every gateway's load and share, and of each network's export. It leaves
+// out their last digits, in which two processors may differ.
+func outsideModel(networks []Outside, loads []Load) string {
+	h := sha256.New()
+	// No figure of a few decimals lies near the edge between two of these steps.
+	add := func(id int, value, steps float64) { fmt.Fprintf(h, "%d %.0f\n", id, math.Floor(value*steps+1/math.Pi)) }
+	for _, o := range networks {
+		add(o.ID, o.ExportMW, 1e3)
+		for _, g := range o.Gateways {
+			add(g.Bus, g.Share, 1e6)
+		}
+	}
+	for _, l := range loads {
+		add(l.Bus, l.MW, 1e3)
+	}
+	return hex.EncodeToString(h.Sum(nil)[:16])
+}
+
+// OutsideModel is the Model of the region's outside networks, or empty if it has none.
+func (r *Region) OutsideModel() string {
+	if len(r.Outside) == 0 {
+		return ""
+	}
+	return r.Outside[0].Model
 }
 
 // dealOutside gives a region the outside networks that have a gateway in it.

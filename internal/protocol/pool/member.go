@@ -12,14 +12,15 @@ import (
 
 // A Member is a party's public enrolment, signed by that party.
 type Member struct {
-	Party     Party      `json:"party"`
-	Name      string     `json:"name,omitempty"`
-	Address   string     `json:"address,omitempty"` // a replica's host:port for links
-	API       string     `json:"api,omitempty"`     // the URL of a replica's public API
-	Territory Territory  `json:"territory,omitzero"`
-	Names     grid.Names `json:"names,omitzero"` // of its equipment
-	Keys      Keys       `json:"keys"`
-	Signature Signature  `json:"signature"`
+	Party        Party      `json:"party"`
+	Name         string     `json:"name,omitempty"`
+	Address      string     `json:"address,omitempty"` // a replica's host:port for links
+	API          string     `json:"api,omitempty"`     // the URL of a replica's public API
+	Territory    Territory  `json:"territory,omitzero"`
+	Names        grid.Names `json:"names,omitzero"`          // of its equipment
+	OutsideModel string     `json:"outside_model,omitempty"` // see grid.Outside
+	Keys         Keys       `json:"keys"`
+	Signature    Signature  `json:"signature"`
 }
 
 // A Territory is what a region answers for. The roster fixes it, so that no
@@ -128,7 +129,7 @@ func (m *Member) Verify(poolName string) error {
 func (m *Member) checkShape() error {
 	t := &m.Territory
 	if m.Party.IsReplica() {
-		if m.Address == "" || !t.Equal(&Territory{}) {
+		if m.Address == "" || !t.Equal(&Territory{}) || m.OutsideModel != "" {
 			return errors.New("a replica needs an address, and has no territory")
 		}
 		return m.checkNames()
@@ -189,7 +190,12 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
 	c.Bool(&m.Territory.Capacitors)
-	c.Bool(&m.Territory.Shifters)
+	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
+		codeText(c, &m.OutsideModel)
+		if m.OutsideModel == "" {
+			c.Fail("an empty model of the outside networks is not left out")
+		}
+	}
 	codeNames(c, &m.Names)
 	m.Keys.Code(c)
 }

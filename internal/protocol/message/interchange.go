@@ -1,0 +1,37 @@
+package message
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// sameExportMW is how far two members' figures for one export may be apart, as when one has rounded it.
+const sameExportMW = 0.01
+
+// OtherInterchange describes the first export of an outside network for which a neighbour gave another figure
+// than the region, in this dispatch. It is empty if there is none. The equivalent of a network joins its gateways,
+// so those who hold them are neighbours. Only what the dispatch commits to counts, and not a leader's word.
+func (f *Final) OtherInterchange(r *pool.Roster, region int) string {
+	opened, err := f.openWithoutLists(r, region)
+	if err != nil {
+		return ""
+	}
+	ownMW := map[int]float64{}
+	for _, x := range opened[region].Boundary.Interchange {
+		ownMW[x.Network] = x.ExportMW
+	}
+	for _, o := range f.Inclusions {
+		if !f.Head.Covers(o.Leaf.Region) {
+			continue // no agent has signed its boundary values
+		}
+		for _, x := range o.Boundary.Interchange {
+			if mw, shared := ownMW[x.Network]; shared && math.Abs(x.ExportMW-mw) > sameExportMW {
+				return fmt.Sprintf("in interval %d this region's interchange had outside network %d export %.10g MW, but region %d's had %.10g MW",
+					f.Head.Interval, x.Network, mw, o.Leaf.Region, x.ExportMW)
+			}
+		}
+	}
+	return ""
+}
