@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -23,6 +24,8 @@ func (w *Workload) putOutside(regions []int) (*Workload, error) {
 	}
 	pool := New(x.Case, x.RegionOf)
 	pool.Market, pool.Schedule = w.Market, w.Schedule.Clone()
+	pool.Coordinates = maps.Clone(w.Coordinates)
+	maps.DeleteFunc(pool.Coordinates, func(bus int, _ Point) bool { return x.RegionOf[bus] == 0 })
 	for _, n := range w.Schedule.Intervals() {
 		in, err := w.outsideInputs(x, n)
 		if err != nil {

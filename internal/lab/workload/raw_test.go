@@ -55,6 +55,14 @@ func TestAWorkloadMayHaveARawCaseAndUseItsNames(t *testing.T) {
 	}
 }
 
+func TestCoordinatesOfBusesOutsideThePoolAreLeftOut(t *testing.T) {
+	dir := rawFolder(t, map[string]string{"coordinates.csv": "bus,x,y\n101,1,2\n302,3,4\n"})
+	w := load(t, dir, Options{Outside: []int{3}})
+	if _, inPool := w.RegionOf[302]; inPool || len(w.Coordinates) != 1 || w.Coordinates[101] != (Point{1, 2}) {
+		t.Errorf("the pool's buses are %v, and their places %v", w.RegionOf, w.Coordinates)
+	}
+}
+
 func TestAnOutsideRegionsScheduleBecomesLoadsAtItsGateways(t *testing.T) {
 	const interchange = "interval,network,export_mw\n"
 	dir := rawFolder(t, map[string]string{

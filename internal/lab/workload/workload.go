@@ -93,10 +93,13 @@ func Load(path string, opts Options) (*Workload, error) {
 	if w.Schedule, err = schedule.Read(path, w.Case, opts.Outside); err != nil {
 		return nil, err
 	}
+	if err := w.readCoordinates(path); err != nil {
+		return nil, err
+	}
 	if w, err = w.putOutside(opts.Outside); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(w.readScenario(path, opts), w.readCoordinates(path)); err != nil {
+	if err := w.readScenario(path, opts); err != nil {
 		return nil, err
 	}
 	return w, nil
