@@ -5,13 +5,16 @@ fallen back to earlier ones, or to the base case.
 
 **Cause.** The agent took any file that had stood still for half a second.
 
-**Fix.** Still open for a file that has never had an `end` line. Every file must now end with a line break, and is not taken if it changes while it is read. A
-file may close with the line `end`, and once one has been taken so, every later one must. Without that line, what a writer leaves between two rows is byte for
-byte a whole file that an operator could mean, so no reader can tell. To demand it of all would turn away every existing feed. We also thought of refusing a
-file that is open for writing, but that misses a writer which has died.
+**Fix.** Still open for some files that have never had an `end` line, and no reader can mend that. Every file must now end with a line break, and is not taken if it changes while it is read. A
+file may close with the line `end`, and once one has been taken so, every later one must. A `loads.csv` without that line is turned away if a bus that had a row has none.
+That catches every cut between the rows of a feed that writes only the newest interval, once it has written one whole file.
 
-**Test.** `TestFileThatIsCutOffInANumberIsNotBid`,
+What is left is a cut after which every bus still has a row, or a cut in another file. Rows hold until they are changed, and an outage that is over may be deleted. So what the writer leaves is, byte for
+byte, a whole file that another operator means, after the same history. A reader that turns it away for the one turns it away for the other, and with it every feed that has no `end` line.
+We also thought of refusing a file that is open for writing, but that misses a writer which has died, and an agent cannot ask that of another user's file.
+
+**Test.** `TestFileThatIsCutOffInANumberIsNotBid`, `TestAFileWithNoEndLineIsNotBidIfCutOffBetweenRows`,
 `TestAFileThatHasHadItsEndLineIsNotBidWithoutIt` and `TestFilesThatChangeWhileTheyAreReadAreNotTaken`.
-`TestAFileWithNoEndLineIsNotBidIfCutOffBetweenRows` is expected to fail.
+`TestAFileWithNoEndLineIsNotBidIfCutOffAfterEveryBusHasARow` is expected to fail.
 
-**Cost.** A feed that leaves out the last line break is turned away until it is mended.
+**Cost.** A feed that leaves out the last line break is turned away until it is mended. So is one that means to put a bus back to the base case by leaving it out, until it closes its file with `end`.

@@ -261,3 +261,13 @@ func curveRows(_ int, c cost) (rows [][]float64) {
 	}
 	return rows
 }
+
+// LacksLoadOf returns the lowest bus that has a load in an earlier schedule and none in s, or 0.
+func (s *Schedule) LacksLoadOf(earlier *Schedule) (bus int) {
+	for id := range earlier.loads {
+		if len(s.loads[id]) == 0 && (bus == 0 || id < bus) {
+			bus = id
+		}
+	}
+	return bus
+}
