@@ -63,7 +63,7 @@ type result struct {
 // report says.
 func play(t *testing.T, w *workload.Workload, options Options) result {
 	t.Helper()
-	options.Out, options.Binary, options.Progress, options.Record = t.TempDir(), binary, t.Output(), true
+	options.Out, options.Binary, options.Progress, options.Record = resultFolder(t), binary, t.Output(), true
 	if err := Run(t.Context(), w, options); err != nil {
 		t.Fatal(err)
 	}
@@ -96,6 +96,23 @@ func play(t *testing.T, w *workload.Workload, options Options) result {
 	}
 	r.checkNoProcessIsLeft()
 	return r
+}
+
+// resultFolder is like t.TempDir, but outlasts a test that fails. A failure on real processes may never come again.
+func resultFolder(t *testing.T) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "drill-result-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the record and the logs are kept in %s", dir)
+		} else if err := os.RemoveAll(dir); err != nil {
+			t.Error(err)
+		}
+	})
+	return dir
 }
 
 func (r result) file(name string) []byte {

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -131,6 +132,23 @@ func (l *leader) awaitsLastUpdate(inputs signed.Inputs) bool {
 		}
 	}
 	return l.clock.Since(l.fetchedAt) < limits.LongGrace
+}
+
+// awaitsUnfinished reports whether a new leader is giving the agents their grace, to show a round that it has only just
+// seen from the last leader. A lie that was told as a turn ended is then proven before the next round begins, like
+// any other. The wait comes once in a turn, and not if that leader has been named already, or a refusal is due.
+func (l *leader) awaitsUnfinished() bool {
+	l.noteUnfinished()
+	last := pool.Replica(signed.LeaderOf(l.it.roster, max(l.turns.Turn(), 2)-1))
+	return l.round == nil && l.clock.Running < l.graceEnds && !l.evidenceStore.Bars(last) && l.it.overdue(l.clock.Wall) == 0
+}
+
+func (l *leader) noteUnfinished() {
+	for _, rd := range l.it.roundStore.All() {
+		if h := &rd.Header; l.graceEnds == 0 && h.Turn+1 == l.turns.Turn() && h.Round > l.it.certified() && rd.Shown.Count() < len(l.it.roster.Agents) {
+			l.graceEnds = rd.Seen + limits.LongGrace
+		}
+	}
 }
 
 // yield offers the turn to the next leader.
@@ -275,6 +293,7 @@ func (l *leader) commit(body *signed.Round) bool {
 // inherit keeps the update that most agents were sent in the round that the last leader left unfinished, if this
 // replica has checked it against the signed reports. The replica is about to forget all else of that turn.
 func (l *leader) inherit() {
+	l.noteUnfinished()
 	it := l.it
 	var best *rounds.Round
 	number, reported := it.roundStore.Highest(l.turns.Turn()), 0

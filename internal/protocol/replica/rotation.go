@@ -29,6 +29,7 @@ type rotation struct {
 	peers         *peers
 	worker        *worker
 
+	begunAt   time.Duration // when it learnt of the present turn
 	steppedAt time.Duration
 	pause     timer.Timer
 	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
@@ -138,7 +139,7 @@ func (r *rotation) objection() error {
 		return errors.New("it is barred")
 	case leader.down || r.clock.Since(leader.heardAt) >= r.it.watch.Scale(r.it.timing.Silence):
 		return errors.New("it is silent")
-	case leader.status.Recovering:
+	case leader.status.Recovering && leader.heardAt >= r.begunAt: // an older status may have been overtaken by the view change
 		return errors.New("it has restarted")
 	case r.turns.IsDone(leader.party.ID):
 		return errors.New("it has resigned")
