@@ -1,18 +1,11 @@
-# Replica keys that have just been retired still count, until the next outcome
+# Replica keys that had just been retired still counted, until the next outcome
 
-**How it showed.** All three replicas were given new keys between two intervals. An agent that held all the old ones then sent one replica a refusal of the next 999 intervals, which entered its ledger.
-A forged lock on that refusal did as much, since the replicas put it forward again, and so did a hostile replica that sent it as history. That takes every replica's key of the roster that made the newest outcome.
+**How it showed.** All three replicas were given new keys between two intervals. Whoever held all the old ones could then put a refusal of the next 999 intervals in a replica's ledger, or put any party in the last turn, which never ends. A first cure covered only the refusals that a running replica was sent. One that restarted still took such history from one peer. A forged lock also stopped the agents from confirming any other, and released voters from a dispatch that might be saved.
 
-**Cause.** An outcome that was committed or locked under the old roster must outlast the amendment, so its signatures count until [an outcome under a later one](bug-retired-keys.md).
+**Cause.** An outcome that was committed or locked under the old roster must outlast the amendment, so its signatures counted in full until [an outcome under a later one](bug-retired-keys.md).
 
-**Fix.** Still open in part. A genuine refusal or lock that no agent has signed has every replica's signature. So a replica now takes such a refusal only if it holds its lock, and such a lock only if it has signed in that ballot
-or a later one, and the intervals have opened. Failing that, a majority of the replicas must show it. That closes all three ways in at a running replica. Three things remain.
+**Fix.** There is now [one rule](../docs/protocol.md#retired-keys): what only retired keys have signed is its sender's word. A refusal or a lock needs so many senders that one is honest, or the party's own stored memory of having signed. Only that memory lets it release a lock, and the signer sees to that. Turns and round numbers are never taken from such keys. Replicas that restart in different turns could then wait for each other for ever, so one that is behind signs off its own turns, with its new key, until it has caught up. [One case is left](bug-own-lock-vouches-for-retired-keys.md).
 
-- A replica that has just started takes history from one peer of two, as it must if its disk is empty and the other is away.
-- A certificate or view changes by the old keys still move a party to any turn, even the last, which never ends. To ignore them was not tried: replicas that are all restarted with new keys hold nothing else that shows their turn.
-- By reading, a hostile leader can still have the open interval refused, with a lock from before a ballot that the others have signed in. And an agent takes a forged lock from a hostile replica.
+**Test.** The tests whose names begin `TestKeysThatWereJustRetired`, and those in `retired_test.go` of the packages `replica` and `signer`. `TestAGenuineRefusalOutlastsAChangeOfKeysAtAnyMoment` and `TestReplicasInDifferentTurnsMeetAgainAfterAllTheirKeysChange` show that honest replicas go on.
 
-**Test.** `TestKeysThatWereJustRetiredCannotRefuseTheIntervalsToCome` and the tests in `replica/retired_test.go` fail without the rule. `TestAGenuineRefusalOutlastsAChangeOfKeysAtAnyMoment` shows that honest replicas go on.
-`TestKeysThatWereJustRetiredCannotFoolAReplicaThatRestarts` and `TestKeysThatWereJustRetiredCannotUseUpTheTurns` are expected to fail.
-
-**Cost.** If keys change just as the replicas alone have locked a refusal, one that has lost its disk must wait for a majority that holds that lock.
+**Cost.** A voter stores one more ballot when it signs for a refusal. If keys change just as the replicas alone have locked a refusal, one that has lost its disk must wait for a majority that hold that lock. If over a third of the agents are locked on a dispatch at that moment, the refusal needs every replica. A replica on an old disk that `tieline restore` did not fill needs a majority of its peers to pass such a refusal in history, or must be emptied.

@@ -4,7 +4,7 @@
 
 **Cause.** All the replicas together can refuse an interval, under any roster that there has ever been. `keys.json` kept every generation, so break-ins that were years apart added up.
 
-**Fix.** Such a refusal is [only its sender's word](../docs/protocol.md#retired-keys). A first cure covered repairs, single messages and two of the client's reads. It left out the exchange of history between replicas, agents, `Await`, `InForce` and any party or client with an old `pool.json`, and the client remembered a forgery before it had asked the others. The client now asks in the one place where it takes an outcome, and passes over the liar. A running party drops a seed once its `pool.json` has retired it. It keeps the old TLS key, without which a replica that missed the amendment would not hear it. A party with an old `pool.json` that can reach no honest replica has nothing to tell it that the keys are retired. And until the first outcome under a later roster, the old keys [still count for some things](bug-keys-just-retired.md).
+**Fix.** Such a refusal is [only its sender's word](../docs/protocol.md#retired-keys). A first cure covered repairs, single messages and two of the client's reads. It left out the exchange of history between replicas, agents, `Await`, `InForce` and any party or client with an old `pool.json`, and the client remembered a forgery before it had asked the others. The client now asks in the one place where it takes an outcome, and passes over the liar. A running party drops a seed once its `pool.json` has retired it. It keeps the old TLS key, without which a replica that missed the amendment would not hear it. A party with an old `pool.json` that can reach no honest replica has nothing to tell it that the keys are retired. Keys that had only just been retired were [a bug of their own](bug-keys-just-retired.md).
 
 **Test.** The tests whose names begin `TestRetiredKeysCannot`, `TestHistoryThatRestsOnRetiredKeysIsNotTakenFromOnePeerOfFour`, `TestARefusalByRetiredKeysIsTakenOnlyFromAMajority`, `TestNoReadOfANewClientTakesARefusalThatRetiredKeysHaveForged`, `TestReadingScripts/retired_keys` and `TestARetiredSeedLeavesTheKeyFileAndAReplicaThatMissedThatIsStillTold`.
 

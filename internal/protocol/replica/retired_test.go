@@ -2,7 +2,9 @@ package replica
 
 import (
 	"testing"
+	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -19,18 +21,28 @@ func lockOfTheReplicas(p *pooltest.Pool, count uint64, at signed.Ballot) *signed
 func TestALockByKeysThatWereJustRetiredIsTakenOnlyIfTheReplicaOrAMajorityCanVouchForIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		signed, taken bool
+		dispatch      bool // is what it has signed for
 		count, round  uint64
 		shownBy       []pool.Party
 	}{
 		"it has signed in that ballot":       {signed: true, count: 1, round: 1, taken: true},
 		"it has signed in an earlier one":    {signed: true, count: 1, round: 2},
 		"the lock refuses the future":        {signed: true, count: 9, round: 1},
+		"it has signed only for a dispatch":  {signed: true, dispatch: true, count: 1, round: 1},
+		"a majority send one of the future":  {count: 9, round: 1, shownBy: []pool.Party{leader1, peer2}},
 		"it remembers nothing":               {count: 1, round: 1},
 		"one peer holds the lock":            {count: 1, round: 1, shownBy: []pool.Party{peer2}},
 		"a majority of the replicas hold it": {count: 1, round: 1, shownBy: []pool.Party{leader1, peer2}, taken: true},
 	} {
 		b := ready(t)
-		if final := b.close().run.Final(); c.signed {
+		if final := b.close().run.Final(); c.signed && !c.dispatch {
+			b.now = b.now.Add(56 * time.Second)
+			refusal := b.p.Propose(b.p.NextRefusal(1, "late"), final.Header.Ballot(), nil)
+			if b.send(leader1, refusal); !b.wait(time.Second).signed(refusal) {
+				t.Fatal("the witness did not sign")
+			}
+			c.round += final.Header.Round - 1
+		} else if c.signed {
 			if !b.countersigns(final) {
 				t.Fatal("the witness did not sign")
 			}
@@ -39,13 +51,11 @@ func TestALockByKeysThatWereJustRetiredIsTakenOnlyIfTheReplicaOrAMajorityCanVouc
 		lock := lockOfTheReplicas(b.p, c.count, ballot(1, c.round))
 		b.amend(peer2)
 		for _, peer := range c.shownBy {
-			status := b.statusOfPeer(1)
-			status.Locked = lock.Ballot()
-			b.send(peer, status)
+			b.send(peer, lock)
 		}
 		proposal := b.p.Propose(lock.Outcome(), ballot(1, c.round+1), lock)
-		if b.send(pool.Agent(1), lock); (b.it.lock != nil) != c.taken || b.mayBeForged(proposal) == c.taken {
-			t.Errorf("%s: the lock is taken: %t, and a proposal of it is doubted: %t", name, b.it.lock != nil, b.mayBeForged(proposal))
+		if b.send(pool.Agent(1), lock); (b.it.lock != nil) != c.taken || b.mayBeForged(pool.Agent(1), proposal) == c.taken {
+			t.Errorf("%s: the lock is taken: %t, and a proposal of it is doubted: %t", name, b.it.lock != nil, b.mayBeForged(pool.Agent(1), proposal))
 		}
 	}
 }
@@ -55,7 +65,7 @@ func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyWithItsLock(t *testing.T) {
 		for _, asHistory := range []bool{false, true} {
 			b := ready(t)
 			if locked {
-				b.send(leader1, lockOfTheReplicas(b.p, 1, ballot(1, 1)))
+				b.confirms(lockOfTheReplicas(b.p, 1, ballot(1, 1)))
 			}
 			refusal := b.p.Fork().RefuseWithoutAgents("late")
 			var m message.Message = refusal
@@ -63,6 +73,9 @@ func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyWithItsLock(t *testing.T) {
 				m = &message.Records{Outcomes: []*signed.Outcome{refusal}}
 			}
 			b.amend(peer2)
+			whole := b.statusOfPeer(1)
+			whole.Founded = true
+			b.send(leader1, whole)
 			if b.send(peer2, m); (b.ledger.Last() == 1) != locked {
 				t.Errorf("with its lock held: %t, a %T brings the ledger to interval %d", locked, m, b.ledger.Last())
 			}
@@ -70,23 +83,89 @@ func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyWithItsLock(t *testing.T) {
 	}
 }
 
+// confirms has the leader ask for a lock on a refusal to be confirmed.
+func (b *bench) confirms(l *signed.Lock) {
+	b.send(leader1, l)
+	if b.heartbeat(); b.signer.Lock() == nil {
+		b.Fatal("the replica has not confirmed the lock")
+	}
+}
+
 func TestAReplicaThatIsCatchingUpGoesByTheOthersWordOnARefusalByRetiredKeys(t *testing.T) {
-	for _, rejoined := range []bool{false, true} {
-		b := started(t, map[string][]byte{})
-		if rejoined {
-			b = ready(t)
+	for _, emptied := range []bool{false, true} {
+		start := func() (*bench, *signed.Outcome) {
+			b := started(t, Founded())
+			if emptied {
+				b = started(t, map[string][]byte{})
+			}
+			refusal := b.p.Fork().RefuseWithoutAgents("late")
+			b.amend(peer2)
+			b.send(peer2, &message.ReplicaStatus{Progress: signed.Progress{Version: 2}, Founded: true})
+			return b, refusal
 		}
-		refusal := b.p.Fork().RefuseWithoutAgents("late")
-		b.amend(peer2)
-		if b.mayBeForged(&message.Records{Outcomes: []*signed.Outcome{refusal}}) != rejoined {
-			t.Errorf("rejoined: %t, and it leaves a peer's history to the mesh: %[1]t", rejoined)
+		b, refusal := start()
+		history := &message.Records{Outcomes: []*signed.Outcome{refusal}}
+		if b.send(peer2, history); (b.ledger.Last() == 1) != emptied {
+			t.Errorf("emptied: %t, and one peer brings the ledger to interval %d", emptied, b.ledger.Last())
 		}
+		if b.send(leader1, history); b.ledger.Last() != 1 {
+			t.Errorf("emptied: %t, and the word of both peers is not taken", emptied)
+		}
+
+		b, refusal = start()
 		for holders := 1; holders <= 2; holders++ { // of four agents, one may be dishonest
-			b.timetable.heard(holders, &message.AgentStatus{Progress: signed.Progress{Committed: 1}})
-			if doubted := b.mayBeForged(refusal); doubted != (rejoined || holders == 1) {
-				t.Errorf("rejoined: %t, and with %d agents that hold an outcome, it is doubted: %t", rejoined, holders, doubted)
+			b.timetable.heard(holders+2, &message.AgentStatus{Progress: signed.Progress{Committed: 1}}) // which may be another outcome
+			if b.send(pool.Agent(holders), refusal); (b.ledger.Last() == 1) != (holders == 2) {
+				t.Errorf("emptied: %t, and %d agents bring the ledger to interval %d", emptied, holders, b.ledger.Last())
 			}
 		}
+	}
+}
+
+// Its lock shows only that every replica signed for the refusal, and the others may have committed something else since.
+func TestALockThatWasOnlyShownVouchesForNoRefusalByRetiredKeys(t *testing.T) {
+	b := ready(t)
+	b.send(leader1, lockOfTheReplicas(b.p, 1, ballot(1, 1)))
+	refusal := b.p.Fork().RefuseWithoutAgents("late")
+	b.amend(peer2)
+	if b.send(peer2, refusal); b.it.lock == nil || b.ledger.Last() != 0 {
+		t.Error("the replica takes a refusal that it has never confirmed")
+	}
+}
+
+// Replica 2 has all the old keys. Replica 1 never confirmed the lock, and has committed another outcome without this one.
+func TestRetiredKeysCannotCommitARefusalThatOnlyOneReplicaHasConfirmed(t *testing.T) {
+	if openbug.Expect(t, `the ledger has the forged refusal`) {
+		return
+	}
+	b := ready(t)
+	b.confirms(lockOfTheReplicas(b.p, 1, ballot(1, 1)))
+	forged := b.p.Fork().RefuseWithoutAgents("late")
+	b.amend(peer2)
+	b.send(peer2, forged)
+	committed := b.p.Refuse(2, "too few agents or replicas were up")
+	if b.send(leader1, &message.Records{Outcomes: []*signed.Outcome{committed}}); b.chain.Latest().Digest() != committed.Digest() {
+		t.Error("the ledger has the forged refusal")
+	}
+}
+
+func TestAViewChangeByAStolenKeyIsNotSignedAgainWithTheNewOne(t *testing.T) {
+	b := ready(t)
+	self := b.self.party
+	stolen := signed.SignViewChange(b.p.Pool.Current(), 1000, self.ID, b.p.Secret(self))
+	b.send(pool.Agent(1), &signed.NewView{Changes: []signed.ViewChange{stolen}})
+	b.amend(peer2)
+	if own := b.turns.Done(self.ID); own.Roster != b.it.roster.Hash || own.Turn != 1 {
+		t.Errorf("in turn 1 the replica is done with turn %d", own.Turn)
+	}
+}
+
+func TestACertificateByRetiredKeysShowsNeitherATurnNorARound(t *testing.T) {
+	b := ready(t)
+	forged := lockOfTheReplicas(b.p, 1, ballot(9, 9))
+	b.amend(peer2)
+	if b.send(peer2, &forged.Certificate); b.turns.Turn() != 1 || b.it.certified() != 0 {
+		t.Errorf("the replica is in turn %d, after round %d", b.turns.Turn(), b.it.certified())
 	}
 }
 
@@ -96,10 +175,10 @@ func TestAReplicaDoubtsOnlyWhatIsNewAndRestsOnRetiredKeysAlone(t *testing.T) {
 	ofAgents := b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 2))
 	b.send(leader1, held)
 	b.amend(peer2)
-	if b.mayBeForged(held) || b.mayBeForged(ofAgents) {
+	if b.mayBeForged(pool.Agent(1), held) || b.mayBeForged(pool.Agent(1), ofAgents) {
 		t.Error("it doubts a lock that it took before the keys changed, or one that the agents have signed")
 	}
-	if !b.mayBeForged(other) {
+	if !b.mayBeForged(pool.Agent(1), other) {
 		t.Error("a lock on one refusal vouches for another")
 	}
 	if b.commit(b.p.Refuse(1, "late")); b.doubtsOutcome(other) {

@@ -32,7 +32,8 @@ type rotation struct {
 	begunAt   time.Duration // when it learnt of the present turn
 	steppedAt time.Duration
 	pause     timer.Timer
-	lagged    uint64 // the last interval in which it gave up on a leader for its slow link
+	stride    timer.Timer // see catchUp
+	lagged    uint64      // the last interval in which it gave up on a leader for its slow link
 	seen      activity
 
 	unneededAt time.Duration // when a new pool last had no use for a leader
@@ -111,7 +112,7 @@ func (r *rotation) step(trial bool) {
 	own, turn := r.turns.Done(r.self.party.ID), r.turns.Turn()
 	switch {
 	case own != nil && own.Roster != r.it.roster.Hash && own.Turn+1 >= turn:
-		r.sign(own.Turn)
+		r.sign(min(own.Turn, turn)) // whoever stole the old key may have signed for any turn
 	case turn > 0 && (own == nil || own.Turn+1 < turn):
 		r.sign(turn - 1)
 	}
@@ -180,6 +181,14 @@ func (r *rotation) done(reason error) {
 		r.out.event(machine.Event{Kind: machine.Deposed, Party: r.self.leader(), Detail: reason.Error()})
 	}
 	r.sign(r.turns.Turn())
+}
+
+// catchUp takes a replica that is recovering towards a turn that only retired keys could have shown it, a turn in each heartbeat.
+// It first gives the others time to sign anew, which they do as soon as they have rejoined.
+func (r *rotation) catchUp() {
+	if r.clock.Running >= r.it.timing.Silence && r.stride.Due(r.clock.Running, limits.Heartbeat) {
+		r.signer.CatchUpATurn(&r.out.Output)
+	}
 }
 
 func (r *rotation) sign(turn uint64) {

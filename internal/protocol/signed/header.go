@@ -206,6 +206,11 @@ func (cert *Certificate) Verify(r *pool.Roster) error {
 	})
 }
 
+// RestsOnRetiredKeys is [Outcome.RestsOnRetiredKeys] for a certificate.
+func (cert *Certificate) RestsOnRetiredKeys(p *pool.Pool) bool {
+	return cert.Agents == nil && p.RekeyedSince(cert.Header.Roster)
+}
+
 func (cert *Certificate) Code(c *wire.Coder) {
 	cert.Header.Code(c)
 	wire.Optional(c, &cert.Agents)

@@ -61,15 +61,19 @@ func (t *Tracker) find(replica int) (int, bool) {
 
 // Add takes signatures from anyone, and moves on to the turn that they show.
 //
-// It keeps none from a roster older than oldest, which is the version of the
-// latest outcome. Otherwise keys that were stolen years apart, and retired, could
-// one day add up to a majority. Replicas sign anew under each roster.
+// It keeps none by a key that has been retired, and none from a roster older than oldest,
+// which is the version of the latest outcome. Otherwise keys that were stolen years apart
+// could one day add up to a majority. Replicas sign anew under each roster.
 func (t *Tracker) Add(p *pool.Pool, oldest int, list []signed.ViewChange, out *machine.Output) (err error) {
 	version := func(d *signed.ViewChange) int {
-		if r, err := p.Roster(d.Roster); err == nil && r.Version >= oldest {
-			return r.Version
+		r, err := p.Roster(d.Roster)
+		if err != nil || r.Version < oldest {
+			return 0
 		}
-		return 0
+		if m := r.Member(pool.Replica(d.Replica)); m != nil && p.HasRetired(m.Keys.Message) {
+			return 0
+		}
+		return r.Version
 	}
 	for _, d := range list {
 		i, found := t.find(d.Replica)
@@ -103,6 +107,14 @@ func (t *Tracker) Reach(turn uint64, out *machine.Output) {
 	if turn > t.turn {
 		t.turn = turn
 		out.Put(storeKey, t)
+	}
+}
+
+// Follow moves on to the turn in which an outcome was committed, unless only retired keys say which that was.
+// The ballot is no part of an outcome's digest, so that holds even for one that is known to be true.
+func (t *Tracker) Follow(p *pool.Pool, o *signed.Outcome, out *machine.Output) {
+	if !o.RestsOnRetiredKeys(p) {
+		t.Reach(o.Ballot.Turn, out)
 	}
 }
 

@@ -61,6 +61,15 @@ func TestKeysStolenYearsApartDoNotAddUp(t *testing.T) {
 	}
 }
 
+func TestAKeyEndsNoTurnFromTheMomentThatItIsRetired(t *testing.T) {
+	p, tracker := pooltest.New(4, 2), new(Tracker)
+	old := []signed.ViewChange{done(p, 1, 5), done(p, 2, 1000), done(p, 3, 3)}
+	p.Rotate(pool.Replica(2))
+	if turn := add(tracker, p, 1, old...); turn != 4 || tracker.Done(2) != nil {
+		t.Errorf("the keys that are still in force show turn 4, and the tracker is in turn %d", turn)
+	}
+}
+
 func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	p, tracker := pooltest.New(4, 2), new(Tracker)
 	var out machine.Output

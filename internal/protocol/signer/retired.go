@@ -1,0 +1,72 @@
+package signer
+
+import (
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// This file keeps the argument of voter.go sound once the replicas' keys have changed. That argument takes a certificate
+// to show that enough voters signed, but one by the old keys alone may have been made by whoever has come by them. So it
+// moves a voter from its lock only if the voter has itself signed for a refusal that it was not locked on, in that
+// ballot or a later one. A voter that has confirmed a committed outcome never has.
+
+const refusedKey = "refused"
+
+// refused is the latest ballot in which the party has signed for a refusal that it was not locked on.
+type refused struct {
+	interval uint64
+	ballot   signed.Ballot
+}
+
+func (f *refused) Code(c *wire.Coder) {
+	wire.Uint(c, &f.interval)
+	f.ballot.Code(c)
+}
+
+// MayHaveSigned reports whether, by what the party has stored, it may have signed the final round of a lock on a refusal.
+func (s *Signer) MayHaveSigned(l *signed.Lock) bool {
+	if s.lockedOn(&l.Certificate.Header) {
+		return !s.voter.promised.Before(l.Ballot())
+	}
+	return s.refused.interval == s.interval() && !s.refused.ballot.Before(l.Ballot())
+}
+
+func (s *Signer) lockedOn(h *signed.Header) bool {
+	return s.Lock() != nil && s.Lock().Digest() == h.Update
+}
+
+// credit returns l, or nil if the party is locked and must not be moved by it.
+func (s *Signer) credit(l *signed.Lock) *signed.Lock {
+	if l != nil && s.Lock() != nil && l.Certificate.RestsOnRetiredKeys(s.pool) && !s.MayHaveSigned(l) {
+		return nil
+	}
+	return l
+}
+
+// signFinal makes the promises that go with signing a final round: see [Voter.Sign].
+func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.Output) error {
+	if err := s.voter.Sign(h, s.credit(earlier), out); err != nil {
+		return err
+	}
+	if h.Refuses && !s.lockedOn(h) {
+		s.refused = refused{h.Interval, h.Ballot()}
+		out.Put(refusedKey, &s.refused)
+	}
+	return nil
+}
+
+// CatchUpATurn signs that a replica which has not rejoined is done with the present turn.
+// It does so only if the keys have changed since the newest outcome, and a voter has been in a later turn. What began that turn may
+// no longer count, and the replica cannot rejoin until it has reached it. This is no vote: ending a turn costs only time,
+// and takes a majority.
+func (r *Replica) CatchUpATurn(out *machine.Output) {
+	voters, turn := r.pool.Fingerprint(), r.turns.Turn()
+	if r.latest != nil {
+		voters = r.latest.Voters
+	}
+	later := func(s sighting) bool { return s.earliest.Turn > turn }
+	if r.Ready() == ErrRecovering && r.secret() != nil && r.pool.RekeyedSince(voters) && r.echoes.count(r.roster().Members(), later) > 0 {
+		_ = r.endTurn(turn, out) // its own signature is good
+	}
+}

@@ -1,0 +1,117 @@
+package signer
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+func inTurn1(round uint64) signed.Ballot { return signed.Ballot{Turn: 1, Round: round} }
+
+// lockOfTheReplicas is a lock on a refusal, which no agent has signed.
+func (b *bench) lockOfTheReplicas(reason string, round uint64) *signed.Lock {
+	l := b.p.Lock(b.p.NextRefusal(1, reason), inTurn1(round))
+	l.Certificate = *b.p.Certify(l.Certificate.Header, 0, 2, 3)
+	return l
+}
+
+// putForward asks the agent to sign for a lock's outcome again.
+func (b *bench) putForward(l *signed.Lock, round uint64) error {
+	return errorOf(b.a.Sign(&b.p.Propose(l.Outcome(), inTurn1(round), l).Header, l, b.out))
+}
+
+func (b *bench) rekey() {
+	b.want(nil, b.a.Amend([]*pool.Amendment{b.p.Rotate(pool.Replica(2))}, b.out))
+}
+
+// restartAgent starts the agent on its disk, and has it rejoin with a lock.
+func (b *bench) restartAgent(l *signed.Lock) {
+	var err error
+	b.a, err = NewAgent(Config{ID: 1, Pool: b.p.Pool, Keys: pool.Keyring{b.p.Secret(pool.Agent(1))}, Random: rand.Reader, Stored: b.out.Store})
+	b.want(nil, err)
+	for id := 1; id <= 3; id++ {
+		b.a.Heard(id, b.a.Challenge(), signed.Progress{})
+	}
+	if !b.a.Rejoin(l, b.out) {
+		b.Fatal("the agent has not rejoined")
+	}
+}
+
+// What the agent has confirmed may be committed, and it signs for that again under the new roster.
+func TestALockByRetiredKeysMovesNoVoterFromWhatMayBeCommitted(t *testing.T) {
+	for _, saved := range []bool{true, false} {
+		b := ready(t)
+		confirmed, forged := b.lock(), b.lockOfTheReplicas("forged", 6)
+		if !saved {
+			confirmed = b.lockOfTheReplicas("true", 5)
+		}
+		b.want(nil, errorOf(b.a.Confirm(confirmed, b.out)))
+		b.rekey()
+		b.want(nil, b.putForward(confirmed, 7))
+		b.want(ErrLocked, b.putForward(forged, 8))
+		if b.restartAgent(forged); b.a.Lock().Digest() != confirmed.Digest() {
+			t.Error("the agent has adopted the forged lock in place of its own")
+		}
+		b.want(nil, b.putForward(b.lockOfTheReplicas("by the keys in force", 9), 1000))
+	}
+}
+
+func TestALockByRetiredKeysMovesAVoterThatHasSignedItOrHasNoOther(t *testing.T) {
+	b := ready(t)
+	older, genuine, later := b.lock(), b.lockOfTheReplicas("true", 6), b.lockOfTheReplicas("true", 7)
+	b.want(nil, errorOf(b.a.Sign(&genuine.Certificate.Header, nil, b.out)))
+	b.restartAgent(older)
+	b.rekey()
+	b.want(ErrLocked, b.putForward(later, 1000))
+	b.want(nil, b.putForward(genuine, 1001))
+	b.a.Advance(b.p.Refuse(1, "late"))
+	if b.a.MayHaveSigned(b.lockOfTheReplicas("of the next interval", 1)) {
+		t.Error("what it signed counts in the next interval")
+	}
+
+	b = ready(t)
+	genuine, later = b.lockOfTheReplicas("true", 6), b.lockOfTheReplicas("true", 7)
+	b.rekey()
+	if b.restartAgent(genuine); b.a.Lock() != genuine || b.a.MayHaveSigned(later) {
+		t.Error("a voter with no lock must adopt the one that it is shown, and vouch for no later ballot")
+	}
+
+	b = ready(t)
+	b.want(nil, b.putForward(b.lock(), 7))
+	if b.a.MayHaveSigned(b.lockOfTheReplicas("forged", 6)) {
+		t.Error("signing for a dispatch vouches for a refusal")
+	}
+}
+
+func TestAReplicaEndsATurnBeforeItHasRejoinedOnlyToReachOneThatRetiredKeysBegan(t *testing.T) {
+	for name, c := range map[string]struct {
+		rekeyed, since, rejoined, signs bool
+		of                              int
+		turn                            uint64
+	}{
+		"a peer is ahead":                      {rekeyed: true, of: 2, turn: 1, signs: true},
+		"no peer is ahead":                     {rekeyed: true, of: 2},
+		"no key has changed":                   {turn: 1},
+		"the new keys have made an outcome":    {rekeyed: true, of: 2, turn: 1, since: true},
+		"it has rejoined":                      {rekeyed: true, of: 2, turn: 1, rejoined: true},
+		"its own key is the one that has gone": {rekeyed: true, of: 1, turn: 1},
+	} {
+		p, out := pooltest.New(4, 2), new(machine.Output)
+		r := replicaOf(t, p)
+		if c.rekeyed && r.Amend([]*pool.Amendment{p.Rotate(pool.Replica(c.of))}, out) != nil {
+			t.Fatal("the amendment is not taken")
+		}
+		if c.since {
+			r.Advance(p.Save())
+		}
+		r.rejoined = c.rejoined
+		r.Heard(pool.Replica(3), r.FirstProbe(), signed.Progress{Turn: c.turn})
+		if r.CatchUpATurn(out); r.Turns().IsDone(1) != c.signs {
+			t.Errorf("%s, and it signs: %t", name, !c.signs)
+		}
+	}
+}
