@@ -47,7 +47,7 @@ paths:
           description: Enough voters have just said that they know of nothing newer.
           content: {application/json: {schema: {$ref: "#/components/schemas/InForce"}}}
         "503":
-          description: With the code `no_majority`, the body also says what this replica last knew, as unconfirmed.
+          description: With the code `no_majority`, the body also says what this replica last knew, as unconfirmed. Replicas that have all restarted answer so until they have heard a quorum of the agents.
           content:
             application/json:
               schema:

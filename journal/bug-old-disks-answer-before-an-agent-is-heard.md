@@ -1,12 +1,11 @@
-# Replicas that all start on old disks answer reads before an agent is heard
+# Replicas that all started on old disks answered reads before an agent was heard
 
-**How it showed.** An outside harness started all three replicas on old disks while the agents ran. In one run they had rejoined 55 ms later, and two confirmed answers went back behind interval 5, which had been read.
-They then stopped answering, and committed nothing until their true disks were back. Other runs of the same faults had no such read.
+**How it showed.** An outside harness started all three replicas on old disks while the agents ran. In one run they had rejoined 55 ms later, and two confirmed answers went back behind interval 5, which had been read. A first cure waited a second for the agents. If those took longer, the replicas still gave the old interval as the newest, and also refused intervals that had been saved.
 
-**Cause.** The replicas pass one another's probes. Only an agent can show them a later outcome, and the agents had not yet dialled again. A disk that `tieline restore` did not fill has no mark to say that it is old.
+**Cause.** The replicas pass one another's probes. Only an agent can show them a later outcome. A disk that `tieline restore` did not fill has no mark to say that it is old.
 
-**Fix.** Still open in part. After a start, reads [now wait](bug-second-history.md) for a quorum of the agents, or for a second. That is meant for agents that are running, and does not help if they take longer. Waiting without a limit was not tried: a pool would then answer no read after a power cut until its agents are back.
+**Fix.** A replica says what is newest only once it has been level with a quorum of the agents since its start, or a majority of the replicas have since theirs. There is no time limit. A pool whose first interval has yet to open needs neither. What claims no freshness is served as before: committed intervals, streams, `/readyz`, and the last known dispatch, marked unconfirmed. Such a replica also gives the agents as long as an interval would, before it refuses without them. It cannot wait longer. The replicas are promised to refuse by the deadline when no agent is up, and an old disk is, byte for byte, what a whole one was after a power cut at the time of the copy.
 
-**Test.** `TestReplicasThatAllGoBackVouchForNoOldIntervalBeforeAnAgentIsHeard` is expected to fail.
+**Test.** `TestReplicasThatAllGoBackVouchForNoOldIntervalBeforeAnAgentIsHeard`, `TestAReadIsDeclinedUntilTheAgentsOrAMajorityVouchForTheDisks` and `TestReplicasOnOldDisksRefuseNothingWhileTheAgentsAreSlowToReturn`.
 
-**Cost.** First reads can take a second longer. The fault is beyond the assumptions, since most replicas are rolled back.
+**Cost.** After most of the replicas have restarted, no read is confirmed until a quorum of the agents is back, and a refusal without the agents comes up to a deadline later. A replica's status has one more flag.

@@ -4,8 +4,8 @@
 
 **Cause.** A backup carried the mark `founded`, and one peer with that mark let the others rejoin. Nothing that allowed a refusal or a read asked whether the interval was known to be committed.
 
-**Fix.** `restore` swaps that mark for `restored`. A replica without it rejoins only beside a majority that have it, or once it is level with a quorum of the agents. No replica joins a refusal, or passes a read, while it has been shown a later outcome, and none refuses for time or passes a read while over a third of the agents claim one. With real processes, three old disks still served a stale read in the moment before the agents had dialled. So after a start, reads wait for a quorum of the agents, or for a second. Old disks that were put back by other means carry no mark, so the runbook starts the agents first.
+**Fix.** `restore` swaps that mark for `restored`. A replica without it rejoins only beside a majority that have it, or once it is level with a quorum of the agents. No replica joins a refusal, or passes a read, while it has been shown a later outcome, and none refuses for time or passes a read while over a third of the agents claim one. With real processes, three old disks still served a stale read in the moment before the agents had dialled. So after a start, [reads wait for a quorum of the agents](bug-old-disks-answer-before-an-agent-is-heard.md). Old disks that were put back by other means carry no mark, so the runbook starts the agents first.
 
 **Test.** `TestReplicasThatHaveJustStartedHearTheAgentsBeforeTheySayWhatIsNewest`, `TestRestoredReplicasRefuseNoIntervalThatWasSaved`, `TestReplicasOnOldDisksRefuseNoIntervalThatTheAgentsShowSaved` and `TestOneWholeDiskThatIsBehindStartsNoSecondHistory`.
 
-**Cost.** A pool that has lost a majority of its disks waits for a quorum of its agents. A replica's first reads can take a second longer if too few agents are up.
+**Cost.** A pool that has lost a majority of its disks waits for a quorum of its agents.

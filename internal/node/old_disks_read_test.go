@@ -2,20 +2,19 @@ package node
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // Replicas that start together reach one another before any agent has dialled them again. Here the agents are stopped, so that this moment lasts.
 func TestReplicasThatAllGoBackVouchForNoOldIntervalBeforeAnAgentIsHeard(t *testing.T) {
-	if openbug.Expect(t, `vouches that interval 1 is the newest`) {
-		return
-	}
 	p := newPool(t, pool.Settings{DeadlineMs: 60_000, MaxAbsent: 1})
 	p.startAll()
 	p.save(1)
@@ -33,11 +32,15 @@ func TestReplicasThatAllGoBackVouchForNoOldIntervalBeforeAnAgentIsHeard(t *testi
 		check(os.CopyFS(p.party(pool.Replica(id)).DataDir(), os.DirFS(copyOf(id))))
 		p.start(pool.Replica(id))
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), longtest.Choose(3*time.Second, time.Minute))
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		if latest, err := p.replicas[1].Sync(ctx); err == nil {
 			t.Fatalf("a replica vouches that interval %d is the newest, though interval 2 was saved", latest)
 		}
 	}
+	p.until("the replica said that it waits for the agents", func() bool {
+		_, err := p.replicas[1].Sync(t.Context())
+		return errors.Is(err, replica.ErrAgentsUnheard)
+	})
 }

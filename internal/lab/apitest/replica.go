@@ -33,6 +33,8 @@ type State struct {
 	Damaged    uint64 // an interval that it cannot read
 	Recovering bool
 	Alone      bool // its read barrier fails
+
+	AgentsUnheard bool // it passes only the replicas' probe
 }
 
 // NewReplica shows the history that p has signed up to now.
@@ -93,6 +95,8 @@ func (r *Replica) Committed() (uint64, <-chan struct{}) {
 func (r *Replica) Sync(context.Context) (uint64, error) {
 	if s := r.now(); s.Alone || s.Recovering {
 		return 0, errors.New("no majority")
+	} else if s.AgentsUnheard {
+		return 0, replica.ErrAgentsUnheard
 	} else if s.Ahead != nil {
 		r.Show(s.Ahead)
 	}

@@ -38,7 +38,7 @@ type Replica interface {
 	// Committed is the end of the local ledger. changed closes when it grows.
 	Committed() (latest uint64, changed <-chan struct{})
 	// Sync returns once the local ledger holds all that was committed when it
-	// was called. It fails without a majority.
+	// was called. It fails without a majority, or with replica.ErrAgentsUnheard.
 	Sync(ctx context.Context) (latest uint64, err error)
 	Amend(ctx context.Context, a *pool.Amendment) error
 	Open(interval uint64) error
@@ -180,7 +180,7 @@ func (f *failure) Error() string { return f.Message }
 var (
 	errUnknown    = &failure{http.StatusNotFound, "unknown", "that interval is not committed yet"}
 	errRecovering = &failure{http.StatusServiceUnavailable, "recovering", "this replica has restarted and is catching up; ask another"}
-	errNoMajority = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, so it cannot tell what is newest; ask another"}
+	errNoMajority = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, or has heard too few agents since it started, so it cannot tell what is newest; ask another"}
 )
 
 func badRequest(format string, args ...any) error {
@@ -210,11 +210,22 @@ func writeJSON(w http.ResponseWriter, status int, v any) error {
 // sync passes the read barrier. If that fails it returns the end of the local
 // ledger, which the caller must mark as unconfirmed or not use.
 func (s *Server) sync(ctx context.Context) (latest uint64, confirmed bool) {
+	latest, err := s.barrier(ctx)
+	return latest, err == nil
+}
+
+// level is sync for answers that do not say what is newest. Those need the other replicas, but no word from the agents.
+func (s *Server) level(ctx context.Context) (latest uint64, level bool) {
+	latest, err := s.barrier(ctx)
+	return latest, err == nil || errors.Is(err, replica.ErrAgentsUnheard)
+}
+
+func (s *Server) barrier(ctx context.Context) (latest uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	_, err := s.replica.Sync(ctx)
+	_, err = s.replica.Sync(ctx)
 	latest, _ = s.replica.Committed()
-	return latest, err == nil
+	return latest, err
 }
 
 // reach returns how far the ledger goes, with the barrier only if it stops

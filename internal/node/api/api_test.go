@@ -82,6 +82,17 @@ func TestWithoutAMajorityOnlyTheCommittedPastIsVouchedFor(t *testing.T) {
 	}
 }
 
+func TestUntilTheAgentsAreHeardAReplicaIsReadyButSaysNothingIsNewest(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	replica, _, c := staged(t, p)
+	replica.Change(func(s *apitest.State) { s.AgentsUnheard = true })
+	c.expect(503, "/v1/dispatch", `"confirmed":false`, `"in_force":1`, `"dispatch":{`)
+	c.expect(503, "/v1/intervals/2", `"no_majority"`)
+	c.get("/v1/intervals/1")
+	c.get("/readyz")
+}
+
 func TestARecoveringReplicaAnswersNoReads(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()

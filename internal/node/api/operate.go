@@ -135,8 +135,8 @@ func (s *Server) live(w http.ResponseWriter, _ *http.Request) error {
 
 // ready succeeds if a read of the dispatch in force would.
 func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
-	latest, confirmed := s.sync(req.Context())
-	if !confirmed {
+	latest, level := s.level(req.Context())
+	if !level {
 		return errNoMajority
 	}
 	if _, err := s.standing(latest); err != nil {

@@ -47,8 +47,8 @@ func (s *Server) streamStart(req *http.Request) (uint64, error) {
 	if from, err := intervalParam(req, "from"); err != nil || from > 0 {
 		return from, err
 	}
-	latest, confirmed := s.sync(req.Context())
-	if !confirmed {
+	latest, level := s.level(req.Context())
+	if !level {
 		return 0, errNoMajority
 	}
 	return latest + 1, nil

@@ -35,8 +35,11 @@ type bench struct {
 	stored map[string][]byte
 	ledger *ledger.Ledger
 
-	status message.ReplicaStatus // the replica's newest
-	served uint64                // the newest read that it has served
+	status    message.ReplicaStatus // the replica's newest
+	served    uint64                // the newest read that it has served
+	unvouched uint64
+
+	peersAnchored bool // they have heard the agents, as in any pool that is running
 	// These are all since the last call of forget.
 	sent   []message.Envelope
 	events []machine.Event
@@ -63,6 +66,7 @@ func ready(t *testing.T) *bench { return readyIn(t, pooltest.New(4, 3)) }
 
 func readyIn(t *testing.T, p *pooltest.Pool) *bench {
 	b := startedIn(t, p, Founded())
+	b.peersAnchored = true
 	b.heartbeat()
 	b.send(leader1, b.statusOfPeer(1))
 	b.open()
@@ -103,6 +107,7 @@ func (b *bench) step() {
 		message.Size(e.Message) // a link would crash on what the signer has refused to make
 	}
 	b.sent, b.events, b.served = append(b.sent, out.Send...), append(b.events, out.Events...), max(b.served, out.Read)
+	b.unvouched = max(b.unvouched, out.Unvouched)
 	if status := sent[message.ReplicaStatus](b); status != nil {
 		b.status = *status
 	}
@@ -132,7 +137,7 @@ func (b *bench) send(from pool.Party, messages ...message.Message) {
 
 // statusOfPeer is that of a peer which stands where the replica does, in some turn.
 func (b *bench) statusOfPeer(turn uint64) *message.ReplicaStatus {
-	s := &message.ReplicaStatus{Progress: b.status.Progress, Follows: true, Echo: b.status.Probe}
+	s := &message.ReplicaStatus{Progress: b.status.Progress, Follows: true, Anchored: b.peersAnchored, Echo: b.status.Probe}
 	if s.Turn = turn; turn > 0 {
 		s.NewView = *b.p.NewView(turn)
 	}

@@ -26,6 +26,7 @@ type member struct {
 		Leads() bool
 	}
 	rejoinedAt time.Duration // the barrier sets this, once
+	anchored   bool          // and this: see barrier.anchor
 }
 
 // pool is the pool with every amendment that the replica knows.

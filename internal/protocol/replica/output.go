@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"errors"
+
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
+
+// ErrAgentsUnheard is the answer to a read that is [Output.Unvouched].
+var ErrAgentsUnheard = errors.New("too few agents have been heard since the replicas started, and only they can show that the disks are not old")
 
 // Output is what one step asks of the node. Append and Repair, like Store, must
 // be durable before anything is sent or served.
@@ -13,6 +18,8 @@ type Output struct {
 	Repair []machine.Entry
 	Jobs   []machine.Job
 	Read   uint64 // reads with tickets up to this may be served
+	// Unvouched is a ticket up to which reads have passed the replicas' probe, but too few agents have been heard to say what is newest.
+	Unvouched uint64
 
 	interval uint64 // the open one, which an event is about unless it names another
 }
