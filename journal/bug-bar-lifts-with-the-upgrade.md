@@ -1,13 +1,11 @@
-# A liar of format 1 can make its bar lift with the upgrade
+# A liar of format 1 could make its bar lift with the upgrade
 
-**How it showed.** A leader put a priced pair of three parts in a false update. The program of 582b9f50 convicts it. This one cannot decode the proof, passes it over, and so bars nobody.
+**How it showed.** A leader put a priced pair of three parts in a false update. The program of 582b9f50 convicts it. This one cannot decode the proof, passed it over, and so barred nobody.
 
-**Cause.** A bar lasts only while its proof verifies, and the [new bounds](format-2.md) on what a message may hold apply to old proofs too. A liar that knows them can step over one on purpose.
-It is then a member again, and its next lie is caught as any other is.
+**Cause.** A bar lasted only while its proof verified, and the [new bounds](format-2.md) on what a message may hold apply to old proofs too. A liar that knew them could step over one on purpose.
 
-**Fix.** Still open. No cure was tried. To lift the bounds for format 1 would let any key of that time hold or crash every reader. A bar without a proof could not be passed on to agents, or to a replica with an empty disk.
-The runbook has each site audit its ledger with both programs before the switch, which shows the proofs that would be lost.
+**Fix.** A replica stored each proof under the convicted key, and only after it had verified it. So if such a proof now fails, and that key is from format 1, the key stays barred. The replica lists the party as unproved in its status. One that has lost its disk takes the bar from a majority of the replicas, and stores it. The bounds stay as they are, since any key of that time could otherwise hold or crash every reader.
 
-**Test.** `TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade`, which is expected to fail.
+**Test.** `TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade`, `TestABarWithoutAProofIsKeptOnlyForAKeyOfFormat1` and `TestABarOfFormat1ThatHasLostItsProofIsPassedOnByAMajority`.
 
-**Cost.** None.
+**Cost.** Such a bar has no proof that this program can serve, so only the old one can show why. If the liar is one of three replicas and another then loses its disk, which is two faults, only the third bars it. A replica's status has one more list.

@@ -53,6 +53,6 @@ Going back before the switch needs care of its own. A party now drops its retire
 
 - **The promise that a pool is upgraded party by party, without missing an interval, does not hold for this one step.** The pool saves nothing from when too few parties run the old program
   until the switch, and a replica that waits for it serves no dispatch. That fits between two intervals only if the operators act together. Later formats can roll again.
-- A true proof of format 1 whose figures are beyond the new bounds no longer convicts, and [its party is no longer barred](bug-bar-lifts-with-the-upgrade.md). `tieline audit` counts it as lost. None of the recorded proofs is such a one.
+- A true proof of format 1 whose figures are beyond the new bounds can no longer be verified, so [its party stays barred on the replicas' word](bug-bar-lifts-with-the-upgrade.md). `tieline audit` counts it as lost. None of the recorded proofs is such a one.
 - A dispatch that format 1 sealed wrongly stays in the ledger, and a stand-in that it left is held as it is, with at most 200 priced lines.
 - Whoever changes the arithmetic that a proof rests on must keep the old form. The 123 samples cannot show every such change.

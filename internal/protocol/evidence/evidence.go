@@ -32,6 +32,9 @@ type Store struct {
 	cases     []*file // oldest first
 	barred    map[pool.Party]*signed.Proof
 	convicted []pool.Key // is replaced and never changed, so other goroutines may read it
+
+	unprovedKeys []pool.Key // see format1.go
+	unproved     map[pool.Party]bool
 }
 
 // A file is an incident, and whether it is in the ledger yet.
@@ -59,12 +62,16 @@ func storeKey(prefix string, key pool.Key) string { return prefix + pool.Hash(ke
 func Load(stored map[string][]byte, p *pool.Pool) (d *Store, unreadable []error) {
 	d = new(Store)
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
+		if strings.HasPrefix(name, unprovedPrefix) {
+			d.loadUnproved(p, name, nil)
+		}
 		if !strings.HasPrefix(name, proofPrefix) {
 			continue
 		}
 		f, err := loadFile(stored, name, p)
 		if err != nil {
 			unreadable = append(unreadable, err)
+			d.loadUnproved(p, name, stored[name])
 			continue
 		}
 		d.cases = append(d.cases, f)
@@ -115,17 +122,28 @@ func (d *Store) Review(roster *pool.Roster) {
 			d.barred[m.Party] = f.Proof
 		}
 	}
+	d.unproved = map[pool.Party]bool{}
+	for _, m := range roster.Members() {
+		if slices.Contains(d.unprovedKeys, m.Keys.Message) {
+			d.unproved[m.Party] = true
+		}
+	}
 }
 
 // Bars reports whether a party is barred.
-func (d *Store) Bars(party pool.Party) bool { return d.barred[party] != nil }
+func (d *Store) Bars(party pool.Party) bool { return d.barred[party] != nil || d.unproved[party] }
 
 // Against is the proof that bars a party, or nil.
 func (d *Store) Against(party pool.Party) *signed.Proof { return d.barred[party] }
 
+// Proved lists, in order, the parties that it holds a proof against.
+func (d *Store) Proved() []pool.Party {
+	return slices.SortedFunc(maps.Keys(d.barred), pool.Party.Compare)
+}
+
 // Barred lists the barred parties in order.
 func (d *Store) Barred() []pool.Party {
-	return slices.SortedFunc(maps.Keys(d.barred), pool.Party.Compare)
+	return slices.Compact(slices.SortedFunc(slices.Values(append(d.Proved(), d.Unproved()...)), pool.Party.Compare))
 }
 
 func (d *Store) inForce(f *file) bool { return d.barred[f.Proof.Accused()] == f.Proof }
