@@ -4,8 +4,8 @@
 
 **Cause.** The replicas rebuild a dispatch from the agents' parts, and one part no longer exists.
 
-**Fix.** Still open. We see no safe cure. Those who remain cannot tell this from a run in which the two replicas saved the dispatch and served it before they lost their disks, so any other outcome could contradict what a client has read. To commit it without that part would call a dispatch saved that nobody can serve. The runbook now has a way out, [founding a successor](../docs/runbook.md#founding-a-successor), and step 11 of the guide plays it with real processes.
+**Fix.** Still open, and no safe cure exists. Take a second run, in which the two replicas exchange their receipts, save the dispatch and show it to a client before they lose their disks. A test plays both runs, and finds every disk that remains the same in both, byte for byte. So whatever the pool does in one, it does in the other. A refusal or another dispatch would contradict what that client has read. And the locked dispatch cannot be saved, since the lost part came from inputs that were on the lost disk, and only its digest is left. More copies would only raise the number of disks that must be lost. The way out is for people to [found a successor](../docs/runbook.md#founding-a-successor), which step 11 of the guide plays with real processes.
 
-**Test.** `TestALockedDispatchWhoseEveryCopyIsLostDoesNotStopThePool`, whose second case is expected to fail, and `TestDeploymentGuideWorksAsWritten`.
+**Test.** `TestALockedDispatchWhoseEveryCopyIsLostDoesNotStopThePool`, whose second case is expected to fail, `TestThoseWhoRemainCannotTellWhetherALostDispatchWasSaved` and `TestDeploymentGuideWorksAsWritten`.
 
 **Cost.** The members need new keys and a new `pool.json`, and intervals count from 1 again.

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -53,4 +55,39 @@ func TestALockedDispatchWhoseEveryCopyIsLostDoesNotStopThePool(t *testing.T) {
 		}
 		lose(t, 1)
 	})
+}
+
+// In one run the two replicas save the dispatch, and could show it to a client. In the other they never do. If they and one
+// agent then lose their disks, all that is left is the same. So no rule can refuse the interval in the second run only.
+func TestThoseWhoRemainCannotTellWhetherALostDispatchWasSaved(t *testing.T) {
+	t.Parallel()
+	remains := func(saved bool) (stores []map[string][]byte) {
+		p := newHandPool(t, 4)
+		p.reach(1, p.nodes...)
+		p.stop(p.replicas[2], true)
+		confirmations := 0
+		p.sever(func(pk packet) bool {
+			switch pk.Message.(type) {
+			case *signed.Confirmation:
+				confirmations++
+			case *signed.Outcome:
+				return !saved
+			case *message.Decision:
+				return true
+			}
+			return false
+		})
+		p.within(time.Minute, func() bool { return confirmations > 0 })
+		if p.idle(200 * time.Millisecond); (p.replicas[0].committed() == 2) != saved {
+			t.Fatalf("replica 1 holds interval %d", p.replicas[0].committed())
+		}
+		for _, n := range append([]*node{p.replicas[2]}, p.agents[1:]...) {
+			p.stop(n, false)
+			stores = append(stores, must(disk.OpenStore(n.disk)).All())
+		}
+		return stores
+	}
+	if !reflect.DeepEqual(remains(true), remains(false)) {
+		t.Error("the disks that remain tell the two runs apart, so a cure may exist")
+	}
 }
