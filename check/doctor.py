@@ -8,7 +8,7 @@ import limits
 import markets
 import tally
 import workloads
-from documents import confirmation
+from documents import NONE, confirmation
 from record import CHECKS, Record
 from tables import write_rows
 
@@ -158,6 +158,18 @@ def endless_turn(run):
     flip(again(run, last, start_us=last["start_us"] + 14_000_000)["header"], "digest")
 
 
+def restart_after_the_lie(run):
+    """Every round after the equivocation in interval 2 claims to be the interval's first."""
+    for line in run.lines:
+        if line.get("kind") in ("Update", "Final") and line["header"]["interval"] == 2 and line["header"]["round"] > 2:
+            line["header"]["parent"] = NONE
+
+
+def gossip(run):
+    """Every share of interval 1 is sent twenty times."""
+    run.lines += [line for line in run.lines if line.get("kind") == "Share" and line["header"]["interval"] == 1] * 19
+
+
 def invented_shortage(run):
     bus = run.dispatches[0]["buses"][0]
     run.dispatches[0]["violations"].append({"kind": "shortage", "bus": bus["bus"], "mw": 1, "price": 5000, "region": bus["region"]})
@@ -266,6 +278,12 @@ FORGERIES = [
     ("right_answer", "a megawatt moved", lambda r: None),
 ]
 
+STRICT_FORGERIES = [
+    ("lie_restarts_nothing", "an interval begun again after a lie", restart_after_the_lie),
+    ("rounds_are_linear", "shares sent over and over", gossip),
+    ("every_whole_dispatch_is_the_calm_one", "a price moved, strictly", lambda r: nudge(r.dispatches[1]["buses"][0], "lmp", 0.002)),
+]
+
 MARKET_FORGERIES = [
     ("genuine", "a pair's price changed", lambda r: nudge(having(r.dispatches[0]["constraints"], "contingency"), "shadow_price", 1)),
     ("genuine", "an interface's price changed", lambda r: nudge(having(r.dispatches[0]["constraints"], "interface"), "shadow_price", 1)),
@@ -286,10 +304,10 @@ MARKET_FORGERIES = [
 NEED_THE_JUDGE = "right_answer", "settlement_follows_flows", "held_exchange_gives_way_last", "headroom_is_true"
 
 
-def main(tieline, folder, judge):
+def main(tieline, folder, judge, strict):
     """Returns whether the sound records passed and every forgery was caught."""
     checks, passed = {function.__name__: function for function, _, _ in CHECKS}, True
-    for play, forgeries in ((sound_record, FORGERIES), (sound_market, MARKET_FORGERIES)):
+    for play, forgeries in ((sound_record, STRICT_FORGERIES * strict + FORGERIES), (sound_market, MARKET_FORGERIES)):
         load = play(tieline, folder / play.__name__, judge)
         counts, complaints = tally.examine(load())
         print("\n".join([f"the sound record: {tally.summary(counts)}"] + complaints))

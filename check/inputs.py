@@ -60,9 +60,11 @@ def faults_move_no_money(run):
                 return
             if d["absent"]:
                 continue
-            n = d["interval"]
-            calm = json.loads(Path(out, "dispatches", f"{n}.json").read_text())
-            for name, key, field, tolerance in (("generators", "gen", "mw", SAME_MW), ("buses", "bus", "lmp", SAME_PRICE)):
-                due = {entry[key]: entry[field] for entry in calm[name]}
-                for entry in d[name]:
-                    yield abs(entry[field] - due[entry[key]]) <= tolerance, f"in interval {n}, {key} {entry[key]} has {field} {entry[field]}, but {due[entry[key]]} with no faults"
+            yield from same_figures(d, json.loads(Path(out, "dispatches", f"{d['interval']}.json").read_text()))
+
+
+def same_figures(d, calm):
+    for name, key, field, tolerance in (("generators", "gen", "mw", SAME_MW), ("buses", "bus", "lmp", SAME_PRICE)):
+        due = {entry[key]: entry[field] for entry in calm[name]}
+        for entry in d[name]:
+            yield abs(entry[field] - due[entry[key]]) <= tolerance, f"in interval {d['interval']}, {key} {entry[key]} has {field} {entry[field]}, but {due[entry[key]]} with no faults"

@@ -7,8 +7,9 @@ It stopped comparing prices at the first absence, judged no turn of an interval 
 
 **Fix.** An absence needs a lie, a fault with no set end, or time away since the opening that comes within 1.5 s of the patience. A lack of voters excuses no refusal if it left 20 s unbroken in which to save.
 Without ramps, every dispatch that covers all regions is compared with `tieline solve`. A turn is let off only for faults that touch it, and not for a replica that stays away while a majority is sound.
-The new check `ledgers_hold_it_all` audits the disks. The check still gives inputs only once, cuts no power, and sets no clock wrong.
+The new check `ledgers_hold_it_all` audits the disks.
+`--strict` also compares prices under ADMM and after an absence. `--hazards` races inputs, cuts power, puts whole folders back and sets clocks wrong, none of which a drill does.
 
-**Test.** `check/run --doctored` has five more forgeries, one for each of these.
+**Test.** `check/run --doctored` has five more forgeries, one for each of the first five. On the program of 582b9f50, the hazards `racing-inputs`, `power-cuts` and `wrong-clocks` fail, each by a bug that has since been fixed.
 
 **Cost.** None in the product. Each seed takes one more audit of each replica's ledger.

@@ -1,0 +1,106 @@
+"""An operator's two desks, which write to its agent through every fault, and the promises that are made to them.
+
+No two requests of a desk have the same figure, so a dispatch shows which one it used. One desk keeps correcting the load
+of one bus. The other speaks seldom, and then fixes the output of one unit, as it would for an outage.
+"""
+import json
+import random
+import threading
+import time
+
+from record import check
+
+STEP_MW = 0.01
+UNUSED = dict.fromkeys(("curves", "ramps", "outages", "ratings", "interfaces", "interchange"), [])
+UNSURE = 0, 503  # a request with no answer, or this one, may or may not have been stored
+
+
+class Desks:
+    def __init__(self, pool, agent, seed):
+        self.pool, self.agent, self.rng = pool, agent, random.Random(f"{seed} {agent}")
+        region = json.loads((pool.home / agent / "region.json").read_text())
+        self.bus, self.gen = region["buses"][0]["bus"], next((g["gen"] for g in region.get("generators") or [] if g["in_service"]), None)
+        self.other_loads_mw = sum(bus["load_mw"] for bus in region["buses"][1:])
+        self.sent, self.stop, self.unit_desk = {"loads": 0, "offers": 0}, threading.Event(), threading.Lock()
+        self.threads = [threading.Thread(target=job, daemon=True) for job in (self.correct_loads, self.restate_when_asked)]
+        for thread in self.threads:
+            thread.start()
+
+    def put(self, link, desk, n):
+        """Each request has all that its desk has in force, so it also mends a loss."""
+        self.sent[desk] += 1
+        mw, start_us = round(self.sent[desk] * STEP_MW, 2), time.time_ns() // 1000
+        body = ({"loads": [{"bus": self.bus, "mw": mw}]} if desk == "loads"
+                else UNUSED | {"offers": [{"gen": self.gen, "pmin": mw, "pmax": mw}] if self.gen else []})
+        status, text = self.pool.ask(link, self.agent, "PUT", f"/inputs/{n}", body)
+        if status is not None:
+            self.pool.note(type="put", party=self.agent, desk=desk, interval=n, start_us=start_us, status=status, text=text, gen=self.gen,
+                           mw=mw + self.other_loads_mw * (desk == "loads"))
+        return status
+
+    def correct_loads(self):
+        """It goes on for half a period after the opening, when it should be turned away. It is at the door as soon as its agent is back."""
+        link, status = self.pool.link(self.agent), None
+        while not self.stop.wait(self.rng.uniform(0, 0.3) if status else 0.005):
+            status = self.put(link, "loads", max(1, self.pool.coming() - (self.pool.phase() < 0.5)))
+
+    def fix_unit(self, n):
+        with self.unit_desk:
+            return self.put(self.pool.link(self.agent), "offers", n)
+
+    def restate_when_asked(self):
+        """It asks only once the loads have moved on to the coming interval. Until then the agent speaks of the one that is open."""
+        link = self.pool.link(self.agent)
+        while not self.stop.wait(0.3):
+            if self.pool.phase() < 0.6:
+                continue
+            status, text = self.pool.ask(link, self.agent, "GET", "/dispatch")
+            if status == 200 and set(json.loads(text)["inputs"].get("awaited") or []) - {"loads"}:
+                asked_us = time.time_ns() // 1000
+                self.pool.note(type="asked", party=self.agent, start_us=asked_us, status=self.fix_unit(self.pool.coming()))
+
+
+def allowed(requests, n):
+    """The requests that interval n may use: the last that got 204, and any after it whose fate is unknown."""
+    in_order = sorted((r for r in requests if r["interval"] <= n), key=lambda r: (r["interval"], r["start_us"]))
+    last = max((i for i, r in enumerate(in_order) if r["status"] == 204), default=None)
+    return [] if last is None else [in_order[last]] + [r for r in in_order[last:] if r["status"] in UNSURE]
+
+
+@check("desks and dispatches", needs="hazard")
+def confirmed_inputs_are_bid(run):
+    """A dispatch that covers a region uses the last inputs that its agent confirmed to each desk, and none that it turned
+    away, whatever became of its power, its process or its disk. It gives their true date.
+    """
+    desks = {}
+    for r in run.of("put"):
+        desks.setdefault((r["party"], r["desk"]), []).append(r)
+    for d in run.dispatches:
+        n, outputs = d["interval"], {g["gen"]: g["mw"] for g in d["generators"]}
+        for part in d["regions"]:
+            for desk in ("loads", "offers") if part["region"] not in d["absent"] else ():
+                due = allowed(desks.get((f"agent-{part['region']}", desk), []), n)
+                if due and (desk == "loads" or due[0]["gen"]):
+                    mw = part["load_mw"] if desk == "loads" else outputs[due[0]["gen"]]
+                    used = [r for r in due if abs(r["mw"] - mw) < STEP_MW / 3]
+                    yield used, f"interval {n} has {mw} MW in region {part['region']}'s {desk}, though {due[0]['mw']:.2f} got 204 for interval {due[0]['interval']}"
+                    if used and desk == "loads":
+                        yield part["inputs"] == used[0]["interval"], f"interval {n} dates region {part['region']}'s loads of {used[0]['interval']} as {part['inputs']}"
+
+
+@check("restatements", needs="hazard")
+def asked_again_only_after_a_loss(run):
+    """An agent waits for its inputs to be given again only if it has lost them, and only until they have been. A restart
+    or a power cut loses neither inputs nor their restatement.
+    """
+    for line in run.of("asked"):
+        lost_us = max((f["from_us"] for f in run.faults if f["kind"] == "old folder" and line["party"] in f["targets"] and f["from_us"] < line["start_us"]), default=0)
+        mended = any(r["party"] == line["party"] and r["status"] == 204 and lost_us < r["start_us"] < line["start_us"] for r in run.of("asked"))
+        yield lost_us and not mended, f"{line['party']} asked for inputs that it had confirmed and not lost, at {line['start_us']}"
+
+
+@check("requests", needs="hazard")
+def sound_inputs_are_not_invalid(run):
+    """A valid request is confirmed, or is told that it is too late or should be repeated."""
+    for r in run.of("put"):
+        yield r["status"] in (204, 409, *UNSURE), f"{r['party']} answered {r['status']} {r['text'].strip()}"
