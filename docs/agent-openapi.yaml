@@ -49,12 +49,15 @@ paths:
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
         interval that has no `loads` of its own, so put `{}` or `"loads": []` if they have not changed.
 
-        An agent that has lost inputs which it signed for sits out, and says so under `inputs.problem`. It waits for each list
+        An agent that has lost inputs which it confirmed or signed for sits out, and says so under `inputs.problem`. It waits for each list
         that its region can have, but for telemetry, and `inputs.awaited` names those that are still missing. A list counts once it
         comes in a request with no `after`, so send all that is in force with that one, and `[]` for a list that you do not use.
         With `feeds` in its `config.json`, it waits only for the loads and those lists.
 
-        An agent cannot tell whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
+        The answer waits until the replicas have stored a note that the inputs have changed, by which the agent would find that its disk has lost them.
+        If they are out of reach it comes after 2 s at most, and they get the note once they are back.
+
+        An agent cannot tell by itself whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
         outcome, nor for any that has opened, until it has caught up. In a pool that runs on demand it takes none until it has caught up.
         A request waits up to 20 s for the agent to catch up, and otherwise gets 503.
       parameters:

@@ -13,4 +13,4 @@ told of a lost correction too, and after any number of restarts.
 `TestAFeedOfChangesOutlastsRestartsThatCanHaveLostNothing`.
 
 **Cost.** A plain restart between a request and its bid costs that feed one 412, and so does the first use of a list with `?after=`.
-[What is lost is still not noticed](bug-lost-before-any-bid.md) until that next request.
+That [the agent notices the loss by itself](bug-lost-before-any-bid.md) came later.

@@ -3,11 +3,11 @@
 **How it showed.** By reading, and then in tests of the inputs alone. An agent seals an interval, and comes back within it with an older folder. It bids again, and a round uses that bid. A later leader then has the first
 seal saved. The agent went on without the inputs that the dispatch was made from.
 
-**Cause.** A loss was found only if the dispatch was of an interval that this disk had not bid. The second bid hid that.
+**Cause.** A loss was found only if the dispatch was of an interval that this disk had not bid. The second bid hid that, unless its loads were of another date than the first's.
 
-**Fix.** Still open if both bids have loads of the same date. If the dates differ, as they do when the folder is from before that interval's loads, the agent now finds the loss. The date is all that a dispatch says of a region's inputs.
-For the rest, the agent would have to store a digest of each result beside its bid before it seals, and compare that. We have not built it.
+**Fix.** Two bids can differ only if the inputs changed after the copy was made, and [the replicas have a note](bug-lost-before-any-bid.md) of each change. That holds even for one which was confirmed while they were out of reach,
+since the agent sends its note ahead of the bid, and a replica stores it with its next write. So the old folder is found before it can bid again, and the region sits out.
 
-**Test.** `TestAnOldFolderIsFoundIfTheSavedBidHasAnotherDateThanItsOwn`. `TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn` is expected to fail.
+**Test.** `TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn`, now on a whole pool, and `TestAnOldFolderIsFoundIfTheSavedBidHasAnotherDateThanItsOwn`.
 
-**Cost.** None.
+**Cost.** None beyond that of the notes.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAnAgentThatStartsLateHasLostNothingThoughThePoolWasAmended`. `TestALossIsFoundThoughThePoolWasAmendedAgain` shows that a harmless amendment hides no earlier one.
 
-**Cost.** None. An agent that misses an amendment of the other kind [is still doubted](bug-whole-disk-doubted.md).
+**Cost.** None. An agent that misses an amendment of the other kind [was still doubted](bug-whole-disk-doubted.md), until the replicas could vouch for it.

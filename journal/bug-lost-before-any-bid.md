@@ -1,17 +1,25 @@
-# Inputs that an old disk loses before any bid has used them are passed over
+# Inputs that an old disk lost before any bid had used them were passed over
 
 **How it showed.** An outage was confirmed, and the agent's disk then went back to a moment after its last bid and before that request. The next interval was bid with
 the line in service.
 
-**Cause.** Such a copy is byte for byte what a plain restart at that moment would have found, and the pool has seen nothing later. Only the desk knows of its request.
+**Cause.** Such a copy is byte for byte what a plain restart at that moment would have found, and the pool had seen nothing later. Only the desk knew of its request.
 
-**Fix.** Still open, and the agent alone cannot mend it. [A desk is now told](bug-after-is-silent.md) with its next request that has `?after=`. To do more, the agent
-would have to wait for every list after every restart, or have the replicas store a count of its requests before it confirms each. The first would hold a region whenever its
-agent restarts, and the second would take no inputs while the replicas are out of reach. We have built neither.
+**Fix.** The pool now sees every change. Each raises the inputs' revision in the same write, the agent signs a note of that, and the answer waits until the replicas have stored it.
+After a start the agent asks them for its note before it bids, and one that is later than its disk is a loss like any other. [The protocol](../docs/protocol.md#notes-of-an-agents-inputs) has the rules. These hazards shaped them:
 
-We also weighed giving feeds a number that rises with each start or request. The old disk brings back the old number, so only the desk could compare the two, and the agent would have bid by then
-unless it waited for every desk after every start. A desk can already compare what it sent with `GET /v1/regions/{region}/inputs`. The files' inode numbers would show some copies, but no snapshot of a whole disk.
+- *A crash between the write and the note.* The note comes second, so the disk is then ahead, which is no loss.
+- *An old disk that counts its way past what it lost.* Changes are taken but not counted until a majority have answered. An answer that comes later still is held against the revision at the start.
+- *A liar in both majorities.* Two majorities of three may share only the liar. So the note goes to every replica, the answer waits a little for all, and any one can show a loss.
+- *A liar that keeps back notes of the lost inputs,* to show one after each start. The count leaps by 2²⁴ at a loss.
+- *A stolen key.* Each roster starts a new count above the last. A thief of a retired key, with a replica's help, can have the region sit out once, and only if its agent was down as the key was changed.
+- *Replicas that are replaced one by one while the agent is down.* They store the notes, and refill one another.
+- *An agent that has a replica write without end.* Writes for notes alone get a tenth of its time while an interval is open, and half otherwise. It keeps one note of about 80 bytes for each member.
 
-**Test.** `TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver`, which is expected to fail.
+[What is confirmed while no replica is in reach](bug-confirmed-alone-and-lost.md) can still be lost unseen.
 
-**Cost.** After restoring a copy, an operator must have its desks send their inputs again, as the runbook says.
+**Test.** `TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver`, now on a whole pool. `TestOneReplicaCanShowALossThoughTheOthersHideIt`, `TestAReplicaCannotInventALoss`,
+`TestAnOldDiskCannotCountItsWayPastWhatItLost` and the campaign `TestNoFaultOrLieMakesAWholeDiskLoseItsInputs`.
+
+**Cost.** Two kinds of message, and a key for each region in a replica's store. A request that changes something takes a round trip and a replica's write more. A slow or lying replica can
+make that 0.3 s, and the first request after a majority fall silent waits 2 s. Replicas learn when a region's inputs change, though not how. A copy from before an amendment counts as old.

@@ -8,7 +8,7 @@ to open.
 
 **Fix.** The agent takes no inputs for an interval that was open as it started, until that has an outcome, nor for any that has opened, until it has caught up.
 The answer is 503. A pool that runs on demand has no clock, so its agents take none until they have caught up, and a request waits up to 20 s for that. If the
-earlier seal is saved after the agent has opened the interval again, and before any round has used the new report, that now counts as a loss too ([and mostly after that](bug-bid-twice.md)). The run that
+earlier seal is saved after the agent has opened the interval again, and before any round has used the new report, that now counts as a loss too ([and after that](bug-bid-twice.md)). The run that
 showed it now passes.
 
 **Test.** `TestAnOldFolderTakesNoInputsForAnIntervalThatItMayHaveSealed`, `TestAnAgentWithAnOldFolderTakesNoInputsForASavedInterval`,

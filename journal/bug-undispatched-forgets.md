@@ -12,4 +12,4 @@ for a loss.
 **Test.** `TestAnUndispatchedRegionThatHasLostItsInputsSitsOut`, `TestAnAgentThatSawItsRegionBecomeUndispatchedHasLostNothing` and
 `TestADiskThatSawTheRegionUndispatchedVouchesOnlyForThatRoster`.
 
-**Cost.** [A whole disk is doubted too](bug-whole-disk-doubted.md), if its agent was down during the amendment.
+**Cost.** [A whole disk was doubted too](bug-whole-disk-doubted.md), if its agent was down during the amendment, until the replicas could vouch for it.

@@ -84,6 +84,10 @@ func describeMessage(m message.Message) fields {
 			first, _ := m.Outcomes[0].Span()
 			return fields{"interval": first}
 		}
+	case *message.Note:
+		if m.Signed != nil {
+			return fields{"revision": m.Signed.Revision, "stored": m.Stored}
+		}
 	case *message.Fetch:
 		return fields{"interval": m.Interval}
 	case *message.AgentStatus:

@@ -71,6 +71,9 @@ func (d *director) direct(n *node, what string) error {
 		w.readmit(n.party)
 	case what == "is asked for the newest dispatch":
 		w.read(n)
+	case deskCommands[what] != nil && !n.party.IsReplica():
+		w.script.forget(n.party)
+		deskCommands[what](w, n)
 	case lies:
 		w.script.liars[n.party] = true
 		return d.strike(n, lie)

@@ -40,6 +40,8 @@ type Scenario struct {
 	ReratesUntil uint64
 	// Joiners are the regions that the pool is founded without: see Join.
 	Joiners []int
+	// Desks has every agent accept changes to its inputs all the time, of which the replicas keep notes.
+	Desks bool
 
 	// Each message takes Latency, and up to Jitter more.
 	Latency, Jitter time.Duration

@@ -40,6 +40,8 @@ const (
 	consoleTurns = 8
 	// catchUpPatience is how long a request waits for an agent that must catch up before it can answer.
 	catchUpPatience = 20 * time.Second
+	// The answer to a change waits so long for a replica to store a note of it: while fewer than a majority have, and after.
+	majorityPatience, minorityPatience = 2 * time.Second, 300 * time.Millisecond
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
 

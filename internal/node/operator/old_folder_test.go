@@ -3,7 +3,6 @@ package operator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -130,42 +129,6 @@ func TestADiskThatSawTheRegionUndispatchedVouchesOnlyForThatRoster(t *testing.T)
 			f.Undispatched(uint64(2+later), false)
 			f.expectAwaited(awaited...)
 		}
-	}
-}
-
-// The copy is from after the last bid, and the desk of outages has no reason to speak again before the interval opens.
-func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
-	if openbug.Expect(t, `is bid with the line in service`) {
-		return
-	}
-	f := newFixture(t)
-	f.dispatch(1)
-	old := f.disk.Clone()
-	f.expect(f.Put(2, 0, lineOut), nil)
-	f.disk = old
-	f.restart()
-	f.Passed(1, 1, 0)
-	if data, _ := f.Open(2, false); data != nil && data.Lines[0].InService {
-		t.Error("interval 2 is bid with the line in service, though its outage was confirmed")
-	}
-}
-
-// The agent bids interval 2 a second time, from a copy that lacks the outage. Its first seal is saved all the same.
-func TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn(t *testing.T) {
-	if openbug.Expect(t, `is bid with the line in service`) {
-		return
-	}
-	f := newFixture(t)
-	f.expect(f.Put(2, 0, load(1, 12)), nil)
-	old := f.disk.Clone()
-	f.expect(f.Put(2, 0, lineOut), nil)
-	f.sealInterval(2)
-	f.disk = old
-	f.restart()
-	f.sealInterval(2)
-	f.Passed(2, 2, 2)
-	if data, _ := f.Open(3, false); data != nil && data.Lines[0].InService {
-		t.Error("interval 3 is bid with the line in service, though interval 2 was saved with its outage")
 	}
 }
 

@@ -25,13 +25,14 @@ import (
 type bench struct {
 	*testing.T
 	*Agent
-	p      *pooltest.Pool
-	run    *pooltest.Run
-	last   *signed.Round // the last final round that the test made
-	keys   pool.Keyring
-	data   *grid.Region
-	now    time.Time
-	stored map[string][]byte
+	p         *pooltest.Pool
+	run       *pooltest.Run
+	last      *signed.Round // the last final round that the test made
+	keys      pool.Keyring
+	data      *grid.Region
+	now       time.Time
+	stored    map[string][]byte
+	revisions Revisions
 
 	sent   []message.Message // to replica 1, since the last call of send
 	events []machine.Event   // likewise
@@ -69,7 +70,7 @@ func (b *bench) restart() {
 		b.Fatal(err)
 	}
 	b.Agent, err = New(Config{
-		Signer: s, Random: rand.Reader, Stored: maps.Clone(b.stored),
+		Signer: s, Random: rand.Reader, Stored: maps.Clone(b.stored), Revisions: b.revisions,
 		Inputs: func(n uint64) (*grid.Region, uint64) { return b.data, n },
 	})
 	if err != nil {

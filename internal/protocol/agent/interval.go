@@ -40,7 +40,7 @@ func (a *Agent) open() {
 			return
 		}
 	}
-	if a.interval != nil {
+	if a.interval != nil || !a.compared() {
 		return
 	}
 	if inputs, dated := a.cfg.Inputs(number); inputs != nil {

@@ -1,0 +1,157 @@
+package node
+
+import (
+	"os"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+var agent4 = pool.Agent(4)
+
+// copyFolder copies all that region 4's agent writes, and returns what stops the agent and puts that copy back.
+func (p *testPool) copyFolder() (goBack func()) {
+	p.stop(agent4)
+	copies := map[string]string{p.party(agent4).DataDir(): p.TempDir(), p.party(agent4).InputsDir(): p.TempDir()}
+	for dir, old := range copies {
+		check(os.CopyFS(old, os.DirFS(dir)))
+	}
+	p.start(agent4)
+	p.expectNothingLost()
+	return func() {
+		p.stop(agent4)
+		for dir, old := range copies {
+			check(os.RemoveAll(dir))
+			check(os.CopyFS(dir, os.DirFS(old)))
+		}
+	}
+}
+
+// confirmOutage has region 4's agent accept an outage, and waits until each running replica has a note of it.
+// The answer to the request waits for that too, but not for as long as a test may have to.
+func (p *testPool) confirmOutage(interval uint64) {
+	n := p.agents[4].nodes[0]
+	outage := grid.Inputs{Outages: []grid.Outage{{Branch: n.party.Region.Lines[0].ID}}}
+	check(p.operator(4).PutInputs(p.Context(), interval, outage))
+	for id, r := range p.replicas {
+		p.until("a replica stored the note", func() bool { return r == nil || n.state().Noted[id] == n.inputs.Newest() })
+	}
+}
+
+// expectSittingOut starts region 4's agent, which must find a loss before it opens an interval.
+func (p *testPool) expectSittingOut() {
+	p.Helper()
+	p.start(agent4)
+	p.until("the agent caught up", func() bool { return p.dispatch(4).CaughtUp })
+	if d := p.dispatch(4); len(d.Inputs.Awaited) == 0 || d.Open != 0 {
+		p.Fatalf("the line is bid in service, though its outage was confirmed: interval %d is open, and the inputs are %+v", d.Open, d.Inputs)
+	}
+}
+
+// The copy is from after the last bid, and the desk of outages has no reason to speak again before the interval opens.
+func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
+	p := runningPool(t)
+	p.save(1)
+	goBack := p.copyFolder()
+	p.confirmOutage(3)
+	goBack()
+	p.stopAll() // so the notes must come from the replicas' disks
+	for id := 1; id <= 3; id++ {
+		p.start(pool.Replica(id))
+		p.start(pool.Agent(id))
+	}
+	p.expectSittingOut()
+
+	restated := p.workload.Inputs(4, 2)
+	restated.Curves, restated.Ramps, restated.Ratings, restated.Outages = []grid.OfferCurve{}, []grid.Ramp{}, []grid.Rating{}, []grid.Outage{}
+	restated.Loads, restated.Offers = append([]grid.Load{}, restated.Loads...), append([]grid.Offer{}, restated.Offers...)
+	check(p.operator(4).PutInputs(t.Context(), 2, restated))
+	if !p.save(2).Head.Covers(4) {
+		t.Error("the region is still out, though its inputs were sent again")
+	}
+	p.stop(agent4)
+	p.start(agent4)
+	p.expectNothingLost()
+}
+
+// The agent has bid interval 2 with an outage, and its copy has the same loads without that. The first bid may yet be saved, so there must be no second.
+func TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn(t *testing.T) {
+	p := runningPool(t)
+	p.save(1)
+	p.stopAll()
+	p.start(agent4) // alone, it opens nothing
+	p.agents[4].nodes[0].inputs.MayHaveSealed(func() uint64 { return 0 })
+	check(p.agents[4].nodes[0].inputs.Put(2, 0, p.workload.Inputs(4, 2)))
+	p.stop(agent4)
+	old := t.TempDir()
+	check(os.CopyFS(old, os.DirFS(p.party(agent4).InputsDir())))
+
+	p.start(agent4) // no replica hears of the outage before the bid
+	n := p.agents[4].nodes[0]
+	n.inputs.MayHaveSealed(func() uint64 { return 0 })
+	check(n.inputs.Put(2, 0, grid.Inputs{Outages: []grid.Outage{{Branch: n.party.Region.Lines[0].ID}}}))
+	for id := 1; id <= 3; id++ {
+		p.start(pool.Replica(id))
+	}
+	p.until("the agent bid", func() bool { return p.dispatch(4).Open == 2 })
+	p.confirmOutage(2) // a repeat, which changes nothing
+	p.stop(agent4)
+	check(os.RemoveAll(p.party(agent4).InputsDir()))
+	check(os.CopyFS(p.party(agent4).InputsDir(), os.DirFS(old)))
+	p.expectSittingOut()
+}
+
+// The note is of the old roster, and the agent was down as the new one came into force.
+func TestALossIsFoundThoughTheRosterHasChangedSince(t *testing.T) {
+	longtest.Only(t)
+	p := runningPool(t)
+	p.save(1)
+	goBack := p.copyFolder()
+	p.confirmOutage(3)
+	goBack()
+	p.amendWithoutRegion4(func(s *pool.Settings) { s.DeadlineMs += 1000 })
+	p.expectSittingOut()
+}
+
+func TestInputsThatAreConfirmedWhileNoReplicaIsInReachAreNoted(t *testing.T) {
+	longtest.Only(t)
+	p := runningPool(t)
+	p.save(1)
+	goBack := p.copyFolder()
+	for id := 1; id <= 3; id++ {
+		p.stop(pool.Replica(id))
+	}
+	p.confirmOutage(3)
+	p.stop(agent4)
+	for id := 1; id <= 3; id++ {
+		p.start(pool.Replica(id))
+	}
+	p.start(agent4)
+	p.expectNothingLost()
+	p.confirmOutage(3) // a repeat, which changes nothing
+	goBack()
+	p.expectSittingOut()
+}
+
+// The agent confirms the outage alone, and its disk goes back before it has reached any replica.
+func TestAnOutageThatWasConfirmedAndLostWithNoReplicaInReachIsNotPassedOver(t *testing.T) {
+	longtest.Only(t)
+	if openbug.Expect(t, `the line is bid in service`, `level=`) {
+		return
+	}
+	p := runningPool(t)
+	p.save(1)
+	goBack := p.copyFolder()
+	for id := 1; id <= 3; id++ {
+		p.stop(pool.Replica(id))
+	}
+	p.confirmOutage(3)
+	goBack()
+	for id := 1; id <= 3; id++ {
+		p.start(pool.Replica(id))
+	}
+	p.expectSittingOut()
+}

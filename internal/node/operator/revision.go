@@ -1,0 +1,151 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// A dispatch shows only a disk that is older than the region's last bid (see loss.go). For what was accepted
+// since, each change raises the inputs' revision in the same write, and the replicas keep a note of that.
+// The methods here are agent.Revisions, where the rest of the argument is.
+
+const (
+	// lossStride is how far the count leaps at a loss. A liar may have kept back later notes of the
+	// inputs that are gone, and could otherwise show one after each start.
+	lossStride = 1 << 24
+	// maxCount is the bound on a note's count.
+	maxCount = 1<<53 - 1
+)
+
+// counting is what the store says of its revision.
+type counting struct {
+	Revision signed.Revision `json:"revision,omitzero"`
+	// Uncounted says that there are changes since that revision. They wait until the agent has heard the replicas' notes.
+	Uncounted bool `json:"uncounted,omitempty"`
+}
+
+// under returns the counting with all changes counted, once there is a version of the roster to count them under.
+// A new version starts a new count even with no change, so that the replicas get a note under the newest key.
+func (c counting) under(version int) counting {
+	switch r := c.Revision; {
+	case version == 0 || c == counting{}:
+		return c
+	case r.Version < version:
+		return counting{Revision: signed.Revision{Version: version, Count: 1}}
+	case c.Uncounted:
+		return counting{Revision: signed.Revision{Version: r.Version, Count: min(r.Count+1, maxCount)}}
+	}
+	return c
+}
+
+// Newest is the newest revision that is durable. It takes no lock, since the agent asks at each step.
+func (in *Inputs) Newest() signed.Revision { return in.counted.Load().Revision }
+
+// Number lets changes be counted under a version of the roster.
+func (in *Inputs) Number(version int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.version = version
+	_ = in.write(in.given) // should this fail, the next write counts them
+}
+
+// Lose notes that the agent once had a revision which this disk lacks.
+func (in *Inputs) Lose(shown signed.Revision) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.lose()
+	shown.Count = min(shown.Count+lossStride, maxCount)
+	if in.progress.Revision.Before(shown) {
+		in.progress.Revision = shown
+	}
+	_ = in.write(in.given) // should this fail, the replicas still have the note to show
+}
+
+// Vouch notes that the pool knows of no revision later than r. If the agent started
+// with that one then its disk has all that was confirmed, whatever bids it may have missed.
+func (in *Inputs) Vouch(r signed.Revision) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if r != in.found {
+		return
+	}
+	in.vouched = true
+	if in.doubted {
+		in.doubted, in.progress.Lost = false, false
+		_ = in.write(in.given) // should this fail, the next start is in doubt
+	}
+}
+
+// errUnconfirmed is for a request that ended while its change was on its way to the replicas.
+var errUnconfirmed = errors.New("the change is made, but the replicas may not know of it yet; try again")
+
+// awaitNotes holds back the answer to a change until every replica has stored a note of it. Inputs must be taken
+// while the replicas are out of reach too, so each is waited for only so long: less, once a majority have the note.
+func (region Region) awaitNotes(ctx context.Context) error {
+	in := region.Inputs
+	change := in.counted.Load()
+	for {
+		state := region.State()
+		if change.Uncounted {
+			change = in.counted.Load()
+		}
+		var since time.Time // when the last of those that lack the note was first waited for
+		stored := 0
+		for _, l := range state.Replicas {
+			if holds := state.Noted[l.Replica]; !change.Uncounted && !holds.Before(change.Revision) {
+				stored++
+			} else if its := in.lags.since(l, holds); its.After(since) {
+				since = its
+			}
+		}
+		patience := majorityPatience
+		if stored >= state.Majority {
+			patience = minorityPatience
+		}
+		left := time.Until(since.Add(patience))
+		if left <= 0 {
+			return nil
+		}
+		select {
+		case <-state.NewNotes:
+		case <-time.After(left):
+		case <-ctx.Done():
+			return errUnconfirmed
+		}
+	}
+}
+
+// lags say how long each replica has kept requests waiting, so that one which is down delays only the first.
+type lags struct {
+	started time.Time
+
+	mu sync.Mutex
+	of map[int]lag
+}
+
+type lag struct {
+	holds signed.Revision
+	since time.Time
+}
+
+// since is when a replica was first waited for while it had stored no more than now, or when its link went if that was earlier.
+func (ls *lags) since(l Link, holds signed.Revision) time.Time {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	known, ok := ls.of[l.Replica]
+	if !ok || known.holds != holds {
+		known = lag{holds, time.Now()}
+		ls.of[l.Replica] = known
+	}
+	switch {
+	case l.Since.IsZero():
+		return ls.started
+	case l.Up == l.Since.After(known.since): // a new link gets its time afresh, and a broken one has had some already
+		return l.Since
+	}
+	return known.since
+}

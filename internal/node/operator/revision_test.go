@@ -1,0 +1,154 @@
+package operator
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+func (f *fixture) expectRevision(version int, count uint64) {
+	f.Helper()
+	if got, want := f.Newest(), (signed.Revision{Version: version, Count: count}); got != want {
+		f.Fatalf("the inputs are at revision %v, want %v", got, want)
+	}
+}
+
+func TestEachChangeRaisesTheRevisionInTheSameWrite(t *testing.T) {
+	f := newFixture(t)
+	f.Number(1)
+	f.expectRevision(0, 0)
+	f.expect(f.Put(2, 0, lineOut), nil)
+	f.expect(f.Put(2, 0, lineOut), nil)
+	f.expectRevision(1, 1)
+	f.expect(f.Delete(2, "outages"), nil)
+	f.expect(f.writeLoads("1,1,11\n"), nil)
+	f.expectRevision(1, 3)
+	f.disk.SetCapacity(0)
+	f.expect(f.Put(2, 0, lineOut), disktest.ErrFull)
+	f.expectRevision(1, 3) // a note of more would make the next start look like a loss
+	f.disk.SetCapacity(-1)
+	f.restart()
+	f.Number(1)
+	f.dispatch(1)
+	f.expectRevision(1, 3)
+	f.Number(2)
+	f.expectRevision(2, 1)
+}
+
+func TestAnOldDiskCannotCountItsWayPastWhatItLost(t *testing.T) {
+	f := newFixture(t)
+	f.Number(1)
+	f.expect(f.Put(2, 0, load(1, 11)), nil)
+	for mw := range 3 {
+		f.restart()
+		f.expect(f.Put(2, 0, load(1, float64(mw))), nil)
+	}
+	f.restart()
+	f.expectRevision(1, 1)
+	f.Number(1)
+	f.expectRevision(1, 2)
+}
+
+func TestALossOutlastsARestartAndLeapsPastNotesThatWereKeptBack(t *testing.T) {
+	f := newFixture(t)
+	f.Lose(signed.Revision{Version: 1, Count: 5})
+	f.restart()
+	f.expectAwaited("loads")
+	f.expectRevision(1, 5+lossStride)
+	f.Lose(signed.Revision{Version: 1, Count: maxCount}) // by a thief of the key
+	f.Number(2)
+	f.expectRevision(2, 1)
+}
+
+func TestARegionThatHasBidWithoutInputsHasARevision(t *testing.T) {
+	f := newFixture(t)
+	f.Number(1)
+	f.dispatch(1)
+	f.expectRevision(1, 1)
+}
+
+func TestVouchingEndsADoubtButNoLoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		then    func(*fixture)
+		awaited []string
+	}{
+		"a doubt":             {func(*fixture) {}, nil},
+		"a loss":              {func(f *fixture) { f.Lose(signed.Revision{Version: 1, Count: 1}); f.found = f.Newest() }, []string{"loads"}},
+		"a note of the doubt": {func(f *fixture) { f.Number(2) }, []string{"loads"}},
+		"an earlier doubt":    {(*fixture).restart, []string{"loads"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Number(1)
+			f.dispatch(1)
+			f.restart()
+			f.Passed(3, 0, 0)
+			f.Undispatched(2, false)
+			f.expectAwaited("loads")
+			c.then(f)
+			f.Vouch(f.Newest())
+			f.expectAwaited(c.awaited...)
+		})
+	}
+}
+
+// The clock is synctest's, so these times are exact.
+func TestAChangeIsConfirmedOnceTheReplicasHaveItsNoteOrHaveHadTheirTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.Number(1)
+		var state atomic.Pointer[State]
+		news := make(chan struct{})
+		start := time.Now()
+		state.Store(&State{Majority: 2, NewNotes: news, Replicas: []Link{{1, true, start}, {2, true, start}, {3, true, start}}})
+		update := func(change func(*State)) {
+			next, old := *state.Load(), news
+			news = make(chan struct{})
+			next.NewNotes = news
+			change(&next)
+			state.Store(&next)
+			close(old)
+		}
+		region, mw := Region{Inputs: f.Inputs, State: state.Load}, 0.0
+		const trip = 20 * time.Millisecond
+		expectWait := func(want time.Duration, storing ...int) {
+			t.Helper()
+			mw++
+			var took time.Duration
+			go func(began time.Time) {
+				f.expect(region.confirm(t.Context(), func() error { return f.Put(2, 0, load(1, mw)) }), nil)
+				took = time.Since(began)
+			}(time.Now())
+			synctest.Wait()
+			time.Sleep(trip)
+			update(func(s *State) {
+				for _, id := range storing {
+					s.Noted[id] = f.Newest()
+				}
+			})
+			time.Sleep(time.Minute)
+			if synctest.Wait(); took != want {
+				t.Errorf("with notes at %v the answer took %v, want %v", storing, took, want)
+			}
+		}
+		expectWait(trip, 1, 2, 3)
+		expectWait(minorityPatience, 1, 2)
+		expectWait(trip, 1, 2)
+		expectWait(majorityPatience, 1)
+		expectWait(trip, 1, 2, 3)
+
+		gone, cancel := context.WithCancel(t.Context())
+		cancel()
+		f.expect(region.confirm(gone, func() error { return f.Put(2, 0, lineOut) }), errUnconfirmed)
+
+		update(func(s *State) {
+			s.Replicas = []Link{{Replica: 1}, {Replica: 2, Since: start}, {Replica: 3, Since: start}}
+		})
+		expectWait(0)
+	})
+}

@@ -1,0 +1,156 @@
+package agent
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A copy of an agent's folder is, byte for byte, what a plain restart would once have found. Only another
+// party can show that the agent has accepted inputs since. So the agent has the replicas keep a note of each
+// revision of its inputs, and after a start it asks them for that before it bids.
+//
+// A note is signed only once its revision is on the disk, so no crash leaves a whole disk behind its notes. And
+// the count goes on only once a majority have answered, so an old disk cannot count its way past what it has lost.
+
+// Revisions are those of the region's inputs, as the disk that holds the inputs keeps them.
+type Revisions interface {
+	// Newest is the newest revision that is durable, or zero. It is asked at each step, and must not wait for anything.
+	Newest() signed.Revision
+	// Number lets changes be counted under a version of the roster, those that have had to wait among them.
+	Number(version int)
+	// Lose says that the agent once had a revision which this disk lacks. Newest must move past it.
+	Lose(signed.Revision)
+	// Vouch says that a majority of the replicas have notes, and none that is later than this one.
+	Vouch(signed.Revision)
+}
+
+// notes is what the agent knows of its revisions.
+type notes struct {
+	found   signed.Revision      // on the disk at the start, or after the last loss
+	version int                  // that Number was last given; 0 until a majority have answered
+	vouched bool                 // Vouch has been called
+	newest  *signed.RevisionNote // that it has signed since it started
+	keepers [pool.MaxReplicas + 1]keeper
+}
+
+// A keeper is one replica's part in that.
+type keeper struct {
+	answered bool            // since the agent started
+	vouches  bool            // it has shown a note of an earlier run, which the disk has too
+	current  bool            // it has answered on its present link
+	stored   signed.Revision // the newest that it has said, on that link, that it has stored
+	early    *message.Note   // an answer that names a roster which the agent has yet to learn
+	offered  *signed.RevisionNote
+	retry    timer.Backoff
+}
+
+// linked starts afresh with a replica, which may have come back with an empty disk.
+func (k *keeper) linked() { *k = keeper{answered: k.answered, vouches: k.vouches} }
+
+// compared reports whether the agent has heard enough of the replicas' notes to bid.
+func (a *Agent) compared() bool { return a.cfg.Revisions == nil || a.noted.version != 0 }
+
+// onNote takes a replica's answer, even one that comes after the agent has bid. Only a note that shows a loss
+// needs its signature checked. Whatever else an answer says is one replica's word, and counts as no more.
+func (a *Agent) onNote(id int, m *message.Note) error {
+	if a.cfg.Revisions == nil {
+		return nil
+	}
+	k := &a.noted.keepers[id]
+	k.early = nil
+	if n := m.Signed; n != nil {
+		if n.Version > a.pool.Current().Version {
+			k.early = m
+			return nil
+		}
+		if n.Run != a.signer.Run() {
+			if err := a.compare(n); err != nil {
+				return err
+			}
+			k.vouches = true
+		}
+		if m.Stored && k.stored.Before(n.Revision) {
+			k.stored = n.Revision
+		}
+	}
+	k.answered, k.current = true, true
+	return nil
+}
+
+// compare holds a note of an earlier run against the disk.
+func (a *Agent) compare(n *signed.RevisionNote) error {
+	if !a.noted.found.Before(n.Revision) {
+		return nil
+	}
+	if n.Region != a.self.ID {
+		return errors.New("the revision is another region's")
+	}
+	if err := n.Verify(a.pool); err != nil {
+		return err
+	}
+	a.cfg.Revisions.Lose(n.Revision)
+	a.noted.found = n.Revision
+	if newest := a.cfg.Revisions.Newest(); n.Before(newest) {
+		a.noted.found = newest
+	}
+	a.event(machine.Event{Kind: machine.Trouble, Detail: "a replica has shown that this agent once accepted inputs which its disk lacks"})
+	return nil
+}
+
+// countAnswers lets the inputs be numbered once the agent knows the roster, and a majority of the replicas have answered.
+func (a *Agent) countAnswers() {
+	if a.cfg.Revisions == nil {
+		return
+	}
+	n, roster := &a.noted, a.pool.Current()
+	answered, vouching := 0, 0
+	for _, m := range roster.Replicas {
+		k := &n.keepers[m.Party.ID]
+		if k.early != nil {
+			_ = a.onNote(m.Party.ID, k.early) // what is wrong with one that had to wait is not worth a report
+		}
+		if k.answered {
+			answered++
+		}
+		if k.vouches {
+			vouching++
+		}
+	}
+	if vouching >= roster.Majority() && !n.vouched {
+		n.vouched = true
+		a.cfg.Revisions.Vouch(n.found)
+	}
+	if a.signer.Rejoined() && answered >= roster.Majority() && n.version != roster.Version {
+		n.version = roster.Version
+		a.cfg.Revisions.Number(n.version)
+	}
+}
+
+// sendNotes asks each replica for the note that it has, and then offers it the newest until it has stored that.
+func (a *Agent) sendNotes() {
+	if a.cfg.Revisions == nil {
+		return
+	}
+	n := &a.noted
+	if r := a.cfg.Revisions.Newest(); a.compared() && (n.newest == nil || n.newest.Revision != r) {
+		n.newest, _ = a.signer.Note(r) // there is none before the first inputs, or while the agent lacks its key
+	}
+	for _, m := range a.pool.Current().Replicas {
+		k := &n.keepers[m.Party.ID]
+		if k.current && (n.newest == nil || !k.stored.Before(n.newest.Revision)) {
+			continue
+		}
+		if k.current && k.offered != n.newest {
+			k.offered, k.retry = n.newest, timer.Backoff{}
+		}
+		if k.retry.Due(a.clock.Running, limits.Retry) {
+			a.out.Post(m.Party, &message.Note{Signed: k.offered})
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// told writes down what the agent says of its inputs. The tests of packages node and sim have the real store.
+type told struct {
+	newest  signed.Revision
+	version int
+	lost    []signed.Revision
+	vouched bool
+}
+
+func (d *told) Newest() signed.Revision { return d.newest }
+func (d *told) Number(version int)      { d.version = version }
+func (d *told) Lose(r signed.Revision)  { d.lost = append(d.lost, r) }
+func (d *told) Vouch(signed.Revision)   { d.vouched = true }
+
+// atRevision5 returns an agent that has caught up, and has yet to hear of its notes.
+func atRevision5(t *testing.T) (*bench, *told) {
+	b, disk := started(t), &told{newest: signed.Revision{Version: 1, Count: 5}}
+	b.revisions = disk
+	b.restart()
+	b.admit()
+	return b, disk
+}
+
+// shown is a replica's answer, with a note that a region's agent signed in an earlier run.
+func (b *bench) shown(region int, count uint64) *message.Note {
+	roster := b.p.Pool.Current()
+	n := &signed.RevisionNote{Region: region, Revision: signed.Revision{Version: roster.Version, Count: count}}
+	n.Signature = b.p.Secret(pool.Agent(region)).Sign(n.Digest(roster))
+	return &message.Note{Signed: n, Stored: true}
+}
+
+func TestAnAgentBidsNothingUntilAMajorityHaveShownTheirNotes(t *testing.T) {
+	b, disk := atRevision5(t)
+	b.send(1, new(message.Note), new(message.Note))
+	if b.Status().Open != 0 || b.Status().Rejoined || disk.version != 0 {
+		t.Fatal("the agent went by one replica's word")
+	}
+	b.send(2, b.shown(1, 4))
+	if sent[signed.Report](b) == nil || disk.version != 1 || disk.lost != nil || disk.vouched {
+		t.Fatalf("the agent should bid, with nothing lost and nothing vouched for: %+v", disk)
+	}
+	if b.send(3, b.shown(1, 5)); !disk.vouched || disk.lost != nil {
+		t.Errorf("two replicas have vouched for the disk: %+v", disk)
+	}
+}
+
+func TestOneReplicaCanShowALossThoughTheOthersHideIt(t *testing.T) {
+	b, disk := atRevision5(t)
+	b.send(1, b.shown(1, 5))
+	b.send(2, new(message.Note))
+	disk.newest.Count = 9 // it has counted past the note since
+	b.send(3, b.shown(1, 6), b.shown(1, 7))
+	if want := []signed.Revision{{Version: 1, Count: 6}}; !slices.Equal(disk.lost, want) {
+		t.Errorf("the losses are %v, want %v", disk.lost, want)
+	}
+}
+
+func TestAReplicaCannotInventALoss(t *testing.T) {
+	b, disk := atRevision5(t)
+	raised := b.shown(1, 5)
+	raised.Signed.Count++
+	unversioned := b.shown(1, 9)
+	unversioned.Signed.Version = 0
+	for _, m := range []*message.Note{raised, b.shown(2, 9)} {
+		if b.send(1, m); !b.notes(machine.Rejected) {
+			t.Errorf("the agent took %+v", m.Signed)
+		}
+	}
+	b.send(1, unversioned)
+	b.send(2, new(message.Note))
+	disk.newest.Count = 9
+	b.send(1)
+	own := sent[message.Note](b)
+	if b.send(1, own); own.Signed.Count != 9 || disk.lost != nil {
+		t.Errorf("the agent has lost %v", disk.lost)
+	}
+}
+
+func TestANoteOfAnUnknownRosterIsJudgedOnceThatIsKnown(t *testing.T) {
+	b, disk := atRevision5(t)
+	amendment := b.p.Rotate(pool.Agent(2))
+	b.send(1, new(message.Note))
+	if b.send(2, b.shown(1, 1)); b.Status().Compared || b.notes(machine.Rejected) {
+		t.Fatal("an answer that cannot be judged yet must neither count nor be rejected")
+	}
+	if b.send(2, &message.Amendments{List: []*pool.Amendment{amendment}}); len(disk.lost) != 1 || !b.Status().Compared {
+		t.Errorf("the agent should have found its loss: %+v", disk)
+	}
+}
+
+func TestANoteIsOfferedUntilItIsStoredAndAgainOnANewLink(t *testing.T) {
+	b, _ := atRevision5(t)
+	b.send(2, new(message.Note))
+	b.send(1, new(message.Note))
+	own := sent[message.Note](b).Signed
+	offers := func(answers ...message.Message) bool {
+		b.now = b.now.Add(time.Second)
+		b.send(1, answers...)
+		return sent[message.Note](b) != nil && sent[message.Note](b).Signed != nil
+	}
+	if !offers(&message.Note{Signed: own}) || offers(&message.Note{Signed: own, Stored: true}) {
+		t.Error("only a replica that has not stored the note is to be offered it")
+	}
+	b.Connected(b.now, 1)
+	if offers() || !offers(new(message.Note)) {
+		t.Error("a replica that is back is first asked what it has, and then refilled")
+	}
+}
+
+func TestAnAgentWithNoStoreOfInputsIgnoresNotes(t *testing.T) {
+	b := ready(t)
+	b.send(1, b.shown(1, 9))
+}

@@ -1,0 +1,30 @@
+package message
+
+import (
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Note passes between an agent and a replica. The agent sends its newest note, for the replica to
+// keep, or none if it only asks. The replica answers each with the newest note that it has of that agent, if any.
+type Note struct {
+	Signed *signed.RevisionNote
+	// Stored says that the note is on the replica's disk. If it is not, another answer follows once it is.
+	Stored bool
+}
+
+// Notes has all the notes that a replica keeps, by rising region. They refill a peer that has
+// missed some or lost its disk, which an agent that is down could not do.
+type Notes struct {
+	List []*signed.RevisionNote
+}
+
+func (r *Note) Code(c *wire.Coder) {
+	wire.Optional(c, &r.Signed)
+	c.Bool(&r.Stored)
+}
+
+func (r *Notes) Code(c *wire.Coder) {
+	wire.Each(c, &r.List, pool.MaxAgents, wire.Ref[signed.RevisionNote])
+}

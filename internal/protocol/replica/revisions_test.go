@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+func (b *bench) note(region int, count uint64) *signed.RevisionNote {
+	roster := b.p.Pool.Current()
+	n := &signed.RevisionNote{Region: region, Revision: signed.Revision{Version: roster.Version, Count: count}}
+	n.Signature = b.p.Secret(pool.Agent(region)).Sign(n.Digest(roster))
+	return n
+}
+
+// expectNote has a region's agent ask for its note.
+func (b *bench) expectNote(region int, want *signed.RevisionNote) {
+	b.Helper()
+	b.forget()
+	b.send(pool.Agent(region), new(message.Note))
+	if got := sent[message.Note](b).Signed; (got == nil) != (want == nil) || got != nil && *got != *want {
+		b.Errorf("region %d is shown %+v, want %+v", region, got, want)
+	}
+}
+
+func TestAReplicaKeepsEachAgentsNewestNoteThroughARestart(t *testing.T) {
+	b := ready(t)
+	newest := b.note(1, 7)
+	b.send(pool.Agent(1), &message.Note{Signed: newest}, &message.Note{Signed: b.note(1, 6)})
+	if !sent[message.Note](b).Stored {
+		t.Error("the agent is not told that its note is stored")
+	}
+	b.restart()
+	b.expectNote(1, newest)
+	b.expectNote(2, nil)
+
+	retired := b.note(1, 1<<53-1)
+	b.amend(pool.Agent(1))
+	newest = b.note(1, 1)
+	b.send(pool.Agent(1), &message.Note{Signed: newest})
+	b.send(peer2, &message.Notes{List: []*signed.RevisionNote{retired}})
+	b.expectNote(1, newest)
+}
+
+func TestAReplicaKeepsNoNoteThatItsAgentDidNotSign(t *testing.T) {
+	b := ready(t)
+	raised, unversioned, stranger := b.note(1, 7), b.note(1, 7), b.note(1, 7)
+	raised.Count, unversioned.Version, stranger.Region = 8, 0, 9
+	for _, c := range []struct {
+		from pool.Party
+		m    message.Message
+	}{
+		{pool.Agent(1), &message.Note{Signed: raised}},
+		{pool.Agent(2), &message.Note{Signed: b.note(1, 7)}},
+		{peer2, &message.Notes{List: []*signed.RevisionNote{raised, b.note(2, 1)}}},
+		{peer2, &message.Notes{List: []*signed.RevisionNote{b.note(3, 1), b.note(3, 2)}}},
+	} {
+		b.forget()
+		if b.send(c.from, c.m); !b.says(machine.Rejected, "revision") {
+			t.Errorf("it does not reject %+v from %s", c.m, c.from)
+		}
+	}
+	b.send(pool.Agent(1), &message.Note{Signed: unversioned})
+	b.expectNote(1, nil)
+	b.expectNote(2, nil)
+	b.forget()
+	if b.send(peer2, &message.Notes{List: []*signed.RevisionNote{stranger}}); b.says(machine.Rejected, "") {
+		t.Error("a peer may still hold the note of a region that has left")
+	}
+}
+
+func TestAReplicaRefillsAPeerThatComesBack(t *testing.T) {
+	b := ready(t)
+	b.send(peer2, &message.Notes{List: []*signed.RevisionNote{b.note(1, 7), b.note(2, 3)}})
+	b.expectNote(2, b.note(2, 3))
+	if b.wait(2 * time.Second); sent[message.Notes](b) != nil {
+		t.Error("it repeats its notes at once")
+	}
+	b.Connected(b.now, leader1)
+	if b.wait(2 * time.Second); sent[message.Notes](b) == nil || len(sent[message.Notes](b).List) != 2 {
+		t.Error("the peer is not sent the notes")
+	}
+}
+
+// The replica's disk takes 100 ms over each write, and an agent has a new note at every step.
+func TestAnAgentCannotKeepAReplicaWriting(t *testing.T) {
+	b := ready(t)
+	const write, steps = 100 * time.Millisecond, 200
+	var writing time.Duration
+	start := b.now
+	for count := range uint64(steps) {
+		b.deliver(pool.Agent(1), &message.Note{Signed: b.note(1, count+1)})
+		if out := b.Step(b.now); len(out.Store) == 1 && out.Store[revisionKey(1)] != nil {
+			b.now, writing = b.now.Add(write), writing+write
+		} else {
+			b.now = b.now.Add(10 * time.Millisecond)
+		}
+	}
+	if all := b.now.Sub(start); writing > all/10+write {
+		t.Errorf("it spent %v of %v on notes while an interval was open", writing, all)
+	}
+	b.forget()
+	if b.wait(limits.IdleHeartbeat); sent[message.Note](b) == nil || !sent[message.Note](b).Stored {
+		t.Error("the last note is never stored, or its agent is not told")
+	}
+}
