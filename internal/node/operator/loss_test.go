@@ -11,6 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 var lineOut = grid.Inputs{Outages: []grid.Outage{{Branch: 1}}}
@@ -62,13 +63,22 @@ func TestAnOldDiskWithPlansForTheSignedIntervalIsNotTakenForWhole(t *testing.T) 
 			f.restart()
 			f.Passed(3, 3, 3)
 			f.expectLoads(4, false, 81, 20)
-			// A restatement that was never bid could be an old disk's, so it does not outlast a restart.
-			f.disk = restated
-			f.restart()
-			f.Passed(2, 2, 2)
-			f.expectLoads(3, false)
-			f.expect(f.Put(3, 0, load(1, 81)), nil)
-			f.expectLoads(3, false, 81, 20)
+			// A restatement that comes back with an old disk does not mend that loss too, however it is found.
+			for _, find := range []func(){
+				func() { f.Passed(3, 3, 3) },
+				func() { f.Lose(signed.Revision{Version: 1, Count: 9}) },
+				func() { f.Passed(3, 0, 0); f.Undispatched(2, false) },
+			} {
+				f.disk = restated.Clone()
+				f.restart()
+				f.Passed(2, 2, 2)
+				find()
+				f.expectLoads(4, false)
+				f.restart()
+				f.expectLoads(4, false)
+				f.expect(f.Put(4, 0, load(1, 82)), nil)
+				f.expectLoads(4, false, 82, 20)
+			}
 		})
 	}
 }

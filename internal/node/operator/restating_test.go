@@ -130,3 +130,41 @@ func TestRoutineLoadsDoNotBringAnAgentBackWithoutItsLostOutage(t *testing.T) {
 		t.Errorf("the agent bids the line as in service, with inputs dated %d, and its only problem is %q", date, f.Status().Problem)
 	}
 }
+
+// The agent is killed with its disk whole at each step, up to the opening of the interval that it would have bid.
+func TestAPlainRestartDoesNotForgetWhatWasRestated(t *testing.T) {
+	f := newFixture(t)
+	f.rules.Feeds = []string{"loads", "outages", "ratings"}
+	restart := func(awaited ...string) {
+		f.Helper()
+		f.restart()
+		f.Passed(2, 2, 2)
+		f.expectAwaited(awaited...)
+	}
+	restart("loads", "outages", "ratings")
+	f.expect(f.Put(3, 0, lineOut), nil)
+	restart("loads", "ratings")
+	f.expect(f.Delete(3, "outages"), nil)
+	f.expect(f.writeFile("ratings.csv", "interval,branch,rate_a,rate_c\n"), nil)
+	restart("loads", "outages")
+	f.expect(f.Put(3, 0, grid.Inputs{Loads: load(1, 81).Loads, Outages: []grid.Outage{}}), nil)
+	restart()
+	f.expectLoads(3, false, 81, 20)
+	f.expect(f.Put(4, 3, load(1, 82)), ErrGap)
+	f.expect(f.Put(4, 0, hourlyLimits), nil)
+	restart()
+	f.dispatch(3)
+	if f.store.All()[restatedKey] != nil {
+		t.Error("the restatement outlasts the bid that it led to")
+	}
+}
+
+// The feed is quicker than the replicas, so the agent has its lists before it learns of the loss.
+func TestARestatementThatCameBeforeTheLossWasFoundOutlastsARestart(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(3, 0, load(1, 81)), nil)
+	f.Passed(2, 2, 2)
+	f.restart()
+	f.Passed(2, 2, 2)
+	f.expectLoads(3, false, 81, 20)
+}

@@ -57,7 +57,7 @@ func (in *Inputs) Number(version int) {
 func (in *Inputs) Lose(shown signed.Revision) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.lose()
+	in.lose(true)
 	shown.Count = min(shown.Count+lossStride, maxCount)
 	if in.progress.Revision.Before(shown) {
 		in.progress.Revision = shown
