@@ -113,6 +113,9 @@ func TestANoteIsOfferedUntilItIsStoredAndAgainOnANewLink(t *testing.T) {
 	if !offers(&message.Note{Signed: own}) || offers(&message.Note{Signed: own, Stored: true}) {
 		t.Error("only a replica that has not stored the note is to be offered it")
 	}
+	if offers(b.shown(1, 4)) {
+		t.Error("an older answer, which a detour has delayed, undoes a newer one")
+	}
 	b.Connected(b.now, 1)
 	if offers() || !offers(new(message.Note)) {
 		t.Error("a replica that is back is first asked what it has, and then refilled")
