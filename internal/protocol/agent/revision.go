@@ -64,7 +64,7 @@ func (a *Agent) onNote(id int, m *message.Note) error {
 	}
 	k := &a.noted.keepers[id]
 	k.early = nil
-	if n := m.Signed; n != nil {
+	if n := m.Signed; n != nil && !n.Lapsed(a.pool) {
 		if n.Version > a.pool.Current().Version {
 			k.early = m
 			return nil

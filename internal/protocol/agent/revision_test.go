@@ -126,3 +126,11 @@ func TestAnAgentWithNoStoreOfInputsIgnoresNotes(t *testing.T) {
 	b := ready(t)
 	b.send(1, b.shown(1, 9))
 }
+
+func TestANewcomerHasNotLostTheInputsOfAFormerMemberWithItsNumber(t *testing.T) {
+	b, disk := atRevision5(t)
+	former := b.shown(1, 9)
+	if b.send(1, &message.Amendments{List: b.p.Readmit(1)}, former); disk.lost != nil || b.Pool().Current().Version != 3 {
+		t.Errorf("the agent has lost %v", disk.lost)
+	}
+}

@@ -77,7 +77,7 @@ func (rs *revisions) onNotes(m *message.Notes) error {
 
 // keep takes a member's note in place of an earlier one.
 func (rs *revisions) keep(n *signed.RevisionNote) error {
-	if n == nil || rs.it.roster.Member(pool.Agent(n.Region)) == nil {
+	if n == nil || n.Lapsed(rs.self.pool()) {
 		return nil
 	}
 	if held := rs.notes[n.Region]; held != nil && !held.Before(n.Revision) {
@@ -121,8 +121,8 @@ func (rs *revisions) dropFormerMembers() {
 		return
 	}
 	rs.version = rs.it.roster.Version
-	for region := range rs.notes {
-		if rs.it.roster.Member(pool.Agent(region)) == nil {
+	for region, n := range rs.notes {
+		if n.Lapsed(rs.self.pool()) {
 			delete(rs.notes, region)
 			delete(rs.unstored, region)
 			rs.out.Put(revisionKey(region), nil)
@@ -148,11 +148,11 @@ func (rs *revisions) mayWrite() bool {
 	return true
 }
 
-// share sends the notes to each peer that can check them.
+// share sends the notes to each peer that has the same roster.
 func (rs *revisions) share() {
 	for _, p := range rs.peers.all {
 		next := rs.shared[p.party]
-		if len(rs.notes) == 0 || !rs.peers.hears(p) || p.status.Version < rs.it.roster.Version || !next.Due(rs.clock.Running, limits.ShareNotes) {
+		if len(rs.notes) == 0 || !rs.peers.hears(p) || p.status.Version != rs.it.roster.Version || !next.Due(rs.clock.Running, limits.ShareNotes) {
 			continue
 		}
 		rs.shared[p.party] = next

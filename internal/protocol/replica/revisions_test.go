@@ -109,3 +109,14 @@ func TestAnAgentCannotKeepAReplicaWriting(t *testing.T) {
 		t.Error("the last note is never stored, or its agent is not told")
 	}
 }
+
+func TestAReplicaForgetsTheNoteOfARegionThatHasLeft(t *testing.T) {
+	b := ready(t)
+	former := b.note(1, 7)
+	b.send(pool.Agent(1), &message.Note{Signed: former})
+	b.send(peer2, &message.Amendments{List: b.p.Readmit(1)})
+	b.send(peer2, &message.Notes{List: []*signed.RevisionNote{former}})
+	if b.expectNote(1, nil); b.stored[revisionKey(1)] != nil {
+		t.Error("the note is still on its disk")
+	}
+}

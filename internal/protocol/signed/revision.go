@@ -49,6 +49,16 @@ func (n *RevisionNote) Verify(p *pool.Pool) error {
 	return nil
 }
 
+// Lapsed reports whether the region has been out of the pool since the note's roster. Its number may now be a newcomer's.
+func (n *RevisionNote) Lapsed(p *pool.Pool) bool {
+	for version := max(n.Version, 1); version <= p.Current().Version; version++ {
+		if r, _ := p.Version(version); r.Member(pool.Agent(n.Region)) == nil {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *RevisionNote) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &n.Region)
 	wire.Uint(c, &n.Version)
