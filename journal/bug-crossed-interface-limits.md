@@ -8,7 +8,7 @@ violation, and paid $4.55 million an hour for power that was worth $105,000 to t
 **Fix.** The flow is held to the value between the limits that is nearest to zero. Our first cure stopped there, and so still dropped a region's demand for a flow in silence. Now the
 limits stay crossed, and are placed evenly about that value (`WholeInterface.centre`). The overload that they share is then the most by which the value passes any region's limit. It is priced,
 checked and listed as any other overload is, so no new message or check was needed. If the flow gives way at the cap, the overload grows by as much in either direction. Towards the limit
-that was passed it then overstates what any one region suffers, though it is what the dispatch pays for.
+that was passed it then overstates what any one region suffers, so [the true figure is listed in its place](bug-overstated-crossing.md).
 Both limits give way by a few watts, which would cancel. Our second cure moved the held value by a fixed 10 W instead. Two such interfaces in series then fitted each other exactly, and honest witnesses
 passed any price from -$3,000 to $3,000 in the region between them. The held value now moves by the interface's own relaxation, as a limit does.
 
