@@ -32,6 +32,9 @@ func Report(r *model.Report, e *model.Equivalent, o *grid.Outline, buses int) er
 	if !o.Capacitors && slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }) {
 		return errors.New("its equivalent has a negative reactance, though none of its lines has")
 	}
+	if !o.Capacitors && e.Gain != 0 {
+		return errors.New("its equivalent has a gain, though none of its lines is a capacitor")
+	}
 	if r.Bids.Count() > (grid.MaxCurvePoints+1)*len(o.GenBuses)+2*buses {
 		return errors.New("it has more bids than its generators and buses could make")
 	}

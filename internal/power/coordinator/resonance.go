@@ -19,6 +19,8 @@ import (
 // no one region's figures show it. The equivalents together do. So nothing is solved or countersigned on a network that
 // magnifies more than mostMagnification, and the networks that the last dispatch saved are therefore safe to go back to.
 
+// A second such loop can lie inside a region, where it multiplies the first. That region's equivalent states its Gain for this.
+
 // resonance says why nothing may be solved on a market's network, or returns nil. It is an *Unfit unless even the saved networks
 // resonate, which takes a change in the pool's members or ties.
 func resonance(m *market.Problem) error {
@@ -54,9 +56,9 @@ func switched(m *market.Problem) []int {
 		e := x.Ward()
 		switch {
 		case x.StandIn != nil:
-		case x.Saved != nil && slices.Equal(e.Buses, x.Saved.Equivalent.Buses) &&
+		case x.Saved != nil && e.Gain == x.Saved.Equivalent.Gain && slices.Equal(e.Buses, x.Saved.Equivalent.Buses) &&
 			slices.Equal(e.Links, x.Saved.Equivalent.Links) && slices.Equal(e.Ties, x.Saved.Equivalent.Ties):
-		case slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }),
+		case e.Gain > 0, slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }),
 			slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && t.MWPerRad < 0 }):
 			compensated = append(compensated, i)
 		default:
@@ -98,6 +100,7 @@ func CheckResonance(regions []*grid.Region) error {
 		if err != nil {
 			return err
 		}
+		own.StateGain()
 		in[i] = model.Input{Region: r.ID, Equivalent: own.Equivalent}
 	}
 	n, err := market.NewNetwork(in)

@@ -26,11 +26,20 @@ type Equivalent struct {
 	// can create or swallow power.
 	Links []sparse.Edge
 	Ties  []grid.Tie // ascending by ID, and without their ratings: see Ratings
+	// Gain is about how many MW a line behind the links can carry for each that crosses the region, or 0 if that is at most
+	// OrdinaryGain. The links do not show it, and a loop between regions would multiply it: see market.Magnification.
+	Gain int
 }
+
+// A region's Gain is 0, or over OrdinaryGain and at most MaxGain. With more it could leave no stand-in.
+const OrdinaryGain, MaxGain = 4, mostExcessGain
+
+// gainMark begins the encoding of an equivalent that has a gain. It is no int, so format 1 could not hold it.
+const gainMark = 1 << 63
 
 // Code implements wire.Value.
 func (e *Equivalent) Code(c *wire.Coder) {
-	wire.Uint(c, &e.Region)
+	e.codeRegion(c)
 	wire.Each(c, &e.Buses, MaxBoundaryBuses, wire.Uint[int])
 	wire.Each(c, &e.Links, MaxLinks, func(c *wire.Coder, l *sparse.Edge) {
 		wire.Uint(c, &l.From)
@@ -40,6 +49,27 @@ func (e *Equivalent) Code(c *wire.Coder) {
 	wire.Each(c, &e.Ties, MaxTies, codeTie)
 }
 
+// codeRegion codes the region's number, after its gain if it has one.
+func (e *Equivalent) codeRegion(c *wire.Coder) {
+	first := uint64(e.Region)
+	if e.Gain != 0 {
+		first = gainMark
+	}
+	wire.Uint(c, &first)
+	switch {
+	case first == gainMark:
+		wire.Uint(c, &e.Gain)
+		wire.Uint(c, &e.Region)
+		if e.Gain == 0 {
+			c.Fail("a zero is written out in full")
+		}
+	case c.Decoding() && first > gainMark:
+		c.Fail("an integer is out of range")
+	case c.Decoding():
+		e.Region = int(first)
+	}
+}
+
 // Validate checks an equivalent from a sender who may be hostile.
 func (e *Equivalent) Validate() error {
 	if err := validateBorder(e.Region, e.Buses, e.Ties); err != nil {
@@ -47,6 +77,9 @@ func (e *Equivalent) Validate() error {
 	}
 	if len(e.Links) > MaxLinks {
 		return fmt.Errorf("an equivalent may have at most %d links", MaxLinks)
+	}
+	if e.Gain != 0 && (e.Gain <= OrdinaryGain || e.Gain > MaxGain) {
+		return errors.New("an equivalent's gain is out of range")
 	}
 	var last sparse.Edge
 	for _, l := range e.Links {

@@ -14,13 +14,20 @@ import (
 // returns report 0. The equivalent is the same pointer while the region's
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*model.Equivalent, *model.Report, error) {
+	return r.open(data, (*interior.Network).StateGain)
+}
+
+// open is Open, with something more to do to a network that is new.
+func (r *Region) open(data *grid.Region, finish func(*interior.Network)) (*model.Equivalent, *model.Report, error) {
 	r.states = nil
 	if err := data.Validate(); err != nil {
 		return nil, nil, err
 	}
 	var err error
 	if r.Network == nil || !r.Network.Describes(data) {
-		r.Network, err = interior.New(data)
+		if r.Network, err = interior.New(data); err == nil {
+			finish(r.Network)
+		}
 	}
 	if err != nil {
 		r.Network = nil

@@ -21,6 +21,9 @@ const (
 // A Magnification is the most that a capacitor carries when 1 MW is sent from one boundary bus to another. A
 // capacitor is any tie or link of negative weight. Without one no edge carries more than the 1 MW, and with some, no
 // other edge carries more than that MW and all of theirs.
+//
+// The lines behind a region's links can magnify again what those carry. So the links of a region that has a Gain count as
+// capacitors too, and by as many times more as that gain is above an ordinary one.
 type Magnification struct {
 	Factor    float64 // infinite if the network cannot be solved at all
 	Capacitor int     // its index among the edges
@@ -35,14 +38,14 @@ func (n *Network) Magnification(meter *Meter) Magnification {
 }
 
 func (n *Network) measure(meter *Meter) (most Magnification) {
+	if !slices.ContainsFunc(n.Edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+		return most
+	}
 	var capacitors []int
 	for i, e := range n.Edges {
-		if e.Weight < 0 {
+		if e.Weight < 0 || n.gainBehind(i) > 1 {
 			capacitors = append(capacitors, i)
 		}
-	}
-	if len(capacitors) == 0 {
-		return most
 	}
 	if n.Factorise() != nil {
 		return Magnification{math.Inf(1), capacitors[0]}
@@ -53,13 +56,21 @@ func (n *Network) measure(meter *Meter) (most Magnification) {
 		e, ptdf := n.Edges[i], sparse.NewVector(make([]float64, len(n.Island)), wide)
 		ptdf.Move(e.From, e.To, e.Weight, 1)
 		ptdf.Solve(n.Factor, sparse.Vector{})
-		if factor := slices.Max(ptdf.Coarse) - slices.Min(ptdf.Coarse); math.IsNaN(factor) {
+		if factor := n.gainBehind(i) * (slices.Max(ptdf.Coarse) - slices.Min(ptdf.Coarse)); math.IsNaN(factor) {
 			return Magnification{math.Inf(1), i}
 		} else if factor > most.Factor {
 			most = Magnification{factor, i}
 		}
 	}
 	return most
+}
+
+// gainBehind is how many times an edge's flow counts.
+func (n *Network) gainBehind(edge int) float64 {
+	if edge >= len(n.Edges)-len(n.Ties) {
+		return 1
+	}
+	return max(1, float64(n.Equivalents[n.Owner(n.Edges[edge].From)].Gain)/model.OrdinaryGain)
 }
 
 // busiest picks the capacitors to measure. The injections depend on every weight, so that no region can shape a loop to miss them.
@@ -80,7 +91,7 @@ func (n *Network) busiest(capacitors []int, wide bool) []int {
 		angles.Solve(n.Factor, sparse.Vector{})
 		for _, i := range capacitors {
 			e := n.Edges[i]
-			carriedMW[i] += math.Abs(e.Weight * angles.Between(e.From, e.To))
+			carriedMW[i] += math.Abs(n.gainBehind(i) * e.Weight * angles.Between(e.From, e.To))
 		}
 	}
 	slices.SortStableFunc(capacitors, func(a, b int) int { return cmp.Compare(carriedMW[b], carriedMW[a]) })
