@@ -25,7 +25,8 @@ func (r *Region) open(data *grid.Region, finish func(*interior.Network)) (*model
 	}
 	var err error
 	if r.Network == nil || !r.Network.Describes(data) {
-		if r.Network, err = interior.New(data); err == nil {
+		r.Network, err = interior.New(data)
+		if err == nil {
 			finish(r.Network)
 		}
 	}
