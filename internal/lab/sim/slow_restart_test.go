@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -70,6 +69,19 @@ func TestAgentThatSaysItHasRestartedGainsNoneOfTheReserve(t *testing.T) {
 	}, leavesTheMargin)
 }
 
+// The sum's hostile agent says that it has restarted while the pool hurries, and waits for its seal.
+func TestAgentThatTakesTheTimeToRejoinLeavesTheMargin(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	campaign(t, 6, func(seed uint64) Scenario {
+		s := audited(3, 2, from2(1, timeWaster{restarts: 1}.harm()), from2(1, abstainer),
+			Fault{At: Moment{Interval: 2, Message: "Final", Delay: 4 * time.Second}, Whom: Agents(1), What: saysItHasStarted},
+			from2(2, Slow(Outbound, limits.SlowRegion)), everyJobTakes(200*time.Millisecond), ordinaryFaults(time.Duration(28+seed/3%2*7) * time.Second)[seed%3])
+		s.Seed, s.Regions, s.Data = seed, 10, meshed(10)
+		return s.Plain()
+	}, leavesTheMargin)
+}
+
 // slowRestartInTheHurry freezes the replicas until the pool hurries. The slow region's agent is then down for some time.
 func slowRestartInTheHurry(down time.Duration) Scenario {
 	s := inRing(3, stalledUntilHurry, from2(0, Slow(Outbound, limits.SlowRegion)),
@@ -85,8 +97,5 @@ func TestSlowRegionThatRestartsAtOnceInTheHurryIsInTheDispatch(t *testing.T) {
 
 func TestSlowRegionThatIsDownForASecondInTheHurryIsInTheDispatch(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `regions \[1\] are absent from interval 2`) {
-		return
-	}
 	play(t, slowRestartInTheHurry(3*time.Second), allSaved) // with the two slow flights of a real link's handshake
 }

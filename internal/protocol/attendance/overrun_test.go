@@ -56,3 +56,18 @@ func TestTheLastWaitCutsThePatienceOnlyBeyondTheSum(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentThatRestartsInTheHurryIsGivenTimeToRejoinOnce(t *testing.T) {
+	b := openedByTen().beat(timingOfTen.Hurry + time.Second)
+	due := b.now + timingOfTen.Patience + timingOfTen.Rejoining(0)
+	b.OweSeal(slow, 1, true, b.now)
+	for range 2 {
+		b.beat(b.now+time.Second).Starting(slow, b.now)
+	}
+	if b.beat(due - limits.Retry).out("") {
+		t.Error("it has had no time to rejoin")
+	}
+	if !b.beat(due + limits.Retry).out("seal") {
+		t.Error("it has had more time than the sum holds")
+	}
+}

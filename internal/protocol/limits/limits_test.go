@@ -29,10 +29,10 @@ type term struct {
 }
 
 // theSum works out that table from the limits, without Timing.Reserve.
-func theSum(t limits.Timing) []term { return theSumWith(t, limits.LongGrace) }
+func theSum(t limits.Timing) []term { return theSumWith(t, limits.LongGrace, t.Rejoining(0)) }
 
-// theSumWith is that table if an audit's stand-ins take so long to travel.
-func theSumWith(t limits.Timing, travel time.Duration) []term {
+// theSumWith is that table if an audit's stand-ins take so long to travel, and an agent that restarts is given so long to rejoin.
+func theSumWith(t limits.Timing, travel, rejoining time.Duration) []term {
 	answer := answerOf(t)
 	silentParty, audit := t.Patience+2*answer, answer+travel
 	// Each of three audits may take an Objection, and what they take beyond that comes out of one patience.
@@ -47,7 +47,10 @@ func theSumWith(t limits.Timing, travel time.Duration) []term {
 	// The first turn may be about to end, and then each lasts until its last call.
 	work := sumOf(terms[1:])
 	changes := 1 + max(work.agent, work.leader)/t.LastCall()
+	// A faulty agent that rejoins is not absent, so there is an audit fewer. No share runs while the pool waits for it.
+	returning := max(rejoining-answer-limits.LongGrace, 0)
 	terms = append(terms,
+		term{name: "time to rejoin", agent: rejoining + returning, leader: returning},
 		term{name: fmt.Sprintf("%d changes of leader", changes), agent: changes * limits.RoundTime, leader: changes * limits.RoundTime},
 		term{name: "eight central solves or checks", agent: 8 * t.LongestJob(), leader: 8 * t.LongestJob()})
 	return append(terms, sumOf(terms))
@@ -160,8 +163,9 @@ func TestAPoolHurriesSoonEnoughForTheAuditsOfAnAbsentRegion(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		for bytes := 0; bytes < 2_000_000; bytes += 10_000 {
 			timing := limits.TimingOf(rosterWith(time.Minute, 0, replicas))
+			rejoining := timing.Rejoining(bytes)
 			timing.Hurry = timing.HurryToAudit(bytes)
-			terms := theSumWith(timing, min(max(limits.TransferTime(bytes), limits.LongGrace), timing.LongestAudit()))
+			terms := theSumWith(timing, min(max(limits.TransferTime(bytes), limits.LongGrace), timing.LongestAudit()), rejoining)
 			if total := terms[len(terms)-1]; max(total.agent, total.leader)+limits.Margin != timing.GiveUp {
 				t.Fatalf("with %d bytes to audit, it hurries after %v, and the sum is %+v", bytes, timing.Hurry, total)
 			}
