@@ -1,13 +1,15 @@
 # An agent that pretends to audit can have the interval refused if two regions fail
 
 **How it showed.** We varied the test of [long audits](bug-long-audits-not-in-the-sum.md). A large region is down, another is a second slow, and a hostile agent says of each
-dispatch that it is auditing. If one more region is cut off just as the pool hurries, the interval is refused. If that comes at 36 s, it is saved.
+dispatch that it is auditing. If one more region was cut off after 18 s, the interval was refused.
 
-**Cause.** This is one fault more than [the sum](../docs/protocol.md#the-sum) holds. A leader is excused two allowances of waiting for agents in an interval, and the two failed
-regions use those up. The third leader's share then ends just before the hostile agent's allowance would, and its successor makes one more dispatch with that agent.
+**Cause.** This is one fault more than [the sum](../docs/protocol.md#the-sum) holds. The hostile agent outlasted the leader's share, and the next leader made one more dispatch with it.
+We had put that down to the two allowances for which a share's clock stands, but giving each turn its own two changed nothing. The agent had the time for a stand-in's first copy twice:
+once as an audit's, and again among the copies that a replica could withhold. The share's clock ran meanwhile.
 
-**Fix.** Still open. We tried no change. The sum has no room for a second patience at 60 s.
+**Fix.** Still open in part. The first copy now counts once. The interval is then saved if the second region is cut off after 8, 13, 18, 22, 32 or 41 s, but not after 27 s. The time for a withheld copy still
+runs against the share. We did not stop that clock, because a hostile leader could then lengthen its own turn by withholding copies from honest auditors.
 
-**Test.** `TestLongAuditsFitTheDeadlineThoughASecondRegionFailsAsThePoolHurries`, which is expected to fail.
+**Test.** `TestLongAuditsFitTheDeadlineThoughASecondRegionFailsAsThePoolHurries` now passes. `TestLongAuditsFitTheDeadlineThoughASecondRegionFailsAfterTheFirstDispatch` is expected to fail.
 
-**Cost.** None yet.
+**Cost.** An auditor no longer has time for one copy more than faulty replicas can make it need.
