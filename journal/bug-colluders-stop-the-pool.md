@@ -1,17 +1,26 @@
 # A few agents that collude can have every interval refused
 
 **How it showed.** Six agents of forty each answer a second late, and withhold their share of the seal once the one before has been left out. Every interval is refused, and nobody is named.
-Four are enough with a replica's help. Twelve that only restart once do the same beside an agent and a replica that waste their time, and none of the twelve is ever left out.
-Twelve that were each late with one answer once did too. With a replica's help they now draw an interval out to 58 s, but we did not get it refused again.
+Twelve that only restart once do the same beside an agent and a replica that waste their time, and none of the twelve is ever left out.
+Four were enough with a replica's help, until the pool [stopped waiting past the last moment](bug-patience-past-the-last-moment.md).
 
-**Cause.** A seal takes every agent that the dispatch covers, and a colluder behaves well until its turn comes. So thirteen can force fourteen dispatches, which no deadline of a minute holds.
-That much is inherent. But every agent has a clean sheet in each interval, so the same few can do it again.
+**Cause.** A seal takes every agent that the dispatch covers, and a colluder behaves well until its turn comes. Each costs 6.2 s: its patience, and the results for a dispatch without it.
+The dispatch cannot cover a region whose agent has not sealed, even if that has disclosed its data, since only the agent checks its own part without relying on the replicas.
 
-**Fix.** Still open. One cure was tried. An agent that holds up a hurrying interval which is then refused becomes a suspect for a day, and all suspects are left out together once two agents have
-held up another. Thirteen of forty then got up to three refusals, and the intervals after those were saved. But two faulty agents could have an honest region left out if it had once failed late,
-and the first version had three more holes. So it is held back until somebody else has attacked it. Meanwhile the remedy is an amendment that removes the colluders.
+No rule can save these intervals at 60 s and also cover every region that is answering on time. Until a colluder withholds, it does in this interval just what an honest agent would. Nor does its past tell them apart,
+since an honest agent whose link broke has left the same record. So such a rule must put forward a dispatch with it, and thirteen force fourteen dispatches, one after another. Each has a result and a share of the seal, and
+a slow region may take a second over each. Those 28 s, with the 1.5 s that the sum allows for each solve and its check, come to 49 s. That is with no patience for anyone, no audit, and no round before the first result.
+Audits add at least 13 s. A cure must therefore leave out, for its past alone, a region that may be honest; or else change what a seal shows.
 
-**Test.** These are expected to fail: `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused`, `TestAgentsWellUnderAThirdAndOneReplicaCannotHaveAnIntervalRefused`
-and `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`.
+**Fix.** Still open. We tried the first of those twice. In the second version, an agent that holds up an interval in its hurry, which is then refused, has a strike for a day. All such suspects are left out together if a later interval
+is unsaved at 37 s, and three agents have held it up. With three strikes they are left out whenever the pool hurries. Both tests below then pass, and we attacked it:
+
+- Thirteen colluders had three intervals refused. With a replica's help and a slow region they had six refused, and eleven if every job also took 0.2 s. The intervals after those were saved.
+- Without the rule about three strikes, that last attack never ended: 17 of 17 were refused. The last colluder was never reached, and so got no strike.
+- An honest region whose agent was down for 3 s in the first refused interval was left out of the next, though it was then answering on time. By the rules, one agent could do that to a region with three strikes.
+
+That breaks the promise that a region's earlier faults are no reason to leave it out, so the cure is held back. Meanwhile the remedy is an amendment that removes the colluders. A refusal names those that were left out.
+
+**Test.** These are expected to fail: `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused` and `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`.
 
 **Cost.** None so far. A refused interval leaves the last dispatch in force, and nothing is lost or wrong.

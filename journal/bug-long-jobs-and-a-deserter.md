@@ -4,9 +4,11 @@
 had been shortened. Put back as it was, it is refused.
 
 **Cause.** The deserter's four jobs and its successor's four take 56 s, and a refusal falls due before that. Until it deserts, the leader does just what an
-honest one would.
+honest one would. In the test it leaves after three, but its successor's solver is then busy for 6 s more with the check of its dispatch.
 
-**Fix.** Still open. We tried no change. Ending the first turn sooner would refuse the intervals of an honest pool whose jobs take 12 s, which the same test
+**Fix.** Still open. We tried giving a replica a second solver when a turn ends during a long job. The test then passes, but a leader that falls silent after 26.5 s still has the interval refused.
+And on a machine that is short of processors the two jobs would slow each other, which the simulator does not show. So we did not keep it.
+Ending the first turn sooner would refuse the intervals of an honest pool whose jobs take 12 s, which the same test
 demands be saved. The successor would have to take over its predecessor's checked work. Such a pool is nine times slower than [the
 sum](../docs/protocol.md#the-sum) allows, and logs `slow`.
 

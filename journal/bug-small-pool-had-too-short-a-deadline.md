@@ -6,7 +6,9 @@ refused, for 12 of 18 times of the restart.
 **Cause.** Under ten agents no quorum may be had without the slow region, so an answer can take three allowed delays. The sum then needs 117 s. Founders were
 only warned.
 
-**Fix.** Still open for a pool that has a deadline of 60 s, since the sum cannot be made to fit that. Unless its founders name a deadline, a new pool gets the shortest at which the sum holds, and at least 60 s. A shorter `--deadline` or `--period` is
+**Fix.** Still open for a pool that has a deadline of 60 s, since the sum cannot be made to fit that. We tried ending such a pool's rounds after 11.5 s and not 20, which is as soon as one bad leader allows.
+The interval was still refused if the fault came after 36, 40 or 42 s, and the regions would have disclosed their data sooner, so we did not keep that.
+Unless its founders name a deadline, a new pool gets the shortest at which the sum holds, and at least 60 s. A shorter `--deadline` or `--period` is
 taken as their choice, and still draws the warning. We did not refuse those, because rehearsals and drills depend on them.
 
 **Test.** `TestANewPoolGetsADeadlineAtWhichItsLimitsAddUp`, and `TestSmallPoolAtItsDefaultDeadlineOutlastsAHostileAgentAFaultAndASlowRegion`, with twenty times of the fault.
