@@ -71,3 +71,17 @@ func TestAnAgentThatRestartsInTheHurryIsGivenTimeToRejoinOnce(t *testing.T) {
 		t.Error("it has had more time than the sum holds")
 	}
 }
+
+// Otherwise a slow region would make the third, beside the hostile party and the fault that the sum holds.
+func TestARegionThatTrailsQuickRoundsHasNotHeldTheIntervalUp(t *testing.T) {
+	b := openedByTen()
+	b.Reported(0, 0, true, 0)
+	b.Reported(1, 0, true, 0)
+	for round := uint64(1); b.now < 2*limits.SlowRegion-limits.RoundTime; round++ {
+		b.Owe(slow, round, b.now)
+		b.beat(b.now + limits.RoundTime)
+	}
+	if b.overrun() {
+		t.Error("it counts, although the rounds ran on without it")
+	}
+}
