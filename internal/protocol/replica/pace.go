@@ -144,9 +144,12 @@ func (l *leader) awaitsUnfinished() bool {
 }
 
 func (l *leader) noteUnfinished() {
+	if l.graceEnds != 0 {
+		return
+	}
 	for _, rd := range l.it.roundStore.All() {
-		if h := &rd.Header; l.graceEnds == 0 && h.Turn+1 == l.turns.Turn() && h.Round > l.it.certified() && rd.Shown.Count() < len(l.it.roster.Agents) {
-			l.graceEnds = rd.Seen + limits.LongGrace
+		if h := &rd.Header; h.Turn+1 == l.turns.Turn() && h.Round > l.it.certified() && rd.Shown.Count() < len(l.it.roster.Agents) {
+			l.graceEnds = max(l.graceEnds, rd.Seen+limits.LongGrace)
 		}
 	}
 }
