@@ -24,7 +24,8 @@ func (d *Store) loadUnproved(p *pool.Pool, name string, data []byte) {
 		return
 	}
 	var key pool.Key
-	if key.UnmarshalText([]byte(strings.TrimPrefix(text, unprovedPrefix))) == nil && p.ListedInFormat1(key) {
+	_ = key.UnmarshalText([]byte(strings.TrimPrefix(text, unprovedPrefix))) // what is no key is listed nowhere
+	if p.ListedInFormat1(key) {
 		d.unprovedKeys = append(d.unprovedKeys, key)
 	}
 }

@@ -122,6 +122,21 @@ func TestAReplicaThatIsCatchingUpGoesByTheOthersWordOnARefusalByRetiredKeys(t *t
 	}
 }
 
+func TestAnEmptiedReplicaTakesALockByRetiredKeysFromOnePeerOnlyIfTheOtherWasEmptiedToo(t *testing.T) {
+	for name, other := range map[string]*message.ReplicaStatus{
+		"silent": nil, "whole": {Progress: signed.Progress{Version: 2}, Founded: true}, "emptied": {Progress: signed.Progress{Version: 2}},
+	} {
+		b := started(t, map[string][]byte{})
+		lock := lockOfTheReplicas(b.p, 1, ballot(1, 1))
+		if b.amend(peer2); other != nil {
+			b.deliver(leader1, other)
+		}
+		if b.mayBeForged(peer2, lock) == (name == "emptied") {
+			t.Errorf("the other peer is %s, and the lock is taken: %t", name, name != "emptied")
+		}
+	}
+}
+
 // Its lock shows only that every replica signed for the refusal, and the others may have committed something else since.
 func TestALockThatWasOnlyShownVouchesForNoRefusalByRetiredKeys(t *testing.T) {
 	b := ready(t)
@@ -172,11 +187,15 @@ func TestACertificateByRetiredKeysShowsNeitherATurnNorARound(t *testing.T) {
 func TestAReplicaDoubtsOnlyWhatIsNewAndRestsOnRetiredKeysAlone(t *testing.T) {
 	b := ready(t)
 	held, other := lockOfTheReplicas(b.p, 2, ballot(1, 1)), b.p.Fork().RefuseWithoutAgents("forged")
+	rival, later := lockOfTheReplicas(b.p, 1, ballot(1, 1)), lockOfTheReplicas(b.p, 2, ballot(1, 2))
 	ofAgents := b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 2))
 	b.send(leader1, held)
 	b.amend(peer2)
 	if b.mayBeForged(pool.Agent(1), held) || b.mayBeForged(pool.Agent(1), ofAgents) {
 		t.Error("it doubts a lock that it took before the keys changed, or one that the agents have signed")
+	}
+	if !b.mayBeForged(pool.Agent(1), rival) || !b.mayBeForged(pool.Agent(1), later) {
+		t.Error("the lock that it holds vouches for another outcome in that ballot, or for a later ballot")
 	}
 	if !b.mayBeForged(pool.Agent(1), other) {
 		t.Error("a lock on one refusal vouches for another")

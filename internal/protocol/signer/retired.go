@@ -65,7 +65,7 @@ func (r *Replica) CatchUpATurn(out *machine.Output) {
 	if r.latest != nil {
 		voters = r.latest.Voters
 	}
-	later := func(s sighting) bool { return s.earliest.Turn > turn }
+	later := func(s sighting) bool { return s.furthestTurn > turn }
 	if r.Ready() == ErrRecovering && r.secret() != nil && r.pool.RekeyedSince(voters) && r.echoes.count(r.roster().Members(), later) > 0 {
 		_ = r.endTurn(turn, out) // its own signature is good
 	}

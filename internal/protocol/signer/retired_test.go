@@ -109,6 +109,7 @@ func TestAReplicaEndsATurnBeforeItHasRejoinedOnlyToReachOneThatRetiredKeysBegan(
 			r.Advance(p.Save())
 		}
 		r.rejoined = c.rejoined
+		r.Heard(pool.Replica(3), r.FirstProbe(), signed.Progress{}) // a probe goes by a voter's last word, and not its first
 		r.Heard(pool.Replica(3), r.FirstProbe(), signed.Progress{Turn: c.turn})
 		if r.CatchUpATurn(out); r.Turns().IsDone(1) != c.signs {
 			t.Errorf("%s, and it signs: %t", name, !c.signs)

@@ -70,6 +70,15 @@ func TestAKeyEndsNoTurnFromTheMomentThatItIsRetired(t *testing.T) {
 	}
 }
 
+func TestNoViewChangeCountsFromBeforeTheRosterOfTheNewestOutcome(t *testing.T) {
+	p := pooltest.New(4, 2)
+	old := p.NewView(5).Changes
+	p.Rotate(pool.Agent(1))
+	if add(new(Tracker), p, 2, old...) != 0 || add(new(Tracker), p, 1, old...) != 5 {
+		t.Error("only a roster at least as new as the newest outcome's may end a turn")
+	}
+}
+
 func TestTheTurnNeverGoesBackAndCanBeShownAfterARestart(t *testing.T) {
 	p, tracker := pooltest.New(4, 2), new(Tracker)
 	var out machine.Output
