@@ -24,6 +24,8 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
+// -update saves writing the vectors by hand, a gain that was not measured. It is off because the test would then
+// accept any change. Give it only while the newest format is still being written. See journal/format-2.md.
 var update = flag.Bool("update", false, "write the vectors afresh, and the steps in protocol.md")
 
 const changed = "A change of format makes old ledgers unverifiable. If it is meant, describe it in protocol.md and run: go test ./docs -update"

@@ -62,6 +62,7 @@ One process has one API, at the address in the first folder's config.json.`,
 			return runAgents(cmd, dirs, waitForInputs, &flags)
 		},
 	}
+	// The comment on WaitForInputs in folder.Config says what this gains, why it is off and when to turn it on.
 	cmd.Flags().BoolVar(&waitForInputs, "wait-for-inputs", false, "sit out an interval that has no inputs of its own, rather than bid older ones")
 	flags.register(cmd, "the operator API")
 	return cmd

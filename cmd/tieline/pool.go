@@ -53,6 +53,7 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: all that the quorum can spare)")
 	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
 	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for a twelfth of it, up to 5s (a new pool: 0)")
+	// The comments in pool.Settings say what the next two gain, why they are off and when to turn them on.
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
 	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 4% of the price, from 1 to 100)")
@@ -123,6 +124,8 @@ type poolReport struct {
 }
 
 func (r *poolReport) addFlag(f *pflag.FlagSet) {
+	// --json gains output that a script can read, which was not measured. It is off because people read the usual
+	// output more easily. Give it in scripts. It has no journal entry.
 	f.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 }
 

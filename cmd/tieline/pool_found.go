@@ -144,6 +144,10 @@ that replaces another never does: it learns the history from the others.`,
 	f.SortFlags = false
 	f.StringVar(&file, "pool", "", "the pool.json `file` that you were sent")
 	f.StringVar(&fingerprint, "fingerprint", "", "the pool's fingerprint, as the other members tell it to you")
+	// --found lets a new pool begin, and --rejoin lets a founder that has lost its folder return. There is no gain to
+	// measure. Both are off because the program cannot tell the two cases apart, and a replica that founded twice
+	// could start a second history. Give --found at a founding replica's first confirmation, and --rejoin at any later
+	// one from a copy older than that. See journal/setting-up.md.
 	f.BoolVar(&found, "found", false, "start the history: for a new pool's replica, which has never run")
 	f.BoolVar(&rejoin, "rejoin", false, "for a founding replica that has run, restored from before it confirmed")
 	report.addFlag(f)

@@ -38,8 +38,12 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	for i, s := range marketSettings(&m.given) {
 		f.Float64Var(s.value, s.flag, 0, fmt.Sprintf("%s (a new pool: %g)", s.usage, *defaults[i].value))
 	}
+	// The comment on Contingencies in grid.Market says what N-1 gains, why it is off and when to turn it on.
 	f.StringVar((*string)(&m.contingencies), "contingencies", "", "the `branches` whose loss a dispatch must survive: all, none, or numbers or names such as 12,31 (a new pool: none)")
 	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
+	// Hard limits gain a pool that never saves a shortage or an overload, which was not measured. They are off because
+	// one mistyped load then has every interval refused. Turn them on if a refusal is wanted in place of a penalty
+	// price, as in a study of feasibility. See journal/penalty-prices.md.
 	f.BoolVar(&m.hardLimits, "hard-limits", false, "have no penalty price but those given here, and refuse an interval that is infeasible; =false sets the default prices")
 }
 

@@ -28,6 +28,8 @@ type readingFlags struct {
 
 func (r *readingFlags) addOffline(f *pflag.FlagSet) {
 	f.StringVar(&r.pool, "pool", folder.PoolFile, "the pool's `file`, or the folder that holds it")
+	// --json gains output that a script can read, which was not measured. It is off because people read the usual
+	// output more easily. Give it in scripts. It has no journal entry.
 	f.BoolVar(&r.json, "json", false, "print JSON, for scripts")
 }
 

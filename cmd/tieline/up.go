@@ -44,6 +44,8 @@ all, and the next 'tieline up' carries on where they left off. Logs go to DIR/lo
 	}
 	cmd.Flags().IntVar(&perProcess, "agents-per-process", 10, "how many agents share a process")
 	cmd.Flags().IntVar(&u.limit, "intervals", 0, "stop once this many new dispatches have been saved")
+	// --json gains output that a script can read, which was not measured. It is off because people read the usual
+	// output more easily. Give it in scripts. It has no journal entry.
 	cmd.Flags().BoolVar(&u.asJSON, "json", false, "print each outcome's document, as the API serves it")
 	return cmd
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 )
 
+// The specimens fail on purpose, so -specimens is off, and only the test that examines them gives it. It has no
+// gain to measure, and no journal entry.
 var playSpecimens = flag.Bool("specimens", false, "play the tests that TestOnlyTheStatedFailurePasses examines")
 
 const (

@@ -20,11 +20,16 @@ type Scenario struct {
 	// PeriodS, unless it is 0, has the pool's own clocks open the intervals, as in production.
 	PeriodS float64 `json:"period_s,omitempty"`
 	// MinRounds keeps the optimisation going even after it has converged.
+	//
+	// The comments in pool.Settings say what this and Method gain, why they are off and when to turn them on.
 	MinRounds int `json:"min_rounds,omitempty"`
 	// Quorum is how many agents a certificate needs; 0 means just over two thirds.
 	Quorum int `json:"quorum,omitempty"`
 	// Undispatched lets the pool go on without a region that no dispatch has covered.
 	// Otherwise it begins together, since a result's absent regions must have last outputs.
+	//
+	// It lets a drill lose a founder in interval 1, a gain that was not measured. It is off because the judge fails
+	// such a dispatch. Turn it on for workloads that check/run judges. See journal/undispatched.md.
 	Undispatched bool `json:"undispatched,omitempty"`
 	// Method is how the pool finds its dispatch: ADMM, or empty for bids.
 	Method string `json:"method,omitempty"`
