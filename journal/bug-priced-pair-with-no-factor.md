@@ -4,8 +4,13 @@
 
 **Cause.** Beside a series capacitor, that loss would have thrown over 100,000 MW onto a tie, so it counted only for the pairs that the stand-in named. A region is never told of a pair in which its outage has no part. The pool was left with no outage at all.
 
-**Fix.** Such a loss now stays on the list of outages, and counts for every branch that no outage moves. Still open for a branch in a loop that this one outage happens to leave alone. Counting every pair whose factor is zero would mend that, but a leader and an agent might differ on what rounds to zero, so we have not built it.
+**Fix.** Such a loss now stays on the list of outages, and counts for every branch on which its factor is 10⁻⁷ or less: a radial one, one in a loop that it leaves alone, or one of its own region.
+A leader and an agent might round a factor differently. So an agent demands such a pair only if it finds a factor a thousand times smaller, and takes a priced one by the factor that it states, once that proves true.
 
-**Test.** `TestAPricedPairOnARadialLineOutlastsTheStandInsVastOutage` in `internal/power/coordinator`. `TestAPricedPairOnALoopThatAVastOutageLeavesAloneOutlastsItsRegion` is expected to fail.
+Still open for a pair that had no factor when it was priced, and gains one by a neighbour's switching while the region is away. Only its name could keep it then. To tell a region of the pairs in which its outage has no part
+would change the boundary values of every dispatch with a priced feeder, so we have not built that. To count the outage wherever it throws little would let a liar's stand-in overload every distant line.
+
+**Test.** In `internal/power/coordinator`, `TestAPricedPairOnARadialLineOutlastsTheStandInsVastOutage`, `TestAPricedPairOnALoopThatAVastOutageLeavesAloneOutlastsItsRegion` and `TestAPricedPairOnTheAbsentRegionsOwnFeederOutlastsItsVastOutage`.
+`TestAPricedPairThatGainsAFactorWhileItsVastOutagesRegionIsAbsentIsKept` is expected to fail.
 
 **Cost.** Those outages are now shown in briefs. It is a rule of format 2.
