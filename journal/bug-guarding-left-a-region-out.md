@@ -6,6 +6,7 @@
 
 **Fix.** An outage that is published as unchecked has ten times the allowance for rounding, which is 0.5 MW at the largest factor. No promise of 0.01 MW is made for it. With the allowance lifted, an outside judge found that workload at most 0.23 MW over a rating after the outage. With no guard it had been 343,000 MW over.
 A screening keeps only a line's two worst outages, so at first two unchecked ones within that allowance could hide a breach after one that is checked. The checked ones are now also screened by themselves.
+Since then the wider allowance has gone: an unchecked outage is [held at the unrounded outputs](bug-rounding-beside-a-large-factor.md).
 
 **Test.** `TestRoundedOutputsBesideAnUncheckedOutageLeaveNoRegionOut` in `internal/power/coordinator`. It passed before those outages were guarded against, and failed after. `TestUncheckedOutagesDoNotHideABreachAfterOneThatIsChecked` fails without the second screening.
 

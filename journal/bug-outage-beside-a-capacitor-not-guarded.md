@@ -6,7 +6,12 @@
 
 **Fix.** Its pairs are now kept up to a factor of 10,000, and that workload passes. Above 1,000 the outage still counts as unchecked, since it may be held to worse than 0.01 MW. We tuned random workloads to such factors. Before, the judge failed 169 of 190 (factors up to 20,000). Now it fails 74 of 462 (up to 9,900). Of those, 71 are misses of under 0.4 MW, and two have another outage that is beyond the bound. In the two such misses that we traced, at lower factors, the judge had taken an island's few spare watts out at another bus than ours. The first version refused an interval in 3 of the 462, two of them because the factor magnified the last digits of a shadow price. So the exact checks of prices now allow up to ten times as much, in a region that shares in such a pair. The third [has its own page](bug-guarding-left-a-region-out.md).
 
-Still open above 10,000. We tried a bound of 20,000: flows were then up to 0.7 MW out, and bus prices no longer followed from the shadow prices. Also open: a shadow price has six decimals, so at a factor of 4,000 the bus prices can differ by a cent from those that it gives. More decimals would change the published format.
+Still open above 10,000, where the outage is published as unchecked. We tried bounds of 100,000 and a million on tuned grids. With all four penalty prices the first failed no solve, though two answers in three were out by over 0.01 MW or half a cent.
+But where the flow on the lost branch cannot be brought to nothing, the pair is priced at its cap, and the factor carries that to bus prices of 10⁸ and more. Of 12,000 draws without prices for shortage and surplus, 23 more then had a region left out or the interval refused, and with
+phase shifters 5 more. Any region on the loop could bring that about, so we kept the bound. At a million, solves failed even with every price set.
+
+Also open: a shadow price has six decimals, so where a limit is magnified 10,000 times, with or without an outage, the bus prices that it gives can be half a cent from the published ones. Those are right, and so is the shadow price, to its last digit.
+No figure of six decimals is nearer. More decimals would change how a dispatch's digest is made, so that every verifier written so far would reject these dispatches. We have not built that.
 
 **Test.** In `internal/power/coordinator`, `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` and `TestAPairWithAFactorOfThousandsLeavesNoRegionOut`. `TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst` and `TestAPairWithAFactorOfThousandsHasAShadowPriceThatGivesTheBusPrices` are expected to fail.
 

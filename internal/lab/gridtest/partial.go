@@ -52,7 +52,7 @@ func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool
 		}
 	}
 	if regions[0].ContingencyPriceCap == 0 {
-		_, _, _ = eachOutage(regions, regions[0].Contingencies.Has, func(_ grid.Branch, rest *network, limited []grid.Branch) error {
+		_, _ = Security{Listed: regions[0].Contingencies.Has}.eachOutage(regions, func(_ grid.Branch, rest *network, limited []grid.Branch) error {
 			idleMW, _ := rest.flows(nil)
 			for _, b := range limited {
 				if b.EmergencyMW > 0 {

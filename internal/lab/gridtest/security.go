@@ -58,31 +58,46 @@ func (s *Security) KeepPriced(regions []*grid.Region, covering map[int]map[[2]in
 	}
 }
 
-// mostFactor is the most MW that a branch may carry for each MW that an outage displaces. Beyond it, the documents
-// call the network that is left singular. Its limits must hold even so, up to mostGuardedFactor.
+// mostFactor is the most MW that a branch may carry, after an outage, for each MW that is sent between two buses by way of the lost branch. Beyond it, the
+// documents call the network that is left singular. Its limits must hold even so, while no LODF is above mostGuardedFactor.
 const mostFactor, mostGuardedFactor = 1e3, 1e4
 
-// eachOutage calls do with the network that each contingency leaves, and the branches that are limited in it. It counts those that
-// would split an island or leave it singular. If only lines of the outage's own region are beyond guarding, the other regions' are still limited.
-func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (skipped, singulars int, _ error) {
+// A tally counts the outages that would split an island, those that their owners can see to leave it singular, and all that do.
+type tally struct{ skipped, seenSingular, singular int }
+
+// eachOutage calls do with the network that each contingency leaves, and the branches that are limited in
+// it. If only lines of the outage's own region are beyond guarding, the other regions' are still limited.
+func (s Security) eachOutage(regions []*grid.Region, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (count tally, _ error) {
 	owner := map[int]int{} // of each line; 0 for a tie
 	for _, r := range regions {
 		for _, l := range r.Lines {
 			owner[l.ID] = r.ID
 		}
 	}
-	for _, k := range assemble(regions).branches {
-		if grid.IsEquivalent(k.ID) || listed != nil && !listed(k.ID) {
+	whole := assemble(regions)
+	for _, k := range whole.branches {
+		if grid.IsEquivalent(k.ID) || s.Listed != nil && !s.Listed(k.ID) {
 			continue
 		}
 		n := assemble(without(regions, k.ID))
-		factors, limited := n.largestFactors(k, owner), n.branches
 		if n.island[n.index[k.From]] != n.island[n.index[k.To]] {
-			skipped++
+			count.skipped++
 			continue
 		}
-		if exceeds(max(factors[0], factors[owner[k.ID]]), mostFactor) {
-			singulars++
+		factors, limited, priced, largest := map[int]float64{}, n.branches, 0.0, 0.0 // the first by owner
+		for i, factor := range n.factors(k) {
+			id := n.branches[i].ID
+			factors[owner[id]], largest = max(factors[owner[id]], math.Abs(factor)), max(largest, math.Abs(factor))
+			if s.Shadow[[2]int{id, k.ID}] != 0 {
+				priced = max(priced, math.Abs(factor))
+			}
+		}
+		seenSwing, swing := whole.swings(k, regions)
+		if exceeds(seenSwing*max(factors[0], factors[owner[k.ID]], priced), mostFactor) {
+			count.seenSingular++
+		}
+		if exceeds(swing*largest, mostFactor) {
+			count.singular++
 		}
 		if exceeds(factors[0], mostGuardedFactor) {
 			continue
@@ -91,21 +106,47 @@ func eachOutage(regions []*grid.Region, listed func(branch int) bool, do func(lo
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
 		if err := do(k, n, limited); err != nil {
-			return 0, 0, err
+			return tally{}, err
 		}
 	}
-	return skipped, singulars, nil
+	return count, nil
 }
 
-// largestFactors has, for each owner, the most that its branches carry of 1 MW sent between the ends of one that is lost.
-func (n *network) largestFactors(lost grid.Branch, owner map[int]int) map[int]float64 {
-	sent, factors := make([]float64, len(n.buses)), map[int]float64{}
+// factors has what each branch carries of 1 MW sent between the ends of one that is lost.
+func (n *network) factors(lost grid.Branch) []float64 {
+	sent := make([]float64, len(n.buses))
 	sent[n.index[lost.From]], sent[n.index[lost.To]] = 1, -1
 	_, flowMW := n.drive(sent, func(grid.Branch) float64 { return 0 })
-	for i, b := range n.branches {
-		factors[owner[b.ID]] = max(factors[owner[b.ID]], math.Abs(flowMW[i]))
+	return flowMW
+}
+
+// swings returns the most that a branch carries of 1 MW sent between two buses, and at least 1. The first
+// figure is for the buses that its owner knows, which are its own and the ends of ties, and the second for all.
+func (n *network) swings(k grid.Branch, regions []*grid.Region) (seen, all float64) {
+	if !slices.ContainsFunc(n.branches, func(b grid.Branch) bool { return b.MWPerRad < 0 }) {
+		return 1, 1
 	}
-	return factors
+	known := map[int]bool{}
+	for _, r := range regions {
+		owns := slices.ContainsFunc(r.Buses, func(b grid.Bus) bool { return b.ID == k.From })
+		for _, b := range r.Buses {
+			known[b.ID] = known[b.ID] || owns
+		}
+		for _, t := range r.Ties {
+			known[t.From], known[t.To] = true, true
+		}
+	}
+	var seenShares, shares []float64
+	for i, share := range n.shares(k) {
+		if n.island[i] != n.island[n.index[k.From]] {
+			continue
+		}
+		if shares = append(shares, share); known[n.buses[i].ID] {
+			seenShares = append(seenShares, share)
+		}
+	}
+	spread := func(shares []float64) float64 { return max(1, slices.Max(shares)-slices.Min(shares)) }
+	return spread(seenShares), spread(shares)
 }
 
 // CheckSecure is CheckOptimal under N-1. It takes each branch out in turn and solves the flows afresh.
@@ -126,7 +167,7 @@ type Pulls struct {
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
-	skipped, singular, err := eachOutage(regions, s.Listed, func(k grid.Branch, n *network, limited []grid.Branch) error {
+	count, err := s.eachOutage(regions, func(k grid.Branch, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(d.injections())
 		for _, b := range limited {
 			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
@@ -147,8 +188,9 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	if err != nil {
 		return Pulls{}, err
 	}
-	if (skipped != s.Skipped || singular != s.Singular) && len(s.Optional) == 0 || priced != len(s.Shadow) {
-		return Pulls{}, fmt.Errorf("%d contingencies are skipped and %d singular, not %d and %d, or a priced pair is none", skipped, singular, s.Skipped, s.Singular)
+	if (count.skipped != s.Skipped || s.Singular < count.seenSingular || s.Singular > count.singular) && len(s.Optional) == 0 || priced != len(s.Shadow) {
+		return Pulls{}, fmt.Errorf("%d contingencies are skipped and %d to %d singular, not %d and %d, or a priced pair is none",
+			count.skipped, count.seenSingular, count.singular, s.Skipped, s.Singular)
 	}
 	for _, b := range whole.branches {
 		if rateMW := s.RatesMW[b.ID]; rateMW > 0 && exceeds(worstMW[b.ID]-rateMW-s.OverMW[b.ID], ToleranceMW) {

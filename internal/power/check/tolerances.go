@@ -44,6 +44,12 @@ const (
 	ProvenTolerance  ToleranceFactor = 10
 )
 
+// roundedToleranceMW is for a line's flow at published outputs, whose rounding the region's series capacitors magnify so
+// many times. It never passes what it takes to prove a fault, so every region's lines have the same rule in a proof.
+func roundedToleranceMW(magnification float64, k ToleranceFactor) float64 {
+	return max(k*signedOverloadMW, min(k, 1)*min(magnification*model.LastDecimal, ProvenTolerance*signedOverloadMW))
+}
+
 // RoundingOf widens a tolerance on prices so high that rounding would fill it.
 func RoundingOf(prices []float64) float64 { return max(1, dense.Largest(prices)/1e6) }
 

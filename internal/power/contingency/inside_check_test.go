@@ -6,18 +6,21 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// A screening keeps only a line's two worst outages. Here those are unchecked, and within their wider allowance.
+// A screening keeps only a line's two worst outages. Here those are unchecked, and rounding has broken their pairs.
 func TestUncheckedOutagesDoNotHideABreachAfterOneThatIsChecked(t *testing.T) {
-	v := &Survey{inside: &Inside{}, factors: [][]float64{nil, {8000, 0, 0, 0}, {9000, 0, 0, 0}, {1, 0, 0, 0}}}
+	v := &Survey{inside: &Inside{}, factors: [][]float64{nil, {8000, 0, 0, 0}, {9000, 0, 0, 0}, {1, 0, 0, 0}}, swings: map[int]float64{4: 1}}
 	for id := 1; id <= 4; id++ {
 		v.inside.lines, v.lines = append(v.inside.lines, grid.Branch{ID: id}), append(v.lines, &branch{id: id})
 	}
 	give := Give{OverMW: func(int) float64 { return 0 }, RelaxationMW: func(int, int, float64) float64 { return 0 }}
 	f := Flows{MW: []float64{0, 100.3 / 8000, 100.4 / 9000, 100}, RatesMW: []float64{100, 0, 0, 0}, Give: give}
-	if err := v.Check(f, 1); err != nil {
+	if err := v.CheckRounded(f, 1); err != nil {
 		t.Error(err)
 	}
-	if f.MW[3] = 100.2; v.Check(f, 1) == nil {
-		t.Error("the line is 0.2 MW over after an outage that is published as checked")
+	if v.Check(f, 1) == nil {
+		t.Error("unrounded outputs have no such excuse")
+	}
+	if f.MW[3] = 100.006; v.CheckRounded(f, 1) == nil {
+		t.Error("the line is 0.006 MW over after an outage that is published as checked")
 	}
 }

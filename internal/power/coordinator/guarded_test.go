@@ -58,12 +58,9 @@ func TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst(t *testing.T) {
 	}
 }
 
-// The loss of line 4 has a factor of about 830 on the capacitor, and an output at bus 1 twenty times that. So the rounding
-// of the outputs breaks that pair by more than its region allows for.
+// The loss of line 4 has a factor of about 830 on the capacitor, and an output at bus 1 twenty times that. So the
+// rounding of the outputs can break that pair by 0.01 MW, and the outage must count as unchecked.
 func TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut(t *testing.T) {
-	if openbug.Expect(t, `honest region 1 would be left out`) {
-		return
-	}
 	playBesideCapacitor(t, -1.04994)
 }
 
@@ -84,7 +81,8 @@ func playBesideCapacitor(t *testing.T, capacitorPU float64) {
 		for i, b := range [][4]float64{{1, 2, capacitorPU, 400}, {1, 3, 1, 0}, {2, 3, 0.05, 0}, {2, 3, 0.01, 0}, {3, 4, 0.1, 0}} {
 			c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: int(b[0]), To: int(b[1]), InService: true, ReactancePU: b[2], EmergencyMW: b[3]})
 		}
-		if iv, err := newTestPool().play(underEveryOutage(c.Split(map[int]int{1: 1, 2: 1, 3: 1, 4: 2}))); iv.results == nil {
+		data := underEveryOutage(c.Split(map[int]int{1: 1, 2: 1, 3: 1, 4: 2}))
+		if iv, err := newTestPool().play(data); iv.results == nil || iv.security(data).Singular == 0 {
 			t.Fatalf("step %d: %v", step, err)
 		}
 	}

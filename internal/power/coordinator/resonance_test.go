@@ -9,7 +9,6 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
-	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -22,14 +21,7 @@ func compensatedRing(factor float64) []*grid.Region {
 
 func TestNoUpdateIsIssuedOrCountersignedOnANetworkThatResonates(t *testing.T) {
 	for factor, want := range map[float64]check.Verdict{990: check.Follows, 1010: check.Doubtful} {
-		var in []model.Input
-		for _, data := range compensatedRing(factor) {
-			e, report, err := region.New().Open(data)
-			if err != nil {
-				t.Fatal(err)
-			}
-			in = append(in, model.Input{Region: data.ID, Equivalent: e, Report: report})
-		}
+		in := openAll(t, compensatedRing(factor))
 		leader := NewSolver(grid.Penalties{})
 		_, err := leader.Solve(in)
 		if unfit, _ := errors.AsType[*Unfit](err); (unfit != nil && unfit.Region == 1) != (want == check.Doubtful) {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -22,6 +23,10 @@ type whole struct {
 	// costs is 1, or 0 if the solve only looks for the least overload of the limits that are hard.
 	costs float64
 
+	edges      []sparse.Edge
+	size       int     // the number of buses
+	buses      [][]int // of each region that is present
+	bounded    []boundedFlow
 	firstEdge  []int              // of each region's lines
 	branches   map[int]wholeFlow  // by ID
 	outputs    [][][]ipm.Response // by region, unit and piece
@@ -48,10 +53,10 @@ type wholeRating struct {
 func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
 		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[contingency.Name]bool{}}
-	buses := w.join()
+	w.join()
 	for i, r := range c.regions {
 		if r != nil {
-			w.addRegion(i, buses[i])
+			w.addRegion(i, w.buses[i])
 		}
 	}
 	for j := range m.Rows {
@@ -60,19 +65,31 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 			w.imbalances = append(w.imbalances, w.problem.AddOffer(m.Roots[j], r.LowMW, r.HighMW, 0, 0))
 		case r.Sum != nil:
 			w.addSum(r.Sum.Sum)
+			if !slices.ContainsFunc(r.Sum.Rows, w.isHeld) {
+				flow, highMW := w.limitOf(r.Sum.Sum)
+				w.bounded = append(w.bounded, boundedFlow{r.Input, flow, math.Inf(-1), highMW})
+			}
 		case j < m.FirstLine[0] || c.regions[r.Input] == nil:
 			flow := drivenBy(r.Terms, r.Start)
 			w.branches[r.Key.Branch] = wholeFlow{flow, r.ShiftMW + r.HeldMW}
 			if r.HighMW-r.LowMW < model.MaxUnitMW {
 				w.addRating(r.Key, flow, r.LowMW-r.ShiftMW, r.HighMW-r.ShiftMW)
 			}
+			if !w.isHeld(j) {
+				w.bounded = append(w.bounded, boundedFlow{r.Input, flow, r.LowMW - r.ShiftMW, r.HighMW - r.ShiftMW})
+			}
 		}
 	}
 	return w
 }
 
-// join makes the network, and returns the buses of each region that is present.
-func (w *whole) join() (buses [][]int) {
+// isHeld reports whether a branch's row is of an absent region's line.
+func (w *whole) isHeld(row int) bool {
+	return row >= w.market.FirstLine[0] && w.regions[w.market.Rows[row].Input] == nil
+}
+
+// join makes the network.
+func (w *whole) join() {
 	m, buses := w.market, make([][]int, len(w.in))
 	injectionsMW, edges := make([]float64, len(m.ShiftMW)), slices.Clone(m.Edges[len(m.Edges)-len(m.Ties):])
 	for i, r := range w.regions {
@@ -99,11 +116,10 @@ func (w *whole) join() (buses [][]int) {
 			}
 		}
 	}
-	w.problem = ipm.New(edges, injectionsMW)
+	w.problem, w.edges, w.buses, w.size = ipm.New(edges, injectionsMW), edges, buses, len(injectionsMW)
 	for bus, mw := range m.ShiftMW { // a tie's shift may be so large that a plain sum would round the bus's own load
 		w.problem.Inject(bus, mw)
 	}
-	return buses
 }
 
 // drivenBy restates the terms of a tie or of an absent region's line as FlowAt sums them.
@@ -126,6 +142,7 @@ func (w *whole) addRegion(i int, buses []int) {
 		if line.LimitMW > 0 {
 			bound := model.BoundMW(line.LimitMW, model.BranchRelaxationMW(line.ID, w.market.RelaxationMW))
 			w.addRating(market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}, flow, -bound-line.ShiftMW, bound-line.ShiftMW)
+			w.bounded = append(w.bounded, boundedFlow{i, flow, -bound - line.ShiftMW, bound - line.ShiftMW})
 		}
 	}
 }

@@ -124,7 +124,7 @@ func monitorPairs(n *interior.Network, monitored []*monitoredLine, note *conting
 }
 
 // checkOwnPairs sees that, at a result's published outputs, each of the region's lines holds after the
-// loss of any other.
+// loss of any other that counts as checked.
 func (r *Region) checkOwnPairs(own *model.Result, k check.ToleranceFactor) error {
 	if r.screening.inside == nil {
 		return nil
@@ -135,5 +135,5 @@ func (r *Region) checkOwnPairs(own *model.Result, k check.ToleranceFactor) error
 		angles.Coarse[pieces[0].BusIndex] += listed[pieces[0].Source]
 	}
 	r.Network.Spread(angles, b.WideAngles())
-	return r.screening.survey.Check(r.screening.flows(angles, &model.Slice{Pricing: b.Pricing, Elsewhere: b.Elsewhere, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}), k)
+	return r.screening.survey.CheckRounded(r.screening.flows(angles, &model.Slice{Pricing: b.Pricing, Elsewhere: b.Elsewhere, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}), k)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
 )
@@ -14,7 +15,8 @@ import (
 // that carry most under some arbitrary injections are measured. A loop that resonates stands out under almost any.
 const (
 	measuredCapacitors = 16
-	probes             = 4
+	measuredRows       = 2
+	probeCount         = 4
 	factoredEdgeNs     = 100
 )
 
@@ -37,8 +39,12 @@ func (n *Network) Magnification(meter *Meter) Magnification {
 	return *n.magnification
 }
 
+func (n *Network) hasCapacitor() bool {
+	return slices.ContainsFunc(n.Edges, func(e sparse.Edge) bool { return e.Weight < 0 })
+}
+
 func (n *Network) measure(meter *Meter) (most Magnification) {
-	if !slices.ContainsFunc(n.Edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+	if !n.hasCapacitor() {
 		return most
 	}
 	var capacitors []int
@@ -52,7 +58,7 @@ func (n *Network) measure(meter *Meter) (most Magnification) {
 	}
 	meter.Add(int64(n.Factor.Size()+len(n.Edges)), factoredEdgeNs)
 	wide := model.AnyStiff(n.Edges)
-	for _, i := range n.busiest(capacitors, wide) {
+	for _, i := range n.busiest(capacitors) {
 		e, ptdf := n.Edges[i], sparse.NewVector(make([]float64, len(n.Island)), wide)
 		ptdf.Move(e.From, e.To, e.Weight, 1)
 		ptdf.Solve(n.Factor, sparse.Vector{})
@@ -73,22 +79,13 @@ func (n *Network) gainBehind(edge int) float64 {
 	return max(1, float64(n.Equivalents[n.Owner(n.Edges[edge].From)].Gain)/model.OrdinaryGain)
 }
 
-// busiest picks the capacitors to measure. The injections depend on every weight, so that no region can shape a loop to miss them.
-func (n *Network) busiest(capacitors []int, wide bool) []int {
+// busiest picks the capacitors to measure.
+func (n *Network) busiest(capacitors []int) []int {
 	if len(capacitors) <= measuredCapacitors {
 		return capacitors
 	}
-	var seed uint64
-	for _, e := range n.Edges {
-		seed = rand.NewPCG(seed, math.Float64bits(e.Weight)).Uint64()
-	}
-	random, carriedMW := rand.New(rand.NewPCG(seed, 0)), make([]float64, len(n.Edges))
-	for range probes {
-		angles := sparse.NewVector(make([]float64, len(n.Island)), wide)
-		for bus := range angles.Coarse {
-			angles.Coarse[bus] = float64(random.Float64()) - 0.5
-		}
-		angles.Solve(n.Factor, sparse.Vector{})
+	carriedMW := make([]float64, len(n.Edges))
+	for _, angles := range n.probes() {
 		for _, i := range capacitors {
 			e := n.Edges[i]
 			carriedMW[i] += math.Abs(n.gainBehind(i) * e.Weight * angles.Between(e.From, e.To))
@@ -96,4 +93,53 @@ func (n *Network) busiest(capacitors []int, wide bool) []int {
 	}
 	slices.SortStableFunc(capacitors, func(a, b int) int { return cmp.Compare(carriedMW[b], carriedMW[a]) })
 	return capacitors[:measuredCapacitors]
+}
+
+// probes are the angles of a factored network under arbitrary injections. Those depend on every weight, so that no region can shape a loop to miss them.
+func (n *Network) probes() []sparse.Vector {
+	if n.probed != nil {
+		return n.probed
+	}
+	var seed uint64
+	for _, e := range n.Edges {
+		seed = rand.NewPCG(seed, math.Float64bits(e.Weight)).Uint64()
+	}
+	random, wide := rand.New(rand.NewPCG(seed, 0)), model.AnyStiff(n.Edges)
+	for range probeCount {
+		angles := sparse.NewVector(make([]float64, len(n.Island)), wide)
+		for bus := range angles.Coarse {
+			angles.Coarse[bus] = float64(random.Float64()) - 0.5
+		}
+		angles.Solve(n.Factor, sparse.Vector{})
+		n.probed = append(n.probed, angles)
+	}
+	return n.probed
+}
+
+// MostCarried is the most that a tie, or a line that a region present monitors, carries of 1 MW sent between two boundary buses.
+// It measures only the busiest few under the probes, and is 0 if no capacitor shows. Every processor gets the same bits.
+func (m *Problem) MostCarried() (most float64) {
+	hasGain := func(e *model.Equivalent) bool { return e.Gain > 0 }
+	if !m.hasCapacitor() && !slices.ContainsFunc(m.Equivalents, hasGain) || m.Factorise() != nil {
+		return 0
+	}
+	var rows []int
+	carriedMW := make([]float64, m.FirstSum())
+	for j, r := range m.Rows[:m.FirstSum()] {
+		if len(r.Terms) == 0 || j >= m.FirstLine[0] && m.In[r.Input].StandIn != nil {
+			continue
+		}
+		for _, angles := range m.probes() {
+			carriedMW[j] += math.Abs(contingency.FlowAt(r.Terms, angles.From(r.Start)))
+		}
+		rows = append(rows, j)
+	}
+	slices.SortStableFunc(rows, func(a, b int) int { return cmp.Compare(carriedMW[b], carriedMW[a]) })
+	for _, j := range rows[:min(len(rows), measuredRows)] {
+		r, shares := &m.Rows[j], sparse.NewVector(make([]float64, len(m.Island)), len(m.probed[0].Fine) > 0)
+		model.PullOn(shares.From(r.Start), r.Terms, 1)
+		shares.Solve(m.Factor, sparse.Vector{})
+		most = max(most, slices.Max(shares.Coarse)-slices.Min(shares.Coarse))
+	}
+	return most
 }

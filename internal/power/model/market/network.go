@@ -25,6 +25,7 @@ type Network struct {
 	Factor *sparse.Factor // made on first need; a check has none, unless there are capacitors
 
 	magnification *Magnification
+	probed        []sparse.Vector // see probes
 }
 
 // A Tie is one that is in service, as both its ends describe it.

@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/ipm"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// Outputs are published to the watt. A region checks its lines at its own rounded outputs, with its boundary held, and a network
+// that resonates is not solved at all. But capacitors inside regions can magnify an output on its way to the boundary, and a flow
+// on its way in. Each of those may be within its bound while their product is not. Only the central solve has the whole
+// network. So an interval ends there if a limit is very sensitive, and that solve works out what the rounding does.
+
+// sensitive reports whether a branch that a market limits carries so much of a transfer that only the central solve may end the interval.
+func sensitive(m *market.Problem) bool { return m.MostCarried() > mostCarriedInRounds }
+
+// A boundedFlow is a rating or an interface's limit, as bounds on what the whole's angles drive. It has no absent region's
+// line in it. Those are that region's word, and could otherwise have others left out for as long as it stayed away.
+type boundedFlow struct {
+	input         int
+	flow          ipm.Flow
+	lowMW, highMW float64
+}
+
+// checkRounding returns an *Unfit if the optimum's outputs, once rounded, would move a flow that is at its limit by more than a dispatch may be wrong by.
+func (w *whole) checkRounding() error {
+	if !slices.ContainsFunc(w.edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+		return nil
+	}
+	slack := make([]bool, w.size)
+	for _, root := range w.market.Roots {
+		slack[root] = true
+	}
+	factor, err := sparse.Eliminate(w.edges, slack)
+	if err != nil {
+		return &model.Failure{Cause: err.Error()}
+	}
+	roundingMW := make([][]float64, len(w.regions))
+	for i, r := range w.regions {
+		if r != nil {
+			roundingMW[i] = r.RoundingMW(w.outputsMW[i])
+		}
+	}
+	change := sparse.NewVector(make([]float64, w.size), true)
+	for i := range roundingMW {
+		for at, mw := range roundingMW[i] {
+			change.Coarse[w.buses[i][at]] += mw
+		}
+	}
+	change.Solve(factor, sparse.Vector{})
+	for _, b := range w.bounded {
+		movedMW := 0.0
+		for _, e := range b.flow {
+			movedMW += float64(e.Weight * change.Between(e.From, e.To))
+		}
+		if math.Abs(movedMW) <= mostRoundedMW {
+			continue
+		}
+		if mw := w.problem.FlowMW(b.flow); min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
+			return w.magnifier(b, factor, roundingMW)
+		}
+	}
+	return nil
+}
+
+// magnifier picks the region to leave out for a flow that rounding moves too far. That is the one whose rounding
+// moves it most, unless that rounding is of an ordinary size, and the lines of the flow's own region magnify more than that one's do.
+func (w *whole) magnifier(b boundedFlow, factor *sparse.Factor, roundingMW [][]float64) *Unfit {
+	shares := sparse.NewVector(make([]float64, w.size), true)
+	for _, e := range b.flow {
+		shares.Move(e.From, e.To, e.Weight, -1)
+	}
+	shares.Solve(factor, sparse.Vector{})
+	blamed, mostMW := -1, 0.0
+	for i := range roundingMW {
+		movedMW := 0.0
+		for at, mw := range roundingMW[i] {
+			movedMW += float64(shares.Coarse[w.buses[i][at]] * mw)
+		}
+		if w.regions[i] != nil && (blamed < 0 || math.Abs(movedMW) > mostMW) {
+			blamed, mostMW = i, math.Abs(movedMW)
+		}
+	}
+	source := w.regions[blamed].Region.Network
+	ordinary := source.AtBoundaryMW(roundingMW[blamed]) < mostRoundedMW/mostCarriedInRounds
+	if own := w.regions[b.input]; ordinary && own != nil && own.Region.Network.Magnification() > source.Magnification() {
+		blamed = b.input
+	}
+	return &Unfit{Region: w.in[blamed].Region, Loop: fmt.Sprintf(
+		"series compensation all but cancels a loop: the outputs' last decimals would move a flow that is at its limit by over %v MW", mostRoundedMW)}
+}
