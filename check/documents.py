@@ -224,10 +224,19 @@ def confirmation(voters, when, outcome):
     return digest("confirmation", raw(voters), uint(*ballot(when)), raw(outcome))
 
 
+def shadow_price(value):
+    return signed_int(10**15) + signed_int(steps(value, 9)) if steps(value, 9) % 1000 else signed_int(steps(value, 6))
+
+
 def series(entries, key, field, differences=False):
-    ids, values = [0] + [e[key] for e in entries], [0] + [steps(e[field], 6) for e in entries]
-    return uint(len(entries)) + b"".join(uint(ids[i + 1] - ids[i]) + signed_int(values[i + 1] - values[i] * differences)
-                                         for i in range(len(entries)))
+    ids, values = [0] + [e[key] for e in entries], [0] + [e[field] for e in entries]
+
+    def value(i):
+        if field == "shadow_price":
+            return shadow_price(values[i + 1])
+        return signed_int(steps(values[i + 1], 6) - steps(values[i], 6) * differences)
+
+    return uint(len(entries)) + b"".join(uint(ids[i + 1] - ids[i]) + value(i) for i in range(len(entries)))
 
 
 def doubles(*figures):
@@ -250,7 +259,7 @@ def listing(d, r):
     need(len(over) == len(overloads) and over.keys() <= set(map(limit, constraints)), f"region {r['region']} has an overload that is not sealed")
     if not constraints and not any(counts):
         return b""
-    return listed(constraints, lambda c: uint(*limit(c)) + signed_int(steps(c["shadow_price"], 6)) + signed_int(steps(over.pop(limit(c), 0), 6))) + uint(*counts)
+    return listed(constraints, lambda c: uint(*limit(c)) + shadow_price(c["shadow_price"]) + signed_int(steps(over.pop(limit(c), 0), 6))) + uint(*counts)
 
 
 def leaf(d, r, roster):

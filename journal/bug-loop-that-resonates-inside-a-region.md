@@ -2,6 +2,8 @@
 
 **How it showed.** We drew 20,000 small grids without contingencies, and tuned one capacitor in each. In 28 the published outputs put a line from 0.01 to 0.3 MW over its limit, and nothing was listed. In each, 1 MW between two buses drove over 18,000 through some line.
 
+**Found by.** A sweep of small grids with a tuned capacitor, under the independent check.
+
 **Cause.** The bound of 1,000 goes by the equivalents. A capacitor inside a region also magnifies the rounding of an output on its way to the boundary, and a flow on its way in. Each region checked its lines with its boundary held, so nobody saw the product.
 A [region's stated gain](bug-two-loops-that-multiply.md) bounds the second of those, but not the first. With that bound alone, one of 6,000 such grids still had a line 0.03 MW over.
 

@@ -10,9 +10,8 @@ Still open above 10,000, where the outage is published as unchecked. We tried bo
 But where the flow on the lost branch cannot be brought to nothing, the pair is priced at its cap, and the factor carries that to bus prices of 10⁸ and more. Of 12,000 draws without prices for shortage and surplus, 23 more then had a region left out or the interval refused, and with
 phase shifters 5 more. Any region on the loop could bring that about, so we kept the bound. At a million, solves failed even with every price set.
 
-Also open: a shadow price has six decimals, so where a limit is magnified 10,000 times, with or without an outage, the bus prices that it gives can be half a cent from the published ones. Those are right, and so is the shadow price, to its last digit.
-No figure of six decimals is nearer. More decimals would change how a dispatch's digest is made, so that every verifier written so far would reject these dispatches. We have not built that.
+The rounding of such a pair's shadow price [has its own page](bug-shadow-price-with-too-few-decimals.md).
 
-**Test.** In `internal/power/coordinator`, `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` and `TestAPairWithAFactorOfThousandsLeavesNoRegionOut`. `TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst` and `TestAPairWithAFactorOfThousandsHasAShadowPriceThatGivesTheBusPrices` are expected to fail.
+**Test.** In `internal/power/coordinator`, `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` and `TestAPairWithAFactorOfThousandsLeavesNoRegionOut`. `TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst` is expected to fail.
 
 **Cost.** It is a rule of format 2. A region that tunes a loop can make an overload ten times as large as before. A leader who breaks a pair whose outage has a factor above 500 on a tie is stopped by the witnesses, but no proof names it.

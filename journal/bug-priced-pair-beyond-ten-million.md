@@ -2,6 +2,8 @@
 
 **How it showed.** We tuned a capacitor in 8,000 small grids, and had one region fall silent. In about ten, a pair that had a price was no longer kept, and its branch would have carried up to 42,000 MW on a rating of 105. Like all of an absent region's, the outage was published as unchecked.
 
+**Found by.** A sweep of small grids with a tuned capacitor, under the independent check.
+
 **Cause.** A priced pair of an absent region counts only while its outage would throw at most 10⁷ MW, with 1,000 MW crossing that region. An outage that is guarded against but unchecked can pass that.
 
 **Fix.** Still open. With a bound of 10⁹ MW all those pairs were kept, and no more solves failed. But the bound is there for a liar's stand-in. If such a pair is ever overloaded, its cap of $2,000 is magnified up to a million times in the bus prices,

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -112,7 +111,7 @@ func checkPenalties(o *model.Outputs, p grid.Penalties, k ToleranceFactor) error
 // and binding lines is what it shows its neighbours.
 func checkPublished(r *model.Result) error {
 	b := &r.Boundary
-	ok := slices.Equal(r.Outputs.Constraints, b.Constraints())
+	ok := b.HasConstraints(r.Outputs.Constraints)
 	for i, bus := range b.Buses {
 		price, found := r.Outputs.Price(bus)
 		ok = ok && found && dense.Within(1.5*model.LastDecimal, price-b.Prices[i])

@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // nearlySingular has a capacitor on branch 6, which cancels a loop once one of the twin branches 4 and 5 is lost, if its reactance is
@@ -40,12 +44,50 @@ func TestAPairWithAFactorOfThousandsLeavesNoRegionOut(t *testing.T) {
 	}
 }
 
-// A shadow price is published with six decimals.
+// Six decimals would not be enough.
 func TestAPairWithAFactorOfThousandsHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
+	finer := false
+	for _, b := range newTestPool().solve(t, nearlySingular(-0.1712705, 0)).boundaries {
+		listing, old := b.Listing(), b.ListingUnder(true)
+		finer = finer || !listing.Equal(&old)
+		if !listing.Equal(resend(t, &listing)) {
+			t.Errorf("the encoding changes %+v", listing)
+		}
+	}
+	if !finer {
+		t.Error("a result of format 1 is held to nine decimals")
+	}
+}
+
+func TestAShadowPriceHasOneEncodingAndAtMostNineDecimals(t *testing.T) {
+	encode := func(shadow float64) []byte {
+		return wire.Encode(&model.Listing{Sums: []model.BindingSum{{Branch: 1, Contingency: 2, Shadow: shadow}}})
+	}
+	// The two differ only in their counts of billionths. The second is a millionth, which has a shorter encoding.
+	needless := bytes.Replace(encode(999e-9), binary.AppendVarint(nil, 999), binary.AppendVarint(nil, 1000), 1)
+	if wire.Decode(encode(999e-9), new(model.Listing)) != nil || wire.Decode(needless, new(model.Listing)) == nil {
+		t.Error("a price of six decimals may be written with nine, or one of nine may not")
+	}
+	for _, s := range []model.BindingSum{{Branch: 1, Contingency: 2, Shadow: 999e-10}, {Branch: 1, Contingency: 2, Shadow: 1e6 + 999e-9}} {
+		if (&model.Listing{Sums: []model.BindingSum{s}}).Validate() == nil {
+			t.Errorf("%+v is valid", s)
+		}
+	}
+}
+
+// No outage is needed here. Some of these loops are wholly inside a region, and some also magnify what crosses it.
+func TestALineThatMagnifiesTensOfThousandsOfTimesHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
+	for _, seed := range []uint64{101708, 102569, 108375, 109729} {
+		newTestPool().solve(t, tunedGrid(seed, 1e-5, false))
+	}
+}
+
+// The pair's line magnifies an output tens of thousands of times, but its factor does not show that.
+func TestAPairWithASmallFactorOnAResonantLineHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
 	if openbug.Expect(t, `but the shadow prices make it`) {
 		return
 	}
-	newTestPool().solve(t, nearlySingular(-0.1712705, 0))
+	newTestPool().solve(t, tunedGrid(102796, 1e-5, true))
 }
 
 func TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst(t *testing.T) {

@@ -67,7 +67,7 @@ func TestAnOutageBesideATunedCapacitorIsHeldExactlyOrCountedAsUnchecked(t *testi
 			case iv.results == nil:
 			case iv.security(data).Singular > 0:
 				unchecked++
-			case err != nil && !onlyShadowPricesAreCoarse(err):
+			case err != nil:
 				t.Errorf("seed %d: %v", seed, err)
 			}
 		}
@@ -75,11 +75,6 @@ func TestAnOutageBesideATunedCapacitorIsHeldExactlyOrCountedAsUnchecked(t *testi
 	if unchecked < 20 {
 		t.Errorf("only %d dispatches have an unchecked outage", unchecked)
 	}
-}
-
-// See TestAPairWithAFactorOfThousandsHasAShadowPriceThatGivesTheBusPrices. The independent check looks at flows before prices.
-func onlyShadowPricesAreCoarse(err error) bool {
-	return strings.Contains(err.Error(), "but the shadow prices make it")
 }
 
 // The capacitor of these grids is inside a region. The bound on resonance catches all but seed 2229, in

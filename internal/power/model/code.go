@@ -78,7 +78,16 @@ func codeBound(c *wire.Coder, b *grid.Bound, none grid.Bound) {
 }
 
 func codeSeries[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64), differences bool) {
-	lastID, base := 0, int64(0)
+	base := int64(0)
+	codeByID(c, list, fields, func(c *wire.Coder, value *float64) {
+		if k := codeSteps(c, value, StepsPerUnit, base); differences {
+			base = k
+		}
+	})
+}
+
+func codeByID[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64), codeValue func(*wire.Coder, *float64)) {
+	lastID := 0
 	wire.Each(c, list, MaxEntries, func(c *wire.Coder, entry *T) {
 		id, value := fields(entry)
 		gap := *id - lastID
@@ -90,9 +99,7 @@ func codeSeries[T any](c *wire.Coder, list *[]T, fields func(*T) (*int, *float64
 		if c.Decoding() {
 			*id = lastID
 		}
-		if k := codeSteps(c, value, StepsPerUnit, base); differences {
-			base = k
-		}
+		codeValue(c, value)
 	})
 }
 

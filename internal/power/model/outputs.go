@@ -8,7 +8,7 @@ import (
 )
 
 // Outputs are a region's public part of a dispatch. Each list is ascending by
-// ID. MW and $/MWh have six decimals, and $/h four.
+// ID. MW and $/MWh have six decimals, and $/h four. A shadow price may have nine: see shadow.go.
 type Outputs struct {
 	Gens        []Output     // every generator; 0 MW if out of service
 	Prices      []Price      // every bus
@@ -107,7 +107,7 @@ func (o *Outputs) CodeQuantities(c *wire.Coder) {
 // CodePrices codes the rest.
 func (o *Outputs) CodePrices(c *wire.Coder) {
 	codeSeries(c, &o.Prices, (*Price).fields, true)
-	codeSeries(c, &o.Constraints, (*Constraint).fields, false)
+	codeByID(c, &o.Constraints, (*Constraint).fields, codeShadow)
 	c.Float(&o.LoadPaymentPerH)
 	c.Float(&o.GenRevenuePerH)
 }
@@ -115,9 +115,9 @@ func (o *Outputs) CodePrices(c *wire.Coder) {
 // Validate rejects outputs that the encoding would not carry exactly.
 func (o *Outputs) Validate() error {
 	if !validSeries(o.Gens, (*Output).fields) || !validSeries(o.Prices, (*Price).fields) ||
-		!validSeries(o.Constraints, (*Constraint).fields) ||
+		!validByID(o.Constraints, (*Constraint).fields, validShadow) ||
 		!validAmounts(o.Shortages, (*Unbalance).fields) || !validAmounts(o.Surpluses, (*Unbalance).fields) {
-		return errors.New("outputs must be ascending by ID, with at most six decimals and 15 digits")
+		return errors.New("outputs must be ascending by ID, with at most 15 digits and six decimals, or nine in a shadow price")
 	}
 	if !validSum(o.CostPerH, StepsPerDollar) || !onStep(o.LoadMW, StepsPerUnit) ||
 		!validSum(o.LoadPaymentPerH, StepsPerDollar) || !validSum(o.GenRevenuePerH, StepsPerDollar) {

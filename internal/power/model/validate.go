@@ -21,10 +21,14 @@ func Ascending[T any](list []T, id func(T) int) bool {
 func validRelaxation(mw float64) bool { return mw >= 0 && mw <= MaxRelaxationMW }
 
 func validSeries[T any](list []T, fields func(*T) (*int, *float64)) bool {
+	return validByID(list, fields, func(value float64) bool { return onStep(value, StepsPerUnit) })
+}
+
+func validByID[T any](list []T, fields func(*T) (*int, *float64), valid func(float64) bool) bool {
 	lastID := 0
 	for i := range list {
 		id, value := fields(&list[i])
-		if *id <= lastID || *id > MaxID || !onStep(*value, StepsPerUnit) {
+		if *id <= lastID || *id > MaxID || !valid(*value) {
 			return false
 		}
 		lastID = *id

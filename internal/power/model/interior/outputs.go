@@ -22,9 +22,15 @@ func Ratings(data *grid.Region, n *Network) (r model.Ratings) {
 	return r
 }
 
+// coarseMagnification is the most that a region's capacitors may magnify, for six decimals of a shadow price to give its bus prices.
+const coarseMagnification = 1e3
+
 // Publish lists and sums the sources' rounded amounts and the buses' prices.
 func Publish(data *grid.Region, n *Network, injectedMW map[Source]float64, prices []float64, b *model.Boundary) model.Outputs {
 	o := model.Outputs{Constraints: b.Constraints()}
+	if n.Equivalent.Gain > 0 || n.Magnification() > coarseMagnification {
+		o.Constraints = b.FineConstraints()
+	}
 	for i, bus := range data.Buses {
 		price, loadMW := model.Rounded(prices[i], model.StepsPerUnit), bus.LoadMW+bus.ShuntMW
 		shortMW := injectedMW[Source{shortage, bus.ID}]
