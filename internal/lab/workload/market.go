@@ -31,12 +31,29 @@ func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 		offset, err := explainJSON(data, err)
 		return m, errorAt(path, data, offset, err)
 	}
+	if key, offset := repeatedKey(data); offset > 0 {
+		return m, errorAt(path, data, offset, fmt.Errorf("%.40q is given twice", key))
+	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if err := setMarketKey(&m, key, keys[key], c); err != nil {
 			return grid.Market{}, errorAt(path, data, int64(bytes.Index(data, []byte(`"`+key+`"`))), err)
 		}
 	}
 	return m, nil
+}
+
+// repeatedKey finds a key that a valid JSON object has twice. The offset is 0 if there is none.
+func repeatedKey(object []byte) (key json.Token, offset int64) {
+	reader, seen := json.NewDecoder(bytes.NewReader(object)), map[json.Token]bool{}
+	_, err := reader.Token() // the brace
+	for err == nil && reader.More() {
+		key, _ = reader.Token()
+		if seen[key] {
+			return key, reader.InputOffset()
+		}
+		seen[key], err = true, reader.Decode(new(json.RawMessage))
+	}
+	return nil, 0
 }
 
 func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Case) error {

@@ -6,8 +6,8 @@ import (
 )
 
 // readNames reads the names in the rest of a statement, and leaves it to be skipped
-// as any other. Names change no answer, so those that are not plain text in braces
-// are passed over, rather than cost the case its reading.
+// as any other. Names that are not plain text in braces are passed over, rather than
+// cost the case its reading. An input that goes by one of those is then an error.
 func (p *parser) readNames(field string) {
 	ahead := *p.scanner
 	if ahead.next().text != "=" || ahead.next().text != "{" {

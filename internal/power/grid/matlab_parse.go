@@ -38,6 +38,8 @@ type parser struct {
 
 var (
 	branchingWords = []string{"if", "for", "parfor", "while", "switch", "try", "return"}
+	// A statement may follow one of these with no comma between.
+	leadingWords = []string{"else", "try", "otherwise"}
 	// These, and scripts, can change a variable that they are not seen to assign.
 	runningWords = []string{"eval", "evalc", "run", "source", "load"}
 	// Any other word that is a whole statement may be the name of a script.
@@ -77,7 +79,7 @@ func (p *parser) statement(first token) error {
 		return p.function(first)
 	case name != p.result:
 		if p.runsCode(first) {
-			return p.errorAt(first.line, "%.40s may change the case by code, which is not run: %s", first.text, resave)
+			return p.mayRunCode(first)
 		}
 		return p.skip(first)
 	}
@@ -96,6 +98,9 @@ func (p *parser) statement(first token) error {
 	case "baseMVA", "bus", "gen", "branch", "gencost", interfaceMapField, interfaceLimitsField:
 		return p.assignment(first, field)
 	case "bus_name", "gen_name", "branch_name":
+		if p.names[field] != nil { // inputs go by name, so the names that were read must be the last word
+			return p.computed(first)
+		}
 		p.readNames(field)
 	case "":
 		if len(p.tables) > 0 || p.next().text != "=" {
@@ -103,7 +108,7 @@ func (p *parser) statement(first token) error {
 		}
 		first = p.next()
 		if first.text != "struct" && first.text != "[" { // any other start may be a case of its own
-			return p.computed(token{p.result, first.line})
+			return p.computed(token{text: p.result, line: first.line})
 		}
 	}
 	return p.skip(first)
@@ -113,10 +118,17 @@ func (p *parser) statement(first token) error {
 func (p *parser) runsCode(first token) bool {
 	ahead := *p.scanner
 	second := ahead.next()
-	if second.endsStatement() && !endsWord[first.text[0]] {
+	if second.text == "(" && ahead.next().text == ")" { // a script may be called so too
+		second = ahead.next()
+	}
+	if (second.endsStatement() || second.afterComma) && !endsWord[first.text[0]] {
 		return !slices.Contains(loneWords, first.text)
 	}
 	return second.text != "=" && slices.Contains(runningWords, first.text)
+}
+
+func (p *parser) mayRunCode(first token) error {
+	return p.errorAt(first.line, "%.40s may change the case by code, which is not run: %s", first.text, resave)
 }
 
 const resave = "load the case in MATPOWER and write it out again with savecase"
@@ -147,9 +159,16 @@ func (p *parser) function(first token) error {
 // skip passes over the rest of a statement, however many lines its brackets
 // span. An assignment may hide in it after a comma, as in "if x, mpc.bus = y".
 func (p *parser) skip(first token) error {
-	depth, target := 0, token{}
+	depth, target, begins := 0, token{}, false
 	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
+		if depth == 0 && t.text != "" && (begins || t.afterComma && t != first) && p.runsCode(t) {
+			return p.mayRunCode(t)
+		}
+		begins = slices.Contains(leadingWords, t.text)
+		if target.text != "" && (t.text == "++" || t.text == "--") {
+			return p.computed(target)
+		}
 		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || isRead(field)) {
 			target = t
 		}

@@ -90,7 +90,21 @@ func (p *rawParser) winding(t rawTransformer, w int) (b CaseBranch, correction c
 		r.failf("impedance correction table %d is not in the file", number)
 		return b, 1
 	}
-	if control := math.Abs(r.number(p.windingCode, "COD", 0)); control == shifter || control == asymmetricShifter {
+	// The mode of control says what the table is of. A winding with none, such as a shifter that is held at one angle, goes by the table's range.
+	control := math.Abs(r.number(p.windingCode, "COD", 0))
+	ofShift := control == shifter || control == asymmetricShifter
+	switch {
+	case control == 0:
+		ofShift = !table.couldBeOfRatios()
+		if ofShift && table[0].setting > 0 && table.at(b.ShiftDeg) != table.at(b.Tap) {
+			r.failf("COD is 0, so impedance correction table %d could be of ratios or of degrees; give COD as -1 for the first, or -3 for the second", number)
+		}
+	case ofShift && table.couldBeOfRatios():
+		r.failf("COD makes this winding a phase shifter, but impedance correction table %d is of turns ratios", number)
+	case !ofShift && table[0].setting <= 0:
+		r.failf("COD does not make this winding a phase shifter, but impedance correction table %d is of degrees", number)
+	}
+	if ofShift {
 		return b, table.at(b.ShiftDeg)
 	}
 	return b, table.at(b.Tap)
@@ -174,6 +188,11 @@ func (p *rawParser) readCorrection(r rawRecord) {
 		}
 	}
 	p.corrections[number] = table
+}
+
+// couldBeOfRatios reports whether the table keeps to the range in which PSS/E takes its settings for turns ratios.
+func (t correctionTable) couldBeOfRatios() bool {
+	return t[0].setting >= 0.5 && t[len(t)-1].setting <= 1.5
 }
 
 // at interpolates between the table's points, and is flat beyond them.

@@ -1,0 +1,28 @@
+package grid_test
+
+import (
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
+	for code, harmless := range map[string]bool{
+		"summer_peak();":                                  false,
+		"summer_peak, x = 1;":                             false,
+		"if exist('summer_peak'), summer_peak; end":       false,
+		"if x, y = 1; else summer_peak; end":              false,
+		"try, eval('mpc.bus(:,3) = 0'); end":              false,
+		"if 1, load other.mat; end":                       false,
+		"if 1, mpc.bus(1,3)++; end":                       false,
+		"mpc.gen_name = {'a'};\nmpc.gen_name(1) = {'b'};": false,
+		"x = max(a, b), y = [c, d];":                      true,
+		"if x, fprintf('%d', x), end":                     true,
+	} {
+		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+code+"\n"))
+		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {
+			t.Errorf("%s: %v", code, err)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# Code in a MATPOWER case was passed over unless it began its line
+
+**How it showed.** Cases that ended in `summer_peak();` or `if 1, load other.mat; end` were solved as if that code were not there. So was one whose code swapped two generators' names, and an offer then went to the wrong unit.
+
+**Found by.** A tester of the clients and connectors, on the real programs.
+
+**Cause.** The reader runs no code, and so must turn away any that could change the grid. It dropped commas, and looked only at the first word of a line. It also took names to have no bearing on the answer.
+
+**Fix.** It looks at every statement, after a comma or `else` too. It knows a script that is called with empty brackets, and Octave's `++`. Names that have been read may not be assigned again. We had no MATLAB or Octave to compare with.
+
+**Test.** `TestCodeThatCouldChangeACaseIsFoundWhereverItStands`.
+
+**Cost.** Such a case must be written out again with `savecase`.
