@@ -88,6 +88,12 @@ func describeMessage(m message.Message) fields {
 		if m.Signed != nil {
 			return fields{"revision": m.Signed.Revision, "stored": m.Stored}
 		}
+	case *message.Detour:
+		if inner, err := message.Decode(m.Frame, m.From.Role, m.To.Role); err == nil {
+			carried := describeMessage(inner)
+			carried["kind"], carried["from"], carried["to"] = message.PeekName(m.Frame), m.From, m.To
+			return fields{"carried": carried}
+		}
 	case *message.Fetch:
 		return fields{"interval": m.Interval}
 	case *message.AgentStatus:
