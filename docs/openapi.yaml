@@ -102,7 +102,7 @@ paths:
         stream resumes at any replica. A replica that loses its majority ends it.
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet committed.}
-        - {name: Last-Event-ID, in: header, schema: {$ref: "#/components/schemas/Interval"}, description: Resume after this interval. It overrides `from`.}
+        - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}, description: "Resume after this interval. It overrides `from`. A stream that is given neither begins with such an `id`, and no data."}
         - {name: view, in: query, schema: {type: string, enum: [full, summary]}}
       responses:
         "200": {description: The stream., content: {text/event-stream: {}}}

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/node"
 	"tieline.dev/tieline/internal/node/console"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/mirror"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -78,7 +79,7 @@ func startConsole(ctx context.Context, address string, p *pool.Pool, config clie
 	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return "", nil, errors.Join(errors.New("--listen must be a loopback address: each reader runs a console of their own"), l.Close())
 	}
-	server := &http.Server{Handler: m.Handler(console.Handler()), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: gate.ResetIfAborted(m.Handler(console.Handler())), ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { server.Close() })
 	result := make(chan error, 1)
 	go func() {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -201,6 +202,35 @@ func TestAStreamResumesWithNoGapOrRepeat(t *testing.T) {
 		replica.Show(p)
 	}
 	resp.Body.Close()
+}
+
+// A browser reconnects with the last ID that it was sent.
+func TestAStreamThatDropsBeforeItsFirstEventResumesWithNoGap(t *testing.T) {
+	p := pooltest.New(4, 2)
+	replica, _, c := staged(t, p)
+	firstID := func(last string) string {
+		req := must(http.NewRequest("GET", c.url+"/v1/stream", nil))
+		req.Header.Set("Last-Event-ID", last)
+		resp := must(http.DefaultClient.Do(req))
+		defer resp.Body.Close()
+		for lines := bufio.NewReader(resp.Body); ; {
+			line := must(lines.ReadString('\n'))
+			if id, found := strings.CutPrefix(line, "id: "); found || line == "\n" && last == "" {
+				return strings.TrimSpace(id)
+			}
+		}
+	}
+	for newest := range 2 {
+		last := firstID("")
+		if last != strconv.Itoa(newest) {
+			t.Fatalf("after interval %d, a stream begins with the ID %q", newest, last)
+		}
+		p.Save()
+		replica.Show(p)
+		if id := firstID(last); id != strconv.Itoa(newest+1) {
+			t.Errorf("after interval %d, it resumes with interval %s", newest, id)
+		}
+	}
 }
 
 func TestProofsAreServedFromMemoryAndFromTheLedger(t *testing.T) {

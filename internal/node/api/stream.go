@@ -23,6 +23,9 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	w.Header().Set("Content-Type", eventStream)
+	if req.Header.Get("Last-Event-ID") == "" && req.URL.Query().Get("from") == "" {
+		fmt.Fprintf(w, "id: %d\n", next-1) // or a reader whose link dropped before the first event would start afresh
+	}
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.Recovering() {
 		if s.await(req.Context(), next, keepAlive) {
@@ -40,7 +43,9 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 }
 
 func (s *Server) streamStart(req *http.Request) (uint64, error) {
-	if id := req.Header.Get("Last-Event-ID"); id != "" {
+	if id := req.Header.Get("Last-Event-ID"); id == "0" {
+		return 1, nil
+	} else if id != "" {
 		last, err := parseInterval("Last-Event-ID", id)
 		return last + 1, err
 	}

@@ -149,3 +149,26 @@ func TestClientsThatDoNotReadHoldFewLargeAnswers(t *testing.T) {
 		t.Fatalf("a client that reads got %d bytes", n)
 	}
 }
+
+func TestAnAnswerThatIsGivenUpDoesNotLookWholeToACallerOfHTTP10(t *testing.T) {
+	l, p := must(net.Listen("tcp", "127.0.0.1:0")), NewPort(4, nil)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		_ = p.Serve(t.Context(), l, nil, byToken{func(w http.ResponseWriter, req *http.Request) {
+			fmt.Fprintln(w, "the first row")
+			_ = http.NewResponseController(w).Flush()
+			if req.URL.Path == "/cut" {
+				panic(http.ErrAbortHandler)
+			}
+		}}, 0, log.New(io.Discard, "", 0))
+	})
+	t.Cleanup(serving.Wait)
+	for path, whole := range map[string]bool{"/whole": true, "/cut": false} {
+		conn := must(net.Dial("tcp", l.Addr().String()))
+		must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\n\r\n", path))
+		if _, err := io.ReadAll(conn); (err == nil) != whole {
+			t.Errorf("%s ends with the error %v", path, err)
+		}
+		conn.Close()
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestRowsThatGoMissingAreHeldToTheBounds(t *testing.T) {
@@ -47,6 +48,20 @@ func TestAFileThatIsReplacedIsReadWhateverItsDate(t *testing.T) {
 	f.expect(os.WriteFile(path+".new", []byte("interval,bus,mw\n1,1,12\n"), 0o600), nil)
 	f.expect(os.Chtimes(path+".new", info.ModTime(), info.ModTime()), nil)
 	f.expect(os.Rename(path+".new", path), nil)
+	f.expect(f.poll(), nil)
+	f.expectLoads(1, false, 12, 20)
+}
+
+// This is what 'cp -p' does.
+func TestAFileThatIsOverwrittenWithItsSizeAndDateKeptIsRead(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.writeLoads("1,1,11\n"), nil)
+	path := filepath.Join(f.folder, "loads.csv")
+	info, err := os.Stat(path)
+	f.expect(err, nil)
+	time.Sleep(20 * time.Millisecond) // the kernel's clock for files moves in steps of up to 10 ms
+	f.expect(os.WriteFile(path, []byte("interval,bus,mw\n1,1,12\n"), 0o600), nil)
+	f.expect(os.Chtimes(path, info.ModTime(), info.ModTime()), nil)
 	f.expect(f.poll(), nil)
 	f.expectLoads(1, false, 12, 20)
 }

@@ -1,0 +1,13 @@
+# A table that could not be finished looked whole over HTTP/1.0
+
+**How it showed.** With one record damaged, `curl --http1.0` got 167 of a table's 301 lines, and reported success. Reverse proxies often speak that version.
+
+**Found by.** A tester of the clients and connectors, on the real programs.
+
+**Cause.** The server gave up by closing the connection. In HTTP/1.0 that is also how a whole answer ends.
+
+**Fix.** For such a caller it resets the connection, at a party's port and at `tieline console` (`gate.ResetIfAborted`).
+
+**Test.** `TestAnAnswerThatIsGivenUpDoesNotLookWholeToACallerOfHTTP10`.
+
+**Cost.** None.
