@@ -37,6 +37,7 @@ type whole struct {
 	pairs      []model.Sum
 	outputsMW  [][]float64 // by region and unit, once it is solved
 	held       map[contingency.Name]bool
+	cascade    cascade
 }
 
 // A wholeFlow is a branch's: what the angles drive through it, and the rest.
@@ -52,7 +53,7 @@ type wholeRating struct {
 
 func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
-		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[contingency.Name]bool{}}
+		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[contingency.Name]bool{}, cascade: newCascade()}
 	w.join()
 	for i, r := range c.regions {
 		if r != nil {
