@@ -42,5 +42,5 @@ tries, on random grids in which a different third of the regions is absent in tu
 3. Islands get a tenth of the same slack. 3,000 seeds passed, with seven turns each.
 
 The slack is 0 with nobody absent and 250 W for any one absence, however long. It grows only along a
-chain of overlapping absences, and stops at 5 kW, half of what a right answer allows. A chain of more
-than 20 that also pins a line could be refused.
+chain of overlapping absences, and stops at 5 kW, half of what a right answer allows. The steps
+[become fine ones](bug-long-chain-of-absences.md) before that, so a chain may be 200,000 long.

@@ -1,18 +1,11 @@
 package coordinator
 
-import (
-	"testing"
-
-	"tieline.dev/tieline/internal/lab/openbug"
-)
+import "testing"
 
 // This is TestHeldOutputsThatPinALineAreNotRefused with thirty turns for its seven. Nothing changes
 // from one interval to the next but who is absent, so the last dispatch is always still there to be had.
 func TestHeldOutputsThatPinALineAreNotRefusedAfterALongChainOfAbsences(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `seed \d+, turn 2\d, round \d+: the hard limits can be met only`) {
-		return
-	}
 	for _, seed := range []int{13, 53, 54, 59} { // of the first 60
 		p, data := newTestPool(), awkward(seed)
 		p.solve(t, data)

@@ -54,8 +54,16 @@ const (
 // next dispatch would be infeasible.
 const (
 	RelaxationStepMW = 2.5e-4
-	MaxRelaxationMW  = 5e-3 // reached only by a chain of 20 overlapping absences
+	MaxRelaxationMW  = 5e-3 // half of what a right answer allows
 	IslandShare      = 0.1  // of the relaxation, by which an island may be out of balance
+)
+
+// The steps of a long chain of overlapping absences: see SteppedRelaxationMW.
+const (
+	coarseSteps = 19
+	firstFineMW = 4.8e-3 // beyond the last coarse step, whatever the interval and a branch's share
+	fineStepMW  = 1e-9
+	mostSteps   = coarseSteps + 1 + int((MaxRelaxationMW-firstFineMW)/fineStepMW)
 )
 
 // Runaway prices.

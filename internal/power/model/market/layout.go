@@ -45,16 +45,10 @@ func On(n *Network, in []model.Input, penalties grid.Penalties) *Problem {
 	}
 	m.Wide = slices.Contains(m.Stiff, true)
 	m.FirstBid = make([]int, len(in)+1)
-	steps := 0
 	for i := range in {
 		m.FirstBid[i+1] = m.FirstBid[i] + in[i].Bids().Count()
-		if s := in[i].StandIn; s != nil {
-			steps = max(steps, s.NeededSteps())
-		}
 	}
-	if len(in) > 0 {
-		m.RelaxationMW = model.SteppedRelaxationMW(in[0].Interval, steps)
-	}
+	m.RelaxationMW = model.RelaxationFor(in)
 	m.ceiling = min(max(model.ProbePrice, ceilingStep*m.echo(func(r *model.Report) float64 { return r.LargestMultiplier })), model.MaxMultiplier)
 	m.Rows = make([]Row, 0, len(n.Roots)+len(n.Ties)+8*len(in))
 	for _, root := range n.Roots {
