@@ -14,14 +14,26 @@ import (
 // returns report 0. The equivalent is the same pointer while the region's
 // branches are unchanged. The caller must not modify data during the interval.
 func (r *Region) Open(data *grid.Region) (*model.Equivalent, *model.Report, error) {
-	return r.open(data, (*interior.Network).StateGain)
+	if err := r.load(data, (*interior.Network).StateGain); err != nil {
+		return nil, nil, err
+	}
+	s := r.opening(r.method.Bids)
+	if s.book != nil {
+		s.report.Steps = model.BidStep
+	} else if r.method.Bids {
+		s.report.Steps = model.BidStep - model.ColdSteps
+	}
+	if err := r.begin(s); err != nil {
+		return nil, nil, err
+	}
+	return r.Network.Equivalent, s.report, nil
 }
 
-// open is Open, with something more to do to a network that is new.
-func (r *Region) open(data *grid.Region, finish func(*interior.Network)) (*model.Equivalent, *model.Report, error) {
+// load takes an interval's data. It calls finish on a network that is new.
+func (r *Region) load(data *grid.Region, finish func(*interior.Network)) error {
 	r.states = nil
 	if err := data.Validate(); err != nil {
-		return nil, nil, err
+		return err
 	}
 	var err error
 	if r.Network == nil || !r.Network.Describes(data) {
@@ -32,7 +44,7 @@ func (r *Region) open(data *grid.Region, finish func(*interior.Network)) (*model
 	}
 	if err != nil {
 		r.Network = nil
-		return nil, nil, fmt.Errorf("region %d: %w", data.ID, err)
+		return fmt.Errorf("region %d: %w", data.ID, err)
 	}
 	r.Network.Rerate(data)
 	r.Data, r.Units = data, interior.Units(data, r.Network)
@@ -42,18 +54,16 @@ func (r *Region) open(data *grid.Region, finish func(*interior.Network)) (*model
 	r.IdleMW, r.size = interior.IdleMW(data, r.Network, r.Units), interior.Size(r.Units)
 	r.exports = r.spans()
 	r.released = make([]bool, len(r.Network.Lines))
+	return nil
+}
 
-	s := r.opening(r.method.Bids)
-	if s.book != nil {
-		s.report.Steps = model.BidStep
-	} else if r.method.Bids {
-		s.report.Steps = model.BidStep - model.ColdSteps
-	}
+// begin makes a state the interval's first.
+func (r *Region) begin(s *state) error {
 	if err := s.report.ValidateShape(r.Network.Equivalent); err != nil {
-		return nil, nil, fmt.Errorf("region %d: its figures are too large to dispatch: %w", data.ID, err)
+		return fmt.Errorf("region %d: its figures are too large to dispatch: %w", r.Data.ID, err)
 	}
 	r.states = []*state{s}
-	return r.Network.Equivalent, s.report, nil
+	return nil
 }
 
 // opening returns the state that the round last kept leads to. A region that may bid does
@@ -97,13 +107,15 @@ func (r *Region) opening(mayBid bool) *state {
 // coldState depends on the region's own data alone. A region falls back on it
 // when others have driven its model beyond what a report may hold, so
 // that nobody else can make it send a report that is not valid.
-func (r *Region) coldState() *state {
+func (r *Region) coldState() *state { return r.coldStateWith(r.report) }
+
+func (r *Region) coldStateWith(report func(s *state, slopeScale float64) *model.Report) *state {
 	s := &state{steepest: steepest, supplies: make([]supply, len(r.Units)), monitored: r.pinned}
 	for i := range r.Units {
 		s.supplies[i] = coldSupply(&r.Units[i])
 	}
 	r.screenOpening(s, false)
-	s.report = r.report(s, model.ColdSlopeScale)
+	s.report = report(s, model.ColdSlopeScale)
 	s.report.Note = s.note
 	return s
 }

@@ -11,8 +11,7 @@ import (
 
 // report sums a state's supply lines at the boundary.
 func (r *Region) report(s *state, slopeScale float64) *model.Report {
-	angles := r.injections(s, func(_ *interior.Unit, s supply) float64 { return s.scheduled(0) })
-	report := r.base(angles, s.monitored, slopeScale)
+	report := r.flatReport(s, slopeScale)
 	slopes := make([]float64, len(r.IdleMW))
 	for i := range r.Units {
 		if r.Units[i].Movable() {
@@ -25,6 +24,11 @@ func (r *Region) report(s *state, slopeScale float64) *model.Report {
 		dense.AddScaled(report.BaseMW, -1, (&model.Report{BaseMW: make([]float64, len(x)), Slopes: report.Slopes}).At(x, nil, nil))
 	}
 	return report
+}
+
+// flatReport is a report without its slopes, which grow with the square of the boundary buses.
+func (r *Region) flatReport(s *state, slopeScale float64) *model.Report {
+	return r.base(r.injections(s, func(_ *interior.Unit, s supply) float64 { return s.scheduled(0) }), s.monitored, slopeScale)
 }
 
 // base returns the report of a region that makes some injections, whatever the prices. It
