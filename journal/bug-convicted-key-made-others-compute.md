@@ -6,7 +6,7 @@ and only then found to be of no use.
 **Cause.** The replica asked whether it already held a proof against the key only when it came to file the new one.
 
 **Fix.** A link, and the replica behind it, drop a proof against a convicted key before they check it. That is no mark against the sender, since honest parties
-send such proofs too. A client still checks each proof that a replica lists.
+send such proofs too. A client [gives up on such a list](bug-endless-list-of-proofs.md).
 
 **Test.** `TestALinkChecksNoProofAgainstAConvictedKey` and `TestProofAgainstAConvictedKeyIsNotChecked`.
 
