@@ -7,7 +7,7 @@ part. Every replica, mirror and client that checked it panicked with an index ou
 that nothing had validated.
 
 **Fix.** `WideAngles` and `WidePrices` leave out fine parts unless there is one for each figure. As a net under that, `Proof.Verify` turns a panic into an
-error, and `parallel.Run` hands a worker's panic to its caller. Other checks have no such net, because they change the solver's state.
+error, and `parallel.Run` hands a worker's panic to its caller. A replica's solves and checks [have one too](bug-panic-in-a-check-stopped-its-replica.md).
 
 **Test.** `TestProofWithShortFineAnglesCrashesNoReplica` and `TestProofWithShortFineAnglesCrashesNoReader`. `TestShortFineAnglesCrashNoCheckOfAPair` goes round
 the net, and `TestAWorkersPanicIsTheCallers` tests the handing over.

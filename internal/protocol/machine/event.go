@@ -50,3 +50,6 @@ const (
 	Slow      EventKind = "slow"      // a solve or check took longer than the sum of the time limits allows for
 	Receipted EventKind = "receipted"
 )
+
+// Panicked begins the detail of a Trouble event for a job that has panicked.
+const Panicked = "a solve or check met a fault in the program"

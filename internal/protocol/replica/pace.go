@@ -259,7 +259,7 @@ func (l *leader) whileLeading(job func(*coordinator.Solver) (done func())) {
 				done()
 			}
 		}
-	})
+	}, func() { l.solving, l.obstacle = false, machine.Panicked })
 }
 
 func (l *leader) issueUpdate(inputs signed.Inputs, update *model.Update, p rounds.Problem) {

@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
 	"tieline.dev/tieline/internal/timer"
@@ -110,7 +111,7 @@ func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 	for _, movesOn := range []bool{false, true} {
 		k, taken := newKit(), false
 		w := k.worker()
-		w.run(func(*coordinator.Solver) func() { return func() { taken = true } })
+		w.run(func(*coordinator.Solver) func() { return func() { taken = true } }, nil)
 		k.clock.Running += 2 * limits.LongJob
 		if !w.longBusy() {
 			t.Error("the job does not hold the solver")
@@ -122,6 +123,29 @@ func TestAWorkerDropsAResultWhoseIntervalHasMovedOn(t *testing.T) {
 		if taken == movesOn || w.busy {
 			t.Errorf("the interval has moved on: %t, the result is taken: %t, the solver is busy: %t", movesOn, taken, w.busy)
 		}
+	}
+}
+
+func TestAPanicInAWitnesssCheckIsARejection(t *testing.T) {
+	k := newKit()
+	w := &witness{self: k.self, it: k.it, worker: k.worker()}
+	rd, spoilt := new(rounds.Round), w.worker.solver
+	w.judge(rd, rounds.Problem{}, func(*coordinator.Solver) error { panic("an index is out of range") }, func() { t.Error("the round has passed") })
+	k.out.Jobs[0].RunNow()
+	if rd.Checked || w.objection == nil || w.worker.busy || w.worker.solver == spoilt {
+		t.Errorf("the witness objects that %v, and its worker is %+v", w.objection, w.worker)
+	}
+	if len(k.out.Events) != 1 || !strings.Contains(k.out.Events[0].Detail, "out of range") {
+		t.Errorf("the operator is told %v", k.out.Events)
+	}
+}
+
+func TestAPanicInASolveStopsNoReplica(t *testing.T) {
+	k := newKit()
+	l := &leader{self: k.self, it: k.it, turns: k.self.turns, worker: k.worker(), solving: true}
+	l.whileLeading(func(*coordinator.Solver) func() { panic("an index is out of range") })
+	if k.out.Jobs[0].RunNow(); l.solving || l.obstacle == "" || l.worker.busy {
+		t.Errorf("the leader is still solving: %t, and its obstacle is %q", l.solving, l.obstacle)
 	}
 }
 
