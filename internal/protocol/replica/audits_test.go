@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -32,6 +33,21 @@ func TestAnAuditRequestThatOvertakesItsDispatchIsAnsweredButNotWithoutEnd(t *tes
 	}
 	if auditReplies > 1 {
 		t.Errorf("an agent drew %d more audit replies in no time", auditReplies)
+	}
+}
+
+// A neighbour of the absent region decides how long its own lists are, and the auditor must read them all.
+func TestAnAuditIsGivenTimeForTheListsOfTheAbsentRegionsNeighbours(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	d, roster := b.run.Final().Draft, b.it.roster
+	for branch := range 30_000 {
+		d.Parts[1].Overloads = append(d.Parts[1].Overloads, model.Overload{Branch: 1 + branch, MW: 1.234567})
+	}
+	held := b.absence.allHeld(d.Head.Absent)[0]
+	q := &dispatch.AuditRequest{Region: 3, Show: dispatch.Surroundings(roster, 3)}
+	needs := limits.TransferTime(message.Size(q.Answer(roster, 2, held, d.Inclusions())))
+	if given := d.AuditTime(roster, []*model.StandIn{&held.StandIn}, nil); needs < time.Second || given < needs-limits.Tick {
+		t.Errorf("the reply takes %v on a thin line, and is given %v", needs, given)
 	}
 }
 
