@@ -6,7 +6,10 @@ It only just does for the region of 2,900 lines, whose audit is put at 8.5 s. Wh
 
 **Cause.** Nothing ties a region's size to its line. It is given time for its lines and its large reports only until the pool hurries, because a hostile one could claim that time too.
 
-**Fix.** Still open. We tried no change. The cure is to bound a region's size when it enrols, which needs the rates of the members' lines in the roster.
+**Fix.** Still open. The larger region's line is full for the whole interval: its reports take 12 s, and its lines' terms are still on their way at 27 s. We had the replicas work those terms out
+from the data that it discloses once the pool hurries. That did not help, even with no witness asking for a copy: the terms that are already queued share the line, so the disclosure itself comes too late.
+The agent would also have to withdraw them on every link, and a region somewhat larger would fail as before. We did not keep that change, and tried none for the audits.
+The cure that holds at any size is to bound a region when it enrols, which needs the rates of the members' lines in the roster.
 
 **Test.** `TestVeryLargeRegionOnAThinLineStaysIn` and `TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart`, which are expected to fail.
 
