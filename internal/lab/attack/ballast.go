@@ -157,7 +157,7 @@ func (b *Ballast) forAgent(region int) []message.Message {
 	round.Sign(b.Secret)
 	return []message.Message{
 		round.Updates()(index),
-		b.heaviest(mostSums, func(n int) message.Message { return &dispatch.AuditReply{Held: dispatch.Held{StandIn: *b.standIn(n)}} }),
+		b.heaviest(mostSums, func(n int) message.Message { return &dispatch.AuditReply{Held: &dispatch.Held{StandIn: *b.standIn(n)}} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message {
 			return &message.Decision{Latest: &signed.Outcome{Head: new(dispatch.Head), Parts: b.parts(n)}}
 		}),

@@ -39,18 +39,28 @@ func TestVeryLargeRegionOnAThinLineStaysIn(t *testing.T) {
 	play(t, coldStartOnThinLines(6000), allSaved)
 }
 
-// The region of 2,900 lines is down, so each dispatch waits over 8 s for its audits. Nobody lies.
+// The region of 2,900 lines is down, and its stand-in takes 8 s to reach an auditor. The restart draws a second dispatch. Nobody lies.
 func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	needsBids(t)
-	if openbug.Expect(t, `interval 2 is feasible and its faults are tolerable, but it is refused|would leave agent-2 out of interval 2, although both are sound`) {
-		return
-	}
 	s := coldStartOnThinLines(4500)
 	s.Intervals, s.Faults = 2, []Fault{
 		from2(4, gone), from2(1, Slow(Outbound, limits.SlowRegion)),
 		{At: Moment{Interval: 2, Delay: 12 * time.Second}, Whom: Agents(1), For: time.Second, What: Crash(Killed, KeptDisk)},
 	}
-	play(t, s, allSaved)
+	play(t, s, onlyAbsent(2, 4))
+}
+
+// The hostile agent starts over, and says that it must fetch the stand-in again.
+func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForAHostileAgent(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	needsBids(t)
+	if openbug.Expect(t, `interval 2 is feasible and its faults are tolerable, but it is refused`) {
+		return
+	}
+	s := coldStartOnThinLines(4500)
+	s.Intervals, s.Faults = 2, []Fault{from2(4, gone), from2(2, falseAuditor.harm())}
+	play(t, s, savedWithin(time.Minute))
 }

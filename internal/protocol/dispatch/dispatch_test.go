@@ -211,7 +211,7 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	type round = *signed.Round
 	good := run.Finish().Final()
 	_, m := run.Inputs()
-	held := run.AuditReply(good, about3).Held
+	held := *run.AuditReply(good, about3).Held
 	check := func(rd round, m signed.Objects) error {
 		return figures.CheckDraft(rd.Draft, p.Pool, r, p.Latest().Head, []dispatch.Held{held}, m)
 	}
@@ -254,7 +254,7 @@ func TestAWitnessPassesNoDraftThatAReaderWouldReject(t *testing.T) {
 	last.Parts[2].Outputs.LoadMW += 50
 	last.Head.Parts = dispatch.PartsTree(last.Parts).Root()
 	final := run.Finish().Final()
-	d, held := final.Draft, []dispatch.Held{run.AuditReply(final, about3).Held}
+	d, held := final.Draft, []dispatch.Held{*run.AuditReply(final, about3).Held}
 	_, m := run.Inputs()
 	pooltest.Expect(t, "held outputs that do not add up", figures.CheckDraft(d, p.Pool, p.Pool.Current(), last.Head, held, m), "generation less its load")
 }

@@ -83,7 +83,7 @@ func TestAWitnessChecksTheViolationsOfADraft(t *testing.T) {
 	type round = *signed.Round
 	good := run.Final()
 	_, m := run.Inputs()
-	held := []dispatch.Held{run.AuditReply(good, about3).Held}
+	held := []dispatch.Held{*run.AuditReply(good, about3).Held}
 	pooltest.EachSpoiled(t, good, func(rd round) error {
 		return figures.CheckDraft(rd.Draft, p.Pool, p.Pool.Current(), p.Latest().Head, held, m)
 	}, []pooltest.Spoiler[round]{

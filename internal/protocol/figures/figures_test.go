@@ -220,7 +220,7 @@ func TestARegionCannotInsistOnImportsWhereLoadMayBeShed(t *testing.T) {
 func TestAWitnessChecksAnAbsentRegionsExchanges(t *testing.T) {
 	p, run := pooltest.Running(3)
 	final := run.Finish().Final()
-	held := run.AuditReply(final, &dispatch.AuditRequest{Region: 3}).Held
+	held := *run.AuditReply(final, &dispatch.AuditRequest{Region: 3}).Held
 	_, m := run.Inputs()
 	final.Draft.Parts[2].Exchanges = nil
 	pooltest.WantError(t, figures.CheckDraft(final.Draft, p.Pool, p.Pool.Current(), p.Latest().Head, []dispatch.Held{held}, m), "not its tie flows")
