@@ -54,8 +54,9 @@ paths:
         comes in a request with no `after`, so send all that is in force with that one, and `[]` for a list that you do not use.
         With `feeds` in its `config.json`, it waits only for the loads and those lists.
 
-        The answer waits until the replicas have stored a note that the inputs have changed, by which the agent would find that its disk has lost them.
-        If they are out of reach it comes after 2 s at most, and they get the note once they are back.
+        Inputs get 204 only once a majority of the replicas have stored a note that they have changed, by which the agent would find that its disk has lost them.
+        If that has not happened within 20 s they get 503, and the error says that they are "not confirmed". They are then on the agent's disk and will be bid,
+        but restoring that disk could lose them unseen. Repeat the request until it gets 204.
 
         An agent cannot tell by itself whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
         outcome, nor for any that has opened, until it has caught up. In a pool that runs on demand it takes none until it has caught up.
@@ -70,7 +71,7 @@ paths:
             It also says so if it cannot be sure. That happens once for each list, if the agent has started since and had not yet bid that list for that interval.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
-        "204": {description: They are on the agent's disk.}
+        "204": {description: "They are on the agent's disk, and a majority of the replicas have a note of that."}
         "400": {description: "They are not valid, and the last good ones stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
@@ -78,7 +79,7 @@ paths:
         "409": {description: The interval has already opened with other data., content: *error}
         "412": {description: "The agent lacks the inputs of `after`, or may, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
-        "503": {description: "The disk failed, or the agent has just started and may already have sealed the interval. Try again.", content: *error}
+        "503": {description: "The disk failed, the replicas have no note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
         "507": {description: The agent holds all the inputs that it has room for., content: *error}
     get:
       operationId: getInputs
@@ -101,7 +102,7 @@ paths:
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened., content: *error}
-        "503": {description: "The disk failed, or the agent has just started and may already have sealed the interval. Try again.", content: *error}
+        "503": {description: "The disk failed, the replicas have no note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
 
   /v1/regions/{region}/inputs/{interval}/{list}:
     delete:

@@ -1,17 +1,24 @@
-# Inputs that are confirmed and lost while no replica is in reach are passed over
+# Inputs that were confirmed while no replica was in reach could be lost unseen
 
-**How it showed.** It is what [the replicas' notes](bug-lost-before-any-bid.md) leave. With every replica stopped, an agent confirmed an outage. Its folder was put back to a copy from before
+**How it showed.** It is what [the replicas' notes](bug-lost-before-any-bid.md) first left. With every replica stopped, an agent confirmed an outage. Its folder was put back to a copy from before
 that, the replicas returned, and the agent found nothing missing.
 
-**Cause.** An agent takes inputs even if the replicas are out of reach, or the pool has not started. Until it has caught up with them again, only its own disk knows of those.
+**Found by.** Reading the design of the notes.
 
-**Fix.** Still open, and no fix exists while such inputs are confirmed. Take two runs. In one, the agent is cut off, confirms an outage, and has its disk put back to a copy from just before. In the other,
+**Cause.** An agent waited 2 s for the replicas, and then answered 204 without them. Until it had caught up with them again, only its own disk knew of the change.
+
+**Fix.** One rule, with no exception: a change gets 204 only once a majority of the replicas have stored its note. Otherwise it gets 503 after 20 s, with an error that says that it is not confirmed.
+
+Nothing less would do. Take two runs. In one, the agent is cut off, confirms an outage, and has its disk put back to a copy from just before. In the other,
 it is cut off, is sent nothing, and restarts at the same moment. From then on every disk and every message is the same in both, so the agent must do the same in both. If it sits out, a plain restart
-costs a region its place. If it bids, the outage is passed over.
+costs a region its place. If it bids, the outage is passed over. A note at one replica of three is no better, since the other two are enough for the agent to bid.
 
-The only other way is to answer 503 until the replicas have the note. Then no operator could load its inputs before the pool starts, or have an outage confirmed while its own line is down. We kept the 204.
-The window is as narrow as that allows: it closes by itself when the agent has caught up again, with no further request.
+We first kept the 204, so that an operator could load its inputs before the pool starts, or while its line is down. That was a mistake, for it still can. The change is stored and bid whatever
+the answer, and a 503 has always meant that it may have been. We make no exception for a pool that has not run yet, because an old disk cannot tell that the pool has run since.
 
-**Test.** `TestAnOutageThatWasConfirmedAndLostWithNoReplicaInReachIsNotPassedOver`, which is expected to fail. `TestInputsThatAreConfirmedWhileNoReplicaIsInReachAreNoted` shows the window closing.
+A minority of the replicas cannot hold back a 204 for more than 0.3 s. A majority can, but they can stop the pool too.
 
-**Cost.** After restoring an agent that was cut off, an operator must have its desks send their inputs again, as the runbook says. A desk that uses `?after=` is [told so](bug-after-is-silent.md).
+**Test.** `TestAnOutageIsNotConfirmedWithoutAMajorityInReach` and `TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote`. `TestInputsThatComeWhileNoReplicaIsInReachAreNotedLater` shows that the note follows by itself.
+
+**Cost.** While an agent cannot reach a majority of the replicas, each request waits 20 s and gets 503. The pool could not dispatch that region then anyway. A feed that
+sends its next request only after a 204 falls behind until the replicas are back. Files get no answer, so one that is written and lost while the agent is cut off still leaves no trace.

@@ -16,10 +16,10 @@ After a start the agent asks them for its note before it bids, and one that is l
 - *Replicas that are replaced one by one while the agent is down.* They store the notes, and refill one another.
 - *An agent that has a replica write without end.* Writes for notes alone get a tenth of its time while an interval is open, and half otherwise. It keeps one note of about 80 bytes for each member.
 
-[What is confirmed while no replica is in reach](bug-confirmed-alone-and-lost.md) can still be lost unseen.
+A change is [not confirmed until a majority have its note](bug-confirmed-alone-and-lost.md).
 
 **Test.** `TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver`, now on a whole pool. `TestOneReplicaCanShowALossThoughTheOthersHideIt`, `TestAReplicaCannotInventALoss`,
 `TestAnOldDiskCannotCountItsWayPastWhatItLost` and the campaign `TestNoFaultOrLieMakesAWholeDiskLoseItsInputs`.
 
 **Cost.** Two kinds of message, and a key for each region in a replica's store. A request that changes something takes a round trip and a replica's write more. A slow or lying replica can
-make that 0.3 s, and the first request after a majority fall silent waits 2 s. Replicas learn when a region's inputs change, though not how. A copy from before an amendment counts as old.
+make that 0.3 s. Replicas learn when a region's inputs change, though not how. A copy from before an amendment counts as old.

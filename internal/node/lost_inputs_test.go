@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -30,12 +32,28 @@ func (p *testPool) copyFolder() (goBack func()) {
 	}
 }
 
+// outage takes one of region 4's lines out of service.
+func (p *testPool) outage() grid.Inputs {
+	return grid.Inputs{Outages: []grid.Outage{{Branch: p.party(agent4).Region.Lines[0].ID}}}
+}
+
+// expectUnconfirmedOutage sends region 4's agent an outage, which it must store and must not confirm.
+func (p *testPool) expectUnconfirmedOutage(interval uint64) {
+	p.Helper()
+	err := p.operator(4).PutInputs(p.Context(), interval, p.outage())
+	if !errors.Is(err, operator.ErrUnsure) || !strings.Contains(err.Error(), "not confirmed") {
+		p.Fatalf("no replica has a note of the outage, and yet the answer is %v", err)
+	}
+	if p.dispatch(4).Inputs.Newest != interval {
+		p.Fatal("the outage is not stored")
+	}
+}
+
 // confirmOutage has region 4's agent accept an outage, and waits until each running replica has a note of it.
 // The answer to the request waits for that too, but not for as long as a test may have to.
 func (p *testPool) confirmOutage(interval uint64) {
 	n := p.agents[4].nodes[0]
-	outage := grid.Inputs{Outages: []grid.Outage{{Branch: n.party.Region.Lines[0].ID}}}
-	check(p.operator(4).PutInputs(p.Context(), interval, outage))
+	check(p.operator(4).PutInputs(p.Context(), interval, p.outage()))
 	for id, r := range p.replicas {
 		p.until("a replica stored the note", func() bool { return r == nil || n.state().Noted[id] == n.inputs.Newest() })
 	}
@@ -116,7 +134,7 @@ func TestALossIsFoundThoughTheRosterHasChangedSince(t *testing.T) {
 	p.expectSittingOut()
 }
 
-func TestInputsThatAreConfirmedWhileNoReplicaIsInReachAreNoted(t *testing.T) {
+func TestInputsThatComeWhileNoReplicaIsInReachAreNotedLater(t *testing.T) {
 	longtest.Only(t)
 	p := runningPool(t)
 	p.save(1)
@@ -124,7 +142,7 @@ func TestInputsThatAreConfirmedWhileNoReplicaIsInReachAreNoted(t *testing.T) {
 	for id := 1; id <= 3; id++ {
 		p.stop(pool.Replica(id))
 	}
-	p.confirmOutage(3)
+	p.expectUnconfirmedOutage(3)
 	p.stop(agent4)
 	for id := 1; id <= 3; id++ {
 		p.start(pool.Replica(id))
@@ -136,22 +154,34 @@ func TestInputsThatAreConfirmedWhileNoReplicaIsInReachAreNoted(t *testing.T) {
 	p.expectSittingOut()
 }
 
-// The agent confirms the outage alone, and its disk goes back before it has reached any replica.
-func TestAnOutageThatWasConfirmedAndLostWithNoReplicaInReachIsNotPassedOver(t *testing.T) {
+// The disk could go back before the agent has reached a replica, and would leave no trace of the outage.
+// The note at one replica would not do either, since the other two are enough for the agent to bid.
+func TestAnOutageIsNotConfirmedWithoutAMajorityInReach(t *testing.T) {
 	longtest.Only(t)
-	if openbug.Expect(t, `the line is bid in service`, `level=`) {
-		return
+	t.Parallel()
+	for name, stopped := range map[string]int{"no replica": 3, "one replica": 2} {
+		t.Run(name, func(t *testing.T) {
+			p := runningPool(t)
+			for id := 1; id <= stopped; id++ {
+				p.stop(pool.Replica(id))
+			}
+			p.expectUnconfirmedOutage(3)
+		})
 	}
-	p := runningPool(t)
+}
+
+// Every link is up, but an agent that cannot store what it must sends nothing.
+func TestAnOutageIsNotConfirmedIfAFullDiskKeepsItsNoteFromGoingOut(t *testing.T) {
+	longtest.Only(t)
+	p := newPool(t, onDemand())
+	p.inputsFit = true
+	p.startAll()
 	p.save(1)
-	goBack := p.copyFolder()
-	for id := 1; id <= 3; id++ {
-		p.stop(pool.Replica(id))
-	}
+	p.full[agent4].Store(true)
+	p.amendWithoutRegion4(func(s *pool.Settings) { s.DeadlineMs += 1000 })
+	p.until("a write failed", func() bool { return p.dispatch(4).DiskProblem != "" })
+	p.agents[4].nodes[0].inputs.MayHaveSealed(func() uint64 { return 0 }) // as in a pool with a clock
+	p.expectUnconfirmedOutage(3)
+	p.full[agent4].Store(false)
 	p.confirmOutage(3)
-	goBack()
-	for id := 1; id <= 3; id++ {
-		p.start(pool.Replica(id))
-	}
-	p.expectSittingOut()
 }

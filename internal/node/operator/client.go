@@ -30,7 +30,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Is matches ErrInvalid, ErrOpened, ErrGap and ErrTooMany. ErrUnsure matches a failed disk too: either way, try again.
+// Is matches ErrInvalid, ErrOpened, ErrGap and ErrTooMany. ErrUnsure matches a failed disk too, and a change that is not confirmed yet: each time, try again.
 func (e *Error) Is(target error) bool {
 	for reason, status := range statuses {
 		if reason == target {

@@ -205,7 +205,12 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	region, _ := json.Marshal(testRegion())
 	s.expect(os.WriteFile(filepath.Join(folder, "region.json"), region, 0o600), nil)
 	s.expect(os.WriteFile(filepath.Join(folder, "token"), []byte("ours\n"), 0o600), nil)
-	s.show(saved(1))
+	noted := func(state State) State { // its one replica has a note of every change
+		state.Majority, state.Replicas, state.Noted[1] = 1, []Link{{Replica: 1}}, signed.Revision{Version: 2}
+		return state
+	}
+	s.Number(1)
+	s.show(noted(saved(1)))
 	<-s.Changed() // from the start
 
 	var out bytes.Buffer
@@ -222,7 +227,7 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	if mw := s.Used(2).Gens[0].TelemetryMW; mw == nil || *mw != 10 {
 		t.Error("the telemetry for interval 2 is not the set point of interval 1")
 	}
-	s.show(saved(2))
+	s.show(noted(saved(2)))
 	if err := <-ended; err != nil || out.String() != "interval 1: generator 1 to 10.0 MW\ninterval 2: generator 1 to 20.0 MW\n" {
 		t.Fatalf("%v:\n%s", err, &out)
 	}

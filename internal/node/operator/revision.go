@@ -80,14 +80,16 @@ func (in *Inputs) Vouch(r signed.Revision) {
 	}
 }
 
-// errUnconfirmed is for a request that ended while its change was on its way to the replicas.
-var errUnconfirmed = errors.New("the change is made, but the replicas may not know of it yet; try again")
+// errUnconfirmed is for a change that only this disk is known to have.
+var errUnconfirmed = errors.New("the change is stored and will be bid, but it is not confirmed: a majority of the replicas " +
+	"have no note of it yet, so if this disk were restored from a backup nothing would show the loss; repeat the request")
 
-// awaitNotes holds back the answer to a change until every replica has stored a note of it. Inputs must be taken
-// while the replicas are out of reach too, so each is waited for only so long: less, once a majority have the note.
+// awaitNotes returns nil only once a majority of the replicas have stored a note of the change. One of
+// those may be a liar, so it waits a little for the others too. It gives up when ctx ends.
 func (region Region) awaitNotes(ctx context.Context) error {
 	in := region.Inputs
 	change := in.counted.Load()
+	var othersAreLate <-chan time.Time // set once, so that no liar can put it off
 	for {
 		state := region.State()
 		if change.Uncounted {
@@ -102,17 +104,19 @@ func (region Region) awaitNotes(ctx context.Context) error {
 				since = its
 			}
 		}
-		patience := majorityPatience
 		if stored >= state.Majority {
-			patience = minorityPatience
-		}
-		left := time.Until(since.Add(patience))
-		if left <= 0 {
-			return nil
+			left := time.Until(since.Add(minorityPatience))
+			if left <= 0 {
+				return nil
+			}
+			if othersAreLate == nil {
+				othersAreLate = time.After(left)
+			}
 		}
 		select {
 		case <-state.NewNotes:
-		case <-time.After(left):
+		case <-othersAreLate:
+			return nil
 		case <-ctx.Done():
 			return errUnconfirmed
 		}

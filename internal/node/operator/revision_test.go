@@ -98,7 +98,7 @@ func TestVouchingEndsADoubtButNoLoss(t *testing.T) {
 }
 
 // The clock is synctest's, so these times are exact.
-func TestAChangeIsConfirmedOnceTheReplicasHaveItsNoteOrHaveHadTheirTime(t *testing.T) {
+func TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.Number(1)
@@ -116,12 +116,12 @@ func TestAChangeIsConfirmedOnceTheReplicasHaveItsNoteOrHaveHadTheirTime(t *testi
 		}
 		region, mw := Region{Inputs: f.Inputs, State: state.Load}, 0.0
 		const trip = 20 * time.Millisecond
-		expectWait := func(want time.Duration, storing ...int) {
+		expectWait := func(want time.Duration, answer error, storing ...int) {
 			t.Helper()
 			mw++
 			var took time.Duration
 			go func(began time.Time) {
-				f.expect(region.confirm(t.Context(), func() error { return f.Put(2, 0, load(1, mw)) }), nil)
+				f.expect(region.confirm(t.Context(), func() error { return f.Put(2, 0, load(1, mw)) }), answer)
 				took = time.Since(began)
 			}(time.Now())
 			synctest.Wait()
@@ -136,11 +136,12 @@ func TestAChangeIsConfirmedOnceTheReplicasHaveItsNoteOrHaveHadTheirTime(t *testi
 				t.Errorf("with notes at %v the answer took %v, want %v", storing, took, want)
 			}
 		}
-		expectWait(trip, 1, 2, 3)
-		expectWait(minorityPatience, 1, 2)
-		expectWait(trip, 1, 2)
-		expectWait(majorityPatience, 1)
-		expectWait(trip, 1, 2, 3)
+		expectWait(trip, nil, 1, 2, 3)
+		expectWait(minorityPatience, nil, 1, 2)
+		expectWait(trip, nil, 1, 2)
+		expectWait(confirmPatience, errUnconfirmed, 1)
+		expectWait(confirmPatience, errUnconfirmed, 1)
+		expectWait(trip, nil, 1, 2, 3)
 
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
@@ -149,6 +150,6 @@ func TestAChangeIsConfirmedOnceTheReplicasHaveItsNoteOrHaveHadTheirTime(t *testi
 		update(func(s *State) {
 			s.Replicas = []Link{{Replica: 1}, {Replica: 2, Since: start}, {Replica: 3, Since: start}}
 		})
-		expectWait(0)
+		expectWait(confirmPatience, errUnconfirmed)
 	})
 }
