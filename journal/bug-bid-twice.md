@@ -9,5 +9,6 @@ seal saved. The agent went on without the inputs that the dispatch was made from
 since the agent sends its note ahead of the bid, and a replica stores it with its next write. So the old folder is found before it can bid again, and the region sits out.
 
 **Test.** `TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn`, now on a whole pool, and `TestAnOldFolderIsFoundIfTheSavedBidHasAnotherDateThanItsOwn`.
+`TestAnOldFolderDoesNotBidAnOpenIntervalAgain` and `TestANoteLeavesAheadOfTheBidThatIsMadeFromItsInputs` show the two steps of the fix.
 
 **Cost.** None beyond that of the notes.

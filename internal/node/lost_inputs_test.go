@@ -69,6 +69,14 @@ func (p *testPool) expectSittingOut() {
 	}
 }
 
+// restate gives region 4's agent all its lists anew.
+func (p *testPool) restate(interval int) {
+	restated := p.workload.Inputs(4, interval)
+	restated.Curves, restated.Ramps, restated.Ratings, restated.Outages = []grid.OfferCurve{}, []grid.Ramp{}, []grid.Rating{}, []grid.Outage{}
+	restated.Loads, restated.Offers = append([]grid.Load{}, restated.Loads...), append([]grid.Offer{}, restated.Offers...)
+	check(p.operator(4).PutInputs(p.Context(), uint64(interval), restated))
+}
+
 // The copy is from after the last bid, and the desk of outages has no reason to speak again before the interval opens.
 func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
 	p := runningPool(t)
@@ -83,10 +91,7 @@ func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
 	}
 	p.expectSittingOut()
 
-	restated := p.workload.Inputs(4, 2)
-	restated.Curves, restated.Ramps, restated.Ratings, restated.Outages = []grid.OfferCurve{}, []grid.Ramp{}, []grid.Rating{}, []grid.Outage{}
-	restated.Loads, restated.Offers = append([]grid.Load{}, restated.Loads...), append([]grid.Offer{}, restated.Offers...)
-	check(p.operator(4).PutInputs(t.Context(), 2, restated))
+	p.restate(2)
 	if !p.save(2).Head.Covers(4) {
 		t.Error("the region is still out, though its inputs were sent again")
 	}
@@ -95,8 +100,70 @@ func TestAnOutageThatAnOldDiskLostBeforeAnyBidIsNotPassedOver(t *testing.T) {
 	p.expectNothingLost()
 }
 
-// The agent has bid interval 2 with an outage, and its copy has the same loads without that. The first bid may yet be saved, so there must be no second.
+// The copy has a restatement that no round has used. No dispatch has been saved since, so none can show that the copy is old.
+func TestARestatementThatComesBackWithAnOldDiskDoesNotMendALaterLoss(t *testing.T) {
+	longtest.Only(t)
+	p := runningPool(t)
+	goBack := p.copyFolder()
+	p.confirmOutage(3)
+	goBack()
+	p.expectSittingOut()
+	p.restate(2)
+	goBack = p.copyFolder() // which sees that a plain restart keeps the restatement
+	p.confirmOutage(4)
+	goBack()
+	p.expectSittingOut()
+}
+
+// Interval 2 is saved with an outage, which came while no replica was in reach. The agent comes back with a copy that lacks the
+// outage, and that has bid interval 2 as well, with the same loads. So the dispatch agrees with all that the copy says.
+// Nothing here waits for a note.
 func TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn(t *testing.T) {
+	p := runningPool(t)
+	p.stopAll()
+	alone := func(change func(*operator.Inputs)) { // with no replica, the agent opens nothing by itself
+		p.start(agent4)
+		inputs := p.agents[4].nodes[0].inputs
+		inputs.MayHaveSealed(func() uint64 { return 0 })
+		change(inputs)
+		p.stop(agent4)
+	}
+	keepInputs := func() (putBack func()) {
+		dir, kept := p.party(agent4).InputsDir(), t.TempDir()
+		check(os.CopyFS(kept, os.DirFS(dir)))
+		return func() {
+			check(os.RemoveAll(dir))
+			check(os.CopyFS(dir, os.DirFS(kept)))
+		}
+	}
+	alone(func(in *operator.Inputs) { check(in.Put(2, 0, p.workload.Inputs(4, 2))) })
+	beforeAnyBid := keepInputs()
+	alone(func(in *operator.Inputs) {
+		if data, dated := in.Open(2, true); data == nil || dated != 2 {
+			t.Fatal("the copy has not bid")
+		}
+		check(in.KeepBid())
+	})
+	withTheOtherBid := keepInputs()
+	beforeAnyBid()
+	alone(func(in *operator.Inputs) { check(in.Put(2, 0, p.outage())) })
+
+	p.startAll()
+	p.giveAllButRegion4(2)
+	if part := p.await(2).Parts[3]; part.Covered != 2 || part.Inputs != 2 {
+		t.Fatal("the bid with the outage was not saved")
+	}
+	p.stop(agent4)
+	withTheOtherBid()
+	p.expectSittingOut()
+	check(p.operator(4).PutInputs(t.Context(), 3, grid.Inputs{}))
+	if data, _ := p.agents[4].nodes[0].inputs.Open(3, true); data != nil {
+		t.Error("interval 3 is bid with the line in service, though interval 2 was saved with its outage")
+	}
+}
+
+// The agent has bid interval 2 with an outage, and its copy has the same loads without that. The first bid may yet be saved, so there must be no second.
+func TestAnOldFolderDoesNotBidAnOpenIntervalAgain(t *testing.T) {
 	p := runningPool(t)
 	p.save(1)
 	p.stopAll()

@@ -72,6 +72,13 @@ func (s *staged) show(state State) {
 	close(last)
 }
 
+// showNoted shows a state in which the one replica has a note of every change, so that requests are confirmed.
+func (s *staged) showNoted(state State) {
+	s.Number(1)
+	state.Majority, state.Replicas, state.Noted[1] = 1, []Link{{Replica: 1}}, signed.Revision{Version: 2}
+	s.show(state)
+}
+
 // saved is the state after a dispatch that sets the one generator to ten times its number.
 func saved(interval uint64) State {
 	outputs := model.Outputs{
@@ -205,12 +212,7 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	region, _ := json.Marshal(testRegion())
 	s.expect(os.WriteFile(filepath.Join(folder, "region.json"), region, 0o600), nil)
 	s.expect(os.WriteFile(filepath.Join(folder, "token"), []byte("ours\n"), 0o600), nil)
-	noted := func(state State) State { // its one replica has a note of every change
-		state.Majority, state.Replicas, state.Noted[1] = 1, []Link{{Replica: 1}}, signed.Revision{Version: 2}
-		return state
-	}
-	s.Number(1)
-	s.show(noted(saved(1)))
+	s.showNoted(saved(1))
 	<-s.Changed() // from the start
 
 	var out bytes.Buffer
@@ -227,7 +229,7 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	if mw := s.Used(2).Gens[0].TelemetryMW; mw == nil || *mw != 10 {
 		t.Error("the telemetry for interval 2 is not the set point of interval 1")
 	}
-	s.show(noted(saved(2)))
+	s.showNoted(saved(2))
 	if err := <-ended; err != nil || out.String() != "interval 1: generator 1 to 10.0 MW\ninterval 2: generator 1 to 20.0 MW\n" {
 		t.Fatalf("%v:\n%s", err, &out)
 	}

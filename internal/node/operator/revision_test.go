@@ -153,3 +153,15 @@ func TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote(t *testing.
 		expectWait(confirmPatience, errUnconfirmed)
 	})
 }
+
+func TestAnIntervalThatWasOpenAsALossWasFoundIsNotBidAgain(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.sealInterval(1)
+	f.Lose(signed.Revision{Version: 1, Count: 5})
+	f.expectLoads(1, false)
+	f.restart()
+	f.expectLoads(1, false)
+	f.expect(f.Put(2, 0, load(1, 12)), nil)
+	f.expectLoads(2, false, 12, 20)
+}

@@ -94,13 +94,44 @@ func (a *Agent) compare(n *signed.RevisionNote) error {
 	if err := n.Verify(a.pool); err != nil {
 		return err
 	}
-	a.cfg.Revisions.Lose(n.Revision)
-	a.noted.found = n.Revision
-	if newest := a.cfg.Revisions.Newest(); n.Before(newest) {
+	a.lose(n.Revision, "a replica has shown that this agent once accepted inputs which its disk lacks")
+	return nil
+}
+
+// lose has the region sit out, from this moment. The open interval was bid without what is lost, and must not be sealed.
+func (a *Agent) lose(r signed.Revision, why string) {
+	a.cfg.Revisions.Lose(r)
+	a.noted.found = r
+	if newest := a.cfg.Revisions.Newest(); r.Before(newest) {
 		a.noted.found = newest
 	}
-	a.event(machine.Event{Kind: machine.Trouble, Detail: "a replica has shown that this agent once accepted inputs which its disk lacks"})
-	return nil
+	a.event(machine.Event{Kind: machine.Trouble, Detail: why})
+	if a.interval != nil {
+		a.withdraw("it was bid without inputs that have been lost")
+	}
+}
+
+// checkReturn sees that a region which has been out of the pool does not bid from a folder that is older than its return.
+// The replicas dropped its notes as it left, so nothing can show what that folder lacks. Nor can anything tell an emptied
+// folder from that of a newcomer who has the same number.
+func (a *Agent) checkReturn() {
+	if version := returnedUnder(a.pool, a.self); a.noted.found.Version < version {
+		a.lose(signed.Revision{Version: version}, "the region has been out of the pool, so no replica can show that its disk has all the inputs that it accepted")
+	}
+}
+
+// returnedUnder is the version of the last roster that brought a former member back, or 0. Format 1 had no notes to drop, so its rosters do not count.
+func returnedUnder(p *pool.Pool, self pool.Party) (returned int) {
+	former, out := false, false
+	for version := 1; version <= p.Current().Version; version++ {
+		r, _ := p.Version(version)
+		member := r.Member(self) != nil
+		if member && former && out && r.Format > 1 {
+			returned = version
+		}
+		former, out = former || member, !member
+	}
+	return returned
 }
 
 // countAnswers lets the inputs be numbered once the agent knows the roster, and a majority of the replicas have answered.
@@ -127,6 +158,7 @@ func (a *Agent) countAnswers() {
 		a.cfg.Revisions.Vouch(n.found)
 	}
 	if a.signer.Rejoined() && answered >= roster.Majority() && n.version != roster.Version {
+		a.checkReturn()
 		n.version = roster.Version
 		a.cfg.Revisions.Number(n.version)
 	}

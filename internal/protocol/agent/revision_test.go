@@ -127,10 +127,62 @@ func TestAnAgentWithNoStoreOfInputsIgnoresNotes(t *testing.T) {
 	b.send(1, b.shown(1, 9))
 }
 
-func TestANewcomerHasNotLostTheInputsOfAFormerMemberWithItsNumber(t *testing.T) {
+// The replicas have dropped the region's notes, and so show none.
+func TestARegionThatHasBeenOutOfThePoolDoesNotTrustAFolderFromBeforeItsReturn(t *testing.T) {
+	for name, c := range map[string]struct {
+		found signed.Revision
+		lost  []signed.Revision
+	}{
+		"an old folder":           {signed.Revision{Version: 1, Count: 5}, []signed.Revision{{Version: 3}}},
+		"an empty folder":         {signed.Revision{}, []signed.Revision{{Version: 3}}},
+		"a folder that is as new": {signed.Revision{Version: 3, Count: 1}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, disk := started(t), &told{newest: c.found}
+			b.revisions = disk
+			b.restart()
+			lapsed := b.shown(1, 9) // a note from before it left shows nothing, and a thief may have its key by now
+			b.send(1, &message.Amendments{List: b.p.Readmit(1)}, lapsed)
+			b.restart()
+			b.admit()
+			b.send(1, lapsed)
+			b.send(2, new(message.Note))
+			if !b.Status().Compared || !slices.Equal(disk.lost, c.lost) {
+				t.Errorf("the losses are %v, want %v, and the status is %+v", disk.lost, c.lost, b.Status())
+			}
+		})
+	}
+}
+
+func TestAnAgentLeavesTheOpenIntervalWhenALateNoteShowsALoss(t *testing.T) {
+	b, _ := atRevision5(t)
+	b.send(1, new(message.Note))
+	if b.send(2, new(message.Note)); b.Status().Open == 0 {
+		t.Fatal("the agent has not bid")
+	}
+	if b.Receive(b.now, 3, b.shown(1, 6)); b.Status().Open != 0 {
+		t.Error("the agent would still seal the interval")
+	}
+}
+
+// The change came while no replica was in reach. Were the bid to leave first, it could be saved though no replica knew of the change.
+func TestANoteLeavesAheadOfTheBidThatIsMadeFromItsInputs(t *testing.T) {
 	b, disk := atRevision5(t)
-	former := b.shown(1, 9)
-	if b.send(1, &message.Amendments{List: b.p.Readmit(1)}, former); disk.lost != nil || b.Pool().Current().Version != 3 {
-		t.Errorf("the agent has lost %v", disk.lost)
+	b.Receive(b.now, 1, b.shown(1, 4))
+	b.Receive(b.now, 2, b.shown(1, 4))
+	noted, bids := map[pool.Party]bool{}, 0
+	for _, p := range b.Step(b.now).Send {
+		switch m := p.Message.(type) {
+		case *message.Note:
+			noted[p.To] = m.Signed != nil && m.Signed.Revision == disk.newest
+		case *signed.Report:
+			bids++
+			if p.To.ID != 3 && !noted[p.To] { // replica 3 is still to be asked what it has
+				t.Errorf("%s is sent the bid before the note", p.To)
+			}
+		}
+	}
+	if bids == 0 {
+		t.Error("the agent has not bid")
 	}
 }
