@@ -30,12 +30,13 @@ measure convicts nobody, and a market that cannot meet it goes to the central so
 | More slots. | Not built. There are 2^62 pairs of numbers, so whoever numbers the branches can find two in one slot. |
 | By rank among the limits that are full. | Not built. The set depends on the answer, and has an edge at which the leader would choose. |
 | Growing with the shadow price, so that twins share it. | Not built. With 10 W to give, even 1e-10 MW of rounding is worth several cents, and now in every interval. |
-| The central solve whenever two are too close to tell. | Not built. It makes the choice nil. But it needs the rank of the priced rows, and harmless twins would set it off. |
+| The central solve whenever two are too close to tell. | [Built later](bug-two-full-limits.md), on top of the last of these. It needs the rank of the priced rows, and harmless twins set it off too. |
 | Drawn afresh in each interval. | No numbering is worse than another. But twins change places, and 12 intervals with 430 binding limits took 56 s of processor time for 42. |
 | **An eighth drawn afresh, and the rest steady.** | Chosen. With a sixteenth, which is what we timed, those intervals took 40 s. |
 
 So the choice is improbable, and not nil. Where two limits fill together, we reckon that a leader can choose once in 100,000 intervals in a small pool, and once in 10,000 in a large
 one. The worst numbering makes that eight times as likely. An agent that helps it with huge figures can widen the allowance to its cap of 0.04 W, where it used to have none.
+Such an interval [now ends in the central solve](bug-two-full-limits.md).
 
 ## What an agent does
 

@@ -158,9 +158,9 @@ func (r *Run) problem() []model.Input {
 	for i, rep := range r.Reports {
 		if rep != nil && rep.Values.Note != nil {
 			problem[i].Lines = r.Topologies[i].Lines.List
-			if r.Last != nil {
-				problem[i].Answered = r.Last.Update
-			}
+		}
+		if rep != nil && r.Last != nil {
+			problem[i].Answered = r.Last.Update
 		}
 	}
 	if interval, _ := r.p.Latest().InForce(); interval > 0 {
@@ -215,7 +215,7 @@ func (r *Run) Closed() bool {
 
 // Finish plays the rounds that remain until the run is Closed, and no pair is broken.
 func (r *Run) Finish() *Run {
-	for !r.Closed() || r.solver.Contingencies.On() && r.solver.Secure(r.problem()) != nil {
+	for !r.Closed() || r.solver.Secure(r.problem()) != nil {
 		r.Answer(r.Round())
 	}
 	return r

@@ -14,7 +14,8 @@ func (s *session) secure() bool {
 	case s.lead == nil:
 		return s.solver.Secure(s.inputs) == nil
 	case s.witness != nil:
-		return s.solver.Secure(s.inputs) == nil && s.witness.CheckSecure(s.inputs) == nil
+		_ = s.solver.Secure(s.inputs) // a dishonest leader learns what it can from that, and goes on
+		return s.witness.CheckSecure(s.inputs) == nil
 	}
 	return true
 }

@@ -30,6 +30,9 @@ func (s *Solver) Solve(in []model.Input) (*model.Update, error) {
 	if m.Disclosed() {
 		return s.solveCentrally(m)
 	}
+	if s.endsInCloseCall(m, avoidedCallMW) {
+		return clearing.Request(m), nil
+	}
 	s.allow(s.roundTime(m))
 	u, err := s.withPairs(m, s.next)
 	if _, failed := errors.AsType[*model.Failure](err); failed {
@@ -47,6 +50,9 @@ func (s *Solver) SolveWith(in []model.Input, pairs []contingency.Pair) (*model.U
 	m, err := s.market(in)
 	if err != nil {
 		return nil, err
+	}
+	if s.endsInCloseCall(m, avoidedCallMW) {
+		return clearing.Request(m), nil
 	}
 	views, err := s.survey(m)
 	if err != nil {

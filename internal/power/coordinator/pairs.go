@@ -91,7 +91,7 @@ func closedOn(m *market.Problem) *model.Update {
 		return nil
 	}
 	for i, x := range m.In {
-		if len(u.Slices[i].Angles) != len(m.Equivalents[i].Buses) ||
+		if len(u.Slices[i].Angles) != len(m.Equivalents[i].Buses) || x.Report == nil && len(u.Slices[i].TakenMW) > 0 ||
 			x.Report != nil && (x.Answered != u || !x.Report.Converged() || !x.Report.Closing) {
 			return nil
 		}
@@ -157,27 +157,42 @@ func pricedPairs(u *model.Update) (names []contingency.Name) {
 }
 
 // Secure is the leader's last check of the answers to a round in which every region has converged. If it
-// fails, a pair is over that the round did not have, and the rounds must go on.
-func (s *Solver) Secure(answers []model.Input) error { return s.secure(answers, 1) }
+// fails, a pair is over that the round did not have, or the round is a close call, and the rounds must go on.
+func (s *Solver) Secure(answers []model.Input) error { return s.secure(answers, 1, avoidedCallMW) }
 
 // CheckSecure is a witness's check of the same. It passes whenever the leader's did, on any processor.
-func (s *Solver) CheckSecure(answers []model.Input) error { return s.secure(answers, 2) }
+func (s *Solver) CheckSecure(answers []model.Input) error { return s.secure(answers, 2, refusedCallMW) }
 
-func (s *Solver) secure(in []model.Input, multiple float64) error {
+func (s *Solver) secure(in []model.Input, multiple, callMW float64) error {
 	s.suspects = nil
-	if !s.screens(in) {
-		return nil
-	}
 	m, err := s.market(in)
 	if err != nil {
 		return err
 	}
+	u := closedOn(m)
+	if u == nil {
+		return errors.New("the regions have not all converged on one round")
+	}
+	if u.Slices[0].Disclose { // a central solve finds its own pairs, and decides its own close calls
+		return nil
+	}
+	if err := s.checkMissed(m, multiple); err != nil {
+		return err
+	}
+	if s.closeCall(in, u, callMW) {
+		return errors.New("two limits fill so nearly together that only a central solve can say which has the price")
+	}
+	return nil
+}
+
+// checkMissed sees that no pair is over by a multiple of what is allowed to one that the round did not have.
+func (s *Solver) checkMissed(m *market.Problem, multiple float64) error {
+	if !s.Contingencies.On() {
+		return nil
+	}
 	views, err := s.survey(m)
 	if err != nil {
 		return err
-	}
-	if closedOn(m) == nil {
-		return errors.New("the regions have not all converged on one round")
 	}
 	for _, found := range s.missed(m, views) {
 		if found.BreachMW > multiple*contingency.MissedMW {

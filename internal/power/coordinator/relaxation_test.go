@@ -80,10 +80,14 @@ func TestTheTighterOfTwoLimitsHasThePriceThoughTheyDifferByAMilliwatt(t *testing
 		if roomMW < 0 {
 			tighter, price = 2, 20
 		}
-		if iv.updates[iv.final-1].Slices[0].Disclose || math.Abs(iv.dispatch.LMP[2]-price) > 0.01 {
-			t.Errorf("with room of %g MW, the bids should end at a price of $%.0f, and not $%.2f", roomMW, price, iv.dispatch.LMP[2])
+		last := int(iv.final) - 1 // of the rounds of bids
+		if math.Abs(roomMW) < refusedCallMW {
+			last -= 2
 		}
-		in := iv.inputs[iv.final-1]
+		if bids := iv.updates[last].Slices[0]; bids.Disclose || math.Abs(bids.Prices[0]-price) > 0.01 || math.Abs(iv.dispatch.LMP[2]-price) > 0.01 {
+			t.Errorf("with room of %g MW, the bids and the dispatch should end at a price of $%.0f, and not $%.2f", roomMW, price, iv.dispatch.LMP[2])
+		}
+		in := iv.inputs[last]
 		if u := bent(t, in, tighter, 1.2*math.Abs(roomMW)); math.Abs(u.Slices[0].Prices[0]-price) < 1 || NewSolver(hard).Check(in, u) == check.Follows {
 			t.Errorf("with room of %g MW, an update follows that has a price of $%.2f", roomMW, u.Slices[0].Prices[0])
 		}

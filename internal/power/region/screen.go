@@ -96,6 +96,9 @@ func (r *Region) screen(from, next *state, monitored []*monitoredLine, angles sp
 	if !wild {
 		for _, found := range sc.survey.Screen(f) {
 			hold(found.Name)
+			if math.Abs(found.BreachMW) <= contingency.CloseMW { // the replicas must see it, however many its line has
+				pairs[found.Name] = max(pairs[found.Name], math.MaxFloat64)
+			}
 			breachMW = max(breachMW, found.BreachMW)
 			// A pair that the market did not know is held far more tightly, or a leader could choose among twins.
 			if found.BreachMW > contingency.MissedMW && !from.offered(found.Name) {

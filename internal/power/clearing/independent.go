@@ -1,0 +1,74 @@
+package clearing
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model/market"
+)
+
+const (
+	// mostRoomMW is the most that an offer's room to move counts for, or the rounding of its shift factors could pass for an effect.
+	mostRoomMW = 1e-2
+	// mostSeparatingWork bounds the multiplications of Independent. No auction has the budget for so many rows.
+	mostSeparatingWork = 2e10
+)
+
+// Independent reports whether the offers that are marginal at a point have room to move each of some priced rows by a margin,
+// and leave the rows before it as they are. If not, some of the rows limit the same thing, and nothing says how they share a
+// shadow price. Or else an offer is as good as at its limit, and nothing says that it sets a price.
+func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftFactors, marginMW float64) bool {
+	var offers []offer
+	var roomsMW []float64
+	for i := range m.In {
+		for k, mw := range m.Taken(p.TakenMW, i) {
+			if b := m.In[i].Bids().At(k); b.LowMW < mw && mw < b.HighMW {
+				offers, roomsMW = append(offers, offer{input: i, shiftFactors: b.ShiftFactors}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
+			}
+		}
+	}
+	// An overload is an offer too. Most move only one row, which then needs nothing else.
+	sharers := map[int]int{}
+	for _, j := range rows {
+		if s := m.Rows[j].Sum; s != nil && s.Overload >= 0 {
+			sharers[s.Overload]++
+			if sharers[s.Overload] == 2 {
+				offers, roomsMW = append(offers, offer{input: -1 - s.Overload}), append(roomsMW, min(m.OverloadMW(p, j), mostRoomMW))
+			}
+		}
+	}
+	rows = slices.DeleteFunc(slices.Clone(rows), func(j int) bool {
+		s := m.Rows[j].Sum
+		return (s == nil || sharers[s.Overload] < 2) && m.OverloadMW(p, j) > marginMW
+	})
+	work := int64(len(rows)) * int64(len(rows)) * int64(len(offers))
+	if len(rows) > len(offers) || work > mostSeparatingWork {
+		return false
+	}
+	m.Meter.Add(work, market.BlockedProductNs)
+	m.Meter.Add(int64(len(rows))*int64(len(offers)), offerNs)
+
+	byBus, movedMW := factors.of(m, rows), make([][]float64, len(rows))
+	dense.InRuns(len(rows), offerNs*len(offers), func(from, to int) {
+		for r := from; r < to; r++ {
+			movedMW[r] = make([]float64, len(offers))
+			for k := range offers {
+				movedMW[r][k] = roomsMW[k] * effect(m, &offers[k], &activeRow{index: rows[r], factors: byBus[r]})
+			}
+		}
+	})
+	// This is the method of Gram and Schmidt. A product of the rows with one another would lose half of their digits.
+	for r, own := range movedMW {
+		square, later := dense.Dot(own, own), movedMW[r+1:]
+		if !(math.Sqrt(square) > marginMW) {
+			return false
+		}
+		dense.InRuns(len(later), 1+len(own)/2, func(from, to int) {
+			for _, other := range later[from:to] {
+				dense.AddScaled(other, -dense.Dot(other, own)/square, own)
+			}
+		})
+	}
+	return true
+}
