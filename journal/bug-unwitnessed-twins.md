@@ -1,13 +1,24 @@
-# Replicas that all lie can choose between twin circuits under N-1
+# Replicas that all lie could choose between twin circuits under N-1
 
 **How it showed.** With no honest witness, replicas moved a price in one or two intervals of a hundred, in pools that were built of twin circuits. [The survey](last-digits.md#what-a-leader-can-still-move) has the figures.
 Each such dispatch is feasible and least-cost, and its prices are among the right ones.
 
-**Cause.** Only their relaxations, a few watts apart, say which of two twin pairs is priced. An agent checks a pair to 400 W, because half of it is another region's flow.
+**Cause.** Only their relaxations, a few watts apart, say which of two twin pairs is priced. An agent checked a pair to 400 W, because half of it is another region's flow.
 
-**Fix.** Still open. Holding a tie's flow to 0.1 W in the audit cut the intervals with a moved price from 15 in 1,000 to 7. Holding every flow so cut them to 1, but an agent could then
-have another left out. [What a cure needs](last-digits.md#still-open-pairs-with-no-honest-witness) is known. The README states this limit.
+**Fix.** Agents now hold every pair to a milliwatt, as they do ratings, unless a region is absent. An earlier try at that let one agent have another left out, by shading a flow. So the flows had to be made exact first:
 
-**Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, which is expected to fail.
+- A stand-in gives each line the flow that was scheduled, to 0.04 mW, and so does a note. One that does not is left out. Where a line has no rating, its bounds have too few digits, and the stand-in adds a *rest*.
+- A central solve states every line's flow, which the region checks against its outputs and repeats. So the rounding of one region's absurd figures moves no pair in another.
+- That solve rounds no product in a pair. Without this, a phase shift of tens of millions of MW failed a neighbour's check.
+- For a pair that is as good as full, an agent works out the factor by the replicas' own steps, and so gets their bits.
 
-**Cost.** None so far.
+Still open while a region is held. Its lines' flows follow from terms that may cancel, so a central solve and an audit round them differently, and nobody could be left out if that failed a check.
+Pairs then keep the 400 W. Checking the others finely would gain little, since the replicas choose whom to hold, and by how many steps limits then give way, which draws every relaxation anew.
+Limits that fill within a milliwatt of each other also remain their choice: only a witness can [repeat a central solve](bug-two-full-limits.md).
+
+**Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, and those in `coordinator/unwitnessed_test.go`. One of them, `TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits`, is expected to fail.
+SURVEY
+
+No honest figure used over half of a new tolerance, in 6,000 wild central solves, 1,300 draws of a hostile region's figures, and 1,000 drawn days of six intervals.
+
+**Cost.** Under N-1 a schedule has 8 more bytes for each line, and a stand-in about 10 for each line that has no rating. An agent makes a few more solves for each outage that fills one of its branches.

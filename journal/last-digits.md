@@ -73,12 +73,12 @@ On 59 PGLib grids with steps and ramps, no price moved by a cent in 295 interval
     go test ./internal/power/coordinator -v -timeout 0 -run SurveyOfALeaders -choice round:330001-332500    # add -choice-absent or -choice-no-witness
     go test ./internal/lab/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 7800000
 
-## Still open: pairs with no honest witness
+## Pairs with no honest witness
 
-The last two rows are that. An agent checks a pair to 400 W, because half of it is another region's flow. A finer check would let that region have the agent decline, and be left out, unless all of this holds:
+This was [built later](bug-unwitnessed-twins.md). The last two rows are from before that. An agent checked a pair to 400 W, because half of it is another region's flow. A finer check would let that region have the agent decline, and be left out, unless all of this holds:
 
 - A stand-in gives a line's flow to the last digit. It now gives bounds, which round it to 0.06 W if the line has no rating.
 - The flows in a region's note and stand-in are the very bits that were scheduled, in a central solve too. They may now be 200 W off, enough for one pair to hide its twin from the screening.
 - A region's answer to a central solve has the very bits of its copy's sheet.
 
-We did not risk a way for one agent to have another left out, for the sake of a case in which most replicas are compromised.
+At first we did not risk a way for one agent to have another left out, for the sake of a case in which most replicas are compromised.

@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // With no honest witness, only the agents' own checks keep the replicas from pricing the looser of two twins.
 func TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits(t *testing.T) {
 	longtest.Only(t)
-	if openbug.Expect(t, `no witness screens: of 400, a bus price moved over a cent in [1-9]`) {
-		return
-	}
 	var c choices
 	for seed := range uint64(100) {
 		c.add(t, twinPool(7800000+seed))

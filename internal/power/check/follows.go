@@ -39,7 +39,7 @@ func (c Claim) FollowsReport(basedOn *model.Report, s *model.Slice, k ToleranceF
 	for i, l := range basedOn.Monitored {
 		localMW := promisedMW[len(e.Buses)+i]
 		if g := c.StandIn.LineLimit(l.Branch); g != nil &&
-			(!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*LineLimitErrorMW, g.LowMW+localMW-l.LowMW, g.HighMW+localMW-l.HighMW)) {
+			(!slices.Equal(g.Terms, l.Terms) || !dense.Within(k*LineLimitErrorMW, g.LowMW+localMW-l.LowMW, g.HighMW+localMW-l.HighMW) || !c.statesFlow(g, localMW, k)) {
 			return fmt.Errorf("its stand-in does not leave line %d the room that its own report scheduled", l.Branch)
 		}
 	}

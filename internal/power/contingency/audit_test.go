@@ -129,6 +129,7 @@ func TestABriefHidesNoOutageThatMattersOrHasAPrice(t *testing.T) {
 func TestABranchMustHoldAfterEveryOutage(t *testing.T) {
 	eachSpoiled(t, []spoiler{
 		{"over its emergency rating", func(s *seal) { s.rate(rateMW - 0.001) }},
+		{"over its emergency rating", func(s *seal) { s.rate(rateMW - 1e-8) }},
 		{"no contingency outside it", func(s *seal) { s.Elsewhere = false }},
 		{"", func(s *seal) { s.Elsewhere, s.Absent = false, true }},
 	})
@@ -138,6 +139,7 @@ func TestOnlyARealPairAtItsLimitMayHaveAPrice(t *testing.T) {
 	const unproven = "is not real or not reached"
 	eachSpoiled(t, []spoiler{
 		{unproven, func(s *seal) { s.rate(rateMW + 0.001); s.Priced[0].RateMW += 0.001 }},
+		{unproven, func(s *seal) { s.rate(rateMW + 1e-8); s.Priced[0].RateMW += 1e-8 }},
 		{unproven, func(s *seal) { s.Priced[0].RateMW++ }},
 		{unproven, func(s *seal) { s.Priced[0].Line = s.Sheet[0].Branch }},
 		{unproven, func(s *seal) { s.Priced[0].Outage = s.Sheet[0].Branch }},

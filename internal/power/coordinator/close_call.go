@@ -64,7 +64,7 @@ func (s *Solver) closeCall(answers []model.Input, u *model.Update, marginMW floa
 		r, mw := &m.Rows[j], m.FlowMW(p, j)
 		if p.Multipliers[j] != 0 {
 			rows = append(rows, j)
-		} else if math.Abs(mw-r.LowMW) <= marginMW || math.Abs(mw-r.HighMW) <= marginMW {
+		} else if mw <= r.LowMW+marginMW || mw >= r.HighMW-marginMW {
 			return true
 		}
 	}

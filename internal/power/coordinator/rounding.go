@@ -61,7 +61,7 @@ func (w *whole) checkRounding() error {
 		if math.Abs(movedMW) <= mostRoundedMW {
 			continue
 		}
-		if mw := w.problem.FlowMW(b.flow); min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
+		if mw := w.problem.FlowMW(b.flow).Coarse; min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
 			return w.magnifier(b, factor, roundingMW)
 		}
 	}

@@ -68,7 +68,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 			w.addSum(r.Sum.Sum)
 			if !slices.ContainsFunc(r.Sum.Rows, w.isHeld) {
 				flow, highMW := w.limitOf(r.Sum.Sum)
-				w.bounded = append(w.bounded, boundedFlow{r.Input, flow, math.Inf(-1), highMW})
+				w.bounded = append(w.bounded, boundedFlow{r.Input, flow, math.Inf(-1), highMW.Coarse})
 			}
 		case j < m.FirstLine[0] || c.regions[r.Input] == nil:
 			flow := drivenBy(r.Terms, r.Start)
@@ -190,14 +190,16 @@ func (w *whole) addRating(key market.RowKey, flow ipm.Flow, lowMW, highMW float6
 // hardCap is the price at which a hard limit gives way. A schedule that needs it cannot be published.
 func (w *whole) hardCap() float64 { return max(2*model.MaxPublishedPrice*w.costs, model.ProbePrice) }
 
-// limitOf restates a sum as a bound on what the angles drive.
-func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW float64) {
-	highMW = s.HighMW + s.RelaxationMW(w.market.RelaxationMW)
+// limitOf restates a sum as a bound on what the angles drive. It rounds no product. A phase shift may all but cancel what the angles
+// drive through its line, and a region that checks a pair knows only the flow that is left.
+func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW sparse.Wide) {
+	highMW.Coarse = s.HighMW + s.RelaxationMW(w.market.RelaxationMW)
 	for _, part := range s.Parts {
 		branch := w.branches[part.Branch]
-		highMW -= float64(part.Weight * branch.fixedMW)
+		highMW = highMW.Minus(sparse.Wide{Coarse: branch.fixedMW}.Times(part.Weight))
 		for _, e := range branch.driven {
-			flow = append(flow, sparse.Edge{From: e.From, To: e.To, Weight: part.Weight * e.Weight})
+			weight := sparse.Wide{Coarse: e.Weight}.Times(part.Weight)
+			flow = append(flow, sparse.Edge{From: e.From, To: e.To, Weight: weight.Coarse}, sparse.Edge{From: e.From, To: e.To, Weight: weight.Fine})
 		}
 	}
 	return flow, highMW

@@ -42,7 +42,7 @@ func triangle() (p *Problem, last Flow, cheap Response) {
 // Unique prices depend on this.
 func TestOfTwoLimitsAMilliwattApartOnlyTheTighterHasAPrice(t *testing.T) {
 	p, last, cheap := triangle()
-	looser := p.AddLimit(last, 150+1e-9, 1000)
+	looser := p.AddLimit(last, exactly(150+1e-9), 1000)
 	lower, tighter := p.AddRating(last, -150, 150, 1000)
 	solve(t, p)
 	near(t, "the cheap output", p.Value(cheap), 150)
@@ -57,7 +57,7 @@ func TestALimitThatIsAddedAtTheOptimumGivesWayAtItsCap(t *testing.T) {
 	p, last, cheap := triangle()
 	solve(t, p)
 	overload := p.AddOverload(45, 0)
-	tighter, looser := p.AddSharedLimit(last, 150, overload), p.AddSharedLimit(last, 160, overload)
+	tighter, looser := p.AddSharedLimit(last, exactly(150), overload), p.AddSharedLimit(last, exactly(160), overload)
 	p.Rewind(1)
 	solve(t, p)
 	near(t, "the cheap output", p.Value(cheap), 300)
@@ -75,7 +75,7 @@ func TestALoopOfClosedBreakersSharesItsFlowAndCanBind(t *testing.T) {
 	_, upper := p.AddRating(edges[3:], -100, 100, 1000)
 	solve(t, p)
 	near(t, "the dear output", p.Value(dear), 150)
-	near(t, "the longer way's flow", p.EdgeMW(1), 50)
+	near(t, "the longer way's flow", p.EdgeMW(1).Coarse, 50)
 	near(t, "the shadow price", p.Value(upper), 30)
 }
 

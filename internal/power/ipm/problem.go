@@ -182,22 +182,22 @@ func (p *Problem) AddRating(flow Flow, lowMW, highMW, priceCap float64) (lower, 
 }
 
 // AddLimit keeps a flow under a bound, at a shadow price of up to priceCap.
-func (p *Problem) AddLimit(flow Flow, highMW, priceCap float64) Response {
-	return p.respond(p.addSignal(angle, p.termsOf(flow)), response{side: 1, high: priceCap, threshold: highMW})
+func (p *Problem) AddLimit(flow Flow, highMW sparse.Wide, priceCap float64) Response {
+	return p.respond(p.addSignal(angle, p.termsOf(flow)), response{side: 1, high: priceCap, threshold: highMW.Coarse, fineThreshold: highMW.Fine})
 }
 
 // AddOverload adds one that costs priceCap + rise x at x MW.
 func (p *Problem) AddOverload(priceCap, rise float64) *Overload {
 	o := &Overload{node: len(p.nodes), cap: priceCap}
 	p.nodes = append(p.nodes, node{load: pair{angle: exactly(priceCap)}, rise: rise})
-	o.idle = p.AddSharedLimit(nil, 0, o)
+	o.idle = p.AddSharedLimit(nil, wide{}, o)
 	return o
 }
 
 // AddSharedLimit keeps a flow under a bound plus an overload. The shadow price's own cap is never reached.
-func (p *Problem) AddSharedLimit(flow Flow, highMW float64, o *Overload) Response {
+func (p *Problem) AddSharedLimit(flow Flow, highMW sparse.Wide, o *Overload) Response {
 	terms := append(p.termsOf(flow), term{int32(o.node), exactly(-1)})
-	return p.respond(p.addSignal(angle, terms), response{side: 1, high: 2*o.cap + 100, threshold: highMW})
+	return p.respond(p.addSignal(angle, terms), response{side: 1, high: 2*o.cap + 100, threshold: highMW.Coarse, fineThreshold: highMW.Fine})
 }
 
 func (p *Problem) sum(kind int, terms []term) (sum wide) {
@@ -214,12 +214,12 @@ func (p *Problem) Angle(bus int) sparse.Wide { return p.sum(angle, p.busTerms(bu
 func (p *Problem) Price(bus int) sparse.Wide { return p.sum(price, p.busTerms(bus)) }
 
 // EdgeMW returns the flow on one of the network's edges.
-func (p *Problem) EdgeMW(edge int) float64 {
-	return p.sum(angle, p.lines[edge].terms).Coarse * p.lines[edge].weight
+func (p *Problem) EdgeMW(edge int) sparse.Wide {
+	return p.sum(angle, p.lines[edge].terms).Times(p.lines[edge].weight)
 }
 
 // FlowMW returns any flow.
-func (p *Problem) FlowMW(flow Flow) float64 { return p.sum(angle, p.termsOf(flow)).Coarse }
+func (p *Problem) FlowMW(flow Flow) sparse.Wide { return p.sum(angle, p.termsOf(flow)) }
 
 // Value returns an output or a shadow price. It is exactly at a bound unless it is marginal.
 func (p *Problem) Value(at Response) float64 {

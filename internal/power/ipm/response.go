@@ -6,6 +6,7 @@ import "math"
 // optimum that is zero, or else the value is at the bound that the margin pushes it to.
 type response struct {
 	side, low, high, threshold, rise float64
+	fineThreshold                    float64 // a limit's may be a large phase shift's flow and a small rating, which has digits beyond that
 	place
 
 	// These are of the iteration at hand. Newton's method moves the value by weight × (side × the signal's change + push).
@@ -31,7 +32,7 @@ func (r *response) listen(signal wide) {
 	} else {
 		r.value = exactly(r.high).Minus(exactly(r.room[1]))
 	}
-	margin := addProduct(exactly(-r.threshold), exactly(r.side), signal)
+	margin := addProduct(wide{Coarse: -r.threshold, Fine: -r.fineThreshold}, exactly(r.side), signal)
 	if r.rise != 0 {
 		margin = addProduct(margin, exactly(-r.rise), r.value)
 	}

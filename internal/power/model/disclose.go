@@ -29,6 +29,9 @@ type Schedule struct {
 	OutputMW     []float64    // of each unit: see Units
 	InjectionsMW []float64    // at each boundary bus, as its stand-in is to have them
 	Binding      []Constraint // the region's own lines that have a shadow price, ascending
+	// FlowsMW has each line's that is in service, in a pool with contingencies. Other regions check their pairs by
+	// those, more finely than a power flow at the rounded outputs might give them.
+	FlowsMW []float64
 }
 
 // Code implements wire.Value.
@@ -66,11 +69,30 @@ func (d *Disclosure) Code(c *wire.Coder) {
 	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
 }
 
-// Code implements wire.Value.
-func (s *Schedule) Code(c *wire.Coder) {
+// codeSchedule codes one that may be nil.
+func codeSchedule(c *wire.Coder, schedule **Schedule) {
+	const none, plain, withFlows = 0, 1, 2 // format 1 has only the first two
+	form := none
+	if *schedule != nil {
+		form = plain + min(len((*schedule).FlowsMW), 1)
+	}
+	wire.Uint(c, &form)
+	if form == none {
+		return
+	}
+	if c.Decoding() {
+		*schedule = new(Schedule)
+	}
+	s := *schedule
 	c.Floats(&s.OutputMW)
 	c.Floats(&s.InjectionsMW)
 	wire.Each(c, &s.Binding, MaxLineLimits, codeConstraint)
+	if form != plain {
+		c.Floats(&s.FlowsMW)
+		if form != withFlows || len(s.FlowsMW) == 0 {
+			c.Fail("a schedule's flows are not written in the one way")
+		}
+	}
 }
 
 // Equal reports whether two disclosures are the same in every figure.

@@ -35,6 +35,7 @@ func (r *Region) adopt(slice *model.Slice) (*state, error) {
 	plan := slice.Schedule
 	if plan == nil || len(plan.OutputMW) != len(r.Units) || !dense.Within(model.MaxUnitMW, plan.OutputMW...) ||
 		len(plan.InjectionsMW) != len(slice.Prices) || !dense.Within(model.MaxMWPerRad, plan.InjectionsMW...) ||
+		len(plan.FlowsMW) > 0 && len(plan.FlowsMW) != len(r.Network.Lines) || !dense.Within(model.MaxMWPerRad, plan.FlowsMW...) ||
 		!model.Ascending(plan.Binding, func(c model.Constraint) int { return c.Branch }) {
 		return nil, errors.New("a schedule needs one sane output for each unit and injection for each boundary bus, and its lines ascending")
 	}

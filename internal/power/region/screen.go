@@ -107,7 +107,49 @@ func (r *Region) screen(from, next *state, monitored []*monitoredLine, angles sp
 		}
 	}
 	next.note, next.survey = r.screening.note(f.MW, slice.WideAngles(), pairs), sc.survey
+	if from.book != nil {
+		r.notePromises(from, next)
+	}
 	return alsoMonitor(r.Network, monitorPairs(r.Network, monitored, next.note), slice.Monitor, max(askedAtLeast, len(r.Network.Lines)/linesPerAsk)), breachMW
+}
+
+// scheduledMW returns each line's flow in a state, given the angles of its power flow. In a pool with contingencies, it has the very
+// bits of the flows that the replicas worked with: those of a schedule, of the lines that a round of bids monitored, and of the note.
+func (r *Region) scheduledMW(s *state, angles sparse.Vector) []float64 {
+	if plan := s.slice.Schedule; plan != nil && len(plan.FlowsMW) > 0 {
+		return plan.FlowsMW
+	}
+	flowsMW := r.Network.FlowsMW(angles)
+	if inside := r.screening.inside; inside != nil && s.slice.Schedule == nil {
+		for i, localMW := range s.note.LocalMW {
+			flowsMW[inside.Exposed[i]] = contingency.FlowAt(inside.Sheet[i].Terms, s.slice.WideAngles()) + localMW
+		}
+		for i, localMW := range s.promisedMW[len(s.slice.Angles):] {
+			w := s.monitored[i]
+			flowsMW[w.line] = contingency.FlowAt(w.limit.Terms, s.slice.WideAngles()) + localMW
+		}
+	}
+	return flowsMW
+}
+
+// notePromises gives the note of a state that follows a round of bids the local flows that were scheduled on the lines which that monitored.
+func (r *Region) notePromises(from, next *state) {
+	for i, w := range from.monitored {
+		if at, exposed := slices.BinarySearch(r.screening.inside.Exposed, w.line); exposed && len(next.note.LocalMW) > 0 {
+			next.note.LocalMW[at] = next.promisedMW[len(next.slice.Angles)+i]
+		}
+	}
+}
+
+// checkExactPairs holds the region's own pairs to the flows that were scheduled. A copy that has made no survey leaves that to the witnesses.
+func (r *Region) checkExactPairs(s *state, k check.ToleranceFactor) error {
+	if s.survey == nil {
+		return nil
+	}
+	angles, _ := r.powerFlow(s)
+	f := r.screening.flows(angles, s.slice)
+	f.MW = r.scheduledMW(s, angles)
+	return s.survey.CheckExact(f, k)
 }
 
 // offered reports whether a state's report put one of the region's own pairs into the market.

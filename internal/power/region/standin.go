@@ -20,8 +20,9 @@ func (r *Region) standIn(s *state) *model.StandIn {
 	injectionsMW := dense.Copy(s.promisedMW[:len(n.Equivalent.Buses)])
 	standIn := &model.StandIn{Equivalent: *n.Equivalent, InjectionsMW: injectionsMW, Ratings: r.ratings, RelaxationMW: s.slice.RelaxationMW}
 	limited := make([]bool, len(n.Lines))
+	flowsMW := r.scheduledMW(s, angles)
 	limitOf := func(l int, terms []model.Term) model.Limit {
-		limitMW, localMW := cmp.Or(n.Lines[l].LimitMW, model.MaxUnitMW), n.FlowMW(l, angles)-contingency.FlowAt(terms, s.slice.WideAngles())
+		limitMW, localMW := cmp.Or(n.Lines[l].LimitMW, model.MaxUnitMW), flowsMW[l]-contingency.FlowAt(terms, s.slice.WideAngles())
 		lowMW := -limitMW - localMW // a tiny rating must not round to none
 		return model.Limit{Branch: n.Lines[l].ID, LowMW: lowMW, HighMW: max(limitMW-localMW, math.Nextafter(lowMW, math.Inf(1))), Terms: terms}
 	}
@@ -54,6 +55,13 @@ func (r *Region) standIn(s *state) *model.StandIn {
 		standIn.Screened = r.screening.leaveScreened(s, add)
 	}
 	slices.SortFunc(standIn.LineLimits, func(a, b model.Limit) int { return a.Branch - b.Branch })
+	for i := 0; standIn.Screened != nil && i < len(standIn.LineLimits); i++ {
+		g := &standIn.LineLimits[i]
+		l, _ := n.Line(g.Branch)
+		if restMW := flowsMW[l] - standIn.ScheduledMW(g, s.slice.WideAngles()); !dense.Within(model.StatedMW, restMW) {
+			standIn.Screened.Rests = append(standIn.Screened.Rests, model.Meter{Branch: g.Branch, FlowMW: restMW})
+		}
+	}
 	return standIn
 }
 
