@@ -28,7 +28,7 @@ took 9.9 to 11.1 s and 198 MB in four runs on a busy machine. In the one whose l
 bounds their error, by the reactance of a spanning tree. Series capacitors could defeat that bound, so a leader refuses a skeleton that exceeds it tenfold.
 That refused an honest pool once in a campaign of 67,000 seeds (0.65 rad/MW against a bound of 0.12). A skeleton with a capacitor may now reach 10 rad/MW, as one with
 the weakest link that counts already could. One that cancels more closely still is [not used](#capacitors-that-cancel).
-The price is a gap: an error in a factor of under about 10⁻⁶ is refused, and names nobody.
+The price is a gap: an error in a factor of under about 10⁻⁶ is refused, and names nobody. That has [since been narrowed](bug-lie-by-a-hair.md).
 
 **A region that floods the pool.** One line whose loss throws a great flow outside overloads thousands of branches at once. We gave one region such a line, with
 a shortage price too high to relieve it. Each figure is of one run:

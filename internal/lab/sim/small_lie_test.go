@@ -7,14 +7,23 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 )
 
-// The witnesses refuse the round, and the next leader saves the honest dispatch. But a proof has too few digits to show the error.
 func TestALeaderThatLiesAboutAPairByAHairIsNamed(t *testing.T) {
+	t.Parallel()
+	wantNamedForRaisingFactors(t, 5e-7)
+}
+
+// The witnesses refuse the round, and the next leader saves the honest dispatch. But a proof has too few digits to show the error.
+func TestALeaderThatLiesAboutAPairInItsLastDigitsIsNamed(t *testing.T) {
 	t.Parallel()
 	if openbug.Expect(t, `the leader is not named`) {
 		return
 	}
+	wantNamedForRaisingFactors(t, 1e-14)
+}
+
+func wantNamedForRaisingFactors(t *testing.T, by float64) {
 	s, honest := pairsBind(t)
-	s.Faults = []Fault{lyingAboutPairs(PairLie{Name: " with factors a hair up", Pairs: eachPair(func(p *contingency.Pair) { p.Factor += 5e-7 })})}
+	s.Faults = []Fault{lyingAboutPairs(PairLie{Name: " with factors a hair up", Pairs: eachPair(func(p *contingency.Pair) { p.Factor += by })})}
 	r := play(t, s, allSaved, sameDispatch(honest))
 	if r.Intervals[2].Turns == 0 {
 		t.Fatal("the lie was not stopped")
