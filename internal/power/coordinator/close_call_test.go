@@ -59,6 +59,15 @@ func barelyRunning(roomMW float64) []*grid.Region {
 	return data
 }
 
+// backwards is inSeries with both branches numbered from their other ends.
+func backwards(roomMW float64) []*grid.Region {
+	data := inSeries(roomMW)
+	for _, b := range []*grid.Branch{&data[0].Lines[0], &data[0].Ties[0].Branch, &data[1].Ties[0].Branch} {
+		b.From, b.To = b.To, b.From
+	}
+	return data
+}
+
 func endsCentrally(iv *interval) bool { return iv.updates[iv.final-1].Slices[0].Disclose }
 
 // bidsAllClosed reports whether an interval's newest reports are answers to a round of bids that could make a dispatch.
@@ -85,6 +94,7 @@ func TestACloseCallEndsInTheCentralSolveAndNothingElseDoes(t *testing.T) {
 		below, above float64 // the price at bus 2, by the sign of the room
 	}{
 		"two ratings":             {inSeries, 20, 90},
+		"two ratings, to→from":    {backwards, 20, 90},
 		"two ties' pairs":         {tiesInSeries, 20, 90},
 		"a region's own pairs":    {twinOutages, 90, 20},
 		"a rating and a unit too": {barelyRunning, 20, 50},
@@ -151,16 +161,20 @@ func TestALeaderThatSharesAPriceBetweenTwinsHasNoDispatch(t *testing.T) {
 }
 
 func TestALeaderThatLeavesTheTighterOfTwinsOutHasNoDispatch(t *testing.T) {
-	p := biddingPool(t)
-	lies := lying(p, func(iv *interval, truth *model.Update) *model.Update {
-		s := SolverUnder(iv.leader.rules())
-		pairs, _ := s.Pairs(iv.in, contingency.Name{Line: 2, Outage: 3})
-		u, _ := s.SolveWith(iv.in, pairs)
-		return u
-	})
-	drafts := wantNoDispatchOfBids(t, p)
-	if iv := p.solve(t, tiesInSeries(hairMW)); *lies == 0 || *drafts == 0 || !endsCentrally(iv) {
-		t.Errorf("%d lies and %d drafts; solved centrally: %t", *lies, *drafts, endsCentrally(iv))
+	ring := twinsInARing(1) // in which nothing then has the tighter line monitored
+	ring[1].Lines[1].EmergencyMW += hairMW - 1e-8
+	for looser, data := range map[contingency.Name][]*grid.Region{{Line: 2, Outage: 3}: tiesInSeries(hairMW), {Line: 5, Outage: 1}: ring} {
+		p := biddingPool(t)
+		lies := lying(p, func(iv *interval, truth *model.Update) *model.Update {
+			s := SolverUnder(iv.leader.rules())
+			pairs, _ := s.Pairs(iv.in, looser)
+			u, _ := s.SolveWith(iv.in, pairs)
+			return u
+		})
+		drafts := wantNoDispatchOfBids(t, p)
+		if iv := p.solve(t, data); *lies == 0 || *drafts == 0 || !endsCentrally(iv) {
+			t.Errorf("with only %+v, %d lies and %d drafts; solved centrally: %t", looser, *lies, *drafts, endsCentrally(iv))
+		}
 	}
 }
 
