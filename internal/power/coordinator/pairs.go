@@ -51,7 +51,11 @@ func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
 		views[i].TieRateMW = ratesMW
 	}
 	if err := s.screener.Use(model.ForScreening(m.Equivalents), views, s.Contingencies); err != nil {
-		return nil, &model.Failure{Cause: err.Error()}
+		failure := &model.Failure{Cause: err.Error()}
+		if cancels, ok := errors.AsType[contingency.Cancels](err); ok {
+			failure.Suspects = []int{cancels.Region}
+		}
+		return nil, failure
 	}
 	m.Meter.Add(int64(s.screener.TakeWork()), 1)
 	if len(m.In) > 0 && m.In[0].Interval != s.screened {
