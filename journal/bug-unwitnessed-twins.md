@@ -3,6 +3,8 @@
 **How it showed.** With no honest witness, replicas moved a price in one or two intervals of a hundred, in pools that were built of twin circuits. [The survey](last-digits.md#what-a-leader-can-still-move) has the figures.
 Each such dispatch is feasible and least-cost, and its prices are among the right ones.
 
+**Found by.** The survey of a leader's choice.
+
 **Cause.** Only their relaxations, a few watts apart, say which of two twin pairs is priced. An agent checked a pair to 400 W, because half of it is another region's flow.
 
 **Fix.** Agents now hold every pair to a milliwatt, as they do ratings, unless a region is absent. An earlier try at that let one agent have another left out, by shading a flow. So the flows had to be made exact first:
@@ -17,8 +19,9 @@ Pairs then keep the 400 W. Checking the others finely would gain little, since t
 Limits that fill within a milliwatt of each other also remain their choice: only a witness can [repeat a central solve](bug-two-full-limits.md).
 
 **Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, and those in `coordinator/unwitnessed_test.go`. One of them, `TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits`, is expected to fail.
-SURVEY
+In 1,000 intervals of new pools of twin circuits (from seed 9100000), replicas with no honest witness moved no price.
 
 No honest figure used over half of a new tolerance, in 6,000 wild central solves, 1,300 draws of a hostile region's figures, and 1,000 drawn days of six intervals.
+Nor did any on new seeds, in 8,000 more draws, each played centrally and in rounds, and 1,600 more days under each method.
 
 **Cost.** Under N-1 a schedule has 8 more bytes for each line, and a stand-in about 10 for each line that has no rating. An agent makes a few more solves for each outage that fills one of its branches.

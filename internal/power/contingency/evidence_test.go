@@ -1,6 +1,8 @@
 package contingency
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -51,5 +53,60 @@ func TestAFactorThatIsAHairOffIsProvenSoFromFormat2(t *testing.T) {
 	}
 	if c.Format1 = true; c.Misstated(pairs) != "" {
 		t.Error("a round of format 1 is held to a later rule")
+	}
+}
+
+// tunedRegions draws two meshed regions whose branches differ vastly in strength. At some buses a capacitor all but cancels
+// the other branches, which costs the leader's solve some digits.
+func tunedRegions(random *rand.Rand) []Equivalent {
+	buses, spread := 2+random.IntN(4), 6*random.Float64()
+	weight := func() float64 { return math.Pow(10, spread*random.Float64()) }
+	regions := []Equivalent{{Region: 1}, {Region: 2}}
+	for bus := range buses {
+		b := grid.Branch{ID: 1 + bus, From: 1 + bus, To: 11 + bus, InService: true, MWPerRad: weight()}
+		for i := range regions {
+			e := &regions[i]
+			e.Buses, e.Ties = append(e.Buses, 1+bus+10*i), append(e.Ties, grid.Tie{Branch: b, Neighbour: 2 - i})
+			for other := range bus {
+				if other == bus-1 || random.IntN(2) == 0 {
+					e.Links = append(e.Links, sparse.Edge{From: other, To: bus, Weight: weight()})
+				}
+			}
+		}
+	}
+	for range random.IntN(3) {
+		e := &regions[random.IntN(2)]
+		tuned := &e.Links[random.IntN(len(e.Links))]
+		others := e.Ties[tuned.From].MWPerRad - tuned.Weight
+		for _, l := range e.Links {
+			if l.From == tuned.From || l.To == tuned.From {
+				others += l.Weight
+			}
+		}
+		tuned.Weight = -others * (1 + math.Pow(10, -10*random.Float64()))
+	}
+	return regions
+}
+
+// The accuser's angles are better than the leader's, so its own error leaves the leader no room.
+func TestTheBestAnglesConvictNoHonestLeaderOfItsRounding(t *testing.T) {
+	views, all := slices.Repeat([]View{{TieRateMW: func(int) float64 { return 100 }}}, 2), grid.Contingencies{All: true}
+	for seed := range uint64(5000) {
+		regions := tunedRegions(rand.New(rand.NewPCG(seed, 1)))
+		var s Screener
+		if s.Use(regions, views, all) != nil {
+			continue // no leader uses such a network
+		}
+		name := Name{Line: 1, Outage: 2}
+		c := &Case{Evidence: s.Evidence(name), Equivalents: regions, Views: [2]View(views), Contingencies: all}
+		for i, tie := range s.skeleton.ties[0][:2] {
+			best := s.skeleton.whole.angles(tie.terms)
+			for bus := range c.Along[i] {
+				c.Along[i][bus] = best.Between(bus, tie.terms[0].Bus) / tie.mwPerRad
+			}
+		}
+		if what := c.Misstated(s.Describe([]Name{name})); what != "" {
+			t.Errorf("seed %d: %s", seed, what)
+		}
 	}
 }
