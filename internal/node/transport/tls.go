@@ -16,6 +16,10 @@ import (
 // and other versions of the framing.
 const protocolName = "tieline/2"
 
+// finishedName is offered first. Programs that offer only protocolName know format 1, or a draft of format 2
+// whose rules were since changed. The greeting cannot tell a draft apart, so this does: they get only a visit.
+const finishedName = protocolName + ".1"
+
 // Key is an Ed25519 public key: all that identifies an end of a link.
 type Key = [32]byte
 
@@ -46,7 +50,7 @@ func newConfig(self ed25519.PrivateKey) (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{protocolName},
+		NextProtos:         []string{finishedName, protocolName},
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: self}},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -58,7 +62,7 @@ func newConfig(self ed25519.PrivateKey) (*tls.Config, error) {
 }
 
 func peerKey(state tls.ConnectionState) (Key, error) {
-	if state.NegotiatedProtocol != protocolName || len(state.PeerCertificates) != 1 {
+	if state.NegotiatedProtocol != finishedName && state.NegotiatedProtocol != protocolName || len(state.PeerCertificates) != 1 {
 		return Key{}, ErrNotPeer
 	}
 	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
