@@ -22,7 +22,6 @@ func sensitive(m *market.Problem) bool { return m.MostCarried() > mostCarriedInR
 // A boundedFlow is a rating or an interface's limit, as bounds on what the whole's angles drive. It has no absent region's
 // line in it. Those are that region's word, and could otherwise have others left out for as long as it stayed away.
 type boundedFlow struct {
-	input         int
 	flow          ipm.Flow
 	lowMW, highMW float64
 }
@@ -62,15 +61,15 @@ func (w *whole) checkRounding() error {
 			continue
 		}
 		if mw := w.problem.FlowMW(b.flow).Coarse; min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
-			return w.magnifier(b, factor, roundingMW)
+			return w.magnifier(b, factor, change, roundingMW)
 		}
 	}
 	return nil
 }
 
-// magnifier picks the region to leave out for a flow that rounding moves too far. That is the one whose rounding
-// moves it most, unless that rounding is of an ordinary size, and the lines of the flow's own region magnify more than that one's do.
-func (w *whole) magnifier(b boundedFlow, factor *sparse.Factor, roundingMW [][]float64) *Unfit {
+// magnifier picks the region to leave out for a flow that a change of angles moves too far. That is the one whose rounding moves it most, unless
+// another's lines magnify what crosses that other by more than the rounding is beyond what any loop between regions could bear.
+func (w *whole) magnifier(b boundedFlow, factor *sparse.Factor, change sparse.Vector, roundingMW [][]float64) *Unfit {
 	shares := sparse.NewVector(make([]float64, w.size), true)
 	for _, e := range b.flow {
 		shares.Move(e.From, e.To, e.Weight, -1)
@@ -86,11 +85,38 @@ func (w *whole) magnifier(b boundedFlow, factor *sparse.Factor, roundingMW [][]f
 			blamed, mostMW = i, math.Abs(movedMW)
 		}
 	}
-	source := w.regions[blamed].Region.Network
-	ordinary := source.AtBoundaryMW(roundingMW[blamed]) < mostRoundedMW/mostCarriedInRounds
-	if own := w.regions[b.input]; ordinary && own != nil && own.Region.Network.Magnification() > source.Magnification() {
-		blamed = b.input
+	most := max(1, w.regions[blamed].Region.Network.AtBoundaryMW(roundingMW[blamed])*mostMagnification/mostRoundedMW)
+	for i := range w.regions {
+		if gain := w.gainOf(i, b.flow, change); gain > most {
+			blamed, most = i, gain
+		}
 	}
 	return &Unfit{Region: w.in[blamed].Region, Loop: fmt.Sprintf(
 		"series compensation all but cancels a loop: the outputs' last decimals would move a flow that is at its limit by over %v MW", mostRoundedMW)}
+}
+
+// gainOf is the most that one of a region's lines in a flow carries, at some angles, for each MW on the region's ties. It is 0 if
+// the region is absent. It goes by the disclosed lines, since the gain that a region states is only its word.
+func (w *whole) gainOf(input int, flow ipm.Flow, angles sparse.Vector) float64 {
+	if w.regions[input] == nil {
+		return 0
+	}
+	own := map[int]bool{}
+	for _, bus := range w.buses[input] {
+		own[bus] = true
+	}
+	inFlow := map[[2]int]bool{}
+	for _, e := range flow {
+		inFlow[[2]int{e.From, e.To}] = true
+	}
+	mostMW, crossingMW := 0.0, model.LastDecimal
+	for _, e := range w.edges {
+		mw := math.Abs(e.Weight * angles.Between(e.From, e.To))
+		if own[e.From] != own[e.To] {
+			crossingMW += mw / 2
+		} else if own[e.From] && inFlow[[2]int{e.From, e.To}] {
+			mostMW = max(mostMW, mw)
+		}
+	}
+	return mostMW / crossingMW
 }

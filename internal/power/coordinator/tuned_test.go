@@ -109,3 +109,21 @@ func TestRoundedOutputsBesideACapacitorThatMagnifiesThousandsOfTimesLeaveNoRegio
 		newTestPool().solve(t, tunedGrid(seed, 1e-5, false))
 	}
 }
+
+// Region 2's two lines, which all but cancel, magnify the rounding of region 3's many outputs. Region 3 has a capacitor too, but a harmless one.
+func TestARegionWhoseLinesMagnifyANeighboursRoundingIsTheOneThatIsLeftOut(t *testing.T) {
+	data := nestedLoops(900, 4)
+	r := data[2]
+	r.Gens = nil
+	for i := range 41 {
+		r.Gens = append(r.Gens, grid.Gen{ID: 2 + i, Bus: 4, InService: true, MaxMW: 5, C1: 50, C2: 0.05})
+	}
+	for bus := 5; bus < 20; bus++ {
+		r.Buses = append(r.Buses, grid.Bus{ID: bus})
+		r.Lines = append(r.Lines, grid.Branch{ID: 10 + bus, From: bus - 1, To: bus, InService: true, MWPerRad: 1000})
+	}
+	r.Lines[0].MWPerRad = -3000
+	if _, err := newTestPool().play(data); err == nil || !strings.Contains(err.Error(), "region 2 now has, series compensation") {
+		t.Errorf("got %v", err)
+	}
+}

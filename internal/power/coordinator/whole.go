@@ -68,7 +68,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 			w.addSum(r.Sum.Sum)
 			if !slices.ContainsFunc(r.Sum.Rows, w.isHeld) {
 				flow, highMW := w.limitOf(r.Sum.Sum)
-				w.bounded = append(w.bounded, boundedFlow{r.Input, flow, math.Inf(-1), highMW.Coarse})
+				w.bounded = append(w.bounded, boundedFlow{flow, math.Inf(-1), highMW.Coarse})
 			}
 		case j < m.FirstLine[0] || c.regions[r.Input] == nil:
 			flow := drivenBy(r.Terms, r.Start)
@@ -77,7 +77,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 				w.addRating(r.Key, flow, r.LowMW-r.ShiftMW, r.HighMW-r.ShiftMW)
 			}
 			if !w.isHeld(j) {
-				w.bounded = append(w.bounded, boundedFlow{r.Input, flow, r.LowMW - r.ShiftMW, r.HighMW - r.ShiftMW})
+				w.bounded = append(w.bounded, boundedFlow{flow, r.LowMW - r.ShiftMW, r.HighMW - r.ShiftMW})
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func (w *whole) addRegion(i int, buses []int) {
 		if line.LimitMW > 0 {
 			bound := model.BoundMW(line.LimitMW, model.BranchRelaxationMW(line.ID, w.market.RelaxationMW))
 			w.addRating(market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}, flow, -bound-line.ShiftMW, bound-line.ShiftMW)
-			w.bounded = append(w.bounded, boundedFlow{i, flow, -bound - line.ShiftMW, bound - line.ShiftMW})
+			w.bounded = append(w.bounded, boundedFlow{flow, -bound - line.ShiftMW, bound - line.ShiftMW})
 		}
 	}
 }
