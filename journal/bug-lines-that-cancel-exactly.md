@@ -4,7 +4,10 @@
 
 **Cause.** No stand-in is taken whose boundary buses are joined by far too much reactance, and a region that cannot leave one cannot sign. If its neighbours later left that link as the only way across the pool, no dispatch could be solved, and a stand-in cannot be left out.
 
-**Fix.** Still open. We tried taking every stand-in. The region is then dispatched, but in `TestAStandInThatIsTakenCanBeSolvedWhateverComesLater` a link of 10⁻⁹ MW a radian, which is what such lines leave, fails later solves and has other honest regions left out. That is worse. Not tried: to dispatch such a region, and have it undispatched rather than held when it is absent.
+**Fix.** Still open. We tried taking every stand-in. The region is then dispatched, but in `TestAStandInThatIsTakenCanBeSolvedWhateverComesLater` a link of 10⁻⁹ MW a radian, which is what such lines leave, fails later solves and has other honest regions left out. That is worse.
+
+To drop the faint link from the stand-in is no cure either. The two lines still carry power round between them, by the angles that the rest of the pool makes. Without their limits they could be overloaded in silence, and with them nothing bounds what they magnify after a neighbour's switching.
+Not tried: to dispatch such a region, and have it undispatched rather than held when it is absent. Every reader of a dispatch would need to know that of a region, and its absence would also undispatch any absent neighbour.
 
 **Test.** `TestARegionWhoseLinesCancelExactlyIsDispatched` in `internal/lab/sim` is expected to fail.
 

@@ -10,6 +10,10 @@ Still open above 10,000, where the outage is published as unchecked. We tried bo
 But where the flow on the lost branch cannot be brought to nothing, the pair is priced at its cap, and the factor carries that to bus prices of 10⁸ and more. Of 12,000 draws without prices for shortage and surplus, 23 more then had a region left out or the interval refused, and with
 phase shifters 5 more. Any region on the loop could bring that about, so we kept the bound. At a million, solves failed even with every price set.
 
+We also [tried leaving out](unguarded-outage/leave-out.patch) the region whose switching brings such an outage about, as the rule against resonance does. That guards nothing, since the real loop is still there,
+and the pool is then solved on a network that it knows to be stale. In 658 tuned grids in which a line became the capacitor, the dispatch without that region broke a normal rating of the true grid, or misstated an overload, in 317. With the region it did so in none.
+To refuse the interval instead would let any region on the loop stop the pool. So the outage stays counted as unchecked. No bound can close this bug: at a factor of 100,000 one watt is 0.1 MW, and at exact resonance the outage has no power flow.
+
 The rounding of such a pair's shadow price [has its own page](bug-shadow-price-with-too-few-decimals.md).
 
 **Test.** In `internal/power/coordinator`, `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` and `TestAPairWithAFactorOfThousandsLeavesNoRegionOut`. `TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst` is expected to fail.
