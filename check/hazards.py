@@ -138,6 +138,12 @@ def all_replicas_old_and_unheard(pool, desks, rng):
 
 
 @hazard
+def all_replicas_old_and_long_unheard(pool, desks, rng):
+    """The same, but the agents are frozen for two whole periods."""
+    all_replicas_go_back(pool, 2 * pool.period_s)
+
+
+@hazard
 def wrong_clocks(pool, desks, rng):
     """A replica's and two agents' clocks leap a day, each way. After an outage, all replicas then start on the time at which it began."""
     for error_s in (86_400, -86_400):

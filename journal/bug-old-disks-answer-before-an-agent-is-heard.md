@@ -4,8 +4,8 @@
 
 **Cause.** The replicas pass one another's probes. Only an agent can show them a later outcome. A disk that `tieline restore` did not fill has no mark to say that it is old.
 
-**Fix.** A replica says what is newest only once it has been level with a quorum of the agents since its start, or a majority of the replicas have since theirs. There is no time limit. A pool whose first interval has yet to open needs neither. What claims no freshness is served as before: committed intervals, streams, `/readyz`, and the last known dispatch, marked unconfirmed. Such a replica also gives the agents as long as an interval would, before it refuses without them. It cannot wait longer. The replicas are promised to refuse by the deadline when no agent is up, and an old disk is, byte for byte, what a whole one was after a power cut at the time of the copy.
+**Fix.** A replica says what is newest only once it has been level with a quorum of the agents since its start, or a majority of the replicas have since theirs. There is no time limit. A pool whose first interval has yet to open needs neither. What claims no freshness is served as before: committed intervals, streams, `/readyz`, and the last known dispatch, marked unconfirmed. Refusals at first waited only for one deadline, which was [a bug of its own](bug-old-disks-refuse-without-the-agents.md).
 
 **Test.** `TestReplicasThatAllGoBackVouchForNoOldIntervalBeforeAnAgentIsHeard`, `TestAReadIsDeclinedUntilTheAgentsOrAMajorityVouchForTheDisks` and `TestReplicasOnOldDisksRefuseNothingWhileTheAgentsAreSlowToReturn`.
 
-**Cost.** After most of the replicas have restarted, no read is confirmed until a quorum of the agents is back, and a refusal without the agents comes up to a deadline later. A replica's status has one more flag.
+**Cost.** After most of the replicas have restarted, no read is confirmed until a quorum of the agents is back. A replica's status has one more flag.

@@ -4,7 +4,7 @@
 
 **Cause.** A backup carried the mark `founded`, and one peer with that mark let the others rejoin. Nothing that allowed a refusal or a read asked whether the interval was known to be committed.
 
-**Fix.** `restore` swaps that mark for `restored`. A replica without it rejoins only beside a majority that have it, or once it is level with a quorum of the agents. No replica joins a refusal, or passes a read, while it has been shown a later outcome, and none refuses for time or passes a read while over a third of the agents claim one. With real processes, three old disks still served a stale read in the moment before the agents had dialled. So after a start, [reads wait for a quorum of the agents](bug-old-disks-answer-before-an-agent-is-heard.md). Old disks that were put back by other means carry no mark, so the runbook starts the agents first.
+**Fix.** `restore` swaps that mark for `restored`. A replica without it rejoins only beside a majority that have it, or once it is level with a quorum of the agents. No replica joins a refusal, or passes a read, while it has been shown a later outcome, and none refuses for time or passes a read while over a third of the agents claim one. With real processes, three old disks still served a stale read in the moment before the agents had dialled. So after a start, [reads wait for a quorum of the agents](bug-old-disks-answer-before-an-agent-is-heard.md). Old disks that were put back by other means carry no mark, so [refusals wait for the agents too](bug-old-disks-refuse-without-the-agents.md).
 
 **Test.** `TestReplicasThatHaveJustStartedHearTheAgentsBeforeTheySayWhatIsNewest`, `TestRestoredReplicasRefuseNoIntervalThatWasSaved`, `TestReplicasOnOldDisksRefuseNoIntervalThatTheAgentsShowSaved` and `TestOneWholeDiskThatIsBehindStartsNoSecondHistory`.
 

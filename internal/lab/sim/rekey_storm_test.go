@@ -71,6 +71,7 @@ func (p handPool) rekeyAmidLosses(rng *rand.Rand) {
 			rekeyed = append(rekeyed, p.replicas[i].party)
 		}
 		p.readmit(rekeyed...)
+		p.agentsLookIn()
 		p.idle(time.Duration(rng.IntN(2000)) * time.Millisecond)
 		heal()
 	}

@@ -191,6 +191,7 @@ func TestReplicasInDifferentTurnsMeetAgainAfterAllTheirKeysChange(t *testing.T) 
 			if ahead.replica.Snapshot().Turn != turn || p.replicas[1].replica.Snapshot().Turn >= turn {
 				t.Fatal("the replicas are in the same turn")
 			}
+			p.agentsLookIn()
 			p.reach(2, p.replicas...)
 		})
 	}

@@ -187,7 +187,7 @@ func TestALibraryHoldsADispatchOnlyWithItsStandIns(t *testing.T) {
 func TestATimetableForgetsTheClocksOfAgentsThatHaveFallenSilent(t *testing.T) {
 	k := newKit()
 	table := &timetable{self: k.self, clock: k.clock, it: k.it, agentClocks: agentClocks{}}
-	k.clock.Running = time.Minute
+	k.clock.Running, k.self.anchored = time.Minute, true
 	for region := 1; region <= 2; region++ {
 		table.heard(region, &message.AgentStatus{ClockMs: k.it.roster.Settings.Opening(1).Add(-time.Second).UnixMilli()})
 	}
