@@ -6,8 +6,8 @@ The other replicas never committed the refusal, or anything after it. A random s
 **Cause.** History that [rests on retired keys](bug-retired-keys.md) needed two senders of four, and only one had it. With two replicas away, the two that held its lock were too few to put it forward again.
 Replicas on old disks would not help, since they [take such a lock only from a majority](bug-keys-just-retired.md), and the one that had committed showed it no longer.
 
-**Fix.** A replica that has confirmed or adopted a refusal's lock takes that refusal from one sender. The rest then have enough senders.
+**Fix.** No replica commits such a refusal until every replica has seen all its receipts, and one that has seen them takes it from one sender. The rest then have enough senders. A first cure took it from one sender on the strength of the replica's own lock, which [let a forgery in](bug-own-lock-vouches-for-retired-keys.md).
 
-**Test.** `TestARefusalThatOneReplicaOfFiveHasCommittedOutlastsAChangeOfKeys`, both cases of which fail without the fix, and `TestHistoryThatRestsOnRetiredKeysIsNotTakenFromOnePeerOfFour`.
+**Test.** `TestARefusalThatOneReplicaOfFiveHasCommittedOutlastsAChangeOfKeys`, and `TestHistoryThatRestsOnRetiredKeysIsNotTakenFromOnePeerOfFour`.
 
-**Cost.** By reading, a hostile replica with all the retired keys can complete a refusal whose lock its victim holds, though another outcome has replaced it. A running replica already took that as a single message.
+**Cost.** A refusal without the agents takes one more message.

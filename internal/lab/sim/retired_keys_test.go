@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -195,4 +196,42 @@ func TestReplicasInDifferentTurnsMeetAgainAfterAllTheirKeysChange(t *testing.T) 
 			p.reach(2, p.replicas...)
 		})
 	}
+}
+
+// The agents are away. Replica 3 keeps its receipt for a refusal from replica 1, shows replica 2 all three, and falls silent.
+// Nothing of that reaches replica 1 until the keys have changed.
+func TestALiarThatCompletesARefusalAtOneReplicaAsKeysChangeCannotStopThePool(t *testing.T) {
+	if openbug.Expect(t, `a majority of the replicas and every agent are up, and nothing is saved`) {
+		return
+	}
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	for _, n := range p.agents {
+		p.stop(n, false)
+	}
+	liar := p.replicas[2]
+	heal := p.hatch(func(pk packet) []packet {
+		o, receipt := pk.Message.(*signed.Outcome)
+		_, records := pk.Message.(*message.Records)
+		if (receipt || records) && pk.To == pool.Replica(1) {
+			return nil
+		} else if receipt && pk.From == liar.party {
+			return carrying(pk, p.signedByRetiredKeys(*o.Refusal, o.Ballot)) // which are still in force
+		}
+		return []packet{pk}
+	})
+	p.reach(2, p.replicas[1])
+	p.stop(liar, true)
+	p.readmit(pool.Replica(1))
+	p.idle(3 * time.Second)
+	heal()
+	for _, n := range p.agents {
+		p.start(n)
+	}
+	if !p.within(time.Minute, func() bool { return p.replicas[0].committed() >= 4 }) {
+		t.Error("a majority of the replicas and every agent are up, and nothing is saved")
+	}
+	p.swapDisk(liar, EmptyDisk) // as when it is replaced
+	p.start(liar)
+	p.reach(7, p.nodes...)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -60,13 +59,16 @@ func TestALockByKeysThatWereJustRetiredIsTakenOnlyIfTheReplicaOrAMajorityCanVouc
 	}
 }
 
-func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyWithItsLock(t *testing.T) {
-	for _, locked := range []bool{false, true} {
+func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyIfItsReceiptsWereSeenBefore(t *testing.T) {
+	for _, seen := range []bool{false, true} {
 		for _, asHistory := range []bool{false, true} {
 			b := ready(t)
-			if locked {
-				b.confirms(lockOfTheReplicas(b.p, 1, ballot(1, 1)))
+			lock := lockOfTheReplicas(b.p, 1, ballot(1, 1))
+			if b.confirms(lock); seen {
+				b.receipts(lock)
 			}
+			b.restart()
+			b.heartbeat()
 			refusal := b.p.Fork().RefuseWithoutAgents("late")
 			var m message.Message = refusal
 			if asHistory {
@@ -76,10 +78,39 @@ func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyWithItsLock(t *testing.T) {
 			whole := b.statusOfPeer(1)
 			whole.Founded = true
 			b.send(leader1, whole)
-			if b.send(peer2, m); (b.ledger.Last() == 1) != locked {
-				t.Errorf("with its lock held: %t, a %T brings the ledger to interval %d", locked, m, b.ledger.Last())
+			if b.send(peer2, m); (b.ledger.Last() == 1) != seen {
+				t.Errorf("with its receipts seen: %t, a %T brings the ledger to interval %d", seen, m, b.ledger.Last())
 			}
 		}
+	}
+}
+
+func TestARefusalWithoutTheAgentsIsCommittedOnceEveryReplicaHasSeenItsReceipts(t *testing.T) {
+	for _, last := range []*message.ReplicaStatus{{Receipted: true}, {Progress: signed.Progress{Committed: 2}}} {
+		b := ready(t)
+		b.commit(b.p.Refuse(1, "late"))
+		lock := lockOfTheReplicas(b.p, 1, ballot(1, 9))
+		if b.confirms(lock); b.status.Receipted {
+			t.Error("the replica says that it has seen receipts which it has not")
+		}
+		b.receipts(lock)
+		seen := b.statusOfPeer(1)
+		seen.Receipted = true
+		b.send(leader1, seen)
+		if b.send(peer2, &message.ReplicaStatus{Receipted: true}); !b.status.Receipted || b.ledger.Last() != 1 {
+			t.Errorf("one peer speaks only of an earlier interval, and the ledger is at interval %d", b.ledger.Last())
+		}
+		last.Committed = max(last.Committed, 1)
+		if b.send(peer2, last); b.ledger.Last() != 2 || b.status.Receipted {
+			t.Errorf("every replica has seen the receipts, and the ledger is at interval %d", b.ledger.Last())
+		}
+	}
+}
+
+// receipts has each peer send its receipt for a lock.
+func (b *bench) receipts(l *signed.Lock) {
+	for _, peer := range []pool.Party{leader1, peer2} {
+		b.send(peer, b.p.Confirm(l.Outcome(), l.Ballot(), 0, peer.ID))
 	}
 }
 
@@ -150,9 +181,6 @@ func TestALockThatWasOnlyShownVouchesForNoRefusalByRetiredKeys(t *testing.T) {
 
 // Replica 2 has all the old keys. Replica 1 never confirmed the lock, and has committed another outcome without this one.
 func TestRetiredKeysCannotCommitARefusalThatOnlyOneReplicaHasConfirmed(t *testing.T) {
-	if openbug.Expect(t, `the ledger has the forged refusal`) {
-		return
-	}
 	b := ready(t)
 	b.confirms(lockOfTheReplicas(b.p, 1, ballot(1, 1)))
 	forged := b.p.Fork().RefuseWithoutAgents("late")
