@@ -6,7 +6,7 @@
 
 **Cause.** The parties that are up are, byte for byte, what they were after a power cut at the time of the copies. After a real power cut they must go on without the last agent.
 
-**Fix.** Still open, and no cure exists but to wait for every party after a power cut, which would let one stop the pool. It takes far more faults than are assumed. Copies of running machines, with their memory, have the same effect even if only the replicas go back, provided that the agents stay away until a refusal is due.
+**Fix.** Still open, and no cure exists but to wait for every party after a power cut, which would let one stop the pool. It takes far more faults than are assumed. Copies of running machines, with their memory, have the same effect even if only the replicas go back, provided that the agents stay away until a refusal is due. Once an agent returns with a dispatch that was lost, the replicas [stop serving the second history](bug-second-history-still-served.md).
 
 **Test.** `TestReplicasAndAQuorumOfAgentsThatAllGoBackRefuseNothingThatWasSaved` is expected to fail.
 

@@ -27,13 +27,17 @@ type member struct {
 	}
 	rejoinedAt time.Duration // the barrier sets this, once
 	anchored   bool          // and this: see barrier.anchor
+
+	rival *signed.Outcome // a saved dispatch that the ledger contradicts, or nil: see forks.go
 }
 
 // pool is the pool with every amendment that the replica knows.
 func (m *member) pool() *pool.Pool { return m.signer.Pool() }
 
 // active reports whether the replica may vote, sign and answer agents.
-func (m *member) active() bool { return m.signer.Ready() == nil && !m.evidenceStore.Bars(m.party) }
+func (m *member) active() bool {
+	return m.signer.Ready() == nil && !m.evidenceStore.Bars(m.party) && m.rival == nil
+}
 
 // leader is the replica whose turn it is.
 func (m *member) leader() pool.Party {
