@@ -54,7 +54,7 @@ func (c *progress) check(f *facts, observation any) error {
 	// Each faulty replica may have the lead when it is time to refuse.
 	limit := timing.Deadline
 	limit += time.Duration(f.count(f.Pool().Current().Replicas, f.hinderedSince(f.now-limit))) * (timing.Objection + timing.Silence)
-	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(f.hinderedSince(since-aftermath)) {
+	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(since-aftermath) {
 		return fmt.Errorf("interval %d is not committed, although enough voters have been correct for %v", interval, limit)
 	}
 	return nil

@@ -39,6 +39,8 @@ type (
 		Party     pool.Party
 		Forgetful bool // its disk is not as it left it
 	}
+	// Anchored is a replica's status, if that says that it is.
+	Anchored struct{ Replica pool.Party }
 	// Said is a message that left a state machine, before any attacker saw it.
 	Said struct {
 		From    pool.Party
@@ -167,7 +169,7 @@ func (r *Referee) Outcome(interval uint64) *signed.Outcome { return r.facts.hist
 
 // Tolerates reports whether the faults of this moment leave enough voters for the
 // pool to go on.
-func (r *Referee) Tolerates() bool { return r.facts.canCommit(r.facts.hinderedSince(r.facts.now)) }
+func (r *Referee) Tolerates() bool { return r.facts.canCommit(r.facts.now) }
 
 // Rounds counts the round numbers for which agents were sent a header.
 func (r *Referee) Rounds(interval uint64) int { return len(r.facts.rounds[interval]) }

@@ -17,6 +17,8 @@ type troubles struct {
 	unfit  map[pool.Party][]spell // those spells, less the time in which it was only a little slow
 	leaps  map[pool.Party][]leap
 	opened map[uint64]time.Duration
+
+	unanchored map[pool.Party][]spell // from a start until a replica says that it is anchored
 }
 
 type leap struct{ at, by time.Duration }
@@ -34,7 +36,7 @@ const (
 func newTroubles() troubles {
 	return troubles{
 		spells: map[pool.Party][]spell{}, forgot: map[pool.Party][]spell{}, unfit: map[pool.Party][]spell{},
-		leaps: map[pool.Party][]leap{}, opened: map[uint64]time.Duration{},
+		leaps: map[pool.Party][]leap{}, opened: map[uint64]time.Duration{}, unanchored: map[pool.Party][]spell{},
 	}
 }
 
@@ -51,7 +53,10 @@ func (f *facts) takeTrouble(observation any) {
 	case Troubled:
 		mark(f.spells, o.Party, o.Is)
 		mark(f.unfit, o.Party, o.Is && (o.OnlyLateBy == 0 || o.OnlyLateBy > f.tolerableDelay()))
+	case Anchored:
+		mark(f.unanchored, o.Replica, false)
 	case Started:
+		mark(f.unanchored, o.Party, o.Party.IsReplica())
 		if o.Forgetful {
 			mark(f.forgot, o.Party, true)
 		}
@@ -152,9 +157,12 @@ func (f *facts) canSave(without map[pool.Party]bool) bool {
 	return !f.majority(r, without) && f.count(r.Agents, without) <= len(r.Agents)-quorumOf(r)
 }
 
-// canCommit is like canSave, but all the replicas can also refuse by themselves,
-// unless one of them may be locked on a dispatch.
-func (f *facts) canCommit(without map[pool.Party]bool) bool {
+// canCommit is like canSave, without those that were hindered since a moment. But all the replicas can also refuse by themselves,
+// unless one of them may be locked on a dispatch, or too few are anchored to vouch for the rest.
+func (f *facts) canCommit(since time.Duration) bool {
+	without := f.hinderedSince(since)
+	unanchored := f.those(func(p pool.Party) bool { return len(f.within(f.unanchored[p], since)) > 0 })
 	locked := slices.ContainsFunc(f.finals[f.committed+1], func(header hash) bool { return !f.headers[header].Refuses && f.lockable(header) })
-	return f.canSave(without) || f.count(f.Pool().Current().Replicas, without) == 0 && !locked
+	r := f.Pool().Current()
+	return f.canSave(without) || f.count(r.Replicas, without) == 0 && !locked && !f.majority(r, unanchored)
 }
