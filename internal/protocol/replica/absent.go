@@ -84,7 +84,10 @@ func (a *absence) check(regions []int) error {
 			return fmt.Errorf("region %d is absent, and its stand-in has not been found", region)
 		}
 	}
-	return nil
+	return a.it.roster.CheckGateways(func(region int) bool {
+		_, out := slices.BinarySearch(regions, region)
+		return !out || a.heldPart(g, region).Covered != 0
+	})
 }
 
 // held shows that an absent region is kept as the dispatch in force left it. It

@@ -45,6 +45,9 @@ func Review(p *pool.Pool, a *pool.Amendment, shown ...*signed.Outcome) (*Draft, 
 		return nil, err
 	}
 	now := p.Current()
+	if err := next.CheckEquivalent(); err != nil && now.CheckEquivalent() == nil { // a pool that has that fault already may need other changes first
+		return nil, err
+	}
 	if sameQuorums(now, next) { // the present roster has passed this check, and nothing in it would change
 		return &Draft{now, next.Hash}, nil
 	}
