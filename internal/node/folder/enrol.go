@@ -68,7 +68,9 @@ func (p *Party) enrol(poolName string, m pool.Member, secret *pool.Secret) (*Enr
 }
 
 // WriteRegion writes a region's own data, which only its owner may read.
-func WriteRegion(path string, r *grid.Region) error { return writeJSON(path, r, private) }
+func WriteRegion(path string, r *grid.Region) error {
+	return writeJSON(path, regionFile{r, r.GatewayChecksum()}, private)
+}
 
 // History says what a replica's first confirmation does about its data folder.
 type History int

@@ -136,6 +136,22 @@ func (r *Region) OutsideModel() string {
 	return r.Outside[0].Model
 }
 
+// GatewayChecksum is a digest of the region's own part of its OutsideModel, or empty if it has none.
+func (r *Region) GatewayChecksum() string {
+	if r.OutsideModel() == "" {
+		return ""
+	}
+	var loads []Load
+	gateways := exportsAt(r.Outside)
+	for _, b := range r.Buses {
+		if _, isGateway := gateways[b.ID]; isGateway {
+			loads = append(loads, Load{b.ID, b.LoadMW})
+		}
+	}
+	sum := sha256.Sum256([]byte(r.OutsideModel() + outsideModel(r.Outside, loads)))
+	return hex.EncodeToString(sum[:16])
+}
+
 // dealOutside gives a region the outside networks that have a gateway in it.
 func (c *Case) dealOutside(r *Region) {
 	for _, o := range c.Outside {

@@ -36,6 +36,9 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
+	if it.inputs.OutsideModel() != roster.Member(r.self).OutsideModel {
+		return nil, nil, fmt.Errorf("the region's model of the networks outside the pool differs from its enrolment in version %d of the pool", roster.Version)
+	}
 	var inForce *model.Outputs
 	if decision != nil && decision.Part != nil {
 		inForce = &decision.Part.Outputs

@@ -24,3 +24,12 @@ func TestAnAuditorFindsAHeldRegionThatLacksAGateway(t *testing.T) {
 	near[1].Leaf.Covered, near[2].Leaf.Covered = 0, 0
 	pooltest.Expect(t, "neither is", near.CheckGateways(r, 1), "")
 }
+
+func TestNoRegionIsHeldAtTheLoadsOfAnOldModelOfTheOutside(t *testing.T) {
+	p := pooltest.New(4, 2)
+	last := p.Save().Head
+	p.Rotate(pool.Agent(2), func(m *pool.Member) { m.OutsideModel = "new" })
+	if holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{2, 4}); holding.Keeps(2) || !holding.Keeps(4) {
+		t.Error("the stand-in of region 2 should lapse, and no other")
+	}
+}
