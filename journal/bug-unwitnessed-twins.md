@@ -16,10 +16,11 @@ Each such dispatch is feasible and least-cost, and its prices are among the righ
 
 Still open while a region is held. Its lines' flows follow from terms that may cancel, so a central solve and an audit round them differently, and nobody could be left out if that failed a check.
 Pairs then keep the 400 W. Checking the others finely would gain little, since the replicas choose whom to hold, and by how many steps limits then give way, which draws every relaxation anew.
-Limits that fill within a milliwatt of each other also remain their choice: only a witness can [repeat a central solve](bug-two-full-limits.md).
+Limits that fill within a milliwatt of each other also remain their choice: only a witness can [repeat a central solve](bug-two-full-limits.md), and no agent sees both of two limits that are in different regions.
+In pools whose ratings undo their relaxations, they so moved a price in 9 of 500 intervals, for up to $5,437 an hour.
 
-**Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, and those in `coordinator/unwitnessed_test.go`. One of them, `TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits`, is expected to fail.
-In 1,000 intervals of new pools of twin circuits (from seed 9100000), replicas with no honest witness moved no price.
+**Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, and those in `coordinator/unwitnessed_test.go`. Two of those are expected to fail: `TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits` and `TestReplicasThatAllLieHaveNoChoiceOfPricesInACloseCall`.
+In 2,500 intervals of new pools of twin circuits, 500 of them under `admm`, replicas with no honest witness [moved no price](last-digits.md#what-one-leader-can-choose-in-dollars).
 
 No honest figure used over half of a new tolerance, in 6,000 wild central solves, 1,300 draws of a hostile region's figures, and 1,000 drawn days of six intervals.
 Nor did any on new seeds, in 8,000 more draws, each played centrally and in rounds, and 1,600 more days under each method.

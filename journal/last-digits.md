@@ -73,6 +73,27 @@ On 59 PGLib grids with steps and ramps, no price moved by a cent in 295 interval
     go test ./internal/power/coordinator -v -timeout 0 -run SurveyOfALeaders -choice round:330001-332500    # add -choice-absent or -choice-no-witness
     go test ./internal/lab/solve -v -timeout 0 -run SurveyOfALeaders -choice twins:2500 -choice-from 7800000
 
+## What one leader can choose, in dollars
+
+We measured this again at `ef5d4d8b`, once [close calls](bug-two-full-limits.md) and [pairs](bug-unwitnessed-twins.md) were dealt with, on seeds that had not been used. The leader steers its solver, uses up the allowance for rounding,
+treats reports as late, and under N-1 leaves pairs out. So these are the gains of those ploys, and no proof that there is no better one. Shortage is valued at $5,000/MWh.
+
+| pools | method | seeds from | intervals | most that a price moved | most shortage moved |
+| --- | --- | --- | --- | --- | --- |
+| round numbers | bids | 9300001 | 3,000 | $0.000001/MWh | 0.055 MW, $274/h |
+| | `admm` | 9310001 | 2,000 | $0.000001/MWh | 0.067 MW, $335/h |
+| close calls | bids | 9320001 | 3,000 | $0.000001/MWh | 0.058 MW, $292/h |
+| | `admm` | 9330001 | 2,000 | $0.000001/MWh | 0.069 MW, **$345/h** |
+| round numbers, with absent regions | bids | 9340001 | 2,000 | $0.000001/MWh | 0.063 MW, $315/h |
+| | `admm` | 9350001 | 1,000 | $0.000001/MWh | 0.059 MW, $296/h |
+| twin circuits under N-1 | bids | 9120000 | 1,000 | $0 | 0.0001 MW, under $1/h |
+| | `admm` | 9110000 | 500 | $0 | 0.00003 MW, under $1/h |
+
+That price is the last decimal that is published. It is worth 10 cents an hour on 100,000 MW. At most 0.014 MW of output moved between equal offers. These pools are small. In a large one the allowance adds up, and
+the rules bound it at $1,000 an hour in rounds, and at $500 in a central solve. In 3% of the intervals with twins a leader can still choose which of a branch's pairs is named, which moves no money.
+
+With no honest witness at all, no price moved by a cent in 500 intervals of round numbers under bids, 240 under `admm`, or those 1,500 of twins. In close calls one moved in 9 of 500, by up to $27/MWh and $5,437 an hour.
+
 ## Pairs with no honest witness
 
 This was [built later](bug-unwitnessed-twins.md). The last two rows are from before that. An agent checked a pair to 400 W, because half of it is another region's flow. A finer check would let that region have the agent decline, and be left out, unless all of this holds:

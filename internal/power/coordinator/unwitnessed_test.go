@@ -72,6 +72,18 @@ func TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits(t *testin
 	}, twinsInARing(1))
 }
 
+// The ratings of this pool undo their relaxations, so its twins fill closer together than an agent can measure.
+func TestReplicasThatAllLieHaveNoChoiceOfPricesInACloseCall(t *testing.T) {
+	if openbug.Expect(t, `a price moved over a cent in [1-9]`) {
+		return
+	}
+	s := choices{alone: true}
+	s.add(t, closePool(9380015), usualMethod)
+	if slices.ContainsFunc(s.steered, func(x gap) bool { return x.price > 0.01 }) {
+		t.Error(summary(s.steered))
+	}
+}
+
 func TestAScheduleMustStateTheFlowsThatItsOutputsGive(t *testing.T) {
 	for name, spoil := range map[string]func(*model.Schedule){
 		"one is 0.01 W off": func(s *model.Schedule) { s.FlowsMW[2] += 1e-8 },
