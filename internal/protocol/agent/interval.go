@@ -40,7 +40,7 @@ func (a *Agent) open() {
 			return
 		}
 	}
-	if a.interval != nil || !a.compared() {
+	if a.interval != nil || !a.compared() || a.lacksStarts() {
 		return
 	}
 	if inputs, dated := a.cfg.Inputs(number); inputs != nil {
@@ -91,7 +91,11 @@ func (a *Agent) openRegion() (*model.Equivalent, *model.Report, error) {
 	if a.signer.Ready() == signer.ErrNoKey {
 		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
 	}
-	return a.region.open(roster, a.interval, a.decision)
+	startsMW, err := a.startsMW()
+	if err != nil {
+		return nil, nil, err
+	}
+	return a.region.open(roster, a.interval, a.decision, startsMW)
 }
 
 // newReport has all that the signer does not fill in, but for a result.

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -123,4 +126,60 @@ func TestAnAmendmentSetsTheRampWindowAfresh(t *testing.T) {
 	b.commit(first)
 	b.send(1, &message.Amendments{List: append(b.p.Pool.Since(3), b.p.SetMarket(pooltest.Market))})
 	b.climbs(first)
+}
+
+// takeOver has an amendment give region 2's generator to region 1, whose agent starts again with it.
+func (b *bench) takeOver() {
+	own, other := b.p.Regions[0], b.p.Regions[1]
+	gen := other.Gens[0]
+	gen.Bus, gen.C1 = own.Buses[0].ID, -500
+	own.Gens, other.Gens = append(own.Gens, gen), nil
+	for _, r := range []*grid.Region{other, own} {
+		b.p.Rotate(pool.Agent(r.ID), func(m *pool.Member) { m.Territory = pool.TerritoryOf(r) })
+	}
+	b.keys = append(b.keys, b.p.Secret(pool.Agent(1)))
+	b.restart()
+	b.admit()
+}
+
+func formerPart(o *signed.Outcome, index int) *message.FormerPart {
+	n := decision(o, index)
+	return &message.FormerPart{Interval: o.Last() + 1, Part: *n.Part, Path: n.Path}
+}
+
+func TestAnAgentBidsNoGeneratorThatItHasTakenOverUntilItKnowsItsSetPoint(t *testing.T) {
+	b := ramping(t)
+	first := b.save()
+	b.commit(first)
+	b.takeOver()
+	if b.Status().Open != 0 || b.notes(machine.Trouble) || !b.agentStatus(1).LacksStarts {
+		t.Fatalf("the agent should wait quietly, and ask: %v", b.events)
+	}
+	altered, late := formerPart(first, 1), formerPart(first, 1)
+	altered.Part.Outputs.Gens[0].MW++
+	late.Interval++
+	if b.send(1, altered, late, formerPart(first, 2)); b.Status().Open != 0 || len(b.inbox.former) > 0 {
+		t.Fatal("the agent took a part that is false, or that it did not ask for")
+	}
+	if b.send(2, formerPart(first, 1)); b.Status().Open != 2 {
+		t.Fatalf("the agent has the set point, and does not bid: %v", b.events)
+	}
+	if gen, startMW := b.interval.data.Gens[1], first.Parts[1].Outputs.Gens[0].MW; gen.MaxMW != startMW+reachMW {
+		t.Errorf("the generator is at %g MW, and may go to %g MW", startMW, gen.MaxMW)
+	}
+}
+
+func TestRampLimitsThatBeginInAnOpenIntervalHoldForAGeneratorThatWasTakenOver(t *testing.T) {
+	b := ramping(t)
+	first := b.save()
+	b.commit(first)
+	free := pooltest.Market
+	free.RampMinutes = 0
+	b.p.SetMarket(free)
+	if b.takeOver(); b.Status().Open != 2 {
+		t.Fatalf("without ramp limits the agent needs no set point: %v", b.events)
+	}
+	if b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.SetMarket(pooltest.Market)}}); b.Status().Open != 0 {
+		t.Error("the agent bids a generator without knowing where it starts")
+	}
 }

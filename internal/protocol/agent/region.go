@@ -32,20 +32,19 @@ type ownRegion struct {
 }
 
 // open starts the optimiser on an interval's inputs. decision has the dispatch in force, and may be nil.
-func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.Decision) (*model.Equivalent, *model.Report, error) {
+// startsMW has its set points, by generator.
+func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.Decision, startsMW map[int]float64) (*model.Equivalent, *model.Report, error) {
 	if territory := pool.TerritoryOf(it.inputs); !territory.Equal(&roster.Member(r.self).Territory) {
 		return nil, nil, fmt.Errorf("the region's buses, generators or branches differ from its enrolment in version %d of the pool", roster.Version)
 	}
 	if it.inputs.OutsideModel() != roster.Member(r.self).OutsideModel {
 		return nil, nil, fmt.Errorf("the region's model of the networks outside the pool differs from its enrolment in version %d of the pool", roster.Version)
 	}
-	var inForce *model.Outputs
 	if decision != nil && decision.Part != nil {
-		inForce = &decision.Part.Outputs
-		r.optimiser.Resume(inForce)
+		r.optimiser.Resume(&decision.Part.Outputs)
 		r.optimiser.ResumePairs(decision.Part.Listing.Sums)
 	}
-	it.data = it.inputs.Under(roster.Settings.Market, inForce.SetPointsMW())
+	it.data = it.inputs.Under(roster.Settings.Market, startsMW)
 	method := roster.Settings.Optimiser()
 	method.AnswerBytes = limits.AnswerBytes(roster, r.uplinkMbitS)
 	r.optimiser.Use(method)

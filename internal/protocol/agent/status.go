@@ -32,7 +32,8 @@ func (a *Agent) sendAgentStatuses() {
 	// Between intervals all agents share a beat, which keeps clear of the whole seconds at which intervals open.
 	wait := timer.UntilBeat(a.clock.Wall.Add(limits.IdleHeartbeat/2), limits.IdleHeartbeat)
 	overdue := a.pool.Current().Settings.IntervalAt(a.clock.Wall) > a.inbox.number // it cannot open the next until it hears of this one
-	if a.interval != nil || overdue || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
+	lacksStarts := a.lacksStarts()
+	if a.interval != nil || overdue || lacksStarts || a.inbox.lastShown != (pool.Hash{}) || a.inbox.lock != nil || !a.signer.Rejoined() {
 		wait = limits.NudgeAfter(len(a.pool.Current().Agents))
 	}
 	// Answers put that off, but not for ever. A leader could otherwise keep the witnesses from
@@ -43,7 +44,7 @@ func (a *Agent) sendAgentStatuses() {
 		a.line.stoodAt = a.clock.Running
 	}
 	for _, m := range a.pool.Current().Replicas {
-		if r := &a.line.replicas[m.Party.ID]; waiting || r.told.Echo != r.probe || r.told.Turn != a.turns.Turn() {
+		if r := &a.line.replicas[m.Party.ID]; waiting || r.told.Echo != r.probe || r.told.Turn != a.turns.Turn() || lacksStarts && !r.told.LacksStarts {
 			a.sendAgentStatus(m.Party.ID)
 		}
 	}
@@ -63,7 +64,7 @@ func (a *Agent) sendAgentStatus(id int) {
 func (a *Agent) agentStatus(id int) message.AgentStatus {
 	s := message.AgentStatus{
 		Progress: a.progress(), Challenge: a.signer.Challenge(), Echo: a.line.replicas[id].probe, ClockMs: max(a.clock.Wall.UnixMilli(), 0),
-		Certified: a.inbox.certified(), Shown: a.inbox.lastShown,
+		Certified: a.inbox.certified(), Shown: a.inbox.lastShown, LacksStarts: a.lacksStarts(),
 	}
 	s.Signed, s.Acted = a.signer.Used()
 	if it := a.interval; it != nil {

@@ -52,6 +52,8 @@ type AgentStatus struct {
 	// Withdraws ends the sending of the last report, which the replica has got another
 	// way (see StatusToAgent.HasReport), or which a certified round has used.
 	Withdraws bool
+	// LacksStarts asks for the FormerParts, without which the agent opens no interval.
+	LacksStarts bool
 }
 
 // A StatusToAgent tells an agent where one replica stands. A replica sends one when it
@@ -93,6 +95,14 @@ func (n *Decision) Dispatch() *signed.Outcome {
 	return n.InForce
 }
 
+// A FormerPart is another region's part of the dispatch in force. It is for an agent to which an amendment has
+// since given some of that region's generators, and which must know where they start: see pool.Roster.FormerOwners.
+type FormerPart struct {
+	Interval uint64 // the oldest that is not committed
+	Part     dispatch.Part
+	Path     dispatch.Path
+}
+
 // Amendments bring a party's roster up to date. Any party may send them.
 type Amendments struct {
 	List []*pool.Amendment
@@ -125,7 +135,9 @@ func (s *AgentStatus) Code(c *wire.Coder) {
 	s.Report.Code(c)
 	wire.Uint(c, &s.ReportBytes)
 	wire.Uint(c, &s.Acted)
-	c.Bool(&s.Withdraws)
+	if c.BoolAndMore(&s.Withdraws, s.LacksStarts) && !s.LacksStarts {
+		s.LacksStarts = true
+	}
 }
 
 func (v *StatusToAgent) Code(c *wire.Coder) {
@@ -145,6 +157,12 @@ func (n *Decision) Code(c *wire.Coder) {
 	wire.Optional(c, &n.InForce)
 	wire.Optional(c, &n.Part)
 	n.Path.Code(c)
+}
+
+func (f *FormerPart) Code(c *wire.Coder) {
+	wire.Uint(c, &f.Interval)
+	f.Part.Code(c)
+	f.Path.Code(c)
 }
 
 func (a *Amendments) Code(c *wire.Coder) {
