@@ -2,7 +2,6 @@ package agent
 
 import (
 	"fmt"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -28,7 +27,7 @@ type ownRegion struct {
 	topology  signed.Topology
 	survey    survey
 	outlier   string // the figure that the operator was last warned of
-	unmapped  []int  // likewise, the interfaces
+	unkept    string // likewise, the limits on interfaces
 }
 
 // open starts the optimiser on an interval's inputs. decision has the dispatch in force, and may be nil.
@@ -44,11 +43,13 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 		r.optimiser.Resume(&decision.Part.Outputs)
 		r.optimiser.ResumePairs(decision.Part.Listing.Sums)
 	}
-	it.data = it.inputs.Under(roster.Settings.Market, startsMW)
+	market := roster.Settings.Market
+	market.Interfaces = roster.LimitableBy(r.self.ID) // the replicas would turn down a report that listed another
+	it.data = it.inputs.Under(market, startsMW)
 	method := roster.Settings.Optimiser()
 	method.AnswerBytes = limits.AnswerBytes(roster, r.uplinkMbitS)
 	r.optimiser.Use(method)
-	r.warnOfUnmapped(it.inputs, roster.Settings.Market.Interfaces)
+	r.warnOfUnkept(roster.UnkeptLimits(it.inputs))
 	r.optimiser.ClaimFrom(roster.Settings.MinRounds)
 	return r.optimiser.Open(it.data)
 }
@@ -83,16 +84,10 @@ func (r *ownRegion) warnOfOutlier() {
 	r.outlier = figure
 }
 
-// warnOfUnmapped tells the operator, once, of limits that bind nothing because the pool's map lacks their interface.
-func (r *ownRegion) warnOfUnmapped(inputs *grid.Region, mapped []grid.Interface) {
-	var unmapped []int
-	for _, f := range inputs.Interfaces {
-		if !slices.ContainsFunc(mapped, func(known grid.Interface) bool { return known.ID == f.ID }) {
-			unmapped = append(unmapped, f.ID)
-		}
+// warnOfUnkept tells the operator, once, of limits that bind nothing under the pool's map of interfaces.
+func (r *ownRegion) warnOfUnkept(unkept string) {
+	if unkept != "" && unkept != r.unkept {
+		r.event(machine.Event{Kind: machine.Trouble, Detail: unkept})
 	}
-	if len(unmapped) > 0 && !slices.Equal(unmapped, r.unmapped) {
-		r.event(machine.Event{Kind: machine.Trouble, Detail: fmt.Sprintf("interfaces %v are not on the pool's map, so their limits are not kept", unmapped)})
-	}
-	r.unmapped = unmapped
+	r.unkept = unkept
 }
