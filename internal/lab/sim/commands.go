@@ -37,6 +37,10 @@ func (d *director) obey(command string) (shown []string, err error) {
 		d.skipTo(d.w.pool.Current().Settings.Opening(interval).Sub(epoch))
 		return nil, err
 	}
+	if command == "region 3 sells its reserve to region 4" {
+		d.sellReserve()
+		return nil, nil
+	}
 	if mw, ok := surges[command]; ok {
 		d.extraMW[d.w.opened+1] = mw
 		return nil, nil
@@ -48,6 +52,17 @@ func (d *director) obey(command string) (shown []string, err error) {
 		}
 	}
 	return nil, errors.New("there is no such command")
+}
+
+// sellReserve amends the pool for the next interval. It brings in ramp limits too.
+func (d *director) sellReserve() {
+	w, settings := d.w, d.w.pool.Current().Settings
+	d.soldFrom, settings.Market.RampMinutes = w.opened+1, 5
+	a := &pool.Amendment{Reason: "a sale", Settings: &settings}
+	for _, region := range []int{3, 4} {
+		a.Enrol = append(a.Enrol, w.enrolment(w.byParty[pool.Agent(region)], d.soldFrom))
+	}
+	w.amend(a)
 }
 
 // skipTo runs the world up to the last instant before a moment.

@@ -53,6 +53,7 @@ func PlayScript(text string, seed uint64, tap func(from, to pool.Party, frame []
 type director struct {
 	w        *world
 	extraMW  map[uint64]float64 // region 3's load above the usual, by interval
+	soldFrom uint64             // the interval from which region 4 has region 3's reserve, or 0
 	remedies map[pool.Party][]func()
 }
 
@@ -74,7 +75,11 @@ func (loadedDie) Uint64() uint64 { return 1<<64 - 1 }
 // data gives region 3 a second generator, which is too dear to run on an ordinary day.
 func (d *director) data(interval uint64) []*grid.Region {
 	regions := meshed(4)(interval)
-	regions[2].Gens = append(regions[2].Gens, grid.Gen{ID: 5, Bus: 3, InService: true, MaxMW: 150, C1: 60, C2: 0.05})
+	owner := regions[2]
+	if 0 < d.soldFrom && d.soldFrom <= interval {
+		owner = regions[3]
+	}
+	owner.Gens = append(owner.Gens, grid.Gen{ID: 5, Bus: owner.Buses[0].ID, InService: true, MaxMW: 150, C1: 60, C2: 0.05})
 	regions[2].Buses[0].LoadMW += d.extraMW[interval]
 	return regions
 }
