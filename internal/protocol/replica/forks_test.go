@@ -63,6 +63,29 @@ func TestALiarsOldDispatchesNeitherMakeWorkNorHideAFork(t *testing.T) {
 	}
 }
 
+func TestTheLedgerIsReadOnlyForOlderDispatchesAndByOneJobAtATime(t *testing.T) {
+	b := ready(t)
+	old, inForce := b.p.Save(), b.p.Save()
+	b.learns(old)
+	b.learns(inForce)
+	next, w := b.p.Save(), b.forkWatch
+	w.onOutcome(leader1, inForce)
+	if w.onOutcome(peer2, next); len(w.queue) != 0 {
+		t.Error("the dispatch in force, or the next, is queued")
+	}
+	if contradicts(b.p.Pool, b.ledger, next) {
+		t.Error("a record that cannot be read is taken for a fork")
+	}
+	for _, peer := range []pool.Party{leader1, peer2} {
+		w.onOutcome(peer, old)
+		b.clock.Running += time.Second
+		w.step()
+	}
+	if len(b.out.Jobs) != 1 {
+		t.Errorf("%d jobs run at once", len(b.out.Jobs))
+	}
+}
+
 // Its pool.json may be years old, and the keys of that roster may all be a thief's.
 func TestAReplicaThatIsRecoveringIsStoppedByNoDispatch(t *testing.T) {
 	b := ready(t)
