@@ -9,7 +9,7 @@ fallen back to earlier ones, or to the base case.
 file may close with the line `end`, and once one has been taken so, every later one must. A `loads.csv` without that line is turned away if a bus that had a row has none.
 That catches every cut between the rows of a feed that writes only the newest interval, once it has written one whole file.
 
-What is left is a cut after which every bus still has a row, or a cut in another file. Rows hold until they are changed, and an outage that is over may be deleted. So what the writer leaves is, byte for
+What is left is a cut after which every bus still has a row in force, or a cut in another file. Rows hold until they are changed, and an outage that is over may be deleted. So what the writer leaves is, byte for
 byte, a whole file that another operator means, after the same history. A reader that turns it away for the one turns it away for the other, and with it every feed that has no `end` line.
 We also thought of refusing a file that is open for writing, but that misses a writer which has died, and an agent cannot ask that of another user's file.
 
