@@ -5,10 +5,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -187,6 +189,40 @@ func TestAnOldFolderDoesNotBidAnOpenIntervalAgain(t *testing.T) {
 	check(os.RemoveAll(p.party(agent4).InputsDir()))
 	check(os.CopyFS(p.party(agent4).InputsDir(), os.DirFS(old)))
 	p.expectSittingOut()
+}
+
+// Replica 1 is away as the old disk starts, and the other two have lost the note with their own disks. By the time that replica 1
+// is back, the old disk has counted past that note, the agent has restarted, and the peers have passed on a later one.
+func TestALossIsFoundThoughTheOldDiskHasCountedPastIt(t *testing.T) {
+	longtest.Only(t)
+	p := runningPool(t)
+	goBack := p.copyFolder()
+	old := map[int]string{2: t.TempDir(), 3: t.TempDir()}
+	for id, dir := range old {
+		p.stop(pool.Replica(id))
+		check(os.CopyFS(dir, os.DirFS(p.party(pool.Replica(id)).DataDir())))
+		p.start(pool.Replica(id))
+	}
+	p.confirmOutage(3)
+	goBack()
+	p.stop(pool.Replica(1))
+	for id := range old {
+		p.stop(pool.Replica(id))
+	}
+	for id, dir := range old {
+		p.wipe(pool.Replica(id))
+		check(os.CopyFS(p.party(pool.Replica(id)).DataDir(), os.DirFS(dir)))
+		p.start(pool.Replica(id))
+	}
+	p.start(agent4)
+	for interval := uint64(4); interval <= 6; interval++ {
+		check(p.operator(4).PutInputs(t.Context(), interval, grid.Inputs{}))
+	}
+	p.stop(agent4)
+	p.start(pool.Replica(1))
+	time.Sleep(3 * limits.IdleHeartbeat) // the peers' notes are due by then; if they are later still, the loss must be found all the same
+	p.start(agent4)
+	p.until("the agent found its loss", func() bool { return len(p.dispatch(4).Inputs.Awaited) > 0 })
 }
 
 // The note is of the old roster, and the agent was down as the new one came into force.

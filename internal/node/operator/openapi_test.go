@@ -74,7 +74,7 @@ func (s *staged) show(state State) {
 
 // showNoted shows a state in which the one replica has a note of every change, so that requests are confirmed.
 func (s *staged) showNoted(state State) {
-	s.Number(1)
+	s.Number(1, 1)
 	state.Majority, state.Replicas, state.Noted[1] = 1, []Link{{Replica: 1}}, signed.Revision{Version: 2}
 	s.show(state)
 }

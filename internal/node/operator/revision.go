@@ -19,6 +19,8 @@ const (
 	lossStride = 1 << 24
 	// maxCount is the bound on a note's count.
 	maxCount = 1<<53 - 1
+	// keptRuns is how many of the last runs that counted something the store remembers.
+	keptRuns = 16
 )
 
 // counting is what the store says of its revision.
@@ -26,30 +28,61 @@ type counting struct {
 	Revision signed.Revision `json:"revision,omitzero"`
 	// Uncounted says that there are changes since that revision. They wait until the agent has heard the replicas' notes.
 	Uncounted bool `json:"uncounted,omitempty"`
+	// Runs say which run counted what, newest first. They go back to the last loss or the start of this version's count, at most.
+	Runs [keptRuns]stretch `json:"runs,omitzero"`
+}
+
+// A stretch is the counts of one run. It ends where the next begins.
+type stretch struct {
+	Run  uint64 `json:"run,omitempty"`
+	From uint64 `json:"from,omitempty"`
 }
 
 // under returns the counting with all changes counted, once there is a version of the roster to count them under.
 // A new version starts a new count even with no change, so that the replicas get a note under the newest key.
-func (c counting) under(version int) counting {
+func (c counting) under(version int, run uint64) counting {
 	switch r := c.Revision; {
 	case version == 0 || c == counting{}:
 		return c
 	case r.Version < version:
-		return counting{Revision: signed.Revision{Version: version, Count: 1}}
-	case c.Uncounted:
-		return counting{Revision: signed.Revision{Version: r.Version, Count: min(r.Count+1, maxCount)}}
+		c = counting{Revision: signed.Revision{Version: version}}
+	case !c.Uncounted:
+		return c
+	}
+	c.Uncounted = false
+	if c.Revision.Count == maxCount {
+		return c
+	}
+	c.Revision.Count++
+	if c.Runs[0].Run != run {
+		copy(c.Runs[1:], c.Runs[:])
+		c.Runs[0] = stretch{run, c.Revision.Count}
 	}
 	return c
+}
+
+// Author is the run that counted a durable revision, or 0 if the store does not say. It takes no lock.
+func (in *Inputs) Author(r signed.Revision) uint64 {
+	c := in.counted.Load()
+	if r.Version != c.Revision.Version || c.Revision.Before(r) {
+		return 0
+	}
+	for _, s := range c.Runs {
+		if s.From <= r.Count {
+			return s.Run
+		}
+	}
+	return 0
 }
 
 // Newest is the newest revision that is durable. It takes no lock, since the agent asks at each step.
 func (in *Inputs) Newest() signed.Revision { return in.counted.Load().Revision }
 
-// Number lets changes be counted under a version of the roster.
-func (in *Inputs) Number(version int) {
+// Number lets changes be counted under a version of the roster, by a run of the agent.
+func (in *Inputs) Number(version int, run uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.version = version
+	in.version, in.run = version, run
 	_ = in.write(in.given) // should this fail, the next write counts them
 }
 
@@ -61,8 +94,11 @@ func (in *Inputs) Lose(shown signed.Revision) {
 	shown.Count = min(shown.Count+lossStride, maxCount)
 	if in.progress.Revision.Before(shown) {
 		in.progress.Revision = shown
+	} else {
+		in.progress.Uncounted = true
 	}
-	_ = in.write(in.given) // should this fail, the replicas still have the note to show
+	clear(in.progress.Runs[:]) // or each of the lost changes' notes would show the same loss anew
+	_ = in.write(in.given)     // should this fail, the replicas still have the note to show
 }
 
 // Vouch notes that the pool knows of no revision later than r. If the agent started

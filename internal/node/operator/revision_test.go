@@ -20,7 +20,7 @@ func (f *fixture) expectRevision(version int, count uint64) {
 
 func TestEachChangeRaisesTheRevisionInTheSameWrite(t *testing.T) {
 	f := newFixture(t)
-	f.Number(1)
+	f.Number(1, 1)
 	f.expectRevision(0, 0)
 	f.expect(f.Put(2, 0, lineOut), nil)
 	f.expect(f.Put(2, 0, lineOut), nil)
@@ -33,16 +33,16 @@ func TestEachChangeRaisesTheRevisionInTheSameWrite(t *testing.T) {
 	f.expectRevision(1, 3) // a note of more would make the next start look like a loss
 	f.disk.SetCapacity(-1)
 	f.restart()
-	f.Number(1)
+	f.Number(1, 1)
 	f.dispatch(1)
 	f.expectRevision(1, 3)
-	f.Number(2)
+	f.Number(2, 1)
 	f.expectRevision(2, 1)
 }
 
 func TestAnOldDiskCannotCountItsWayPastWhatItLost(t *testing.T) {
 	f := newFixture(t)
-	f.Number(1)
+	f.Number(1, 1)
 	f.expect(f.Put(2, 0, load(1, 11)), nil)
 	for mw := range 3 {
 		f.restart()
@@ -50,7 +50,7 @@ func TestAnOldDiskCannotCountItsWayPastWhatItLost(t *testing.T) {
 	}
 	f.restart()
 	f.expectRevision(1, 1)
-	f.Number(1)
+	f.Number(1, 1)
 	f.expectRevision(1, 2)
 }
 
@@ -61,13 +61,13 @@ func TestALossOutlastsARestartAndLeapsPastNotesThatWereKeptBack(t *testing.T) {
 	f.expectAwaited("loads")
 	f.expectRevision(1, 5+lossStride)
 	f.Lose(signed.Revision{Version: 1, Count: maxCount}) // by a thief of the key
-	f.Number(2)
+	f.Number(2, 1)
 	f.expectRevision(2, 1)
 }
 
 func TestARegionThatHasBidWithoutInputsHasARevision(t *testing.T) {
 	f := newFixture(t)
-	f.Number(1)
+	f.Number(1, 1)
 	f.dispatch(1)
 	f.expectRevision(1, 1)
 }
@@ -79,12 +79,12 @@ func TestVouchingEndsADoubtButNoLoss(t *testing.T) {
 	}{
 		"a doubt":             {func(*fixture) {}, nil},
 		"a loss":              {func(f *fixture) { f.Lose(signed.Revision{Version: 1, Count: 1}); f.found = f.Newest() }, []string{"loads"}},
-		"a note of the doubt": {func(f *fixture) { f.Number(2) }, []string{"loads"}},
+		"a note of the doubt": {func(f *fixture) { f.Number(2, 1) }, []string{"loads"}},
 		"an earlier doubt":    {(*fixture).restart, []string{"loads"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.Number(1)
+			f.Number(1, 1)
 			f.dispatch(1)
 			f.restart()
 			f.Passed(3, 0, 0)
@@ -101,7 +101,7 @@ func TestVouchingEndsADoubtButNoLoss(t *testing.T) {
 func TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.Number(1)
+		f.Number(1, 1)
 		var state atomic.Pointer[State]
 		news := make(chan struct{})
 		start := time.Now()
@@ -164,4 +164,38 @@ func TestAnIntervalThatWasOpenAsALossWasFoundIsNotBidAgain(t *testing.T) {
 	f.expectLoads(1, false)
 	f.expect(f.Put(2, 0, load(1, 12)), nil)
 	f.expectLoads(2, false, 12, 20)
+}
+
+func TestTheStoreSaysWhichRunCountedARevisionOrSaysNothing(t *testing.T) {
+	f := newFixture(t)
+	const runs = keptRuns + 2
+	for run := uint64(1); run <= runs; run++ {
+		f.Number(1, run)
+		f.expect(f.Put(2, 0, load(1, float64(run))), nil)
+		f.expect(f.Put(3, 0, load(1, float64(run))), nil)
+		f.restart()
+		f.Number(1, 99) // a run that changes nothing
+		f.restart()
+	}
+	expect := func(version int, count, want uint64) {
+		t.Helper()
+		if got := f.Author(signed.Revision{Version: version, Count: count}); got != want {
+			t.Errorf("revision %d of version %d is by run %d, want %d", count, version, got, want)
+		}
+	}
+	expect(1, 4, 0)
+	for count := uint64(5); count <= 2*runs; count++ {
+		expect(1, count, (count+1)/2)
+	}
+	expect(1, 2*runs+1, 0)
+	expect(2, 5, 0)
+
+	f.Number(1, 7)
+	f.Lose(signed.Revision{Version: 1, Count: 9})
+	expect(1, 10, 0) // a liar may show the next note of the same loss
+	f.expect(f.Put(2, 0, lineOut), nil)
+	expect(1, 10+lossStride, 7)
+	f.Number(2, 7)
+	expect(1, 10+lossStride, 0) // a thief may have that version's key
+	expect(2, 1, 7)
 }

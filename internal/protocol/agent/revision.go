@@ -17,13 +17,16 @@ import (
 //
 // A note is signed only once its revision is on the disk, so no crash leaves a whole disk behind its notes. And
 // the count goes on only once a majority have answered, so an old disk cannot count its way past what it has lost.
+// If that majority hides the loss it can, and so a note also names the run that counted its revision.
 
 // Revisions are those of the region's inputs, as the disk that holds the inputs keeps them.
 type Revisions interface {
 	// Newest is the newest revision that is durable, or zero. It is asked at each step, and must not wait for anything.
 	Newest() signed.Revision
-	// Number lets changes be counted under a version of the roster, those that have had to wait among them.
-	Number(version int)
+	// Number lets changes be counted under a version of the roster, those that have had to wait among them. run is their author.
+	Number(version int, run uint64)
+	// Author is the run that counted a revision on this disk, or 0 if the disk does not say. It must not wait either.
+	Author(signed.Revision) uint64
 	// Lose says that the agent once had a revision which this disk lacks. Newest must move past it.
 	Lose(signed.Revision)
 	// Vouch says that a majority of the replicas have notes, and none that is later than this one.
@@ -64,11 +67,16 @@ func (a *Agent) onNote(id int, m *message.Note) error {
 	}
 	k := &a.noted.keepers[id]
 	k.early = nil
-	if n := m.Signed; n != nil && !n.Lapsed(a.pool) {
-		if n.Version > a.pool.Current().Version {
-			k.early = m
-			return nil
+	if m.Signed != nil && m.Signed.Version > a.pool.Current().Version {
+		k.early = m
+		return nil
+	}
+	if n := m.Displaced; n != nil && !n.Lapsed(a.pool) && n.Run != a.signer.Run() {
+		if err := a.compare(n); err != nil {
+			return err
 		}
+	}
+	if n := m.Signed; n != nil && !n.Lapsed(a.pool) {
 		if n.Run != a.signer.Run() {
 			if err := a.compare(n); err != nil {
 				return err
@@ -83,9 +91,10 @@ func (a *Agent) onNote(id int, m *message.Note) error {
 	return nil
 }
 
-// compare holds a note of an earlier run against the disk.
+// compare holds a note of an earlier run against the disk. It shows a loss if the disk had not got so far, or got there by other changes.
 func (a *Agent) compare(n *signed.RevisionNote) error {
-	if !a.noted.found.Before(n.Revision) {
+	author := a.cfg.Revisions.Author(n.Revision)
+	if !a.noted.found.Before(n.Revision) && (author == 0 || author == n.Author) {
 		return nil
 	}
 	if n.Region != a.self.ID {
@@ -160,7 +169,7 @@ func (a *Agent) countAnswers() {
 	if a.signer.Rejoined() && answered >= roster.Majority() && n.version != roster.Version {
 		a.checkReturn()
 		n.version = roster.Version
-		a.cfg.Revisions.Number(n.version)
+		a.cfg.Revisions.Number(n.version, a.signer.Run())
 	}
 }
 
@@ -171,7 +180,7 @@ func (a *Agent) sendNotes() {
 	}
 	n := &a.noted
 	if r := a.cfg.Revisions.Newest(); a.compared() && (n.newest == nil || n.newest.Revision != r) {
-		n.newest, _ = a.signer.Note(r) // there is none before the first inputs, or while the agent lacks its key
+		n.newest, _ = a.signer.Note(r, a.cfg.Revisions.Author(r)) // there is none before the first inputs, or while the agent lacks its key
 	}
 	for _, m := range a.pool.Current().Replicas {
 		k := &n.keepers[m.Party.ID]

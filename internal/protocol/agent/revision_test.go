@@ -17,12 +17,14 @@ type told struct {
 	version int
 	lost    []signed.Revision
 	vouched bool
+	author  uint64
 }
 
-func (d *told) Newest() signed.Revision { return d.newest }
-func (d *told) Number(version int)      { d.version = version }
-func (d *told) Lose(r signed.Revision)  { d.lost = append(d.lost, r) }
-func (d *told) Vouch(signed.Revision)   { d.vouched = true }
+func (d *told) Newest() signed.Revision       { return d.newest }
+func (d *told) Number(version int, _ uint64)  { d.version = version }
+func (d *told) Author(signed.Revision) uint64 { return d.author }
+func (d *told) Lose(r signed.Revision)        { d.lost = append(d.lost, r) }
+func (d *told) Vouch(signed.Revision)         { d.vouched = true }
 
 // atRevision5 returns an agent that has caught up, and has yet to hear of its notes.
 func atRevision5(t *testing.T) (*bench, *told) {
@@ -64,6 +66,31 @@ func TestOneReplicaCanShowALossThoughTheOthersHideIt(t *testing.T) {
 	b.send(3, b.shown(1, 6), b.shown(1, 7))
 	if want := []signed.Revision{{Version: 1, Count: 6}}; !slices.Equal(disk.lost, want) {
 		t.Errorf("the losses are %v, want %v", disk.lost, want)
+	}
+}
+
+// The disk's revision 4 is not the one that the note is of.
+func TestANoteThatAnotherRunCountedShowsALossThoughTheDiskIsAhead(t *testing.T) {
+	for name, answer := range map[string]func(n *signed.RevisionNote) *message.Note{
+		"the newest": func(n *signed.RevisionNote) *message.Note { return &message.Note{Signed: n} },
+		"displaced":  func(n *signed.RevisionNote) *message.Note { return &message.Note{Displaced: n} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, disk := atRevision5(t)
+			disk.author = 7
+			n := b.shown(1, 4).Signed
+			n.Author = 8
+			if b.send(1, answer(n)); disk.lost != nil || !b.notes(machine.Rejected) {
+				t.Fatal("a replica has changed the author of a note")
+			}
+			for _, author := range []uint64{7, 8} {
+				n.Author = author
+				n.Signature = b.p.Secret(pool.Agent(1)).Sign(n.Digest(b.p.Pool.Current()))
+				if b.send(1, answer(n)); (disk.lost != nil) != (author == 8) {
+					t.Errorf("after a note by run %d the losses are %v", author, disk.lost)
+				}
+			}
+		})
 	}
 }
 

@@ -12,6 +12,9 @@ type Note struct {
 	Signed *signed.RevisionNote
 	// Stored says that the note is on the replica's disk. If it is not, another answer follows once it is.
 	Stored bool
+	// Displaced is the last note that the agent itself gave the replica, if a peer has since passed on a later
+	// one. That may be from an old disk, which counted past what it had lost while this replica was away.
+	Displaced *signed.RevisionNote
 }
 
 // Notes has all the notes that a replica keeps, by rising region. They refill a peer that has
@@ -23,6 +26,7 @@ type Notes struct {
 func (r *Note) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Signed)
 	c.Bool(&r.Stored)
+	wire.Optional(c, &r.Displaced)
 }
 
 func (r *Notes) Code(c *wire.Coder) {

@@ -16,9 +16,10 @@ import (
 	"tieline.dev/tieline/internal/timer"
 )
 
-const revisionPrefix = "revision/"
+const revisionPrefix, displacedPrefix = "revision/", "displaced/"
 
-func revisionKey(region int) string { return revisionPrefix + strconv.Itoa(region) }
+func revisionKey(region int) string  { return revisionPrefix + strconv.Itoa(region) }
+func displacedKey(region int) string { return displacedPrefix + strconv.Itoa(region) }
 
 // revisions keep each agent's newest note of its inputs, by which it can tell that its disk is old. A note
 // speaks for itself, so a replica takes and shows them even while it is recovering.
@@ -29,11 +30,12 @@ type revisions struct {
 	out   *Output
 	peers *peers
 
-	notes    map[int]*signed.RevisionNote // by region
-	unstored map[int]bool                 // the regions whose notes the disk lacks
-	asking   map[int]bool                 // those that have had no answer
-	awaiting map[int]bool                 // those that were told that their notes are not stored yet
-	version  int                          // of the roster whose regions the notes are of
+	notes     map[int]*signed.RevisionNote // by region
+	displaced map[int]*signed.RevisionNote // likewise: see message.Note
+	unstored  map[int]bool                 // the regions whose notes the disk lacks
+	asking    map[int]bool                 // those that have had no answer
+	awaiting  map[int]bool                 // those that were told that their notes are not stored yet
+	version   int                          // of the roster whose regions the notes are of
 
 	// These pace the writes that are made for notes alone: see mayWrite.
 	writingSince time.Time
@@ -48,6 +50,8 @@ func (rs *revisions) load(stored map[string][]byte) {
 		n := new(signed.RevisionNote)
 		if strings.HasPrefix(key, revisionPrefix) && machine.Load(stored, key, n) == nil {
 			rs.notes[n.Region] = n
+		} else if strings.HasPrefix(key, displacedPrefix) && machine.Load(stored, key, n) == nil {
+			rs.displaced[n.Region] = n
 		}
 	}
 }
@@ -57,7 +61,11 @@ func (rs *revisions) onNote(region int, m *message.Note) error {
 		return errors.New("the revision is another region's")
 	}
 	rs.asking[region] = true
-	return rs.keep(m.Signed)
+	kept, err := rs.keep(m.Signed)
+	if kept { // an agent offers a note only once it has seen all that this replica had
+		delete(rs.displaced, region)
+	}
+	return err
 }
 
 // onNotes checks at most one signature for each region, and none after a false one.
@@ -68,26 +76,31 @@ func (rs *revisions) onNotes(m *message.Notes) error {
 			return errors.New("the revisions are not in the order of their regions")
 		}
 		last = n.Region
-		if err := rs.keep(n); err != nil {
+		held := rs.notes[n.Region]
+		kept, err := rs.keep(n)
+		if err != nil {
 			return err
+		}
+		if kept && held != nil && rs.displaced[n.Region] == nil {
+			rs.displaced[n.Region] = held
 		}
 	}
 	return nil
 }
 
 // keep takes a member's note in place of an earlier one.
-func (rs *revisions) keep(n *signed.RevisionNote) error {
+func (rs *revisions) keep(n *signed.RevisionNote) (kept bool, err error) {
 	if n == nil || n.Lapsed(rs.self.pool()) {
-		return nil
+		return false, nil
 	}
 	if held := rs.notes[n.Region]; held != nil && !held.Before(n.Revision) {
-		return nil
+		return false, nil
 	}
 	if err := n.Verify(rs.self.pool()); err != nil {
-		return err
+		return false, err
 	}
 	rs.notes[n.Region], rs.unstored[n.Region] = n, true
-	return nil
+	return true, nil
 }
 
 // linked has a peer that may have come back with an old disk sent the notes soon. It must first say which roster it has.
@@ -101,19 +114,28 @@ func (rs *revisions) step() {
 	if rs.mayWrite() {
 		for region := range rs.unstored {
 			rs.out.Put(revisionKey(region), rs.notes[region])
+			rs.storeDisplaced(region)
 		}
 		maps.Copy(rs.asking, rs.awaiting)
 		clear(rs.unstored)
 		clear(rs.awaiting)
 	}
 	for _, region := range slices.Sorted(maps.Keys(rs.asking)) {
-		rs.out.Post(pool.Agent(region), &message.Note{Signed: rs.notes[region], Stored: !rs.unstored[region]})
+		rs.out.Post(pool.Agent(region), &message.Note{Signed: rs.notes[region], Stored: !rs.unstored[region], Displaced: rs.displaced[region]})
 		if rs.unstored[region] {
 			rs.awaiting[region] = true
 		}
 	}
 	clear(rs.asking)
 	rs.share()
+}
+
+func (rs *revisions) storeDisplaced(region int) {
+	if n := rs.displaced[region]; n != nil {
+		rs.out.Put(displacedKey(region), n)
+	} else {
+		rs.out.Put(displacedKey(region), nil)
+	}
 }
 
 func (rs *revisions) dropFormerMembers() {
@@ -125,7 +147,9 @@ func (rs *revisions) dropFormerMembers() {
 		if n.Lapsed(rs.self.pool()) {
 			delete(rs.notes, region)
 			delete(rs.unstored, region)
+			delete(rs.displaced, region)
 			rs.out.Put(revisionKey(region), nil)
+			rs.storeDisplaced(region)
 		}
 	}
 }

@@ -95,7 +95,7 @@ func TestAnAgentCannotKeepAReplicaWriting(t *testing.T) {
 	start := b.now
 	for count := range uint64(steps) {
 		b.deliver(pool.Agent(1), &message.Note{Signed: b.note(1, count+1)})
-		if out := b.Step(b.now); len(out.Store) == 1 && out.Store[revisionKey(1)] != nil {
+		if out := b.Step(b.now); len(out.Store) == 2 && out.Store[revisionKey(1)] != nil {
 			b.now, writing = b.now.Add(write), writing+write
 		} else {
 			b.now = b.now.Add(10 * time.Millisecond)
@@ -118,5 +118,25 @@ func TestAReplicaForgetsTheNoteOfARegionThatHasLeft(t *testing.T) {
 	b.send(peer2, &message.Notes{List: []*signed.RevisionNote{former}})
 	if b.expectNote(1, nil); b.stored[revisionKey(1)] != nil {
 		t.Error("the note is still on its disk")
+	}
+}
+
+func TestPeersCannotMakeAReplicaForgetTheNoteThatItsAgentGaveIt(t *testing.T) {
+	b := ready(t)
+	given := b.note(1, 7)
+	b.send(pool.Agent(1), &message.Note{Signed: given})
+	for count := range uint64(3) {
+		b.send(peer2, &message.Notes{List: []*signed.RevisionNote{b.note(1, 8+count)}})
+		b.wait(limits.IdleHeartbeat)
+		b.restart()
+	}
+	b.expectNote(1, b.note(1, 10))
+	if got := sent[message.Note](b).Displaced; got == nil || *got != *given {
+		t.Errorf("the agent is shown %+v, want %+v", got, given)
+	}
+	b.send(pool.Agent(1), &message.Note{Signed: b.note(1, 11)})
+	b.restart()
+	if b.expectNote(1, b.note(1, 11)); sent[message.Note](b).Displaced != nil {
+		t.Error("it has no room for the next note that is displaced")
 	}
 }

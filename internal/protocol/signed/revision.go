@@ -26,6 +26,7 @@ type RevisionNote struct {
 	Region int
 	Revision
 	Run       uint64 // drawn when the agent started, so that it can tell a note that it has signed since
+	Author    uint64 // the run that counted this revision, or 0. Two copies of a disk can count to the same number, but not in the same run.
 	Signature pool.Signature
 }
 
@@ -64,6 +65,7 @@ func (n *RevisionNote) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &n.Version)
 	wire.Uint(c, &n.Count)
 	wire.Uint(c, &n.Run)
+	wire.Uint(c, &n.Author)
 }
 
 func (n *RevisionNote) Code(c *wire.Coder) {

@@ -21,6 +21,7 @@ func TestANoteOfInputsCountsOnlyForItsOwnRegionAndRoster(t *testing.T) {
 		"of a later roster":    func(n *signed.RevisionNote) { n.Version = 2 },
 		"of an unknown roster": func(n *signed.RevisionNote) { n.Version = 3 },
 		"of another run":       func(n *signed.RevisionNote) { n.Run++ },
+		"of another author":    func(n *signed.RevisionNote) { n.Author++ },
 	} {
 		changed := note
 		if change(&changed); changed.Verify(p.Pool) == nil {
