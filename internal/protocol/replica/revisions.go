@@ -81,7 +81,7 @@ func (rs *revisions) onNotes(m *message.Notes) error {
 		if err != nil {
 			return err
 		}
-		if kept && held != nil && rs.displaced[n.Region] == nil {
+		if kept && rs.displaced[n.Region] == nil {
 			rs.displaced[n.Region] = held
 		}
 	}

@@ -135,6 +135,10 @@ func TestPeersCannotMakeAReplicaForgetTheNoteThatItsAgentGaveIt(t *testing.T) {
 		t.Errorf("the agent is shown %+v, want %+v", got, given)
 	}
 	b.send(pool.Agent(1), &message.Note{Signed: b.note(1, 11)})
+	b.send(peer2, &message.Notes{List: []*signed.RevisionNote{b.note(1, 11)}})
+	if b.expectNote(1, b.note(1, 11)); sent[message.Note](b).Displaced != nil {
+		t.Error("a note that it has already is taken to displace one")
+	}
 	b.restart()
 	if b.expectNote(1, b.note(1, 11)); sent[message.Note](b).Displaced != nil {
 		t.Error("it has no room for the next note that is displaced")
