@@ -90,6 +90,10 @@ func TestANoteThatAnotherRunCountedShowsALossThoughTheDiskIsAhead(t *testing.T) 
 					t.Errorf("after a note by run %d the losses are %v", author, disk.lost)
 				}
 			}
+			disk.author, disk.lost, b.noted.found = 0, nil, disk.newest
+			if b.send(1, answer(n)); disk.lost != nil {
+				t.Error("a revision whose author the disk has forgotten is taken for another's")
+			}
 		})
 	}
 }
@@ -110,7 +114,7 @@ func TestAReplicaCannotInventALoss(t *testing.T) {
 	disk.newest.Count = 9
 	b.send(1)
 	own := sent[message.Note](b)
-	if b.send(1, own); own.Signed.Count != 9 || disk.lost != nil {
+	if b.send(1, own, &message.Note{Displaced: own.Signed}); own.Signed.Count != 9 || disk.lost != nil {
 		t.Errorf("the agent has lost %v", disk.lost)
 	}
 }
@@ -169,6 +173,7 @@ func TestARegionThatHasBeenOutOfThePoolDoesNotTrustAFolderFromBeforeItsReturn(t 
 			b.revisions = disk
 			b.restart()
 			lapsed := b.shown(1, 9) // a note from before it left shows nothing, and a thief may have its key by now
+			lapsed.Displaced = lapsed.Signed
 			b.send(1, &message.Amendments{List: b.p.Readmit(1)}, lapsed)
 			b.restart()
 			b.admit()
