@@ -9,6 +9,6 @@ That fits all that we know of the failure, but without its record we cannot be s
 **Fix.** The product was wrong. Every other round gets a grace in which the agents show it. A new leader now gives that grace to a round that the last one left unfinished, counted from when it first saw that round.
 A lie that has reached no replica and no agent by then still cannot be named until it does. The drill's test is unchanged, but every drill test now keeps its record and logs if it fails.
 
-**Test.** `TestALieThatArrivesAsItsTurnEndsIsNamedBeforeTheNextRound`. Two of its four delays failed before.
+**Test.** `TestALieThatArrivesAsItsTurnEndsIsNamedBeforeTheNextRound`. Two of its four delays failed before. `TestANewLeaderGivesItsGraceToTheNewestUnfinishedRound` has two such rounds.
 
 **Cost.** Up to 0.3 s at a change of leader that cuts a round short. There is no wait if the last leader is barred, if all the agents have shown the round, or once a refusal is due.
