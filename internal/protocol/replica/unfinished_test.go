@@ -25,6 +25,9 @@ func TestAReplicaThatHasRejoinedTakesNoRefusalByRetiredKeysFromOnePeersHistory(t
 	b := ready(t)
 	refusal := b.p.Fork().RefuseWithoutAgents("late")
 	b.amend(peer2)
+	whole := b.statusOfPeer(1) // a peer whose disk was emptied would count as a sender
+	whole.Founded = true
+	b.send(leader1, whole)
 	if b.send(peer2, &message.Records{Outcomes: []*signed.Outcome{refusal}}); b.ledger.Last() != 0 {
 		t.Error("it has taken one peer's word")
 	}
