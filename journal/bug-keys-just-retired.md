@@ -4,7 +4,7 @@
 
 **Cause.** An outcome that was committed or locked under the old roster must outlast the amendment, so its signatures counted in full until [an outcome under a later one](bug-retired-keys.md).
 
-**Fix.** There is now [one rule](../docs/protocol.md#retired-keys): what only retired keys have signed is its sender's word. A refusal or a lock needs so many senders that one is honest, or the party's own stored memory of having signed. Only that memory lets it release a lock, and the signer sees to that. Turns and round numbers are never taken from such keys. Replicas that restart in different turns could then wait for each other for ever, so one that is behind signs off its own turns, with its new key, until it has caught up. One case was left, and was [cured later](bug-own-lock-vouches-for-retired-keys.md).
+**Fix.** There is now [one rule](../docs/protocol.md#retired-keys): what only retired keys have signed is its sender's word. A refusal or a lock needs so many senders that one is honest, or the party's own stored memory of having signed. Only that memory lets it release a lock, and the signer sees to that. Turns and round numbers are never taken from such keys. Replicas that restart in different turns could then wait for each other for ever, so one that is behind signs off its own turns, with its new key, until it has caught up. Two cases were left, and were cured later: [a refusal that one replica had confirmed](bug-own-lock-vouches-for-retired-keys.md), and [a lock on a refusal that nobody had signed](bug-forged-lock-on-another-refusal.md).
 
 **Test.** The tests whose names begin `TestKeysThatWereJustRetired`, and those in `retired_test.go` of the packages `replica` and `signer`. `TestAGenuineRefusalOutlastsAChangeOfKeysAtAnyMoment` and `TestReplicasInDifferentTurnsMeetAgainAfterAllTheirKeysChange` show that honest replicas go on. So does `TestChangesOfKeysAmidRefusalsAndLostMessagesLeaveNobodyWaiting`, which found that a first form of the cure could leave a replica a turn behind for good.
 

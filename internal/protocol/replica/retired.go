@@ -73,8 +73,8 @@ func (r *Replica) agentsVouch(from pool.Party, o *signed.Outcome) bool {
 	return senders > (len(r.it.roster.Agents)-1)/3
 }
 
-// doubtsLock notes who has sent a lock. It reports whether that rests on retired keys, and either refuses the future, or
-// is vouched for neither by the replica's own memory nor by a majority.
+// doubtsLock notes who has sent a lock. It reports whether that rests on retired keys, and either refuses a later interval
+// whose time is not up, or is vouched for neither by the replica's own memory nor by a majority.
 func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 	held := r.it.lock != nil && r.it.lock.Digest() == l.Digest() && !r.it.lock.Ballot().Before(l.Ballot())
 	if held || !l.Certificate.RestsOnRetiredKeys(r.self.pool()) {
@@ -86,6 +86,6 @@ func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 		// Without counting the others that were emptied, one whole disk could not refill them.
 		return r.sentLock[p.party] == header || !r.barrier.founded && p.status.Version > 0 && !p.status.Founded
 	})
-	opened := max(r.it.number, r.it.roster.Settings.IntervalAt(r.clock.Wall))
-	return l.Outcome().Last() > opened || !r.signer.MayHaveSigned(l) && vouching < r.it.roster.Majority()
+	refusable := max(r.it.number, r.it.overdue(r.clock.Wall)) // the open interval may be infeasible
+	return l.Outcome().Last() > refusable || !r.signer.MayHaveSigned(l) && vouching < r.it.roster.Majority()
 }

@@ -59,6 +59,41 @@ func TestALockByKeysThatWereJustRetiredIsTakenOnlyIfTheReplicaOrAMajorityCanVouc
 	}
 }
 
+// The replica has signed a refusal of interval 1, which was never certified. Interval 2 has just opened, or its time is up too.
+func TestHavingSignedOneRefusalVouchesForNoLockOnAnother(t *testing.T) {
+	for _, later := range []time.Duration{0, time.Minute} {
+		b := ready(t)
+		final := b.close().run.Final()
+		b.now = b.now.Add(56 * time.Second)
+		refusal := b.p.Propose(b.p.NextRefusal(1, "what it has signed"), final.Header.Ballot(), nil)
+		if b.send(leader1, refusal); !b.wait(time.Second).signed(refusal) {
+			t.Fatal("the witness did not sign")
+		}
+		forged := []*signed.Lock{lockOfTheReplicas(b.p, 1, ballot(1, 1)), lockOfTheReplicas(b.p, 2, ballot(1, 1))}
+		b.amend(peer2)
+		b.now = b.it.roster.Settings.Opening(2).Add(later)
+		for _, lock := range forged {
+			if b.send(peer2, lock); b.it.lock != nil {
+				t.Fatalf("it takes a forged lock on a refusal up to interval %d", lock.Outcome().Last())
+			}
+		}
+	}
+}
+
+// A replica whose clock is ahead may have signed that refusal, and so make a majority with the forger.
+func TestALockByRetiredKeysRefusesNoLaterIntervalUntilItsTimeIsUp(t *testing.T) {
+	b := ready(t)
+	lock := lockOfTheReplicas(b.p, 2, ballot(1, 1))
+	b.amend(peer2)
+	for _, age := range []time.Duration{time.Second, b.it.timing.GiveUp} {
+		b.now = b.it.roster.Settings.Opening(2).Add(age)
+		b.send(leader1, lock)
+		if b.send(peer2, lock); (b.it.lock != nil) != (age == b.it.timing.GiveUp) {
+			t.Errorf("interval 2 is %s old, and its refusal is taken: %t", age, b.it.lock != nil)
+		}
+	}
+}
+
 func TestARefusalByKeysThatWereJustRetiredIsTakenOnlyIfItsReceiptsWereSeenBefore(t *testing.T) {
 	for _, seen := range []bool{false, true} {
 		for _, asHistory := range []bool{false, true} {

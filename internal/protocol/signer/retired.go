@@ -1,35 +1,61 @@
 package signer
 
 import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // This file keeps the argument of voter.go sound once the replicas' keys have changed. That argument takes a certificate
 // to show that enough voters signed, but one by the old keys alone may have been made by whoever has come by them. So it
-// moves a voter from its lock only if the voter has itself signed for a refusal that it was not locked on, in that
-// ballot or a later one. A voter that has confirmed a committed outcome never has.
+// moves a voter from its lock only if the voter has itself signed for that very refusal, in that ballot or a later one,
+// while it was not locked on it. A voter that has confirmed a committed outcome never has.
+//
+// It must be the same refusal, because nobody asks again whether the intervals in a lock deserve to be refused.
 
-const refusedKey = "refused"
+const refusedKey = "refusals"
 
-// refused is the latest ballot in which the party has signed for a refusal that it was not locked on.
+// refused holds the refusals that the party has signed for while it was not locked on them, each with the latest ballot
+// in which it did. To forget one only makes the party doubt more.
 type refused struct {
 	interval uint64
-	ballot   signed.Ballot
+	list     []signedRefusal // the newest last
+}
+
+type signedRefusal struct {
+	digest pool.Hash
+	ballot signed.Ballot
+}
+
+func (f *refused) add(h *signed.Header) {
+	if f.interval != h.Interval {
+		*f = refused{interval: h.Interval}
+	}
+	others := slices.DeleteFunc(slices.Clone(f.list), func(r signedRefusal) bool { return r.digest == h.Update })
+	f.list = append(others[max(0, len(others)+1-limits.RefusalsRemembered):], signedRefusal{h.Update, h.Ballot()})
 }
 
 func (f *refused) Code(c *wire.Coder) {
 	wire.Uint(c, &f.interval)
-	f.ballot.Code(c)
+	wire.List(c, &f.list, limits.RefusalsRemembered)
+}
+
+func (r *signedRefusal) Code(c *wire.Coder) {
+	r.digest.Code(c)
+	r.ballot.Code(c)
 }
 
 // MayHaveSigned reports whether, by what the party has stored, it may have signed the final round of a lock on a refusal.
+// A refusal's digest covers its intervals, so what was signed for an earlier one matches nothing.
 func (s *Signer) MayHaveSigned(l *signed.Lock) bool {
 	if s.lockedOn(&l.Certificate.Header) {
 		return !s.voter.promised.Before(l.Ballot())
 	}
-	return s.refused.interval == s.interval() && !s.refused.ballot.Before(l.Ballot())
+	return slices.ContainsFunc(s.refused.list, func(r signedRefusal) bool { return r.digest == l.Digest() && !r.ballot.Before(l.Ballot()) })
 }
 
 func (s *Signer) lockedOn(h *signed.Header) bool {
@@ -50,7 +76,7 @@ func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.
 		return err
 	}
 	if h.Refuses && !s.lockedOn(h) {
-		s.refused = refused{h.Interval, h.Ballot()}
+		s.refused.add(h)
 		out.Put(refusedKey, &s.refused)
 	}
 	return nil

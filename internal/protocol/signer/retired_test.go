@@ -2,9 +2,11 @@ package signer
 
 import (
 	"crypto/rand"
+	"fmt"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -84,6 +86,30 @@ func TestALockByRetiredKeysMovesAVoterThatHasSignedItOrHasNoOther(t *testing.T) 
 	b.want(nil, b.putForward(b.lock(), 7))
 	if b.a.MayHaveSigned(b.lockOfTheReplicas("forged", 6)) {
 		t.Error("signing for a dispatch vouches for a refusal")
+	}
+}
+
+func TestAVoterVouchesForEachOfTheLastRefusalsThatItHasSignedAndForNoOther(t *testing.T) {
+	b := ready(t)
+	var locks []*signed.Lock
+	for i := range uint64(limits.RefusalsRemembered + 3) {
+		l := b.lockOfTheReplicas(fmt.Sprint("reason ", min(i, limits.RefusalsRemembered)), 10+i) // the last is signed three times
+		b.want(nil, errorOf(b.a.Sign(&l.Certificate.Header, nil, b.out)))
+		locks = append(locks, l)
+	}
+	b.restartAgent(nil)
+	for i, l := range locks {
+		if b.a.MayHaveSigned(l) != (i > 0) {
+			t.Errorf("it vouches for refusal %d: %t", i, i == 0)
+		}
+	}
+	if b.a.MayHaveSigned(b.lockOfTheReplicas("forged", 6)) {
+		t.Error("signing for some refusals vouches for another")
+	}
+	b.a.Advance(b.p.Refuse(1, "late"))
+	b.want(nil, errorOf(b.a.Sign(&b.lockOfTheReplicas("of the next interval", 1).Certificate.Header, nil, b.out)))
+	if len(b.a.refused.list) != 1 {
+		t.Error("it still stores the refusals of an interval that is committed")
 	}
 }
 
