@@ -94,7 +94,7 @@ def saved_in_order(run):
         yield votes >= run.pool.founding.quorum, f"interval {n} was read when only {votes} agents had confirmed it"
     run.pool.claims.clear()
     notices = defaultdict(list)
-    for f in run.delivered("Decision"):
+    for f in run.received("Decision"):
         notices[f["to"], f["outcome"]["digest"]].append(f)
     for e in run.of("saved", "refused"):
         if e["self"].startswith("agent"):

@@ -6,8 +6,8 @@
 
 **Cause.** [The rule about retired keys](bug-retired-keys.md) was missing in two readers. That of a folder only verified signatures. The client asked for a majority of the URLs that it had, so one liar could be its own majority.
 
-**Fix.** Both now use the rule for a reader that is offline (`Outcome.BearerIn`). Such a refusal counts only if the same history goes on to an outcome which does not rest on retired keys, and which follows the same dispatch.
+**Fix.** Both now use the rule for a reader that is offline (`Outcome.BearerIn`). Such a refusal counts only if the same history goes on to an outcome which does not rest on retired keys, and which follows the same dispatch. Our first cure did not fetch the roster of that later outcome, and a second tester had `Watch` stop there for good.
 
-**Test.** `TestALedgerThatEndsInARefusalByRetiredKeysIsNotCalledGenuine` and `TestAClientOfOneReplicaTakesNoRefusalThatRetiredKeysHaveForged`.
+**Test.** `TestALedgerThatEndsInARefusalByRetiredKeysIsNotCalledGenuine` and `TestAClientOfOneReplicaTakesNoRefusalThatRetiredKeysHaveForged`. `TestAClientOfOneReplicaFetchesTheRosterOfTheOutcomeThatBearsOutARefusal` is for the first cure's fault.
 
 **Cost.** A true refusal that only replicas signed is reported as a problem by those readers too, from when the keys change until the ledger has an outcome under the new ones. A backup that ends in one stays so until it is brought up to date.

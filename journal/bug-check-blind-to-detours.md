@@ -6,7 +6,7 @@
 
 **Cause.** The record did not say what a detour holds. The check was wrong, and any drill in which a detour came first could have failed by chance.
 
-**Fix.** The record describes the message inside, and `acts_in_order` counts one that reached the agent so. It demands the same update and certificate as before.
+**Fix.** The record describes the message inside, and `acts_in_order` counts one that reached the agent so. `certified` verifies such a certificate like any other. At first it did not, which a second tester showed to be less strict.
 
 **Test.** `TestTheRecordShowsWhatADetourCarries`. The failed run's record has no such descriptions, so it cannot be checked again.
 

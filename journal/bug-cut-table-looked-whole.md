@@ -6,7 +6,7 @@
 
 **Cause.** The server gave up by closing the connection. In HTTP/1.0 that is also how a whole answer ends.
 
-**Fix.** For such a caller it resets the connection, at a party's port and at `tieline console` (`gate.ResetIfAborted`).
+**Fix.** For such a caller it resets the connection, at a party's port and at `tieline console` (`gate.ResetCutAnswers`). Our first cure acted only when the handler gave up, and a second tester got the same result by killing the process. The kernel is now told before the answer begins.
 
 **Test.** `TestAnAnswerThatIsGivenUpDoesNotLookWholeToACallerOfHTTP10`.
 

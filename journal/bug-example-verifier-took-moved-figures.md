@@ -6,7 +6,7 @@
 
 **Cause.** The script sorted entries into the signed lists by their marks, whichever list of the document they were in. It also joined two pairs of hashes without checking their lengths.
 
-**Fix.** Only a violation may be held, only a constraint or a violation may name a pair or an interface, and those hashes must be whole.
+**Fix.** Only a violation may be held, only a constraint or a violation may name a pair or an interface, and those hashes must be whole. So must the salt, keys and signatures in `pool.json`, as a second tester pointed out.
 
 **Test.** `TestThePythonVerifierRejectsFiguresThatWereMovedToAnotherPlace`.
 

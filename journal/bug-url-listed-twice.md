@@ -6,8 +6,8 @@
 
 **Cause.** The client counted answers, and not replicas.
 
-**Fix.** It asks each URL once. Two different names for one machine still count as two, since a client cannot tell.
+**Fix.** It asks each URL once. Two different names for one machine still count as two, since a client cannot tell. Our first cure let a replica that enrolled another's URL, with a slash at its end, hide that one's token. A second tester found that, and tokens now go by the URL without the slash.
 
-**Test.** `TestAReplicaThatIsListedTwiceIsNoMajority`.
+**Test.** `TestAReplicaThatIsListedTwiceIsNoMajority` and `TestAReplicaThatTakesAnothersURLDoesNotCostThatOneItsToken`.
 
 **Cost.** None.

@@ -79,7 +79,8 @@ func startConsole(ctx context.Context, address string, p *pool.Pool, config clie
 	if !l.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return "", nil, errors.Join(errors.New("--listen must be a loopback address: each reader runs a console of their own"), l.Close())
 	}
-	server := &http.Server{Handler: gate.ResetIfAborted(m.Handler(console.Handler())), ReadHeaderTimeout: 10 * time.Second}
+	server := &http.Server{Handler: m.Handler(console.Handler()), ReadHeaderTimeout: 10 * time.Second}
+	gate.ResetCutAnswers(server)
 	context.AfterFunc(ctx, func() { server.Close() })
 	result := make(chan error, 1)
 	go func() {

@@ -61,7 +61,7 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, certificate func() *tl
 				panic(http.ErrAbortHandler)
 			}
 			defer Release(req.Context())
-			ResetIfAborted(h).ServeHTTP(w, req)
+			h.ServeHTTP(w, req)
 		}),
 		MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout,
 		ErrorLog:    errorLog,
@@ -75,6 +75,7 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, certificate func() *tl
 			}
 		},
 	}
+	ResetCutAnswers(server)
 	open, closeAll := context.WithCancel(context.Background())
 	defer closeAll()
 	DeferAccept(l)
@@ -99,33 +100,6 @@ func (p *Port) Serve(ctx context.Context, l net.Listener, certificate func() *tl
 		<-failed
 	}
 	return err
-}
-
-// ResetIfAborted has an answer that h gives up on end in a reset, if the caller speaks HTTP/1.0, as
-// many proxies do. That has no mark for the end of an answer, so a plain close would pass for one.
-func ResetIfAborted(h http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		finished := false
-		defer func() {
-			if finished || req.ProtoAtLeast(1, 1) {
-				return
-			}
-			taken, _, err := http.NewResponseController(w).Hijack()
-			if err != nil {
-				return
-			}
-			if secure, ok := taken.(*tls.Conn); ok {
-				taken = secure.NetConn()
-			}
-			if c, ok := taken.(*conn); ok {
-				defer c.Close()
-				taken = c.Conn
-			}
-			Reset(taken)
-		}()
-		h.ServeHTTP(w, req)
-		finished = true
-	})
 }
 
 func underTLS(c net.Conn) *conn {

@@ -157,13 +157,16 @@ func TestAnAnswerThatIsGivenUpDoesNotLookWholeToACallerOfHTTP10(t *testing.T) {
 		_ = p.Serve(t.Context(), l, nil, byToken{func(w http.ResponseWriter, req *http.Request) {
 			fmt.Fprintln(w, "the first row")
 			_ = http.NewResponseController(w).Flush()
-			if req.URL.Path == "/cut" {
+			switch req.URL.Path {
+			case "/cut":
 				panic(http.ErrAbortHandler)
+			case "/killed": // all that the kernel does for a process that has died
+				req.Context().Value(connKey{}).(*conn).Conn.Close()
 			}
 		}}, 0, log.New(io.Discard, "", 0))
 	})
 	t.Cleanup(serving.Wait)
-	for path, whole := range map[string]bool{"/whole": true, "/cut": false} {
+	for path, whole := range map[string]bool{"/whole": true, "/cut": false, "/killed": false} {
 		conn := must(net.Dial("tcp", l.Addr().String()))
 		must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\n\r\n", path))
 		if _, err := io.ReadAll(conn); (err == nil) != whole {

@@ -9,16 +9,25 @@ import (
 
 func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 	for code, harmless := range map[string]bool{
-		"summer_peak();":                                  false,
-		"summer_peak, x = 1;":                             false,
-		"if exist('summer_peak'), summer_peak; end":       false,
-		"if x, y = 1; else summer_peak; end":              false,
-		"try, eval('mpc.bus(:,3) = 0'); end":              false,
-		"if 1, load other.mat; end":                       false,
-		"if 1, mpc.bus(1,3)++; end":                       false,
-		"mpc.gen_name = {'a'};\nmpc.gen_name(1) = {'b'};": false,
-		"x = max(a, b), y = [c, d];":                      true,
-		"if x, fprintf('%d', x), end":                     true,
+		"summer_peak();":                                            false,
+		"summer_peak, x = 1;":                                       false,
+		"if exist('summer_peak'), summer_peak; end":                 false,
+		"if x, y = 1; else summer_peak; end":                        false,
+		"try, eval('mpc.bus(:,3) = 0'); end":                        false,
+		"if 1, load other.mat; end":                                 false,
+		"if 1, mpc.bus(1,3)++; end":                                 false,
+		"mpc.gen_name = {'a'};\nmpc.gen_name(1) = {'b'};":           false,
+		"if (exist('summer_peak')) summer_peak; end":                false,
+		"if x summer_peak; end":                                     false,
+		"if (1) load other.mat; end":                                false,
+		"out = evalc('summer_peak');":                               false,
+		"feval('summer_peak');":                                     false,
+		"++mpc.bus(1,3);":                                           false,
+		"mpc.gen_name = {'a'};\nif 1, mpc.gen_name(1) = {'b'}; end": false,
+		"for i = 1:3, if i > 1 && ~done, break, end, end":           true,
+		"if ~exist('x', 'var'), x = y; end":                         true,
+		"x = max(a, b), y = [c, d];":                                true,
+		"if x, fprintf('%d', x), end":                               true,
 	} {
 		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+code+"\n"))
 		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {

@@ -39,11 +39,14 @@ type parser struct {
 var (
 	branchingWords = []string{"if", "for", "parfor", "while", "switch", "try", "return"}
 	// A statement may follow one of these with no comma between.
-	leadingWords = []string{"else", "try", "otherwise"}
+	leadingWords   = []string{"else", "try", "otherwise"}
+	conditionWords = []string{"if", "elseif", "while", "for", "parfor", "switch", "case"}
+	// These run code wherever they stand.
+	evaluatingWords = []string{"eval", "evalc", "evalin", "feval", "assignin"}
 	// These, and scripts, can change a variable that they are not seen to assign.
 	runningWords = []string{"eval", "evalc", "run", "source", "load"}
 	// Any other word that is a whole statement may be the name of a script.
-	loneWords = []string{"end", "endif", "endfor", "endfunction", "else", "try", "catch", "otherwise", "return", "define_constants", "clear", "clc"}
+	loneWords = []string{"end", "endif", "endfor", "endfunction", "else", "try", "catch", "otherwise", "return", "break", "continue", "define_constants", "clear", "clc"}
 )
 
 var neededFields = []string{"baseMVA", "bus", "gen", "branch"}
@@ -127,6 +130,11 @@ func (p *parser) runsCode(first token) bool {
 	return second.text != "=" && slices.Contains(runningWords, first.text)
 }
 
+// endsValue reports whether a token may be the end of a value, and not an operator or an opening bracket.
+func endsValue(text string) bool {
+	return text != "" && !strings.ContainsAny(text[len(text)-1:], "([{=<>~!&|+-*/\\^:")
+}
+
 func (p *parser) mayRunCode(first token) error {
 	return p.errorAt(first.line, "%.40s may change the case by code, which is not run: %s", first.text, resave)
 }
@@ -159,17 +167,27 @@ func (p *parser) function(first token) error {
 // skip passes over the rest of a statement, however many lines its brackets
 // span. An assignment may hide in it after a comma, as in "if x, mpc.bus = y".
 func (p *parser) skip(first token) error {
-	depth, target, begins := 0, token{}, false
+	depth, target, begins, conditional := 0, token{}, false, false
 	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
 		if depth == 0 && t.text != "" && (begins || t.afterComma && t != first) && p.runsCode(t) {
 			return p.mayRunCode(t)
 		}
-		begins = slices.Contains(leadingWords, t.text)
+		if ahead := *p.scanner; slices.Contains(evaluatingWords, t.text) && ahead.next().text == "(" {
+			return p.mayRunCode(t)
+		}
+		// After a condition, a statement may follow any value with no comma between.
+		begins = slices.Contains(leadingWords, t.text) || conditional && endsValue(t.text)
+		if slices.Contains(conditionWords, t.text) {
+			conditional, begins = true, false
+		}
+		if strings.HasPrefix(t.text, "++"+p.result) || strings.HasPrefix(t.text, "--"+p.result) {
+			return p.computed(t)
+		}
 		if target.text != "" && (t.text == "++" || t.text == "--") {
 			return p.computed(target)
 		}
-		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || isRead(field)) {
+		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || isRead(field) || t != first && p.names[field] != nil) {
 			target = t
 		}
 		p.branched = p.branched || slices.Contains(branchingWords, t.text)

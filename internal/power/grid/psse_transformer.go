@@ -90,19 +90,16 @@ func (p *rawParser) winding(t rawTransformer, w int) (b CaseBranch, correction c
 		r.failf("impedance correction table %d is not in the file", number)
 		return b, 1
 	}
-	// The mode of control says what the table is of. A winding with none, such as a shifter that is held at one angle, goes by the table's range.
+	// A table's range may leave no doubt that it is of degrees. Otherwise the mode of control must say what it is of.
 	control := math.Abs(r.number(p.windingCode, "COD", 0))
 	ofShift := control == shifter || control == asymmetricShifter
 	switch {
-	case control == 0:
-		ofShift = !table.couldBeOfRatios()
-		if ofShift && table[0].setting > 0 && table.at(b.ShiftDeg) != table.at(b.Tap) {
-			r.failf("COD is 0, so impedance correction table %d could be of ratios or of degrees; give COD as -1 for the first, or -3 for the second", number)
-		}
+	case table[0].setting <= 0 || table[0].setting > 1.5:
+		ofShift = true
+	case control == 0 && !table.couldBeOfRatios() && table.at(b.ShiftDeg) != table.at(b.Tap):
+		r.failf("COD is 0, so impedance correction table %d could be of ratios or of degrees; give COD as -1 for the first, or -3 for the second", number)
 	case ofShift && table.couldBeOfRatios():
-		r.failf("COD makes this winding a phase shifter, but impedance correction table %d is of turns ratios", number)
-	case !ofShift && table[0].setting <= 0:
-		r.failf("COD does not make this winding a phase shifter, but impedance correction table %d is of degrees", number)
+		r.failf("COD makes this winding a phase shifter, but impedance correction table %d is of turns ratios; correct one of them", number)
 	}
 	if ofShift {
 		return b, table.at(b.ShiftDeg)
