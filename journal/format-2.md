@@ -26,6 +26,7 @@ A proof is different, because its reader does the arithmetic again. These rules 
 | An absent region's own pairs | Each holds one way only. | A true proof could fail, by reading. |
 | The bound on angles beside series capacitors | It allows nothing for each capacitor. | Likewise. |
 | What a stand-in keeps | At most 200 priced lines, and it names no priced pair. | An honest agent is convicted. |
+| The rounding of a central solve's outputs | Each goes to its nearest watt. | An honest agent [with equal units](bug-equal-amounts-rounded-alike.md) is convicted. |
 | An overloaded interface has a price at both limits. | It is listed once. | [Likewise](bug-old-result-listed-anew.md), if a majority of the replicas lied to it. |
 
 The new bounds on what a message may hold apply to old proofs too: two parts to a pair, the work to factor a disclosed network, a stand-in's interfaces, and a tie's owner in a priced sum.

@@ -34,6 +34,9 @@ func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copi
 		if err == nil {
 			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.Region.Network.Equivalent, r.Region.Reported(0), nil
 		}
+		if err == nil && in.Format1 {
+			r.InFormat1()
+		}
 		if err == nil && contingencies.On() {
 			in.Lines = r.Region.Lines()
 		}

@@ -114,9 +114,8 @@ func TestRoundedOutputsBesideACapacitorThatMagnifiesThousandsOfTimesLeaveNoRegio
 func TestARegionWhoseLinesMagnifyANeighboursRoundingIsTheOneThatIsLeftOut(t *testing.T) {
 	data := nestedLoops(900, 4)
 	r := data[2]
-	r.Gens = nil
-	for i := range 41 {
-		r.Gens = append(r.Gens, grid.Gen{ID: 2 + i, Bus: 4, InService: true, MaxMW: 5, C1: 50, C2: 0.05})
+	for i := range 1000 { // each is so near to a whole watt that it is never rounded the other way
+		r.Gens = append(r.Gens, grid.Gen{ID: 3 + i, Bus: 4, InService: true, MinMW: 0.010000009, MaxMW: 0.010000009})
 	}
 	for bus := 5; bus < 20; bus++ {
 		r.Buses = append(r.Buses, grid.Bus{ID: bus})
