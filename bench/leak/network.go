@@ -29,7 +29,7 @@ func newNetwork(data *grid.Region, e *model.Equivalent) *network {
 			edges = append(edges, sparse.Edge{From: n.bus[l.From], To: n.bus[l.To], Weight: l.MWPerRad})
 		}
 	}
-	factor, _ := sparse.Eliminate(edges, keep) // the region has done the same
+	factor, _ := sparse.Shrink(edges, keep, sparse.MaxWork) // the region has done the same
 	for _, g := range data.Gens {
 		x := sparse.NewVector(make([]float64, len(keep)), false)
 		x.Coarse[n.bus[g.Bus]] = 1

@@ -19,7 +19,7 @@ func newPowerFlow(c *grid.Case) (_ *powerFlow, err error) {
 		f.branches = append(f.branches, b)
 		edges = append(edges, sparse.Edge{From: b.From - 1, To: b.To - 1, Weight: b.MWPerRad})
 	}
-	f.factor, err = sparse.Eliminate(edges, make([]bool, len(c.Buses)))
+	f.factor, err = sparse.Ground(edges, len(c.Buses))
 	return f, err
 }
 

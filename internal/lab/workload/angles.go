@@ -148,7 +148,7 @@ func (f *powerFlow) angles(regions []*grid.Region, branches []grid.Branch, d *in
 		x.Move(edges[i].From, edges[i].To, b.ShiftMW, 1)
 	}
 	if f.factor == nil || !slices.Equal(branches, f.branches) {
-		if f.factor, err = sparse.Eliminate(edges, make([]bool, len(f.index))); err != nil {
+		if f.factor, err = sparse.Ground(edges, len(f.index)); err != nil {
 			return x, err
 		}
 		f.branches = branches

@@ -31,13 +31,8 @@ func (w *whole) checkRounding() error {
 	if !slices.ContainsFunc(w.edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
 		return nil
 	}
-	slack := make([]bool, w.size)
-	for _, root := range w.market.Roots {
-		slack[root] = true
-	}
-	factor, err := sparse.Eliminate(w.edges, slack)
-	if err != nil {
-		return &model.Failure{Cause: err.Error()}
+	if err := w.market.Factorise(); err != nil {
+		return err
 	}
 	roundingMW := make([][]float64, len(w.regions))
 	for i, r := range w.regions {
@@ -51,7 +46,7 @@ func (w *whole) checkRounding() error {
 			change.Coarse[w.buses[i][at]] += mw
 		}
 	}
-	change.Solve(factor, sparse.Vector{})
+	w.flow(change)
 	for _, b := range w.bounded {
 		movedMW := 0.0
 		for _, e := range b.flow {
@@ -61,20 +56,52 @@ func (w *whole) checkRounding() error {
 			continue
 		}
 		if mw := w.problem.FlowMW(b.flow).Coarse; min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
-			return w.magnifier(b, factor, change, roundingMW)
+			return w.magnifier(b, change, roundingMW)
 		}
 	}
 	return nil
 }
 
+// flow turns injections at the whole's buses into angles. It goes through each region's own factor and then the market's,
+// which are known to be sound. Eliminated in any other order, the buses that were left might all cancel.
+func (w *whole) flow(x sparse.Vector) {
+	inside := make([]sparse.Vector, len(w.regions))
+	for i, r := range w.regions {
+		if r == nil {
+			continue
+		}
+		inside[i] = sparse.NewVector(make([]float64, len(w.buses[i])), true)
+		for at, bus := range w.buses[i] {
+			inside[i].Set(at, x.At(bus))
+		}
+		inside[i].Reduce(r.Region.Network.Factor())
+		for _, at := range r.Region.Network.Factor().Kept {
+			x.Set(w.buses[i][at], inside[i].At(at))
+		}
+	}
+	x.Solve(w.market.Factor, sparse.Vector{}) // the market's buses come first
+	for i, r := range w.regions {
+		if r == nil {
+			continue
+		}
+		for _, at := range r.Region.Network.Factor().Kept {
+			inside[i].Set(at, x.At(w.buses[i][at]))
+		}
+		inside[i].Extend(r.Region.Network.Factor())
+		for at, bus := range w.buses[i] {
+			x.Set(bus, inside[i].At(at))
+		}
+	}
+}
+
 // magnifier picks the region to leave out for a flow that a change of angles moves too far. That is the one whose rounding moves it most, unless
 // another's lines magnify what crosses that other by more than the rounding is beyond what any loop between regions could bear.
-func (w *whole) magnifier(b boundedFlow, factor *sparse.Factor, change sparse.Vector, roundingMW [][]float64) *Unfit {
+func (w *whole) magnifier(b boundedFlow, change sparse.Vector, roundingMW [][]float64) *Unfit {
 	shares := sparse.NewVector(make([]float64, w.size), true)
 	for _, e := range b.flow {
 		shares.Move(e.From, e.To, e.Weight, -1)
 	}
-	shares.Solve(factor, sparse.Vector{})
+	w.flow(shares)
 	blamed, mostMW := -1, 0.0
 	for i := range roundingMW {
 		movedMW := 0.0

@@ -44,7 +44,7 @@ func tunedGrid(seed uint64, leastShare float64, afterOutage bool) []*grid.Region
 			rest = append(rest, sparse.Edge{From: b.From - 1, To: b.To - 1, Weight: 1 / b.ReactancePU})
 		}
 	}
-	factor, err := sparse.Eliminate(rest, make([]bool, buses))
+	factor, err := sparse.Ground(rest, buses)
 	if err != nil || len(factor.Kept) > 1 {
 		return nil
 	}

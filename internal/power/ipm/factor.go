@@ -90,7 +90,7 @@ func (p *Problem) reorder(neighbours [][]int32) error {
 	for _, root := range p.roots {
 		keep[root], isRoot[root] = true, true
 	}
-	eliminated, err := sparse.Eliminate(edges, keep)
+	eliminated, err := sparse.Shrink(edges, keep, sparse.MaxWork)
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (e *Equivalent) Gains(lines Lines) (g Gains) {
 		grounded[root] = true
 	}
 	factor, err := sparse.Eliminate(e.Links, grounded)
-	if err != nil || len(factor.Kept) > len(roots) {
+	if err != nil {
 		return endless
 	}
 	angles := make([][]float64, len(e.Buses)) // for 1 MW from each bus to the root of its piece

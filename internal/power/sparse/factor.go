@@ -17,8 +17,8 @@ package sparse
 // modified, so goroutines may share it.
 type Factor struct {
 	// Kept lists, ascending, the nodes that were to be kept, and those that
-	// could not be removed: the last of each connected piece, and any whose
-	// weights cancel.
+	// could not be removed: the last of each connected piece, and, after
+	// Shrink alone, any whose weights cancel.
 	Kept []int
 	// Edges join the kept nodes. They are ascending, with From < To.
 	Edges []Edge

@@ -34,7 +34,7 @@ func TestPotentialsCarryTheInjectionsAndTheEquivalentAgrees(t *testing.T) {
 		for node := range keep {
 			keep[node], injection[node] = random.IntN(8) == 0, random.NormFloat64()
 		}
-		f, err := Eliminate(edges, keep)
+		f, err := Shrink(edges, keep, MaxWork)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -69,7 +69,7 @@ func TestANodeWhoseWeightsCancelIsPutOffOrKept(t *testing.T) {
 		{[]bool{true, false, false, false, false}, []int{0, 4}},
 		{[]bool{true, false, true, false, false}, []int{0, 1, 2, 4}},
 	} {
-		if f, err := Eliminate(edges, c.keep); err != nil || !slices.Equal(f.Kept, c.kept) {
+		if f, err := Shrink(edges, c.keep, MaxWork); err != nil || !slices.Equal(f.Kept, c.kept) {
 			t.Errorf("kept %v (%v), want %v", f.Kept, err, c.kept)
 		}
 	}
@@ -80,7 +80,7 @@ func TestANodeWhoseWeightsCancelIsPutOffOrKept(t *testing.T) {
 
 func TestTheOrderOfRemovalKeepsTheFactorSparse(t *testing.T) {
 	const side = 100 // removing nodes row by row would take side entries for each
-	f, err := Eliminate(mesh(side, 0, rand.New(rand.NewPCG(1, 1))), make([]bool, side*side))
+	f, err := Ground(mesh(side, 0, rand.New(rand.NewPCG(1, 1))), side*side)
 	if err != nil || len(f.to) > 25*side*side {
 		t.Errorf("the factor has %d entries: %v", len(f.to), err)
 	}
@@ -91,7 +91,7 @@ func TestAHostileNetworkCannotExhaustMemory(t *testing.T) {
 	for node := 1; node < len(keep); node++ {
 		keep[node], star = true, append(star, Edge{0, node, 1})
 	}
-	if _, err := Eliminate(star, keep); !errors.Is(err, ErrTooDense) {
+	if _, err := Shrink(star, keep, MaxWork); !errors.Is(err, ErrTooDense) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -99,7 +99,7 @@ func TestAHostileNetworkCannotExhaustMemory(t *testing.T) {
 func BenchmarkEliminate(b *testing.B) {
 	edges := mesh(200, 0, rand.New(rand.NewPCG(1, 1)))
 	for b.Loop() {
-		if f, err := Eliminate(edges, make([]bool, 200*200)); err != nil || len(f.Kept) != 1 {
+		if f, err := Ground(edges, 200*200); err != nil || len(f.Kept) != 1 {
 			b.Fatal(err)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // checkFronts solves a network that must have fronts, and checks the flows.
 func checkFronts(t *testing.T, edges []Edge, keep []bool, random *rand.Rand) {
 	t.Helper()
-	f, err := Eliminate(edges, keep)
+	f, err := Shrink(edges, keep, MaxWork)
 	if err != nil || len(f.fronts) == 0 {
 		t.Fatalf("the factor has no front: %v", err)
 	}

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -134,15 +135,13 @@ func (n *Network) Factorise() error {
 		keep[root] = true
 	}
 	f, err := sparse.Eliminate(n.Edges, keep)
+	if cancels, ok := errors.AsType[sparse.Cancels](err); ok {
+		cause := fmt.Sprintf("the reactances around bus %d cancel, so its angle is undefined", n.BusID(cancels.Node))
+		return &model.Failure{Cause: cause, Suspects: []int{n.Equivalents[n.Owner(cancels.Node)].Region}}
+	}
 	if err != nil {
 		densest := slices.MaxFunc(n.Equivalents, func(a, b *model.Equivalent) int { return len(a.Links) - len(b.Links) })
 		return &model.Failure{Cause: err.Error(), Suspects: []int{densest.Region}}
-	}
-	for _, bus := range f.Kept {
-		if !keep[bus] {
-			cause := fmt.Sprintf("the reactances around bus %d cancel, so its angle is undefined", n.BusID(bus))
-			return &model.Failure{Cause: cause, Suspects: []int{n.Equivalents[n.Owner(bus)].Region}}
-		}
 	}
 	n.Factor = f
 	return nil
