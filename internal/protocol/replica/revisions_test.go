@@ -101,7 +101,7 @@ func TestAnAgentCannotKeepAReplicaWriting(t *testing.T) {
 			b.now = b.now.Add(10 * time.Millisecond)
 		}
 	}
-	if all := b.now.Sub(start); writing > all/10+write {
+	if all := b.now.Sub(start); writing == 0 || writing > all/10+write {
 		t.Errorf("it spent %v of %v on notes while an interval was open", writing, all)
 	}
 	b.forget()
