@@ -1,0 +1,91 @@
+package operator
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// A gateway's load is its part of a model of the networks outside the pool, and adds up with the other members'
+// only under that model. If it outlived the model, the pool would generate for a load that is nowhere.
+// So the store says which model its loads were given under.
+
+const outsideKey = "outside"
+
+// repeatMW is how near to the model's own figure a load must be to count as a repeat of it. Feeds round to kilowatts.
+const repeatMW = 0.001
+
+// gateways are the region's part of a model of the outside.
+type gateways struct {
+	Model   string          `json:"model"`
+	LoadsMW map[int]float64 `json:"loads_mw"` // by bus
+}
+
+func gatewaysOf(r *grid.Region) gateways {
+	all := gateways{r.OutsideModel(), map[int]float64{}}
+	for _, o := range r.Outside {
+		for _, g := range o.Gateways {
+			if i := slices.IndexFunc(r.Buses, func(b grid.Bus) bool { return b.ID == g.Bus }); i >= 0 {
+				all.LoadsMW[g.Bus] = r.Buses[i].LoadMW
+			}
+		}
+	}
+	return all
+}
+
+// checkGateways sees that no gateway keeps a load from under another model, and stores the new one. A request that
+// only repeated the old model's figure gives way to the new model's. Nobody but the operator can say what takes the place of any other.
+func (in *Inputs) checkGateways(stored map[string][]byte) error {
+	var was gateways
+	_ = json.Unmarshal(stored[outsideKey], &was) // a new store has none
+	is := gatewaysOf(in.base)
+	encoded, _ := json.Marshal(is)
+	if bytes.Equal(encoded, stored[outsideKey]) || was.Model == "" && is.Model == "" {
+		return nil
+	}
+	stale := func(bus int) bool { // loads for a bus that has left are passed over, but it may return
+		_, wasGateway := was.LoadsMW[bus]
+		return wasGateway && was.Model != is.Model
+	}
+	refuse := func(interval uint64, bus int) error {
+		return fmt.Errorf("the agent holds a load of interval %d for bus %d, a gateway, but the model of the networks outside the pool has changed since: "+
+			"remove the folder accepted in %s, mend its files and send all inputs again", interval, bus, in.dir)
+	}
+	for n, buses := range numbersIn(stored[filePrefix+"loads.csv"]) {
+		if i := slices.IndexFunc(buses, stale); i >= 0 {
+			return refuse(n, buses[i])
+		}
+	}
+	next := maps.Clone(in.given)
+	for n, g := range in.given {
+		for _, l := range g.Loads {
+			if stale(l.Bus) && math.Abs(l.MW-was.LoadsMW[l.Bus]) > repeatMW {
+				return refuse(n, l.Bus)
+			}
+		}
+		next[n] = newGiven(withoutLoads(g.Inputs, stale), g.Restates, g.Aside)
+	}
+	writes := []disk.Change{{Key: outsideKey, Value: encoded}}
+	for key, value := range in.bids { // the interval that is open may be bid again, under the new roster
+		var bid grid.Inputs
+		if was.Model != is.Model && json.Unmarshal(value, &bid) == nil {
+			in.bids[key], _ = json.Marshal(withoutLoads(bid, stale))
+			writes = append(writes, disk.Change{Key: key, Value: in.bids[key]})
+		}
+	}
+	if err := in.write(next, writes...); err != nil && len(difference(in.given, next)) > 0 { // otherwise a full disk must not keep the agent from starting
+		return fmt.Errorf("the gateways' loads of the old model cannot be taken out of %s: %w", in.dir, err)
+	}
+	return nil
+}
+
+func withoutLoads(changes grid.Inputs, at func(bus int) bool) grid.Inputs {
+	changes.Loads = slices.DeleteFunc(slices.Clone(changes.Loads), func(l grid.Load) bool { return at(l.Bus) })
+	return changes
+}

@@ -1,0 +1,61 @@
+package operator
+
+import (
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// restartUnder starts on a file in which bus 2 is a gateway.
+func (f *fixture) restartUnder(model string, loadMW float64) error {
+	r := testRegion()
+	r.Buses[1].LoadMW = loadMW
+	r.Outside = []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 2, Share: 1}}, Model: model}}
+	in, err := OpenInputs(r, f.configuredRules(), f.folder, f.disk)
+	if err == nil {
+		f.Inputs = in
+	}
+	return err
+}
+
+func TestAGatewaysLoadThatRepeatedTheOldModelGivesWayToTheNewOne(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.restartUnder("old", 80.0004), nil)
+	f.expect(f.Put(1, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 11}, {Bus: 2, MW: 80}}}), nil)
+	f.expectLoads(1, true, 11, 80)
+	f.expect(f.KeepBid(), nil)
+	f.disk.SetCapacity(0)
+	if f.restartUnder("new", 50) == nil {
+		t.Fatal("the agent starts, though it could not drop the old load")
+	}
+	f.disk.SetCapacity(-1)
+	for range 2 {
+		f.expect(f.restartUnder("new", 50), nil)
+		f.expectLoads(1, true, 11, 50)
+		f.expectLoads(2, false, 11, 50)
+	}
+	f.expect(f.Put(3, 0, load(2, 80)), nil)
+	f.expect(f.restartUnder("new", 50), nil)
+	f.expectLoads(3, true, 11, 80)
+}
+
+func TestAnOperatorsOwnLoadForAGatewayDoesNotOutliveItsModel(t *testing.T) {
+	for name, give := range map[string]func(*fixture) error{
+		"a request": func(f *fixture) error { return f.Put(1, 0, load(2, 75)) },
+		"a file":    func(f *fixture) error { return f.writeLoads("1,2,75\n") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.expect(f.restartUnder("old", 80), nil)
+			f.expect(give(f), nil)
+			for range 2 {
+				if err := f.restartUnder("new", 50); err == nil || !strings.Contains(err.Error(), "bus 2") {
+					t.Fatalf("the start under the new model gives %v", err)
+				}
+			}
+			f.expect(f.restartUnder("old", 80), nil)
+			f.expectLoads(1, true, 10, 75)
+		})
+	}
+}
