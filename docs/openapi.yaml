@@ -47,7 +47,7 @@ paths:
           description: Enough voters have just said that they know of nothing newer.
           content: {application/json: {schema: {$ref: "#/components/schemas/InForce"}}}
         "503":
-          description: With the code `no_majority`, the body also says what this replica last knew, as unconfirmed. Replicas that have all restarted answer so until they have heard a quorum of the agents.
+          description: With the code `no_majority`, the body also says what this replica last knew, as unconfirmed. Once a majority of the replicas have restarted, those answer so until they have heard a quorum of the agents.
           content:
             application/json:
               schema:
@@ -961,6 +961,7 @@ components:
                 properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}
             sync_ms: {type: number, description: The median time of the last nine syncs of its disk.}
             format: {type: integer, description: The format in force. A party whose program does not know it is left behind.}
+            awaits_agents: {type: boolean, description: "Since it started, neither a quorum of the agents nor most other replicas have shown it that its disk is not old. It cannot say what is newest, or refuse an interval."}
             needs_switch: {type: boolean, description: "The pool is still in format 1, in which this replica's program takes no part. See the runbook."}
             programs:
               type: array

@@ -10,4 +10,4 @@
 
 **Test.** `TestReplicasOnOldDisksRefuseNothingHoweverLongTheAgentsAreAway`, `TestAReplicaThatIsNotAnchoredConfirmsNoRefusalWithoutTheAgents`, `TestAPeerThatIsAheadAnchorsNobody` and `TestAReplicaThatTheAgentsAnchorTakesTheirLockAsItsOwn`.
 
-**Cost.** After most of the replicas have restarted, and in a new pool, nothing is refused until a quorum of the agents has been heard. Those intervals stay unknown meanwhile, and one refusal then covers them all. No dispatch could have been saved in that time. A minority that restarts is anchored by the rest, so the replicas still refuse on time without the agents.
+**Cost.** After most of the replicas have restarted, and in a new pool, nothing is refused until a quorum of the agents has been heard. Those intervals [stay unknown](bug-refusal-late-after-most-replicas-restart.md) meanwhile, and one refusal then covers them all. No dispatch could have been saved in that time. A minority that restarts is anchored by the rest, so the replicas still refuse on time without the agents.

@@ -60,7 +60,7 @@ replicas' own word. The exit status is 1 unless a majority confirms what is in f
 			} else if s.tooOld != nil {
 				return s.tooOld
 			} else if !s.Confirmed {
-				return errors.New("no majority of replicas confirms the dispatch in force")
+				return fmt.Errorf("the dispatch in force is not confirmed: %s", s.whyUnconfirmed())
 			}
 			return err
 		},
@@ -171,7 +171,7 @@ func (s *poolStatus) print(out io.Writer) {
 	fmt.Fprintf(out, "pool        %q (%s)\n", s.Pool, s.Fingerprint.Short())
 	heading := "in force  "
 	if !s.Confirmed {
-		heading = "UNCONFIRMED: too few replicas answer, so a newer dispatch may exist.\nlast known"
+		heading = "UNCONFIRMED: " + s.whyUnconfirmed() + ", so a newer dispatch may exist.\nlast known"
 	}
 	switch d := s.InForce; {
 	case s.State == "":
@@ -210,6 +210,27 @@ func (s *poolStatus) print(out io.Writer) {
 		}
 	}
 	table.Flush()
+}
+
+// whyUnconfirmed goes by the replicas' own word, and blames the agents only if most of the replicas do.
+func (s *poolStatus) whyUnconfirmed() string {
+	answering, awaiting := 0, 0
+	for _, r := range s.Replicas {
+		if r.Snapshot == nil {
+			continue
+		}
+		answering++
+		if r.Snapshot.AwaitsAgents {
+			awaiting++
+		}
+	}
+	switch {
+	case awaiting >= s.majority:
+		return "most replicas have heard too few agents since they started"
+	case answering < s.majority:
+		return "too few replicas answer"
+	}
+	return "no majority of the replicas can vouch for what is newest"
 }
 
 // bestInformed is the leader's snapshot, or else that of any active replica.

@@ -35,6 +35,21 @@ func TestStatusBlamesTheClocksThatDifferFromMostEvenIfOneIsTheLeaders(t *testing
 	}
 }
 
+func TestStatusBlamesSilentReplicasOnlyIfTooFewAnswer(t *testing.T) {
+	up, waiting := replicaStatus{Snapshot: new(replica.Snapshot)}, replicaStatus{Snapshot: &replica.Snapshot{AwaitsAgents: true}}
+	for want, replicas := range map[string][]replicaStatus{
+		"most replicas have heard too few agents": {waiting, waiting, up},
+		"too few replicas answer":                 {waiting, {}, {}},
+		"no majority of the replicas can vouch":   {waiting, up, {}},
+	} {
+		var out strings.Builder
+		s := &poolStatus{majority: 2, State: "none", Replicas: replicas}
+		if s.print(&out); !strings.Contains(out.String(), "UNCONFIRMED: "+want) {
+			t.Errorf("got %s, want %q", &out, want)
+		}
+	}
+}
+
 func TestOneReplicaCannotHaveStatusCallAnybodyBarred(t *testing.T) {
 	honest := &replica.Snapshot{Replica: 2, Leader: 2, Turn: 2, Barred: []pool.Party{pool.Agent(4)}}
 	liar := &replica.Snapshot{Replica: 1, Leader: 1, Turn: 1000, Barred: []pool.Party{pool.Replica(2), pool.Replica(2)}}

@@ -22,6 +22,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
 )
@@ -183,6 +184,41 @@ func TestKeysRotateWhileRunningAndWhileAway(t *testing.T) {
 	if o := p.save(2); o.Head.Roster != amendment.Digest() || len(o.Head.Absent) > 0 {
 		t.Fatalf("the dispatch after the amendment has the head %+v", o.Head)
 	}
+}
+
+// A change of keys rebuilds a replica's machine, but unlike a restart it cannot have brought back an old disk.
+func TestReplicasWhoseKeysChangeWhileTheAgentsAreAwayStillSayWhatIsNewest(t *testing.T) {
+	p := newPool(t, onDemand())
+	p.separate()
+	p.startAll()
+	p.save(1)
+	allSync := func(want error) func() bool {
+		return func() bool {
+			for _, r := range p.replicas[1:4] {
+				if _, err := r.Sync(t.Context()); !errors.Is(err, want) || r.Snapshot().AwaitsAgents != (want != nil) {
+					return false
+				}
+			}
+			return true
+		}
+	}
+	p.until("every replica was anchored", allSync(nil))
+	for _, m := range must(p.party(pool.Agent(1)).LoadPool()).Current().Agents {
+		p.stop(m.Party)
+	}
+	replicas := []pool.Party{pool.Replica(1), pool.Replica(2), pool.Replica(3)}
+	check(p.replicas[1].Amend(t.Context(), must(folder.Readmit(p.dir, replicas...))))
+	for _, r := range p.replicas[1:4] {
+		p.until("a replica took part with its new key", func() bool { return r.Snapshot().Version == 2 && !r.Recovering() })
+	}
+	p.until("every replica said what is newest", allSync(nil))
+	for _, party := range replicas {
+		p.stop(party)
+	}
+	for _, party := range replicas {
+		p.start(party)
+	}
+	p.until("the replicas waited for the agents after a restart", allSync(replica.ErrAgentsUnheard))
 }
 
 func TestMetricsShowWhatOperatorsAlertOn(t *testing.T) {

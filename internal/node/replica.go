@@ -46,6 +46,7 @@ type Replica struct {
 
 	// These belong to the loop.
 	machine  *replica.Replica // nil after a failed write
+	anchored bool             // what the next machine is told: see replica.Config
 	stepping []*call          // wait for this step's write
 	reading  []*call          // wait at the read barrier, in the order of their tickets
 }
