@@ -8,7 +8,7 @@
 
 Once the pool hurried, such a region still stayed in only if it restarted at once, and not if it was down for a second. That took 5.6 s of an allowance of 3.95. A liar can do all that this region does and then withhold its seal,
 so the difference has to be in the sum. An agent that says it has just started is now given two allowed delays more, once in an interval, as far as the sum has room when the pool hurries as soon as it may.
-That is 1.825 s at a deadline of 60 s, and nothing at the shortest deadline or while a very large region is absent. A slow region that is down for much over a second is then still gone for longer than its patience.
+That is 1.825 s at a deadline of 60 s, and next to nothing at the shortest deadline or while a large region is absent, where [the bug is still open](bug-slow-restart-without-room.md). A slow region that is down for much over a second is then still gone for longer than its patience.
 
 **Test.** `TestSlowRegionThatRestartsIsInTheDispatch`, `TestSlowRegionThatRestartsAtOnceInTheHurryIsInTheDispatch`, `TestSlowRegionThatIsDownForASecondInTheHurryIsInTheDispatch`,
 `TestAnAgentThatHasJustStartedHasItsTimeAfreshOnceAndNotInTheHurry` and `TestAnAgentThatRestartsInTheHurryIsGivenTimeToRejoinOnce`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -98,4 +99,31 @@ func TestSlowRegionThatRestartsAtOnceInTheHurryIsInTheDispatch(t *testing.T) {
 func TestSlowRegionThatIsDownForASecondInTheHurryIsInTheDispatch(t *testing.T) {
 	t.Parallel()
 	play(t, slowRestartInTheHurry(3*time.Second), allSaved) // with the two slow flights of a real link's handshake
+}
+
+// Region 1 is large and gone, and its audits leave the sum no room for the slow region to rejoin.
+func TestSlowRegionThatRestartsInTheHurryStaysInWhileALargeRegionIsAbsent(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if openbug.Expect(t, `regions \[1 3\] are absent, and only the first is down`) {
+		return
+	}
+	s := withLongAudits(latecomer{}, 0)
+	s.Faults = []Fault{
+		from2(0, gone), from2(2, Slow(Outbound, limits.SlowRegion)), stalledUntilHurry,
+		{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(2), For: 3 * time.Second, What: Crash(Killed, KeptDisk)},
+	}
+	if absent := play(t, s, savedWithin(time.Minute)).Intervals[2].Outcome.Head.Absent; len(absent) > 1 {
+		t.Errorf("regions %v are absent, and only the first is down", absent)
+	}
+}
+
+func TestSlowRegionThatIsDownForASecondInTheHurryIsInTheDispatchAtAShortDeadline(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `regions \[1\] are absent from interval 2`) {
+		return
+	}
+	s := slowRestartInTheHurry(3 * time.Second)
+	s.Settings.DeadlineMs = 55_000
+	play(t, s, allSaved)
 }
