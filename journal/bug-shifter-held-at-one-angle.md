@@ -6,7 +6,7 @@
 
 **Cause.** Only `COD` said whether a table was of degrees or of turns ratios, so this one was read at the ratio.
 
-**Fix.** A table whose range cannot be of ratios is of degrees, whatever `COD` says. A file is turned away if a shifter has a table of ratios, or if `COD` is 0, the table could be of either kind, and the two readings differ. Our first cure also turned away a table of degrees at `COD` 1, and a second tester found a published case that has one. We had no PSS/E to compare with.
+**Fix.** The table's range decides wherever it leaves no doubt, and `COD` only otherwise. A file is turned away if neither says, and the two readings differ. Our first cure also turned away any table that did not fit `COD`, and a second tester found a published case that has such tables. We had no PSS/E to compare with.
 
 **Test.** `TestACorrectionTableIsNeverReadAlongTheWrongAxis`.
 

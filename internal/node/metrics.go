@@ -99,7 +99,7 @@ func (h *host) collect(out chan<- prometheus.Metric, committed uint64, inForce *
 	}
 	h.traffic.collect(s)
 	s.counter("window_waits", "Times that a member had to wait, because the loop had not taken its earlier frames.", h.inbox.waits.Load())
-	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load())
+	s.counter("disk_errors", "Failed writes, and damage found in the stored state.", h.diskErrors.Load()+h.inputErrors.Load())
 	s.flag("disk_failing", "1 if the last write failed.", h.problem() != "")
 	s.gauge("clock_leap_seconds", "How far the system clock has leapt ahead of the time that this party goes by.", h.leap().Seconds())
 	s.gauge("sync_seconds", "The median time of the last nine syncs of the disk.", h.syncs.usual().Seconds())

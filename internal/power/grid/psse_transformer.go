@@ -90,16 +90,16 @@ func (p *rawParser) winding(t rawTransformer, w int) (b CaseBranch, correction c
 		r.failf("impedance correction table %d is not in the file", number)
 		return b, 1
 	}
-	// A table's range may leave no doubt that it is of degrees. Otherwise the mode of control must say what it is of.
+	// A table's range mostly leaves no doubt what it is of. Otherwise the mode of control must say.
 	control := math.Abs(r.number(p.windingCode, "COD", 0))
 	ofShift := control == shifter || control == asymmetricShifter
 	switch {
 	case table[0].setting <= 0 || table[0].setting > 1.5:
 		ofShift = true
-	case control == 0 && !table.couldBeOfRatios() && table.at(b.ShiftDeg) != table.at(b.Tap):
+	case table.couldBeOfRatios():
+		ofShift = false
+	case control == 0 && table.at(b.ShiftDeg) != table.at(b.Tap):
 		r.failf("COD is 0, so impedance correction table %d could be of ratios or of degrees; give COD as -1 for the first, or -3 for the second", number)
-	case ofShift && table.couldBeOfRatios():
-		r.failf("COD makes this winding a phase shifter, but impedance correction table %d is of turns ratios; correct one of them", number)
 	}
 	if ofShift {
 		return b, table.at(b.ShiftDeg)
