@@ -143,6 +143,28 @@ func Siege(seed uint64) Scenario {
 	return withMarket(withMethod(thinned(d.Scenario)))
 }
 
+// Exodus draws a pool that loses its quorum of agents for the rest of the run, so that the replicas must refuse
+// by themselves. Most often they also stand in a star, and they suffer short faults around the time of the refusal.
+func Exodus(seed uint64) Scenario {
+	d := drawer{rand.New(rand.NewPCG(seed, 6)), Calm(seed)}
+	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 3, pick[int64](d.Rand, 10_000, 20_000)
+	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 20*time.Millisecond)
+	giveUp := limits.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp
+	d.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(d.Perm(d.Regions)[:2+d.IntN(3)]...), What: pick(d.Rand, Crash(Killed, KeptDisk), Cut(Both), Pause)}}
+	if d.IntN(4) > 0 {
+		d.Faults = append(d.Faults, Fault{At: Moment{Interval: 2, Age: pick(d.Rand, 0, d.span(giveUp/2, giveUp))}, Whom: pick(d.Rand, Leader, Witness), What: Star})
+	}
+	for range d.IntN(3) {
+		way := pick(d.Rand, Both, Inbound, Outbound, Patchy)
+		d.Faults = append(d.Faults, Fault{
+			At:   Moment{Interval: 2, Age: giveUp - time.Second, Message: pick(d.Rand, "", "Proposal", "Lock", "Outcome", "Outcome"), Skip: d.IntN(4)},
+			Whom: pick(d.Rand, Sender, Leader, Witness), For: d.span(time.Millisecond, 3*time.Second),
+			What: pick(d.Rand, Cut(way), Lossy(way, d.Float64()), Shuffle(way, d.span(d.Latency, time.Second)), Pause, Reset),
+		})
+	}
+	return withMarket(withMethod(thinned(d.Scenario)))
+}
+
 // lowerQuorum gives some pools a lower quorum, which still outlasts one liar.
 func (d *drawer) lowerQuorum() {
 	if d.IntN(4) == 0 {

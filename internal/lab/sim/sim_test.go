@@ -252,3 +252,8 @@ func TestAllReplicasTogetherSealNoSkewedOrSecondDispatch(t *testing.T) {
 		return nil
 	})
 }
+
+func TestReplicasRefuseByThemselvesWhileOneOfThemReachesAll(t *testing.T) {
+	t.Parallel()
+	campaign(t, longtest.Choose[uint64](10, 20), Exodus, nil)
+}

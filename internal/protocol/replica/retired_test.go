@@ -142,6 +142,26 @@ func TestARefusalWithoutTheAgentsIsCommittedOnceEveryReplicaHasSeenItsReceipts(t
 	}
 }
 
+func TestReceiptsArePassedOnButNeverAsAWholeRefusal(t *testing.T) {
+	b := ready(t)
+	b.commit(b.p.Refuse(1, "late"))
+	lock := lockOfTheReplicas(b.p, 1, ballot(1, 9))
+	b.confirms(lock)
+	b.receipts(lock)
+	b.wait(time.Second)
+	for _, peer := range []pool.Party{leader1, peer2} {
+		last := new(signed.Outcome)
+		for _, e := range b.sent {
+			if o, ok := e.Message.(*signed.Outcome); ok && e.To == peer {
+				last = o
+			}
+		}
+		if len(last.Receipts) != 2 || last.HasReceipt(peer.ID) {
+			t.Errorf("%s is sent %d receipts, and must get all but its own", peer, len(last.Receipts))
+		}
+	}
+}
+
 // receipts has each peer send its receipt for a lock.
 func (b *bench) receipts(l *signed.Lock) {
 	for _, peer := range []pool.Party{leader1, peer2} {

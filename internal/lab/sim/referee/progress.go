@@ -54,8 +54,13 @@ func (c *progress) check(f *facts, observation any) error {
 	// Each faulty replica may have the lead when it is time to refuse.
 	limit := timing.Deadline
 	limit += time.Duration(f.count(f.Pool().Current().Replicas, f.hinderedSince(f.now-limit))) * (timing.Objection + timing.Silence)
-	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(since-aftermath) {
+	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(since-aftermath, f.spells) {
 		return fmt.Errorf("interval %d is not committed, although enough voters have been correct for %v", interval, limit)
+	}
+	// In a star only the hub can lead a refusal without the agents, and each spoke may have its turn first.
+	limit += timing.Deadline
+	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(since-aftermath, f.apart) {
+		return fmt.Errorf("interval %d is not committed, although one replica has reached all the others for %v", interval, limit)
 	}
 	return nil
 }

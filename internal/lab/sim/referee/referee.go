@@ -88,6 +88,8 @@ type (
 		Is    bool
 		// OnlyLateBy is set if its one trouble is a delay, which makes each answer this late.
 		OnlyLateBy time.Duration
+		// OnlyASpoke is set if it is a replica whose one trouble is that it reaches only the hub of a star.
+		OnlyASpoke bool
 	}
 	// Leapt says that a party's clock has been put forward.
 	Leapt struct {
@@ -169,7 +171,7 @@ func (r *Referee) Outcome(interval uint64) *signed.Outcome { return r.facts.hist
 
 // Tolerates reports whether the faults of this moment leave enough voters for the
 // pool to go on.
-func (r *Referee) Tolerates() bool { return r.facts.canCommit(r.facts.now) }
+func (r *Referee) Tolerates() bool { return r.facts.canCommit(r.facts.now, r.facts.apart) }
 
 // Rounds counts the round numbers for which agents were sent a header.
 func (r *Referee) Rounds(interval uint64) int { return len(r.facts.rounds[interval]) }
