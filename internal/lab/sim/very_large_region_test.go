@@ -49,7 +49,7 @@ func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart(t *testing.T) {
 		from2(4, gone), from2(1, Slow(Outbound, limits.SlowRegion)),
 		{At: Moment{Interval: 2, Delay: 12 * time.Second}, Whom: Agents(1), For: time.Second, What: Crash(Killed, KeptDisk)},
 	}
-	play(t, s, onlyAbsent(2, 4))
+	play(t, s, onlyAbsent(1), onlyAbsent(2, 4))
 }
 
 // The hostile agent starts over, and says that it must fetch the stand-in again.

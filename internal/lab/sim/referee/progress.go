@@ -30,6 +30,7 @@ type progress struct {
 func (c *progress) check(f *facts, observation any) error {
 	if o := f.news.outcome; o != nil {
 		defer func() { c.committedAt = f.now }()
+		f.anchorByNow()
 		for c.judged < o.Last() {
 			if c.judged++; !o.Saved() {
 				if err := c.checkMissed(f, f.roster(o.Refusal.Roster), c.judged, fmt.Sprintf("refused (%s)", o.Refusal.Reason)); err != nil {

@@ -73,6 +73,18 @@ func (f *facts) takeTrouble(observation any) {
 	}
 }
 
+// anchorByNow counts a replica as anchored, whatever it says, if it and a quorum have been untroubled for a while
+// since its start. Otherwise one that wrongly never anchored would excuse the pool.
+func (f *facts) anchorByNow() {
+	since := f.now - 3*aftermath
+	without := f.hinderedSince(since)
+	for p, list := range f.unanchored {
+		if n := len(list); n > 0 && list[n-1].to == lasting && list[n-1].from < since && !without[p] && f.canSave(without) {
+			list[n-1].to = f.now
+		}
+	}
+}
+
 // within cuts some spells down to what lies between a moment and now.
 func (f *facts) within(spells []spell, since time.Duration) (list []spell) {
 	for _, s := range spells {
