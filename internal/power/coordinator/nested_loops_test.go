@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -94,4 +95,14 @@ func TestOnlyARegionWithACapacitorMayStateAGainAndOnlyInRange(t *testing.T) {
 		func(e *model.Equivalent) { e.Gain = model.OrdinaryGain }, func(e *model.Equivalent) { e.Gain = model.MaxGain + 1 })
 	eachFails(t, in[0].Equivalent, func(e *model.Equivalent) error { return check.Report(in[0].Report, e, new(data[0].Outline()), 1) },
 		func(e *model.Equivalent) { e.Gain = 60 })
+}
+
+// By an exact power flow, no branch of this grid carries over 136 MW of 1 MW sent between any two buses.
+func TestALoopThatMagnifiesAHundredTimesIsNotTakenForTwoThatMultiply(t *testing.T) {
+	if openbug.Expect(t, `all but cancels a loop`) {
+		return
+	}
+	if err := CheckResonance(tunedGrid(180, 2e-4, false)); err != nil {
+		t.Error(err)
+	}
 }

@@ -40,9 +40,22 @@ func (w *whole) checkRounding() error {
 			roundingMW[i] = r.RoundingMW(w.outputsMW[i])
 		}
 	}
+	if unfit := w.checkMoved(roundingMW, mostRoundedMW, false); unfit != nil {
+		return unfit
+	}
+	w.balanceAtFirstBuses(roundingMW)
+	if unfit := w.checkMoved(roundingMW, mostOverloadedMW, true); unfit != nil {
+		return unfit
+	}
+	return nil
+}
+
+// checkMoved fails if some small injections, by region and then by bus, move a flow that is at its limit by over mostMW.
+// If overloadsOnly is set, just the part of a move that is beyond the limit counts.
+func (w *whole) checkMoved(injectionsMW [][]float64, mostMW float64, overloadsOnly bool) *Unfit {
 	change := sparse.NewVector(make([]float64, w.size), true)
-	for i := range roundingMW {
-		for at, mw := range roundingMW[i] {
+	for i := range injectionsMW {
+		for at, mw := range injectionsMW[i] {
 			change.Coarse[w.buses[i][at]] += mw
 		}
 	}
@@ -52,14 +65,46 @@ func (w *whole) checkRounding() error {
 		for _, e := range b.flow {
 			movedMW += float64(e.Weight * change.Between(e.From, e.To))
 		}
-		if math.Abs(movedMW) <= mostRoundedMW {
+		if math.Abs(movedMW) <= mostMW {
 			continue
 		}
-		if mw := w.problem.FlowMW(b.flow).Coarse; min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
-			return w.magnifier(b, change, roundingMW)
+		mw := w.problem.FlowMW(b.flow).Coarse
+		if overloadsOnly && math.Abs(b.overMW(mw+movedMW)-b.overMW(mw)) <= mostMW {
+			continue
+		}
+		if min(mw, mw+movedMW) < b.lowMW+model.LastDecimal || max(mw, mw+movedMW) > b.highMW-model.LastDecimal {
+			return w.magnifier(b, change, injectionsMW)
 		}
 	}
 	return nil
+}
+
+func (b boundedFlow) overMW(mw float64) float64 { return max(0, b.lowMW-mw, mw-b.highMW) }
+
+// balanceAtFirstBuses has each island's lowest-numbered bus take up the watts by which its rounded outputs miss its load. Our own slack bus is
+// the island's root, but an ordinary power flow takes that one, and a capacitor can magnify the watts on their way between the two.
+//
+// It counts no more of an island's relaxation than there can be with every region present. A region could otherwise have another left out, by staying away.
+func (w *whole) balanceAtFirstBuses(roundingMW [][]float64) {
+	piece, firsts := sparse.Pieces(w.edges, w.size)
+	surplusMW, firstID, first := make([]float64, len(firsts)), make([]int, len(firsts)), make([]*float64, len(firsts))
+	for island, root := range w.market.Roots {
+		surplusMW[piece[root]] -= min(max(w.problem.Value(w.imbalances[island]), -model.RelaxationMW), model.RelaxationMW)
+	}
+	for i := range roundingMW {
+		for at, mw := range roundingMW[i] {
+			k, id := piece[w.buses[i][at]], w.regions[i].Region.Network.Buses[at]
+			surplusMW[k] += mw
+			if first[k] == nil || id < firstID[k] {
+				first[k], firstID[k] = &roundingMW[i][at], id
+			}
+		}
+	}
+	for k, mw := range first {
+		if mw != nil {
+			*mw -= surplusMW[k]
+		}
+	}
 }
 
 // flow turns injections at the whole's buses into angles. It goes through each region's own factor and then the market's,

@@ -36,6 +36,24 @@ func (n *Network) rejoin(links []sparse.Edge) []sparse.Edge {
 	return links
 }
 
+// FromFirstBuses returns what each line carries of 1 MW put in at the lowest-numbered bus of its piece, while the boundary's angles
+// are held. It returns nil if the region has no series capacitor, since no line then carries more than that MW.
+func (n *Network) FromFirstBuses() (shares []float64) {
+	if !slices.ContainsFunc(n.edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+		return nil
+	}
+	x := n.Vector(make([]float64, len(n.Buses)))
+	_, firsts := sparse.Pieces(n.edges, len(n.Buses))
+	for _, bus := range firsts {
+		x.Coarse[bus] = 1
+	}
+	n.Spread(x, sparse.Vector{})
+	for _, e := range n.edges {
+		shares = append(shares, e.Weight*x.Between(e.From, e.To))
+	}
+	return shares
+}
+
 // withoutStranded returns the lines less those that cancel on the only way to a piece with no
 // tie. Nothing fixes that piece's angles, so it is an island, and those lines carry nothing.
 // The equivalent must not have been rejoined yet.
