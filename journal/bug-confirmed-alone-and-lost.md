@@ -22,3 +22,4 @@ A minority of the replicas cannot hold back a 204 for more than 0.3 s. A majorit
 
 **Cost.** While an agent cannot reach a majority of the replicas, each request waits 20 s and gets 503. The pool could not dispatch that region then anyway. A feed that
 sends its next request only after a 204 falls behind until the replicas are back. Files get no answer, so one that is written and lost while the agent is cut off still leaves no trace.
+By the two runs above nothing could cure that. It breaks no promise either: the agent has confirmed that file to nobody, and no bid has used it. The same goes for a request that got 503, whose note one replica alone may hold.

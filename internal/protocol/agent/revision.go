@@ -45,6 +45,8 @@ type notes struct {
 // A keeper is one replica's part in that.
 type keeper struct {
 	answered bool            // since the agent started
+	counts   bool            // and not only from a disk that it has yet to refill
+	unsure   bool            // its last answer was from such a disk
 	vouches  bool            // it has shown a note of an earlier run, which the disk has too
 	current  bool            // it has answered on its present link
 	stored   signed.Revision // the newest that it has said, on that link, that it has stored
@@ -54,7 +56,7 @@ type keeper struct {
 }
 
 // linked starts afresh with a replica, which may have come back with an empty disk.
-func (k *keeper) linked() { *k = keeper{answered: k.answered, vouches: k.vouches} }
+func (k *keeper) linked() { *k = keeper{answered: k.answered, counts: k.counts, vouches: k.vouches} }
 
 // compared reports whether the agent has heard enough of the replicas' notes to bid.
 func (a *Agent) compared() bool { return a.cfg.Revisions == nil || a.noted.version != 0 }
@@ -81,13 +83,14 @@ func (a *Agent) onNote(id int, m *message.Note) error {
 			if err := a.compare(n); err != nil {
 				return err
 			}
-			k.vouches = true
+			k.vouches = k.vouches || !m.Unsure
 		}
 		if m.Stored && k.stored.Before(n.Revision) {
 			k.stored = n.Revision
 		}
 	}
 	k.answered, k.current = true, true
+	k.counts, k.unsure = k.counts || !m.Unsure, m.Unsure
 	return nil
 }
 
@@ -144,12 +147,14 @@ func returnedUnder(p *pool.Pool, self pool.Party) (returned int) {
 }
 
 // countAnswers lets the inputs be numbered once the agent knows the roster, and a majority of the replicas have answered.
+// One that has yet to refill its disk does not count, since it may be the only one of them that stored the note. But once all have
+// answered there is nothing more to hear.
 func (a *Agent) countAnswers() {
 	if a.cfg.Revisions == nil {
 		return
 	}
 	n, roster := &a.noted, a.pool.Current()
-	answered, vouching := 0, 0
+	answered, counted, vouching := 0, 0, 0
 	for _, m := range roster.Replicas {
 		k := &n.keepers[m.Party.ID]
 		if k.early != nil {
@@ -157,6 +162,9 @@ func (a *Agent) countAnswers() {
 		}
 		if k.answered {
 			answered++
+		}
+		if k.counts {
+			counted++
 		}
 		if k.vouches {
 			vouching++
@@ -166,14 +174,15 @@ func (a *Agent) countAnswers() {
 		n.vouched = true
 		a.cfg.Revisions.Vouch(n.found)
 	}
-	if a.signer.Rejoined() && answered >= roster.Majority() && n.version != roster.Version {
+	heardEnough := counted >= roster.Majority() || answered == len(roster.Replicas)
+	if a.signer.Rejoined() && heardEnough && n.version != roster.Version {
 		a.checkReturn()
 		n.version = roster.Version
 		a.cfg.Revisions.Number(n.version, a.signer.Run())
 	}
 }
 
-// sendNotes asks each replica for the note that it has, and then offers it the newest until it has stored that.
+// sendNotes asks each replica for the note that it has, and then offers it the newest until it has stored that, and is sure of it.
 func (a *Agent) sendNotes() {
 	if a.cfg.Revisions == nil {
 		return
@@ -184,7 +193,7 @@ func (a *Agent) sendNotes() {
 	}
 	for _, m := range a.pool.Current().Replicas {
 		k := &n.keepers[m.Party.ID]
-		if k.current && (n.newest == nil || !k.stored.Before(n.newest.Revision)) {
+		if k.current && !k.unsure && (n.newest == nil || !k.stored.Before(n.newest.Revision)) {
 			continue
 		}
 		if k.current && k.offered != n.newest {

@@ -218,3 +218,28 @@ func TestANoteLeavesAheadOfTheBidThatIsMadeFromItsInputs(t *testing.T) {
 		t.Error("the agent has not bid")
 	}
 }
+
+func TestAReplicaThatHasYetToRefillItsDiskMakesNoMajority(t *testing.T) {
+	for name, last := range map[string]int{"it is refilled": 1, "all have answered": 3} {
+		t.Run(name, func(t *testing.T) {
+			b, disk := atRevision5(t)
+			unsure := b.shown(1, 5)
+			unsure.Unsure = true
+			b.send(2, b.shown(1, 5))
+			b.Connected(b.now, 2)
+			if b.send(1, unsure); b.Status().Compared || disk.vouched {
+				t.Fatal("the agent went by an emptied disk, which may have had the only other note")
+			}
+			b.now = b.now.Add(time.Second)
+			if !slices.ContainsFunc(b.Step(b.now).Send, func(e message.Envelope) bool {
+				_, asks := e.Message.(*message.Note)
+				return asks && e.To.ID == 1
+			}) {
+				t.Error("the replica is not asked again")
+			}
+			if b.send(last, &message.Note{Unsure: last == 3}); !b.Status().Compared {
+				t.Error("the agent still waits")
+			}
+		})
+	}
+}

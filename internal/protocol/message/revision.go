@@ -15,6 +15,8 @@ type Note struct {
 	// Displaced is the last note that the agent itself gave the replica, if a peer has since passed on a later
 	// one. That may be from an old disk, which counted past what it had lost while this replica was away.
 	Displaced *signed.RevisionNote
+	// Unsure says that the replica's disk was emptied or restored, and may lack a note that it once stored.
+	Unsure bool
 }
 
 // Notes has all the notes that a replica keeps, by rising region. They refill a peer that has
@@ -27,6 +29,7 @@ func (r *Note) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Signed)
 	c.Bool(&r.Stored)
 	wire.Optional(c, &r.Displaced)
+	c.Bool(&r.Unsure)
 }
 
 func (r *Notes) Code(c *wire.Coder) {

@@ -36,6 +36,7 @@ type revisions struct {
 	asking    map[int]bool                 // those that have had no answer
 	awaiting  map[int]bool                 // those that were told that their notes are not stored yet
 	version   int                          // of the roster whose regions the notes are of
+	refill    refill
 
 	// These pace the writes that are made for notes alone: see mayWrite.
 	writingSince time.Time
@@ -46,6 +47,7 @@ type revisions struct {
 
 // load passes over a note that cannot be read, since its agent or a peer will send it again.
 func (rs *revisions) load(stored map[string][]byte) {
+	rs.refill.load(stored)
 	for key := range stored {
 		n := new(signed.RevisionNote)
 		if strings.HasPrefix(key, revisionPrefix) && machine.Load(stored, key, n) == nil {
@@ -65,11 +67,14 @@ func (rs *revisions) onNote(region int, m *message.Note) error {
 	if kept { // an agent offers a note only once it has seen all that this replica had
 		delete(rs.displaced, region)
 	}
+	if m.Signed != nil && err == nil {
+		rs.refill.fromAgent(region)
+	}
 	return err
 }
 
 // onNotes checks at most one signature for each region, and none after a false one.
-func (rs *revisions) onNotes(m *message.Notes) error {
+func (rs *revisions) onNotes(from pool.Party, m *message.Notes) error {
 	last := 0
 	for _, n := range m.List {
 		if n.Region <= last {
@@ -85,6 +90,7 @@ func (rs *revisions) onNotes(m *message.Notes) error {
 			rs.displaced[n.Region] = held
 		}
 	}
+	rs.refill.fromPeer(from, len(rs.peers.all))
 	return nil
 }
 
@@ -120,8 +126,11 @@ func (rs *revisions) step() {
 		clear(rs.unstored)
 		clear(rs.awaiting)
 	}
+	rs.refill.store(rs.out)
 	for _, region := range slices.Sorted(maps.Keys(rs.asking)) {
-		rs.out.Post(pool.Agent(region), &message.Note{Signed: rs.notes[region], Stored: !rs.unstored[region], Displaced: rs.displaced[region]})
+		rs.out.Post(pool.Agent(region), &message.Note{
+			Signed: rs.notes[region], Stored: !rs.unstored[region], Displaced: rs.displaced[region], Unsure: rs.refill.lacks(region),
+		})
 		if rs.unstored[region] {
 			rs.awaiting[region] = true
 		}

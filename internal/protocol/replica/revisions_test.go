@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -142,5 +143,46 @@ func TestPeersCannotMakeAReplicaForgetTheNoteThatItsAgentGaveIt(t *testing.T) {
 	b.restart()
 	if b.expectNote(1, b.note(1, 11)); sent[message.Note](b).Displaced != nil {
 		t.Error("it has no room for the next note that is displaced")
+	}
+}
+
+func TestAReplicaWhoseDiskWasLostIsUnsureOfItsNotesUntilItHasThemBack(t *testing.T) {
+	for name, lose := range map[string]func(stored map[string][]byte){
+		"emptied":  func(stored map[string][]byte) { clear(stored) },
+		"restored": MarkRestored,
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := ready(t)
+			expect := func(when string, region int, want bool) {
+				t.Helper()
+				b.forget()
+				if b.send(pool.Agent(region), new(message.Note)); sent[message.Note](b).Unsure != want {
+					t.Errorf("%s, it tells region %d that it is unsure: %t", when, region, !want)
+				}
+			}
+			restart := func() { // by now it has caught up with the pool's history
+				b.wait(limits.IdleHeartbeat)
+				maps.Copy(b.stored, Founded())
+				b.restart()
+			}
+			expect("with a whole disk", 1, false)
+			lose(b.stored)
+			b.restart()
+			some := &message.Notes{List: []*signed.RevisionNote{b.note(1, 7)}}
+			b.send(peer2, some, some)
+			expect("with one peer's notes", 1, true)
+			b.send(pool.Agent(2), &message.Note{Signed: b.note(2, 1)})
+			forged := b.note(1, 8)
+			forged.Count++
+			b.send(pool.Agent(1), &message.Note{Signed: forged})
+			restart()
+			expect("after a restart", 1, true)
+			expect("with its agent's own note", 2, false)
+			b.send(peer2, some)
+			b.send(leader1, &message.Notes{List: []*signed.RevisionNote{b.note(1, 8)}})
+			expect("with both peers' notes", 1, false)
+			restart()
+			expect("with those, after a restart", 1, false)
+		})
 	}
 }

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// loseAnOutageWithReplica1 confirms an outage while replica 3 is down. Region 4's agent then goes back to a copy, and replica 1
+// loses the note too. So only replica 2 has that, and it is away. The agent is left stopped.
+func (p *testPool) loseAnOutageWithReplica1(lose func()) {
+	goBack := p.copyFolder()
+	p.stop(pool.Replica(3))
+	p.confirmOutage(3)
+	goBack()
+	p.stop(pool.Replica(1))
+	p.stop(pool.Replica(2))
+	lose()
+	p.start(pool.Replica(1))
+	p.start(pool.Replica(3))
+}
+
+func TestAnEmptiedReplicaDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway(t *testing.T) {
+	longtest.Only(t)
+	p := runningPool(t)
+	p.save(1)
+	p.loseAnOutageWithReplica1(func() { p.wipe(pool.Replica(1)) })
+	p.read(1, 1) // so it has caught up with history
+	p.start(agent4)
+	time.Sleep(3 * limits.IdleHeartbeat)
+	if d := p.dispatch(4); d.CaughtUp && len(d.Inputs.Awaited) == 0 {
+		t.Fatal("the agent takes its old disk for whole")
+	}
+	p.start(pool.Replica(2))
+	p.until("the agent found its loss", func() bool { return len(p.dispatch(4).Inputs.Awaited) > 0 })
+}
+
+// A replica that lies about the note does the same.
+func TestAReplicaOnASnapshotDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway(t *testing.T) {
+	longtest.Only(t)
+	if openbug.Expect(t, `the line is bid in service, though its outage was confirmed`) {
+		return
+	}
+	p := runningPool(t)
+	p.save(1)
+	dir, snapshot := p.party(pool.Replica(1)).DataDir(), t.TempDir()
+	p.stop(pool.Replica(1))
+	check(os.CopyFS(snapshot, os.DirFS(dir)))
+	p.start(pool.Replica(1))
+	p.loseAnOutageWithReplica1(func() {
+		p.wipe(pool.Replica(1))
+		check(os.CopyFS(dir, os.DirFS(snapshot)))
+	})
+	p.expectSittingOut()
+}
