@@ -7,7 +7,7 @@
 **Cause.** An agent took its generators' starts from its own part of the dispatch in force, and was sent no other. That set point was in the former owner's part.
 
 **Fix.** The two rosters tell an agent whose parts it needs. It asks the replicas for those, checks them against the dispatch's head, and opens no interval without them.
-A generator that the dispatch in force does not list at all still has no ramp limit without telemetry, as when its region was undispatched. That is the market's rule: the pool gave it no set point to hold, so an older one says nothing of where it is.
+A generator that the dispatch in force does not list at all still has no ramp limit without telemetry, as when its region was undispatched. That is the market's rule: the pool gave it no set point to hold, so an older one says nothing of where it is. That is [an open bug](bug-ramp-lost-while-undispatched.md).
 
 **Test.** `TestAGeneratorThatChangesOwnerKeepsItsRampWindow`, `TestAnAgentBidsNoGeneratorThatItHasTakenOverUntilItKnowsItsSetPoint` and `TestRampLimitsThatBeginInAnOpenIntervalHoldForAGeneratorThatWasTakenOver`.
 
