@@ -113,6 +113,18 @@ func TestAVoterVouchesForEachOfTheLastRefusalsThatItHasSignedAndForNoOther(t *te
 	}
 }
 
+// A leader could otherwise crowd out the refusals that the voter needs to remember.
+func TestAVoterStoresNoDispatchAndNoOutcomeThatItIsLockedOnAmongItsRefusals(t *testing.T) {
+	b := ready(t)
+	b.want(nil, b.putForward(b.lock(), 7))
+	confirmed := b.lockOfTheReplicas("true", 8)
+	b.want(nil, errorOf(b.a.Confirm(confirmed, b.out)))
+	b.want(nil, b.putForward(confirmed, 9))
+	if len(b.a.refused.list) != 0 {
+		t.Errorf("it stores %v", b.a.refused.list)
+	}
+}
+
 func TestAReplicaEndsATurnBeforeItHasRejoinedOnlyToReachOneThatRetiredKeysBegan(t *testing.T) {
 	for name, c := range map[string]struct {
 		rekeyed, since, rejoined, signs bool
