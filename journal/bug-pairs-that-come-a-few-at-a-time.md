@@ -10,7 +10,7 @@ A region can still hide the pair that will bind behind others, and we know no bo
 
 We first suspected the region whose lines kept coming over. That left out one whose only line was filled by each of another's outages in turn. A region now answers only for its own outages, and for each line's first pair. Our first look ahead also had an honest region left out as a flood: another's cascade brought one of its lines over, and the pairs that were then taken in on all the rest counted against it. Pairs that are only foreseen no longer count.
 
-An experiment is still no proof: whoever could bring an honest region's lines over at twelve passes, in spite of the look ahead, could have it left out. We know no such attack.
+An experiment is still no proof: whoever could bring an honest region's lines over at twelve passes, in spite of the look ahead, could have it left out. That [has since been done](bug-cascade-blamed-on-the-neighbour.md).
 
 **Test.** `TestALineWithHundredsOfPricedPairsCannotStopThePool` in `internal/lab/sim`. In `internal/power/coordinator`, `TestPairsThatComeIntoViewOneByOneCannotFailTheCentralSolve` and `TestACascadeOfPairsWithHugeOffersCannotUseUpTheTime` demand a dispatch, and `TestACascadeThatCannotBeForeseenLeavesOutItsRegionInTime` the experiment. `TestARegionIsNotLeftOutForPairsThatAnothersOutagesBring`, `TestARegionIsNotTakenForAFloodBecauseTheSolveLookedAheadOnItsLines` and `TestARegionWhoseEveryLineIsFullIsNotLeftOutOfTheCentralSolve` guard the honest.
 

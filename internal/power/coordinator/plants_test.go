@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -54,6 +55,67 @@ func sparesTheRegionOnTheWay(t *testing.T, townBuses int, mostLeft time.Duration
 		p := newTestPool().centrally()
 		p.leader.TimeLeft, p.witness.TimeLeft = timeLeft, timeLeft
 		if _, err := p.play(data); err != nil && strings.Contains(err.Error(), "honest region 1 would be left out") {
+			t.Fatalf("with %v left: %v", timeLeft, err)
+		}
+	}
+}
+
+// cityAndItsNeighboursPlants has a city with a dear plant in region 1, and 48 cheap plants in region 2, each of which could serve it alone.
+// The loss of a plant's main line throws its output onto one of the city's 24 feeders. So the cascade is region 2's, and runs over region 1's lines.
+func cityAndItsNeighboursPlants() []*grid.Region {
+	const plants, feeders, loadMW, city, hub = 48, 24, 9000, 1, 500
+	c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
+	bus := func(id, region int, mw float64) {
+		c.Buses, regionOf[id] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: id, LoadMW: mw}}), region
+	}
+	branch := func(from, to int, reactancePU, emergencyMW float64) {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: len(c.Branches) + 1, From: from, To: to, InService: true, ReactancePU: reactancePU, EmergencyMW: emergencyMW})
+	}
+	bus(city, 1, loadMW)
+	bus(hub, 2, 0)
+	c.Gens = []grid.Gen{{ID: 1, Bus: city, InService: true, MaxMW: loadMW + 500, C1: 850}}
+	for range 4 {
+		branch(hub, city, 0.0002, 0)
+	}
+	for k := range feeders {
+		bus(2+k, 1, 0)
+		bus(600+k, 2, 0)
+		branch(2+k, city, 0.1, 1.05*loadMW/plants)
+		branch(600+k, 2+k, 0.1, 0)
+	}
+	for k := range plants {
+		bus(1000+k, 2, 0)
+		c.Gens = append(c.Gens, grid.Gen{ID: 2 + k, Bus: 1000 + k, InService: true, MaxMW: loadMW + 200, C1: 10 + 800*float64(k)/plants})
+		branch(1000+k, hub, 0.002, 0)
+		branch(1000+k, 600+k%feeders, 5, 0)
+	}
+	data := underPenalties(c.Split(regionOf))
+	for _, r := range data {
+		r.Contingencies.All = true
+	}
+	return data
+}
+
+func playCityAndPlants(timeLeft time.Duration) error {
+	p := newTestPool().centrally()
+	p.leader.TimeLeft, p.witness.TimeLeft = timeLeft, timeLeft
+	_, err := p.play(cityAndItsNeighboursPlants())
+	return err
+}
+
+func TestACascadeOverANeighboursLinesIsSolvedWhileThereIsTime(t *testing.T) {
+	if err := playCityAndPlants(30 * time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+// The time that is left is scaled down, as it would be by a large pool or by offers that make each iteration dear.
+func TestACascadeThatOutlastsHalfTheTimeIsNotBlamedOnTheNeighbourWhoseLinesItFills(t *testing.T) {
+	if openbug.Expect(t, `honest region 1 would be left out`) {
+		return
+	}
+	for timeLeft := 100 * time.Millisecond; timeLeft < 4*time.Second; timeLeft *= 2 {
+		if err := playCityAndPlants(timeLeft); err != nil && strings.Contains(err.Error(), "honest region 1 would be left out") {
 			t.Fatalf("with %v left: %v", timeLeft, err)
 		}
 	}
