@@ -2,6 +2,8 @@
 
 **How it showed.** Two operators of four deleted their consents to one draft and signed another. A third, who was dishonest, then signed the first and sent it to a replica that had not heard of the second. The pool had two rosters of version 2, and committed nothing more.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The runbook took a draft for dead if a third of the operators had not signed it, though one of those may be dishonest. The only record of a consent was the file that it told them to delete.
 
 **Fix.** A folder also lists its consents in `consented.json`, so deleting one changes nothing. A draft is given up by `pool consent --abandon`, which refuses while the agent or any replica runs. `pool amend` takes such a consent only offline, and that agent does not start without the new version. No command can make the old signatures void, so a party or reader that later goes back to an older `pool.json` could still be given the abandoned draft. The runbook has those copies replaced.

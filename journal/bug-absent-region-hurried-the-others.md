@@ -3,6 +3,8 @@
 **How it showed.** A large region was down, and the replicas were frozen for 6 s. A slow region's agent then restarted, and was left out. Before
 [the cure for long audits](bug-long-audits-not-in-the-sum.md) it stayed in.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** That cure made the whole pool hurry as early as 11.9 s, and a pool that hurries gives no region time to restart, to come back or to send a large report.
 So a large region could take those from all the others by staying away.
 

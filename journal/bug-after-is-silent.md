@@ -3,6 +3,8 @@
 **How it showed.** A disk went back to between two desks' requests for one interval. The second desk's outage was gone, and its next changes got 204. And after
 a lost disk and one more restart, a feed of changes got 204 for ever while its region sat out.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The agent asked only whether it held anything at all for that interval.
 
 **Fix.** Every request with `?after=` gets 412 while lists are awaited. And the agent notes, for each list, the interval up to which its disk has had every

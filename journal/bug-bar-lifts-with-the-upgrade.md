@@ -2,6 +2,8 @@
 
 **How it showed.** A leader put a priced pair of three parts in a false update. The program of 582b9f50 convicts it. This one cannot decode the proof, passed it over, and so barred nobody.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** A bar lasted only while its proof verified, and the [new bounds](format-2.md) on what a message may hold apply to old proofs too. A liar that knew them could step over one on purpose.
 
 **Fix.** A replica stored each proof under the convicted key, and only after it had verified it. So if such a proof now fails, and that key is from format 1, the key stays barred. The replica lists the party as unproved in its status. One that has lost its disk takes the bar from a majority of the replicas, and stores it. The bounds stay as they are, since any key of that time could otherwise hold or crash every reader.

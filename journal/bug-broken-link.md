@@ -4,6 +4,8 @@
 replica reached everybody. With 15 agents the line alone did it. And once the pool hurried, a hostile leader and one broken link between a witness and
 an agent had that agent's honest region left out.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A replica learned of an agent almost only by their own link. Peers passed on answers only once it had heard a quorum itself, and reports only
 to the leader. Nothing passed on a status, or a round that a witness had for the agent. So a witness with broken links could not sign, or agreed with a hostile leader that the agent was silent.
 

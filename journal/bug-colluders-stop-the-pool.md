@@ -4,6 +4,8 @@
 Twelve that only restart once do the same beside an agent and a replica that waste their time, and none of the twelve is ever left out.
 Four were enough with a replica's help, until the pool [stopped waiting past the last moment](bug-patience-past-the-last-moment.md).
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A seal takes every agent that the dispatch covers, and a colluder behaves well until its turn comes. Each costs 6.2 s: its patience, and the results for a dispatch without it.
 The dispatch cannot cover a region whose agent has not sealed, even if that has disclosed its data, since only the agent checks its own part without relying on the replicas.
 

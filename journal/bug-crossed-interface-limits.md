@@ -3,6 +3,8 @@
 **How it showed.** Two regions allowed 500 MW either way on an interface. A third gave it an upper limit of -3,000 MW, and offered power at $3,000. Its neighbours sealed 3,000 MW with no
 violation, and paid $4.55 million an hour for power that was worth $105,000 to them. One wrong sign would have done the same.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Where the regions' limits crossed, the lowest upper limit served as both, and the other was forgotten.
 
 **Fix.** The flow is held to the value between the limits that is nearest to zero. Our first cure stopped there, and so still dropped a region's demand for a flow in silence. Now the

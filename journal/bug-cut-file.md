@@ -3,6 +3,8 @@
 **How it showed.** A writer stalled in the middle of a number, and 11 MW were bid for 1,150. Had it stopped between two rows, the missing loads would have
 fallen back to earlier ones, or to the base case.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The agent took any file that had stood still for half a second.
 
 **Fix.** Still open for some files that have never had an `end` line, and no reader can mend that. Every file must now end with a line break, and is not taken if it changes while it is read. A

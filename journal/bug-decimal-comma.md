@@ -2,6 +2,8 @@
 
 **How it showed.** A load of `50,5` MW was read as 50, and each later field moved one place, so that reactive power could be taken for more load.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A record may leave out its last fields, so the extra one was not one too many.
 
 **Fix.** Where a number may have a fraction, digits on both sides of a bare comma are an error, unless every record of that kind has all its fields. The error

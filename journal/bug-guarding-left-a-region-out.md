@@ -2,6 +2,8 @@
 
 **How it showed.** A workload with a factor of 9,332 had all six intervals saved in a drill, with that outage published as unchecked. Once [such outages were guarded against](bug-outage-beside-a-capacitor-not-guarded.md), its only region was left out and the first interval was refused.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** The region held that outage's pairs to the allowance of one that is checked. The rounding of its outputs broke two of them, by 0.01 and 0.055 MW.
 
 **Fix.** An outage that is published as unchecked has ten times the allowance for rounding, which is 0.5 MW at the largest factor. No promise of 0.01 MW is made for it. With the allowance lifted, an outside judge found that workload at most 0.23 MW over a rating after the outage. With no guard it had been 343,000 MW over.

@@ -3,6 +3,8 @@
 **How it showed.** An agent that started within a second of the opening was left out, and so was one that restarted just before it with an empty disk and was a second slow.
 Nobody had to be at fault. The soak met it in 4 of 10,124 dispatches, and both the simulator's referee and `check/` excused it.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A shortcut for speed: a region's silence before the opening counted against its patience, so one that had been down for a while got only half a second.
 
 **Fix.** Each interval gives every region the whole patience, from the moment at which a quorum has opened it. The referee's excuse is gone too.

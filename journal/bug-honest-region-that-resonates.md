@@ -2,6 +2,8 @@
 
 **How it showed.** Seed 14033879 of the simulator's mixed faults with drawn limits leaves region 7 out of its first interval, though nobody lies.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** That region's series capacitor magnifies flows over 1,000 times. The rule against resonance goes by that figure alone, so it treats a network that came about by chance like one that was tuned.
 
 **Fix.** Still open. That seed's factor is 6,855, at which the last decimal of one output moves a flow by 0.007 MW. We tried a bound of 10,000, with the central solve [checking what rounding does](bug-loop-that-resonates-inside-a-region.md).

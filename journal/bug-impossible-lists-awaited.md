@@ -3,6 +3,8 @@
 **How it showed.** In a wall-clock pool under random faults, two regions lost their disks and were left out for good. Their feeds sent all that they had, but no
 `interchange`, since the pool had no outside network.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** [The cure of another bug](bug-loads-alone-mend-a-loss.md) waited for every list. And a file restated only a list for which it had rows in force, so
 an operator that used only files could never state an empty one.
 

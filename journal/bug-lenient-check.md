@@ -3,6 +3,8 @@
 **How it showed.** A review of `check/` found that it would pass a region left out after a fault of just over 2 s, though the patience is 5 s. It would pass a refusal after which all voters had been back for 25 s.
 It stopped comparing prices at the first absence, judged no turn of an interval with any outage, and never looked at what the replicas' disks held at the end of a drill.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Each excuse was drawn wide, to be safe from false alarms. One was for a short wait for a region that was gone before the opening, which the pool no longer has.
 
 **Fix.** An absence needs a lie, a fault with no set end, or time away since the opening that comes within 1.5 s of the patience. A lack of voters excuses no refusal if it left 20 s unbroken in which to save.

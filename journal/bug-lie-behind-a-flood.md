@@ -3,6 +3,8 @@
 **How it showed.** A leader sent an agent eight headers that no turn allows, and then a second header for the round under way, with other prices. The others certified the true
 round, and the leader was named 21 ms later. Nobody acted on the lie, but it was not caught in its round.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** An agent shows only eight unsigned headers of one replica each second, so that a flood cannot fill its line. It cannot tell which of them conflicts with what the others were sent.
 By the same token it never showed a header that had first come inside a false certificate, since that was no longer news.
 

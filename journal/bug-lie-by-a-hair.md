@@ -2,6 +2,8 @@
 
 **How it showed.** A leader added 5 × 10⁻⁷ to the factor of every pair. The witnesses refused its round, and the next leader saved the honest dispatch. Nobody was named, so the liar led again in its turn.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A witness solves the skeleton, and so sees the error. But a proof must be checked without solving anything, so it carries angles, and allows for their error: see [pairs.md](pairs.md). On top of that it allowed a flat 10⁻⁶.
 
 **Fix.** From format 2 the flat part is 10⁻⁹, and that leader is named. In 300 small pools, honest factors never passed a quarter of the rest of the allowance by more than 10⁻¹⁶. Going through that rest found

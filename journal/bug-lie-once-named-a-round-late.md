@@ -2,6 +2,8 @@
 
 **How it showed.** `TestALyingLeaderIsNamedInItsRoundAndReadmitted` failed once, under the race detector and ADMM, while other work shared its cores. The leader lied to all seven agents in round 2. It was named, and the interval was saved, but the drill first saw the proof on a link after round 3 had begun. That interval took 3 s, which is longer than usual. The run's record was not kept, and some 500 more runs passed.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** We had suspected witnesses that stall. In the simulator they do not give this result, whether they are frozen or their frames are held up, for 1.3 or 2.5 s: the liar sees no shares of its true header, and so begins no other round.
 It does come if the *liar's* frames are held up for just over a second. Its turn then ends for silence as they arrive. The successor has seen the true header of round 2, and at once began round 3, while the agents' shares of the false one were still on their way.
 That fits all that we know of the failure, but without its record we cannot be sure that it was the same.

@@ -2,6 +2,8 @@
 
 **How it showed.** On a loop with a series capacitor, one region changed a reactance, which left every factor small. Its neighbour then opened one of two circuits, the loop resonated, and the neighbour was left out.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Nothing can be solved on a network in which 1 MW drives over 1,000 round a loop, so the region whose switching brought that about is left out.
 
 **Fix.** Still open. No rule of blame can cure it: a region that tunes and an honest neighbour that then switches sign the same messages as an honest region that switches and a neighbour that then tunes. A [higher bound](bug-honest-region-that-resonates.md) passes this test, whose factor is 6,001, but cures nothing:

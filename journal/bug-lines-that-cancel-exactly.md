@@ -2,6 +2,8 @@
 
 **How it showed.** A region's two boundary buses were joined only by a line and a capacitor of equal and opposite reactance. It was left out of every interval, though `tieline solve` dispatches it.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** No stand-in is taken whose boundary buses are joined by far too much reactance, and a region that cannot leave one cannot sign. If its neighbours later left that link as the only way across the pool, no dispatch could be solved, and a stand-in cannot be left out.
 
 **Fix.** Still open. We tried taking every stand-in. The region is then dispatched, but in `TestAStandInThatIsTakenCanBeSolvedWhateverComesLater` a link of 10⁻⁹ MW a radian, which is what such lines leave, fails later solves and has other honest regions left out. That is worse.

@@ -3,6 +3,8 @@
 **How it showed.** A large region was down, one region was a second slow, and another was cut off. A hostile agent drew the rounds out, and then said of each
 dispatch that it was auditing. The feasible interval was refused.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The sum of the time limits counted 0.3 s for an audit's bytes. A large region's stand-in is given up to 7 s, and up to 11 s over three dispatches.
 
 **Fix.** Once a large region is left out, the rounds are ended sooner by what that region's audits would take, as guessed from its lines and ties.

@@ -3,6 +3,8 @@
 **How it showed.** A fault test had a row in which every solve and check takes 7 s, and the leader deserts just before the dispatch. That row had failed, and
 had been shortened. Put back as it was, it is refused.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The deserter's four jobs and its successor's four take 56 s, and a refusal falls due before that. Until it deserts, the leader does just what an
 honest one would. In the test it leaves after three, but its successor's solver is then busy for 6 s more with the check of its dispatch.
 

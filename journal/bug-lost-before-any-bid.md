@@ -3,6 +3,8 @@
 **How it showed.** An outage was confirmed, and the agent's disk then went back to a moment after its last bid and before that request. The next interval was bid with
 the line in service.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** Such a copy is byte for byte what a plain restart at that moment would have found, and the pool had seen nothing later. Only the desk knew of its request.
 
 **Fix.** The pool now sees every change. Each raises the inputs' revision in the same write, the agent signs a note of that, and the answer waits until the replicas have stored it.

@@ -2,6 +2,8 @@
 
 **How it showed.** A PSS/E RAW file with a machine of status 1 at a bus of type 1 was read with that machine running. PSS/E is reported to take it as off, while other programs run it. We have no PSS/E with which to check that.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The reader went by the machine's status alone.
 
 **Fix.** The file is refused, as is anything else that can be read in two ways. The error says how to state either meaning.

@@ -3,6 +3,8 @@
 **How it showed.** Two members gave one network's export as 10 and as −10 MW. The dispatch was saved, with each member's gateways at their share of its own
 figure. A pool could also be founded by members whose models differed in the outside's loads.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** To the protocol a gateway is an ordinary bus of its member. Neither the whole figure nor the other members' gateways were in any report or enrolment,
 so nobody held two figures to compare.
 

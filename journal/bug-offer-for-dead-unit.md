@@ -2,6 +2,8 @@
 
 **How it showed.** The request got 204, and the unit stayed off.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** An offer sets limits and costs. Whether a unit is in service is in the region's file, and nothing compared the two.
 
 **Fix.** Such an offer is turned away, by the API and in a changed `offers.csv`, unless both its limits are 0. Offers that were accepted earlier keep nothing

@@ -3,6 +3,8 @@
 **How it showed.** An outage was given while the loads were late, and was dispatched. The disk then went back to before it. The next loads made the region
 fresh, with the line in service.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** One number, the date of the inputs, told both how fresh they were and whether any were lost.
 
 **Fix.** The agent stores the interval of each bid. A dispatch that covers the region in an interval which this disk never opened shows a loss, whatever its

@@ -3,6 +3,8 @@
 **How it showed.** An agent found that its restored folder was old, and then took the forecast in that folder's `loads.csv` for the restatement. On real nodes a
 region that had signed for 45.4 MW bid 25.4 MW as fresh.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Any file with rows restated its list, however long it had been there.
 
 **Fix.** A file restates its list only if its bytes differ both from the file and from the stored copy at the start. A first cure compared dates and modes,

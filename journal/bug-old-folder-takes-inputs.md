@@ -3,6 +3,8 @@
 **How it showed.** In a wall-clock pool, agents came back with folders copied just before an opening. Four times in 27 intervals, loads got 204 though the
 dispatch had been sealed with others.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Only the stored bid kept an interval shut, and an old folder lacks it. Until the agent had heard of the dispatch, it took the interval for one still
 to open.
 

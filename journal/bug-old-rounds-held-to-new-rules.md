@@ -3,6 +3,8 @@
 **How it showed.** We offered the new program 49,077 rounds and reports that the last program of format 1 had signed, each as a proof. It took 963 honest rounds for miscomputations.
 Any replica that had kept such a round could have had its leader barred, or shown a client a proof against it.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** The check of a proof puts the update into the market's equations again. Cures had changed which limit holds when an interface's limits cross, and the price
 from which no round of bids is the last. The check applied the new rules whatever the roster's format.
 

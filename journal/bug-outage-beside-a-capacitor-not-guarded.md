@@ -2,6 +2,8 @@
 
 **How it showed.** An outside judge failed one of 1,600 random workloads. The loss of a tie had a factor of 1,396 on a capacitor, and would have put a line 23,871 MW over its emergency rating. The dispatch counted that outage as unchecked.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** An outage with a factor above 1,000 was dropped, on the ground that no answer could be right to 0.01 MW. Up to about ten times that, most answers can.
 
 **Fix.** Its pairs are now kept up to a factor of 10,000, and that workload passes. Above 1,000 the outage still counts as unchecked, since it may be held to worse than 0.01 MW. We tuned random workloads to such factors. Before, the judge failed 169 of 190 (factors up to 20,000). Now it fails 74 of 462 (up to 9,900). Of those, 71 are misses of under 0.4 MW, and two have another outage that is beyond the bound. In the two such misses that we traced, at lower factors, the judge had taken an island's few spare watts out at another bus than ours. The first version refused an interval in 3 of the 462, two of them because the factor magnified the last digits of a shadow price. So the exact checks of prices now allow up to ten times as much, in a region that shares in such a pair. The third [has its own page](bug-guarding-left-a-region-out.md).

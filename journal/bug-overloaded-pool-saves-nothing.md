@@ -3,6 +3,8 @@
 **How it showed.** On an overloaded machine 25 of 192 intervals were refused, and [8,000 agents](many-machines.md) saved nothing. Nor do 4,000 [under N-1](pairs.md).
 With a fifth of a core, 400 handshakes [all time out together](test-time.md).
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The time limits follow from the deadline, and not from the machine. Work that is given up is begun again, so a pool that falls behind does not catch up.
 
 **Fix.** Still open. We tried no change. Handshakes could be taken in order, and `tieline pool` could warn of N-1 in a pool that is too large for it.

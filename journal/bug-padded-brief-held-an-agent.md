@@ -3,6 +3,8 @@
 **How it showed.** A hostile leader made up the other regions' lists of outages, as closed breakers that carry nothing. On Westmark a brief of 395 kB held an
 agent's loop for 11.8 s, and one of 2.1 MB for 75.6 s. One header could do that to enough agents to deny a quorum.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** An agent checks its brief before any witness has vouched for the dispatch. It did so in one step of its only loop, at about 1.8 ms for each breaker.
 
 **Fix.** The check goes in steps, between which the agent answers others, and it ends with the leader's turn. Our first steps took 1.2 s, which is more than an

@@ -2,6 +2,8 @@
 
 **How it showed.** With 200 plants on one backup line, the central solve ran out of iterations. So it did on Westmark, where each of 120 plants had a pair that showed only once the cheaper ones were held back. If that region also made each iteration dearer, the solve used all its time. The interval was then refused, or the region with the most unusual figure was left out.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A screening took in two pairs for a line, and only if they were nearly full. Each pass cost some ten iterations, and the solve stops at 400 or when its time is up.
 
 **Fix.** A line that has over 32 pairs takes in more at once. And at every eighth pass that finds a pair over on a region's lines, the next takes in the worst pairs of all its lines, both ways, however empty they are. The 120 plants are then dispatched.

@@ -2,6 +2,8 @@
 
 **How it showed.** A region with 321 priced lines fell silent, and 21 of them lost their pairs. Nothing in the dispatch said so.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** We had [capped a stand-in](floods.md#what-a-stand-in-keeps) at its 200 worst priced lines and 100 others, to spare later solves a flood.
 
 **Fix.** The cap is gone. A stand-in must keep every line that has a priced pair, and every replica checks that.

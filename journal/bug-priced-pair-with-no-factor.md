@@ -2,6 +2,8 @@
 
 **How it showed.** A feeder had a price for the loss of another region's line, which left it alone and was the pool's only contingency. With that region absent, the feeder carried 50 MW on an emergency rating of 40, and nothing was listed.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** Beside a series capacitor, that loss would have thrown over 100,000 MW onto a tie, so it counted only for the pairs that the stand-in named. A region is never told of a pair in which its outage has no part. The pool was left with no outage at all.
 
 **Fix.** Such a loss now stays on the list of outages, and counts for every branch on which its factor is 10⁻⁷ or less: a radial one, one in a loop that it leaves alone, or one of its own region.

@@ -3,6 +3,8 @@
 **How it showed.** A review made a proof from the roster and one replica's key, which could be a retired one. One boundary in it had two angles and one fine
 part. Every replica, mirror and client that checked it panicked with an index out of range.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A proof of miscomputation can call every region absent, so its accused can invent all of it. The check of a pair read a dispatch's boundary values
 that nothing had validated.
 

@@ -3,6 +3,8 @@
 **How it showed.** With one replica's key, a review invented stand-ins that listed interfaces which the pool did not have. The proof was valid, so it was stored
 and checked again at each start. Once that was stopped, a proof of 3.5 MB with 131,072 invented pairs still allocated 754 MB.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The market copied every term of every line into the row of each sum that named the line. A few bytes can name a line that has a term for each
 boundary bus. And nothing held a stand-in's interfaces to the pool's map.
 

@@ -3,6 +3,8 @@
 **How it showed.** Every agent was a second slow, and the leader stopped as the refusal fell due. The interval had no outcome until 60.2 s. Five of sixteen such
 cases were late.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A refusal fell due 4 s before the deadline. A leader may hold it up for 2 s, and its successor then needs three answers from slow agents.
 
 **Fix.** It falls due 5.5 s before the deadline. That holds for one faulty replica, and [not for two](bug-refusal-late-after-two-leaders.md).

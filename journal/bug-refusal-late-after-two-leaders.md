@@ -3,6 +3,8 @@
 **How it showed.** With five replicas and every agent a second slow, two leaders in a row sent only heartbeats as the refusal fell due. It was committed at up
 to 63.7 s. If they merely stop, it comes by 59.7 s.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** The 5.5 s that are [left for a refusal](bug-refusal-after-the-deadline.md) hold one wasted turn. Nothing wrong is served meanwhile: the last dispatch
 stays in force.
 

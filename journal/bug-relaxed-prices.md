@@ -3,6 +3,8 @@
 **How it showed.** Behind a full tie, an offer that rises from $60 to $3,000 over one MW sets a price a few cents under the exact $1,530. One of 1,600 small random markets had a price that was
 more than a cent from the exact problem's. The most that we have seen is $1.79/MWh on a stressed public grid with hard limits, and $3.58/MWh in markets that were drawn with steep offers.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Every limit gives way by 5 to 20 W, so that [prices are unique](unique-prices.md). The dispatch is the optimum of that altered problem, and where a price is very sensitive to a limit, those watts show.
 Among 13,000 small awkward workloads, the outside judge, which allows for the watts on a limit but not for those on an island's balance, failed two on this. At the buses that it named, their prices were $0.25 and $0.11 from the exact ones.
 The second had no steep offer: the watts on an interface moved two outputs by 240 W.

@@ -3,6 +3,8 @@
 **How it showed.** In the soak, replicas grew from 43 to 58 MB over dozens of amendments. A review measured 118 kB for each roster of 40 agents, and 885 kB with
 400. We have not run the soak again, so that may not be all of the growth.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Each roster had its own memos of checks and of aggregated keys, and a pool keeps all its rosters. A replica also kept up to 4,096 headers for each
 key that any replica had ever had.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In a region of three buses, an outage had a factor of 830 on a series capacitor. The central solve failed, and the region was left out. One of 462 workloads that were tuned to factors of 1,000 to 9,900 had intervals refused for the same reason.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** Outputs are published to six decimals, and a region checks its own pairs with those. It allowed 5 W for each unit of the factor. But after the outage, an output elsewhere on the loop can be magnified twenty times more than the lost flow is.
 
 **Fix.** A region now holds all its own pairs at its unrounded outputs, with no allowance for any factor. At the published outputs it holds those whose outage counts as checked, to 0.005 MW. An outage that magnifies rounding as this one does

@@ -2,6 +2,8 @@
 
 **How it showed.** It happened in 6 of 6 runs with four pools to a core, and in none with one.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Three tests must save a cold interval within 3.2 s, and ran while all the package's other pools started.
 
 **Fix.** They run by themselves, with the same limits. Other packages can still crowd them.

@@ -3,6 +3,8 @@
 **How it showed.** A fault test with a deadline of 20 s had failed, and its deadline had been lengthened. Put back as it was, it left an honest slow region out
 after 3.9 s, beside one agent that never converged.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The patience was a twelfth of the deadline, and the allowed delay at most half of that: 0.83 s. So the slow region was charged for every answer.
 
 **Fix.** The default patience is at least 2.1 s, or a ninth of the deadline if that is less. So a slow region's answers cost it nothing from 19 s on.

@@ -2,6 +2,8 @@
 
 **How it showed.** An agent whose answers were a second late, and which restarted just after the opening, was left out in ten drills of ten. Either trouble alone cost it nothing.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The agent needs three slow trips merely to rejoin, and its clock ran meanwhile. Its next three answers then had no allowed delay.
 
 **Fix.** Until the pool hurries, an agent that says it has just started has its time afresh, once in an interval. And only the first answer that it repeats lacks the allowed delay, since the sum of the time limits counts the other two in full.

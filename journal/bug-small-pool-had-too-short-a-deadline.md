@@ -3,6 +3,8 @@
 **How it showed.** A pool of four, as the deployment guide founds it, had a hostile agent, a slow region and one restart. At the default 60 s its interval was
 refused, for 12 of 18 times of the restart.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Under ten agents no quorum may be had without the slow region, so an answer can take three allowed delays. The sum then needs 117 s. Founders were
 only warned.
 

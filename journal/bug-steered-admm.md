@@ -3,6 +3,8 @@
 **How it showed.** By treating some reports as late, a leader with honest witnesses moved output or shortage in 61 of 160 intervals. It had once moved 349 MW of shortage, and a price by $8/MWh.
 The README excepted such pools from its tenth promise.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** ADMM rounds share equal offers by the path that they take, and stop too coarsely for the tilts and relaxations to fix the answer. The exact checks were made only in pools that bid.
 
 **Fix.** No ADMM round is ever the last. Once they have all but converged, regions bid what is within a cent of their price, and the exact checks hold in every pool.

@@ -5,6 +5,8 @@ N-1](central-solve.md). Nor does it count the 5 s that an agent may be given to 
 or the one allowed delay that it can gain by staying a round behind. We know no run that fails for it: six with a hostile agent, a
 fault and a slow region were saved in 26 to 44 s.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The sum was worked out before the market had contingencies.
 
 **Fix.** Still open. We worked it out with both. It comes to 50.5 s from the moment that the pool hurries, and 61 s with long audits.

@@ -3,6 +3,8 @@
 **How it showed.** Under N-1 a large region swells its neighbour's brief to 710 kB, and then declines or restarts. Each try draws a new dispatch with a new
 copy. The neighbour is left out at 1, 2 and 3 Mbit/s, and stays in at 6 and 10. With five replicas it is left out at 1 Mbit/s even if the large region is merely down.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** One region decides how many bytes another must read, and the reader has one patience for all its briefs in an interval. One copy takes 5.7 s at 1
 Mbit/s.
 

@@ -3,6 +3,8 @@
 **How it showed.** Two ties in series have the same emergency rating, and numbers that put their relaxations two microwatts apart in one interval. A leader priced the looser, the honest witnesses
 countersigned, and $140,000 an hour moved from one region to another. With numbers that nobody chose, we reckoned on [one in 10,000](last-digits.md#what-a-witness-does) of the intervals in which two limits fill together.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Only the relaxations say which of the two is priced. They are drawn from a range of 10 W, so now and then two are closer than a witness can measure a flow.
 
 **Fix.** Such an interval is a *close call*, and ends in the central solve, which witnesses repeat. A first cure looked only at the limits of the round, and the leader then left the tighter pair out of it.

@@ -3,6 +3,8 @@
 **How it showed.** We drew 4,000 small grids with one or two tuned capacitors, and ran an exact power flow on the published outputs. In 55, a line inside a region was over its rating, or over its listed overload, or under that,
 by more than 0.01 MW. The worst was 0.13 MW. We played five of them in a real pool, and it sealed all five. Each of the 55 had two capacitors.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** A loop between regions may magnify a transfer 1,000 times, and so may a loop inside a region. Nothing bounded their product, since an equivalent does not show the second.
 Outputs are published to the watt, so one region's rounding could move another's line by a million times as much. That region checks its lines at the scheduled angles, which lack the rounding.
 This is what was left of [the loop that carried a false 170 MW](floods.md#two-wild-figures). One such loop alone gave no wrong answer in those grids.

@@ -3,6 +3,8 @@
 **How it showed.** While a region's machine was being rebuilt, an amendment let its stand-in lapse. It had signed for 45.4 MW, came back with an empty folder,
 and bid 25.4 MW as fresh.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** An undispatched part does not say when the region last took part, which was the only evidence of a loss.
 
 **Fix.** An agent that starts and finds its region undispatched, having missed intervals, waits for a restatement. It need not if it watched those intervals

@@ -2,6 +2,8 @@
 
 **How it showed.** Most replicas and the agent at a tie's From end sealed a dispatch in which the tie was 500 MW over its rating, and listed no violation. The honest agent at the other end sealed it too.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** A dispatch lists a shared limit under one of its regions. The others were told of the overload, but were shown only a digest of what that region published.
 
 **Fix.** An agent or an auditor is shown the published overloads and `Listing` of each neighbour and partner that is present. It seals only if those have their shared ties, pairs and interfaces just as it

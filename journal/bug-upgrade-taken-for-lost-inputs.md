@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, and then in the tests below. A region whose loads dated from before its last dispatch sat out, until its operator had sent every list again.
 
+**Found by.** A developer or a second reader, while the review's bugs were being mended.
+
 **Cause.** Format 1 stored the date of the inputs that were last bid. A cure stored the last interval that the agent may have sealed, under the same name. A dispatch that covers
 the region in a later interval shows a loss, and an old disk had only the earlier number.
 

@@ -4,6 +4,8 @@
 with bids, and is left out under ADMM. Westmark's largest has 1,525. By [earlier arithmetic](floods.md#long-audits), the audit of a stand-in of about 1 MB would not fit such a line either.
 It only just does for the region of 2,900 lines, whose audit is put at 8.5 s. While that region is down, one hostile agent has the interval refused. So did a slow region that restarted, which [is fixed](bug-stand-in-fetched-for-every-dispatch.md).
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** Nothing ties a region's size to its line. It is given time for its lines and its large reports only until the pool hurries, because a hostile one could claim that time too.
 
 **Fix.** Still open. The larger region's line is full for the whole interval: its reports take 12 s, and its lines' terms are still on their way at 27 s. We had the replicas work those terms out

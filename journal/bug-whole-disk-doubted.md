@@ -3,6 +3,8 @@
 **How it showed.** An agent was down for four intervals, in which a neighbour left the pool, so its region became undispatched. It came back with its disk
 intact, said that inputs might be lost, and sat out until every list had been sent again.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** It was the price of [finding a real loss in that state](bug-undispatched-forgets.md). The agent is sent only the newest dispatch, which no longer says
 when the region last took part.
 

@@ -4,6 +4,8 @@
 1.2 MW of a shortage. With no help it moved 0.6 MW of a shortage in a pool of 12 GW, and [7.9 MW](last-digits.md#what-a-leader-can-still-move) on 10,000 buses. In a central solve, which any leader can bring
 about, it moved 0.8 MW among 400 equal offers.
 
+**Found by.** The review of 582b9f50.
+
 **Cause.** The allowances grow with the pool's largest figures and its highest price, but the tilt that orders equal shortages does not. Witnesses compared a central solve to 10 kW
 for each unit, and thousands of those add up.
 
