@@ -117,3 +117,33 @@ Each of these was read as a change against the test that it replaced. They were 
 - **The drill's attackers** drop their own core's detours, which only takes a way of undoing their plot from an honest machine. Accepted.
 - **`TestLeaderCannotBeginWithoutASilentFounder`** takes a second spelling of the region's name, from the liar's turn alone. It still demands a refusal, that region 4 is named, and that the attack was tried. Accepted.
   The same commit doubled the time that CI gives one package's tests, to 60 minutes. That bounds the whole run of a package, and is no test's own limit.
+
+## The cures that followed the testers' finds
+
+Testers who wrote none of these changes read each one.
+
+**These are weaker than before.**
+
+- **Three tests of the simulator, and the faults that `check/run` draws,** demanded a refusal with the agents away after most replicas had restarted. That refusal is [what forked history](bug-old-disks-refuse-without-the-agents.md).
+  The tests now let each agent send one status, and `check/run` pauses those replicas where it would have killed them. What they no longer demand is [an open bug](bug-refusal-late-after-most-replicas-restart.md), with a test of its own.
+- **The independent count of singular outages** accepts a range if the grid has a series capacitor, from what an outage's owner can see to what the whole network shows. So more outages can pass as unchecked. It is exact for any other grid.
+
+**These were found weaker, and were then made strict again.**
+
+- The referee took a replica's word that it was not anchored, and so excused the pool. It now counts one as anchored after 3 s in which it and a quorum were untroubled.
+- `check/run` counted a certificate inside a detour without verifying it. It now verifies it.
+- `TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn` had come to save no first bid, and to wait for the notes. It saves the first bid again, and waits for nothing.
+- `TestAReplicaThatIsCatchingUpGoesByTheOthersWordOnARefusalByRetiredKeys` had lost its case of a replica that has rejoined. That is now a test by itself.
+- `TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart` demanded that every region be covered, though it takes one down. It now demands that just that one is absent, and none before.
+- `TestAnAgentCannotKeepAReplicaWriting` could have passed without seeing a write. It now demands some.
+
+**These were accepted as strict, or stricter.**
+
+- **The tests of an agent's notes** expect 503 where they expected 204 with no majority in reach, which was [the bug](bug-confirmed-alone-and-lost.md). The test of a newcomer had pinned a bug too.
+- **`TestUnwrittenAcknowledgementMakesNoMajority`** gives its inputs before its faults, so that the full disk fails on the sealed dispatch and not on a note.
+- **The tests of refusals by retired keys** no longer let a confirmed lock vouch for one. That of five replicas has two new cases in which one commits alone.
+- **`TestTheTighterOfTwoLimitsHasThePriceThoughTheyDifferByAMilliwatt`** allows the central solve where the room is under 2 mW, and demands the same prices.
+- **`TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut`** is stricter as written. It passes because that outage is now published as unchecked.
+- **The harnesses of the optimiser's tests and surveys** follow what a real witness refuses, and end only on a round that was screened.
+- **The seed of `TestDamagedRawFilesCauseNoPanic`** gives its phase shifter a table of degrees.
+- **The simulator's fuzzer** knows three more kinds of message, so an old seed draws other frames. No pinned seed uses it.
