@@ -175,6 +175,7 @@ func TestAReplicaWhoseDiskWasLostIsUnsureOfItsNotesUntilItHasThemBack(t *testing
 			forged := b.note(1, 8)
 			forged.Count++
 			b.send(pool.Agent(1), &message.Note{Signed: forged})
+			expect("with a note that its agent did not sign", 1, true)
 			restart()
 			expect("after a restart", 1, true)
 			expect("with its agent's own note", 2, false)
