@@ -1,7 +1,7 @@
 package sim
 
 import (
-"slices"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,7 +75,7 @@ func TestARetiredKeyCannotSaveADispatchWhoseIntervalWasRefused(t *testing.T) {
 			return
 		}
 		p, hidden := refusedAndCompleted(t)
-		
+
 		if hidden.Verify(p.pool) == nil && hidden.BorneOut(p.pool, nil) {
 			t.Error(fooled)
 		}
