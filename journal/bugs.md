@@ -9,12 +9,14 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
+- [A liar that makes one replica forget a refusal stops the pool](bug-forgotten-refusal-stops-the-pool.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
 - [In a star, a refusal without the agents can come after the deadline](bug-late-refusal-in-a-star.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
+- [A forged lock on a refusal that only one replica signed stops the pool](bug-lock-that-one-replica-vouches-for.md)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
 - [A locked dispatch whose every copy is lost stops the pool for good](bug-lost-locked-dispatch.md)
 - [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
@@ -32,6 +34,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
 - [A replica on a snapshot, or a liar, can hide an agent's loss](bug-snapshot-hides-a-loss.md)
+- [In a star with the agents away, nothing is refused once a spoke has restarted](bug-spoke-restarts-in-a-star.md)
 - [The sum of the time limits does not hold for a large pool under N-1](bug-sum-omits-secure-central-solves.md)
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)

@@ -20,7 +20,8 @@ import (
 const refusedKey = "refusals"
 
 // refused holds the refusals that the party has signed for while it was not locked on them, each with the latest ballot
-// in which it did. To forget one only makes the party doubt more.
+// in which it did. To forget one makes the party doubt more. That is safe, but can stop the pool: see
+// journal/bug-forgotten-refusal-stops-the-pool.md.
 type refused struct {
 	interval uint64
 	list     []signedRefusal // the newest last
