@@ -127,6 +127,7 @@ Testers who wrote none of these changes read each one.
 - **Three tests of the simulator, and the faults that `check/run` draws,** demanded a refusal with the agents away after most replicas had restarted. That refusal is [what forked history](bug-old-disks-refuse-without-the-agents.md).
   The tests now let each agent send one status, and `check/run` pauses those replicas where it would have killed them. What they no longer demand is [an open bug](bug-refusal-late-after-most-replicas-restart.md), with a test of its own.
 - **The independent count of singular outages** accepts a range if the grid has a series capacitor, from what an outage's owner can see to what the whole network shows. So more outages can pass as unchecked. It is exact for any other grid.
+- **The test of RAW correction tables** first demanded an error if a table did not fit `COD`. It now demands the table's own axis, since [a published case has such tables](bug-shifter-held-at-one-angle.md).
 
 **These were found weaker, and were then made strict again.**
 

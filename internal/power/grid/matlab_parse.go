@@ -39,10 +39,12 @@ type parser struct {
 var (
 	branchingWords = []string{"if", "for", "parfor", "while", "switch", "try", "return"}
 	// A statement may follow one of these with no comma between.
-	leadingWords   = []string{"else", "try", "otherwise"}
+	leadingWords   = []string{"else", "try", "otherwise", "do"}
 	conditionWords = []string{"if", "elseif", "while", "for", "parfor", "switch", "case"}
+	// These end the statement before them, with no comma between.
+	closingWords = []string{"end", "endif", "endfor", "endwhile", "else", "elseif", "catch"}
 	// These run code wherever they stand.
-	evaluatingWords = []string{"eval", "evalc", "evalin", "feval", "assignin"}
+	evaluatingWords = []string{"eval", "evalc", "evalin", "feval", "assignin", "builtin"}
 	// These, and scripts, can change a variable that they are not seen to assign.
 	runningWords = []string{"eval", "evalc", "run", "source", "load"}
 	// Any other word that is a whole statement may be the name of a script.
@@ -124,10 +126,17 @@ func (p *parser) runsCode(first token) bool {
 	if second.text == "(" && ahead.next().text == ")" { // a script may be called so too
 		second = ahead.next()
 	}
-	if (second.endsStatement() || second.afterComma) && !endsWord[first.text[0]] {
+	if (second.endsStatement() || second.afterComma || slices.Contains(closingWords, second.text)) && !endsWord[first.text[0]] && first.text[0] != '.' {
 		return !slices.Contains(loneWords, first.text)
 	}
 	return second.text != "=" && slices.Contains(runningWords, first.text)
+}
+
+// increments reports whether a token begins Octave's ++ or -- of the case.
+func (p *parser) increments(t token) bool {
+	ahead := *p.scanner
+	text := t.text + ahead.next().text
+	return strings.HasPrefix(text, "++"+p.result) || strings.HasPrefix(text, "--"+p.result)
 }
 
 // endsValue reports whether a token may be the end of a value, and not an operator or an opening bracket.
@@ -173,15 +182,17 @@ func (p *parser) skip(first token) error {
 		if depth == 0 && t.text != "" && (begins || t.afterComma && t != first) && p.runsCode(t) {
 			return p.mayRunCode(t)
 		}
-		if ahead := *p.scanner; slices.Contains(evaluatingWords, t.text) && ahead.next().text == "(" {
+		if ahead := *p.scanner; slices.Contains(evaluatingWords, strings.TrimPrefix(t.text, "@")) && ahead.next().text != "=" {
 			return p.mayRunCode(t)
 		}
 		// After a condition, a statement may follow any value with no comma between.
 		begins = slices.Contains(leadingWords, t.text) || conditional && endsValue(t.text)
 		if slices.Contains(conditionWords, t.text) {
 			conditional, begins = true, false
+		} else if depth == 0 && t.afterComma {
+			conditional, begins = false, slices.Contains(leadingWords, t.text)
 		}
-		if strings.HasPrefix(t.text, "++"+p.result) || strings.HasPrefix(t.text, "--"+p.result) {
+		if p.increments(t) {
 			return p.computed(t)
 		}
 		if target.text != "" && (t.text == "++" || t.text == "--") {
