@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"sort"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -27,7 +30,8 @@ FILE of - is standard input. Reformatting a file is harmless; changing, adding
 or repeating any value is not. The exit status is 1 unless every file is genuine.
 
 A refusal that only the replicas signed could be forged with their keys once those
-are retired. Give such a file together with the dispatches before and after it.`,
+are retired. Give such a file together with the dispatches before and after it.
+A dispatch and a file that gives its interval another outcome are both rejected.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
   curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
 		Args: atLeastArgs(1),
@@ -79,11 +83,14 @@ func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) 
 		}
 		verdicts = append(verdicts, v)
 	}
-	failed := 0
 	for _, v := range verdicts {
 		if v.outcome != nil && !v.outcome.BorneOut(p, outcomes) {
 			v.reject(fmt.Errorf("%w; it counts only if given together with the dispatches before and after it", client.ErrRetiredKeys))
 		}
+	}
+	rejectRivals(verdicts)
+	failed := 0
+	for _, v := range verdicts {
 		if !v.Genuine {
 			failed++
 		}
@@ -100,6 +107,28 @@ func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) 
 		return fmt.Errorf("%d of %s did not verify", failed, plural(len(files), "file", "files"))
 	}
 	return nil
+}
+
+// rejectRivals rejects both files if one is a dispatch, and the other gives its interval another outcome.
+func rejectRivals(verdicts []*verdict) {
+	saved := slices.DeleteFunc(slices.Clone(verdicts), func(v *verdict) bool { return v.outcome == nil || !v.outcome.Saved() })
+	slices.SortStableFunc(saved, func(a, b *verdict) int { return cmp.Compare(a.outcome.Last(), b.outcome.Last()) })
+	rivals := map[*verdict]string{}
+	for _, v := range verdicts {
+		if v.outcome == nil {
+			continue
+		}
+		first, last := v.outcome.Span()
+		i := sort.Search(len(saved), func(i int) bool { return saved[i].outcome.Last() >= first })
+		for ; i < len(saved) && saved[i].outcome.Last() <= last; i++ {
+			if other := saved[i]; other.outcome.Digest() != v.outcome.Digest() {
+				rivals[v], rivals[other] = other.File, v.File
+			}
+		}
+	}
+	for v, other := range rivals {
+		v.reject(fmt.Errorf("its signatures are genuine, but %s has another outcome for the same interval", other))
+	}
 }
 
 func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {

@@ -75,7 +75,6 @@ func TestARetiredKeyCannotSaveADispatchWhoseIntervalWasRefused(t *testing.T) {
 			return
 		}
 		p, hidden := refusedAndCompleted(t)
-
 		if hidden.Verify(p.pool) == nil && hidden.BorneOut(p.pool, nil) {
 			t.Error(fooled)
 		}
@@ -127,25 +126,28 @@ func TestARetiredKeyCannotSaveADispatchWhoseIntervalWasRefused(t *testing.T) {
 			t.Error(fooled)
 		}
 	})
-	t.Run("a replica that repairs the record", func(t *testing.T) {
-		if openbug.Expect(t, fooled) {
-			return
+}
+
+func TestADispatchThatARetiredKeyCompletedRepairsNoRefusal(t *testing.T) {
+	t.Parallel()
+	p, hidden := refusedAndCompleted(t)
+	victim, liar := p.replicas[0], p.replicas[2]
+	heal := p.hatch(func(pk packet) []packet {
+		if _, repairs := pk.Message.(*message.Repair); repairs && pk.From == liar.party {
+			return carrying(pk, &message.Repair{Outcome: *hidden})
 		}
-		p, hidden := refusedAndCompleted(t)
-		victim, liar := p.replicas[0], p.replicas[2]
-		p.hatch(func(pk packet) []packet {
-			if _, repairs := pk.Message.(*message.Repair); repairs && pk.From == liar.party {
-				return carrying(pk, &message.Repair{Outcome: *hidden})
-			}
-			return []packet{pk}
-		})
-		rotRecordOf(victim, 2)
-		p.input(victim, victim.process, func() { victim.replica.Repair(2) })
-		p.idle(5 * time.Second)
-		if o := p.outcomeAt(victim, 2); o != nil && o.Saved() {
-			t.Error(fooled)
-		}
+		return []packet{pk}
 	})
+	rotRecordOf(victim, 2)
+	p.input(victim, victim.process, func() { victim.replica.Repair(2) })
+	p.idle(5 * time.Second)
+	if o := p.outcomeAt(victim, 2); o != nil && o.Saved() {
+		t.Fatal("the dispatch has replaced the refusal")
+	}
+	heal() // the refusal rests on retired keys, so both peers must send it
+	if p.idle(5 * time.Second); p.outcomeAt(victim, 2) == nil {
+		t.Error("the refusal is not back in the ledger")
+	}
 }
 
 // Only a dispatch that is confirmed under the roster in force shows that history has forked.
