@@ -43,7 +43,9 @@ func gatewaysOf(r *grid.Region) gateways {
 // only repeated the old model's figure gives way to the new model's. Nobody but the operator can say what takes the place of any other.
 func (in *Inputs) checkGateways(stored map[string][]byte) error {
 	var was gateways
-	_ = json.Unmarshal(stored[outsideKey], &was) // a new store has none
+	_ = json.Unmarshal(stored[outsideKey], &was) // a region that has had no model has none
+	// Nor has a store of an earlier program, whatever its model. That names no pool either.
+	known := stored[outsideKey] != nil || stored[poolKey] != nil
 	is := gatewaysOf(in.base)
 	encoded, _ := json.Marshal(is)
 	if bytes.Equal(encoded, stored[outsideKey]) || was.Model == "" && is.Model == "" {
@@ -51,7 +53,8 @@ func (in *Inputs) checkGateways(stored map[string][]byte) error {
 	}
 	stale := func(bus int) bool { // loads for a bus that has left are passed over, but it may return
 		_, wasGateway := was.LoadsMW[bus]
-		return wasGateway && was.Model != is.Model
+		_, isGateway := is.LoadsMW[bus]
+		return known && (wasGateway || isGateway) && was.Model != is.Model
 	}
 	refuse := func(interval uint64, bus int) error {
 		return fmt.Errorf("the agent holds a load of interval %d for bus %d, a gateway, but the model of the networks outside the pool has changed since: "+
@@ -65,7 +68,8 @@ func (in *Inputs) checkGateways(stored map[string][]byte) error {
 	next := maps.Clone(in.given)
 	for n, g := range in.given {
 		for _, l := range g.Loads {
-			if stale(l.Bus) && math.Abs(l.MW-was.LoadsMW[l.Bus]) > repeatMW {
+			// The load of an ordinary bus that has become a gateway has passed to the network outside, and gives way too.
+			if modelMW, wasGateway := was.LoadsMW[l.Bus]; stale(l.Bus) && wasGateway && math.Abs(l.MW-modelMW) > repeatMW {
 				return refuse(n, l.Bus)
 			}
 		}

@@ -1,0 +1,13 @@
+# A member's bus kept its own load when it became a gateway
+
+**How it showed.** A bus with 120 MW of load passed from a member to a network outside the pool, and became that member's gateway. Every later dispatch had 617 MW of generation for 550 MW of load, with no violation and no warning.
+
+**Found by.** A tester, on real processes, while attacking [the cure for a gateway's old load](bug-gateway-load-outlived-its-model.md).
+
+**Cause.** That cure looked only at the buses that had been gateways under the old model. A region with no model stored nothing to compare with.
+
+**Fix.** A store that names its pool but no model has had none. At a change of model, the loads that requests gave for a new gateway are dropped too. A row for it in `loads.csv` keeps the agent from starting, as for any gateway.
+
+**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad`.
+
+**Cost.** None.
