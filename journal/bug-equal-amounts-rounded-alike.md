@@ -11,10 +11,10 @@ so was one in which 701 equal loads shared a shortage behind one full line.
 **Cause.** Each amount went to its nearest watt. Equal units, and equal loads that share a shortage, have equal amounts, so their errors added up to tens or hundreds of watts. The bounds on capacitors assume a few watts.
 The [check in the central solve](bug-loop-that-resonates-inside-a-region.md) sees no pair and no absent region's rounding, and can only leave a region out.
 
-**Fix.** A region now rounds some amounts to the watt on their other side, so that the errors cancel: at each bus, and from bus to bus along its lines. So its rounding adds up to about a watt, however many units it has.
+**Fix.** A region now rounds some amounts to the watt on their other side, so that the errors cancel: at each bus, and from bus to bus along its lines. So its rounding adds up to about a watt, but for the amounts that are described below.
 The rule is fixed, and an answer to a central solve is held to it. A proof of format 1 is still judged by the old rule.
 
-An amount that is within a hundredth of a watt of a whole one is never moved away, since a load that is served must not be listed as short. A thousand equal amounts of that kind can still add up to 10 W.
+An amount that is within a hundredth of a watt of a whole one is never moved away, since a load that is served must not be listed as short. A thousand equal amounts of that kind can still add up to 10 W. With thousands, both the overload and the region that is left out come back, and [that is still open](bug-equal-amounts-near-a-whole-watt.md).
 
 **Test.** `TestTheRoundingOfEqualUnitsBreaksNoPairBesideACapacitor`, `TestTheRoundingOfAHeldRegionsEqualUnitsOverloadsNoTie`, `TestARegionWithEqualUnitsIsNotLeftOutForAnothersCapacitor`,
 `TestARegionIsNotLeftOutForTheRoundingOfAShortageThatItsEqualLoadsShare` and `TestOutputsThatAllGoToTheirNearestWattFollowOnlyInFormat1` in `internal/power/coordinator`.

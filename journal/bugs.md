@@ -6,12 +6,15 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 ## Open, or mended only in part
 
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
+- [A region with a very sensitive line is left out for the central solve's own error](bug-central-solve-fails-on-a-sensitive-line.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
+- [Thousands of equal amounts that are milliwatts from a whole watt are still all rounded the same way](bug-equal-amounts-near-a-whole-watt.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
 - [A liar that makes one replica forget a refusal stops the pool](bug-forgotten-refusal-stops-the-pool.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
+- [An island's last watts overload a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
 - [In a star, a refusal without the agents can come after the deadline](bug-late-refusal-in-a-star.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)

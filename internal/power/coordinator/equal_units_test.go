@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/region"
 )
@@ -59,6 +60,41 @@ func TestARegionWithEqualUnitsIsNotLeftOutForAnothersCapacitor(t *testing.T) {
 			t.Errorf("at %v MW these are left out: %v", rateMW, iv.leftOut)
 		}
 	}
+}
+
+// nearlyWholeRateMW is the rating for tie 1 of farms, just over 200 MW, at which each of region 4's units runs 9 mW above a whole watt.
+func nearlyWholeRateMW(gain float64, units int) float64 {
+	eachWatts := math.Floor((100-200/gain)/float64(units)*1e6) + 0.009
+	return (100 - eachWatts*float64(units)/1e6) * gain
+}
+
+func TestTheRoundingOfEqualUnitsThatAreMilliwattsFromAWholeWattBreaksNoPair(t *testing.T) {
+	if openbug.Expect(t, `tie 1 would be 0\.015\d* MW over after the outage`) {
+		return
+	}
+	const gain, units = 431, 4000
+	rateMW := nearlyWholeRateMW(gain, units)
+	data := farms(gain, units, true, 0, rateMW)
+	iv, err := newTestPool().play(data)
+	if iv.results == nil || iv.security(data).Singular > 0 {
+		t.Fatalf("there is no dispatch, or its outage is unchecked: %v", err)
+	}
+	sentMW := 100.0 // from bus 1 to bus 2, whose load is otherwise served by region 4
+	for _, g := range iv.results[4].Outputs.Gens {
+		sentMW -= g.MW
+	}
+	if mw := gain*sentMW - rateMW - iv.security(data).OverMW[1]; mw > 0.01 {
+		t.Errorf("tie 1 would be %.3g MW over after the outage, and that is not listed", mw)
+	} else if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARegionWhoseEqualUnitsAreMilliwattsFromAWholeWattIsNotLeftOutForAnothersCapacitor(t *testing.T) {
+	if openbug.Expect(t, `honest region 4 would be left out .* last decimals would move a flow`) {
+		return
+	}
+	newTestPool().solve(t, farms(431, 2501, false, nearlyWholeRateMW(431, 2501), 0))
 }
 
 // Each load has a bus of its own, on one of two feeders. The feeders' buses are numbered by turns, and each of the first one's loads is short by just under half a watt more than a whole number.
