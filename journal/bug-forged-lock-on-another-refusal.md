@@ -10,4 +10,4 @@
 
 **Test.** `TestHavingSignedOneRefusalVouchesForNoLockOnAnother`, `TestALockByRetiredKeysRefusesNoLaterIntervalUntilItsTimeIsUp` and `TestAVoterVouchesForEachOfTheLastRefusalsThatItHasSignedAndForNoOther`. In `TestNoCallerGetsTwoOutcomesOrAVoucherByForgingLocksWithRetiredKeys`, the signer's hostile caller now changes keys and forges locks. The tester's pools now refuse interval 2 truly, and save interval 3.
 
-**Cost.** A voter stores up to 64 digests for the open interval, which is about 3 kB. If it has signed more, it takes an older lock by retired keys only from a majority, as it does after losing its disk. That cannot give a pool a wrong outcome, but a liar can use it to [stop the pool](bug-forgotten-refusal-stops-the-pool.md).
+**Cost.** A voter stores a digest for each refusal of the open interval. At first it kept only 64, which let a liar [stop the pool](bug-forgotten-refusal-stops-the-pool.md). Now only an agent has that bound.

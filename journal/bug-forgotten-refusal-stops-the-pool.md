@@ -1,20 +1,17 @@
-# A liar that makes one replica forget a refusal stops the pool
+# A liar that made one replica forget a refusal stopped the pool
 
 **How it showed.** The agents were away. In its own turn, replica 3 had both witnesses sign a refusal, and kept that genuine lock to itself. It then had replica 2 alone sign 66 refusals that differed in their reason, which took about a minute. Replica 1 was given a new key, as a matter of routine. The liar showed it the lock and fell silent, and all the agents returned. Nothing was saved or refused again. The liar used no key but its own, and no message was lost. With 8 refusals the pool resumed.
 
-**Found by.** A tester, on real processes. It is a regression: before [the cure of a wrong refusal](bug-forged-lock-on-another-refusal.md), the same pool resumed.
+**Found by.** A tester, on real processes. It was a regression: before [the cure of a wrong refusal](bug-forged-lock-on-another-refusal.md), the same pool resumed.
 
-**Cause.** A voter remembers only the last 64 refusals that it has signed. Replica 1 vouches for the lock and replica 2 no longer can, so they [never agree](bug-lock-that-one-replica-vouches-for.md).
+**Cause.** A voter remembered only the last 64 refusals that it had signed. Replica 1 vouched for the lock and replica 2 no longer could, so they [never agreed](bug-lock-that-one-replica-vouches-for.md).
 
-**Fix.** Still open. The pool goes on once the liar is [replaced](../docs/runbook.md#replacing-a-dead-replica). The earlier cure stays, because a wrong refusal is the worse harm. These cures were considered, and none was run:
+**Fix.** A replica now forgets no refusal while its interval is open. It still vouches only for what it has signed, so the argument for one outcome is unchanged. An agent keeps the bound. It signs as fast as a leader asks, and a lock by the replicas alone never needed its signature.
 
-- A voter could forget nothing. But the liar chooses the reasons, and keeps the interval open for as long as the agents are away. It would then decide how large a record grows that is written again with every signature. A larger bound only makes it wait longer.
-- A voter could sign no more once its memory is full. The liar would then fill it, and an overdue interval could never be refused, even with no change of keys. A ration for each turn bounds nothing, since turns go on. A ration for each leader, in which only a leader's own refusals count against it, would at last be used up by honest leaders in a long outage.
-- A voter could store the latest ballot that it has forgotten, and vouch for any lock up to that one. It would again vouch for refusals that nobody has signed. To be safe it must also store the last interval that those refusals covered, and the header that its signer sees does not give that.
-- A refusal for time could have one fixed reason, so that a voter need only store the last interval that it has agreed to refuse. Readers would lose the reason, and refusals of an infeasible interval would still need a list.
+Two other cures were rejected. If a replica signed no more once its memory was full, a liar could fill it, and an overdue interval could never be refused. If it vouched for any lock up to the latest ballot that it had forgotten, it would again vouch for refusals that nobody had signed.
 
-The cure that is sketched for [the forged lock](bug-lock-that-one-replica-vouches-for.md) would mend this too, and looks the most promising.
+A liar with a retired key can [still stop the pool](bug-lock-that-one-replica-vouches-for.md) in a like way.
 
-**Test.** `TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool` is expected to fail. `TestALockThatBothHonestReplicasRememberOutlastsAChangeOfKeys` plays the same with 8 refusals, and passes.
+**Test.** `TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool` and `TestAReplicaForgetsNoRefusalOfTheOpenInterval`. The tester's pool now resumes.
 
-**Cost.** None.
+**Cost.** A replica's list has no fixed bound, and is written whole with each refusal that it signs. An entry takes about 40 bytes. Without a quorum of the agents a witness waits 300 ms before it signs, so a liar can add at most about 12 MB for each day that they stay away. Such writes would slow the replica, and we have not measured by how much. With a quorum, the next honest leader closes the interval. The list is dropped when the replica first signs a refusal of a later interval.

@@ -11,7 +11,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A CSV file that was cut off was bid](bug-cut-file.md)
 - [Thousands of equal amounts that are milliwatts from a whole watt are still all rounded the same way](bug-equal-amounts-near-a-whole-watt.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
-- [A liar that makes one replica forget a refusal stops the pool](bug-forgotten-refusal-stops-the-pool.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
 - [An island's last watts overload a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
@@ -98,6 +97,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The rule against floods of pairs left out their victim](bug-flood-blamed-on-its-victim.md)
 - [A replica could make an honest one's messages wait behind its own](bug-flood-through-a-carrier.md)
 - [A lock that retired keys had forged got a feasible interval refused](bug-forged-lock-on-another-refusal.md)
+- [A liar that made one replica forget a refusal stopped the pool](bug-forgotten-refusal-stops-the-pool.md)
 - [In an upgraded pool, retired keys could still forge a refusal that `tieline verify` took](bug-forged-refusal-of-format-1.md)
 - [An agent whose disk was full confirmed inputs of which no note went out](bug-full-disk-confirms.md)
 - [Without one gateway's holder, the pool served a load that was nowhere](bug-gateway-leaves.md)

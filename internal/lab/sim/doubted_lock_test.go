@@ -109,10 +109,7 @@ func TestALockThatBothHonestReplicasRememberOutlastsAChangeOfKeys(t *testing.T) 
 // The liar uses no key but its own.
 func TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `nothing is committed`) {
-		return
-	}
-	lockAndMoreRefusals(t, limits.RefusalsRemembered)
+	lockAndMoreRefusals(t, limits.RefusalsRemembered+2)
 }
 
 func TestAForgedLockOnARefusalThatOneReplicaSignedCannotStopThePool(t *testing.T) {

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -20,8 +21,8 @@ import (
 const refusedKey = "refusals"
 
 // refused holds the refusals that the party has signed for while it was not locked on them, each with the latest ballot
-// in which it did. To forget one makes the party doubt more. That is safe, but can stop the pool: see
-// journal/bug-forgotten-refusal-stops-the-pool.md.
+// in which it did. A replica forgets none while the interval is open, or it could doubt a genuine lock that a peer
+// holds, and neither could lead the other. An agent need not have signed such a lock at all, so it keeps only the newest.
 type refused struct {
 	interval uint64
 	list     []signedRefusal // the newest last
@@ -32,17 +33,20 @@ type signedRefusal struct {
 	ballot signed.Ballot
 }
 
-func (f *refused) add(h *signed.Header) {
+func (f *refused) add(h *signed.Header, self pool.Party) {
 	if f.interval != h.Interval {
 		*f = refused{interval: h.Interval}
 	}
 	others := slices.DeleteFunc(slices.Clone(f.list), func(r signedRefusal) bool { return r.digest == h.Update })
-	f.list = append(others[max(0, len(others)+1-limits.RefusalsRemembered):], signedRefusal{h.Update, h.Ballot()})
+	f.list = append(others, signedRefusal{h.Update, h.Ballot()})
+	if !self.IsReplica() {
+		f.list = f.list[max(0, len(f.list)-limits.RefusalsRemembered):]
+	}
 }
 
 func (f *refused) Code(c *wire.Coder) {
 	wire.Uint(c, &f.interval)
-	wire.List(c, &f.list, limits.RefusalsRemembered)
+	wire.List(c, &f.list, math.MaxInt)
 }
 
 func (r *signedRefusal) Code(c *wire.Coder) {
@@ -77,7 +81,7 @@ func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.
 		return err
 	}
 	if h.Refuses && !s.lockedOn(h) {
-		s.refused.add(h)
+		s.refused.add(h, s.self)
 		out.Put(refusedKey, &s.refused)
 	}
 	return nil

@@ -154,3 +154,23 @@ func TestAReplicaEndsATurnBeforeItHasRejoinedOnlyToReachOneThatRetiredKeysBegan(
 		}
 	}
 }
+
+func TestAReplicaForgetsNoRefusalOfTheOpenInterval(t *testing.T) {
+	b := ready(t)
+	var locks []*signed.Lock
+	for i := range uint64(3 * limits.RefusalsRemembered) {
+		l := b.lockOfTheReplicas(fmt.Sprint("reason ", i), 10+i)
+		b.want(nil, errorOf(b.r.Countersign(&l.Certificate.Header, nil, bare{}, b.out)))
+		locks = append(locks, l)
+	}
+	restarted, err := NewReplica(Config{ID: b.r.self.ID, Pool: b.p.Pool, Random: rand.Reader, Stored: b.out.Store})
+	b.want(nil, err)
+	for i, l := range locks {
+		if !restarted.MayHaveSigned(l) {
+			t.Fatalf("it has forgotten refusal %d", i)
+		}
+	}
+	if restarted.MayHaveSigned(b.lockOfTheReplicas("forged", 6)) {
+		t.Error("signing for many refusals vouches for another")
+	}
+}
