@@ -6,8 +6,8 @@
 
 **Cause.** The reader runs no code, and so must turn away any that could change the grid. It dropped commas, and looked only at the first word of a line. It also took names to have no bearing on the answer.
 
-**Fix.** It looks at every statement, after a comma, a condition or `else` too, and for `eval` and its like wherever they stand. Two more testers each found forms that the cure before had missed, so there may be others: the reader knows the ways that we have thought of, and is no parser of MATLAB. It knows a script that is called with empty brackets, and Octave's `++`. Names that have been read may not be assigned again. We had no MATLAB or Octave to compare with.
+**Fix.** It looks at every statement, after a comma, a condition or `else` too, and for `eval` and its like wherever they stand. Three more testers each found forms that the cure before had missed, and one of those is still open: `cellfun('eval', ...)`. The reader lists what is forbidden. A list of what is allowed would end this, and has not been tried. It knows a script that is called with empty brackets, and Octave's `++`. Names that have been read may not be assigned again. We had no MATLAB or Octave to compare with.
 
-**Test.** `TestCodeThatCouldChangeACaseIsFoundWhereverItStands`.
+**Test.** `TestCodeThatCouldChangeACaseIsFoundWhereverItStands`. `TestCodeThatACaseNamesOnlyInAStringIsFound` is expected to fail.
 
-**Cost.** Such a case must be written out again with `savecase`.
+**Cost.** Such a case must be written out again with `savecase`. So must one with some harmless lines, such as `if x, warning off; end`.

@@ -6,8 +6,8 @@
 
 **Cause.** That cure looked only at the buses that had been gateways under the old model. A region with no model stored nothing to compare with.
 
-**Fix.** A store that names its pool but no model has had none. At a change of model, the loads that requests gave for a new gateway are dropped too. A row for it in `loads.csv` keeps the agent from starting, as for any gateway.
+**Fix.** The store always says which model it is under, if only none. Our first cure took a store that named its pool but no model to have had none, and a second tester had an upgrade drop a gateway's confirmed loads so. At a change of model, the loads that requests gave for a new gateway are dropped too. A row for it in `loads.csv` keeps the agent from starting, as for any gateway.
 
-**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad`.
+**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad` and `TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel`.
 
-**Cost.** None.
+**Cost.** One small write at an agent's first start.

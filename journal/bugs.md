@@ -7,6 +7,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
 - [A region with a very sensitive line is left out for the central solve's own error](bug-central-solve-fails-on-a-sensitive-line.md)
+- [Code in a MATPOWER case was passed over unless it began its line](bug-code-hidden-in-a-case.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
 - [Thousands of equal amounts that are milliwatts from a whole watt are still all rounded the same way](bug-equal-amounts-near-a-whole-watt.md)
@@ -32,6 +33,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
 - [The watts by which limits give way can move a price by more than a cent](bug-relaxed-prices.md)
+- [A retired key can complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
 - [Beside a series capacitor, the bus prices did not follow from the published shadow prices](bug-shadow-price-with-too-few-decimals.md)
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
@@ -66,7 +68,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The client went on asking replicas that had been replaced](bug-client-asks-old-sites.md)
 - [Parties that started on an old time stayed stopped once their clocks were right](bug-clocks-that-stood-still.md)
 - [A folder that had been closed could still be locked](bug-closed-folder-still-locked.md)
-- [Code in a MATPOWER case was passed over unless it began its line](bug-code-hidden-in-a-case.md)
 - [Inputs that were confirmed while no replica was in reach could be lost unseen](bug-confirmed-alone-and-lost.md)
 - [An operator's console showed every congested tie as out of service](bug-congested-tie-shown-out-of-service.md)
 - [A convicted key could make every replica check proofs without end](bug-convicted-key-made-others-compute.md)
@@ -97,8 +98,9 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The rule against floods of pairs left out their victim](bug-flood-blamed-on-its-victim.md)
 - [A replica could make an honest one's messages wait behind its own](bug-flood-through-a-carrier.md)
 - [A lock that retired keys had forged got a feasible interval refused](bug-forged-lock-on-another-refusal.md)
-- [A liar that made one replica forget a refusal stopped the pool](bug-forgotten-refusal-stops-the-pool.md)
 - [In an upgraded pool, retired keys could still forge a refusal that `tieline verify` took](bug-forged-refusal-of-format-1.md)
+- [A liar that made one replica forget a refusal stopped the pool](bug-forgotten-refusal-stops-the-pool.md)
+- [A second history went unnoticed while it was just as long as the first](bug-fork-of-equal-length.md)
 - [An agent whose disk was full confirmed inputs of which no note went out](bug-full-disk-confirms.md)
 - [Without one gateway's holder, the pool served a load that was nowhere](bug-gateway-leaves.md)
 - [A gateway's load outlived the model that it was given under](bug-gateway-load-outlived-its-model.md)
@@ -151,6 +153,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An agent bid a model of the outside that was not the enrolled one](bug-outside-model-not-enrolled.md)
 - [`tieline status` gave a crossed interface's overload twice](bug-overload-shown-twice.md)
 - [An interface whose limits cross was listed with more overload than any region suffered](bug-overstated-crossing.md)
+- [A member's bus kept its own load when it became a gateway](bug-own-bus-became-a-gateway.md)
 - [Retired keys could commit a refusal that only one replica had confirmed](bug-own-lock-vouches-for-retired-keys.md)
 - [A pair in a third region's name was checked by nobody](bug-ownerless-pair.md)
 - [A padded brief kept an agent computing for over a minute](bug-padded-brief-held-an-agent.md)

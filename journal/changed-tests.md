@@ -146,5 +146,8 @@ Testers who wrote none of these changes read each one.
 - **`TestTheTighterOfTwoLimitsHasThePriceThoughTheyDifferByAMilliwatt`** allows the central solve where the room is under 2 mW, and demands the same prices.
 - **`TestRoundedOutputsBesideAFactorOfHundredsLeaveNoRegionOut`** is stricter as written. It passes because that outage is now published as unchecked.
 - **The harnesses of the optimiser's tests and surveys** follow what a real witness refuses, and end only on a round that was screened.
+- **Two tests of how much an agent stores** leave one more key of bookkeeping out of their count, that of the outside model. The tester who found the bug proposed this.
+- **`TestARegionWhoseLinesMagnifyANeighboursRoundingIsTheOneThatIsLeftOut`** has other units, since equal ones no longer round alike. It makes the same demand.
+- **The signer's hostile caller** has a new search with forged locks, which exempts a forged refusal from one check. The older searches are as strict as they were.
 - **The seed of `TestDamagedRawFilesCauseNoPanic`** gives its phase shifter a table of degrees.
 - **The simulator's fuzzer** knows three more kinds of message, so an old seed draws other frames. No pinned seed uses it.

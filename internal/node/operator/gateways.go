@@ -43,12 +43,11 @@ func gatewaysOf(r *grid.Region) gateways {
 // only repeated the old model's figure gives way to the new model's. Nobody but the operator can say what takes the place of any other.
 func (in *Inputs) checkGateways(stored map[string][]byte) error {
 	var was gateways
-	_ = json.Unmarshal(stored[outsideKey], &was) // a region that has had no model has none
-	// Nor has a store of an earlier program, whatever its model. That names no pool either.
-	known := stored[outsideKey] != nil || stored[poolKey] != nil
+	_ = json.Unmarshal(stored[outsideKey], &was)
+	known := stored[outsideKey] != nil // a new store names no model, and nor does one of an earlier program
 	is := gatewaysOf(in.base)
 	encoded, _ := json.Marshal(is)
-	if bytes.Equal(encoded, stored[outsideKey]) || was.Model == "" && is.Model == "" {
+	if bytes.Equal(encoded, stored[outsideKey]) {
 		return nil
 	}
 	stale := func(bus int) bool { // loads for a bus that has left are passed over, but it may return

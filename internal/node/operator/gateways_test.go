@@ -62,19 +62,24 @@ func TestAnOperatorsOwnLoadForAGatewayDoesNotOutliveItsModel(t *testing.T) {
 }
 
 func TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad(t *testing.T) {
-	inAPool := func() *fixture {
-		f := newFixture(t)
-		f.expect(f.store.Write([]disk.Change{{Key: poolKey, Value: []byte("a pool")}}), nil) // as at any real agent's first start
-		return f
-	}
-	f := inAPool()
+	f := newFixture(t)
 	f.expect(f.Put(1, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 11}, {Bus: 2, MW: 120}}}), nil)
 	f.expect(f.restartUnder("new", 50), nil)
 	f.expectLoads(1, true, 11, 50)
 
-	f = inAPool()
+	f = newFixture(t)
 	f.expect(f.writeLoads("1,2,120\n"), nil)
 	if err := f.restartUnder("new", 50); err == nil || !strings.Contains(err.Error(), "bus 2") {
 		t.Errorf("its file has a row for that bus, and the start gives %v", err)
 	}
+}
+
+// An earlier program's store names no model. A crash in the first start may leave it naming its pool all the same.
+func TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.restartUnder("same", 80), nil)
+	f.expect(f.Put(1, 0, load(2, 75)), nil)
+	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}, {Key: poolKey, Value: []byte("a pool")}}), nil)
+	f.expect(f.restartUnder("same", 80), nil)
+	f.expectLoads(1, true, 10, 75)
 }

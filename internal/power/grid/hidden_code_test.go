@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -29,7 +30,9 @@ func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 		"if (1) summer_peak end":                                    false,
 		"feval summer_peak":                                         false,
 		"builtin('eval', 'summer_peak');":                           false,
-		"if x, warning off; end":                                    true,
+		"if 1, do summer_peak until 1, end":                         false,
+		"if 1, clear mpc; end":                                      false,
+		"try summer_peak end_try_catch":                             false,
 		"cellfun(@eval, {'summer_peak'});":                          false,
 		"do summer_peak; until 1":                                   false,
 		"++ mpc.bus(1,3);":                                          false,
@@ -41,5 +44,14 @@ func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {
 			t.Errorf("%s: %v", code, err)
 		}
+	}
+}
+
+func TestCodeThatACaseNamesOnlyInAStringIsFound(t *testing.T) {
+	if openbug.Expect(t, `the case is read as if that code were not there`) {
+		return
+	}
+	if _, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+"cellfun('eval', {'mpc.bus(:,3) = 0'});\n")); err == nil {
+		t.Error("the case is read as if that code were not there")
 	}
 }

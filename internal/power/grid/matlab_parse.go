@@ -42,7 +42,7 @@ var (
 	leadingWords   = []string{"else", "try", "otherwise", "do"}
 	conditionWords = []string{"if", "elseif", "while", "for", "parfor", "switch", "case"}
 	// These end the statement before them, with no comma between.
-	closingWords = []string{"end", "endif", "endfor", "endwhile", "else", "elseif", "catch"}
+	closingWords = []string{"end", "endif", "endfor", "endwhile", "else", "elseif", "catch", "until", "end_try_catch"}
 	// These run code wherever they stand.
 	evaluatingWords = []string{"eval", "evalc", "evalin", "feval", "assignin", "builtin"}
 	// These, and scripts, can change a variable that they are not seen to assign.
@@ -189,8 +189,6 @@ func (p *parser) skip(first token) error {
 		begins = slices.Contains(leadingWords, t.text) || conditional && endsValue(t.text)
 		if slices.Contains(conditionWords, t.text) {
 			conditional, begins = true, false
-		} else if depth == 0 && t.afterComma {
-			conditional, begins = false, slices.Contains(leadingWords, t.text)
 		}
 		if p.increments(t) {
 			return p.computed(t)
