@@ -8,6 +8,8 @@
 
 **Fix.** The store always says which model it is under, if only none. Our first cure took a store that named its pool but no model to have had none, and a second tester had an upgrade drop a gateway's confirmed loads so. At a change of model, the loads that requests gave for a new gateway are dropped too. A row for it in `loads.csv` keeps the agent from starting, as for any gateway.
 
-**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad` and `TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel`.
+One case is still open, and a third tester showed it. An earlier program's store names no model, so nothing is dropped if the model changes in the same restart as the upgrade. Refusing to start on such a store, if it has a gateway's load, might cure that, and has not been tried.
+
+**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad` and `TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel`. `TestABusThatBecomesAGatewayInTheSameRestartAsAnUpgradeDoesNotKeepItsOwnLoad` is expected to fail.
 
 **Cost.** One small write at an agent's first start.

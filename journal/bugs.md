@@ -26,6 +26,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A network that magnifies only a hundred times is turned away](bug-one-loop-counted-twice.md)
 - [An outage beside a series capacitor was not guarded against, though it could have been](bug-outage-beside-a-capacitor-not-guarded.md)
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
+- [A member's bus kept its own load when it became a gateway](bug-own-bus-became-a-gateway.md)
 - [A priced pair lapses if its absent region's outage magnifies over ten thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
 - [A region that had been undispatched came back with no ramp limits](bug-ramp-lost-while-undispatched.md)
@@ -153,7 +154,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An agent bid a model of the outside that was not the enrolled one](bug-outside-model-not-enrolled.md)
 - [`tieline status` gave a crossed interface's overload twice](bug-overload-shown-twice.md)
 - [An interface whose limits cross was listed with more overload than any region suffered](bug-overstated-crossing.md)
-- [A member's bus kept its own load when it became a gateway](bug-own-bus-became-a-gateway.md)
 - [Retired keys could commit a refusal that only one replica had confirmed](bug-own-lock-vouches-for-retired-keys.md)
 - [A pair in a third region's name was checked by nobody](bug-ownerless-pair.md)
 - [A padded brief kept an agent computing for over a minute](bug-padded-brief-held-an-agent.md)

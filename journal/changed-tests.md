@@ -129,6 +129,8 @@ Testers who wrote none of these changes read each one.
 - **The independent count of singular outages** accepts a range if the grid has a series capacitor, from what an outage's owner can see to what the whole network shows. So more outages can pass as unchecked. It is exact for any other grid.
 - **The test of RAW correction tables** first demanded an error if a table did not fit `COD`. It now demands the table's own axis, since [a published case has such tables](bug-shifter-held-at-one-angle.md).
 
+Two scripts of the simulator have gained the lines in which a restarted agent [shows its dispatch](bug-fork-of-equal-length.md), and have lost none.
+
 **These were found weaker, and were then made strict again.**
 
 - The referee took a replica's word that it was not anchored, and so excused the pool. It now counts one as anchored after 3 s in which it and a quorum were untroubled.

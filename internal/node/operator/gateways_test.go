@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -82,4 +83,15 @@ func TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel(t *testing.T) {
 	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}, {Key: poolKey, Value: []byte("a pool")}}), nil)
 	f.expect(f.restartUnder("same", 80), nil)
 	f.expectLoads(1, true, 10, 75)
+}
+
+func TestABusThatBecomesAGatewayInTheSameRestartAsAnUpgradeDoesNotKeepItsOwnLoad(t *testing.T) {
+	if openbug.Expect(t, `interval 1 has the loads \[10 120\]`) {
+		return
+	}
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(2, 120)), nil)
+	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}}), nil) // as an earlier program left it
+	f.expect(f.restartUnder("new", 50), nil)
+	f.expectLoads(1, true, 10, 50)
 }
