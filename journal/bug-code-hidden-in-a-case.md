@@ -6,8 +6,10 @@
 
 **Cause.** The reader runs no code, and so must turn away any that could change the grid. It dropped commas, and looked only at the first word of a line. It also took names to have no bearing on the answer.
 
-**Fix.** It looks at every statement, after a comma, a condition or `else` too, and for `eval` and its like wherever they stand. Three more testers each found forms that the cure before had missed, and one of those is still open: `cellfun('eval', ...)`. The reader lists what is forbidden. A list of what is allowed would end this, and has not been tried. It knows a script that is called with empty brackets, and Octave's `++`. Names that have been read may not be assigned again. We had no MATLAB or Octave to compare with.
+**Fix.** The reader now has a list of what is allowed: MATLAB's keywords, some forty harmless functions, MATPOWER's names for columns, and variables that the case is sure to have set. Any other name is an error. So are Octave's `++` and `*=`, and a quote that MATLAB or Octave might not take for a string. Names of equipment that have been read may not be assigned again.
 
-**Test.** `TestCodeThatCouldChangeACaseIsFoundWhereverItStands`. `TestCodeThatACaseNamesOnlyInAStringIsFound` is expected to fail.
+The first cures listed what was forbidden, and four testers in turn each found a form that was missed, such as `cellfun('eval', ...)`. That list is deleted. We had no MATLAB or Octave to compare with. Some 340 published cases are read, or turned away, just as before.
 
-**Cost.** Such a case must be written out again with `savecase`. So must one with some harmless lines, such as `if x, warning off; end`.
+**Test.** `TestCodeThatCouldChangeACaseIsFoundWhereverItStands` and `TestCodeThatACaseNamesOnlyInAStringIsFound`.
+
+**Cost.** A case with such code must be written out again with `savecase`. So must one that calls a harmless function which is not on the list. Each case is scanned twice.

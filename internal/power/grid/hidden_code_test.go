@@ -4,9 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
+
+// variables sets those that the lines below use. Any other name might be a script's.
+const variables = "x = 0; y = 0; a = 0; b = 0; c = 0; d = 0; done = 0; t(3).c = 0;\n"
 
 func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 	for code, harmless := range map[string]bool{
@@ -40,7 +42,7 @@ func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 		"x = max(a, b), y = [c, d];":                                true,
 		"if x, fprintf('%d', x), end":                               true,
 	} {
-		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+code+"\n"))
+		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+variables+code+"\n"))
 		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {
 			t.Errorf("%s: %v", code, err)
 		}
@@ -48,10 +50,40 @@ func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 }
 
 func TestCodeThatACaseNamesOnlyInAStringIsFound(t *testing.T) {
-	if openbug.Expect(t, `the case is read as if that code were not there`) {
-		return
-	}
-	if _, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+"cellfun('eval', {'mpc.bus(:,3) = 0'});\n")); err == nil {
-		t.Error("the case is read as if that code were not there")
+	for code, harmless := range map[string]bool{
+		`cellfun('eval', {'mpc.bus(:,3) = 0'});`:           false,
+		`f = str2func('eval'); f('mpc.bus(:,3) = 0');`:     false,
+		`x = 1+eval('mpc.bus(:,3) = 0');`:                  false,
+		`x = peak(2);`:                                     false,
+		`x = 2.*peak;`:                                     false,
+		`x = tools.peak;`:                                  false,
+		`peak = peak;`:                                     false,
+		`peak(1) == 2;`:                                    false,
+		`peak.a(1).b~=2;`:                                  false,
+		`if 0, peak = 1; end, peak`:                        false,
+		`if 0, peak = 1; else peak, end`:                   false,
+		`if 0, peak = 1 end, peak`:                         false,
+		`for peak = [], end, peak`:                         false,
+		"peak = 1;\nfunction other\npeak":                  false,
+		`function other, peak`:                             false,
+		`peak = 1; clear peak; peak`:                       false,
+		`if warning peak, end`:                             false,
+		`warning off, peak`:                                false,
+		`y = x''; peak; y = x';`:                           false,
+		`y = x '; peak; y = x ';`:                          false,
+		`y = "a"'; peak; y = x';`:                          false,
+		`y = "\""; peak; y = "\"";`:                        false,
+		`mpc.baseMVA*=2;`:                                  false,
+		`mpc.baseMVA++;`:                                   false,
+		`warning off; if x, warning on; end`:               true,
+		`mpc.note = 'it''s eval(1)'; y = [x' 'peak'];`:     true,
+		`peak = 1.e3; y = peak(end)*-1e-5; y = 3 <= peak;`: true,
+		`switch x, case 'a', y = 1; otherwise, end`:        true,
+		`for i = 1:3, if x, z = 1; y = z; end, y = i; end`: true,
+	} {
+		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+variables+code+"\n"))
+		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {
+			t.Errorf("%s: %v", code, err)
+		}
 	}
 }

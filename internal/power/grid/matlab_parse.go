@@ -36,20 +36,7 @@ type parser struct {
 	branched bool
 }
 
-var (
-	branchingWords = []string{"if", "for", "parfor", "while", "switch", "try", "return"}
-	// A statement may follow one of these with no comma between.
-	leadingWords   = []string{"else", "try", "otherwise", "do"}
-	conditionWords = []string{"if", "elseif", "while", "for", "parfor", "switch", "case"}
-	// These end the statement before them, with no comma between.
-	closingWords = []string{"end", "endif", "endfor", "endwhile", "else", "elseif", "catch", "until", "end_try_catch"}
-	// These run code wherever they stand.
-	evaluatingWords = []string{"eval", "evalc", "evalin", "feval", "assignin", "builtin"}
-	// These, and scripts, can change a variable that they are not seen to assign.
-	runningWords = []string{"eval", "evalc", "run", "source", "load"}
-	// Any other word that is a whole statement may be the name of a script.
-	loneWords = []string{"end", "endif", "endfor", "endfunction", "else", "try", "catch", "otherwise", "return", "break", "continue", "define_constants", "clear", "clc"}
-)
+var branchingWords = slices.Concat(openingWords, []string{"return"})
 
 var neededFields = []string{"baseMVA", "bus", "gen", "branch"}
 
@@ -83,9 +70,6 @@ func (p *parser) statement(first token) error {
 		p.branched = p.branched || len(p.tables) > 0
 		return p.function(first)
 	case name != p.result:
-		if p.runsCode(first) {
-			return p.mayRunCode(first)
-		}
 		return p.skip(first)
 	}
 	if err := p.unmodelled(first); err != nil {
@@ -119,35 +103,6 @@ func (p *parser) statement(first token) error {
 	return p.skip(first)
 }
 
-// runsCode reports whether the statement that begins with a word runs code from elsewhere.
-func (p *parser) runsCode(first token) bool {
-	ahead := *p.scanner
-	second := ahead.next()
-	if second.text == "(" && ahead.next().text == ")" { // a script may be called so too
-		second = ahead.next()
-	}
-	if (second.endsStatement() || second.afterComma || slices.Contains(closingWords, second.text)) && !endsWord[first.text[0]] && first.text[0] != '.' {
-		return !slices.Contains(loneWords, first.text)
-	}
-	return second.text != "=" && slices.Contains(runningWords, first.text)
-}
-
-// increments reports whether a token begins Octave's ++ or -- of the case.
-func (p *parser) increments(t token) bool {
-	ahead := *p.scanner
-	text := t.text + ahead.next().text
-	return strings.HasPrefix(text, "++"+p.result) || strings.HasPrefix(text, "--"+p.result)
-}
-
-// endsValue reports whether a token may be the end of a value, and not an operator or an opening bracket.
-func endsValue(text string) bool {
-	return text != "" && !strings.ContainsAny(text[len(text)-1:], "([{=<>~!&|+-*/\\^:")
-}
-
-func (p *parser) mayRunCode(first token) error {
-	return p.errorAt(first.line, "%.40s may change the case by code, which is not run: %s", first.text, resave)
-}
-
 const resave = "load the case in MATPOWER and write it out again with savecase"
 
 func (p *parser) computed(name token) error {
@@ -176,26 +131,9 @@ func (p *parser) function(first token) error {
 // skip passes over the rest of a statement, however many lines its brackets
 // span. An assignment may hide in it after a comma, as in "if x, mpc.bus = y".
 func (p *parser) skip(first token) error {
-	depth, target, begins, conditional := 0, token{}, false, false
+	depth, target := 0, token{}
 	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
-		if depth == 0 && t.text != "" && (begins || t.afterComma && t != first) && p.runsCode(t) {
-			return p.mayRunCode(t)
-		}
-		if ahead := *p.scanner; slices.Contains(evaluatingWords, strings.TrimPrefix(t.text, "@")) && ahead.next().text != "=" {
-			return p.mayRunCode(t)
-		}
-		// After a condition, a statement may follow any value with no comma between.
-		begins = slices.Contains(leadingWords, t.text) || conditional && endsValue(t.text)
-		if slices.Contains(conditionWords, t.text) {
-			conditional, begins = true, false
-		}
-		if p.increments(t) {
-			return p.computed(t)
-		}
-		if target.text != "" && (t.text == "++" || t.text == "--") {
-			return p.computed(target)
-		}
 		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || isRead(field) || t != first && p.names[field] != nil) {
 			target = t
 		}

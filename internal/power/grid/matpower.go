@@ -24,6 +24,9 @@ func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
 	if err := p.parse(); err != nil {
 		return nil, err
 	}
+	if err := p.checkAllowed(data); err != nil {
+		return nil, err
+	}
 	base := p.tables["baseMVA"]
 	if len(base.rows) != 1 || len(base.rows[0].values) != 1 || !(base.rows[0].values[0] > 0 && base.rows[0].values[0] <= MaxMW) {
 		return nil, p.errorAt(base.line, "baseMVA must be one positive number")

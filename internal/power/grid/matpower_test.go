@@ -214,7 +214,7 @@ func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
 			"mpc.%s = [10 20 1];":           false,
 			"mpc.%s = [\n10 20 1;\n];":      false,
 			"mpc.%s(1, :) = [10 20 1];":     false,
-			"mpc.%s = links;":               false,
+			"links = 1; mpc.%s = links;":    false,
 			"if 1, mpc.%s = [10 20 1]; end": false,
 			"mpc.%s = [];":                  true,
 			"mpc.%s = [\n%% 10 20 1;\n];":   true,

@@ -41,7 +41,7 @@ func TestNamesFollowTheirRowsIntoRegions(t *testing.T) {
 	if again, err := ParseCase("case.m", c.Format()); err != nil || !reflect.DeepEqual(again, c) {
 		t.Errorf("written and read again, it is %+v: %v", again, err)
 	}
-	for _, unusable := range []string{`mpc.bus_name = {'a'; 'b'};`, `mpc.bus_name = cellstr(x);`, `mpc.gen_name = {upper('a'); 'b'};`} {
+	for _, unusable := range []string{`mpc.bus_name = {'a'; 'b'};`, `x = 'a'; mpc.bus_name = cellstr(x);`, `mpc.gen_name = {upper('a'); 'b'};`} {
 		if c := read(unusable); !c.Names.Equal(&Names{}) {
 			t.Errorf("%s gave %+v", unusable, c.Names)
 		}
