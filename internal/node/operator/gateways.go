@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // A gateway's load is its part of a model of the networks outside the pool, and adds up with the other members'
@@ -59,6 +60,11 @@ func (in *Inputs) checkGateways(stored map[string][]byte) error {
 		return fmt.Errorf("the agent holds a load of interval %d for bus %d, a gateway, but the model of the networks outside the pool has changed since: "+
 			"remove the folder accepted in %s, mend its files and send all inputs again", interval, bus, in.dir)
 	}
+	if !known {
+		if err := in.checkUnnamedModel(is, stored); err != nil {
+			return err
+		}
+	}
 	for n, buses := range numbersIn(stored[filePrefix+"loads.csv"]) {
 		if i := slices.IndexFunc(buses, stale); i >= 0 {
 			return refuse(n, buses[i])
@@ -86,6 +92,46 @@ func (in *Inputs) checkGateways(stored map[string][]byte) error {
 		return fmt.Errorf("the gateways' loads of the old model cannot be taken out of %s: %w", in.dir, err)
 	}
 	return nil
+}
+
+// checkUnnamedModel is for an earlier program's store, which names no model. If the region has never enrolled another
+// than it has now, its loads were given under that. Otherwise nobody can tell, and only the operator can say what they are to be.
+func (in *Inputs) checkUnnamedModel(is gateways, stored map[string][]byte) error {
+	territory := pool.TerritoryOf(in.base)
+	links := equivalentsOf(&territory)
+	changed, hadGateways := false, false
+	for _, m := range in.rules.Enrolments {
+		had := equivalentsOf(&m.Territory)
+		if m.OutsideModel != is.Model || !slices.Equal(m.Territory.Buses, territory.Buses) || !slices.Equal(had, links) {
+			changed, hadGateways = true, hadGateways || m.OutsideModel != "" || len(had) > 0
+		}
+	}
+	inDoubt := func(bus int) bool { // an enrolment does not say which of its buses were gateways
+		_, isGateway := is.LoadsMW[bus]
+		return changed && isGateway || hadGateways
+	}
+	held := numbersIn(stored[filePrefix+"loads.csv"])
+	for n, g := range in.given {
+		for _, l := range g.Loads {
+			held[n] = append(held[n], l.Bus)
+		}
+	}
+	for n, buses := range held {
+		if i := slices.IndexFunc(buses, inDoubt); i >= 0 {
+			return fmt.Errorf("an earlier program stored a load of interval %d for bus %d, which is or may have been a gateway, and the region has had another model of the networks outside the pool: "+
+				"remove the folder accepted in %s, mend its files and send all inputs again", n, buses[i], in.dir)
+		}
+	}
+	return nil
+}
+
+// equivalentsOf lists the branches that stand for outside networks. Of one inside the region, an enrolment has only the number.
+func equivalentsOf(t *pool.Territory) []pool.Tie {
+	all := slices.Clone(t.Ties)
+	for _, line := range t.Lines {
+		all = append(all, pool.Tie{Branch: line})
+	}
+	return slices.DeleteFunc(all, func(tie pool.Tie) bool { return !grid.IsEquivalent(tie.Branch) })
 }
 
 func withoutLoads(changes grid.Inputs, at func(bus int) bool) grid.Inputs {

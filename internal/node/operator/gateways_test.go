@@ -4,17 +4,19 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // restartUnder starts on a file in which bus 2 is a gateway.
-func (f *fixture) restartUnder(model string, loadMW float64) error {
+func (f *fixture) restartUnder(model string, loadMW float64, enrolments ...*pool.Member) error {
 	r := testRegion()
 	r.Buses[1].LoadMW = loadMW
 	r.Outside = []grid.Outside{{ID: 9, Gateways: []grid.Gateway{{Bus: 2, Share: 1}}, Model: model}}
-	in, err := OpenInputs(r, f.configuredRules(), f.folder, f.disk)
+	rules := f.configuredRules()
+	rules.Enrolments = enrolments
+	in, err := OpenInputs(r, rules, f.folder, f.disk)
 	if err == nil {
 		f.Inputs = in
 	}
@@ -81,17 +83,37 @@ func TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel(t *testing.T) {
 	f.expect(f.restartUnder("same", 80), nil)
 	f.expect(f.Put(1, 0, load(2, 75)), nil)
 	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}, {Key: poolKey, Value: []byte("a pool")}}), nil)
-	f.expect(f.restartUnder("same", 80), nil)
+	f.expect(f.restartUnder("same", 80, enrolledUnder("same")), nil)
 	f.expectLoads(1, true, 10, 75)
 }
 
+func enrolledUnder(model string) *pool.Member {
+	return &pool.Member{Territory: pool.TerritoryOf(testRegion()), OutsideModel: model}
+}
+
 func TestABusThatBecomesAGatewayInTheSameRestartAsAnUpgradeDoesNotKeepItsOwnLoad(t *testing.T) {
-	if openbug.Expect(t, `interval 1 has the loads \[10 120\]`) {
-		return
+	redrawn := enrolledUnder("") // format 1 enrolled no model
+	redrawn.Territory.Lines = append(redrawn.Territory.Lines, grid.FirstEquivalent)
+	for name, c := range map[string]struct {
+		give       func(*fixture) error
+		model      string
+		enrolments []*pool.Member
+		refused    string
+	}{
+		"a request, before the amendment": {func(f *fixture) error { return f.Put(1, 0, load(2, 120)) }, "new", []*pool.Member{enrolledUnder("")}, "bus 2"},
+		"a file, after the amendment":     {func(f *fixture) error { return f.writeLoads("1,2,120\n") }, "new", []*pool.Member{enrolledUnder(""), enrolledUnder("new")}, "bus 2"},
+		"a bus that may have been one":    {func(f *fixture) error { return f.Put(1, 0, load(1, 120)) }, "", []*pool.Member{redrawn}, "bus 1"},
+		"a bus that has never been one":   {func(f *fixture) error { return f.Put(1, 0, load(1, 120)) }, "new", []*pool.Member{enrolledUnder("")}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.expect(c.give(f), nil)
+			f.expect(f.store.Write([]disk.Change{{Key: outsideKey}}), nil) // as an earlier program left it
+			for range 2 {
+				if err := f.restartUnder(c.model, 50, c.enrolments...); (err == nil) != (c.refused == "") || err != nil && !strings.Contains(err.Error(), c.refused) {
+					t.Fatalf("the start gives %v", err)
+				}
+			}
+		})
 	}
-	f := newFixture(t)
-	f.expect(f.Put(1, 0, load(2, 120)), nil)
-	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}}), nil) // as an earlier program left it
-	f.expect(f.restartUnder("new", 50), nil)
-	f.expectLoads(1, true, 10, 50)
 }
