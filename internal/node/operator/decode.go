@@ -79,7 +79,22 @@ func decodeInputs(body io.Reader, names *grid.Directory) (grid.Inputs, error) {
 	if name := repeatedField(text); name != "" {
 		return grid.Inputs{}, fmt.Errorf("%w: one object has the field %.40q twice", ErrInvalid, name)
 	}
+	if hasNull(text) {
+		return grid.Inputs{}, fmt.Errorf("%w: no value may be null; write [] for an empty list, and leave out what is not to change", ErrInvalid)
+	}
 	return stated.complete(names)
+}
+
+// hasNull reports whether valid JSON has a null. Writers put that for an empty list or for NaN, and it would read as "no change".
+func hasNull(text []byte) bool {
+	if !bytes.Contains(text, []byte("null")) {
+		return false
+	}
+	for d := json.NewDecoder(bytes.NewReader(text)); ; {
+		if t, err := d.Token(); t == nil {
+			return err == nil
+		}
+	}
 }
 
 // repeatedField returns a name that some object of valid JSON has twice, or "". Package json
