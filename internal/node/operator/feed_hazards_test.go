@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -96,4 +97,19 @@ func TestFilesAreReadAgainAfterAnErrorThatPasses(t *testing.T) {
 	f.expect(again, nil) // it is told of once
 	f.expect(f.poll(), nil)
 	f.expectLoads(1, true, 11, 20)
+}
+
+func TestATrueStepInTheFilesGetsInThoughAnotherDeskKeepsSpeaking(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.writeLoads("1,1,50\n"), nil)
+	f.dispatch(1)
+	rows := "1,1,50\n"
+	for i, want := range []error{ErrBeyondBound, ErrBeyondBound, nil} { // 5 MW are allowed for each interval
+		interval := uint64(i + 2)
+		rows += fmt.Sprintf("%d,1,62\n", interval)
+		f.expect(f.Put(interval, 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: 70}}}), nil)
+		f.expect(f.writeLoads(rows), want)
+		f.dispatch(interval)
+	}
+	f.expect(f.writeLoads(rows+"5,1,68\n"), ErrBeyondBound) // the count begins anew
 }
