@@ -17,4 +17,4 @@ We also tried the check with every bus as the slack bus. Of 480 dispatches, 45 w
 
 **Test.** `TestAnIslandsLastWattsOverloadNoLineBesideACapacitorIfItsFirstBusTakesThemUp`. `TestTheWattsThatAnAbsenceAddsToAnIslandsImbalanceOverloadNoLineBesideACapacitor` is expected to fail.
 
-**Cost.** A region is left out of 44 of those 954, which is seven more than were wrong. If that is a pool's first interval, it is refused. A region can also be left out [for the central solve's own error](bug-central-solve-fails-on-a-sensitive-line.md), where an ordinary round was right. A region with such a line takes some twenty rounds, and its pool then discloses its data to the replicas. It is a rule of format 2.
+**Cost.** A region is left out of 44 of those 954, which is seven more than were wrong. If that is a pool's first interval, it is refused. A region could also be left out [for the central solve's own error](bug-central-solve-fails-on-a-sensitive-line.md), where an ordinary round was right. A region with such a line takes some twenty rounds, and its pool then discloses its data to the replicas. It is a rule of format 2.

@@ -9,7 +9,7 @@ With the rating, the interval is now refused. With either of the others it was s
 A region withholds an ordinary round only for a sensitive line whose normal rating is nearly full (`checkInsensitive`), so these intervals never reach the central solve. And that solve's check with the first bus (`checkMoved`) sees ratings and interfaces, but no pairs.
 
 **Fix.** Still open. No fix has been tried yet. The likely cure is for a region also to withhold an ordinary round if a sensitive line is in an interface or has an emergency rating, and for `checkMoved` to see the pairs.
-That sends more intervals to the central solve, so [its own error](bug-central-solve-fails-on-a-sensitive-line.md) should be mended with it.
+That sends more intervals to the central solve, so [its own error](bug-central-solve-fails-on-a-sensitive-line.md) had to be mended first.
 
 **Test.** `TestAnIslandsLastWattsOverloadNoInterfaceBesideACapacitor` and `TestAnIslandsLastWattsBreakNoPairBesideACapacitor` are expected to fail.
 

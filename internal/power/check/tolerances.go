@@ -44,9 +44,17 @@ const (
 	ProvenTolerance  ToleranceFactor = 10
 )
 
-// roundedToleranceMW is for a line's flow at published outputs, whose rounding the region's series capacitors magnify so
-// many times. It never passes what it takes to prove a fault, so every region's lines have the same rule in a proof.
-func roundedToleranceMW(magnification float64, k ToleranceFactor) float64 {
+// MostRoundedMW is the most that the rounding of a central solve's outputs may move a flow that is at its limit: see coordinator/rounding.go.
+const MostRoundedMW = 0.008
+
+// roundedToleranceMW is for a line's flow at published outputs, whose rounding the region's series capacitors magnify so many times.
+// A central solve has worked out what the rounding does in the whole network, so a region allows it as much as that solve does, and a
+// little more. Nobody can use that room, since the exact checks hold the outputs before they are rounded. An ordinary round has
+// no such view and gets less, for the pool can still fall back on the central solve.
+func roundedToleranceMW(magnification float64, central bool, k ToleranceFactor) float64 {
+	if central && magnification > 1 {
+		return MostRoundedMW + k*signedOverloadMW
+	}
 	return max(k*signedOverloadMW, min(k, 1)*min(magnification*model.LastDecimal, ProvenTolerance*signedOverloadMW))
 }
 

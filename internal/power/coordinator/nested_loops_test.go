@@ -3,14 +3,16 @@ package coordinator
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // nestedLoops has a line in region 2, rated at 70 MW, which a capacitor beside it makes carry inner MW for each that crosses
@@ -68,7 +70,8 @@ func TestARegionThatRaisesOnlyItsGainIsLeftOutAndNotItsNeighbour(t *testing.T) {
 	for i := range in {
 		in[i].Saved = &model.StandIn{Equivalent: *in[i].Equivalent}
 	}
-	in[1].Equivalent.Gain = 70
+	in[1].Equivalent.Gain, in[1].Equivalent.Capacitors = 70, nil
+	in[1].Saved.Equivalent.Capacitors = nil
 	_, err := NewSolver(hard).Solve(in)
 	if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != 2 {
 		t.Errorf("got %v", err)
@@ -77,6 +80,7 @@ func TestARegionThatRaisesOnlyItsGainIsLeftOutAndNotItsNeighbour(t *testing.T) {
 
 func TestAWitnessSeesAGainChangeOnANetworkThatItKnows(t *testing.T) {
 	in, solver := openAll(t, nestedLoops(60, 60)), NewSolver(hard)
+	in[1].Equivalent.Capacitors = nil
 	u, err := solver.Solve(in)
 	if err != nil || solver.Check(in, u) != check.Follows {
 		t.Fatal(err)
@@ -99,10 +103,139 @@ func TestOnlyARegionWithACapacitorMayStateAGainAndOnlyInRange(t *testing.T) {
 
 // By an exact power flow, no branch of this grid carries over 136 MW of 1 MW sent between any two buses.
 func TestALoopThatMagnifiesAHundredTimesIsNotTakenForTwoThatMultiply(t *testing.T) {
-	if openbug.Expect(t, `all but cancels a loop`) {
-		return
-	}
 	if err := CheckResonance(tunedGrid(180, 2e-4, false)); err != nil {
 		t.Error(err)
+	}
+}
+
+// In each of these grids a region's loop is nearer to resonance with its ties open than it is in the pool, or is the very loop that crosses it.
+func TestANetworkIsJudgedByWhatARegionsCapacitorCarriesInThePool(t *testing.T) {
+	refused := 0
+	for seed := range uint64(4000) {
+		data := tunedGrid(seed, 2e-4, false)
+		if data == nil {
+			continue
+		}
+		most, err := mostCarried(t, data), CheckResonance(data)
+		if err != nil && most < 900 {
+			t.Errorf("seed %d: no branch carries over %.0f MW of 1 MW, but %v", seed, most, err)
+		}
+		if err != nil {
+			refused++
+		}
+	}
+	if refused < 100 {
+		t.Errorf("only %d grids resonate", refused)
+	}
+}
+
+// mostCarried is the most that a branch carries of 1 MW sent between any two buses, which must be numbered from 1.
+func mostCarried(t *testing.T, data []*grid.Region) (most float64) {
+	var edges []sparse.Edge
+	buses := 0
+	for _, r := range data {
+		buses += len(r.Buses)
+		branches := slices.Clone(r.Lines)
+		for _, tie := range r.Ties {
+			if tie.Neighbour > r.ID {
+				branches = append(branches, tie.Branch)
+			}
+		}
+		for _, b := range branches {
+			edges = append(edges, sparse.Edge{From: b.From - 1, To: b.To - 1, Weight: b.MWPerRad})
+		}
+	}
+	factor, err := sparse.Ground(edges, buses)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, e := range edges {
+		shares := make([]float64, buses)
+		shares[e.From], shares[e.To] = e.Weight, -e.Weight
+		factor.Solve(shares, nil)
+		most = max(most, slices.Max(shares)-slices.Min(shares))
+	}
+	return most
+}
+
+// scaleCapacitor makes the one capacitor that an equivalent describes carry so many times more.
+func scaleCapacitor(e *model.Equivalent, times float64) {
+	terms := slices.Clone(e.Capacitors[0])
+	for i := range terms {
+		terms[i].MWPerRad *= times
+	}
+	e.Capacitors = [][]model.Term{terms}
+}
+
+func TestARegionThatChangesOnlyItsCapacitorsTermsIsLeftOutAndNotItsNeighbour(t *testing.T) {
+	in, witness := openAll(t, nestedLoops(60, 60)), NewSolver(hard)
+	in[1].Equivalent.Gain = model.MaxGain
+	for i := range in {
+		in[i].Saved = &model.StandIn{Equivalent: *in[i].Equivalent}
+	}
+	u, err := witness.Solve(in)
+	if err != nil {
+		t.Fatal(err)
+	}
+	in[1].Equivalent = resend(t, in[1].Equivalent)
+	scaleCapacitor(in[1].Equivalent, 2)
+	if got := witness.Check(in, u); got != check.Doubtful {
+		t.Errorf("the verdict is %v", got)
+	}
+	_, err = NewSolver(hard).Solve(in)
+	if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != 2 {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Otherwise a liar could have a neighbour left out that its gain alone left room for, and a network that was saved without capacitors could resonate.
+func TestTheCapacitorsThatARegionDescribesCountForNoMoreThanItsGain(t *testing.T) {
+	in := openAll(t, nestedLoops(60, 60))
+	scaleCapacitor(in[1].Equivalent, 1024)
+	if _, err := NewSolver(hard).Solve(in); err != nil {
+		t.Error(err)
+	}
+}
+
+// Each share of the capacitor carries too little to count, though the line beside them carries all of theirs.
+func TestTwoLoopsThatMultiplyAreSeenHoweverManyCapacitorsMakeTheInnerOne(t *testing.T) {
+	for count := 2; count <= model.MaxCapacitors+2; count++ {
+		for factor, resonates := range map[float64]bool{60: false, 70: true} {
+			data := nestedLoops(factor, factor)
+			r := data[1]
+			r.Lines[1].MWPerRad /= float64(count)
+			for id := 6; len(r.Lines) <= count; id++ {
+				r.Lines = append(r.Lines, r.Lines[1])
+				r.Lines[len(r.Lines)-1].ID = id
+			}
+			if err := CheckResonance(data); (err != nil) != resonates {
+				t.Errorf("with %d capacitors and factors of %v: %v", count, factor, err)
+			}
+		}
+	}
+}
+
+func TestAnEquivalentsCapacitorsMustBeFewAndSaneAndHaveOneEncoding(t *testing.T) {
+	e := openAll(t, nestedLoops(60, 60))[1].Equivalent
+	eachFails(t, e, (*model.Equivalent).Validate,
+		func(e *model.Equivalent) { e.Capacitors[0] = nil },
+		func(e *model.Equivalent) { e.Capacitors[0][1].Bus = len(e.Buses) },
+		func(e *model.Equivalent) { e.Capacitors[0][1].MWPerRad *= 2 },
+		func(e *model.Equivalent) { scaleCapacitor(e, 1e30) })
+	for _, spoil := range []func(*model.Equivalent){
+		func(e *model.Equivalent) { e.Gain = 0 },
+		func(e *model.Equivalent) { e.Capacitors = slices.Repeat(e.Capacitors, model.MaxCapacitors+1) },
+	} {
+		spoiled := *e
+		if spoil(&spoiled); spoiled.Validate() == nil {
+			t.Errorf("%+v is taken", spoiled)
+		}
+	}
+	e.Capacitors = nil
+	const mark, gainAndRegion = 10, 2 // bytes
+	none := slices.Insert(wire.Encode(e), mark+gainAndRegion, 0)
+	none[0]++
+	if wire.Decode(none, new(model.Equivalent)) == nil {
+		t.Error("an empty list of capacitors may be written out")
 	}
 }

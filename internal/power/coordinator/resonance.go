@@ -19,7 +19,7 @@ import (
 // no one region's figures show it. The equivalents together do. So nothing is solved or countersigned on a network that
 // magnifies more than mostMagnification, and the networks that the last dispatch saved are therefore safe to go back to.
 
-// A second such loop can lie inside a region, where it multiplies the first. That region's equivalent states its Gain for this.
+// A second such loop can lie inside a region, where it multiplies the first. That region's equivalent states its Gain and its Capacitors for this.
 
 // resonance says why nothing may be solved on a market's network, or returns nil. It is an *Unfit unless even the saved networks
 // resonate, which takes a change in the pool's members or ties.
@@ -56,8 +56,7 @@ func switched(m *market.Problem) []int {
 		e := x.Ward()
 		switch {
 		case x.StandIn != nil:
-		case x.Saved != nil && e.Gain == x.Saved.Equivalent.Gain && slices.Equal(e.Buses, x.Saved.Equivalent.Buses) &&
-			slices.Equal(e.Links, x.Saved.Equivalent.Links) && slices.Equal(e.Ties, x.Saved.Equivalent.Ties):
+		case x.Saved != nil && e.Equal(&x.Saved.Equivalent):
 		case e.Gain > 0, slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }),
 			slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && t.MWPerRad < 0 }):
 			compensated = append(compensated, i)

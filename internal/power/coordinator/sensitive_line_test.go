@@ -88,9 +88,6 @@ func TestAnIslandsLastWattsBreakNoPairBesideACapacitor(t *testing.T) {
 
 // Line 3 is a capacitor in region 1. An ordinary round would end this interval rightly.
 func TestARegionWithASensitiveLineIsNotLeftOutForTheCentralSolvesOwnError(t *testing.T) {
-	if openbug.Expect(t, `honest region 1 would be left out because the central solve failed`) {
-		return
-	}
 	c := tabulated([]float64{19.69, 37.04, 16.48, 48.43, 43.81, 44.32, 67.19, 71.84, 52.47, 19.78, 11.91}, [][4]float64{
 		{1, 2, 0.40399, 0}, {2, 3, 0.21216, 0}, {2, 4, -0.699130530537, 266.7}, {4, 5, 0.08224, 339.9}, {4, 6, 0.13124, 0}, {5, 7, 0.71225, 120.6},
 		{6, 8, 0.04446, 359.8}, {7, 9, 0.38694, 0}, {8, 10, 0.14164, 0}, {9, 11, 0.11375, 0}, {7, 9, 0.33218, 401.4}, {8, 10, 0.06927, 0},
@@ -101,4 +98,14 @@ func TestARegionWithASensitiveLineIsNotLeftOutForTheCentralSolvesOwnError(t *tes
 		{9, 190.72, 53.42, 0.05}, {11, 188.58, 19.97, 0},
 	})
 	newTestPool().solve(t, underEveryPrice(c.Split(map[int]int{1: 1, 2: 1, 3: 1, 4: 1, 5: 1, 6: 1, 7: 2, 8: 2, 9: 2, 10: 2, 11: 2})))
+}
+
+// Rounding moves a full line of these grids by more than an ordinary round allows, and by less than a dispatch may be wrong by.
+func TestARegionAllowsTheCentralSolveAllTheRoundingThatItHasChecked(t *testing.T) {
+	for _, seed := range []uint64{172, 652, 766, 1144, 1288, 2242} {
+		data := tunedGrid(seed, 1e-5, false)
+		if mw := unlistedMW(t, data, newTestPool().solve(t, data), nil); mw > 0.01 {
+			t.Errorf("seed %d: a line is %.3g MW over, and that is not listed", seed, mw)
+		}
+	}
 }

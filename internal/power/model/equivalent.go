@@ -29,13 +29,19 @@ type Equivalent struct {
 	// Gain is about how many MW a line behind the links can carry for each that crosses the region, or 0 if that is at most
 	// OrdinaryGain. The links do not show it, and a loop between regions would multiply it: see market.Magnification.
 	Gain int
+	// Capacitors has the terms of the few series capacitors that make that gain, or is empty if it takes more than MaxCapacitors.
+	// The gain is measured with the ties open, and these tell what the capacitors carry in the pool as it is.
+	Capacitors [][]Term
 }
+
+// MaxCapacitors bounds those that an equivalent describes, since each takes a solve to measure.
+const MaxCapacitors = 4
 
 // A region's Gain is 0, or over OrdinaryGain and at most MaxGain. With more it could leave no stand-in.
 const OrdinaryGain, MaxGain = 4, mostExcessGain
 
-// gainMark begins the encoding of an equivalent that has a gain. It is no int, so format 1 could not hold it.
-const gainMark = 1 << 63
+// One of these begins the encoding of an equivalent that has a gain. Neither is an int, so format 1 could not hold it.
+const gainMark, capacitorsMark = 1 << 63, 1<<63 + 1
 
 // Code implements wire.Value.
 func (e *Equivalent) Code(c *wire.Coder) {
@@ -49,18 +55,23 @@ func (e *Equivalent) Code(c *wire.Coder) {
 	wire.Each(c, &e.Ties, MaxTies, codeTie)
 }
 
-// codeRegion codes the region's number, after its gain if it has one.
+// codeRegion codes the region's number, after its gain if it has one, and before its capacitors.
 func (e *Equivalent) codeRegion(c *wire.Coder) {
 	first := uint64(e.Region)
-	if e.Gain != 0 {
+	if len(e.Capacitors) > 0 {
+		first = capacitorsMark
+	} else if e.Gain != 0 {
 		first = gainMark
 	}
 	wire.Uint(c, &first)
 	switch {
-	case first == gainMark:
+	case first == gainMark, first == capacitorsMark:
 		wire.Uint(c, &e.Gain)
 		wire.Uint(c, &e.Region)
-		if e.Gain == 0 {
+		if first == capacitorsMark {
+			wire.Each(c, &e.Capacitors, MaxCapacitors, func(c *wire.Coder, terms *[]Term) { wire.Each(c, terms, MaxBoundaryBuses, codeTerm) })
+		}
+		if e.Gain == 0 || first == capacitorsMark && len(e.Capacitors) == 0 {
 			c.Fail("a zero is written out in full")
 		}
 	case c.Decoding() && first > gainMark:
@@ -92,7 +103,26 @@ func (e *Equivalent) Validate() error {
 	if e.linkedWithoutTies() > MaxKeptInside {
 		return fmt.Errorf("links may join at most %d buses that have no tie", MaxKeptInside)
 	}
+	return e.validateCapacitors()
+}
+
+// validateCapacitors takes an equivalent that is otherwise valid.
+func (e *Equivalent) validateCapacitors() error {
+	if len(e.Capacitors) == 0 {
+		return nil
+	}
+	piece, _ := e.Pieces()
+	invalid := func(terms []Term) bool { return len(terms) == 0 || !validTerms(terms, e, piece) }
+	if e.Gain == 0 || len(e.Capacitors) > MaxCapacitors || slices.ContainsFunc(e.Capacitors, invalid) {
+		return fmt.Errorf("an equivalent with a gain may describe at most %d capacitors, by ascending terms that cancel within one piece", MaxCapacitors)
+	}
 	return nil
+}
+
+// Equal reports whether two equivalents are the same in every figure.
+func (e *Equivalent) Equal(other *Equivalent) bool {
+	return e.Region == other.Region && slices.Equal(e.Buses, other.Buses) && slices.Equal(e.Links, other.Links) && slices.Equal(e.Ties, other.Ties) &&
+		e.Gain == other.Gain && slices.EqualFunc(e.Capacitors, other.Capacitors, slices.Equal)
 }
 
 // linkedWithoutTies counts such buses. An honest region has them only where reactances cancel. Links grow with

@@ -33,6 +33,8 @@ type Gains struct {
 	RadPerMW float64
 	// Excess sums, over the lines, what each can carry beyond that 1 MW. It is 0 without series capacitors.
 	Excess float64
+	// ByLine has each line's part of that sum, unless the sum is infinite.
+	ByLine []float64
 }
 
 // Radians bounds the angles across a region whose own injections add up to so much, while others send power through it.
@@ -61,7 +63,7 @@ func (g Gains) CheckStandIn(s *StandIn) error {
 
 // Gains measures a valid equivalent, and lines that are in order. Every processor gets the same bits.
 func (e *Equivalent) Gains(lines Lines) (g Gains) {
-	endless := Gains{math.Inf(1), math.Inf(1)}
+	endless := Gains{RadPerMW: math.Inf(1), Excess: math.Inf(1)}
 	_, roots := e.Pieces()
 	grounded := make([]bool, len(e.Buses))
 	for _, root := range roots {
@@ -81,13 +83,15 @@ func (e *Equivalent) Gains(lines Lines) (g Gains) {
 		}
 	}
 	shares := make([]float64, len(e.Buses))
-	for _, l := range lines {
+	g.ByLine = make([]float64, len(lines))
+	for i, l := range lines {
 		if slices.ContainsFunc(l.Terms, func(t Term) bool { return t.Bus >= len(shares) }) {
 			return endless
 		}
 		if len(l.Terms) > 0 {
 			fillShares(shares, l.Terms, factor, angles)
-			g.Excess += max(0, slices.Max(shares)-slices.Min(shares)-1)
+			g.ByLine[i] = max(0, slices.Max(shares)-slices.Min(shares)-1)
+			g.Excess += g.ByLine[i]
 		}
 	}
 	return g

@@ -62,17 +62,22 @@ func ValidateLimits(limits []Limit, e *Equivalent) error {
 	for _, l := range limits {
 		_, isTie := FindTie(e.Ties, l.Branch)
 		ok := !isTie && l.Branch > 0 && l.Branch <= MaxID && l.LowMW < l.HighMW && dense.Within(2*MaxMWPerRad, l.LowMW, l.HighMW)
-		last, sum, size := -1, 0.0, 0.0
-		for _, t := range l.Terms {
-			ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[l.Terms[0].Bus]
-			last, sum, size = t.Bus, sum+t.MWPerRad, size+math.Abs(t.MWPerRad)
-		}
-		sane := dense.Within(MaxMWPerRad, size) || dense.Within(maxStiffMWPerRad, size) && e.Stiff()
-		if !ok || !sane || !dense.Within(1e-13*size, sum) {
+		if !ok || !validTerms(l.Terms, e, piece) {
 			return fmt.Errorf("line %d must be no tie, and needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
 		}
 	}
 	return nil
+}
+
+// validTerms takes the piece of each of the equivalent's buses.
+func validTerms(terms []Term, e *Equivalent, piece []int) bool {
+	ok, last, sum, size := true, -1, 0.0, 0.0
+	for _, t := range terms {
+		ok = ok && t.Bus > last && t.Bus < len(piece) && piece[t.Bus] == piece[terms[0].Bus]
+		last, sum, size = t.Bus, sum+t.MWPerRad, size+math.Abs(t.MWPerRad)
+	}
+	sane := dense.Within(MaxMWPerRad, size) || dense.Within(maxStiffMWPerRad, size) && e.Stiff()
+	return ok && sane && dense.Within(1e-13*size, sum)
 }
 
 // PullOn adds a line's pull on the prices of the buses that drive its flow. It

@@ -2,7 +2,6 @@ package model
 
 import (
 	"errors"
-	"slices"
 
 	"tieline.dev/tieline/internal/wire"
 )
@@ -29,5 +28,5 @@ func (r *Result) Validate() error { return errors.Join(r.Outputs.Validate(), r.B
 // Describes reports whether the boundary values and the stand-in are both for
 // the network of this equivalent.
 func (e *Equivalent) Describes(b *Boundary, s *StandIn) bool {
-	return b.IsOf(e) && b.IsOf(&s.Equivalent) && slices.Equal(e.Links, s.Equivalent.Links) && e.Gain == s.Equivalent.Gain
+	return b.IsOf(e) && e.Equal(&s.Equivalent)
 }

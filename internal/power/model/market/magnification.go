@@ -25,7 +25,8 @@ const (
 // other edge carries more than that MW and all of theirs.
 //
 // The lines behind a region's links can magnify again what those carry. So the links of a region that has a Gain count as
-// capacitors too, and by as many times more as that gain is above an ordinary one.
+// capacitors too, and by as many times more as that gain is above an ordinary one. That estimate can be far too high, since the gain
+// is measured with the region's ties open. So the links count for no more than the region's own Capacitors carry, if it describes those.
 type Magnification struct {
 	Factor    float64 // infinite if the network cannot be solved at all
 	Capacitor int     // its index among the edges
@@ -49,7 +50,7 @@ func (n *Network) measure(meter *Meter) (most Magnification) {
 	}
 	var capacitors []int
 	for i, e := range n.Edges {
-		if e.Weight < 0 || n.gainBehind(i) > 1 {
+		if e.Weight < 0 || n.gainer(i) >= 0 {
 			capacitors = append(capacitors, i)
 		}
 	}
@@ -58,11 +59,9 @@ func (n *Network) measure(meter *Meter) (most Magnification) {
 	}
 	meter.Add(int64(n.Factor.Size()+len(n.Edges)), factoredEdgeNs)
 	wide := model.AnyStiff(n.Edges)
+	factorOf := n.weigher(func(terms []model.Term, start int) float64 { return n.carried(terms, start, wide) })
 	for _, i := range n.busiest(capacitors) {
-		e, ptdf := n.Edges[i], sparse.NewVector(make([]float64, len(n.Island)), wide)
-		ptdf.Move(e.From, e.To, e.Weight, 1)
-		ptdf.Solve(n.Factor, sparse.Vector{})
-		if factor := n.gainBehind(i) * (slices.Max(ptdf.Coarse) - slices.Min(ptdf.Coarse)); math.IsNaN(factor) {
+		if factor := factorOf(i); math.IsNaN(factor) {
 			return Magnification{math.Inf(1), i}
 		} else if factor > most.Factor {
 			most = Magnification{factor, i}
@@ -71,12 +70,43 @@ func (n *Network) measure(meter *Meter) (most Magnification) {
 	return most
 }
 
-// gainBehind is how many times an edge's flow counts.
-func (n *Network) gainBehind(edge int) float64 {
-	if edge >= len(n.Edges)-len(n.Ties) {
-		return 1
+// carried is the most that a flow comes to, of 1 MW sent between two buses. Its terms count their buses from start.
+func (n *Network) carried(terms []model.Term, start int, wide bool) float64 {
+	shares := sparse.NewVector(make([]float64, len(n.Island)), wide)
+	model.PullOn(shares.From(start), terms, 1)
+	shares.Solve(n.Factor, sparse.Vector{})
+	return slices.Max(shares.Coarse) - slices.Min(shares.Coarse)
+}
+
+// gainer is the input that has an edge among its links, if that input has a Gain, and otherwise -1.
+func (n *Network) gainer(edge int) int {
+	if input := n.Owner(n.Edges[edge].From); edge < len(n.Edges)-len(n.Ties) && n.Equivalents[input].Gain > 0 {
+		return input
 	}
-	return max(1, float64(n.Equivalents[n.Owner(n.Edges[edge].From)].Gain)/model.OrdinaryGain)
+	return -1
+}
+
+// weigher returns a function that says how much an edge counts for, with the lines behind it, by some measure of a flow.
+func (n *Network) weigher(measure func(terms []model.Term, start int) float64) func(edge int) float64 {
+	inside := map[int]float64{} // what each input's Capacitors carry together
+	return func(edge int) float64 {
+		e, input := n.Edges[edge], n.gainer(edge)
+		own := measure([]model.Term{{e.From, e.Weight}, {e.To, -e.Weight}}, 0)
+		if input < 0 {
+			return own
+		}
+		equivalent := n.Equivalents[input]
+		behind := float64(equivalent.Gain) * own
+		if _, known := inside[input]; !known {
+			for _, terms := range equivalent.Capacitors {
+				inside[input] += measure(terms, n.Start[input])
+			}
+		}
+		if carried, described := inside[input]; described && carried < behind {
+			behind = carried
+		}
+		return max(own, behind/model.OrdinaryGain)
+	}
 }
 
 // busiest picks the capacitors to measure.
@@ -85,11 +115,14 @@ func (n *Network) busiest(capacitors []int) []int {
 		return capacitors
 	}
 	carriedMW := make([]float64, len(n.Edges))
-	for _, angles := range n.probes() {
-		for _, i := range capacitors {
-			e := n.Edges[i]
-			carriedMW[i] += math.Abs(n.gainBehind(i) * e.Weight * angles.Between(e.From, e.To))
+	weigh := n.weigher(func(terms []model.Term, start int) (mw float64) {
+		for _, angles := range n.probes() {
+			mw += math.Abs(contingency.FlowAt(terms, angles.From(start)))
 		}
+		return mw
+	})
+	for _, i := range capacitors {
+		carriedMW[i] = weigh(i)
 	}
 	slices.SortStableFunc(capacitors, func(a, b int) int { return cmp.Compare(carriedMW[b], carriedMW[a]) })
 	return capacitors[:measuredCapacitors]
@@ -136,10 +169,7 @@ func (m *Problem) MostCarried() (most float64) {
 	}
 	slices.SortStableFunc(rows, func(a, b int) int { return cmp.Compare(carriedMW[b], carriedMW[a]) })
 	for _, j := range rows[:min(len(rows), measuredRows)] {
-		r, shares := &m.Rows[j], sparse.NewVector(make([]float64, len(m.Island)), len(m.probed[0].Fine) > 0)
-		model.PullOn(shares.From(r.Start), r.Terms, 1)
-		shares.Solve(m.Factor, sparse.Vector{})
-		most = max(most, slices.Max(shares.Coarse)-slices.Min(shares.Coarse))
+		most = max(most, m.carried(m.Rows[j].Terms, m.Rows[j].Start, len(m.probed[0].Fine) > 0))
 	}
 	return most
 }

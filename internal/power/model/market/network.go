@@ -104,8 +104,7 @@ func (n *Network) Describes(in []model.Input) bool {
 	}
 	for i, old := range n.Equivalents {
 		e := in[i].Ward()
-		if e != old && !(e.Region == old.Region && e.Gain == old.Gain && slices.Equal(e.Buses, old.Buses) &&
-			slices.Equal(e.Links, old.Links) && slices.Equal(e.Ties, old.Ties)) {
+		if e != old && !e.Equal(old) {
 			return false
 		}
 		n.Equivalents[i] = e // so that the next comparison is quick
