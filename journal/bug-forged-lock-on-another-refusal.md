@@ -8,6 +8,6 @@
 
 **Fix.** A voter now stores the digest of each refusal that it signs for, and vouches only for that very refusal. So whatever a forger can get locked, an honest replica has already judged and signed. Such a lock may also cover no later interval whose time is not up, in case that replica's clock was ahead.
 
-**Test.** `TestHavingSignedOneRefusalVouchesForNoLockOnAnother`, `TestALockByRetiredKeysRefusesNoLaterIntervalUntilItsTimeIsUp` and `TestAVoterVouchesForEachOfTheLastRefusalsThatItHasSignedAndForNoOther`. In `TestNoCallerGetsTwoOutcomesOrAVoucherByForgingLocksWithRetiredKeys`, the signer's hostile caller now changes keys and forges locks. The tester's pools now refuse interval 2 truly, and save interval 3.
+**Test.** `TestHavingSignedOneRefusalVouchesForNoLockOnAnother`, `TestALockByRetiredKeysRefusesNoLaterIntervalUntilItsTimeIsUp` and `TestAWitnessSignsForHearsayOnlyOnceItsTimeIsUp`. In `TestNoCallerGetsTwoOutcomesOrAVoucherByForgingLocksWithRetiredKeys`, the signer's hostile caller now changes keys and forges locks. The tester's pools now refuse interval 2 truly, and save interval 3.
 
-**Cost.** A voter stores a digest for each refusal of the open interval. At first it kept only 64, which let a liar [stop the pool](bug-forgotten-refusal-stops-the-pool.md). Now only an agent has that bound.
+**Cost.** A voter stores a digest for each refusal of the open interval. At first it kept only 64, which let a liar [stop the pool](bug-forgotten-refusal-stops-the-pool.md). The digests have since been [removed](bug-refusals-without-a-bound.md): no memory vouches for such a lock now, and the witnesses judge its refusal anew.

@@ -6,12 +6,12 @@
 
 **Cause.** A voter remembered only the last 64 refusals that it had signed. Replica 1 vouched for the lock and replica 2 no longer could, so they [never agreed](bug-lock-that-one-replica-vouches-for.md).
 
-**Fix.** A replica now forgets no refusal while its interval is open. It still vouches only for what it has signed, so the argument for one outcome is unchanged. An agent keeps the bound. It signs as fast as a leader asks, and a lock by the replicas alone never needed its signature.
+**Fix.** At first a replica was made to forget no refusal while its interval was open. That left [a list without a bound](bug-refusals-without-a-bound.md), which has since been removed. The rest of this entry is about the first cure. A replica still vouches only for what it has signed, so the argument for one outcome is unchanged. An agent keeps the bound. It signs as fast as a leader asks, and a lock by the replicas alone never needed its signature.
 
 Two other cures were rejected. If a replica signed no more once its memory was full, a liar could fill it, and an overdue interval could never be refused. If it vouched for any lock up to the latest ballot that it had forgotten, it would again vouch for refusals that nobody had signed.
 
-A liar with a retired key can [still stop the pool](bug-lock-that-one-replica-vouches-for.md) in a like way.
+A liar with a retired key could [still stop the pool](bug-lock-that-one-replica-vouches-for.md) in a like way.
 
-**Test.** `TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool` and `TestAReplicaForgetsNoRefusalOfTheOpenInterval`. The tester's pool now resumes.
+**Test.** `TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool`. The tester's pool now resumes.
 
 **Cost.** A replica's list has no fixed bound, and is written whole with each refusal that it signs. An entry takes about 40 bytes. Without a quorum of the agents a witness waits 300 ms before it signs, so a liar can add at most about 12 MB for each day that they stay away. Such writes would slow the replica, and we have not measured by how much. With a quorum, the next honest leader closes the interval. The list is dropped when the replica first signs a refusal of a later interval.

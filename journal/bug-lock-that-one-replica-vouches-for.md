@@ -1,15 +1,23 @@
-# A forged lock on a refusal that only one replica signed stops the pool
+# A forged lock on a refusal that only one replica signed stopped the pool
 
 **How it showed.** The agents were away. Replica 3 proposed a refusal to replica 1 alone, which signed it. The keys were then changed. With the retired ones, replica 3 forged a lock on that refusal, showed it to replica 1, and fell silent. Nothing was saved or refused again, even with every agent back.
 
 **Found by.** A tester, on real processes.
 
-**Cause.** Replica 1 takes the lock, because it remembers signing that refusal. Replica 2 has no such memory and only one sender, so it doubts the lock, and drops every proposal that carries it. When replica 2 leads, it waits for the lock that replica 1 reports, and never takes it. So neither can lead the other.
+**Cause.** Replica 1 took the lock, because it remembered signing that refusal. Replica 2 had no such memory and only one sender, so it doubted the lock, and dropped every proposal that carried it. When replica 2 led, it waited for the lock that replica 1 reported, and never took it. So neither could lead the other.
 
-**Fix.** Still open. The pool goes on once the liar is [replaced](../docs/runbook.md#replacing-a-dead-replica). Restarting both honest replicas helps only if replica 1 had already rejoined when it was shown the lock, since it otherwise stores the lock as its own.
+**Fix.** A replica's own memory no longer vouches for a lock. A lock that rests on retired keys is taken only from so many parties that one is honest, so no honest party ever holds a forged one. From fewer it is *hearsay*. Its sender may be honest and locked, so three rules keep the pool going:
 
-A replica that doubts such a lock could treat a proposal that carries it as a new one. The lock would release nothing, and the replica would sign only if it found for itself that the time was up. The lock would then be made anew under the new keys. That was not tried. It changes which proposals a witness hears, so it must first be shown that it cannot give an interval two outcomes.
+- A party's claim to a lock that it has shown to be hearsay keeps nobody from leading or rejoining. Reads wait for the interval's outcome instead.
+- Once the time is up, a leader puts forward each sender's hearsay in turn. So a liar's cannot crowd out an honest party's.
+- A witness signs for hearsay as for a new refusal, only if it finds for itself that the time is up. The lock is then made anew, under the new keys.
 
-**Test.** `TestAForgedLockOnARefusalThatOneReplicaSignedCannotStopThePool` is expected to fail.
+*Why an interval still has one outcome.* Suppose that one is committed, and take the first later ballot that certifies another. Its signers include a correct voter that confirmed the first, and is locked on it. No genuine certificate can release that voter, since this is the first. One by retired keys releases a voter only if it has signed, after its lock's ballot, for a refusal that it was not locked on. To do that it must already have been released once, so there is no first time. This argument does not ask which proposals a witness hears, or which locks a leader knows of. The formal model checks it, with `retired=1`.
 
-**Cost.** None.
+*Why no interval is refused wrongly.* A majority of the replicas sign the new certificate. An honest one among them has found that the time is up, or holds a genuine lock on that refusal.
+
+It was not enough only to let the doubting replica sign, as we first meant to. Two honest replicas can each be shown another forged lock as they restart, and both would have adopted theirs.
+
+**Test.** `TestAForgedLockOnARefusalThatOneReplicaSignedCannotStopThePool`, `TestForgedLocksThatRestartingReplicasAreShownCannotStopThePool` and `TestAGenuineLockThatOneVoterHasConfirmedOutlastsAChangeOfKeys`. Each rule has its own test in `replica/hearsay_test.go`. The tester's pools now resume.
+
+**Cost.** If keys change while a refusal by the replicas alone is locked but not committed, it may take a few more turns. If it is for infeasibility, it may have to wait until the time is up. Whoever holds the retired keys can make reads wait for one interval's outcome. A party that lost its disk no longer waits for ever for a lock that only one other holds, and rejoins without it. It is one of the faults that are allowed for, and the other voters' locks protect the outcome.

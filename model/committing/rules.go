@@ -36,6 +36,7 @@ type voter struct {
 	promised uint8 // the latest ballot that it has signed in
 	lock     vote  // the last that it confirmed or adopted
 	content  uint8 // the dispatches that a replica holds
+	refused  uint8 // see retired.go
 
 	// What it has signed. Anyone may use a signature at any time, or never.
 	signed, confirmed uint64
@@ -56,6 +57,7 @@ func (c *config) sign(v *voter, replica bool, p, earlier vote) bool {
 	if o.isDispatch() && (replica || c.is("SEAL_ONCE")) {
 		v.content |= o.bit()
 	}
+	c.noteRefusal(v, p)
 	v.promised = p.ballot()
 	v.signed |= p.bit()
 	return true

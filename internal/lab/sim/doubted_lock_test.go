@@ -2,13 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // A lockKeeper is replica 3 while the agents are away. It helps with no refusal of interval 2, and keeps what the others sign for its own.
@@ -79,16 +81,26 @@ func (h *lockKeeper) showAndLeave(lock *signed.Lock) {
 	h.idle(3 * time.Second)
 	h.transmit(packet{From: pool.Replica(3), To: pool.Replica(1), Message: lock})
 	h.idle(time.Second)
+	h.leave(h.agents...)
+}
+
+// leave has the lockKeeper fall silent, and some agents return.
+func (h *lockKeeper) leave(returning ...*node) {
 	h.stop(h.replicas[2], true)
-	for _, n := range h.agents {
+	for _, n := range returning {
 		h.start(n)
 	}
 	if !h.within(time.Minute, func() bool { return h.replicas[0].committed() >= 3 }) {
-		h.t.Error("a majority of the replicas and every agent are up, and nothing is committed")
+		h.t.Error("a majority of the replicas and a quorum of the agents are up, and nothing is committed")
 	}
 	h.swapDisk(h.replicas[2], EmptyDisk) // as when it is replaced
 	h.start(h.replicas[2])
 	h.honestAgain()
+	for _, n := range h.agents {
+		if !n.up() {
+			h.start(n)
+		}
+	}
 	h.reach(h.replicas[0].committed()+1, h.nodes...)
 }
 
@@ -109,18 +121,96 @@ func TestALockThatBothHonestReplicasRememberOutlastsAChangeOfKeys(t *testing.T) 
 // The liar uses no key but its own.
 func TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool(t *testing.T) {
 	t.Parallel()
-	lockAndMoreRefusals(t, limits.RefusalsRemembered+2)
+	lockAndMoreRefusals(t, 66)
 }
 
 func TestAForgedLockOnARefusalThatOneReplicaSignedCannotStopThePool(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `nothing is committed`) {
-		return
-	}
 	h := newLockKeeper(t)
 	lock := h.obtain(h.replicas[0])
 	retired := h.replicas[1].keys[0]
 	h.readmit(pool.Replica(2))
 	lock.Certificate.Witnesses = append(lock.Certificate.Witnesses, *signed.Countersign(lock.Certificate.Header.Digest(), 2, retired))
 	h.showAndLeave(lock)
+}
+
+// Each honest replica has signed another refusal, and is shown a forged lock on it before it has rejoined.
+func TestForgedLocksThatRestartingReplicasAreShownCannotStopThePool(t *testing.T) {
+	t.Parallel()
+	h := newLockKeeper(t)
+	locks := map[pool.Party]*signed.Lock{}
+	for i, n := range h.replicas[:2] {
+		l, other := h.obtain(n), h.replicas[1-i]
+		forged := signed.Countersign(l.Certificate.Header.Digest(), other.party.ID, other.keys[0])
+		l.Certificate.Witnesses = slices.Insert(l.Certificate.Witnesses, 1-i, *forged)
+		noError(l.Verify(h.pool))
+		locks[n.party] = l
+	}
+	h.readmit(pool.Replica(1), pool.Replica(2))
+	h.idle(3 * time.Second)
+	h.hatch(func(pk packet) []packet {
+		if _, is := pk.Message.(*message.ReplicaStatus); is && pk.From == pool.Replica(3) {
+			return append([]packet{pk}, carrying(pk, locks[pk.To])...)
+		}
+		return []packet{pk}
+	})
+	for _, n := range h.replicas[:2] {
+		h.stop(n, false)
+		h.start(n)
+		h.idle(3 * time.Second)
+	}
+	h.leave(h.agents...)
+}
+
+// confirmedOnlyBy gets a genuine lock, and has one voter confirm it. No other hears of it until replica 2 has a new key.
+func (h *lockKeeper) confirmedOnlyBy(n *node) {
+	heal := h.sever(func(pk packet) bool {
+		_, isLock := pk.Message.(*signed.Lock)
+		_, isProposal := pk.Message.(*signed.Proposal)
+		_, isReceipt := pk.Message.(*signed.Outcome)
+		return (isLock || isProposal || isReceipt) && pk.From == n.party
+	})
+	confirmed := false
+	var lock *signed.Lock
+	h.hatch(func(pk packet) []packet {
+		if status, is := pk.Message.(*message.ReplicaStatus); is && pk.From == pool.Replica(3) && pk.To == n.party && lock != nil && !confirmed {
+			asking := *status
+			asking.Locked = lock.Ballot()
+			return carrying(pk, &asking)
+		}
+		return []packet{pk}
+	})
+	for try := 0; !confirmed; try++ {
+		if try == 20 {
+			h.t.Fatalf("%s confirms no lock", n.party)
+		}
+		lock = h.obtain(h.replicas[:2]...)
+		h.transmit(packet{From: pool.Replica(3), To: n.party, Message: lock})
+		h.idle(500 * time.Millisecond)
+		confirmed = must(signer.LoadVoter(n.process.store.All())).Lock() != nil
+	}
+	h.readmit(pool.Replica(2))
+	h.idle(3 * time.Second)
+	heal()
+}
+
+// The others cannot tell this lock from a forged one, and need the vote of the party that holds it.
+func TestAGenuineLockThatOneVoterHasConfirmedOutlastsAChangeOfKeys(t *testing.T) {
+	t.Parallel()
+	t.Run("a replica", func(t *testing.T) {
+		h := newLockKeeper(t)
+		h.confirmedOnlyBy(h.replicas[0])
+		for _, n := range h.replicas[:2] {
+			h.stop(n, false)
+			h.start(n)
+		}
+		h.leave(h.agents...)
+	})
+	t.Run("an agent, while another stays away", func(t *testing.T) {
+		h := newLockKeeper(t)
+		h.start(h.agents[0])
+		h.idle(3 * time.Second)
+		h.confirmedOnlyBy(h.agents[0])
+		h.leave(h.agents[1:3]...)
+	})
 }

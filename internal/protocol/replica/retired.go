@@ -12,15 +12,13 @@ import (
 // What the replicas' old keys signed must still be honoured after those keys have changed, but whoever has come by them
 // all can forge a refusal and its lock. So such a thing is only its sender's word. Every replica has had a part in a
 // genuine one, and so has this one, which therefore goes by what it remembers. If its disk was lost, it goes by so many
-// others that one is honest. History has the same rule, in package history.
+// others that one is honest. History has the same rule, in package history. hearsay.go has the rules for locks.
 
 // mayBeForged reports whether a message holds such a refusal or lock that nobody trustworthy has vouched for.
 func (r *Replica) mayBeForged(from pool.Party, m message.Message) bool {
 	switch m := m.(type) {
 	case *signed.Lock:
 		return r.doubtsLock(from, m)
-	case *signed.Proposal:
-		return m.Earlier != nil && r.doubtsLock(from, m.Earlier)
 	case *signed.Outcome:
 		return r.doubtsOutcome(m) && !r.agentsVouch(from, m)
 	}
@@ -71,21 +69,4 @@ func (r *Replica) agentsVouch(from pool.Party, o *signed.Outcome) bool {
 		}
 	}
 	return senders > (len(r.it.roster.Agents)-1)/3
-}
-
-// doubtsLock notes who has sent a lock. It reports whether that rests on retired keys, and either refuses a later interval
-// whose time is not up, or is vouched for neither by the replica's own memory nor by a majority.
-func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
-	held := r.it.lock != nil && r.it.lock.Digest() == l.Digest() && !r.it.lock.Ballot().Before(l.Ballot())
-	if held || !l.Certificate.RestsOnRetiredKeys(r.self.pool()) {
-		return false
-	}
-	header := l.Certificate.Header.Digest()
-	r.sentLock[from] = header
-	vouching := r.peers.count(func(p *peer) bool {
-		// Without counting the others that were emptied, one whole disk could not refill them.
-		return r.sentLock[p.party] == header || !r.barrier.founded && p.status.Version > 0 && !p.status.Founded
-	})
-	refusable := max(r.it.number, r.it.overdue(r.clock.Wall)) // the open interval may be infeasible
-	return l.Outcome().Last() > refusable || !r.signer.MayHaveSigned(l) && vouching < r.it.roster.Majority()
 }

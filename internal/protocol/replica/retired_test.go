@@ -17,44 +17,39 @@ func lockOfTheReplicas(p *pooltest.Pool, count uint64, at signed.Ballot) *signed
 	return l
 }
 
-func TestALockByKeysThatWereJustRetiredIsTakenOnlyIfTheReplicaOrAMajorityCanVouchForIt(t *testing.T) {
+func TestALockByKeysThatWereJustRetiredIsTakenOnlyIfAnHonestPartyMustHaveSentIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		signed, taken bool
-		dispatch      bool // is what it has signed for
-		count, round  uint64
+		count         uint64
 		shownBy       []pool.Party
 	}{
-		"it has signed in that ballot":       {signed: true, count: 1, round: 1, taken: true},
-		"it has signed in an earlier one":    {signed: true, count: 1, round: 2},
-		"the lock refuses the future":        {signed: true, count: 9, round: 1},
-		"it has signed only for a dispatch":  {signed: true, dispatch: true, count: 1, round: 1},
-		"a majority send one of the future":  {count: 9, round: 1, shownBy: []pool.Party{leader1, peer2}},
-		"it remembers nothing":               {count: 1, round: 1},
-		"one peer holds the lock":            {count: 1, round: 1, shownBy: []pool.Party{peer2}},
-		"a majority of the replicas hold it": {count: 1, round: 1, shownBy: []pool.Party{leader1, peer2}, taken: true},
+		"it has signed that very refusal":    {signed: true, count: 1, shownBy: []pool.Party{peer2}},
+		"a majority send one of the future":  {count: 9, shownBy: []pool.Party{leader1, peer2}},
+		"one agent holds the lock":           {count: 1},
+		"one peer holds it too":              {count: 1, shownBy: []pool.Party{peer2}},
+		"a majority of the replicas hold it": {count: 1, shownBy: []pool.Party{leader1, peer2}, taken: true},
+		"two agents of four hold it":         {count: 1, shownBy: []pool.Party{pool.Agent(2)}, taken: true},
 	} {
 		b := ready(t)
-		if final := b.close().run.Final(); c.signed && !c.dispatch {
+		if c.signed {
 			b.now = b.now.Add(56 * time.Second)
-			refusal := b.p.Propose(b.p.NextRefusal(1, "late"), final.Header.Ballot(), nil)
+			refusal := b.p.Propose(b.p.NextRefusal(1, "late"), ballot(1, 1), nil)
 			if b.send(leader1, refusal); !b.wait(time.Second).signed(refusal) {
 				t.Fatal("the witness did not sign")
 			}
-			c.round += final.Header.Round - 1
-		} else if c.signed {
-			if !b.countersigns(final) {
-				t.Fatal("the witness did not sign")
-			}
-			c.round += final.Header.Round - 1
 		}
-		lock := lockOfTheReplicas(b.p, c.count, ballot(1, c.round))
+		lock := lockOfTheReplicas(b.p, c.count, ballot(1, 1))
+		others := []*signed.Lock{lockOfTheReplicas(b.p, 2, ballot(1, 1)), lockOfTheReplicas(b.p, c.count, ballot(1, 2))}
 		b.amend(peer2)
-		for _, peer := range c.shownBy {
-			b.send(peer, lock)
+		for i, other := range others {
+			b.send(pool.Agent(3+i), other)
 		}
-		proposal := b.p.Propose(lock.Outcome(), ballot(1, c.round+1), lock)
-		if b.send(pool.Agent(1), lock); (b.it.lock != nil) != c.taken || b.mayBeForged(pool.Agent(1), proposal) == c.taken {
-			t.Errorf("%s: the lock is taken: %t, and a proposal of it is doubted: %t", name, b.it.lock != nil, b.mayBeForged(pool.Agent(1), proposal))
+		for _, party := range c.shownBy {
+			b.send(party, lock)
+		}
+		b.send(leader1, b.p.Propose(lock.Outcome(), ballot(1, 3), lock))
+		if b.send(pool.Agent(1), lock); (b.it.lock != nil) != c.taken {
+			t.Errorf("%s: the lock is taken: %t", name, !c.taken)
 		}
 	}
 }

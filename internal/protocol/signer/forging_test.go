@@ -87,7 +87,7 @@ func (c *caller) forge() {
 	c.ask(anew.lock, c.group())
 }
 
-// vouches reports whether a party's signer vouches for a lock, which it may only for a refusal that it has had a part in.
+// vouches reports whether a party's signer would let a lock move it, which it may only if it has had a part in some refusal of that interval.
 func (c *caller) vouches(p *party, l *signed.Lock) bool {
 	if !p.MayHaveSigned(l) {
 		c.reached["forged lock that is doubted"]++
@@ -95,10 +95,11 @@ func (c *caller) vouches(p *party, l *signed.Lock) bool {
 	}
 	c.reached["forged lock on what was signed"]++
 	hasSigned := slices.ContainsFunc(c.rounds, func(rd *round) bool {
-		return rd.header.Update == l.Digest() && (rd.signed[p.Party] || slices.Contains(rd.granted, p.Party))
+		return rd.header.Refuses && rd.header.Interval == l.Certificate.Header.Interval && !rd.header.Ballot().Before(l.Ballot()) &&
+			(rd.signed[p.Party] || slices.Contains(rd.granted, p.Party))
 	})
 	if !hasSigned && (p.Lock() == nil || p.Lock().Digest() != l.Digest()) {
-		c.breaks("%s vouches for a forged lock on a refusal that it has never signed", p.Party)
+		c.breaks("%s vouches for a forged lock from after every refusal that it has signed", p.Party)
 	}
 	return true
 }

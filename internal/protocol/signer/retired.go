@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -13,35 +12,23 @@ import (
 
 // This file keeps the argument of voter.go sound once the replicas' keys have changed. That argument takes a certificate
 // to show that enough voters signed, but one by the old keys alone may have been made by whoever has come by them. So it
-// moves a voter from its lock only if the voter has itself signed for that very refusal, in that ballot or a later one,
-// while it was not locked on it. A voter that has confirmed a committed outcome never has.
+// moves a voter from its lock only if the voter has itself signed for a refusal that it was not locked on, in that ballot
+// or a later one. A voter that has confirmed a committed outcome has signed for nothing else since, so it is never moved.
 //
-// It must be the same refusal, because nobody asks again whether the intervals in a lock deserve to be refused.
+// Such a certificate does not show that its intervals deserve to be refused. The replicas judge that anew: see replica/hearsay.go.
 
 const refusedKey = "refusals"
 
-// refused holds the refusals that the party has signed for while it was not locked on them, each with the latest ballot
-// in which it did. A replica forgets none while the interval is open, or it could doubt a genuine lock that a peer
-// holds, and neither could lead the other. An agent need not have signed such a lock at all, so it keeps only the newest.
+// refused holds the last refusal that the party has signed for while it was not locked on it. Only its ballot matters.
+// It is stored as a list because earlier programs kept every such refusal of the interval.
 type refused struct {
 	interval uint64
-	list     []signedRefusal // the newest last
+	list     []signedRefusal
 }
 
 type signedRefusal struct {
 	digest pool.Hash
 	ballot signed.Ballot
-}
-
-func (f *refused) add(h *signed.Header, self pool.Party) {
-	if f.interval != h.Interval {
-		*f = refused{interval: h.Interval}
-	}
-	others := slices.DeleteFunc(slices.Clone(f.list), func(r signedRefusal) bool { return r.digest == h.Update })
-	f.list = append(others, signedRefusal{h.Update, h.Ballot()})
-	if !self.IsReplica() {
-		f.list = f.list[max(0, len(f.list)-limits.RefusalsRemembered):]
-	}
 }
 
 func (f *refused) Code(c *wire.Coder) {
@@ -55,12 +42,12 @@ func (r *signedRefusal) Code(c *wire.Coder) {
 }
 
 // MayHaveSigned reports whether, by what the party has stored, it may have signed the final round of a lock on a refusal.
-// A refusal's digest covers its intervals, so what was signed for an earlier one matches nothing.
 func (s *Signer) MayHaveSigned(l *signed.Lock) bool {
 	if s.lockedOn(&l.Certificate.Header) {
 		return !s.voter.promised.Before(l.Ballot())
 	}
-	return slices.ContainsFunc(s.refused.list, func(r signedRefusal) bool { return r.digest == l.Digest() && !r.ballot.Before(l.Ballot()) })
+	since := func(r signedRefusal) bool { return !r.ballot.Before(l.Ballot()) }
+	return s.refused.interval == l.Certificate.Header.Interval && slices.ContainsFunc(s.refused.list, since)
 }
 
 func (s *Signer) lockedOn(h *signed.Header) bool {
@@ -81,7 +68,7 @@ func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.
 		return err
 	}
 	if h.Refuses && !s.lockedOn(h) {
-		s.refused.add(h, s.self)
+		s.refused = refused{h.Interval, []signedRefusal{{h.Update, h.Ballot()}}}
 		out.Put(refusedKey, &s.refused)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -89,31 +88,42 @@ func TestALockByRetiredKeysMovesAVoterThatHasSignedItOrHasNoOther(t *testing.T) 
 	}
 }
 
-func TestAVoterVouchesForEachOfTheLastRefusalsThatItHasSignedAndForNoOther(t *testing.T) {
+func TestWhatAVoterStoresOfItsRefusalsDoesNotGrow(t *testing.T) {
 	b := ready(t)
 	var locks []*signed.Lock
-	for i := range uint64(limits.RefusalsRemembered + 3) {
-		l := b.lockOfTheReplicas(fmt.Sprint("reason ", min(i, limits.RefusalsRemembered)), 10+i) // the last is signed three times
-		b.want(nil, errorOf(b.a.Sign(&l.Certificate.Header, nil, b.out)))
+	for i := range uint64(200) {
+		l := b.lockOfTheReplicas(fmt.Sprint("reason ", i), 10+i)
+		b.want(nil, errorOf(b.r.Countersign(&l.Certificate.Header, nil, bare{}, b.out)))
 		locks = append(locks, l)
 	}
-	b.restartAgent(nil)
+	if size := len(b.out.Store[refusedKey]); size > 64 {
+		t.Errorf("it stores %d bytes", size)
+	}
+	restarted, err := NewReplica(Config{ID: b.r.self.ID, Pool: b.p.Pool, Random: rand.Reader, Stored: b.out.Store})
+	b.want(nil, err)
 	for i, l := range locks {
-		if b.a.MayHaveSigned(l) != (i > 0) {
-			t.Errorf("it vouches for refusal %d: %t", i, i == 0)
+		if !restarted.MayHaveSigned(l) {
+			t.Fatalf("the lock on refusal %d could not release it", i)
 		}
 	}
-	if b.a.MayHaveSigned(b.lockOfTheReplicas("forged", 6)) {
-		t.Error("signing for some refusals vouches for another")
-	}
-	b.a.Advance(b.p.Refuse(1, "late"))
-	b.want(nil, errorOf(b.a.Sign(&b.lockOfTheReplicas("of the next interval", 1).Certificate.Header, nil, b.out)))
-	if len(b.a.refused.list) != 1 {
-		t.Error("it still stores the refusals of an interval that is committed")
+	if restarted.MayHaveSigned(b.lockOfTheReplicas("forged", 210)) {
+		t.Error("a lock from after all that it has signed could release it")
 	}
 }
 
-// A leader could otherwise crowd out the refusals that the voter needs to remember.
+func TestTheListOfRefusalsThatAnEarlierProgramStoredIsRead(t *testing.T) {
+	b := ready(t)
+	stored := &refused{interval: 1}
+	for i := range uint64(200) {
+		stored.list = append(stored.list, signedRefusal{ballot: inTurn1(10 + i)})
+	}
+	b.out.Put(refusedKey, stored)
+	if b.restartAgent(nil); !b.a.MayHaveSigned(b.lockOfTheReplicas("true", 209)) {
+		t.Error("the last refusal is forgotten")
+	}
+}
+
+// A forged lock could otherwise release a voter that has only signed again for what it has confirmed.
 func TestAVoterStoresNoDispatchAndNoOutcomeThatItIsLockedOnAmongItsRefusals(t *testing.T) {
 	b := ready(t)
 	b.want(nil, b.putForward(b.lock(), 7))
@@ -152,25 +162,5 @@ func TestAReplicaEndsATurnBeforeItHasRejoinedOnlyToReachOneThatRetiredKeysBegan(
 		if r.CatchUpATurn(out); r.Turns().IsDone(1) != c.signs {
 			t.Errorf("%s, and it signs: %t", name, !c.signs)
 		}
-	}
-}
-
-func TestAReplicaForgetsNoRefusalOfTheOpenInterval(t *testing.T) {
-	b := ready(t)
-	var locks []*signed.Lock
-	for i := range uint64(3 * limits.RefusalsRemembered) {
-		l := b.lockOfTheReplicas(fmt.Sprint("reason ", i), 10+i)
-		b.want(nil, errorOf(b.r.Countersign(&l.Certificate.Header, nil, bare{}, b.out)))
-		locks = append(locks, l)
-	}
-	restarted, err := NewReplica(Config{ID: b.r.self.ID, Pool: b.p.Pool, Random: rand.Reader, Stored: b.out.Store})
-	b.want(nil, err)
-	for i, l := range locks {
-		if !restarted.MayHaveSigned(l) {
-			t.Fatalf("it has forgotten refusal %d", i)
-		}
-	}
-	if restarted.MayHaveSigned(b.lockOfTheReplicas("forged", 6)) {
-		t.Error("signing for many refusals vouches for another")
 	}
 }

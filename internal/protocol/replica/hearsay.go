@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// A lock whose certificate rests on retired keys may be forged. Unless so many parties send it that one is honest, it is
+// hearsay. A party never takes hearsay for its own lock, claims it or passes it on. So every lock that an honest party
+// holds is genuine, and a forger cannot set two of them against each other. But the sender may be honest, and be locked:
+//
+//   - Its claim to that lock holds nothing up, except that reads wait for the interval's outcome.
+//   - Once the time is up, a leader puts each sender's hearsay forward in turn.
+//   - A witness signs for it as it would for a new refusal, only if it finds for itself that the time is up.
+//
+// None of this can give an interval two outcomes, since that rests only on what the signers of locked voters decline.
+
+// hearsay is the last such lock that one party has sent.
+type hearsay struct {
+	lock    *signed.Lock
+	triedIn uint64 // the last turn in which the replica, as leader, went by that party's word
+}
+
+// holdsOutcomeOf reports whether the replica's own lock, which is genuine, is on the same outcome as another.
+func (it *interval) holdsOutcomeOf(l *signed.Lock) bool {
+	return it.lock != nil && it.lock.Digest() == l.Digest()
+}
+
+// hasHearsay reports whether any party has sent some. Its refusal may be committed.
+func (it *interval) hasHearsay() bool {
+	for _, h := range it.hearsay {
+		if h.lock != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// doubtsLock reports whether a lock is hearsay, and if so notes who has sent it.
+func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
+	it, whole := r.it, r.self.pool()
+	if it.holdsOutcomeOf(l) && !it.lock.Ballot().Before(l.Ballot()) || !l.Certificate.RestsOnRetiredKeys(whole) {
+		return false
+	}
+	// Reads would otherwise wait for an interval that has not even opened.
+	opened := it.roster.Settings.OnDemand() || it.opening.open
+	if !opened || !r.chain.Accepts(whole, l.Outcome()) || l.Verify(whole) != nil {
+		return true
+	}
+	it.hearsay[from] = hearsay{l, it.hearsay[from].triedIn}
+	refusable := max(it.number, it.overdue(r.clock.Wall)) // the open interval may be infeasible
+	return l.Outcome().Last() > refusable || !r.vouchedFor(l)
+}
+
+// vouchedFor reports whether a majority of the replicas have sent a lock, or more agents than can be dishonest.
+func (r *Replica) vouchedFor(l *signed.Lock) bool {
+	sent := func(party pool.Party) bool {
+		other := r.it.hearsay[party].lock
+		return other != nil && other.Digest() == l.Digest() && other.Ballot() == l.Ballot()
+	}
+	replicas := r.peers.count(func(p *peer) bool {
+		// Without counting the others that were emptied, one whole disk could not refill them.
+		return sent(p.party) || !r.barrier.founded && p.status.Version > 0 && !p.status.Founded
+	})
+	agents := 0
+	for _, agent := range r.it.roster.Agents {
+		if sent(agent.Party) {
+			agents++
+		}
+	}
+	return replicas >= r.it.roster.Majority() || agents > (len(r.it.roster.Agents)-1)/3
+}
+
+// withoutHearsay is a voter's progress, less its claim to a lock that it has shown to be hearsay. A liar gains nothing by
+// that, since it could have claimed no lock.
+//
+// A replica that knows its disk to be lost may have confirmed that lock. So it first waits until a majority of the
+// replicas have shown their locks, in case those vouch for it.
+func (r *Replica) withoutHearsay(from pool.Party, at signed.Progress) signed.Progress {
+	own := r.self.progress()
+	shown := func(party pool.Party, at signed.Progress) bool {
+		return at.Committed == own.Committed && at.Locked == r.it.hearsay[party].lock.Ballot()
+	}
+	if own.Covers(at) || !shown(from, at) {
+		return at
+	}
+	level := r.peers.count(func(p *peer) bool {
+		return p.status.Version > 0 && (own.Covers(p.status.Progress) || shown(p.party, p.status.Progress))
+	})
+	if r.barrier.founded || level >= r.it.roster.Majority() {
+		at.Locked = signed.Ballot{}
+	}
+	return at
+}
+
+// chooseHearsay returns the hearsay that the leader will put forward in this turn, or nil if it goes by what it holds itself.
+// It cannot tell whose word is true, so it takes the party that has waited longest, and itself first.
+func (l *leader) chooseHearsay() *signed.Lock {
+	it, turn, chosen := l.it, l.turns.Turn(), l.self.party
+	for _, m := range it.roster.Members() {
+		if h := it.hearsay[m.Party]; h.lock != nil && h.triedIn < it.hearsay[chosen].triedIn && l.mayPutForward(h.lock) {
+			chosen = m.Party
+		}
+	}
+	lock := it.hearsay[chosen].lock
+	it.hearsay[chosen] = hearsay{lock, turn}
+	return lock
+}
+
+// mayPutForward reports whether hearsay is later than the leader's own lock, and refuses only what the leader would.
+func (l *leader) mayPutForward(lock *signed.Lock) bool {
+	last := lock.Outcome().Last()
+	return l.it.lock.Ballot().Before(lock.Ballot()) && lock.Ballot().Turn < l.turns.Turn() &&
+		last <= l.it.overdue(l.clock.Wall) && l.timetable.allowsRefusal(last)
+}

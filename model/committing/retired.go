@@ -1,0 +1,22 @@
+package committing
+
+// With retired=1, whoever has the replicas' old keys can forge a lock on any refusal in any ballot. Such a lock can be
+// shown to a voter with a final round, but no voter confirms or adopts it. Here that holds from the first ballot on,
+// and the genuine locks keep their force, which only allows more runs.
+
+// signShownAForgery is sign, with the latest forged lock on p's outcome that the voter would heed (Signer.credit).
+func (c *config) signShownAForgery(v *voter, replica bool, p vote) bool {
+	ballot := p.ballot() - 1
+	if !c.is("FORGERY_RELEASES") {
+		ballot = min(ballot, v.refused)
+	}
+	return c.retired != 0 && !p.outcome().isDispatch() && ballot != 0 && c.sign(v, replica, p, voteFor(int(ballot), p.outcome()))
+}
+
+// noteRefusal is what a voter stores when it signs a final round (Signer.signFinal).
+func (c *config) noteRefusal(v *voter, p vote) {
+	lockedOnIt := v.lock != 0 && v.lock.outcome() == p.outcome()
+	if c.retired != 0 && !p.outcome().isDispatch() && (!lockedOnIt || c.is("ANY_REFUSAL_COUNTS")) {
+		v.refused = p.ballot()
+	}
+}
