@@ -52,6 +52,7 @@ paths:
         An agent that has lost inputs which it confirmed or signed for sits out, and says so under `inputs.problem`. It waits for each list
         that its region can have, but for telemetry, and `inputs.awaited` names those that are still missing. A list counts once it
         comes in a request with no `after`, so send all that is in force with that one, and `[]` for a list that you do not use.
+        The loads need at least one bus, since an empty list of them says only that none has changed.
         With `feeds` in its `config.json`, it waits only for the loads and those lists.
 
         Inputs get 204 only once a majority of the replicas have stored a note that they have changed, by which the agent would find that its disk has lost them.
@@ -69,6 +70,7 @@ paths:
           schema: {type: integer, minimum: 0}
           description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it has lost them.
             It also says so if it cannot be sure. That happens once for each list, if the agent has started since and had not yet bid that list for that interval.
+            To correct the interval for which you then sent the whole list, send the whole list again.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
         "204": {description: "They are on the agent's disk, and a majority of the replicas have a note of that."}

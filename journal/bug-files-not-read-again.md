@@ -2,7 +2,7 @@
 
 **How it showed.** An agent had run out of file descriptors just as it read new files. It said so, and went on with the old inputs until somebody wrote a file again.
 
-**Found by.** A tester, by reading. A test then showed it.
+**Found by.** A tester, by reading. Another then showed it on real processes.
 
 **Cause.** Files counted as read once they had been tried, whatever came of that.
 

@@ -113,3 +113,78 @@ func TestATrueStepInTheFilesGetsInThoughAnotherDeskKeepsSpeaking(t *testing.T) {
 	}
 	f.expect(f.writeLoads(rows+"5,1,68\n"), ErrBeyondBound) // the count begins anew
 }
+
+// The copy has interval 3's first request, and not its correction.
+func TestACorrectionDoesNotUndoTheRequestThatMendedALoss(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := newFixture(t)
+		f.expect(f.Put(3, 0, load(1, 11)), nil)
+		old := f.disk.Clone()
+		f.expect(f.Put(3, 0, load(1, 30)), nil)
+		f.dispatch(3)
+		f.disk = old
+		f.restart()
+		f.Passed(3, 3, 3)
+		f.expect(f.Put(5, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 30}, {Bus: 2, MW: 22}}}), nil)
+		if restarts {
+			f.restart()
+			f.Passed(3, 3, 3)
+		}
+		f.expect(f.Put(5, 3, load(2, 23)), ErrGap)
+		f.expectLoads(5, true, 30, 22)
+	}
+}
+
+func TestAWholeListVouchesOnlyForLaterIntervalsAndOnlyWhileItStands(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(3, 0, load(1, 11)), nil)
+	f.restart() // on what may be a copy
+	f.expect(f.Put(9, 0, load(1, 19)), nil)
+	f.expect(f.Put(5, 3, load(2, 25)), ErrGap)
+	f.expect(f.Delete(9, "loads"), nil)
+	f.expect(f.Put(10, 3, load(2, 25)), ErrGap)
+	f.expect(f.Put(5, 0, load(1, 15)), nil)
+	f.expect(f.Put(6, 5, load(2, 26)), nil)
+}
+
+func TestLoadsThatSayNothingHasChangedMendNoLoss(t *testing.T) {
+	f := newFixture(t)
+	f.Passed(2, 2, 2)
+	f.expect(f.Put(3, 0, grid.Inputs{Loads: []grid.Load{}}), nil)
+	f.expectAwaited("loads")
+	f.expect(f.Put(3, 0, load(1, 13)), nil)
+	f.expect(f.Put(3, 0, grid.Inputs{Loads: []grid.Load{}}), nil) // which takes that list's place
+	f.expectAwaited("loads")
+	f.expect(f.Put(3, 0, load(1, 13)), nil)
+	f.restart()
+	f.Passed(2, 2, 2)
+	f.expect(f.Put(3, 0, grid.Inputs{Loads: []grid.Load{}}), nil)
+	f.expectAwaited("loads")
+}
+
+func TestASecondFileForTheComingIntervalIsHeldToTheJump(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := newBounded(t)
+		f.expect(f.writeLoads("1,1,20\nend\n"), nil)
+		f.dispatch(1)
+		f.expect(f.writeLoads("2,1,21\nend\n"), nil)
+		if restarts {
+			f.restart()
+			f.Passed(1, 1, 1)
+		}
+		f.expect(f.writeLoads("2,1,90.0\nend\n"), ErrBeyondBound)
+		f.Passed(2, 1, 1)
+		f.expect(f.writeLoads("3,1,22\nend\n"), nil)
+		f.expect(f.writeLoads("3,1,90.0\nend\n"), ErrBeyondBound)
+	}
+}
+
+func TestWordThatNothingHasChangedIsTooLateOnceTheIntervalHasOpened(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.dispatch(1)
+	f.dispatch(2)
+	f.expect(f.Put(2, 0, grid.Inputs{}), ErrOpened)
+	f.expect(f.Put(2, 0, load(1, 11)), ErrOpened)
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+}

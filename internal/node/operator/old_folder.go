@@ -1,9 +1,9 @@
 package operator
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/grid"
@@ -52,20 +52,28 @@ func (in *Inputs) checkBuildsOn(interval, after uint64, names []string) error {
 		return fmt.Errorf("%w, those of interval %d; send all inputs again, without \"after\"", ErrGap, after)
 	}
 	for _, name := range names {
-		if after > in.heard[name] && name != "telemetry" { // which builds on nothing
+		if !in.vouchesFor(name, interval, after) && name != "telemetry" { // which builds on nothing
 			return fmt.Errorf("%w: it has started since, and cannot be sure that it has the last %s of interval %d; send all inputs again, without \"after\"", ErrGap, name, after)
 		}
 	}
 	return nil
 }
 
-// noteHeard notes a request that was accepted. Once a list has come as a whole, no earlier request for it matters.
+// vouchesFor reports whether the disk is sure to have what a change to a list builds on. Once the list has come as a whole,
+// no earlier request matters, but only to later intervals. A change for that very interval takes the whole list's place.
+func (in *Inputs) vouchesFor(name string, interval, after uint64) bool {
+	whole, came := in.whole[name]
+	return came && whole < interval || after <= in.heard[name] && !in.progress.Lost
+}
+
+// noteHeard notes a request that was accepted.
 func (in *Inputs) noteHeard(interval, after uint64, names []string) {
-	if after == 0 {
-		interval = math.MaxUint64
-	}
 	for _, name := range names {
-		in.heard[name] = max(in.heard[name], interval)
+		if after == 0 {
+			in.whole[name] = min(cmp.Or(in.whole[name], interval), interval)
+		} else {
+			in.heard[name] = max(in.heard[name], interval)
+		}
 	}
 }
 
@@ -74,6 +82,11 @@ func (in *Inputs) keepHeard() disk.Change {
 	final := map[string]uint64{}
 	for name, interval := range in.heard {
 		final[name] = min(interval, in.opened)
+	}
+	for name, interval := range in.whole {
+		if interval <= in.opened {
+			final[name] = in.opened
+		}
 	}
 	encoded, _ := json.Marshal(final)
 	return disk.Change{Key: heardKey, Value: encoded}

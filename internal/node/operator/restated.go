@@ -42,6 +42,9 @@ func (in *Inputs) restated(next map[uint64]given) restatement {
 				intervals = append(intervals, n)
 			}
 		}
+		if l.name == "loads" { // an empty list of those is how a feed says that none has changed
+			intervals = slices.DeleteFunc(intervals, func(n uint64) bool { return len(next[n].Loads) == 0 && n > in.progress.Pruned })
+		}
 		slices.Sort(intervals)
 		r.Requests[l.name] = slices.Compact(intervals)
 		if in.files.rewritten(l.name) || slices.Contains(in.earlier.Files, l.name) {
