@@ -75,7 +75,7 @@ func (p *testPool) expectSittingOut() {
 func (p *testPool) restate(interval int) {
 	restated := p.workload.Inputs(4, interval)
 	restated.Curves, restated.Ramps, restated.Ratings, restated.Outages = []grid.OfferCurve{}, []grid.Ramp{}, []grid.Rating{}, []grid.Outage{}
-	restated.Loads, restated.Offers = append([]grid.Load{}, restated.Loads...), append([]grid.Offer{}, restated.Offers...)
+	restated.Loads, restated.Offers = p.workload.Regions(interval)[3].Restated().Loads, append([]grid.Offer{}, restated.Offers...)
 	check(p.operator(4).PutInputs(p.Context(), uint64(interval), restated))
 }
 
