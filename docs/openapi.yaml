@@ -366,11 +366,11 @@ paths:
     post:
       operationId: amend
       summary: Submit an amendment that has its consents
-      description: The replica waits for a running interval to end, adopts it and spreads it. Repeating this is harmless. Neither `public_read` nor a token to read allows it.
+      description: The replica waits for a running interval to end, adopts it and spreads it. If it has not heard within 10 s that a majority of the replicas hold it, it answers 503 with the code `not_spread`, though it keeps the amendment and goes on spreading it. Repeating this is harmless. Neither `public_read` nor a token to read allows it.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}}
       responses:
         "200":
-          description: This replica has adopted it.
+          description: This replica has adopted it, and a majority of the replicas, with this one, say that they hold this version.
           content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: integer}}}}}
         default: {$ref: "#/components/responses/Error"}
 
@@ -455,7 +455,7 @@ components:
       properties:
         code:
           type: string
-          enum: [bad_request, unauthorized, not_found, unknown, rejected, recovering, no_majority, unavailable]
+          enum: [bad_request, unauthorized, not_found, unknown, rejected, recovering, no_majority, not_spread, unavailable]
           description: "`unknown` is an interval that is not committed yet. The last four come with 503: ask another replica."
         error: {type: string}
 

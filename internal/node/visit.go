@@ -68,6 +68,7 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 		return
 	}
 	theirs := int(binary.BigEndian.Uint32(frame))
+	ls.noteVersion(raw.Peer(), theirs)
 	// Strangers are not told who is in the pool.
 	if theirs < known.Current().Version && everListed(known, peer, raw.Peer()) {
 		lacked := ls.briefings.due(peer, known, theirs)

@@ -32,7 +32,7 @@ type State struct {
 	Incidents  []evidence.Incident
 	Damaged    uint64 // an interval that it cannot read
 	Recovering bool
-	Alone      bool // its read barrier fails
+	Alone      bool // its read barrier fails, and it hears of nobody who has its amendments
 
 	AgentsUnheard bool // it passes only the replicas' probe
 }
@@ -110,4 +110,11 @@ func (r *Replica) Amend(_ context.Context, a *pool.Amendment) error {
 		r.Change(func(s *State) { s.History.Pool = amended })
 	}
 	return err
+}
+
+func (r *Replica) AwaitSpread(context.Context, int) error {
+	if r.now().Alone {
+		return errors.New("no majority")
+	}
+	return nil
 }

@@ -132,6 +132,7 @@ func (s shown) Metrics() prometheus.Gatherer                 { return prometheus
 func (s shown) Committed() (uint64, <-chan struct{})         { return s.upTo, nil }
 func (s shown) Sync(context.Context) (uint64, error)         { return s.upTo, nil }
 func (s shown) Amend(context.Context, *pool.Amendment) error { return nil }
+func (s shown) AwaitSpread(context.Context, int) error       { return nil }
 func (s shown) Open(uint64) error                            { return nil }
 func (s shown) Recovering() bool                             { return false }
 

@@ -41,6 +41,8 @@ type Replica interface {
 	// was called. It fails without a majority, or with replica.ErrAgentsUnheard.
 	Sync(ctx context.Context) (latest uint64, err error)
 	Amend(ctx context.Context, a *pool.Amendment) error
+	// AwaitSpread returns once a majority of the replicas hold a version that this one has adopted.
+	AwaitSpread(ctx context.Context, version int) error
 	Open(interval uint64) error
 }
 
@@ -181,6 +183,7 @@ var (
 	errUnknown    = &failure{http.StatusNotFound, "unknown", "that interval is not committed yet"}
 	errRecovering = &failure{http.StatusServiceUnavailable, "recovering", "this replica has restarted and is catching up; ask another"}
 	errNoMajority = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, or has heard too few agents since it started, so it cannot tell what is newest; ask another"}
+	errNotSpread  = &failure{http.StatusServiceUnavailable, "not_spread", "this replica has adopted the amendment, but has not heard that a majority have, so the pool may be going on without it; submit it to another"}
 )
 
 func badRequest(format string, args ...any) error {

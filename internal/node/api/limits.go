@@ -22,6 +22,8 @@ const (
 
 	maxWait     = time.Minute
 	syncTimeout = 2 * time.Second
+	// spreadTimeout is how long an amendment has to reach a majority. Replicas whose keys it changes must link again.
+	spreadTimeout = 10 * time.Second
 	// mirrorAsksEvery is how often a mirror asks the replicas, while a request waits for an interval.
 	mirrorAsksEvery = 250 * time.Millisecond
 	// keepAlive is how often an idle stream shows that it is still there.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -111,7 +112,12 @@ func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
 	if err := s.replica.Amend(req.Context(), a); err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"version": s.replica.Pool().Current().Version})
+	ctx, cancel := context.WithTimeout(req.Context(), spreadTimeout)
+	defer cancel()
+	if s.replica.AwaitSpread(ctx, a.Version) != nil {
+		return errNotSpread
+	}
+	return writeJSON(w, http.StatusOK, map[string]any{"version": a.Version})
 }
 
 func (s *Server) open(w http.ResponseWriter, req *http.Request) error {

@@ -77,5 +77,8 @@ func (m *Mirror) Metrics() prometheus.Gatherer { return prometheus.Gatherers{} }
 // Amend fails, since a mirror only reads.
 func (m *Mirror) Amend(context.Context, *pool.Amendment) error { return errReadOnly }
 
+// AwaitSpread fails likewise.
+func (m *Mirror) AwaitSpread(context.Context, int) error { return errReadOnly }
+
 // Open fails, since a mirror only reads.
 func (m *Mirror) Open(uint64) error { return errReadOnly }
