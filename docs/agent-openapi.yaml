@@ -99,7 +99,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
       responses: &deleted
         "204": {description: "They are gone from the agent's disk, or never were there."}
-        "400": {description: "That is no interval or list, or an interface's limits would then cross.", content: *error}
+        "400": {description: "That is no interval or list, the request has a query or a body, or an interface's limits would then cross.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}

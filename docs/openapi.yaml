@@ -366,7 +366,7 @@ paths:
     post:
       operationId: amend
       summary: Submit an amendment that has its consents
-      description: The replica waits for a running interval to end, adopts it and spreads it. If it has not heard within 10 s that a majority of the replicas hold it, it answers 503 with the code `not_spread`, though it keeps the amendment and goes on spreading it. Repeating this is harmless. Neither `public_read` nor a token to read allows it.
+      description: The replica waits for a running interval to end, adopts it and spreads it. If it has not heard within 10 s that a majority of the replicas hold it, it answers 503 with the code `not_spread`, though it keeps the amendment and goes on spreading it. Repeating this is harmless. Like any POST, it is turned away if it has a query. Neither `public_read` nor a token to read allows it.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amendment"}}}}
       responses:
         "200":

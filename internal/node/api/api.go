@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -147,6 +148,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 func (s *Server) serve(r route, right rights.Right, local bool, w http.ResponseWriter, req *http.Request) error {
 	if err := s.authorise(w, req, right, local, r.access); err != nil {
 		return err
+	}
+	if strings.HasPrefix(r.pattern, http.MethodPost) && req.URL.RawQuery != "" { // such as "?dry_run=1", on what cannot be undone
+		return badRequest("this request takes no query")
 	}
 	switch {
 	case r.always || !s.replica.Recovering():

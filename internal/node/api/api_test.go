@@ -267,6 +267,15 @@ func TestAnAmendmentNeedsItsConsents(t *testing.T) {
 	}
 }
 
+func TestAQueryThatIsNotKnownChangesNothing(t *testing.T) {
+	p := pooltest.New(4, 2)
+	replica, _, c := staged(t, p)
+	c.call(400, "POST", "/v1/amendments?dry_run=1", must(json.Marshal(p.Rotate(pool.Replica(2)))))
+	if replica.Pool().Current().Version != 1 {
+		t.Fatal("it was adopted")
+	}
+}
+
 func TestOnlyClientsThatAskGetGzip(t *testing.T) {
 	p := pooltest.New(4, 100)
 	p.Save()

@@ -111,6 +111,24 @@ func TestAMisspeltAfterIsNotPassedOver(t *testing.T) {
 	}
 }
 
+func TestADeleteThatNamesItsListInTheWrongPlaceDeletesNothing(t *testing.T) {
+	f := newFixture(t)
+	c := f.serve(State{})
+	if err := f.put(c, "2", `{"loads": [], "outages": []}`); err != nil {
+		t.Fatal(err)
+	}
+	const path = "/v1/regions/7/inputs/2"
+	before, _ := c.do(t.Context(), http.MethodGet, path, nil)
+	for rest, body := range map[string]string{"?list=outages": "", "?outages": "", "/outages?branch=1": "", "": `{"outages": []}`, "/outages": "[1]"} {
+		if _, err := c.do(t.Context(), http.MethodDelete, path+rest, []byte(body)); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%q with the body %q: got %v", rest, body, err)
+		}
+	}
+	if after, err := c.do(t.Context(), http.MethodGet, path, nil); err != nil || string(after) != string(before) {
+		t.Errorf("the inputs were %s, and are now %s (%v)", before, after, err)
+	}
+}
+
 func TestAFieldThatIsRepeatedUnderAnEscapeIsRejected(t *testing.T) {
 	_, err := decodeInputs(strings.NewReader(`{"loads": [{"bus": 1, "mw": 1, "m\u0077": 2}]}`), new(grid.Directory))
 	newFixture(t).expect(err, ErrInvalid)
