@@ -55,7 +55,7 @@ paths:
         The loads need at least one bus, since an empty list of them says only that none has changed.
         With `feeds` in its `config.json`, it waits only for the loads and those lists.
 
-        Inputs get 204 only once a majority of the replicas have stored a note that they have changed, by which the agent would find that its disk has lost them.
+        Inputs get 204 only once every replica, or a majority of them and a quorum of the agents, have stored a note that they have changed, by which the agent would find that its disk has lost them.
         If that has not happened within 20 s they get 503, and the error says that they are "not confirmed". They are then on the agent's disk and will be bid,
         but restoring that disk could lose them unseen. Repeat the request until it gets 204.
 
@@ -73,7 +73,7 @@ paths:
             To correct the interval for which you then sent the whole list, send the whole list again.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
-        "204": {description: "They are on the agent's disk, and a majority of the replicas have a note of that."}
+        "204": {description: "They are on the agent's disk, and the pool has a note of that."}
         "400": {description: "They are not valid, and the last good ones stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
@@ -81,7 +81,7 @@ paths:
         "409": {description: The interval has already opened with other data., content: *error}
         "412": {description: "The agent lacks the inputs of `after`, or may, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
-        "503": {description: "The disk failed, the replicas have no note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
+        "503": {description: "The disk failed, too few parties have a note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
         "507": {description: The agent holds all the inputs that it has room for., content: *error}
     get:
       operationId: getInputs
@@ -104,7 +104,7 @@ paths:
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened., content: *error}
-        "503": {description: "The disk failed, the replicas have no note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
+        "503": {description: "The disk failed, too few parties have a note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
 
   /v1/regions/{region}/inputs/{interval}/{list}:
     delete:
@@ -299,7 +299,7 @@ components:
         region: {type: integer}
         caught_up:
           type: boolean
-          description: False from a start until a majority of replicas have shown that the agent has missed nothing. Until then `in_force` was truly saved, but may have been replaced.
+          description: False from a start until a majority of replicas have shown that the agent has missed nothing, and either all of them or a quorum of the agents have compared their notes with its inputs. Until then `in_force` was truly saved, but may have been replaced.
         connected: {type: boolean, description: It has links to a majority of replicas now.}
         in_force: {$ref: "#/components/schemas/InForce"}
         latest:

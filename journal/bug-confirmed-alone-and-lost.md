@@ -16,9 +16,9 @@ costs a region its place. If it bids, the outage is passed over. A note at one r
 We first kept the 204, so that an operator could load its inputs before the pool starts, or while its line is down. That was a mistake, for it still can. The change is stored and bid whatever
 the answer, and a 503 has always meant that it may have been. We make no exception for a pool that has not run yet, because an old disk cannot tell that the pool has run since.
 
-A minority of the replicas cannot hold back a 204 for more than 0.3 s. A majority can, but they can stop the pool too.
+A minority of the replicas cannot hold back a 204 while a quorum of the agents are up, who [now keep the note](bug-snapshot-hides-a-loss.md) in its place. A majority can, but they can stop the pool too.
 
-**Test.** `TestAnOutageIsNotConfirmedWithoutAMajorityInReach` and `TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote`. `TestInputsThatComeWhileNoReplicaIsInReachAreNotedLater` shows that the note follows by itself.
+**Test.** `TestAnOutageIsNotConfirmedWithoutAMajorityInReach` and `TestAChangeIsConfirmedOnlyOnceThePoolHasItsNote`. `TestInputsThatComeWhileNoReplicaIsInReachAreNotedLater` shows that the note follows by itself.
 
 **Cost.** While an agent cannot reach a majority of the replicas, each request waits 20 s and gets 503. The pool could not dispatch that region then anyway. A feed that
 sends its next request only after a 204 falls behind until the replicas are back. Files get no answer, so one that is written and lost while the agent is cut off still leaves no trace.

@@ -10,7 +10,7 @@
 An agent counts no such answer towards its majority, but needs no more once all the replicas have answered. A running agent offers its note at once, so the replica is soon sure of it even if a peer never returns.
 
 A liar that says that it is unsure gains no more than by silence. One that keeps its notes from the emptied replica delays nobody while it answers the agents.
-A replica on a snapshot cannot know that its disk is old, and that is [still open](bug-snapshot-hides-a-loss.md).
+A replica on a snapshot cannot know that its disk is old, and that took [another cure](bug-snapshot-hides-a-loss.md).
 
 **Test.** `TestAnEmptiedReplicaDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway`, `TestAReplicaWhoseDiskWasLostIsUnsureOfItsNotesUntilItHasThemBack` and `TestAReplicaThatHasYetToRefillItsDiskMakesNoMajority`.
 

@@ -15,7 +15,7 @@ peers could replace that note with a later one before the agent had asked for it
 
 A liar gains nothing, since the agent signs the author. The store forgets its authors at a loss, so that one loss is not shown twice, and with each roster, so that a retired key is of no use.
 It keeps those of 16 runs. So a replica that alone has the note, and stays away through an amendment or through 16 restarts with changes, can no longer show the loss. That takes a
-second faulty replica of three, and the region has by then been bid without the change for all that time. It is part of [an open bug](bug-snapshot-hides-a-loss.md).
+second faulty replica of three, and the region has by then been bid without the change for all that time. For a confirmed change that no longer matters, since [a quorum of the agents](bug-snapshot-hides-a-loss.md) now show the loss at the start.
 
 **Test.** `TestALossIsFoundThoughTheOldDiskHasCountedPastIt`, `TestANoteThatAnotherRunCountedShowsALossThoughTheDiskIsAhead`, `TestPeersCannotMakeAReplicaForgetTheNoteThatItsAgentGaveIt`
 and `TestTheStoreSaysWhichRunCountedARevisionOrSaysNothing`.

@@ -12,7 +12,7 @@ After a start the agent asks them for its note before it bids, and one that is l
 
 - *A crash between the write and the note.* The note comes second, so the disk is then ahead, which is no loss.
 - *An old disk that counts its way past what it lost.* Changes are taken but not counted until a majority have answered. An answer that comes later still is held against the revision at the start, and against [the run that counted it](bug-late-note-masked.md).
-- *A liar in both majorities.* Two majorities of three may share only the liar. So the note goes to every replica, the answer waits a little for all, and any one can show a loss. That is [not enough](bug-snapshot-hides-a-loss.md) if one replica missed the note.
+- *A liar in both majorities.* Two majorities of three may share only the liar. So the note goes to every replica, and any one can show a loss. If one does not answer, [a quorum of the agents](bug-snapshot-hides-a-loss.md) stand in for it.
 - *A liar that keeps back notes of the lost inputs,* to show one after each start. The count leaps by 2²⁴ at a loss.
 - *A stolen key.* Each roster starts a new count above the last. A thief of a retired key, with a replica's help, can have the region sit out once, and only until its agent has counted under the new key and then restarted.
   That stays so. The thief's note is just what the agent itself might have signed before it lost its disk, so to pass it over would hide a true loss. No promise is broken, since all that concern a region's place assume that its keys stay private.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -43,9 +42,6 @@ func TestAnEmptiedReplicaDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway(t *te
 // A replica that lies about the note does the same.
 func TestAReplicaOnASnapshotDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway(t *testing.T) {
 	longtest.Only(t)
-	if openbug.Expect(t, `the line is bid in service, though its outage was confirmed`) {
-		return
-	}
 	p := runningPool(t)
 	p.save(1)
 	dir, snapshot := p.party(pool.Replica(1)).DataDir(), t.TempDir()

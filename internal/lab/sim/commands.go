@@ -177,6 +177,7 @@ func (d *director) lies() map[string]Harm {
 		"deserts amid the final round":    Deserter("Final"),
 		"usurps the lead":                 Drill(workload.Usurp, next, 1),
 		"withholds its share of the seal": Spoilers[0],
+		"hides the notes of inputs":       noteHider,
 		"hides all news from replica 3":   denial("hides news", func(p pool.Party) bool { return p == pool.Replica(3) }),
 	}
 }

@@ -3,11 +3,15 @@ package sim
 import (
 	"errors"
 	"os"
+	"slices"
 
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A desk keeps changing a plan for an interval that the run never reaches. Its agent holds that in a real store
@@ -49,6 +53,28 @@ func (w *world) useDesk(n *node) {
 		w.fail("a whole disk keeps its inputs", errors.New(n.party.String()+" takes its inputs for lost"))
 	}
 }
+
+// noteHider says that it has stored each note that an agent offers, but shows none to a later run, or to its peers.
+var noteHider = treachery("hides notes", pool.ReplicaRole, func(t traitor) plot {
+	offered := map[pool.Party]bool{}
+	return func(p packet) []packet {
+		switch m := p.Message.(type) {
+		case *message.Note:
+			if p.To == t.party {
+				offered[p.From] = m.Signed != nil
+			} else if !offered[p.To] {
+				return carrying(p, new(message.Note))
+			}
+		case *message.Notes:
+			return nil
+		case *message.Replies:
+			if slices.ContainsFunc(m.List, func(r *signed.Reply) bool { return r.Lacked != nil }) {
+				return nil
+			}
+		}
+		return []packet{p}
+	}
+})
 
 // deskCommands are what a script may do with an agent's desk.
 var deskCommands = map[string]func(*world, *node){

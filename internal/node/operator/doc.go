@@ -38,10 +38,8 @@ const (
 	// consoleTurns is how many outcomes the consoles of one process may fetch and verify at
 	// once. It is more than one browser asks for.
 	consoleTurns = 8
-	// confirmPatience is how long a change waits for the agent to catch up, and for a majority of the replicas to store its note.
+	// confirmPatience is how long a change waits for the agent to catch up, and for the pool to store its note.
 	confirmPatience = 20 * time.Second
-	// minorityPatience is how long its answer waits for each of the other replicas.
-	minorityPatience = 300 * time.Millisecond
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
 

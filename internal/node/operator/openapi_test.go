@@ -68,14 +68,14 @@ func (s *staged) show(state State) {
 	last := s.news
 	s.news = make(chan struct{})
 	state.News = s.news
+	s.noted(&state)
 	s.state.Store(&state)
 	close(last)
 }
 
-// showNoted shows a state in which the one replica has a note of every change, so that requests are confirmed.
-func (s *staged) showNoted(state State) {
-	s.Number(1, 1)
-	state.Majority, state.Replicas, state.Noted[1] = 1, []Link{{Replica: 1}}, signed.Revision{Version: 2}
+// showWithReplica shows a state in which the pool has one replica.
+func (s *staged) showWithReplica(state State) {
+	state.Majority, state.Replicas = 1, []Link{{Replica: 1}}
 	s.show(state)
 }
 
@@ -212,7 +212,7 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	region, _ := json.Marshal(testRegion())
 	s.expect(os.WriteFile(filepath.Join(folder, "region.json"), region, 0o600), nil)
 	s.expect(os.WriteFile(filepath.Join(folder, "token"), []byte("ours\n"), 0o600), nil)
-	s.showNoted(saved(1))
+	s.showWithReplica(saved(1))
 	<-s.Changed() // from the start
 
 	var out bytes.Buffer
@@ -229,7 +229,7 @@ func TestThePythonControlSystemFeedsAndFollowsItsAgent(t *testing.T) {
 	if mw := s.Used(2).Gens[0].TelemetryMW; mw == nil || *mw != 10 {
 		t.Error("the telemetry for interval 2 is not the set point of interval 1")
 	}
-	s.showNoted(saved(2))
+	s.showWithReplica(saved(2))
 	if err := <-ended; err != nil || out.String() != "interval 1: generator 1 to 10.0 MW\ninterval 2: generator 1 to 20.0 MW\n" {
 		t.Fatalf("%v:\n%s", err, &out)
 	}

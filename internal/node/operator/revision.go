@@ -3,9 +3,9 @@ package operator
 import (
 	"context"
 	"errors"
-	"sync"
-	"time"
+	"slices"
 
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -19,8 +19,6 @@ const (
 	lossStride = 1 << 24
 	// maxCount is the bound on a note's count.
 	maxCount = 1<<53 - 1
-	// keptRuns is how many of the last runs that counted something the store remembers.
-	keptRuns = 16
 )
 
 // counting is what the store says of its revision.
@@ -29,13 +27,7 @@ type counting struct {
 	// Uncounted says that there are changes since that revision. They wait until the agent has heard the replicas' notes.
 	Uncounted bool `json:"uncounted,omitempty"`
 	// Runs say which run counted what, newest first. They go back to the last loss or the start of this version's count, at most.
-	Runs [keptRuns]stretch `json:"runs,omitzero"`
-}
-
-// A stretch is the counts of one run. It ends where the next begins.
-type stretch struct {
-	Run  uint64 `json:"run,omitempty"`
-	From uint64 `json:"from,omitempty"`
+	Runs [limits.RunsRemembered]signed.Stretch `json:"runs,omitzero"`
 }
 
 // under returns the counting with all changes counted, once there is a version of the roster to count them under.
@@ -56,23 +48,19 @@ func (c counting) under(version int, run uint64) counting {
 	c.Revision.Count++
 	if c.Runs[0].Run != run {
 		copy(c.Runs[1:], c.Runs[:])
-		c.Runs[0] = stretch{run, c.Revision.Count}
+		c.Runs[0] = signed.Stretch{Run: run, From: c.Revision.Count}
 	}
 	return c
 }
 
-// Author is the run that counted a durable revision, or 0 if the store does not say. It takes no lock.
-func (in *Inputs) Author(r signed.Revision) uint64 {
+// Lineage says which run counted each durable revision. It takes no lock.
+func (in *Inputs) Lineage() signed.Lineage {
 	c := in.counted.Load()
-	if r.Version != c.Revision.Version || c.Revision.Before(r) {
-		return 0
+	used := slices.Index(c.Runs[:], signed.Stretch{})
+	if used < 0 {
+		used = len(c.Runs)
 	}
-	for _, s := range c.Runs {
-		if s.From <= r.Count {
-			return s.Run
-		}
-	}
-	return 0
+	return signed.Lineage{Newest: c.Revision, Runs: c.Runs[:used]}
 }
 
 // Newest is the newest revision that is durable. It takes no lock, since the agent asks at each step.
@@ -117,75 +105,25 @@ func (in *Inputs) Vouch(r signed.Revision) {
 }
 
 // errUnconfirmed is for a change that only this disk is known to have.
-var errUnconfirmed = errors.New("the change is stored and will be bid, but it is not confirmed: a majority of the replicas " +
-	"have no note of it yet, so if this disk were restored from a backup nothing would show the loss; repeat the request")
+var errUnconfirmed = errors.New("the change is stored and will be bid, but it is not confirmed: it takes a note at every replica, or at a majority " +
+	"of them and a quorum of the agents, to show the loss if this disk were restored from a backup; repeat the request")
 
-// awaitNotes returns nil only once a majority of the replicas have stored a note of the change. One of
-// those may be a liar, so it waits a little for the others too. It gives up when ctx ends.
+// awaitNotes returns nil only once the pool has confirmed a note of the change. It gives up when ctx ends.
 func (region Region) awaitNotes(ctx context.Context) error {
 	in := region.Inputs
 	change := in.counted.Load()
-	var othersAreLate <-chan time.Time // set once, so that no liar can put it off
 	for {
 		state := region.State()
 		if change.Uncounted {
 			change = in.counted.Load()
 		}
-		var since time.Time // when the last of those that lack the note was first waited for
-		stored := 0
-		for _, l := range state.Replicas {
-			if holds := state.Noted[l.Replica]; !change.Uncounted && !holds.Before(change.Revision) {
-				stored++
-			} else if its := in.lags.since(l, holds); its.After(since) {
-				since = its
-			}
-		}
-		if stored >= state.Majority {
-			left := time.Until(since.Add(minorityPatience))
-			if left <= 0 {
-				return nil
-			}
-			if othersAreLate == nil {
-				othersAreLate = time.After(left)
-			}
+		if !change.Uncounted && !state.Confirmed.Before(change.Revision) {
+			return nil
 		}
 		select {
 		case <-state.NewNotes:
-		case <-othersAreLate:
-			return nil
 		case <-ctx.Done():
 			return errUnconfirmed
 		}
 	}
-}
-
-// lags say how long each replica has kept requests waiting, so that one which is down delays only the first.
-type lags struct {
-	started time.Time
-
-	mu sync.Mutex
-	of map[int]lag
-}
-
-type lag struct {
-	holds signed.Revision
-	since time.Time
-}
-
-// since is when a replica was first waited for while it had stored no more than now, or when its link went if that was earlier.
-func (ls *lags) since(l Link, holds signed.Revision) time.Time {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	known, ok := ls.of[l.Replica]
-	if !ok || known.holds != holds {
-		known = lag{holds, time.Now()}
-		ls.of[l.Replica] = known
-	}
-	switch {
-	case l.Since.IsZero():
-		return ls.started
-	case l.Up == l.Since.After(known.since): // a new link gets its time afresh, and a broken one has had some already
-		return l.Since
-	}
-	return known.since
 }

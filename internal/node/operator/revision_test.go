@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -97,26 +98,16 @@ func TestVouchingEndsADoubtButNoLoss(t *testing.T) {
 	}
 }
 
-// The clock is synctest's, so these times are exact.
-func TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote(t *testing.T) {
+// The clock is synctest's, so these times are exact. Package agent tests how many notes it takes.
+func TestAChangeIsConfirmedOnlyOnceThePoolHasItsNote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.Number(1, 1)
 		var state atomic.Pointer[State]
 		news := make(chan struct{})
-		start := time.Now()
-		state.Store(&State{Majority: 2, NewNotes: news, Replicas: []Link{{1, true, start}, {2, true, start}, {3, true, start}}})
-		update := func(change func(*State)) {
-			next, old := *state.Load(), news
-			news = make(chan struct{})
-			next.NewNotes = news
-			change(&next)
-			state.Store(&next)
-			close(old)
-		}
+		state.Store(&State{NewNotes: news})
 		region, mw := Region{Inputs: f.Inputs, State: state.Load}, 0.0
 		const trip = 20 * time.Millisecond
-		expectWait := func(want time.Duration, answer error, storing ...int) {
+		expectWait := func(want time.Duration, answer error, confirmed func() signed.Revision) {
 			t.Helper()
 			mw++
 			var took time.Duration
@@ -126,31 +117,27 @@ func TestAChangeIsConfirmedOnlyOnceAMajorityOfTheReplicasHaveItsNote(t *testing.
 			}(time.Now())
 			synctest.Wait()
 			time.Sleep(trip)
-			update(func(s *State) {
-				for _, id := range storing {
-					s.Noted[id] = f.Newest()
-				}
-			})
+			old := news
+			news = make(chan struct{})
+			next := &State{NewNotes: news}
+			next.Confirmed = confirmed()
+			state.Store(next)
+			close(old)
 			time.Sleep(time.Minute)
 			if synctest.Wait(); took != want {
-				t.Errorf("with notes at %v the answer took %v, want %v", storing, took, want)
+				t.Errorf("with %v confirmed the answer took %v, want %v", next.Confirmed, took, want)
 			}
 		}
-		expectWait(trip, nil, 1, 2, 3)
-		expectWait(minorityPatience, nil, 1, 2)
-		expectWait(trip, nil, 1, 2)
-		expectWait(confirmPatience, errUnconfirmed, 1)
-		expectWait(confirmPatience, errUnconfirmed, 1)
-		expectWait(trip, nil, 1, 2, 3)
+		expectWait(confirmPatience, errUnconfirmed, f.Newest) // the change has yet to be counted
+		expectWait(trip, nil, func() signed.Revision { f.Number(1, 1); return f.Newest() })
+		expectWait(trip, nil, f.Newest)
+		before := f.Newest()
+		expectWait(confirmPatience, errUnconfirmed, func() signed.Revision { return before })
+		expectWait(trip, nil, f.Newest)
 
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
 		f.expect(region.confirm(gone, func() error { return f.Put(2, 0, lineOut) }), errUnconfirmed)
-
-		update(func(s *State) {
-			s.Replicas = []Link{{Replica: 1}, {Replica: 2, Since: start}, {Replica: 3, Since: start}}
-		})
-		expectWait(confirmPatience, errUnconfirmed)
 	})
 }
 
@@ -168,7 +155,7 @@ func TestAnIntervalThatWasOpenAsALossWasFoundIsNotBidAgain(t *testing.T) {
 
 func TestTheStoreSaysWhichRunCountedARevisionOrSaysNothing(t *testing.T) {
 	f := newFixture(t)
-	const runs = keptRuns + 2
+	const runs = limits.RunsRemembered + 2
 	for run := uint64(1); run <= runs; run++ {
 		f.Number(1, run)
 		f.expect(f.Put(2, 0, load(1, float64(run))), nil)
@@ -179,7 +166,7 @@ func TestTheStoreSaysWhichRunCountedARevisionOrSaysNothing(t *testing.T) {
 	}
 	expect := func(version int, count, want uint64) {
 		t.Helper()
-		if got := f.Author(signed.Revision{Version: version, Count: count}); got != want {
+		if got := f.Lineage().Author(signed.Revision{Version: version, Count: count}); got != want {
 			t.Errorf("revision %d of version %d is by run %d, want %d", count, version, got, want)
 		}
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"slices"
 
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -16,8 +17,8 @@ import (
 // revision of its inputs, and after a start it asks them for that before it bids.
 //
 // A note is signed only once its revision is on the disk, so no crash leaves a whole disk behind its notes. And
-// the count goes on only once a majority have answered, so an old disk cannot count its way past what it has lost.
-// If that majority hides the loss it can, and so a note also names the run that counted its revision.
+// the count goes on only once enough have answered (see canvass.go), so an old disk cannot count its way past what it has lost.
+// It can pass a change that was never confirmed, and so a note also names the run that counted its revision.
 
 // Revisions are those of the region's inputs, as the disk that holds the inputs keeps them.
 type Revisions interface {
@@ -25,8 +26,8 @@ type Revisions interface {
 	Newest() signed.Revision
 	// Number lets changes be counted under a version of the roster, those that have had to wait among them. run is their author.
 	Number(version int, run uint64)
-	// Author is the run that counted a revision on this disk, or 0 if the disk does not say. It must not wait either.
-	Author(signed.Revision) uint64
+	// Lineage says which run counted each durable revision. It must not wait either.
+	Lineage() signed.Lineage
 	// Lose says that the agent once had a revision which this disk lacks. Newest must move past it.
 	Lose(signed.Revision)
 	// Vouch says that a majority of the replicas have notes, and none that is later than this one.
@@ -36,14 +37,21 @@ type Revisions interface {
 // notes is what the agent knows of its revisions.
 type notes struct {
 	found   signed.Revision      // on the disk at the start, or after the last loss
-	version int                  // that Number was last given; 0 until a majority have answered
+	version int                  // that Number was last given; 0 until enough have answered
 	vouched bool                 // Vouch has been called
 	newest  *signed.RevisionNote // that it has signed since it started
 	keepers [pool.MaxReplicas + 1]keeper
+
+	cleared   bool            // all the replicas have answered since the start, or a quorum of the agents
+	kept      signed.Revision // the newest that a quorum of the agents have stored
+	confirmed signed.Revision // see Status
+	canvass   *canvass
+	queries   uint64 // how many it has made
 }
 
 // A keeper is one replica's part in that.
 type keeper struct {
+	met      bool            // there has been a link to it
 	answered bool            // since the agent started
 	counts   bool            // and not only from a disk that it has yet to refill
 	unsure   bool            // its last answer was from such a disk
@@ -56,9 +64,11 @@ type keeper struct {
 }
 
 // linked starts afresh with a replica, which may have come back with an empty disk.
-func (k *keeper) linked() { *k = keeper{answered: k.answered, counts: k.counts, vouches: k.vouches} }
+func (k *keeper) linked() {
+	*k = keeper{met: true, answered: k.answered, counts: k.counts, vouches: k.vouches}
+}
 
-// compared reports whether the agent has heard enough of the replicas' notes to bid.
+// compared reports whether the agent has heard enough of its notes to bid.
 func (a *Agent) compared() bool { return a.cfg.Revisions == nil || a.noted.version != 0 }
 
 // onNote takes a replica's answer, even one that comes after the agent has bid. Only a note that shows a loss
@@ -89,31 +99,35 @@ func (a *Agent) onNote(id int, m *message.Note) error {
 			k.stored = n.Revision
 		}
 	}
-	k.answered, k.current = true, true
+	k.met, k.answered, k.current = true, true, true
 	k.counts, k.unsure = k.counts || !m.Unsure, m.Unsure
 	return nil
 }
 
-// compare holds a note of an earlier run against the disk. It shows a loss if the disk had not got so far, or got there by other changes.
+// compare holds a note of an earlier run against the disk.
 func (a *Agent) compare(n *signed.RevisionNote) error {
-	author := a.cfg.Revisions.Author(n.Revision)
-	if !a.noted.found.Before(n.Revision) && (author == 0 || author == n.Author) {
+	if !a.cfg.Revisions.Lineage().Lacks(a.noted.found, n) {
 		return nil
 	}
+	return a.takeLoss(n, "a replica")
+}
+
+// takeLoss takes a note that the disk lacks, if the agent itself signed that.
+func (a *Agent) takeLoss(n *signed.RevisionNote, shownBy string) error {
 	if n.Region != a.self.ID {
 		return errors.New("the revision is another region's")
 	}
 	if err := n.Verify(a.pool); err != nil {
 		return err
 	}
-	a.lose(n.Revision, "a replica has shown that this agent once accepted inputs which its disk lacks")
+	a.lose(n.Revision, shownBy+" has shown that this agent once accepted inputs which its disk lacks")
 	return nil
 }
 
 // lose has the region sit out, from this moment. The open interval was bid without what is lost, and must not be sealed.
 func (a *Agent) lose(r signed.Revision, why string) {
 	a.cfg.Revisions.Lose(r)
-	a.noted.found = r
+	a.noted.found, a.noted.canvass = r, nil
 	if newest := a.cfg.Revisions.Newest(); r.Before(newest) {
 		a.noted.found = newest
 	}
@@ -146,9 +160,9 @@ func returnedUnder(p *pool.Pool, self pool.Party) (returned int) {
 	return returned
 }
 
-// countAnswers lets the inputs be numbered once the agent knows the roster, and a majority of the replicas have answered.
-// One that has yet to refill its disk does not count, since it may be the only one of them that stored the note. But once all have
-// answered there is nothing more to hear.
+// countAnswers lets the inputs be numbered once the agent knows the roster, and a majority of the replicas and a quorum of the agents have answered.
+// A replica that has yet to refill its disk does not count, since it may be the only one of them that stored the note. But once all the
+// replicas have answered there is nothing more to hear, from them or from the agents.
 func (a *Agent) countAnswers() {
 	if a.cfg.Revisions == nil {
 		return
@@ -174,11 +188,31 @@ func (a *Agent) countAnswers() {
 		n.vouched = true
 		a.cfg.Revisions.Vouch(n.found)
 	}
-	heardEnough := counted >= roster.Majority() || answered == len(roster.Replicas)
-	if a.signer.Rejoined() && heardEnough && n.version != roster.Version {
+	all := a.signer.Rejoined() && answered == len(roster.Replicas)
+	n.cleared = n.cleared || all
+	a.review()
+	if heardEnough := all || n.cleared && counted >= roster.Majority(); heardEnough && n.version != roster.Version {
 		a.checkReturn()
 		n.version = roster.Version
 		a.cfg.Revisions.Number(n.version, a.signer.Run())
+	}
+	a.countStored()
+}
+
+// countStored confirms the newest revision that all the replicas have stored, or a majority of them and a quorum of the agents.
+// Whatever lies before a loss confirms nothing, since a replica that shows the loss has stored another history's note.
+func (a *Agent) countStored() {
+	n, roster := &a.noted, a.pool.Current()
+	var stored []signed.Revision
+	for _, m := range roster.Replicas {
+		stored = append(stored, n.keepers[m.Party.ID].stored)
+	}
+	slices.SortFunc(stored, signed.Revision.Compare)
+	byMajority := slices.MinFunc([]signed.Revision{stored[len(stored)-roster.Majority()], n.kept}, signed.Revision.Compare)
+	for _, r := range []signed.Revision{stored[0], byMajority} {
+		if n.confirmed.Before(r) && !r.Before(n.found) {
+			n.confirmed = r
+		}
 	}
 }
 
@@ -189,7 +223,7 @@ func (a *Agent) sendNotes() {
 	}
 	n := &a.noted
 	if r := a.cfg.Revisions.Newest(); a.compared() && (n.newest == nil || n.newest.Revision != r) {
-		n.newest, _ = a.signer.Note(r, a.cfg.Revisions.Author(r)) // there is none before the first inputs, or while the agent lacks its key
+		n.newest, _ = a.signer.Note(r, a.cfg.Revisions.Lineage().Author(r)) // there is none before the first inputs, or while the agent lacks its key
 	}
 	for _, m := range a.pool.Current().Replicas {
 		k := &n.keepers[m.Party.ID]
@@ -203,4 +237,5 @@ func (a *Agent) sendNotes() {
 			a.out.Post(m.Party, &message.Note{Signed: k.offered})
 		}
 	}
+	a.sendQuery()
 }

@@ -20,18 +20,29 @@ type told struct {
 	author  uint64
 }
 
-func (d *told) Newest() signed.Revision       { return d.newest }
-func (d *told) Number(version int, _ uint64)  { d.version = version }
-func (d *told) Author(signed.Revision) uint64 { return d.author }
-func (d *told) Lose(r signed.Revision)        { d.lost = append(d.lost, r) }
-func (d *told) Vouch(signed.Revision)         { d.vouched = true }
+func (d *told) Newest() signed.Revision      { return d.newest }
+func (d *told) Number(version int, _ uint64) { d.version = version }
+func (d *told) Lose(r signed.Revision)       { d.lost = append(d.lost, r) }
+func (d *told) Vouch(signed.Revision)        { d.vouched = true }
 
-// atRevision5 returns an agent that has caught up, and has yet to hear of its notes.
-func atRevision5(t *testing.T) (*bench, *told) {
+func (d *told) Lineage() signed.Lineage {
+	return signed.Lineage{Newest: d.newest, Runs: []signed.Stretch{{Run: d.author}}}
+}
+
+// restartedAtRevision5 returns an agent that has caught up, and has yet to hear of its notes.
+func restartedAtRevision5(t *testing.T) (*bench, *told) {
 	b, disk := started(t), &told{newest: signed.Revision{Version: 1, Count: 5}}
 	b.revisions = disk
 	b.restart()
 	b.admit()
+	return b, disk
+}
+
+// atRevision5 is the same, but the other agents have said that they keep nothing which its disk lacks.
+func atRevision5(t *testing.T) (*bench, *told) {
+	b, disk := restartedAtRevision5(t)
+	b.link(1, 2)
+	b.send(1, b.agree(b.asked(), 2, 3))
 	return b, disk
 }
 
@@ -179,6 +190,7 @@ func TestARegionThatHasBeenOutOfThePoolDoesNotTrustAFolderFromBeforeItsReturn(t 
 			b.admit()
 			b.send(1, lapsed)
 			b.send(2, new(message.Note))
+			b.send(1, b.agree(b.asked(), 2, 3))
 			if !b.Status().Compared || !slices.Equal(disk.lost, c.lost) {
 				t.Errorf("the losses are %v, want %v, and the status is %+v", disk.lost, c.lost, b.Status())
 			}

@@ -63,7 +63,7 @@ func MayDetour(r *pool.Roster, from pool.Party, m Message) bool {
 	switch m.(type) {
 	case *Detour:
 		return false
-	case *AgentStatus, *signed.Report, *signed.Equivalent, *signed.Lines, *Share, *signed.Confirmation, *dispatch.AuditRequest, *Piece, *Note:
+	case *AgentStatus, *signed.Report, *signed.Equivalent, *signed.Lines, *Share, *signed.Confirmation, *dispatch.AuditRequest, *Piece, *Note, *Ask, *Replies:
 		return !limits.Large(r, 1+Size(m))
 	}
 	return from.IsReplica() && Size(m) < limits.MaxDetourBytes

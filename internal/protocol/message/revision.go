@@ -1,6 +1,10 @@
 package message
 
 import (
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
@@ -20,10 +24,44 @@ type Note struct {
 }
 
 // Notes has all the notes that a replica keeps, by rising region. They refill a peer that has
-// missed some or lost its disk, which an agent that is down could not do.
+// missed some or lost its disk, which an agent that is down could not do. An agent sends those that it keeps of others too.
 type Notes struct {
 	List []*signed.RevisionNote
 }
+
+// NotesOf lists notes that are kept by region.
+func NotesOf(kept map[int]*signed.RevisionNote) *Notes {
+	m := new(Notes)
+	for _, region := range slices.Sorted(maps.Keys(kept)) {
+		m.List = append(m.List, kept[region])
+	}
+	return m
+}
+
+// An Ask has a replica pass an agent's query on to the other agents.
+type Ask struct {
+	Query  signed.Query
+	Agreed bls.Bitmap // by index: those that need not be asked again
+}
+
+// Queries are those that a replica passes on to one agent.
+type Queries struct {
+	List []*signed.Query
+}
+
+// Replies go from the agent that was asked to a replica, and from there to each agent that asked.
+type Replies struct {
+	List []*signed.Reply
+}
+
+func (a *Ask) Code(c *wire.Coder) {
+	a.Query.Code(c)
+	signed.CodeSigners(c, &a.Agreed)
+}
+
+func (q *Queries) Code(c *wire.Coder) { wire.Each(c, &q.List, pool.MaxAgents, wire.Ref[signed.Query]) }
+
+func (r *Replies) Code(c *wire.Coder) { wire.Each(c, &r.List, pool.MaxAgents, wire.Ref[signed.Reply]) }
 
 func (r *Note) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Signed)

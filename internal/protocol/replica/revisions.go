@@ -90,7 +90,9 @@ func (rs *revisions) onNotes(from pool.Party, m *message.Notes) error {
 			rs.displaced[n.Region] = held
 		}
 	}
-	rs.refill.fromPeer(from, len(rs.peers.all))
+	if from.IsReplica() {
+		rs.refill.fromPeer(from, len(rs.peers.all))
+	}
 	return nil
 }
 
@@ -189,10 +191,6 @@ func (rs *revisions) share() {
 			continue
 		}
 		rs.shared[p.party] = next
-		m := new(message.Notes)
-		for _, region := range slices.Sorted(maps.Keys(rs.notes)) {
-			m.List = append(m.List, rs.notes[region])
-		}
-		rs.out.Post(p.party, m)
+		rs.out.Post(p.party, message.NotesOf(rs.notes))
 	}
 }

@@ -1,8 +1,10 @@
 package signed
 
 import (
+	"cmp"
 	"errors"
 
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -16,11 +18,58 @@ type Revision struct {
 }
 
 // Before reports whether r is the earlier of two revisions.
-func (r Revision) Before(other Revision) bool {
-	return r.Version < other.Version || r.Version == other.Version && r.Count < other.Count
+func (r Revision) Before(other Revision) bool { return r.Compare(other) < 0 }
+
+// Compare sorts revisions from the earliest.
+func (r Revision) Compare(other Revision) int {
+	return cmp.Or(cmp.Compare(r.Version, other.Version), cmp.Compare(r.Count, other.Count))
 }
 
-// A RevisionNote is an agent's word that its disk has held a revision. The replicas keep the newest
+func (r *Revision) Code(c *wire.Coder) {
+	wire.Uint(c, &r.Version)
+	wire.Uint(c, &r.Count)
+}
+
+// A Lineage says which run of an agent counted each of a disk's revisions, as far back as the disk remembers.
+type Lineage struct {
+	Newest Revision
+	Runs   []Stretch // newest first
+}
+
+// A Stretch is the counts of one run. It ends where the next begins.
+type Stretch struct {
+	Run  uint64 `json:"run,omitempty"`
+	From uint64 `json:"from,omitempty"`
+}
+
+// Author is the run that counted a revision on the disk, or 0 if the disk does not say.
+func (l Lineage) Author(r Revision) uint64 {
+	if r.Version != l.Newest.Version || l.Newest.Before(r) {
+		return 0
+	}
+	for _, s := range l.Runs {
+		if s.From <= r.Count {
+			return s.Run
+		}
+	}
+	return 0
+}
+
+// Lacks reports whether a note of an earlier run shows a loss: the disk was found at an earlier revision, or got to the note's by other changes.
+func (l Lineage) Lacks(found Revision, n *RevisionNote) bool {
+	author := l.Author(n.Revision)
+	return found.Before(n.Revision) || author != 0 && author != n.Author
+}
+
+func (l *Lineage) Code(c *wire.Coder) {
+	l.Newest.Code(c)
+	wire.Each(c, &l.Runs, limits.RunsRemembered, func(c *wire.Coder, s *Stretch) {
+		wire.Uint(c, &s.Run)
+		wire.Uint(c, &s.From)
+	})
+}
+
+// A RevisionNote is an agent's word that its disk has held a revision. Other parties keep the newest
 // for it, and can withhold a note or show an old one, but cannot invent one. It says nothing of the inputs themselves.
 type RevisionNote struct {
 	Region int
@@ -62,8 +111,7 @@ func (n *RevisionNote) Lapsed(p *pool.Pool) bool {
 
 func (n *RevisionNote) codeSigned(c *wire.Coder) {
 	wire.Uint(c, &n.Region)
-	wire.Uint(c, &n.Version)
-	wire.Uint(c, &n.Count)
+	n.Revision.Code(c)
 	wire.Uint(c, &n.Run)
 	wire.Uint(c, &n.Author)
 }
