@@ -376,6 +376,8 @@ components:
           description: |
             The region's limits that gave way, at `price` in $/MWh. The set points take it for granted that the load
             of a shortage is not served, and that a surplus is got rid of. Tieline does neither.
+            The list has the overloads of its ties and interfaces too, whichever `region` the dispatch lists them under. For a tie that
+            starts in a neighbour, `mw` is this end's figure, which is within 0.001 MW of the published one.
           items:
             type: object
             additionalProperties: false
@@ -383,7 +385,12 @@ components:
             properties:
               {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
                contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean}}
-        penalty: {type: number, description: "Of those, in $/h."}
+        shared_unknown:
+          type: boolean
+          description: |
+            Given only if true. The agent has no record of sealing this dispatch, as when its region is absent. So `violations` has only those that are listed
+            under this region. Read the dispatch from a replica for the overloads of its other ties and interfaces.
+        penalty: {type: number, description: "Of the violations that are listed under this region, in $/h."}
 
     Totals:
       type: object

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -52,4 +53,29 @@ func (o *Inclusion) checkListsShared(other *model.Boundary) error {
 		}
 	}
 	return nil
+}
+
+// ListedElsewhere returns the overloads of a region's ties and interfaces that a dispatch lists under other regions, as parts
+// that have nothing else. b is that region's, and valid. A tie's figure is within sameOverloadMW of the one that is published.
+func ListedElsewhere(b *model.Boundary) (parts []Part) {
+	listers := map[int]bool{}
+	for _, s := range b.Sums {
+		if s.OverMW > 0 && s.Lister != b.Region {
+			listers[s.Lister] = true
+		}
+	}
+	isTie := func(branch int) bool {
+		_, is := model.FindTie(b.Ties, branch)
+		return is
+	}
+	for _, region := range slices.Sorted(maps.Keys(listers)) {
+		told, part := model.Boundary{Region: region, Pricing: b.Pricing}, Part{Region: region}
+		part.Overloads = slices.DeleteFunc(told.Overloads(), func(v model.Overload) bool { return !isTie(v.Branch) })
+		// A pair on another's line is not the region's limit, even if the outage is the region's.
+		part.Listing.Sums = slices.DeleteFunc(told.Listing().Sums, func(s model.BindingSum) bool {
+			return s.OverMW == 0 || !isTie(s.Branch) && b.InterfaceAt(s.Interface) < 0
+		})
+		parts = append(parts, part)
+	}
+	return parts
 }

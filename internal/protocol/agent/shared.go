@@ -1,0 +1,55 @@
+package agent
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Shared has the overloads of a region's ties and interfaces that a dispatch lists under other regions. The agent
+// takes them from the boundary values that it checked before it sealed, so no replica can leave one out.
+type Shared struct {
+	Dispatch pool.Hash
+	Parts    []dispatch.Part // see dispatch.ListedElsewhere
+}
+
+const sharedKey = "shared"
+
+// Code implements wire.Value.
+func (s *Shared) Code(c *wire.Coder) {
+	s.Dispatch.Code(c)
+	wire.List(c, &s.Parts, pool.MaxAgents)
+}
+
+// loadShared passes over a record that it cannot read, since that is only for the operator.
+func loadShared(stored map[string][]byte) *Shared {
+	s := new(Shared)
+	if machine.Load(stored, sharedKey, s) != nil || s.Dispatch == (pool.Hash{}) {
+		return nil
+	}
+	return s
+}
+
+// keepShared stores what is shared in a dispatch that has come into force, if the agent has sealed it.
+func (a *Agent) keepShared(inForce pool.Hash) {
+	for _, piece := range a.inbox.pieces {
+		f := &piece.Final
+		own := slices.IndexFunc(f.Inclusions, func(o dispatch.Inclusion) bool { return o.Leaf.Region == a.self.ID })
+		if f.Header.Update == inForce && own >= 0 {
+			a.shared = &Shared{inForce, dispatch.ListedElsewhere(&f.Inclusions[own].Boundary)}
+			a.out.Put(sharedKey, a.shared)
+			return
+		}
+	}
+}
+
+// sharedInForce is nil if the agent has not sealed the dispatch in force.
+func (a *Agent) sharedInForce() *Shared {
+	if _, inForce := a.latest().InForce(); a.shared == nil || a.shared.Dispatch != inForce {
+		return nil
+	}
+	return a.shared
+}
