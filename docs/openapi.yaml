@@ -607,6 +607,16 @@ components:
               generator_revenue: {type: number, description: "Likewise."}
               boundary: {$ref: "#/components/schemas/Hash"}
               stand_in: {$ref: "#/components/schemas/Hash"}
+              starts:
+                type: array
+                description: "The last set points of an absent region's generators that this dispatch gives none. They ramp from there once it is back."
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [gen, mw]
+                  properties:
+                    gen: {type: integer}
+                    mw: {type: number}
               checked_contingencies: {type: integer, description: "Among its lines, and the ties that start in it."}
               skipped_contingencies: {type: integer}
               singular_contingencies: {type: integer}

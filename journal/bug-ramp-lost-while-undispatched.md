@@ -5,19 +5,22 @@ After a merger, an agent that was restarted one interval late had its own unit s
 
 **Found by.** A tester, on real processes.
 
-**Cause.** The amendment lets the region's stand-in lapse, so one dispatch lists it as [undispatched](../docs/protocol.md#undispatched-regions), with no outputs. A unit starts only from its telemetry or from the dispatch in force.
+**Cause.** The amendment lets the region's stand-in lapse, so one dispatch lists it as [undispatched](../docs/protocol.md#undispatched-regions), with no outputs. A unit started only from its telemetry or from the outputs of the dispatch in force.
+The same befell a unit that changed hands while its new owner was absent.
 
-**Fix.** Still open, because the rules contradict one another here. P39 says that a window never widens after an absence. The market's definition of a right answer says that a unit with neither telemetry nor a figure in the dispatch in force
-has no ramp limit, and names an undispatched region as such a case. With no telemetry, the pool can do one of four things, and each breaks something.
+**Fix.** An absent region's part now carries [the last set points](../docs/protocol.md#the-set-points-of-an-absent-region) that its outputs lack, as its `starts`, until it is back. The seal covers them, and auditors work them out
+from the last dispatch, so no leader can choose one. They are in the ledger, so the agent needs no disk of its own for them.
 
-- *Dispatch the units with no limit,* as now. That breaks P39.
-- *Start them from the last set point that any dispatch gave.* Wherever that window binds, the dispatch is not the least-cost one that the market defines (P37). It would also be a guess: the pool has since counted the region's ties as open and given it no set points, perhaps for weeks.
-- *Have the region sit out until each such unit has telemetry.* That keeps both, but the region no longer returns by itself (P29). One that never sends telemetry would stay out for good, with its ties counted as open.
-- *Let no stand-in lapse, and refuse intervals until the region is back.* Then one party can stop the pool (P19).
+We had held that no cure was possible, because the market's rules say that a unit with no output in the dispatch in force has no ramp limit, and name an undispatched region as such a case. That was a misreading.
+Those rules call a region undispatched only if *no saved dispatch has covered it*, and the outside judge goes by just that. Any other absent region keeps its last outputs, and ramps from them when it returns. To let a stand-in lapse is our own addition,
+for amendments, and should not have taken the set points with it. A region that no dispatch has covered still has no starts.
 
-We kept the market's rule, which is the one that names this case. The judge does not settle it, since its workloads have no amendments. An operator avoids the jump by sending telemetry with the region's first inputs, or by restarting
-its agent on the new file before the amendment.
+The set point may be old, as any held region's may. Telemetry overrides it.
 
-**Test.** `TestARampWindowDoesNotWidenAfterItsRegionWasUndispatched` is expected to fail.
+Three other cures lost. A copy on the agent's disk is lost with that disk, and is wrong if the agent missed its last dispatch. To have the region sit out until it has telemetry would stop it from returning by itself.
+To let no stand-in lapse would let one party stop the pool.
 
-**Cost.** None so far.
+**Test.** `TestARampWindowDoesNotWidenAfterItsRegionWasUndispatched` and the two after it, and `TestNoLeaderCanChooseWhereAnUndispatchedRegionsGeneratorsStart`. The simulator's referee now holds every unit to its last set point, which it finds from the outputs alone.
+
+**Cost.** A region in a dispatch may have the new field `starts`, in format 2, and a verifier must hash it. Only a pool with ramp limits has any, and only after such an amendment. In that one interval an auditor is also sent the outputs that they come from.
+A region that an earlier build has already left undispatched has no starts.

@@ -55,6 +55,15 @@ type Output struct {
 	MW  float64
 }
 
+// Starts are the last set points of generators that a dispatch gives no output, ascending. They will ramp from there.
+type Starts []Output
+
+// Code implements wire.Value.
+func (s *Starts) Code(c *wire.Coder) { codeSeries(c, (*[]Output)(s), (*Output).fields, false) }
+
+// Validate rejects starts that the encoding would not carry exactly.
+func (s Starts) Validate() error { return (&Outputs{Gens: s}).Validate() }
+
 // A Price is the price at one bus, in $/MWh.
 type Price struct {
 	Bus int

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 )
 
@@ -39,9 +39,9 @@ func (a *Agent) onFormerPart(m *message.FormerPart) error {
 		return errors.New("the former owner's part is not that of the dispatch in force")
 	}
 	if a.inbox.former == nil {
-		a.inbox.former = map[int]*model.Outputs{}
+		a.inbox.former = map[int]*dispatch.Part{}
 	}
-	a.inbox.former[m.Part.Region] = &m.Part.Outputs
+	a.inbox.former[m.Part.Region] = &m.Part
 	return nil
 }
 
@@ -51,11 +51,11 @@ func (a *Agent) startsMW() (map[int]float64, error) {
 		return nil, errLacksStarts
 	}
 	mw := map[int]float64{}
-	for _, outputs := range a.inbox.former {
-		maps.Copy(mw, outputs.SetPointsMW())
+	for _, part := range a.inbox.former {
+		maps.Copy(mw, part.SetPointsMW())
 	}
 	if a.decision != nil && a.decision.Part != nil {
-		maps.Copy(mw, a.decision.Part.Outputs.SetPointsMW())
+		maps.Copy(mw, a.decision.Part.SetPointsMW())
 	}
 	return mw, nil
 }

@@ -87,7 +87,7 @@ func (h *Head) CheckParts(r *pool.Roster, parts []Part) error {
 		if !covered && !p.Outputs.Equal(new(p.Outputs.Unpriced())) {
 			return fmt.Errorf("region %d is absent, and yet has prices or payments", p.Region)
 		}
-		if err := errors.Join(p.Outputs.Validate(), p.Overloads.Validate(), p.Curtailed.Validate(), p.Listing.Validate(), p.Exchanges.Validate()); err != nil {
+		if err := errors.Join(p.Outputs.Validate(), p.Overloads.Validate(), p.Curtailed.Validate(), p.Listing.Validate(), p.Exchanges.Validate(), p.checkStarts(r, covered)); err != nil {
 			return fmt.Errorf("region %d: %w", p.Region, err)
 		}
 		if covered {

@@ -26,6 +26,8 @@ type Part struct {
 	// for people, and only the region's word: nothing is checked against it, and nothing rests on it.
 	HeadroomMW uint64
 	Outputs    model.Outputs
+	// Starts are empty unless the region is absent, and Outputs lack some generator's last set point: see starts.go.
+	Starts model.Starts
 	// Overloads are as they are in this dispatch, even if the region is absent.
 	Overloads model.Overloads
 	// Curtailed is how far an absent region's held exchange gave way in this dispatch.
@@ -52,7 +54,7 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 // Equal compares all that a region endorses.
 func (p *Part) Equal(q Part) bool {
 	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs && p.HeadroomMW == q.HeadroomMW &&
-		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Overloads, q.Overloads) &&
+		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Starts, q.Starts) && slices.Equal(p.Overloads, q.Overloads) &&
 		slices.Equal(p.Curtailed, q.Curtailed) && p.Listing.Equal(&q.Listing)
 }
 
@@ -66,7 +68,7 @@ type Leaf struct {
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
-	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, QuantitiesDigest(&p.Outputs), PricesDigest(&p.Outputs),
+	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts),
 		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
 }
 
@@ -74,8 +76,16 @@ func QuantitiesDigest(o *model.Outputs) pool.Hash {
 	return pool.Digest("outputs", pool.Fields(o.CodeQuantities))
 }
 
-func PricesDigest(o *model.Outputs) pool.Hash {
-	return pool.Digest("prices", pool.Fields(o.CodePrices))
+func PricesDigest(o *model.Outputs) pool.Hash { return pricesDigest(o, nil) }
+
+// pricesDigest also covers an absent region's starts, which unlike its outputs can change while it is away.
+func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
+	return pool.Digest("prices", pool.Fields(func(c *wire.Coder) {
+		o.CodePrices(c)
+		if len(starts) > 0 {
+			starts.Code(c)
+		}
+	}))
 }
 
 func (l Leaf) hash() merkle.Hash {
@@ -116,8 +126,32 @@ func PartsTree(parts []Part) *merkle.Tree {
 	return merkle.New(parallel.Map(len(parts), func(i int) merkle.Hash { return parts[i].Leaf().hash() }))
 }
 
+// startsMark begins the encoding of a part that has starts. It is no int, so format 1 could not hold it.
+const startsMark = 1 << 63
+
+// codeRegion codes the region's number, after its starts if it has any.
+func (p *Part) codeRegion(c *wire.Coder) {
+	first := uint64(p.Region)
+	if len(p.Starts) > 0 {
+		first = startsMark
+	}
+	wire.Uint(c, &first)
+	switch {
+	case first == startsMark:
+		p.Starts.Code(c)
+		wire.Uint(c, &p.Region)
+		if len(p.Starts) == 0 {
+			c.Fail("a zero is written out in full")
+		}
+	case c.Decoding() && first > startsMark:
+		c.Fail("an integer is out of range")
+	case c.Decoding():
+		p.Region = int(first)
+	}
+}
+
 func (p *Part) Code(c *wire.Coder) {
-	wire.Uint(c, &p.Region)
+	p.codeRegion(c)
 	wire.Uint(c, &p.Covered)
 	wire.Uint(c, &p.Inputs)
 	wire.Uint(c, &p.HeadroomMW)

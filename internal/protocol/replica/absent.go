@@ -59,7 +59,7 @@ func (a *absence) holding(absent []int) *dispatch.Holding {
 	return g
 }
 
-// heldPart is an absent region's part as the last dispatch left it. dispatch.Part.Hold
+// heldPart is an absent region's part as the last dispatch left it. nextPart
 // makes that into its part of the next.
 func (a *absence) heldPart(g *dispatch.Holding, region int) dispatch.Part {
 	part := dispatch.Undispatched(region)
@@ -90,6 +90,20 @@ func (a *absence) check(regions []int) error {
 	})
 }
 
+// nextPart is an absent region's part of the next dispatch, but for its exchanges.
+func (a *absence) nextPart(g *dispatch.Holding, region int, b *model.Boundary) dispatch.Part {
+	part := a.heldPart(g, region).Hold(b)
+	g.Restart(&part, a.sources(g, region))
+	return part
+}
+
+func (a *absence) sources(g *dispatch.Holding, region int) (sources []dispatch.Source) {
+	for _, owner := range g.Sources(region) {
+		sources = append(sources, a.chain.Part(owner).Source(a.chain.Path(owner)))
+	}
+	return sources
+}
+
 // held shows that an absent region is kept as the dispatch in force left it. It
 // reports false if the replica lacks the stand-in.
 func (a *absence) held(g *dispatch.Holding, region int) (held dispatch.Held, ok bool) {
@@ -98,7 +112,7 @@ func (a *absence) held(g *dispatch.Holding, region int) (held dispatch.Held, ok 
 	if standIn == nil {
 		return held, false
 	}
-	held.StandIn = *standIn
+	held.StandIn, held.Sources = *standIn, a.sources(g, region)
 	if g.Keeps(region) {
 		held.Before, held.Path = part.Leaf(), a.chain.Path(region)
 	}

@@ -73,7 +73,7 @@ func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 	b.dispatchStore.PutStandIn(part.StandIn, &m.StandIn)
 	for _, absent := range head.Absent {
 		if o := opened[absent]; o != nil {
-			held := b.absence.heldPart(holding, absent).Hold(&o.Boundary)
+			held := b.absence.nextPart(holding, absent, &o.Boundary)
 			held.Exchanges = o.Exchanges
 			b.parts[absent] = held
 		}

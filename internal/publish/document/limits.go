@@ -115,7 +115,7 @@ type (
 		Generators  []weighed[Generator, struct{}]
 		Buses       []weighed[Bus, struct{}]
 		Constraints []weighed[Constraint, struct{}]
-		Regions     []weighed[Region, struct{}]
+		Regions     []weighed[Region, struct{ Starts []weighed[Start, struct{}] }]
 		Violations  []weighed[dispatch.Violation, struct{}]
 		Exchanges   []weighed[Exchange, struct{}]
 		Headers     []weighed[Header, struct{}]

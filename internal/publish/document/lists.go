@@ -106,7 +106,7 @@ func appendMillionths(out []byte, x float64) []byte {
 
 // unmarshal is json.Unmarshal, with a short cut for lists that are laid out as
 // marshal does it. Nothing rests on the short cut being strict: what it reads
-// is only a claim, and read compares the whole text with the genuine one.
+// is only a claim, and read compares the whole text with the genuine one. A region that lists starts makes it fail.
 func (d *Dispatch) unmarshal(data []byte) error {
 	start := max(0, bytes.Index(data, []byte(generators.open)))
 	s := &scanner{rest: data[start:]}

@@ -56,7 +56,7 @@ func TestAListInPiecesLosesNothingAtTheSeams(t *testing.T) {
 			t.Errorf("%d buses are not written and read as they are", n)
 		}
 		s.list(constraintsOpen)
-		if regions, err := readPieces(s.list(regionsOpen), readRun[Region]); err != nil || !slices.Equal(regions, d.Regions) {
+		if regions, err := readPieces(s.list(regionsOpen), readRun[Region]); err != nil || !reflect.DeepEqual(regions, d.Regions) {
 			t.Errorf("%d regions are not read as they are: %v", n, err)
 		}
 	}

@@ -1,0 +1,127 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A generator holds its last set point for as long as it gets no other, and must ramp from there. An absent region's outputs have those
+// set points, unless an amendment has let its stand-in lapse or has given it another region's generators. Its part then carries the
+// rest as its Starts, from one dispatch to the next, until the region is back. So no disk but the ledger's has to remember them.
+
+// SetPointsMW has the last set point of each of the part's generators that has had one.
+func (p *Part) SetPointsMW() map[int]float64 { return setPointsMW(&p.Outputs, p.Starts) }
+
+func setPointsMW(o *model.Outputs, starts model.Starts) map[int]float64 {
+	mw := o.SetPointsMW()
+	for _, g := range starts {
+		mw[g.Gen] = g.MW
+	}
+	return mw
+}
+
+// A Source shows the set points in one part of the last saved dispatch.
+type Source struct {
+	Leaf    Leaf
+	Path    Path
+	Outputs model.Outputs // without prices
+	Starts  model.Starts
+}
+
+// Source takes the part's path in its dispatch.
+func (p *Part) Source(path Path) Source {
+	return Source{p.Leaf(), path, p.Outputs.Unpriced(), p.Starts}
+}
+
+func (s *Source) Code(c *wire.Coder) {
+	s.Leaf.Code(c)
+	s.Path.Code(c)
+	s.Outputs.CodeQuantities(c)
+	s.Starts.Code(c)
+}
+
+// repeatsStarts reports whether an absent region's starts are just those that it had in the last dispatch.
+func (g *Holding) repeatsStarts(region int) bool {
+	agent := pool.Agent(region)
+	return g.Keeps(region) && slices.Equal(g.then.Member(agent).Territory.Gens, g.now.Member(agent).Territory.Gens)
+}
+
+// Sources lists the regions from whose parts of the last dispatch an absent region takes new starts. A pool without ramp limits needs none.
+func (g *Holding) Sources(region int) (regions []int) {
+	if g.last == nil || g.repeatsStarts(region) || g.now.Settings.Market.RampMinutes == 0 {
+		return nil
+	}
+	regions = g.now.FormerOwners(g.then, region)
+	if g.then.Member(pool.Agent(region)) != nil {
+		regions = append(regions, region) // last, since its own set points win
+	}
+	return regions
+}
+
+// Restart gives an absent region's part the starts that it is to have in the next dispatch.
+func (g *Holding) Restart(p *Part, sources []Source) {
+	if !g.repeatsStarts(p.Region) {
+		p.Starts = g.startsFrom(p.Region, sources)
+	}
+}
+
+// startsFrom lists the set points that the sources have for a region's generators, but for those that its held outputs repeat.
+func (g *Holding) startsFrom(region int, sources []Source) (starts model.Starts) {
+	if len(sources) == 0 {
+		return nil
+	}
+	lastMW := map[int]float64{}
+	for _, s := range sources {
+		maps.Copy(lastMW, setPointsMW(&s.Outputs, s.Starts))
+		if s.Leaf.Region == region && g.Keeps(region) {
+			for _, held := range s.Outputs.Gens {
+				delete(lastMW, held.Gen)
+			}
+		}
+	}
+	for _, gen := range g.now.Member(pool.Agent(region)).Territory.Gens {
+		if mw, known := lastMW[gen]; known {
+			starts = append(starts, model.Output{Gen: gen, MW: mw})
+		}
+	}
+	return starts
+}
+
+// pricesDigest is the one that an absent region's new leaf must have. That has no prices, and so only its starts.
+func (h *Held) pricesDigest(g *Holding, region int) (pool.Hash, error) {
+	shows := func(s Source, owner int) bool {
+		starts := len(s.Starts) == 0
+		if !g.last.Covers(owner) {
+			starts = s.Leaf.Prices == pricesDigest(new(model.Outputs), s.Starts)
+		}
+		return s.Leaf.Region == owner && s.Leaf.In(g.then, g.last, s.Path) && s.Leaf.Outputs == QuantitiesDigest(&s.Outputs) && starts
+	}
+	if !slices.EqualFunc(h.Sources, g.Sources(region), shows) {
+		return pool.Hash{}, fmt.Errorf("the last set points of absent region %d's generators are not shown", region)
+	}
+	if g.repeatsStarts(region) && !g.last.Covers(region) {
+		return h.Before.Prices, nil
+	}
+	return pricesDigest(new(model.Outputs), g.startsFrom(region, h.Sources)), nil
+}
+
+// checkStarts sees that only an absent region has starts, and only for those of its generators that have no output.
+func (p *Part) checkStarts(r *pool.Roster, covered bool) error {
+	if len(p.Starts) == 0 {
+		return nil
+	}
+	gens, listedMW := r.Member(pool.Agent(p.Region)).Territory.Gens, p.Outputs.SetPointsMW()
+	if covered || r.Format == 1 || slices.ContainsFunc(p.Starts, func(g model.Output) bool {
+		_, listed := listedMW[g.Gen]
+		return listed || !Subset([]int{g.Gen}, gens)
+	}) {
+		return errors.New("a start is not for an absent region's own generator that has no output")
+	}
+	return p.Starts.Validate()
+}
