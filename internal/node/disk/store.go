@@ -79,6 +79,8 @@ func (s *Store) load(f File) error {
 	if err := errors.Join(f.Sync(), s.fs.SyncDir()); err != nil {
 		return err
 	}
+	// A backup reads while the node writes. The mark is written last, so it must be read first.
+	confirmedBytes := binary.BigEndian.Uint64(ReadMark(f, 8))
 	sizeBytes, err := f.Size()
 	if err != nil {
 		return err
@@ -93,7 +95,7 @@ func (s *Store) load(f File) error {
 		s.fileBytes, s.peakBytes = end, max(s.peakBytes, stateBytes(s.values))
 	}
 	// The first batch was synced before the file got its name: it cannot be torn.
-	s.damaged = s.fileBytes == markBytes || uint64(s.fileBytes) < binary.BigEndian.Uint64(ReadMark(f, 8))
+	s.damaged = s.fileBytes == markBytes || uint64(s.fileBytes) < confirmedBytes
 	s.appendable = !s.damaged && s.fileBytes == sizeBytes
 	if s.appendable {
 		s.confirm(f)
