@@ -14,4 +14,4 @@ The simulator has a new harm, `Star`, and a new campaign, `Exodus`, which CI run
 
 **Test.** `TestReplicasThatStandInAStarRefuseWithoutTheAgents`, the campaign `TestReplicasRefuseByThemselvesWhileOneOfThemReachesAll`, and `TestReceiptsArePassedOnButNeverAsAWholeRefusal`.
 
-**Cost.** A refusal in a star takes 250 ms longer than it did before either cure. It can [still be late](bug-late-refusal-in-a-star.md), as it could then.
+**Cost.** A refusal in a star takes 250 ms longer than it did before either cure. It could [still be late](bug-late-refusal-in-a-star.md), until a later cure.

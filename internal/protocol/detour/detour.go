@@ -3,6 +3,8 @@
 // A replica that has not heard an agent for a while knocks, through a peer that has. Once the agent has answered, both
 // ends send each message that way too. They sign it, so the carrier can do only what the network may do anyway: lose a
 // message, or delay or repeat it for up to limits.DetourLife. Nothing else in either state machine knows which way a message came.
+//
+// Two replicas may have a detour too. The one with the lower number then knocks, and the other answers as an agent would.
 package detour
 
 import (
@@ -51,20 +53,33 @@ func New(s Signer, random uint64) *Ends {
 	return &Ends{signer: s, first: random >> 1, ends: map[pool.Party]*end{}, answered: map[way]timer.Timer{}}
 }
 
-// Knock is for a replica, which chooses the way. It asks for a detour to an agent by way of a peer, or keeps that open.
-func (all *Ends) Knock(agent pool.Party, via int, now time.Duration, out *machine.Output) {
-	e := all.ends[agent]
+// chooses reports whether one party is the end that chooses the way to another, and knocks.
+func chooses(one, other pool.Party) bool {
+	return one.IsReplica() && (!other.IsReplica() || one.ID < other.ID)
+}
+
+// Way returns the carrier of the detour to a party, or 0, and whether anything has lately come by it.
+func (all *Ends) Way(to pool.Party, now time.Duration) (via int, open bool) {
+	if e := all.ends[to]; e != nil {
+		return e.via, now < e.openUntil
+	}
+	return 0, false
+}
+
+// Knock is for a replica, which chooses the way. It asks for a detour to a party by way of a peer, or keeps that open.
+func (all *Ends) Knock(to pool.Party, via int, now time.Duration, out *machine.Output) {
+	e := all.ends[to]
 	if e == nil || e.via != via {
 		e = &end{via: via}
-		all.ends[agent] = e
+		all.ends[to] = e
 	}
 	if e.knock.Due(now, limits.Retry) {
-		all.post(agent, via, e.theirs, nil, now, out)
+		all.post(to, via, e.theirs, nil, now, out)
 	}
 }
 
-// Close is for a replica that hears an agent on their own link, or has no way to it.
-func (all *Ends) Close(agent pool.Party) { delete(all.ends, agent) }
+// Close is for a replica that hears a party on their own link, or has no way to it.
+func (all *Ends) Close(to pool.Party) { delete(all.ends, to) }
 
 // Take returns the message in a detour that a carrier has passed on, or nil if there is nothing to act on. opened says
 // that the way has just opened, which is like a new link: what was sent before may have been lost. An error is the carrier's fault.
@@ -73,7 +88,7 @@ func (all *Ends) Take(r *pool.Roster, via int, d *message.Detour, now time.Durat
 	if d.To != self || d.Via != via {
 		return nil, false, errors.New("it passes on a detour that was not to come this way")
 	}
-	if self.IsReplica() && (e == nil || e.via != via) {
+	if chooses(self, d.From) && (e == nil || e.via != via) {
 		return nil, false, nil // its own link works, or it has chosen another way
 	}
 	if err := d.Verify(r); err != nil {
@@ -100,10 +115,10 @@ func (all *Ends) Take(r *pool.Roster, via int, d *message.Detour, now time.Durat
 }
 
 // answerKnock gives the sender of a stale detour a stamp to echo. The detour is a first knock or a replay, so it changes
-// nothing. Only an agent answers, or two ends could answer each other for ever.
+// nothing. Only the end that does not knock answers, or two ends could answer each other for ever.
 func (all *Ends) answerKnock(d *message.Detour, now time.Duration, out *machine.Output) {
 	pace := all.answered[way{d.From, d.Via}]
-	if d.From.IsReplica() && pace.Due(now, limits.InFlight) {
+	if chooses(d.From, d.To) && pace.Due(now, limits.InFlight) {
 		all.answered[way{d.From, d.Via}] = pace
 		all.post(d.From, d.Via, d.Stamp, nil, now, out)
 	}
@@ -116,7 +131,7 @@ func (all *Ends) Copy(r *pool.Roster, now time.Duration, out *machine.Output) {
 		return
 	}
 	for _, sent := range out.Send {
-		if e := all.ends[sent.To]; e != nil && now < e.openUntil && message.MayDetour(r, all.signer.Party(), sent.Message) {
+		if e := all.ends[sent.To]; e != nil && now < e.openUntil && message.MayDetour(r, all.signer.Party(), sent.To, sent.Message) {
 			all.post(sent.To, e.via, e.theirs, message.Encode(sent.Message), now, out)
 		}
 	}

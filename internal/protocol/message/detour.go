@@ -10,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// A Detour takes a message between an agent and a replica by way of another replica, the carrier, while
+// A Detour takes a message between a replica and another party by way of another replica, the carrier, while
 // their own link is broken: see package detour. Its sender signs it, since no link shows whose it is.
 type Detour struct {
 	From, To pool.Party
@@ -25,13 +25,13 @@ type Detour struct {
 // Digest is what the sender signs.
 func (d *Detour) Digest() pool.Hash { return pool.Digest("detour", pool.Fields(d.codeSigned)) }
 
-// Verify checks that a detour joins an agent and a replica by way of another replica, and that its sender signed it.
+// Verify checks that a detour joins a replica and another party by way of a third, and that its sender signed it.
 func (d *Detour) Verify(r *pool.Roster) error {
 	sender, carrier := r.Member(d.From), pool.Replica(d.Via)
-	if sender == nil || r.Member(d.To) == nil || d.From.Role == d.To.Role {
-		return errors.New("a detour joins an agent and a replica of the pool")
+	if sender == nil || r.Member(d.To) == nil || !d.From.IsReplica() && !d.To.IsReplica() {
+		return errors.New("a detour joins a replica and another party of the pool")
 	}
-	if carrier == d.From || carrier == d.To {
+	if carrier == d.From || carrier == d.To || d.From == d.To {
 		return errors.New("a detour goes by way of a third party")
 	}
 	if !sender.Keys.Message.Verify(d.Digest(), d.Signature) {
@@ -50,7 +50,7 @@ func (d *Detour) Open(r *pool.Roster) (Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !MayDetour(r, d.From, m) {
+	if !MayDetour(r, d.From, d.To, m) {
 		return nil, errors.New("the detour holds a message that may not go that way")
 	}
 	return m, nil
@@ -58,8 +58,15 @@ func (d *Detour) Open(r *pool.Roster) (Message, error) {
 
 // MayDetour reports whether a party may send a message by a detour. An agent sends only its own words that way, and
 // only those that are small. The replicas pass each other all else that the carrier has from it, such as
-// certificates, proofs and large reports.
-func MayDetour(r *pool.Roster, from pool.Party, m Message) bool {
+// certificates, proofs and large reports. A replica sends another only what it takes to rejoin, and to refuse without the agents.
+func MayDetour(r *pool.Roster, from, to pool.Party, m Message) bool {
+	if from.IsReplica() && to.IsReplica() {
+		switch m.(type) {
+		case *ReplicaStatus, *signed.Proposal, *signed.Countersignature, *signed.Lock, *signed.Outcome:
+			return Size(m) < limits.MaxPeerDetourBytes
+		}
+		return false
+	}
 	switch m.(type) {
 	case *Detour:
 		return false

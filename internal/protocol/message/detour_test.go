@@ -43,6 +43,9 @@ func TestADetourThatNoHonestPartySendsStopsAtItsCarrier(t *testing.T) {
 		"one from a stranger":     {detour(pool.Agent(99), replica, 2, status), "of the pool"},
 		"one to a stranger":       {detour(replica, pool.Agent(99), 2, nil), "of the pool"},
 		"one between agents":      {detour(agent, pool.Agent(2), 2, nil), "of the pool"},
+		"a status, across":        {detour(replica, pool.Replica(2), 3, &message.ReplicaStatus{}), ""},
+		"a request, across":       {detour(replica, pool.Replica(2), 3, &message.GetByDigest{}), "may not go that way"},
+		"one to its own sender":   {detour(replica, replica, 2, nil), "third party"},
 		"one by its own sender":   {detour(replica, agent, 1, nil), "third party"},
 		"one by its own receiver": {detour(agent, replica, 1, nil), "third party"},
 	} {
@@ -59,10 +62,13 @@ func TestWhatIsLargeTakesNoDetour(t *testing.T) {
 		m.Final.Outputs.Gens = make([]model.Output, count)
 		return m
 	}
-	if !message.MayDetour(roster, pool.Agent(1), piece(10)) || message.MayDetour(roster, pool.Agent(1), piece(30_000)) {
+	if !message.MayDetour(roster, pool.Agent(1), pool.Replica(1), piece(10)) || message.MayDetour(roster, pool.Agent(1), pool.Replica(1), piece(30_000)) {
 		t.Error("an agent must send what is small by a detour, and nothing else")
 	}
-	if message.MayDetour(roster, pool.Replica(1), &message.GetByDigest{Digests: make([]pool.Hash, limits.MaxDetourBytes/32)}) {
+	if message.MayDetour(roster, pool.Replica(1), pool.Agent(1), &message.GetByDigest{Digests: make([]pool.Hash, limits.MaxDetourBytes/32)}) {
 		t.Error("a replica sends more than a detour holds")
+	}
+	if message.MayDetour(roster, pool.Replica(1), pool.Replica(2), &message.ReplicaStatus{Retired: make([]pool.Hash, limits.MaxPeerDetourBytes/32)}) {
+		t.Error("a replica sends a peer what would hold up its statuses")
 	}
 }

@@ -98,3 +98,39 @@ func TestACarrierRationsEachSendersDetours(t *testing.T) {
 		t.Error("the ration is not renewed")
 	}
 }
+
+func TestAPeersDetourIsTakenOnlyWhileItIsSilentAndTooFewAgentsAreUp(t *testing.T) {
+	for _, name := range []string{"both", "the peer is heard", "the agents are up"} {
+		b := ready(t)
+		for range 3 * time.Second / limits.Heartbeat {
+			b.now = b.now.Add(limits.Heartbeat)
+			if b.send(peer2, b.statusOfPeer(1)); name == "the peer is heard" {
+				b.send(leader1, b.statusOfPeer(1))
+			}
+			for region := 1; region <= 4 && name == "the agents are up"; region++ {
+				b.send(pool.Agent(region), &message.AgentStatus{})
+			}
+		}
+		b.forget()
+		b.send(peer2, b.detour(message.Detour{From: leader1, To: self3, Via: 2, Stamp: 1 << 50}))
+		answer := sent[message.Detour](b)
+		if (answer != nil) != (name == "both") {
+			t.Fatalf("%s: it answers the knock: %t", name, answer != nil)
+		} else if answer == nil {
+			continue
+		}
+		status := b.statusOfPeer(1)
+		status.Probe = 77
+		carried := message.Detour{From: leader1, To: self3, Via: 2, Stamp: 1<<50 + 1, Frame: message.Encode(status)}
+		if b.send(peer2, b.detour(carried)); b.peers.find(leader1).status.Probe == 77 {
+			t.Error("it takes a status that may be from before it started")
+		}
+		carried.Echo = answer.Stamp
+		if b.send(peer2, b.detour(carried)); b.peers.find(leader1).status.Probe != 77 {
+			t.Error("it does not take the peer's status")
+		}
+		if b.detours.mayCarry(b.peers.find(leader1)) {
+			t.Error("a peer that is reached only by a detour may be asked to carry one")
+		}
+	}
+}
