@@ -10,4 +10,4 @@
 
 **Test.** `TestRetiredKeysCannotCommitARefusalThatOnlyOneReplicaHasConfirmed`, `TestARefusalWithoutTheAgentsIsCommittedOnceEveryReplicaHasSeenItsReceipts` and `TestARefusalByKeysThatWereJustRetiredIsTakenOnlyIfItsReceiptsWereSeenBefore`. `TestARefusalThatOneReplicaOfFiveHasCommittedOutlastsAChangeOfKeys` shows that honest replicas go on.
 
-**Cost.** A refusal without the agents takes one more message and one more write at each replica, and a replica's status has one more flag. A liar can still close the interval at one replica alone, which at such a moment [now stops the pool](bug-refusal-completed-at-one-replica.md) until the liar is replaced.
+**Cost.** A refusal without the agents takes one more message and one more write at each replica, and a replica's status has one more flag. A liar can still close the interval at one replica alone, which at such a moment [stopped the pool](bug-refusal-completed-at-one-replica.md), until a later cure.

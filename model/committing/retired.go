@@ -20,3 +20,12 @@ func (c *config) noteRefusal(v *voter, p vote) {
 		v.refused = p.ballot()
 	}
 }
+
+// reaffirm has a replica that has committed a refusal sign and confirm it again, whatever it has promised (Replica.Reaffirm).
+func (c *config) reaffirm(s *state, v *voter, replica bool, p vote) bool {
+	if o := p.outcome(); c.retired == 0 || !replica || o.isDispatch() || s.committed&o.bit() == 0 && !c.is("REAFFIRM_ANYTHING") {
+		return false
+	}
+	v.signed, v.confirmed = v.signed|p.bit(), v.confirmed|p.bit()
+	return true
+}

@@ -201,9 +201,6 @@ func TestReplicasInDifferentTurnsMeetAgainAfterAllTheirKeysChange(t *testing.T) 
 // The agents are away. Replica 3 keeps its receipt for a refusal from replica 1, shows replica 2 all three, and falls silent.
 // Nothing of that reaches replica 1 until the keys have changed.
 func TestALiarThatCompletesARefusalAtOneReplicaAsKeysChangeCannotStopThePool(t *testing.T) {
-	if openbug.Expect(t, `a majority of the replicas and every agent are up, and nothing is saved`) {
-		return
-	}
 	p := newHandPool(t, 4)
 	p.reach(1, p.nodes...)
 	for _, n := range p.agents {
@@ -234,4 +231,76 @@ func TestALiarThatCompletesARefusalAtOneReplicaAsKeysChangeCannotStopThePool(t *
 	p.swapDisk(liar, EmptyDisk) // as when it is replaced
 	p.start(liar)
 	p.reach(7, p.nodes...)
+}
+
+// completedAtOneReplica has the agents away. Replica 3 keeps its receipt for a refusal from replica 1, and shows replica 2 all three.
+// Nothing of that reaches replica 1 until heal is called.
+func completedAtOneReplica(t *testing.T) (p handPool, heal func()) {
+	p = newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	for _, n := range p.agents {
+		p.stop(n, false)
+	}
+	heal = p.hatch(func(pk packet) []packet {
+		m := pk.Message
+		if d, is := m.(*message.Detour); is {
+			m, _ = d.Open(p.pool.Current())
+		}
+		o, receipt := m.(*signed.Outcome)
+		_, records := m.(*message.Records)
+		if (receipt || records) && pk.To == pool.Replica(1) {
+			return nil
+		} else if receipt && pk.From == pool.Replica(3) && o.Last() == 2 {
+			return carrying(pk, p.signedByRetiredKeys(*o.Refusal, o.Ballot)) // which are still in force
+		}
+		return []packet{pk}
+	})
+	p.reach(2, p.replicas[1])
+	p.idle(100 * time.Millisecond) // by when replica 1 has confirmed it
+	return p, heal
+}
+
+// resumesWithoutTheLiar changes some replicas' keys while replica 3 is silent, and sees that the rest go on.
+func (p handPool) resumesWithoutTheLiar(heal func(), rekeyed ...pool.Party) {
+	liar := p.replicas[2]
+	p.readmit(rekeyed...)
+	p.stop(liar, true)
+	p.idle(3 * time.Second)
+	heal()
+	for _, n := range p.agents {
+		p.start(n)
+	}
+	next := p.replicas[1].committed() + 2
+	if !p.within(time.Minute, func() bool { return p.replicas[0].committed() >= next }) {
+		p.t.Error("a majority of the replicas and every agent are up, and nothing is saved")
+	}
+	p.swapDisk(liar, EmptyDisk) // as when it is replaced
+	p.start(liar)
+	p.reach(next+3, p.nodes...)
+}
+
+func TestARefusalThatWasCompletedAtOneReplicaIsCommittedAgainWhicheverKeysChange(t *testing.T) {
+	t.Parallel()
+	for _, rekeyed := range [][]pool.Party{{pool.Replica(1)}, {pool.Replica(2)}, {pool.Replica(3)}, {pool.Replica(1), pool.Replica(2), pool.Replica(3)}} {
+		t.Run(fmt.Sprint(rekeyed), func(t *testing.T) {
+			p, heal := completedAtOneReplica(t)
+			p.stop(p.replicas[2], true)
+			p.resumesWithoutTheLiar(heal, rekeyed...)
+		})
+	}
+}
+
+// The agents return before the keys change, and the liar helps to save an interval without replica 1, which still hears of no outcome.
+func TestALiarThatCompletesARefusalAtOneReplicaAndGoesOnWithoutTheOtherCannotStopThePool(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `a majority of the replicas and every agent are up, and nothing is saved`) {
+		return
+	}
+	p, heal := completedAtOneReplica(t)
+	for _, n := range p.agents {
+		p.start(n)
+	}
+	p.reach(4, p.replicas[1])
+	p.stop(p.replicas[2], true)
+	p.resumesWithoutTheLiar(heal, pool.Replica(1))
 }

@@ -132,5 +132,8 @@ func TestAPeersDetourIsTakenOnlyWhileItIsSilentAndTooFewAgentsAreUp(t *testing.T
 		if b.detours.mayCarry(b.peers.find(leader1)) {
 			t.Error("a peer that is reached only by a detour may be asked to carry one")
 		}
+		if b.Disconnected(b.now, peer2); b.detours.mayCarry(b.peers.find(peer2)) {
+			t.Error("so may one whose link has closed")
+		}
 	}
 }

@@ -18,7 +18,8 @@ import (
 // hearsay is the last such lock that one party has sent.
 type hearsay struct {
 	lock    *signed.Lock
-	triedIn uint64 // the last turn in which the replica, as leader, went by that party's word
+	closed  *signed.Refusal // in place of that, if it has shown a refusal as committed: see reaffirm.go
+	triedIn uint64          // the last turn in which the replica, as leader, went by that party's word
 }
 
 // holdsOutcomeOf reports whether the replica's own lock, which is genuine, is on the same outcome as another.
@@ -29,7 +30,7 @@ func (it *interval) holdsOutcomeOf(l *signed.Lock) bool {
 // hasHearsay reports whether any party has sent some. Its refusal may be committed.
 func (it *interval) hasHearsay() bool {
 	for _, h := range it.hearsay {
-		if h.lock != nil {
+		if h.lock != nil || h.closed != nil {
 			return true
 		}
 	}
@@ -42,14 +43,17 @@ func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 	if it.holdsOutcomeOf(l) && !it.lock.Ballot().Before(l.Ballot()) || !l.Certificate.RestsOnRetiredKeys(whole) {
 		return false
 	}
-	// Reads would otherwise wait for an interval that has not even opened.
-	opened := it.roster.Settings.OnDemand() || it.opening.open
-	if !opened || !r.chain.Accepts(whole, l.Outcome()) || l.Verify(whole) != nil {
+	if !r.mayBeHearsay(l.Outcome()) || l.Verify(whole) != nil {
 		return true
 	}
-	it.hearsay[from] = hearsay{l, it.hearsay[from].triedIn}
+	it.hearsay[from] = hearsay{lock: l, triedIn: it.hearsay[from].triedIn}
 	refusable := max(it.number, it.overdue(r.clock.Wall)) // the open interval may be infeasible
 	return l.Outcome().Last() > refusable || !r.vouchedFor(l)
+}
+
+// mayBeHearsay reports whether an outcome could be that of the open interval. Reads must not wait for one that has not even opened.
+func (r *Replica) mayBeHearsay(o *signed.Outcome) bool {
+	return (r.it.roster.Settings.OnDemand() || r.it.opening.open) && r.chain.Accepts(r.self.pool(), o)
 }
 
 // vouchedFor reports whether a majority of the replicas have sent a lock, or more agents than can be dishonest.
@@ -93,23 +97,26 @@ func (r *Replica) withoutHearsay(from pool.Party, at signed.Progress) signed.Pro
 	return at
 }
 
-// chooseHearsay returns the hearsay that the leader will put forward in this turn, or nil if it goes by what it holds itself.
-// It cannot tell whose word is true, so it takes the party that has waited longest, and itself first.
-func (l *leader) chooseHearsay() *signed.Lock {
-	it, turn, chosen := l.it, l.turns.Turn(), l.self.party
+// chooseHearsay returns the hearsay that the leader will put forward in this turn. It is empty if the leader goes by what it
+// holds itself. It cannot tell whose word is true, so it takes the party that has waited longest, and itself first.
+func (l *leader) chooseHearsay() *hearsay {
+	it, chosen := l.it, l.self.party
 	for _, m := range it.roster.Members() {
-		if h := it.hearsay[m.Party]; h.lock != nil && h.triedIn < it.hearsay[chosen].triedIn && l.mayPutForward(h.lock) {
+		if h := it.hearsay[m.Party]; h.triedIn < it.hearsay[chosen].triedIn && l.mayPutForward(h) {
 			chosen = m.Party
 		}
 	}
-	lock := it.hearsay[chosen].lock
-	it.hearsay[chosen] = hearsay{lock, turn}
-	return lock
+	h := it.hearsay[chosen]
+	h.triedIn = l.turns.Turn()
+	it.hearsay[chosen] = h
+	return &h
 }
 
-// mayPutForward reports whether hearsay is later than the leader's own lock, and refuses only what the leader would.
-func (l *leader) mayPutForward(lock *signed.Lock) bool {
-	last := lock.Outcome().Last()
-	return l.it.lock.Ballot().Before(lock.Ballot()) && lock.Ballot().Turn < l.turns.Turn() &&
-		last <= l.it.overdue(l.clock.Wall) && l.timetable.allowsRefusal(last)
+// mayPutForward reports whether hearsay refuses only what the leader would. A lock must also be later than the leader's own.
+func (l *leader) mayPutForward(h hearsay) bool {
+	f := h.closed
+	if l.it.lock.Ballot().Before(h.lock.Ballot()) && h.lock.Ballot().Turn < l.turns.Turn() {
+		f = h.lock.Refusal
+	}
+	return f != nil && f.Last <= l.it.overdue(l.clock.Wall) && l.timetable.allowsRefusal(f.Last)
 }

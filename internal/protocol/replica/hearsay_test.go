@@ -165,13 +165,13 @@ func TestALeaderPutsForwardNoHearsayWhileTheAgentsClocksLeaveTime(t *testing.T) 
 	early := b.now
 	b.wait(56 * time.Second)
 	b.leads(3)
-	if !b.leader.mayPutForward(lock) {
+	if !b.leader.mayPutForward(hearsay{lock: lock}) {
 		t.Fatal("the time is up, and it may not")
 	}
 	for region := 1; region <= 4; region++ {
 		b.send(pool.Agent(region), &message.AgentStatus{ClockMs: early.UnixMilli()})
 	}
-	if b.leader.mayPutForward(lock) {
+	if b.leader.mayPutForward(hearsay{lock: lock}) {
 		t.Error("it goes by its own clock alone")
 	}
 }

@@ -53,7 +53,7 @@ func (s *committer) allHaveSeen(o *signed.Outcome) bool {
 		s.out.Put(receiptedKey, &s.receipted)
 	}
 	return !slices.ContainsFunc(s.peers.all, func(p *peer) bool {
-		open := p.status.Committed + 1
+		open := p.committed + 1
 		return open < s.it.number || open == s.it.number && !p.status.Receipted
 	})
 }

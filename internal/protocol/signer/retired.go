@@ -88,3 +88,43 @@ func (r *Replica) CatchUpATurn(out *machine.Output) {
 		_ = r.endTurn(turn, out) // its own signature is good
 	}
 }
+
+// ErrNotReaffirmed keeps a replica from signing for anything else in an interval that it has committed.
+const ErrNotReaffirmed Refusal = "that is not the newest outcome, or that outcome needs no new signatures"
+
+// Reaffirm countersigns a proposal of the replica's newest outcome, if that is a refusal that rests on retired keys. The other
+// voters may be unable to take its word for that, and must then commit it again. It needs no promise: the interval has
+// that outcome, and a signature for it can help no other.
+func (r *Replica) Reaffirm(h *signed.Header) (*signed.Countersignature, error) {
+	if err := r.mayReaffirm(h.Update, h.Roster); err != nil {
+		return nil, err
+	}
+	if !h.Proposes(r.latest) {
+		return nil, ErrNotReaffirmed
+	}
+	if h.Turn != r.turns.Turn() || !h.InTurn(r.roster()) {
+		return nil, ErrOtherTurn
+	}
+	return signed.Countersign(h.Digest(), r.self.ID, r.secret()), nil
+}
+
+// Reconfirm returns a receipt for that same refusal, in another ballot and under the roster in force.
+func (r *Replica) Reconfirm(o *signed.Outcome) (signed.Receipt, error) {
+	if err := r.mayReaffirm(o.Digest(), o.Voters); err != nil {
+		return signed.Receipt{}, err
+	}
+	if o.Ballot.Turn > r.turns.Turn() {
+		return signed.Receipt{}, ErrOtherTurn // an outcome shows that its turn has begun
+	}
+	return signed.NewReceipt(o, r.self.ID, r.secret()), nil
+}
+
+func (r *Replica) mayReaffirm(digest, roster pool.Hash) error {
+	switch {
+	case r.latest == nil || !r.latest.RestsOnRetiredKeys(r.pool) || r.latest.Digest() != digest:
+		return ErrNotReaffirmed
+	case roster != r.roster().Hash:
+		return ErrOtherRoster
+	}
+	return r.Ready()
+}

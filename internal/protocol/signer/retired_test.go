@@ -164,3 +164,38 @@ func TestAReplicaEndsATurnBeforeItHasRejoinedOnlyToReachOneThatRetiredKeysBegan(
 		}
 	}
 }
+
+func TestAReplicaSignsAgainOnlyForItsNewestOutcomeAndOnlyIfThatRestsOnRetiredKeys(t *testing.T) {
+	b := ready(t)
+	other, before := b.p.NextRefusal(1, "another"), b.p.Pool.Current().Hash
+	committed := b.p.Fork().RefuseWithoutAgents("late")
+	asks := func(want error, o *signed.Outcome) {
+		t.Helper()
+		proposal := b.p.Propose(o, inTurn1(9), nil)
+		b.want(want, errorOf(b.r.Reaffirm(&proposal.Header)))
+		b.want(want, errorOf(b.r.Reconfirm(proposal.Outcome())))
+	}
+	asks(ErrNotReaffirmed, committed)
+	b.r.Advance(committed)
+	asks(ErrNotReaffirmed, committed)
+	b.want(nil, b.r.Amend([]*pool.Amendment{b.p.Rotate(pool.Replica(3))}, b.out))
+	asks(nil, committed)
+	asks(ErrNotReaffirmed, other)
+	for want, change := range map[error]func(*signed.Header){
+		ErrNotReaffirmed: func(h *signed.Header) { h.Interval++ },
+		ErrOtherRoster:   func(h *signed.Header) { h.Roster = before },
+		ErrOtherTurn:     func(h *signed.Header) { *h = b.p.Header(committed, signed.Ballot{Turn: 4, Round: 9}) },
+	} {
+		h := b.p.Propose(committed, inTurn1(9), nil).Header
+		change(&h)
+		b.want(want, errorOf(b.r.Reaffirm(&h)))
+	}
+	h := b.p.Propose(committed, inTurn1(9), nil).Header
+	early := b.p.Propose(committed, inTurn1(9), nil).Outcome()
+	early.Ballot.Turn = 2
+	b.want(ErrOtherTurn, errorOf(b.r.Reconfirm(early)))
+	h.Leader++
+	b.want(ErrOtherTurn, errorOf(b.r.Reaffirm(&h)))
+	b.r.rejoined = false
+	asks(ErrRecovering, committed)
+}
