@@ -77,6 +77,12 @@ func (c *config) confirm(v *voter, replica bool, p vote, inTurn bool) bool {
 	return true
 }
 
+// receipted says whether so many replicas' receipts let an agent confirm an outcome (signer.Agent.Confirm).
+func (c *config) receipted(replicas int, o outcome) bool {
+	needsNone := c.is("AGENTS_CONFIRM_FIRST") || c.is("AGENTS_REFUSE_FIRST") && !o.isDispatch() || c.is("AGENTS_ALONE")
+	return replicas > c.replicas/2 || needsNone || replicas > 0 && c.is("ONE_RECEIPT")
+}
+
 // adopt is what a restarted voter does with the latest lock that it is shown
 // (Voter.Adopt). A replica need not hold the content for that.
 func (v *voter) adopt(p vote) {

@@ -70,6 +70,8 @@ func describeMessage(m message.Message) fields {
 		line := describeCertificate(&m.Certificate)
 		line["outcome"] = describeCommit(m.Outcome())
 		return line
+	case *signed.Receipts:
+		return fields{"digest": m.Digest}
 	case *signed.Confirmation:
 		return fields{"digest": m.Digest, "share": hex.EncodeToString(m.Share[:])}
 	case *signed.Outcome:

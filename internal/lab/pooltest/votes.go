@@ -75,6 +75,15 @@ func (p *Pool) Lock(o *signed.Outcome, b signed.Ballot) *signed.Lock {
 	return &signed.Lock{Certificate: *cert, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal}
 }
 
+// Receipts are those of some replicas for a lock, by their keys in force.
+func (p *Pool) Receipts(l *signed.Lock, replicas ...int) *signed.Receipts {
+	o := l.Outcome()
+	for _, id := range replicas {
+		o.AddReceipt(signed.NewReceipt(o, id, p.Secret(pool.Replica(id))))
+	}
+	return &signed.Receipts{Digest: o.ConfirmationDigest(), List: o.Receipts}
+}
+
 // Confirm returns a copy of an outcome that is confirmed in a ballot by the
 // first so many agents, who may be none, and by the replicas.
 func (p *Pool) Confirm(outcome *signed.Outcome, b signed.Ballot, agents int, replicas ...int) *signed.Outcome {

@@ -325,6 +325,11 @@ func (j *junta) onShare(p packet) {
 			j.locked = newTwin(j.roster, j.round)
 			j.w.after(5*time.Second, func() { j.publish(lock.Outcome()) })
 		}
+		o := lock.Outcome()
+		j.addReceipts(o)
+		for index := range j.w.agents {
+			j.send(index, &signed.Receipts{Digest: o.ConfirmationDigest(), List: o.Receipts})
+		}
 		again := clone(j.round)
 		again.Header.Nonces = j.present()[0].Result.Nonce
 		j.w.after(10*j.w.Latency, func() { j.issue(again) })
@@ -335,15 +340,19 @@ func (j *junta) onShare(p packet) {
 	}
 }
 
+func (j *junta) addReceipts(o *signed.Outcome) {
+	for _, n := range j.w.replicas {
+		o.AddReceipt(signed.NewReceipt(o, n.party.ID, n.keys.For(j.roster, n.party)))
+	}
+}
+
 // publish commits the dispatch that the agents have confirmed, and gives it to the
 // real replicas. Otherwise the pool would wait for its content for ever, as it may
 // when most replicas lie.
 func (j *junta) publish(o *signed.Outcome) {
 	j.locked.digest = o.ConfirmationDigest()
 	o.Confirmed = j.locked.certificate().Agents
-	for _, n := range j.w.replicas {
-		o.AddReceipt(signed.NewReceipt(o, n.party.ID, n.keys.For(j.roster, n.party)))
-	}
+	j.addReceipts(o)
 	for _, p := range (traitor{j.w, j.w.replicas[0]}).to(j.w.replicas, j.locked.round, o) {
 		j.w.transmit(p)
 	}

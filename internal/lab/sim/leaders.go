@@ -42,9 +42,16 @@ var Slowpoke = treachery("slowpoke", pool.ReplicaRole, func(t traitor) plot {
 // Deserter sends one step of committing to half of the agents only, and perhaps to
 // the witnesses. It then falls silent until the interval is over.
 func Deserter(step string) Harm {
+	return deserter(step, func(w *world) bool { return w.rng.IntN(2) == 1 })
+}
+
+// deserter leaves it to its caller whether the other replicas are among those who are told.
+func deserter(step string, tellsPeers func(*world) bool) Harm {
 	return treachery("deserts at the "+step, pool.ReplicaRole, func(t traitor) plot {
 		told := Agents(t.w.rng.Perm(t.w.Regions)[:t.w.Regions/2]...)(t.w, nil)
-		told = append(told, t.w.replicas[:t.w.rng.IntN(2)*t.w.Replicas]...)
+		if tellsPeers(t.w) {
+			told = append(told, t.w.replicas...)
+		}
 		var interval uint64
 		var at time.Duration
 		return func(p packet) []packet {

@@ -24,7 +24,8 @@ func TestALockedDispatchWhoseEveryCopyIsLostDoesNotStopThePool(t *testing.T) {
 			switch pk.Message.(type) {
 			case *signed.Confirmation:
 				confirmations++
-			case *signed.Outcome, *message.Decision:
+				return true
+			case *message.Decision:
 				return true
 			}
 			return false
@@ -70,7 +71,6 @@ func TestThoseWhoRemainCannotTellWhetherALostDispatchWasSaved(t *testing.T) {
 			switch pk.Message.(type) {
 			case *signed.Confirmation:
 				confirmations++
-			case *signed.Outcome:
 				return !saved
 			case *message.Decision:
 				return true

@@ -141,8 +141,18 @@ func (b *bench) acts(messages ...message.Message) bool {
 	return b.notes(machine.Acted)
 }
 
-// confirms sends messages, and reports whether the agent confirms a lock.
+// confirms sends messages, with a majority's receipts for the first lock among them, and reports whether the agent confirms.
 func (b *bench) confirms(from int, messages ...message.Message) bool {
+	for _, m := range messages {
+		if l, isLock := m.(*signed.Lock); isLock {
+			return b.confirmsOn(from, append(messages, b.p.Receipts(l, 1, 2))...)
+		}
+	}
+	return b.confirmsOn(from, messages...)
+}
+
+// confirmsOn sends just these messages, and reports whether the agent confirms a lock.
+func (b *bench) confirmsOn(from int, messages ...message.Message) bool {
 	b.send(from, messages...)
 	return sent[signed.Confirmation](b) != nil || b.notes(machine.Confirmed)
 }

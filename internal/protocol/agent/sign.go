@@ -3,7 +3,9 @@ package agent
 import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // attest shows every replica each header that the agent was sent, with its
@@ -71,18 +73,24 @@ func (a *Agent) mayPropose(p *signed.Proposal) bool {
 	return o.Follows(a.pool, a.latest()) && (p.Earlier != nil || o.Last() <= opened)
 }
 
-// confirm votes for the latest lock, if its leader has asked and the signer allows it.
+// confirm votes for the latest lock, once a replica has sent a majority's receipts for it, if the signer allows that.
+// Each copy of those is checked only once. The replicas send them again while they lack the agent's vote.
 func (a *Agent) confirm() {
 	in := a.inbox
 	l := in.lock
-	if l.Ballot() == in.confirmed || l.Ballot() != in.asked {
-		return
+	for from, receipts := range in.receipts {
+		if receipts == nil || l.Ballot() == in.confirmed || receipts.Digest != l.Outcome().ConfirmationDigest() {
+			continue
+		}
+		in.receipts[from] = nil
+		vote, err := a.signer.Confirm(l, receipts, &a.out)
+		switch err {
+		case nil:
+			in.confirmed, in.vote = l.Ballot(), vote
+			a.line.answer(in.vote)
+			a.event(machine.Event{Kind: machine.Confirmed, Interval: in.number, Round: l.Ballot().Round, Digest: l.Digest()})
+		case signer.ErrNoReceipts:
+			a.event(machine.Event{Kind: machine.Rejected, Party: pool.Replica(from), Detail: err.Error()})
+		}
 	}
-	vote, err := a.signer.Confirm(l, &a.out)
-	if err != nil {
-		return
-	}
-	in.confirmed, in.vote = l.Ballot(), vote
-	a.line.answer(in.vote)
-	a.event(machine.Event{Kind: machine.Confirmed, Interval: in.number, Round: l.Ballot().Round, Digest: l.Digest()})
 }

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -220,7 +221,7 @@ func TestARefusalIsSignedOnlyForIntervalsThatHaveOpened(t *testing.T) {
 	}
 }
 
-func TestOnlyAGenuineLockThatItsLeaderAsksForIsConfirmed(t *testing.T) {
+func TestOnlyAGenuineLockWithAMajoritysReceiptsIsConfirmed(t *testing.T) {
 	b := ready(t)
 	forged, forked := b.p.Lock(b.p.NextDispatch(), ballot(1, 8)), b.p.NextRefusal(1, "late")
 	forged.Seal[40]++
@@ -229,11 +230,28 @@ func TestOnlyAGenuineLockThatItsLeaderAsksForIsConfirmed(t *testing.T) {
 		t.Error("the agent confirmed a false seal, or an outcome of another history")
 	}
 	lock, older := b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), b.p.Lock(b.p.NextDispatch(), ballot(1, 7))
-	if b.confirms(2, lock) || b.confirms(1, older) {
-		t.Error("the agent confirmed a lock that its leader has not asked for")
+	if b.confirmsOn(2, lock) || b.confirmsOn(1, lock) || b.confirms(1, older) {
+		t.Error("the agent confirmed a lock that the replicas have not")
+	}
+	if b.confirmsOn(1, b.p.Receipts(lock, 1)) || !b.notes(machine.Rejected) {
+		t.Error("the agent did not reject the leader's receipt alone")
+	}
+	if b.send(1); len(b.events) > 0 {
+		t.Errorf("the agent checks the same receipts again: %v", b.events)
 	}
 	if !b.confirms(1, lock, older) || b.confirms(1, older) {
 		t.Error("the agent did not confirm the leader's lock exactly once")
+	}
+}
+
+func TestALiarCannotDisplaceReceiptsThatCameBeforeTheirLock(t *testing.T) {
+	b := ready(t)
+	lock := b.p.Lock(b.p.NextDispatch(), ballot(1, 9))
+	if b.confirmsOn(2, b.p.Receipts(lock, 1, 2)) || b.confirmsOn(1, b.p.Receipts(lock, 1)) || b.confirmsOn(3, b.p.Receipts(lock, 3)) {
+		t.Error("the agent confirmed a lock that it has not seen")
+	}
+	if !b.confirmsOn(3, lock) {
+		t.Errorf("the agent did not confirm: %v", b.events)
 	}
 }
 
@@ -248,7 +266,7 @@ func TestALockedAgentSignsNothingElseEvenAfterLosingItsDisk(t *testing.T) {
 	for _, lost := range []bool{false, true} {
 		b := ready(t)
 		lock, refusal := b.p.Lock(b.p.NextDispatch(), ballot(1, 9)), b.p.NextRefusal(1, "late")
-		if b.send(1, lock); lost {
+		if b.confirms(1, lock); lost {
 			clear(b.stored)
 			b.restart()
 			agentStatus := sent[message.AgentStatus](b)

@@ -21,9 +21,10 @@
 //	agents   --Share (and share of the seal)> all replicas
 //	witness  --Countersignature-------------> leader
 //	leader   --Lock (certificate and seal)--> agents and witnesses
+//	replicas --Outcome (with a receipt)-----> replicas, the leader first
+//	replicas --Receipts (of a majority)-----> agents
 //	agents   --Confirmation-----------------> all replicas
-//	replicas --Outcome (with a receipt)-----> replicas
-//	leader   --Decision-----------------------> agents
+//	leader   --Decision---------------------> agents
 //
 // Any message may be lost. Each party therefore keeps telling the others its
 // Progress, in an AgentStatus, a StatusToAgent or a ReplicaStatus, and whoever sees that another is

@@ -3,6 +3,7 @@ package signed
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/power/model"
@@ -118,6 +119,26 @@ func (p *Proposal) Verify(of *pool.Pool) error {
 	return p.Earlier.Verify(of)
 }
 
+// Receipts shows an agent that a majority of the replicas have confirmed a lock, and so lets it confirm that too.
+type Receipts struct {
+	Digest pool.Hash // the outcome's ConfirmationDigest
+	List   []Receipt // sorted by replica
+}
+
+// Verify checks that a majority of the replicas of a lock's roster have given these receipts for that lock.
+func (m *Receipts) Verify(p *pool.Pool, l *Lock) error {
+	o := l.Outcome()
+	voters, err := p.Roster(o.Voters)
+	if err != nil {
+		return err
+	}
+	if len(m.List) < voters.Majority() {
+		return fmt.Errorf("the lock has %d receipts and needs %d", len(m.List), voters.Majority())
+	}
+	o.Receipts = m.List
+	return o.verifyConfirmations(voters)
+}
+
 // A Confirmation is an agent's vote in the confirming round.
 type Confirmation struct {
 	Digest pool.Hash // the outcome's ConfirmationDigest
@@ -168,6 +189,11 @@ func (p *Proposal) Code(c *wire.Coder) {
 		p.Inputs.Code(c)
 		wire.Optional(c, &p.Cause)
 	}
+}
+
+func (m *Receipts) Code(c *wire.Coder) {
+	m.Digest.Code(c)
+	wire.List(c, &m.List, pool.MaxReplicas)
 }
 
 func (m *Confirmation) Code(c *wire.Coder) {

@@ -117,3 +117,18 @@ func TestProgressCoversOnlyWhatItKnows(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiptsMustBeAMajoritysForThatVeryLock(t *testing.T) {
+	p := pooltest.New(4, 2)
+	o, before := p.NextDispatch(), p.Fork()
+	l := p.Lock(o, early)
+	pooltest.Expect(t, "a majority", p.Receipts(l, 1, 3).Verify(p.Pool, l), "")
+	pooltest.Expect(t, "one", p.Receipts(l, 3).Verify(p.Pool, l), "1 receipts and needs 2")
+	pooltest.Expect(t, "another ballot", p.Receipts(p.Lock(o, late), 1, 3).Verify(p.Pool, l), "not genuine")
+	p.Rotate(pool.Replica(1))
+	l = p.Lock(o, early)
+	pooltest.Expect(t, "a retired key", before.Receipts(l, 1, 3).Verify(p.Pool, l), "not genuine")
+	if p.Receipts(l, 1, 3).Verify(before.Pool, l) == nil {
+		t.Error("receipts under an unknown roster pass")
+	}
+}

@@ -50,7 +50,7 @@ func TestALockByRetiredKeysMovesNoVoterFromWhatMayBeCommitted(t *testing.T) {
 		if !saved {
 			confirmed = b.lockOfTheReplicas("true", 5)
 		}
-		b.want(nil, errorOf(b.a.Confirm(confirmed, b.out)))
+		b.want(nil, b.confirm(confirmed))
 		b.rekey()
 		b.want(nil, b.putForward(confirmed, 7))
 		b.want(ErrLocked, b.putForward(forged, 8))
@@ -128,7 +128,7 @@ func TestAVoterStoresNoDispatchAndNoOutcomeThatItIsLockedOnAmongItsRefusals(t *t
 	b := ready(t)
 	b.want(nil, b.putForward(b.lock(), 7))
 	confirmed := b.lockOfTheReplicas("true", 8)
-	b.want(nil, errorOf(b.a.Confirm(confirmed, b.out)))
+	b.want(nil, b.confirm(confirmed))
 	b.want(nil, b.putForward(confirmed, 9))
 	if len(b.a.refused.list) != 0 {
 		t.Errorf("it stores %v", b.a.refused.list)
@@ -198,4 +198,35 @@ func TestAReplicaSignsAgainOnlyForItsNewestOutcomeAndOnlyIfThatRestsOnRetiredKey
 	b.want(ErrOtherTurn, errorOf(b.r.Reaffirm(&h)))
 	b.r.rejoined = false
 	asks(ErrRecovering, committed)
+}
+
+// Otherwise the replicas alone could still refuse the interval, and their retired keys could later add the receipts.
+func TestAnAgentConfirmsOnlyWhatAMajorityOfTheReplicasHaveByTheKeysInForce(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		b := ready(t)
+		o, at, before := b.p.NextDispatch(), signed.Ballot{Turn: 1, Round: 5}, b.p.Fork()
+		if refuses {
+			o = b.p.NextRefusal(1, "late")
+		}
+		old := b.p.Lock(o, at)
+		b.p.Rotate(pool.Replica(2))
+		b.want(nil, b.a.Amend(b.p.Pool.Amendments, b.out))
+		b.want(ErrOtherRoster, errorOf(b.a.Confirm(old, before.Receipts(old, 1, 2), b.out)))
+
+		l := b.p.Lock(o, at) // the outcome is older than its voters
+		twice := b.p.Receipts(l, 1)
+		twice.List = append(twice.List, twice.List[0])
+		for name, receipts := range map[string]*signed.Receipts{
+			"none": b.p.Receipts(l), "one": b.p.Receipts(l, 1), "one, twice": twice,
+			"one by a retired key":    before.Receipts(l, 1, 2),
+			"under the old roster":    before.Receipts(old, 1, 3),
+			"of another ballot":       b.p.Receipts(b.p.Lock(o, signed.Ballot{Turn: 1, Round: 4}), 1, 2),
+			"of another such outcome": b.p.Receipts(b.p.Lock(b.p.NextRefusal(1, "other"), at), 1, 2),
+		} {
+			if _, err := b.a.Confirm(l, receipts, b.out); err != ErrNoReceipts || b.a.Lock() != nil {
+				t.Errorf("refusal %t, receipts %q: got %v", refuses, name, err)
+			}
+		}
+		b.want(nil, b.confirm(l))
+	}
 }

@@ -85,9 +85,9 @@ func (v *Voter) Sign(h *signed.Header, earlier *signed.Lock, out *machine.Output
 // It also confirms only in the present turn, so that the locks which it showed that turn's leader
 // remain the whole story.
 //
-// A state machine should ask only once the turn's leader has asked for l to be confirmed. Safety
-// does not need that. But a liar could otherwise complete the certificate of each try that an
-// honest leader gives up, and have voters lock on it to spoil the next.
+// A replica should ask only once the turn's leader has asked for l to be confirmed, and an agent follows the
+// replicas: see [Agent.Confirm]. Safety does not need the leader's asking. But a liar could otherwise complete the
+// certificate of each try that an honest leader gives up, and have voters lock on it to spoil the next.
 //
 // If Confirm returns nil, the voter is locked on l.
 func (v *Voter) Confirm(l *signed.Lock, turn uint64, out *machine.Output) error {

@@ -50,7 +50,7 @@ func showsEnough(r *pool.Roster, o *signed.Outcome) bool {
 }
 
 // voting checks that each honest voter keeps the two rules of signer.Voter, and
-// that an agent signs rising round numbers. It takes several faults at once to
+// that an agent signs rising round numbers and confirms only after the replicas. It takes several faults at once to
 // turn a broken rule into two outcomes, so this finds a mistake much sooner.
 type voting struct{ voters map[pool.Party]*voter }
 
@@ -81,6 +81,9 @@ func (c *voting) check(f *facts, observation any) error {
 	for _, v := range f.news.confirmed {
 		if !f.lockable(v.header) {
 			return fmt.Errorf("%s confirmed an outcome that is not certified and sealed", v.voter)
+		}
+		if h := f.headers[v.header]; !v.voter.IsReplica() && !f.majority(f.roster(h.Roster), f.confirmers[confirmation(h.Roster, h.Ballot(), h.Update)]) {
+			return fmt.Errorf("%s confirmed interval %d before a majority of the replicas had", v.voter, h.Interval)
 		}
 		if err := c.of(v.voter).confirm(f, v.voter, f.headers[v.header]); err != nil {
 			return err
