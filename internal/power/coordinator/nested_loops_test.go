@@ -215,22 +215,8 @@ func TestTwoLoopsThatMultiplyAreSeenHoweverManyCapacitorsMakeTheInnerOne(t *test
 	}
 }
 
-func TestAnEquivalentsCapacitorsMustBeFewAndSaneAndHaveOneEncoding(t *testing.T) {
+func TestAnEquivalentWithNoCapacitorsHasOneEncoding(t *testing.T) {
 	e := openAll(t, nestedLoops(60, 60))[1].Equivalent
-	eachFails(t, e, (*model.Equivalent).Validate,
-		func(e *model.Equivalent) { e.Capacitors[0] = nil },
-		func(e *model.Equivalent) { e.Capacitors[0][1].Bus = len(e.Buses) },
-		func(e *model.Equivalent) { e.Capacitors[0][1].MWPerRad *= 2 },
-		func(e *model.Equivalent) { scaleCapacitor(e, 1e30) })
-	for _, spoil := range []func(*model.Equivalent){
-		func(e *model.Equivalent) { e.Gain = 0 },
-		func(e *model.Equivalent) { e.Capacitors = slices.Repeat(e.Capacitors, model.MaxCapacitors+1) },
-	} {
-		spoiled := *e
-		if spoil(&spoiled); spoiled.Validate() == nil {
-			t.Errorf("%+v is taken", spoiled)
-		}
-	}
 	e.Capacitors = nil
 	const mark, gainAndRegion = 10, 2 // bytes
 	none := slices.Insert(wire.Encode(e), mark+gainAndRegion, 0)

@@ -16,7 +16,11 @@ func changeMarket(t *testing.T, p *pooltest.Pool, shortagePrice float64) {
 	r := p.Pool.Current()
 	a := &pool.Amendment{Version: r.Version + 1, Parent: r.Hash, Settings: new(r.Settings)}
 	a.Settings.Market.RampMinutes, a.Settings.Market.ShortagePrice = 5, shortagePrice
-	for _, m := range r.Agents {
+	enact(t, p, a)
+}
+
+func enact(t *testing.T, p *pooltest.Pool, a *pool.Amendment) {
+	for _, m := range p.Pool.Current().Agents {
 		a.Add(pool.Consent{Region: m.Party.ID, Signature: p.Secret(m.Party).Sign(a.Digest())})
 	}
 	var err error
@@ -78,10 +82,34 @@ func TestNoLeaderCanChooseWhereAnUndispatchedRegionsGeneratorsStart(t *testing.T
 	}
 }
 
+func TestAHeldRegionStartsAGeneratorThatItHasBoughtFromTheSellersSetPoint(t *testing.T) {
+	p := pooltest.New(7, 2)
+	changeMarket(t, p, 0)
+	last, r := p.Save(), p.Pool.Current()
+	buyer, seller := *r.Member(pool.Agent(3)), *r.Member(pool.Agent(4))
+	land := &buyer.Territory
+	land.Gens, land.GenBuses = slices.Concat(land.Gens, seller.Territory.Gens[:1]), slices.Concat(land.GenBuses, land.Buses[:1])
+	seller.Territory.Gens, seller.Territory.GenBuses = seller.Territory.Gens[1:], seller.Territory.GenBuses[1:]
+	enact(t, p, &pool.Amendment{Version: r.Version + 1, Parent: r.Hash,
+		Enrol: []*pool.Member{pool.Enrol("Example", buyer, p.Secret(buyer.Party)), pool.Enrol("Example", seller, p.Secret(seller.Party))}})
+
+	holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{3})
+	var sources []dispatch.Source
+	for _, region := range holding.Sources(3) {
+		sources = append(sources, last.Parts[region-1].Source(dispatch.PartsTree(last.Parts).Path(region-1)))
+	}
+	part := last.Parts[2]
+	holding.Restart(&part, sources)
+	if !holding.Keeps(3) || !slices.Equal(part.Starts, last.Parts[3].Outputs.Gens[:1]) {
+		t.Errorf("its starts are %v", part.Starts)
+	}
+}
+
 func TestOnlyAnAbsentRegionHasStartsAndOnlyForItsOwnGeneratorsThatHaveNoOutput(t *testing.T) {
 	p := pooltest.New(7, 2)
 	parts := p.Save().Parts
 	own, others := model.Starts(parts[2].Outputs.Gens), model.Starts(parts[3].Outputs.Gens)
+	roster := p.Pool.Current()
 	verify := func(lapsed bool, starts model.Starts, absent ...int) error {
 		o := p.SaveAltered(func(now []dispatch.Part) {
 			if lapsed {
@@ -90,7 +118,7 @@ func TestOnlyAnAbsentRegionHasStartsAndOnlyForItsOwnGeneratorsThatHaveNoOutput(t
 			now[2].Starts = starts
 		}, absent...)
 		p.Save()
-		return o.Head.CheckParts(p.Pool.Current(), o.Parts)
+		return o.Head.CheckParts(roster, o.Parts)
 	}
 	if err := verify(true, own, 3); err != nil {
 		t.Error(err)
@@ -99,6 +127,9 @@ func TestOnlyAnAbsentRegionHasStartsAndOnlyForItsOwnGeneratorsThatHaveNoOutput(t
 	pooltest.WantError(t, verify(false, own, 3), "a start is not")
 	pooltest.WantError(t, verify(true, others, 3), "a start is not")
 	pooltest.WantError(t, verify(true, model.Starts{{Gen: own[0].Gen, MW: 1e-7}}, 3), "six decimals")
+	roster = new(*roster)
+	roster.Format = 1
+	pooltest.WantError(t, verify(true, own, 3), "a start is not")
 }
 
 func TestAPartsStartsHaveOneEncoding(t *testing.T) {
