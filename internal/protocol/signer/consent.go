@@ -48,6 +48,9 @@ func Review(p *pool.Pool, a *pool.Amendment, shown ...*signed.Outcome) (*Draft, 
 	if err := next.CheckEquivalent(); err != nil && now.CheckEquivalent() == nil { // a pool that has that fault already may need other changes first
 		return nil, err
 	}
+	if err := checkNumbers(now, next); err != nil {
+		return nil, err
+	}
 	if sameQuorums(now, next) { // the present roster has passed this check, and nothing in it would change
 		return &Draft{now, next.Hash}, nil
 	}
