@@ -74,7 +74,13 @@ func (in *Inputs) checkGateways(stored map[string][]byte) error {
 	for n, g := range in.given {
 		for _, l := range g.Loads {
 			// The load of an ordinary bus that has become a gateway has passed to the network outside, and gives way too.
-			if modelMW, wasGateway := was.LoadsMW[l.Bus]; stale(l.Bus) && wasGateway && math.Abs(l.MW-modelMW) > repeatMW {
+			// That cannot be undone, so it waits until the pool has enrolled the model.
+			switch modelMW, wasGateway := was.LoadsMW[l.Bus]; {
+			case !stale(l.Bus):
+			case !wasGateway && !in.rules.enrols(is.Model):
+				return fmt.Errorf("the agent holds a load of interval %d for bus %d, which the region's file would drop, but the pool has not enrolled that file's model of the networks outside it: "+
+					"put the old region.json back until the amendment is made, or if it has been, give this folder the new pool.json with 'tieline pool confirm'", n, l.Bus)
+			case wasGateway && math.Abs(l.MW-modelMW) > repeatMW:
 				return refuse(n, l.Bus)
 			}
 		}
@@ -92,6 +98,11 @@ func (in *Inputs) checkGateways(stored map[string][]byte) error {
 		return fmt.Errorf("the gateways' loads of the old model cannot be taken out of %s: %w", in.dir, err)
 	}
 	return nil
+}
+
+// enrols reports whether the region's newest enrolment has a model, or the inputs are for no pool.
+func (r *Rules) enrols(model string) bool {
+	return len(r.Enrolments) == 0 || r.Enrolments[len(r.Enrolments)-1].OutsideModel == model
 }
 
 // checkUnnamedModel is for an earlier program's store, which names no model. If the region has never enrolled another

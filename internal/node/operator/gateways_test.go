@@ -117,3 +117,18 @@ func TestABusThatBecomesAGatewayInTheSameRestartAsAnUpgradeDoesNotKeepItsOwnLoad
 		})
 	}
 }
+
+func TestAStartOnAModelThatIsNotYetEnrolledDropsNoLoad(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(2, 170)), nil)
+	if err := f.restartUnder("new", 50, enrolledUnder("")); err == nil || !strings.Contains(err.Error(), "bus 2") {
+		t.Errorf("the start before the amendment gives %v", err)
+	}
+	back, err := OpenInputs(testRegion(), f.configuredRules(), f.folder, f.disk)
+	f.expect(err, nil)
+	f.Inputs = back
+	f.expectLoads(1, true, 10, 170)
+
+	f.expect(f.restartUnder("new", 50, enrolledUnder(""), enrolledUnder("new")), nil)
+	f.expectLoads(2, false, 10, 50)
+}

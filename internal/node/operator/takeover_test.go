@@ -1,0 +1,73 @@
+package operator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// restartWith starts on a file with more generators than the usual one, in a pool in which another region has had generator 5.
+func (f *fixture) restartWith(gens ...int) {
+	f.Helper()
+	r, rules := testRegion(), f.configuredRules()
+	for _, id := range gens {
+		g := r.Gens[0]
+		g.ID = id
+		r.Gens = append(r.Gens, g)
+	}
+	rules.Feeds, rules.Others = []string{"loads", "offers"}, []*pool.Member{{Territory: pool.Territory{Buses: []int{50}, Gens: []int{5}}}}
+	var err error
+	f.Inputs, err = OpenInputs(r, rules, f.folder, f.disk)
+	f.expect(err, nil)
+}
+
+func TestEquipmentThatIsTakenOverIsNotBidAtItsFilesFigures(t *testing.T) {
+	f := newFixture(t)
+	whole := grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 11}}, Offers: []grid.Offer{}}
+	f.restartWith(4) // a unit that has just been built has no inputs elsewhere
+	f.expectAwaited()
+	f.expect(f.Put(1, 0, whole), nil)
+
+	f.restartWith(4, 5)
+	if problem := f.Status().Problem; !strings.Contains(problem, "taken over") {
+		t.Errorf("the operator is told %q", problem)
+	}
+	f.restartWith(4, 5)
+	f.expect(f.Put(2, 0, grid.Inputs{}), nil)
+	if data, _ := f.Open(2, true); data != nil {
+		t.Fatal("the region bids, though nobody has spoken of its new unit")
+	}
+
+	f.restartWith(4) // what is restated under the old file does not count
+	f.expect(f.Put(1, 0, whole), nil)
+	f.restartWith(4, 5)
+	f.expectAwaited("loads", "offers")
+
+	f.expect(f.Put(1, 0, whole), nil)
+	f.restartWith(4, 5)
+	f.expectLoads(1, true, 11, 20)
+}
+
+func TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.store.Write([]disk.Change{{Key: equipmentKey}}), nil)
+	f.restartWith()
+	f.expectAwaited()
+	f.expect(f.store.Write([]disk.Change{{Key: equipmentKey}}), nil)
+	f.restartWith(5)
+	f.expectAwaited("loads", "offers")
+}
+
+func TestABusThatIsTakenOverIsNotBidAtItsFilesLoad(t *testing.T) {
+	f := newFixture(t)
+	r, rules := testRegion(), f.configuredRules()
+	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
+	in, err := OpenInputs(r, rules, f.folder, f.disk)
+	if err != nil || !slices.Contains(in.Status().Awaited, "loads") {
+		t.Errorf("it does not wait for its loads (%v)", err)
+	}
+}
