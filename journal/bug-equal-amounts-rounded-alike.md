@@ -14,7 +14,7 @@ The [check in the central solve](bug-loop-that-resonates-inside-a-region.md) see
 **Fix.** A region now rounds some amounts to the watt on their other side, so that the errors cancel: at each bus, and from bus to bus along its lines. So its rounding adds up to about a watt, but for the amounts that are described below.
 The rule is fixed, and an answer to a central solve is held to it. A proof of format 1 is still judged by the old rule.
 
-An amount that is within a hundredth of a watt of a whole one is never moved away, since a load that is served must not be listed as short. A thousand equal amounts of that kind can still add up to 10 W. With thousands, both the overload and the region that is left out come back, and [that is still open](bug-equal-amounts-near-a-whole-watt.md).
+At first, an amount that was within a hundredth of a watt of a whole one was never moved away. [Thousands of those still added up](bug-equal-amounts-near-a-whole-watt.md), which has since been mended.
 
 **Test.** `TestTheRoundingOfEqualUnitsBreaksNoPairBesideACapacitor`, `TestTheRoundingOfAHeldRegionsEqualUnitsOverloadsNoTie`, `TestARegionWithEqualUnitsIsNotLeftOutForAnothersCapacitor`,
 `TestARegionIsNotLeftOutForTheRoundingOfAShortageThatItsEqualLoadsShare` and `TestOutputsThatAllGoToTheirNearestWattFollowOnlyInFormat1` in `internal/power/coordinator`.

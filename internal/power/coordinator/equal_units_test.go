@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/region"
 )
@@ -69,9 +68,6 @@ func nearlyWholeRateMW(gain float64, units int) float64 {
 }
 
 func TestTheRoundingOfEqualUnitsThatAreMilliwattsFromAWholeWattBreaksNoPair(t *testing.T) {
-	if openbug.Expect(t, `tie 1 would be 0\.015\d* MW over after the outage`) {
-		return
-	}
 	const gain, units = 431, 4000
 	rateMW := nearlyWholeRateMW(gain, units)
 	data := farms(gain, units, true, 0, rateMW)
@@ -91,9 +87,6 @@ func TestTheRoundingOfEqualUnitsThatAreMilliwattsFromAWholeWattBreaksNoPair(t *t
 }
 
 func TestARegionWhoseEqualUnitsAreMilliwattsFromAWholeWattIsNotLeftOutForAnothersCapacitor(t *testing.T) {
-	if openbug.Expect(t, `honest region 4 would be left out .* last decimals would move a flow`) {
-		return
-	}
 	newTestPool().solve(t, farms(431, 2501, false, nearlyWholeRateMW(431, 2501), 0))
 }
 

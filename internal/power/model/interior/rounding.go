@@ -12,8 +12,10 @@ import (
 const (
 	// mostOwedWatts bounds the sum of the errors at all the buses that have been passed.
 	mostOwedWatts = 1
-	// An amount that is nearer than leastErrorWatts to a whole watt always goes to that watt. So a unit that is off stays off.
-	leastErrorWatts = 0.01
+	// An amount that is nearer than nearWatts to a whole watt goes to that watt, unless no other at its bus can make up the error.
+	nearWatts = 0.01
+	// One that is within noiseWatts, or within noiseShare of itself, is whole but for the arithmetic. It is never moved, so a unit that is off stays off.
+	noiseWatts, noiseShare = 1e-6, 1e-15
 )
 
 // Round turns the sources' amounts into those that are published, and returns what that adds at each bus.
@@ -35,12 +37,20 @@ func (n *Network) Round(units []Unit, amounts map[Source]float64) (roundingMW []
 		if leftWatts := owedWatts + busWatts - excessWatts; math.Abs(leftWatts) > mostOwedWatts {
 			excessWatts += math.Copysign(1, leftWatts)
 		}
-		for _, s := range sourcesAt[bus] {
+		away := make([]bool, len(sourcesAt[bus])) // whether each goes to the farther watt
+		for _, leastWatts := range []float64{nearWatts, noiseWatts} {
+			for i, s := range sourcesAt[bus] {
+				watts := errorWatts(amounts[s])
+				if !away[i] && watts*excessWatts > 0 && math.Abs(watts) > max(leastWatts, noiseShare*model.StepsPerUnit*math.Abs(amounts[s])) {
+					away[i], excessWatts = true, excessWatts-math.Copysign(1, watts)
+				}
+			}
+		}
+		for i, s := range sourcesAt[bus] {
 			exactMW := amounts[s]
 			amounts[s] = model.Rounded(exactMW, model.StepsPerUnit)
-			if watts := errorWatts(exactMW); watts*excessWatts > 0 && math.Abs(watts) > leastErrorWatts {
-				amounts[s] = model.Rounded(amounts[s]-math.Copysign(model.LastDecimal, watts), model.StepsPerUnit)
-				excessWatts -= math.Copysign(1, watts)
+			if away[i] {
+				amounts[s] = model.Rounded(amounts[s]-math.Copysign(model.LastDecimal, errorWatts(exactMW)), model.StepsPerUnit)
 			}
 			roundingMW[bus] += amounts[s] - exactMW
 		}
