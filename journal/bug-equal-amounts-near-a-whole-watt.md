@@ -14,4 +14,4 @@ Only an amount that is whole but for the arithmetic, to a millionth of a watt, i
 **Test.** `TestTheRoundingOfEqualUnitsThatAreMilliwattsFromAWholeWattBreaksNoPair` and `TestARegionWhoseEqualUnitsAreMilliwattsFromAWholeWattIsNotLeftOutForAnothersCapacitor` in `internal/power/coordinator`,
 and `TestNoAmountIsSoNearAWholeWattThatThousandsOfItsErrorsAddUp` in `internal/power/model/interior`.
 
-**Cost.** It changes a rule that an answer to a central solve is held to, so earlier builds make no link with this one. No proof rests on that rule. A shortage of a few milliwatts may be listed as a watt.
+**Cost.** It changes a rule that an answer to a central solve is held to, so earlier builds make no link with this one. No agent can be convicted by that rule. A shortage of a few milliwatts may be listed as a watt.

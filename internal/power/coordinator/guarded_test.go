@@ -82,12 +82,15 @@ func TestALineThatMagnifiesTensOfThousandsOfTimesHasAShadowPriceThatGivesTheBusP
 	}
 }
 
-// The pair's line magnifies an output tens of thousands of times, but its factor does not show that.
+// The pair's line magnifies an output tens of thousands of times, but its factor does not show that. The first
+// grid may be refused, since its island's last watts would break that pair.
 func TestAPairWithASmallFactorOnAResonantLineHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
-	if openbug.Expect(t, `but the shadow prices make it`) {
-		return
+	if iv, err := newTestPool().play(tunedGrid(102796, 1e-5, true)); iv.results != nil && err != nil {
+		t.Error(err)
 	}
-	newTestPool().solve(t, tunedGrid(102796, 1e-5, true))
+	for _, seed := range []uint64{172, 1650, 1721, 2493} {
+		newTestPool().solve(t, tunedGrid(seed, 1e-5, true))
+	}
 }
 
 func TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst(t *testing.T) {

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -64,9 +63,6 @@ func wantLine2Within70MW(t *testing.T, data []*grid.Region) {
 }
 
 func TestAnIslandsLastWattsOverloadNoInterfaceBesideACapacitor(t *testing.T) {
-	if openbug.Expect(t, `line 2 is 0\.0[12]\d* MW over, and that is not listed`) {
-		return
-	}
 	data := firstBusOnALoop(0, 0)
 	for i, r := range data {
 		data[i] = r.WithInterfaces([]grid.Interface{{ID: 1, Branches: []int{2}}})
@@ -76,9 +72,6 @@ func TestAnIslandsLastWattsOverloadNoInterfaceBesideACapacitor(t *testing.T) {
 }
 
 func TestAnIslandsLastWattsBreakNoPairBesideACapacitor(t *testing.T) {
-	if openbug.Expect(t, `line 2 is 0\.0[12]\d* MW over, and that is not listed`) {
-		return
-	}
 	data := firstBusOnALoop(0, 70)
 	for _, r := range data {
 		r.Contingencies = grid.Contingencies{Branches: []int{14}}

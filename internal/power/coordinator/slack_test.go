@@ -1,20 +1,27 @@
 package coordinator
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// unlistedMW is the most by which a dispatch of a tunedGrid has a branch of a region that is present over its rating and its listed
-// overload, if the first bus is the slack bus. A region that it has no result for is held as in the dispatch before.
-func unlistedMW(t *testing.T, data []*grid.Region, iv, before *interval) (mostMW float64) {
+// unlistedMW is the most by which a dispatch of a tunedGrid has a branch over its rating and its listed overload, if
+// the first bus is the slack bus. A region that it has no result for is held as in the dispatch before.
+func unlistedMW(t *testing.T, data []*grid.Region, iv, before *interval) float64 {
+	return unlistedWithSlackMW(t, data, iv, before, 1)
+}
+
+func unlistedWithSlackMW(t *testing.T, data []*grid.Region, iv, before *interval, slackBus int) (mostMW float64) {
 	var injectionsMW, limitsMW []float64
 	var edges []sparse.Edge
 	for _, r := range data {
@@ -41,7 +48,7 @@ func unlistedMW(t *testing.T, data []*grid.Region, iv, before *interval) (mostMW
 		}
 		for _, b := range branches {
 			limitMW := math.Inf(1)
-			if b.LimitMW > 0 && iv.results[r.ID] != nil {
+			if b.LimitMW > 0 {
 				limitMW = b.LimitMW + iv.boundaries[r.ID].Rating(b.ID).OverMW
 			}
 			edges, limitsMW = append(edges, sparse.Edge{From: b.From - 1, To: b.To - 1, Weight: b.MWPerRad}), append(limitsMW, limitMW)
@@ -53,7 +60,7 @@ func unlistedMW(t *testing.T, data []*grid.Region, iv, before *interval) (mostMW
 	}
 	angles := slices.Clone(injectionsMW)
 	for _, mw := range injectionsMW {
-		angles[0] -= mw
+		angles[slackBus-1] -= mw
 	}
 	factor.Solve(angles, nil)
 	for i, e := range edges {
@@ -82,13 +89,135 @@ func TestAnIslandsLastWattsOverloadNoLineBesideACapacitorIfItsFirstBusTakesThemU
 }
 
 func TestTheWattsThatAnAbsenceAddsToAnIslandsImbalanceOverloadNoLineBesideACapacitor(t *testing.T) {
-	if openbug.Expect(t, `MW over, and that is not listed`) {
-		return
-	}
 	p, data := newTestPool(), tunedGrid(175, 1e-5, false)
 	before := p.solve(t, data)
 	p.absent = map[int]bool{data[len(data)-1].ID: true}
 	if mw := unlistedMW(t, data, p.solve(t, data), before); mw > 0.01 {
 		t.Errorf("a branch is %.3g MW over, and that is not listed", mw)
+	}
+}
+
+// heldMW plays a tunedGrid, and then again with its first region held. It returns the second dispatch's unlistedMW, or 0 if there is none.
+func heldMW(t *testing.T, seed uint64) float64 {
+	p, data := newTestPool(), tunedGrid(seed, 1e-5, false)
+	before, _ := p.play(data)
+	if before.results == nil {
+		return 0
+	}
+	p.absent = map[int]bool{1: true}
+	return unlistedMW(t, data, p.solve(t, data), before)
+}
+
+// Each of these lines would be within 0.01 MW at the imbalance of the first interval.
+func TestARegionIsNotDispatchedWithALineThatTheImbalanceWillOverloadOnceItIsHeld(t *testing.T) {
+	for _, seed := range []uint64{108, 754, 804, 838} {
+		if mw := heldMW(t, seed); mw > 0.01 {
+			t.Errorf("seed %d: a branch is %.3g MW over, and that is not listed", seed, mw)
+		}
+	}
+}
+
+// The island has a few watts too many in the first interval, and too few in the second, since the price at its root has changed sign.
+func TestAnImbalanceThatChangesSignOverloadsNoLineOfAHeldRegion(t *testing.T) {
+	if openbug.Expect(t, `a branch is 0\.01\d* MW over, and that is not listed`) {
+		return
+	}
+	if mw := heldMW(t, 1128); mw > 0.01 {
+		t.Errorf("a branch is %.3g MW over, and that is not listed", mw)
+	}
+}
+
+func TestAnIslandsLastWattsOverloadNoLineBesideACapacitorWhicheverBusTakesThemUp(t *testing.T) {
+	if openbug.Expect(t, `MW over, and that is not listed`) {
+		return
+	}
+	data := tunedGrid(293, 1e-5, false)
+	if iv, _ := newTestPool().play(data); iv.results != nil {
+		for bus := 1; bus <= len(iv.dispatch.LMP); bus++ {
+			if mw := unlistedWithSlackMW(t, data, iv, nil, bus); mw > 0.01 {
+				t.Errorf("by bus %d, a branch is %.3g MW over, and that is not listed", bus, mw)
+			}
+		}
+	}
+}
+
+// restatedAsPairs moves a tunedGrid's ratings to its emergency ratings. The only contingency is one of two new twins, whose loss moves no other flow.
+func restatedAsPairs(data []*grid.Region) []*grid.Region {
+	for _, r := range data {
+		r.Contingencies, r.ContingencyPriceCap = grid.Contingencies{Branches: []int{99}}, r.LinePriceCap
+		for i := range r.Lines {
+			r.Lines[i].LimitMW, r.Lines[i].EmergencyMW = 0, r.Lines[i].LimitMW
+		}
+		for i := range r.Ties {
+			r.Ties[i].LimitMW, r.Ties[i].EmergencyMW = 0, r.Ties[i].LimitMW
+		}
+	}
+	r := data[len(data)-1]
+	last := r.Buses[len(r.Buses)-1].ID
+	r.Buses = append(r.Buses, grid.Bus{ID: last + 1})
+	for id := 98; id <= 99; id++ {
+		r.Lines = append(r.Lines, grid.Branch{ID: id, From: last, To: last + 1, InService: true, MWPerRad: 1000})
+	}
+	return data
+}
+
+func TestNoTunedGridHasAPairBrokenByItsLastWattsOrAShadowPriceWithTooFewDecimals(t *testing.T) {
+	saved := 0
+	for seed := range longtest.Choose[uint64](600, 3000) {
+		rated := tunedGrid(seed, 1e-5, false)
+		if rated == nil || CheckResonance(rated) != nil {
+			continue
+		}
+		data := restatedAsPairs(tunedGrid(seed, 1e-5, false))
+		iv, err := newTestPool().play(data)
+		if iv.results == nil || iv.security(data).Singular > 0 {
+			continue
+		}
+		saved++
+		if err != nil && strings.Contains(err.Error(), "the shadow prices make it") {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		if len(iv.security(data).OverMW) > 0 && slices.Max(slices.Collect(maps.Values(iv.security(data).OverMW))) > 0 {
+			continue
+		}
+		if mw := unlistedMW(t, rated, iv, nil); mw > 0.01 {
+			t.Errorf("seed %d: a pair is %.3g MW over, and that is not listed", seed, mw)
+		}
+	}
+	if saved < 50 {
+		t.Errorf("only %d dispatches were saved", saved)
+	}
+}
+
+// Anyone may have kept a round that an earlier program signed while a region was absent.
+func TestARoundWithAnEarlierProgramsImbalanceIsNeitherProofNorFollowed(t *testing.T) {
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		data := farms(2, 1, false, 0, 0)
+		p.solve(t, data)
+		p.absent = map[int]bool{4: true}
+		iv := p.solve(t, data)
+		in := iv.inputs[iv.final-1]
+		earlier := slices.Clone(in)
+		for i := range earlier {
+			earlier[i].Unmarked = true
+		}
+		u, err := NewSolver(data[0].Penalties).Solve(earlier)
+		if err != nil || model.IslandRelaxationMW(u.Slices[0].RelaxationMW) < 25e-6 {
+			t.Fatalf("there is no such round: %v", err)
+		}
+		if verdict := NewSolver(data[0].Penalties).Check(in, u); verdict != check.Doubtful {
+			t.Errorf("the verdict is %v", verdict)
+		}
+	}
+}
+
+// Tie 1 carries nearly a thousand times what goes between bus 2, which is the root, and region 5's bus 1. The capacitor is region 3's.
+func TestOnlyTheCapacitorsOwnerIsLeftOutForAnIslandsLastWatts(t *testing.T) {
+	const gain = 998
+	c := tabulated([]float64{100, 100, 0, 0}, [][4]float64{{2, 1, 0.1, 200}, {2, 3, 5e-5, 0}, {3, 4, -0.1*gain/(gain-1) - 1e-4, 0}, {4, 1, 5e-5, 0}},
+		[][4]float64{{1, 400, 20, 0}, {2, 400, 30, 0}})
+	_, err := newTestPool().play(underEveryPrice(c.Split(map[int]int{2: 1, 3: 3, 4: 3, 1: 5})))
+	if err == nil || !strings.Contains(err.Error(), "region 3 now has, series compensation all but cancels a loop: the outputs' last decimals") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -110,12 +110,15 @@ func TestRoundedOutputsBesideACapacitorThatMagnifiesThousandsOfTimesLeaveNoRegio
 	}
 }
 
-// Region 2's two lines, which all but cancel, magnify the rounding of region 3's many outputs. Region 3 has a capacitor too, but a harmless one.
+// Region 2's two lines, which all but cancel, magnify the rounding of twenty small regions, which is half a watt each. Region 3 has a capacitor too, but a harmless one.
 func TestARegionWhoseLinesMagnifyANeighboursRoundingIsTheOneThatIsLeftOut(t *testing.T) {
 	data := nestedLoops(900, 4)
 	r := data[2]
-	for i := range 1000 { // each is so near to a whole watt that it is never rounded the other way
-		r.Gens = append(r.Gens, grid.Gen{ID: 3 + i, Bus: 4, InService: true, MinMW: 0.010000009, MaxMW: 0.010000009})
+	for id := 100; id < 120; id++ {
+		tie := grid.Branch{ID: id, From: 4, To: id, InService: true, MWPerRad: 1000}
+		r.Ties = append(r.Ties, grid.Tie{Branch: tie, Neighbour: id})
+		data = append(data, &grid.Region{ID: id, Buses: []grid.Bus{{ID: id}}, Ties: []grid.Tie{{Branch: tie, Neighbour: r.ID}},
+			Gens: []grid.Gen{{ID: id, Bus: id, InService: true, MinMW: 0.50000049, MaxMW: 0.50000049}}})
 	}
 	for bus := 5; bus < 20; bus++ {
 		r.Buses = append(r.Buses, grid.Bus{ID: bus})

@@ -35,7 +35,8 @@ type whole struct {
 	sums       map[market.RowKey]ipm.Response
 	overloads  map[market.RowKey]*ipm.Overload // by group
 	pairs      []model.Sum
-	outputsMW  [][]float64 // by region and unit, once it is solved
+	screened   []contingency.Pair // those that were over or nearly full at the last screening
+	outputsMW  [][]float64        // by region and unit, once it is solved
 	held       map[contingency.Name]bool
 	cascade    cascade
 }

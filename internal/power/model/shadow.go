@@ -7,7 +7,9 @@ import (
 )
 
 // Beside a series capacitor, a line can carry thousands of MW for each that a bus puts in. The rounding of its shadow
-// price is magnified as much in the bus prices that a reader works out from it. Such a price has nine decimals.
+// price is magnified as much in the bus prices that a reader works out from it. Such a price has nine decimals. A central solve measures that
+// in the whole network. An ordinary round goes by a pair's factor and by what a region knows of its own ratings, and ends no interval that needs more.
+// Other prices have six, so that a grid without such a capacitor is published as it always was.
 const (
 	coarseFactor = 10 // the largest LODF of a pair whose price has six
 	fineSteps    = 1e9

@@ -22,13 +22,13 @@ func Ratings(data *grid.Region, n *Network) (r model.Ratings) {
 	return r
 }
 
-// coarseMagnification is the most that a region's capacitors may magnify, for six decimals of a shadow price to give its bus prices.
-const coarseMagnification = 1e3
+// CoarseMagnification is the most that capacitors may magnify, for six decimals of a shadow price to give the bus prices.
+const CoarseMagnification = 1e3
 
 // Publish lists and sums the sources' rounded amounts and the buses' prices.
 func Publish(data *grid.Region, n *Network, injectedMW map[Source]float64, prices []float64, b *model.Boundary) model.Outputs {
 	o := model.Outputs{Constraints: b.Constraints()}
-	if n.Equivalent.Gain > 0 || n.Magnification() > coarseMagnification {
+	if n.Equivalent.Gain > 0 || n.Magnification() > CoarseMagnification {
 		o.Constraints = b.FineConstraints()
 	}
 	for i, bus := range data.Buses {
