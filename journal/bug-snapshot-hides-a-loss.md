@@ -24,6 +24,7 @@ Asking the agents costs no interval, since none is saved without a quorum of the
 - *Retired keys.* Replies count only under the roster in force, and only once the agent has rejoined and so knows which that is.
 - *Amendments that replace the agents, or disks that are lost one by one.* Agents give the replicas their notes on each new link and after each amendment. A correct replica that has a note keeps it and passes it on.
 - *An agent or a replica that floods.* One note is kept for each region. Queries, replies and writes each have a ration, and regions take turns.
+- *Busy desks.* At first all queries shared one line. Among 400 agents a restarted one could have waited there for longer than the patience, so starts have a line of their own.
 - *An agent that invents a loss.* It needs a note that only the region's own agent can sign.
 
 We did not have the replicas aggregate BLS shares over a batch of queries. That would save half the bytes, but one hostile agent could spoil every batch with a later note of its own, and each agent must be sent each note anyway.
@@ -41,3 +42,4 @@ The rest is paid only while a replica is away, slow or hostile:
 - A start or a request takes up to 0.15 s and two round trips more, and the other agents' write. At a start that runs alongside the wait for the replicas' probes.
 - Without a quorum of the agents, a request gets 503, and an agent that starts is not ready. No interval could be saved then anyway.
 - Each change costs every other agent two signature checks, a signature and a share of a write. If each of 400 agents makes one, each is sent about 100 kB by each replica, and sends it 30 kB.
+- The whole pool then confirms about 60 requests a second in the long run, so among 400 busy desks each waits up to 7 s.

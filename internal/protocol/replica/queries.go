@@ -34,12 +34,43 @@ type asker struct {
 	query   *signed.Query         // the one that is passed on
 	replies map[int]*signed.Reply // to that, by keeper, until they are sent
 
-	// The others' queries wait in line for it, each once, so none can crowd out another.
-	line    []int        // by index
-	queued  map[int]bool // those that are in that line
-	awaited map[int]bool // those that it was sent, and has not replied to
+	// The others' queries wait in line for it. Those of agents that have just started have a line of their own, since the
+	// patience is running for them, and busy desks may keep the other line full. The two lines take turns.
+	lines   [2]queryLine // see lineOf
+	served  int          // the line that had the last turn
+	awaited map[int]bool // by index: those that it was sent, and has not replied to
 	ration  timer.Ration
 }
+
+// A queryLine has each agent once, by index, so none can crowd out another.
+type queryLine struct {
+	order []int
+	has   map[int]bool
+}
+
+func lineOf(q *signed.Query) int {
+	if q.Note == nil {
+		return 0
+	}
+	return 1
+}
+
+func (l *queryLine) join(index int) {
+	if l.has == nil {
+		l.has = map[int]bool{}
+	}
+	if !l.has[index] {
+		l.order, l.has[index] = append(l.order, index), true
+	}
+}
+
+func (l *queryLine) leave() (index int) {
+	index, l.order = l.order[0], l.order[1:]
+	delete(l.has, index)
+	return index
+}
+
+func (a *asker) isOwed() bool { return len(a.lines[0].order)+len(a.lines[1].order) > 0 }
 
 func (qs *queries) onAsk(index int, m *message.Ask) error {
 	roster := qs.it.roster
@@ -52,7 +83,7 @@ func (qs *queries) onAsk(index int, m *message.Ask) error {
 	if qs.version != roster.Version {
 		qs.version, qs.agents = roster.Version, nil
 		for range roster.Agents {
-			qs.agents = append(qs.agents, &asker{replies: map[int]*signed.Reply{}, queued: map[int]bool{}, awaited: map[int]bool{}})
+			qs.agents = append(qs.agents, &asker{replies: map[int]*signed.Reply{}, awaited: map[int]bool{}})
 		}
 	}
 	qs.agents[index].next = m
@@ -88,7 +119,7 @@ func (qs *queries) step() {
 		}
 	}
 	pause := limits.PauseAfterQueries(len(qs.agents))
-	if slices.ContainsFunc(qs.agents, func(a *asker) bool { return len(a.line) > 0 }) && qs.down.Due(now, pause) {
+	if slices.ContainsFunc(qs.agents, (*asker).isOwed) && qs.down.Due(now, pause) {
 		for index, a := range qs.agents {
 			qs.sendQueries(roster.Agents[index].Party, a)
 		}
@@ -109,8 +140,8 @@ func (qs *queries) take(index int, a *asker) error {
 	}
 	a.query = &ask.Query
 	for i, keeper := range qs.agents {
-		if i != index && !ask.Agreed.Has(i) && !keeper.queued[index] && qs.connected(qs.it.roster.Agents[i].Party.ID) {
-			keeper.line, keeper.queued[index] = append(keeper.line, index), true
+		if i != index && !ask.Agreed.Has(i) && qs.connected(qs.it.roster.Agents[i].Party.ID) {
+			keeper.lines[lineOf(a.query)].join(index)
 		}
 	}
 	return nil
@@ -118,11 +149,14 @@ func (qs *queries) take(index int, a *asker) error {
 
 func (qs *queries) sendQueries(to pool.Party, keeper *asker) {
 	var list []*signed.Query
-	for len(keeper.line) > 0 && keeper.ration.Take(qs.clock.Running, limits.PerQuery, limits.QueriesAtOnce(len(qs.agents))) {
-		index := keeper.line[0]
-		keeper.line, keeper.awaited[index] = keeper.line[1:], true
-		delete(keeper.queued, index)
-		list = append(list, qs.agents[index].query)
+	for keeper.isOwed() && keeper.ration.Take(qs.clock.Running, limits.PerQuery, limits.QueriesAtOnce(len(qs.agents))) {
+		if other := 1 - keeper.served; len(keeper.lines[other].order) > 0 {
+			keeper.served = other
+		}
+		index := keeper.lines[keeper.served].leave()
+		if q := qs.agents[index].query; lineOf(q) == keeper.served { // or else a query of the other kind has replaced it
+			list, keeper.awaited[index] = append(list, q), true
+		}
 	}
 	if list != nil {
 		qs.out.Post(to, &message.Queries{List: list})

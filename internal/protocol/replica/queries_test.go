@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/timer"
 )
 
 // linkedToAgents returns a replica that every agent has greeted.
@@ -110,6 +111,33 @@ func TestAnAgentThatKeepsAskingCrowdsOutNoOther(t *testing.T) {
 	b.wait(limits.Heartbeat)
 	if regions, _ := b.carried(3); len(regions) > int(flood/limits.QueryWait(4))+3 || !slices.Contains(regions, 2) {
 		t.Errorf("agent 3 is sent the queries of %v", regions)
+	}
+}
+
+// The ration is spent, and lets one query through at a time. Agent 3 was in line with a note as it restarted.
+func TestAnAgentThatHasJustStartedDoesNotWaitBehindBusyDesks(t *testing.T) {
+	b := linkedToAgents(t)
+	b.send(pool.Agent(4), b.ask(4, 1))
+	keeper := b.queries.agents[3]
+	allow := func(n int) {
+		b.wait(limits.Retry)
+		keeper.ration = timer.Ration(b.clock.Running + time.Duration(limits.QueriesAtOnce(4)-n)*limits.PerQuery)
+		b.queries.down = 0
+		b.step()
+		keeper.ration = timer.Ration(time.Hour)
+	}
+	keeper.ration = timer.Ration(time.Hour)
+	for region := 1; region <= 3; region++ {
+		b.send(pool.Agent(region), b.ask(region, 1))
+	}
+	allow(1)
+	start := b.ask(3, 2)
+	start.Query.Note = nil
+	b.send(pool.Agent(3), start)
+	allow(1)
+	allow(9)
+	if regions, _ := b.carried(4); !slices.Equal(regions, []int{1, 3, 2}) {
+		t.Errorf("agent 4 is sent the queries of %v", regions)
 	}
 }
 
