@@ -105,7 +105,7 @@ func (a *Agent) newCanvass() *canvass {
 // fault of its own. It can have one checked for each agent, each time that the query is sent.
 func (a *Agent) onReplies(id int, m *message.Replies) {
 	c, roster := a.noted.canvass, a.pool.Current()
-	if c == nil || c.query.Version != roster.Version || c.tried[id] == nil {
+	if c == nil || c.query.Version != roster.Version || c.tried[id] == nil { // the last, if the query has yet to be sent
 		return
 	}
 	q, digest := c.query, c.query.ReplyDigest(roster)
@@ -117,7 +117,7 @@ func (a *Agent) onReplies(id int, m *message.Replies) {
 		c.tried[id].Set(index)
 		if n := reply.Lacked; n != nil {
 			if q.Lacks(n) && !n.Lapsed(a.pool) && a.takeLoss(n, "another agent") == nil {
-				return
+				return // or each of the others would show the same loss anew
 			}
 		} else if roster.Agents[index].Keys.Message.Verify(digest, reply.Signature) {
 			c.agreed.Set(index)

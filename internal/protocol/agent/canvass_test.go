@@ -134,6 +134,21 @@ func TestALateReplyToAnEarlierQueryDoesNotUseUpAnAgentsReply(t *testing.T) {
 	}
 }
 
+func TestRepliesToNoOpenQueryCountForNothing(t *testing.T) {
+	b, _ := restartedAtRevision5(t)
+	unasked := b.agree(new(signed.Query), 2, 3)
+	b.send(1, unasked)
+	b.link(1, 2)
+	b.send(1, b.agree(b.noted.canvass.query, 2, 3)) // it has yet to be sent
+	q := b.asked()
+	amendment := b.p.Rotate(pool.Agent(4))
+	b.Receive(b.now, 1, &message.Amendments{List: []*pool.Amendment{amendment}})
+	b.Receive(b.now, 1, b.agree(q, 2, 3))
+	if agreed := b.noted.canvass.agreed.Count(); agreed != 1 {
+		t.Errorf("%d agents are taken to have agreed", agreed)
+	}
+}
+
 func TestAnotherAgentCanShowALossButCannotInventOne(t *testing.T) {
 	b, disk, q := withReplica3Away(t)
 	raised := b.shown(1, 5).Signed
@@ -143,8 +158,10 @@ func TestAnotherAgentCanShowALossButCannotInventOne(t *testing.T) {
 			t.Fatalf("the agent took %+v for a loss", n)
 		}
 	}
-	b.send(1, b.agree(q, 3), showing(q, 4, b.shown(1, 6).Signed))
-	if b.send(2, b.agree(q, 2)); len(disk.lost) != 1 || b.Status().Compared {
+	twice := showing(q, 3, b.shown(1, 6).Signed)
+	twice.List = append(twice.List, showing(q, 4, b.shown(1, 6).Signed).List...)
+	b.send(1, twice)
+	if b.send(2, b.agree(q, 2, 3)); len(disk.lost) != 1 || b.Status().Compared {
 		t.Fatalf("the agent should have found its loss, and begun anew: %+v", disk)
 	}
 	if b.send(1, b.agree(b.asked(), 2, 4)); !b.Status().Compared {

@@ -104,6 +104,14 @@ func TestAReplicaCannotFillAnAgentsLineWithReplies(t *testing.T) {
 	}
 }
 
+func TestAnAgentThatLacksItsKeyDoesNotReply(t *testing.T) {
+	b := ready(t)
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Agent(1))}})
+	if b.send(1, queries(b.query(1, 5, 5))); sent[message.Replies](b) != nil {
+		t.Error("the agent replies")
+	}
+}
+
 func TestAnAgentPassesOverAQueryOfAnotherRoster(t *testing.T) {
 	b := ready(t)
 	q := b.query(1, 5, 6)

@@ -73,6 +73,16 @@ func TestAReplicaPassesAQueryToThoseThatHaveYetToAgreeAndOneReplyOfEachBack(t *t
 	}
 }
 
+// When the whole pool starts, the first agents keep asking while the last are still away.
+func TestNoRationIsSpentOnAnAgentThatIsAway(t *testing.T) {
+	b := linkedToAgents(t)
+	b.Disconnected(b.now, pool.Agent(2))
+	b.send(pool.Agent(1), b.ask(1, 7))
+	if regions, _ := b.carried(2); regions != nil {
+		t.Errorf("it is sent the queries of %v", regions)
+	}
+}
+
 func TestAReplicaPassesOnNoQueryThatAnAgentWouldBlameItFor(t *testing.T) {
 	b := linkedToAgents(t)
 	changed := b.ask(1, 7)
