@@ -125,6 +125,7 @@ func TestACorrectionDoesNotUndoTheRequestThatMendedALoss(t *testing.T) {
 		f.disk = old
 		f.restart()
 		f.Passed(3, 3, 3)
+		f.expect(f.Put(4, 0, grid.Inputs{}), nil) // which is no whole list
 		f.expect(f.Put(5, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 30}, {Bus: 2, MW: 22}}}), nil)
 		if restarts {
 			f.restart()
@@ -187,4 +188,15 @@ func TestWordThatNothingHasChangedIsTooLateOnceTheIntervalHasOpened(t *testing.T
 	f.expect(f.Put(2, 0, grid.Inputs{}), ErrOpened)
 	f.expect(f.Put(2, 0, load(1, 11)), ErrOpened)
 	f.expect(f.Put(1, 0, load(1, 11)), nil)
+}
+
+func TestAWholeListThatHasBeenReplacedVouchesForNothing(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(3, 0, load(1, 11)), nil)
+	f.restart()
+	f.Passed(3, 3, 3)
+	f.expect(f.Put(4, 0, load(1, 30)), nil)
+	f.expect(f.Put(4, 0, grid.Inputs{Loads: []grid.Load{}}), nil)
+	f.expect(f.Put(5, 0, load(1, 30)), nil)
+	f.expect(f.Put(5, 4, load(2, 23)), ErrGap)
 }

@@ -66,13 +66,17 @@ func (in *Inputs) vouchesFor(name string, interval, after uint64) bool {
 	return came && whole < interval || after <= in.heard[name] && !in.progress.Lost
 }
 
-// noteHeard notes a request that was accepted.
+// noteHeard notes a request that was accepted. Word that no load has changed is no whole list, though it may take the place of one.
 func (in *Inputs) noteHeard(interval, after uint64, names []string) {
 	for _, name := range names {
-		if after == 0 {
+		unchanged := name == "loads" && len(in.given[interval].Loads) == 0
+		if after == 0 && !unchanged {
 			in.whole[name] = min(cmp.Or(in.whole[name], interval), interval)
-		} else {
-			in.heard[name] = max(in.heard[name], interval)
+			continue
+		}
+		in.heard[name] = max(in.heard[name], interval)
+		if in.whole[name] == interval {
+			delete(in.whole, name)
 		}
 	}
 }
