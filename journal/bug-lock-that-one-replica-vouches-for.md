@@ -16,8 +16,10 @@
 
 *Why no interval is refused wrongly.* A majority of the replicas sign the new certificate. An honest one among them has found that the time is up, or holds a genuine lock on that refusal.
 
+The first form of this cure let a liar stop the pool in another way. One replica had confirmed a genuine refusal, and restarting agents were shown an older lock on a dispatch. They adopted that, and since the refusal was hearsay to them, nothing released them. So a lock by retired keys now also releases an agent that has only adopted its lock. By its own disk that agent has confirmed nothing, so the argument above does not rest on it.
+
 It was not enough only to let the doubting replica sign, as we first meant to. Two honest replicas can each be shown another forged lock as they restart, and both would have adopted theirs.
 
-**Test.** `TestAForgedLockOnARefusalThatOneReplicaSignedCannotStopThePool`, `TestForgedLocksThatRestartingReplicasAreShownCannotStopThePool` and `TestAGenuineLockThatOneVoterHasConfirmedOutlastsAChangeOfKeys`. Each rule has its own test in `replica/hearsay_test.go`. The tester's pools now resume.
+**Test.** `TestAForgedLockOnARefusalThatOneReplicaSignedCannotStopThePool`, `TestForgedLocksThatRestartingReplicasAreShownCannotStopThePool` and `TestAGenuineLockThatOneVoterHoldsOutlastsAChangeOfKeys`. `TestAgentsThatAdoptAnOlderLockAreReleasedByARefusalThatOneReplicaHasConfirmed` shows the second way. Each rule has its own test in `replica/hearsay_test.go`. The tester's pools now resume.
 
-**Cost.** If keys change while a refusal by the replicas alone is locked but not committed, it may take a few more turns. If it is for infeasibility, it may have to wait until the time is up. Whoever holds the retired keys can make reads wait for one interval's outcome. A party that lost its disk no longer waits for ever for a lock that only one other holds, and rejoins without it. It is one of the faults that are allowed for, and the other voters' locks protect the outcome.
+**Cost.** If keys change while a refusal by the replicas alone is locked but not committed, it may take a few more turns. If it is for infeasibility, it may have to wait until the time is up. Whoever holds the retired keys can make reads wait for one interval's outcome. A party that lost its disk no longer waits for ever for a lock that only one other holds, and rejoins without it. It is one of the faults that are allowed for, and the other voters' locks protect the outcome. For the same reason a forged lock may release an agent that confirmed, lost its disk and adopted its lock again. An agent writes one more small record when it adopts a lock.

@@ -7,7 +7,7 @@ package committing
 // signShownAForgery is sign, with the latest forged lock on p's outcome that the voter would heed (Signer.credit).
 func (c *config) signShownAForgery(v *voter, replica bool, p vote) bool {
 	ballot := p.ballot() - 1
-	if !c.is("FORGERY_RELEASES") {
+	if !v.adopted && !c.is("FORGERY_RELEASES") { // an agent that has only adopted its lock heeds any
 		ballot = min(ballot, v.refused)
 	}
 	return c.retired != 0 && !p.outcome().isDispatch() && ballot != 0 && c.sign(v, replica, p, voteFor(int(ballot), p.outcome()))

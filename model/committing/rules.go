@@ -37,6 +37,7 @@ type voter struct {
 	lock     vote  // the last that it confirmed or adopted
 	content  uint8 // the dispatches that a replica holds
 	refused  uint8 // see retired.go
+	adopted  bool  // the same
 
 	// What it has signed. Anyone may use a signature at any time, or never.
 	signed, confirmed uint64
@@ -73,6 +74,7 @@ func (c *config) confirm(v *voter, replica bool, p vote, inTurn bool) bool {
 		v.content |= p.outcome().bit()
 	}
 	v.adopt(p)
+	v.adopted = v.adopted && c.is("CONFIRMER_STAYS_FREE")
 	v.confirmed |= p.bit()
 	return true
 }

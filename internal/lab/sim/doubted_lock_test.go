@@ -22,8 +22,13 @@ type lockKeeper struct {
 }
 
 func newLockKeeper(t *testing.T) *lockKeeper {
-	h := &lockKeeper{handPool: newHandPool(t, 4), round: 100_000, signatures: map[pool.Party]signed.Countersignature{}}
-	h.reach(1, h.nodes...)
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	return lockKeeperIn(p)
+}
+
+func lockKeeperIn(p handPool) *lockKeeper {
+	h := &lockKeeper{handPool: p, round: 100_000, signatures: map[pool.Party]signed.Countersignature{}}
 	for _, n := range h.agents {
 		h.stop(n, false)
 	}
@@ -165,10 +170,11 @@ func TestForgedLocksThatRestartingReplicasAreShownCannotStopThePool(t *testing.T
 // confirmedOnlyBy gets a genuine lock, and has one voter confirm it. No other hears of it until replica 2 has a new key.
 func (h *lockKeeper) confirmedOnlyBy(n *node) {
 	heal := h.sever(func(pk packet) bool {
-		_, isLock := pk.Message.(*signed.Lock)
-		_, isProposal := pk.Message.(*signed.Proposal)
-		_, isReceipt := pk.Message.(*signed.Outcome)
-		return (isLock || isProposal || isReceipt) && pk.From == n.party
+		switch pk.Message.(type) {
+		case *signed.Lock, *signed.Certificate, *signed.Proposal, *signed.Outcome:
+			return pk.From == n.party
+		}
+		return false
 	})
 	confirmed := false
 	var lock *signed.Lock
@@ -187,15 +193,18 @@ func (h *lockKeeper) confirmedOnlyBy(n *node) {
 		lock = h.obtain(h.replicas[:2]...)
 		h.transmit(packet{From: pool.Replica(3), To: n.party, Message: lock})
 		h.idle(500 * time.Millisecond)
-		confirmed = must(signer.LoadVoter(n.process.store.All())).Lock() != nil
+		confirmed = h.lockOf(n).Ballot() == lock.Ballot()
 	}
 	h.readmit(pool.Replica(2))
 	h.idle(3 * time.Second)
+	if h.lockOf(h.replicas[1]) != nil {
+		h.t.Fatal("replica 2 is locked too")
+	}
 	heal()
 }
 
 // The others cannot tell this lock from a forged one, and need the vote of the party that holds it.
-func TestAGenuineLockThatOneVoterHasConfirmedOutlastsAChangeOfKeys(t *testing.T) {
+func TestAGenuineLockThatOneVoterHoldsOutlastsAChangeOfKeys(t *testing.T) {
 	t.Parallel()
 	t.Run("a replica", func(t *testing.T) {
 		h := newLockKeeper(t)
@@ -208,9 +217,67 @@ func TestAGenuineLockThatOneVoterHasConfirmedOutlastsAChangeOfKeys(t *testing.T)
 	})
 	t.Run("an agent, while another stays away", func(t *testing.T) {
 		h := newLockKeeper(t)
-		h.start(h.agents[0])
+		lock, agent := h.obtain(h.replicas[:2]...), h.agents[0]
+		quiet := h.hatch(func(pk packet) []packet { // it adopts the lock as it starts, and tells nobody
+			switch m := pk.Message.(type) {
+			case *signed.Lock, *signed.Certificate:
+				return nil
+			case *message.StatusToAgent:
+				if claim := *m; pk.From == pool.Replica(3) {
+					claim.Locked = lock.Ballot()
+					return append(carrying(pk, &claim), carrying(pk, lock)...)
+				} else if pk.From == pool.Replica(2) {
+					return nil
+				}
+			}
+			return []packet{pk}
+		})
+		h.start(agent)
+		if h.idle(3 * time.Second); h.lockOf(agent).Ballot() != lock.Ballot() {
+			t.Fatal("the agent has not adopted the lock")
+		}
+		h.readmit(pool.Replica(2))
 		h.idle(3 * time.Second)
-		h.confirmedOnlyBy(h.agents[0])
+		quiet()
 		h.leave(h.agents[1:3]...)
 	})
+}
+
+// lockOf is the lock that a party has stored.
+func (h *lockKeeper) lockOf(n *node) *signed.Lock {
+	return must(signer.LoadVoter(n.process.store.All())).Lock()
+}
+
+// Replica 3 had a dispatch sealed just before the agents went, and hid its lock. They are shown that as they restart.
+func TestAgentsThatAdoptAnOlderLockAreReleasedByARefusalThatOneReplicaHasConfirmed(t *testing.T) {
+	t.Parallel()
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	for _, n := range p.replicas[:2] { // each loses its turn
+		p.stop(n, false)
+		p.start(n)
+		p.idle(2 * time.Second)
+	}
+	var sealed *signed.Lock
+	hiding := true
+	p.sever(func(pk packet) bool {
+		if l, is := pk.Message.(*signed.Lock); is && l.Head != nil && l.Head.Interval == 2 && pk.From == pool.Replica(3) {
+			sealed = l
+		}
+		_, isStatus := pk.Message.(*message.ReplicaStatus)
+		return hiding && sealed != nil && pk.From == pool.Replica(3) && !isStatus
+	})
+	if !p.within(time.Minute, func() bool { return sealed != nil }) {
+		t.Fatal("no dispatch is sealed")
+	}
+	for _, n := range p.agents {
+		p.stop(n, false)
+	}
+	h := lockKeeperIn(p)
+	h.confirmedOnlyBy(h.replicas[0])
+	h.transmit(packet{From: pool.Replica(3), To: pool.Replica(2), Message: sealed})
+	h.idle(time.Second)
+	h.stop(h.replicas[2], true)
+	hiding = false
+	h.leave(h.agents...)
 }

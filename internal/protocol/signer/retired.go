@@ -54,9 +54,32 @@ func (s *Signer) lockedOn(h *signed.Header) bool {
 	return s.Lock() != nil && s.Lock().Digest() == h.Update
 }
 
+const adoptedKey = "adopted"
+
+// adopted names the lock that an agent took up as it rejoined, if by its own disk it has confirmed none in that interval.
+// A lock by retired keys moves such an agent too. It need not have signed a refusal by the replicas alone, and the pool would
+// stop if a replica were locked on that. The argument of voter.go rests only on voters that have confirmed, and remember it.
+type adopted struct {
+	header pool.Hash
+}
+
+func (a *adopted) Code(c *wire.Coder) { a.header.Code(c) }
+
+// onlyAdopted is for a party that is locked.
+func (s *Signer) onlyAdopted() bool {
+	return s.Lock().Certificate.Header.Digest() == s.adopted.header
+}
+
+func (s *Signer) noteAdopted(a adopted, out *machine.Output) {
+	if s.adopted != a {
+		s.adopted = a
+		out.Put(adoptedKey, &s.adopted)
+	}
+}
+
 // credit returns l, or nil if the party is locked and must not be moved by it.
 func (s *Signer) credit(l *signed.Lock) *signed.Lock {
-	if l != nil && s.Lock() != nil && l.Certificate.RestsOnRetiredKeys(s.pool) && !s.MayHaveSigned(l) {
+	if l != nil && s.Lock() != nil && l.Certificate.RestsOnRetiredKeys(s.pool) && !s.MayHaveSigned(l) && !s.onlyAdopted() {
 		return nil
 	}
 	return l

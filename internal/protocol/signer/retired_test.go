@@ -63,8 +63,9 @@ func TestALockByRetiredKeysMovesNoVoterFromWhatMayBeCommitted(t *testing.T) {
 
 func TestALockByRetiredKeysMovesAVoterThatHasSignedItOrHasNoOther(t *testing.T) {
 	b := ready(t)
-	older, genuine, later := b.lock(), b.lockOfTheReplicas("true", 6), b.lockOfTheReplicas("true", 7)
-	b.want(nil, errorOf(b.a.Sign(&genuine.Certificate.Header, nil, b.out)))
+	older, genuine, later := b.lock(), b.lockOfTheReplicas("true", 16), b.lockOfTheReplicas("true", 17)
+	b.want(nil, b.confirm(older))
+	b.want(nil, b.putForward(b.lockOfTheReplicas("true", older.Ballot().Round+1), genuine.Ballot().Round))
 	b.restartAgent(older)
 	b.rekey()
 	b.want(ErrLocked, b.putForward(later, 1000))
@@ -228,5 +229,27 @@ func TestAnAgentConfirmsOnlyWhatAMajorityOfTheReplicasHaveByTheKeysInForce(t *te
 			}
 		}
 		b.want(nil, b.confirm(l))
+	}
+}
+
+func TestALockByRetiredKeysMovesAnAgentOnlyFromALockThatItHasMerelyAdopted(t *testing.T) {
+	for _, confirms := range []string{"nothing", "that lock", "an earlier lock"} {
+		b := ready(t)
+		earlier, shown, later, retired := b.lockOfTheReplicas("a", 5), b.lockOfTheReplicas("a", 6), b.lockOfTheReplicas("a", 7), b.lockOfTheReplicas("b", 8)
+		if confirms == "an earlier lock" {
+			b.want(nil, b.confirm(earlier))
+		}
+		b.restartAgent(shown)
+		if confirms == "that lock" {
+			b.want(nil, b.confirm(shown))
+			b.restartAgent(shown)
+		} else {
+			b.restartAgent(later)
+		}
+		b.rekey()
+		b.restartAgent(nil)
+		if err := b.putForward(retired, 1000); (err == nil) != (confirms == "nothing") {
+			t.Errorf("it has confirmed %s, and is put a lock by retired keys: %v", confirms, err)
+		}
 	}
 }
