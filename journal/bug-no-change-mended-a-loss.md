@@ -6,8 +6,8 @@
 
 **Cause.** Any list in a request without `?after=` counted as the whole of that list, an empty one too.
 
-**Fix.** An empty list of loads restates nothing. The agent still takes one with any bus in it for the whole, since it cannot know which buses a feed covers.
+**Fix.** An empty list of loads restates nothing. The agent still takes one with any bus in it for the whole, since it cannot know which buses a feed covers. Our first cure let the empty list count five intervals later, once it had been pruned, as a second tester showed. So did a list that had been deleted after a restart.
 
-**Test.** `TestLoadsThatSayNothingHasChangedMendNoLoss`, and `TestAnAgentComesBackFromAnEmptyDiskInAWorkloadThatGivesNoLoads` for the drill.
+**Test.** `TestLoadsThatSayNothingHasChangedMendNoLoss` and `TestWhatRestatesNothingDoesNotComeToCountOnceItIsPruned`, and `TestAnAgentComesBackFromAnEmptyDiskInAWorkloadThatGivesNoLoads` for the drill.
 
 **Cost.** A region that runs on its base case's loads must repeat one of them after a loss. The drill now does so.

@@ -200,3 +200,24 @@ func TestAWholeListThatHasBeenReplacedVouchesForNothing(t *testing.T) {
 	f.expect(f.Put(5, 0, load(1, 30)), nil)
 	f.expect(f.Put(5, 4, load(2, 23)), ErrGap)
 }
+
+func TestWhatRestatesNothingDoesNotComeToCountOnceItIsPruned(t *testing.T) {
+	none := grid.Inputs{Loads: []grid.Load{}}
+	for name, undo := range map[string]func(*fixture) error{
+		"an empty list":                  func(f *fixture) error { return f.Put(3, 0, none) },
+		"an empty list, after a restart": func(f *fixture) error { f.restart(); f.Passed(2, 2, 2); return f.Put(3, 0, none) },
+		"a deletion, after a restart":    func(f *fixture) error { f.restart(); f.Passed(2, 2, 2); return f.Delete(3, "loads") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Passed(2, 2, 2)
+			f.expect(f.Put(3, 0, load(1, 13)), nil)
+			f.expect(undo(f), nil)
+			for n := uint64(4); n < 4+2*keptWhole; n++ {
+				f.Passed(n-1, 2, 2)
+				f.expect(f.Put(n, 0, grid.Inputs{}), nil)
+				f.expectAwaited("loads")
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/grid"
@@ -69,8 +70,7 @@ func (in *Inputs) vouchesFor(name string, interval, after uint64) bool {
 // noteHeard notes a request that was accepted. Word that no load has changed is no whole list, though it may take the place of one.
 func (in *Inputs) noteHeard(interval, after uint64, names []string) {
 	for _, name := range names {
-		unchanged := name == "loads" && len(in.given[interval].Loads) == 0
-		if after == 0 && !unchanged {
+		if after == 0 && slices.Contains(in.given[interval].Restates, name) {
 			in.whole[name] = min(cmp.Or(in.whole[name], interval), interval)
 			continue
 		}

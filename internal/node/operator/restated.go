@@ -3,6 +3,8 @@ package operator
 import (
 	"encoding/json"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A feed restates its lists once, and is not told if the agent forgets that. So from a loss until the region's next bid,
@@ -38,12 +40,9 @@ func (in *Inputs) restated(next map[uint64]given) restatement {
 	for _, l := range lists {
 		intervals := r.Requests[l.name]
 		for _, n := range in.earlier.Requests[l.name] {
-			if g := next[n]; l.stated(&g.Inputs) || n <= in.progress.Pruned { // or else it has been taken back
+			if g := next[n]; slices.Contains(wholeLists(&g.Inputs), l.name) || n <= in.progress.Pruned { // or else it has been taken back
 				intervals = append(intervals, n)
 			}
-		}
-		if l.name == "loads" { // an empty list of those is how a feed says that none has changed
-			intervals = slices.DeleteFunc(intervals, func(n uint64) bool { return len(next[n].Loads) == 0 && n > in.progress.Pruned })
 		}
 		slices.Sort(intervals)
 		r.Requests[l.name] = slices.Compact(intervals)
@@ -60,4 +59,9 @@ func (in *Inputs) encodeRestated(next map[uint64]given) (encoded []byte) {
 		encoded, _ = json.Marshal(in.restated(next))
 	}
 	return encoded
+}
+
+// wholeLists names the lists that may count as restated. An empty list of loads is how a feed says that none has changed.
+func wholeLists(changes *grid.Inputs) []string {
+	return slices.DeleteFunc(statedLists(changes), func(name string) bool { return name == "loads" && len(changes.Loads) == 0 })
 }
