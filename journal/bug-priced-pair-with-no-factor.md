@@ -11,6 +11,8 @@ A leader and an agent might round a factor differently. So an agent demands such
 
 Still open for a pair that had no factor when it was priced, and gains one by a neighbour's switching while the region is away. Only its name could keep it then. To tell a region of the pairs in which its outage has no part
 would change the boundary values of every dispatch with a priced feeder, so we have not built that. To count the outage wherever it throws little would let a liar's stand-in overload every distant line.
+Two more cures lost on argument. To name a tie as the outage of such a pair helps only where some tie is a contingency. To keep whatever pairs the *previous* dispatch priced would still lose one that has no price for a single interval.
+What would serve is a list of those names in the region's slice, apart from its boundary values. Only witnesses could insist on it, since rounds that are already signed lack it. That has not been built.
 
 **Test.** In `internal/power/coordinator`, `TestAPricedPairOnARadialLineOutlastsTheStandInsVastOutage`, `TestAPricedPairOnALoopThatAVastOutageLeavesAloneOutlastsItsRegion` and `TestAPricedPairOnTheAbsentRegionsOwnFeederOutlastsItsVastOutage`.
 `TestAPricedPairThatGainsAFactorWhileItsVastOutagesRegionIsAbsentIsKept` is expected to fail.

@@ -20,6 +20,7 @@ func TestAnEquivalentMayDescribeOnlyAFewSaneCapacitorsAndOnlyWithAGain(t *testin
 		"no gain":                 validate(0, terms),
 		"too many":                validate(50, slices.Repeat([][]Term{terms}, MaxCapacitors+1)...),
 		"no terms":                validate(50, nil),
+		"a bus twice":             validate(50, []Term{{0, -25}, {0, -25}, {1, 50}}),
 		"terms out of order":      validate(50, []Term{{1, 50}, {0, -50}}),
 		"terms in two pieces":     validate(50, []Term{{0, -50}, {2, 50}}),
 		"a bus that it lacks":     validate(50, []Term{{0, -50}, {3, 50}}),
