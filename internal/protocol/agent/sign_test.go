@@ -246,6 +246,7 @@ func TestOnlyAGenuineLockWithAMajoritysReceiptsIsConfirmed(t *testing.T) {
 
 func TestALiarCannotDisplaceReceiptsThatCameBeforeTheirLock(t *testing.T) {
 	b := ready(t)
+	b.send(1, b.p.Lock(b.p.NextDispatch(), ballot(1, 7))) // they must not be held against this one
 	lock := b.p.Lock(b.p.NextDispatch(), ballot(1, 9))
 	if b.confirmsOn(2, b.p.Receipts(lock, 1, 2)) || b.confirmsOn(1, b.p.Receipts(lock, 1)) || b.confirmsOn(3, b.p.Receipts(lock, 3)) {
 		t.Error("the agent confirmed a lock that it has not seen")

@@ -213,6 +213,10 @@ func TestAnAgentConfirmsOnlyWhatAMajorityOfTheReplicasHaveByTheKeysInForce(t *te
 		b.p.Rotate(pool.Replica(2))
 		b.want(nil, b.a.Amend(b.p.Pool.Amendments, b.out))
 		b.want(ErrOtherRoster, errorOf(b.a.Confirm(old, before.Receipts(old, 1, 2), b.out)))
+		if refuses { // a replica gives no receipt under the old roster either
+			b.want(nil, b.r.Amend(b.p.Pool.Amendments, b.out))
+			b.want(ErrOtherRoster, errorOf(b.r.Confirm(old, bare{}, b.out)))
+		}
 
 		l := b.p.Lock(o, at) // the outcome is older than its voters
 		twice := b.p.Receipts(l, 1)
