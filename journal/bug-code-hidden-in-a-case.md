@@ -8,7 +8,7 @@
 
 **Fix.** The reader now has a list of what is allowed: MATLAB's keywords, some forty harmless functions, MATPOWER's names for columns, and variables that the case is sure to have set. Any other name is an error. So are Octave's `++` and `*=`, and a quote that MATLAB or Octave might not take for a string. Names of equipment that have been read may not be assigned again.
 
-The first cures listed what was forbidden, and four testers in turn each found a form that was missed, such as `cellfun('eval', ...)`. That list is deleted. We had no MATLAB or Octave to compare with. Some 340 published cases are read, or turned away, just as before.
+The first cures listed what was forbidden, and four testers in turn each found a form that was missed, such as `cellfun('eval', ...)`. That list is deleted. A fifth then hid code behind `d-'#'`, whose quote the scanner took to transpose, and that is mended too. We had no MATLAB or Octave to compare with. Some 340 published cases are read, or turned away, just as before.
 
 **Test.** `TestCodeThatCouldChangeACaseIsFoundWhereverItStands` and `TestCodeThatACaseNamesOnlyInAStringIsFound`.
 

@@ -8,10 +8,10 @@
 
 **Fix.** The store always says which model it is under, if only none. Our first cure took a store that named its pool but no model to have had none, and a second tester had an upgrade drop a gateway's confirmed loads so. At a change of model, the loads that requests gave for a new gateway are dropped too. A row for it in `loads.csv` keeps the agent from starting, as for any gateway.
 
-A third tester then showed that an earlier program's store names no model, so that nothing was dropped if the model changed in the same restart as the upgrade. The agent now looks at the region's enrolments. If all of them have the model, the buses and the equivalent branches that its file has, the stored loads stand. Otherwise it does not start with a load for a bus that is a gateway, or may have been one.
+A third tester then showed that an earlier program's store names no model, so that nothing was dropped if the model changed in the same restart as the upgrade. The agent now looks at the region's enrolments. If all of them have the model and the equivalent branches that its file has, the stored loads stand. Our first cure compared the buses too, and a fourth tester had an ordinary new bus stop an upgrade so. Otherwise it does not start with a load for a bus that is a gateway, or may have been one.
 
-Format 1 enrolled no model. So a file that the *old* program cut again, with the same buses and equivalent branches, cannot be told from the one before it. Nothing that the agent has stored differs between the two.
+Format 1 enrolled no model. So a file that the *old* program cut again, with the same equivalent branches, is not told from the one before it.
 
-**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad`, `TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel` and `TestABusThatBecomesAGatewayInTheSameRestartAsAnUpgradeDoesNotKeepItsOwnLoad`.
+**Test.** `TestABusThatBecomesAGatewayDoesNotKeepItsOwnLoad`, `TestAGatewaysLoadOutlastsAnUpgradeThatChangesNoModel`, `TestAnUpgradeKeepsTheLoadsOfARegionThatHasAddedAnOrdinaryBus` and `TestABusThatBecomesAGatewayInTheSameRestartAsAnUpgradeDoesNotKeepItsOwnLoad`.
 
 **Cost.** One small write at an agent's first start. A region that has ever changed its model may have to send its inputs again when it is upgraded.

@@ -6,8 +6,8 @@
 
 **Cause.** A jump is allowed for each interval since the operator last spoke, and the other desk kept that at one. Requests had been cured of this, but files had not.
 
-**Fix.** For the next interval, the count begins no later than when the files were first turned away for a bound.
+**Fix.** For the next interval, the count begins no later than when the files were first turned away for a bound, or than their last good loads if those are newer. Without that second clause one typing error lifted the bound for a day-ahead file, as a second tester showed.
 
-**Test.** `TestATrueStepInTheFilesGetsInThoughAnotherDeskKeepsSpeaking`.
+**Test.** `TestATrueStepInTheFilesGetsInThoughAnotherDeskKeepsSpeaking` and `TestAFileThatWasTurnedAwayWidensNoJumpFromLoadsThatAreFresh`.
 
 **Cost.** A wrong load that is written again and again gets in at last, as one that is sent does. A restart begins the count anew.

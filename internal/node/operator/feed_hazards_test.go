@@ -221,3 +221,24 @@ func TestWhatRestatesNothingDoesNotComeToCountOnceItIsPruned(t *testing.T) {
 		})
 	}
 }
+
+func TestFilesThatAreJudgedBeforeTheAgentHasCaughtUpAreJudgedAgain(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.writeLoads("1,1,50\nend\n"), nil)
+	f.dispatch(1)
+	f.putFileBack("loads.csv", "interval,bus,mw\n3,1,51\nend\n")
+	f.restart()
+	f.Passed(2, 1, 1)
+	f.expect(f.poll(), nil)
+	f.expectLoads(3, true, 51, 20)
+}
+
+func TestAFileThatWasTurnedAwayWidensNoJumpFromLoadsThatAreFresh(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.writeLoads("1,1,50\n2,1,50\n3,1,50\n4,1,50\n"), nil)
+	f.dispatch(1)
+	f.expect(f.writeLoads("1,1,50\n2,1,2000\n"), ErrBeyondBound)
+	f.dispatch(2)
+	f.dispatch(3)
+	f.expect(f.writeLoads("3,1,50\n4,1,60\n"), ErrBeyondBound)
+}

@@ -113,7 +113,7 @@ func (in *Inputs) checkUnnamedModel(is gateways, stored map[string][]byte) error
 	changed, hadGateways := false, false
 	for _, m := range in.rules.Enrolments {
 		had := equivalentsOf(&m.Territory)
-		if m.OutsideModel != is.Model || !slices.Equal(m.Territory.Buses, territory.Buses) || !slices.Equal(had, links) {
+		if m.OutsideModel != is.Model || !slices.Equal(had, links) {
 			changed, hadGateways = true, hadGateways || m.OutsideModel != "" || len(had) > 0
 		}
 	}

@@ -132,3 +132,13 @@ func TestAStartOnAModelThatIsNotYetEnrolledDropsNoLoad(t *testing.T) {
 	f.expect(f.restartUnder("new", 50, enrolledUnder(""), enrolledUnder("new")), nil)
 	f.expectLoads(2, false, 10, 50)
 }
+
+func TestAnUpgradeKeepsTheLoadsOfARegionThatHasAddedAnOrdinaryBus(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, load(2, 75)), nil)
+	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}}), nil)
+	smaller := enrolledUnder("")
+	smaller.Territory.Buses = []int{2}
+	f.expect(f.restartUnder("", 80, smaller, enrolledUnder("")), nil)
+	f.expectLoads(1, true, 10, 75)
+}

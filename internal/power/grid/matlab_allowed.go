@@ -15,11 +15,11 @@ var (
 	dividingWords = strings.Fields("else elseif case otherwise catch")
 	closingWords  = strings.Fields("end endif endfor endwhile endswitch end_try_catch until endfunction")
 	jumpingWords  = strings.Fields("return break continue")
-	// These may be followed by a bare word, as in "warning off", which is then only text.
+	// These may be followed by bare words, as in "warning off", which are then only text.
 	commandWords = strings.Fields("warning disp format")
 	// None of these runs other code or sets a variable of the case.
 	harmlessFunctions = strings.Fields(`Inf inf NaN nan pi eps true false struct cell zeros ones eye sparse repmat size length numel isempty isfield exist
-		sum min max abs sqrt round floor ceil find any all char cellstr upper lower strcmp num2str sprintf fprintf disp warning error format clc nargin nargout define_constants`)
+		sum min max abs sqrt round floor ceil find any all date char cellstr upper lower strcmp num2str sprintf fprintf disp warning error format clc nargin nargout define_constants`)
 	// define_constants sets these, among others.
 	columnNames = strings.Fields(`PQ PV REF NONE BUS_I BUS_TYPE PD QD GS BS BUS_AREA VM VA BASE_KV ZONE VMAX VMIN GEN_BUS PG QG QMAX QMIN VG MBASE GEN_STATUS PMAX PMIN
 		F_BUS T_BUS BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS ANGMIN ANGMAX`)
@@ -50,8 +50,8 @@ func (p *parser) checkAllowed(data []byte) error {
 			a.passHeading()
 		case begins && t.text == "clear" && a.line < p.tables["baseMVA"].line && a.peek().endsStatement():
 			clear(a.blocks[0])
-		case begins && slices.Contains(commandWords, t.text) && a.passWord():
-		case a.isAmbiguous(before, t) || a.updates(t) || !a.allows(before, t, begins):
+		case begins && slices.Contains(commandWords, t.text) && a.passWords():
+		case begins && a.isCommand(t), a.isAmbiguous(before, t), a.updates(t), !a.allows(before, t, begins):
 			return p.errorAt(t.line, "%.40s may change the case by code, which is not run: %s", t.text, resave)
 		}
 	}
@@ -93,14 +93,22 @@ func (a *allowance) passThrough(last string) {
 	}
 }
 
-// passWord passes over the word after a command, if there is one.
-func (a *allowance) passWord() bool {
-	word := a.peek()
-	if word.text == "" || word.afterComma || namePattern.FindString(word.text) != word.text {
-		return false
+// passWords passes over the rest of a statement, if that is only plain words.
+func (a *allowance) passWords() bool {
+	ahead := *a.scanner
+	for word := ahead.peek(); !word.endsStatement() && !word.afterComma; word = ahead.peek() {
+		if namePattern.FindString(ahead.next().text) != word.text {
+			return false
+		}
 	}
-	a.next()
+	*a.scanner = ahead
 	return true
+}
+
+// isCommand reports whether a function has arguments without brackets. A quote among those opens a string wherever it stands.
+func (a *allowance) isCommand(t token) bool {
+	next := a.peek()
+	return slices.Contains(harmlessFunctions, t.text) && next.afterSpace && !next.afterComma && !next.endsStatement() && next.text != "=" && next.text != "("
 }
 
 // isAmbiguous reports whether what the scanner took for a string might be code to MATLAB or Octave.
@@ -113,7 +121,7 @@ func (a *allowance) isAmbiguous(before, t token) bool {
 	if t.text[0] != '\'' || t.transposes || inList || t.afterComma || !t.afterSpace || before.text == "case" {
 		return false
 	}
-	return !strings.ContainsAny(before.text[len(before.text)-1:], "\n;(=<>~!&|+-*/\\^:")
+	return !strings.ContainsAny(before.text[len(before.text)-1:], "\n;(="+operators)
 }
 
 // updates reports whether a token has one of Octave's operators that change a variable in place, such as ++ or *=.
@@ -159,7 +167,7 @@ func (a *allowance) isAssigned() bool {
 			depth++
 		case t.text == ")" || t.text == "}":
 			depth--
-		case depth == 0 && (t.text[0] != '.' || strings.ContainsAny(t.text, "<>~!*/\\^+-&|:")):
+		case depth == 0 && (t.text[0] != '.' || strings.ContainsAny(t.text, operators)):
 			return t.text == "=" && ahead.next().text != "="
 		}
 	}
