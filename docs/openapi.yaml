@@ -417,6 +417,7 @@ paths:
     get:
       operationId: ready
       summary: Whether this replica can serve the dispatch in force
+      description: One whose disk was emptied or restored must also have got back its notes of the agents' inputs.
       security: []
       responses:
         "200": {description: It can., content: {text/plain: {}}}
@@ -971,6 +972,7 @@ components:
                 properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}
             sync_ms: {type: number, description: The median time of the last nine syncs of its disk.}
             format: {type: integer, description: The format in force. A party whose program does not know it is left behind.}
+            awaits_notes: {type: boolean, description: "Its disk was emptied or restored, and it may still lack a note of some agent's inputs. It votes and serves reads, but is not ready."}
             awaits_agents: {type: boolean, description: "Since it started, neither a quorum of the agents nor most other replicas have shown it that its disk is not old. It cannot say what is newest, or refuse an interval."}
             needs_switch: {type: boolean, description: "The pool is still in format 1, in which this replica's program takes no part. See the runbook."}
             programs:

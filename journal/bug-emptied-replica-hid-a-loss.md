@@ -6,7 +6,7 @@
 
 **Cause.** The majority that stored [the note](bug-lost-before-any-bid.md) and the majority that answered shared only replica 1. That had been refilled by replica 3 alone, and answered like any other.
 
-**Fix.** A replica that starts on an empty or restored disk says that it is unsure of a region until every peer has sent it its notes, or that region's agent has given it one. It stores that, so a restart does not make it sure.
+**Fix.** A replica that starts on an empty or restored disk says that it is unsure of a region until every peer has sent it its notes ([or enough of them](bug-unsure-replicas-kept-a-region-out.md)), or that region's agent has given it one. It stores that, so a restart does not make it sure.
 An agent counts no such answer towards its majority, but needs no more once all the replicas have answered. A running agent offers its note at once, so the replica is soon sure of it even if a peer never returns.
 
 A liar that says that it is unsure gains no more than by silence. One that keeps its notes from the emptied replica delays nobody while it answers the agents.

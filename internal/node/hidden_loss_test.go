@@ -54,3 +54,42 @@ func TestAReplicaOnASnapshotDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway(t 
 	})
 	p.expectSittingOut()
 }
+
+// replaceDisk empties a replica's disk, and waits for what /readyz waits for.
+func (p *testPool) replaceDisk(id int) {
+	p.stop(pool.Replica(id))
+	p.wipe(pool.Replica(id))
+	p.start(pool.Replica(id))
+	p.until("the new disk was ready", func() bool {
+		_, err := p.replicas[id].Sync(p.Context())
+		return err == nil && !p.replicas[id].Snapshot().AwaitsNotes
+	})
+}
+
+func TestDisksThatAreEachReplacedOnceTheLastIsReadyHideNoLoss(t *testing.T) {
+	longtest.Only(t)
+	p := runningPool(t)
+	goBack := p.copyFolder()
+	p.confirmOutage(3)
+	goBack()
+	for id := 3; id >= 1; id-- {
+		p.replaceDisk(id)
+	}
+	p.expectSittingOut()
+}
+
+func TestDisksThatWereReplacedWhileOneReplicaOfFiveIsDownKeepNoRegionOut(t *testing.T) {
+	longtest.Only(t)
+	p := newPoolOf(t, 5, onDemand())
+	p.startAll()
+	p.save(1)
+	p.stop(agent4)
+	p.stop(pool.Replica(5))
+	p.replaceDisk(1)
+	p.replaceDisk(2)
+	p.start(agent4)
+	p.expectNothingLost()
+	if !p.save(2).Head.Covers(4) {
+		t.Error("the region is out")
+	}
+}

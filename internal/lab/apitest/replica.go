@@ -35,6 +35,7 @@ type State struct {
 	Alone      bool // its read barrier fails, and it hears of nobody who has its amendments
 
 	AgentsUnheard bool // it passes only the replicas' probe
+	AwaitsNotes   bool // its disk is new
 }
 
 // NewReplica shows the history that p has signed up to now.
@@ -69,7 +70,7 @@ func (r *Replica) Open(uint64) error              { return nil }
 func (r *Replica) Snapshot() replica.Snapshot {
 	latest, _ := r.Committed()
 	return replica.Snapshot{
-		Recovering: r.Recovering(), Committed: latest, Interval: latest + 1, Phase: replica.Idle,
+		Recovering: r.Recovering(), Committed: latest, Interval: latest + 1, Phase: replica.Idle, AwaitsNotes: r.now().AwaitsNotes,
 		Peers: []replica.Peer{}, Progress: []replica.Convergence{}, LastProgress: []replica.Convergence{},
 		Late: []int{}, Absent: []int{}, LeftOut: []replica.LeftOut{}, Disconnected: []int{}, Barred: []pool.Party{},
 	}

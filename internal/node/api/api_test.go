@@ -94,6 +94,16 @@ func TestUntilTheAgentsAreHeardAReplicaIsReadyButSaysNothingIsNewest(t *testing.
 	c.get("/readyz")
 }
 
+func TestAReplicaThatAwaitsItsNotesIsNotReadyThoughItServesReads(t *testing.T) {
+	p := pooltest.New(4, 3)
+	p.Save()
+	replica, _, c := staged(t, p)
+	replica.Change(func(s *apitest.State) { s.AwaitsNotes = true })
+	c.expect(503, "/readyz", `"recovering"`, "notes")
+	c.expect(200, "/v1/status", `"awaits_notes":true`)
+	c.get("/v1/dispatch")
+}
+
 func TestARecoveringReplicaAnswersNoReads(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Save()

@@ -139,7 +139,7 @@ func (s *Server) live(w http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
-// ready succeeds if a read of the dispatch in force would.
+// ready succeeds if a read of the dispatch in force would, and a new disk has its notes back. Operators wait for it before they replace the next.
 func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
 	latest, level := s.level(req.Context())
 	if !level {
@@ -147,6 +147,9 @@ func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
 	}
 	if _, err := s.standing(latest); err != nil {
 		return err
+	}
+	if s.replica.Snapshot().AwaitsNotes {
+		return errAwaitsNotes
 	}
 	return s.live(w, req)
 }

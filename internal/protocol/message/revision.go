@@ -27,6 +27,8 @@ type Note struct {
 // missed some or lost its disk, which an agent that is down could not do. An agent sends those that it keeps of others too.
 type Notes struct {
 	List []*signed.RevisionNote
+	// Unsure says that the sender is a replica which has yet to get all its own notes back.
+	Unsure bool
 }
 
 // NotesOf lists notes that are kept by region.
@@ -72,4 +74,5 @@ func (r *Note) Code(c *wire.Coder) {
 
 func (r *Notes) Code(c *wire.Coder) {
 	wire.Each(c, &r.List, pool.MaxAgents, wire.Ref[signed.RevisionNote])
+	c.Bool(&r.Unsure)
 }

@@ -42,7 +42,8 @@ type revisions struct {
 	writingSince time.Time
 	took, doneAt time.Duration
 
-	shared map[pool.Party]timer.Timer // when each peer is next sent all the notes
+	shared    map[pool.Party]timer.Timer // when each peer is next sent all the notes
+	refilling map[pool.Party]bool        // the peers that last said that they wait for notes
 }
 
 // load passes over a note that cannot be read, since its agent or a peer will send it again.
@@ -91,7 +92,8 @@ func (rs *revisions) onNotes(from pool.Party, m *message.Notes) error {
 		}
 	}
 	if from.IsReplica() {
-		rs.refill.fromPeer(from, len(rs.peers.all))
+		rs.refill.fromPeer(from, !m.Unsure)
+		rs.refilling[from] = m.Unsure
 	}
 	return nil
 }
@@ -119,7 +121,9 @@ func (rs *revisions) linked(peer pool.Party) {
 // step must come after all else that may have something to store.
 func (rs *revisions) step() {
 	rs.dropFormerMembers()
-	if rs.mayWrite() {
+	rs.refill.review(rs.it.roster)
+	refilled := rs.refill.unstored && !rs.refill.lacksAny(rs.it.roster) // the notes are stored at once, since the replica now says that it is ready
+	if rs.mayWrite() || refilled {
 		for region := range rs.unstored {
 			rs.out.Put(revisionKey(region), rs.notes[region])
 			rs.storeDisplaced(region)
@@ -128,7 +132,7 @@ func (rs *revisions) step() {
 		clear(rs.unstored)
 		clear(rs.awaiting)
 	}
-	rs.refill.store(rs.out)
+	rs.refill.store(rs.out, refilled)
 	for _, region := range slices.Sorted(maps.Keys(rs.asking)) {
 		rs.out.Post(pool.Agent(region), &message.Note{
 			Signed: rs.notes[region], Stored: !rs.unstored[region], Displaced: rs.displaced[region], Unsure: rs.refill.lacks(region),
@@ -183,14 +187,17 @@ func (rs *revisions) mayWrite() bool {
 	return true
 }
 
-// share sends the notes to each peer that has the same roster.
+// share sends the notes to each peer that has the same roster. That there are none is news only if one of the two is being refilled.
 func (rs *revisions) share() {
 	for _, p := range rs.peers.all {
 		next := rs.shared[p.party]
-		if len(rs.notes) == 0 || !rs.peers.hears(p) || p.status.Version != rs.it.roster.Version || !next.Due(rs.clock.Running, limits.ShareNotes) {
+		news := len(rs.notes) > 0 || rs.refill.begun || rs.refilling[p.party]
+		if !news || !rs.peers.hears(p) || p.status.Version != rs.it.roster.Version || !next.Due(rs.clock.Running, limits.ShareNotes) {
 			continue
 		}
 		rs.shared[p.party] = next
-		rs.out.Post(p.party, message.NotesOf(rs.notes))
+		m := message.NotesOf(rs.notes)
+		m.Unsure = rs.refill.begun
+		rs.out.Post(p.party, m)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -185,5 +186,78 @@ func TestAReplicaWhoseDiskWasLostIsUnsureOfItsNotesUntilItHasThemBack(t *testing
 			restart()
 			expect("with those, after a restart", 1, false)
 		})
+	}
+}
+
+// emptied returns a replica that has lost its disk.
+func emptied(t *testing.T, replicas int) *bench {
+	b := startedIn(t, pooltest.NewWithReplicas(replicas, 4, 3), map[string][]byte{})
+	b.send(peer2)
+	return b
+}
+
+func TestAReplicaOfFiveIsSureOnceThreeSurePeersHaveSentTheirNotes(t *testing.T) {
+	sure, unsure := new(message.Notes), &message.Notes{Unsure: true}
+	for name, last := range map[string]struct {
+		id    int
+		notes *message.Notes
+	}{"a third is sure": {4, sure}, "all have sent theirs": {5, unsure}} {
+		t.Run(name, func(t *testing.T) {
+			b := emptied(t, 5)
+			b.send(leader1, sure, sure)
+			b.send(peer2, sure)
+			b.send(pool.Agent(4), sure)
+			if b.send(pool.Replica(4), unsure); !b.Snapshot().AwaitsNotes {
+				t.Fatal("it went by two peers, which may both lie, and by an emptied disk")
+			}
+			b.send(pool.Replica(last.id), last.notes)
+			if b.send(pool.Agent(1), new(message.Note)); b.Snapshot().AwaitsNotes || sent[message.Note](b).Unsure {
+				t.Error("it still waits")
+			}
+		})
+	}
+}
+
+func TestAReplicaAwaitsItsNotesUntilTheyAreOnItsDisk(t *testing.T) {
+	for name, give := range map[string]func(b *bench, region int){
+		"from the agents": func(b *bench, region int) { b.send(pool.Agent(region), &message.Note{Signed: b.note(region, 1)}) },
+		"from the peers": func(b *bench, region int) {
+			b.send(pool.Replica(1+region/4), &message.Notes{List: []*signed.RevisionNote{b.note(region, 1)}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := emptied(t, 3)
+			for region := 1; region <= 4; region++ {
+				if !b.Snapshot().AwaitsNotes {
+					t.Fatal("it does not wait for the note of region", region)
+				}
+				b.revisions.doneAt = b.clock.Running + time.Hour // so no write for notes alone is due
+				give(b, region)
+			}
+			if b.Snapshot().AwaitsNotes {
+				t.Fatal("it still waits")
+			}
+			maps.Copy(b.stored, Founded())
+			if b.restart(); b.Snapshot().AwaitsNotes {
+				t.Error("it waits again after a restart")
+			}
+			b.expectNote(4, b.note(4, 1))
+		})
+	}
+}
+
+func TestAPeerThatIsBeingRefilledIsToldThatThereAreNoNotes(t *testing.T) {
+	b := ready(t)
+	if b.wait(2 * time.Second); sent[message.Notes](b) != nil {
+		t.Fatal("it sends an empty list for which nobody waits")
+	}
+	b.send(peer2, &message.Notes{Unsure: true})
+	if b.wait(time.Second); sent[message.Notes](b) == nil || sent[message.Notes](b).Unsure {
+		t.Error("the peer is left waiting")
+	}
+	clear(b.stored)
+	b.restart()
+	if b.heartbeat(); sent[message.Notes](b) == nil || !sent[message.Notes](b).Unsure {
+		t.Error("it does not say that it waits for notes itself")
 	}
 }
