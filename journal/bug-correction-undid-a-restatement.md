@@ -6,8 +6,8 @@
 
 **Cause.** Once a list had come as a whole, the agent vouched for all earlier requests. But a request takes the place of its interval's list, so the correction removed the whole list, and built on the old folder.
 
-**Fix.** A whole list vouches only for later intervals, and only until it is deleted. While inputs are lost, nothing else vouches for a request with `?after=`. Our first cure still took a `{}` for a whole list of loads, as the same tester showed.
+**Fix.** A whole list vouches only for later intervals, and only until it is deleted. While inputs are lost, nothing else vouches for a request with `?after=`. Our first cure still took a `{}` for a whole list of loads, as the same tester showed. Another had a correction count as restated once the list that it built on was deleted. A list that has been corrected now restates nothing.
 
-**Test.** `TestACorrectionDoesNotUndoTheRequestThatMendedALoss`, `TestAWholeListThatHasBeenReplacedVouchesForNothing` and `TestAWholeListVouchesOnlyForLaterIntervalsAndOnlyWhileItStands`.
+**Test.** `TestACorrectionDoesNotRestateWhenTheListThatItBuiltOnIsTakenBack`, `TestACorrectionDoesNotUndoTheRequestThatMendedALoss`, `TestAWholeListThatHasBeenReplacedVouchesForNothing` and `TestAWholeListVouchesOnlyForLaterIntervalsAndOnlyWhileItStands`.
 
 **Cost.** After a start, a feed of changes must send its corrections of that one interval as whole lists.

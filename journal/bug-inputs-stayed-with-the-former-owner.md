@@ -11,7 +11,10 @@ are given again. That covers a merger, a split, and equipment that comes back to
 
 The loss is found at the start on the new file, and not when the amendment arrives. Lists that a feed restated in between would have been for the old equipment.
 
-**Test.** `TestEquipmentThatIsTakenOverIsNotBidAtItsFilesFigures`, `TestABusThatIsTakenOverIsNotBidAtItsFilesLoad` and `TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad`.
+A second tester broke our first cure in three ways. A feed's usual whole lists ended the wait, so each new load and unit must now be named. A start on a file that was not yet enrolled kept the region out after the old file was back, so such a file leaves no mark.
+And an upgrade had every region that had ever gained a bus sit out, which stopped the pool. An earlier program's store is now taken to have had what is enrolled.
 
-**Cost.** The new owner is absent until it has sent its lists. An earlier program's store does not say what the file had, so a region that holds any equipment which another once had must send its lists once when it is upgraded.
-The agent cannot know whether those lists have all that the former owner had said. The runbook says to ask.
+**Test.** `TestEquipmentThatIsTakenOverIsNotBidAtItsFilesFigures`, `TestABusThatIsTakenOverIsNotBidAtItsFilesLoad`, `TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad`, `TestAStartOnAFileThatIsNotYetEnrolledCostsNothingOnceTheOldOneIsBack` and `TestAnUpgradeAsksNothingForEquipmentThatWasTakenOverBeforeIt`.
+
+**Cost.** The new owner is absent until it has sent its lists. The agent cannot know whether those have all the outages, ratings and plans that the former owner had given. Nor does it see a takeover that was enrolled under an earlier program,
+if its first start on the new file is also the upgrade. The runbook speaks of both.

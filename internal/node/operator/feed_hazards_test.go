@@ -242,3 +242,19 @@ func TestAFileThatWasTurnedAwayWidensNoJumpFromLoadsThatAreFresh(t *testing.T) {
 	f.dispatch(3)
 	f.expect(f.writeLoads("3,1,50\n4,1,60\n"), ErrBeyondBound)
 }
+
+func TestACorrectionDoesNotRestateWhenTheListThatItBuiltOnIsTakenBack(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		f := newFixture(t)
+		f.Passed(2, 2, 2)
+		f.expect(f.Put(4, 0, load(1, 30)), nil)
+		if restarts {
+			f.restart()
+			f.Passed(2, 2, 2)
+		}
+		f.expect(f.Put(3, 0, load(1, 30)), nil)
+		f.expect(f.Put(4, 3, load(2, 22)), nil)
+		f.expect(f.Delete(3, ""), nil)
+		f.expectLoads(4, true)
+	}
+}

@@ -20,6 +20,15 @@ type restatement struct {
 	Files    []string            `json:"files"`    // the lists whose files have been written anew
 }
 
+// forget takes an interval's request out of some lists' restatements.
+func (r *restatement) forget(interval uint64, list func(name string) bool) {
+	left := map[string][]uint64{}
+	for name, intervals := range r.Requests {
+		left[name] = slices.DeleteFunc(slices.Clone(intervals), func(n uint64) bool { return n == interval && list(name) })
+	}
+	r.Requests = left
+}
+
 // restoreRestated takes a store that is damaged to have none.
 func (in *Inputs) restoreRestated(stored []byte) {
 	in.keptRestated = stored

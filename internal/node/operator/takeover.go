@@ -3,9 +3,11 @@ package operator
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -13,6 +15,7 @@ import (
 // figures of its file for that, and would bid a unit that has tripped, or the base case's load, as fresh.
 // So it counts its inputs as lost. That happens as it starts on the new file, and not as the pool is amended,
 // since a list that was restated under the old file cannot have spoken of the new equipment.
+// A feed's usual lists do not speak of it either, so each new load and unit must be named.
 
 const equipmentKey = "equipment"
 
@@ -20,31 +23,76 @@ const equipmentKey = "equipment"
 type holdings struct {
 	Buses []int `json:"buses"`
 	Gens  []int `json:"generators"`
+	// These are those of them that have been taken over since the region last bid.
+	NewBuses []int `json:"new_buses,omitempty"`
+	NewGens  []int `json:"new_generators,omitempty"`
 }
 
-// checkTakeover compares the region's file with that of the last start. If the store does not say what that had, all of it is new.
-func (in *Inputs) checkTakeover(stored []byte) {
-	var was holdings
-	_ = json.Unmarshal(stored, &was)
+// checkTakeover compares the region's file with that of the last start. To a new store all of it is new.
+// An earlier program's store does not say what the file had, and is taken to have had what is enrolled.
+func (in *Inputs) checkTakeover(stored map[string][]byte) {
 	is := pool.TerritoryOf(in.base)
-	encoded, _ := json.Marshal(holdings{is.Buses, is.Gens})
-	if bytes.Equal(encoded, stored) {
+	enrolled := &is
+	var was holdings
+	if n := len(in.rules.Enrolments); n > 0 {
+		enrolled = &in.rules.Enrolments[n-1].Territory
+		if stored[equipmentKey] == nil && stored[progressKey] != nil {
+			was = holdings{Buses: enrolled.Buses, Gens: enrolled.Gens}
+		}
+	}
+	_ = json.Unmarshal(stored[equipmentKey], &was)
+	buses := in.gained(is.Buses, was.Buses, func(t *pool.Territory) []int { return t.Buses })
+	gens := in.gained(is.Gens, was.Gens, func(t *pool.Territory) []int { return t.Gens })
+	in.holdings = holdings{is.Buses, is.Gens, append(buses, was.NewBuses...), append(gens, was.NewGens...)}
+	change := in.holdings.change()
+	// A file that is not enrolled may yet give way to the old one, so it leaves no mark.
+	if bytes.Equal(change.Value, stored[equipmentKey]) || !slices.Equal(is.Buses, enrolled.Buses) || !slices.Equal(is.Gens, enrolled.Gens) {
 		return
 	}
-	in.tookOver = slices.ContainsFunc(in.rules.Others, func(m *pool.Member) bool {
-		return gainedFrom(m.Territory.Buses, was.Buses, is.Buses) || gainedFrom(m.Territory.Gens, was.Gens, is.Gens)
-	})
-	if in.tookOver {
+	if len(buses)+len(gens) > 0 {
 		in.lose(true)
 	}
-	_ = in.write(in.given, disk.Change{Key: equipmentKey, Value: encoded}) // should this fail, the next start finds the same
+	_ = in.write(in.given, change) // should this fail, the next start finds the same
 }
 
-// gainedFrom reports whether one of theirs is among what a region has, and was not before. The lists are in order.
-func gainedFrom(theirs, was, is []int) bool {
-	return slices.ContainsFunc(theirs, func(id int) bool {
-		_, had := slices.BinarySearch(was, id)
-		_, has := slices.BinarySearch(is, id)
-		return has && !had
-	})
+func (h holdings) change() disk.Change {
+	encoded, _ := json.Marshal(h)
+	return disk.Change{Key: equipmentKey, Value: encoded}
+}
+
+func (h holdings) tookOver() bool { return len(h.NewBuses)+len(h.NewGens) > 0 }
+
+// gained returns what the region has, did not have before, and another has enrolled. The lists are in order.
+func (in *Inputs) gained(is, was []int, of func(*pool.Territory) []int) (ids []int) {
+	for _, id := range is {
+		if !has(was, id) && slices.ContainsFunc(in.rules.Others, func(m *pool.Member) bool { return has(of(&m.Territory), id) }) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func has(sorted []int, id int) bool {
+	_, found := slices.BinarySearch(sorted, id)
+	return found
+}
+
+// unspoken names, for the loads and the offers, a bus or a generator that has been taken over and has had no inputs by an interval.
+func (in *Inputs) unspoken(interval uint64) map[string]string {
+	if !in.holdings.tookOver() {
+		return nil
+	}
+	first, given, gateways := map[string]string{}, in.inForce(interval, in.given), gatewaysOf(in.base).LoadsMW
+	for _, b := range slices.Backward(in.base.Buses) {
+		if _, isGateway := gateways[b.ID]; b.LoadMW != 0 && !isGateway && slices.Contains(in.holdings.NewBuses, b.ID) &&
+			!slices.ContainsFunc(given.Loads, func(l grid.Load) bool { return l.Bus == b.ID }) {
+			first["loads"] = fmt.Sprint("bus ", b.ID)
+		}
+	}
+	for _, g := range slices.Backward(in.base.Gens) {
+		if g.InService && slices.Contains(in.holdings.NewGens, g.ID) && !slices.ContainsFunc(given.Offers, func(o grid.Offer) bool { return o.Gen == g.ID }) {
+			first["offers"] = fmt.Sprint("generator ", g.ID)
+		}
+	}
+	return first
 }

@@ -47,9 +47,41 @@ func TestEquipmentThatIsTakenOverIsNotBidAtItsFilesFigures(t *testing.T) {
 	f.restartWith(4, 5)
 	f.expectAwaited("loads", "offers")
 
+	f.expect(f.Put(1, 0, whole), nil) // the feed's usual lists, which do not speak of the new unit
+	f.restartWith(4, 5)
+	f.expectAwaited("offers")
+	if problem := f.Status().Problem; !strings.Contains(problem, "generator 5") {
+		t.Errorf("the operator is told %q", problem)
+	}
+	whole.Offers = []grid.Offer{{Gen: 5}}
 	f.expect(f.Put(1, 0, whole), nil)
 	f.restartWith(4, 5)
 	f.expectLoads(1, true, 11, 20)
+}
+
+// enrolledWith is the usual region's enrolment, with more generators.
+func enrolledWith(gens ...int) *pool.Member {
+	m := enrolledUnder("")
+	m.Territory.Gens = append(m.Territory.Gens, gens...)
+	return m
+}
+
+func TestAStartOnAFileThatIsNotYetEnrolledCostsNothingOnceTheOldOneIsBack(t *testing.T) {
+	f := newFixture(t)
+	f.rules.Enrolments = []*pool.Member{enrolledWith()}
+	f.restartWith(5)
+	f.expectAwaited("offers") // the amendment may come while it runs
+	f.restartWith()
+	f.expectAwaited()
+}
+
+func TestAnUpgradeAsksNothingForEquipmentThatWasTakenOverBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	f.dispatch(1)
+	f.expect(f.store.Write([]disk.Change{{Key: equipmentKey}}), nil)
+	f.rules.Enrolments = []*pool.Member{enrolledWith(), enrolledWith(5)}
+	f.restartWith(5)
+	f.expectAwaited()
 }
 
 func TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad(t *testing.T) {
@@ -65,9 +97,14 @@ func TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad(t *testing.T) {
 func TestABusThatIsTakenOverIsNotBidAtItsFilesLoad(t *testing.T) {
 	f := newFixture(t)
 	r, rules := testRegion(), f.configuredRules()
-	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
+	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50, LoadMW: 9}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
 	in, err := OpenInputs(r, rules, f.folder, f.disk)
 	if err != nil || !slices.Contains(in.Status().Awaited, "loads") {
-		t.Errorf("it does not wait for its loads (%v)", err)
+		t.Fatalf("it does not wait for its loads (%v)", err)
 	}
+	f.Inputs = in
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.expectAwaited("loads")
+	f.expect(f.Put(1, 0, load(50, 12)), nil)
+	f.expectAwaited()
 }
