@@ -160,6 +160,33 @@ func pricedPairs(u *model.Update) (names []contingency.Name) {
 	return names
 }
 
+// leftAlone works out each slice's LeftAlone from an update's prices. Rounds that were signed before there was such a list
+// have none, so a wrong one proves nothing. Witnesses insist on it.
+func (s *Solver) leftAlone(u *model.Update) [][]contingency.Name {
+	names := make([][]contingency.Name, len(u.Slices))
+	for i := range u.Slices {
+		for _, sum := range u.Slices[i].Sums {
+			if p, ok := sum.Pair(); ok && p.Factor == 0 && u.Slices[i].Closing {
+				if owner, found := s.screener.HasLine(p.Outage); found {
+					names[owner] = append(names[owner], contingency.Name{Line: p.Line, Outage: p.Outage})
+				}
+			}
+		}
+	}
+	for i := range names {
+		slices.SortFunc(names[i], contingency.Name.Compare)
+		names[i] = slices.Compact(names[i])
+	}
+	return names
+}
+
+// tellOfOutages gives each slice of an update what only the screener knows.
+func (s *Solver) tellOfOutages(u *model.Update) {
+	for i, names := range s.leftAlone(u) {
+		u.Slices[i].Elsewhere, u.Slices[i].LeftAlone = s.screener.Elsewhere(i) != 0, names
+	}
+}
+
 // Secure is the leader's last check of the answers to a round in which every region has converged. If it
 // fails, a pair is over that the round did not have, or the round is a close call, and the rounds must go on.
 func (s *Solver) Secure(answers []model.Input) error { return s.secure(answers, 1, avoidedCallMW) }
@@ -348,8 +375,9 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 	u.Pairs = slices.CompactFunc(u.Pairs, func(a, b contingency.Pair) bool { return a.Name == b.Name })
 	u.Pairs = u.Pairs[:min(len(u.Pairs), contingency.MaxPairs)]
 	for i, monitored := range markMetered(m, slices.Clone(u.Pairs)) {
-		u.Slices[i].Monitor, u.Slices[i].Elsewhere = monitored, s.screener.Elsewhere(i) != 0
+		u.Slices[i].Monitor = monitored
 	}
+	s.tellOfOutages(u)
 }
 
 // vouch is a witness's check of the pairs in an ordinary update that solves its market. The leader is free to hold
@@ -357,7 +385,7 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 // clock, and so have every region disclose its data.
 func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	if !s.screens(m.In) {
-		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return len(s.Monitor) > 0 || s.Elsewhere }) {
+		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return len(s.Monitor) > 0 || s.Elsewhere || len(s.LeftAlone) > 0 }) {
 			return errors.New("the pool has no contingencies")
 		}
 		return nil
@@ -383,9 +411,9 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	if m.Breached && len(missed) == 0 {
 		return errors.New("the step is counted for a pair that the answers do not break")
 	}
-	meterable := slices.Clone(u.Pairs)
+	meterable, leftAlone := slices.Clone(u.Pairs), s.leftAlone(u)
 	for i, monitored := range markMetered(m, meterable) {
-		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) {
+		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) || !slices.Equal(u.Slices[i].LeftAlone, leftAlone[i]) {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.In[i].Region)
 		}
 	}
