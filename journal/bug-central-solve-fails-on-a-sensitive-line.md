@@ -12,7 +12,7 @@ solve failed as not accurate enough, and the capacitor's owner was left out for 
 region rounds them itself. An ordinary round keeps the tighter bound, because nobody there sees the whole network.
 
 Of 9,941 grids with one or two tuned capacitors, 31 had a region left out in this way, and now 2 have. In neither is a line at fault: with its boundary held, the region's capacitor magnifies the rounding on its way to that boundary.
-That is [another bug](../README.md#known-issues), of regions whose own capacitor all but cancels a loop. By an exact power flow, no line in any dispatch of those grids is over by 0.01 MW.
+That is [another bug](bug-resonance-with-the-boundary-held.md). By an exact power flow, no line in any dispatch of those grids is over by 0.01 MW.
 
 **Test.** `TestARegionWithASensitiveLineIsNotLeftOutForTheCentralSolvesOwnError` and `TestARegionAllowsTheCentralSolveAllTheRoundingThatItHasChecked`.
 

@@ -1,0 +1,16 @@
+# A witness turns down an honest leader's request for the central solve
+
+**How it showed.** In 1 of 1,178 small grids with a tuned capacitor, and an absent region whose priced outage magnifies thousands of times, a witness found an honest leader's request doubtful. That costs the leader its turn. Nobody is named, and nothing wrong is sealed.
+With the loads varied in 60 steps, it happened in 54 on that grid, and in 4 on another. We have not played it on real processes.
+
+**Found by.** A sweep of small grids with a tuned capacitor.
+
+**Cause.** A leader asks for the central solve if it cannot clear a round exactly. A witness agrees only if it cannot either, with half the work and twice the precision, since a leader could otherwise have every region's data for the asking.
+That margin takes both to clear the same market. But each holds its own pairs, and a request lists none. On this grid the last digits are a matter of luck: with sets of pairs that differed by a few, a clearing's drift was anywhere from 0 to 5.5 times what may be issued.
+
+**Fix.** Still open. We had a leader that fails let go of all its pairs, and try once more before it asks. The screening brought back pairs that were as unlucky, and the request was turned down in 56 of the 60 cases.
+A request could list the leader's pairs, for the witness to try. But a liar could then search for an unlucky set, and so have the regions disclose their data.
+
+**Test.** `TestAWitnessGrantsTheCentralSolveToALeaderThatMissedOnlyItsLastDigits` in `internal/power/coordinator` is expected to fail.
+
+**Cost.** None yet.
