@@ -40,6 +40,10 @@ replica that has a good copy, or from just the one that --url names.`,
 			if err != nil {
 				return err
 			}
+			if source.Stateless {
+				report.Problems = append(report.Problems, audit.Problem{Interval: source.Last,
+					Error: "no state is stored beside the ledger, so this cannot be restored; run 'tieline backup' again"})
+			}
 			if flags.json {
 				err = printIndented(cmd.OutOrStdout(), report)
 			} else {
