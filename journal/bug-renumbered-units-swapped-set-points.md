@@ -11,6 +11,8 @@ Units that can move 10 MW in an interval were then moved by up to 127 MW.
 Ties and named lines are compared in the same way, if the pool has interfaces or a list of contingencies and the amendment leaves those as they were.
 
 No roster can show a swap among unnamed units at one bus, among unnamed lines that moves no tie, or among equipment whose names follow its numbers. For those there is only the agent's own check of its inputs, and the runbook.
+This is not counted as an open bug. Such a file is byte for byte that of an operator who has changed those units' limits and costs, which must be allowed. A number is then all that a unit is, and each number keeps its own ramp window.
+Naming the units, by names that do not follow their numbers, lets the check see the swap.
 
 **Test.** `TestNobodyConsentsToARosterThatGivesAUnitAnothersNumber` and `TestNobodyConsentsToNewNumbersForBranchesThatTheMarketGoesBy`.
 

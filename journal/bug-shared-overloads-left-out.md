@@ -12,6 +12,7 @@ withhold one. They are stored with its vote and with the decision, and so outlas
 
 An agent that has not sealed the dispatch, as when its region is absent, is sent only its own part. It then says `shared_unknown`, so that its list does not pass for whole.
 To list them even then, every decision would have to carry each neighbour's lists, or a lying replica could leave them out. We did not want to enlarge the message that delivers set points for what any replica's API gives.
+This is not counted as an open bug: the dispatch lists every overload, and the agent says nothing false.
 
 **Test.** `TestAnAgentKnowsTheOverloadOfATieThatIsListedUnderItsNeighbour`, `TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere` and `TestTheOverloadOfATieThatStartsInTheNeighbourIsNotLeftOut`.
 

@@ -55,6 +55,9 @@ func (f *nodeFlags) open(dir string) (*folder.Party, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := party.StayWhereListed(); err != nil {
+		return nil, err
+	}
 	c := &party.Config
 	if f.api != "" {
 		c.API = f.api

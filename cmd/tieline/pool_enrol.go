@@ -84,13 +84,16 @@ a replica's addresses or a region's outline, and no load or offer.`,
 
 func poolRotateCommand() *cobra.Command {
 	var details memberFlags
+	var regionFile string
 	var report poolReport
 	cmd := &cobra.Command{
 		Use:   "rotate DIR",
 		Short: "Make new keys and a new enrolment for a member",
 		Long: `Add new keys to a member's folder and rewrite DIR/enrolment.json, for an amendment
 to put in place of the old one. This is how to rotate a key, to ask for readmission
-after being barred, to move a replica, and to announce a change in DIR/region.json.
+after being barred, to move a replica, and to announce a change in a region's equipment.
+For that, give the new file with --region, and leave DIR/region.json as it is until the
+amendment is made: an agent whose file differs from its enrolment takes no part.
 
 The party goes on with its old keys until the amendment is made, and then turns to
 the new ones by itself. A new address or region.json takes a restart.`,
@@ -102,13 +105,20 @@ the new ones by itself. A new address or region.json takes a restart.`,
 			if err != nil {
 				return err
 			}
+			if regionFile != "" {
+				if err := party.UseRegion(regionFile); err != nil {
+					return err
+				}
+			}
 			m := pool.Member{Party: party.Config.Party}
 			if listed := p.Current().Member(m.Party); listed != nil {
 				m = *listed
 			}
+			listed, before := m, party.Config
 			if err := details.apply(&m, &party.Config); err != nil {
 				return err
 			}
+			party.Config.NoteMove(before, &listed, &m)
 			e, err := party.Rotate(p.Founding.Name, m)
 			if err != nil {
 				return err
@@ -120,6 +130,7 @@ the new ones by itself. A new address or region.json takes a restart.`,
 		},
 	}
 	cmd.Flags().SortFlags = false
+	cmd.Flags().StringVar(&regionFile, "region", "", "enrol the region in this `file`, which is to replace DIR/region.json after the amendment")
 	details.add(cmd.Flags())
 	report.addFlag(cmd.Flags())
 	return cmd
