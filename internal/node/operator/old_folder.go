@@ -23,9 +23,18 @@ func (in *Inputs) MayHaveSealed(last func() uint64) {
 	in.inDoubt = last
 }
 
+// MayHaveBid gives the agent's way to tell the open interval, if a replica says that an earlier run has bid in it. That is the only sign of
+// a seal in a pool that runs on demand. It is one replica's word, so it counts only against a disk that has lost inputs.
+func (in *Inputs) MayHaveBid(open func() uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.bidBefore = open
+}
+
 // checkUnsealed sees that no inputs are confirmed for an interval which is about to be saved with others.
 func (in *Inputs) checkUnsealed(interval uint64) error {
-	if interval > max(in.kept.Bid, in.committed) && interval <= in.inDoubt() {
+	doubted := interval <= in.inDoubt() || in.progress.Lost && interval == in.bidBefore()
+	if interval > max(in.kept.Bid, in.committed) && doubted {
 		return fmt.Errorf("%w; try again once it has caught up and the interval has an outcome", ErrUnsure)
 	}
 	return nil

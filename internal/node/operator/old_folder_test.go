@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The agent seals interval 2, and comes back with a copy of its folder from just before.
@@ -31,6 +32,15 @@ func TestAnOldFolderTakesNoInputsForAnIntervalThatItMayHaveSealed(t *testing.T) 
 	f.expect(f.Put(3, 0, load(1, 90)), nil)
 	f.Passed(2, 2, 2)
 	f.expect(f.Put(2, 0, load(1, 90)), ErrOpened)
+}
+
+func TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss(t *testing.T) {
+	f := newFixture(t)
+	f.MayHaveBid(func() uint64 { return 2 })
+	f.expect(f.Put(2, 0, load(1, 12)), nil)
+	f.Lose(signed.Revision{Version: 1, Count: 9})
+	f.expect(f.Put(2, 0, load(1, 90)), ErrUnsure)
+	f.expect(f.Put(3, 0, load(1, 90)), nil)
 }
 
 func TestInputsAreTakenAgainOnceTheIntervalHasPassedWithoutTheRegion(t *testing.T) {

@@ -255,3 +255,19 @@ func TestAReplicaThatHasYetToRefillItsDiskMakesNoMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaCanTellOfAnEarlierRunsBidOnlyUntilTheAgentHasRejoined(t *testing.T) {
+	b := started(t)
+	b.restart()
+	if b.send(1, &message.StatusToAgent{}); b.Status().BidBefore != 0 {
+		t.Fatal("no replica holds a report")
+	}
+	if b.send(1, &message.StatusToAgent{BornMs: 1}); b.Status().BidBefore != 1 {
+		t.Fatal("the agent has passed over its earlier bid")
+	}
+	b.restart()
+	b.admit()
+	if b.send(1, &message.StatusToAgent{BornMs: 1}); b.Status().BidBefore != 0 {
+		t.Error("a liar could say so of every interval")
+	}
+}
