@@ -21,6 +21,15 @@ func (c *config) noteRefusal(v *voter, p vote) {
 	}
 }
 
+// noteLeft is what a voter stores when it adopts a lock on another outcome (Signer.adopt). The real one stores the last ballot
+// in which it signed for a refusal. Here it is the last in which it signed for anything, which only allows more runs.
+func (c *config) noteLeft(v *voter, p vote) {
+	moves := p.ballot() > v.lock.ballot() && p.outcome() != v.lock.outcome()
+	if c.retired != 0 && v.lock != 0 && moves {
+		v.refused = v.promised
+	}
+}
+
 // reaffirm has a replica that has committed a refusal sign and confirm it again, whatever it has promised (Replica.Reaffirm).
 func (c *config) reaffirm(s *state, v *voter, replica bool, p vote) bool {
 	if o := p.outcome(); c.retired == 0 || !replica || o.isDispatch() || s.committed&o.bit() == 0 && !c.is("REAFFIRM_ANYTHING") {

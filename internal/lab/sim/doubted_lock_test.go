@@ -47,7 +47,10 @@ func lockKeeperIn(p handPool) *lockKeeper {
 }
 
 // obtain has some witnesses sign a new refusal in a turn of the lockKeeper's. It returns a lock that has only their signatures.
-func (h *lockKeeper) obtain(witnesses ...*node) *signed.Lock {
+func (h *lockKeeper) obtain(witnesses ...*node) *signed.Lock { return h.obtainAgain(nil, witnesses...) }
+
+// obtainAgain is obtain, for the refusal of an earlier lock if there is one.
+func (h *lockKeeper) obtainAgain(earlier *signed.Lock, witnesses ...*node) *signed.Lock {
 	roster, liar := h.pool.Current(), h.replicas[2]
 	inForce, previous := h.outcomeAt(liar, 1).InForce()
 	turn := func() uint64 { return witnesses[0].replica.Snapshot().Turn }
@@ -60,11 +63,14 @@ func (h *lockKeeper) obtain(witnesses ...*node) *signed.Lock {
 			Header:  signed.Header{Roster: roster.Hash, Interval: 2, Previous: previous, Turn: turn(), Round: h.round, Leader: 3},
 			Refusal: &signed.Refusal{Roster: roster.Hash, First: 2, Last: 2, InForce: inForce, Previous: previous, Reason: fmt.Sprint("late ", h.round)},
 		}
+		if earlier != nil {
+			proposal.Refusal, proposal.Earlier = nil, earlier
+		}
 		proposal.Sign(liar.keys[0])
 		for _, n := range witnesses {
 			h.transmit(packet{From: liar.party, To: n.party, Message: proposal})
 		}
-		lock := &signed.Lock{Certificate: signed.Certificate{Header: proposal.Header}, Refusal: proposal.Refusal}
+		lock := &signed.Lock{Certificate: signed.Certificate{Header: proposal.Header}, Refusal: proposal.Outcome().Refusal}
 		h.idle(limits.LongGrace + 200*time.Millisecond)
 		for _, n := range witnesses {
 			if s := h.signatures[n.party]; s.Header == proposal.Header.Digest() {
@@ -279,5 +285,61 @@ func TestAgentsThatAdoptAnOlderLockAreReleasedByARefusalThatOneReplicaHasConfirm
 	h.idle(time.Second)
 	h.stop(h.replicas[2], true)
 	hiding = false
+	h.leave(h.agents...)
+}
+
+// Every lock is genuine. Replica 1 restarts, adopts the first, signs for its refusal again, and only then adopts the second.
+// Replica 2 confirms the third, which is on the first refusal, and which must release replica 1 after the keys have changed.
+func TestAReplicaThatAdoptsAnOlderLockIsReleasedByARefusalThatItHadSignedAgain(t *testing.T) {
+	t.Parallel()
+	h := newLockKeeper(t)
+	one, two := h.replicas[0], h.replicas[1]
+	first, second := h.obtain(one, two), h.obtain(one, two)
+	shown, anchored, listens := map[pool.Party]*signed.Lock{one.party: first}, false, false
+	quiet := h.hatch(func(pk packet) []packet {
+		switch m := pk.Message.(type) {
+		case *signed.Lock, *signed.Certificate, *signed.Proposal, *signed.Outcome, *message.Detour:
+			if !pk.From.IsReplica() || pk.From.ID != 3 {
+				return nil
+			}
+		case *message.ReplicaStatus:
+			claim := *m
+			claim.Locked, claim.Anchored = signed.Ballot{}, m.Anchored && anchored
+			if l := shown[pk.To]; l != nil && pk.From == pool.Replica(3) {
+				if pk.To == two.party || !listens {
+					claim.Locked = l.Ballot()
+				}
+				return append(carrying(pk, &claim), carrying(pk, l)...)
+			}
+			return carrying(pk, &claim)
+		}
+		return []packet{pk}
+	})
+	holds := func(n *node, l *signed.Lock) bool {
+		return h.within(3*time.Second, func() bool { return h.lockOf(n).Ballot() == l.Ballot() })
+	}
+	h.stop(one, false)
+	h.start(one)
+	if !holds(one, first) {
+		t.Fatal("replica 1 has not adopted the first lock")
+	}
+	listens = true
+	for try := 0; ; try++ {
+		if try == 20 {
+			t.Fatal("replica 2 confirms no lock")
+		}
+		if shown[two.party] = h.obtainAgain(first, one, two); holds(two, shown[two.party]) {
+			break
+		}
+	}
+	shown[one.party] = second
+	h.idle(2 * time.Second)
+	if anchored = true; !holds(one, second) {
+		t.Fatal("replica 1 has not adopted the second lock")
+	}
+	h.readmit(pool.Replica(3))
+	h.stop(h.replicas[2], true)
+	h.idle(3 * time.Second)
+	quiet()
 	h.leave(h.agents...)
 }

@@ -17,10 +17,10 @@ import (
 //
 // Such a certificate does not show that its intervals deserve to be refused. The replicas judge that anew: see replica/hearsay.go.
 
-const refusedKey = "refusals"
+const refusedKey, lastRefusalKey = "refusals", "last refusal"
 
-// refused holds the last refusal that the party has signed for while it was not locked on it. Only its ballot matters.
-// It is stored as a list because earlier programs kept every such refusal of the interval.
+// refused holds the last refusal that the party has signed for while it was not locked on it, or that it has since left: see adopt.
+// Only its ballot matters. It is stored as a list because earlier programs kept every such refusal of the interval.
 type refused struct {
 	interval uint64
 	list     []signedRefusal
@@ -85,14 +85,36 @@ func (s *Signer) credit(l *signed.Lock) *signed.Lock {
 	return l
 }
 
+// adopt takes up a lock that the party is shown as it starts, which may be nil. If that moves it to another outcome, the last
+// refusal that it signed for now counts, even if it was locked on that at the time. A voter that has confirmed a committed
+// outcome is never moved, and whatever it had signed before that is from no later ballot than it confirmed.
+func (s *Signer) adopt(l *signed.Lock, out *machine.Output) {
+	before := s.Lock()
+	s.voter.Adopt(s.credit(l), out)
+	if before != nil && !s.lockedOn(&before.Certificate.Header) {
+		s.countLastRefusal(out)
+	}
+}
+
+func (s *Signer) countLastRefusal(out *machine.Output) {
+	if s.lastRefusal.interval == s.interval() {
+		s.refused = s.lastRefusal
+		out.Put(refusedKey, &s.refused)
+	}
+}
+
 // signFinal makes the promises that go with signing a final round: see [Voter.Sign].
 func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.Output) error {
 	if err := s.voter.Sign(h, s.credit(earlier), out); err != nil {
 		return err
 	}
-	if h.Refuses && !s.lockedOn(h) {
-		s.refused = refused{h.Interval, []signedRefusal{{h.Update, h.Ballot()}}}
-		out.Put(refusedKey, &s.refused)
+	if !h.Refuses {
+		return nil
+	}
+	s.lastRefusal = refused{h.Interval, []signedRefusal{{h.Update, h.Ballot()}}}
+	out.Put(lastRefusalKey, &s.lastRefusal)
+	if !s.lockedOn(h) {
+		s.countLastRefusal(out)
 	}
 	return nil
 }

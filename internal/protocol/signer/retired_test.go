@@ -257,3 +257,40 @@ func TestALockByRetiredKeysMovesAnAgentOnlyFromALockThatItHasMerelyAdopted(t *te
 		}
 	}
 }
+
+func TestAVoterThatAdoptsAnotherOutcomeIsReleasedByWhatItSignedForTheOneThatItLeft(t *testing.T) {
+	for _, name := range []string{"it leaves a refusal", "it leaves a dispatch", "it stays with its refusal", "it is shown nothing"} {
+		b := ready(t)
+		left, shown := b.lockOfTheReplicas("a", 5), b.lockOfTheReplicas("b", 16)
+		switch name {
+		case "it leaves a dispatch":
+			left = b.lock()
+		case "it stays with its refusal":
+			shown = b.lockOfTheReplicas("a", 16)
+		case "it is shown nothing":
+			shown = nil
+		}
+		b.want(nil, b.confirm(left))
+		b.want(nil, b.putForward(left, 17))
+		b.restartAgent(nil)
+		b.restartAgent(shown)
+		since, later := b.lockOfTheReplicas("c", 17), b.lockOfTheReplicas("c", 18)
+		b.rekey()
+		b.restartAgent(nil)
+		b.want(ErrLocked, b.putForward(later, 1000))
+		if released := b.putForward(since, 1001) == nil; released != (name == "it leaves a refusal") {
+			t.Errorf("%s, and a lock by retired keys releases it: %t", name, released)
+		}
+	}
+}
+
+// A disk from an earlier program has no record of the last refusal, and an adoption must not wipe out what it does have.
+func TestAdoptingAnotherOutcomeLosesNoRefusalThatAnEarlierProgramStored(t *testing.T) {
+	b := ready(t)
+	b.want(nil, b.confirm(b.lockOfTheReplicas("a", 5)))
+	b.want(nil, b.putForward(b.lockOfTheReplicas("b", 6), 17))
+	delete(b.out.Store, lastRefusalKey)
+	if b.restartAgent(b.lockOfTheReplicas("c", 7)); !b.a.MayHaveSigned(b.lockOfTheReplicas("b", 17)) {
+		t.Error("the refusal is forgotten")
+	}
+}
