@@ -12,7 +12,7 @@
 
 Replica 2 could not simply have waited for the others when it was shown the whole refusal, because an honest sender's peers may since have stopped.
 
-[One way remains](bug-replica-left-behind-a-completed-refusal.md), if the pool goes on without replica 1 before the keys change.
+At first this left out [agents at which the refusal was completed](bug-refusal-completed-at-an-agent.md). [One way remains](bug-replica-left-behind-a-completed-refusal.md), if the pool goes on without replica 1 before the keys change.
 
 **Test.** `TestALiarThatCompletesARefusalAtOneReplicaAsKeysChangeCannotStopThePool`, `TestARefusalThatWasCompletedAtOneReplicaIsCommittedAgainWhicheverKeysChange` and `TestAReplicaSignsAgainOnlyForItsNewestOutcomeAndOnlyIfThatRestsOnRetiredKeys`.
 

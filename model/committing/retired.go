@@ -30,11 +30,14 @@ func (c *config) noteLeft(v *voter, p vote) {
 	}
 }
 
-// reaffirm has a replica that has committed a refusal sign and confirm it again, whatever it has promised (Replica.Reaffirm).
+// reaffirm has a voter that has committed a refusal sign and confirm it again, whatever it has promised (Reaffirm and Reconfirm).
 func (c *config) reaffirm(s *state, v *voter, replica bool, p vote) bool {
-	if o := p.outcome(); c.retired == 0 || !replica || o.isDispatch() || s.committed&o.bit() == 0 && !c.is("REAFFIRM_ANYTHING") {
+	if o := p.outcome(); c.retired == 0 || o.isDispatch() || s.committed&o.bit() == 0 && !c.is("REAFFIRM_ANYTHING") {
 		return false
 	}
-	v.signed, v.confirmed = v.signed|p.bit(), v.confirmed|p.bit()
+	v.signed |= p.bit()
+	if replica || c.receipted(c.receipts(s, p), p.outcome()) {
+		v.confirmed |= p.bit()
+	}
 	return true
 }

@@ -304,3 +304,68 @@ func TestALiarThatCompletesARefusalAtOneReplicaAndGoesOnWithoutTheOtherCannotSto
 	p.stop(p.replicas[2], true)
 	p.resumesWithoutTheLiar(heal, pool.Replica(1))
 }
+
+// Two agents of four are away. Replica 3 keeps its receipt for a refusal from the other replicas, and shows agent 1 all three.
+// The keys then change, and one agent returns, so the pool needs the vote of agent 1, which has closed that interval.
+func TestALiarThatCompletesARefusalAtOneAgentAsKeysChangeCannotStopThePool(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"and no more", "and at one replica", "and all restart", "and messages are lost"} {
+		t.Run(name, func(t *testing.T) {
+			p := newHandPool(t, 4)
+			p.reach(1, p.nodes...)
+			ahead, liar := p.agents[0], p.replicas[2]
+			p.stop(p.agents[2], false)
+			p.stop(p.agents[3], false)
+			var whole *signed.Outcome
+			heal := p.hatch(func(pk packet) []packet {
+				switch m := pk.Message.(type) {
+				case *signed.Outcome:
+					if pk.From == liar.party && m.Last() == 2 {
+						whole = p.signedByRetiredKeys(*m.Refusal, m.Ballot) // which are still in force
+					}
+					if pk.To != liar.party {
+						return nil
+					}
+				case *message.Records, *message.Detour, *message.Decision:
+					return nil
+				}
+				return []packet{pk}
+			})
+			if !p.within(2*time.Minute, func() bool { return whole != nil }) {
+				t.Fatal("the liar confirms no refusal")
+			}
+			p.idle(100 * time.Millisecond) // by when the others have confirmed it
+			decision := *ahead.agent.Status().Decision
+			decision.Latest, decision.InForce = whole, decision.Latest
+			p.input(ahead, ahead.process, func() { ahead.agent.Receive(p.clock(ahead), 3, &decision) })
+			if n := p.replicas[1]; name == "and at one replica" {
+				p.input(n, n.process, func() { n.replica.Receive(p.clock(n), liar.party, whole) })
+			}
+			p.stop(liar, true)
+			p.reach(2, ahead)
+			p.readmit(pool.Replica(1))
+			p.idle(3 * time.Second)
+			heal()
+			if name == "and all restart" {
+				for _, n := range []*node{ahead, p.replicas[0], p.replicas[1]} {
+					p.stop(n, false)
+					p.start(n)
+				}
+			}
+			seen := map[string]int{}
+			p.sever(func(pk packet) bool { // the first few of each kind, to that agent and from it
+				kind := fmt.Sprintf("%v %v %T", pk.From, pk.To, pk.Message)
+				seen[kind]++
+				return name == "and messages are lost" && (pk.From == ahead.party || pk.To == ahead.party) && seen[kind] <= 2
+			})
+			p.start(p.agents[2])
+			if !p.within(time.Minute, func() bool { return p.replicas[0].committed() >= 3 }) {
+				t.Error("a majority of the replicas and a quorum of the agents are up, and nothing is committed")
+			}
+			p.swapDisk(liar, EmptyDisk) // as when it is replaced
+			p.start(liar)
+			p.start(p.agents[3])
+			p.reach(p.replicas[0].committed()+2, p.nodes...)
+		})
+	}
+}

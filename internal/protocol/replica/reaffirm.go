@@ -2,12 +2,14 @@ package replica
 
 import (
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A liar can complete a refusal at one honest replica alone. If keys then change, the other voters cannot take that
 // replica's word, since it might have forged the receipts. So they commit it again under the new keys. The one that
 // has it shows it, is not waited for, and signs for it once more. To the others it is hearsay: see hearsay.go.
+// The same holds for a few agents that have it: see agent/reaffirm.go.
 
 // showDoubted sends a peer the newest outcome, if that is all it lacks and rests on retired keys.
 func (g *gossip) showDoubted(p *peer) {
@@ -16,19 +18,19 @@ func (g *gossip) showDoubted(p *peer) {
 	}
 }
 
-// noteClosed notes that a peer has shown the open interval as refused, by keys that are retired. That is hearsay too.
-func (r *Replica) noteClosed(p *peer, m message.Message) {
+// noteClosed notes that a voter has shown the open interval as refused, by keys that are retired. That is hearsay too.
+func (r *Replica) noteClosed(from pool.Party, m message.Message) {
 	o, is := m.(*signed.Outcome)
 	if is && o.RestsOnRetiredKeys(r.self.pool()) && r.mayBeHearsay(o) && o.VerifySummary(r.self.pool()) == nil {
-		r.it.hearsay[p.party] = hearsay{closed: o.Refusal, triedIn: r.it.hearsay[p.party].triedIn}
+		r.it.hearsay[from] = hearsay{closed: o.Refusal, triedIn: r.it.hearsay[from].triedIn}
 	}
 }
 
-// withoutClosed is a peer's progress, less its claim to have committed that refusal. A peer that has a lock of the next
+// withoutClosed is a voter's progress, less its claim to have committed that refusal. One that has a lock of the next
 // interval has gone on with the agents, and its claim stands. So it does for a replica that has lost its disk, which takes
-// the refusal from that peer.
-func (r *Replica) withoutClosed(p *peer, at signed.Progress) signed.Progress {
-	if f := r.it.hearsay[p.party].closed; f != nil && at.Committed == f.Last && at.Locked == (signed.Ballot{}) && r.barrier.founded {
+// the refusal from a peer that has it.
+func (r *Replica) withoutClosed(from pool.Party, at signed.Progress) signed.Progress {
+	if f := r.it.hearsay[from].closed; f != nil && at.Committed == f.Last && at.Locked == (signed.Ballot{}) && r.barrier.founded {
 		at.Committed = f.First - 1
 	}
 	return at

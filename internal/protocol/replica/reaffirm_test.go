@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -85,5 +86,18 @@ func TestALeaderPutsForwardARefusalThatOnePeerShowsAsCommitted(t *testing.T) {
 	b.leads(3)
 	if p := b.leads(6); p == nil || p.Header.Update != refusal.Digest() {
 		t.Errorf("in its second turn it proposes %v", p)
+	}
+}
+
+func TestAnAgentsClaimToHaveCommittedIsPassedOverOnceItHasShownADoubtedRefusal(t *testing.T) {
+	b := ready(t)
+	refusal, agent := b.p.Fork().RefuseWithoutAgents("late"), pool.Agent(1)
+	claim := &message.AgentStatus{Progress: signed.Progress{Version: 2, Committed: 1}}
+	b.amend(peer2)
+	if b.send(agent, claim); b.retransmitter.agentStatus(0).Committed != 1 {
+		t.Error("a claim is passed over with nothing shown")
+	}
+	if b.send(agent, refusal, claim); b.retransmitter.agentStatus(0).Committed != 0 || !b.it.hasHearsay() || b.ledger.Last() != 0 {
+		t.Error("the claim must be passed over, the refusal must not be taken, and reads must wait for the interval")
 	}
 }

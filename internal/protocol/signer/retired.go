@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -134,21 +135,15 @@ func (r *Replica) CatchUpATurn(out *machine.Output) {
 	}
 }
 
-// ErrNotReaffirmed keeps a replica from signing for anything else in an interval that it has committed.
+// ErrNotReaffirmed keeps a voter from signing for anything else in an interval that it has committed.
 const ErrNotReaffirmed Refusal = "that is not the newest outcome, or that outcome needs no new signatures"
 
 // Reaffirm countersigns a proposal of the replica's newest outcome, if that is a refusal that rests on retired keys. The other
 // voters may be unable to take its word for that, and must then commit it again. It needs no promise: the interval has
 // that outcome, and a signature for it can help no other.
 func (r *Replica) Reaffirm(h *signed.Header) (*signed.Countersignature, error) {
-	if err := r.mayReaffirm(h.Update, h.Roster); err != nil {
+	if err := r.maySignAgain(h); err != nil {
 		return nil, err
-	}
-	if !h.Proposes(r.latest) {
-		return nil, ErrNotReaffirmed
-	}
-	if h.Turn != r.turns.Turn() || !h.InTurn(r.roster()) {
-		return nil, ErrOtherTurn
 	}
 	return signed.Countersign(h.Digest(), r.self.ID, r.secret()), nil
 }
@@ -164,12 +159,48 @@ func (r *Replica) Reconfirm(o *signed.Outcome) (signed.Receipt, error) {
 	return signed.NewReceipt(o, r.self.ID, r.secret()), nil
 }
 
-func (r *Replica) mayReaffirm(digest, roster pool.Hash) error {
-	switch {
-	case r.latest == nil || !r.latest.RestsOnRetiredKeys(r.pool) || r.latest.Digest() != digest:
+// Reaffirm is [Replica.Reaffirm] for an agent, and returns its share of the certificate. The agent has forgotten which round
+// numbers it used in that interval, and need not know: nobody acts on a final round, and the interval has its outcome.
+func (a *Agent) Reaffirm(h *signed.Header) (bls.Share, error) {
+	if err := a.maySignAgain(h); err != nil {
+		return bls.Share{}, err
+	}
+	digest := h.Digest()
+	return a.secret().Round.Sign(digest[:]), nil
+}
+
+// Reconfirm is [Replica.Reconfirm] for an agent. It still votes only after a majority of the replicas: see [Agent.Confirm].
+func (a *Agent) Reconfirm(l *signed.Lock, receipts *signed.Receipts) (*signed.Confirmation, error) {
+	o := l.Outcome()
+	if err := a.mayReaffirm(o.Digest(), o.Voters); err != nil {
+		return nil, err
+	}
+	if receipts.Verify(a.pool, l) != nil {
+		return nil, ErrNoReceipts
+	}
+	digest := o.ConfirmationDigest()
+	return &signed.Confirmation{Digest: digest, Share: a.secret().Round.Sign(digest[:])}, nil
+}
+
+func (s *Signer) maySignAgain(h *signed.Header) error {
+	if err := s.mayReaffirm(h.Update, h.Roster); err != nil {
+		return err
+	}
+	if !h.Proposes(s.latest) {
 		return ErrNotReaffirmed
-	case roster != r.roster().Hash:
+	}
+	if h.Turn != s.turns.Turn() || !h.InTurn(s.roster()) {
+		return ErrOtherTurn
+	}
+	return nil
+}
+
+func (s *Signer) mayReaffirm(digest, roster pool.Hash) error {
+	switch {
+	case s.latest == nil || !s.latest.RestsOnRetiredKeys(s.pool) || s.latest.Digest() != digest:
+		return ErrNotReaffirmed
+	case roster != s.roster().Hash:
 		return ErrOtherRoster
 	}
-	return r.Ready()
+	return s.Ready()
 }

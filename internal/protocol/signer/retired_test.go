@@ -294,3 +294,21 @@ func TestAdoptingAnotherOutcomeLosesNoRefusalThatAnEarlierProgramStored(t *testi
 		t.Error("the refusal is forgotten")
 	}
 }
+
+func TestAnAgentSignsAgainOnlyForItsNewestOutcomeAndConfirmsThatAfterTheReplicas(t *testing.T) {
+	b := ready(t)
+	other, committed := b.p.NextRefusal(1, "another"), b.p.Fork().RefuseWithoutAgents("late")
+	asks := func(want error, o *signed.Outcome) {
+		t.Helper()
+		l := b.p.Lock(o, inTurn1(9))
+		b.want(want, errorOf(b.a.Reaffirm(&l.Certificate.Header)))
+		b.want(want, errorOf(b.a.Reconfirm(l, b.p.Receipts(l, 1, 2))))
+	}
+	b.a.Advance(committed)
+	asks(ErrNotReaffirmed, committed)
+	b.rekey()
+	asks(nil, committed)
+	asks(ErrNotReaffirmed, other)
+	l := b.p.Lock(committed, inTurn1(9))
+	b.want(ErrNoReceipts, errorOf(b.a.Reconfirm(l, b.p.Receipts(l, 1))))
+}

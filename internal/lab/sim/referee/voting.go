@@ -52,7 +52,10 @@ func showsEnough(r *pool.Roster, o *signed.Outcome) bool {
 // voting checks that each honest voter keeps the two rules of signer.Voter, and
 // that an agent signs rising round numbers and confirms only after the replicas. It takes several faults at once to
 // turn a broken rule into two outcomes, so this finds a mistake much sooner.
-type voting struct{ voters map[pool.Party]*voter }
+type voting struct {
+	voters map[pool.Party]*voter
+	closed map[pool.Party]*signed.Outcome // each agent's newest outcome
+}
 
 // A voter is what a party has promised since it last lost its disk.
 type voter struct {
@@ -60,7 +63,7 @@ type voter struct {
 	promised, lock *signed.Header
 }
 
-func newVoting() *voting { return &voting{map[pool.Party]*voter{}} }
+func newVoting() *voting { return &voting{map[pool.Party]*voter{}, map[pool.Party]*signed.Outcome{}} }
 
 func (c *voting) of(p pool.Party) *voter {
 	if c.voters[p] == nil {
@@ -73,7 +76,13 @@ func (c *voting) check(f *facts, observation any) error {
 	if started, ok := observation.(Started); ok && started.Forgetful {
 		delete(c.voters, started.Party)
 	}
+	if obeyed, ok := observation.(Obeyed); ok {
+		c.closed[obeyed.Agent] = obeyed.Decision.Latest
+	}
 	for _, v := range f.news.signed {
+		if c.reaffirms(f, v.voter, f.headers[v.header]) {
+			continue
+		}
 		if err := c.of(v.voter).sign(f, v.voter, f.headers[v.header]); err != nil {
 			return err
 		}
@@ -85,11 +94,21 @@ func (c *voting) check(f *facts, observation any) error {
 		if h := f.headers[v.header]; !v.voter.IsReplica() && !f.majority(f.roster(h.Roster), f.confirmers[confirmation(h.Roster, h.Ballot(), h.Update)]) {
 			return fmt.Errorf("%s confirmed interval %d before a majority of the replicas had", v.voter, h.Interval)
 		}
+		if c.reaffirms(f, v.voter, f.headers[v.header]) {
+			continue
+		}
 		if err := c.of(v.voter).confirm(f, v.voter, f.headers[v.header]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// reaffirms reports whether an agent votes for the very refusal that it has committed last, and which rests on retired keys.
+// That takes no promise and no unused round number.
+func (c *voting) reaffirms(f *facts, p pool.Party, h *signed.Header) bool {
+	o := c.closed[p]
+	return o != nil && o.RestsOnRetiredKeys(f.Pool()) && h.Proposes(o)
 }
 
 func (v *voter) sign(f *facts, p pool.Party, h *signed.Header) error {
