@@ -11,7 +11,7 @@ are given again. That covers a merger, a split, and equipment that comes back to
 
 The loss is found at the start on the new file, and not when the amendment arrives. Lists that a feed restated in between would have been for the old equipment.
 
-A second tester broke our first cure in three ways. A feed's usual whole lists ended the wait, so each new load and unit must now be named. A start on a file that was not yet enrolled kept the region out after the old file was back, so such a file leaves no mark.
+A second tester broke our first cure in three ways. A feed's usual whole lists ended the wait, so each new load and unit must now be named. A start on a file that was not yet enrolled kept the region out after the old file was back, so such a file leaves no mark on the disk. All lists are still awaited in that run, since the same tester then had an outage missed.
 And an upgrade had every region that had ever gained a bus sit out, which stopped the pool. An earlier program's store is now taken to have had what is enrolled.
 
 **Test.** `TestEquipmentThatIsTakenOverIsNotBidAtItsFilesFigures`, `TestABusThatIsTakenOverIsNotBidAtItsFilesLoad`, `TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad`, `TestAStartOnAFileThatIsNotYetEnrolledCostsNothingOnceTheOldOneIsBack` and `TestAnUpgradeAsksNothingForEquipmentThatWasTakenOverBeforeIt`.

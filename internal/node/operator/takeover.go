@@ -26,6 +26,8 @@ type holdings struct {
 	// These are those of them that have been taken over since the region last bid.
 	NewBuses []int `json:"new_buses,omitempty"`
 	NewGens  []int `json:"new_generators,omitempty"`
+
+	early bool // the file was not enrolled at the start, so every list is awaited though none counts as lost
 }
 
 // checkTakeover compares the region's file with that of the last start. To a new store all of it is new.
@@ -43,10 +45,14 @@ func (in *Inputs) checkTakeover(stored map[string][]byte) {
 	_ = json.Unmarshal(stored[equipmentKey], &was)
 	buses := in.gained(is.Buses, was.Buses, func(t *pool.Territory) []int { return t.Buses })
 	gens := in.gained(is.Gens, was.Gens, func(t *pool.Territory) []int { return t.Gens })
-	in.holdings = holdings{is.Buses, is.Gens, append(buses, was.NewBuses...), append(gens, was.NewGens...)}
+	in.holdings = holdings{Buses: is.Buses, Gens: is.Gens, NewBuses: append(buses, was.NewBuses...), NewGens: append(gens, was.NewGens...)}
 	change := in.holdings.change()
-	// A file that is not enrolled may yet give way to the old one, so it leaves no mark.
-	if bytes.Equal(change.Value, stored[equipmentKey]) || !slices.Equal(is.Buses, enrolled.Buses) || !slices.Equal(is.Gens, enrolled.Gens) {
+	if bytes.Equal(change.Value, stored[equipmentKey]) {
+		return
+	}
+	// A file that is not enrolled may yet give way to the old one, so it leaves no mark. The amendment may come in this run, though.
+	if !slices.Equal(is.Buses, enrolled.Buses) || !slices.Equal(is.Gens, enrolled.Gens) {
+		in.holdings.early = len(buses)+len(gens) > 0
 		return
 	}
 	if len(buses)+len(gens) > 0 {

@@ -70,7 +70,7 @@ func TestAStartOnAFileThatIsNotYetEnrolledCostsNothingOnceTheOldOneIsBack(t *tes
 	f := newFixture(t)
 	f.rules.Enrolments = []*pool.Member{enrolledWith()}
 	f.restartWith(5)
-	f.expectAwaited("offers") // the amendment may come while it runs
+	f.expectAwaited("loads", "offers") // the amendment may come while it runs
 	f.restartWith()
 	f.expectAwaited()
 }
