@@ -1,0 +1,19 @@
+# Replicas that all restart can have a large region on a thin line left out
+
+**How it showed.** In the simulator, a large region was on a line of 1 Mbit/s, another agent claimed a phantom load, and all the replicas restarted in the middle of the rounds. The large region was then left out
+at 6 of 28 seeds, as one that "has not opened the interval".
+
+**Found by.** A developer, who ran an old test at other seeds.
+
+**Cause.** A large report is sent abridged, and a replica that has restarted lacks what it leaves out. So each asked for the whole report, which was 396 kB, and each was sent it at once. One copy takes 3.2 s,
+but three that share the line all arrive after 9.5 s, and the patience was over by then.
+
+**Fix.** Still open for five replicas. While one replica's first whole copy is on the line the agent sends no other, and that replica passes it on. A later copy holds up nobody, so a liar can make the others wait for
+only one copy in an interval, which it could already have had share the line with theirs. With three replicas the region stayed in at all of 36 seeds and moments.
+
+With five it is still left out in 4 runs of 12, as it was before. There the other four replicas' abridged copies share the line with the whole one. We did not hold those back too: a leader could then ask for a whole report that it does not need,
+and keep every witness waiting at the region's expense.
+
+**Test.** `TestReplicasThatAllRestartDoNotEachGetAWholeReportAtOnce`. `TestALargeRegionOnAThinLineStaysInWhenFiveReplicasAllRestart` is expected to fail.
+
+**Cost.** A replica that is turned away, and is not passed the report, must ask again.
