@@ -220,6 +220,9 @@ func TestAWitnessChecksEveryPartOfADraft(t *testing.T) {
 	pooltest.Expect(t, "with a malformed one", figures.CheckDraft(good.Draft, p.Pool, r, p.Latest().Head, []dispatch.Held{*malformed}, m), "needs one sane injection")
 	pooltest.EachSpoiled(t, good, func(rd round) error { return check(rd, m) }, []pooltest.Spoiler[round]{
 		{"all alike", func(rd round) { rd.Draft.Boundaries[2].RelaxationMW += 0.001 }},
+		{"all alike", func(rd round) {
+			rd.Draft.Boundaries[2].RelaxationMW = model.SteppedRelaxationMW(rd.Draft.Head.Interval, 3) // which would do for all
+		}},
 		{"at region 3", func(rd round) { rd.Draft.Boundaries[2].Angles = nil }},
 		{"not held", func(rd round) { rd.Draft.Parts[2].Outputs.CostPerH = 1 }},
 		{"does not limit", func(rd round) { pooltest.PriceLine(&rd.Draft.Boundaries[2], 7, 1) }},

@@ -23,6 +23,10 @@ func TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere(t *testing.T) {
 		over(model.PairSum, 40, 10, 2, 4), // another's line, after the loss of a tie
 		over(model.InterfaceSum, 4, 1, 9, 5),
 		over(model.InterfaceSum, 5, 1, 9, 0),
+		over(model.RatingSum, 12, -1, 7, 0), // it is full, but not over
+	}
+	if parts := ListedElsewhere(b); len(parts) != 2 {
+		t.Errorf("%d regions are said to list its overloads", len(parts))
 	}
 	want := []Violation{
 		{Kind: Overload, Branch: 11, MW: 2, Price: 500, Region: 2},
