@@ -52,7 +52,7 @@ func (w *whole) checkRounding() error {
 		}
 	}
 	limits := slices.Concat(w.bounded, w.boundedPairs())
-	for _, change := range []sparse.Vector{change, w.change(w.balancedAtFirstBuses(roundingMW))} {
+	for _, change := range []sparse.Vector{change, w.balancedAtFirstBuses(roundingMW)} {
 		if unfit := w.checkOverloads(limits, change); unfit != nil {
 			return unfit
 		}
@@ -212,30 +212,40 @@ func (w *whole) isHeldLine(id, branch int) bool {
 // the island's root, but an ordinary power flow takes that one, and a capacitor can magnify the watts on their way between the two.
 //
 // It counts at least heldImbalanceMW. A region that passes now may be held later, when the imbalance is larger, and nobody can then leave it out.
-func (w *whole) balancedAtFirstBuses(roundedMW [][]float64) (roundingMW [][]float64) {
-	for _, mw := range roundedMW {
-		roundingMW = append(roundingMW, slices.Clone(mw))
-	}
+//
+// A held region's boundary buses count among the island's, or it could have another's bus taken for the first, merely by staying away. It returns the change of angles.
+func (w *whole) balancedAtFirstBuses(roundingMW [][]float64) sparse.Vector {
 	piece, firsts := sparse.Pieces(w.edges, w.size)
-	surplusMW, firstID, first := make([]float64, len(firsts)), make([]int, len(firsts)), make([]*float64, len(firsts))
+	surplusMW, firstID, first := make([]float64, len(firsts)), make([]int, len(firsts)), make([]int, len(firsts))
 	for island, root := range w.market.Roots {
 		surplusMW[piece[root]] -= w.problem.Value(w.imbalances[island])
 	}
-	for i := range roundingMW {
-		for at, mw := range roundingMW[i] {
-			k, id := piece[w.buses[i][at]], w.regions[i].Region.Network.Buses[at]
-			surplusMW[k] += mw
-			if first[k] == nil || id < firstID[k] {
-				first[k], firstID[k] = &roundingMW[i][at], id
+	change := sparse.NewVector(make([]float64, w.size), true)
+	add := func(bus, id int, mw float64) {
+		k := piece[bus]
+		change.Coarse[bus] += mw
+		surplusMW[k] += mw
+		if firstID[k] == 0 || id < firstID[k] {
+			first[k], firstID[k] = bus, id
+		}
+	}
+	for i, r := range w.regions {
+		if r == nil {
+			for at, id := range w.market.Equivalents[i].Buses {
+				add(w.market.Start[i]+at, id, 0)
 			}
 		}
-	}
-	for k, mw := range first {
-		if mw != nil {
-			*mw -= math.Copysign(max(math.Abs(surplusMW[k]), heldImbalanceMW), surplusMW[k])
+		for at, mw := range roundingMW[i] {
+			add(w.buses[i][at], r.Region.Network.Buses[at], mw)
 		}
 	}
-	return roundingMW
+	for k, bus := range first {
+		if firstID[k] != 0 {
+			change.Coarse[bus] -= math.Copysign(max(math.Abs(surplusMW[k]), heldImbalanceMW), surplusMW[k])
+		}
+	}
+	w.flow(change)
+	return change
 }
 
 // flow turns injections at the whole's buses into angles. It goes through each region's own factor and then the market's,
