@@ -255,3 +255,18 @@ func TestARegionThatWasOnceNearlyTooLateIsNotGivenUpOnLater(t *testing.T) {
 		t.Error("a new leader waits again for a region that is late")
 	}
 }
+
+func TestAReplicaIsAheadOfTheOthersOnlyWhileTheLastAnswerIsBarelyLate(t *testing.T) {
+	b := opened(4)
+	b.answer(1, timing.Patience-50*time.Millisecond)
+	b.OweSeal(slow, 2, true, b.now)
+	if b.wait(timing.AllowedDelay + 100*time.Millisecond); !b.out("seal") || !b.AheadOfOthers(b.now) {
+		t.Error("the leader would hand over before its successor has charged the agent anything")
+	}
+	if b.wait(limits.LongGrace); b.AheadOfOthers(b.now) {
+		t.Error("the leader still waits for the others")
+	}
+	if b = opened(3).wait(timing.Patience + 50*time.Millisecond); !b.out("") || b.AheadOfOthers(b.now) {
+		t.Error("the leader waits for the others, though the answer is long overdue")
+	}
+}

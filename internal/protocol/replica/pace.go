@@ -108,6 +108,8 @@ func (l *leader) nextRound() {
 	case !l.tooLateToBegin():
 		l.solve(inputs)
 	case !resumed && l.sameAbsent(last) && !l.allAnswered(last): // the last answers may yet make a dispatch
+	case it.register.AheadOfOthers(l.clock.Running):
+		l.news = true // so that it hands over once they have caught up
 	default:
 		l.yield()
 	}
