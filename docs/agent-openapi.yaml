@@ -48,6 +48,8 @@ paths:
         that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
         interval that has no `loads` of its own, so put `{}` or `"loads": []` if they have not changed.
+        In a pool that runs on demand, an interval opens as soon as the one before has its outcome and this one has any inputs at all.
+        So put all its lists in one request there. What comes later gets 409.
 
         An agent that has lost inputs which it confirmed or signed for sits out, and says so under `inputs.problem`. It waits for each list
         that its region can have, but for telemetry, and `inputs.awaited` names those that are still missing. A list counts once it

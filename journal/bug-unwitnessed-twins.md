@@ -19,7 +19,21 @@ Pairs then keep the 400 W. Checking the others finely would gain little, since t
 Limits that fill within a milliwatt of each other also remain their choice: only a witness can [repeat a central solve](bug-two-full-limits.md), and no agent sees both of two limits that are in different regions.
 In pools whose ratings undo their relaxations, they so moved a price in 9 of 500 intervals, for up to $5,437 an hour.
 
-**Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, and those in `coordinator/unwitnessed_test.go`. Two of those are expected to fail: `TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits` and `TestReplicasThatAllLieHaveNoChoiceOfPricesInACloseCall`.
+We later tried the fine check at every region that is present, by setting `Coarse` in `check.OpenBrief` only for a held one. The first open test then passes, and no honest region declined in 300 draws of a hostile region's
+figures, nor beside a held phase shift of up to 93 million MW. But the choice remains. With that check in place, replicas that let limits give way by five more steps moved the price between the same twins from $160 to -$50, and every agent sealed.
+So we did not keep it: alone it takes nothing from the liars, and 300 draws are too few to show that it refuses no honest interval. A whole cure needs three things, and the last two have not been built:
+
+- That fine check.
+- Shares that do not depend on the number of steps, or else a seal that holds the steps to the fewest which the stand-ins need. Either changes a rule that all parties share.
+- A fine check of the held region's own pairs, for which its stand-in must give flows that do not cancel.
+
+Even then such replicas choose whom to hold, which moves prices by far more, though for all to see.
+
+For close calls no finer tolerance is a cure. An agent must accept the honest answer as it is rounded, so it must allow some margin, and ratings can put two limits within any margin. The answers that price either limit then pass every check that a region can make.
+Only a party that sees both limits and repeats the solve to the bit can tell them apart. That is a witness, and here every witness lies. To make each agent one would show it every region's loads and offers, which the pool promises not to do.
+The other way is for agents to decline every close call. But to find one takes all the regions' answers too, and any two operators could then have every interval refused with their ratings.
+
+**Test.** `TestReplicasThatAllLieHaveNoChoiceAmongTwinCircuits`, and those in `coordinator/unwitnessed_test.go`. Three of those are expected to fail: `TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits`, `TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay` and `TestReplicasThatAllLieHaveNoChoiceOfPricesInACloseCall`.
 In 2,500 intervals of new pools of twin circuits, 500 of them under `admm`, replicas with no honest witness [moved no price](last-digits.md#what-one-leader-can-choose-in-dollars).
 
 No honest figure used over half of a new tolerance, in 6,000 wild central solves, 1,300 draws of a hostile region's figures, and 1,000 drawn days of six intervals.

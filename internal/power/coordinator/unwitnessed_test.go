@@ -72,6 +72,42 @@ func TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits(t *testin
 	}, twinsInARing(1))
 }
 
+// While a region is held, agents take any number of steps of relaxation that leaves its stand-in room. Each number draws the twins' shares anew.
+func TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay(t *testing.T) {
+	if openbug.Expect(t, `the price between the twins is`) {
+		return
+	}
+	priceWith := func(moreSteps float64) (price float64, sealed bool) {
+		p := newTestPool()
+		p.solve(t, twinsInARing(1))
+		p.absent = map[int]bool{4: true}
+		p.centrally().observe = func(iv *interval, u *model.Update) {
+			if u.Slices[0].Schedule == nil {
+				return
+			}
+			in := slices.Clone(iv.in)
+			in[3].StandIn = new(*in[3].StandIn)
+			in[3].StandIn.RelaxationMW += moreSteps * model.RelaxationStepMW
+			fake, err := SolverUnder(iv.leader.rules()).Solve(in)
+			if err != nil {
+				t.Fatal(err)
+			}
+			*u, p.observe = *fake, nil
+		}
+		iv, err := p.play(twinsInARing(1))
+		if err != nil {
+			return 0, false
+		}
+		return iv.dispatch.LMP[4], true
+	}
+	honest, _ := priceWith(0)
+	for steps := 1.0; steps < 10; steps++ {
+		if price, sealed := priceWith(steps); sealed && math.Abs(price-honest) > 0.01 {
+			t.Errorf("with %g more steps the price between the twins is $%.2f, and honestly $%.2f", steps, price, honest)
+		}
+	}
+}
+
 // The ratings of this pool undo their relaxations, so its twins fill closer together than an agent can measure.
 func TestReplicasThatAllLieHaveNoChoiceOfPricesInACloseCall(t *testing.T) {
 	if openbug.Expect(t, `a price moved over a cent in [1-9]`) {
