@@ -258,3 +258,15 @@ func TestACorrectionDoesNotRestateWhenTheListThatItBuiltOnIsTakenBack(t *testing
 		f.expectLoads(4, true)
 	}
 }
+
+func TestATypingErrorInTheRowInForceDoesNotGetInByItself(t *testing.T) {
+	f := newBounded(t)
+	f.expect(f.writeLoads("1,1,50\n99,1,50\n"), nil)
+	f.dispatch(1)
+	f.expect(f.writeLoads("1,1,60.0\n99,1,60\n"), ErrBeyondBound)
+	for interval := uint64(2); interval < 9; interval++ {
+		f.dispatch(interval)
+		f.Poll()
+	}
+	f.expectLoads(9, false, 50, 20)
+}

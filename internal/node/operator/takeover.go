@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/node/disk"
@@ -88,9 +89,11 @@ func (in *Inputs) unspoken(interval uint64) map[string]string {
 	if !in.holdings.tookOver() {
 		return nil
 	}
-	first, given, gateways := map[string]string{}, in.inForce(interval, in.given), gatewaysOf(in.base).LoadsMW
+	since := maps.Clone(in.given) // equipment that has come back may still have the inputs with which it left
+	maps.DeleteFunc(since, func(n uint64, _ given) bool { return n <= in.kept.Bid && n < interval })
+	first, given, gateways := map[string]string{}, in.inForce(interval, since), gatewaysOf(in.base).LoadsMW
 	for _, b := range slices.Backward(in.base.Buses) {
-		if _, isGateway := gateways[b.ID]; b.LoadMW != 0 && !isGateway && slices.Contains(in.holdings.NewBuses, b.ID) &&
+		if _, isGateway := gateways[b.ID]; !isGateway && slices.Contains(in.holdings.NewBuses, b.ID) &&
 			!slices.ContainsFunc(given.Loads, func(l grid.Load) bool { return l.Bus == b.ID }) {
 			first["loads"] = fmt.Sprint("bus ", b.ID)
 		}

@@ -97,7 +97,7 @@ func TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad(t *testing.T) {
 func TestABusThatIsTakenOverIsNotBidAtItsFilesLoad(t *testing.T) {
 	f := newFixture(t)
 	r, rules := testRegion(), f.configuredRules()
-	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50, LoadMW: 9}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
+	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
 	in, err := OpenInputs(r, rules, f.folder, f.disk)
 	if err != nil || !slices.Contains(in.Status().Awaited, "loads") {
 		t.Fatalf("it does not wait for its loads (%v)", err)
@@ -107,4 +107,17 @@ func TestABusThatIsTakenOverIsNotBidAtItsFilesLoad(t *testing.T) {
 	f.expectAwaited("loads")
 	f.expect(f.Put(1, 0, load(50, 12)), nil)
 	f.expectAwaited()
+}
+
+func TestAUnitThatComesBackIsNotBidAtTheOfferThatItLeftWith(t *testing.T) {
+	f := newFixture(t)
+	usual := grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 11}}, Offers: []grid.Offer{}}
+	f.restartWith(5)
+	f.expect(f.Put(1, 0, grid.Inputs{Loads: usual.Loads, Offers: []grid.Offer{{Gen: 5, MaxMW: 90}}}), nil)
+	f.dispatch(1)
+	f.restartWith()
+	f.dispatch(2)
+	f.restartWith(5)
+	f.expect(f.Put(3, 0, usual), nil)
+	f.expectAwaited("offers")
 }

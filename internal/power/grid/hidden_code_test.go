@@ -78,6 +78,7 @@ func TestCodeThatACaseNamesOnlyInAStringIsFound(t *testing.T) {
 		`disp 100'%'; mpc.bus(:,3) = 0;`:                   false,
 		`char 100'%'; mpc.bus(:,3) = 0;`:                   false,
 		`format long g, mpc.note = date; y = x.';`:         true,
+		"if'%', mpc.bus(:,3) = 0;\nend":                    false,
 		`mpc.baseMVA*=2;`:                                  false,
 		`mpc.baseMVA++;`:                                   false,
 		`warning off; if x, warning on; end`:               true,

@@ -117,6 +117,9 @@ func (a *allowance) isAmbiguous(before, t token) bool {
 	if t.text[0] == '"' {
 		return strings.HasSuffix(t.text, `\"`)
 	}
+	if t.transposes && isKeyword(before.text) {
+		return true
+	}
 	inList := len(a.brackets) > 0 && a.brackets[len(a.brackets)-1] != "("
 	if t.text[0] != '\'' || t.transposes || inList || t.afterComma || !t.afterSpace || before.text == "case" {
 		return false
