@@ -42,6 +42,13 @@ func (k *keys) reload() {
 	}
 }
 
+// expire has the next reload read the file, however recent the last one was.
+func (k *keys) expire() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.loaded = time.Time{}
+}
+
 // anyLink returns each of the party's TLS keys in turn, from the newest back.
 func (k *keys) anyLink(turn int) ed25519.PrivateKey {
 	links := slices.Clone(k.retired)

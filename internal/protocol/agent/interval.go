@@ -86,10 +86,13 @@ func (a *Agent) begin() {
 	a.sendReport(report, values)
 }
 
+// Unlisted ends the complaint of an agent that was built without the keys that the roster lists.
+const Unlisted = "lists none of this agent's keys"
+
 func (a *Agent) openRegion() (*model.Equivalent, *model.Report, error) {
 	roster := a.pool.Current()
 	if a.signer.Ready() == signer.ErrNoKey {
-		return nil, nil, fmt.Errorf("version %d of the pool lists none of this agent's keys", roster.Version)
+		return nil, nil, fmt.Errorf("version %d of the pool %s", roster.Version, Unlisted)
 	}
 	startsMW, err := a.startsMW()
 	if err != nil {
