@@ -10,4 +10,4 @@
 
 **Test.** `TestAReplicaThatRestartsBeforeItsMoveIsAmendedListensWhereItIsLookedFor`.
 
-**Cost.** A replica that was down for the amendment needs the new `pool.json` before it starts, or else one more restart. Earlier programs do not know the new field.
+**Cost.** At first this stranded [a replica that missed the amendment](bug-moved-replica-missed-its-amendment.md). Earlier programs do not know the new field.

@@ -45,7 +45,7 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 		return err
 	}
 	if listen != "" {
-		party.Config.Listen = listen
+		party.Config.Listen, party.NextListen = listen, ""
 	}
 	replica, err := node.StartReplica(cmd.Context(), party, log)
 	if err != nil {

@@ -60,7 +60,7 @@ func (f *nodeFlags) open(dir string) (*folder.Party, error) {
 	}
 	c := &party.Config
 	if f.api != "" {
-		c.API = f.api
+		c.API, party.NextAPI = f.api, ""
 	}
 	if (f.tlsCert == "") != (f.tlsKey == "") {
 		return nil, errors.New("give both --tls-cert and --tls-key, or neither")

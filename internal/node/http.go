@@ -46,6 +46,19 @@ func listen(address string) (net.Listener, error) {
 	return l, nil
 }
 
+// listenAlso listens at the place to which a replica is to move, or returns nil if there is no such other place.
+// It may belong to another machine, or overlap the present one, so a failure is only a warning.
+func listenAlso(next, present string, listen func(string) (net.Listener, error), log *slog.Logger) net.Listener {
+	if next == "" || next == present {
+		return nil
+	}
+	l, err := listen(next)
+	if err != nil {
+		log.Warn("this replica listens only where it did before its move; if the amendment has been made, run 'tieline pool confirm' with it and restart", "error", err.Error())
+	}
+	return l
+}
+
 // listenLoopback judges the address that it got, not the name that it asked for.
 func listenLoopback(address, remedy string) (net.Listener, error) {
 	l, err := listen(address)

@@ -73,6 +73,9 @@ func startReplica(ctx context.Context, party *folder.Party, log *slog.Logger, op
 	r.running.Go(r.run)
 	r.running.Go(r.scrub)
 	r.running.Go(func() { r.abort(r.serve(r.ctx, l, r.lobby)) })
+	if next := listenAlso(party.NextListen, party.Config.Listen, listen, r.log.Logger); next != nil {
+		r.running.Go(func() { r.abort(r.serve(r.ctx, next, r.lobby)) })
+	}
 	r.running.Go(func() { warmUp(r.Pool().Current()) })
 	return r, nil
 }
@@ -113,10 +116,18 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 // ServeAPI serves the public API where the config says, until the replica stops.
 func (r *Replica) ServeAPI(handler gate.Handler) error {
 	l, certificate, err := r.listenAPI(r.party)
-	if err == nil {
-		r.serveHTTP(r.port, l, certificate, handler, r.log.Logger)
+	if err != nil {
+		return err
 	}
-	return err
+	r.serveHTTP(r.port, l, certificate, handler, r.log.Logger)
+	safely := listen
+	if certificate == nil {
+		safely = func(address string) (net.Listener, error) { return listenLoopback(address, "set tls_cert and tls_key") }
+	}
+	if next := listenAlso(r.party.NextAPI, r.party.Config.API, safely, r.log.Logger); next != nil {
+		r.serveHTTP(r.port, next, certificate, handler, r.log.Logger)
+	}
+	return nil
 }
 
 // LoadTokens reads the tokens for the replica's API. Reload keeps them up to date.

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"net/http"
 	"os"
 	"testing"
 
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -48,4 +50,31 @@ func TestAnAgentWhoseNewKeysAreElsewhereReportsTrouble(t *testing.T) {
 	if troublesAtRotation(t, elsewhere) == 0 {
 		t.Error("it is left out, and has logged no error")
 	}
+}
+
+// Its own pool.json still lists its old places, but its peers dial the new ones.
+func TestAReplicaThatMissedTheAmendmentOfItsMoveRejoins(t *testing.T) {
+	p, self := runningPool(t), pool.Replica(3)
+	ports := must(launch.FreePorts(2))
+	t.Cleanup(ports.Release)
+	p.stop(self)
+	f, listed := p.party(self), p.replicas[1].Pool().Current().Member(self)
+	f.Config.Pool = folder.PoolFile
+	check(folder.SavePool(f.PoolPath(), p.replicas[1].Pool()))
+	f.Config.API = "127.0.0.1:0"
+	before, moved := f.Config, *listed
+	moved.Address, moved.API = ports.Addresses[0], "http://"+ports.Addresses[1]
+	f.Config.Listen, f.Config.API = ports.Addresses[0], ports.Addresses[1]
+	f.Config.NoteMove(before, listed, &moved)
+	p.enrol(moved, must(f.NewKeys()))
+	for region := 1; region <= testRegions; region++ {
+		p.until("an agent heard of the amendment", func() bool { return p.agents[region].nodes[0].pool.Load().Current().Version == 2 })
+	}
+	p.until("replica-2 heard of the amendment", func() bool { return p.replicas[2].Pool().Current().Version == 2 })
+
+	check(f.StayWhereListed())
+	p.startAs(f)
+	check(p.replicas[3].ServeAPI(tokenless{http.NotFoundHandler()}))
+	check(must(http.Get(moved.API)).Body.Close())
+	p.save(2)
 }

@@ -28,6 +28,7 @@ func (c *Config) NoteMove(before Config, listed, next *pool.Member) {
 }
 
 // StayWhereListed has a replica listen at its former places, if its pool.json still lists those. It changes no file.
+// The amendment may have been made without it, and then the others look for it at the new places, so it keeps those too.
 func (p *Party) StayWhereListed() error {
 	c := &p.Config
 	if len(c.WhileListed) == 0 {
@@ -38,6 +39,7 @@ func (p *Party) StayWhereListed() error {
 		return err
 	}
 	if m := known.Current().Member(c.Party); m != nil {
+		p.NextListen, p.NextAPI = c.Listen, c.API
 		c.Listen, c.API = cmp.Or(c.WhileListed[m.Address], c.Listen), cmp.Or(c.WhileListed[m.API], c.API)
 	}
 	return nil
