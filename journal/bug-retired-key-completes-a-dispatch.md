@@ -39,10 +39,10 @@ We weighed three other cures.
 The signer has `TestAnAgentConfirmsOnlyWhatAMajorityOfTheReplicasHaveByTheKeysInForce`, and the simulator's referee holds every run to the order. In [the formal model](../model/README.md) `late=1` holds, and breaks with the old order.
 The older checks have `TestADispatchThatARetiredKeyCompletedRepairsNoRefusal`, `TestARepairMustFitTheNextRecord` and `TestVerifyRejectsTwoOutcomesOfOneInterval`.
 
-**Cost.** Some intervals that were refused on time now stay unknown. That takes the loss of a quorum of the agents after their shares of the seal have left, and before their confirmations have: one round trip and a witness's check, in each interval.
+**Cost.** Some intervals that were refused on time now stay unknown. That takes the loss of a quorum of the agents after their shares of the seal have left, and before their confirmations have: one round trip and a witness's check, in each interval, and [up to 2 s more](bug-quorum-lost-between-seal-and-confirmation.md) if the agents fall silent while a slower one's share is on its way.
 The leader is then locked, so the replicas cannot refuse that interval or any later one until a quorum is back. The pool then saves the dispatch, or refuses the interval if only a minority had locked.
 A hostile agent can choose that moment, if so many others are away that the quorum needs it. It could already keep every interval from being saved.
-A leader that has not heard a quorum for 2 s gives no receipt, so a long check does not widen that. `TestAnIntervalWhoseAgentsAreCutOffAfterAReceiptWaitsForThem` shows the cost.
+A leader gives no receipt if it has not heard a quorum for 2 s, or if closed links leave it none, so a long check widens that no further. `TestAnIntervalWhoseAgentsAreCutOffAfterAReceiptWaitsForThem` shows the cost.
 
 A dispatch takes as many hops as before with three replicas, and one more with five. It waits for one more write to disk, since the leader's comes before the witnesses'. A refusal takes one or two more hops, between replicas or to the agents. None of these is an agent's answer, so the sum of the time limits stands.
 Each agent gets one more message from each replica, of 170 or 230 bytes. Earlier builds make no link with this one.

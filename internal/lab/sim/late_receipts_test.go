@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -256,6 +257,49 @@ func TestAnIntervalWhoseAgentsAreCutOffAfterAReceiptWaitsForThem(t *testing.T) {
 				t.Error("the dispatch is not saved")
 			}
 		})
+	}
+}
+
+// loseQuorumAfterSealing stops two agents of four once they have sealed interval 2, while a third's share is still on its way.
+// It reports whether the replicas then refuse that interval by themselves.
+func loseQuorumAfterSealing(t *testing.T, powerLoss bool) (refused bool) {
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	sealed, slow := map[pool.Party]bool{}, p.agents[3].party
+	heal := p.sever(func(pk packet) bool {
+		share, is := pk.Message.(*message.Share)
+		if is && share.Sealed && share.Header.Interval == 2 {
+			sealed[pk.From] = true
+			return pk.From == slow
+		}
+		return false
+	})
+	if !p.within(time.Minute, func() bool { return len(sealed) == len(p.agents) }) {
+		t.Fatal("interval 2 is not sealed")
+	}
+	p.idle(100 * time.Millisecond)
+	p.stop(p.agents[0], powerLoss)
+	p.stop(p.agents[1], powerLoss)
+	p.idle(100 * time.Millisecond)
+	heal()
+	return p.within(p.Settings.Deadline(), func() bool { return p.replicas[0].committed() >= 2 })
+}
+
+func TestAnIntervalIsRefusedIfItsQuorumHangsUpBeforeTheLastShareOfTheSeal(t *testing.T) {
+	t.Parallel()
+	if !loseQuorumAfterSealing(t, false) {
+		t.Error("every replica is up, and interval 2 stays unknown")
+	}
+}
+
+// The leader cannot yet know that the agents are gone, and gives its receipt.
+func TestAnIntervalIsRefusedThoughItsQuorumFallsSilentBetweenSealingAndConfirming(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `every replica is up, and interval 2 stays unknown`) {
+		return
+	}
+	if !loseQuorumAfterSealing(t, true) {
+		t.Error("every replica is up, and interval 2 stays unknown")
 	}
 }
 
