@@ -18,7 +18,7 @@
 
 The first form of this cure let a liar stop the pool in another way. One replica had confirmed a genuine refusal, and restarting agents were shown an older lock on a dispatch. They adopted that, and since the refusal was hearsay to them, nothing released them. So a lock by retired keys now also releases an agent that has only adopted its lock. By its own disk that agent has confirmed nothing, so the argument above does not rest on it.
 
-A replica that adopts an older lock could [still be left locked](bug-replica-adopts-an-older-lock.md), which took a further cure.
+A replica that adopts an older lock could [still be left locked](bug-replica-adopts-an-older-lock.md), which took a further cure. An agent that has confirmed another outcome [still can be](bug-agent-locked-on-what-was-never-committed.md), which is an open bug.
 
 It was not enough only to let the doubting replica sign, as we first meant to. Two honest replicas can each be shown another forged lock as they restart, and both would have adopted theirs.
 

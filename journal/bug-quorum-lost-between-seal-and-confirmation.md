@@ -12,6 +12,6 @@ Two cases remain. The agents may go so late that the leader cannot have heard of
 
 No safe cure exists for the first. A leader that has given its receipt cannot know whether a liar has used it to gather the agents' confirmations, in which case the dispatch is committed. A refusal would then give the interval two outcomes, which is [the bug that this order cures](bug-retired-key-completes-a-dispatch.md).
 
-**Test.** `TestAnIntervalIsRefusedIfItsQuorumHangsUpBeforeTheLastShareOfTheSeal` and `TestALeaderGivesNoFirstReceiptWhileClosedLinksLeaveItNoQuorum` show what is cured. `TestAnIntervalIsRefusedThoughItsQuorumFallsSilentBetweenSealingAndConfirming` is expected to fail.
+**Test.** `TestAnIntervalIsRefusedIfItsQuorumHangsUpBeforeTheLastShareOfTheSeal` and `TestALeaderGivesNoFirstReceiptWhileClosedLinksLeaveItNoQuorum` show what is cured, and the tester's pool with the slow agent now refuses both intervals, if the two are killed as soon as they have sealed. `TestAnIntervalIsRefusedThoughItsQuorumFallsSilentBetweenSealingAndConfirming` is expected to fail.
 
 **Cost.** If the leader alone loses its links to a third of the agents at that moment, the dispatch waits until it hears them again, or until the next leader takes over.

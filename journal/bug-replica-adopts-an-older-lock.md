@@ -8,7 +8,7 @@
 
 **Fix.** A voter now also stores the last refusal that it has signed for, whether locked on it or not. If it then adopts a lock on another outcome, that refusal counts as if it had not been locked when it signed. We first counted the last ballot in which it had signed for anything. That is as safe, but the signer's hostile caller showed that it vouched for ballots in which the voter had signed no refusal.
 
-*Why this covers every such order of events.* Suppose that a voter has signed for a refusal, and is now locked on another outcome from an earlier ballot. If it was not locked on that refusal when it signed, it stored the ballot then. Otherwise it has moved since. It cannot have confirmed the earlier ballot, so it adopted that, and counted the ballot then. Every replica signs a certificate by the replicas alone, so a genuine one releases every honest replica that has its disk.
+*Why this covers every such order of events.* Suppose that a voter has signed for a refusal, and is now locked on another outcome from an earlier ballot. If it was not locked on that refusal when it signed, it stored the ballot then. Otherwise it has moved since. It cannot have confirmed the earlier ballot, so it adopted that, and counted the ballot then. Every replica signs a certificate by the replicas alone, so a genuine one releases every honest replica that has its disk. An agent need not have signed it, and [may stay locked](bug-agent-locked-on-what-was-never-committed.md).
 
 *Why an interval still has one outcome.* Take a voter that confirms a committed outcome in some ballot. It had signed in no later one, so nothing that counted by then is later either. After that no genuine lock on another outcome is later than its own, and it heeds no forged one. So it never moves, and nothing more comes to count. The formal model has the rule, with `retired=1`, though only for three ballots.
 

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/protocol/vote"
 )
 
 // A lockKeeper is replica 3 while the agents are away. It helps with no refusal of interval 2, and keeps what the others sign for its own.
@@ -342,4 +344,114 @@ func TestAReplicaThatAdoptsAnOlderLockIsReleasedByARefusalThatItHadSignedAgain(t
 	h.idle(3 * time.Second)
 	quiet()
 	h.leave(h.agents...)
+}
+
+// Agent 1 confirms one refusal, and stops. The liar has the other agents certify another, and then has that certified again by
+// the replicas alone. Only this last lock is left when the keys change, and agent 1 returns while agent 4 is away.
+func TestAnAgentThatConfirmedWhatWasNeverCommittedIsReleasedAfterAChangeOfKeys(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `a majority of the replicas and a quorum of the agents are up, and nothing is committed`) {
+		return
+	}
+	h := newLockKeeper(t)
+	one, two, liar, roster := h.replicas[0], h.replicas[1], h.replicas[2], h.pool.Current()
+	shown, receipts, shares := map[pool.Party]*signed.Lock{}, []signed.Receipt(nil), map[int]*message.Share{}
+	quiet := h.hatch(func(pk packet) []packet { // nothing gets anywhere but what the liar sends
+		switch m := pk.Message.(type) {
+		case *signed.Outcome:
+			if pk.From == one.party && m.Last() == 2 {
+				receipts = m.Receipts
+			}
+			return nil
+		case *message.Share:
+			if m.Signed && m.Header.Leader == 3 {
+				shares[pk.From.ID] = m
+			}
+			return carrying(pk, &message.Share{Header: m.Header})
+		case *signed.Lock, *signed.Certificate, *signed.Proposal, *signed.Confirmation, *message.Detour:
+			return nil
+		case *message.StatusToAgent:
+			claim := *m
+			claim.Locked = signed.Ballot{}
+			return carrying(pk, &claim)
+		case *message.ReplicaStatus:
+			claim := *m
+			if claim.Locked = (signed.Ballot{}); pk.From == liar.party {
+				claim.Locked = shown[pk.To].Ballot()
+			}
+			return carrying(pk, &claim)
+		}
+		return []packet{pk}
+	})
+	h.start(h.agents[0])
+	h.idle(3 * time.Second)
+	confirms := func(n *node, l *signed.Lock, more ...message.Message) bool {
+		shown[n.party] = l
+		for _, m := range append([]message.Message{l}, more...) {
+			h.transmit(packet{From: liar.party, To: n.party, Message: m})
+		}
+		return h.within(500*time.Millisecond, func() bool { return h.lockOf(n).Ballot() == l.Ballot() })
+	}
+	manage := func(what string, try func() bool) {
+		for range 20 {
+			if try() {
+				return
+			}
+		}
+		t.Fatalf("the liar does not get %s", what)
+	}
+	manage("agent 1 to confirm", func() bool {
+		l := h.obtain(one, two)
+		if !confirms(one, l) {
+			return false
+		}
+		h.idle(20 * time.Millisecond)
+		list := append(slices.Clone(receipts), signed.NewReceipt(l.Outcome(), 3, liar.keys[0]))
+		return confirms(h.agents[0], l, &signed.Receipts{Digest: l.Outcome().ConfirmationDigest(), List: list})
+	})
+	h.stop(h.agents[0], false)
+	for _, n := range h.agents[1:] {
+		h.start(n)
+	}
+	h.idle(3 * time.Second)
+
+	other, round := *h.lockOf(one).Refusal, uint64(0)
+	other.Reason = "in other words"
+	var withAgents *signed.Lock
+	manage("the other agents to sign", func() bool {
+		before := two.replica.Snapshot().Turn
+		turn := func() uint64 { return two.replica.Snapshot().Turn }
+		h.within(time.Minute, func() bool { return turn() > before && signed.LeaderOf(roster, turn()) == 3 })
+		h.idle(50 * time.Millisecond)
+		for round = signed.RoundCeiling(turn(), 0); signed.SetAside(round); {
+			round--
+		}
+		proposal := &signed.Proposal{
+			Header: signed.Header{Roster: roster.Hash, Interval: 2, Previous: other.Previous, Turn: turn(), Round: round, Leader: 3}, Refusal: &other,
+		}
+		proposal.Sign(liar.keys[0])
+		for _, n := range append([]*node{two}, h.agents[1:]...) {
+			h.transmit(packet{From: liar.party, To: n.party, Message: proposal})
+		}
+		h.idle(limits.LongGrace + 200*time.Millisecond)
+		tally := vote.NewTally(roster, proposal.Header.Digest())
+		for region, s := range shares {
+			tally.Add(region-1, s.Share)
+		}
+		agents, _ := tally.Aggregate(map[int]bool{})
+		withAgents = &signed.Lock{Certificate: signed.Certificate{Header: proposal.Header, Agents: agents, Witnesses: []signed.Countersignature{h.signatures[two.party]}}, Refusal: &other}
+		return withAgents.Verify(h.pool) == nil
+	})
+	h.stop(h.agents[3], false)
+	h.idle(3 * time.Second)
+	h.round = round // which is certified
+	manage("both replicas to confirm", func() bool {
+		l := h.obtainAgain(withAgents, one, two)
+		return confirms(one, l) && confirms(two, l)
+	})
+	h.readmit(liar.party)
+	h.stop(liar, true)
+	h.idle(3 * time.Second)
+	quiet()
+	h.leave(h.agents[0])
 }
