@@ -41,5 +41,7 @@ The rest is paid only while a replica is away, slow or hostile:
 
 - A start or a request takes up to 0.15 s and two round trips more, and the other agents' write. At a start that runs alongside the wait for the replicas' probes.
 - Without a quorum of the agents, a request gets 503, and an agent that starts is not ready. No interval could be saved then anyway.
-- Each change costs every other agent two signature checks, a signature and a share of a write. If each of 400 agents makes one, each is sent about 100 kB by each replica, and sends it 30 kB.
+- Each change costs every other agent up to two signature checks, a signature and a share of a write. If each of 400 agents makes one, each is sent about 100 kB by each replica, and sends it 30 kB.
 - The whole pool then confirms about 60 requests a second in the long run, so among 400 busy desks each waits up to 7 s.
+
+As first written, this traffic [swamped a busy pool of 400 agents](bug-queries-swamp-the-pool.md). That file has the longer waits and the budget that a large pool now has.

@@ -22,7 +22,8 @@ type canvass struct {
 	query  *signed.Query
 	agreed bls.Bitmap                       // by index: the agents that have signed a reply
 	tried  [pool.MaxReplicas + 1]bls.Bitmap // the replies that each replica has brought since the query was last sent
-	due    time.Duration                    // when it is first sent
+	since  time.Duration                    // when it was made
+	sent   bool
 	retry  timer.Backoff
 }
 
@@ -44,6 +45,12 @@ func (a *Agent) review() {
 		n.kept = c.query.Note.Revision
 	}
 	n.canvass = nil
+	if c.sent && c.query.Version == roster.Version { // the replicas may still have it in line for some
+		for index := range roster.Agents {
+			c.agreed.Set(index)
+		}
+		a.ask(c)
+	}
 }
 
 // sendQuery asks the other agents what a replica has left unanswered for a while.
@@ -53,10 +60,40 @@ func (a *Agent) sendQuery() {
 		n.canvass = a.newCanvass()
 	}
 	c := n.canvass
-	if c == nil || a.clock.Running < c.due || !c.retry.Over(a.clock.Running) {
+	if c == nil || !c.sent && a.clock.Since(c.since) < a.queryWait() || !c.retry.Over(a.clock.Running) {
 		return
 	}
-	c.retry.Start(a.clock.Running, limits.NudgeAfter(len(roster.Agents)), limits.IdleHeartbeat)
+	longest := limits.IdleHeartbeat
+	if c.query.Note != nil { // no round waits for it
+		longest = max(longest, limits.QueryAgain(len(roster.Agents)))
+	}
+	c.retry.Start(a.clock.Running, limits.NudgeAfter(len(roster.Agents)), longest)
+	a.ask(c)
+}
+
+// queryWait is how long the last replica is given to answer. One that keeps its link and never answers is waited for only once.
+func (a *Agent) queryWait() time.Duration {
+	n, roster := &a.noted, a.pool.Current()
+	wait := limits.LinkedWait(len(roster.Agents), !n.cleared)
+	for _, m := range roster.Replicas {
+		if k := &n.keepers[m.Party.ID]; k.stored.Before(n.confirmed) { // it missed the last one too
+			return 0
+		} else if !k.met {
+			wait = limits.QueryWait(len(roster.Agents))
+		}
+	}
+	return wait
+}
+
+// asksSoon reports whether the wait is nearly over. Sending a query again needs no such haste.
+func (a *Agent) asksSoon() bool {
+	c := a.noted.canvass
+	return c != nil && !c.sent && a.clock.Since(c.since)+limits.Retry > a.queryWait()
+}
+
+func (a *Agent) ask(c *canvass) {
+	roster := a.pool.Current()
+	c.sent = true
 	ask := &message.Ask{Query: *c.query, Agreed: append(bls.Bitmap(nil), c.agreed...)}
 	for _, m := range roster.Replicas {
 		c.tried[m.Party.ID] = bls.NewBitmap(len(roster.Agents))
@@ -71,14 +108,10 @@ func (a *Agent) newCanvass() *canvass {
 	if n.cleared && !unkept {
 		return nil
 	}
-	met, wait := 0, limits.QueryWait(len(roster.Agents))
+	met := 0
 	for _, m := range roster.Replicas {
-		k := &n.keepers[m.Party.ID]
-		if k.met {
+		if n.keepers[m.Party.ID].met {
 			met++
-		}
-		if k.stored.Before(n.confirmed) { // it missed the last one too
-			wait = 0
 		}
 	}
 	own, member := roster.Index(a.self.ID)
@@ -96,7 +129,7 @@ func (a *Agent) newCanvass() *canvass {
 			return nil
 		}
 	}
-	c := &canvass{query: q, agreed: bls.NewBitmap(len(roster.Agents)), due: a.clock.Running + wait}
+	c := &canvass{query: q, agreed: bls.NewBitmap(len(roster.Agents)), since: a.clock.Running}
 	c.agreed.Set(own) // if its disk is old then it is one of the faults that two quorums allow for
 	return c
 }
@@ -119,7 +152,7 @@ func (a *Agent) onReplies(id int, m *message.Replies) {
 			if q.Lacks(n) && !n.Lapsed(a.pool) && a.takeLoss(n, "another agent") == nil {
 				return // or each of the others would show the same loss anew
 			}
-		} else if roster.Agents[index].Keys.Message.Verify(digest, reply.Signature) {
+		} else if c.agreed.Count() < roster.Quorum() && roster.Agents[index].Keys.Message.Verify(digest, reply.Signature) {
 			c.agreed.Set(index)
 		}
 	}

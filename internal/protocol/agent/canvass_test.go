@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -246,5 +247,42 @@ func TestTheNoteThatShowsALossConfirmsNothing(t *testing.T) {
 	b.send(2, stored)
 	if b.send(3, b.shown(1, 9)); disk.lost == nil || b.Status().Confirmed.Count != 0 {
 		t.Errorf("the losses are %v, and %v is confirmed", disk.lost, b.Status().Confirmed)
+	}
+}
+
+func TestAnAgentWithdrawsAQueryThatTheLastReplicaHasMadeNeedless(t *testing.T) {
+	b, _, q := withReplica3Away(t)
+	b.send(3, b.shown(1, 5))
+	if ask := sent[message.Ask](b); ask == nil || ask.Query.Serial != q.Serial || ask.Agreed.Count() != 4 {
+		t.Errorf("the agent sends %+v", ask)
+	}
+	if b.asks() != nil {
+		t.Error("the agent goes on asking")
+	}
+}
+
+// A replica that is busy and one that never answers look alike, until the second misses a note that is confirmed without it.
+func TestInALargePoolAReplicaThatHasALinkIsWaitedForButOnlyOnce(t *testing.T) {
+	b, disk := startedIn(t, pooltest.New(400, 3)), &told{newest: signed.Revision{Version: 1, Count: 5}}
+	b.revisions = disk
+	b.restart()
+	b.admit()
+	for id := 1; id <= 3; id++ {
+		b.send(id, b.shown(1, 5))
+	}
+	disk.newest.Count++
+	if b.send(1); b.asks() != nil || b.asks() != nil {
+		t.Fatal("the agent asks the others within 2 s")
+	}
+	q := b.asked()
+	for id := 1; id <= 2; id++ {
+		b.send(id, &message.Note{Signed: q.Note, Stored: true})
+	}
+	for keeper := 2; b.Status().Confirmed != disk.newest; keeper++ {
+		b.send(1, b.agree(q, keeper))
+	}
+	disk.newest.Count++
+	if b.send(1); sent[message.Ask](b) == nil {
+		t.Error("the agent waits for the silent replica again")
 	}
 }

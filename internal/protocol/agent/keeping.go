@@ -43,10 +43,12 @@ type replied struct {
 
 // A carrier is a replica, as it brings queries and takes replies.
 type carrier struct {
-	ration timer.Ration
-	owed   map[int]*signed.Reply // by region
-	lacks  bool                  // it may lack some of the notes
-	share  timer.Timer           // when it may next be sent them
+	ration  timer.Ration
+	checks  timer.Ration          // see mayWait
+	brought map[int]pool.Hash     // by region: the last query that it brought
+	owed    map[int]*signed.Reply // by region
+	lacks   bool                  // it may lack some of the notes
+	share   timer.Timer           // when it may next be sent them
 }
 
 // newKeeping passes over a note that cannot be read. To have lost it is a fault, which two quorums allow for.
@@ -58,7 +60,7 @@ func newKeeping(s *signer.Agent, clock *timer.Clock, out *machine.Output, stored
 		}
 	}
 	for id := range k.replicas {
-		k.replicas[id].owed = map[int]*signed.Reply{}
+		k.replicas[id].owed, k.replicas[id].brought = map[int]*signed.Reply{}, map[int]pool.Hash{}
 	}
 	return k
 }
@@ -72,8 +74,17 @@ func (k *keeping) onQueries(id int, m *message.Queries) error {
 			continue // it is sent again
 		}
 		if digest := q.Digest(roster); k.last[q.Region].query != digest {
-			if err := q.Verify(k.signer.Pool()); err != nil {
-				return err
+			again := c.brought[q.Region] == digest
+			if roster.Member(pool.Agent(q.Region)) != nil {
+				c.brought[q.Region] = digest
+			}
+			if !k.vouchedFor(q, digest) {
+				if !again && k.mayWait(c, q) {
+					continue
+				}
+				if err := q.Verify(k.signer.Pool()); err != nil {
+					return err
+				}
 			}
 			reply, err := k.reply(q)
 			if err != nil {
@@ -86,8 +97,30 @@ func (k *keeping) onQueries(id int, m *message.Queries) error {
 	return nil
 }
 
+// vouchedFor reports whether a majority of the replicas have brought a query. One of them is correct, and has checked
+// its two signatures, which would be most of the agent's work. Until it has rejoined, those replicas may be retired ones.
+func (k *keeping) vouchedFor(q *signed.Query, digest pool.Hash) bool {
+	roster, bringers := k.signer.Pool().Current(), 0
+	for _, m := range roster.Replicas {
+		if k.replicas[m.Party.ID].brought[q.Region] == digest {
+			bringers++
+		}
+	}
+	return bringers >= roster.Majority() && k.signer.Rejoined()
+}
+
+// mayWait reports whether a query is left for the other replicas to bring too, since the agent has checked many of late.
+// If none does, it is checked when it comes again.
+func (k *keeping) mayWait(c *carrier, q *signed.Query) bool {
+	agents := len(k.signer.Pool().Current().Agents)
+	return q.Note != nil && k.signer.Rejoined() && !c.checks.Take(k.clock.Running, limits.PerCheck(agents), limits.ChecksAtOnce)
+}
+
 func (k *keeping) reply(q *signed.Query) (*signed.Reply, error) {
 	held := k.notes[q.Region]
+	if held != nil && q.Lacks(held) && held.Verify(k.signer.Pool()) != nil {
+		held = nil // a majority of the replicas made it up, and it must not keep the region out once they are replaced
+	}
 	if held != nil && q.Lacks(held) {
 		return &signed.Reply{Region: q.Region, Keeper: k.signer.Party().ID, Serial: q.Serial, Lacked: held}, nil
 	}
@@ -113,6 +146,7 @@ func (k *keeping) followRoster() {
 	clear(k.last)
 	for id := range k.replicas {
 		clear(k.replicas[id].owed)
+		clear(k.replicas[id].brought)
 		k.linked(id)
 	}
 	for region, n := range k.notes {

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/timer"
 )
 
 // query is by a run of region 2's agent that found its disk at a count. If the run has counted further, it has a note of that.
@@ -159,4 +160,59 @@ func TestAnAgentForgetsTheNoteOfARegionThatHasLeft(t *testing.T) {
 	q := b.query(2, 0, 0)
 	q.Found = signed.Revision{}
 	b.expectReply(q, nil)
+}
+
+// busy returns an agent that replica 1 has had check as many queries as it will at once.
+func busy(t *testing.T) *bench {
+	b := ready(t)
+	b.keeping.replicas[1].checks = timer.Ration(time.Hour)
+	return b
+}
+
+func forged(q *signed.Query) *signed.Query {
+	q.Note.Signature[0]++
+	return q
+}
+
+func TestABusyAgentWaitsForAMajorityToBringAQueryButChecksOneThatComesAgain(t *testing.T) {
+	for _, second := range []int{1, 2} {
+		b := busy(t)
+		q := b.query(1, 5, 6)
+		if b.send(1, queries(q)); b.stored[keptKey(2)] != nil {
+			t.Fatal("the agent does not wait")
+		}
+		if b.send(second, queries(q)); b.stored[keptKey(2)] == nil {
+			t.Errorf("the agent does not keep the note once replica %d brings it", second)
+		}
+	}
+}
+
+func TestAMinorityOfTheReplicasCannotHaveAForgedNoteKept(t *testing.T) {
+	b := busy(t)
+	b.keeping.replicas[2].checks = timer.Ration(time.Hour)
+	b.send(2, queries(b.query(1, 5, 6)))
+	q := forged(b.query(1, 5, 6))
+	if b.send(1, queries(q), queries(q), queries(q)); !b.notes(machine.Rejected) || b.stored[keptKey(2)] != nil {
+		t.Error("one replica has passed for a majority")
+	}
+}
+
+func TestAnAgentThatHasYetToRejoinChecksEveryQueryItself(t *testing.T) {
+	b := started(t)
+	b.keeping.replicas[1].checks = timer.Ration(time.Hour)
+	for id := 1; id <= 3; id++ {
+		if b.send(id, queries(forged(b.query(1, 5, 6)))); !b.notes(machine.Rejected) || b.stored[keptKey(2)] != nil {
+			t.Fatal("the agent went by replicas that may be retired")
+		}
+	}
+}
+
+func TestANoteThatAMajorityOfTheReplicasMadeUpKeepsNoRegionOut(t *testing.T) {
+	b := busy(t)
+	q := forged(b.query(1, 5, 9))
+	b.send(1, queries(q))
+	if b.send(2, queries(q)); b.stored[keptKey(2)] == nil {
+		t.Fatal("the agent checks what a majority have brought")
+	}
+	b.expectReply(b.query(2, 5, 5), nil)
 }
