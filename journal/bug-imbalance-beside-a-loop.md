@@ -10,19 +10,18 @@ The judge takes them up at the island's first bus. If that bus is on the loop, t
 **Fix.** Still open in the two corners that are described last. The central solve now checks [every kind of limit](bug-imbalance-on-pairs-and-interfaces.md) with the first bus as the slack bus too, and leaves out the capacitor's owner if one is passed by 0.01 MW.
 A region whose lines magnify what is put in at its own first bus signs no ordinary round, so the interval ends in that solve.
 
-An absence used to widen the imbalance to 25 W, and a long chain of them to 500 W. Held outputs need only a little more room than the dispatch that left them had. So an absence now makes it 5.3 W, and each further one in a chain adds a quarter of a watt, up to 10 W.
-From there it takes 200,000 overlapping absences to reach 30 W. Nobody can leave out a region that is held, so the check always counts at least 10 W. Of 796 tuned grids in which a region was then held, 40 had a line over. Of 768, one does now.
+An absence widens the imbalance to 25 W, and a long chain of them to 500 W. The check counts that for the regions that are present. Nobody can leave out a region that is held, so it always counts at least 10 W.
+Of 796 tuned grids in which a region was then held, 40 had a line over. In a new draw of 173, two do.
 
-A round that an earlier program signed must still be judged by the wider imbalance, or its leader could be convicted. So the new relaxations are marked in their last digits. No witness follows a round without the mark, and no agent seals one.
+We also made an absence's imbalance 5.3 W, which left one of 768. That [set the shortage price on islands that were joined](bug-joined-islands-a-few-watts-short.md), with no capacitor anywhere, and so we undid it.
 
-Two corners are left. The first is a held region's line, if the imbalance has changed sign since that region was present, or if the line has filled since. We tried the check with both signs. It mended that one grid, left a region out of 63 more of 867, and still could not see a line that fills later.
+Two corners are left. The first is a held region's line, if the imbalance has grown or changed sign since that region was present, or if the line has filled since. We tried the check with both signs. It mended one grid, left a region out of 63 more of 867, and still could not see a line that fills later.
 The second is a power flow whose slack bus is neither ours nor the lowest-numbered, such as the judge's if a case's buses are out of order. We tried the check with every bus as the slack bus. Of 480 dispatches, 45 were wrong by some bus, and 19 of those by the first. That check left none wrong, but it left a region out of 56, most of which were right both by our rule and by the judge's.
 
 Outputs that balanced exactly would mend both. But the imbalance is what makes an island's price unique, and agents can hold replicas that all lie only to a milliwatt in each region, so it cannot be much smaller. Some unit would have to be published a few watts from its schedule, which we have not tried.
 
-**Test.** `TestAnIslandsLastWattsOverloadNoLineBesideACapacitorIfItsFirstBusTakesThemUp`, `TestTheWattsThatAnAbsenceAddsToAnIslandsImbalanceOverloadNoLineBesideACapacitor`, `TestARegionIsNotDispatchedWithALineThatTheImbalanceWillOverloadOnceItIsHeld`
-and `TestARoundWithAnEarlierProgramsImbalanceIsNeitherProofNorFollowed`. In `internal/power/model`, `TestAnAbsenceAddsOnlyAFewWattsToAnIslandsImbalance` and `TestEveryRelaxationOfAnEarlierProgramIsToldFromOurs`.
-`TestAnImbalanceThatChangesSignOverloadsNoLineOfAHeldRegion` and `TestAnIslandsLastWattsOverloadNoLineBesideACapacitorWhicheverBusTakesThemUp` are expected to fail.
+**Test.** `TestAnIslandsLastWattsOverloadNoLineBesideACapacitorIfItsFirstBusTakesThemUp`, `TestTheWattsThatAnAbsenceAddsToAnIslandsImbalanceOverloadNoLineBesideACapacitor` and `TestARegionIsNotDispatchedWithALineThatTheImbalanceWillOverloadOnceItIsHeld`.
+`TestTheWattsThatAnAbsenceAddsOverloadNoLineOfTheHeldRegion`, `TestAnImbalanceThatChangesSignOverloadsNoLineOfAHeldRegion` and `TestAnIslandsLastWattsOverloadNoLineBesideACapacitorWhicheverBusTakesThemUp` are expected to fail.
 
 **Cost.** The first check left a region out of 44 of 954 tuned grids, of which 37 had been wrong. The margin of 10 W leaves one out of 42 more of 812, of which 20 went wrong once a region was held. If that is a pool's first interval, it is refused. A region with such a line takes some twenty rounds, and its pool then discloses its data to the replicas.
-An island in which no unit can move has less room while a region is held. If two such islands are joined, or the stand-in is from before this change, it may list a shortage of a few watts, or be refused under hard limits. These are rules of format 2.
+While some region is absent, one whose lines magnify 400 times or more onto a full line may be left out too.

@@ -85,20 +85,3 @@ func restatedSums(in []model.Input, pairs []contingency.Pair, priceCap float64) 
 	}
 	return sums
 }
-
-// unmarked reports whether an update lets islands be out of balance as format 1 did, and the first builds of format 2. No witness follows one.
-func unmarked(u *model.Update) bool {
-	return u != nil && len(u.Slices) > 0 && model.Unmarked(u.Slices[0].RelaxationMW)
-}
-
-// withRelaxationOf returns the inputs with which to judge an update that may be such a one.
-func withRelaxationOf(u *model.Update, in []model.Input) []model.Input {
-	if !unmarked(u) {
-		return in
-	}
-	in = slices.Clone(in)
-	for i := range in {
-		in[i].Unmarked = true
-	}
-	return in
-}

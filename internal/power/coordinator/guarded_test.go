@@ -85,7 +85,9 @@ func TestALineThatMagnifiesTensOfThousandsOfTimesHasAShadowPriceThatGivesTheBusP
 // The pair's line magnifies an output tens of thousands of times, but its factor does not show that. The first
 // grid may be refused, since its island's last watts would break that pair.
 func TestAPairWithASmallFactorOnAResonantLineHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
-	if iv, err := newTestPool().play(tunedGrid(102796, 1e-5, true)); iv.results != nil && err != nil {
+	if iv, err := newTestPool().play(tunedGrid(102796, 1e-5, true)); iv.results == nil {
+		expectLastDecimals(t, err)
+	} else if err != nil {
 		t.Error(err)
 	}
 	for _, seed := range []uint64{172, 1650, 1721, 2493} {

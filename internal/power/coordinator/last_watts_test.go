@@ -62,9 +62,6 @@ func TestARegionWithTheFirstBusInsideItCannotHaveAnotherLeftOutByStayingAway(t *
 
 // Buses 5 to 7 are region 1's, and each feeds one of region 2's as an island. While region 1 is held, region 2 joins the three.
 func TestIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined(t *testing.T) {
-	if openbug.Expect(t, `bus \d+ is short by`) {
-		return
-	}
 	s := sketch{regions: []int{1, 2, 3, 4, 1, 1, 1, 2, 2, 2}, loadsMW: []float64{50, 50, 50, 50, 10, 10, 10, 20, 20, 20}}
 	for bus := 1; bus <= 7; bus++ {
 		s.gens = append(s.gens, grid.Gen{Bus: bus, C1: float64(20 + bus), C2: 0.02})

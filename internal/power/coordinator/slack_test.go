@@ -9,7 +9,6 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -92,7 +91,26 @@ func TestTheWattsThatAnAbsenceAddsToAnIslandsImbalanceOverloadNoLineBesideACapac
 	p, data := newTestPool(), tunedGrid(175, 1e-5, false)
 	before := p.solve(t, data)
 	p.absent = map[int]bool{data[len(data)-1].ID: true}
-	if mw := unlistedMW(t, data, p.solve(t, data), before); mw > 0.01 {
+	if iv, err := p.play(data); iv.results == nil {
+		expectLastDecimals(t, err)
+	} else if mw := unlistedMW(t, data, iv, before); mw > 0.01 {
+		t.Errorf("a branch is %.3g MW over, and that is not listed", mw)
+	}
+}
+
+// expectLastDecimals sees that there is no dispatch only because the last watts would have made it wrong.
+func expectLastDecimals(t *testing.T, err error) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), "last decimals") {
+		t.Errorf("there is no dispatch, because of %v", err)
+	}
+}
+
+func TestTheWattsThatAnAbsenceAddsOverloadNoLineOfTheHeldRegion(t *testing.T) {
+	if openbug.Expect(t, `a branch is 0\.02\d* MW over, and that is not listed`) {
+		return
+	}
+	if mw := heldMW(t, 706); mw > 0.01 {
 		t.Errorf("a branch is %.3g MW over, and that is not listed", mw)
 	}
 }
@@ -186,28 +204,6 @@ func TestNoTunedGridHasAPairBrokenByItsLastWattsOrAShadowPriceWithTooFewDecimals
 	}
 	if saved < 50 {
 		t.Errorf("only %d dispatches were saved", saved)
-	}
-}
-
-// Anyone may have kept a round that an earlier program signed while a region was absent.
-func TestARoundWithAnEarlierProgramsImbalanceIsNeitherProofNorFollowed(t *testing.T) {
-	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
-		data := farms(2, 1, false, 0, 0)
-		p.solve(t, data)
-		p.absent = map[int]bool{4: true}
-		iv := p.solve(t, data)
-		in := iv.inputs[iv.final-1]
-		earlier := slices.Clone(in)
-		for i := range earlier {
-			earlier[i].Unmarked = true
-		}
-		u, err := NewSolver(data[0].Penalties).Solve(earlier)
-		if err != nil || model.IslandRelaxationMW(u.Slices[0].RelaxationMW) < 25e-6 {
-			t.Fatalf("there is no such round: %v", err)
-		}
-		if verdict := NewSolver(data[0].Penalties).Check(in, u); verdict != check.Doubtful {
-			t.Errorf("the verdict is %v", verdict)
-		}
 	}
 }
 

@@ -53,10 +53,9 @@ const (
 // stopping rule, so they must give a little more than they did then, or the
 // next dispatch would be infeasible.
 const (
-	RelaxationStepMW  = 2.5e-4
-	MaxRelaxationMW   = 5e-3 // half of what a right answer allows
-	IslandShare       = 0.1  // of the relaxation, which is the most by which an island was ever let be out of balance
-	coarseIslandShare = 1e-3 // of a coarse step: see IslandRelaxationMW
+	RelaxationStepMW = 2.5e-4
+	MaxRelaxationMW  = 5e-3 // half of what a right answer allows
+	IslandShare      = 0.1  // of the relaxation, by which an island may be out of balance
 )
 
 // The steps of a long chain of overlapping absences: see SteppedRelaxationMW.
