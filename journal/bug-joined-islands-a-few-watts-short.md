@@ -10,6 +10,6 @@ Under hard limits, every interval was refused until region 1 was back.
 **Fix.** We undid that part of the cure, before any release had it. The bug that it mended takes a tuned capacitor, and puts a line some hundredths of a MW over. This one took no capacitor, and moved money or stopped the pool.
 The old bound has room for five such islands at the least, and not for any number. A whole cure would let an island's bound be the sum of the imbalances that its stand-ins were left with, which every agent on the island would have to check.
 
-**Test.** `TestIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined`.
+**Test.** `TestIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined`. `TestADozenIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined` is expected to fail.
 
 **Cost.** A held region's line can again be overloaded by an absence's watts, beside a capacitor.

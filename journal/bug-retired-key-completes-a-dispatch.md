@@ -16,7 +16,7 @@ It takes the agents' confirmations, and a majority of the replicas' keys of that
 
 While we checked the cure we found that a refusal could be completed in the same way. The agents confirmed one unheard, the replicas committed another that covered more intervals, and both verified.
 
-**Found by.** A reading of the cure for [forged locks](bug-keys-just-retired.md), and then the simulator.
+**Found by.** A reading of the cure for [forged locks](bug-keys-just-retired.md), and then the simulator. A tester later showed it on real processes.
 
 **Cause.** [The rule for retired keys](../docs/protocol.md#retired-keys) takes the agents' confirmation to show that an outcome is genuine. But the agents confirmed first, and the replicas alone could still overrule them with a refusal. Only the receipts then told the two outcomes apart, and a receipt can be made at any later time.
 
@@ -37,7 +37,7 @@ We weighed three other cures.
 
 **Test.** `TestARetiredKeyCannotSaveADispatchWhoseIntervalWasRefused` plays the first case and two in which the liar leads, against three readers. `TestARetiredKeyCannotCompleteASecondRefusalOfAnInterval` and `TestAClientTakesNoDispatchThatARetiredKeyCompletedBesideARefusal` fail without the cure too.
 The signer has `TestAnAgentConfirmsOnlyWhatAMajorityOfTheReplicasHaveByTheKeysInForce`, and the simulator's referee holds every run to the order. In [the formal model](../model/README.md) `late=1` holds, and breaks with the old order.
-The older checks have `TestADispatchThatARetiredKeyCompletedRepairsNoRefusal`, `TestARepairMustFitTheNextRecord` and `TestVerifyRejectsTwoOutcomesOfOneInterval`.
+`TestAClientTakesNoDispatchThatAnEarlierBuildConfirmedBesideARefusal` is expected to fail. The older checks have `TestADispatchThatARetiredKeyCompletedRepairsNoRefusal`, `TestARepairMustFitTheNextRecord` and `TestVerifyRejectsTwoOutcomesOfOneInterval`.
 
 **Cost.** Some intervals that were refused on time now stay unknown. That takes the loss of a quorum of the agents after their shares of the seal have left, and before their confirmations have: one round trip and a witness's check, in each interval, and [up to 2 s more](bug-quorum-lost-between-seal-and-confirmation.md) if the agents fall silent while a slower one's share is on its way.
 The leader is then locked, so the replicas cannot refuse that interval or any later one until a quorum is back. The pool then saves the dispatch, or refuses the interval if only a minority had locked.

@@ -5,46 +5,44 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 ## Open, or mended only in part
 
+- [A region could have another left out by staying away](bug-absence-moves-the-first-bus.md)
+- [An agent that confirmed what was never committed may not be released after a change of keys](bug-agent-locked-on-what-was-never-committed.md)
+- [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
-- [A region with a very sensitive line is left out for the central solve's own error](bug-central-solve-fails-on-a-sensitive-line.md)
-- [Code in a MATPOWER case was passed over unless it began its line](bug-code-hidden-in-a-case.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
-- [Thousands of equal amounts that are milliwatts from a whole watt are still all rounded the same way](bug-equal-amounts-near-a-whole-watt.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
+- [A witness turns down an honest leader's request for the central solve](bug-honest-request-doubted.md)
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
-- [An island's last watts overload a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
-- [In a star, a refusal without the agents can come after the deadline](bug-late-refusal-in-a-star.md)
+- [Islands that only a held region feeds were short once they are joined](bug-joined-islands-a-few-watts-short.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
-- [A forged lock on a refusal that only one replica signed stops the pool](bug-lock-that-one-replica-vouches-for.md)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
 - [A locked dispatch whose every copy is lost stops the pool for good](bug-lost-locked-dispatch.md)
+- [One capacitor magnifies an island's last watts in two stages](bug-magnified-in-two-stages.md)
 - [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
-- [A network that magnifies only a hundred times is turned away](bug-one-loop-counted-twice.md)
+- [On demand, an old folder can confirm inputs for an interval that it has bid](bug-on-demand-bid-forgotten.md)
 - [An outage beside a series capacitor was not guarded against, though it could have been](bug-outage-beside-a-capacitor-not-guarded.md)
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
-- [A member's bus kept its own load when it became a gateway](bug-own-bus-became-a-gateway.md)
-- [A priced pair lapses if its absent region's outage magnifies over ten thousand times](bug-priced-pair-beyond-ten-million.md)
+- [A priced pair lapses if its absent region's outage magnifies over a hundred thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
-- [A region that had been undispatched came back with no ramp limits](bug-ramp-lost-while-undispatched.md)
-- [A liar that completes a refusal at one replica, just as keys change, stops the pool](bug-refusal-completed-at-one-replica.md)
+- [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
 - [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
 - [The watts by which limits give way can move a price by more than a cent](bug-relaxed-prices.md)
-- [A retired key can complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
-- [Beside a series capacitor, the bus prices did not follow from the published shadow prices](bug-shadow-price-with-too-few-decimals.md)
+- [A replica that missed a refusal and what followed cannot catch up from one peer after keys change](bug-replica-left-behind-a-completed-refusal.md)
+- [A region is left out if its capacitor resonates with its boundary held](bug-resonance-with-the-boundary-held.md)
+- [A retired key could complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
-- [A replica on a snapshot, or a liar, can hide an agent's loss](bug-snapshot-hides-a-loss.md)
-- [In a star with the agents away, nothing is refused once a spoke has restarted](bug-spoke-restarts-in-a-star.md)
 - [The sum of the time limits does not hold for a large pool under N-1](bug-sum-omits-secure-central-solves.md)
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
 - [Replicas that all lie could choose between twin circuits under N-1](bug-unwitnessed-twins.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
+- [Replicas that all restart can have a large region on a thin line left out](bug-whole-reports-at-once.md)
 
 ## Mended
 
@@ -52,40 +50,53 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An absent region's priced pair held in one direction only](bug-absent-pairs-held-one-way.md)
 - [One region's absence took away the others' second chances](bug-absent-region-hurried-the-others.md)
 - [`?after=` did not tell a desk that its inputs were lost](bug-after-is-silent.md)
+- [`pool amend` gave up on the one replica that had adopted the amendment](bug-amend-gave-up-on-the-last-replica.md)
 - [`pool amend` reported failure for an amendment that the pool had adopted](bug-amend-reports-failure.md)
 - [`pool amend` reported failure when a peer's copy had reached a replica first](bug-amendment-came-from-a-peer-first.md)
+- [An amendment was confirmed when one replica alone held it](bug-amendment-confirmed-by-one-replica.md)
+- [An amendment that replaced two replicas left the clerk with no file for them](bug-amendment-that-replaces-a-majority.md)
 - [One agent could convict an honest leader of misstating a pair](bug-angles-from-afar.md)
+- [The audit passed a backup that could not be restored](bug-audit-passed-a-backup-with-no-state.md)
 - [An auditor was given no time for the lists that came with a stand-in](bug-audit-time-omitted-the-lists.md)
-- [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
 - [A liar of format 1 could make its bar lift with the upgrade](bug-bar-lifts-with-the-upgrade.md)
 - [An old folder that bid a sealed interval again was taken for whole](bug-bid-twice.md)
+- [A file of one line break cancelled every outage](bug-blank-file-cancelled-outages.md)
 - [Pairs in another region's name could pay for a line's overload](bug-borrowed-pairs.md)
 - [One broken line stopped the pool, and a broken link let a leader leave a region out](bug-broken-link.md)
 - [Capacitors that cancel at several buses made the N-1 factors wrong](bug-buses-that-all-cancel.md)
+- [A backup called a busy replica's state damaged](bug-busy-store-called-damaged.md)
 - [A neighbour could name the price of an absent region's imports](bug-captive-price.md)
 - [A central solve gave up on a cascade with nearly all its time left, and left out an honest region](bug-cascade-cut-short.md)
 - [An agent said `caught_up` while it lacked a dispatch that it had already shown](bug-caught-up-too-soon.md)
+- [A region with a very sensitive line was left out for the central solve's own error](bug-central-solve-fails-on-a-sensitive-line.md)
 - [The check of the promises did not see a round that came by a detour](bug-check-blind-to-detours.md)
 - [The client went on asking replicas that had been replaced](bug-client-asks-old-sites.md)
 - [Parties that started on an old time stayed stopped once their clocks were right](bug-clocks-that-stood-still.md)
 - [A folder that had been closed could still be locked](bug-closed-folder-still-locked.md)
+- [Code in a MATPOWER case was passed over unless it began its line](bug-code-hidden-in-a-case.md)
 - [Inputs that were confirmed while no replica was in reach could be lost unseen](bug-confirmed-alone-and-lost.md)
 - [An operator's console showed every congested tie as out of service](bug-congested-tie-shown-out-of-service.md)
 - [A convicted key could make every replica check proofs without end](bug-convicted-key-made-others-compute.md)
 - [A workload with coordinates could not be read with a region outside the pool](bug-coordinates-outside-the-pool.md)
 - [A correction of the past lost an accepted load](bug-corrected-past.md)
+- [A correction undid the request that had mended a loss](bug-correction-undid-a-restatement.md)
 - [One region could override its neighbours' limit on an interface, with nothing listed](bug-crossed-interface-limits.md)
 - [A cut file passed for whole if each bus had a row for a later interval](bug-cut-file-with-later-rows.md)
 - [A table that could not be finished looked whole over HTTP/1.0](bug-cut-table-looked-whole.md)
 - [One flipped bit in a backup went unseen, and cost every later record](bug-damaged-backup.md)
 - [`pool confirm` succeeded without mending a damaged `pool.json`](bug-damaged-pool-file.md)
 - [A decimal comma in a short RAW record was misread](bug-decimal-comma.md)
+- [A DELETE that named one list in its query deleted them all](bug-delete-ignored-its-query.md)
+- [One desk's DELETE took back the word of the feed of loads](bug-delete-took-anothers-word.md)
 - ["My region" showed inputs other than those that were dispatched](bug-detail-not-dispatched.md)
 - [A tangled disclosure took seconds to reject, and so stopped the pool](bug-disclosure-costly-to-factor.md)
 - [A disclosure of thousands of islands held a replica for most of a second](bug-disclosure-of-many-islands.md)
 - [Two builds that both said "format 2" took each other for liars](bug-drafts-of-one-format.md)
+- [Each new leader waited again for an agent that withheld its share of the seal](bug-each-leader-waits-again.md)
+- [A restart before an amendment dropped confirmed loads](bug-early-restart-dropped-a-load.md)
 - [A replica with an emptied disk hid an agent's loss](bug-emptied-replica-hid-a-loss.md)
 - [One replica could make a client check and keep proofs without end](bug-endless-list-of-proofs.md)
+- [Thousands of equal amounts that were milliwatts from a whole watt were still all rounded the same way](bug-equal-amounts-near-a-whole-watt.md)
 - [Equal amounts were all rounded the same way, which overloaded lines in silence](bug-equal-amounts-rounded-alike.md)
 - [A leader could erase a region's share of the seal, and have the region left out](bug-erased-seal-share.md)
 - [A node logged a step after it had sent its messages](bug-events-logged-after-their-effects.md)
@@ -94,8 +105,11 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The example verifier accepted a shortage that had been turned into a set point](bug-example-verifier-took-moved-figures.md)
 - [A failed central solve was blamed on an honest region, or on nobody](bug-failed-solve-blamed-on-the-oddest.md)
 - [An agent did not log that its disk had refused inputs](bug-failed-write-of-inputs-unlogged.md)
+- [An agent logged a false error when its keys were rotated](bug-false-error-at-a-rotation.md)
 - [Only one end of a tie held it to its emergency rating](bug-far-end-of-a-tie.md)
 - [An agent never read a file that `cp -p` had replaced](bug-file-overwritten-unseen.md)
+- [After one missed interval, good files were turned away for ever](bug-files-locked-out-after-a-gap.md)
+- [Files were not read again after an error that passed](bug-files-not-read-again.md)
 - [The rule against floods of pairs left out their victim](bug-flood-blamed-on-its-victim.md)
 - [A replica could make an honest one's messages wait behind its own](bug-flood-through-a-carrier.md)
 - [A lock that retired keys had forged got a feasible interval refused](bug-forged-lock-on-another-refusal.md)
@@ -110,22 +124,27 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A pool that was held to 150 rounds spent them on the central solve, and had the interval refused](bug-held-rounds-spent-on-the-central-solve.md)
 - [A pool with a short deadline hurried into a central solve that could not fit](bug-hurried-into-a-solve-that-could-not-fit.md)
 - [A pool that was short everywhere played idle rounds until its time ran out](bug-idle-rounds.md)
+- [An island's last watts overloaded a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
 - [After a lost disk an agent waited for lists that its region cannot have](bug-impossible-lists-awaited.md)
 - [An outage that could not be held to 0.01 MW was published as checked](bug-imprecise-outage-counted-as-checked.md)
 - [An incident's page named the company that had taken the liar's place](bug-incident-names-the-successor.md)
+- [A region bid equipment that it had taken over at the base case's figures](bug-inputs-stayed-with-the-former-owner.md)
 - [A stand-in limited an interface that had left the map](bug-interface-off-the-map.md)
 - [An amendment that redrew an interface left honest regions out for good](bug-interface-redrawn.md)
 - [Agents sealed a contingency that does not exist](bug-invented-contingency.md)
 - [Replica keys that had just been retired still counted, until the next outcome](bug-keys-just-retired.md)
 - [An old disk counted past a note that came late](bug-late-note-masked.md)
+- [In a star, a refusal without the agents could come after the deadline](bug-late-refusal-in-a-star.md)
 - [A late request was told that loads had been lost](bug-late-request-told-of-a-loss.md)
 - [An agent that had never run was told that it might have lost inputs](bug-late-starter-doubted.md)
+- [Word that nothing had changed got 204 after its interval had opened](bug-late-word-of-no-change.md)
 - [A leader's pace could spend a slow machine's allowance](bug-leaders-pace.md)
 - [The check of the promises excused failures that the promises do not](bug-lenient-check.md)
 - [A leader could keep an agent from showing a lie until the round was certified](bug-lie-behind-a-flood.md)
 - [A lie that arrived as its turn ended was named a round late](bug-lie-once-named-a-round-late.md)
 - [A line that was nearly a bridge had an honest neighbour left out](bug-line-that-is-nearly-a-bridge.md)
 - [Routine loads brought an agent back without its lost outages](bug-loads-alone-mend-a-loss.md)
+- [A forged lock on a refusal that only one replica signed stopped the pool](bug-lock-that-one-replica-vouches-for.md)
 - [An agent that pretended to audit had the interval refused](bug-long-audits-not-in-the-sum.md)
 - [Under hard limits, a long chain of overlapping absences had an interval refused](bug-long-chain-of-absences.md)
 - [A long schedule kept the agent from opening an interval, and from starting](bug-long-schedule.md)
@@ -136,9 +155,12 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A `market.json` that gave a price twice was read as the last](bug-market-key-given-twice.md)
 - [With negative loads, the mean price lay outside all prices](bug-mean-price.md)
 - [Members could disagree on a network outside the pool, and nobody was told](bug-members-differ-on-outside.md)
+- [A moved replica that missed its amendment never rejoined](bug-moved-replica-missed-its-amendment.md)
 - [An agent whose disk was full as the replicas' keys changed never recovered](bug-mute-links-after-a-full-disk.md)
 - [No alert fired for an undispatched region](bug-no-alert-for-an-undispatched-region.md)
+- [Word that no load had changed passed for the loads that were lost](bug-no-change-mended-a-loss.md)
 - [Once the pool hurried, a region had no time to read what others sent it](bug-no-time-to-read.md)
+- [A list that was `null` got 204, and called old loads fresh](bug-null-list-called-loads-fresh.md)
 - [Rows in an Octave block comment became branches](bug-octave-comment.md)
 - [An offer for a unit that is out of service was confirmed, and did nothing](bug-offer-for-dead-unit.md)
 - [An old disk passed for whole if the date of the inputs had stood still](bug-old-disk-same-date.md)
@@ -150,10 +172,12 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Old loads were published as fresh](bug-old-loads-called-fresh.md)
 - [After the upgrade, an honest agent's result of format 1 could convict it](bug-old-result-listed-anew.md)
 - [An honest leader's old rounds convicted it, once the rules had changed](bug-old-rounds-held-to-new-rules.md)
+- [A network that magnifies only a hundred times was turned away](bug-one-loop-counted-twice.md)
 - [An outside island behind an open tie brought the pool an import that nobody had scheduled](bug-outside-island-behind-an-open-tie.md)
 - [An agent bid a model of the outside that was not the enrolled one](bug-outside-model-not-enrolled.md)
 - [`tieline status` gave a crossed interface's overload twice](bug-overload-shown-twice.md)
 - [An interface whose limits cross was listed with more overload than any region suffered](bug-overstated-crossing.md)
+- [A member's bus kept its own load when it became a gateway](bug-own-bus-became-a-gateway.md)
 - [Retired keys could commit a refusal that only one replica had confirmed](bug-own-lock-vouches-for-retired-keys.md)
 - [A pair in a third region's name was checked by nobody](bug-ownerless-pair.md)
 - [A padded brief kept an agent computing for over a minute](bug-padded-brief-held-an-agent.md)
@@ -166,15 +190,25 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A forged proof crashed every replica and client that read it](bug-proof-panicked-its-readers.md)
 - [Witnesses rejected a true proof of infeasibility that weighed many pairs of one line](bug-proof-that-weighs-many-pairs.md)
 - [A proof of 5 MB took 5 GB to check, at every start](bug-proof-took-gigabytes.md)
+- [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [Two dispatches could be saved for one interval when regions joined or left](bug-quorums-of-two-rosters.md)
+- [A region that had been undispatched came back with no ramp limits](bug-ramp-lost-while-undispatched.md)
 - [A generator that changed owner was dispatched outside its ramp window](bug-ramp-lost-with-owner.md)
+- [An emptied replica was ready before it had its notes back](bug-ready-before-its-notes.md)
 - [A refusal came after the deadline](bug-refusal-after-the-deadline.md)
+- [A liar that completed a refusal at an agent, just as keys changed, stopped the pool](bug-refusal-completed-at-an-agent.md)
+- [A liar that completed a refusal at one replica, just as keys changed, stopped the pool](bug-refusal-completed-at-one-replica.md)
 - [A refusal that one replica of five had committed stopped the pool when keys changed](bug-refusal-held-by-one-replica.md)
 - [Agents that had restarted put off a refusal until long after the deadline](bug-refusal-put-off.md)
 - [The client waited half a minute for silent replicas before it gave a refusal](bug-refusal-waited-for-silent-replicas.md)
+- [A liar could make a replica's list of refusals grow without end](bug-refusals-without-a-bound.md)
 - [A row of a file passed to other equipment that had taken its number](bug-renumbered-rows.md)
+- [After a case got a new row, each unit ramped from another's set point](bug-renumbered-units-swapped-set-points.md)
+- [A replica that adopted an older lock was never released after a change of keys](bug-replica-adopts-an-older-lock.md)
 - [Agents that started during a leap of every clock took the running replicas with them](bug-replicas-followed-agents-into-a-leap.md)
 - [A port that had just been reserved could be in use](bug-reserved-port-held-by-a-child.md)
+- [A replica that restarted before its move was amended could not be reached](bug-restart-before-a-move.md)
+- [A restart before new equipment was amended left the region out](bug-restart-before-new-equipment.md)
 - [A plain restart made an agent forget that its inputs had been sent again](bug-restart-forgets-restatement.md)
 - [A restart reopened the inputs of a sealed interval](bug-restart-reopens-inputs.md)
 - [Retired keys could refuse saved intervals at a replica that had missed them](bug-retired-keys-refuse-what-was-missed.md)
@@ -185,15 +219,21 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A change of keys made running replicas wait for the agents, and `status` gave a false reason](bug-rotation-loses-the-anchor.md)
 - [Rounding in a region's own prices had a feasible interval refused](bug-rounded-pulls.md)
 - [Rounded outputs broke a limit beside a capacitor, and its honest region was left out](bug-rounding-beside-a-large-factor.md)
+- [With two disks lost, the runbook forbade the only way out](bug-runbook-forbade-the-second-rebuild.md)
+- [A second file for the coming interval was not held to the jump](bug-second-file-skipped-the-jump.md)
 - [Replicas went on serving a second history after the agents had returned with the first](bug-second-history-still-served.md)
 - [Restored replicas refused intervals that had been saved](bug-second-history.md)
+- [Beside a series capacitor, the bus prices did not follow from the published shadow prices](bug-shadow-price-with-too-few-decimals.md)
+- [An agent left out the overloads of its ties that start in a neighbour](bug-shared-overloads-left-out.md)
 - [A RAW phase shifter with its control off was given the wrong impedance](bug-shifter-held-at-one-angle.md)
 - [Drills with a deadline of 4 s had their first interval refused](bug-short-drills-crowded-out.md)
 - [`tieline export` printed a shorter table than was asked for, and succeeded](bug-short-export.md)
 - [At a deadline of 20 s, a region that was a second slow was left out](bug-slow-region-out-at-a-short-deadline.md)
 - [A slow region that restarted was left out](bug-slow-restart.md)
+- [A replica on a snapshot, or a liar, could hide an agent's loss](bug-snapshot-hides-a-loss.md)
 - [`tieline solve` saved a dispatch that overloaded a loop of cancelling lines](bug-solve-overloaded-a-loop-that-cancels.md)
 - [A leader could split one price among more pairs than a region may list](bug-split-price.md)
+- [In a star with the agents away, nothing was refused once a spoke had restarted](bug-spoke-restarts-in-a-star.md)
 - [A replica objected that the first leader had restarted, when it had not](bug-stale-status-deposed-a-leader.md)
 - [A very large stand-in was fetched again for every dispatch](bug-stand-in-fetched-for-every-dispatch.md)
 - [A stand-in could stop the pool once others opened a tie](bug-stand-in-tuned-to-the-bound-on-angles.md)
@@ -217,6 +257,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The client's tests of forks ordered the replicas by a sleep](bug-tests-of-forks-raced.md)
 - [A tie could be taken out of an interface](bug-tie-out-of-an-interface.md)
 - [Retired keys could sign a true refusal again, in the last turn](bug-true-refusal-in-a-false-turn.md)
+- [A true step in the files never got in while another desk spoke](bug-true-step-in-files-never-got-in.md)
 - [A leader could choose between two full limits that rounding cannot tell apart](bug-two-full-limits.md)
 - [Two loops with series capacitors, each within its bound, overloaded a line between them](bug-two-loops-that-multiply.md)
 - [Outages that were not guarded against were published as checked, or as splitting an island](bug-unchecked-outages-published-as-checked.md)
@@ -224,6 +265,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An undispatched region did not notice that it had lost its inputs](bug-undispatched-forgets.md)
 - [The overload of a tie or an interface could go unlisted](bug-unlisted-tie-overload.md)
 - [Auditors passed a curtailment for which the pool has no price](bug-unpriced-curtailment.md)
+- [Replaced disks kept a healthy region out while one replica was down](bug-unsure-replicas-kept-a-region-out.md)
 - [`tieline up` printed nothing once its replicas set `read_tokens`](bug-up-without-tokens.md)
 - [After an upgrade, an agent took its whole disk for an old one](bug-upgrade-taken-for-lost-inputs.md)
 - [A replica whose URL was listed twice counted as a majority](bug-url-listed-twice.md)

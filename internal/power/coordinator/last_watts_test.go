@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
@@ -61,17 +62,34 @@ func TestARegionWithTheFirstBusInsideItCannotHaveAnotherLeftOutByStayingAway(t *
 }
 
 // Buses 5 to 7 are region 1's, and each feeds one of region 2's as an island. While region 1 is held, region 2 joins the three.
-func TestIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined(t *testing.T) {
-	s := sketch{regions: []int{1, 2, 3, 4, 1, 1, 1, 2, 2, 2}, loadsMW: []float64{50, 50, 50, 50, 10, 10, 10, 20, 20, 20}}
-	for bus := 1; bus <= 7; bus++ {
-		s.gens = append(s.gens, grid.Gen{Bus: bus, C1: float64(20 + bus), C2: 0.02})
+func TestIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined(t *testing.T) { joinPockets(t, 3) }
+
+func TestADozenIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined(t *testing.T) {
+	if openbug.Expect(t, `bus \d+ is short by`) {
+		return
 	}
-	for _, ends := range [][2]int{{1, 2}, {2, 3}, {3, 4}, {4, 1}, {5, 8}, {6, 9}, {7, 10}, {8, 9}, {9, 10}} {
-		s.branches = append(s.branches, sketchedLine(ends[0], ends[1], 0.1, 0))
+	joinPockets(t, 12)
+}
+
+func joinPockets(t *testing.T, count int) {
+	s := sketch{regions: slices.Concat([]int{1, 2, 3, 4}, slices.Repeat([]int{1}, count), slices.Repeat([]int{2}, count)),
+		loadsMW: slices.Concat([]float64{50, 50, 50, 50}, slices.Repeat([]float64{10}, count), slices.Repeat([]float64{20}, count))}
+	for bus := 1; bus <= 4+count; bus++ {
+		s.gens = append(s.gens, grid.Gen{Bus: bus, C1: float64(20 + bus), C2: 0.02})
+		if bus <= 4 {
+			s.branches = append(s.branches, sketchedLine(bus, bus%4+1, 0.1, 0))
+		} else {
+			s.branches = append(s.branches, sketchedLine(bus, bus+count, 0.1, 0))
+		}
+	}
+	for bus := 5 + count; bus < 4+2*count; bus++ {
+		s.branches = append(s.branches, sketchedLine(bus, bus+1, 0.1, 0))
 	}
 	p := newTestPool()
 	for _, joined := range []bool{false, true} {
-		s.branches[7].InService, s.branches[8].InService = joined, joined
+		for i := 4 + count; i < len(s.branches); i++ {
+			s.branches[i].InService = joined
+		}
 		for _, v := range p.solve(t, s.split()).results[2].Outputs.Shortages {
 			t.Errorf("bus %d is short by %v MW, at a price of $5,000", v.Bus, v.MW)
 		}
