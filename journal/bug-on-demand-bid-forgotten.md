@@ -7,15 +7,16 @@ Had its lost run got as far as the seal, the dispatch could have been saved with
 
 **Cause.** A pool with a clock [shuts the interval in which an agent starts](bug-old-folder-takes-inputs.md). On demand there is no clock to say that one is open, so an agent took inputs as soon as it had caught up.
 
-**Fix.** Still open in part. A replica that lets an agent in already says whether it holds a report of that agent for the open interval. If any does, and the disk has lost inputs, that interval now gets 503 until it has an outcome.
+**Fix.** Still open in part. A replica that lets an agent in already says whether it holds a report of that agent for the open interval. If any does, and the disk has lost inputs, a change for that interval is stored and bid, but gets 503 until a certified round has had the new bid.
+Our first cure turned the change away. That left out every honest region whose disk was lost in an open interval, as our own drills and the check of the promises showed.
 A seal needs rounds that a majority of the replicas have checked, and the agent hears a majority. So it is told, unless each replica that is in both lies or has restarted since.
 
-That word cannot be checked. So it counts only before the agent has rejoined, and only after a loss. A liar can thereby keep out for one more interval a region that is sitting out anyway, and no other.
+That word cannot be checked. So it counts only before the agent has rejoined, and only after a loss. A liar can thereby only put off one 204.
 
 The whole cure is to shut the next interval after every loss, whatever the replicas say. We have not taken it. Inputs are what opens an interval on demand, so a pool in which most agents had lost theirs would wait
 until somebody opened one by hand, and so would any program that waits for each 204 before it feeds the next agent.
 
-**Test.** `TestAnOldFolderOnDemandTakesNoInputsForAnIntervalThatItsLostRunHasBid`, `TestAReplicaCanTellOfAnEarlierRunsBidOnlyUntilTheAgentHasRejoined` and `TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss`.
+**Test.** `TestARegionBidsTheIntervalThatItsLostRunHasBidBeforeItConfirmsItsInputs`, `TestAnOldFolderOnDemandTakesNoInputsForAnIntervalThatItsLostRunHasBid`, `TestAReplicaCanTellOfAnEarlierRunsBidOnlyUntilTheAgentHasRejoined` and `TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss`.
 `TestAnOldFolderOnDemandTakesNoInputsForAnIntervalWhoseBidOnlyAnAbsentReplicaKnowsOf` is expected to fail.
 
-**Cost.** Such a region sits out that interval, even if its inputs are sent again at once.
+**Cost.** Such a request waits for a round, and must be repeated if the region lacks other lists.

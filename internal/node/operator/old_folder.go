@@ -33,9 +33,17 @@ func (in *Inputs) MayHaveBid(open func() uint64) {
 
 // checkUnsealed sees that no inputs are confirmed for an interval which is about to be saved with others.
 func (in *Inputs) checkUnsealed(interval uint64) error {
-	doubted := interval <= in.inDoubt() || in.progress.Lost && interval == in.bidBefore()
-	if interval > max(in.kept.Bid, in.committed) && doubted {
+	if interval > max(in.kept.Bid, in.committed) && interval <= in.inDoubt() {
 		return fmt.Errorf("%w; try again once it has caught up and the interval has an outcome", ErrUnsure)
+	}
+	return nil
+}
+
+// checkNotBidBefore comes after a change has been stored. The region must bid it, or a lost disk would cost it the interval.
+// But it is not confirmed until a certified round has had that bid, since an earlier run's seal may still be on its way.
+func (in *Inputs) checkNotBidBefore(interval uint64) error {
+	if in.mending && interval == in.bidBefore() && interval > max(in.kept.Bid, in.committed) {
+		return fmt.Errorf("%w; the change is stored and will be bid, but it is not confirmed, so repeat it", ErrUnsure)
 	}
 	return nil
 }

@@ -43,6 +43,17 @@ func TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss(t *testing.T) 
 	f.expect(f.Put(3, 0, load(1, 90)), nil)
 }
 
+func TestARegionBidsTheIntervalThatItsLostRunHasBidBeforeItConfirmsItsInputs(t *testing.T) {
+	f := newFixture(t)
+	f.MayHaveBid(func() uint64 { return 2 })
+	f.Lose(signed.Revision{Version: 1, Count: 9})
+	f.expect(f.Put(2, 0, load(1, 90)), ErrUnsure)
+	f.expectLoads(2, true, 90, 20)
+	f.expect(f.Put(2, 0, load(1, 90)), ErrUnsure)
+	f.expect(f.KeepBid(), nil)
+	f.expect(f.Put(2, 0, load(1, 90)), nil)
+}
+
 func TestInputsAreTakenAgainOnceTheIntervalHasPassedWithoutTheRegion(t *testing.T) {
 	f := newFixture(t)
 	f.sealAndGoBack()
