@@ -24,4 +24,4 @@ Outputs that balanced exactly would mend both. But the imbalance is what makes a
 `TestTheWattsThatAnAbsenceAddsOverloadNoLineOfTheHeldRegion`, `TestAnImbalanceThatChangesSignOverloadsNoLineOfAHeldRegion` and `TestAnIslandsLastWattsOverloadNoLineBesideACapacitorWhicheverBusTakesThemUp` are expected to fail.
 
 **Cost.** The first check left a region out of 44 of 954 tuned grids, of which 37 had been wrong. The margin of 10 W leaves one out of 42 more of 812, of which 20 went wrong once a region was held. If that is a pool's first interval, it is refused. A region with such a line takes some twenty rounds, and its pool then discloses its data to the replicas.
-While some region is absent, one whose lines magnify 400 times or more onto a full line may be left out too.
+While some region is absent, one whose lines magnify 400 times or more onto a full line may be left out too, which `TestARegionWithACapacitorIsDispatchedThoughAnotherIsAbsent` shows as an expected failure.

@@ -156,7 +156,7 @@ Two scripts of the simulator have gained the lines in which a restarted agent [s
 
 ## Receipts first, notes at the agents, and their followers
 
-Testers who wrote none of these read each change. They found two that were weaker, and both have been made good.
+Testers who wrote none of these read each change. They found three that were weaker, and those have been made good.
 
 - **The tests of a retired key that completes a dispatch** pass now. They demand that what a reader believes is the ledger's outcome, and the client's gets its confirmations from real signers. Its old form stays as an expected failure, for what earlier builds confirmed.
 - **Script 07** no longer has a locked agent, since agents now lock later. That was weaker, so script 24 has two.
@@ -166,5 +166,5 @@ Testers who wrote none of these read each change. They found two that were weake
 - **The tests of an agent's notes** demand all the replicas, or a majority and a quorum of the agents. The harness of `internal/node` no longer counts a test's wait for its turn against the pool's deadline.
 - **Three tests of an agent's inputs** had pinned bugs: a late `{}` that got 204, a correction that replaced a whole list, and an empty list that restated the loads.
 - **Three tests of the MATPOWER reader** set the variables that their harmless lines use. The test of a gateway in an upgrade demands that the agent does not start, and not that it drops the load.
-- **Two tests of tuned capacitors** accept that a region is left out for its last decimals, where they demanded a right dispatch and were expected to fail. So those two grids went from a wrong answer to none. One accepted any reason at first, which was weaker.
+- **Two tests of tuned capacitors** accept that a region is left out for its last decimals, where they demanded a right dispatch and were expected to fail. So those two grids went from a wrong answer to none. One accepted any reason at first, which was weaker. The other is weaker too, so its old form stays as an expected failure.
 - **The test of a neighbour's rounding** takes its watts from twenty small regions, since one region no longer gives so many. Two tests of a region's gain clear its new list of capacitors.

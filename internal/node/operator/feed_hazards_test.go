@@ -223,14 +223,16 @@ func TestWhatRestatesNothingDoesNotComeToCountOnceItIsPruned(t *testing.T) {
 }
 
 func TestFilesThatAreJudgedBeforeTheAgentHasCaughtUpAreJudgedAgain(t *testing.T) {
-	f := newBounded(t)
-	f.expect(f.writeLoads("1,1,50\nend\n"), nil)
-	f.dispatch(1)
-	f.putFileBack("loads.csv", "interval,bus,mw\n3,1,51\nend\n")
-	f.restart()
-	f.Passed(2, 1, 1)
-	f.expect(f.poll(), nil)
-	f.expectLoads(3, true, 51, 20)
+	for _, standing := range []string{"", "1,2,20\n"} {
+		f := newBounded(t)
+		f.expect(f.writeLoads("1,1,50\nend\n"), nil)
+		f.dispatch(1)
+		f.putFileBack("loads.csv", "interval,bus,mw\n"+standing+"3,1,51\nend\n")
+		f.restart()
+		f.Passed(2, 1, 1)
+		f.expect(f.poll(), nil)
+		f.expectLoads(3, true, 51, 20)
+	}
 }
 
 func TestAFileThatWasTurnedAwayWidensNoJumpFromLoadsThatAreFresh(t *testing.T) {

@@ -98,6 +98,18 @@ func TestTheWattsThatAnAbsenceAddsToAnIslandsImbalanceOverloadNoLineBesideACapac
 	}
 }
 
+func TestARegionWithACapacitorIsDispatchedThoughAnotherIsAbsent(t *testing.T) {
+	if openbug.Expect(t, `honest region 1 would be left out`) {
+		return
+	}
+	p, data := newTestPool(), tunedGrid(175, 1e-5, false)
+	before := p.solve(t, data)
+	p.absent = map[int]bool{data[len(data)-1].ID: true}
+	if mw := unlistedMW(t, data, p.solve(t, data), before); mw > 0.01 {
+		t.Errorf("a branch is %.3g MW over, and that is not listed", mw)
+	}
+}
+
 // expectLastDecimals sees that there is no dispatch only because the last watts would have made it wrong.
 func expectLastDecimals(t *testing.T, err error) {
 	t.Helper()

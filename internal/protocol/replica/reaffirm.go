@@ -19,7 +19,11 @@ func (g *gossip) showDoubted(p *peer) {
 }
 
 // noteClosed notes that a voter has shown the open interval as refused, by keys that are retired. That is hearsay too.
+// An agent's is noted only once it can be counted as well. Otherwise a replica on an old disk would take every agent to be level with it.
 func (r *Replica) noteClosed(from pool.Party, m message.Message) {
+	if !from.IsReplica() && !r.barrier.knowsRetired() {
+		return
+	}
 	o, is := m.(*signed.Outcome)
 	if is && o.RestsOnRetiredKeys(r.self.pool()) && r.mayBeHearsay(o) && o.VerifySummary(r.self.pool()) == nil {
 		r.it.hearsay[from] = hearsay{closed: o.Refusal, triedIn: r.it.hearsay[from].triedIn}

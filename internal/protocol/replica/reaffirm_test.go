@@ -101,3 +101,14 @@ func TestAnAgentsClaimToHaveCommittedIsPassedOverOnceItHasShownADoubtedRefusal(t
 		t.Error("the claim must be passed over, the refusal must not be taken, and reads must wait for the interval")
 	}
 }
+
+// Its disk may be old. It does not yet count what the agents show, so it must not take them to be level with it either.
+func TestAnAgentsClaimStandsWhileTheReplicaCannotTellWhichKeysAreRetired(t *testing.T) {
+	b := started(t, Founded())
+	refusal := b.p.Fork().RefuseWithoutAgents("late")
+	b.amend(peer2)
+	b.send(pool.Agent(1), refusal, &message.AgentStatus{Progress: signed.Progress{Version: 2, Committed: 1}})
+	if b.retransmitter.agentStatus(0).Committed != 1 {
+		t.Error("the claim is passed over")
+	}
+}
