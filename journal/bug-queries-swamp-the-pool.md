@@ -20,6 +20,9 @@ everything later still. Each query was sent again every second to agents that al
 
 The work is bounded, but still grows with the square of the pool. One signature over a Merkle root for each batch would save the signing alone, since each asker must still check a quorum of them. We did not build that.
 
+That leaves a case open. A second tester ran 400 agents, each as its own process, on three cores. With one replica away and a request to each agent just before the opening, the interval was refused, where 8ea4c56f saved it in 14 s.
+We keep the queries, since the bug that they cure loses confirmed inputs. `TestOneRequestFromEachAgentCostsTheOthersLittleMoreThanAnInterval` is expected to fail.
+
 **Test.** `TestQueriesWithNotesCannotSwampAnOpenIntervalOrHoldUpAStart` counts what a replica of 400 agents sends. Also `TestAnAgentThatIsSlowToReplyIsSentAQueryAgainOnlyMuchLaterOrOnANewLink`, `TestAQueryThatIsSettledIsTakenOutOfLine`,
 `TestInALargePoolAReplicaThatHasALinkIsWaitedForButOnlyOnce` and `TestAMinorityOfTheReplicasCannotHaveAForgedNoteKept`.
 

@@ -28,6 +28,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
 - [A priced pair lapses if its absent region's outage magnifies over a hundred thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
+- [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
 - [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
@@ -165,6 +166,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An offer for a unit that is out of service was confirmed, and did nothing](bug-offer-for-dead-unit.md)
 - [An old disk passed for whole if the date of the inputs had stood still](bug-old-disk-same-date.md)
 - [Replicas that all started on old disks answered reads before an agent was heard](bug-old-disks-answer-before-an-agent-is-heard.md)
+- [Replicas on old disks passed over what every agent showed them](bug-old-disks-passed-over-the-agents.md)
 - [Replicas that all started on old disks refused saved intervals if the agents stayed away](bug-old-disks-refuse-without-the-agents.md)
 - [Old dispatches were shown with today's names](bug-old-dispatches-with-new-names.md)
 - [Restored files passed for the inputs that were lost](bug-old-files-restate.md)
@@ -190,7 +192,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A forged proof crashed every replica and client that read it](bug-proof-panicked-its-readers.md)
 - [Witnesses rejected a true proof of infeasibility that weighed many pairs of one line](bug-proof-that-weighs-many-pairs.md)
 - [A proof of 5 MB took 5 GB to check, at every start](bug-proof-took-gigabytes.md)
-- [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [Two dispatches could be saved for one interval when regions joined or left](bug-quorums-of-two-rosters.md)
 - [A region that had been undispatched came back with no ramp limits](bug-ramp-lost-while-undispatched.md)
 - [A generator that changed owner was dispatched outside its ramp window](bug-ramp-lost-with-owner.md)

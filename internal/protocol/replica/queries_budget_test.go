@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -90,5 +91,16 @@ func TestAQueryThatIsSettledIsTakenOutOfLine(t *testing.T) {
 	}
 	if queries, _ := b.passesOn(asks, 5*time.Second); queries != 0 {
 		t.Errorf("an agent is sent %d queries that nobody waits for", queries)
+	}
+}
+
+// An agent signs some ten times in an interval's rounds, and once for each query.
+func TestOneRequestFromEachAgentCostsTheOthersLittleMoreThanAnInterval(t *testing.T) {
+	if openbug.Expect(t, `must sign \d+ replies`) {
+		return
+	}
+	b, asks := crowded(t, -time.Minute)
+	if queries, _ := b.passesOn(asks, 7*time.Second); queries > 100 {
+		t.Errorf("each agent must sign %d replies", queries)
 	}
 }
