@@ -20,8 +20,8 @@ everything later still. Each query was sent again every second to agents that al
 
 The work is bounded, but still grows with the square of the pool. One signature over a Merkle root for each batch would save the signing alone, since each asker must still check a quorum of them. We did not build that.
 
-That leaves a case open. A second tester ran 400 agents, each as its own process, on three cores. The first interval was refused in 4 runs of 4, and 8ea4c56f saved it in 3 of 3.
-One of those runs had every replica up and no request, and its agents took 134 s of processor time in place of 35. The queries of 400 starts are our guess at the cause, which we have not traced. With 200 processes the two builds are level.
+That leaves a case open. A second tester ran 400 agents, each as its own process, on three cores, and restarted two at the opening. The first interval was refused in 4 runs of 4, and 8ea4c56f saved it in 3 of 3.
+One of those runs had every replica up and no request, and its agents took 134 s of processor time in place of 35. One run with no restarts was saved. The queries of those starts are our guess at the cause, which we have not traced. With 200 processes the two builds are level.
 We keep the queries, since the bug that they cure loses confirmed inputs. `TestOneRequestFromEachAgentCostsTheOthersLittleMoreThanAnInterval` is expected to fail.
 
 **Test.** `TestQueriesWithNotesCannotSwampAnOpenIntervalOrHoldUpAStart` counts what a replica of 400 agents sends. Also `TestAnAgentThatIsSlowToReplyIsSentAQueryAgainOnlyMuchLaterOrOnANewLink`, `TestAQueryThatIsSettledIsTakenOutOfLine`,

@@ -95,9 +95,14 @@ func TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad(t *testing.T) {
 }
 
 func TestABusThatIsTakenOverIsNotBidAtItsFilesLoad(t *testing.T) {
+	takeOverABus(t, 0)
+	takeOverABus(t, 9)
+}
+
+func takeOverABus(t *testing.T, loadMW float64) {
 	f := newFixture(t)
 	r, rules := testRegion(), f.configuredRules()
-	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
+	r.Buses, rules.Others = append(r.Buses, grid.Bus{ID: 50, LoadMW: loadMW}), []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
 	in, err := OpenInputs(r, rules, f.folder, f.disk)
 	if err != nil || !slices.Contains(in.Status().Awaited, "loads") {
 		t.Fatalf("it does not wait for its loads (%v)", err)
