@@ -271,8 +271,11 @@ func TestInALargePoolAReplicaThatHasALinkIsWaitedForButOnlyOnce(t *testing.T) {
 		b.send(id, b.shown(1, 5))
 	}
 	disk.newest.Count++
-	if b.send(1); b.asks() != nil || b.asks() != nil {
-		t.Fatal("the agent asks the others within 2 s")
+	b.send(1)
+	for range 2 {
+		if b.asks() != nil {
+			t.Fatal("the agent asks the others within 2 s")
+		}
 	}
 	q := b.asked()
 	for id := 1; id <= 2; id++ {
