@@ -17,12 +17,12 @@ def inputs_are_used(run):
     of its disk. An absent region keeps the date and the headroom that it last signed.
     """
     on_demand, parts = not run.pool.founding.settings["period_ms"], {d["digest"]: {r["region"]: r for r in d["regions"]} for d in run.dispatches}
-    in_time = {(i["party"], i["interval"]) for i in run.of("inputs") if on_demand or i["time_us"] < run.opened[i["interval"]]}
+    in_time = {(i["party"], i["interval"]) for i in run.of("inputs") if not on_demand and i["time_us"] < run.opened[i["interval"]]}
     for d in run.dispatches:
         n = d["interval"]
         for r in d["regions"]:
             where = f"region {r['region']} in interval {n}"
-            if r["region"] not in d["absent"] and (f"agent-{r['region']}", n) in in_time:
+            if r["region"] not in d["absent"] and (on_demand or (f"agent-{r['region']}", n) in in_time):
                 yield r["inputs"] == n, f"{where} bids the inputs of interval {r['inputs']}"
             elif r["region"] in d["absent"] and r["covered"]:
                 before = parts[d["previous"]][r["region"]]

@@ -64,6 +64,11 @@ paths:
         An agent cannot tell by itself whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
         outcome, nor for any that has opened, until it has caught up. In a pool that runs on demand it takes none until it has caught up.
         A request waits up to 20 s for the agent to catch up, and otherwise gets 503.
+
+        On demand, an earlier run may also have bid the next interval. If there is a sign of that, such as lost inputs, or a replica has not answered since the start,
+        inputs for that one interval are stored and bid, but only its outcome confirms them. The request waits for that within the same 20 s, unless the region still lacks lists,
+        and otherwise gets 503. So do not wait for its 204 before you send other lists, or feed other regions. If the dispatch may have been made from the earlier run's bid, a repeat
+        gets 409, and what was stored holds from the next interval on.
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}

@@ -17,4 +17,4 @@ showed it now passes.
 `TestAnOldFolderIsFoundEvenIfItHasOpenedTheSealedIntervalAgain` and `TestWhichIntervalsAnEarlierRunMayHaveSealed`.
 
 **Cost.** Inputs that come late cannot join the interval in which their agent started. On demand, an agent that reaches no majority of the replicas takes no
-inputs. One that has caught up must take them, or the interval would never open, so there it goes by [the replicas' word of an earlier bid](bug-on-demand-bid-forgotten.md).
+inputs. One that has caught up must take them, or the interval would never open, so there it [puts off their confirmation](bug-on-demand-bid-forgotten.md) if an earlier run may have bid.

@@ -71,12 +71,28 @@ func (p *testPool) expectSittingOut() {
 	}
 }
 
+// store gives region 4's agent a change, and waits for its note. It does not wait for the outcome of a contested interval.
+func (p *testPool) store(interval int, change grid.Inputs) {
+	n := p.agents[4].nodes[0]
+	check(unlessContested(n.inputs.Put(uint64(interval), 0, change)))
+	p.until("the pool had a note of the change", func() bool { return n.state().Confirmed == n.inputs.Newest() })
+}
+
+func unlessContested(err error) error {
+	if errors.Is(err, operator.ErrUnsure) && strings.Contains(err.Error(), "stored and will be bid") {
+		return nil
+	}
+	return err
+}
+
 // restate gives region 4's agent all its lists anew.
-func (p *testPool) restate(interval int) {
+func (p *testPool) restate(interval int) { p.store(interval, p.restated(interval)) }
+
+func (p *testPool) restated(interval int) grid.Inputs {
 	restated := p.workload.Inputs(4, interval)
 	restated.Curves, restated.Ramps, restated.Ratings, restated.Outages = []grid.OfferCurve{}, []grid.Ramp{}, []grid.Rating{}, []grid.Outage{}
 	restated.Loads, restated.Offers = p.workload.Regions(interval)[3].Restated().Loads, append([]grid.Offer{}, restated.Offers...)
-	check(p.operator(4).PutInputs(p.Context(), uint64(interval), restated))
+	return restated
 }
 
 // The copy is from after the last bid, and the desk of outages has no reason to speak again before the interval opens.
@@ -158,7 +174,7 @@ func TestAnOldFolderIsFoundIfTheSavedBidHasTheSameDateAsItsOwn(t *testing.T) {
 	p.stop(agent4)
 	withTheOtherBid()
 	p.expectSittingOut()
-	check(p.operator(4).PutInputs(t.Context(), 3, grid.Inputs{}))
+	p.store(3, grid.Inputs{})
 	if data, _ := p.agents[4].nodes[0].inputs.Open(3, true); data != nil {
 		t.Error("interval 3 is bid with the line in service, though interval 2 was saved with its outage")
 	}

@@ -23,29 +23,13 @@ func (in *Inputs) MayHaveSealed(last func() uint64) {
 	in.inDoubt = last
 }
 
-// MayHaveBid gives the agent's way to tell the open interval, if a replica says that an earlier run has bid in it. That is the only sign of
-// a seal in a pool that runs on demand. It is one replica's word, so it counts only against a disk that has lost inputs.
-func (in *Inputs) MayHaveBid(open func() uint64) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.bidBefore = open
-}
-
 // checkUnsealed sees that no inputs are confirmed for an interval which is about to be saved with others.
+// A change for an interval that has passed without the region would hold for that one too.
 func (in *Inputs) checkUnsealed(interval uint64) error {
-	if interval > max(in.kept.Bid, in.committed) && interval <= in.inDoubt() {
+	if interval > max(in.kept.Bid, in.covered) && max(interval, in.committed+1) <= in.inDoubt() {
 		return fmt.Errorf("%w; try again once it has caught up and the interval has an outcome", ErrUnsure)
 	}
-	return nil
-}
-
-// checkNotBidBefore comes after a change has been stored. The region must bid it, or a lost disk would cost it the interval.
-// But it is not confirmed until a certified round has had that bid, since an earlier run's seal may still be on its way.
-func (in *Inputs) checkNotBidBefore(interval uint64) error {
-	if in.mending && interval == in.bidBefore() && interval > max(in.kept.Bid, in.committed) {
-		return fmt.Errorf("%w; the change is stored and will be bid, but it is not confirmed, so repeat it", ErrUnsure)
-	}
-	return nil
+	return in.checkNotOutbid(interval)
 }
 
 // spokenFor names the lists that a request states. One that states none says that the loads have not changed.

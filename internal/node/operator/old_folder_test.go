@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // The agent seals interval 2, and comes back with a copy of its folder from just before.
@@ -34,24 +33,13 @@ func TestAnOldFolderTakesNoInputsForAnIntervalThatItMayHaveSealed(t *testing.T) 
 	f.expect(f.Put(2, 0, load(1, 90)), ErrOpened)
 }
 
-func TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss(t *testing.T) {
+// Interval 2 was refused, so loads that are given for it would hold in interval 3.
+func TestAnOldFolderTakesNoInputsThatWouldHoldInAnIntervalThatItMayHaveSealed(t *testing.T) {
 	f := newFixture(t)
-	f.MayHaveBid(func() uint64 { return 2 })
-	f.expect(f.Put(2, 0, load(1, 12)), nil)
-	f.Lose(signed.Revision{Version: 1, Count: 9})
+	f.sealAndGoBack()
+	f.MayHaveSealed(func() uint64 { return 3 })
+	f.Passed(2, 1, 1)
 	f.expect(f.Put(2, 0, load(1, 90)), ErrUnsure)
-	f.expect(f.Put(3, 0, load(1, 90)), nil)
-}
-
-func TestARegionBidsTheIntervalThatItsLostRunHasBidBeforeItConfirmsItsInputs(t *testing.T) {
-	f := newFixture(t)
-	f.MayHaveBid(func() uint64 { return 2 })
-	f.Lose(signed.Revision{Version: 1, Count: 9})
-	f.expect(f.Put(2, 0, load(1, 90)), ErrUnsure)
-	f.expectLoads(2, true, 90, 20)
-	f.expect(f.Put(2, 0, load(1, 90)), ErrUnsure)
-	f.expect(f.KeepBid(), nil)
-	f.expect(f.Put(2, 0, load(1, 90)), nil)
 }
 
 func TestInputsAreTakenAgainOnceTheIntervalHasPassedWithoutTheRegion(t *testing.T) {

@@ -112,7 +112,7 @@ func TestAChangeIsConfirmedOnlyOnceThePoolHasItsNote(t *testing.T) {
 			mw++
 			var took time.Duration
 			go func(began time.Time) {
-				f.expect(region.confirm(t.Context(), func() error { return f.Put(2, 0, load(1, mw)) }), answer)
+				f.expect(region.confirm(t.Context(), 1, func() error { return f.Put(2, 0, load(1, mw)) }), answer)
 				took = time.Since(began)
 			}(time.Now())
 			synctest.Wait()
@@ -137,7 +137,7 @@ func TestAChangeIsConfirmedOnlyOnceThePoolHasItsNote(t *testing.T) {
 
 		gone, cancel := context.WithCancel(t.Context())
 		cancel()
-		f.expect(region.confirm(gone, func() error { return f.Put(2, 0, lineOut) }), errUnconfirmed)
+		f.expect(region.confirm(gone, 1, func() error { return f.Put(2, 0, lineOut) }), errUnconfirmed)
 	})
 }
 

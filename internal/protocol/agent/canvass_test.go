@@ -289,3 +289,13 @@ func TestInALargePoolAReplicaThatHasALinkIsWaitedForButOnlyOnce(t *testing.T) {
 		t.Error("the agent waits for the silent replica again")
 	}
 }
+
+func TestAnAgentThatAQuorumHasClearedKnowsThatAReplicaIsStillUnheard(t *testing.T) {
+	b, _, q := withReplica3Away(t)
+	if b.send(1, b.agree(q, 2, 4)); !b.Status().Compared || b.Status().HeardAll {
+		t.Fatal("replica 3 has not answered")
+	}
+	if b.send(3, b.shown(1, 5)); !b.Status().HeardAll {
+		t.Error("now it has")
+	}
+}

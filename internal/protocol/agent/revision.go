@@ -42,6 +42,7 @@ type notes struct {
 	newest  *signed.RevisionNote // that it has signed since it started
 	keepers [pool.MaxReplicas + 1]keeper
 
+	heardAll  bool            // all the replicas have answered since the start
 	cleared   bool            // all the replicas have answered since the start, or a quorum of the agents
 	kept      signed.Revision // the newest that a quorum of the agents have stored
 	confirmed signed.Revision // see Status
@@ -189,7 +190,7 @@ func (a *Agent) countAnswers() {
 		a.cfg.Revisions.Vouch(n.found)
 	}
 	all := a.signer.Rejoined() && answered == len(roster.Replicas)
-	n.cleared = n.cleared || all
+	n.heardAll, n.cleared = n.heardAll || all, n.cleared || all
 	a.review()
 	if heardEnough := all || n.cleared && counted >= roster.Majority(); heardEnough && n.version != roster.Version {
 		a.checkReturn()

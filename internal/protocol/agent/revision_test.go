@@ -271,3 +271,18 @@ func TestAReplicaCanTellOfAnEarlierRunsBidOnlyUntilTheAgentHasRejoined(t *testin
 		t.Error("a liar could say so of every interval")
 	}
 }
+
+// The agent has opened the interval both times, and the dispatch covers its region.
+func TestAnAgentTakesNoEarlierRunsBidForItsOwn(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		b := ready(t).close()
+		saved := b.run.Save()
+		if restarted {
+			b.restart()
+			b.admit()
+		}
+		if b.commit(saved); b.Status().Committed != 1 || (b.Status().SavedOwn == 1) == restarted {
+			t.Errorf("restarted: %t, and the status is %+v", restarted, b.Status())
+		}
+	}
+}
