@@ -81,16 +81,19 @@ func TestAnAgentThatIsSlowToReplyIsSentAQueryAgainOnlyMuchLaterOrOnANewLink(t *t
 
 func TestAQueryThatIsSettledIsTakenOutOfLine(t *testing.T) {
 	b, asks := crowded(t, time.Second)
-	b.passesOn(asks, time.Second)
+	asks = asks[:2*limits.NotesAtOnce]
+	if queries, _ := b.passesOn(asks, time.Second); queries != limits.NotesAtOnce {
+		t.Fatalf("an agent is sent %d of %d queries, so half are not in line", queries, len(asks))
+	}
 	all := bls.NewBitmap(crowd)
 	for index := range crowd {
 		all.Set(index)
 	}
-	for i, ask := range asks {
+	for i, ask := range asks[:len(asks)-1] { // the last still waits, and so shows that the line has moved
 		asks[i] = &message.Ask{Query: ask.Query, Agreed: all}
 	}
-	if queries, _ := b.passesOn(asks, 5*time.Second); queries != 0 {
-		t.Errorf("an agent is sent %d queries that nobody waits for", queries)
+	if queries, _ := b.passesOn(asks, 5*time.Second); queries != 1 {
+		t.Errorf("an agent is sent %d queries, though just one is waited for", queries)
 	}
 }
 

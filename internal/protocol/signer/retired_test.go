@@ -312,3 +312,35 @@ func TestAnAgentSignsAgainOnlyForItsNewestOutcomeAndConfirmsThatAfterTheReplicas
 	l := b.p.Lock(committed, inTurn1(9))
 	b.want(ErrNoReceipts, errorOf(b.a.Reconfirm(l, b.p.Receipts(l, 1))))
 }
+
+// A leader may put any number of refusals to an agent in one interval, and has it sign for each.
+func TestWhatAnAgentStoresOfItsRefusalsDoesNotGrow(t *testing.T) {
+	b := ready(t)
+	storedBytes := func() (total int) {
+		for _, value := range b.out.Store {
+			total += len(value)
+		}
+		return total
+	}
+	refuse := func(round uint64) *signed.Lock {
+		l := b.lockOfTheReplicas(fmt.Sprint("reason ", round), round)
+		b.want(nil, errorOf(b.a.Sign(&l.Certificate.Header, nil, b.out)))
+		return l
+	}
+	first := refuse(10)
+	afterOne := storedBytes()
+	for round := uint64(11); round < 210; round++ {
+		refuse(round)
+	}
+	if grown := storedBytes() - afterOne; grown > 16 { // a few numbers take another byte
+		t.Errorf("its store has grown by %d bytes", grown)
+	}
+	if b.restartAgent(nil); !b.a.MayHaveSigned(first) {
+		t.Error("the lock on the first refusal could not release it")
+	}
+	b.a.Advance(b.p.Refuse(1, "late"))
+	b.want(nil, errorOf(b.a.Sign(&b.lockOfTheReplicas("of the next interval", 1).Certificate.Header, nil, b.out)))
+	if b.a.MayHaveSigned(b.lockOfTheReplicas("forged", 2)) || len(b.a.refused.list) != 1 {
+		t.Error("it still goes by the refusals of an interval that is committed")
+	}
+}
