@@ -8,6 +8,6 @@
 
 **Fix.** A replica [no longer needs to recognise such a lock](bug-lock-that-one-replica-vouches-for.md) in order to sign for it. A voter now stores only the last refusal that it signed while not locked on it. Its ballot says whether a lock by retired keys may release the voter, and ballots only rise, so a flood takes nothing away. The lists of earlier programs are still read.
 
-**Test.** `TestWhatAVoterStoresOfItsRefusalsDoesNotGrow` and `TestTheListOfRefusalsThatAnEarlierProgramStoredIsRead`. `TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool` still passes.
+**Test.** `TestWhatAVoterStoresOfItsRefusalsDoesNotGrow`, `TestWhatAnAgentStoresOfItsRefusalsDoesNotGrow` and `TestTheListOfRefusalsThatAnEarlierProgramStoredIsRead`. `TestALiarThatHasOneReplicaForgetARefusalCannotStopThePool` still passes.
 
 **Cost.** None.

@@ -156,12 +156,15 @@ Two scripts of the simulator have gained the lines in which a restarted agent [s
 
 ## Receipts first, notes at the agents, and their followers
 
-Testers who wrote none of these read each change. They found three that were weaker, and those have been made good.
+Testers who wrote none of these read each change. They found three that were weaker, and those have been made good. The tests of a voter's refusals were later found weaker too, and in one respect still are.
 
 - **The tests of a retired key that completes a dispatch** pass now. They demand that what a reader believes is the ledger's outcome, and the client's gets its confirmations from real signers. Its old form stays as an expected failure, for what earlier builds confirmed.
 - **Script 07** no longer has a locked agent, since agents now lock later. That was weaker, so script 24 has two.
 - **Two tests of a lost dispatch** drop the agents' confirmations in place of the receipts. The test of jobs that take seven seconds has its coin pinned to the side on which it used to fall.
-- **The tests of a replica's list of refusals** are replaced, since the list is gone. Witnesses now judge such a refusal by the time.
+- **The two tests of a voter's list of refusals** are replaced, since the list is gone, and their successors are **weaker**. The old ones demanded that a voter which had signed refusals from ballot 10 on did not vouch for a forged lock at ballot 6.
+  That lock now passes `MayHaveSigned`, so the new test forges one at ballot 210, after all that was signed. The rule itself was loosened: a voter keeps only its last refusal's ballot, and any lock by retired keys up to that ballot may release it, whichever refusal it is on.
+  That is safe because a voter that has confirmed a committed outcome signs for no other refusal afterwards, which `TestALockByRetiredKeysMovesNoVoterFromWhatMayBeCommitted` and the signer's search with forged locks hold it to. Whether such a refusal is deserved is now for the witnesses, who judge it by the time.
+  The successors also bounded only what a replica stores, and no longer saw an agent drop a committed interval's refusals. `TestWhatAnAgentStoresOfItsRefusalsDoesNotGrow` has since made those two good.
 - **The simulator's referee** lets an agent vote again for its newest refusal, if that rests on retired keys. That is [a new rule](bug-refusal-completed-at-an-agent.md). It also holds every run to the new order of confirming.
 - **The tests of an agent's notes** demand all the replicas, or a majority and a quorum of the agents. The harness of `internal/node` no longer counts a test's wait for its turn against the pool's deadline.
 - **Three tests of an agent's inputs** had pinned bugs: a late `{}` that got 204, a correction that replaced a whole list, and an empty list that restated the loads.

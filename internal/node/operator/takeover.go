@@ -32,7 +32,6 @@ type holdings struct {
 }
 
 // checkTakeover compares the region's file with that of the last start. To a new store all of it is new.
-// An earlier program's store does not say what the file had, and is taken to have had what is enrolled.
 func (in *Inputs) checkTakeover(stored map[string][]byte) {
 	is := pool.TerritoryOf(in.base)
 	enrolled := &is
@@ -40,7 +39,7 @@ func (in *Inputs) checkTakeover(stored map[string][]byte) {
 	if n := len(in.rules.Enrolments); n > 0 {
 		enrolled = &in.rules.Enrolments[n-1].Territory
 		if stored[equipmentKey] == nil && stored[progressKey] != nil {
-			was = holdings{Buses: enrolled.Buses, Gens: enrolled.Gens}
+			was = in.surelyHeld()
 		}
 	}
 	_ = json.Unmarshal(stored[equipmentKey], &was)
@@ -60,6 +59,22 @@ func (in *Inputs) checkTakeover(stored map[string][]byte) {
 		in.lose(true)
 	}
 	_ = in.write(in.given, change) // should this fail, the next start finds the same
+}
+
+// surelyHeld is for an earlier program's store, which does not say what the file had. A region has bid the equipment with which
+// the dispatch in force covers it. One that is absent may be so because it has yet to start on its new file, so it is
+// sure only of what it has always had.
+func (in *Inputs) surelyHeld() holdings {
+	enrolments := in.rules.Enrolments
+	if in.rules.CoveredAs != nil {
+		enrolments = []*pool.Member{in.rules.CoveredAs}
+	}
+	h := holdings{Buses: slices.Clone(enrolments[0].Territory.Buses), Gens: slices.Clone(enrolments[0].Territory.Gens)}
+	for _, m := range enrolments[1:] {
+		h.Buses = slices.DeleteFunc(h.Buses, func(id int) bool { return !has(m.Territory.Buses, id) })
+		h.Gens = slices.DeleteFunc(h.Gens, func(id int) bool { return !has(m.Territory.Gens, id) })
+	}
+	return h
 }
 
 func (h holdings) change() disk.Change {

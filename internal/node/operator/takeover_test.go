@@ -80,8 +80,26 @@ func TestAnUpgradeAsksNothingForEquipmentThatWasTakenOverBeforeIt(t *testing.T) 
 	f.dispatch(1)
 	f.expect(f.store.Write([]disk.Change{{Key: equipmentKey}}), nil)
 	f.rules.Enrolments = []*pool.Member{enrolledWith(), enrolledWith(5)}
+	f.rules.CoveredAs = enrolledWith(5)
 	f.restartWith(5)
 	f.expectAwaited()
+}
+
+func TestATakeoverIsFoundThoughItsFirstStartIsAlsoTheUpgrade(t *testing.T) {
+	for name, c := range map[string]struct{ founded, coveredAs *pool.Member }{
+		"no dispatch has followed the amendment": {enrolledWith(), enrolledWith()},
+		"the region has been absent since":       {enrolledWith(), nil},
+		"the unit has come back":                 {enrolledWith(5), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.dispatch(1)
+			f.expect(f.store.Write([]disk.Change{{Key: equipmentKey}}), nil)
+			f.rules.Enrolments, f.rules.CoveredAs = []*pool.Member{c.founded, enrolledWith(), enrolledWith(5)}, c.coveredAs
+			f.restartWith(5)
+			f.expectAwaited("loads", "offers")
+		})
+	}
 }
 
 func TestATakeoverIsFoundInAStoreThatDoesNotSayWhatTheRegionHad(t *testing.T) {
