@@ -144,3 +144,23 @@ func TestAUnitThatComesBackIsNotBidAtTheOfferThatItLeftWith(t *testing.T) {
 	f.expect(f.Put(3, 0, usual), nil)
 	f.expectAwaited("offers")
 }
+
+// The agent stops in interval 1, and starts on the new file before its pool.json has the amendment.
+func TestABidFromBeforeATakeoverIsNotMadeAgainWithTheNewEquipment(t *testing.T) {
+	f := newFixture(t)
+	f.rules.Enrolments = []*pool.Member{enrolledWith()}
+	f.expect(f.Put(1, 0, load(1, 11)), nil)
+	f.sealInterval(1)
+	f.restartWith(5)
+	f.expectLoads(1, false)
+	f.expect(f.Put(2, 0, grid.Inputs{Loads: load(1, 12).Loads, Offers: []grid.Offer{{Gen: 5}}}), nil)
+	f.expectLoads(1, false)
+	f.restartWith()
+	f.expectLoads(1, false, 11, 20)
+
+	f.restartWith(5)
+	f.expect(f.Put(2, 0, grid.Inputs{Loads: load(1, 12).Loads, Offers: []grid.Offer{{Gen: 5}}}), nil)
+	f.sealInterval(2)
+	f.restartWith(5)
+	f.expectLoads(2, false, 12, 20) // this bid has the new unit
+}
