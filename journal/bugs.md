@@ -40,6 +40,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
 - [The sum of the time limits does not hold for a large pool under N-1](bug-sum-omits-secure-central-solves.md)
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
+- [A true lock is doubted if keys change before anyone else has it](bug-true-lock-doubted.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
 - [Replicas that all lie could choose between twin circuits under N-1](bug-unwitnessed-twins.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
@@ -212,6 +213,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A restart before new equipment was amended left the region out](bug-restart-before-new-equipment.md)
 - [A plain restart made an agent forget that its inputs had been sent again](bug-restart-forgets-restatement.md)
 - [A restart reopened the inputs of a sealed interval](bug-restart-reopens-inputs.md)
+- [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
 - [Retired keys could refuse saved intervals at a replica that had missed them](bug-retired-keys-refuse-what-was-missed.md)
 - [Retired replica keys could forge a refusal that parties and readers believed](bug-retired-keys.md)
 - [A party kept the memos of every roster, and the headers of every key](bug-retired-rosters-kept-their-memos.md)

@@ -13,10 +13,26 @@ func (c *config) signShownAForgery(v *voter, replica bool, p vote) bool {
 	return c.retired != 0 && !p.outcome().isDispatch() && ballot != 0 && c.sign(v, replica, p, voteFor(int(ballot), p.outcome()))
 }
 
-// noteRefusal is what a voter stores when it signs a final round (Signer.signFinal).
-func (c *config) noteRefusal(v *voter, p vote) {
+// heedsLateLock reports whether, with late=1 as well, retired keys can make a lock of what only the agents have signed, and the voter
+// does not withstand it (Signer.Withstands).
+func (c *config) heedsLateLock(s *state, v *voter, replica bool, p vote) bool {
+	o := p.outcome()
+	if s.halfSigned&p.bit() == 0 || o.isDispatch() && s.sealed&o.bit() == 0 {
+		return false
+	}
+	guards := replica && v.lock != 0 && !v.lock.outcome().isDispatch() && v.lock.outcome() != o
+	return !guards || p.ballot() <= v.refused || c.is("LATE_LOCK_RELEASES")
+}
+
+// noteRefusal is what a voter stores when it signs a final round (Signer.signFinal). The real replica keeps the ballot of its
+// last dispatch apart, and for late locks alone. Here it counts for forged ones too, which only allows more runs.
+func (c *config) noteRefusal(v *voter, replica bool, p vote) {
 	lockedOnIt := v.lock != 0 && v.lock.outcome() == p.outcome()
-	if c.retired != 0 && !p.outcome().isDispatch() && (!lockedOnIt || c.is("ANY_REFUSAL_COUNTS")) {
+	counts := !lockedOnIt || c.is("ANY_REFUSAL_COUNTS")
+	if p.outcome().isDispatch() {
+		counts = replica && c.late != 0 && !lockedOnIt
+	}
+	if c.retired != 0 && counts {
 		v.refused = p.ballot()
 	}
 }

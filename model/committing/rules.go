@@ -58,7 +58,7 @@ func (c *config) sign(v *voter, replica bool, p, earlier vote) bool {
 	if o.isDispatch() && (replica || c.is("SEAL_ONCE")) {
 		v.content |= o.bit()
 	}
-	c.noteRefusal(v, p)
+	c.noteRefusal(v, replica, p)
 	v.promised = p.ballot()
 	v.signed |= p.bit()
 	return true
@@ -68,6 +68,9 @@ func (c *config) sign(v *voter, replica bool, p, earlier vote) bool {
 // dispatch, sealed. inTurn says whether its ballot is of the voter's present turn.
 func (c *config) confirm(v *voter, replica bool, p vote, inTurn bool) bool {
 	if p.ballot() < v.promised && !c.is("CONFIRM_LATE") || !inTurn && !c.is("CONFIRM_IN_ANY_TURN") {
+		return false
+	}
+	if v.lock.ballot() == p.ballot() && v.lock != p && !c.is("CONFIRM_BESIDE_A_LOCK") {
 		return false
 	}
 	if replica && p.outcome().isDispatch() {

@@ -5,13 +5,14 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// A lock whose certificate rests on retired keys may be forged. Unless so many parties send it that one is honest, it is
-// hearsay. A party never takes hearsay for its own lock, claims it or passes it on. So every lock that an honest party
+// A lock from before a change of the replicas' keys may be forged. Unless so many parties send it that one is honest, or the replica
+// remembers signing it, it is hearsay. A party never takes hearsay for its own lock, claims it or passes it on. So every lock that an honest party
 // holds is genuine, and a forger cannot set two of them against each other. But the sender may be honest, and be locked:
 //
 //   - Its claim to that lock holds nothing up, except that reads wait for the interval's outcome.
-//   - Once the time is up, a leader puts each sender's hearsay forward in turn.
+//   - Once the time is up, a leader puts each sender's hearsay forward in turn, if that is a refusal.
 //   - A witness signs for it as it would for a new refusal, only if it finds for itself that the time is up.
+//   - Nobody signs for hearsay of a dispatch, which no witness may have checked. If that is saved, enough agents send it.
 //
 // None of this can give an interval two outcomes, since that rests only on what the signers of locked voters decline.
 
@@ -40,7 +41,7 @@ func (it *interval) hasHearsay() bool {
 // doubtsLock reports whether a lock is hearsay, and if so notes who has sent it.
 func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 	it, whole := r.it, r.self.pool()
-	if it.holdsOutcomeOf(l) && !it.lock.Ballot().Before(l.Ballot()) || !l.Certificate.RestsOnRetiredKeys(whole) {
+	if it.holdsOutcomeOf(l) && !it.lock.Ballot().Before(l.Ballot()) || !l.MayBeForged(whole) || r.signer.SignedLast(l) {
 		return false
 	}
 	if !r.mayBeHearsay(l.Outcome()) || l.Verify(whole) != nil {
@@ -48,7 +49,7 @@ func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 	}
 	it.hearsay[from] = hearsay{lock: l, triedIn: it.hearsay[from].triedIn}
 	refusable := max(it.number, it.overdue(r.clock.Wall)) // the open interval may be infeasible
-	return l.Outcome().Last() > refusable || !r.vouchedFor(l)
+	return l.Outcome().Last() > refusable || !r.vouchedFor(l) || r.signer.Withstands(l)
 }
 
 // mayBeHearsay reports whether an outcome could be that of the open interval. Reads must not wait for one that has not even opened.
@@ -57,10 +58,11 @@ func (r *Replica) mayBeHearsay(o *signed.Outcome) bool {
 }
 
 // vouchedFor reports whether a majority of the replicas have sent a lock, or more agents than can be dishonest.
+// A later lock on the same outcome counts too, since the voters need not all hold the same one.
 func (r *Replica) vouchedFor(l *signed.Lock) bool {
 	sent := func(party pool.Party) bool {
 		other := r.it.hearsay[party].lock
-		return other != nil && other.Digest() == l.Digest() && other.Ballot() == l.Ballot()
+		return other != nil && other.Digest() == l.Digest() && !other.Ballot().Before(l.Ballot())
 	}
 	replicas := r.peers.count(func(p *peer) bool {
 		// Without counting the others that were emptied, one whole disk could not refill them.

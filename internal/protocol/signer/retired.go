@@ -17,6 +17,10 @@ import (
 // or a later one. A voter that has confirmed a committed outcome has signed for nothing else since, so it is never moved.
 //
 // Such a certificate does not show that its intervals deserve to be refused. The replicas judge that anew: see replica/hearsay.go.
+//
+// The old keys can also complete a certificate that only the agents had signed. That cannot undo what the agents have helped to
+// commit, since a correct one is locked on it. But the replicas alone can commit a refusal, and then only their own locks guard
+// it. So a replica that is locked on a refusal holds every certificate of the old keys to the same rule: see [Signer.Withstands].
 
 const refusedKey, lastRefusalKey = "refusals", "last refusal"
 
@@ -55,6 +59,38 @@ func (s *Signer) lockedOn(h *signed.Header) bool {
 	return s.Lock() != nil && s.Lock().Digest() == h.Update
 }
 
+const lastDispatchKey = "last dispatch"
+
+// lastDispatch is the last final round in which a replica has signed for a dispatch.
+type lastDispatch struct {
+	interval uint64
+	ballot   signed.Ballot
+	header   pool.Hash
+}
+
+func (d *lastDispatch) Code(c *wire.Coder) {
+	wire.Uint(c, &d.interval)
+	d.ballot.Code(c)
+	d.header.Code(c)
+}
+
+// SignedLast reports whether a lock is on the very round in which the replica last signed for a dispatch. It has then checked that itself.
+func (r *Replica) SignedLast(l *signed.Lock) bool {
+	return l.Certificate.Header.Digest() == r.lastDispatch.header
+}
+
+// Withstands reports whether the party is a replica that is locked on a refusal, and must not be moved by a later lock on another
+// outcome even if the agents have signed that. Retired keys may have added the replicas' signatures, and it has signed for nothing
+// else in that ballot or since. No replica that helped to make a true certificate withstands it, so a majority never does.
+func (s *Signer) Withstands(l *signed.Lock) bool {
+	own, h := s.Lock(), &l.Certificate.Header
+	if !s.self.IsReplica() || own == nil || own.Outcome().Saved() || !l.MayBeForged(s.pool) {
+		return false
+	}
+	signedSince := s.MayHaveSigned(l) || s.lastDispatch.interval == h.Interval && !s.lastDispatch.ballot.Before(l.Ballot())
+	return own.Ballot().Before(l.Ballot()) && !s.lockedOn(h) && !signedSince
+}
+
 const adoptedKey = "adopted"
 
 // adopted names the lock that an agent took up as it rejoined, if by its own disk it has confirmed none in that interval.
@@ -80,7 +116,10 @@ func (s *Signer) noteAdopted(a adopted, out *machine.Output) {
 
 // credit returns l, or nil if the party is locked and must not be moved by it.
 func (s *Signer) credit(l *signed.Lock) *signed.Lock {
-	if l != nil && s.Lock() != nil && l.Certificate.RestsOnRetiredKeys(s.pool) && !s.MayHaveSigned(l) && !s.onlyAdopted() {
+	if l == nil || s.Withstands(l) {
+		return nil
+	}
+	if s.Lock() != nil && l.Certificate.RestsOnRetiredKeys(s.pool) && !s.MayHaveSigned(l) && !s.onlyAdopted() {
 		return nil
 	}
 	return l
@@ -110,6 +149,10 @@ func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.
 		return err
 	}
 	if !h.Refuses {
+		if s.self.IsReplica() {
+			s.lastDispatch = lastDispatch{h.Interval, h.Ballot(), h.Digest()}
+			out.Put(lastDispatchKey, &s.lastDispatch)
+		}
 		return nil
 	}
 	s.lastRefusal = refused{h.Interval, []signedRefusal{{h.Update, h.Ballot()}}}

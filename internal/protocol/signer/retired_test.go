@@ -344,3 +344,55 @@ func TestWhatAnAgentStoresOfItsRefusalsDoesNotGrow(t *testing.T) {
 		t.Error("it still goes by the refusals of an interval that is committed")
 	}
 }
+
+// The replicas alone may have committed the refusal, and the agents' signatures then show nothing.
+func TestAReplicaThatIsLockedOnARefusalWithstandsALockThatRetiredKeysMayHaveCompleted(t *testing.T) {
+	b := ready(t)
+	first, late := b.lockOfTheReplicas("true", 5), b.p.Lock(b.p.NextRefusal(1, "late"), inTurn1(9))
+	signFor := func(l *signed.Lock, round uint64) error {
+		return errorOf(b.r.Countersign(&b.p.Propose(l.Outcome(), inTurn1(round), l).Header, l, bare{}, b.out))
+	}
+	b.want(nil, errorOf(b.r.Confirm(first, bare{}, b.out)))
+	if b.r.Withstands(late) {
+		t.Error("it withstands a lock by the keys in force")
+	}
+	again, older := b.p.Lock(first.Outcome(), inTurn1(8)), b.p.Lock(late.Outcome(), inTurn1(4))
+	b.want(nil, b.r.Amend([]*pool.Amendment{b.p.Rotate(pool.Replica(3))}, b.out))
+	if b.r.Withstands(again) || b.r.Withstands(older) {
+		t.Error("it withstands a lock that would not move it to another outcome")
+	}
+	b.want(nil, signFor(first, 10))
+	b.want(ErrLocked, signFor(late, 11))
+	if b.r.Recall(late, b.out); b.r.Lock() != first {
+		t.Error("it has adopted the late lock")
+	}
+	b.want(nil, signFor(b.p.Lock(late.Outcome(), inTurn1(12)), 13))
+	if b.r.Withstands(late) {
+		t.Error("it has since signed for another outcome, so its own is not committed")
+	}
+}
+
+func TestNoReplicaWithstandsALockOnADispatchThatItHasSignedFor(t *testing.T) {
+	b := ready(t)
+	older, dispatch := b.lockOfTheReplicas("true", 1), b.lock()
+	later := b.p.Lock(dispatch.Outcome(), inTurn1(dispatch.Ballot().Round+1))
+	b.want(nil, b.r.signFinal(&dispatch.Certificate.Header, nil, b.out))
+	b.r.Recall(older, b.out)
+	b.want(nil, b.r.Amend([]*pool.Amendment{b.p.Rotate(pool.Replica(3))}, b.out))
+	restarted, err := NewReplica(Config{ID: b.r.self.ID, Pool: b.p.Pool, Random: rand.Reader, Stored: b.out.Store})
+	b.want(nil, err)
+	if restarted.Withstands(dispatch) || !restarted.Withstands(later) {
+		t.Errorf("it withstands the ballot that it signed: %t, and the next: %t", restarted.Withstands(dispatch), restarted.Withstands(later))
+	}
+	if !restarted.SignedLast(dispatch) || restarted.SignedLast(later) {
+		t.Error("it does not know which round it has signed")
+	}
+}
+
+// It would otherwise stay locked on the one, and could sign for that again though it had helped to commit the other.
+func TestAVoterConfirmsNoOtherOutcomeInTheBallotOfItsLock(t *testing.T) {
+	b := ready(t)
+	b.r.Recall(b.p.Lock(b.p.NextRefusal(1, "late"), inTurn1(5)), b.out)
+	b.want(ErrLocked, errorOf(b.r.Confirm(b.lockOfTheReplicas("true", 5), bare{}, b.out)))
+	b.want(nil, errorOf(b.r.Confirm(b.lockOfTheReplicas("true", 6), bare{}, b.out)))
+}
