@@ -9,6 +9,8 @@
 **Fix.** Still open if the held region's boundary buses all have higher numbers than that first bus of its neighbour. A held region's boundary buses now count, and the watts go to the lowest of them if that is the island's first.
 The solve is not shown the buses inside a held region. To skip the check whenever one is held would let wrong dispatches through. The roster has those buses, but not the island that each is in.
 
+We tried taking the held region's first bus from the roster, with its lowest boundary bus standing in for it. That cured this case. But the two may be far apart electrically, and a tester then had a dispatch sealed with a line 0.012 MW over, where it had been refused. So we did not keep it.
+
 **Test.** In `internal/power/coordinator`, `TestARegionThatHasTheFirstBusCannotHaveAnotherLeftOutByStayingAway`. `TestARegionWithTheFirstBusInsideItCannotHaveAnotherLeftOutByStayingAway` is expected to fail.
 
 **Cost.** None that we have seen.

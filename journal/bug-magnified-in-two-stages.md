@@ -8,9 +8,19 @@ With a unit at the capacitor's bus, its rounding alone put the tie 0.012 MW over
 **Cause.** A bus lies between a line and its capacitor. With the boundary held, 1 MW there reaches the boundary as 90 MW each way, and a region withholds an ordinary round only above 100. A tie then carries 90 of each MW that is sent between boundary buses, where 100 is allowed, or 900 after an outage, where 1,000 is.
 Nobody multiplies the two. The interval ends in an ordinary round, so [the central solve's check](bug-imbalance-on-pairs-and-interfaces.md) never runs.
 
-**Fix.** Still open, and nothing has been built. A region could withhold whenever its buses' power is magnified at all on its way to the boundary. But any ordinary series capacitor does that: at 70% compensation, over three times. Such pools would then disclose their data in every interval.
-What should serve is for the equivalent to state that first factor, and for the replicas to call for the central solve when its product with the second is large.
+**Fix.** Still open. We built a cure, and did not keep it. It bounded both stages in an ordinary round: a region withheld if its capacitors added over 200 W on the way to its boundary, and the second stage was held to 15.
+Any other interval ended in the central solve, which left the capacitor's owner out if the watts would break a limit. A tester then drew 201 pools with two stages, and played each with and without it.
+
+| | right | wrong | a region left out | refused | not judged |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 163 | 20 | 2 | 4 | 12 |
+| with the cure | 148 | 4 | 5 | 38 | 6 |
+
+None of the 20 became right: they became pools that never start. The 4 are right without the cure. The reason is that a region which is left out is held, with five times the imbalance and a stand-in that hides the first stage.
+So where a neighbour closed the loop in a running pool, the cure made the overload five times as large, up to 0.93 MW. It also let one region have an honest neighbour with an ordinary 70% capacitor left out, or stop a new pool.
+
+A whole cure must remove the watts, or carry the first stage in the stand-in. The second needs a new encoding, which we have not built.
 
 **Test.** `TestACapacitorThatMagnifiesInTwoStagesOverloadsNoTie` in `internal/power/coordinator` is expected to fail.
 
-**Cost.** None yet.
+**Cost.** None, since nothing is fixed.

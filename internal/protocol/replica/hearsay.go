@@ -58,11 +58,14 @@ func (r *Replica) mayBeHearsay(o *signed.Outcome) bool {
 }
 
 // vouchedFor reports whether a majority of the replicas have sent a lock, or more agents than can be dishonest.
-// A later lock on the same outcome counts too, since the voters need not all hold the same one.
+// A later lock on the same dispatch counts too. The voters need not all hold the same one, and hearsay of a dispatch has no other way in.
 func (r *Replica) vouchedFor(l *signed.Lock) bool {
 	sent := func(party pool.Party) bool {
 		other := r.it.hearsay[party].lock
-		return other != nil && other.Digest() == l.Digest() && !other.Ballot().Before(l.Ballot())
+		if other == nil || other.Digest() != l.Digest() {
+			return false
+		}
+		return other.Ballot() == l.Ballot() || l.Outcome().Saved() && l.Ballot().Before(other.Ballot())
 	}
 	replicas := r.peers.count(func(p *peer) bool {
 		// Without counting the others that were emptied, one whole disk could not refill them.

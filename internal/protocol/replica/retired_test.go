@@ -269,8 +269,11 @@ func TestAReplicaDoubtsOnlyWhatIsNewAndRestsOnRetiredKeysAlone(t *testing.T) {
 	ofAgents := b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 2))
 	b.send(leader1, held)
 	b.amend(peer2)
-	if b.mayBeForged(pool.Agent(1), held) || b.mayBeForged(pool.Agent(1), ofAgents) {
-		t.Error("it doubts a lock that it took before the keys changed, or one that the agents have signed")
+	if b.mayBeForged(pool.Agent(1), held) {
+		t.Error("it doubts a lock that it took before the keys changed")
+	}
+	if !b.mayBeForged(pool.Agent(1), ofAgents) {
+		t.Error("the agents' signatures vouch for those of the replicas")
 	}
 	if !b.mayBeForged(pool.Agent(1), rival) || !b.mayBeForged(pool.Agent(1), later) {
 		t.Error("the lock that it holds vouches for another outcome in that ballot, or for a later ballot")
@@ -280,5 +283,43 @@ func TestAReplicaDoubtsOnlyWhatIsNewAndRestsOnRetiredKeysAlone(t *testing.T) {
 	}
 	if b.commit(b.p.Refuse(1, "late")); b.doubtsOutcome(other) {
 		t.Error("it drops a batch of history for an outcome that it no longer needs")
+	}
+}
+
+func TestALockOnADispatchFromBeforeAChangeOfKeysIsTakenOnlyIfVouchedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		signed, refused, taken bool
+		secondAgent            uint64 // how many ballots later its lock is, plus 2; or 0 if it sends none
+	}{
+		"one agent holds it":                  {},
+		"the replica has signed it":           {signed: true, taken: true},
+		"a second agent holds it":             {secondAgent: 2, taken: true},
+		"a second agent holds a later one":    {secondAgent: 3, taken: true},
+		"a second agent holds an earlier one": {secondAgent: 1},
+		"the replica is locked on a refusal":  {secondAgent: 2, refused: true},
+	} {
+		b := ready(t)
+		final := b.close().run.Final()
+		lock := b.run.Lock(final)
+		if c.signed && !b.countersigns(final) {
+			t.Fatal("the witness did not sign")
+		}
+		if c.refused {
+			b.signer.Recall(lockOfTheReplicas(b.p, 1, ballot(1, 1)), &b.out.Output)
+		}
+		other := b.p.Lock(lock.Outcome(), ballot(1, lock.Ballot().Round+c.secondAgent-2))
+		b.amend(peer2)
+		if c.secondAgent != 0 {
+			b.send(pool.Agent(2), other)
+		}
+		if b.send(pool.Agent(1), lock); (b.it.lock != nil) != c.taken {
+			t.Errorf("%s: the lock is taken: %t", name, !c.taken)
+		}
+		b.now = b.now.Add(time.Minute)
+		again := b.p.Propose(lock.Outcome(), ballot(1, lock.Ballot().Round+2), lock)
+		b.send(leader1, again)
+		if rd := b.wait(time.Second).it.roundStore.Find(again.Header.Digest()); !c.taken && rd != nil && rd.Checked {
+			t.Errorf("%s: the witness passes hearsay of a dispatch", name)
+		}
 	}
 }
