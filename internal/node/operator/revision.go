@@ -86,7 +86,8 @@ func (in *Inputs) Lose(shown signed.Revision) {
 		in.progress.Uncounted = true
 	}
 	clear(in.progress.Runs[:]) // or each of the lost changes' notes would show the same loss anew
-	_ = in.write(in.given)     // should this fail, the replicas still have the note to show
+	in.given, in.unwritten = in.markLeftovers(), true
+	_ = in.write(in.given) // should this fail, the replicas still have the note to show
 }
 
 // Vouch notes that the pool knows of no revision later than r. If the agent started

@@ -1,0 +1,18 @@
+# A plan that was called off came back with an old disk
+
+**How it showed.** A forecast of 50 MW more and an outage were planned for interval 7, and the agent's folder was copied. Both were then deleted, with 204. The agent went back to the copy, found the loss, and was given every list for interval 5, as it asked.
+Dispatch 7 had the 50 MW and the line out, and was called fresh. The agent reported no problem.
+
+**Found by.** A tester, on real processes.
+
+**Cause.** A restatement was laid over what the old disk held, and removed none of it. Only the runbook said to read that, and a feed that brings its agent back by itself does not. An outage that had ended since the copy came back in the same way.
+
+**Fix.** When a note shows that the disk lacks a change, each list that it held at the start is marked as a leftover, in the store. The region sits out any interval in which a leftover would change its data.
+The mark goes when the list is put again or deleted, or the region has bid in its interval or later. `inputs.problem` warns of leftovers that are still to come.
+
+We did not drop them. A plan on the old disk may just as well still stand, and the region would then bid a line that is out as in service.
+
+**Test.** `TestAPlanThatWasCalledOffDoesNotComeBackWithAnOldDisk`, `TestAnOutageThatHasEndedDoesNotComeBackWithAnOldDisk`, `TestAnOldPlanDoesNotOverruleARestatementOnceBothAreLongPast` and `TestWhatAnOldDiskHoldsToNoEffectKeepsNoRegionOut`.
+
+**Cost.** After such a restore, `[]` no longer keeps what the disk holds: all that is in force must be named. A region whose feed does not send its plans again is absent once one comes into force, even if it still stands.
+Lists that `feeds` leaves out are not marked, and nor are the rows of files, which are the operator's own to read.
