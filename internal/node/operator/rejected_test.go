@@ -1,0 +1,99 @@
+package operator
+
+import (
+	"fmt"
+	"testing"
+)
+
+// sitOut lets intervals pass without the region, whose last bid was in interval 1, and looks at the files after each.
+func (f *fixture) sitOut(from, through uint64) {
+	for n := from; n <= through; n++ {
+		f.Passed(n, 1, 1)
+		_ = f.poll()
+	}
+}
+
+// The agent has heard of no interval since the first, when the feed writes those from the fifth on.
+func TestGoodFilesWithAStandingRowGetInOnceTheirIntervalsCome(t *testing.T) {
+	for _, standing := range []string{"", "1,2,20\n", "1,2,20\n3,2,21\n"} {
+		for _, restartsAfter := range []uint64{0, 1, 2, 3, 4} {
+			t.Run(fmt.Sprintf("%q, restart after %d", standing, restartsAfter), func(t *testing.T) {
+				f := newWaitingAndBounded(t)
+				f.expect(f.writeLoads(standing+"5,1,51\n5,2,20\n6,1,52\nend\n"), ErrBeyondBound)
+				for n := uint64(1); n <= 4; n++ {
+					if n == restartsAfter {
+						f.restart()
+					}
+					f.sitOut(n, n)
+				}
+				f.expectProblem("")
+				f.expectLoads(5, true, 51, 20)
+			})
+		}
+	}
+}
+
+func TestFilesThatBeginLaterGetInThoughTheLastGoodOnesDidToo(t *testing.T) {
+	f := newWaitingAndBounded(t)
+	f.sitOut(2, 3)
+	f.expect(f.writeLoads("4,1,51\nend\n"), nil)
+	f.putFileBack("loads.csv", "interval,bus,mw\n6,1,52\nend\n")
+	f.restart()
+	f.sitOut(3, 5)
+	f.expectLoads(6, true, 52, 20)
+}
+
+func TestFilesThatWereTakenAreNotLeftAsRejectedByAStart(t *testing.T) {
+	f := newWaitingAndBounded(t)
+	f.expect(f.writeLoads("2,1,58\nend\n"), ErrBeyondBound)
+	f.Passed(2, 1, 1)
+	f.expect(f.writeLoads("2,1,58\n3,1,58\nend\n"), nil)
+	f.restart()
+	f.sitOut(2, 2)
+	f.expectProblem("")
+}
+
+func TestNeitherTimeNorARestartLetsInFilesThatAreBeyondABound(t *testing.T) {
+	for name, rows := range map[string]string{
+		"the next load is mistyped":                  "2,1,58\n2,2,40\n",
+		"so are all that follow":                     "2,1,58\n2,2,40\n3,1,58\n4,1,58\n",
+		"a later one is":                             "2,1,50\n2,2,40\n3,1,50\n4,1,58\n",
+		"the past is":                                "1,1,58\n1,2,40\n3,2,41\n",
+		"one is, behind a bus that begins later":     "2,2,48\n4,1,51\n",
+		"a bus has gone, and another has later rows": "2,2,40\n3,2,40\n4,2,40\n5,2,40\n6,2,40\n7,2,40\n8,2,40\n9,2,40\n10,2,40\n11,2,40\n",
+		"a bus begins only much later":               "2,2,40\n3,2,40\n99,1,50\n",
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restarts ", restarts), func(t *testing.T) {
+				f := newBounded(t)
+				f.expect(f.writeLoads("1,1,50\n1,2,40\nend\n"), nil)
+				f.dispatch(1)
+				f.expect(f.writeLoads(rows+"end\n"), ErrBeyondBound)
+				for n := uint64(2); n <= 12; n++ {
+					if restarts {
+						f.restart()
+						f.Passed(n-1, n-1, 1)
+					}
+					_ = f.poll()
+					f.expectProblem("max_jump_mw")
+					f.expectLoads(n, false, 50, 40)
+					f.dispatch(n)
+					_ = f.poll()
+				}
+			})
+		}
+	}
+}
+
+func TestFilesThatWereTurnedAwayAreJudgedAnewUnderANewBound(t *testing.T) {
+	f := newWaitingAndBounded(t)
+	f.expect(f.writeLoads("2,1,58\nend\n"), ErrBeyondBound)
+	f.configured.MaxJumpMW = 10
+	f.restart()
+	f.expectLoads(2, true, 58, 20)
+	f.configured.MaxJumpMW = 5
+	f.restart()
+	if f.store.All()[verdictKey] != nil {
+		t.Error("the verdict outlasts the files' being taken")
+	}
+}
