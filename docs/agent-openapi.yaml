@@ -113,6 +113,7 @@ paths:
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened., content: *error}
+        "422": {description: "The files' rows for that interval would then hold, and are beyond a bound in the agent's config.json. Mend those first.", content: *error}
         "503": {description: "The disk failed, too few parties have a note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
 
   /v1/regions/{region}/inputs/{interval}/{list}:
