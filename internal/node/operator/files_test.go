@@ -85,3 +85,21 @@ func TestAFileThatIsSlowToReadDoesNotHoldUpAnInterval(t *testing.T) {
 	share.Close()
 	<-polled
 }
+
+func TestAStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
+	const firstHalf = "interval,bus,mw\n1,1,80\n1,2,90\n2,1,81\n"
+	f := newFixture(t)
+	f.expect(f.writeLoads("1,1,80\n1,2,90\n"), nil)
+	f.dispatch(1)
+	began, path, pause := time.Now(), filepath.Join(f.folder, "loads.csv"), make(chan time.Duration)
+	f.putFileBack("loads.csv", firstHalf)
+	go func() {
+		time.Sleep(PollEvery / 10)
+		_ = os.WriteFile(path, []byte(firstHalf+"2,2,91\n"), 0o600)
+		pause <- time.Since(began)
+	}()
+	f.restart()
+	if <-pause < PollEvery*9/10 { // or else the machine is so busy that the file did stand still
+		f.expectLoads(2, false, 81, 91)
+	}
+}
