@@ -418,6 +418,10 @@ components:
         previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}
         totals: {$ref: "#/components/schemas/Totals"}
         previous_totals: {$ref: "#/components/schemas/Totals"}
+        bid_lost:
+          type: boolean
+          description: The agent no longer has what the region was dispatched on. The loads, offers, ratings and outages here are then only what its inputs say
+            of that time, which may be the base case. The set points, prices and totals are those that were signed.
         generators:
           type: array
           description: Each with the offer that it was dispatched on, and its ramp window from `low_mw` to `high_mw`.

@@ -22,6 +22,7 @@ export function inputs(d) {
       f?.covered > 0 && ['In force', f.inputs === 0 ? tag('warn', 'The base case') : [`Of interval ${f.inputs} `, age > 0 && tag('warn', `${count(age, 'interval')} old`)]],
       ['Given up to', d.inputs.newest ? `Interval ${d.inputs.newest} ` : 'No interval ', d.inputs.newest < next && tag('plain', `None yet for ${next}`)],
       ['Last accepted', d.inputs_accepted ? `${ago(d.inputs_accepted)} ago` : 'None since the agent started'],
+      d.bid_lost && [tag('warn', 'Bid lost'), 'The loads, offers and outages on this page may not be those that were dispatched.'],
       d.inputs.problem && [tag('bad', 'Problem'), foreign(d.inputs.problem)],
       d.disk_problem && [tag('bad', 'Disk'), foreign(d.disk_problem)]),
     rejected.length > 0 && h('ul.rejections', rejected.slice(0, rejectionsShown).map(rejection)),
