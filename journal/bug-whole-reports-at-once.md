@@ -14,6 +14,9 @@ only one copy in an interval, which it could already have had share the line wit
 With five it is still left out in 4 runs of 12, as it was before. There the other four replicas' abridged copies share the line with the whole one. We did not hold those back too: a leader could then ask for a whole report that it does not need,
 and keep every witness waiting at the region's expense.
 
-**Test.** `TestReplicasThatAllRestartDoNotEachGetAWholeReportAtOnce`. `TestALargeRegionOnAThinLineStaysInWhenFiveReplicasAllRestart` is expected to fail.
+A tester then found, in the simulator, that the cure gives a liar something after all. It can take the first whole copy just as both honest replicas restart, and pass nothing on. With a phantom load as well, the region was left out at 4 seeds of 4,
+where it had been at 2. We keep the cure, since the bug that it mends takes no hostile replica.
+
+**Test.** `TestReplicasThatAllRestartDoNotEachGetAWholeReportAtOnce`. `TestALargeRegionOnAThinLineStaysInWhenFiveReplicasAllRestart` and `TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport` are expected to fail.
 
 **Cost.** A replica that is turned away, and is not passed the report, must ask again.

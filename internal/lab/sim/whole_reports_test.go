@@ -6,6 +6,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // restartAll has every replica lose the large region's earlier reports, so that each asks for the whole of its newest.
@@ -38,4 +41,42 @@ func TestALargeRegionOnAThinLineStaysInWhenFiveReplicasAllRestart(t *testing.T) 
 	for seed := uint64(37); seed <= 56; seed++ { // about one in three shows it
 		restartAll(t, 5, 10+int(seed)*7%40, seed)
 	}
+}
+
+// The liar asks for the whole report first, just as both honest replicas restart, and passes nothing on.
+func TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if *plainFlag {
+		t.Skip("ADMM rounds have no abridged reports")
+	}
+	if openbug.Expect(t, "region 1 is absent from interval 2") {
+		return
+	}
+	hog := treachery("hog", pool.ReplicaRole, func(tr traitor) plot {
+		var last pool.Hash
+		return func(p packet) []packet {
+			switch m := p.Message.(type) {
+			case *signed.Objects:
+				if p.From == tr.party {
+					return nil
+				}
+			case *signed.Report:
+				if p.From == largeRegion {
+					last = m.Answers
+				}
+			case *signed.Certificate:
+				last = m.Header.Digest()
+			}
+			if p.From != largeRegion {
+				return []packet{p}
+			}
+			return append(carrying(packet{From: tr.party, To: largeRegion}, &message.GetByDigest{Digests: []pool.Hash{last}}), p)
+		}
+	})
+	at := Moment{Interval: 2, Message: "Update", Skip: 17}
+	s := withLargeRegion(3, 2, from2(5, phantomLoad), Fault{At: at, Whom: Replicas(3), What: hog},
+		Fault{At: at, Whom: Replicas(1, 2), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)})
+	s.Seed = 1
+	play(t, s)
 }
