@@ -26,6 +26,7 @@ func (in *Inputs) Inherit(through uint64) error {
 		return nil
 	}
 	in.progress.Inherited = through
+	in.progress.Uncounted = true // so that the pool gets a note of these inputs, which an older copy of the folder lacks
 	// Format 1 let any request date the inputs, so an outage that was planned then would pass old loads off as fresh.
 	next := maps.Clone(in.given)
 	for interval, g := range next {

@@ -44,3 +44,11 @@ func TestAnOldDiskOfFormat1IsNotTakenForWhole(t *testing.T) {
 		f.expectLoads(8, false)
 	}
 }
+
+func TestInputsThatFormat1ConfirmedGetARevisionWithoutAnyNewRequest(t *testing.T) {
+	f := leftByFormat1(t)
+	f.restart()
+	if f.Number(2, 7); f.Newest().Count == 0 {
+		t.Error("the pool gets no note, so a copy from before the upgrade would pass for whole")
+	}
+}

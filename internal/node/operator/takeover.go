@@ -20,10 +20,11 @@ import (
 
 const equipmentKey = "equipment"
 
-// holdings are the buses and generators of a region's file, in order. A branch changes hands only with a bus.
+// holdings are the equipment of a region's file, in order. A branch changes hands only with a bus.
 type holdings struct {
-	Buses []int `json:"buses"`
-	Gens  []int `json:"generators"`
+	Buses    []int `json:"buses"`
+	Gens     []int `json:"generators"`
+	Branches []int `json:"branches,omitempty"`
 	// These are those of them that have been taken over since the region last bid.
 	NewBuses []int `json:"new_buses,omitempty"`
 	NewGens  []int `json:"new_generators,omitempty"`
@@ -45,7 +46,12 @@ func (in *Inputs) checkTakeover(stored map[string][]byte) {
 	_ = json.Unmarshal(stored[equipmentKey], &was)
 	buses := in.gained(is.Buses, was.Buses, func(t *pool.Territory) []int { return t.Buses })
 	gens := in.gained(is.Gens, was.Gens, func(t *pool.Territory) []int { return t.Gens })
-	in.holdings = holdings{Buses: is.Buses, Gens: is.Gens, NewBuses: append(buses, was.NewBuses...), NewGens: append(gens, was.NewGens...)}
+	branches := slices.Sorted(maps.Keys(numberingOf(in.base)["branch"]))
+	if len(buses)+len(gens) > 0 {
+		returned := slices.DeleteFunc(slices.Clone(branches), func(id int) bool { return was.Branches == nil || has(was.Branches, id) })
+		in.forgetFormer(map[string][]int{"bus": buses, "generator": gens, "branch": returned})
+	}
+	in.holdings = holdings{Buses: is.Buses, Gens: is.Gens, Branches: branches, NewBuses: append(buses, was.NewBuses...), NewGens: append(gens, was.NewGens...)}
 	change := in.holdings.change()
 	if bytes.Equal(change.Value, stored[equipmentKey]) {
 		return
@@ -59,6 +65,22 @@ func (in *Inputs) checkTakeover(stored map[string][]byte) {
 		in.lose(true)
 	}
 	_ = in.write(in.given, change) // should this fail, the next start finds the same
+}
+
+// forgetFormer drops the past inputs for equipment that the last file lacked, by a list's noun. They are from when the region last
+// had it, and its operator has had no way to overrule them since. Should the write fail, the next start finds the same.
+func (in *Inputs) forgetFormer(gained map[string][]int) {
+	next := maps.Clone(in.given)
+	for n, g := range in.given {
+		left := g.Inputs
+		for _, l := range lists {
+			l.drop(&left, gained[l.noun])
+		}
+		if n <= in.kept.Bid && countEntries(left) < countEntries(g.Inputs) {
+			next[n] = newGiven(left, g.Restates, g.Aside)
+		}
+	}
+	_ = in.write(next)
 }
 
 // surelyHeld is for an earlier program's store, which does not say what the file had. A region has bid the equipment with which

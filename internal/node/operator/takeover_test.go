@@ -164,3 +164,35 @@ func TestABidFromBeforeATakeoverIsNotMadeAgainWithTheNewEquipment(t *testing.T) 
 	f.restartWith(5)
 	f.expectLoads(2, false, 12, 20) // this bid has the new unit
 }
+
+// While another region has bus 50 and its line, this one cannot say that the line is back in service.
+func TestALineThatComesBackDoesNotBringTheOutageThatItLeftWith(t *testing.T) {
+	f := newFixture(t)
+	restart := func(withLine bool) {
+		r, rules := testRegion(), f.configuredRules()
+		if withLine {
+			r.Buses = append(r.Buses, grid.Bus{ID: 50})
+			r.Lines = append(r.Lines, grid.Branch{ID: 9, From: 2, To: 50, InService: true, MWPerRad: 100})
+		}
+		rules.Others = []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
+		var err error
+		f.Inputs, err = OpenInputs(r, rules, f.folder, f.disk)
+		f.expect(err, nil)
+	}
+	loads := []grid.Load{{Bus: 1, MW: 11}, {Bus: 50, MW: 1}}
+	restart(true)
+	f.expect(f.Put(1, 0, grid.Inputs{Loads: loads, Outages: []grid.Outage{{Branch: 1}, {Branch: 9}}}), nil)
+	f.dispatch(1)
+	restart(false)
+	f.dispatch(2)
+	restart(true)
+	f.expect(f.Put(3, 0, grid.Inputs{Loads: loads, Outages: []grid.Outage{}}), nil)
+	restart(true)
+	data, _ := f.Open(3, true)
+	if data == nil {
+		t.Fatal("the region sits out")
+	}
+	if data.Lines[0].InService || !data.Lines[1].InService {
+		t.Errorf("in service: the line that never left: %t, and the one that is back: %t", data.Lines[0].InService, data.Lines[1].InService)
+	}
+}
