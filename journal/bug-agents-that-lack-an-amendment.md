@@ -1,7 +1,9 @@
 # Agents that lack an amendment take a retired key for one in force
 
 **How it showed.** By reading, and then with the agents' real signers and a client. The replicas had retired replica 2's key, and no agent had heard of that. Replica 1 showed the agents its own receipt and one by that key, and they confirmed its dispatch.
-The replicas, which reached no agent, refused the interval. A client that asked the liar first read the dispatch. We have not staged it on a whole pool.
+The replicas, which reached no agent, refused the interval. A client that asked the liar first read the dispatch.
+
+A tester then staged it on real processes. Every agent saved the dispatch, and both honest replicas served the refusal. When the links healed, nothing more was saved or refused in the four intervals that were watched, and no fork was logged.
 
 **Found by.** A developer, while curing [a wider case](bug-retired-key-completes-a-dispatch.md).
 

@@ -303,6 +303,8 @@ func TestALockOnADispatchFromBeforeAChangeOfKeysIsTakenOnlyIfVouchedFor(t *testi
 		lock := b.run.Lock(final)
 		if c.signed && !b.countersigns(final) {
 			t.Fatal("the witness did not sign")
+		} else if !c.signed {
+			b.send(leader1, final) // so that it holds the dispatch
 		}
 		if c.refused {
 			b.signer.Recall(lockOfTheReplicas(b.p, 1, ballot(1, 1)), &b.out.Output)
