@@ -10,17 +10,22 @@ With no broken link at all, the same trick had a feasible interval refused 20 s 
 **Cause.** [The cure for confirmations](bug-retired-key-completes-a-dispatch.md) left the same hole one step earlier. We took any certificate with the agents' signatures to be genuine. But agents sign a final round before the witnesses do, so their
 signatures say nothing of the replicas'. When the replicas alone have committed a refusal, no agent is locked on it, and the replicas' signatures are all that guards it.
 
-**Fix.** Every lock from before a change of the replicas' keys is now [hearsay](../docs/protocol.md#retired-keys), whether or not agents have signed it. A replica takes one only if it remembers signing that very round, or if a majority of the replicas or over a third of the agents send it.
-An agent takes one only from a majority of the replicas. No witness signs for hearsay of a dispatch.
+**Fix.** Still open for the dispatch that no witness has checked. The second outcome and the early refusal are cured, by three rules for a lock from before a change of the replicas' keys:
 
-Safety does not rest on that alone. The signer of a replica that is locked on a refusal is moved by no such lock, unless it has signed for something else in that ballot or since.
+- It does not move a replica that is locked on a refusal, unless that has signed for something else in that ballot or since. The signer keeps this rule, and to such a replica the lock is [hearsay](../docs/protocol.md#retired-keys).
+- If it refuses an interval whose time is not up, it is hearsay to every replica.
+- An agent takes it only from a majority of the replicas. Without this, agents that restarted adopted the forged lock in the simulator, and the pool stopped for good.
 
 We taught [the formal model](../model/README.md) these late certificates, and it broke our first cure. A voter could adopt a forged lock, and then confirm another outcome in the same ballot while it stayed locked on the first. The signer now declines that.
-The simulator broke it too: agents that restarted adopted the forged lock, and the pool stopped for good. That is why agents doubt it as well.
 
-The deeper cure is for agents to sign a final round only after the witnesses. That adds one more answer by the agents to every dispatch, which the time limits would have to find room for. We did not build it.
+We also built the whole rule, by which a lock on a dispatch is hearsay too unless the replica has signed it or enough others send it. That cured the unchecked dispatch, but a tester broke it twice on real processes, with no liar.
+Two leaders that had each locked on a dispatch stopped the pool for good once their one witness was replaced. And a new disk no longer learned of a saved dispatch from the one replica that held its lock, so a second lost disk let that interval be refused. We undid it.
 
-**Test.** `TestARetiredKeyCannotCompleteACertificateThatUndoesARefusal`, `TestAKeyThatIsRetiredInAnIntervalCannotStandInForItsWitness` and `TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked` fail without the cure.
+What is left takes a hostile leader that comes by a second replica's retired key while the interval of its retirement is still open. Every agent in that dispatch has sealed it, so it is feasible and least-cost. But the leader can hold honest regions as absent, as replicas that all lie could.
+The deeper cure is for agents to sign a final round only after the witnesses. That adds one more answer by the agents to every dispatch, which the time limits would have to find room for. We have not built it.
+
+**Test.** `TestARetiredKeyCannotCompleteACertificateThatUndoesARefusal` and `TestAKeyThatIsRetiredInAnIntervalCannotStandInForItsWitness` fail without the cure, and `TestTwoLocksFromBeforeAReplicaWasReplacedDoNotStopThePool` fails with the rule that we undid.
 The signer has `TestAReplicaThatIsLockedOnARefusalWithstandsALockThatRetiredKeysMayHaveCompleted` and `TestAVoterConfirmsNoOtherOutcomeInTheBallotOfItsLock`. In the model, `LATE_LOCK_RELEASES` and `CONFIRM_BESIDE_A_LOCK` break `one_outcome`.
+`TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked` is expected to fail.
 
-**Cost.** A replica stores 50 more bytes when it signs for a dispatch, in the same write. No message changes. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.
+**Cost.** A replica stores one more ballot when it signs for a dispatch, in the same write. No message changes. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.

@@ -23,6 +23,16 @@ func (p handPool) tell(n *node, from pool.Party, m message.Message) {
 	})
 }
 
+// keepShowing has the liar send a lock for a second, since a replica that has just started takes none until it has heard a peer.
+func (p handPool) keepShowing(l *signed.Lock, to ...*node) {
+	for range 50 {
+		for _, n := range to {
+			p.tell(n, pool.Replica(3), l)
+		}
+		p.idle(20 * time.Millisecond)
+	}
+}
+
 // lateLock lets the turns pass until replica 3, a liar, leads. That puts a proposal to the agents alone, and keeps their signatures.
 // Replica 2 then gets new keys. Once every party knows that, the liar completes the certificate with the old one.
 // The earlier faults end, and until the result's heal is called only amendments get through.
@@ -128,6 +138,7 @@ func TestARetiredKeyCannotCompleteACertificateThatUndoesARefusal(t *testing.T) {
 						p.stop(liar, true)
 					}
 					heal()
+					p.keepShowing(late, p.replicas[:2]...)
 					p.reach(2, p.replicas[0])
 					if p.outcomeAt(p.replicas[0], 2).Digest() != first.Digest() {
 						t.Fatal("interval 2 was refused, and has a second outcome")
@@ -161,6 +172,9 @@ func TestAKeyThatIsRetiredInAnIntervalCannotStandInForItsWitness(t *testing.T) {
 // The witnesses are sent nothing of the dispatch until the liar has completed its certificate.
 func TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked(t *testing.T) {
 	t.Parallel()
+	if openbug.Expect(t, `a dispatch that no witness has checked is saved`) {
+		return
+	}
 	p := newHandPool(t, 4)
 	p.letTheLiarLead()
 	var sealed *signed.Lock
@@ -190,74 +204,83 @@ func TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked(t 
 	}
 }
 
-// lockedAsKeysChange has the leader lock on a dispatch that only its first witness has signed. That lock reaches the agents only if a test
-// says so, and never a witness. One witness then stops, and is given new keys. The other must go on with the leader.
-func lockedAsKeysChange(t *testing.T, signerStops, reachesAgents bool) (p handPool, stopped *node, goesOn bool) {
-	p = newHandPool(t, 4)
-	p.reach(1, p.nodes...)
-	leader, locked := p.leader(), false
-	signer, other := p.replicas[leader.party.ID%3], p.replicas[(leader.party.ID+1)%3]
+// Each of two leaders certifies a dispatch with replica 3 alone, and locks on it. Nobody else hears of either lock, and replica 3 is then replaced.
+func TestTwoLocksFromBeforeAReplicaWasReplacedDoNotStopThePool(t *testing.T) {
+	t.Parallel()
+	p := newHandPool(t, 4)
+	for p.reach(1, p.nodes...); p.leader() != p.replicas[0]; p.idle(2 * time.Second) {
+		n := p.leader()
+		p.stop(n, false)
+		p.idle(2 * time.Second)
+		p.start(n)
+	}
+	locked := map[pool.Party]bool{}
 	heal := p.sever(func(pk packet) bool {
 		switch pk.Message.(type) {
-		case *message.Amendments:
-			return false
 		case *signed.Outcome:
-			locked = true
+			locked[pk.From] = true
 			return true
 		case *signed.Lock:
-			return pk.To.IsReplica() || !reachesAgents
+			return true
 		}
-		return locked || pk.To == other.party
+		away := pool.Replica(2)
+		if locked[pool.Replica(1)] {
+			away = pool.Replica(1)
+		}
+		return pk.From == away || pk.To == away
 	})
-	if !p.within(time.Minute, func() bool { return locked }) {
-		t.Fatal("the leader gives no receipt")
+	if !p.within(time.Minute, func() bool { return locked[pool.Replica(1)] && locked[pool.Replica(2)] }) {
+		t.Fatal("the two leaders do not both give a receipt")
 	}
-	if p.idle(100 * time.Millisecond); signerStops {
-		stopped = signer
-	} else {
-		stopped = other
-	}
-	p.readmit(stopped.party)
-	p.stop(stopped, true)
+	p.stop(p.replicas[2], true)
+	p.swapDisk(p.replicas[2], EmptyDisk)
+	p.readmit(pool.Replica(3))
 	for _, n := range p.nodes {
-		if n != stopped {
-			p.tell(n, leader.party, &message.Amendments{List: p.pool.Amendments})
-		}
+		p.tell(n, pool.Replica(3), &message.Amendments{List: p.pool.Amendments})
 	}
-	p.idle(time.Second)
 	heal()
-	return p, stopped, p.within(2*time.Minute, func() bool { return leader.committed() >= 3 })
+	p.reach(4, p.nodes...)
 }
 
-func TestALockFromBeforeAChangeOfKeysIsCarriedByAReplicaThatSignedItOrThatTheAgentsShowIt(t *testing.T) {
-	t.Parallel()
-	if _, _, goesOn := lockedAsKeysChange(t, false, false); !goesOn {
-		t.Error("the witness doubts what it has signed")
+// lockedApart leaves one honest replica locked on a refusal, and the other on a later dispatch under the old keys. The liar then falls silent.
+func lockedApart(t *testing.T) handPool {
+	p := newHandPool(t, 4)
+	healLocks := p.sever(func(pk packet) bool {
+		l, is := pk.Message.(*signed.Lock)
+		return is && l.Refusal != nil && pk.To != pool.Replica(3)
+	})
+	sealed, first, healFirst := p.refusedUnseen()
+	unlocked := p.replicas[0]
+	if signed.LeaderOf(p.pool.Current(), first.Ballot.Turn) == 1 {
+		unlocked = p.replicas[1]
 	}
-	if _, _, goesOn := lockedAsKeysChange(t, true, true); !goesOn {
-		t.Error("the witness doubts what every agent shows it")
-	}
+	late, heal := p.lateLock(&signed.Proposal{Earlier: sealed}, healFirst)
+	p.stop(p.replicas[2], true)
+	p.stop(unlocked, false)
+	p.start(unlocked)
+	healLocks()
+	heal()
+	p.keepShowing(late, unlocked) // which adopts it as it rejoins
+	return p
 }
 
-func TestAPoolThatDoubtsATrueLockGoesOnOnceItsThirdReplicaIsBackOrReplaced(t *testing.T) {
-	t.Parallel()
-	for _, replaced := range []bool{false, true} {
-		p, stopped, _ := lockedAsKeysChange(t, true, false)
-		if replaced {
-			p.swapDisk(stopped, EmptyDisk)
-		}
-		p.start(stopped)
-		p.reach(p.replicas[0].committed()+2, p.nodes...)
-	}
-}
-
-// This is the price of the rule. For all that the witness knows, the leader has forged that lock.
-func TestAPoolGoesOnThoughOnlyOneReplicaHoldsALockFromBeforeAChangeOfKeys(t *testing.T) {
+// This is the price of the rule. For all that the first knows, the second is the liar, and the silent one is honest and serves the refusal.
+func TestAReplicaThatIsAloneLockedOnARefusalFollowsALaterLockThoughKeysHaveChanged(t *testing.T) {
 	t.Parallel()
 	if openbug.Expect(t, `a majority of the replicas and every agent are up, and nothing is committed`) {
 		return
 	}
-	if _, _, goesOn := lockedAsKeysChange(t, true, false); !goesOn {
+	p := lockedApart(t)
+	if !p.within(2*time.Minute, func() bool { return p.replicas[0].committed() >= 2 }) {
 		t.Error("a majority of the replicas and every agent are up, and nothing is committed")
 	}
+}
+
+func TestReplicasThatALiarHasLockedApartAsKeysChangeGoOnOnceItIsReplaced(t *testing.T) {
+	t.Parallel()
+	p := lockedApart(t)
+	p.idle(time.Minute)
+	p.swapDisk(p.replicas[2], EmptyDisk)
+	p.readmit(pool.Replica(3))
+	p.reach(p.replicas[0].committed()+5, p.nodes...)
 }

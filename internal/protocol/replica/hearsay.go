@@ -5,14 +5,17 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// A lock from before a change of the replicas' keys may be forged. Unless so many parties send it that one is honest, or the replica
-// remembers signing it, it is hearsay. A party never takes hearsay for its own lock, claims it or passes it on. So every lock that an honest party
+// A lock whose certificate rests on retired keys may be forged. Unless so many parties send it that one is honest, it is
+// hearsay. A party never takes hearsay for its own lock, claims it or passes it on. So every lock that an honest party
 // holds is genuine, and a forger cannot set two of them against each other. But the sender may be honest, and be locked:
 //
 //   - Its claim to that lock holds nothing up, except that reads wait for the interval's outcome.
-//   - Once the time is up, a leader puts each sender's hearsay forward in turn, if that is a refusal.
+//   - Once the time is up, a leader puts each sender's hearsay forward in turn.
 //   - A witness signs for it as it would for a new refusal, only if it finds for itself that the time is up.
-//   - Nobody signs for hearsay of a dispatch, which no witness may have checked. If that is saved, enough agents send it.
+//
+// Retired keys can also complete a lock that only the agents had signed. That is hearsay if it refuses an interval whose time is
+// not up, or if the replica's signer withstands it. Any other is taken from one sender, and a dispatch must be: a single replica
+// may be all that is left to show a new disk that it was saved.
 //
 // None of this can give an interval two outcomes, since that rests only on what the signers of locked voters decline.
 
@@ -41,7 +44,9 @@ func (it *interval) hasHearsay() bool {
 // doubtsLock reports whether a lock is hearsay, and if so notes who has sent it.
 func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 	it, whole := r.it, r.self.pool()
-	if it.holdsOutcomeOf(l) && !it.lock.Ballot().Before(l.Ballot()) || !l.MayBeForged(whole) || r.signer.SignedLast(l) {
+	early := l.MayBeForged(whole) && l.Head == nil && l.Outcome().Last() > it.overdue(r.clock.Wall)
+	needsVouching, withstood := early || l.Certificate.RestsOnRetiredKeys(whole), r.signer.Withstands(l)
+	if it.holdsOutcomeOf(l) && !it.lock.Ballot().Before(l.Ballot()) || !needsVouching && !withstood {
 		return false
 	}
 	if !r.mayBeHearsay(l.Outcome()) || l.Verify(whole) != nil {
@@ -49,7 +54,7 @@ func (r *Replica) doubtsLock(from pool.Party, l *signed.Lock) bool {
 	}
 	it.hearsay[from] = hearsay{lock: l, triedIn: it.hearsay[from].triedIn}
 	refusable := max(it.number, it.overdue(r.clock.Wall)) // the open interval may be infeasible
-	return l.Outcome().Last() > refusable || !r.vouchedFor(l) || r.signer.Withstands(l)
+	return withstood || l.Outcome().Last() > refusable || !r.vouchedFor(l)
 }
 
 // mayBeHearsay reports whether an outcome could be that of the open interval. Reads must not wait for one that has not even opened.
@@ -58,14 +63,10 @@ func (r *Replica) mayBeHearsay(o *signed.Outcome) bool {
 }
 
 // vouchedFor reports whether a majority of the replicas have sent a lock, or more agents than can be dishonest.
-// A later lock on the same dispatch counts too. The voters need not all hold the same one, and hearsay of a dispatch has no other way in.
 func (r *Replica) vouchedFor(l *signed.Lock) bool {
 	sent := func(party pool.Party) bool {
 		other := r.it.hearsay[party].lock
-		if other == nil || other.Digest() != l.Digest() {
-			return false
-		}
-		return other.Ballot() == l.Ballot() || l.Outcome().Saved() && l.Ballot().Before(other.Ballot())
+		return other != nil && other.Digest() == l.Digest() && other.Ballot() == l.Ballot()
 	}
 	replicas := r.peers.count(func(p *peer) bool {
 		// Without counting the others that were emptied, one whole disk could not refill them.

@@ -286,42 +286,32 @@ func TestAReplicaDoubtsOnlyWhatIsNewAndRestsOnRetiredKeysAlone(t *testing.T) {
 	}
 }
 
-func TestALockOnADispatchFromBeforeAChangeOfKeysIsTakenOnlyIfVouchedFor(t *testing.T) {
-	for name, c := range map[string]struct {
-		signed, refused, taken bool
-		secondAgent            uint64 // how many ballots later its lock is, plus 2; or 0 if it sends none
-	}{
-		"one agent holds it":                  {},
-		"the replica has signed it":           {signed: true, taken: true},
-		"a second agent holds it":             {secondAgent: 2, taken: true},
-		"a second agent holds a later one":    {secondAgent: 3, taken: true},
-		"a second agent holds an earlier one": {secondAgent: 1},
-		"the replica is locked on a refusal":  {secondAgent: 2, refused: true},
+func TestALockThatAgentsSignedBeforeAChangeOfKeysIsTakenUnlessItIsEarlyOrWithstood(t *testing.T) {
+	for name, c := range map[string]struct{ refuses, timeIsUp, vouched, withstood, taken bool }{
+		"a dispatch":                       {taken: true},
+		"a dispatch, and it is locked":     {vouched: true, withstood: true},
+		"a refusal":                        {refuses: true},
+		"a refusal that two agents send":   {refuses: true, vouched: true, taken: true},
+		"a refusal whose time is up":       {refuses: true, timeIsUp: true, taken: true},
+		"such a refusal, and it is locked": {refuses: true, timeIsUp: true, withstood: true},
 	} {
 		b := ready(t)
 		final := b.close().run.Final()
 		lock := b.run.Lock(final)
-		if c.signed && !b.countersigns(final) {
-			t.Fatal("the witness did not sign")
-		} else if !c.signed {
-			b.send(leader1, final) // so that it holds the dispatch
+		if c.refuses {
+			lock = b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 9))
 		}
-		if c.refused {
+		if c.withstood {
 			b.signer.Recall(lockOfTheReplicas(b.p, 1, ballot(1, 1)), &b.out.Output)
 		}
-		other := b.p.Lock(lock.Outcome(), ballot(1, lock.Ballot().Round+c.secondAgent-2))
-		b.amend(peer2)
-		if c.secondAgent != 0 {
-			b.send(pool.Agent(2), other)
+		if b.amend(peer2); c.timeIsUp {
+			b.now = b.now.Add(56 * time.Second)
+		}
+		if c.vouched {
+			b.send(pool.Agent(2), lock)
 		}
 		if b.send(pool.Agent(1), lock); (b.it.lock != nil) != c.taken {
 			t.Errorf("%s: the lock is taken: %t", name, !c.taken)
-		}
-		b.now = b.now.Add(time.Minute)
-		again := b.p.Propose(lock.Outcome(), ballot(1, lock.Ballot().Round+2), lock)
-		b.send(leader1, again)
-		if rd := b.wait(time.Second).it.roundStore.Find(again.Header.Digest()); !c.taken && rd != nil && rd.Checked {
-			t.Errorf("%s: the witness passes hearsay of a dispatch", name)
 		}
 	}
 }

@@ -61,22 +61,15 @@ func (s *Signer) lockedOn(h *signed.Header) bool {
 
 const lastDispatchKey = "last dispatch"
 
-// lastDispatch is the last final round in which a replica has signed for a dispatch.
+// lastDispatch is the last ballot in which a replica has signed for a dispatch.
 type lastDispatch struct {
 	interval uint64
 	ballot   signed.Ballot
-	header   pool.Hash
 }
 
 func (d *lastDispatch) Code(c *wire.Coder) {
 	wire.Uint(c, &d.interval)
 	d.ballot.Code(c)
-	d.header.Code(c)
-}
-
-// SignedLast reports whether a lock is on the very round in which the replica last signed for a dispatch. It has then checked that itself.
-func (r *Replica) SignedLast(l *signed.Lock) bool {
-	return l.Certificate.Header.Digest() == r.lastDispatch.header
 }
 
 // Withstands reports whether the party is a replica that is locked on a refusal, and must not be moved by a later lock on another
@@ -150,7 +143,7 @@ func (s *Signer) signFinal(h *signed.Header, earlier *signed.Lock, out *machine.
 	}
 	if !h.Refuses {
 		if s.self.IsReplica() {
-			s.lastDispatch = lastDispatch{h.Interval, h.Ballot(), h.Digest()}
+			s.lastDispatch = lastDispatch{h.Interval, h.Ballot()}
 			out.Put(lastDispatchKey, &s.lastDispatch)
 		}
 		return nil

@@ -384,9 +384,6 @@ func TestNoReplicaWithstandsALockOnADispatchThatItHasSignedFor(t *testing.T) {
 	if restarted.Withstands(dispatch) || !restarted.Withstands(later) {
 		t.Errorf("it withstands the ballot that it signed: %t, and the next: %t", restarted.Withstands(dispatch), restarted.Withstands(later))
 	}
-	if !restarted.SignedLast(dispatch) || restarted.SignedLast(later) {
-		t.Error("it does not know which round it has signed")
-	}
 }
 
 // It would otherwise stay locked on the one, and could sign for that again though it had helped to commit the other.
