@@ -71,7 +71,16 @@ func TestADozenIslandsThatOnlyAHeldRegionFeedsAreNotShortOnceTheyAreJoined(t *te
 	joinPockets(t, 12)
 }
 
-func joinPockets(t *testing.T, count int) {
+// Region 4 was absent when region 1 was last dispatched, so each island was left 25 W short, and the two together are allowed only a little less than that sum.
+func TestTwoIslandsLeftDuringAnotherAbsenceAreNotShortOnceTheyAreJoined(t *testing.T) {
+	if openbug.Expect(t, `bus \d+ has the shortage price`) {
+		return
+	}
+	joinPockets(t, 2, 4)
+}
+
+// joinPockets first has some other regions absent by turns, for an interval each.
+func joinPockets(t *testing.T, count int, absentBefore ...int) {
 	s := sketch{regions: slices.Concat([]int{1, 2, 3, 4}, slices.Repeat([]int{1}, count), slices.Repeat([]int{2}, count)),
 		loadsMW: slices.Concat([]float64{50, 50, 50, 50}, slices.Repeat([]float64{10}, count), slices.Repeat([]float64{20}, count))}
 	for bus := 1; bus <= 4+count; bus++ {
@@ -86,14 +95,20 @@ func joinPockets(t *testing.T, count int) {
 		s.branches = append(s.branches, sketchedLine(bus, bus+1, 0.1, 0))
 	}
 	p := newTestPool()
-	for _, joined := range []bool{false, true} {
-		for i := 4 + count; i < len(s.branches); i++ {
-			s.branches[i].InService = joined
+	for _, absent := range slices.Concat([]int{0}, absentBefore, []int{1}) {
+		if absent != 0 {
+			p.absent = map[int]bool{absent: true}
 		}
-		for _, v := range p.solve(t, s.split()).results[2].Outputs.Shortages {
+		for i := 4 + count; i < len(s.branches); i++ {
+			s.branches[i].InService = absent == 1
+		}
+		o := p.solve(t, s.split()).results[2].Outputs
+		for _, v := range o.Shortages {
 			t.Errorf("bus %d is short by %v MW, at a price of $5,000", v.Bus, v.MW)
 		}
-		p.absent = map[int]bool{1: true}
+		if pocket := o.Prices[1]; len(o.Shortages) == 0 && pocket.LMP > 4999 {
+			t.Errorf("bus %d has the shortage price, for less than a watt", pocket.Bus)
+		}
 	}
 }
 
