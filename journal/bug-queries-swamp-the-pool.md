@@ -20,9 +20,21 @@ everything later still. Each query was sent again every second to agents that al
 
 The work is bounded, but still grows with the square of the pool. One signature over a Merkle root for each batch would save the signing alone, since each asker must still check a quorum of them. We did not build that.
 
-That leaves a case open. A second tester ran 400 agents, each as its own process, on three cores, and restarted two at the opening. The first interval was refused in 4 runs of 4, and 8ea4c56f saved it in 3 of 3.
-One of those runs had every replica up and no request, and its agents took 134 s of processor time in place of 35. One run with no restarts was saved. The queries of those starts are our guess at the cause, which we have not traced. With 200 processes the two builds are level.
-We keep the queries, since the bug that they cure loses confirmed inputs. `TestOneRequestFromEachAgentCostsTheOthersLittleMoreThanAnInterval` is expected to fail.
+That leaves a case open. A second tester ran 400 agents, each as its own process, on three cores, and restarted two at the opening. The first interval was refused in 4 runs of 4, and 8ea4c56f saved it in 3 of 3. With 200 processes the two builds are level.
+
+We traced that, in part. The restarts are not the cause, since it was refused without them too. On so few cores a replica is one of 400 processes that want to run, and it falls seconds behind whenever the agents are busy.
+Each bid makes a new note. Once a replica has left that unanswered for 2.15 s, the agent asks all the others, and one replica got 789 such requests in 2 s of the first round. That makes it later still. The queries with which 400 agents start also make that start slower.
+
+We then played three builds in turn, three times each, after the pool had settled, on three cores of a busy machine.
+
+| build | saved | the agents' processor time |
+| --- | --- | --- |
+| 8ea4c56f, with no queries | 3 of 3 | 23 to 65 s |
+| with queries | 1 of 3 | 47 to 146 s |
+| with queries at a start, and none for notes | 2 of 3 | 63 to 115 s |
+
+So the queries for notes make it worse, but to leave them out is no cure, and these samples are too small to say more. All three builds are near the limit of those cores.
+We keep the queries, since the bug that they cure loses confirmed inputs. `TestOneRequestFromEachAgentCostsTheOthersLittleMoreThanAnInterval` is expected to fail. It counts that work, and does not play the refusal, which takes 400 processes.
 
 **Test.** `TestQueriesWithNotesCannotSwampAnOpenIntervalOrHoldUpAStart` counts what a replica of 400 agents sends. Also `TestAnAgentThatIsSlowToReplyIsSentAQueryAgainOnlyMuchLaterOrOnANewLink`, `TestAQueryThatIsSettledIsTakenOutOfLine`,
 `TestInALargePoolAReplicaThatHasALinkIsWaitedForButOnlyOnce` and `TestAMinorityOfTheReplicasCannotHaveAForgedNoteKept`.
