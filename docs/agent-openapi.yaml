@@ -65,6 +65,7 @@ paths:
 
         An agent cannot tell by itself whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
         outcome, nor for any that has opened, until it has caught up. In a pool that runs on demand it takes none until it has caught up.
+        If it then finds that an interval was saved with a bid which its disk lacks, every request for that interval or an earlier one gets 409, even a true repeat.
         A request waits up to 20 s for the agent to catch up, and otherwise gets 503.
 
         On demand, an earlier run may also have bid the next interval. If there is a sign of that, such as lost inputs, or a replica has not answered since the start,
@@ -87,7 +88,7 @@ paths:
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
-        "409": {description: The interval has already opened with other data., content: *error}
+        "409": {description: "The interval has already opened with other data, or with data that the agent has lost.", content: *error}
         "412": {description: "The agent lacks the inputs of `after`, or may, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: "The disk failed, too few parties have a note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}

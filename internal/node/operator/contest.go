@@ -34,8 +34,11 @@ type EarlierRun struct {
 type contest struct {
 	Contested uint64 `json:"contested,omitempty"` // the one that has no outcome yet, or 0
 	Unheard   bool   `json:"unheard,omitempty"`   // it is contested only until all the replicas have answered
-	Outbid    uint64 `json:"outbid,omitempty"`    // the last that was saved with a bid which the agent did not know for its own
+	Outbid    uint64 `json:"outbid,omitempty"`    // the last that may have been saved with a bid which the agent did not know for its own
 }
+
+// outbid notes that an interval may have been saved with a bid that this disk does not hold. That can happen in a pool with a clock too.
+func (c *contest) outbid(interval uint64) { c.Outbid = max(c.Outbid, interval) }
 
 // MayHaveBid gives the agent's way to tell what it knows of an earlier run.
 func (in *Inputs) MayHaveBid(earlier func() EarlierRun) {
@@ -93,7 +96,7 @@ func (in *Inputs) settleContest() {
 		return
 	}
 	if in.covered >= c.Contested && in.own != c.Contested {
-		c.Outbid = c.Contested
+		c.outbid(c.Contested)
 	}
 	in.progress.contest = contest{Outbid: c.Outbid}
 	_ = in.write(in.given) // should this fail, the next start takes the bid for another run's

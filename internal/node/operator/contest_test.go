@@ -162,3 +162,34 @@ func TestARequestThatWaitsForAContestedIntervalIsToldWhoseBidWasSaved(t *testing
 		})
 	}
 }
+
+// The old disk holds 12 MW for interval 2. The lost run put 90 MW in its place, and the interval was saved with that.
+func TestALateRetryIsNotConfirmedFromAnOldDisksInputsThatWereReplaced(t *testing.T) {
+	for name, catchUp := range map[string]func(*fixture){
+		"the dispatch shows the loss":      func(f *fixture) { f.Passed(2, 2, 2) },
+		"the region took part again later": func(f *fixture) { f.Passed(4, 3, 3) },
+		"a note shows the loss first":      func(f *fixture) { f.Lose(signed.Revision{Version: 1, Count: 9}); f.Passed(2, 2, 2) },
+		"the agent had opened it again":    func(f *fixture) { f.expectLoads(2, true, 12, 20); f.Passed(2, 2, 2) },
+		"the region is undispatched since": func(f *fixture) { f.Passed(4, 0, 0); f.Undispatched(2, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.expect(f.Put(1, 0, load(1, 11)), nil)
+			f.dispatch(1)
+			f.expect(f.Put(2, 0, load(1, 12)), nil)
+			f.restart()
+			catchUp(f)
+			f.expect(f.Put(2, 0, load(1, 12)), ErrOpened)
+			f.expect(f.Delete(2, "outages"), ErrOpened)
+
+			// Neither the end of the loss nor another start makes the old inputs the ones that were used.
+			f.expect(f.Put(5, 0, load(1, 91)), nil)
+			f.expectLoads(5, true, 91, 20)
+			f.dispatch(5)
+			f.restart()
+			f.Passed(5, 5, 5)
+			f.expect(f.Put(2, 0, load(1, 12)), ErrOpened)
+			f.expect(f.Put(5, 0, load(1, 91)), nil)
+		})
+	}
+}
