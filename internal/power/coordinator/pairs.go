@@ -21,9 +21,9 @@ const maxClearings = 6
 // pairSums returns the sums of those pairs that are metered. All the outages that leave a line alone make one and the same
 // limit, and the first stands for them. A leader could otherwise share that limit's price among thousands, which its region must list.
 func pairSums(pairs []contingency.Pair, priceCap float64) (sums []model.Sum) {
-	taken := map[contingency.Pair]bool{}
+	taken := map[pairLimit]bool{}
 	for _, p := range pairs {
-		if limit := (contingency.Pair{Name: heldName(p), RateMW: p.RateMW}); p.Metered && !taken[limit] {
+		if limit := heldName(p); p.Metered && !taken[limit] {
 			taken[limit], sums = true, append(sums, model.SumOfPair(p, priceCap))
 		}
 	}
