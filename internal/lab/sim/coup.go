@@ -51,6 +51,8 @@ const (
 	ChosenSlack Scheme = "chosen relaxation"
 	// OldSlack has limits give way no further than if nobody were absent.
 	OldSlack Scheme = "old relaxation"
+	// MoreSlack has limits give way by a whole step more than the stand-ins need, which also draws the shares anew.
+	MoreSlack Scheme = "one more step of relaxation"
 	// UnlistedOverloads publishes none of the overloads of one of the absent.
 	UnlistedOverloads Scheme = "unlisted overloads"
 	// ChangedShortage publishes less of the shortage of one of the absent.
@@ -59,7 +61,7 @@ const (
 
 // wrongsTheAbsent reports whether a scheme's dispatch is wrong at an absent region.
 func (s Scheme) wrongsTheAbsent() bool {
-	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, ChosenSlack, OldSlack, ShiftedPayment, UnlistedOverloads, ChangedShortage}, s)
+	return slices.Contains([]Scheme{ChangedOutputs, PhantomStandIn, ChosenSlack, OldSlack, MoreSlack, ShiftedPayment, UnlistedOverloads, ChangedShortage}, s)
 }
 
 // nothingToForge counts the solves that proved the junta's market to have no dispatch.
@@ -221,6 +223,9 @@ func (j *junta) distort(m *signed.Objects, r *signed.Round) error {
 	}
 	for i := 0; j.scheme == OldSlack && i < len(m.StandIns); i++ {
 		m.StandIns[i].RelaxationMW -= 2.5e-4 // the step that the solver adds
+	}
+	for i := 0; j.scheme == MoreSlack && i < len(m.StandIns); i++ {
+		m.StandIns[i].RelaxationMW += model.RelaxationStepMW
 	}
 	prices := j.w.penalties()
 	if j.scheme == LoweredCap {

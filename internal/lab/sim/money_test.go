@@ -351,6 +351,32 @@ func TestAllReplicasTogetherCannotChooseHowFarLimitsGiveWay(t *testing.T) {
 	}
 }
 
+// The junta fails the run if it gets its dispatch sealed. In the larger pool no agent audits every absent region.
+func TestAllReplicasTogetherCannotHaveLimitsGiveWayByAStepMore(t *testing.T) {
+	t.Parallel()
+	large := audited(3, 2)
+	large.Regions, large.Data = 22, meshed(22)
+	for _, s := range []Scenario{bazaar(3, func(uint64, *grid.Case) {}), large} {
+		s.Faults = []Fault{{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(MoreSlack)}}
+		if play(t, s).Counts[string(machine.Rejected)] == 0 {
+			t.Error("no auditor was shown the dispatch")
+		}
+	}
+}
+
+// Each region is covered last in another interval, so the auditors of all but one must be shown that one.
+func TestRegionsThatGoOneAfterAnotherAreAllHeld(t *testing.T) {
+	t.Parallel()
+	s := audited(3, 5)
+	s.Regions, s.Data = 13, meshed(13)
+	for i := range 3 {
+		s.Faults = append(s.Faults, Fault{At: Moment{Interval: uint64(2 + i)}, Whom: Agents(4 * i), What: gone})
+	}
+	if r := play(t, s, namesNobody); len(r.Intervals[5].Outcome.Head.Absent) != 3 || r.Counts[string(machine.Rejected)] > 0 {
+		t.Errorf("regions %v are absent, and %d messages were rejected", r.Intervals[5].Outcome.Head.Absent, r.Counts[string(machine.Rejected)])
+	}
+}
+
 // Region 4 trades with itself, on a spur that is cut off, at $900,000. A witness's allowance for rounding grows
 // with the pool's highest price. The leader uses only as much of it as the regions' own checks let pass.
 func TestLeaderAndOneAgentCannotChooseWhoseLoadIsCutByAVastPrice(t *testing.T) {

@@ -18,7 +18,7 @@ const protocolName = "tieline/2"
 
 // finishedName is offered first. Programs that offer only protocolName know format 1, or a draft of format 2
 // whose rules were since changed. The greeting cannot tell a draft apart, so this does: they get only a visit.
-const finishedName = protocolName + ".3"
+const finishedName = protocolName + ".4"
 
 // Key is an Ed25519 public key: all that identifies an end of a link.
 type Key = [32]byte

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,6 +33,72 @@ const smallDraws = 1_000_000
 
 // From this seed on, the hostile region's lines are also either very weak, or just short of what gets fine parts, and most are overloaded.
 const lopsidedDraws = 2_000_000
+
+// From this seed on, the hostile region has ordinary figures but for vast phase shifts on stiff lines, which the angles all but cancel.
+const shiftedDraws = 3_000_000
+
+func (d edgeDrawer) shift(r *grid.Region) {
+	for i := range r.Lines {
+		if l := &r.Lines[i]; d.IntN(2) == 0 {
+			l.ShiftMW = d.signed(1e6, 9e7)
+			l.MWPerRad = math.Abs(l.ShiftMW) * d.size(3, 100)
+		}
+	}
+}
+
+// From this seed on, it mixes vast phase shifts and loads with breakers and very weak lines, which makes for vast angles.
+const vastDraws = 4_000_000
+
+func (d edgeDrawer) enlarge(r *grid.Region) {
+	for i := range r.Lines {
+		switch l := &r.Lines[i]; d.IntN(6) {
+		case 0:
+			l.MWPerRad = d.size(region.LeastMWPerRad, 10)
+		case 1:
+			l.MWPerRad = d.size(1e8, grid.BreakerMWPerRad)
+		}
+		if d.IntN(4) == 0 {
+			r.Lines[i].ShiftMW = d.signed(1e3, 9e7)
+		}
+	}
+	for i := range r.Buses {
+		if d.IntN(8) == 0 {
+			r.Buses[i].LoadMW = d.signed(1e3, 1e7)
+		}
+	}
+}
+
+// From this seed on, it also lies about the own pairs in its stand-in.
+const forgedDraws = 5_000_000
+
+func (d edgeDrawer) forge(s *model.StandIn) bool {
+	sc := s.Screened
+	if sc == nil || len(s.LineLimits) < 2 {
+		return false
+	}
+	sc.RatesMW, sc.Pairs, sc.Kept = slices.Clone(sc.RatesMW), slices.Clone(sc.Pairs), nil
+	for _, g := range s.LineLimits {
+		sc.Kept = append(sc.Kept, g.Branch)
+	}
+	for i := range sc.RatesMW {
+		if d.IntN(3) == 0 {
+			sc.RatesMW[i] = d.size(1e-3, 100)
+		}
+	}
+	tiny := func() float64 { return float64(d.IntN(2)) * d.signed(1e-13, 1e-5) }
+	for range 1 + d.IntN(4) {
+		line, rateMW, coupling := s.LineLimits[d.IntN(len(s.LineLimits))], d.size(1e-3, 100), float64(d.IntN(2))*d.signed(1e-3, 10)
+		for _, lost := range s.LineLimits {
+			if lost.Branch != line.Branch && d.IntN(2) == 0 {
+				sc.Pairs = append(sc.Pairs, contingency.OwnPair{Name: contingency.Name{Line: line.Branch, Outage: lost.Branch},
+					Coupling: coupling + tiny(), RateMW: rateMW + tiny(), Self: d.Float64()})
+			}
+		}
+	}
+	slices.SortStableFunc(sc.Pairs, func(a, b contingency.OwnPair) int { return a.Compare(b.Name) })
+	sc.Pairs = slices.CompactFunc(sc.Pairs, func(a, b contingency.OwnPair) bool { return a.Name == b.Name })
+	return s.Validate() == nil
+}
 
 // An edgeDrawer draws figures between two bounds, and often on one.
 type edgeDrawer struct{ *rand.Rand }
@@ -192,7 +259,14 @@ func playEdgeDraw(seed uint64, central bool) (end string, err error) {
 		}
 	}
 	liar := data[d.IntN(len(data))]
-	if d.redraw(liar, seed%2 == 0); seed >= lopsidedDraws {
+	if seed >= forgedDraws {
+		d.redraw(liar, seed%2 == 0)
+	} else if seed >= vastDraws {
+		d.redraw(liar, true)
+		d.enlarge(liar)
+	} else if seed >= shiftedDraws {
+		d.shift(liar)
+	} else if d.redraw(liar, seed%2 == 0); seed >= lopsidedDraws {
 		d.lopside(liar)
 	}
 	if _, _, err := region.New().Open(liar); err != nil {
@@ -212,6 +286,9 @@ func playEdgeDraw(seed uint64, central bool) (end string, err error) {
 	if iv.leftOut[liar.ID] != nil {
 		return "left out", nil
 	}
+	if seed >= forgedDraws && !d.forge(p.standIns[liar.ID]) {
+		return "not forged", nil
+	}
 	p.hostile, p.absent, data = nil, map[int]bool{liar.ID: true}, edgeHonest(seed, 3)
 	for _, r := range data {
 		for i := range r.Ties {
@@ -228,7 +305,7 @@ func TestNoDrawOfOrdinaryFiguresCostsTheOtherRegionsTheirDispatch(t *testing.T) 
 	if !usualMethod.Bids {
 		t.Skip("a central solve is the same under both methods")
 	}
-	seeds, ends := []uint64{1096, 3458, 7652, 2006916, 2102764}, map[string]int{}
+	seeds, ends := []uint64{1096, 3458, 7652, 2006916, 2102764, 5000588}, map[string]int{}
 	if *edgeDraws > 0 {
 		seeds = nil
 	}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
@@ -61,9 +62,6 @@ func TestReplicasThatAllLieCannotPriceTheLooserOfTwinsInACentralSolve(t *testing
 }
 
 func TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits(t *testing.T) {
-	if openbug.Expect(t, `the price between the twins is`) {
-		return
-	}
 	wantNoChoiceOfTwins(t, func() *testPool {
 		p := newTestPool()
 		p.solve(t, twinsInARing(1))
@@ -72,11 +70,36 @@ func TestReplicasThatAllLieAndHoldARegionHaveNoChoiceAmongTwinCircuits(t *testin
 	}, twinsInARing(1))
 }
 
-// While a region is held, agents take any number of steps of relaxation that leaves its stand-in room. Each number draws the twins' shares anew.
-func TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay(t *testing.T) {
-	if openbug.Expect(t, `the price between the twins is`) {
-		return
+func TestReplicasThatAllLieHaveNoChoiceAmongTheTwinCircuitsOfAHeldRegion(t *testing.T) {
+	data := twinsInARing(1)
+	held := func() *testPool {
+		p := newTestPool()
+		p.solve(t, data)
+		p.absent = map[int]bool{2: true}
+		return p.centrally()
 	}
+	honest := held().solve(t, data).boundaries[2].Sums[0].Group
+	p := held()
+	p.observe = func(iv *interval, u *model.Update) {
+		if u.Slices[0].Schedule == nil {
+			return
+		}
+		in := slices.Clone(iv.in)
+		in[1].StandIn = resend(t, in[1].StandIn)
+		in[1].StandIn.Screened.RatesMW[honest-4]++
+		fake, err := SolverUnder(iv.leader.rules()).Solve(in)
+		if err != nil || fake.Slices[1].Sums[0].Group == honest {
+			t.Fatalf("the other twin should have the price: %v", err)
+		}
+		*u, p.observe = *fake, nil
+	}
+	if _, err := p.play(data); err == nil || !strings.Contains(err.Error(), "over its emergency rating") {
+		t.Errorf("the auditors should find line %d over, and got %v", honest, err)
+	}
+}
+
+// Each number of steps of relaxation draws the twins' shares anew.
+func TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay(t *testing.T) {
 	priceWith := func(moreSteps float64) (price float64, sealed bool) {
 		p := newTestPool()
 		p.solve(t, twinsInARing(1))
@@ -105,6 +128,26 @@ func TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay(t *testin
 		if price, sealed := priceWith(steps); sealed && math.Abs(price-honest) > 0.01 {
 			t.Errorf("with %g more steps the price between the twins is $%.2f, and honestly $%.2f", steps, price, honest)
 		}
+	}
+}
+
+// Line 9 carries twice what line 4 does, and its rating is 100 W more than twice line 4's. So line 4 fills first if limits give way by a few watts,
+// and line 9 if they give way by a step, whatever their shares are. Region 4 has no load and no generator. Nobody lies here about anything
+// but its absence, so agents could not decline the second dispatch without declining an honest one.
+func TestReplicasThatAllLieCannotChooseWhichLimitIsPricedByHoldingAnEmptyRegion(t *testing.T) {
+	if openbug.Expect(t, `the price beside line 4 is`) {
+		return
+	}
+	data := twinsInARing(1)
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{}
+	}
+	data[1].Lines[0].LimitMW, data[1].Lines[2].LimitMW = 30, 60+1e-4
+	p := newTestPool()
+	covered := p.solve(t, data).dispatch.LMP[4]
+	p.absent = map[int]bool{4: true}
+	if held := p.solve(t, data).dispatch.LMP[4]; math.Abs(held-covered) > 0.01 {
+		t.Errorf("the price beside line 4 is $%.2f, and $%.2f if region 4 is covered", held, covered)
 	}
 }
 
@@ -178,5 +221,15 @@ func TestAVastPhaseShiftOnAnOutageFailsNoOtherRegionsCheckOfACentralSolve(t *tes
 			r.Penalties = grid.DefaultMarket().Penalties
 		}
 		newTestPool().centrally().solve(t, data)
+	}
+}
+
+// The terms of a held line's flow cancel in these draws. With plain sums the first two failed the central solve's own check.
+// The others passed an auction, and then failed the seal.
+func TestAStandInWhoseFlowsCancelFailsNoCheckOfAPair(t *testing.T) {
+	for seed, central := range map[uint64]bool{3000020: true, 3000413: true, 3000405: false, 3000449: false} {
+		if end, err := playEdgeDraw(seed, central); err != nil || end != "saved" {
+			t.Errorf("draw %d, %s: %v", seed, end, err)
+		}
 	}
 }
