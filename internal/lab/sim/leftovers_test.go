@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -311,7 +312,8 @@ func TestRegionCannotLeaveAStandInThatHasEveryIntervalRefused(t *testing.T) {
 	refusals(t, s)
 }
 
-// No code is altered here either. A simulated job takes no time, so this looks at the real clock.
+// No code is altered here either. A simulated job takes no time, so this looks at the processor time of the whole process, and must
+// not run in parallel. That is as long as one core would take, and does not grow while a busy machine runs something else.
 func TestOneOfferCannotMakeASolveOutlastTheDeadline(t *testing.T) {
 	longtest.Only(t)
 	s := onWestmark(audited(3, 2))
@@ -323,16 +325,24 @@ func TestOneOfferCannotMakeASolveOutlastTheDeadline(t *testing.T) {
 		}
 		return regions
 	}
-	w := newWorld(traced(s))
+	w, longest := newWorld(traced(s)), time.Duration(0)
 	w.runWith(func() {
-		for w.referee.Committed() < s.Intervals && !t.Failed() {
-			began := time.Now()
-			if w.next(); time.Since(began) > s.Settings.Deadline()/3 {
-				t.Errorf("one solve took %v, and a witness must then repeat it", time.Since(began))
-			}
+		for w.referee.Committed() < s.Intervals && longest <= s.Settings.Deadline()/3 {
+			began := processorTime()
+			w.next()
+			longest = max(longest, processorTime()-began)
 		}
 		w.over = true
 	})
+	if t.Log("the longest step took", longest); longest > s.Settings.Deadline()/3 {
+		t.Errorf("one solve took %v, and a witness must then repeat it", longest)
+	}
+}
+
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	noError(syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 // refusals complains of each interval that is refused, whether or not the referee would.

@@ -72,14 +72,18 @@ func (l *livePool) start(id int) {
 	}
 }
 
-// give hands every agent its inputs, with this load on bus 1.
+// give hands every agent its inputs, with this load on bus 1. It asks all at once, or one slow answer would make the next region late.
 func (l *livePool) give(interval uint64, loadMW float64) {
-	for i, o := range slices.Backward(l.operators) {
+	answers := make(chan error, len(l.operators))
+	for i, o := range l.operators {
 		var inputs grid.Inputs
 		if i == 0 {
 			inputs.Loads = []grid.Load{{Bus: 1, MW: loadMW}}
 		}
-		if err := o.PutInputs(l.t.Context(), interval, inputs); err != nil {
+		go func() { answers <- o.PutInputs(l.t.Context(), interval, inputs) }()
+	}
+	for range l.operators {
+		if err := <-answers; err != nil {
 			l.t.Fatal(err)
 		}
 	}
