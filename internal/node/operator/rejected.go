@@ -16,6 +16,9 @@ import (
 // The jump that is allowed grows with each interval. So files that are beyond a bound must not simply be judged again, at a start or at any
 // other time: a typing error would get in with nobody's help. But good files can be beyond a bound too. A feed that trims its rows may be ahead of
 // its agent, and then has no load for what the agent takes to be the next interval. Only such files are judged again, once their rows have begun.
+//
+// Nor can an agent that is behind the pool judge its files: a step in an interval that is long past would count as one that is still to come.
+// Such a verdict is provisional, and the files are judged once more when the agent has caught up.
 
 const verdictKey = "verdict"
 
@@ -25,6 +28,38 @@ type verdict struct {
 	Reason     string `json:"reason"`
 	Since      int    `json:"since"`       // see files.outOfBounds
 	RetryAfter uint64 `json:"retry_after"` // see files.retryAfter
+}
+
+// A provisional verdict is one that the agent reached while it may have been behind. It is not stored.
+type provisional struct {
+	digest []byte
+	reason error
+	past   uint64 // the last interval that the agent then knew to have opened
+}
+
+// MayBeBehind gives the agent's way to tell whether a later interval than past may have opened. It must not call the inputs.
+func (in *Inputs) MayBeBehind(behind func(past uint64) bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.behind = behind
+}
+
+// reviewProvisional reports whether the agent may be behind. If not, a provisional verdict becomes final, unless it was reached on an earlier interval.
+func (in *Inputs) reviewProvisional() (behind bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.behind(in.past()) {
+		return true
+	}
+	switch p := in.files.provisional; {
+	case p == nil:
+	case p.past < in.past():
+		in.files.retryAfter = in.past()
+	default:
+		in.keepVerdict(p.digest, p.reason)
+	}
+	in.files.provisional = nil
+	return false
 }
 
 // digest covers the files, and what an operator may change so as to have them taken: the bounds, and the region's file.

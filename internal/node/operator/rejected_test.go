@@ -97,3 +97,51 @@ func TestFilesThatWereTurnedAwayAreJudgedAnewUnderANewBound(t *testing.T) {
 		t.Error("the verdict outlasts the files' being taken")
 	}
 }
+
+// The load truly rose by three jumps in interval 3. The agent last bid in interval 1, and the pool has reached interval 5.
+func TestAStepThatPassedWhileTheAgentWasAwayDoesNotLockItsFilesOut(t *testing.T) {
+	const loads = "interval,bus,mw\n1,1,50\n2,1,50\n3,1,65\n4,1,65\n5,1,65\n6,1,66\n7,1,66\nend\n"
+	for _, starts := range []int{0, 1, 2} { // with none, it was only cut off
+		t.Run(fmt.Sprint(starts, " starts"), func(t *testing.T) {
+			f := newWaitingAndBounded(t)
+			f.putFileBack("loads.csv", loads)
+			for i := range max(starts, 1) {
+				if i < starts {
+					f.restart()
+				}
+				f.MayBeBehind(func(past uint64) bool { return past < 5 })
+				f.sitOut(1, 2)
+				f.expectProblem("in interval 3")
+			}
+			f.sitOut(3, 5)
+			f.expectProblem("")
+			f.expectLoads(6, true, 66, 20)
+		})
+	}
+}
+
+func TestCatchingUpGivesATypingErrorOnlyTheJudgementThatItWasOwed(t *testing.T) {
+	for reached, rows := range map[uint64]string{1: "2,1,58\n", 3: "2,1,50\n3,1,50\n4,1,66\n"} {
+		t.Run(fmt.Sprint("the pool has reached interval ", reached), func(t *testing.T) {
+			f := newWaitingAndBounded(t)
+			f.putFileBack("loads.csv", "interval,bus,mw\n1,1,50\n"+rows+"end\n")
+			for n := reached; n < 12; n++ {
+				f.restart()
+				f.sitOut(n, n)
+				f.expectProblem("max_jump_mw")
+			}
+		})
+	}
+}
+
+// The jump that is allowed grows until the files are taken, and they are taken together. So a true step in a day's loads cannot keep out an outage for the rest of that day.
+func TestFilesThatWereTurnedAwayAreJudgedAnewWhenAnyOfThemIsWritten(t *testing.T) {
+	f := newWaitingAndBounded(t)
+	f.expect(f.writeLoads("1,1,50\n2,1,62\n3,1,62\n4,1,62\nend\n"), ErrBeyondBound)
+	for i, want := range []error{ErrBeyondBound, nil} {
+		n := uint64(i + 2)
+		f.sitOut(n, n)
+		f.expect(f.writeFile("outages.csv", fmt.Sprintf("interval,branch,status\n%d,1,0\n", n+1)), want)
+	}
+	f.expectLoads(4, true, 62, 20)
+}
