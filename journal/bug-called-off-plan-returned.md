@@ -10,6 +10,8 @@ Dispatch 7 had the 50 MW and the line out, and was called fresh. The agent repor
 **Fix.** When a note shows that the disk lacks a change, each list that it held at the start is marked as a leftover, in the store. The region sits out any interval in which a leftover would change its data.
 The mark goes when the list is put again or deleted, or the region has bid in its interval or later. `inputs.problem` warns of leftovers that are still to come.
 
+A tester then restored a backup from before the upgrade, and the plan came back all the same. The steps that rewrite an old store had wiped what the marks go by. They keep that now, as `TestAPlanOfFormat1ThatWasCalledOffDoesNotComeBackWithABackup` shows.
+
 We did not drop them. A plan on the old disk may just as well still stand, and the region would then bid a line that is out as in service.
 
 **Test.** `TestAPlanThatWasCalledOffDoesNotComeBackWithAnOldDisk`, `TestAnOutageThatHasEndedDoesNotComeBackWithAnOldDisk`, `TestAnOldPlanDoesNotOverruleARestatementOnceBothAreLongPast` and `TestWhatAnOldDiskHoldsToNoEffectKeepsNoRegionOut`.

@@ -31,7 +31,7 @@ func (in *Inputs) Inherit(through uint64) error {
 	next := maps.Clone(in.given)
 	for interval, g := range next {
 		if aside(statedLists(&g.Inputs)...) {
-			next[interval] = newGiven(g.Inputs, g.Restates, true)
+			next[interval] = newGiven(g.Inputs, g.Restates, true).succeeding(g)
 		}
 	}
 	return in.write(next)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // leftByFormat1 has the store of an agent that last bid in interval 5, with the loads of interval 2, and has an outage planned for 7.
@@ -51,4 +52,17 @@ func TestInputsThatFormat1ConfirmedGetARevisionWithoutAnyNewRequest(t *testing.T
 	if f.Number(2, 7); f.Newest().Count == 0 {
 		t.Error("the pool gets no note, so a copy from before the upgrade would pass for whole")
 	}
+}
+
+func TestAPlanOfFormat1ThatWasCalledOffDoesNotComeBackWithABackup(t *testing.T) {
+	f := newFixture(t)
+	plan, _ := json.Marshal(lineOut)
+	f.expect(f.store.Write([]disk.Change{{Key: outsideKey}, {Key: givenPrefix + "7", Value: plan}}), nil)
+	f.rules.Feeds = []string{"loads", "outages"}
+	f.restart()
+	f.expect(f.Inherit(2), nil)
+	f.Lose(signed.Revision{Version: 2, Count: 9})
+	f.Passed(2, 0, 0)
+	f.restate(3)
+	f.expectProblem("the outages of interval 7")
 }

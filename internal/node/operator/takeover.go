@@ -47,7 +47,7 @@ func (in *Inputs) checkTakeover(stored map[string][]byte) {
 	buses := in.gained(is.Buses, was.Buses, func(t *pool.Territory) []int { return t.Buses })
 	gens := in.gained(is.Gens, was.Gens, func(t *pool.Territory) []int { return t.Gens })
 	branches := slices.Sorted(maps.Keys(numberingOf(in.base)["branch"]))
-	if len(buses)+len(gens) > 0 {
+	if len(buses)+len(gens) > 0 && stored[equipmentKey] != nil { // without that, what the region had is only a guess
 		returned := slices.DeleteFunc(slices.Clone(branches), func(id int) bool { return was.Branches == nil || has(was.Branches, id) })
 		in.forgetFormer(map[string][]int{"bus": buses, "generator": gens, "branch": returned})
 	}
@@ -77,7 +77,7 @@ func (in *Inputs) forgetFormer(gained map[string][]int) {
 			l.drop(&left, gained[l.noun])
 		}
 		if n <= in.kept.Bid && countEntries(left) < countEntries(g.Inputs) {
-			next[n] = newGiven(left, g.Restates, g.Aside)
+			next[n] = newGiven(left, g.Restates, g.Aside).succeeding(g)
 		}
 	}
 	_ = in.write(next)

@@ -196,3 +196,15 @@ func TestALineThatComesBackDoesNotBringTheOutageThatItLeftWith(t *testing.T) {
 		t.Errorf("in service: the line that never left: %t, and the one that is back: %t", data.Lines[0].InService, data.Lines[1].InService)
 	}
 }
+
+func TestAnUpgradeDropsNoInputsForEquipmentThatItOnlySuspectsToBeNew(t *testing.T) {
+	f := newFixture(t)
+	f.restartWith(5)
+	f.expect(f.Put(1, 0, grid.Inputs{Loads: load(1, 11).Loads, Offers: []grid.Offer{{Gen: 5, MaxMW: 90}}}), nil)
+	f.dispatch(1)
+	f.expect(f.store.Write([]disk.Change{{Key: equipmentKey}}), nil)
+	f.rules.Enrolments = []*pool.Member{enrolledWith(), enrolledWith(5)}
+	if f.restartWith(5); len(f.given[1].Offers) != 1 {
+		t.Error("a confirmed offer is gone from a whole disk")
+	}
+}

@@ -146,3 +146,27 @@ func TestAnEquivalentIsNeverRatedSwitchedOrLost(t *testing.T) {
 		t.Error("an equivalent is a contingency")
 	}
 }
+
+// Four breakers join the outside network's two buses, on a loop of breakers through the pool.
+func TestBreakersSideBySideOutsideThePoolAreAsStiffAsAllOfThem(t *testing.T) {
+	c := &grid.Case{BaseMVA: 100}
+	for id := 1; id <= 4; id++ {
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: id}})
+	}
+	for i, ends := range [][2]int{{1, 2}, {1, 3}, {4, 2}, {3, 4}, {3, 4}, {3, 4}, {3, 4}} {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: i + 1, From: ends[0], To: ends[1], InService: true})
+	}
+	x, err := c.PutOutside(map[int]int{1: 1, 2: 2, 3: 5, 4: 5}, []int{5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	breakers := 0.0
+	for _, b := range x.Case.Branches {
+		if grid.IsEquivalent(b.ID) {
+			breakers += b.Branch(c.BaseMVA).MWPerRad / grid.BreakerMWPerRad
+		}
+	}
+	if math.Abs(breakers-4) > 1e-6 {
+		t.Errorf("the equivalents count as %g breakers, want 4", breakers)
+	}
+}
