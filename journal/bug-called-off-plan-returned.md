@@ -12,9 +12,14 @@ The mark goes when the list is put again or deleted, or the region has bid in it
 
 A tester then restored a backup from before the upgrade, and the plan came back all the same. The steps that rewrite an old store had wiped what the marks go by. They keep that now, as `TestAPlanOfFormat1ThatWasCalledOffDoesNotComeBackWithABackup` shows.
 
+Our first cure left out the files, so a plan in a restored `outages.csv` was still bid once the API had restated that list. Each file that has not changed since the start is now a leftover too.
+Its mark goes when it changes, or the region has bid in the interval of its last row.
+
 We did not drop them. A plan on the old disk may just as well still stand, and the region would then bid a line that is out as in service.
 
 **Test.** `TestAPlanThatWasCalledOffDoesNotComeBackWithAnOldDisk`, `TestAnOutageThatHasEndedDoesNotComeBackWithAnOldDisk`, `TestAnOldPlanDoesNotOverruleARestatementOnceBothAreLongPast` and `TestWhatAnOldDiskHoldsToNoEffectKeepsNoRegionOut`.
+The files have `TestAPlanThatWasCalledOffDoesNotComeBackWithAnOldFile`, `TestAnOldFileAndAnOldRequestDoNotVouchForEachOther` and `TestAnOldFileOfAnyListKeepsTheRegionOutUntilItIsWrittenAgain`.
 
 **Cost.** After such a restore, `[]` no longer keeps what the disk holds: all that is in force must be named. A region whose feed does not send its plans again is absent once one comes into force, even if it still stands.
-Lists that `feeds` leaves out are not marked, and nor are the rows of files, which are the operator's own to read.
+An operator that keeps some inputs in files and sends others by the API must change those files after such a restore, if only by an empty line, even if they lie on another disk.
+Lists that `feeds` leaves out are not marked, since that setting says which lists may keep the region out.

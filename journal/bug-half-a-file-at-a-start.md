@@ -6,9 +6,9 @@
 
 **Cause.** A running agent reads its files only once they have stood still for half a second. A start read them at once.
 
-**Fix.** If the files are not the last good ones, a start waits until they have stood still for as long. It gives up after ten tries. An agent that has never taken any files does not wait.
-In those two cases, as with a writer that stalls, only [the line `end`](../docs/inputs.md#an-agents-files) shows that a file is whole.
+**Fix.** If the files are not the last good ones, a start waits until they have stood still for as long. It gives up after ten tries. Our first cure left out an agent that had never taken any files, as after a lost disk.
+If it gives up, as with a writer that stalls, only [the line `end`](../docs/inputs.md#an-agents-files) shows that a file is whole.
 
-**Test.** `TestAStartTakesNoFileThatIsStillBeingWritten`.
+**Test.** `TestAStartTakesNoFileThatIsStillBeingWritten` and `TestAFirstStartTakesNoFileThatIsStillBeingWritten`.
 
 **Cost.** A start just after the files were written takes up to half a second longer, or five seconds if they keep changing.

@@ -103,3 +103,19 @@ func TestAStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
 		f.expectLoads(2, false, 81, 91)
 	}
 }
+
+func TestAFirstStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
+	const firstHalf = "interval,bus,mw\n1,1,80\n"
+	f := newFixture(t)
+	began, path, pause := time.Now(), filepath.Join(f.folder, "loads.csv"), make(chan time.Duration)
+	f.putFileBack("loads.csv", firstHalf)
+	go func() {
+		time.Sleep(PollEvery / 10)
+		_ = os.WriteFile(path, []byte(firstHalf+"1,2,90\n"), 0o600)
+		pause <- time.Since(began)
+	}()
+	f.restart()
+	if <-pause < PollEvery*9/10 { // or else the machine is so busy that the file did stand still
+		f.expectLoads(1, false, 80, 90)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -13,6 +14,8 @@ import (
 // restates all that is in force does not speak of either. Nor can they be dropped, since a plan may just as well still stand. So each
 // list that such a disk held is a leftover, and the region sits out any interval in which one would make a difference.
 // It stops being one when it is put again or deleted, or when the region has bid in its interval or later.
+//
+// The files may have come back with that disk, so their rows are leftovers too. A file's stop being so when it changes.
 
 // markLeftovers returns what the API was given, with each list of the feeds that is still as the disk had it at the start as a leftover.
 func (in *Inputs) markLeftovers() map[uint64]given {
@@ -34,6 +37,45 @@ func (in *Inputs) settleLeftovers(bid uint64) map[uint64]given {
 		}
 	}
 	return next
+}
+
+// markOldFiles takes each file of the feeds for a leftover, unless it has changed since the start.
+func (in *Inputs) markOldFiles() {
+	f := &in.files
+	in.progress.OldFiles = strings.Join(in.rules.Feeds, " ")
+	in.keepOldFiles(func(list string) bool {
+		return (f.found[0][list+".csv"] != nil || f.found[1][list+".csv"] != nil) && !f.rewritten(list)
+	})
+}
+
+// settleOldFiles is for an interval that is bid. Only a file with later rows can still make a difference, or one that has yet to be taken.
+func (in *Inputs) settleOldFiles(bid uint64) {
+	if in.files.problem == nil {
+		plans := in.oldPlans(bid)
+		in.keepOldFiles(func(list string) bool { return slices.Contains(plans, list) })
+	}
+}
+
+func (in *Inputs) keepOldFiles(stillOld func(list string) bool) {
+	in.progress.OldFiles = strings.Join(slices.DeleteFunc(strings.Fields(in.progress.OldFiles), func(list string) bool { return !stillOld(list) }), " ")
+}
+
+func (in *Inputs) isOldFile(list string) bool {
+	return in.files.schedule != nil && slices.Contains(strings.Fields(in.progress.OldFiles), list)
+}
+
+// oldPlans names the lists whose files are leftovers, and have rows for after an interval.
+func (in *Inputs) oldPlans(after uint64) (names []string) {
+	if in.progress.OldFiles == "" || in.files.schedule == nil {
+		return nil
+	}
+	var later grid.Inputs
+	for n, changes := range in.files.schedule.Changes(in.base) {
+		if uint64(n) > after {
+			later = replaceLists(later, *changes)
+		}
+	}
+	return slices.DeleteFunc(filledLists(&later), func(list string) bool { return !in.isOldFile(list) })
 }
 
 // succeeding returns g in the place of old. The lists that it has kept, and that are not among those replaced, are as old as they were.
@@ -60,7 +102,10 @@ func (g given) apart(names ...string) (others, named grid.Inputs) {
 func (in *Inputs) leftoversInForce(interval uint64) map[string]string {
 	first := map[string]string{}
 	for _, l := range lists {
-		rest, some := maps.Clone(in.given), false
+		files, rest, some := in.files.schedule, maps.Clone(in.given), in.isOldFile(l.name)
+		if some {
+			files = files.Without(l.name)
+		}
 		for n, g := range rest {
 			if n <= interval && slices.Contains(g.Leftovers, l.name) {
 				g.Inputs, _ = g.apart(l.name)
@@ -70,7 +115,7 @@ func (in *Inputs) leftoversInForce(interval uint64) map[string]string {
 		if !some {
 			continue
 		}
-		with, without := in.inForce(interval, in.given), in.inForce(interval, rest)
+		with, without := in.inForce(interval, in.given), merge(files, rest, interval).Inputs(in.base, int(min(interval, grid.MaxID)))
 		data, _ := in.base.With(with)
 		if sure, _ := in.base.With(without); !reflect.DeepEqual(data, sure) {
 			first[l.name] = fmt.Sprint(l.noun, " ", l.firstUnlike(&with, &without))
@@ -86,6 +131,10 @@ func (in *Inputs) describeLeftovers() string {
 			return fmt.Sprintf("the disk has lost inputs, so the plans that it still holds may have been called off, such as the %s of interval %d; "+
 				"put each again or delete it, or the region will sit out when it comes into force", names[0], n)
 		}
+	}
+	if names := in.oldPlans(in.past() + 1); len(names) > 0 {
+		return fmt.Sprintf("the disk has lost inputs, so the plans that it still holds may have been called off, such as those in %s.csv; "+
+			"change that file, if only by an empty line, or the region will sit out when they come into force", names[0])
 	}
 	return ""
 }

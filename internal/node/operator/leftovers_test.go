@@ -121,3 +121,90 @@ func TestWhatAnOldDiskHoldsToNoEffectKeepsNoRegionOut(t *testing.T) {
 		t.Error("what the old disk held is never pruned")
 	}
 }
+
+const plannedOutage = "interval,branch,status\n3,1,0\n"
+
+func TestAPlanThatWasCalledOffDoesNotComeBackWithAnOldFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		settle    func(*fixture)
+		inService bool
+	}{
+		"the file is written again": {func(f *fixture) { f.expect(f.writeFile("outages.csv", plannedOutage+"\n"), nil) }, false},
+		"its row is taken out":      {func(f *fixture) { f.expect(f.writeFile("outages.csv", "interval,branch,status\n"), nil) }, true},
+		"it is overruled":           {func(f *fixture) { f.expect(f.Put(3, 0, lineBack), nil) }, true},
+		"it is put by the API":      {func(f *fixture) { f.expect(f.Put(3, 0, lineOut), nil) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.expect(f.Put(1, 0, load(1, 11)), nil)
+			f.expect(f.writeFile("outages.csv", plannedOutage), nil)
+			f.dispatch(1)
+			f.findOld()
+			f.restate(2)
+			f.expectProblem("outages.csv")
+			f.dispatch(2)
+			f.restart()
+			f.Passed(2, 2, 2)
+			f.expect(f.writeLoads("3,1,13\n"), nil) // another file says nothing of the plan
+			f.expect(f.writeFile("outages.csv", plannedOutage), nil)
+			f.expectLoads(3, false)
+			f.expectAwaited("outages")
+			f.expectProblem("branch 1")
+			f.expectProblem("outages.csv")
+			c.settle(f)
+			f.restart()
+			f.Passed(2, 2, 2)
+			f.dispatch(3)
+			f.expectProblem("")
+			if f.Used(3).Lines[0].InService != c.inService || f.kept.OldFiles != "" {
+				t.Errorf("the line is bid as %+v, and the files %q are still old", f.Used(3).Lines[0], f.kept.OldFiles)
+			}
+		})
+	}
+}
+
+// Were either one's leftovers left out alone, the other's would hide that they make a difference.
+func TestAnOldFileAndAnOldRequestDoNotVouchForEachOther(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(1, 0, lineOut), nil)
+	f.expect(f.writeFile("outages.csv", "interval,branch,status\n1,1,0\n"), nil)
+	f.dispatch(1)
+	f.findOld()
+	f.restate(2)
+	f.expectLoads(2, false)
+}
+
+func TestAnOldFileOfAnyListKeepsTheRegionOutUntilItIsWrittenAgain(t *testing.T) {
+	for list, text := range map[string]string{
+		"loads": "bus,mw\n2,2,70\n", "offers": "gen,pmin,pmax,c2,c1\n2,1,0,100,0,99\n", "curves": "gen,mw,price\n2,1,0,5\n2,1,100,9\n", "ramps": "gen,up,down\n2,1,5,5\n",
+		"outages": "branch,status\n2,1,0\n", "ratings": "branch,rate_a,rate_c\n2,1,40,45\n", "interfaces": "interface,min_mw,max_mw\n2,5,-5,5\n",
+	} {
+		t.Run(list, func(t *testing.T) {
+			f := newFixture(t)
+			f.rules.Feeds = nil
+			f.expect(f.writeFile(list+".csv", "interval,"+text), nil)
+			f.dispatch(1)
+			f.restart()
+			f.Passed(1, 1, 0)
+			f.Lose(signed.Revision{Version: 1, Count: 9})
+			f.expect(f.Put(2, 0, grid.Inputs{Loads: load(1, 12).Loads, Offers: []grid.Offer{}, Curves: []grid.OfferCurve{}, Ramps: []grid.Ramp{},
+				Outages: []grid.Outage{}, Ratings: []grid.Rating{}, Interfaces: []grid.InterfaceLimit{}}), nil)
+			f.expectAwaited(list)
+			f.expect(f.writeFile(list+".csv", "interval,"+text+"\n"), nil)
+			f.expectAwaited()
+		})
+	}
+}
+
+// That is what "feeds" is for, and the guide says what it risks.
+func TestNoListThatFeedsLeavesOutKeepsTheRegionOut(t *testing.T) {
+	f := newFixture(t)
+	f.expect(f.Put(2, 0, lineOut), nil)
+	f.expect(f.writeFile("ratings.csv", "interval,branch,rate_a,rate_c\n2,1,40,45\n"), nil)
+	f.dispatch(1)
+	f.restart()
+	f.Passed(1, 1, 0)
+	f.Lose(signed.Revision{Version: 1, Count: 9})
+	f.expect(f.Put(2, 0, load(1, 12)), nil)
+	f.expectLoads(2, false, 12, 20)
+}

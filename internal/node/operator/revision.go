@@ -87,6 +87,7 @@ func (in *Inputs) Lose(shown signed.Revision) {
 	}
 	clear(in.progress.Runs[:]) // or each of the lost changes' notes would show the same loss anew
 	in.given, in.unwritten = in.markLeftovers(), true
+	in.markOldFiles()
 	_ = in.write(in.given) // should this fail, the replicas still have the note to show
 }
 

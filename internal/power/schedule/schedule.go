@@ -209,6 +209,38 @@ func (s *Schedule) Clone() *Schedule {
 		s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), s.Intervals()}
 }
 
+// Without returns a schedule that lacks the rows of one of the Files, which is named without its ".csv". It has the same Intervals.
+func (s *Schedule) Without(list string) *Schedule {
+	rest := s.Clone()
+	dropCosts := func(curves bool) {
+		for id, changes := range rest.costs {
+			rest.costs[id] = slices.DeleteFunc(slices.Clone(changes), func(c change[cost]) bool { return (c.value.polynomial == nil) == curves })
+		}
+	}
+	switch list + ".csv" {
+	case loadsCSV.Name:
+		rest.loads = nil
+	case offersCSV.Name:
+		rest.limits = nil
+		dropCosts(false)
+	case curvesCSV.Name:
+		dropCosts(true)
+	case rampsCSV.Name:
+		rest.ramps = nil
+	case telemetryCSV.Name:
+		rest.telemetry = nil
+	case outagesCSV.Name:
+		rest.outages = nil
+	case ratingsCSV.Name:
+		rest.ratings = twoSided[float64]{}
+	case interfacesCSV.Name:
+		rest.interfaces = twoSided[grid.Bound]{}
+	case interchangeCSV.Name:
+		rest.interchange = nil
+	}
+	return rest
+}
+
 // Only returns the part of the schedule that r's operator may know.
 func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own, e := new(Schedule), equipmentOf(r)
