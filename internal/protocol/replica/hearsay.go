@@ -85,7 +85,8 @@ func (r *Replica) vouchedFor(l *signed.Lock) bool {
 // that, since it could have claimed no lock.
 //
 // A replica that knows its disk to be lost may have confirmed that lock. So it first waits until a majority of the
-// replicas have shown their locks, in case those vouch for it.
+// replicas have shown their locks, in case those vouch for it. One that the agents have signed may be committed with only one replica
+// left to show it. So that claim stands, until the time is up and the lock is taken.
 func (r *Replica) withoutHearsay(from pool.Party, at signed.Progress) signed.Progress {
 	own := r.self.progress()
 	shown := func(party pool.Party, at signed.Progress) bool {
@@ -97,7 +98,9 @@ func (r *Replica) withoutHearsay(from pool.Party, at signed.Progress) signed.Pro
 	level := r.peers.count(func(p *peer) bool {
 		return p.status.Version > 0 && (own.Covers(p.status.Progress) || shown(p.party, p.status.Progress))
 	})
-	if r.barrier.founded || level >= r.it.roster.Majority() {
+	l := r.it.hearsay[from].lock
+	awaited := l != nil && l.Certificate.Agents != nil && !r.signer.Withstands(l)
+	if r.barrier.founded || level >= r.it.roster.Majority() && !awaited {
 		at.Locked = signed.Ballot{}
 	}
 	return at

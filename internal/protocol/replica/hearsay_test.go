@@ -211,3 +211,42 @@ func TestAClaimStandsOnceItsLockIsVouchedFor(t *testing.T) {
 		t.Error("the peer seems to lack the lock")
 	}
 }
+
+// It may have helped to commit that refusal, and one peer may be all that is left to show it.
+func TestAnEmptiedReplicaWaitsForARefusalThatTheAgentsSignedBeforeKeysChanged(t *testing.T) {
+	b := started(t, map[string][]byte{})
+	lock := b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 1))
+	b.amend(peer2)
+	show := func() {
+		b.claims(leader1, signed.Ballot{})
+		b.claims(peer2, lock.Ballot())
+		b.send(peer2, lock)
+		b.claims(peer2, lock.Ballot())
+	}
+	if show(); b.signer.Rejoined() {
+		t.Fatal("it has rejoined without the lock")
+	}
+	b.now = b.now.Add(56 * time.Second)
+	if show(); !b.signer.Rejoined() || b.signer.Lock() == nil {
+		t.Errorf("the time is up, and it has rejoined: %t, with a lock: %t", b.signer.Rejoined(), b.signer.Lock() != nil)
+	}
+}
+
+// It will never take that lock, so it must not wait for it.
+func TestAnEmptiedReplicaPassesOverAClaimToALockThatItWithstands(t *testing.T) {
+	b := started(t, map[string][]byte{})
+	own, later := lockOfTheReplicas(b.p, 1, ballot(1, 1)), b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 2))
+	b.claims(leader1, signed.Ballot{})
+	b.send(leader1, own)
+	b.claims(peer2, own.Ballot())
+	if b.signer.Lock() == nil {
+		t.Fatal("it has not adopted the refusal")
+	}
+	b.amend(peer2)
+	b.barrier.founded = false
+	b.claims(leader1, signed.Ballot{})
+	b.send(peer2, later)
+	if b.claims(peer2, later.Ballot()); b.peers.find(peer2).status.Locked == later.Ballot() {
+		t.Error("the claim stands")
+	}
+}

@@ -262,7 +262,7 @@ func TestACertificateByRetiredKeysShowsNeitherATurnNorARound(t *testing.T) {
 	}
 }
 
-func TestAReplicaDoubtsOnlyWhatIsNewAndRestsOnRetiredKeysAlone(t *testing.T) {
+func TestAReplicaDoubtsOnlyWhatIsNewAndMayRestOnRetiredKeys(t *testing.T) {
 	b := ready(t)
 	held, other := lockOfTheReplicas(b.p, 2, ballot(1, 1)), b.p.Fork().RefuseWithoutAgents("forged")
 	rival, later := lockOfTheReplicas(b.p, 1, ballot(1, 1)), lockOfTheReplicas(b.p, 2, ballot(1, 2))
