@@ -31,5 +31,5 @@ The inputs alone have `TestInputsAreNeverConfirmedForAnIntervalThatWasSavedWithA
 `TestAnOldFolderOnDemandConfirmsNothingForAnIntervalOfWhoseBidNoHonestPartyHasATrace` is expected to fail.
 
 **Cost.** After a loss, or a start while a replica is away, the requests for one interval are answered only with its outcome, or with 503 after 20 s. While the region still lacks lists they get 503 at once.
-A program that feeds several agents must then not wait for one's 204 before it feeds the next, or the interval never opens. A feed that waits for each list's 204 before it sends the next has its region sit out that interval.
+A program that feeds several agents must then not wait for one's 204 before it feeds the next, or the interval never opens, or [a region is fed too late and left out](bug-feeding-one-by-one.md). A feed that waits for each list's 204 before it sends the next has its region sit out that interval.
 If the agent restarts again before the outcome, a repeat gets 409 even if its inputs were used. No message has changed.
