@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -73,6 +74,7 @@ func TestReplicasThatWithholdAuditRepliesMakeNoAuditorLate(t *testing.T) {
 
 // With nearly a third absent, each agent audits many. A slow one has no time to ask for them in turn.
 func TestSlowAgentAuditsManyAbsentRegionsInOneRoundTrip(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	absent := []int{1, 4, 7, 10, 13, 16, 19, 22, 25, 28, 31, 34, 37}
 	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Agents(absent...), What: Crash(Killed, KeptDisk)},

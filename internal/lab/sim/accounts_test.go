@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -48,6 +49,7 @@ func leadersKeepTheirShares(t *testing.T, s Scenario) Scenario {
 // The last minority of the replicas lead once the pool hurries. Each would spend a patience, which
 // the sum of the limits does not have, on a round that the witnesses will not sign.
 func TestLeaderDoesNotInsistOnLeavingOutARegionThatTheOthersWaitFor(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		between := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
 		s := inRing(replicas, from2(4, Slow(Outbound, limits.SlowRegion)),

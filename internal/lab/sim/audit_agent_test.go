@@ -116,6 +116,7 @@ func leftOutAtOnce(t *testing.T, harm Harm) {
 }
 
 func TestAuditAgentCannotPriceATie(t *testing.T) {
+	longtest.Only(t)
 	leftOutAtOnce(t, altering("a tie listed as a binding line", func(res *signed.Result) {
 		b := &res.Boundary
 		for i, tie := range b.Ties {
@@ -131,6 +132,7 @@ func TestAuditAgentCannotPriceATie(t *testing.T) {
 // The outputs no longer add up to the region's exports and load, and the prices
 // lie far outside those of its boundary.
 func TestAuditAgentCannotPublishAnyInterior(t *testing.T) {
+	longtest.Only(t)
 	leftOutAtOnce(t, altering("a false interior", func(res *signed.Result) {
 		out, revenue := &res.Outputs, 0.0
 		for i, price := range out.Prices {

@@ -44,6 +44,7 @@ var usurper = treachery("usurper", pool.ReplicaRole, func(t traitor) plot {
 })
 
 func TestAuditWitnessCannotSquatInTheLead(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, harm := range []Harm{usurper, Squatter} {
 			play(t, audited(replicas, 3, Fault{At: Moment{Interval: 2}, Whom: Next(1), What: harm}), allSaved, keepsItsLeader)
@@ -57,6 +58,7 @@ func TestAuditWitnessCannotSquatInTheLead(t *testing.T) {
 // The leader ignores some agents, as the drill's censor does, but keeps the rounds
 // coming. Witnesses once helped only with a round that was 150 ms old.
 func TestAuditBusyLeaderCannotMakeHonestRegionsAbsent(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		censor := func(round workload.Round, victims ...int) Scenario {
 			return audited(replicas, 2, Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Censor, 2, round, victims...)})
@@ -86,6 +88,7 @@ func playBusy(t *testing.T, s Scenario, rounds uint64, demands ...func(Scenario,
 }
 
 func TestBusyLeaderCannotMakeAnHonestAgentLookLate(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, harm := range []Harm{Antiquarian, Overtaker, Outrunner, Rewinder} {
 			for _, latency := range []time.Duration{20 * time.Millisecond, 2 * time.Millisecond}[:longtest.Choose(1, 2)] {
@@ -102,6 +105,7 @@ func TestBusyLeaderCannotMakeAnHonestAgentLookLate(t *testing.T) {
 
 // A censor, in a pool whose settings ask everyone for many rounds.
 func TestAuditCensorGainsNothingFromALongInterval(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2, Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Censor, 2, 2, 1)})
 		s.Regions, s.Settings.MinRounds = 4, 150

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 )
 
@@ -35,6 +36,7 @@ func TestLinesCarryNoMoreThanTheirBandwidth(t *testing.T) {
 // turns. The pool does wait for an agent, but only for its allowances: the allowed delay at the
 // opening, the closing and the seal, and twice the patience beyond that.
 func TestPartyOnAVeryThinLineMakesNobodyElseLate(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		r := play(t, onThinLines(replicas), allSaved)
 		clean, timing := r.Intervals[2].Took(), limits.TimingOf(r.Pool.Current())

@@ -34,6 +34,7 @@ func TestLineBetweenTwoSitesCostsNoRegionItsPlace(t *testing.T) {
 
 // The link breaks at the worst moment.
 func TestLeaderAndALinkThatBreaksInTheHurryLeaveNoRegionOut(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, at := range []Moment{{Interval: 2, Delay: 24 * time.Second}, {Interval: 2, Message: "Update"}, {Interval: 2, Message: "Final"}} {
 		for _, late := range []time.Duration{time.Millisecond, limits.SlowRegion} {

@@ -66,6 +66,7 @@ func mustKeepTheHonest(t testing.TB, r *Result, liar int) {
 }
 
 func TestARegionThatMakesEveryLimitBindCostsNobodyItsPlace(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 210, Ramps: true, Secure: true}))
 	for _, burden := range longtest.Choose([]string{"offers"}, slices.Sorted(maps.Keys(gridtest.Burdens))) {

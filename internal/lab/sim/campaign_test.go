@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -70,6 +71,7 @@ func TestTurnsLostInAnOutageDoNotLetALiarHoldUpTheRefusal(t *testing.T) {
 
 // In each of these an outage leaves a capacitor all but cancelling a line.
 func TestAnOutageNearResonanceLeavesNoFlowInDoubt(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, seed := range []uint64{2208577, 4017193} {
 		if r := Run(traced(Secured(Mixed(seed)))); r.Failure != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/attack"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -97,6 +98,7 @@ func pumpedTerms(longest uint64) Harm {
 
 // Each update is right, but its number is as far ahead as the agents allow.
 func TestLeaderCannotUseUpTheRoundNumbers(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, harm := range []Harm{Leaper, Spendthrift} {
 			s := punctual(byLeader(1, harm))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/sim/referee"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -23,6 +24,7 @@ func faulty(faults ...Fault) Scenario {
 }
 
 func TestRoundTakesAtMostTenMessagesAnAgent(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	perRound := func(regions int) float64 {
 		s := punctual()
@@ -41,6 +43,7 @@ func TestRoundTakesAtMostTenMessagesAnAgent(t *testing.T) {
 }
 
 func TestSlowOrBrieflyGoneAgentIsNotAbsent(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, f := range []Fault{
 		{What: Slow(Outbound, time.Second)},
@@ -88,6 +91,7 @@ func TestAbsentRegionIsTakenBackIfThereIsNoDispatchWithoutIt(t *testing.T) {
 }
 
 func TestRefusalKeepsItsWordsThroughARestartOfAllReplicas(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for skip := range 12 {
 		s := punctual(Fault{At: Moment{Interval: 2, Message: "Proposal", Delay: time.Duration(skip) * 10 * time.Millisecond}, Whom: AllReplicas, For: 30 * time.Second, What: Crash(Killed, KeptDisk)})
@@ -154,6 +158,7 @@ func costsOnePatience(t *testing.T, s Scenario) {
 }
 
 func TestLeaderThatDiesAtAnyStepCostsUnderTwoSeconds(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	clean := play(t, faulty()).Intervals[2].Took()
 	for _, message := range []string{"Update", "Certificate", "Final", "Lock", "Outcome"} {
@@ -188,6 +193,7 @@ func TestPowerLossOfTheWholePoolKeepsEveryDispatchAndNamesNobody(t *testing.T) {
 }
 
 func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for name, whom := range map[string]Target{"replicas": AllReplicas, "all parties": Everyone} {
 		var workBefore int
@@ -217,6 +223,7 @@ func TestEmptyDisksNeverStartASecondHistory(t *testing.T) {
 // A member sends thousands of well-signed mutants of every kind, while a cut keeps
 // the interval open, since its end would clear most of what they pile up.
 func TestFloodDoesNotMakeANodeGrowWithoutBound(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, flooder := range []Target{Agents(0), Leader} {
 		var sizes []int

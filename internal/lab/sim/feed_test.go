@@ -54,6 +54,7 @@ var pusher = treachery("pushes useless history", pool.ReplicaRole, func(t traito
 
 // A replica is away for six intervals. It must not depend on the leader, which goes on leading.
 func TestLeaderCannotStarveAReplicaOfHistory(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 9,
 			Fault{At: Moment{Interval: 2}, Whom: Replicas(1), What: starver},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -60,6 +61,7 @@ func TestLiarCannotFrameAReplicaThatHasLostItsDisk(t *testing.T) {
 
 // Only a third fault, which keeps the dispatch from the last replica too, makes the pool wait.
 func TestLeaderGoesAsAWitnessLosesItsDisk(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, witness := range []int{2, 3} {
 		for _, message := range []string{"Final", "Lock", "Outcome"} {

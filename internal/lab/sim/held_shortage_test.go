@@ -3,12 +3,14 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A shared shortage ends in the central solve. At 400 agents a round of that takes four times as long as one of bids,
 // so a pool that spent 150 rounds on it had the interval refused.
 func TestAPoolThatIsHeldToManyRoundsLeavesTheCentralSolveForTheLast(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const rounds = 60
 	s := bazaar(3, func(_ uint64, c *grid.Case) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -102,6 +103,7 @@ var taskmaster = puppetry("keeps the witnesses busy", func(u *puppet) {
 })
 
 func TestLeaderCannotStopTheWatchByKeepingWitnessesBusy(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s := audited(replicas, 2,
 			Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(15 * time.Millisecond)},

@@ -33,6 +33,7 @@ func withLargeRegion(replicas int, intervals uint64, faults ...Fault) Scenario {
 }
 
 func TestColdStartOfALargeRegionFitsAThinLine(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s, receivers := withLargeRegion(replicas, 1), map[string]map[pool.Party]bool{}
 		unlimited := s
@@ -83,6 +84,7 @@ func swallows(kind string) Harm {
 
 // The referee fails a run in which a sound replica would leave out a sound region.
 func TestReplicasThatPassNothingOnCannotMakeALargeRegionLate(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, kind := range []string{"Report", "Lines"} {
 			// As many as may be faulty, and the first that the agent would send a copy.

@@ -235,6 +235,7 @@ func TestARetiredKeyCannotCompleteASecondRefusalOfAnInterval(t *testing.T) {
 // This is the price of the rule. A replica that has given its receipt cannot tell whether a liar has added its own, and holds
 // the agents' confirmations. If only a minority have given one, the agents may still join the rest in a refusal.
 func TestAnIntervalWhoseAgentsAreCutOffAfterAReceiptWaitsForThem(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for receipts, passes := range map[int]func(packet) bool{
 		1: nothing,

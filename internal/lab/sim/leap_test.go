@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 )
 
@@ -32,6 +33,7 @@ func periodic(s Scenario) Scenario {
 }
 
 func TestLeapOfTheClocksUsesUpNoFuture(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, f := range []Fault{
 			{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: AllReplicas, For: 3 * time.Second, What: leap(24 * time.Hour)},
@@ -63,6 +65,7 @@ func TestQuorumOfAgentsThatAreAheadLeavesOutNobodyWhoseClockIsRight(t *testing.T
 
 // That replica waits for the agent, so it must not be needed to leave the region out.
 func TestAgentAndReplicaThatAgreeOnAWrongTimeStopNothing(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, replica := range []Target{Leader, Next(1)} {
 			at := Moment{Interval: 1, Message: "Decision", Delay: time.Second}

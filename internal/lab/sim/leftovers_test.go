@@ -204,6 +204,7 @@ var stocker = treachery("stocks the witnesses' dispatch stores between intervals
 })
 
 func TestLeaderCannotFillTheWitnessesMemoryBetweenIntervals(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		var sizes []int
 		s := audited(replicas, 2, Fault{At: Moment{Interval: 1}, Whom: Replicas(1), What: stocker})

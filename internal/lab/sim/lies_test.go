@@ -26,6 +26,7 @@ func byLeader(round uint64, what Harm) Fault {
 }
 
 func TestLieCostsAtMostFourRoundsAndASecond(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, round := range longtest.Choose([]int{2}, []int{2, 140}) {
 		s := Calm(1)
@@ -186,6 +187,7 @@ func TestWitnessCannotUseUpTheRoundNumbers(t *testing.T) {
 }
 
 func TestDishonestAgentCostsOnlyItsOwnRegion(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const unprovable = 4 // the first few sign nothing that could convict them
 	for i, harm := range append([]Harm{Decliner, Parrot, Absurd, Flood, Shy, Churner, Restless, Dawdler, Partisan, FalseConfirmer, Boaster}, Spoilers...) {
@@ -219,6 +221,7 @@ func TestLeaderCannotShutAnAgentOutWithADecoy(t *testing.T) {
 }
 
 func TestDrillsFaultsAreSurvivedAndNameOnlyWhomTheyProve(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for kind, names := range map[workload.Kind]func(Scenario, *Result) error{
 		workload.Equivocate: namesTheLiars, workload.DoubleSign: namesTheLiars,

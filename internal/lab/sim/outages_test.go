@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -36,6 +37,7 @@ func keepsItsLeader(s Scenario, r *Result) error {
 }
 
 func TestLeaderThatAsksOnlySomeAgentsToSealIsFollowedByOneThatSaves(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for seed := range uint64(3) {
 			for _, step := range []string{"Final", "Lock"} {
@@ -71,6 +73,7 @@ func TestAgentThatFailsAtTheSealWhileAReplicaIsAwayIsLeftOutToo(t *testing.T) {
 }
 
 func TestSiteWithAReplicaAndThreeAgentsIsLostDuringSealing(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, replica := range []Target{Leader, Next(1)} {
 			for _, message := range []string{"Final", "Lock"} {
@@ -84,6 +87,7 @@ func TestSiteWithAReplicaAndThreeAgentsIsLostDuringSealing(t *testing.T) {
 }
 
 func TestOneReplicaIsAwayAndOthersRestart(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, message := range []string{"Report", "Certificate", "Final", "Lock", "Decision"} {
 			for _, first := range []int{0, 2} { // the leader, or only witnesses
@@ -196,6 +200,7 @@ func TestReplicaThatLiesAboutWhatIsNewestMakesNoReadStale(t *testing.T) {
 }
 
 func TestLiarThatLeadsBadlyLosesItsTurnAndCannotTakeItBack(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, harm := range []Harm{usurper, Squatter, Refuser, WrongNonces} {
 			s := audited(replicas, 4, byLeader(1, harm))
@@ -225,6 +230,7 @@ func TestHonestLeadersLongSolveIsNotAStall(t *testing.T) {
 }
 
 func TestLeaderThatAMajorityCanReachKeepsItsTurn(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, c := range []struct {
 			way     Way
@@ -251,6 +257,7 @@ func TestAgentRejoinsWhileTheReplicasReachOnlyTheirLeader(t *testing.T) {
 }
 
 func TestShortDeadlineSavesWhatALongOneSaves(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		round := Moment{Interval: 2, Message: "Certificate"}
 		for name, faults := range map[string][]Fault{

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -70,6 +71,7 @@ var padsItsNetwork = treachery("pads its equivalent", pool.AgentRole, func(t tra
 
 // With contingencies every agent is sent every region's equivalent, and again whenever it changes.
 func TestAnAgentCannotFillTheOthersLinesWithItsEquivalent(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 4, Buses: 800, Market: true}))
 	w.Market.Interfaces = nil

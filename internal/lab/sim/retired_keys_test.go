@@ -308,6 +308,7 @@ func TestALiarThatCompletesARefusalAtOneReplicaAndGoesOnWithoutTheOtherCannotSto
 // Two agents of four are away. Replica 3 keeps its receipt for a refusal from the other replicas, and shows agent 1 all three.
 // The keys then change, and one agent returns, so the pool needs the vote of agent 1, which has closed that interval.
 func TestALiarThatCompletesARefusalAtOneAgentAsKeysChangeCannotStopThePool(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, name := range []string{"and no more", "and at one replica", "and all restart", "and messages are lost"} {
 		t.Run(name, func(t *testing.T) {

@@ -75,12 +75,14 @@ func reports(s *Scenario, interval uint64) *[]*signed.Report {
 func isPlain(rep *signed.Report) bool { return rep.Values.Bids == nil }
 
 func TestAgentThatGoesBackOnItsBidsIsLeftOut(t *testing.T) {
+	longtest.Only(t)
 	eachHarm(t, Renegers, func(t *testing.T, replicas int, harm Harm) {
 		play(t, rigged(replicas, Agents(1), harm), leftOutFor("changed or withdrew what it had bid"))
 	})
 }
 
 func TestAgentWithMalformedBidsIsLeftOut(t *testing.T) {
+	longtest.Only(t)
 	eachHarm(t, MalformedBids, func(t *testing.T, replicas int, harm Harm) {
 		play(t, rigged(replicas, Agents(1), harm), leftOutFor(""))
 	})
@@ -95,6 +97,7 @@ func TestAgentThatBidsOutOfTurnIsLeftOut(t *testing.T) {
 
 // A staller breaks no rule while it bids, so it must be the fallback that ends its game.
 func TestAgentCannotKeepThePoolBidding(t *testing.T) {
+	longtest.Only(t)
 	eachHarm(t, Stallers, func(t *testing.T, replicas int, harm Harm) {
 		s := rigged(replicas, Agents(1), harm)
 		sent := reports(&s, 2)
@@ -106,6 +109,7 @@ func TestAgentCannotKeepThePoolBidding(t *testing.T) {
 }
 
 func TestExtremeBidsCostOnlyTheirOwnRegion(t *testing.T) {
+	longtest.Only(t)
 	eachHarm(t, ExtremeBids, func(t *testing.T, replicas int, harm Harm) {
 		s := rigged(replicas, Agents(1), harm)
 		sent := reports(&s, 2)
@@ -137,6 +141,7 @@ func TestLeaderCannotMakeTheRegionsStopBidding(t *testing.T) {
 
 // A cold start would cost the pool six ADMM rounds, and the region what those show.
 func TestRestartedAgentOpensWithBids(t *testing.T) {
+	longtest.Only(t)
 	needsBids(t)
 	t.Parallel()
 	for _, disk := range []Disk{KeptDisk, OldDisk, EmptyDisk} {
@@ -156,6 +161,7 @@ func TestRestartedAgentOpensWithBids(t *testing.T) {
 }
 
 func TestPoolChangesItsMethodAtAnyStep(t *testing.T) {
+	longtest.Only(t)
 	needsBids(t)
 	t.Parallel()
 	for _, method := range []string{"", pool.ADMM} {

@@ -527,6 +527,7 @@ func (j *janus) send(packets []packet) {
 }
 
 func TestAgentWithManyFacesCannotHaveASlowRegionLeftOut(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		slow := from2(4, Slow(Outbound, time.Second))
 		play(t, inRing(replicas, from2(1, manyFaced), slow), carriesOn, namesTheLiars)

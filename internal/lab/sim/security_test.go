@@ -165,6 +165,7 @@ func TestALeaderThatLiesAboutPairsIsNamedOrReplaced(t *testing.T) {
 
 // The referee fails the run if the agents seal any dispatch that is not right.
 func TestAllReplicasTogetherSealNoLieAboutPairs(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s, _ := pairsBind(t)
 	lies := []PairLie{{}, DroppedPairs, HiddenPairs, RaisedRatings, LowerRatings, RaisedFactors, InventedPair, TinyCap,
@@ -188,6 +189,7 @@ func TestAllReplicasTogetherSealNoLieAboutPairs(t *testing.T) {
 // Regions 1 and 2 share a loop with a capacitor on one of its ties. In the second interval region 2 gives its own
 // line the reactance that cancels that loop, while region 3 happens to change a line too.
 func TestARegionCannotStopThePoolByTuningALineToACapacitor(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, secure := range []bool{false, true} {
 		for _, offMWPerRad := range []float64{0, 1e-9, 1e-6} {

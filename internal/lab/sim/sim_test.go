@@ -164,6 +164,7 @@ func TestSavingRacesRefusing(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, 4, Mixed, func(s Scenario, first *Result) error {
 		if again := Run(traced(Mixed(s.Seed))); again.Checksum != first.Checksum {
@@ -254,6 +255,7 @@ func TestAllReplicasTogetherSealNoSkewedOrSecondDispatch(t *testing.T) {
 }
 
 func TestReplicasRefuseByThemselvesWhileOneOfThemReachesAll(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](10, 20), Exodus, nil)
 }

@@ -16,6 +16,7 @@ import (
 // A region is a second slow, and its agent restarts in mid-interval. A real link then takes two slow flights for its
 // handshake, which the simulator leaves out. So a pause of 3 s here is that of an agent that was down for one.
 func TestSlowRegionThatRestartsIsInTheDispatch(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, at := range longtest.Choose([]string{"Update"}, []string{"", "Update", "Final"}) {
 			for _, down := range []time.Duration{10 * time.Millisecond, time.Second, 3 * time.Second} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -218,6 +219,7 @@ func sprinter(favoured ...int) Harm {
 }
 
 func TestLeaderCannotOutrunTheCopiesOfALargeReport(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, favoured := range [][]int{nil, {2}} {
 		t.Run(fmt.Sprint("passed on to ", favoured), func(t *testing.T) {

@@ -35,6 +35,7 @@ func ordinaryFaults(after time.Duration) []Fault {
 // The agent draws the ADMM rounds out until the pool hurries, and signs none of them. It then starts over,
 // and uses up its allowance. The 24 jobs that may follow the hurry take what the sum allows for eight.
 func TestHostileAgentAFaultAndASlowRegionLeaveTheMargin(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](5, 17), func(seed uint64) Scenario {
 		regions, fault := []int{10, 4, 7}[seed/3%3], seed%3
@@ -72,6 +73,7 @@ func TestHostileLeaderAFaultAndASlowRegionLeaveTheMargin(t *testing.T) {
 }
 
 func TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	liar := func(whom Target) []Fault {
 		return []Fault{{At: Moment{Interval: 2}, Whom: whom, What: Deserter("Final")}}

@@ -40,6 +40,7 @@ var phantomLoad = treachery("claims a phantom load", pool.AgentRole, func(t trai
 // Prices jump, and the large region wants to bid every offer and every bus's load. Sent at once
 // and repeated in each round, that would be megabytes.
 func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, market := range []bool{false, true} {
 		for _, mbitS := range longtest.Choose([]int{1}, []int{1, 10}) {
@@ -62,6 +63,7 @@ func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
 
 // A replica that has restarted lacks the reports that the large region's answers add to. Only bids are abridged.
 func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: 30}, Whom: Replicas(1, 2, 3), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
 	s, abridged := withLargeRegion(3, 2, from2(5, phantomLoad), restart), 0
@@ -79,6 +81,7 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 // The stand-in takes longer on the line than an agent usually waits before it asks another replica. Three copies
 // at once would take three times as long, and the interval would be refused.
 func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	w := lopsidedMarket()
 	type audit struct {
@@ -102,6 +105,7 @@ func TestAnAuditorOnAThinLineAsksForALargeStandInOnce(t *testing.T) {
 }
 
 func TestAgentsOnThinLinesNeedNotBeToldTheirRate(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for culprit, harm := range map[int]Harm{0: gone, 5: phantomLoad} {
 		t.Run(harm.name, func(t *testing.T) {
@@ -150,6 +154,7 @@ func withLongBriefs(replicas, circuits int, faults ...Fault) Scenario {
 }
 
 func TestALongBriefDoesNotMakeAnAgentOnAThinLineLate(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		s, longest := withLongBriefs(replicas, 1200, from2(1, Throttle(limits.SlowestLinkBytesPerS))), 0
 		s.Tap = func(_, to pool.Party, frame []byte) {
@@ -165,6 +170,7 @@ func TestALongBriefDoesNotMakeAnAgentOnAThinLineLate(t *testing.T) {
 
 // The witnesses wait for the leader's copy, and the agent must not pay for that wait.
 func TestALeaderThatWithholdsALongBriefCannotMakeAnAgentLate(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	withholds := treachery("withholds a brief", pool.ReplicaRole, func(t traitor) plot {
 		return func(p packet) []packet {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/limits"
 )
@@ -26,6 +27,7 @@ func costs(t *testing.T, replicas int, limit time.Duration, faults ...Fault) {
 }
 
 func TestRegionsThatFallSilentTogetherCostOnePatience(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		cut := func(whom Target, message string, delay time.Duration) Fault {
 			return Fault{At: Moment{Interval: 2, Message: message, Delay: delay}, Whom: whom, What: Cut(Both)}
@@ -44,6 +46,7 @@ func TestRegionsThatFallSilentTogetherCostOnePatience(t *testing.T) {
 }
 
 func TestLeaderThatCannotReachAQuorumSoonLosesItsTurn(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, way := range []Way{WithLeader, ToLeader, FromLeader} {
 			for _, message := range []string{"Report", "Update", "Certificate", "Final", "Lock"} {
@@ -80,6 +83,7 @@ func TestShareThatIsLateOnSomeLinksCostsNoGrace(t *testing.T) {
 }
 
 func TestBadLeaderCostsAViewChangeAndARound(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		const change = 400 * time.Millisecond
 		for message, round := range map[string]workload.Round{"Update": 1, "Final": finalRound} {
@@ -99,6 +103,7 @@ func TestBadLeaderCostsAViewChangeAndARound(t *testing.T) {
 
 // The rounds go on without it after 2.75 s, and the dispatch that it has not sealed is given up.
 func TestRegionThatReturnsWithinItsPatienceIsInTheDispatch(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, message := range []string{"Update", "Certificate", "Final"} {
 			for _, harm := range []Harm{Cut(Both), Pause} {

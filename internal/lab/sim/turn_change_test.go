@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -35,6 +36,7 @@ func TestALieThatArrivesAsItsTurnEndsIsNamedBeforeTheNextRound(t *testing.T) {
 // Frames take uneven times, so a replica can learn of turn 1 from a third, while the last status that it has
 // from replica 1 still says that this is starting.
 func TestNobodyObjectsToTheFirstLeaderForAStatusFromBeforeItsTurn(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for _, seed := range []uint64{11, 23, 25} {
 		s := Calm(seed)

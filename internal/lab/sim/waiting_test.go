@@ -34,6 +34,7 @@ func churn(index int) Fault {
 }
 
 func TestRoundsThatLeadNowhereEndInTimeToLeaveOutASecondAgent(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, 4, func(seed uint64) Scenario {
 		return hasty(seed, churn(9), from2(0, Spoilers[0]),
@@ -42,6 +43,7 @@ func TestRoundsThatLeadNowhereEndInTimeToLeaveOutASecondAgent(t *testing.T) {
 }
 
 func TestRoundsThatLeadNowhereEndBeforeASlowRegionIsHurried(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, 4, func(seed uint64) Scenario {
 		s := hasty(seed, churn(6), from2(0, Slow(Outbound, time.Second)))
@@ -80,6 +82,7 @@ var laggard = treachery("uses every allowance", pool.AgentRole, func(t traitor) 
 })
 
 func TestAgentThatUsesEveryAllowanceLeavesTimeForADispatch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, 4, func(seed uint64) Scenario {
 		s := hasty(seed, from2(1, laggard))
@@ -124,6 +127,7 @@ func TestRestartedReplicaThatCannotDateTheIntervalJoinsItsRefusal(t *testing.T) 
 // This plays the sum in docs/protocol.md: a hostile party, an ordinary fault at any time, and a
 // slow region. Under ADMM rounds an agent can draw the interval out until the pool hurries.
 func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](4, 12), func(seed uint64) Scenario {
 		rng := rand.New(rand.NewPCG(seed, 6))

@@ -13,6 +13,7 @@ import (
 // The first leader gives up on the agent just before its witnesses would, who are left with a sliver of its allowance.
 // Each later leader then needs only that sliver, and at this deadline must hand over as soon as it has used it.
 func TestLeadersDoNotEachWaitForAnAgentThatWithholdsItsShareOfTheSeal(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	campaign(t, longtest.Choose[uint64](12, 40), func(seed uint64) Scenario {
 		censor := Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Censor, 2, workload.Final, 1, 9)}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -32,6 +33,7 @@ func onTheClock(what Harm, lasts time.Duration) Scenario {
 }
 
 func TestAgentWithAWrongClockCostsNoMoreThanASilentOneAndSaysWhy(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	const twoIntervals = 170 * time.Second
 	silent := onTheClock(Cut(Both), twoIntervals)
@@ -78,6 +80,7 @@ func TestAgentThatOpenedEarlyOpensAgainOnceItsClockIsRight(t *testing.T) {
 // A witness takes a step of its clock that stays within the period. By that clock each interval's
 // time is up as it opens, and the leader needs no other witness for a refusal.
 func TestLiarAndAClockThatIsAheadRefuseNoInterval(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	s := audited(3, 3, Fault{At: Moment{Interval: 1}, Whom: Next(1), What: leap(time.Minute)},
 		Fault{At: Moment{Interval: 1, Message: "Decision"}, Whom: Leader, What: Refuser})
