@@ -550,7 +550,7 @@ components:
         penalty: {type: number, description: "Of the violations, in $/h. The dispatch has the least sum of cost and penalty."}
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
-        checked_contingencies: {type: integer, description: "How many outages the dispatch survives, of those that the regions present own. An absent region's are in none of these three counts, and are unchecked. Left out if 0."}
+        checked_contingencies: {type: integer, description: "How many outages the dispatch survives, of those that the regions present own. An absent region's are in none of these three counts, and are unchecked. If one with over 100 lines is absent, these too may overload its lines, which is a known issue. Left out if 0."}
         skipped_contingencies: {type: integer, description: "How many are in service, but would split an island. Left out if 0."}
         singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular. The dispatch is N-1 secure only if there are none, and nobody is absent. Left out if 0."}
         generators:
@@ -823,7 +823,7 @@ components:
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
-        unchecked_contingencies: {type: integer, description: "All that absent regions own, and those whose loss would leave the network as good as singular. The dispatch is N-1 secure only if there are none."}
+        unchecked_contingencies: {type: integer, description: "All that absent regions own, and those whose loss would leave the network as good as singular. While a region of over 100 lines is absent, so are all that are not skipped. The dispatch is N-1 secure only if there are none."}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}
         surplus_mw: {type: number}

@@ -177,7 +177,7 @@ func (v *verdict) votes(o *signed.Outcome, voters *pool.Roster) {
 }
 
 func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.Roster) {
-	t, outdated := tables.SumUnder(names, o.Parts...), tables.OutdatedIn(o)
+	t, outdated := tables.SumUnder(names, o.Head.Absent, o.Parts...), tables.OutdatedIn(o)
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))

@@ -156,7 +156,7 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 		return p
 	}
 	roster, err := e.Outcome.Roster(of)
-	p.Totals = new(tables.SumUnder(roster, *part))
+	p.Totals = new(tables.SumUnder(roster, head.Absent, *part))
 	if err != nil {
 		return p
 	}

@@ -46,7 +46,7 @@ func (s *Server) summarise(r *machine.Record) summary {
 	sum.InForce, _ = o.InForce()
 	if o.Saved() {
 		roster, _ := o.Roster(s.replica.Pool()) // it was verified under that
-		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(tables.SumUnder(roster, o.Parts...))
+		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(tables.SumUnder(roster, o.Head.Absent, o.Parts...))
 		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(tables.OutdatedIn(o))
 		sum.PenaltyPerH = dispatch.PenaltyPerH(dispatch.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
 	} else {
@@ -126,7 +126,7 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	for _, part := range record.Outcome.Parts {
 		list = append(list, regionSummary{
 			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs,
-			tables.SumUnder(roster, part), tables.BindingIn(part), dispatch.Violations(prices, part),
+			tables.SumUnder(roster, record.Outcome.Head.Absent, part), tables.BindingIn(part), dispatch.Violations(prices, part),
 		})
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": list})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // The absent region's part repeats its old counts here, as one of format 1 does.
@@ -19,7 +20,23 @@ func TestAnAbsentRegionsContingenciesAndTheSingularAreUnchecked(t *testing.T) {
 			want.Unchecked++
 		}
 	}
-	if got := SumUnder(roster, parts...).Contingencies; got != want || len(territory.Lines) == 0 {
+	if got := SumUnder(roster, []int{4}, parts...).Contingencies; got != want || len(territory.Lines) == 0 {
 		t.Errorf("they are counted as %+v, not %+v", got, want)
+	}
+}
+
+// Such a region's stand-in lets go of some emergency ratings, so any outage in the pool might overload those lines.
+func TestNoOutageCountsAsCheckedWhileALargeRegionIsAbsent(t *testing.T) {
+	p := pooltest.New(4, 2*model.MoreKept)
+	whole, partial := p.SaveSecure(), p.SaveSecure(4)
+	roster := p.Pool.Current()
+	if got, want := ContingenciesIn(roster, whole.Head.Absent, whole.Parts...), (Contingencies{Checked: 8, Skipped: 2}); got != want {
+		t.Errorf("with every region they are counted as %+v, not %+v", got, want)
+	}
+	if got, want := ContingenciesIn(roster, partial.Head.Absent, partial.Parts...), (Contingencies{Skipped: 1, Unchecked: 6 + roster.ContingenciesOf(4)}); got != want {
+		t.Errorf("without one they are counted as %+v, not %+v", got, want)
+	}
+	if got, want := ContingenciesIn(roster, partial.Head.Absent, partial.Parts[0]), (Contingencies{Unchecked: 2}); got != want {
+		t.Errorf("those of a region that is present are counted as %+v, not %+v", got, want)
 	}
 }
