@@ -65,7 +65,7 @@ func TestAuditBusyLeaderCannotMakeHonestRegionsAbsent(t *testing.T) {
 		}
 		playBusy(t, censor(2, 0, 3), 80, allSaved)
 		playBusy(t, censor(workload.Final, 0, 3), 80, allSaved)
-		if replicas == 3 && longtest.Enabled() { // as the audit ran it
+		if replicas == 3 { // as the audit ran it
 			playBusy(t, onWestmark(censor(2, 0, 3, 6, 9, 12, 15, 18, 21, 24, 27, 30, 33, 36)), 80, allSaved)
 		}
 	})
@@ -91,7 +91,7 @@ func TestBusyLeaderCannotMakeAnHonestAgentLookLate(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, harm := range []Harm{Antiquarian, Overtaker, Outrunner, Rewinder} {
-			for _, latency := range []time.Duration{20 * time.Millisecond, 2 * time.Millisecond}[:longtest.Choose(1, 2)] {
+			for _, latency := range []time.Duration{20 * time.Millisecond, 2 * time.Millisecond} {
 				t.Run(fmt.Sprint(harm.name, " at ", latency), func(t *testing.T) {
 					t.Parallel()
 					s := audited(replicas, 2, byLeader(1, harm))

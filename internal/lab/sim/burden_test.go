@@ -69,7 +69,7 @@ func TestARegionThatMakesEveryLimitBindCostsNobodyItsPlace(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	w := must(synth.Generate(synth.Options{Seed: 2, Regions: 7, Buses: 210, Ramps: true, Secure: true}))
-	for _, burden := range longtest.Choose([]string{"offers"}, slices.Sorted(maps.Keys(gridtest.Burdens))) {
+	for _, burden := range slices.Sorted(maps.Keys(gridtest.Burdens)) {
 		s, liar := burdened(w, burden, 10)
 		mustKeepTheHonest(t, Run(traced(s)), liar)
 	}

@@ -28,7 +28,7 @@ func byLeader(round uint64, what Harm) Fault {
 func TestLieCostsAtMostFourRoundsAndASecond(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for _, round := range longtest.Choose([]int{2}, []int{2, 140}) {
+	for _, round := range []int{2, 140} {
 		s := Calm(1)
 		s.Regions, s.Intervals, s.Prompt = 10, 1, true
 		if s.Settings.DeadlineMs = 60_000; round > 2 {

@@ -117,7 +117,7 @@ func TestExtremeBidsCostOnlyTheirOwnRegion(t *testing.T) {
 		if !slices.ContainsFunc(*sent, func(rep *signed.Report) bool { return rep.Region == 2 && rep.Round > 0 }) {
 			t.Error("the attack missed: its bids were never cleared")
 		}
-		if longtest.Enabled() && replicas == 3 {
+		if replicas == 3 {
 			play(t, onWestmark(audited(replicas, 2, from2(forger3-1, harm))), carriesOn, namesNobody)
 		}
 	})

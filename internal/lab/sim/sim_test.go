@@ -257,5 +257,5 @@ func TestAllReplicasTogetherSealNoSkewedOrSecondDispatch(t *testing.T) {
 func TestReplicasRefuseByThemselvesWhileOneOfThemReachesAll(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	campaign(t, longtest.Choose[uint64](10, 20), Exodus, nil)
+	campaign(t, 20, Exodus, nil)
 }

@@ -18,7 +18,7 @@ import (
 func TestSlowRegionThatRestartsIsInTheDispatch(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		for _, at := range longtest.Choose([]string{"Update"}, []string{"", "Update", "Final"}) {
+		for _, at := range []string{"", "Update", "Final"} {
 			for _, down := range []time.Duration{10 * time.Millisecond, time.Second, 3 * time.Second} {
 				t.Run(fmt.Sprintf("at %q for %v", at, down), func(t *testing.T) {
 					s := inRing(replicas, from2(0, Slow(Outbound, limits.SlowRegion)),

@@ -37,7 +37,7 @@ func ordinaryFaults(after time.Duration) []Fault {
 func TestHostileAgentAFaultAndASlowRegionLeaveTheMargin(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	campaign(t, longtest.Choose[uint64](5, 17), func(seed uint64) Scenario {
+	campaign(t, 17, func(seed uint64) Scenario {
 		regions, fault := []int{10, 4, 7}[seed/3%3], seed%3
 		if regions == 4 { // which cannot do without two of them
 			fault %= 2

@@ -43,7 +43,7 @@ func TestAgentCannotSwellAnothersReportUntilItIsLate(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	for _, market := range []bool{false, true} {
-		for _, mbitS := range longtest.Choose([]int{1}, []int{1, 10}) {
+		for _, mbitS := range []int{1, 10} {
 			t.Run(fmt.Sprintf("market %v, %d Mbit", market, mbitS), func(t *testing.T) {
 				t.Parallel()
 				s := withLargeRegion(3, 2, from2(5, phantomLoad))

@@ -129,7 +129,7 @@ func TestRestartedReplicaThatCannotDateTheIntervalJoinsItsRefusal(t *testing.T) 
 func TestHostilePartyFaultAndSlowRegionFitTheDeadline(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	campaign(t, longtest.Choose[uint64](4, 12), func(seed uint64) Scenario {
+	campaign(t, 12, func(seed uint64) Scenario {
 		rng := rand.New(rand.NewPCG(seed, 6))
 		s := inRing(pick(rng, 3, 5), from2(4, Slow(Outbound, limits.SlowRegion)))
 		if s.Seed = seed; rng.IntN(3) > 0 {

@@ -15,7 +15,7 @@ import (
 func TestLeadersDoNotEachWaitForAnAgentThatWithholdsItsShareOfTheSeal(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	campaign(t, longtest.Choose[uint64](12, 40), func(seed uint64) Scenario {
+	campaign(t, 40, func(seed uint64) Scenario {
 		censor := Fault{At: Moment{Interval: 1}, Whom: Leader, What: Drill(workload.Censor, 2, workload.Final, 1, 9)}
 		s := audited(5, 2, from2(4, Spoilers[0]), censor)
 		s.Seed, s.Regions, s.Settings.DeadlineMs, s.Settings.Market = seed, 10, 20_000, grid.DefaultMarket()
