@@ -2,6 +2,7 @@
 
 **How it showed.** Behind a full tie, an offer that rises from $60 to $3,000 over one MW sets a price a few cents under the exact $1,530. One of 1,600 small random markets had a price that was
 more than a cent from the exact problem's. The most that we have seen is $1.79/MWh on a stressed public grid with hard limits, and $3.58/MWh in markets that were drawn with steep offers.
+Where a ramp carries those watts into the next interval, they can [set the shortage price](bug-ramp-from-the-watts.md).
 
 **Found by.** The review of 582b9f50.
 
