@@ -58,7 +58,7 @@ paths:
         With `feeds` in its `config.json`, it waits only for the loads and those lists.
         What an old disk still holds of those lists may have been undone since. The region also sits out any interval in which that would make a difference,
         until it is deleted, that interval's list is put again, or the same equipment is given a later figure. `inputs.problem` warns of such plans beforehand.
-        The same goes for the rows of those lists' files, until the file has changed.
+        The same goes for the rows of those lists' files, until the file has changed while the agent runs.
 
         Inputs get 204 only once every replica, or a majority of them and a quorum of the agents, have stored a note that they have changed, by which the agent would find that its disk has lost them.
         If that has not happened within 20 s they get 503, and the error says that they are "not confirmed". They are then on the agent's disk and will be bid,

@@ -134,7 +134,7 @@ func (in *Inputs) describeLeftovers() string {
 	}
 	if names := in.oldPlans(in.past() + 1); len(names) > 0 {
 		return fmt.Sprintf("the disk has lost inputs, so the plans that it still holds may have been called off, such as those in %s.csv; "+
-			"change that file, if only by an empty line, or the region will sit out when they come into force", names[0])
+			"change that file while the agent runs, if only by an empty line, or the region will sit out when they come into force", names[0])
 	}
 	return ""
 }

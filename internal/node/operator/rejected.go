@@ -37,18 +37,18 @@ type provisional struct {
 	past   uint64 // the last interval that the agent then knew to have opened
 }
 
-// MayBeBehind gives the agent's way to tell whether a later interval than past may have opened. It must not call the inputs.
-func (in *Inputs) MayBeBehind(behind func(past uint64) bool) {
+// MayHaveReached gives the agent's way to tell the last interval that the pool may have opened without its knowing. It must not call the inputs.
+func (in *Inputs) MayHaveReached(last func() uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.behind = behind
+	in.reached = last
 }
 
 // reviewProvisional reports whether the agent may be behind. If not, a provisional verdict becomes final, unless it was reached on an earlier interval.
 func (in *Inputs) reviewProvisional() (behind bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.behind(in.past()) {
+	if in.reached() > in.past()+1 { // the region may still bid in the interval after the last that it knows of
 		return true
 	}
 	switch p := in.files.provisional; {

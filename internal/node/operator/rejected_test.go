@@ -98,7 +98,7 @@ func TestFilesThatWereTurnedAwayAreJudgedAnewUnderANewBound(t *testing.T) {
 	}
 }
 
-// The load truly rose by three jumps in interval 3. The agent last bid in interval 1, and the pool has reached interval 5.
+// The load truly rose by three jumps in interval 3. The agent last bid in interval 1, and the pool has reached interval 6.
 func TestAStepThatPassedWhileTheAgentWasAwayDoesNotLockItsFilesOut(t *testing.T) {
 	const loads = "interval,bus,mw\n1,1,50\n2,1,50\n3,1,65\n4,1,65\n5,1,65\n6,1,66\n7,1,66\nend\n"
 	for _, starts := range []int{0, 1, 2} { // with none, it was only cut off
@@ -109,7 +109,7 @@ func TestAStepThatPassedWhileTheAgentWasAwayDoesNotLockItsFilesOut(t *testing.T)
 				if i < starts {
 					f.restart()
 				}
-				f.MayBeBehind(func(past uint64) bool { return past < 5 })
+				f.MayHaveReached(func() uint64 { return 6 })
 				f.sitOut(1, 2)
 				f.expectProblem("in interval 3")
 			}
@@ -132,6 +132,15 @@ func TestCatchingUpGivesATypingErrorOnlyTheJudgementThatItWasOwed(t *testing.T) 
 			}
 		})
 	}
+}
+
+// Interval 2 is open, and the pool waits for the region. Its agent is not behind.
+func TestATypingErrorThatComesJustAfterTheOpeningDoesNotGetInByItself(t *testing.T) {
+	f := newWaitingAndBounded(t)
+	f.MayHaveReached(func() uint64 { return 2 })
+	f.expect(f.writeLoads("1,1,50\n2,1,58\n3,1,58\nend\n"), ErrBeyondBound)
+	f.sitOut(2, 4)
+	f.expectProblem("max_jump_mw")
 }
 
 // The jump that is allowed grows until the files are taken, and they are taken together. So a true step in a day's loads cannot keep out an outage for the rest of that day.
