@@ -21,6 +21,9 @@ The long tests are those that `internal/lab/longtest` marks: the second run of a
 later seeds of a sweep, three attacks on a grid of 9,000 buses, and five drills. `.ci/run` runs them all, with and without the
 race detector, with the seeds and limits that they had before.
 
+The simulator's usual tests later grew to 400 s of processor time, and took 423 s of Go's limit of 600 s on two slow cores. So 80 more of them became long, which halved that.
+Most of those are about refused intervals and regions that are left out. The scripts, the random campaigns and the cheaper tests of safety still always run.
+
 `.ci/run` now has stages. Steps that need only cores run side by side. Those with deadlines on the wall clock come afterwards.
 
 ## Tests on starved cores
