@@ -315,3 +315,18 @@ func TestALockThatAgentsSignedBeforeAChangeOfKeysIsTakenUnlessItIsEarlyOrWithsto
 		}
 	}
 }
+
+func TestAWitnessSignsAgainForADispatchFromBeforeAChangeOfKeysWithoutWaiting(t *testing.T) {
+	b := ready(t)
+	final := b.close().run.Final()
+	lock := b.run.Lock(final)
+	if !b.countersigns(final) {
+		t.Fatal("the witness did not sign")
+	}
+	b.amend(peer2)
+	again := b.p.Propose(lock.Outcome(), ballot(1, lock.Ballot().Round+1), lock)
+	b.send(leader1, again)
+	if rd := b.it.roundStore.Find(again.Header.Digest()); rd == nil || !rd.Checked {
+		t.Error("it holds the dispatch back as it would a refusal")
+	}
+}
