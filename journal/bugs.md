@@ -7,11 +7,14 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 - [A region could have another left out by staying away](bug-absence-moves-the-first-bus.md)
 - [An agent that confirmed what was never committed may not be released after a change of keys](bug-agent-locked-on-what-was-never-committed.md)
+- [Agents that lack an amendment take a retired key for one in force](bug-agents-that-lack-an-amendment.md)
 - [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
+- [On demand, a program that feeds the agents one by one stops the pool after a restart](bug-feeding-one-by-one.md)
+- [While a region is held, pairs on its lines can be far over, unlisted](bug-held-pairs-over-unlisted.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [A witness turns down an honest leader's request for the central solve](bug-honest-request-doubted.md)
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
@@ -30,17 +33,19 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
 - [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
+- [Load that rises by exactly a ramp limit can get the shortage price, or a refusal](bug-ramp-from-the-watts.md)
 - [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
 - [The watts by which limits give way can move a price by more than a cent](bug-relaxed-prices.md)
 - [A replica that missed a refusal and what followed cannot catch up from one peer after keys change](bug-replica-left-behind-a-completed-refusal.md)
 - [A region is left out if its capacitor resonates with its boundary held](bug-resonance-with-the-boundary-held.md)
+- [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
 - [A retired key could complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
 - [The sum of the time limits does not hold for a large pool under N-1](bug-sum-omits-secure-central-solves.md)
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
-- [A true lock is doubted if keys change before anyone else has it](bug-true-lock-doubted.md)
+- [A replica that is locked on a refusal doubts a later lock once keys have changed](bug-true-lock-doubted.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
 - [Replicas that all lie could choose between twin circuits under N-1](bug-unwitnessed-twins.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
@@ -61,12 +66,14 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The audit passed a backup that could not be restored](bug-audit-passed-a-backup-with-no-state.md)
 - [An auditor was given no time for the lists that came with a stand-in](bug-audit-time-omitted-the-lists.md)
 - [A liar of format 1 could make its bar lift with the upgrade](bug-bar-lifts-with-the-upgrade.md)
+- [An agent that had lost its bid showed the base case as what was dispatched](bug-base-case-shown-as-dispatched.md)
 - [An old folder that bid a sealed interval again was taken for whole](bug-bid-twice.md)
 - [A file of one line break cancelled every outage](bug-blank-file-cancelled-outages.md)
 - [Pairs in another region's name could pay for a line's overload](bug-borrowed-pairs.md)
 - [One broken line stopped the pool, and a broken link let a leader leave a region out](bug-broken-link.md)
 - [Capacitors that cancel at several buses made the N-1 factors wrong](bug-buses-that-all-cancel.md)
 - [A backup called a busy replica's state damaged](bug-busy-store-called-damaged.md)
+- [A plan that was called off came back with an old disk](bug-called-off-plan-returned.md)
 - [A neighbour could name the price of an absent region's imports](bug-captive-price.md)
 - [A central solve gave up on a cascade with nearly all its time left, and left out an honest region](bug-cascade-cut-short.md)
 - [An agent said `caught_up` while it lacked a dispatch that it had already shown](bug-caught-up-too-soon.md)
@@ -110,6 +117,8 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An agent logged a false error when its keys were rotated](bug-false-error-at-a-rotation.md)
 - [Only one end of a tie held it to its emergency rating](bug-far-end-of-a-tie.md)
 - [An agent never read a file that `cp -p` had replaced](bug-file-overwritten-unseen.md)
+- [Good files stayed locked out, and a typing error got in after a restart](bug-files-judged-again.md)
+- [A step that passed while the agent was away locked good files out](bug-files-judged-while-behind.md)
 - [After one missed interval, good files were turned away for ever](bug-files-locked-out-after-a-gap.md)
 - [Files were not read again after an error that passed](bug-files-not-read-again.md)
 - [The rule against floods of pairs left out their victim](bug-flood-blamed-on-its-victim.md)
@@ -122,10 +131,12 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Without one gateway's holder, the pool served a load that was nowhere](bug-gateway-leaves.md)
 - [A gateway's load outlived the model that it was given under](bug-gateway-load-outlived-its-model.md)
 - [Guarding against an unchecked outage left an honest region out](bug-guarding-left-a-region-out.md)
+- [A start took a file that was still being written](bug-half-a-file-at-a-start.md)
 - [A region that was just back was left out after half a second](bug-half-second-wait.md)
 - [A pool that was held to 150 rounds spent them on the central solve, and had the interval refused](bug-held-rounds-spent-on-the-central-solve.md)
 - [A pool with a short deadline hurried into a central solve that could not fit](bug-hurried-into-a-solve-that-could-not-fit.md)
 - [A pool that was short everywhere played idle rounds until its time ran out](bug-idle-rounds.md)
+- [Replicas that all lie could hide an island's imbalance beside a capacitor](bug-imbalance-hidden-beside-a-capacitor.md)
 - [An island's last watts overloaded a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
 - [After a lost disk an agent waited for lists that its region cannot have](bug-impossible-lists-awaited.md)
 - [An outage that could not be held to 0.01 MW was published as checked](bug-imprecise-outage-counted-as-checked.md)
@@ -138,6 +149,8 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An old disk counted past a note that came late](bug-late-note-masked.md)
 - [In a star, a refusal without the agents could come after the deadline](bug-late-refusal-in-a-star.md)
 - [A late request was told that loads had been lost](bug-late-request-told-of-a-loss.md)
+- [An old folder confirmed a late retry of inputs that were not used](bug-late-retry-on-an-old-folder.md)
+- [A late retry passed for a restatement](bug-late-retry-restated.md)
 - [An agent that had never run was told that it might have lost inputs](bug-late-starter-doubted.md)
 - [Word that nothing had changed got 204 after its interval had opened](bug-late-word-of-no-change.md)
 - [A leader's pace could spend a slow machine's allowance](bug-leaders-pace.md)
@@ -165,6 +178,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A list that was `null` got 204, and called old loads fresh](bug-null-list-called-loads-fresh.md)
 - [Rows in an Octave block comment became branches](bug-octave-comment.md)
 - [An offer for a unit that is out of service was confirmed, and did nothing](bug-offer-for-dead-unit.md)
+- [After a takeover, an old bid was made again with the new equipment](bug-old-bid-over-new-equipment.md)
 - [An old disk passed for whole if the date of the inputs had stood still](bug-old-disk-same-date.md)
 - [Replicas that all started on old disks answered reads before an agent was heard](bug-old-disks-answer-before-an-agent-is-heard.md)
 - [Replicas on old disks passed over what every agent showed them](bug-old-disks-passed-over-the-agents.md)
@@ -173,9 +187,11 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Restored files passed for the inputs that were lost](bug-old-files-restate.md)
 - [An agent with an old folder confirmed inputs for an interval that it had sealed](bug-old-folder-takes-inputs.md)
 - [Old loads were published as fresh](bug-old-loads-called-fresh.md)
+- [A line that came back to its former owner brought back its old outage](bug-old-outage-comes-back.md)
 - [After the upgrade, an honest agent's result of format 1 could convict it](bug-old-result-listed-anew.md)
 - [An honest leader's old rounds convicted it, once the rules had changed](bug-old-rounds-held-to-new-rules.md)
 - [A network that magnifies only a hundred times was turned away](bug-one-loop-counted-twice.md)
+- [Breakers side by side in an outside network counted as one](bug-outside-breakers.md)
 - [An outside island behind an open tie brought the pool an import that nobody had scheduled](bug-outside-island-behind-an-open-tie.md)
 - [An agent bid a model of the outside that was not the enrolled one](bug-outside-model-not-enrolled.md)
 - [`tieline status` gave a crossed interface's overload twice](bug-overload-shown-twice.md)
@@ -213,7 +229,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A restart before new equipment was amended left the region out](bug-restart-before-new-equipment.md)
 - [A plain restart made an agent forget that its inputs had been sent again](bug-restart-forgets-restatement.md)
 - [A restart reopened the inputs of a sealed interval](bug-restart-reopens-inputs.md)
-- [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
 - [Retired keys could refuse saved intervals at a replica that had missed them](bug-retired-keys-refuse-what-was-missed.md)
 - [Retired replica keys could forge a refusal that parties and readers believed](bug-retired-keys.md)
 - [A party kept the memos of every roster, and the headers of every key](bug-retired-rosters-kept-their-memos.md)
@@ -250,9 +265,11 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A successor's agent bid the old pool's inputs as fresh](bug-successor-takes-old-inputs.md)
 - [A small message took seconds to reject, and so stopped the pool](bug-sums-costly-to-hash.md)
 - [`pool consent` signed a draft that was swapped after it had been read](bug-swapped-draft.md)
+- [An upgrade hid a takeover](bug-takeover-hidden-by-an-upgrade.md)
 - [The test of an impostor at a replica's address panicked now and then](bug-test-impostor-accepted-once.md)
 - [The test of an impostor passed without the check that it is named for](bug-test-impostor-proved-nothing.md)
 - [A drill's attacker was named before its fault had begun](bug-test-impostor-signed-twice.md)
+- [Tests on the wall clock made their own last region late](bug-test-made-the-last-region-late.md)
 - [The test of a silent founder took a refusal that named the region for one that did not](bug-test-missed-a-name-in-a-list.md)
 - [The client's test of paged amendments ran out of time](bug-test-of-paging-ran-out-of-time.md)
 - [A test's dead replica answered](bug-test-port-taken-by-another.md)
@@ -263,13 +280,16 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A true step in the files never got in while another desk spoke](bug-true-step-in-files-never-got-in.md)
 - [A leader could choose between two full limits that rounding cannot tell apart](bug-two-full-limits.md)
 - [Two loops with series capacitors, each within its bound, overloaded a line between them](bug-two-loops-that-multiply.md)
+- [A stand-in that gave one line two ratings stopped the central solve](bug-two-ratings-in-a-stand-in.md)
 - [Outages that were not guarded against were published as checked, or as splitting an island](bug-unchecked-outages-published-as-checked.md)
 - [An answer to a round that nobody had checked crashed the witnesses](bug-unchecked-round-panicked-witnesses.md)
+- [Taking a request back uncovered a row that was beyond a bound](bug-uncovered-row-beyond-a-bound.md)
 - [An undispatched region did not notice that it had lost its inputs](bug-undispatched-forgets.md)
 - [The overload of a tie or an interface could go unlisted](bug-unlisted-tie-overload.md)
 - [Auditors passed a curtailment for which the pool has no price](bug-unpriced-curtailment.md)
 - [Replaced disks kept a healthy region out while one replica was down](bug-unsure-replicas-kept-a-region-out.md)
 - [`tieline up` printed nothing once its replicas set `read_tokens`](bug-up-without-tokens.md)
+- [Inputs from just before the upgrade had no note](bug-upgrade-leaves-no-note.md)
 - [After an upgrade, an agent took its whole disk for an old one](bug-upgrade-taken-for-lost-inputs.md)
 - [A replica whose URL was listed twice counted as a majority](bug-url-listed-twice.md)
 - [A file or folder that had gone cancelled its outages in silence](bug-vanished-files.md)
