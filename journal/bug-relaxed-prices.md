@@ -2,6 +2,8 @@
 
 **How it showed.** Behind a full tie, an offer that rises from $60 to $3,000 over one MW sets a price a few cents under the exact $1,530. One of 1,600 small random markets had a price that was
 more than a cent from the exact problem's. The most that we have seen is $1.79/MWh on a stressed public grid with hard limits, and $3.58/MWh in markets that were drawn with steep offers.
+A tester later solved the worst misses again in 90 digits. Each published price was the optimum of the altered problem. One of −$1.8 million was $2,261 from the exact price, behind an interface that the units could relieve only across a breaker.
+In a pool of kilowatts one was $4.94 out, and rounding the outputs to a watt moved the cost by up to $0.009 an hour, which is over one part in a million there.
 Where a ramp carries those watts into the next interval, they can [set the shortage price](bug-ramp-from-the-watts.md).
 
 **Found by.** The review of 582b9f50.

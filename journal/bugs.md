@@ -38,6 +38,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
 - [The watts by which limits give way can move a price by more than a cent](bug-relaxed-prices.md)
 - [A replica that missed a refusal and what followed cannot catch up from one peer after keys change](bug-replica-left-behind-a-completed-refusal.md)
+- [An agent can send a report for an interval whose refusal it has yet to believe](bug-report-for-a-doubted-refusal.md)
 - [A region is left out if its capacitor resonates with its boundary held](bug-resonance-with-the-boundary-held.md)
 - [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
 - [A retired key could complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
