@@ -20,7 +20,7 @@ We taught [the formal model](../model/README.md) these late certificates, and it
 
 We also built the whole rule, by which a lock on a dispatch is hearsay too unless the replica has signed it or enough others send it. That cured the unchecked dispatch, but a tester broke it twice on real processes, with no liar.
 Two leaders that had each locked on a dispatch stopped the pool for good once their one witness was replaced. And a new disk no longer learned of a saved dispatch from the one replica that held its lock, so a second lost disk let that interval be refused. We undid it.
-The tester then lost a committed refusal in the same way, by the second rule, and the interval got another. So a new disk now waits for such a lock until its time is up: see `TestAnEmptiedReplicaWaitsForARefusalThatTheAgentsSignedBeforeKeysChanged`.
+The tester then lost a committed refusal in the same way, by the second rule, and the interval got another. Another did so with a restored disk. So a replica now waits for such a lock until its time is up: see `TestAReplicaThatStartsWaitsForARefusalThatTheAgentsSignedBeforeKeysChanged`.
 
 What is left takes a hostile leader that comes by a second replica's retired key while the interval of its retirement is still open. Every agent in that dispatch has sealed it, so it is feasible and least-cost. But the leader can hold honest regions as absent, as replicas that all lie could.
 The deeper cure is for agents to sign a final round only after the witnesses. That adds one more answer by the agents to every dispatch, which the time limits would have to find room for. We have not built it.
@@ -29,4 +29,4 @@ The deeper cure is for agents to sign a final round only after the witnesses. Th
 The signer has `TestAReplicaThatIsLockedOnARefusalWithstandsALockThatRetiredKeysMayHaveCompleted` and `TestAVoterConfirmsNoOtherOutcomeInTheBallotOfItsLock`. In the model, `LATE_LOCK_RELEASES` and `CONFIRM_BESIDE_A_LOCK` break `one_outcome`.
 `TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked` is expected to fail.
 
-**Cost.** A replica stores one more ballot when it signs for a dispatch, in the same write. No message changes. A replica on a new disk may wait for a deadline before it rejoins, if the agents are away. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.
+**Cost.** A replica stores one more ballot when it signs for a dispatch, in the same write. No message changes. A replica that starts just then may wait for a deadline before it rejoins, if the agents are away. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.

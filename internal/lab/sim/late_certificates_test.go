@@ -267,7 +267,7 @@ func lockedApart(t *testing.T) handPool {
 // This is the price of the rule. For all that the first knows, the second is the liar, and the silent one is honest and serves the refusal.
 func TestAReplicaThatIsAloneLockedOnARefusalFollowsALaterLockThoughKeysHaveChanged(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `a majority of the replicas and every agent are up, and nothing is committed`) {
+	if !*plainFlag && openbug.Expect(t, `a majority of the replicas and every agent are up, and nothing is committed`) { // under ADMM these faults do not lock them apart
 		return
 	}
 	p := lockedApart(t)

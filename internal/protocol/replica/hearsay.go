@@ -85,8 +85,10 @@ func (r *Replica) vouchedFor(l *signed.Lock) bool {
 // that, since it could have claimed no lock.
 //
 // A replica that knows its disk to be lost may have confirmed that lock. So it first waits until a majority of the
-// replicas have shown their locks, in case those vouch for it. One that the agents have signed may be committed with only one replica
-// left to show it. So that claim stands, until the time is up and the lock is taken.
+// replicas have shown their locks, in case those vouch for it.
+//
+// A lock that the agents have signed may be committed with only one replica left to show it, and no replica can tell that
+// its own disk is old. So that claim stands, until the time is up and the lock is taken.
 func (r *Replica) withoutHearsay(from pool.Party, at signed.Progress) signed.Progress {
 	own := r.self.progress()
 	shown := func(party pool.Party, at signed.Progress) bool {
@@ -100,7 +102,7 @@ func (r *Replica) withoutHearsay(from pool.Party, at signed.Progress) signed.Pro
 	})
 	l := r.it.hearsay[from].lock
 	awaited := l != nil && l.Certificate.Agents != nil && !r.signer.Withstands(l)
-	if r.barrier.founded || level >= r.it.roster.Majority() && !awaited {
+	if !awaited && (r.barrier.founded || level >= r.it.roster.Majority()) {
 		at.Locked = signed.Ballot{}
 	}
 	return at

@@ -213,8 +213,12 @@ func TestAClaimStandsOnceItsLockIsVouchedFor(t *testing.T) {
 }
 
 // It may have helped to commit that refusal, and one peer may be all that is left to show it.
-func TestAnEmptiedReplicaWaitsForARefusalThatTheAgentsSignedBeforeKeysChanged(t *testing.T) {
-	b := started(t, map[string][]byte{})
+func TestAReplicaThatStartsWaitsForARefusalThatTheAgentsSignedBeforeKeysChanged(t *testing.T) {
+	t.Run("on an empty disk", func(t *testing.T) { waitsForTheRefusal(t, started(t, map[string][]byte{})) })
+	t.Run("on one that may be old", func(t *testing.T) { waitsForTheRefusal(t, started(t, Founded())) })
+}
+
+func waitsForTheRefusal(t *testing.T, b *bench) {
 	lock := b.p.Lock(b.p.NextRefusal(1, "infeasible"), ballot(1, 1))
 	b.amend(peer2)
 	show := func() {
