@@ -171,3 +171,19 @@ Testers who wrote none of these read each change. They found three that were wea
 - **Three tests of the MATPOWER reader** set the variables that their harmless lines use. The test of a gateway in an upgrade demands that the agent does not start, and not that it drops the load.
 - **Two tests of tuned capacitors** accept that a region is left out for its last decimals, where they demanded a right dispatch and were expected to fail. So those two grids went from a wrong answer to none. One accepted any reason at first, which was weaker. The other is weaker too, so its old form stays as an expected failure.
 - **The test of a neighbour's rounding** takes its watts from twenty small regions, since one region no longer gives so many. Two tests of a region's gain clear its new list of capacitors.
+
+## Late certificates, contested inputs and held pairs
+
+Testers who wrote none of these read each change.
+
+- **A test of what a replica doubts** demanded trust in a refusal that the agents had signed under retired keys. That was [the bug](bug-retired-key-completes-a-certificate.md), so it now demands doubt until the time is up. It has a new name, `TestAReplicaDoubtsOnlyWhatIsNewAndMayRestOnRetiredKeys`.
+- **Two tests of an agent's inputs** had pinned a 204 that could be untrue: one after a round had used a new bid, and one for a late retry on an old disk. They now expect 503 and 409.
+- **Five changes ask less of a pool that runs on demand,** though the old tests were not wrong. That is the price of [a cure for lost inputs](bug-on-demand-bid-forgotten.md).
+  - The harness of `internal/node` feeds its agents side by side. That hid [a new bug](bug-feeding-one-by-one.md), whose two tests are expected to fail.
+  - Two tests of a region that sits out accept 503 as well as 204, and demand the 204 on a repeat.
+  - That harness restates inputs without HTTP, and waits for their note and not for a 204.
+  - `TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss` is gone, since one replica's word now puts off a confirmation even without a loss. `TestOnDemandEachSignOfAnEarlierBidPutsOffTheConfirmation` has the new rule.
+  - `TestAnUpgradeAsksNothingForEquipmentThatWasTakenOverBeforeIt` now holds only for a region that the dispatch in force covers. In the case that it dropped, a first cure lost inputs, which has its own test.
+- **Stricter than before:** `TestAQueryThatIsSettledIsTakenOutOfLine`, which used to pass without its fix, the check of inputs in `check/`, the liar that fakes a central solve, and the test of joined islands.
+- **`TestOneOfferCannotMakeASolveOutlastTheDeadline`** holds processor time to the limit to which it held the wall clock, since a starved machine had failed it.
+- **Eighty of the simulator's tests are now long,** so that `go test ./...` has room on two slow cores. CI runs them as before.
