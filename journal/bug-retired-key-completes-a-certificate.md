@@ -29,4 +29,4 @@ The deeper cure is for agents to sign a final round only after the witnesses. Th
 The signer has `TestAReplicaThatIsLockedOnARefusalWithstandsALockThatRetiredKeysMayHaveCompleted` and `TestAVoterConfirmsNoOtherOutcomeInTheBallotOfItsLock`. In the model, `LATE_LOCK_RELEASES` and `CONFIRM_BESIDE_A_LOCK` break `one_outcome`.
 `TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked` is expected to fail.
 
-**Cost.** A replica stores one more ballot when it signs for a dispatch, in the same write. No message changes. A replica that starts just then may wait for a deadline before it rejoins, if the agents are away. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.
+**Cost.** A replica stores one more ballot when it signs for a dispatch, in the same write. No message changes. A replica that starts just then may wait for a deadline before it rejoins, if the agents are away. On demand it waits until they are back. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.
