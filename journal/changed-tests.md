@@ -185,5 +185,6 @@ Testers who wrote none of these read each change.
   - `TestAReplicasWordOfAnEarlierBidShutsAnIntervalOnlyAfterALoss` is gone, since one replica's word now puts off a confirmation even without a loss. `TestOnDemandEachSignOfAnEarlierBidPutsOffTheConfirmation` has the new rule.
   - `TestAnUpgradeAsksNothingForEquipmentThatWasTakenOverBeforeIt` now holds only for a region that the dispatch in force covers. In the case that it dropped, a first cure lost inputs, which has its own test.
 - **Stricter than before:** `TestAQueryThatIsSettledIsTakenOutOfLine`, which used to pass without its fix, the check of inputs in `check/`, the liar that fakes a central solve, and the test of joined islands.
-- **`TestOneOfferCannotMakeASolveOutlastTheDeadline`** holds processor time to the limit to which it held the wall clock, since a starved machine had failed it.
+- **`TestOneOfferCannotMakeASolveOutlastTheDeadline`** holds processor time to the limit to which it held the wall clock, since a starved machine had failed it. It would now miss a solve that only blocks.
 - **Eighty of the simulator's tests are now long,** so that `go test ./...` has room on two slow cores. CI runs them as before.
+- **Two tests of twin circuits** are no longer expected to fail, and their bodies are unchanged. The mutants' list of harmless removals loses three entries and gains three, one of which is marked as untested.
