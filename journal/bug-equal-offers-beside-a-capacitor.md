@@ -12,7 +12,16 @@ The same rule shares out equal shortages, so we expect that such replicas could 
 **Cause.** Equal offers are shared out by a tilt of $0.000002/MWh over each unit's range. A region holds each unit to its tilted offer within a two-thousandth of that.
 That allowance is multiplied by the most that the region's capacitors magnify anywhere, for every unit alike.
 
-**Fix.** Still open.
+**Fix.** Still open. We measured honest dispatches against two narrower allowances, on 9,155 grids that were drawn with capacitors which magnify up to ten million times.
+
+| a unit's allowance is magnified by | grids in which an honest central solve would be turned down | the most of its allowance that one used |
+| --- | --- | --- |
+| the region's most, as today | 0 | 0.023 |
+| nothing | **231** | 960 |
+| how strongly its own bus follows the boundary's prices | **5** | 29, and 250 in a later survey |
+
+Nothing follows a central solve, so each of those would cost an honest region its place, or the pool its interval. Neither was kept.
+A least magnification of 100 times would give honest regions more room, but would leave liars all that they have in ordinary grids. And a unit on the loop itself would keep the wide allowance under any such rule.
 
 **Test.** `TestReplicasThatAllLieCannotChooseAmongEqualOffersBesideACapacitor`, which is expected to fail.
 

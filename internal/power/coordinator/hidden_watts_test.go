@@ -111,9 +111,6 @@ func fitBetweenBoundaryBuses() []*grid.Region {
 }
 
 func TestReplicasThatAllLieCannotHideAnIslandsImbalanceInMagnifiedInjections(t *testing.T) {
-	if openbug.Expect(t, `a lie was sealed with a price of \$300`) {
-		return
-	}
 	sealed := sealedLies(t, fitBetweenBoundaryBuses, 1e-9, 1e-4, func(d *model.Disclosure, mw float64) { d.Buses[0].ShuntMW += mw })
 	wantTheCheapPrice(t, sealed, 2)
 }
