@@ -393,3 +393,27 @@ func TestAVoterConfirmsNoOtherOutcomeInTheBallotOfItsLock(t *testing.T) {
 	b.want(ErrLocked, errorOf(b.r.Confirm(b.lockOfTheReplicas("true", 5), bare{}, b.out)))
 	b.want(nil, errorOf(b.r.Confirm(b.lockOfTheReplicas("true", 6), bare{}, b.out)))
 }
+
+// A dispatch is saved only with the agents, and so no quorum of them has signed for anything later.
+func TestAReplicaThatIsLockedOnADispatchWithstandsNoLock(t *testing.T) {
+	b := ready(t)
+	dispatch := b.lock()
+	later := b.p.Lock(b.p.NextRefusal(1, "late"), inTurn1(dispatch.Ballot().Round+1))
+	b.r.Recall(dispatch, b.out)
+	b.want(nil, b.r.Amend([]*pool.Amendment{b.p.Rotate(pool.Replica(3))}, b.out))
+	if b.r.Withstands(later) {
+		t.Error("it withstands a later lock that the agents have signed")
+	}
+}
+
+func TestADispatchThatAReplicaSignedInOneIntervalReleasesItInNoOther(t *testing.T) {
+	b := ready(t)
+	b.want(nil, b.r.signFinal(&b.p.Lock(b.lock().Outcome(), inTurn1(20)).Certificate.Header, nil, b.out))
+	b.r.Advance(b.p.Refuse(1, "late"))
+	late := b.p.Lock(b.p.NextRefusal(1, "forged"), inTurn1(9))
+	b.r.Recall(b.lockOfTheReplicas("true", 5), b.out)
+	b.want(nil, b.r.Amend([]*pool.Amendment{b.p.Rotate(pool.Replica(3))}, b.out))
+	if !b.r.Withstands(late) {
+		t.Error("what it signed in the interval before counts in this one")
+	}
+}
