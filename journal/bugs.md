@@ -12,6 +12,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
+- [Replicas that all lie can choose among equal offers, in a region with a capacitor](bug-equal-offers-beside-a-capacitor.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
 - [On demand, a program that feeds the agents one by one stops the pool after a restart](bug-feeding-one-by-one.md)
 - [While a region is held, pairs on its lines can be far over, unlisted](bug-held-pairs-over-unlisted.md)
@@ -20,6 +21,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
 - [Islands that only a held region feeds were short once they are joined](bug-joined-islands-a-few-watts-short.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
+- [Replicas that all lie can price a line that is not full, in a region with a tuned capacitor](bug-line-priced-beside-a-capacitor.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
@@ -138,6 +140,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A pool with a short deadline hurried into a central solve that could not fit](bug-hurried-into-a-solve-that-could-not-fit.md)
 - [A pool that was short everywhere played idle rounds until its time ran out](bug-idle-rounds.md)
 - [Replicas that all lie could hide an island's imbalance beside a capacitor](bug-imbalance-hidden-beside-a-capacitor.md)
+- [Replicas that all lie could hide an island's imbalance in magnified injections](bug-imbalance-hidden-in-magnified-injections.md)
 - [An island's last watts overloaded a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
 - [After a lost disk an agent waited for lists that its region cannot have](bug-impossible-lists-awaited.md)
 - [An outage that could not be held to 0.01 MW was published as checked](bug-imprecise-outage-counted-as-checked.md)
