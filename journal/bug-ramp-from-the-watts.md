@@ -12,7 +12,7 @@ It takes a fit to within watts, and so round figures, such as those of a plannin
 If that interval's own relaxation is the smaller of the two, a watt is short. The watts by which a full line gives way are carried over in the same manner.
 The market's rule is that a unit starts from its set point *as published*. So the shortage is real under that rule, but it is Tieline's own watts that made it.
 
-**Fix.** Still open. Two cures were built, against `617f9f16`. Each changes only how an agent works out the window of its own unit, where that has no telemetry, so no replica gains a say.
+**Fix.** Still open. Two cures were built, against `5216b1c5`. Each changes only how an agent works out the window of its own unit, where that has no telemetry, so no replica gains a say.
 
 1. *Every window gives way by 25 W* ([wide.patch](ramp-from-the-watts/wide.patch)). That cures every case that we drew. But a unit that stays at its ramp limit gains those watts anew in each interval: it was 7.2 kW ahead after 288.
 2. *A set point within 25 W of a whole kW may ramp from there too,* if its reach is in whole kW ([round.patch](ramp-from-the-watts/round.patch)). At the edge of that window the unit is on a whole kW, so nothing creeps.
