@@ -12,7 +12,7 @@ That share grows with what its capacitors magnify, and here it had grown beyond 
 That is some 3 mW at 4,000 MW, and leaves room for thousands of equal loads that all round the same way.
 Witnesses make the same check of a central solve. No proof rests on it, so no round of an earlier program can convict its leader, and a leader that tells this lie is turned down but not named.
 
-That left [a second way](bug-imbalance-hidden-in-magnified-injections.md) to widen the sum's allowance, which has since been closed. The allowances for such a region's [own lines](bug-line-priced-beside-a-capacitor.md), and for [its units' prices](bug-equal-offers-beside-a-capacitor.md), are still magnified.
+That left [a second way](bug-imbalance-hidden-in-magnified-injections.md) to widen the sum's allowance, which has since been closed for any one region. The allowances for such a region's [own lines](bug-line-priced-beside-a-capacitor.md), and for [its units' prices](bug-equal-offers-beside-a-capacitor.md), are still magnified.
 
 **Test.** `TestReplicasThatAllLieCannotHideAnIslandsImbalanceBesideACapacitor` and `TestAScheduleThatHidesWattsBesideACapacitorIsTurnedDownButConvictsNobody`.
 

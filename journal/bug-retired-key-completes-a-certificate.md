@@ -10,7 +10,7 @@ With no broken link at all, the same trick had a feasible interval refused 20 s 
 **Cause.** [The cure for confirmations](bug-retired-key-completes-a-dispatch.md) left the same hole one step earlier. We took any certificate with the agents' signatures to be genuine. But agents sign a final round before the witnesses do, so their
 signatures say nothing of the replicas'. When the replicas alone have committed a refusal, no agent is locked on it, and the replicas' signatures are all that guards it.
 
-**Fix.** Still open for the dispatch that no witness has checked. The second outcome and the early refusal are cured, by three rules for a lock from before a change of the replicas' keys:
+**Fix.** Still open for the dispatch that no witness has checked. The second outcome is cured, and so is the early refusal [once every party has the amendment](bug-late-party-takes-a-forged-lock.md). That takes three rules for a lock from before a change of the replicas' keys:
 
 - It does not move a replica that is locked on a refusal, unless that has signed for something else in that ballot or since. The signer keeps this rule, and to such a replica the lock is [hearsay](../docs/protocol.md#retired-keys).
 - If it refuses an interval whose time is not up, it is hearsay to every replica.

@@ -19,7 +19,9 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [A witness turns down an honest leader's request for the central solve](bug-honest-request-doubted.md)
 - [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
+- [Replicas that all lie could hide an island's imbalance in magnified injections](bug-imbalance-hidden-in-magnified-injections.md)
 - [Islands that only a held region feeds were short once they are joined](bug-joined-islands-a-few-watts-short.md)
+- [One party that hears late of new keys can be used to have an interval refused](bug-late-party-takes-a-forged-lock.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [Replicas that all lie can price a line that is not full, in a region with a tuned capacitor](bug-line-priced-beside-a-capacitor.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
@@ -140,7 +142,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A pool with a short deadline hurried into a central solve that could not fit](bug-hurried-into-a-solve-that-could-not-fit.md)
 - [A pool that was short everywhere played idle rounds until its time ran out](bug-idle-rounds.md)
 - [Replicas that all lie could hide an island's imbalance beside a capacitor](bug-imbalance-hidden-beside-a-capacitor.md)
-- [Replicas that all lie could hide an island's imbalance in magnified injections](bug-imbalance-hidden-in-magnified-injections.md)
 - [An island's last watts overloaded a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
 - [After a lost disk an agent waited for lists that its region cannot have](bug-impossible-lists-awaited.md)
 - [An outage that could not be held to 0.01 MW was published as checked](bug-imprecise-outage-counted-as-checked.md)

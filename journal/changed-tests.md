@@ -188,3 +188,4 @@ Testers who wrote none of these read each change.
 - **`TestOneOfferCannotMakeASolveOutlastTheDeadline`** holds processor time to the limit to which it held the wall clock, since a starved machine had failed it. It would now miss a solve that only blocks.
 - **Eighty of the simulator's tests are now long,** so that `go test ./...` has room on two slow cores. CI runs them as before.
 - **Two tests of twin circuits** are no longer expected to fail, and their bodies are unchanged. The mutants' list of harmless removals loses three entries and gains three, one of which is marked as untested.
+- **One test of a contested interval has a new name,** since it now demands 503 until the outcome.

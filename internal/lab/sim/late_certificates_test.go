@@ -34,9 +34,9 @@ func (p handPool) keepShowing(l *signed.Lock, to ...*node) {
 }
 
 // lateLock lets the turns pass until replica 3, a liar, leads. That puts a proposal to the agents alone, and keeps their signatures.
-// Replica 2 then gets new keys. Once every party knows that, the liar completes the certificate with the old one.
+// Replica 2 then gets new keys. Once every party knows that, but for some that are stopped first, the liar completes the certificate with the old one.
 // The earlier faults end, and until the result's heal is called only amendments get through.
-func (p handPool) lateLock(proposal *signed.Proposal, healEarlier func()) (l *signed.Lock, heal func()) {
+func (p handPool) lateLock(proposal *signed.Proposal, healEarlier func(), stopped ...*node) (l *signed.Lock, heal func()) {
 	liar, roster, h := p.replicas[2], p.pool.Current(), &proposal.Header
 	turn := p.replicas[0].replica.Snapshot().Turn + 2
 	for signed.LeaderOf(roster, turn) != liar.party.ID {
@@ -68,9 +68,14 @@ func (p handPool) lateLock(proposal *signed.Proposal, healEarlier func()) (l *si
 	if agents == nil {
 		p.t.Fatal("the agents do not sign the liar's round")
 	}
+	for _, n := range stopped {
+		p.stop(n, false)
+	}
 	p.readmit(pool.Replica(2))
 	for _, n := range p.nodes {
-		p.tell(n, liar.party, &message.Amendments{List: p.pool.Amendments})
+		if n.up() {
+			p.tell(n, liar.party, &message.Amendments{List: p.pool.Amendments})
+		}
 	}
 	p.idle(200 * time.Millisecond)
 	o, retired := proposal.Outcome(), signed.Countersign(h.Digest(), 2, p.replicas[1].keys[0])
@@ -166,6 +171,29 @@ func TestAKeyThatIsRetiredInAnIntervalCannotStandInForItsWitness(t *testing.T) {
 	heal()
 	if p.reach(2, p.nodes...); p.outcomeAt(p.replicas[0], 2).Digest() == late.Digest() {
 		t.Error("an outcome that no witness has checked is committed")
+	}
+}
+
+// Agent 1 is down as the keys change, and takes the liar's lock as it starts. Agent 2 is down, so the leader needs agent 1.
+func TestOneAgentThatHearsLateOfNewKeysCannotBeUsedToHaveAnIntervalRefused(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `a feasible interval is refused`) {
+		return
+	}
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	healFirst := p.sever(func(pk packet) bool { _, updates := pk.Message.(*signed.Update); return updates })
+	p.within(time.Minute, func() bool { return p.agents[0].agent.Status().Open == 2 })
+	inForce, previous := p.outcomeAt(p.replicas[0], 1).InForce()
+	refusal := &signed.Refusal{Roster: p.pool.Current().Hash, First: 2, Last: 2, InForce: inForce, Previous: previous, Reason: "the liar says so"}
+	late, heal := p.lateLock(&signed.Proposal{Refusal: refusal}, healFirst, p.agents[0])
+	p.start(p.agents[0])
+	p.tell(p.agents[0], pool.Replica(3), late)
+	p.stop(p.agents[1], false)
+	p.stop(p.replicas[2], true)
+	heal()
+	if p.reach(2, p.nodes...); !p.outcomeAt(p.replicas[0], 2).Saved() {
+		t.Error("a feasible interval is refused")
 	}
 }
 

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
@@ -144,5 +145,40 @@ func TestReplicasThatAllLieCannotChooseAmongEqualOffersBesideACapacitor(t *testi
 	sealed := sealedLies(t, data, 1e-10, 1e-5, func(d *model.Disclosure, price float64) { d.Gens[0].C1 -= price })
 	if mw := sealed[len(sealed)-1].Gens[0].MW; mw > 2010 {
 		t.Errorf("a lie was sealed in which the unit runs at %.0f MW, and not at 2,000", mw)
+	}
+}
+
+// Each of sixteen regions has its load between a line and a capacitor. The replicas add a sixteenth of the island's watts to each.
+func TestReplicasThatAllLieCannotSpreadAnIslandsImbalanceOverManyRegionsWithCapacitors(t *testing.T) {
+	if openbug.Expect(t, `a lie was sealed with a price of \$300`) {
+		return
+	}
+	const regions, hub = 16, 17
+	data := func() []*grid.Region {
+		s := sketch{loadsMW: append(slices.Repeat([]float64{10}, regions), 0, 0), gens: []grid.Gen{{Bus: hub, C1: 35}, {Bus: hub + 1, C1: 300}},
+			branches: []grid.CaseBranch{sketchedLine(hub, hub+1, 0.01, 0)}}
+		for bus := 1; bus <= hub+1; bus++ {
+			s.regions = append(s.regions, bus)
+		}
+		for id := 1; id <= regions; id++ {
+			a := len(s.regions) + 1
+			s.regions, s.loadsMW = append(s.regions, id, id, id), append(s.loadsMW, 0, 4000, 0)
+			s.branches = append(s.branches, sketchedLine(id, hub, 0.0025, 0), sketchedLine(a, hub, 0.0025, 0), sketchedLine(a, a+1, 0.01, 0),
+				tunedCapacitor(a+1, a+2, 22_000), sketchedLine(a+2, hub, 0.0025, 0))
+		}
+		data := s.split()
+		data[regions].Gens[0].MaxMW = regions * 4010
+		return data
+	}
+	for mw := 1e-7; mw < 5e-7; mw *= 1.1 {
+		tb := &table{method: usualMethod, alone: true, regions: map[int]*region.Region{}, interval: 1}
+		g, err := tb.play(data(), nil, ploy{doctor: func(d *model.Disclosure) {
+			if d.ID <= regions {
+				d.Buses[0].ShuntMW += mw
+			}
+		}}, NewSolver(hard), NewSolver(hard))
+		if err == nil {
+			wantTheCheapPrice(t, []*model.Outputs{&g.results[1].Outputs}, 1)
+		}
 	}
 }
