@@ -51,6 +51,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The sum of the time limits does not hold for a large pool under N-1](bug-sum-omits-secure-central-solves.md)
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
 - [A replica that is locked on a refusal doubts a later lock once keys have changed](bug-true-lock-doubted.md)
+- [Two replicas with damaged or old disks cannot get an old refusal back from the third](bug-two-old-disks-and-a-doubted-refusal.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
 - [Replicas that all lie could choose between twin circuits under N-1](bug-unwitnessed-twins.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
@@ -271,6 +272,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A small message took seconds to reject, and so stopped the pool](bug-sums-costly-to-hash.md)
 - [`pool consent` signed a draft that was swapped after it had been read](bug-swapped-draft.md)
 - [An upgrade hid a takeover](bug-takeover-hidden-by-an-upgrade.md)
+- [A test of the console could miss a link on a page that was changing](bug-test-clicked-beside-a-moving-link.md)
 - [The test of an impostor at a replica's address panicked now and then](bug-test-impostor-accepted-once.md)
 - [The test of an impostor passed without the check that it is named for](bug-test-impostor-proved-nothing.md)
 - [A drill's attacker was named before its fault had begun](bug-test-impostor-signed-twice.md)

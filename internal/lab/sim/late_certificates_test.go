@@ -312,3 +312,28 @@ func TestReplicasThatALiarHasLockedApartAsKeysChangeGoOnOnceItIsReplaced(t *test
 	p.readmit(pool.Replica(3))
 	p.reach(p.replicas[0].committed()+5, p.nodes...)
 }
+
+// That is two faulty replicas of three. Neither knows that its disk is old, so neither counts as a sender.
+func TestTwoReplicasOnOldDisksLearnARefusalByRetiredKeysFromTheThird(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `the replicas do not catch up`) {
+		return
+	}
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	spare := p.copyDisks(p.replicas[:2])
+	for _, n := range p.agents {
+		p.stop(n, false)
+	}
+	p.reach(2, p.replicas...)
+	for _, n := range p.agents {
+		p.start(n)
+	}
+	p.reach(3, p.nodes...)
+	p.readmit(pool.Replica(3))
+	p.reach(5, p.nodes...)
+	p.exchangeDisks(spare)
+	if !p.within(2*time.Minute, func() bool { return p.replicas[0].committed() >= 5 }) {
+		t.Error("the replicas do not catch up")
+	}
+}

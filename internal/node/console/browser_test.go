@@ -73,6 +73,18 @@ func (b *browser) do(step chromedp.Action[chromedp.Void]) {
 func (b *browser) open(url string)       { b.Helper(); b.do(chromedp.Navigate(url)) }
 func (b *browser) click(selector string) { b.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
 
+// follow clicks a link of a page that keeps changing. Chromium measures an element and clicks in separate calls, and misses if the page
+// has moved or been drawn again in between. This does both at once, and still clicks only a link that nothing covers.
+func (b *browser) follow(selector string) {
+	b.Helper()
+	b.until(`(() => {
+		const link = document.querySelector(%q);
+		link?.scrollIntoView({ block: 'center', behavior: 'instant' });
+		const box = link?.getClientRects()[0], hit = box && document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2);
+		return link?.contains(hit ?? null) && hit.dispatchEvent(new MouseEvent('click', { bubbles: true, cancelable: true })) !== undefined;
+	})()`, selector)
+}
+
 func evaluate[T any](b *browser, format string, args ...any) T {
 	b.Helper()
 	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, args...), chromedp.EvalAwaitPromise))

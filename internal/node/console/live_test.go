@@ -76,9 +76,9 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	b.shows("#standing", "Contingencies", "checked")
 	b.shows("nav .count", "1")
 	b.shows("#alarms", "A lie is proven")
-	b.click(`nav a[href="#/intervals"]`)
+	b.follow(`nav a[href="#/intervals"]`)
 	b.shows("tbody tr", "signed two updates")
-	b.click("a.incident")
+	b.follow("a.incident")
 	b.shows(".strip", "replica-", "Readmitted", "of interval 2")
 	b.shows("#told", "A: one header", "B: the other")
 	b.shows(".contrast tr.differs", "Update")
@@ -108,7 +108,7 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	operator.until(`fetch(location.origin + location.pathname + 'v1/region').then((r) => r.json()).then((d) => d.previous_interval > 0 &&
 		Math.abs(d.ties.reduce((mw, t) => mw + (t.in_service ? t.export_mw : 0), 0) - d.totals.net_export_mw) < 0.01)`)
 
-	b.click("a.brand")
+	b.follow("a.brand")
 	b.shows("#standing", "Fresh")
 	stop()
 	operator.shows("#own", "Unconfirmed", "The agent does not answer", "MW offered")

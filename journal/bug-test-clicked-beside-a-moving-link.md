@@ -1,0 +1,13 @@
+# A test of the console could miss a link on a page that was changing
+
+**How it showed.** On two busy cores, the test of a live pool once clicked the link to an incident, and the page stayed where it was.
+
+**Found by.** A run of `go test ./...` on a fresh clone.
+
+**Cause.** Chromium measures an element and clicks there in separate calls, and that page is drawn again with every interval. We infer that the click fell between two drawings, and have not made it happen again.
+
+**Fix.** That test now finds the link, sees that nothing covers it, and clicks it in one step. The tests of pages that stand still keep the real mouse.
+
+**Test.** `TestWatchesALivePoolSaveADispatchAndCatchALiar`.
+
+**Cost.** None.
