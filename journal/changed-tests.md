@@ -189,4 +189,4 @@ Testers who wrote none of these read each change.
 - **Eighty of the simulator's tests are now long,** so that `go test ./...` has room on two slow cores. CI runs them as before.
 - **Two tests of twin circuits** are no longer expected to fail, and their bodies are unchanged. The mutants' list of harmless removals loses three entries and gains three, one of which is marked as untested.
 - **One test of a contested interval has a new name,** since it now demands 503 until the outcome.
-- **The console's test of a live pool** [clicks its three links in one step](bug-test-clicked-beside-a-moving-link.md), since the mouse once missed one.
+- **The console's test of a live pool** [clicks its three links in one step](bug-test-clicked-beside-a-moving-link.md), since the mouse once missed one. It asserts the same, but no longer presses and releases.
