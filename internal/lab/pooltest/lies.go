@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
-	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"

@@ -8,8 +8,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"

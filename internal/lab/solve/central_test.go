@@ -17,10 +17,10 @@ import (
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 )
 
 // centrally plays an interval that goes straight to the central solve, and times that by the clock and by the solver's meter.

@@ -6,9 +6,9 @@ import (
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 )
 
 // warmPool has played one interval of a pool in which pairs bind, and returns the next one's regions.

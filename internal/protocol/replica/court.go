@@ -3,7 +3,7 @@ package replica
 import (
 	"errors"
 
-	"tieline.dev/tieline/internal/power/coordinator"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"

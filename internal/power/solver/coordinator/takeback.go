@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 const (

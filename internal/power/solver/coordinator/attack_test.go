@@ -10,10 +10,10 @@ import (
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/coordinator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 )
 
 var attackWorkload = flag.String("workload", "", "a workload folder to try the attackers on, in place of random grids")

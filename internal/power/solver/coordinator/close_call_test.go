@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // hairMW is too little for a witness to measure.

@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 	"tieline.dev/tieline/internal/wire"
 )
 

@@ -4,11 +4,11 @@ import (
 	"math"
 	"time"
 
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // A Solver is the coordinator's side of the optimisation. It holds only

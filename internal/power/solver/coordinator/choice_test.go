@@ -15,12 +15,12 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // The tests in this file measure how much choice a dishonest leader has. Each interval

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // row is four regions in a row, with no limit on their ties. Each has one bus with this load and these generators.

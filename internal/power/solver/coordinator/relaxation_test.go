@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // Operators number their own branches, and can search for two pairs whose relaxations are close in one interval. Those must

@@ -6,10 +6,10 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
-	"tieline.dev/tieline/internal/power/ipm"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/solver/ipm"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 

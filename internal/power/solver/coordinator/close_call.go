@@ -4,11 +4,11 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/clearing"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // Where two limits fill together, their relaxations say which is priced: see model/relaxation.go. Now and then those are closer
