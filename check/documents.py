@@ -1,4 +1,4 @@
-"""A verifier of pools, dispatches, refusals, headers and proofs, written from part 2 of docs/protocol.md."""
+"""A verifier of pools, dispatches, refusals, headers and proofs, written from docs/formats.md."""
 import base64
 import math
 import struct
@@ -187,7 +187,7 @@ class Pool:
         return name
 
     def proof(self, d):
-        """The arithmetic of a miscomputation or a contradiction is left to `tieline verify`, as docs/protocol.md leaves it to the code."""
+        """The arithmetic of a miscomputation or a contradiction is left to `tieline verify`, as docs/formats.md leaves it to the code."""
         if d["offence"] == "double-report":
             a, b = (self.report(base64.b64decode(r["encoding"]), d) for r in d["reports"])
             need(a["digest"] < b["digest"] and (a["incarnation"] == b["incarnation"] or d["round"] and a["answers"] == b["answers"]), "its reports do not conflict")

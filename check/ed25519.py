@@ -1,4 +1,4 @@
-"""Ed25519 verification (RFC 8032), and the key aggregation of docs/protocol.md.
+"""Ed25519 verification (RFC 8032), and the key aggregation of docs/formats.md.
 
 Only public values pass through here, so nothing need take constant time.
 """

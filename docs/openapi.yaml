@@ -5,7 +5,7 @@ info:
   description: |
     Every replica serves this API, and none need be trusted. Dispatches,
     refusals and proofs are *documents*: they verify offline against
-    `pool.json`, as `docs/protocol.md` specifies. Everything else is one
+    `pool.json`, as `docs/formats.md` specifies. Everything else is one
     replica's word.
 
     **Time never goes back.** A committed outcome never changes. Before an honest
@@ -156,7 +156,7 @@ paths:
       summary: One region's part of each outcome, with the signatures that cover it
       description: |
         At most 288 intervals, oldest first; without `from`, only the last of the range. Each
-        is in the encoding of `docs/protocol.md`: an outcome without its parts, an optional
+        is in the encoding of `docs/formats.md`: an outcome without its parts, an optional
         part, and that part's Merkle path. A refusal has no part. The Go client verifies them.
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
       responses:
@@ -331,7 +331,7 @@ paths:
       description: Believe it only if its fingerprint is the one that you have confirmed.
       responses:
         "200":
-          description: See `docs/protocol.md` for the members and amendments.
+          description: See `docs/formats.md` for the members and amendments.
           content:
             application/json:
               schema:

@@ -26,9 +26,9 @@ import (
 
 // -update saves writing the vectors by hand, a gain that was not measured. It is off because the test would then
 // accept any change. Give it only while the newest format is still being written. See journal/format-2.md.
-var update = flag.Bool("update", false, "write the vectors afresh, and the steps in protocol.md")
+var update = flag.Bool("update", false, "write the vectors afresh, and the steps in formats.md")
 
-const changed = "A change of format makes old ledgers unverifiable. If it is meant, describe it in protocol.md and run: go test ./docs -update"
+const changed = "A change of format makes old ledgers unverifiable. If it is meant, describe it in formats.md and run: go test ./docs -update"
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -41,12 +41,12 @@ func vector(name string) []byte { return must(os.ReadFile(filepath.Join("vectors
 
 func write(path string, data []byte) { must(0, os.WriteFile(path, data, 0o644)) }
 
-// block finds the fenced block of a language in protocol.md.
+// block finds the fenced block of a language in formats.md.
 func block(language string) *regexp.Regexp {
 	return regexp.MustCompile("(?s)```" + language + "\n(.*?)```")
 }
 
-func page() []byte { return must(os.ReadFile("protocol.md")) }
+func page() []byte { return must(os.ReadFile("formats.md")) }
 
 func writeVectors() {
 	p := pooltest.New(4, 2)
@@ -73,10 +73,10 @@ func writeVectors() {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
 	write("vectors/pool.json", p.Pool.Marshal())
-	write("protocol.md", block("steps").ReplaceAllLiteral(page(), []byte("```steps\n"+steps()+"```")))
+	write("formats.md", block("steps").ReplaceAllLiteral(page(), []byte("```steps\n"+steps()+"```")))
 }
 
-// steps works out the example at the end of protocol.md.
+// steps works out the example at the end of formats.md.
 func steps() string {
 	p := must(pool.Parse(vector("pool")))
 	v := must(document.ReadOutcome(p, vector("dispatch-1")))
@@ -136,7 +136,7 @@ func TestTheVectorsStillVerify(t *testing.T) {
 		}
 	}
 	if want := steps(); string(block("steps").FindSubmatch(page())[1]) != want {
-		t.Errorf("the steps in protocol.md should be\n%s%s", want, changed)
+		t.Errorf("the steps in formats.md should be\n%s%s", want, changed)
 	}
 }
 
