@@ -1,10 +1,8 @@
 package clearing
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"tieline.dev/tieline/internal/power/dense"
 )
@@ -44,13 +42,13 @@ type limit struct {
 	regions      int32
 }
 
-var (
-	firstGap    = dense.Knob("MU0", 1e7)   // $/h for each pair
-	lastGap     = dense.Knob("MU1", 1e-3)  // at which the auction takes over
-	heldShare   = dense.Knob("HELD", 0.05) // a limit is taken in once its room is under this share of its rating
-	correctors  = int(dense.Knob("CORR", 2))
-	steepest    = dense.Knob("STEEP", 1e6) // MW for each $/MWh
-	barrierRows = int(dense.Knob("BARRIER", 500))
+const (
+	firstGap    = 1e7  // $/h for each pair
+	lastGap     = 1e-3 // at which the auction takes over
+	heldShare   = 0.05 // a limit is taken in once its room is under this share of its rating
+	correctors  = 2    // of Gondzio's kind, in each iteration
+	steepest    = 1e6  // MW for each $/MWh
+	barrierRows = 500  // so many limits must be far off for the barrier to pay: see swamped
 )
 
 const barrierIterations = 100
@@ -269,13 +267,12 @@ func (b *barrier) product(c *course, pair int, mwShare, priceShare float64) floa
 }
 
 // measure works out the misfits and the offers' slopes, and returns the worst misfit of a limit.
-func (b *barrier) measure(gap float64, warm []float64) (worstMW float64) {
+func (b *barrier) measure(gap float64, warm []float64) {
 	flowsMW, bounded := b.flows(func(k int) float64 { return b.bids[k].takenMW }), b.auction.bids()
 	dense.AddScaled(flowsMW, 1, b.baseMW)
 	b.takeIn(flowsMW, gap, warm)
 	for _, l := range b.limits {
 		b.misfit[l.pair], b.misfit[l.over] = l.side*flowsMW[l.row]+b.mw[l.pair]-b.mw[l.over]-l.highMW, b.price[l.over]-l.priceCap
-		worstMW = max(worstMW, math.Abs(b.misfit[l.pair]))
 	}
 	for _, l := range b.limits {
 		b.misfit[l.over] += b.price[l.pair]
@@ -288,16 +285,15 @@ func (b *barrier) measure(gap float64, warm []float64) (worstMW float64) {
 		}
 		b.offers[k].slope = 1 / stiffness
 	})
-	return worstMW
 }
 
 // run is Mehrotra's method with Gondzio's correctors. It reports whether the point is worth starting from.
 func (b *barrier) run(warm []float64, limit int64) bool {
 	const edge, longer, spread = 0.995, 0.3, 10
-	m, gap, began, iteration := b.problem, firstGap, time.Now(), 0
+	m, gap := b.problem, firstGap
 	courseWork := iterationWork(m, b.offers)
-	for ; iteration < barrierIterations && m.Work < limit; iteration++ {
-		worstMW := b.measure(gap, warm)
+	for iteration := 0; iteration < barrierIterations && m.Work < limit; iteration++ {
+		b.measure(gap, warm)
 		warm, gap = nil, dense.Dot(b.mw, b.price)/float64(len(b.mw))
 		if !(gap > lastGap) {
 			break
@@ -331,9 +327,6 @@ func (b *barrier) run(warm []float64, limit int64) bool {
 			}
 			c = next
 		}
-		if dense.Knob("VERBOSE", 0) > 2 {
-			fmt.Printf("      %2d gap %.2g misfit %.2g MW limits %d at the top %d steps %.2f %.2f\n", iteration, gap, worstMW, len(b.limits), len(b.fronts[len(b.fronts)-1].passed), c.mwShare, c.priceShare)
-		}
 		if !dense.Within(math.MaxFloat64, c.takenMW...) {
 			break
 		}
@@ -342,14 +335,6 @@ func (b *barrier) run(warm []float64, limit int64) bool {
 		for k, mw := range c.takenMW {
 			b.bids[k].takenMW += edge * c.mwShare * mw
 		}
-	}
-	if verbose {
-		cells, products := 0, 0
-		for _, f := range b.fronts {
-			n, rest := len(f.unknowns), len(f.unknowns)-f.ends
-			cells, products = cells+len(f.upper), products+(n*n*n-rest*rest*rest)/6
-		}
-		fmt.Printf("    barrier %.3f s iterations %d limits %d gap %.2g factor %d products %.2g\n", time.Since(began).Seconds(), iteration, len(b.limits), gap, cells, float64(products))
 	}
 	return gap < 1
 }

@@ -22,7 +22,7 @@ const (
 	leastPivot  = 1e-9
 )
 
-var absorbedShare = dense.Knob("ABSORB", 0.3) // a front that removes less than this share of what it passes on is done with its parent's
+const absorbedShare = 0.3 // a front that removes less than this share of what it passes on is done with its parent's
 
 // A front's unknowns are numbered 2*bus for a price, 2*bus+1 for an angle, and then the limits.
 type front struct {

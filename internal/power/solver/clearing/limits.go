@@ -1,7 +1,6 @@
 package clearing
 
 import (
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -22,9 +21,14 @@ const (
 
 // An auction's easier markets and its sprints. These only affect how soon it finds its answer.
 const (
-	// The first width is in $/MWh. It is ordinaryWidth where offers lie close together.
-	lastWidth = 2e-4
-	roomShare = 0.99 // of its way to zero that a predicted step may take a multiplier
+	// Widths are in $/MWh: see soften. The first is ordinaryWidth where offers lie close together.
+	ordinaryWidth = 1.0
+	widestWidth   = 10.0
+	restartWidth  = 0.1   // the first, after a barrier method has chosen the start
+	widthRatio    = 10.0  // of one stage's width to the next's
+	softMW        = 100.0 // the most of one offer that a width is spread over
+	lastWidth     = 2e-4
+	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
 
 	ListedNearest   = 1500 // offers; anything from 1,000 to 2,500 is about as fast
 	listedAtOnce    = 1000
@@ -33,15 +37,9 @@ const (
 	multiplierShare = 0.02 // of a multiplier's move that unlisted offers' prices are presumed to follow
 	radiusShrink    = 0.8
 	sprintStalls    = 3
-)
 
-var (
-	rowsPerAdmission = int(dense.Knob("ADMIT", 30))
-	ordinaryWidth    = dense.Knob("W0", 1)
-	widestWidth      = dense.Knob("W1", 10)
-	widthRatio       = dense.Knob("RATIO", 10)
-	softMW           = dense.Knob("SOFTMW", 100)
-	nearMW           = dense.Knob("NEAR", 1e-5)
+	rowsPerAdmission = 30   // limits that an auction takes in at once
+	nearMW           = 1e-5 // it takes in more once those that it has are so near to their bounds
 )
 
 // offerNs is about how long it takes to fetch an offer and work out one figure for it.

@@ -42,12 +42,10 @@ func (a *auction) soften(limit int64) {
 	a.factorOf(a.findMarginal(a.all))
 }
 
-var restartWidth = dense.Knob("RW", 0.1)
-
 // swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.
 func (a *auction) swamped() bool {
 	const farMW, manyActive, manySums = 0.1, 300, 2000
-	if len(a.active) < manyActive && len(a.problem.Rows)-a.problem.FirstSum() < manySums && barrierRows > 0 {
+	if len(a.active) < manyActive && len(a.problem.Rows)-a.problem.FirstSum() < manySums {
 		return false
 	}
 	n := 0

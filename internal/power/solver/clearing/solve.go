@@ -1,17 +1,12 @@
 package clearing
 
 import (
-	"fmt"
 	"math"
-	"time"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
-
-var verbose = dense.Knob("VERBOSE", 0) > 0
 
 // Solve returns a point that clears the market, unless it runs out of work.
 func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
@@ -43,7 +38,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	for k := range a.bids() {
 		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
-	kept, began, allowed := factors.kept, time.Now(), a.iterations
+	kept := factors.kept
 	if warm == nil {
 		kept = nil
 	}
@@ -65,7 +60,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 		a.measureLifts()
 		if pass == 0 {
 			a.begin(start, kept)
-			if direct := m.Work + m.DirectWork; barrierRows == 0 || direct < limit && !a.iterate(direct, check.ExactMW/20) && a.iterations > 0 {
+			if direct := m.Work + m.DirectWork; direct < limit && !a.iterate(direct, check.ExactMW/20) && a.iterations > 0 {
 				a.soften(limit)
 			}
 		}
@@ -85,16 +80,6 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 		if m.Work >= limit || a.iterations == 0 || max(check.WorstFault(m, a.point).Excess, check.Drift(m, a.point)/10) <= check.IssuedExcess/20.0 {
 			break
 		}
-	}
-	if verbose {
-		marginal := 0
-		for _, o := range a.listed {
-			if o.marginal {
-				marginal++
-			}
-		}
-		fmt.Printf("    auction %.3f s work %.2g steps %d surveys %d rows %d active %d offers %d listed %d marginal %d warm %v\n", time.Since(began).Seconds(), float64(m.Work),
-			allowed-a.sprintSteps, allowed-a.iterations, len(m.Rows), len(a.active), len(a.offers), len(a.listed), marginal, warm != nil)
 	}
 	factors.kept = a.keep()
 	return a.point

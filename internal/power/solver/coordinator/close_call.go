@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/solver/clearing"
@@ -24,9 +23,6 @@ const (
 	grantedCallMW = 2.8e-9 // which is well within contingency.CloseMW
 )
 
-// overlooksCloseCalls is for timing the rest. They are still looked for, and counted.
-var overlooksCloseCalls = dense.Knob("NO_CLOSE_CALLS", 0) > 0
-
 // endsInCloseCall reports whether a market's inputs are answers that would end the interval, but for a close call.
 func (s *Solver) endsInCloseCall(m *market.Problem, marginMW float64) bool {
 	u := closedOn(m)
@@ -35,19 +31,13 @@ func (s *Solver) endsInCloseCall(m *market.Problem, marginMW float64) bool {
 
 // closeCall takes the answers to an update, as closedOn gives it. It reports whether a limit that has no price is within a margin of
 // being full, or those that have one depend on one another. What it finds does not depend on the pairs that any replica holds.
-func (s *Solver) closeCall(answers []model.Input, u *model.Update, marginMW float64) (is bool) {
-	why := "a pair is as good as full"
-	defer func() {
-		if is && overlooksCloseCalls {
-			println("  CLOSE CALL overlooked:", why)
-			is = false
-		}
-	}()
+func (s *Solver) closeCall(answers []model.Input, u *model.Update, marginMW float64) bool {
 	m, err := s.market(answers)
 	if err != nil || m.Factorise() != nil {
 		return false
 	}
 	sums, priced := pricedLimits(u)
+	var unpriced []fullLimit
 	if s.screens(answers) {
 		views, err := s.survey(m)
 		if err != nil {
@@ -62,25 +52,30 @@ func (s *Solver) closeCall(answers []model.Input, u *model.Update, marginMW floa
 		slices.SortFunc(full, contingency.Name.Compare)
 		for _, pair := range s.screener.Describe(full) { // with those of the regions' notes, whose lines they monitor
 			if _, isFull := slices.BinarySearchFunc(full, pair.Name, contingency.Name.Compare); isFull && !priced[limitName(pair)] {
-				return true
+				unpriced = append(unpriced, fullSum(m, new(model.SumOfPair(pair, 0)), 0))
 			} else if !priced[limitName(pair)] {
 				sums = append(sums, model.SumOfPair(pair, m.ContingencyPriceCap))
 			}
 		}
 	}
 	m.AddSums(sums)
-	why = "a row is as good as full"
 	p := answeredPoint(m, u)
 	var rows []int
+	var twins pricedTwins
 	for j := range m.Rows {
 		r, mw := &m.Rows[j], m.FlowMW(p, j)
 		if p.Multipliers[j] != 0 {
-			rows = append(rows, j)
+			rows, twins = append(rows, j), append(twins, fullRow(m, p, j))
 		} else if mw <= r.LowMW+marginMW || mw >= r.HighMW-marginMW {
-			return true
+			unpriced = append(unpriced, fullRow(m, p, j))
 		}
 	}
-	why = "the priced rows depend on one another"
+	if slices.ContainsFunc(unpriced, func(l fullLimit) bool { return !twins.leaveRoom(l) }) {
+		return true
+	}
+	rows = slices.DeleteFunc(rows, func(j int) bool {
+		return m.OverloadMW(p, j) <= marginMW && twins.overload(fullRow(m, p, j))
+	})
 	defer s.factors.Trim(len(m.Island))
 	return !clearing.Independent(m, p, rows, s.factors, marginMW)
 }

@@ -3,7 +3,9 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"flag"
 	"fmt"
+	"log"
 	"os"
 	"slices"
 	"testing"
@@ -29,14 +31,29 @@ var admm = model.Method{Window: 0.01}
 // usualMethod is that of a test pool, unless its test chooses one.
 var usualMethod model.Method
 
-// TestMain runs every test under both methods.
+var methodFlag = flag.String("method", "", "run the tests under bids or admm alone, and not under both")
+
+// TestMain runs every test under both methods, whatever fails under the first.
 func TestMain(m *testing.M) {
-	for _, usualMethod = range []model.Method{admm, narrow} {
-		if code := m.Run(); code != 0 {
-			fmt.Printf("the method was %+v\n", usualMethod)
-			os.Exit(code)
+	flag.Parse()
+	methods, names := map[string]model.Method{"bids": narrow, "admm": admm}, []string{"bids", "admm"}
+	if *methodFlag != "" {
+		names = []string{*methodFlag}
+	}
+	code := 0
+	for _, name := range names {
+		method, known := methods[name]
+		// The process that plays an open bug is given the flags that are set.
+		if !known || flag.Set("method", name) != nil {
+			log.Fatal("-method takes bids or admm")
+		}
+		usualMethod = method
+		if m.Run() != 0 {
+			fmt.Printf("The failures just above are under -method %s.\n", name)
+			code = 1
 		}
 	}
+	os.Exit(code)
 }
 
 // lost is the lateness of an update that never reaches its region.

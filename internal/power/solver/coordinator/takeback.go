@@ -18,13 +18,31 @@ const (
 	nearlyFullMW = 0.01
 )
 
-// takesBackTooLittle reports whether a round that may be the last leaves more of the relaxations in than it must.
-func (s *Solver) takesBackTooLittle(m *market.Problem, p *market.Point, u *model.Update) bool {
-	if len(u.Slices) == 0 || !u.Slices[0].Closing {
-		return false
+// choosesItsTakeBack reports whether a round that may be the last has another take-back than follows from its point.
+func (s *Solver) choosesItsTakeBack(m *market.Problem, p *market.Point, u *model.Update) bool {
+	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameTakeBack(s.factors.Update(m, p), u)
+}
+
+// sameTakeBack compares the take-backs of two updates that price the same sums. The equations of a take-back
+// leave open the price of an island that has none, and how twins share a shadow price. So a witness works it out again.
+func sameTakeBack(own, u *model.Update) bool {
+	const price, mostMW = 1e-6, 1e-6
+	same := func(a, b float64) bool { return dense.Within(price+shortShare*math.Abs(a), a-b) }
+	apartMW, movedMW := 0.0, 0.0
+	for i := range own.Slices {
+		a, b := &own.Slices[i], &u.Slices[i]
+		if (a.Back == nil) != (b.Back == nil) {
+			return false
+		}
+		if a.Back != nil && !(dense.Within(shortShare, a.Back.Share-b.Back.Share) && slices.EqualFunc(a.Back.Prices, b.Back.Prices, same) &&
+			slices.EqualFunc(a.Sums, b.Sums, func(x, y model.PricedSum) bool { return y.Back != nil && same(x.Back.Shadow, y.Back.Shadow) })) {
+			return false
+		}
+		for k, mw := range a.BackMW {
+			apartMW, movedMW = apartMW+math.Abs(mw-b.BackMW[k]), movedMW+math.Abs(mw)
+		}
 	}
-	share := u.Slices[0].Back.TakenShare()
-	return share < 1-shortShare && share < s.factors.Update(m, p).Slices[0].Back.TakenShare()-shortShare
+	return apartMW <= mostMW+shortShare*movedMW
 }
 
 // withTakeBack gives a schedule its take-back, if one can be found. It restates the optimum as a market of the units

@@ -35,6 +35,7 @@ type whole struct {
 	outputsMW  [][]float64        // by region and unit, once it is solved
 	held       map[pairLimit]bool
 	cascade    cascade
+	spacing    spacing
 }
 
 // A wholeFlow is a branch's: what the angles drive through it, and the rest.
@@ -50,7 +51,7 @@ type wholeRating struct {
 
 func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
-		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[pairLimit]bool{}, cascade: newCascade()}
+		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[pairLimit]bool{}, cascade: newCascade(), spacing: spacing{}}
 	w.join()
 	for i, r := range c.regions {
 		if r != nil {
@@ -67,7 +68,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 			flow := drivenBy(r.Terms, r.Start)
 			w.branches[r.Key.Branch] = wholeFlow{flow, r.ShiftMW + r.HeldMW}
 			if r.HighMW-r.LowMW < model.MaxUnitMW {
-				w.addRating(r.Key, flow, r.LowMW-r.ShiftMW, r.HighMW-r.ShiftMW)
+				w.addRating(r.Key, flow, r.RatingMW, r.LowMW-r.ShiftMW, r.HighMW-r.ShiftMW)
 			}
 		}
 	}
@@ -127,7 +128,7 @@ func (w *whole) addRegion(i int, buses []int) {
 		w.branches[line.ID] = wholeFlow{flow, line.ShiftMW}
 		if line.LimitMW > 0 {
 			bound := model.BoundMW(line.LimitMW, model.BranchRelaxationMW(line.ID, w.market.RelaxationMW))
-			w.addRating(market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}, flow, -bound-line.ShiftMW, bound-line.ShiftMW)
+			w.addRating(market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}, flow, line.LimitMW, -bound-line.ShiftMW, bound-line.ShiftMW)
 		}
 	}
 }
@@ -164,9 +165,10 @@ func (w *whole) outputMW(u *interior.Unit, pieces []ipm.Response) float64 {
 	return u.Clip(mw)
 }
 
-func (w *whole) addRating(key market.RowKey, flow ipm.Flow, lowMW, highMW float64) {
+func (w *whole) addRating(key market.RowKey, flow ipm.Flow, ratingMW, lowMW, highMW float64) {
 	if priceCap := w.market.LinePriceCap; priceCap == 0 || w.costs > 0 {
-		lower, upper := w.problem.AddRating(flow, lowMW, highMW, cmp.Or(priceCap, w.hardCap()))
+		mw := w.spacing.add(fullLimit{ratingMW: ratingMW, relaxationMW: model.BranchRelaxationMW(key.Branch, w.market.RelaxationMW)})
+		lower, upper := w.problem.AddRating(flow, lowMW-mw, highMW+mw, cmp.Or(priceCap, w.hardCap()))
 		w.ratings = append(w.ratings, wholeRating{key, lower, upper})
 	}
 }
@@ -191,12 +193,13 @@ func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW sparse.Wide) {
 
 func (w *whole) addSum(s *model.Sum) {
 	flow, highMW := w.limitOf(s)
+	highMW = highMW.Plus(sparse.Wide{Coarse: w.spacing.add(fullSum(w.market, s, 0))})
 	switch group := (market.RowKey{Kind: s.Kind, Branch: s.Group}); {
 	case s.Cap == 0:
 		w.sums[market.KeyOfSum(s)] = w.problem.AddLimit(flow, highMW, w.hardCap())
 	case w.costs > 0:
 		if w.overloads[group] == nil {
-			w.overloads[group] = w.problem.AddOverload(s.Cap, model.OverloadRise)
+			w.overloads[group] = w.problem.AddOverload(s.Cap)
 		}
 		w.sums[market.KeyOfSum(s)] = w.problem.AddSharedLimit(flow, highMW, w.overloads[group])
 	}

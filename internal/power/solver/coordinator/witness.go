@@ -74,7 +74,7 @@ func (s *Solver) examine(in []model.Input, u *model.Update) (flaw *check.Flaw, r
 		if s.vouch(m, u) != nil || worst.Excess > check.FollowsExcess || !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
 			return check.Doubtful
 		}
-		if check.ExactBorders(m, u, check.FollowsTolerance) != nil || s.takesBackTooLittle(m, p, u) {
+		if check.ExactBorders(m, u, check.FollowsTolerance) != nil || s.choosesItsTakeBack(m, p, u) {
 			return check.Doubtful
 		}
 		s.remember(m, p)
@@ -114,7 +114,7 @@ func sameSolve(a, b *model.Update) bool {
 	ourNames, ours := splitFigures(a)
 	theirNames, theirs := splitFigures(b)
 	return bytes.Equal(ourNames, theirNames) && slices.EqualFunc(ours, theirs, samePrice) &&
-		slices.EqualFunc(a.Slices, b.Slices, sameSchedule) && apartMW(a, b) <= mostApartMW
+		slices.EqualFunc(a.Slices, b.Slices, sameSchedule) && apartMW(a, b) <= mostApartMW && sameTakeBack(a, b)
 }
 
 // mostApartMW bounds the differences in all the outputs of two central solves together. Those of thousands of
@@ -125,7 +125,6 @@ func apartMW(a, b *model.Update) (mw float64) {
 	for i, s := range a.Slices {
 		if s.Schedule != nil {
 			mw += model.DistanceMW(s.Schedule.OutputMW, b.Slices[i].Schedule.OutputMW)
-			mw += model.DistanceMW(s.BackMW[:min(len(s.BackMW), len(b.Slices[i].BackMW))], b.Slices[i].BackMW)
 		}
 	}
 	return mw
@@ -164,8 +163,7 @@ var samePrice = near(1e-3)
 // sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent. The shadow
 // prices count too, since the prices inside a region follow from those.
 func sameSchedule(a, b model.Slice) bool {
-	if !slices.EqualFunc(slices.Concat(a.Prices, a.TieShadows, a.LineShadows), slices.Concat(b.Prices, b.TieShadows, b.LineShadows), samePrice) ||
-		b.Back.TakenShare() < a.Back.TakenShare()-shortShare {
+	if !slices.EqualFunc(slices.Concat(a.Prices, a.TieShadows, a.LineShadows), slices.Concat(b.Prices, b.TieShadows, b.LineShadows), samePrice) {
 		return false
 	}
 	if a.Schedule == nil {

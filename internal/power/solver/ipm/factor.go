@@ -197,7 +197,6 @@ func (f *factor) factorise(p *Problem) {
 			f.at[row] = int32(position)
 			c.entries[position] = block{[4]float64{1: l.Coarse, 2: l.Coarse}, [4]float64{1: l.Fine, 2: l.Fine}}
 		}
-		c.entries[0].set(angle, angle, exactly(p.nodes[f.order[j]].rise))
 		for _, u := range c.signals {
 			s := &p.signals[u.signal]
 			weight := product(s.weight, u.terms[0].times)

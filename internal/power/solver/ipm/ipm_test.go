@@ -56,7 +56,7 @@ func TestOfTwoLimitsAMilliwattApartOnlyTheTighterHasAPrice(t *testing.T) {
 func TestALimitThatIsAddedAtTheOptimumGivesWayAtItsCap(t *testing.T) {
 	p, last, cheap := triangle()
 	solve(t, p)
-	overload := p.AddOverload(45, 0)
+	overload := p.AddOverload(45)
 	tighter, looser := p.AddSharedLimit(last, exactly(150), overload), p.AddSharedLimit(last, exactly(160), overload)
 	p.Rewind(1)
 	solve(t, p)

@@ -59,8 +59,8 @@ type Problem struct {
 // A node has two unknowns. An overload is its node's angle, and that node has no price.
 type node struct {
 	value pair
-	load  pair    // what its equations lack when all unknowns are zero
-	rise  float64 // of an overload's price
+	load  pair // what its equations lack when all unknowns are zero
+
 }
 
 // A line is an edge of the network, with the difference between its ends as a sum over nodes.
@@ -186,10 +186,10 @@ func (p *Problem) AddLimit(flow Flow, highMW sparse.Wide, priceCap float64) Resp
 	return p.respond(p.addSignal(angle, p.termsOf(flow)), response{side: 1, high: priceCap, threshold: highMW.Coarse, fineThreshold: highMW.Fine})
 }
 
-// AddOverload adds one that costs priceCap + rise x at x MW.
-func (p *Problem) AddOverload(priceCap, rise float64) *Overload {
+// AddOverload adds one that costs priceCap for each MW.
+func (p *Problem) AddOverload(priceCap float64) *Overload {
 	o := &Overload{node: len(p.nodes), cap: priceCap}
-	p.nodes = append(p.nodes, node{load: pair{angle: exactly(priceCap)}, rise: rise})
+	p.nodes = append(p.nodes, node{load: pair{angle: exactly(priceCap)}})
 	o.idle = p.AddSharedLimit(nil, wide{}, o)
 	return o
 }

@@ -147,7 +147,7 @@ func (p *Problem) survey() (miss, count float64) {
 func (p *Problem) lacks() []pair {
 	lacks := make([]pair, len(p.nodes))
 	for i, n := range p.nodes {
-		lacks[i] = pair{negative(addProduct(n.load[angle], exactly(n.rise), n.value[angle])), n.load[price]}
+		lacks[i] = pair{negative(n.load[angle]), n.load[price]}
 	}
 	for _, l := range p.lines {
 		pull, flow := product(p.sum(price, l.terms), exactly(-l.weight)), product(p.sum(angle, l.terms), exactly(-l.weight))
