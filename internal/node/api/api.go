@@ -125,7 +125,7 @@ func New(config Config) *Server {
 	}
 	for _, r := range append(s.routes(), route{"/v1/", readers, true, noSuchPath}, route{"/", readers, true, s.console}) {
 		s.mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) {
-			holder, local := s.caller(req)
+			holder, local := s.config.Tokens.Caller(req)
 			holder.Serve(req, func(req *http.Request) {
 				if err := s.serve(r, holder.Right, local, w, req); err != nil {
 					s.fail(w, req, err)
