@@ -42,8 +42,8 @@ func (f ratingFlag) Set(text string) error {
 }
 
 // loadPricedWorkload is loadWorkload for a command that has no other source of offers.
-func loadPricedWorkload(path string, load workload.Options) (*workload.Workload, error) {
-	w, err := loadWorkload(path, load)
+func loadPricedWorkload(cmd *cobra.Command, path string, load workload.Options) (*workload.Workload, error) {
+	w, err := loadWorkload(cmd, path, load)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func warnOfMissingCosts(cmd *cobra.Command, missing error) {
 }
 
 // loadWorkload reads a workload or a case. Its errors name the flag that would help.
-func loadWorkload(path string, load workload.Options) (*workload.Workload, error) {
+func loadWorkload(cmd *cobra.Command, path string, load workload.Options) (*workload.Workload, error) {
 	for _, table := range load.IgnoreTables {
 		if !slices.Contains(grid.UnmodelledTables, table) {
 			return nil, fmt.Errorf("--ignore-table takes %s, but not %q", strings.Join(grid.UnmodelledTables, ", "), table)
@@ -71,7 +71,13 @@ func loadWorkload(path string, load workload.Options) (*workload.Workload, error
 	if unmodelled := (*grid.UnmodelledError)(nil); errors.As(err, &unmodelled) {
 		return nil, fmt.Errorf("%w: restate it as docs/inputs.md says, or leave it out with --ignore-table %s", err, unmodelled.Table)
 	}
-	return w, err
+	if err != nil {
+		return nil, err
+	}
+	for _, warning := range w.Warnings() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s.\n", warning)
+	}
+	return w, nil
 }
 
 // warnOfBrokenAngles tells of the case's angle limits that a result breaks.

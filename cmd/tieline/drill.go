@@ -33,7 +33,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 			if options.Out == "" {
 				return errors.New("say where to write the results, with --out DIR")
 			}
-			w, err := loadPricedWorkload(args[0], load)
+			w, err := loadPricedWorkload(cmd, args[0], load)
 			if err != nil {
 				return err
 			}

@@ -35,7 +35,7 @@ interval's line says by how much.`,
 			if out == "" {
 				return errors.New("say where to write the result, with --out DIR")
 			}
-			w, err := loadPricedWorkload(args[0], opts)
+			w, err := loadPricedWorkload(cmd, args[0], opts)
 			if err != nil {
 				return err
 			}

@@ -111,7 +111,7 @@ func (b *builder) varyOffers() {
 	var tripped grid.Gen
 	for step := 1; step < len(b.changes); step++ {
 		offer := func(g grid.Gen) {
-			b.changes[step].Offers = append(b.changes[step].Offers, grid.Offer{Gen: g.ID, MinMW: g.MinMW, MaxMW: g.MaxMW, Polynomial: &grid.Polynomial{C2: g.C2, C1: g.C1}})
+			b.changes[step].Offers = append(b.changes[step].Offers, grid.Offer{Gen: g.ID, Limits: &grid.Limits{MinMW: g.MinMW, MaxMW: g.MaxMW}, Polynomial: &grid.Polynomial{C2: g.C2, C1: g.C1}})
 		}
 		for _, i := range b.wind {
 			if g := b.Gens[i]; b.chance(0.1) {

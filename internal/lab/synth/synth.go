@@ -111,6 +111,10 @@ func build(opts Options) (*builder, error) {
 		if err := b.rateForOutages(); err != nil {
 			return nil, err
 		}
+	} else {
+		for i := range b.Branches {
+			b.Branches[i].EmergencyMW = b.Branches[i].LimitMW // as in any case that has none
+		}
 	}
 	b.finish(scenario)
 	b.workload.Market = market

@@ -30,7 +30,7 @@ func (b *builder) addTightHour() {
 				break
 			}
 			offers[m.step] = append(offers[m.step],
-				grid.Offer{Gen: g.ID, MinMW: min(g.MinMW, g.MaxMW), MaxMW: g.MaxMW, Polynomial: &grid.Polynomial{C2: g.C2, C1: g.C1}})
+				grid.Offer{Gen: g.ID, Limits: &grid.Limits{MinMW: min(g.MinMW, g.MaxMW), MaxMW: g.MaxMW}, Polynomial: &grid.Polynomial{C2: g.C2, C1: g.C1}})
 		}
 	}
 	for step := range b.changes {

@@ -50,7 +50,7 @@ func TestBadMarketFilesNameTheirLine(t *testing.T) {
 		"ramps.csv:2: generator 1: a ramp rate is -1":                      ramps + "1,1,2,-1\n",
 		`ramps.csv:2: up is ""`:                                            ramps + "1,1,,\n",
 		"telemetry.csv:2: generator 1: the telemetry is 1e+09":             "interval,gen,mw\n1,1,1e9\n",
-		`offers.csv:2: c2 is ""`:                                           "interval,gen,pmin,pmax,c2,c1\n1,1,0,9,,5\n",
+		`offers.csv:2: give both c2 and c1`:                                "interval,gen,pmin,pmax,c2,c1\n1,1,0,9,,5\n",
 		`market.json:2: there is no key called "Ramp_minutes"`:             "{\n\"Ramp_minutes\": 5}",
 		"market.json:1: shortage_price is 0, but must be a number above 0": `{"shortage_price": 0}`,
 		"market.json:1: surplus_price is null":                             `{"surplus_price": null}`,

@@ -21,6 +21,7 @@ type statedInputs struct {
 	Offers []struct {
 		Gen                *grid.Reference
 		PMin, PMax, C2, C1 *float64
+		Status             *bool
 	}
 	Curves []struct {
 		Gen    *grid.Reference
@@ -166,10 +167,16 @@ func (s *statedInputs) complete(names *grid.Directory) (in grid.Inputs, err erro
 		in.Loads = append(in.Loads, grid.Load{Bus: number("loads", i, names.Bus, l.Bus), MW: *l.MW})
 	}
 	for i, o := range s.Offers {
-		if o.Gen == nil || o.PMin == nil || o.PMax == nil || (o.C2 == nil) != (o.C1 == nil) {
-			return lacks("offers", i, "gen, pmin and pmax, and both c2 and c1 or neither")
+		if o.Gen == nil || (o.PMin == nil) != (o.PMax == nil) || (o.C2 == nil) != (o.C1 == nil) {
+			return lacks("offers", i, "gen, both pmin and pmax or neither, and both c2 and c1 or neither")
 		}
-		offer := grid.Offer{Gen: number("offers", i, names.Gen, o.Gen), MinMW: *o.PMin, MaxMW: *o.PMax}
+		if o.PMin == nil && o.C2 == nil && o.Status == nil {
+			return lacks("offers", i, "limits, a cost or a status")
+		}
+		offer := grid.Offer{Gen: number("offers", i, names.Gen, o.Gen), InService: o.Status}
+		if o.PMin != nil {
+			offer.Limits = &grid.Limits{MinMW: *o.PMin, MaxMW: *o.PMax}
+		}
 		if o.C2 != nil {
 			offer.Polynomial = &grid.Polynomial{C2: *o.C2, C1: *o.C1}
 		}

@@ -50,10 +50,10 @@ func TestEachPartOfAnOfferStaysUntilItIsReplaced(t *testing.T) {
 		var in grid.Inputs
 		v := float64(n)
 		if random.IntN(12) == 0 {
-			in.Offers = []grid.Offer{{Gen: 1, MaxMW: v, Polynomial: &grid.Polynomial{C1: v}}}
+			in.Offers = []grid.Offer{{Gen: 1, Limits: &grid.Limits{MaxMW: v}, Polynomial: &grid.Polynomial{C1: v}}}
 		}
 		if random.IntN(2) == 0 && in.Offers == nil {
-			in.Offers = []grid.Offer{{Gen: 1, MaxMW: v + 0.5}}
+			in.Offers = []grid.Offer{{Gen: 1, Limits: &grid.Limits{MaxMW: v + 0.5}}}
 		}
 		if random.IntN(12) == 0 {
 			in.Curves = []grid.OfferCurve{{Gen: 1, Points: grid.Curve{{Price: v}}}}

@@ -12,6 +12,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,8 +24,9 @@ type Format struct {
 	Name   string
 	Header string
 	Whole  int // this many leading columns hold whole numbers from 1
-	Blank  int // this many last columns may all be empty, and then read as NaN
-	// Sparse says that any of the other columns may be empty by itself, and Infinite that
+	// Optional says that a file may leave out the last column, which then reads as NaN.
+	Optional bool
+	// Sparse says that any of the other columns may be empty, which reads as NaN, and Infinite that
 	// they may be -Inf or Inf.
 	Sparse, Infinite bool
 	// AnyHeader is for other tools' partition files, which have another header, or none.
@@ -101,8 +103,11 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 		return add(row)
 	}
 	ended := false
-	for first := true; ; first = false {
+	for first := true; ; {
 		fields, err := r.Read()
+		if err == io.EOF && first {
+			return fmt.Errorf("%s is empty, as after a failed export: to say nothing, give it the header %s", path, f.Header)
+		}
 		if err == io.EOF {
 			return nil
 		}
@@ -112,12 +117,13 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 		line, _ := r.FieldPos(0)
 		switch {
 		case len(fields) == 1 && fields[0] == "":
+			continue
 		case ended:
 			err = errors.New(`nothing may follow the line "end"`)
 		case !first && isEnd(strings.Join(fields, ",")):
 			ended = true
 		case first && !f.AnyHeader:
-			err = f.checkHeader(fields)
+			columns, err = f.columnsOf(fields)
 		case first && !strings.ContainsAny(fields[0], "0123456789"):
 		default:
 			err = f.parseRow(columns, fields, row)
@@ -128,6 +134,7 @@ func (f Format) Parse(path string, data []byte, add func(row []float64) error) e
 		if err != nil {
 			return fmt.Errorf("%s:%d: %w", path, line, err)
 		}
+		first = false
 	}
 }
 
@@ -140,23 +147,27 @@ func Ended(data []byte) bool {
 	return isEnd(string(data[bytes.LastIndexByte(data, '\n')+1:]))
 }
 
-// checkHeader guards against columns in another order, which would parse.
-func (f Format) checkHeader(fields []string) error {
-	if !strings.EqualFold(strings.ReplaceAll(strings.Join(fields, ","), " ", ""), f.Header) {
-		return fmt.Errorf("the first line must be the header %s", f.Header)
+// columnsOf guards against a header with its columns in another order, whose rows would parse.
+func (f Format) columnsOf(header []string) ([]string, error) {
+	columns, expected := strings.Split(f.Header, ","), f.Header
+	if last := len(columns) - 1; f.Optional {
+		expected = strings.Join(columns[:last], ",") + ", with or without a last column " + columns[last]
+		if len(header) == last {
+			columns = columns[:last]
+		}
 	}
-	return nil
+	if !strings.EqualFold(strings.ReplaceAll(strings.Join(header, ","), " ", ""), strings.Join(columns, ",")) {
+		return nil, fmt.Errorf("the first line must be the header %s", expected)
+	}
+	return columns, nil
 }
 
 func (f Format) parseRow(columns, fields []string, row []float64) error {
 	if len(fields) != len(columns) {
-		return fmt.Errorf("this line has %d values, but needs %d: %s", len(fields), len(columns), f.Header)
+		return fmt.Errorf("this line has %d values, but needs %d: %s", len(fields), len(columns), strings.Join(columns, ","))
 	}
-	if stated := len(fields) - f.Blank; strings.TrimSpace(strings.Join(fields[stated:], "")) == "" {
-		for i := stated; i < len(row); i++ {
-			row[i] = math.NaN()
-		}
-		fields = fields[:stated]
+	for i := len(fields); i < len(row); i++ {
+		row[i] = math.NaN()
 	}
 	for i, text := range fields {
 		if f.Sparse && i >= f.Whole && strings.TrimSpace(text) == "" {
@@ -190,9 +201,14 @@ func (f Format) Write(dir string, rows [][]float64) error {
 	if len(rows) == 0 {
 		return RemoveFile(path)
 	}
-	out := []byte(f.Header + "\n")
+	columns := strings.Split(f.Header, ",")
+	last := len(columns) - 1
+	if f.Optional && !slices.ContainsFunc(rows, func(row []float64) bool { return !math.IsNaN(row[last]) }) {
+		columns = columns[:last]
+	}
+	out := []byte(strings.Join(columns, ",") + "\n")
 	for _, row := range rows {
-		for _, v := range row {
+		for _, v := range row[:len(columns)] {
 			if !math.IsNaN(v) {
 				out = strconv.AppendFloat(out, v, 'f', -1, 64)
 			}

@@ -18,6 +18,8 @@ type Case struct {
 	Gens     []Gen
 	Branches []CaseBranch
 	Names    Names
+	// References are the buses of type 3. They serve only for a warning.
+	References []int
 	// Interfaces are ascending by ID.
 	Interfaces []LimitedInterface
 	// Outside is set only by PutOutside, and is ascending by ID.

@@ -40,7 +40,7 @@ func TestAnOutageWithoutAStatusSwitchesNothing(t *testing.T) {
 }
 
 func TestAnOfferDoesNotReviveAGenerator(t *testing.T) {
-	r, err := parse(t, plainCase).Split(twoRegions)[1].With(grid.Inputs{Offers: []grid.Offer{{Gen: 2, MaxMW: 50}}})
+	r, err := parse(t, plainCase).Split(twoRegions)[1].With(grid.Inputs{Offers: []grid.Offer{{Gen: 2, Limits: &grid.Limits{MaxMW: 50}}}})
 	if err != nil || r.Gens[0].InService {
 		t.Errorf("got %+v, %v", r, err)
 	}
@@ -52,8 +52,8 @@ func TestBadInputsAreRefusedWithTheReason(t *testing.T) {
 		"has no bus 20":      {Loads: []grid.Load{{Bus: 20}}},
 		"the load is NaN":    {Loads: []grid.Load{{Bus: 10, MW: math.NaN()}}},
 		"the load is 1e+30":  {Loads: []grid.Load{{Bus: 10, MW: 1e30}}},
-		"has no generator 2": {Offers: []grid.Offer{{Gen: 2}}},
-		"pmin 1 is above":    {Offers: []grid.Offer{{Gen: 1, MinMW: 1}}},
+		"has no generator 2": {Offers: []grid.Offer{{Gen: 2, Limits: &grid.Limits{}}}},
+		"pmin 1 is above":    {Offers: []grid.Offer{{Gen: 1, Limits: &grid.Limits{MinMW: 1}}}},
 		"concave":            {Offers: []grid.Offer{{Gen: 1, Polynomial: &grid.Polynomial{C2: -1e-9}}}},
 		"c1 is -Inf":         {Offers: []grid.Offer{{Gen: 1, Polynomial: &grid.Polynomial{C1: math.Inf(-1)}}}},
 		"has no branch 4":    {Outages: []grid.Outage{{Branch: 4}}},

@@ -11,9 +11,10 @@ const (
 	busID, busType, busPD, busGS, busArea                = 0, 1, 2, 4, 6
 	genBus, genStatus, genPMax, genPMin, genRampAGC      = 0, 7, 8, 9, 16
 	brFrom, brTo, brX, brRateA, brTap, brShift, brStatus = 0, 1, 3, 5, 8, 9, 10
-	brRateC, brAngleMin, brAngleMax                      = 7, 11, 12
+	brRateB, brRateC, brAngleMin, brAngleMax             = 6, 7, 11, 12
 	costModel, costCount, costFirst                      = 0, 3, 4
-	isolatedBus, piecewiseLinearModel, polynomialModel   = 4, 1, 2
+	loadBus, generatorBus, referenceBus, isolatedBus     = 1, 2, 3, 4
+	piecewiseLinearModel, polynomialModel                = 1, 2
 )
 
 // ParseCase reads a MATPOWER version 2 case. Errors begin with file and a
@@ -50,6 +51,7 @@ func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
 	if err := p.readInterfaces(&b.Case); err != nil {
 		return nil, err
 	}
+	DropPlaceholders(b.Gens)
 	b.Names = p.namesOf(&b.Case)
 	return &b.Case, nil
 }
@@ -99,6 +101,9 @@ func (c *caseBuilder) addBus(v []float64) error {
 	if !b.Isolated {
 		c.liveBuses++
 	}
+	if v[busType] == referenceBus {
+		c.References = append(c.References, b.ID)
+	}
 	c.Buses = append(c.Buses, b)
 	return b.validate()
 }
@@ -139,12 +144,10 @@ func (c *caseBuilder) addBranch(v []float64) error {
 		return about("branch", id, err)
 	}
 	row := CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
-		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA], EmergencyMW: v[brRateC]}
+		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA],
+		EmergencyMW: firstRating(v[brRateC], v[brRateB], v[brRateA])}
 	if row.LimitMW > MaxMW {
 		row.LimitMW = 0
-	}
-	if row.EmergencyMW > MaxMW {
-		row.EmergencyMW = 0
 	}
 	if len(v) > brAngleMax && (math.Abs(v[brAngleMin]) < fullTurnDeg || math.Abs(v[brAngleMax]) < fullTurnDeg) {
 		row.AngleMinDeg, row.AngleMaxDeg = angleLimit(v[brAngleMin], -fullTurnDeg), angleLimit(v[brAngleMax], fullTurnDeg)

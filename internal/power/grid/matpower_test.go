@@ -91,12 +91,12 @@ func TestACaseIsSplitByTheDCModelsRules(t *testing.T) {
 	ties := func(neighbour int) []grid.Tie {
 		return []grid.Tie{
 			{Branch: grid.Branch{ID: 2, From: 10, To: 20, InService: true, MWPerRad: -200, ShiftMW: 100 * math.Pi}, Neighbour: neighbour},
-			{Branch: grid.Branch{ID: 3, From: 30, To: 20, MWPerRad: grid.BreakerMWPerRad, LimitMW: 40}, Neighbour: neighbour}}
+			{Branch: grid.Branch{ID: 3, From: 30, To: 20, MWPerRad: grid.BreakerMWPerRad, LimitMW: 40, EmergencyMW: 40}, Neighbour: neighbour}}
 	}
 	want := []*grid.Region{{
 		ID: 1, Buses: []grid.Bus{{ID: 10, LoadMW: 90}, {ID: 30, LoadMW: 10, ShuntMW: 1}},
 		Gens:  []grid.Gen{{ID: 1, Bus: 30, InService: true, MinMW: 10, MaxMW: 200, C2: 0.01, C1: 20, C0: 5}},
-		Lines: []grid.Branch{{ID: 1, From: 30, To: 10, InService: true, MWPerRad: 1000, LimitMW: 120}}, Ties: ties(5),
+		Lines: []grid.Branch{{ID: 1, From: 30, To: 10, InService: true, MWPerRad: 1000, LimitMW: 120, EmergencyMW: 120}}, Ties: ties(5),
 	}, {
 		ID: 5, Buses: []grid.Bus{{ID: 20, LoadMW: 50}}, Gens: []grid.Gen{{ID: 2, Bus: 20, MaxMW: 80, C1: -3, C0: 7}}, Ties: ties(1),
 	}}

@@ -31,6 +31,9 @@ func (c *Case) Format() []byte {
 		if !b.HasAngleLimit() {
 			b.AngleMinDeg, b.AngleMaxDeg = -fullTurnDeg, fullTurnDeg
 		}
+		if b.EmergencyMW == 0 && b.LimitMW > 0 {
+			b.EmergencyMW = 10 * MaxMW // no limit, where 0 would be read as RATE_A
+		}
 		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, b.EmergencyMW, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
 	if slices.ContainsFunc(c.Gens, func(g Gen) bool { return g.Unpriced }) { // costs of 0 would make the units free
@@ -49,7 +52,6 @@ func (c *Case) Format() []byte {
 
 // busTypes gives MATPOWER the one reference bus that it needs.
 func (c *Case) busTypes() map[int]float64 {
-	const loadBus, generatorBus, referenceBus = 1, 2, 3
 	types := make(map[int]float64, len(c.Buses))
 	for _, b := range c.Buses {
 		types[b.ID] = loadBus

@@ -51,30 +51,6 @@ func (r *Region) Validate() error {
 	return nil
 }
 
-// ErrUnpriced says that a generator has a cost from neither its case nor its inputs.
-var ErrUnpriced = errors.New("no cost has been given")
-
-// CheckPriced names a generator in service that is still Unpriced, if there is one.
-func (r *Region) CheckPriced() error {
-	var unpriced []int
-	for _, g := range r.Gens {
-		if g.Unpriced && g.InService {
-			unpriced = append(unpriced, g.ID)
-		}
-	}
-	if len(unpriced) == 0 {
-		return nil
-	}
-	which := fmt.Sprint("generator ", unpriced[0])
-	if name := r.Names.Gens.Of(unpriced[0]); name != "" {
-		which += " “" + name + "”"
-	}
-	if len(unpriced) > 1 {
-		which += fmt.Sprintf(" and %d more", len(unpriced)-1)
-	}
-	return fmt.Errorf("region %d: %w for %s", r.ID, ErrUnpriced, which)
-}
-
 func (r *Region) checkTotal() error {
 	mw := 0.0
 	for _, b := range r.Buses {

@@ -9,7 +9,7 @@ import (
 
 var (
 	loadsCSV       = csvfile.Format{Name: "loads.csv", Header: "interval,bus,mw", Whole: 2}
-	offersCSV      = csvfile.Format{Name: "offers.csv", Header: "interval,gen,pmin,pmax,c2,c1", Whole: 2, Blank: 2}
+	offersCSV      = csvfile.Format{Name: "offers.csv", Header: "interval,gen,pmin,pmax,c2,c1,status", Whole: 2, Sparse: true, Optional: true}
 	curvesCSV      = csvfile.Format{Name: "curves.csv", Header: "interval,gen,mw,price", Whole: 2, Repeats: true}
 	rampsCSV       = csvfile.Format{Name: "ramps.csv", Header: "interval,gen,up,down", Whole: 2}
 	telemetryCSV   = csvfile.Format{Name: "telemetry.csv", Header: "interval,gen,mw", Whole: 2}

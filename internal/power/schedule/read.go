@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -32,10 +33,15 @@ func Files() (names []string) {
 	return names
 }
 
-// Parse reads one region's own files, given by name; any may be missing.
+// Parse reads one region's own files, given by name; one that is missing is nil.
 // Every row must be valid, and about that region's equipment.
 func Parse(files map[string][]byte, region *grid.Region) (*Schedule, error) {
-	return newSchedule(equipmentOf(region), func(f csvfile.Format, add func([]float64) error) error { return f.Parse(f.Name, files[f.Name], add) })
+	return newSchedule(equipmentOf(region), func(f csvfile.Format, add func([]float64) error) error {
+		if files[f.Name] == nil {
+			return nil
+		}
+		return f.Parse(f.Name, files[f.Name], add)
+	})
 }
 
 // Read reads whichever of the files are in a folder, for a whole case and some outside networks.
@@ -90,9 +96,24 @@ func (r *reader) check(in grid.GenInput) error {
 }
 
 func (r *reader) addOffer(row []float64) error {
-	o := grid.Offer{Gen: int(row[1]), MinMW: row[2], MaxMW: row[3]}
-	if !math.IsNaN(row[4]) {
-		o.Polynomial = &grid.Polynomial{C2: row[4], C1: row[5]}
+	minMW, maxMW, c2, c1, status := row[2], row[3], row[4], row[5], row[6]
+	switch {
+	case math.IsNaN(minMW) != math.IsNaN(maxMW):
+		return errors.New("give both pmin and pmax, or leave both empty")
+	case math.IsNaN(c2) != math.IsNaN(c1):
+		return errors.New("give both c2 and c1, or leave both empty")
+	case !math.IsNaN(status) && status != 0 && status != 1:
+		return fmt.Errorf("status is %g, but must be 0 (off), 1 (on) or empty", status)
+	}
+	o := grid.Offer{Gen: int(row[1])}
+	if !math.IsNaN(minMW) {
+		o.Limits = &grid.Limits{MinMW: minMW, MaxMW: maxMW}
+	}
+	if !math.IsNaN(c2) {
+		o.Polynomial = &grid.Polynomial{C2: c2, C1: c1}
+	}
+	if !math.IsNaN(status) {
+		o.InService = new(status == 1)
 	}
 	r.Add(int(row[0]), grid.Inputs{Offers: []grid.Offer{o}})
 	return r.check(o)

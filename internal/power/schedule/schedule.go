@@ -4,8 +4,6 @@ package schedule
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"sort"
 
@@ -16,8 +14,9 @@ import (
 // interval. The zero value changes nothing.
 type Schedule struct {
 	loads timeline[grid.Load]
-	// An offer's limits and its cost change apart, so limits has no polynomials.
-	limits     timeline[grid.Offer]
+	// An offer's limits, cost and status change apart.
+	limits     timeline[grid.Limits]
+	statuses   timeline[bool]
 	costs      timeline[cost]
 	ramps      timeline[grid.Ramp]
 	telemetry  timeline[grid.Telemetry]
@@ -44,7 +43,12 @@ func (s *Schedule) Add(interval int, in grid.Inputs) {
 		s.loads.add(l.Bus, interval, l)
 	}
 	for _, o := range in.Offers {
-		s.limits.add(o.Gen, interval, grid.Offer{Gen: o.Gen, MinMW: o.MinMW, MaxMW: o.MaxMW})
+		if o.Limits != nil {
+			s.limits.add(o.Gen, interval, *o.Limits)
+		}
+		if o.InService != nil {
+			s.statuses.add(o.Gen, interval, *o.InService)
+		}
 		if o.Polynomial != nil {
 			s.costs.add(o.Gen, interval, cost{polynomial: o.Polynomial})
 		}
@@ -80,19 +84,17 @@ func (s *Schedule) note(interval int) {
 
 // Inputs returns all the changes to r up to and including an interval. They
 // are cumulative, so r.With gives that interval's data whatever came before. The telemetry
-// is that of this interval alone. An offer for a unit that is out of service counts for nothing, and is left out.
+// is that of this interval alone.
 func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	var in grid.Inputs
 	for _, b := range r.Buses {
 		in.Loads = s.loads.appendInForce(in.Loads, b.ID, interval)
 	}
 	for _, g := range r.Gens {
-		cost := s.costs.newest(g.ID, interval).value
-		if offer := s.limits.newest(g.ID, interval); offer.interval > 0 && g.InService { // as it is if there is a polynomial
-			offer.value.Polynomial = cost.polynomial
-			in.Offers = append(in.Offers, offer.value)
+		if offer, given := s.offer(g.ID, 1, interval); given {
+			in.Offers = append(in.Offers, offer)
 		}
-		if cost.curve != nil {
+		if cost := s.costs.newest(g.ID, interval).value; cost.curve != nil {
 			in.Curves = append(in.Curves, grid.OfferCurve{Gen: g.ID, Points: cost.curve})
 		}
 		in.Ramps = s.ramps.appendInForce(in.Ramps, g.ID, interval)
@@ -134,10 +136,9 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 		gather(changes, s.loads[b.ID], func(in *grid.Inputs, l grid.Load) { in.Loads = append(in.Loads, l) })
 	}
 	for _, g := range r.Gens {
-		for _, c := range s.limits[g.ID] {
-			if g.InService {
-				c.value.Polynomial = s.costs.newest(g.ID, c.interval).value.polynomial
-				changes[c.interval].Offers = append(changes[c.interval].Offers, c.value)
+		for _, n := range s.offered(g.ID) {
+			if offer, given := s.offer(g.ID, 1, n); given {
+				changes[n].Offers = append(changes[n].Offers, offer)
 			}
 		}
 		for _, c := range s.costs[g.ID] {
@@ -171,19 +172,6 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 	return changes
 }
 
-// CheckOffered sees that no offer says that a unit can run which is out of service in r. It would not
-// bring the unit back, though whoever made it must think so. Offers that earlier has too are from when the unit ran. earlier may be nil.
-func (s *Schedule) CheckOffered(r *grid.Region, earlier *Schedule) error {
-	for _, g := range r.Gens {
-		for _, c := range s.limits[g.ID] {
-			if !g.InService && (c.value.MinMW != 0 || c.value.MaxMW != 0) && (earlier == nil || earlier.limits.newest(g.ID, c.interval) != c) {
-				return fmt.Errorf("generator %d has an offer, but is out of service in the region's file: leave it out of the offers, or put it in service there", g.ID)
-			}
-		}
-	}
-	return nil
-}
-
 // Interchange returns an outside network's interchange in an interval. It is empty if none is given.
 func (s *Schedule) Interchange(network, interval int) []grid.Interchange {
 	return s.interchange.appendInForce(nil, network, interval)
@@ -205,8 +193,8 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
-	return &Schedule{s.loads.clone(), s.limits.clone(), s.costs.clone(), s.ramps.clone(), s.telemetry.clone(), s.outages.clone(),
-		s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), s.Intervals()}
+	return &Schedule{s.loads.clone(), s.limits.clone(), s.statuses.clone(), s.costs.clone(), s.ramps.clone(),
+		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), s.Intervals()}
 }
 
 // Without returns a schedule that lacks the rows of one of the Files, which is named without its ".csv". It has the same Intervals.
@@ -221,7 +209,7 @@ func (s *Schedule) Without(list string) *Schedule {
 	case loadsCSV.Name:
 		rest.loads = nil
 	case offersCSV.Name:
-		rest.limits = nil
+		rest.limits, rest.statuses = nil, nil
 		dropCosts(false)
 	case curvesCSV.Name:
 		dropCosts(true)
@@ -245,13 +233,8 @@ func (s *Schedule) Without(list string) *Schedule {
 func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own, e := new(Schedule), equipmentOf(r)
 	own.loads, own.outages = only(s.loads, e.buses, own.note), only(s.outages, e.branches, own.note)
-	inService := map[int]bool{}
-	for _, g := range r.Gens {
-		if g.InService {
-			inService[g.ID] = true
-		}
-	}
-	own.limits, own.costs = only(s.limits, inService, own.note), only(s.costs, e.gens, own.note)
+	own.limits, own.costs = only(s.limits, e.gens, own.note), only(s.costs, e.gens, own.note)
+	own.statuses = only(s.statuses, e.gens, own.note)
 	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
 	own.interchange = only(s.interchange, e.outside, own.note)
 	for side := range 2 {
@@ -265,26 +248,21 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 func (s *Schedule) Write(dir string) error {
 	return cmp.Or(
 		loadsCSV.Write(dir, s.loads.rows(func(_ int, l grid.Load) [][]float64 { return [][]float64{{l.MW}} })),
-		offersCSV.Write(dir, s.limits.rows(s.offerRow)),
+		offersCSV.Write(dir, s.offerRows()),
 		curvesCSV.Write(dir, s.costs.rows(curveRows)),
 		rampsCSV.Write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
 		telemetryCSV.Write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
 		interchangeCSV.Write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
 		ratingsCSV.Write(dir, s.ratings.rows()),
 		interfacesCSV.Write(dir, s.interfaces.rows()),
-		outagesCSV.Write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 {
-			if o.InService {
-				return [][]float64{{1}}
-			}
-			return [][]float64{{0}}
-		})))
+		outagesCSV.Write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 { return [][]float64{{status(o.InService)}} })))
 }
 
-func (s *Schedule) offerRow(interval int, o grid.Offer) [][]float64 {
-	if c := s.costs.newest(o.Gen, interval); c.interval == interval && c.value.polynomial != nil {
-		return [][]float64{{o.MinMW, o.MaxMW, c.value.polynomial.C2, c.value.polynomial.C1}}
+func status(inService bool) float64 {
+	if inService {
+		return 1
 	}
-	return [][]float64{{o.MinMW, o.MaxMW, math.NaN(), math.NaN()}}
+	return 0
 }
 
 func curveRows(_ int, c cost) (rows [][]float64) {
