@@ -11,13 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/internal/lab/workload"
-	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/casefile"
 )
 
 // addCaseFlags belong to every command that reads a case.
 func addCaseFlags(cmd *cobra.Command, load *workload.Options) {
 	cmd.Flags().StringSliceVar(&load.IgnoreTables, "ignore-table", nil,
-		"read the case as if it lacked these `tables`: "+strings.Join(grid.UnmodelledTables, ", "))
+		"read the case as if it lacked these `tables`: "+strings.Join(casefile.UnmodelledTables, ", "))
 	cmd.Flags().IntSliceVar(&load.Outside, "outside", nil, "these `regions` are not in the pool, but their networks carry its flows")
 	cmd.Flags().Var(ratingFlag{&load.NormalRating}, "normal-rating", "which `rating` of a RAW file limits a branch: A, B, C or 1 to 12 (default A)")
 	cmd.Flags().Var(ratingFlag{&load.EmergencyRating}, "emergency-rating", "which `rating` limits it after a contingency (default C)")
@@ -63,12 +63,12 @@ func warnOfMissingCosts(cmd *cobra.Command, missing error) {
 // loadWorkload reads a workload or a case. Its errors name the flag that would help.
 func loadWorkload(cmd *cobra.Command, path string, load workload.Options) (*workload.Workload, error) {
 	for _, table := range load.IgnoreTables {
-		if !slices.Contains(grid.UnmodelledTables, table) {
-			return nil, fmt.Errorf("--ignore-table takes %s, but not %q", strings.Join(grid.UnmodelledTables, ", "), table)
+		if !slices.Contains(casefile.UnmodelledTables, table) {
+			return nil, fmt.Errorf("--ignore-table takes %s, but not %q", strings.Join(casefile.UnmodelledTables, ", "), table)
 		}
 	}
 	w, err := workload.Load(path, load)
-	if unmodelled := (*grid.UnmodelledError)(nil); errors.As(err, &unmodelled) {
+	if unmodelled := (*casefile.UnmodelledError)(nil); errors.As(err, &unmodelled) {
 		return nil, fmt.Errorf("%w: restate it as docs/inputs.md says, or leave it out with --ignore-table %s", err, unmodelled.Table)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
@@ -48,11 +49,11 @@ type Options struct {
 	RegionsFile string // read bus,region lines, with or without a header, from this file
 	// IgnoreFaults drops the scenario's faults, which then need not fit the regions.
 	IgnoreFaults bool
-	// IgnoreTables names those of grid.UnmodelledTables that the case may have.
+	// IgnoreTables names those of casefile.UnmodelledTables that the case may have.
 	IgnoreTables []string
 	// Outside lists the regions that are not in the pool, but whose networks carry its flows.
 	Outside []int
-	// NormalRating and EmergencyRating choose among a RAW file's ratings, as in grid.RawOptions.
+	// NormalRating and EmergencyRating choose among a RAW file's ratings, as in casefile.RawOptions.
 	NormalRating, EmergencyRating int
 }
 
@@ -124,12 +125,12 @@ func loadCase(path string, opts Options) (*Workload, error) {
 // parseCase tells the two formats apart by the file's name.
 func parseCase(path string, data []byte, opts Options) (*grid.Case, error) {
 	if strings.EqualFold(filepath.Ext(path), filepath.Ext(rawFile)) {
-		return grid.ParseRaw(path, data, grid.RawOptions{Normal: opts.NormalRating, Emergency: opts.EmergencyRating, Ignored: opts.IgnoreTables})
+		return casefile.ParseRaw(path, data, casefile.RawOptions{Normal: opts.NormalRating, Emergency: opts.EmergencyRating, Ignored: opts.IgnoreTables})
 	}
 	if opts.NormalRating != 0 || opts.EmergencyRating != 0 {
 		return nil, fmt.Errorf("%s is a MATPOWER case, whose limits are always RATE_A and RATE_C: only a RAW file's can be chosen", path)
 	}
-	return grid.ParseCase(path, data, opts.IgnoreTables...)
+	return casefile.ParseCase(path, data, opts.IgnoreTables...)
 }
 
 // CheckPriced sees that every generator in service has a cost from the first interval on,
@@ -225,7 +226,7 @@ func (w *Workload) Write(dir string) error {
 			points = append(points, []float64{float64(b.ID), p.X, p.Y})
 		}
 	}
-	return cmp.Or(csvfile.ReplaceFile(filepath.Join(dir, caseFile), w.Case.Format()),
+	return cmp.Or(csvfile.ReplaceFile(filepath.Join(dir, caseFile), casefile.Format(w.Case)),
 		regionsCSV.Write(dir, regions), coordinatesCSV.Write(dir, points), w.Schedule.Write(dir),
 		writeMarket(dir, w.Market), writeJSON(filepath.Join(dir, scenarioFile), w.Scenario))
 }

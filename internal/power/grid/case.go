@@ -55,6 +55,9 @@ func (b CaseBranch) number() int { return b.ID }
 // Branch returns the branch with an ID, or nil.
 func (c *Case) Branch(id int) *CaseBranch { return find(c.Branches, id) }
 
+// Interface returns the interface with an ID, or nil.
+func (c *Case) Interface(id int) *LimitedInterface { return find(c.Interfaces, id) }
+
 // HasAngleLimit reports whether the case bounds the angle across b.
 func (b CaseBranch) HasAngleLimit() bool { return b.AngleMinDeg != 0 || b.AngleMaxDeg != 0 }
 

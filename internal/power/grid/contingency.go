@@ -68,10 +68,10 @@ func (c *Contingencies) UnmarshalNamed(text []byte, branches Index) error {
 	}
 	slices.Sort(list)
 	*c = Contingencies{Branches: append([]int(nil), slices.Compact(list)...)}
-	return c.validate()
+	return c.Validate()
 }
 
-func (c Contingencies) validate() error {
+func (c Contingencies) Validate() error {
 	if c.All && len(c.Branches) > 0 || len(c.Branches) > MaxContingencies {
 		return fmt.Errorf(`contingencies must be either "all" or a list of at most %d branches`, MaxContingencies)
 	}

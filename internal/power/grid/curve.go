@@ -27,7 +27,7 @@ func (c Curve) Validate() error {
 		return fmt.Errorf("the curve has %d points, but may have at most %d", len(c), MaxCurvePoints)
 	}
 	for i, p := range c {
-		err := cmp.Or(within("mw", p.MW, MaxMW), within("the price", p.Price, maxC1))
+		err := cmp.Or(Within("mw", p.MW, MaxMW), Within("the price", p.Price, maxC1))
 		switch {
 		case err != nil || i == 0:
 		case p.MW < c[i-1].MW:

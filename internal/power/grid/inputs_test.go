@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -18,8 +20,7 @@ func TestInputsChangeOnlyTheCopy(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := parse(t, plainCase)
-	base, want := c.Split(twoRegions)[0], c.Split(twoRegions)[0]
+	base, want := twoRegions(t)[0], twoRegions(t)[0]
 	got, err := base.With(in)
 	if err != nil || !reflect.DeepEqual(base, want) {
 		t.Fatalf("the base is now %+v (%v)", base, err)
@@ -40,14 +41,14 @@ func TestAnOutageWithoutAStatusSwitchesNothing(t *testing.T) {
 }
 
 func TestAnOfferDoesNotReviveAGenerator(t *testing.T) {
-	r, err := parse(t, plainCase).Split(twoRegions)[1].With(grid.Inputs{Offers: []grid.Offer{{Gen: 2, Limits: &grid.Limits{MaxMW: 50}}}})
+	r, err := twoRegions(t)[1].With(grid.Inputs{Offers: []grid.Offer{{Gen: 2, Limits: &grid.Limits{MaxMW: 50}}}})
 	if err != nil || r.Gens[0].InService {
 		t.Errorf("got %+v, %v", r, err)
 	}
 }
 
 func TestBadInputsAreRefusedWithTheReason(t *testing.T) {
-	base := parse(t, plainCase).Split(twoRegions)[0]
+	base := twoRegions(t)[0]
 	for want, in := range map[string]grid.Inputs{
 		"has no bus 20":      {Loads: []grid.Load{{Bus: 20}}},
 		"the load is NaN":    {Loads: []grid.Load{{Bus: 10, MW: math.NaN()}}},
@@ -75,10 +76,19 @@ func TestAMisshapenRegionIsRefused(t *testing.T) {
 		"must be another region": func(r *grid.Region) { r.Ties[0].Neighbour = 1 },
 		"both a line and a tie":  func(r *grid.Region) { r.Ties[0].ID = 1 },
 	} {
-		r := parse(t, plainCase).Split(twoRegions)[0]
+		r := twoRegions(t)[0]
 		spoil(r)
 		if err := r.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+}
+
+func twoRegions(t *testing.T) []*grid.Region {
+	t.Helper()
+	c, err := casefile.ParseCase("case.m", []byte(gridtest.FourBuses))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c.Split(map[int]int{10: 1, 30: 1, 20: 5, 40: 5})
 }

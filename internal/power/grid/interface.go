@@ -127,9 +127,9 @@ func (f LimitedInterface) With(l InterfaceLimit) LimitedInterface {
 func (f LimitedInterface) Validate() error {
 	var err error
 	switch {
-	case f.MinMW != -NoBound() && within("min_mw", float64(f.MinMW), MaxMW) != nil:
+	case f.MinMW != -NoBound() && Within("min_mw", float64(f.MinMW), MaxMW) != nil:
 		err = fmt.Errorf("min_mw is %g, but must be a number within ±%g, or -Inf for no limit", f.MinMW, MaxMW)
-	case f.MaxMW != NoBound() && within("max_mw", float64(f.MaxMW), MaxMW) != nil:
+	case f.MaxMW != NoBound() && Within("max_mw", float64(f.MaxMW), MaxMW) != nil:
 		err = fmt.Errorf("max_mw is %g, but must be a number within ±%g, or Inf for no limit", f.MaxMW, MaxMW)
 	case f.MinMW > f.MaxMW:
 		err = fmt.Errorf("min_mw %g is above max_mw %g", f.MinMW, f.MaxMW)
@@ -138,7 +138,7 @@ func (f LimitedInterface) Validate() error {
 	case slices.ContainsFunc(f.Branches, func(signed int) bool { return signed == 0 || signed < -MaxID || signed > MaxID }):
 		err = errors.New("its branches must be numbered from 1, with a minus sign if they count to→from")
 	}
-	return about("interface", f.ID, err)
+	return About("interface", f.ID, err)
 }
 
 func (f Interface) number() int { return f.ID }
@@ -150,7 +150,7 @@ func checkInterfaces[T numbered](list []T, check func(T) error) error {
 	return checkList("interface", list, check)
 }
 
-func (f Interface) validate() error {
+func (f Interface) Validate() error {
 	if len(f.Branches) == 0 {
 		return fmt.Errorf("interface %d has no branch", f.ID)
 	}

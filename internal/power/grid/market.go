@@ -59,7 +59,7 @@ func (m Market) Validate() error {
 	return cmp.Or(check("ramp_minutes", m.RampMinutes, 24*60), check("shortage_price", m.ShortagePrice, MaxPenalty),
 		check("surplus_price", m.SurplusPrice, MaxPenalty), check("line_price_cap", m.LinePriceCap, MaxPenalty),
 		check("contingency_price_cap", m.ContingencyPriceCap, MaxPenalty),
-		m.Contingencies.validate(), checkInterfaces(m.Interfaces, Interface.validate))
+		m.Contingencies.Validate(), checkInterfaces(m.Interfaces, Interface.Validate))
 }
 
 // Under returns a copy of r as the optimiser takes it: with the market's rules, and each

@@ -6,8 +6,8 @@ import (
 	"fmt"
 )
 
-// placeholderMW is what a power flow case has, or exceeds, for a limit that nobody gave.
-const placeholderMW = 9999
+// PlaceholderMW is what a power flow case has, or exceeds, for a limit that nobody gave.
+const PlaceholderMW = 9999
 
 // DropPlaceholders takes as missing those limits of a power flow case that only say "no limit".
 // A case with costs was written to be dispatched, so its limits are meant, however large.
@@ -17,10 +17,10 @@ func DropPlaceholders(gens []Gen) {
 		if !g.Unpriced {
 			continue
 		}
-		if g.MinMW <= -placeholderMW {
+		if g.MinMW <= -PlaceholderMW {
 			g.MinMW = min(0, g.MaxMW) // a generator consumes only if its operator says so
 		}
-		if g.MaxMW >= placeholderMW {
+		if g.MaxMW >= PlaceholderMW {
 			g.Unrated = true
 			g.rateByCurve()
 		}
@@ -45,7 +45,7 @@ var ErrUnpriced = errors.New("an offer is missing")
 func (r *Region) CheckPriced() error {
 	return cmp.Or(
 		r.checkGiven("cost", "", func(g Gen) bool { return g.Unpriced }),
-		r.checkGiven("pmax", fmt.Sprintf(" (the case's %d MW or more is a placeholder)", placeholderMW),
+		r.checkGiven("pmax", fmt.Sprintf(" (the case's %d MW or more is a placeholder)", PlaceholderMW),
 			func(g Gen) bool { return g.Unrated && g.MaxMW == g.MinMW }))
 }
 
@@ -67,13 +67,4 @@ func (r *Region) checkGiven(figure, hint string, lacks func(Gen) bool) error {
 		which += fmt.Sprintf(" and %d more", len(lacking)-1)
 	}
 	return fmt.Errorf("region %d: no %s has been given for %s%s: %w", r.ID, figure, which, hint, ErrUnpriced)
-}
-
-// firstRating is the first of a case's ratings that is not missing, which a case writes as 0.
-// A vast one is no limit, which a Branch writes as 0.
-func firstRating(choicesMW ...float64) float64 {
-	if mw := cmp.Or(choicesMW...); !(mw > MaxMW) {
-		return mw
-	}
-	return 0
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -97,39 +96,9 @@ func (n *Names) namesFor(r *Region) (own Names) {
 	for _, t := range r.Ties {
 		add(&own.Branches, n.Branches, t.ID)
 	}
-	own.Branches.sort()
+	own.Branches.Sort()
 	return own
 }
 
-func (l NameList) sort() { slices.SortFunc(l, func(a, b Name) int { return a.ID - b.ID }) }
-
-// nameList gives the rows of a case's table their names. If there are not as many
-// names as rows, nobody can tell which is whose, and none is used.
-func nameList[T any](rows []T, names []string, id func(T) int) (list NameList) {
-	if len(names) != len(rows) {
-		return nil
-	}
-	for i, row := range rows {
-		if name := tidyName(names[i], MaxNameBytes); name != "" {
-			list = append(list, Name{id(row), name})
-		}
-	}
-	list.sort()
-	return list
-}
-
-// tidyName is needed because cases pad their names with spaces, and old ones are not in UTF-8.
-func tidyName(name string, maxBytes int) string {
-	name = strings.ToValidUTF8(strings.Join(strings.Fields(name), " "), "?")
-	return strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), maxBytes)], ""))
-}
-
-// keyedName joins what people call a thing to the key by which the file tells it from all
-// others. An Index finds it by either.
-func keyedName(name, key string) string {
-	name = tidyName(name, max(0, MaxNameBytes-len(key)-len(" ()")))
-	if name == "" {
-		return key
-	}
-	return fmt.Sprintf("%s (%s)", name, key)
-}
+// Sort puts the list in order of ID.
+func (l NameList) Sort() { slices.SortFunc(l, func(a, b Name) int { return a.ID - b.ID }) }

@@ -64,18 +64,18 @@ func (g Gateway) number() int { return g.Bus }
 
 // Validate checks the interchange's value, though not that its network exists.
 func (x Interchange) Validate() error {
-	return about("outside network", x.Network, within("the export", x.ExportMW, MaxMW))
+	return About("outside network", x.Network, Within("the export", x.ExportMW, MaxMW))
 }
 
 // maxShare is above 1 because series capacitors can send more through a gateway than is exported.
 const maxShare = 1e3
 
 func (r *Region) checkOutside(o Outside) error {
-	return cmp.Or(Interchange{o.ID, o.ExportMW}.Validate(), about("outside network", o.ID, checkList("gateway", o.Gateways, func(g Gateway) error {
+	return cmp.Or(Interchange{o.ID, o.ExportMW}.Validate(), About("outside network", o.ID, checkList("gateway", o.Gateways, func(g Gateway) error {
 		if !r.hasBus(g.Bus) {
 			return fmt.Errorf("its gateway, bus %d, is not in the region", g.Bus)
 		}
-		return within("a gateway's share", g.Share, maxShare)
+		return Within("a gateway's share", g.Share, maxShare)
 	})))
 }
 

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -95,7 +97,11 @@ func inALoop(c *grid.Case, lost grid.CaseBranch) bool {
 }
 
 func rehearsalWithArea3Outside(t *testing.T) (whole []*grid.Region, x *grid.Reduction) {
-	c, err := grid.ParseRaw("case.raw", rehearsalRaw(t), grid.RawOptions{})
+	data, err := os.ReadFile("../../../deploy/rehearsal.raw")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := casefile.ParseRaw("case.raw", data, casefile.RawOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -38,7 +38,7 @@ func (r *Region) Validate() error {
 	}
 	// Buses come first: the other checks search them.
 	err := cmp.Or(
-		checkList("bus", r.Buses, Bus.validate),
+		checkList("bus", r.Buses, Bus.Validate),
 		checkList("generator", r.Gens, r.checkGen),
 		checkList("branch", r.Lines, r.checkLine),
 		checkList("branch", r.Ties, r.checkTie),
@@ -56,7 +56,7 @@ func (r *Region) checkTotal() error {
 	for _, b := range r.Buses {
 		mw += math.Abs(b.LoadMW + b.ShuntMW)
 	}
-	return within("the sum of its loads", mw, maxRegionMW)
+	return Within("the sum of its loads", mw, maxRegionMW)
 }
 
 // numbered is anything that a region lists in order of ID.
@@ -95,14 +95,14 @@ func (r *Region) checkGen(g Gen) error {
 	if !r.hasBus(g.Bus) {
 		return fmt.Errorf("generator %d is at bus %d, which is not in the region", g.ID, g.Bus)
 	}
-	return g.validate()
+	return g.Validate()
 }
 
 func (r *Region) checkLine(b Branch) error {
 	if !r.hasBus(b.From) || !r.hasBus(b.To) {
 		return fmt.Errorf("branch %d is listed as a line, so buses %d and %d must both be in the region", b.ID, b.From, b.To)
 	}
-	return b.validate()
+	return b.Validate()
 }
 
 func (r *Region) checkTie(t Tie) error {
@@ -114,19 +114,21 @@ func (r *Region) checkTie(t Tie) error {
 	case find(r.Lines, t.ID) != nil:
 		return fmt.Errorf("branch %d is listed as both a line and a tie", t.ID)
 	}
-	return t.validate()
+	return t.Validate()
 }
 
-func (b Bus) validate() error {
-	return about("bus", b.ID, cmp.Or(within("the load", b.LoadMW, MaxLoadMW), within("the shunt", b.ShuntMW, MaxMW)))
+// Validate checks the figures of b by themselves.
+func (b Bus) Validate() error {
+	return About("bus", b.ID, cmp.Or(Within("the load", b.LoadMW, MaxLoadMW), Within("the shunt", b.ShuntMW, MaxMW)))
 }
 
-func (g Gen) validate() error {
-	err := cmp.Or(within("pmin", g.MinMW, MaxMW), within("pmax", g.MaxMW, MaxMW),
-		within("c2", g.C2, maxC2), within("c1", g.C1, maxC1), within("c0", g.C0, maxC0),
-		within("the ramp rate up", g.RampUp, MaxMW), within("the ramp rate down", g.RampDown, MaxMW), g.Curve.Validate())
+// Validate checks the figures of g by themselves.
+func (g Gen) Validate() error {
+	err := cmp.Or(Within("pmin", g.MinMW, MaxMW), Within("pmax", g.MaxMW, MaxMW),
+		Within("c2", g.C2, maxC2), Within("c1", g.C1, maxC1), Within("c0", g.C0, maxC0),
+		Within("the ramp rate up", g.RampUp, MaxMW), Within("the ramp rate down", g.RampDown, MaxMW), g.Curve.Validate())
 	if err == nil && g.TelemetryMW != nil {
-		err = within("the telemetry", *g.TelemetryMW, MaxMW)
+		err = Within("the telemetry", *g.TelemetryMW, MaxMW)
 	}
 	switch {
 	case err != nil:
@@ -139,12 +141,13 @@ func (g Gen) validate() error {
 	case g.C2 < 0:
 		err = fmt.Errorf("the cost is concave (c2 is %g), but c2 must be 0 or more", g.C2)
 	}
-	return about("generator", g.ID, err)
+	return About("generator", g.ID, err)
 }
 
-func (b Branch) validate() error {
-	err := cmp.Or(within("the susceptance in MW/rad", b.MWPerRad, maxMWPerRad),
-		within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad),
+// Validate checks the figures of b by themselves.
+func (b Branch) Validate() error {
+	err := cmp.Or(Within("the susceptance in MW/rad", b.MWPerRad, maxMWPerRad),
+		Within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad),
 		checkRating("the limit", b.LimitMW), checkRating("the emergency rating", b.EmergencyMW))
 	switch {
 	case err != nil:
@@ -157,25 +160,26 @@ func (b Branch) validate() error {
 	case b.InService && math.Abs(b.MWPerRad) < minMWPerRad:
 		err = errors.New("its reactance is too large to carry power: take it out of service")
 	}
-	return about("branch", b.ID, err)
+	return About("branch", b.ID, err)
 }
 
 func checkRating(name string, mw float64) error {
 	if mw < 0 {
 		return fmt.Errorf("%s is %g MW, but must be positive, or 0 for none", name, mw)
 	}
-	return within(name, mw, MaxMW)
+	return Within(name, mw, MaxMW)
 }
 
-// within also rejects NaN, for which every comparison is false.
-func within(name string, v, bound float64) error {
+// Within checks that a figure is within a bound either way. It also rejects NaN, for which every comparison is false.
+func Within(name string, v, bound float64) error {
 	if math.Abs(v) <= bound {
 		return nil
 	}
 	return fmt.Errorf("%s is %g, but must be a number within ±%g", name, v, bound)
 }
 
-func about(kind string, id int, err error) error {
+// About says which equipment an error, if there is one, is about.
+func About(kind string, id int, err error) error {
 	if err == nil {
 		return nil
 	}

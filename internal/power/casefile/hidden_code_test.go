@@ -1,10 +1,10 @@
-package grid_test
+package casefile_test
 
 import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/casefile"
 )
 
 // variables sets those that the lines below use. Any other name might be a script's.
@@ -42,7 +42,7 @@ func TestCodeThatCouldChangeACaseIsFoundWhereverItStands(t *testing.T) {
 		"x = max(a, b), y = [c, d];":                                true,
 		"if x, fprintf('%d', x), end":                               true,
 	} {
-		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+variables+code+"\n"))
+		_, err := casefile.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+variables+code+"\n"))
 		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {
 			t.Errorf("%s: %v", code, err)
 		}
@@ -87,7 +87,7 @@ func TestCodeThatACaseNamesOnlyInAStringIsFound(t *testing.T) {
 		`switch x, case 'a', y = 1; otherwise, end`:        true,
 		`for i = 1:3, if x, z = 1; y = z; end, y = i; end`: true,
 	} {
-		_, err := grid.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+variables+code+"\n"))
+		_, err := casefile.ParseCase("case.m", []byte(caseWith("0", "2 0 0 0")+variables+code+"\n"))
 		if (err == nil) != harmless || err != nil && !strings.Contains(err.Error(), "by code") {
 			t.Errorf("%s: %v", code, err)
 		}

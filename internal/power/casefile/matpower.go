@@ -1,9 +1,12 @@
-package grid
+// Package casefile reads a grid from a MATPOWER or PSS/E file, and writes one for MATPOWER.
+package casefile
 
 import (
 	"cmp"
 	"fmt"
 	"math"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // Columns of MATPOWER's tables, counted from 0.
@@ -20,7 +23,7 @@ const (
 // ParseCase reads a MATPOWER version 2 case. Errors begin with file and a
 // line number. Every region split from the result is valid. Any of the
 // UnmodelledTables is an error, unless it is empty or named in ignored.
-func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
+func ParseCase(file string, data []byte, ignored ...string) (*grid.Case, error) {
 	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}, names: map[string][]string{}, ignored: ignored}
 	if err := p.parse(); err != nil {
 		return nil, err
@@ -29,10 +32,10 @@ func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
 		return nil, err
 	}
 	base := p.tables["baseMVA"]
-	if len(base.rows) != 1 || len(base.rows[0].values) != 1 || !(base.rows[0].values[0] > 0 && base.rows[0].values[0] <= MaxMW) {
+	if len(base.rows) != 1 || len(base.rows[0].values) != 1 || !(base.rows[0].values[0] > 0 && base.rows[0].values[0] <= grid.MaxMW) {
 		return nil, p.errorAt(base.line, "baseMVA must be one positive number")
 	}
-	b := &caseBuilder{Case: Case{BaseMVA: base.rows[0].values[0]}, live: map[int]bool{}}
+	b := &caseBuilder{Case: grid.Case{BaseMVA: base.rows[0].values[0]}, live: map[int]bool{}}
 	if err := p.eachRow("bus", busArea+1, b.addBus); err != nil {
 		return nil, err
 	}
@@ -51,7 +54,7 @@ func ParseCase(file string, data []byte, ignored ...string) (*Case, error) {
 	if err := p.readInterfaces(&b.Case); err != nil {
 		return nil, err
 	}
-	DropPlaceholders(b.Gens)
+	grid.DropPlaceholders(b.Gens)
 	b.Names = p.namesOf(&b.Case)
 	return &b.Case, nil
 }
@@ -76,7 +79,7 @@ func (p *parser) eachRow(field string, columns int, add func([]float64) error) e
 }
 
 type caseBuilder struct {
-	Case
+	grid.Case
 	live      map[int]bool // by bus number; false if isolated
 	liveBuses int
 }
@@ -84,17 +87,17 @@ type caseBuilder struct {
 func isWhole(v, low, high float64) bool { return v >= low && v <= high && v == math.Trunc(v) }
 
 func (c *caseBuilder) addBus(v []float64) error {
-	if !isWhole(v[busID], 1, MaxID) {
-		return fmt.Errorf("the bus number %g must be a whole number from 1 to %d", v[busID], MaxID)
+	if !isWhole(v[busID], 1, grid.MaxID) {
+		return fmt.Errorf("the bus number %g must be a whole number from 1 to %d", v[busID], grid.MaxID)
 	}
-	b := CaseBus{Bus: Bus{int(v[busID]), v[busPD], v[busGS]}, Isolated: v[busType] == isolatedBus}
+	b := grid.CaseBus{Bus: grid.Bus{ID: int(v[busID]), LoadMW: v[busPD], ShuntMW: v[busGS]}, Isolated: v[busType] == isolatedBus}
 	if _, seen := c.live[b.ID]; seen {
 		return fmt.Errorf("bus %d is listed twice", b.ID)
 	}
 	if !isWhole(v[busType], 1, isolatedBus) {
 		return fmt.Errorf("bus %d: the type is %g, but must be 1, 2, 3 or 4", b.ID, v[busType])
 	}
-	if !isWhole(v[busArea], 0, MaxID-1) {
+	if !isWhole(v[busArea], 0, grid.MaxID-1) {
 		return fmt.Errorf("bus %d: the area is %g, but must be a whole number, 0 or more", b.ID, v[busArea])
 	}
 	b.Area, c.live[b.ID] = int(v[busArea]), !b.Isolated
@@ -105,11 +108,11 @@ func (c *caseBuilder) addBus(v []float64) error {
 		c.References = append(c.References, b.ID)
 	}
 	c.Buses = append(c.Buses, b)
-	return b.validate()
+	return b.Validate()
 }
 
 func (c *caseBuilder) checkBus(v float64) error {
-	if isWhole(v, 1, MaxID) {
+	if isWhole(v, 1, grid.MaxID) {
 		if _, known := c.live[int(v)]; known {
 			return nil
 		}
@@ -119,34 +122,34 @@ func (c *caseBuilder) checkBus(v float64) error {
 
 func (c *caseBuilder) addGen(v []float64) error {
 	id := len(c.Gens) + 1
-	if err := cmp.Or(c.checkBus(v[genBus]), within("the status", v[genStatus], MaxID)); err != nil {
-		return about("generator", id, err)
+	if err := cmp.Or(c.checkBus(v[genBus]), grid.Within("the status", v[genStatus], grid.MaxID)); err != nil {
+		return grid.About("generator", id, err)
 	}
 	// Cases write "no limit" as Inf or as some huge number. MaxMW is as good.
-	g := Gen{ID: id, Bus: int(v[genBus]), InService: v[genStatus] > 0,
-		MinMW: max(v[genPMin], -MaxMW), MaxMW: min(v[genPMax], MaxMW)}
+	g := grid.Gen{ID: id, Bus: int(v[genBus]), InService: v[genStatus] > 0,
+		MinMW: max(v[genPMin], -grid.MaxMW), MaxMW: min(v[genPMax], grid.MaxMW)}
 	if g.MinMW > g.MaxMW && !(g.InService && c.live[g.Bus]) {
 		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
 	}
-	if len(v) > genRampAGC && !(v[genRampAGC] > MaxMW) {
+	if len(v) > genRampAGC && !(v[genRampAGC] > grid.MaxMW) {
 		g.RampUp, g.RampDown = v[genRampAGC], v[genRampAGC]
 	}
 	c.Gens = append(c.Gens, g)
-	return g.validate()
+	return g.Validate()
 }
 
 func (c *caseBuilder) addBranch(v []float64) error {
 	id := len(c.Branches) + 1
-	err := cmp.Or(c.checkBus(v[brFrom]), c.checkBus(v[brTo]), within("the status", v[brStatus], MaxID),
-		within("the reactance", v[brX], math.MaxFloat32), within("the tap ratio", v[brTap], math.MaxFloat32),
-		within("the phase shift", v[brShift], 360))
+	err := cmp.Or(c.checkBus(v[brFrom]), c.checkBus(v[brTo]), grid.Within("the status", v[brStatus], grid.MaxID),
+		grid.Within("the reactance", v[brX], math.MaxFloat32), grid.Within("the tap ratio", v[brTap], math.MaxFloat32),
+		grid.Within("the phase shift", v[brShift], 360))
 	if err != nil {
-		return about("branch", id, err)
+		return grid.About("branch", id, err)
 	}
-	row := CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
+	row := grid.CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
 		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA],
 		EmergencyMW: firstRating(v[brRateC], v[brRateB], v[brRateA])}
-	if row.LimitMW > MaxMW {
+	if row.LimitMW > grid.MaxMW {
 		row.LimitMW = 0
 	}
 	if len(v) > brAngleMax && (math.Abs(v[brAngleMin]) < fullTurnDeg || math.Abs(v[brAngleMax]) < fullTurnDeg) {
@@ -155,7 +158,7 @@ func (c *caseBuilder) addBranch(v []float64) error {
 	c.Branches = append(c.Branches, row)
 	b := row.Branch(c.BaseMVA)
 	b.InService = b.InService && c.live[b.From] && c.live[b.To]
-	return b.validate()
+	return b.Validate()
 }
 
 // fullTurnDeg is how a case writes that an angle has no limit on one side.
@@ -166,4 +169,13 @@ func angleLimit(deg, none float64) float64 {
 		return deg
 	}
 	return none
+}
+
+// firstRating is the first of a case's ratings that is not missing, which a case writes as 0.
+// A vast one is no limit, which a Branch writes as 0.
+func firstRating(choicesMW ...float64) float64 {
+	if mw := cmp.Or(choicesMW...); !(mw > grid.MaxMW) {
+		return mw
+	}
+	return 0
 }

@@ -1,4 +1,4 @@
-package grid
+package casefile
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"slices"
 	"strconv"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // numbersPerBus is how many numbers each bus has for its generators, and for its branches.
@@ -92,7 +94,7 @@ func (p *rawParser) addStarPoints() {
 		}
 		if star.id == 0 {
 			star.id = firstStarPoint + winding.id
-			bus := CaseBus{Bus: Bus{ID: star.id}, Area: star.first.Area, Isolated: true, Beside: star.first.ID}
+			bus := grid.CaseBus{Bus: grid.Bus{ID: star.id}, Area: star.first.Area, Isolated: true, Beside: star.first.ID}
 			p.buses[star.id] = &rawBus{CaseBus: bus, name: star.name}
 		}
 		// The star point takes part if any winding's bus does, and goes with such a bus.

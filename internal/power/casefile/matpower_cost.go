@@ -1,4 +1,4 @@
-package grid
+package casefile
 
 import (
 	"cmp"
@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // slopeRounding is how far, in $/MWh, a slope of a piecewise linear cost may be below an
@@ -14,7 +16,7 @@ const slopeRounding = 1e-3
 
 // readCosts ignores a second set of rows, which prices reactive power. A case with no
 // costs at all leaves them to the operators' inputs.
-func (p *parser) readCosts(gens []Gen) error {
+func (p *parser) readCosts(gens []grid.Gen) error {
 	costs := p.tables["gencost"]
 	if costs == nil {
 		for i := range gens {
@@ -28,7 +30,7 @@ func (p *parser) readCosts(gens []Gen) error {
 	columns := usualLength(costs.rows)
 	for i := range gens {
 		r := costs.rows[i]
-		if err := cmp.Or(about("generator", i+1, gens[i].setCost(r.values, columns)), gens[i].validate()); err != nil {
+		if err := cmp.Or(grid.About("generator", i+1, setCost(&gens[i], r.values, columns)), gens[i].Validate()); err != nil {
 			return p.errorAt(r.line, "%w", err)
 		}
 	}
@@ -50,12 +52,12 @@ func usualLength(rows []row) (usual int) {
 
 // setCost lets a row be longer than its cost only by the zeros that pad it to the table's
 // columns. Any other value there, such as a decimal comma makes, has shifted the rest.
-func (g *Gen) setCost(v []float64, columns int) error {
-	set, width, what := g.setPolynomial, 1, "coefficients"
+func setCost(g *grid.Gen, v []float64, columns int) error {
+	set, width, what := setPolynomial, 1, "coefficients"
 	switch v[costModel] {
 	case polynomialModel:
 	case piecewiseLinearModel:
-		set, width, what = g.setSteps, 2, "points"
+		set, width, what = setSteps, 2, "points"
 	default:
 		return fmt.Errorf("the cost model is %g, but must be 1 (piecewise linear) or 2 (a polynomial)", v[costModel])
 	}
@@ -66,10 +68,10 @@ func (g *Gen) setCost(v []float64, columns int) error {
 	if len(v) > end && len(v) != columns || slices.ContainsFunc(v[end:], func(x float64) bool { return x != 0 }) {
 		return fmt.Errorf("the cost's row has %d values, but its %g %s end at value %d: is there a comma for a decimal point?", len(v), v[costCount], what, end)
 	}
-	return set(v[costFirst:end])
+	return set(g, v[costFirst:end])
 }
 
-func (g *Gen) setPolynomial(coefficients []float64) error {
+func setPolynomial(g *grid.Gen, coefficients []float64) error {
 	terms := append([]float64{0, 0, 0}, coefficients...)
 	n := len(terms) - 3
 	for _, c := range terms[:n] {
@@ -82,11 +84,11 @@ func (g *Gen) setPolynomial(coefficients []float64) error {
 }
 
 // setSteps takes pairs of MW and $/h. Each segment between them is one step of the curve.
-func (g *Gen) setSteps(pairs []float64) error {
+func setSteps(g *grid.Gen, pairs []float64) error {
 	if len(pairs) < 4 {
 		return errors.New("a piecewise linear cost needs at least two points")
 	}
-	var steps Curve
+	var steps grid.Curve
 	price := math.Inf(-1)
 	for i := 2; i < len(pairs); i += 2 {
 		fromMW, toMW := pairs[i-2], pairs[i]
@@ -94,20 +96,20 @@ func (g *Gen) setSteps(pairs []float64) error {
 		if !(toMW > fromMW) {
 			return fmt.Errorf("point %d of the cost is at %g MW, but must be above the %g MW before it", i/2+1, toMW, fromMW)
 		}
-		if err := within(fmt.Sprint("the cost's slope up to point ", i/2+1), slope, maxC1); err != nil {
+		if err := grid.Within(fmt.Sprint("the cost's slope up to point ", i/2+1), slope, grid.MaxPenalty); err != nil {
 			return err
 		}
 		switch {
 		case slope > price:
-			price, steps = slope, append(steps, Point{fromMW, slope}, Point{toMW, slope})
+			price, steps = slope, append(steps, grid.Point{MW: fromMW, Price: slope}, grid.Point{MW: toMW, Price: slope})
 		case price-slope < slopeRounding:
 			steps[len(steps)-1].MW = toMW
 		default:
 			return fmt.Errorf("the cost is not convex: its slope falls from %g to %g $/MWh after point %d", price, slope, i/2)
 		}
 	}
-	if len(steps) > MaxCurvePoints {
-		return fmt.Errorf("the cost has %d slopes, but may have at most %d", len(steps)/2, MaxCurvePoints/2)
+	if len(steps) > grid.MaxCurvePoints {
+		return fmt.Errorf("the cost has %d slopes, but may have at most %d", len(steps)/2, grid.MaxCurvePoints/2)
 	}
 	g.Curve = steps
 	if err := steps.Validate(); err != nil {
@@ -118,7 +120,7 @@ func (g *Gen) setSteps(pairs []float64) error {
 }
 
 // costRow is g's row of gencost. Its curve, if any, must be of steps, as setSteps makes them.
-func (g Gen) costRow() []float64 {
+func costRow(g grid.Gen) []float64 {
 	if len(g.Curve) == 0 {
 		return []float64{polynomialModel, 0, 0, 3, g.C2, g.C1, g.C0}
 	}

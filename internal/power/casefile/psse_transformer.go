@@ -1,10 +1,12 @@
-package grid
+package casefile
 
 import (
 	"cmp"
 	"fmt"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A rawTransformer is a transformer's records. They can be understood only when the impedance
@@ -45,7 +47,7 @@ func (p *rawParser) addTransformer(t rawTransformer) {
 // addThreeWindings adds the transformer's star equivalent: a branch from each of its
 // buses to a new one. One of the three reactances is often negative.
 func (p *rawParser) addThreeWindings(t rawTransformer) {
-	var windings [3]CaseBranch
+	var windings [3]grid.CaseBranch
 	var between, correction [3]complex128 // between[w] is from winding w to the next
 	for w := range windings {
 		windings[w], correction[w] = p.winding(t, w)
@@ -70,18 +72,18 @@ func (p *rawParser) addThreeWindings(t rawTransformer) {
 	for w, b := range windings {
 		b.ReactancePU = imag((between[w] + between[(w+2)%3] - between[(w+1)%3]) / 2 * correction[w])
 		b.InService = status != 0 && status != aloneOut[w]
-		p.branches = append(p.branches, rawItem[CaseBranch]{value: b, line: t.head.line, bus: b.From, identity: identity,
+		p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: t.head.line, bus: b.From, identity: identity,
 			name: keyedName(name, fmt.Sprintf("%s/%d", key, w+1)), star: star})
 	}
 }
 
 // winding returns a branch with the bus, ratio, shift and ratings of winding w, counted from 0,
 // and the factor by which its table corrects the impedance at that ratio or shift.
-func (p *rawParser) winding(t rawTransformer, w int) (b CaseBranch, correction complex128) {
+func (p *rawParser) winding(t rawTransformer, w int) (b grid.CaseBranch, correction complex128) {
 	const firstRating, shifter, asymmetricShifter = 3, 3, 5
 	r := t.windings[w]
-	b = p.rated(CaseBranch{From: p.bus(t.head, w).ID, Tap: p.ratio(t, w), ShiftDeg: r.number(2, "ANG", 0)}, r, firstRating)
-	number := r.whole(p.windingTab, "TAB", 0, 0, MaxID)
+	b = p.rated(grid.CaseBranch{From: p.bus(t.head, w).ID, Tap: p.ratio(t, w), ShiftDeg: r.number(2, "ANG", 0)}, r, firstRating)
+	number := r.whole(p.windingTab, "TAB", 0, 0, grid.MaxID)
 	if number == 0 || slices.Contains(p.Ignored, rawCorrection) {
 		return b, 1
 	}
@@ -163,7 +165,7 @@ type correctionPoint struct {
 // are complex, and go on, six to a line, until one is 0.
 func (p *rawParser) readCorrection(r rawRecord) {
 	const pointsPerLine = 6
-	number := r.whole(0, "the table's number", required, 1, MaxID)
+	number := r.whole(0, "the table's number", required, 1, grid.MaxID)
 	p.once(r, fmt.Sprint("impedance correction table ", number))
 	var table correctionTable
 	for at := 1; p.err == nil; {

@@ -1,4 +1,4 @@
-package grid_test
+package casefile_test
 
 import (
 	"errors"
@@ -11,35 +11,11 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-const plainCase = `function mpc = four
-mpc.version = '2';
-mpc.baseMVA = 100;
-mpc.bus = [
-	30 3 10 0 1 0 1;
-	10 1 90 0 0 0 1;
-	20 1 50 0 0 0 2;
-	40 4 70 0 0 0 2;
-];
-mpc.gen = [
-	30 0 0 0 0 1 100 1 200 10;
-	20 0 0 0 0 1 100 0 80 0;
-	40 0 0 0 0 1 100 1 80 0;
-];
-mpc.branch = [
-	30 10 0 0.1 0 120 0 0 0 0 1;
-	10 20 0 -0.25 0 0 0 0 2 90 1;
-	30 20 0 0 0 40 0 0 0 0 0;
-	20 40 0 0 0 40 0 0 0 0 1;
-];
-mpc.gencost = [
-	2 0 0 3 0.01 20 5;
-	2 0 0 2 -3 7 0;
-	2 0 0 1 9 0 0;
-];
-`
+const plainCase = gridtest.FourBuses
 
 // wildCase says the same as plainCase, in every way that real files do.
 const wildCase = "\ufeff" + `% mpc.bus = [ 1 2 3 ];  it's a comment, in Latin-1: ` + "\xe9" + `
@@ -78,7 +54,7 @@ end`
 
 func parse(t *testing.T, text string) *grid.Case {
 	t.Helper()
-	c, err := grid.ParseCase("case.m", []byte(text))
+	c, err := casefile.ParseCase("case.m", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,7 +136,7 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.gen = [];", "26: mpc.gen is computed"},
 		{"9 0 0;\n];", "9 0 0;\n];\nmpc.names = {", "26: a bracket that opens here"},
 	} {
-		_, err := grid.ParseCase("case.m", []byte(strings.Replace(plainCase, c.old, c.new, 1)))
+		_, err := casefile.ParseCase("case.m", []byte(strings.Replace(plainCase, c.old, c.new, 1)))
 		if err == nil || !strings.HasPrefix(err.Error(), "case.m:"+c.want) {
 			t.Errorf("%q: got %v, want %s", c.new, err, c.want)
 		}
@@ -170,9 +146,9 @@ func TestBadCasesNameTheirLine(t *testing.T) {
 // A case that is cut off just before its costs is a whole case without costs. It has the
 // whole grid, and cannot be dispatched until it is given some.
 func TestATruncatedCaseIsNeverDispatched(t *testing.T) {
-	whole, _ := grid.ParseCase("case.m", []byte(plainCase))
+	whole, _ := casefile.ParseCase("case.m", []byte(plainCase))
 	for n := range strings.LastIndex(plainCase, "]") + 1 {
-		c, err := grid.ParseCase("case.m", []byte(plainCase[:n]))
+		c, err := casefile.ParseCase("case.m", []byte(plainCase[:n]))
 		if err == nil && (!slices.Equal(c.Buses, whole.Buses) || !slices.Equal(c.Branches, whole.Branches) ||
 			len(c.Gens) != len(whole.Gens) || c.Split(nil)[0].CheckPriced() == nil) {
 			t.Errorf("the first %d bytes were accepted", n)
@@ -183,10 +159,10 @@ func TestATruncatedCaseIsNeverDispatched(t *testing.T) {
 func FuzzParseCase(f *testing.F) {
 	f.Add([]byte(plainCase))
 	f.Add([]byte(wildCase))
-	f.Add(gridtest.Random(1, 12, 3).Case.Format())
+	f.Add(casefile.Format(gridtest.Random(1, 12, 3).Case))
 	located := regexp.MustCompile(`^case\.m:[1-9][0-9]*: [^\n]+$`)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		c, err := grid.ParseCase("case.m", data)
+		c, err := casefile.ParseCase("case.m", data)
 		if err != nil {
 			if !located.MatchString(err.Error()) {
 				t.Fatalf("the error %q is not one line that says where", err)
@@ -202,7 +178,7 @@ func FuzzParseCase(f *testing.F) {
 				t.Fatal(err)
 			}
 		}
-		if again := parse(t, string(c.Format())); !reflect.DeepEqual(again, c) {
+		if again := parse(t, string(casefile.Format(c))); !reflect.DeepEqual(again, c) {
 			t.Fatalf("wrote %+v\nread back %+v", c, again)
 		}
 	})
@@ -222,12 +198,12 @@ func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
 			"mpc.%s_name = {'a'};":          true,
 		} {
 			text := []byte(plainCase + fmt.Sprintf(statement, table))
-			_, err := grid.ParseCase("case.m", text, "another")
-			var unmodelled *grid.UnmodelledError
+			_, err := casefile.ParseCase("case.m", text, "another")
+			var unmodelled *casefile.UnmodelledError
 			if harmless && err != nil || !harmless && !(errors.As(err, &unmodelled) && unmodelled.Table == table) {
 				t.Errorf("%q of %s: got %v", statement, table, err)
 			}
-			if c, err := grid.ParseCase("case.m", text, table); err != nil || !reflect.DeepEqual(c, parse(t, plainCase)) {
+			if c, err := casefile.ParseCase("case.m", text, table); err != nil || !reflect.DeepEqual(c, parse(t, plainCase)) {
 				t.Errorf("%q of %s was not ignored: %v", statement, table, err)
 			}
 		}
@@ -251,7 +227,7 @@ func TestCodeThatCouldChangeACaseIsNeverPassedOver(t *testing.T) {
 		strings.Replace(plainCase, "mpc.version", "mpc = struct();mpc.version", 1):  true,
 		plainCase + "define_constants;\nload = sum(mpc.bus(:, PD));\nreturn\nend\n": true,
 	} {
-		if _, err := grid.ParseCase("case.m", []byte(text)); (err == nil) != harmless {
+		if _, err := casefile.ParseCase("case.m", []byte(text)); (err == nil) != harmless {
 			t.Errorf("got %v for\n%s", err, text)
 		}
 	}

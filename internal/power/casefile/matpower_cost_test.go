@@ -1,10 +1,11 @@
-package grid_test
+package casefile_test
 
 import (
 	"reflect"
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -21,7 +22,7 @@ func TestAPiecewiseLinearCostIsACurveOfSteps(t *testing.T) {
 	if !reflect.DeepEqual(g.Curve, want) || g.C0 != 100 || g.CostPerH(50) != 1300 || g.RampUp != 2.5 || g.RampDown != 2.5 {
 		t.Errorf("got %+v", g)
 	}
-	if again := parse(t, string(c.Format())).Gens[0]; !again.Equal(g) {
+	if again := parse(t, string(casefile.Format(c))).Gens[0]; !again.Equal(g) {
 		t.Errorf("it reads back as %+v", again)
 	}
 }
@@ -40,7 +41,7 @@ func TestBadCostsAndRampRatesNameTheirLine(t *testing.T) {
 		"4: generator 1: a ramp rate is -1":                      caseWith("-1", "2 0 0 0"),
 		"4: generator 1: the ramp rate up is NaN":                caseWith("NaN", "2 0 0 0"),
 	} {
-		if _, err := grid.ParseCase("case.m", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := casefile.ParseCase("case.m", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

@@ -1,4 +1,4 @@
-package grid
+package casefile
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // RawOptions say how to read a PSS/E RAW file.
@@ -77,15 +79,15 @@ type rawParser struct {
 
 	buses        map[int]*rawBus
 	references   []int
-	gens         []rawItem[Gen]
-	branches     []rawItem[CaseBranch]
+	gens         []rawItem[grid.Gen]
+	branches     []rawItem[grid.CaseBranch]
 	transformers []rawTransformer
 	corrections  map[int]correctionTable
 	lineOf       map[string]int // where each thing was first listed
 }
 
 type rawBus struct {
-	CaseBus
+	grid.CaseBus
 	name     string
 	baseKV   float64
 	loadOnly bool // its type is 1
@@ -94,7 +96,7 @@ type rawBus struct {
 // ParseRaw reads a PSS/E RAW file of version 33, 34 or 35. Errors begin with file and a line
 // number. Every region split from the result is valid. The format has no costs, so every
 // generator is Unpriced. It has no row numbers either: see rawItem for those that it gets.
-func ParseRaw(file string, data []byte, opts RawOptions) (*Case, error) {
+func ParseRaw(file string, data []byte, opts RawOptions) (*grid.Case, error) {
 	p := &rawParser{RawOptions: opts, buses: map[int]*rawBus{}, corrections: map[int]correctionTable{}, lineOf: map[string]int{}}
 	p.file, p.rest = file, strings.TrimPrefix(string(data), "\ufeff")
 	p.readHeading()
@@ -127,10 +129,10 @@ func (p *rawParser) readHeading() {
 		r.failf("IC is not 0, so the file holds only changes to another case: save the whole case")
 	}
 	p.baseMVA = r.number(1, "SBASE", 100)
-	if !(p.baseMVA > 0 && p.baseMVA <= MaxMW) {
+	if !(p.baseMVA > 0 && p.baseMVA <= grid.MaxMW) {
 		r.failf("SBASE is %g, but must be a positive number of MVA", p.baseMVA)
 	}
-	p.version = r.whole(2, "REV", 0, 0, MaxID)
+	p.version = r.whole(2, "REV", 0, 0, grid.MaxID)
 	layout, known := rawLayouts[p.version]
 	if !known {
 		r.failf("the version, REV, is %q, but only PSS/E RAW 33, 34 and 35 can be read: save the case as one of those", r.text(2))
@@ -180,7 +182,7 @@ func (p *rawParser) addBus(r rawRecord) {
 	b.baseKV = r.number(2, "BASKV", 0)
 	kind := r.whole(3, "IDE", 1, 1, isolatedBus)
 	b.Isolated, b.loadOnly = kind == isolatedBus, kind == 1
-	b.Area = r.whole(4, "AREA", 1, 0, MaxID-1)
+	b.Area = r.whole(4, "AREA", 1, 0, grid.MaxID-1)
 	p.once(r, fmt.Sprint("bus ", b.ID))
 	p.buses[b.ID] = b
 	if kind == referenceBus {
@@ -210,7 +212,7 @@ func (p *rawParser) addLoad(r rawRecord) {
 	if r.inService(2) {
 		b.LoadMW += mw
 	}
-	r.fail(b.validate())
+	r.fail(b.Validate())
 }
 
 func (p *rawParser) addShunt(r rawRecord) {
@@ -219,13 +221,13 @@ func (p *rawParser) addShunt(r rawRecord) {
 	if r.inService(2) {
 		b.ShuntMW += r.number(3, "GL", 0)
 	}
-	r.fail(b.validate())
+	r.fail(b.Validate())
 }
 
 func (p *rawParser) addGen(r rawRecord) {
 	b, id := p.bus(r, 0), r.id(1)
-	g := Gen{Bus: b.ID, InService: r.inService(p.genStatus), Unpriced: true,
-		MaxMW: min(r.number(p.genStatus+2, "PT", placeholderMW), MaxMW), MinMW: max(r.number(p.genStatus+3, "PB", -placeholderMW), -MaxMW)}
+	g := grid.Gen{Bus: b.ID, InService: r.inService(p.genStatus), Unpriced: true,
+		MaxMW: min(r.number(p.genStatus+2, "PT", grid.PlaceholderMW), grid.MaxMW), MinMW: max(r.number(p.genStatus+3, "PB", -grid.PlaceholderMW), -grid.MaxMW)}
 	if g.MinMW > g.MaxMW && (!g.InService || b.Isolated) {
 		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
 	}
@@ -234,13 +236,13 @@ func (p *rawParser) addGen(r rawRecord) {
 	if g.InService && b.loadOnly { // PSS/E takes it as off, and other programs as on
 		r.failf("machine %s has the status 1, but its bus has the type 1: make that 2 if it runs, or its status 0 if it does not", key)
 	}
-	p.gens = append(p.gens, rawItem[Gen]{value: g, line: r.line, bus: b.ID, identity: id, name: keyedName(b.name, key)})
+	p.gens = append(p.gens, rawItem[grid.Gen]{value: g, line: r.line, bus: b.ID, identity: id, name: keyedName(b.name, key)})
 }
 
 // rated gives a branch the chosen two of the ratings that begin at a field. They are in MVA,
 // or are currents stated as MVA at 1 p.u. The DC model takes either as MW.
 // An emergency rating that is missing falls back on the ratings before it, as far as the normal one.
-func (p *rawParser) rated(b CaseBranch, r rawRecord, first int) CaseBranch {
+func (p *rawParser) rated(b grid.CaseBranch, r rawRecord, first int) grid.CaseBranch {
 	rating := func(n int) float64 { return r.number(first+n-1, fmt.Sprint("rating ", n), 0) }
 	var choicesMW []float64
 	for n := p.Emergency; n > p.Normal || n == p.Emergency; n-- {
@@ -256,11 +258,11 @@ func (p *rawParser) addLine(r rawRecord) {
 	if p.branchName > 0 {
 		name = r.text(p.branchName)
 	}
-	b := CaseBranch{From: from.ID, To: to.ID, ReactancePU: r.number(4, "X", required), InService: r.inService(shunts + 4)}
+	b := grid.CaseBranch{From: from.ID, To: to.ID, ReactancePU: r.number(4, "X", required), InService: r.inService(shunts + 4)}
 	if b.InService && !from.Isolated && !to.Isolated {
 		from.ShuntMW += p.baseMVA * r.number(shunts, "GI", 0)
 		to.ShuntMW += p.baseMVA * r.number(shunts+2, "GJ", 0)
-		r.fail(cmp.Or(from.validate(), to.validate()))
+		r.fail(cmp.Or(from.Validate(), to.Validate()))
 	}
 	p.addBranch(r, p.rated(b, r, p.branchRating), r.id(2), name)
 }
@@ -270,53 +272,53 @@ func (p *rawParser) addLine(r rawRecord) {
 func (p *rawParser) addSwitch(r rawRecord) {
 	const firstRating, status, name = 4, 16, 20
 	const open, stuckClosed, defaultPU = 0, 2, 0.0001
-	b := CaseBranch{From: p.bus(r, 0).ID, To: p.bus(r, 1).ID, ReactancePU: r.number(3, "X", defaultPU),
+	b := grid.CaseBranch{From: p.bus(r, 0).ID, To: p.bus(r, 1).ID, ReactancePU: r.number(3, "X", defaultPU),
 		InService: r.whole(status, "the status", 1, open, stuckClosed) != open}
 	p.addBranch(r, p.rated(b, r, firstRating), r.id(2), r.text(name))
 }
 
 // addBranch adds a branch between two of the file's buses. Its direction is no part of its identity.
-func (p *rawParser) addBranch(r rawRecord, b CaseBranch, circuit, name string) {
+func (p *rawParser) addBranch(r rawRecord, b grid.CaseBranch, circuit, name string) {
 	low, high := min(b.From, b.To), max(b.From, b.To)
 	identity := fmt.Sprintf("%d-%d-%s", low, high, circuit)
 	p.once(r, "branch "+identity)
-	p.branches = append(p.branches, rawItem[CaseBranch]{value: b, line: r.line, bus: low, identity: identity,
+	p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: r.line, bus: low, identity: identity,
 		name: keyedName(name, fmt.Sprintf("%d-%d-%s", b.From, b.To, circuit))})
 }
 
 // assemble numbers the equipment, checks it, and sorts every list by number.
-func (p *rawParser) assemble() *Case {
-	c := &Case{BaseMVA: p.baseMVA, References: slices.Sorted(slices.Values(p.references))}
+func (p *rawParser) assemble() *grid.Case {
+	c := &grid.Case{BaseMVA: p.baseMVA, References: slices.Sorted(slices.Values(p.references))}
 	numberItems(&p.rawScanner, p.gens)
 	numberItems(&p.rawScanner, p.branches)
 	p.addStarPoints()
 	for _, b := range p.buses {
 		c.Buses = append(c.Buses, b.CaseBus)
 		if b.name != "" {
-			c.Names.Buses = append(c.Names.Buses, Name{b.ID, b.name})
+			c.Names.Buses = append(c.Names.Buses, grid.Name{ID: b.ID, Name: b.name})
 		}
 	}
-	slices.SortFunc(c.Buses, func(a, b CaseBus) int { return a.ID - b.ID })
-	c.Names.Buses.sort()
-	if !slices.ContainsFunc(c.Buses, func(b CaseBus) bool { return !b.Isolated }) {
+	slices.SortFunc(c.Buses, func(a, b grid.CaseBus) int { return a.ID - b.ID })
+	c.Names.Buses.Sort()
+	if !slices.ContainsFunc(c.Buses, func(b grid.CaseBus) bool { return !b.Isolated }) {
 		p.fail(p.line, errors.New("the case has no bus that takes part"))
 	}
 	for _, item := range p.gens {
 		g := item.value
 		g.ID = item.id
-		item.check(&p.rawScanner, g.validate())
-		c.Gens, c.Names.Gens = append(c.Gens, g), append(c.Names.Gens, Name{item.id, item.name})
+		item.check(&p.rawScanner, g.Validate())
+		c.Gens, c.Names.Gens = append(c.Gens, g), append(c.Names.Gens, grid.Name{ID: item.id, Name: item.name})
 	}
-	DropPlaceholders(c.Gens)
+	grid.DropPlaceholders(c.Gens)
 	for _, item := range p.branches {
 		row := item.value
 		row.ID = item.id
 		b := row.Branch(c.BaseMVA)
 		b.InService = b.InService && !p.buses[b.From].Isolated && !p.buses[b.To].Isolated
-		item.check(&p.rawScanner, about("branch", b.ID, cmp.Or(within("the reactance", row.ReactancePU, math.MaxFloat32),
-			within("the tap ratio", row.Tap, math.MaxFloat32), within("the phase shift", row.ShiftDeg, fullTurnDeg))))
-		item.check(&p.rawScanner, b.validate())
-		c.Branches, c.Names.Branches = append(c.Branches, row), append(c.Names.Branches, Name{item.id, item.name})
+		item.check(&p.rawScanner, grid.About("branch", b.ID, cmp.Or(grid.Within("the reactance", row.ReactancePU, math.MaxFloat32),
+			grid.Within("the tap ratio", row.Tap, math.MaxFloat32), grid.Within("the phase shift", row.ShiftDeg, fullTurnDeg))))
+		item.check(&p.rawScanner, b.Validate())
+		c.Branches, c.Names.Branches = append(c.Branches, row), append(c.Names.Branches, grid.Name{ID: item.id, Name: item.name})
 	}
 	return c
 }

@@ -1,4 +1,4 @@
-package grid_test
+package casefile_test
 
 import (
 	"errors"
@@ -14,6 +14,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -48,7 +49,7 @@ func rawFile(version int, records map[string]string) []byte {
 
 func parseRaw(t *testing.T, version int, records map[string]string) *grid.Case {
 	t.Helper()
-	c, err := grid.ParseRaw("case.raw", rawFile(version, records), grid.RawOptions{})
+	c, err := casefile.ParseRaw("case.raw", rawFile(version, records), casefile.RawOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -101,7 +102,7 @@ func TestLaterVersionsHaveSwitchesAndDistributedGeneration(t *testing.T) {
 	if c.Buses[1].LoadMW != 30 || c.Buses[2].LoadMW != 50 {
 		t.Errorf("the loads are %+v", c.Buses)
 	}
-	c, err := grid.ParseRaw("case.raw", rawFile(35, records), grid.RawOptions{Normal: 3, Emergency: 2})
+	c, err := casefile.ParseRaw("case.raw", rawFile(35, records), casefile.RawOptions{Normal: 3, Emergency: 2})
 	if err != nil || c.Branches[0].LimitMW != 120 || c.Branches[0].EmergencyMW != 110 {
 		t.Errorf("with other ratings: %+v, %v", c, err)
 	}
@@ -139,7 +140,7 @@ func TestACorrectionTableIsNeverReadAlongTheWrongAxis(t *testing.T) {
 		factor  float64 // 0 if the file must be turned away
 	}{{3, degrees, 1.5}, {0, degrees, 1.5}, {1, degrees, 1.5}, {1, "7, 2,4, 30,5", 4}, {1, ratios, 2}, {0, ratios, 2}, {-3, ratios, 2}, {0, either, 0}, {-1, either, 2}} {
 		file := rawFile(33, map[string]string{"transformer": fmt.Sprintf("1,2,0,'1'\n0,0.1\n1,,-20,<R>,%d,<W>,7\n1", c.control), "correction": c.table})
-		read, err := grid.ParseRaw("case.raw", file, grid.RawOptions{})
+		read, err := casefile.ParseRaw("case.raw", file, casefile.RawOptions{})
 		if (err != nil) != (c.factor == 0) {
 			t.Errorf("%+v: the error is %v", c, err)
 		} else if err == nil && !near(branchCalled(t, read, "1-2-1").MWPerRad, 1000/c.factor) {
@@ -208,11 +209,11 @@ func TestWhatARawFileHasAndWeDoNotModelIsRefusedByName(t *testing.T) {
 	for _, c := range unmodelledRecords {
 		parseRaw(t, 35, map[string]string{c.section: c.idle})
 		live := rawFile(35, map[string]string{c.section: c.live})
-		_, err := grid.ParseRaw("case.raw", live, grid.RawOptions{})
-		if e, ok := errors.AsType[*grid.UnmodelledError](err); !ok || e.Table != c.table || !slices.Contains(grid.UnmodelledTables, e.Table) {
+		_, err := casefile.ParseRaw("case.raw", live, casefile.RawOptions{})
+		if e, ok := errors.AsType[*casefile.UnmodelledError](err); !ok || e.Table != c.table || !slices.Contains(casefile.UnmodelledTables, e.Table) {
 			t.Errorf("%s: %v", c.table, err)
 		}
-		if _, err := grid.ParseRaw("case.raw", live, grid.RawOptions{Ignored: []string{c.table}}); err != nil {
+		if _, err := casefile.ParseRaw("case.raw", live, casefile.RawOptions{Ignored: []string{c.table}}); err != nil {
 			t.Errorf("%s cannot be ignored: %v", c.table, err)
 		}
 	}
@@ -234,13 +235,13 @@ func TestBadRawFilesNameTheirLine(t *testing.T) {
 		{"transformer", "1,2,2,'1'\n0,0.1,,0,0.1,,0,0.1\n1\n1\n1", "15: transformer 1-2-2-1 has two windings at one bus"},
 		{"substation", "0\n5", "30: version 35 has no more sections"},
 	} {
-		_, err := grid.ParseRaw("case.raw", rawFile(35, map[string]string{c.section: c.records}), grid.RawOptions{})
+		_, err := casefile.ParseRaw("case.raw", rawFile(35, map[string]string{c.section: c.records}), casefile.RawOptions{})
 		if err == nil || !strings.HasPrefix(err.Error(), "case.raw:"+c.want) {
 			t.Errorf("%q: got %v, want %s", c.records, err, c.want)
 		}
 	}
 	for heading, want := range map[string]string{"0,100,32": `REV, is "32"`, "0,100": `REV, is ""`, "1,100,35": "only changes", "0,0,35": "SBASE"} {
-		if _, err := grid.ParseRaw("case.raw", []byte(heading), grid.RawOptions{}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := casefile.ParseRaw("case.raw", []byte(heading), casefile.RawOptions{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", heading, err, want)
 		}
 	}
@@ -257,14 +258,14 @@ func rehearsalRaw(t testing.TB) []byte {
 func TestATruncatedRawFileIsNeverAccepted(t *testing.T) {
 	data := rehearsalRaw(t)
 	for n := range len(data) - len("Q\n") + 1 {
-		if _, err := grid.ParseRaw("case.raw", data[:n], grid.RawOptions{}); err == nil {
+		if _, err := casefile.ParseRaw("case.raw", data[:n], casefile.RawOptions{}); err == nil {
 			t.Errorf("the first %d bytes were accepted", n)
 		}
 	}
 }
 
 func TestARawFileGivesTheFlowsThatAreWorkedOutByHand(t *testing.T) {
-	c, err := grid.ParseRaw("case.raw", rehearsalRaw(t), grid.RawOptions{})
+	c, err := casefile.ParseRaw("case.raw", rehearsalRaw(t), casefile.RawOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -305,7 +306,7 @@ func checkRegions(t *testing.T, c *grid.Case) {
 var rawErrorPlace = regexp.MustCompile(`^case\.raw:[1-9]\d*: `)
 
 func checkRaw(t *testing.T, data []byte) (accepted bool) {
-	c, err := grid.ParseRaw("case.raw", data, grid.RawOptions{Ignored: grid.UnmodelledTables[:len(grid.UnmodelledTables)-1]})
+	c, err := casefile.ParseRaw("case.raw", data, casefile.RawOptions{Ignored: casefile.UnmodelledTables[:len(casefile.UnmodelledTables)-1]})
 	if err == nil {
 		checkRegions(t, c)
 	} else if !rawErrorPlace.MatchString(err.Error()) {
@@ -371,7 +372,7 @@ func TestARawRecordThatIsTooLongIsRefused(t *testing.T) {
 		"a unit of version 35":      string(rawFile(34, map[string]string{"gen": "1,'1',50,0,9,-9,1,0,0,100,0,1,0,0,1,0,100,80,10,0,1,1,0,1,0,1,0,1,0,1"})),
 		"a DC line among the areas": strings.Replace(live, "0 / end of area\n", "", 1),
 	} {
-		if _, err := grid.ParseRaw("case.raw", []byte(text), grid.RawOptions{}); err == nil || !strings.Contains(err.Error(), "has at most") {
+		if _, err := casefile.ParseRaw("case.raw", []byte(text), casefile.RawOptions{}); err == nil || !strings.Contains(err.Error(), "has at most") {
 			t.Errorf("%s: got %v", what, err)
 		}
 	}
@@ -382,8 +383,8 @@ func TestASubstationThatIsNotAsItsBusesSayIsRefused(t *testing.T) {
 		"a closed coupler between two buses": "1,'S'\n1,'N',1\n2,'M',2\n0\n1,2,'1','B',2,1\n0\n0",
 		"a dead node of a live bus":          "1,'S'\n1,'N',1\n2,'M',1,0\n0\n0\n1,2,'M','1'\n0",
 	} {
-		_, err := grid.ParseRaw("case.raw", rawFile(35, map[string]string{"substation": records}), grid.RawOptions{})
-		if e, ok := errors.AsType[*grid.UnmodelledError](err); !ok || e.Table != "substation" {
+		_, err := casefile.ParseRaw("case.raw", rawFile(35, map[string]string{"substation": records}), casefile.RawOptions{})
+		if e, ok := errors.AsType[*casefile.UnmodelledError](err); !ok || e.Table != "substation" {
 			t.Errorf("%s: got %v", what, err)
 		}
 	}

@@ -1,8 +1,10 @@
-package grid
+package casefile
 
 import (
 	"fmt"
 	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // readNames reads the names in the rest of a statement, and leaves it to be skipped
@@ -52,21 +54,21 @@ func (s *scanner) unquote(token string) string {
 	return text
 }
 
-func (p *parser) namesOf(c *Case) Names {
-	return Names{
-		nameList(c.Buses, p.names["bus_name"], func(b CaseBus) int { return b.ID }),
-		nameList(c.Gens, p.names["gen_name"], func(g Gen) int { return g.ID }),
-		nameList(c.Branches, p.names["branch_name"], func(b CaseBranch) int { return b.ID }),
+func (p *parser) namesOf(c *grid.Case) grid.Names {
+	return grid.Names{
+		Buses:    nameList(c.Buses, p.names["bus_name"], func(b grid.CaseBus) int { return b.ID }),
+		Gens:     nameList(c.Gens, p.names["gen_name"], func(g grid.Gen) int { return g.ID }),
+		Branches: nameList(c.Branches, p.names["branch_name"], func(b grid.CaseBranch) int { return b.ID }),
 	}
 }
 
-func (c *Case) appendNames(out []byte) []byte {
-	out = appendNames(out, "bus_name", c.Names.Buses, c.Buses, func(b CaseBus) int { return b.ID })
-	out = appendNames(out, "gen_name", c.Names.Gens, c.Gens, func(g Gen) int { return g.ID })
-	return appendNames(out, "branch_name", c.Names.Branches, c.Branches, func(b CaseBranch) int { return b.ID })
+func appendAllNames(c *grid.Case, out []byte) []byte {
+	out = appendNames(out, "bus_name", c.Names.Buses, c.Buses, func(b grid.CaseBus) int { return b.ID })
+	out = appendNames(out, "gen_name", c.Names.Gens, c.Gens, func(g grid.Gen) int { return g.ID })
+	return appendNames(out, "branch_name", c.Names.Branches, c.Branches, func(b grid.CaseBranch) int { return b.ID })
 }
 
-func appendNames[T any](out []byte, field string, names NameList, rows []T, id func(T) int) []byte {
+func appendNames[T any](out []byte, field string, names grid.NameList, rows []T, id func(T) int) []byte {
 	if len(names) == 0 {
 		return out
 	}

@@ -1,17 +1,19 @@
-package grid
+package casefile
 
 import (
 	"fmt"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // The tables that define a case's interfaces, as in MATPOWER's manual.
 const interfaceMapField, interfaceLimitsField = "if.map", "if.lims"
 
-func (p *parser) readInterfaces(c *Case) error {
+func (p *parser) readInterfaces(c *grid.Case) error {
 	if p.tables[interfaceMapField] != nil {
-		if err := p.eachRow(interfaceMapField, 2, c.addInterfaceBranch); err != nil {
+		if err := p.eachRow(interfaceMapField, 2, func(v []float64) error { return addInterfaceBranch(c, v) }); err != nil {
 			return err
 		}
 	}
@@ -24,50 +26,50 @@ func (p *parser) readInterfaces(c *Case) error {
 			return fmt.Errorf("interface %.10g is given limits twice", v[0])
 		}
 		limited[v[0]] = true
-		return c.limitInterface(v)
+		return limitInterface(c, v)
 	})
 }
 
-func (c *Case) addInterfaceBranch(v []float64) error {
-	if !isWhole(v[0], 1, MaxID) {
-		return fmt.Errorf("the interface number %g must be a whole number from 1 to %d", v[0], MaxID)
+func addInterfaceBranch(c *grid.Case, v []float64) error {
+	if !isWhole(v[0], 1, grid.MaxID) {
+		return fmt.Errorf("the interface number %g must be a whole number from 1 to %d", v[0], grid.MaxID)
 	}
 	id := int(v[0])
 	if !isWhole(math.Abs(v[1]), 1, float64(len(c.Branches))) {
 		return fmt.Errorf("interface %d: the case has no branch %.10g", id, math.Abs(v[1]))
 	}
-	at, known := slices.BinarySearchFunc(c.Interfaces, id, func(f LimitedInterface, id int) int { return f.ID - id })
+	at, known := slices.BinarySearchFunc(c.Interfaces, id, func(f grid.LimitedInterface, id int) int { return f.ID - id })
 	if !known {
-		c.Interfaces = slices.Insert(c.Interfaces, at, Interface{ID: id}.Unlimited())
+		c.Interfaces = slices.Insert(c.Interfaces, at, grid.Interface{ID: id}.Unlimited())
 	}
-	if len(c.Interfaces) > MaxInterfaces {
-		return fmt.Errorf("there may be at most %d interfaces", MaxInterfaces)
+	if len(c.Interfaces) > grid.MaxInterfaces {
+		return fmt.Errorf("there may be at most %d interfaces", grid.MaxInterfaces)
 	}
 	f := &c.Interfaces[at]
 	f.Branches = append(f.Branches, int(v[1]))
 	return f.Validate()
 }
 
-func (c *Case) limitInterface(v []float64) error {
-	var f *LimitedInterface
-	if isWhole(v[0], 1, MaxID) {
-		f = find(c.Interfaces, int(v[0]))
+func limitInterface(c *grid.Case, v []float64) error {
+	var f *grid.LimitedInterface
+	if isWhole(v[0], 1, grid.MaxID) {
+		f = c.Interface(int(v[0]))
 	}
 	if f == nil {
 		return fmt.Errorf("interface %.10g has limits, but no row in the map", v[0])
 	}
 	// Cases write "no limit" as Inf or as some huge number.
-	f.MinMW, f.MaxMW = Bound(v[1]), Bound(v[2])
-	if f.MinMW < -MaxMW {
-		f.MinMW = -NoBound()
+	f.MinMW, f.MaxMW = grid.Bound(v[1]), grid.Bound(v[2])
+	if f.MinMW < -grid.MaxMW {
+		f.MinMW = -grid.NoBound()
 	}
-	if f.MaxMW > MaxMW {
-		f.MaxMW = NoBound()
+	if f.MaxMW > grid.MaxMW {
+		f.MaxMW = grid.NoBound()
 	}
 	return f.Validate()
 }
 
-func (c *Case) appendInterfaces(out []byte) []byte {
+func appendInterfaces(c *grid.Case, out []byte) []byte {
 	if len(c.Interfaces) == 0 {
 		return out
 	}
@@ -78,7 +80,7 @@ func (c *Case) appendInterfaces(out []byte) []byte {
 		}
 	}
 	out = appendTable(out, interfaceMapField, "interface branch (negative if it counts to-from)", rows, func(row []float64) []float64 { return row })
-	return appendTable(out, interfaceLimitsField, "interface min_mw max_mw", c.Interfaces, func(f LimitedInterface) []float64 {
+	return appendTable(out, interfaceLimitsField, "interface min_mw max_mw", c.Interfaces, func(f grid.LimitedInterface) []float64 {
 		return []float64{float64(f.ID), float64(f.MinMW), float64(f.MaxMW)}
 	})
 }

@@ -1,4 +1,4 @@
-package grid
+package casefile
 
 import (
 	"fmt"
@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // A rawScanner cuts a PSS/E RAW file into records. It keeps the first error, and from then on
@@ -210,7 +212,7 @@ func (r rawRecord) whole(i int, name string, otherwise float64, low, high int) i
 func (r rawRecord) inService(i int) bool { return r.whole(i, "the status", 1, 0, 1) == 1 }
 
 // text returns a name without its padding.
-func (r rawRecord) text(i int) string { return tidyName(r.field(i).text, MaxNameBytes) }
+func (r rawRecord) text(i int) string { return tidyName(r.field(i).text, grid.MaxNameBytes) }
 
 // id returns the one or two characters that tell apart the units at a bus, or parallel circuits.
 func (r rawRecord) id(i int) string {

@@ -1,0 +1,39 @@
+package casefile
+
+import (
+	"fmt"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// nameList gives the rows of a case's table their names. If there are not as many
+// names as rows, nobody can tell which is whose, and none is used.
+func nameList[T any](rows []T, names []string, id func(T) int) (list grid.NameList) {
+	if len(names) != len(rows) {
+		return nil
+	}
+	for i, row := range rows {
+		if name := tidyName(names[i], grid.MaxNameBytes); name != "" {
+			list = append(list, grid.Name{ID: id(row), Name: name})
+		}
+	}
+	list.Sort()
+	return list
+}
+
+// tidyName is needed because cases pad their names with spaces, and old ones are not in UTF-8.
+func tidyName(name string, maxBytes int) string {
+	name = strings.ToValidUTF8(strings.Join(strings.Fields(name), " "), "?")
+	return strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), maxBytes)], ""))
+}
+
+// keyedName joins what people call a thing to the key by which the file tells it from all
+// others. An Index finds it by either.
+func keyedName(name, key string) string {
+	name = tidyName(name, max(0, grid.MaxNameBytes-len(key)-len(" ()")))
+	if name == "" {
+		return key
+	}
+	return fmt.Sprintf("%s (%s)", name, key)
+}
