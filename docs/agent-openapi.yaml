@@ -357,6 +357,7 @@ components:
         covered: {type: integer, description: "The interval in which the region computed these, or 0 if it has never been dispatched."}
         inputs: {type: integer, description: "The interval that its loads, offers and outages dated from."}
         stale: {type: boolean, description: "It took part, but on older inputs."}
+        inputs_commitment: {type: string, pattern: "^[0-9a-f]{64}$", description: The salted hash by which the dispatch binds the region to what it bid.}
         settlement: {type: number, description: "What the region owes its neighbours in $/h, present or absent: the sum of `exchanges`, and the figure to settle on."}
         exchanges:
           type: array
@@ -373,7 +374,16 @@ components:
           items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, name: {type: string}, mw: {type: number}}}
         buses:
           type: array
-          items: {type: object, additionalProperties: false, required: [bus, lmp], properties: {bus: {type: integer}, name: {type: string}, lmp: {type: number}}}
+          items:
+            type: object
+            additionalProperties: false
+            required: [bus, lmp]
+            properties:
+              bus: {type: integer}
+              name: {type: string}
+              lmp: {type: number}
+              status: {type: string, enum: [held, dead], description: Left out for an ordinary price.}
+              priced_as: {type: integer, description: "The nearest live bus, if a dead one is given its price."}
         constraints:
           type: array
           description: A shadow price is positive if the branch binds from→to.
@@ -443,7 +453,8 @@ components:
             type: object
             additionalProperties: false
             required: [bus, load_mw]
-            properties: {bus: {type: integer}, load_mw: {type: number}, lmp: {type: number}, previous_lmp: {type: number}}
+            properties: {bus: {type: integer}, load_mw: {type: number}, lmp: {type: number}, previous_lmp: {type: number},
+                         status: {type: string, enum: [held, dead]}, priced_as: {type: integer}}
         ties:
           type: array
           items:

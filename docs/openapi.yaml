@@ -205,7 +205,14 @@ paths:
                         absent: {type: boolean}
                         stale: {type: boolean}
                         totals: {$ref: "#/components/schemas/Totals"}
-                        bus: {type: object, required: [generation_mw], properties: {lmp: {type: number}, generation_mw: {type: number}}}
+                        bus:
+                          type: object
+                          required: [generation_mw]
+                          properties:
+                            lmp: {type: number}
+                            status: {$ref: "#/components/schemas/PriceStatus"}
+                            priced_as: {$ref: "#/components/schemas/PricedAs"}
+                            generation_mw: {type: number}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/market/{table}:
@@ -226,8 +233,8 @@ paths:
         Between them:
 
         - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
-          `Energy` (the `mean_lmp` of the regions present, which is weighted by load), `Congestion` (`LMP` less
-          `Energy`) and `Loss` (0). An absent region has no rows.
+          `Energy` (the `mean_lmp` of the pool, which is weighted by load), `Congestion` (`LMP` less
+          `Energy`) and `Loss` (0).
         - `setpoints`: `Generator` and `MW`.
         - `constraints`: `Branch`, `Contingency` (the branch for whose loss it binds) or else `Interface`, `Direction`
           (`from-to`, `to-from`, `at-maximum` or `at-minimum`), `Shadow Price` and `Overload MW`.
@@ -237,13 +244,15 @@ paths:
           it exports), `Mean LMP`, and in $/h `Settlement`, which is what it owes its neighbours and the figure
           to settle on. Then its operator's `Own Cost`, `Own Load Payment` and `Own Generator Revenue`,
           `Shortage MW`, `Surplus MW`, `Contingencies Checked`, `Contingencies Skipped` and `Contingencies Unchecked`.
-          An absent region's price, payment and revenue are empty.
         - `exchanges`: `Neighbour`, `Import MW` and the `Payment` that the region owes it, in $/h.
 
         After all those come the roster's names, where it has any: `Region Name`, and
         then `Location Name`, `Generator Name`, `Constraint Name` or `Name`. The last two are in words,
         such as "branch 12, for the loss of branch 31". One that a spreadsheet
         would take for a formula has `'` before it.
+
+        Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
+        `Branches Watched` and `Inputs Commitment`, which are empty before format 3.
       parameters:
         - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges]}}
         - {$ref: "#/components/parameters/from"}
@@ -518,6 +527,18 @@ components:
     Outcome:
       oneOf: [{$ref: "#/components/schemas/Dispatch"}, {$ref: "#/components/schemas/Refusal"}]
 
+    PriceStatus:
+      type: string
+      enum: [held, dead]
+      description: |
+        Left out for an ordinary price. A `held` bus is an absent region's, whose outputs are no response to it.
+        A `dead` bus is cut off, in a piece of its region where no power is made or taken.
+    PricedAs:
+      type: integer
+      description: |
+        The region's nearest live bus, whose price a dead bus is given. Left out if the dead bus keeps its own price,
+        because its piece has a shortage, a surplus or an offer, or because none of the region's lines leads to a live bus.
+
     Violation:
       type: object
       description: |
@@ -550,9 +571,11 @@ components:
         penalty: {type: number, description: "Of the violations, in $/h. The dispatch has the least sum of cost and penalty."}
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
-        checked_contingencies: {type: integer, description: "How many outages the dispatch survives, of those that the regions present own. An absent region's are in none of these three counts, and are unchecked. If one with over 100 lines is absent, these too may overload its lines, which is a known issue. Left out if 0."}
-        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island. Left out if 0."}
-        singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular. The dispatch is N-1 secure only if there are none, and nobody is absent. Left out if 0."}
+        checked_contingencies: {type: integer, description: "How many outages the dispatch survives. Left out if 0, like the next three."}
+        skipped_contingencies: {type: integer, description: "How many are in service, but would split an island."}
+        singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular."}
+        watched_branches: {type: integer, description: "How many branches had an emergency rating to keep after each outage. With none, the check shows nothing. Not counted before format 3."}
+        unguarded: {type: boolean, description: "Present, and true, if an absent region's lines were left out of N-1. The dispatch is secure only without this, and with no singular contingency."}
         generators:
           type: array
           items:
@@ -562,12 +585,17 @@ components:
             properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}}
         buses:
           type: array
-          description: An absent region has none. A price away from a region's ties is its operator's own figure.
+          description: An undispatched region has none, and before format 3 nor had a held one. A price away from a region's ties is its operator's own figure.
           items:
             type: object
             additionalProperties: false
             required: [bus, lmp, region]
-            properties: {bus: {type: integer}, lmp: {type: number}, region: {type: integer}}
+            properties:
+              bus: {type: integer}
+              lmp: {type: number}
+              region: {type: integer}
+              status: {$ref: "#/components/schemas/PriceStatus"}
+              priced_as: {$ref: "#/components/schemas/PricedAs"}
         constraints:
           type: array
           description: |
@@ -600,11 +628,12 @@ components:
               region: {type: integer}
               covered: {type: integer, description: "The interval in which the region computed its part: an earlier one if it is held, and 0 if it is undispatched."}
               inputs: {type: integer, description: "The interval that its loads dated from; 0 if it had only its base case."}
+              inputs_commitment: {type: string, pattern: "^[0-9a-f]{64}$", description: "A salted hash of all that it bid, which its operator can open in a dispute."}
               headroom_mw: {type: integer, description: "What its generators offered beyond their set points when it was last covered, by its own word; 0 if it keeps that private."}
               settlement: {type: number, description: "The figure to settle on: the sum of its exchanges' payments. Positive if it owes."}
               cost: {type: number, description: "The operator's own figure."}
               load_mw: {type: number}
-              load_payment: {type: number, description: "The operator's own figure. Left out if the region is absent."}
+              load_payment: {type: number, description: "The operator's own figure. Left out if the region has no prices."}
               generator_revenue: {type: number, description: "Likewise."}
               boundary: {$ref: "#/components/schemas/Hash"}
               stand_in: {$ref: "#/components/schemas/Hash"}
@@ -621,6 +650,8 @@ components:
               checked_contingencies: {type: integer, description: "Among its lines, and the ties that start in it."}
               skipped_contingencies: {type: integer}
               singular_contingencies: {type: integer}
+              unguarded: {type: boolean}
+              watched_branches: {type: integer}
         certificate:
           type: object
           additionalProperties: false
@@ -653,7 +684,7 @@ components:
 
     Confirmed:
       type: object
-      description: One BLS signature by a quorum of the agents. Only a refusal that has every replica's receipt may lack it.
+      description: One BLS signature by a quorum of the agents. Only a refusal of format 1 or 2 that has every replica's receipt may lack it.
       additionalProperties: false
       required: [signers, signature]
       properties:
@@ -696,6 +727,39 @@ components:
             ballot: {$ref: "#/components/schemas/Ballot"}
             confirmed: {$ref: "#/components/schemas/Confirmed"}
             receipts: {$ref: "#/components/schemas/Receipts"}
+
+    Notice:
+      type: object
+      description: |
+        Every replica's signed word that these intervals can only be refused, and which dispatch stays in force.
+        It stands for their refusal until enough agents are back to commit that.
+      additionalProperties: false
+      required: [kind, interval, first_interval, digest, in_force, previous, certificate]
+      properties:
+        kind: {type: string, enum: [notice]}
+        interval: {$ref: "#/components/schemas/Interval"}
+        first_interval: {$ref: "#/components/schemas/Interval"}
+        digest: {$ref: "#/components/schemas/Hash"}
+        in_force: {type: integer}
+        previous: {$ref: "#/components/schemas/Hash"}
+        certificate:
+          type: object
+          additionalProperties: false
+          required: [pool, version, roster, turn, signatures]
+          properties:
+            pool: {$ref: "#/components/schemas/Hash"}
+            version: {type: integer}
+            roster: {$ref: "#/components/schemas/Hash"}
+            turn: {type: integer}
+            signatures:
+              type: array
+              items:
+                type: object
+                additionalProperties: false
+                required: [replica, signature]
+                properties:
+                  replica: {type: integer}
+                  signature: {$ref: "#/components/schemas/Signature"}
 
     Proof:
       type: object
@@ -807,7 +871,7 @@ components:
 
     Totals:
       type: object
-      description: Prices, payment and revenue are the operators' own figures, over the regions that are present. An absent region has none.
+      description: Prices, payment and revenue are the operators' own figures, over the regions that have prices.
       required: [generation_mw, load_mw, net_export_mw, headroom_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
       properties:
         generation_mw: {type: number}
@@ -823,7 +887,8 @@ components:
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
-        unchecked_contingencies: {type: integer, description: "All that absent regions own, and those whose loss would leave the network as good as singular. While a region of over 100 lines is absent, so are all that are not skipped. The dispatch is N-1 secure only if there are none."}
+        unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and an undispatched region's. While a region is unguarded, so are all that are not skipped. The dispatch is N-1 secure only if there are none."}
+        watched_branches: {type: integer, description: Those that had an emergency rating to keep.}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}
         surplus_mw: {type: number}

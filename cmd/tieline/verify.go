@@ -24,13 +24,14 @@ func verifyCommand() *cobra.Command {
 	var flags readingFlags
 	cmd := &cobra.Command{
 		Use:   "verify --pool pool.json FILE...",
-		Short: "Check dispatches, refusals and proofs, offline",
+		Short: "Check dispatches, refusals, notices and proofs, offline",
 		Long: `Check files as the API returned them, against the pool's public keys alone. A
 FILE of - is standard input. Reformatting a file is harmless; changing, adding
 or repeating any value is not. The exit status is 1 unless every file is genuine.
 
-A refusal that only the replicas signed could be forged with their keys once those
-are retired. Give such a file together with the dispatches before and after it.
+A notice verifies only until the replicas' keys change: the refusal that follows it
+is the lasting record. Before format 3 the replicas could sign a refusal alone. Unless
+pool.json has the step to format 3, give such a file with the dispatches on either side.
 A dispatch and a file that gives its interval another outcome are both rejected.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
   curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
@@ -61,6 +62,7 @@ type verdict struct {
 	Contrast *document.Contrast `json:"contrast,omitempty"`
 
 	outcome *signed.Outcome // if it is one, and its signatures are genuine
+	notice  *signed.Notice  // likewise
 	words   strings.Builder
 }
 
@@ -115,13 +117,10 @@ func rejectRivals(verdicts []*verdict) {
 	slices.SortStableFunc(saved, func(a, b *verdict) int { return cmp.Compare(a.outcome.Last(), b.outcome.Last()) })
 	rivals := map[*verdict]string{}
 	for _, v := range verdicts {
-		if v.outcome == nil {
-			continue
-		}
-		first, last := v.outcome.Span()
+		first, last := v.span()
 		i := sort.Search(len(saved), func(i int) bool { return saved[i].outcome.Last() >= first })
 		for ; i < len(saved) && saved[i].outcome.Last() <= last; i++ {
-			if other := saved[i]; other.outcome.Digest() != v.outcome.Digest() {
+			if other := saved[i]; other.Digest != v.Digest {
 				rivals[v], rivals[other] = other.File, v.File
 			}
 		}
@@ -129,6 +128,17 @@ func rejectRivals(verdicts []*verdict) {
 	for v, other := range rivals {
 		v.reject(fmt.Errorf("its signatures are genuine, but %s has another outcome for the same interval", other))
 	}
+}
+
+// span is the intervals that a file decides, or zeros.
+func (v *verdict) span() (first, last uint64) {
+	switch {
+	case v.outcome != nil:
+		return v.outcome.Span()
+	case v.notice != nil:
+		return v.notice.First, v.notice.Last
+	}
+	return 0, 0
 }
 
 func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
@@ -145,8 +155,11 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
-	if v.Kind == document.KindProof {
+	switch v.Kind {
+	case document.KindProof:
 		return v.proof(p, data)
+	case document.KindNotice:
+		return v.readNotice(p, data)
 	}
 	read, err := document.ReadOutcome(p, data)
 	if err != nil {
@@ -182,7 +195,7 @@ func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
-	l := marketLimits{t.Checked, t.Skipped, t.Unchecked, tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
+	l := marketLimits{t.Checked, t.Skipped, t.Unchecked, t.Watched, tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
 	for _, line := range l.lines(names) {
 		v.say("  %-9s %s", line.label, line.text)
 	}
@@ -208,17 +221,37 @@ func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.
 
 func (v *verdict) refusal(o *signed.Outcome, r *pool.Roster) {
 	f := o.Refusal
-	if f.First == f.Last {
-		v.say("a genuine refusal of interval %d", f.Last)
-	} else {
-		v.say("a genuine refusal of intervals %d to %d", f.First, f.Last)
-	}
+	v.say("a genuine refusal of %s", describeSpan(f.First, f.Last))
 	v.say("  reason    %q", r.WithNames(f.Reason))
-	if f.InForce == 0 {
+	v.inForce(f.InForce, f.Previous)
+}
+
+func (v *verdict) readNotice(p *pool.Pool, data []byte) error {
+	n, err := document.ReadNotice(p, data)
+	if err != nil {
+		return err
+	}
+	v.Interval, v.Digest, v.notice = n.Last, n.NoticeDigest(), n
+	v.say("a genuine notice that %s can only be refused", describeSpan(n.First, n.Last))
+	v.inForce(n.InForce, n.Previous)
+	v.say("  signed    by all %d replicas; the ledger gets the refusal when enough agents are back", len(n.Signatures))
+	v.say("  pool      %q (%s)", p.Founding.Name, p.Fingerprint().Short())
+	return nil
+}
+
+func (v *verdict) inForce(interval uint64, digest pool.Hash) {
+	if interval == 0 {
 		v.say("  in force  no dispatch")
 	} else {
-		v.say("  in force  the dispatch of interval %d (%s)", f.InForce, f.Previous.Short())
+		v.say("  in force  the dispatch of interval %d (%s)", interval, digest.Short())
 	}
+}
+
+func describeSpan(first, last uint64) string {
+	if first == last {
+		return fmt.Sprint("interval ", last)
+	}
+	return fmt.Sprintf("intervals %d to %d", first, last)
 }
 
 func (v *verdict) proof(p *pool.Pool, data []byte) error {

@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -29,6 +30,7 @@ type Dispatch struct {
 	Checked     int          `json:"checked_contingencies,omitempty"`
 	Skipped     int          `json:"skipped_contingencies,omitempty"`
 	Singular    int          `json:"singular_contingencies,omitempty"`
+	Watched     int          `json:"watched_branches,omitempty"`
 	Absent      []int        `json:"absent"`
 	Certificate struct{}     `json:"certificate"`
 }
@@ -43,6 +45,7 @@ type Generator struct {
 type Bus struct {
 	Bus int     `json:"bus"`
 	LMP float64 `json:"lmp"`
+	dispatch.PriceStatus
 }
 
 // A Constraint is a binding branch. Its price is positive if it binds from→to.
@@ -94,9 +97,11 @@ func (d *Dispatch) add(o *model.Outputs) {
 	for _, g := range o.Gens {
 		d.Generators = append(d.Generators, Generator(g))
 	}
+	part := dispatch.Part{Outputs: *o}
 	for _, p := range o.Prices {
-		d.Buses = append(d.Buses, Bus(p))
+		d.Buses = append(d.Buses, Bus{p.Bus, p.LMP, part.StatusOf(p.Bus, part.Covered)})
 	}
+	d.Watched += o.Watched
 	for _, c := range o.Constraints {
 		d.Constraints = append(d.Constraints, Constraint{Branch: c.Branch, Shadow: c.Shadow})
 	}

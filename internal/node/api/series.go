@@ -11,6 +11,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/publish/tables"
@@ -102,8 +103,9 @@ type point struct {
 
 // A busPoint has no load, which only the bus's own operator knows.
 type busPoint struct {
-	LMP          *float64 `json:"lmp,omitempty"` // missing while its region is absent
-	GenerationMW float64  `json:"generation_mw"`
+	LMP *float64 `json:"lmp,omitempty"` // missing if the dispatch has none
+	dispatch.PriceStatus
+	GenerationMW float64 `json:"generation_mw"`
 }
 
 // series is for people to look at, so it answers without a majority too.
@@ -167,6 +169,7 @@ func pointOf(of *pool.Pool, e *document.Excerpt, bus int) point {
 	p.Bus = new(busPoint)
 	if i := slices.IndexFunc(part.Outputs.Prices, func(price model.Price) bool { return price.Bus == bus }); i >= 0 {
 		p.Bus.LMP = new(part.Outputs.Prices[i].LMP)
+		p.Bus.PriceStatus = part.StatusOf(bus, head.Interval)
 	}
 	for _, g := range part.Outputs.Gens {
 		if k, found := slices.BinarySearch(t.Gens, g.Gen); found && t.GenBuses[k] == bus {

@@ -13,8 +13,8 @@ import (
 )
 
 // A Part is what a dispatch says of one region. An absent region's part repeats
-// the outputs, the date of the inputs, the headroom and the stand-in of the last dispatch that
-// covered it, without the prices, or else is Undispatched.
+// the outputs, what it says of the inputs, the headroom and the stand-in of the last dispatch that
+// covered it, at this dispatch's prices, or else is Undispatched.
 type Part struct {
 	Region  int
 	Covered uint64 // the interval in which the region computed these outputs; 0 if it is undispatched
@@ -22,6 +22,8 @@ type Part struct {
 	// offers and outages, or said that they were unchanged. It is 0 if the region
 	// has only its base case.
 	Inputs uint64
+	// Commitment binds the region to all that it bid for these outputs: see Commit.
+	Commitment pool.Hash
 	// HeadroomMW is how much more its generators then offered than these outputs, rounded down. It is
 	// for people, and only the region's word: nothing is checked against it, and nothing rests on it.
 	HeadroomMW uint64
@@ -54,21 +56,24 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 // Equal compares all that a region endorses.
 func (p *Part) Equal(q Part) bool {
 	return p.Region == q.Region && p.Covered == q.Covered && p.Inputs == q.Inputs && p.HeadroomMW == q.HeadroomMW &&
+		p.Commitment == q.Commitment &&
 		p.Boundary == q.Boundary && p.StandIn == q.StandIn && p.Outputs.Equal(&q.Outputs) && slices.Equal(p.Starts, q.Starts) && slices.Equal(p.Overloads, q.Overloads) &&
 		slices.Equal(p.Curtailed, q.Curtailed) && p.Listing.Equal(&q.Listing)
 }
 
 // A Leaf is a Part with its lists hashed: what the Merkle tree holds. Its outputs have two digests,
-// so that an agent can see that an absent region keeps its quantities and loses its prices.
+// so that an agent can see that an absent region keeps its quantities while its prices change.
 type Leaf struct {
 	Region                                                   int
 	Covered, Inputs, HeadroomMW                              uint64
+	Commitment                                               pool.Hash
 	Outputs, Prices, Overloads, Exchanges, Boundary, StandIn pool.Hash
 }
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
-	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts),
+	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, p.Commitment,
+		QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts),
 		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
 }
 
@@ -82,9 +87,7 @@ func PricesDigest(o *model.Outputs) pool.Hash { return pricesDigest(o, nil) }
 func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
 	return pool.Digest("prices", pool.Fields(func(c *wire.Coder) {
 		o.CodePrices(c)
-		if len(starts) > 0 {
-			starts.Code(c)
-		}
+		starts.Code(c)
 	}))
 }
 
@@ -126,36 +129,19 @@ func PartsTree(parts []Part) *merkle.Tree {
 	return merkle.New(parallel.Map(len(parts), func(i int) merkle.Hash { return parts[i].Leaf().hash() }))
 }
 
-// startsMark begins the encoding of a part that has starts. It is no int, so format 1 could not hold it.
-const startsMark = 1 << 63
-
-// codeRegion codes the region's number, after its starts if it has any.
-func (p *Part) codeRegion(c *wire.Coder) {
-	first := uint64(p.Region)
-	if len(p.Starts) > 0 {
-		first = startsMark
-	}
-	wire.Uint(c, &first)
-	switch {
-	case first == startsMark:
-		p.Starts.Code(c)
-		wire.Uint(c, &p.Region)
-		if len(p.Starts) == 0 {
-			c.Fail("a zero is written out in full")
-		}
-	case c.Decoding() && first > startsMark:
-		c.Fail("an integer is out of range")
-	case c.Decoding():
-		p.Region = int(first)
-	}
-}
-
 func (p *Part) Code(c *wire.Coder) {
-	p.codeRegion(c)
+	var mark [1]byte // a part of format 1 or 2 never begins with a zero
+	c.Fixed(mark[:])
+	if mark[0] != 0 {
+		c.Fail("the part is of an older format")
+	}
+	wire.Uint(c, &p.Region)
 	wire.Uint(c, &p.Covered)
 	wire.Uint(c, &p.Inputs)
 	wire.Uint(c, &p.HeadroomMW)
+	p.Commitment.Code(c)
 	p.Outputs.Code(c)
+	p.Starts.Code(c)
 	p.Overloads.Code(c)
 	p.Curtailed.Code(c)
 	p.Listing.Code(c)
@@ -169,6 +155,7 @@ func (l *Leaf) Code(c *wire.Coder) {
 	wire.Uint(c, &l.Covered)
 	wire.Uint(c, &l.Inputs)
 	wire.Uint(c, &l.HeadroomMW)
+	l.Commitment.Code(c)
 	l.Outputs.Code(c)
 	l.Prices.Code(c)
 	l.Overloads.Code(c)
@@ -196,8 +183,6 @@ func OverloadsDigest(list model.Overloads, curtailed model.Curtailments, listing
 	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
 		list.Code(c)
 		curtailed.Code(c)
-		if !listing.IsZero() {
-			listing.Code(c)
-		}
+		listing.Code(c)
 	}))
 }

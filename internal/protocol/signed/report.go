@@ -64,7 +64,8 @@ type Result struct {
 	Overloads                     model.Overloads
 	Listing                       model.Listing
 
-	Inputs, HeadroomMW uint64 // see dispatch.Part
+	Inputs, HeadroomMW uint64    // see dispatch.Part
+	Commitment         pool.Hash // likewise
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature
@@ -76,7 +77,8 @@ type Result struct {
 func (rep *Report) Part() dispatch.Part {
 	res := rep.Result
 	return dispatch.Part{
-		Region: rep.Region, Covered: rep.Interval, Inputs: res.Inputs, HeadroomMW: res.HeadroomMW, Outputs: res.Outputs,
+		Region: rep.Region, Covered: rep.Interval, Inputs: res.Inputs, HeadroomMW: res.HeadroomMW,
+		Commitment: res.Commitment, Outputs: res.Outputs,
 		Overloads: res.Overloads, Listing: res.Listing, Boundary: res.BoundaryDigest, StandIn: res.StandInDigest,
 	}
 }
@@ -257,6 +259,7 @@ func (res *Result) Code(c *wire.Coder) {
 	res.Listing.Code(c)
 	wire.Uint(c, &res.Inputs)
 	wire.Uint(c, &res.HeadroomMW)
+	res.Commitment.Code(c)
 	res.Endorsement.Code(c)
 	c.Fixed(res.Nonce[:])
 }

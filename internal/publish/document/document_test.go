@@ -31,7 +31,7 @@ func samples() (*pool.Pool, map[string][]byte) {
 	sealed := p.NextDispatch()
 	acrossRosters := p.EquivocationAcrossRosters()
 	outcomes["confirmed after an amendment"] = p.Commit(sealed)
-	outcomes["amended"], outcomes["no agents"], outcomes["binary reason"] = p.Save(), p.RefuseWithoutAgents("too late"), p.Refuse(1, "cut \xe2\x80")
+	outcomes["amended"], outcomes["binary reason"] = p.Save(), p.Refuse(1, "cut \xe2\x80")
 	docs := map[string][]byte{}
 	for name, o := range outcomes {
 		docs[name] = must(WriteOutcome(p.Pool, o))
@@ -42,6 +42,9 @@ func samples() (*pool.Pool, map[string][]byte) {
 	} {
 		docs[name] = must(WriteProof(p.Pool, proof))
 	}
+	p.SaveSecure()
+	docs["statuses"] = must(WriteOutcome(p.Pool, p.SaveWithStatuses()))
+	docs["notice"] = must(WriteNotice(p.Pool, p.Notice(2)))
 	return p.Pool, docs
 }
 
@@ -53,6 +56,13 @@ func verify(p *pool.Pool, data []byte) ([]byte, error) {
 			return nil, err
 		}
 		return WriteProof(p, proof)
+	}
+	if kind, _ := Kind(data); kind == KindNotice {
+		n, err := ReadNotice(p, data)
+		if err != nil {
+			return nil, err
+		}
+		return WriteNotice(p, n)
 	}
 	v, err := ReadOutcome(p, data)
 	if err != nil {

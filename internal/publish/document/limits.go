@@ -32,7 +32,8 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 15
+	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 18
+	const perStatus = 2
 	const perPair, perOverloadedPair = 4, 6
 	const perInterface = 12 // two limits and an overload
 	total, perBranch := maxOtherValues+perInterface*grid.MaxInterfaces, 0
@@ -44,6 +45,7 @@ func maxValues(p *pool.Pool) int {
 			t := &m.Territory
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
 			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
+			total += perStatus * len(t.Buses)
 			total += perBranch * (len(t.Lines) + len(t.Ties))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 )
 
 // FuzzListsAreWrittenAsEncodingJSONDoes tries any number that can be signed.
@@ -24,7 +25,10 @@ func FuzzListsAreWrittenAsEncodingJSONDoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, steps int64, id int) {
 		x := float64(steps%1e15) / 1e6
-		d := &Dispatch{Generators: []Generator{{id, x, 1}, {2, 0, id}}, Buses: []Bus{{id, x, 3}}, Constraints: []Constraint{}}
+		d := &Dispatch{Generators: []Generator{{id, x, 1}, {2, 0, id}}, Constraints: []Constraint{}}
+		for _, status := range []dispatch.PriceStatus{{}, {Status: dispatch.HeldPrice}, {Status: dispatch.DeadPrice, PricedAs: id}} {
+			d.Buses = append(d.Buses, Bus{id, x, 3, status})
+		}
 		if id%2 == 0 {
 			d.Constraints = []Constraint{{Branch: id, ShadowPrice: x, Region: 4}}
 		}
@@ -48,7 +52,7 @@ func TestAListInPiecesLosesNothingAtTheSeams(t *testing.T) {
 	for _, n := range []int{2047, 2048, 3073, 9001} {
 		d := &Dispatch{Generators: []Generator{}, Constraints: []Constraint{}}
 		for i := range n {
-			d.Buses, d.Regions = append(d.Buses, Bus{i, float64(i) / 8, i % 7}), append(d.Regions, Region{Region: i})
+			d.Buses, d.Regions = append(d.Buses, Bus{Bus: i, LMP: float64(i) / 8, Region: i % 7}), append(d.Regions, Region{Region: i})
 		}
 		data := must(d.marshal())
 		s := &scanner{rest: data[bytes.Index(data, []byte(buses.open)):]}
@@ -76,7 +80,7 @@ func TestEveryDispatchIsWrittenAndReadAsEncodingJSONDoes(t *testing.T) {
 func TestListsAreSortedByIDAndThenByRegion(t *testing.T) {
 	var list []Bus
 	for region := range 300 {
-		list = append(list, Bus{rand.IntN(100), 1, region}, Bus{math.MaxInt32 - region, 2, region})
+		list = append(list, Bus{Bus: rand.IntN(100), Region: region}, Bus{Bus: math.MaxInt32 - region, Region: region})
 	}
 	want := slices.SortedFunc(slices.Values(list), func(a, b Bus) int { return cmp.Or(a.Bus-b.Bus, a.Region-b.Region) })
 	if !slices.Equal(buses.sorted(list), want) {

@@ -1,7 +1,7 @@
 // Package tables turns outcomes into the tables that market users expect.
 //
 // The model is lossless, so a price is Energy + Congestion. Energy is the
-// load-weighted mean price of the regions that are present, and Congestion is positive where a bus is
+// load-weighted mean price of the pool, and Congestion is positive where a bus is
 // dearer than that.
 package tables
 
@@ -46,6 +46,7 @@ type Totals struct {
 	LoadMW       float64 `json:"load_mw"` // served or not
 	NetExportMW  float64 `json:"net_export_mw"`
 	// HeadroomMW is by the regions' own word. An absent one has none, since no dispatch can call on it.
+	// Only SumUnder gives it.
 	HeadroomMW float64 `json:"headroom_mw"`
 	// SettlementPerH is what is owed to other regions, and so is 0 for a whole pool.
 	SettlementPerH float64 `json:"settlement"`
@@ -55,10 +56,10 @@ type Totals struct {
 	SurplusMW      float64 `json:"surplus_mw"`
 	OverloadMW     float64 `json:"overload_mw"`
 	Contingencies          // only from SumUnder
-	*Prices                // nil if all the regions are absent
+	*Prices                // nil if none of the regions has prices
 }
 
-// Prices sum up the regions that are present. An absent one has no price, which is not a price of zero.
+// Prices sum up the regions that have them. An undispatched one has none, which is not a price of zero.
 type Prices struct {
 	LoadPaymentPerH float64 `json:"load_payment"`
 	GenRevenuePerH  float64 `json:"generator_revenue"`
@@ -134,9 +135,6 @@ func (t *Totals) add(part *dispatch.Part) {
 	}
 	for _, s := range part.Listing.Sums {
 		t.OverloadMW += s.OverMW
-	}
-	if len(out.Prices) > 0 { // it is present
-		t.HeadroomMW += float64(part.HeadroomMW)
 	}
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH

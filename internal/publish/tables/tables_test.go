@@ -27,7 +27,6 @@ func history(n uint64) (*signed.Outcome, error) {
 		}, Exchanges: model.Exchanges{{Neighbour: 1, ImportMW: 50, PaymentPerH: 1250}}},
 	}
 	if n == 3 {
-		parts[1].Outputs = parts[1].Outputs.Unpriced()
 		parts[0].Exchanges[0].PaymentPerH, parts[1].Exchanges[0].PaymentPerH = -1000, 1000
 	}
 	return []*signed.Outcome{
@@ -90,17 +89,17 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 		want     []string
 	}{
 		{"prices", 1, 2, []string{
-			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval,Inputs Interval,Region Name,Location Name",
-			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2,2,North,Harbour",
-			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2,,\n",
+			"Interval Start,Interval End,Market,Location,Location Type,LMP,Energy,Congestion,Loss,Region,Interval,State,Source Interval,Inputs Interval,Region Name,Location Name,Price Status,Priced As",
+			second + "REAL_TIME_5_MIN,7,Node,20,27.5,-7.5,0,1,2,fresh,2,2,North,Harbour,computed,",
+			second + "REAL_TIME_5_MIN,9,Node,30,27.5,2.5,0,2,2,fresh,2,2,,,computed,\n",
 		}},
 		{"regions", 2, 2, []string{
-			second + "150,100,50,20,-1250,2500,2000,3000,0,0,0,0,0,1,2,fresh,2,2,North",
-			second + "250,300,-50,30,1250,6000,9000,7500,0,0,0,0,0,2,2,fresh,2,2,\n",
+			second + "150,100,50,20,-1250,2500,2000,3000,0,0,0,0,0,1,2,fresh,2,2,North,0,",
+			second + "250,300,-50,30,1250,6000,9000,7500,0,0,0,0,0,2,2,fresh,2,2,,0,\n",
 		}},
-		// The absent region has no price, and so no weight in the pool's, but it still pays for its imports.
-		{"prices", 3, 3, []string{",7,Node,20,20,0,0,1,3,partial,3,3,North,Harbour\n"}},
-		{"regions", 3, 3, []string{",250,300,-50,,1000,6000,,,0,0,0,0,0,2,3,partial,2,2,\n"}},
+		// The absent region has this dispatch's price, marked as held, and pays for its imports.
+		{"prices", 3, 3, []string{",9,Node,30,27.5,2.5,0,2,3,partial,2,2,,,held,\n"}},
+		{"regions", 3, 3, []string{",250,300,-50,30,1000,6000,9000,7500,0,0,0,0,0,2,3,partial,2,2,,0,\n"}},
 		{"exchanges", 4, 4, []string{fourth + "2,-50,-1000,1,4,carried_over,3,3,North", fourth + "1,50,1000,2,4,carried_over,2,2,\n"}},
 		{"constraints", 3, 3, []string{",3,,,to-from,-10,0,1,3,partial,3,3,North,branch 3 “Cable”\n"}},
 		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3,North,'=cmd() 1", fourth + "2,250,2,4,carried_over,2,2,,", fourth + "3,0,2,4,carried_over,2,2,,\n"}},
@@ -138,6 +137,32 @@ func TestViolationsAreListedAtThePricesOfTheirOwnRoster(t *testing.T) {
 	}
 	if all := Sum(o.Parts...); all.NetExportMW != 0 || all.ShortageMW != 8.1 || all.SurplusMW != 0.25 || all.OverloadMW != 3.06 {
 		t.Errorf("the totals are %+v", all)
+	}
+}
+
+func TestTheTablesShowDeadBusesWatchedBranchesAndCommitments(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.SaveSecure()
+	o := p.SaveWithStatuses()
+	get := func(uint64) (*signed.Outcome, error) { return o, nil }
+	for name, ends := range map[string][]string{
+		"prices":  {",computed,", ",dead,1", ",dead,", ",held,"},
+		"regions": {",1," + o.Parts[0].Commitment.String()},
+	} {
+		table, _ := Lookup(name)
+		var text strings.Builder
+		out := CSV(&text, table)
+		if err := table.Walk(p.Pool, 2, 2, get, out.Row); err != nil || out.Flush() != nil {
+			t.Fatal(err)
+		}
+		for _, end := range ends {
+			if !strings.Contains(text.String(), end+"\n") {
+				t.Errorf("no row ends with %s:\n%s", end, &text)
+			}
+		}
+	}
+	if got := SumUnder(p.Pool.Current(), o.Head.Absent, o.Parts...).HeadroomMW; got != 15 {
+		t.Errorf("the three regions that are present have 15 MW of headroom, not %g", got)
 	}
 }
 

@@ -1,0 +1,176 @@
+package interior
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// leastLiveMW is the least power that makes a piece live. It is far above the watts by which a balance may give way.
+const leastLiveMW = 1e-3
+
+// A Status says which of a region's buses are dead, and how many of its branches N-1 watched. It follows
+// from what the region signs, so witnesses and auditors work it out just as the region does.
+type Status struct {
+	StandIn  *model.StandIn  // valid, with a network
+	Boundary *model.Boundary // valid, and for that stand-in
+	Outputs  *model.Outputs  // of which only the quantities count
+	GenBuses []int           // the bus of each of the outputs' generators
+}
+
+// Publish writes the status into the outputs, and gives dead buses the prices that they borrow. offered is as for Dead.
+func (s Status) Publish(offered []int) {
+	o := s.Outputs
+	o.Dead, o.Watched = s.Dead(offered), s.Watched()
+	for i, p := range o.Prices {
+		if d, _ := o.DeadBus(p.Bus); d.PricedAs != 0 {
+			o.Prices[i].LMP, _ = o.Price(d.PricedAs)
+		}
+	}
+}
+
+// Watched counts the region's lines in service, and the closed ties that start in it, to which it gives an emergency rating.
+func (s Status) Watched() (count int) {
+	f, b := s.StandIn.Frozen, s.Boundary
+	if !f.Wiring.Screened || b.Contingencies.Unguarded {
+		return 0
+	}
+	for _, rating := range f.Ratings {
+		if rating.EmergencyMW > 0 {
+			count++
+		}
+	}
+	for i := range b.Ties {
+		_, startsHere := model.OwnEnd(b.Buses, &b.Ties[i])
+		if startsHere && s.closed(i) && b.Ratings.Ties[i].EmergencyMW > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// closed reports whether a tie is in service at both ends. Only then has it a place in an island, which both ends check.
+func (s Status) closed(tie int) bool { return s.Boundary.Islands.At(tie) != model.IslandTie{} }
+
+// Dead lists the buses of each piece that has no closed tie, and in which no power is made or taken.
+//
+// A dead bus borrows the price of the nearest live bus, unless the market gives its piece a price. It does if
+// the piece has a shortage or a surplus, or one of the buses in offered, where a generator could have run.
+// So a borrowed price moves no money, and leaves every output a best response.
+func (s Status) Dead(offered []int) (dead []model.DeadBus) {
+	f := s.StandIn.Frozen
+	g := newGraph(f.Wiring)
+	live, priced := map[int]bool{}, map[int]bool{} // by piece
+	for i := range s.Boundary.Ties {
+		if at, _ := model.OwnEnd(g.buses, &s.Boundary.Ties[i]); at >= 0 && s.closed(i) {
+			live[g.piece[at]] = true
+		}
+	}
+	for at, mw := range f.BusMW {
+		if math.Abs(mw-g.shiftMW[at]) >= leastLiveMW {
+			live[g.piece[at]] = true
+		}
+	}
+	for i, gen := range s.Outputs.Gens { // a generator that serves only its own bus injects nothing
+		piece := g.pieceOf(s.GenBuses[i])
+		live[piece] = live[piece] || math.Abs(gen.MW) >= leastLiveMW
+		priced[piece] = priced[piece] || gen.MW != 0
+	}
+	for _, v := range slices.Concat(s.Outputs.Shortages, s.Outputs.Surpluses) {
+		priced[g.pieceOf(v.Bus)] = true
+	}
+	for _, bus := range offered {
+		priced[g.pieceOf(bus)] = true
+	}
+	var nearest []int
+	for at, piece := range g.piece {
+		switch {
+		case live[piece]:
+		case priced[piece]:
+			dead = append(dead, model.DeadBus{Bus: g.buses[at]})
+		default:
+			if nearest == nil {
+				nearest = g.nearest(live)
+			}
+			dead = append(dead, model.DeadBus{Bus: g.buses[at], PricedAs: nearest[at]})
+		}
+	}
+	return dead
+}
+
+// openLines lists the ends of a region's lines that are out of service.
+func openLines(data *grid.Region) (open []model.Ends) {
+	for _, l := range data.Lines {
+		if !l.InService {
+			open = append(open, model.Ends{From: l.From, To: l.To})
+		}
+	}
+	return open
+}
+
+// A graph is a wiring in which each bus goes by its index.
+type graph struct {
+	buses   []int
+	piece   []int         // by bus, as the lines in service join them
+	shiftMW []float64     // by bus: what phase shifters seem to inject
+	lines   []sparse.Edge // in service or not
+}
+
+func newGraph(w *model.Wiring) *graph {
+	g := &graph{buses: w.Buses, shiftMW: make([]float64, len(w.Buses))}
+	for _, l := range w.Lines {
+		g.join(l.From, l.To, l.ShiftMW)
+	}
+	g.piece, _ = sparse.Pieces(g.lines, len(g.buses))
+	for _, l := range w.Open {
+		g.join(l.From, l.To, 0)
+	}
+	return g
+}
+
+// join ignores a line that leaves the region, which only a liar lists.
+func (g *graph) join(fromBus, toBus int, shiftMW float64) {
+	from, hasFrom := slices.BinarySearch(g.buses, fromBus)
+	to, hasTo := slices.BinarySearch(g.buses, toBus)
+	if hasFrom && hasTo {
+		g.lines = append(g.lines, sparse.Edge{From: from, To: to, Weight: 1})
+		g.shiftMW[from] -= shiftMW
+		g.shiftMW[to] += shiftMW
+	}
+}
+
+// pieceOf is -1 for a bus that the wiring lacks.
+func (g *graph) pieceOf(bus int) int {
+	if at, found := slices.BinarySearch(g.buses, bus); found {
+		return g.piece[at]
+	}
+	return -1
+}
+
+// nearest finds, for each bus, the bus of a live piece that is the fewest lines away, in service or not.
+// Of several it takes the lowest number. It gives 0 where no line leads to one.
+func (g *graph) nearest(live map[int]bool) []int {
+	adjacent := make([][]int, len(g.buses))
+	for _, l := range g.lines {
+		adjacent[l.From] = append(adjacent[l.From], l.To)
+		adjacent[l.To] = append(adjacent[l.To], l.From)
+	}
+	nearest := make([]int, len(g.buses))
+	var queue []int // by distance, and then by the live bus that each was reached from
+	for at, piece := range g.piece {
+		if live[piece] {
+			nearest[at], queue = g.buses[at], append(queue, at)
+		}
+	}
+	for ; len(queue) > 0; queue = queue[1:] {
+		for _, next := range adjacent[queue[0]] {
+			if nearest[next] == 0 {
+				nearest[next], queue = nearest[queue[0]], append(queue, next)
+			}
+		}
+	}
+	return nearest
+}
