@@ -36,12 +36,19 @@ func Files() (names []string) {
 // Parse reads one region's own files, given by name; one that is missing is nil.
 // Every row must be valid, and about that region's equipment.
 func Parse(files map[string][]byte, region *grid.Region) (*Schedule, error) {
-	return newSchedule(equipmentOf(region), func(f csvfile.Format, add func([]float64) error) error {
+	return newSchedule(equipmentOf(region), nil, given(files))
+}
+
+// A source passes each row of one of the files to add.
+type source func(f csvfile.Format, add func([]float64) error) error
+
+func given(files map[string][]byte) source {
+	return func(f csvfile.Format, add func([]float64) error) error {
 		if files[f.Name] == nil {
 			return nil
 		}
 		return f.Parse(f.Name, files[f.Name], add)
-	})
+	}
 }
 
 // Read reads whichever of the files are in a folder, for a whole case and some outside networks.
@@ -50,11 +57,11 @@ func Read(dir string, c *grid.Case, outside []int) (*Schedule, error) {
 	for _, id := range outside {
 		e.outside[id] = true
 	}
-	return newSchedule(e, func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) })
+	return newSchedule(e, nil, func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) })
 }
 
-func newSchedule(e *equipment, read func(f csvfile.Format, add func([]float64) error) error) (*Schedule, error) {
-	r := &reader{new(Schedule), e, map[curveKey]grid.Curve{}}
+func newSchedule(e *equipment, rows Rows, read source) (*Schedule, error) {
+	r := &reader{new(Schedule), e, map[curveKey]grid.Curve{}, rows}
 	for _, f := range formats {
 		if err := read(f.Naming(e.names), func(row []float64) error { return f.add(r, row) }); err != nil {
 			return nil, err
@@ -75,6 +82,7 @@ type reader struct {
 	*Schedule
 	*equipment
 	curves map[curveKey]grid.Curve // the points read so far
+	rows   Rows                    // nil unless they are wanted
 }
 
 type curveKey struct{ interval, gen int }

@@ -1,0 +1,44 @@
+package folder
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+// VaultKeyFile holds the key under which the replicas keep an agent's inputs. Rotations leave it alone.
+const VaultKeyFile = "vault.key"
+
+// VaultKey reads an agent's vault key. It never makes one, since a new key could not read the region's inputs.
+func (p *Party) VaultKey() (key vault.Key, err error) {
+	path := p.Path(VaultKeyFile)
+	if err := checkPrivate(path); err != nil {
+		return key, err
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return key, err
+	}
+	secret, err := hex.DecodeString(strings.TrimSpace(string(text)))
+	if err != nil || len(secret) != len(key) {
+		return key, fmt.Errorf("%s must hold %d hexadecimal digits: restore it from your backup", path, 2*len(key))
+	}
+	return vault.Key(secret), nil
+}
+
+// MakeVaultKey gives an agent's folder a vault key, unless it has one. It is only for a vault that is empty.
+func (p *Party) MakeVaultKey() error {
+	path := p.Path(VaultKeyFile)
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var key vault.Key
+	rand.Read(key[:])
+	return writeFile(path, []byte(hex.EncodeToString(key[:])+"\n"), private)
+}

@@ -1,0 +1,41 @@
+package schedule
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Rows are what files state for each interval, with nothing carried over from earlier ones.
+type Rows map[int]grid.Inputs
+
+// ParseRows is Parse for whoever keeps the rows themselves.
+func ParseRows(files map[string][]byte, region *grid.Region) (Rows, error) {
+	rows := Rows{}
+	if _, err := newSchedule(equipmentOf(region), rows, given(files)); err != nil {
+		return nil, err
+	}
+	for _, in := range rows {
+		slices.SortFunc(in.Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
+	}
+	return rows, nil
+}
+
+// Add adds a row to the schedule, and to the rows if those are kept.
+func (r *reader) Add(interval int, row grid.Inputs) {
+	r.Schedule.Add(interval, row)
+	if r.rows == nil {
+		return
+	}
+	in := r.rows[interval]
+	in.Loads = append(in.Loads, row.Loads...)
+	in.Offers = append(in.Offers, row.Offers...)
+	in.Curves = append(in.Curves, row.Curves...)
+	in.Ramps = append(in.Ramps, row.Ramps...)
+	in.Telemetry = append(in.Telemetry, row.Telemetry...)
+	in.Outages = append(in.Outages, row.Outages...)
+	in.Ratings = append(in.Ratings, row.Ratings...)
+	in.Interfaces = append(in.Interfaces, row.Interfaces...)
+	in.Interchange = append(in.Interchange, row.Interchange...)
+	r.rows[interval] = in
+}
