@@ -62,6 +62,7 @@ type Bids struct {
 type Bid struct {
 	LowMW, HighMW float64
 	Price, Rise   float64
+	Tilt          float64 // the part of Price that TieRise has added to a flat offer
 	// Twin is 0, or says how many places back there is an offer at the same bus. The two have
 	// the same shift factors, which are sent once.
 	Twin int
@@ -85,6 +86,7 @@ func (b *Bid) Code(c *wire.Coder) {
 	codeMostlyZero(c, &b.HighMW)
 	c.Float(&b.Price)
 	c.Float(&b.Rise)
+	codeMostlyZero(c, &b.Tilt)
 	wire.Uint(c, &b.Twin)
 	if b.Twin == 0 {
 		wire.Each(c, &b.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)

@@ -110,7 +110,8 @@ func Discloses(r *Report) bool { return r.Disclosure != nil }
 func (r *Report) Extends(earlier *Report) bool {
 	return startsWith(r.Monitored, earlier.Monitored, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
 		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
-			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise && a.Twin == b.Twin &&
+			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise &&
+				a.Tilt == b.Tilt && a.Twin == b.Twin &&
 				startsWith(a.ShiftFactors, b.ShiftFactors, same)
 		})
 }
@@ -181,7 +182,7 @@ func (r *Report) ValidateBids() error {
 	for k := range n {
 		b := r.Bids.At(k)
 		if len(b.ShiftFactors) != len(r.BaseMW) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
-			!dense.Within(MaxPrice, b.Price, b.Rise) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
+			!dense.Within(MaxPrice, b.Price, b.Rise, b.Tilt) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
 			return errors.New("a bid needs a sane size, shift factors and price, and the price must rise with the amount taken")
 		}
 	}

@@ -198,5 +198,8 @@ func (u *Unit) Offer(mw float64) float64 { return u.C1 + float64(u.Rise*mw) }
 // An offer that is flat, or nearly so, is tilted about its output nearest to zero.
 func (u *Unit) Bid(fromMW float64) model.Bid {
 	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
-	return model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Price: u.Offer(fromMW) + tilt*(fromMW-u.Clip(0)), Rise: u.Rise + tilt}
+	b := model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Rise: u.Rise + tilt}
+	b.Tilt = float64(tilt*(fromMW-u.Clip(0))) + 0 // which is never a negative zero
+	b.Price = u.Offer(fromMW) + b.Tilt
+	return b
 }

@@ -151,7 +151,7 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 func (b *barrier) takeIn(flowsMW []float64, gap float64, warm []float64) {
 	m := b.problem
 	for j := len(m.Roots); j < len(m.Rows); j++ {
-		r, g := &m.Rows[j], b.groupOf(j)
+		r, g := &m.Rows[j], groupOf(b.problem, j)
 		l, side := limit{row: j, side: 1, highMW: r.HighMW, priceCap: r.Ceiling, home: r.Input}, 0
 		if r.Sum == nil && flowsMW[j] < (r.LowMW+r.HighMW)/2 {
 			l.side, l.highMW, side = -1, -r.LowMW, 1
@@ -350,7 +350,7 @@ func (a *auction) restart(limit int64) bool {
 	clear(p.Multipliers)
 	clear(p.FineMultipliers)
 	for n, l := range b.limits {
-		switch g, price := a.groupOf(l.row), b.price[l.pair]; {
+		switch g, price := groupOf(a.problem, l.row), b.price[l.pair]; {
 		case g < 0 && b.mw[l.over] > b.price[l.over]:
 			p.Multipliers[l.row] = l.side * a.problem.Rows[l.row].Ceiling
 		case price > b.mw[l.pair] || n < len(a.problem.Roots):

@@ -47,7 +47,7 @@ func (a *auction) begin(rows []int, kept *keptFactor) {
 }
 
 func (a *auction) addRows(rows []int) {
-	for i, factors := range a.factorsOf(rows) {
+	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
 		a.addRow(rows[i], math.Copysign(1, a.point.Multipliers[rows[i]]), factors)
 	}
 }
@@ -84,7 +84,7 @@ func (a *auction) adopt(kept *keptFactor, marginal []*offer) {
 func (a *auction) addRow(j int, side float64, factors []float64) *activeRow {
 	r := &a.problem.Rows[j]
 	a.isActive[j], a.last, a.hint = true, nil, nil
-	g, key := a.groupOf(j), noKey
+	g, key := groupOf(a.problem, j), noKey
 	if g >= 0 {
 		key = a.keys[g]
 	}

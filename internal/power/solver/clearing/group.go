@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -15,8 +16,8 @@ import (
 const noKey = -1
 
 // groupOf returns the group of row j, or -1.
-func (a *auction) groupOf(j int) int {
-	if s := a.problem.Rows[j].Sum; s != nil {
+func groupOf(m *market.Problem, j int) int {
+	if s := m.Rows[j].Sum; s != nil {
 		return s.Overload
 	}
 	return -1
@@ -134,19 +135,19 @@ func (a *auction) rekey(g, key int, riseMW float64) {
 	}
 	a.setKey(g, key)
 	a.problem.OverMW(a.point.TakenMW)[g] += riseMW
-	for i, factors := range a.factorsOf(rows) {
+	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
 		a.activate(rows[i], 1, factors)
 		a.active[len(a.active)-1].flowMW = flowsMW[i]
 	}
 }
 
-// factorsOf returns the shift factors of some rows, each less those of its key.
-func (a *auction) factorsOf(rows []int) [][]float64 {
-	factors := a.factors.of(a.problem, rows)
+// lessKeys returns the shift factors of some rows, each less those of its group's key.
+func (s *ShiftFactors) lessKeys(m *market.Problem, rows, keys []int) [][]float64 {
+	factors := s.of(m, rows)
 	for i, j := range rows {
-		if g := a.groupOf(j); g >= 0 && a.keys[g] != noKey {
+		if g := groupOf(m, j); g >= 0 && keys[g] != noKey {
 			factors[i] = slices.Clone(factors[i])
-			dense.AddScaled(factors[i], -1, a.factors.of(a.problem, a.keys[g:g+1])[0])
+			dense.AddScaled(factors[i], -1, s.of(m, keys[g:g+1])[0])
 		}
 	}
 	return factors

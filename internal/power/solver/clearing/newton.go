@@ -80,7 +80,7 @@ func (a *auction) admit() bool {
 		if r := &a.problem.Rows[j]; !a.isActive[j] && !math.IsInf(r.HighMW, 1) {
 			row := dualRow{lowMW: r.LowMW, highMW: r.HighMW, flowMW: flowsMW[j], multiplier: a.point.Multipliers[j]}
 			mw, side := row.wish()
-			if g := a.groupOf(j); g >= 0 && a.keys[g] == j {
+			if g := groupOf(a.problem, j); g >= 0 && a.keys[g] == j {
 				mw = -a.problem.OverMW(a.point.TakenMW)[g]
 			}
 			if mw > a.admitMW || j < len(a.problem.Roots) && mw > check.ExactMW/20 {
@@ -95,7 +95,7 @@ func (a *auction) admit() bool {
 	slices.SortStableFunc(list, func(a, b candidate) int { return cmp.Compare(b.severity, a.severity) })
 	seen := map[int]bool{} // a line's pairs are much alike, and the worst mostly mends the rest
 	list = slices.DeleteFunc(list, func(c candidate) bool {
-		g := a.groupOf(c.index)
+		g := groupOf(a.problem, c.index)
 		defer func() { seen[g] = g >= 0 }()
 		return seen[g]
 	})
@@ -103,11 +103,11 @@ func (a *auction) admit() bool {
 	rows := make([]int, len(list))
 	for i, c := range list {
 		rows[i] = c.index
-		if g := a.groupOf(c.index); g >= 0 && a.keys[g] == c.index {
+		if g := groupOf(a.problem, c.index); g >= 0 && a.keys[g] == c.index {
 			a.rekey(g, noKey, -a.problem.OverMW(a.point.TakenMW)[g])
 		}
 	}
-	for i, factors := range a.factorsOf(rows) {
+	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
 		a.activate(rows[i], list[i].side, factors)
 	}
 	return len(list) > 0

@@ -99,7 +99,7 @@ func (a *auction) startingRows() []int {
 	a.findKeys()
 	var start []int
 	for j, multiplier := range a.point.Multipliers {
-		switch g := a.groupOf(j); {
+		switch g := groupOf(a.problem, j); {
 		case multiplier == 0 || math.Abs(multiplier) == m.Rows[j].Ceiling || g >= 0 && a.keys[g] == j:
 		case len(start) < model.MaxWorkingSet || g >= 0 && a.keys[g] != noKey:
 			start = append(start, j)

@@ -95,8 +95,11 @@ func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update 
 			}
 		}
 	}
-	if signals.Closing && m.AnyReport(model.HasBids) && !model.InFormat1(m.In) {
-		return WithTakeBack(m, p, TakeBack(m, p, s), u)
+	if signals.Closing && m.AnyReport(model.HasBids) {
+		// Without the take-back the update cannot be issued: see check.Measure.
+		if d, ok := TakeBack(m, p, s); ok {
+			return AddTakeBack(m, p, d, u)
+		}
 	}
 	return u
 }

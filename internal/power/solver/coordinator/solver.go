@@ -80,7 +80,7 @@ func (s *Solver) market(in []model.Input) (*market.Problem, error) {
 		s.network, s.factors = n, clearing.NewShiftFactors()
 	}
 	m := market.On(s.network, in, s.Penalties)
-	m.Meter, m.Screened = s.gauge(), s.Contingencies.On()
+	m.Meter = s.gauge()
 	m.Meter.Add(numbers(m), market.ReportNumberNs)
 	return m, nil
 }

@@ -34,7 +34,7 @@ func sameTakeBack(own, u *model.Update) bool {
 		if (a.Back == nil) != (b.Back == nil) {
 			return false
 		}
-		if a.Back != nil && !(dense.Within(shortShare, a.Back.Share-b.Back.Share) && slices.EqualFunc(a.Back.Prices, b.Back.Prices, same) &&
+		if a.Back != nil && !(slices.EqualFunc(a.Back.Prices, b.Back.Prices, same) &&
 			slices.EqualFunc(a.Sums, b.Sums, func(x, y model.PricedSum) bool { return y.Back != nil && same(x.Back.Shadow, y.Back.Shadow) })) {
 			return false
 		}
@@ -88,8 +88,12 @@ func (w *whole) withTakeBack(u *model.Update, multipliers map[market.RowKey]floa
 			return u
 		}
 	}
-	back := clearing.WithTakeBack(m, p, clearing.TakeBack(m, p, clearing.NewShiftFactors()), u)
-	for i := 0; back != u && i < len(in); i++ {
+	d, ok := clearing.TakeBack(m, p, clearing.NewShiftFactors())
+	if !ok {
+		return u
+	}
+	back := clearing.AddTakeBack(m, p, d, u)
+	for i := range in {
 		if s := &back.Slices[i]; s.Schedule != nil {
 			byBid := s.BackMW
 			s.BackMW = dense.Copy(make([]float64, len(s.Schedule.OutputMW)))

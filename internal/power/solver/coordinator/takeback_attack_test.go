@@ -42,20 +42,19 @@ func TestLeaderCannotDecideACloseCallByWayOfTheTakeBackOfItsCentralSolve(t *test
 		if u.Slices[0].Schedule == nil {
 			return
 		}
-		const by, share = 30, 1e-9
+		const by = 30
 		lie := resend(t, u)
-		t.Logf("the honest share is %g", u.Slices[0].Back.TakenShare())
 		for i := range lie.Slices {
 			s := &lie.Slices[i]
 			zeros := func(like []float64) []float64 { return slices.Repeat([]float64{0}, len(like)) }
 			if s.Back == nil {
-				s.Back = &model.TakeBack{Share: share, Angles: zeros(s.Angles), Prices: zeros(s.Prices), FineAngles: zeros(s.FineAngles), FinePrices: zeros(s.FinePrices), TieShadows: zeros(s.TieShadows)}
+				s.Back = &model.TakeBack{Angles: zeros(s.Angles), Prices: zeros(s.Prices), FineAngles: zeros(s.FineAngles), FinePrices: zeros(s.FinePrices), TieShadows: zeros(s.TieShadows)}
 				s.BackMW = zeros(s.Schedule.OutputMW)
 			}
 			moved := map[int]float64{1: by, 2: -by}
 			for k := range s.Sums {
 				if s.Sums[k].Back == nil {
-					s.Sums[k].Back = &model.SumBack{Share: share, PartsMW: make([]float64, len(s.Sums[k].Parts))}
+					s.Sums[k].Back = &model.SumBack{PartsMW: make([]float64, len(s.Sums[k].Parts))}
 				}
 				s.Sums[k].Back.Shadow += moved[s.Sums[k].Group]
 			}
@@ -119,11 +118,11 @@ func TestOneAgentCannotLeaveTheWattsInEveryIsland(t *testing.T) {
 		return g
 	}
 	g := play(100)
-	if share := g.results[1].Boundary.Back.TakenShare(); share < 0.99 {
-		t.Errorf("region 1 takes back a share of %.4f, and publishes %.9f MW for a load of 100", share, g.results[1].Outputs.Gens[0].MW)
+	if mw := g.results[1].Outputs.Gens[0].MW; math.Abs(mw-100) > 1e-10 {
+		t.Errorf("region 1 publishes %.9f MW for a load of 100", mw)
 	}
 	g = play(110)
-	t.Logf("the next price is $%.2f; the central solve was needed: %t", g.results[2].Outputs.Prices[0].LMP, g.fellBack)
+	wantTheCheapPrice(t, []*model.Outputs{&g.results[2].Outputs}, 2)
 }
 
 // A region's stand-in leaves a line 90 MW more than its note does, and a rest makes up for that in this dispatch alone.

@@ -41,7 +41,8 @@ func takingBack(alter func(m *market.Problem, p, d *market.Point)) ploy {
 			return
 		}
 		p := clearing.Solve(m, g.leader.last, g.leader.factors)
-		if u, d := clearing.Update(m, p), clearing.TakeBack(m, p, g.leader.factors); d != nil && u.Slices[0].Closing {
+		u := clearing.Update(m, p)
+		if d, ok := clearing.TakeBack(m, p, g.leader.factors); ok && u.Slices[0].Closing {
 			alter(m, p, d)
 			m.FlowBack(d)
 			m.Reprice(d)
@@ -52,7 +53,6 @@ func takingBack(alter func(m *market.Problem, p, d *market.Point)) ploy {
 
 func onlyAShare(share float64) ploy {
 	return takingBack(func(_ *market.Problem, _, d *market.Point) {
-		d.Share *= share
 		dense.AddScaled(d.TakenMW, share-1, dense.Copy(d.TakenMW))
 		dense.AddScaled(d.Multipliers, share-1, dense.Copy(d.Multipliers))
 	})
