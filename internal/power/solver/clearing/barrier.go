@@ -158,7 +158,8 @@ func (b *barrier) takeIn(flowsMW []float64, gap float64, warm []float64) {
 		}
 		roomMW := l.highMW - l.side*flowsMW[j]
 		if g >= 0 {
-			if l.over, l.priceCap = b.overOf[g], min(m.Overloads[g].Price, r.Ceiling); l.over > 0 {
+			l.over, l.priceCap = b.overOf[g], min(m.Overloads[g].Price, r.Ceiling)
+			if l.over > 0 {
 				roomMW += b.mw[l.over]
 			}
 		}
@@ -175,7 +176,8 @@ func (b *barrier) takeIn(flowsMW []float64, gap float64, warm []float64) {
 		if r.Sum != nil {
 			rows = r.Sum.Rows
 		}
-		if l.home = m.Rows[rows[0]].Input; g >= 0 {
+		l.home = m.Rows[rows[0]].Input
+		if g >= 0 {
 			b.overOf[g] = l.over
 		}
 		for k, row := range rows {
@@ -222,7 +224,8 @@ func (b *barrier) course(change []float64) *course {
 	multipliers := x[2*len(m.Island):]
 	for n, l := range b.limits {
 		mw := b.misfit[l.pair] + l.side*flowsMW[l.row] + change[l.pair]/b.price[l.pair] - (change[l.over]+b.mw[l.over]*b.misfit[l.over])/b.price[l.over]
-		if c.price[l.over] = -b.misfit[l.over]; n < len(m.Roots) {
+		c.price[l.over] = -b.misfit[l.over]
+		if n < len(m.Roots) {
 			x[2*m.Roots[n]] = -mw
 		} else {
 			multipliers[n] = mw
@@ -280,7 +283,8 @@ func (b *barrier) measure(gap float64, warm []float64) {
 	b.eachOffersPrice(func(_ int, l *limit) float64 { return l.floor + b.price[l.pair] }, func(k int, price float64) {
 		own := &b.bids[k]
 		stiffness := own.rise + 1/steepest
-		if own.misfit = own.price + own.rise*own.takenMW - price; k < bounded {
+		own.misfit = own.price + own.rise*own.takenMW - price
+		if k < bounded {
 			own.misfit, stiffness = own.misfit-b.price[2*k]+b.price[2*k+1], stiffness+b.price[2*k]/b.mw[2*k]+b.price[2*k+1]/b.mw[2*k+1]
 		}
 		b.offers[k].slope = 1 / stiffness
@@ -322,7 +326,8 @@ func (b *barrier) run(warm []float64, limit int64) bool {
 				change[pair] += max(min(max(product, aim/spread), aim*spread)-product, -aim*spread)
 			}
 			next := b.course(change)
-			if m.Work += courseWork; !(next.mwShare+next.priceShare > c.mwShare+c.priceShare) {
+			m.Work += courseWork
+			if !(next.mwShare+next.priceShare > c.mwShare+c.priceShare) {
 				break
 			}
 			c = next

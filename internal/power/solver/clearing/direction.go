@@ -73,7 +73,8 @@ func (a *auction) shift(direction []float64, length float64, blocker int) {
 			after = sparse.Wide{Coarse: stop}
 		}
 		a.point.SetMultiplier(r.index, after)
-		if r.multiplier = after.Coarse; r.key != noKey {
+		r.multiplier = after.Coarse
+		if r.key != noKey {
 			a.point.SetMultiplier(r.key, a.point.Multiplier(r.key).Plus(before.Minus(after)))
 		}
 	}

@@ -264,7 +264,8 @@ func (b *barrier) layOut(f *front, place []int32) {
 		f.unknowns = append(f.unknowns, first+p.limit)
 	}
 	f.paired = f.singles + 2*len(f.removed)
-	if f.ends = f.paired; last {
+	f.ends = f.paired
+	if last {
 		f.ends = len(f.unknowns)
 	}
 	for at, unknown := range f.unknowns {
@@ -389,7 +390,8 @@ func (b *barrier) respond(i int) {
 			continue
 		}
 		column, skipped := cells[len(slopes)*p.stride:], p.buses+lines-len(v)
-		if slopes = append(slopes, p.offers[k].slope); skipped < p.buses {
+		slopes = append(slopes, p.offers[k].slope)
+		if skipped < p.buses {
 			copy(column[skipped:p.buses], v)
 		}
 		for _, u := range p.uses {

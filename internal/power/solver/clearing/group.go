@@ -51,7 +51,8 @@ func (a *auction) dearest(g int) int {
 }
 
 func (a *auction) setKey(g, key int) {
-	if a.keys[g] = key; key != noKey {
+	a.keys[g] = key
+	if key != noKey {
 		a.point.SetMultiplier(key, a.point.Multiplier(key).Plus(a.problem.Spare(a.point, g)))
 	}
 }
@@ -128,7 +129,8 @@ func (a *auction) rekey(g, key int, riseMW float64) {
 	var flowsMW []float64
 	for i := len(a.active) - 1; i >= 0; i-- {
 		if r := a.active[i]; r.group == g {
-			if a.deactivate(i); r.index != key {
+			a.deactivate(i)
+			if r.index != key {
 				rows, flowsMW = append(rows, r.index), append(flowsMW, r.flowMW-riseMW)
 			}
 		}

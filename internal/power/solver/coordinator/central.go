@@ -93,7 +93,7 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 		if !check.Fits(disclosed, u) {
 			return nil, &model.Failure{Cause: "the central solve's prices or angles are out of range"}
 		}
-		if back := w.withTakeBack(u, multipliers); back != u && check.Fits(disclosed, back) && optimal(disclosed, w.copies, back, check.IssuedTolerance) == nil {
+		if back := w.takeBack(disclosed, u, multipliers); back != nil {
 			return back, nil
 		}
 		err = optimal(disclosed, w.copies, u, check.IssuedTolerance)

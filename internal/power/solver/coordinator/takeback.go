@@ -5,49 +5,62 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
-const (
-	// shortShare is how much less a leader may take back than a witness would.
-	shortShare = 1e-3
-	// nearlyFullMW is how near to full a limit must be for a central solve's take-back to mind it.
-	nearlyFullMW = 0.01
-)
+// The equations of a take-back leave open how much is taken back, and how twins share a shadow price. So a witness
+// works it out again. It allows the leader's to differ by a share of its size. That is wider after a central solve,
+// since processors may not even start from the same optimum.
+const roundBackShare, centralBackShare = 1e-6, 1e-3
 
 // choosesItsTakeBack reports whether a round that may be the last has another take-back than follows from its point.
 func (s *Solver) choosesItsTakeBack(m *market.Problem, p *market.Point, u *model.Update) bool {
-	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameTakeBack(s.factors.Update(m, p), u)
+	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameTakeBack(s.factors.Update(m, p), u, roundBackShare)
 }
 
-// sameTakeBack compares the take-backs of two updates that price the same sums. The equations of a take-back
-// leave open the price of an island that has none, and how twins share a shadow price. So a witness works it out again.
-func sameTakeBack(own, u *model.Update) bool {
-	const price, mostMW = 1e-6, 1e-6
-	same := func(a, b float64) bool { return dense.Within(price+shortShare*math.Abs(a), a-b) }
-	apartMW, movedMW := 0.0, 0.0
+// sameTakeBack compares the take-backs of two updates that fit one market, and price the same sums.
+func sameTakeBack(own, u *model.Update, share float64) bool {
+	const ordinaryMW = 1e-3 // a smaller take-back counts as this much
+	samePrice := func(a, b float64) bool { return dense.Within(model.LastDecimal+share*math.Abs(a), a-b) }
+	sameShadow := func(a, b model.PricedSum) bool { return b.Back != nil && samePrice(a.Back.Shadow, b.Back.Shadow) }
+	apartMW, movedMW := 0.0, ordinaryMW
 	for i := range own.Slices {
 		a, b := &own.Slices[i], &u.Slices[i]
 		if (a.Back == nil) != (b.Back == nil) {
 			return false
 		}
-		if a.Back != nil && !(slices.EqualFunc(a.Back.Prices, b.Back.Prices, same) &&
-			slices.EqualFunc(a.Sums, b.Sums, func(x, y model.PricedSum) bool { return y.Back != nil && same(x.Back.Shadow, y.Back.Shadow) })) {
+		if a.Back == nil {
+			continue
+		}
+		if !slices.EqualFunc(a.Back.Prices, b.Back.Prices, samePrice) || !slices.EqualFunc(a.Sums, b.Sums, sameShadow) {
 			return false
 		}
 		for k, mw := range a.BackMW {
 			apartMW, movedMW = apartMW+math.Abs(mw-b.BackMW[k]), movedMW+math.Abs(mw)
 		}
 	}
-	return apartMW <= mostMW+shortShare*movedMW
+	return apartMW <= share*movedMW
 }
 
-// withTakeBack gives a schedule its take-back, if one can be found. It restates the optimum as a market of the units
-// that are near the margin and the limits that are nearly full, so that the take-back is an ordinary round's.
-func (w *whole) withTakeBack(u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
+// takeBack returns a schedule with its take-back, or nil if it finds none that every region would accept. Only where
+// capacitors magnify the watts into kilowatts does it need the second try, which minds far more limits.
+func (w *whole) takeBack(disclosed *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
+	for _, nearlyFullMW := range []float64{0.01, 10 * model.MostBackMW} {
+		back := w.withTakeBack(u, multipliers, nearlyFullMW)
+		if back == nil || check.Fits(disclosed, back) && optimal(disclosed, w.copies, back, check.IssuedTolerance) == nil {
+			return back
+		}
+	}
+	return nil
+}
+
+// withTakeBack restates the optimum as a market of the units that are near the margin and the limits that are nearly
+// full, so that its take-back is an ordinary round's. It returns nil if that takes too much work.
+func (w *whole) withTakeBack(u *model.Update, multipliers map[market.RowKey]float64, nearlyFullMW float64) *model.Update {
 	sums, watched := slices.Clone(w.pairs), map[int]bool{}
 	for _, p := range w.screened {
 		if !w.held[heldName(p)] {
@@ -79,18 +92,18 @@ func (w *whole) withTakeBack(u *model.Update, multipliers map[market.RowKey]floa
 	})
 	m, err := w.solver.market(in)
 	if err != nil {
-		return u
+		return nil
 	}
 	m.AddSums(sums)
 	p := answeredPoint(m, u)
 	for i, pricing := range m.Pricing(p) {
 		if !slices.EqualFunc(pricing.Sums, u.Slices[i].Sums, func(a, b model.PricedSum) bool { return a.Sum.Equal(&b.Sum) }) {
-			return u
+			return nil
 		}
 	}
 	d, ok := clearing.TakeBack(m, p, clearing.NewShiftFactors())
 	if !ok {
-		return u
+		return nil
 	}
 	back := clearing.AddTakeBack(m, p, d, u)
 	for i := range in {

@@ -54,7 +54,8 @@ func (priced pricedTwins) around(l fullLimit) (tighter, capped, looser, level in
 	for _, other := range priced {
 		switch {
 		case other.tighterTwinOf(l, leastTwinsApartMW):
-			if tighter++; other.atCap {
+			tighter++
+			if other.atCap {
 				capped++
 			}
 		case l.tighterTwinOf(other, leastTwinsApartMW):

@@ -114,7 +114,8 @@ func sameSolve(a, b *model.Update) bool {
 	ourNames, ours := splitFigures(a)
 	theirNames, theirs := splitFigures(b)
 	return bytes.Equal(ourNames, theirNames) && slices.EqualFunc(ours, theirs, samePrice) &&
-		slices.EqualFunc(a.Slices, b.Slices, sameSchedule) && apartMW(a, b) <= mostApartMW && sameTakeBack(a, b)
+		slices.EqualFunc(a.Slices, b.Slices, sameSchedule) && apartMW(a, b) <= mostApartMW &&
+		sameTakeBack(a, b, centralBackShare)
 }
 
 // mostApartMW bounds the differences in all the outputs of two central solves together. Those of thousands of
