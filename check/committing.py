@@ -31,7 +31,7 @@ def no_second_outcome(run):
         roster, n = run.pool.rosters[h["roster"]], h["interval"]
         voters = confirmed[name] | run.liars(n)
         replicas = len(voters & set(roster.replicas))
-        enough = replicas >= roster.majority and len(voters) - replicas >= roster.quorum or h["refuses"] and replicas == len(roster.replicas)
+        enough = replicas >= roster.majority and len(voters) - replicas >= roster.quorum
         yield not enough or h["update"] == run.outcomes[n]["digest"], f"another outcome can be shown as committed in interval {n}, ballot {ballot(h)}"
 
 
@@ -99,7 +99,7 @@ def saved_in_order(run):
     for e in run.of("saved", "refused"):
         if e["self"].startswith("agent"):
             shown = (f["outcome"] for f in notices[e["self"], e["digest"]] if f["start_us"] <= e["time_us"])
-            yield (any(valid(run.pool.committed, o, o["digest"], o["saved"])[0] for o in shown),
+            yield (any(valid(run.pool.committed, o, o["digest"])[0] for o in shown),
                    f"{e['self']} took interval {e['interval']} as committed without enough confirmations")
     yield bls.verify_all(run.pool.claims), "an agent took a false aggregate for a quorum's confirmation"
 

@@ -1,14 +1,17 @@
-"""A verifier of pools, dispatches, refusals, headers and proofs, written from docs/formats.md."""
+"""A verifier of pools, dispatches, refusals, notices, headers and proofs of format 3, written from docs/formats.md."""
 import base64
 import math
 import struct
 from decimal import Decimal
 from functools import cache
 from hashlib import sha256
+from typing import Any
 
 import ed25519
 
 raw = bytes.fromhex
+Json = dict[str, Any]
+TURNS_PER_KEYS = 15_000_000
 NONE = "00" * 32
 PRICES = {"shortage": "shortage_price", "surplus": "surplus_price", "overload": "line_price_cap"}
 COUNTS = "checked_contingencies", "skipped_contingencies", "singular_contingencies"
@@ -90,12 +93,14 @@ def encode_member(m):
 
 
 class Roster:
-    def __init__(self, version, settings, members):
-        self.version, self.settings, self.members = version, settings, members
+    def __init__(self, version, settings, members, before=None, first_interval=0):
+        self.version, self.settings, self.members, self.first_interval = version, settings, members, first_interval
         self.regions = sorted(number(p) for p in members if p.startswith("agent"))
         self.replicas = [p for p in members if p.startswith("replica")]
         self.two_thirds, self.majority = 2 * len(self.regions) // 3 + 1, len(self.replicas) // 2 + 1
         self.quorum = settings.get("quorum") or self.two_thirds
+        self.replica_keys = {p: members[p]["keys"]["message"] for p in self.replicas}
+        self.first_turn = before.first_turn + TURNS_PER_KEYS * (self.replica_keys != before.replica_keys) if before else 0
 
     def keys(self, kind, regions):
         return tuple(self.members[f"agent-{r}"]["keys"][kind] for r in regions)
@@ -115,38 +120,41 @@ class Pool:
 
     def __init__(self, file):
         f = file["founding"]
+        need(f["format"] == 3, "the pool was not founded in format 3")
         name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member))
         now = self.founding = Roster(1, f["settings"], {m["party"]: m for m in f["members"]})
         self.rosters, self.claims = {name: now}, set()
         for a in file["amendments"]:
             need((a["version"], a["parent"]) == (now.version + 1, name), "an amendment does not follow the last")
             name = digest("amendment", uint(a["version"]), raw(name), uint(a.get("format", 0)), sized(a["reason"].encode()), listed(a.get("enrol", []), encode_member),
-                          listed(a.get("remove", [])), b"\1" + encode_settings(a["settings"]) if "settings" in a else b"\0")
+                          listed(a.get("remove", [])), uint(("settings" in a) + 2 * ("first_interval" in a)),
+                          encode_settings(a["settings"]) if "settings" in a else b"", uint(a["first_interval"]) if "first_interval" in a else b"")
             consents = {c["region"] for c in a["consents"] if now.signed(f"agent-{c['region']}", name, c["signature"])}
             need(len(consents) >= now.two_thirds, "an amendment lacks the consent of over two thirds")
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
-            now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])})
+            now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])},
+                                              now, a.get("first_interval", 0))
 
-    def committed(self, c, outcome, saved):
+    def committed(self, c, outcome):
         """Checks that enough voters have confirmed an outcome, all in one ballot."""
         voters, name = self.rosters[c["voters"]], confirmation(c["voters"], c["ballot"], outcome)
+        need(0 <= c["ballot"]["turn"] - voters.first_turn < TURNS_PER_KEYS, "its turn does not belong to its voters' keys")
         for r in c["receipts"]:
             need(voters.signed(f"replica-{r['replica']}", digest("receipt", raw(name)), r["signature"]), "a receipt is not genuine")
-        self.enough(voters, name, {r["replica"] for r in c["receipts"]}, c.get("confirmed"), not saved)
+        self.enough(voters, name, {r["replica"] for r in c["receipts"]}, c.get("confirmed"))
 
-    def enough(self, roster, message, replicas, aggregate, refuses):
-        """A quorum of agents and a majority of replicas; or, for a refusal, all the replicas."""
+    def enough(self, roster, message, replicas, aggregate):
+        """A quorum of agents and a majority of replicas."""
         need(len(replicas) >= roster.majority, "it lacks a majority of replicas")
-        if aggregate:
-            self.claims.add((roster.quorum_keys(aggregate["signers"]), message, aggregate["signature"]))
-        else:
-            need(refuses and len(replicas) == len(roster.replicas), "it lacks a quorum of agents")
+        need(aggregate, "it lacks a quorum of agents")
+        self.claims.add((roster.quorum_keys(aggregate["signers"]), message, aggregate["signature"]))
 
     def outcome(self, d):
         """Checks a dispatch, with or without its lists, or a refusal."""
         c = d["certificate"]
         roster = self.rosters[c["roster"]]
-        self.committed(c, d["digest"], d["kind"] == "dispatch")
+        self.committed(c, d["digest"])
+        need(d["interval"] >= roster.first_interval, "its roster was not yet in force")
         need(self.rosters[c["voters"]].version >= roster.version, "it is confirmed under an older roster")
         if d["kind"] == "refusal":
             return self.refusal(d)
@@ -161,7 +169,8 @@ class Pool:
             need([r["region"] for r in d["regions"]] == roster.regions, "its regions are not the roster's")
             costs = [float(r["cost"]) for r in d["regions"]]
             need(abs(float(d["cost"]) - sum(costs)) <= 5e-5 + 1e-12 * sum(map(abs, costs)), "its cost is not the regions' sum")
-            need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in COUNTS), "its counts of contingencies are not the regions' sums")
+            need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in (*COUNTS, "watched_branches")), "its counts are not the regions' sums")
+            need(d.get("unguarded", False) == any(r.get("unguarded") for r in d["regions"]), "it misstates whether a region is unguarded")
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
             market, penalty = roster.settings.get("market", {}), 0.0
             for v in d["violations"]:
@@ -176,6 +185,15 @@ class Pool:
         need(d["digest"] == digest("refusal", raw(c["roster"]), span, uint(d["in_force"]), raw(d["previous"]), sized(reason)),
              "its content does not give its digest")
         need(reason and d["in_force"] < d["first_interval"] <= d["interval"], "it has no reason, or a wrong range")
+
+    def notice(self, d: Json) -> None:
+        c = d["certificate"]
+        roster, span = self.rosters[c["roster"]], uint(d["first_interval"], d["interval"], d["in_force"])
+        need(d["digest"] == digest("notice", raw(c["roster"]), span, raw(d["previous"]), uint(c["turn"])), "its content does not give its digest")
+        need(d["in_force"] < d["first_interval"] <= d["interval"], "it has a wrong range")
+        need(0 <= c["turn"] - roster.first_turn < TURNS_PER_KEYS, "its turn does not belong to its roster's keys")
+        need([f"replica-{s['replica']}" for s in c["signatures"]] == roster.replicas, "it lacks some replica's signature")
+        need(all(roster.signed(f"replica-{s['replica']}", d["digest"], s["signature"]) for s in c["signatures"]), "a signature is not genuine")
 
     def header(self, h):
         """Returns the digest of a genuine header."""
@@ -228,12 +246,18 @@ def shadow_price(value):
     return signed_int(10**15) + signed_int(steps(value, 9)) if steps(value, 9) % 1000 else signed_int(steps(value, 6))
 
 
-def series(entries, key, field, differences=False):
+def amount(mw: float) -> bytes:
+    return signed_int(steps(mw, 6)) if round(mw, 6) == mw else signed_int(10**15) + doubles(mw)
+
+
+def series(entries, key, field, differences=False, exact=False):
     ids, values = [0] + [e[key] for e in entries], [0] + [e[field] for e in entries]
 
     def value(i):
         if field == "shadow_price":
             return shadow_price(values[i + 1])
+        if exact:
+            return amount(values[i + 1])
         return signed_int(steps(values[i + 1], 6) - steps(values[i], 6) * differences)
 
     return uint(len(entries)) + b"".join(uint(ids[i + 1] - ids[i]) + value(i) for i in range(len(entries)))
@@ -257,8 +281,9 @@ def listing(d, r):
     over, (checked, skipped, singular) = {limit(v): v["mw"] for v in overloads}, (r.get(k, 0) for k in COUNTS)
     counts = [2**31, singular, checked, skipped] if singular else [checked, skipped]
     need(len(over) == len(overloads) and over.keys() <= set(map(limit, constraints)), f"region {r['region']} has an overload that is not sealed")
-    if not constraints and not any(counts):
-        return b""
+    if r.get("unguarded"):
+        need(not any(counts), f"region {r['region']} is unguarded, and yet counts contingencies")
+        counts = [2**31 + 1]
     return listed(constraints, lambda c: uint(*limit(c)) + shadow_price(c["shadow_price"]) + signed_int(steps(over.pop(limit(c), 0), 6))) + uint(*counts)
 
 
@@ -269,8 +294,12 @@ def leaf(d, r, roster):
     for name, key, field in (("generators", "gen", "mw"), ("buses", "bus", "lmp"), ("constraints", "branch", "shadow_price")):
         own = [e for e in d[name] if e["region"] == region and not on_a_sum(e)]
         need(name == "constraints" or absent or [e[key] for e in own] == land.get(name, []), f"region {region}'s {name} are not its own")
-        need(name == "generators" or not absent or not own, f"region {region} is absent, but has prices")
-        lists[name] = series(own, key, field, name == "buses")
+        lists[name] = series(own, key, field, name == "buses", exact=name == "generators")
+    buses = {b["bus"]: b for b in d["buses"] if b["region"] == region}
+    dead = [b for b in buses.values() if b.get("status") == "dead"]
+    need(all(b.get("status") in ("dead", "held" if absent else None) for b in buses.values()), f"a price of region {region} has the wrong status")
+    need(all(b in dead and b["lmp"] == buses[b["priced_as"]]["lmp"] for b in buses.values() if "priced_as" in b),
+         f"a bus of region {region} does not have the price that it names")
     plain = [v for v in d["violations"] if v["region"] == region and not v.get("held") and not on_a_sum(v)]
     short, dumped, over = ([v for v in plain if v["kind"] == kind] for kind in PRICES)
     held = sorted(({"bus": v["bus"], "mw": v["mw"] if v["kind"] == "shortage" else -v["mw"]}
@@ -280,12 +309,15 @@ def leaf(d, r, roster):
     need(all(v["bus"] in land["buses"] for v in short + dumped + held) and all(v["branch"] in branches for v in over),
          f"region {region}'s violations are not its own")
     exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) for x in d["exchanges"] if x["region"] == region]
-    digests = (digest("outputs", lists["generators"], series(short, "bus", "mw"), series(dumped, "bus", "mw"),
+    digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
-               digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0))),
+               digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
+                      listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
+                      series(r.get("starts", []), "gen", "mw", exact=True)),
                digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r)),
                digest("exchanges", uint(len(exchanges)), *exchanges))
-    return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))
+    return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), raw(r.get("inputs_commitment", NONE)),
+                      *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))
 
 
 def merkle_root(entries):

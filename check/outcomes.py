@@ -15,7 +15,7 @@ RECOVERY_US = 12_000_000
 @check("documents", needs="reads")
 def genuine(run):
     """Every dispatch served is sealed by every region that it covers. Every outcome is confirmed, in one ballot, by a
-    quorum of agents and a majority of replicas; a refusal may have all replicas instead.
+    quorum of agents and a majority of replicas.
     """
     run.pool.claims.clear()
     for d in {json.dumps(d): d for d in run.dispatches + [d for _, d in run.served]}.values():

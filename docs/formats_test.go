@@ -48,12 +48,18 @@ func block(language string) *regexp.Regexp {
 
 func page() []byte { return must(os.ReadFile("formats.md")) }
 
+func indented(data []byte) []byte {
+	var out bytes.Buffer
+	must(0, json.Indent(&out, data, "", "  "))
+	return append(out.Bytes(), '\n')
+}
+
 func writeVectors() {
 	p := pooltest.New(4, 2)
 	outcomes := map[string]*signed.Outcome{"dispatch-1": p.Save()}
 	p.Rotate(pool.Agent(2))
 	outcomes["dispatch-2"], outcomes["refusal-4"] = p.Save(3), p.Refuse(2, "the pool was down")
-	outcomes["refusal-5"] = p.RefuseWithoutAgents("too few agents were up")
+	outcomes["refusal-5"] = p.Refuse(1, "too few agents were up")
 	sealed, acrossRosters := p.NextDispatch(), p.EquivocationAcrossRosters()
 	outcomes["dispatch-6"] = p.Commit(sealed)
 	proofs := map[string]*signed.Proof{
@@ -64,15 +70,18 @@ func writeVectors() {
 	p.SetMarket(pooltest.Market)
 	outcomes["dispatch-7"] = p.SaveScarce()
 	outcomes["dispatch-8"] = p.SaveSecure()
+	outcomes["dispatch-9"] = p.SaveWithStatuses(func(parts []dispatch.Part) { parts[2].Outputs.Gens[0].MW += 1e-9 })
+	write("vectors/notice-11.json", indented(must(document.WriteNotice(p.Pool, p.Notice(2)))))
 	for name, o := range outcomes {
-		var indented bytes.Buffer
-		must(0, json.Indent(&indented, must(document.WriteOutcome(p.Pool, o)), "", "  "))
-		write("vectors/"+name+".json", append(indented.Bytes(), '\n'))
+		write("vectors/"+name+".json", indented(must(document.WriteOutcome(p.Pool, o))))
 	}
 	for name, proof := range proofs {
 		write("vectors/"+name+".json", append(must(document.WriteProof(p.Pool, proof)), '\n'))
 	}
 	write("vectors/pool.json", p.Pool.Marshal())
+	const readme = "../examples/README.md"
+	fingerprint := []byte(p.Pool.Fingerprint().String())
+	write(readme, regexp.MustCompile("[0-9a-f]{64}").ReplaceAllLiteral(must(os.ReadFile(readme)), fingerprint))
 	write("formats.md", block("steps").ReplaceAllLiteral(page(), []byte("```steps\n"+steps()+"```")))
 }
 
@@ -130,10 +139,13 @@ func TestTheVectorsStillVerify(t *testing.T) {
 			t.Errorf("%s: %v\n%s", name, err, changed)
 		}
 	}
-	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6", "dispatch-7", "dispatch-8"} {
+	for _, name := range []string{"dispatch-1", "dispatch-2", "refusal-4", "refusal-5", "dispatch-6", "dispatch-7", "dispatch-8", "dispatch-9"} {
 		if _, err := document.ReadOutcome(p, vector(name)); err != nil {
 			t.Fatalf("%s: %v\n%s", name, err, changed)
 		}
+	}
+	if _, err := document.ReadNotice(p, vector("notice-11")); err != nil {
+		t.Errorf("the notice: %v\n%s", err, changed)
 	}
 	if want := steps(); string(block("steps").FindSubmatch(page())[1]) != want {
 		t.Errorf("the steps in formats.md should be\n%s%s", want, changed)
@@ -198,7 +210,7 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	if !bytes.Contains(must(os.ReadFile("../examples/README.md")), []byte(fingerprint.String())) {
 		t.Error("examples/README.md should give the fingerprint", fingerprint)
 	}
-	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6"), vector("dispatch-7"), vector("dispatch-8")} {
+	for _, dispatch := range [][]byte{vector("dispatch-1"), second, vector("dispatch-6"), vector("dispatch-7"), vector("dispatch-8"), vector("dispatch-9")} {
 		if out, err := run(poolFile, fingerprint, dispatch, ""); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
@@ -248,6 +260,11 @@ func TestThePythonExampleAgrees(t *testing.T) {
 		_, refused := document.ReadOutcome(must(pool.Parse(poolFile)), forged)
 		if out, err := run(poolFile, fingerprint, forged, ""); refused == nil || err == nil || !strings.Contains(out, "REJECTED") {
 			t.Errorf("with pairs and another %s %v, %s", marker, refused, out)
+		}
+	}
+	for _, marker := range []string{`"inputs_commitment": "`, `"status": "d`, `"status": "h`, `"priced_as": `, `"watched_branches": `, "\n  \"watched_branches\": "} {
+		if out, err := run(poolFile, fingerprint, flip(vector("dispatch-9"), marker), ""); err == nil || !strings.Contains(out, "REJECTED") {
+			t.Errorf("with statuses and another %s %s", marker, out)
 		}
 	}
 	for _, marker := range []string{`"seal":"`, `{"region":1,"signature":"`} {

@@ -112,7 +112,7 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 	}
 	c.expect(200, "/v1/dispatch", `"latest":2,"in_force":1,"state":"carried_over"`)
 	c.expect(404, "/v1/intervals/3", `"unknown"`)
-	c.expect(200, "/v1/market/regions?from=1", ",2,carried_over,1,1,\n")
+	c.expect(200, "/v1/market/regions?from=1", ",2,carried_over,1,1,,0,")
 	for _, path := range strings.Fields(`/v1/intervals/1 /v1/intervals/2 /v1/intervals?from=1 /v1/intervals/1/regions /v1/summaries
 		/v1/stream /v1/proofs /v1/pool /v1/amendments /v1/status /v1/openapi.yaml /metrics /readyz /livez`) {
 		c.get(path)
