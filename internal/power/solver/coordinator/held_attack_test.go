@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"errors"
+	"math"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/region"
+)
+
+// Region 2 is honest, and the honest dispatch overloads none of its lines. Replicas that all lie solve without its pairs. That
+// overloads so many that it is absurd, which is all that its auditors ask of the mark.
+func TestReplicasThatAllLieCannotMakeAnHonestRegionAbsurd(t *testing.T) {
+	const lines = 102
+	data := func(loadMW float64) []*grid.Region {
+		data := throughFlow(lines, 4, loadMW)
+		for i := range data[1].Lines {
+			data[1].Lines[i].EmergencyMW = 1 + 0.001*float64(i)
+		}
+		return data
+	}
+	p := newTestPool()
+	p.solve(t, data(10))
+	signed := p.standIns[2]
+	p.absent = map[int]bool{2: true}
+	honest := p.solve(t, data(900))
+	p.standIns[2] = forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)
+	iv, _ := p.play(data(900))
+	iv.in[1].StandIn, iv.boundaries[2].Contingencies = signed, contingency.Count{Unguarded: true}
+	if err := iv.checkOutages(iv.standIns); err == nil {
+		t.Errorf("the auditors pass %.0f MW of imports at $%.0f; the honest dispatch has %.0f MW at $%.0f",
+			iv.dispatch.MW[1], iv.dispatch.LMP[2], honest.dispatch.MW[1], honest.dispatch.LMP[2])
+	}
+}
+
+// The injection at a boundary bus moves no line's flow, so no check of a claim sees it. The held region's payment is worked out from it.
+func TestARegionCannotChooseWhatItsLoadPaysWhileItIsHeld(t *testing.T) {
+	data := throughFlow(2, 4, 10)
+	data[1].Buses[0].LoadMW = 50
+	p := newTestPool()
+	iv := p.solve(t, data)
+	claim, outline := *iv.regions[2].Claim(iv.final), data[1].Outline()
+	lie := resend(t, claim.StandIn)
+	lie.Screened = claim.StandIn.Screened
+	lie.Frozen.BusMW[0] += 1e5
+	claim.StandIn = lie
+	if interior.Open(lie) != nil || errors.Join(claim.StandIn.Validate(), claim.Consistent(&outline), claim.CheckBorder(iv.boundaries), claim.ExactBorder(1, iv.boundaries),
+		region.CheckFollows(claim, iv.inputs[iv.final-1][1].Report, &iv.updates[iv.final-1].Slices[1])) != nil {
+		return
+	}
+	p.absent, p.standIns[2] = map[int]bool{2: true}, claim.StandIn
+	held := p.solve(t, data)
+	o, err := interior.Priced(claim.StandIn, iv.results[2].Outputs, held.boundaries[2], nil)
+	if want := iv.results[2].Outputs.LoadPaymentPerH; err != nil || math.Abs(o.LoadPaymentPerH-want) > 1 {
+		t.Errorf("its load pays $%.0f/h, and honestly $%.0f/h: %v", o.LoadPaymentPerH, want, err)
+	}
+}
