@@ -100,8 +100,9 @@ func (b *Ballast) amendments(members int) message.Message {
 	return &message.Amendments{List: []*pool.Amendment{{Version: 1000, Enrol: slices.Repeat([]*pool.Member{member}, members)}}}
 }
 
-func (b *Ballast) standIn(lineLimits int) *model.StandIn {
-	return &model.StandIn{LineLimits: slices.Repeat([]model.Limit{{Terms: make([]model.Term, 1000)}}, lineLimits)}
+func (b *Ballast) standIn(lines int) *model.Frozen {
+	lines = min(lines, model.MaxEntries)
+	return &model.Frozen{Wiring: &model.Wiring{Lines: make([]grid.Branch, lines)}, LineRatings: make([]model.Rating, lines)}
 }
 
 func (b *Ballast) forReplica() []message.Message {
@@ -118,7 +119,7 @@ func (b *Ballast) forReplica() []message.Message {
 		batch(0), batch(1), batch(2), // the first is checked, and the others would wait behind it
 		round,
 		b.accusation(func(*signed.Round) signed.Objects { return signed.Objects{} }),
-		b.heaviest(mostSums, func(n int) message.Message { return &signed.Objects{StandIns: []*model.StandIn{b.standIn(n)}} }),
+		b.heaviest(mostSums, func(n int) message.Message { return &signed.Objects{StandIns: []*model.Frozen{b.standIn(n)}} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message { return &dispatch.Body{Parts: b.parts(n)} }),
 		b.heaviest(pool.MaxAgents, func(n int) message.Message {
 			return &message.Records{Outcomes: []*signed.Outcome{{Head: new(dispatch.Head), Parts: b.parts(n)}}}
@@ -143,7 +144,7 @@ func (b *Ballast) accusation(objects func(*signed.Round) signed.Objects) *signed
 func (b *Ballast) Confession() *signed.Proof {
 	return b.accusation(func(round *signed.Round) (m signed.Objects) {
 		for i := range round.Inputs {
-			s := model.EmptyStandIn(b.Roster.Region(i))
+			s := &model.EmptyStandIn(b.Roster.Region(i)).Frozen
 			round.Inputs[i] = signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)}
 			m.StandIns = append(m.StandIns, s)
 		}

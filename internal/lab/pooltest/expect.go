@@ -64,3 +64,6 @@ func Changed[T any, P wire.Pointer[T]](v P, change func(P)) P {
 	change(c)
 	return c
 }
+
+// ErrorOf drops the value that comes with an error.
+func ErrorOf[T any](_ T, err error) error { return err }

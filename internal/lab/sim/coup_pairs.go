@@ -104,7 +104,7 @@ func (j *junta) solve(prices grid.Penalties, in []model.Input) (*model.Update, e
 func (j *junta) grade(r *signed.Round) {
 	m, _ := j.w.wiretap.objects(r.Inputs[len(j.absent):])
 	for index := range j.absent {
-		m.StandIns = append(m.StandIns, j.standIn(index))
+		m.StandIns = append(m.StandIns, &j.standIn(index).Frozen)
 	}
 	j.briefs = must(figures.Grade(r.Draft, j.roster, coordinator.SolverUnder(j.roster.Settings.Market), j.closing.Skeleton, m))
 	for i := 0; i < len(j.briefs) && j.lie.Brief != nil; i++ {

@@ -210,7 +210,7 @@ func (a *adversary) sample(kind string) message.Message {
 		}
 		return offer(record)
 	case "StandIn":
-		return &signed.Objects{StandIns: []*model.StandIn{model.EmptyStandIn(1000 + int(a.count))}}
+		return &signed.Objects{StandIns: []*model.Frozen{&model.EmptyStandIn(1000 + int(a.count)).Frozen}}
 	}
 	heard := slices.DeleteFunc(slices.Clone(a.w.wiretap.recent[strings.Replace(kind, "Dispatch", "Round", 1)]), func(m message.Message) bool {
 		rep, ok := m.(*signed.Report)

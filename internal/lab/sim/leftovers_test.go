@@ -170,13 +170,13 @@ func TestReplicaCannotDoleOutHistory(t *testing.T) {
 // stocker is a leader that uses the minutes between two intervals, when nobody times it. Each of its
 // rounds names made-up stand-ins as if they were reports. The witnesses ask for those, and store them.
 var stocker = treachery("stocks the witnesses' dispatch stores between intervals", pool.ReplicaRole, func(t traitor) plot {
-	made, number := map[pool.Hash]*model.StandIn{}, uint64(0)
+	made, number := map[pool.Hash]*model.Frozen{}, uint64(0)
 	var tick func()
 	tick = func() {
 		if open := t.w.result.Intervals[t.w.referee.Committed()+1]; open == nil && t.w.referee.Committed() == 1 {
 			inputs := make(signed.Inputs, t.w.Regions)
 			for i := range inputs {
-				s := &model.StandIn{Equivalent: model.Equivalent{Region: len(made) + 1}, InjectionsMW: make([]float64, 8192)}
+				s := &model.Frozen{Equivalent: model.Equivalent{Region: len(made) + 1}, InjectionsMW: make([]float64, 8192)}
 				for bus := range s.InjectionsMW {
 					s.Equivalent.Buses = append(s.Equivalent.Buses, bus+1)
 				}
@@ -195,7 +195,7 @@ var stocker = treachery("stocks the witnesses' dispatch stores between intervals
 		if need, ok := p.Message.(*message.GetByDigest); ok && p.To == t.party {
 			for _, digest := range need.Digests {
 				if s := made[digest]; s != nil {
-					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Objects{StandIns: []*model.StandIn{s}}})
+					t.later(t.w.Latency, packet{From: t.party, To: p.From, Message: &signed.Objects{StandIns: []*model.Frozen{s}}})
 				}
 			}
 		}

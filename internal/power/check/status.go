@@ -14,7 +14,7 @@ import (
 // All that stays the region's word is whether an idle generator in a dead piece made an offer.
 func (c Claim) checkStatus(o *grid.Outline) error {
 	out := &c.Result.Outputs
-	if c.StandIn.Frozen == nil {
+	if c.StandIn.Wiring == nil {
 		return errors.New("its stand-in has no network")
 	}
 	status := interior.Status{StandIn: c.StandIn, Boundary: &c.Result.Boundary, Outputs: out, GenBuses: o.GenBuses}

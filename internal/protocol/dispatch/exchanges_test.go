@@ -37,7 +37,11 @@ func TestAReaderRejectsExchangesThatDoNotCancelAndPricesOfTheAbsent(t *testing.T
 		{"ascending by neighbour", func(parts []dispatch.Part) { parts[0].Exchanges = append(parts[0].Exchanges, parts[0].Exchanges[0]) }},
 		{"six decimals", func(parts []dispatch.Part) { parts[2].Exchanges, parts[3].Exchanges = with(4, 1e-7), with(3, -1e-7) }},
 		{"yet has prices", func(parts []dispatch.Part) { parts[2].Outputs.LoadPaymentPerH = 1 }},
-		{"yet has prices", func(parts []dispatch.Part) { parts[2].Outputs.Prices = []model.Price{{Bus: 3, LMP: 1}} }},
+		{"not its own", func(parts []dispatch.Part) { parts[2].Outputs.Prices = []model.Price{{Bus: 2, LMP: 1}} }},
+		{"not its own", func(parts []dispatch.Part) {
+			parts[2].Outputs.Prices, parts[2].Outputs.Constraints = []model.Price{{Bus: 3}}, []model.Constraint{{Branch: 1, Shadow: 1}}
+		}},
+		{"its generators earn", func(parts []dispatch.Part) { parts[2].Outputs.Prices = []model.Price{{Bus: 3, LMP: 1}} }},
 	} {
 		p := pooltest.New(4, 3)
 		p.Save()

@@ -5,7 +5,6 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -17,7 +16,7 @@ func TestAnAuditorFindsAHeldRegionThatLacksAGateway(t *testing.T) {
 		}
 	}).Pool.Current()
 	near := dispatch.Neighbourhood{1: {Leaf: dispatch.Leaf{Covered: 1}}, 2: {}, 4: {}}
-	pooltest.WantError(t, near.CheckHeld(r, new(dispatch.Head), 1, model.EmptyStandIn(1)), "region 2 is undispatched")
+	pooltest.WantError(t, near.CheckHeld(r, new(dispatch.Head), nil, 1, nil), "region 2 is undispatched")
 	pooltest.Expect(t, "the undispatched region itself", near.CheckGateways(r, 2), "")
 	near[2].Leaf.Covered = 1
 	pooltest.Expect(t, "both are held", near.CheckGateways(r, 1), "")

@@ -17,11 +17,11 @@ func TestLeaderCannotDisconnectARegionThatHasAStandIn(t *testing.T) {
 	parts := p.Latest().Parts
 	opens := func(last *dispatch.Head, region int, shown bool) error {
 		holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{region})
-		held := dispatch.Held{StandIn: *model.EmptyStandIn(region)}
+		held := dispatch.Held{StandIn: model.EmptyStandIn(region).Frozen}
 		if shown {
 			held.Before, held.Path = parts[region-1].Leaf(), dispatch.PartsTree(parts).Path(region-1)
 		}
-		return held.Opens(holding, &dispatch.Inclusion{Leaf: new(dispatch.Undispatched(region)).Leaf()})
+		return pooltest.ErrorOf(held.Open(holding, &dispatch.Inclusion{Leaf: new(dispatch.Undispatched(region)).Leaf()}))
 	}
 	for range 2 {
 		pooltest.WantError(t, opens(last, 2, false), "not held as it last signed")

@@ -165,7 +165,7 @@ func (l *Leaf) Code(c *wire.Coder) {
 }
 
 // StandInDigest names a stand-in in a dispatch.
-func StandInDigest(s *model.StandIn) pool.Hash { return pool.Digest("stand-in", s) }
+func StandInDigest(f *model.Frozen) pool.Hash { return pool.Digest("stand-in", f) }
 
 // A Path leads from a leaf to the root of a Merkle tree.
 type Path []merkle.Hash

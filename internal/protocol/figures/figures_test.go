@@ -30,7 +30,7 @@ func TestOnlyAReportThatContradictsItselfIsAProof(t *testing.T) {
 	proof := signed.ProveContradiction(rep, e)
 	proof.Lines = nil
 	pooltest.WantError(t, proof.Verify(p.Pool), "must hold the region's lines")
-	proof.Lines = &signed.Lines{Region: 2, List: model.Lines{{Branch: p.Regions[1].Lines[0].ID}}}
+	proof.Lines = &signed.Lines{Region: 2, Wiring: &model.Wiring{Lines: p.Regions[1].Lines[:1]}}
 	pooltest.WantError(t, proof.Verify(p.Pool), "not those that its equivalent names")
 
 	// Nor can it supply the fault, in the equivalent or in the report.
@@ -128,9 +128,12 @@ func TestAWitnessPassesNoDispatchThatAnAgentWouldDecline(t *testing.T) {
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Parts[1].Exchanges = nil }), "at region 2")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Inputs = 2 }), draft), "yet to come")
 	pooltest.WantError(t, check(result, func(d *dispatch.Draft) { d.Head.Absent = []int{2} }), "a result or a stand-in")
-	pooltest.WantError(t, check(func(res *signed.Result) { res.Boundary.RelaxationMW, res.StandIn.RelaxationMW = 1e-3, 1e-3 }, draft), "give way")
+	pooltest.WantError(t, check(func(res *signed.Result) { res.Boundary.RelaxationMW = 1e-3 }, draft), "give way")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Outputs.LoadMW++ }), draft), "less its load")
-	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Boundary.Angles[0] += 1e-8 }), draft), "out of balance")
+	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) {
+		res.Boundary.Angles[0] += 1e-8
+		res.StandIn.Angles = res.Boundary.Published().Angles
+	}), draft), "out of balance")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Boundary.Prices[0] += 1e-7 }), draft), "does not follow")
 	pooltest.WantError(t, check(inRegion2(func(res *signed.Result) { res.Boundary.Ratings.Ties[0].LimitMW = 1e-3 }), draft), "over its limit")
 }
@@ -163,17 +166,19 @@ func TestALeaderCannotMakeOldInputsLookNew(t *testing.T) {
 
 	last := p.SaveAltered(func(parts []dispatch.Part) { parts[1].Inputs = 0 })
 	c := p.Close()
-	held := dispatch.Held{StandIn: c.Answers.Reports[1].Result.StandIn}
+	result := c.Answers.Reports[1].Result
+	held := dispatch.Held{StandIn: result.StandIn.Frozen, Outputs: last.Parts[1].Outputs}
 	last.Parts[1].StandIn = dispatch.StandInDigest(&held.StandIn)
 	tree := dispatch.PartsTree(last.Parts)
 	last.Head.Parts, held.Before, held.Path = tree.Root(), last.Parts[1].Leaf(), tree.Path(1)
-	now := &dispatch.Inclusion{Leaf: new(last.Parts[1].Hold(&c.Answers.Reports[1].Result.Boundary)).Leaf()}
+	part := last.Parts[1].Hold(&result.Boundary).Priced(r, &result.StandIn, &result.Boundary)
+	now := &dispatch.Inclusion{Leaf: part.Leaf(), Boundary: result.Boundary}
 	holding, _ := dispatch.NewHolding(p.Pool, r, last.Head, []int{2})
-	if err := held.Opens(holding, now); err != nil {
+	if _, err := held.Open(holding, now); err != nil {
 		t.Fatal(err)
 	}
 	now.Leaf.Inputs = 1
-	pooltest.WantError(t, held.Opens(holding, now), "not held as it last signed")
+	pooltest.WantError(t, pooltest.ErrorOf(held.Open(holding, now)), "not held as it last signed")
 }
 
 func BenchmarkDraftCheck(b *testing.B) {

@@ -92,8 +92,8 @@ func TestTheDispatchStoreKeepsOnDiskWhatMayYetBeNeededAndNoMore(t *testing.T) {
 		}
 		return s
 	}
-	store := func(s *DispatchStore, mw float64) *signed.Outcome {
-		standIn := &model.StandIn{InjectionsMW: []float64{mw}}
+	store := func(s *DispatchStore, region int) *signed.Outcome {
+		standIn := &model.EmptyStandIn(region).Frozen
 		o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].StandIn = dispatch.StandInDigest(standIn) })
 		s.Put(&dispatch.Body{Head: *o.Head, Parts: o.Parts})
 		s.PutStandIn(o.Parts[0].StandIn, standIn)
@@ -122,7 +122,7 @@ func TestATopologyIsWrittenOnceAndOutlastsTheStandInThatBroughtIt(t *testing.T) 
 	for interval := uint64(1); interval <= 3; interval++ {
 		c, out := p.Close(), new(machine.Output)
 		rep := c.Answers.Reports[0]
-		rep.Result.StandIn.InjectionsMW[0] += float64(interval)
+		rep.Result.StandIn.Angles[0] += float64(interval)
 		rep.Sign(p.Secret(pool.Agent(1)))
 		rep, err := rep.Whole(p.Pool.Current(), c.Topologies[0])
 		if err != nil {
@@ -149,12 +149,14 @@ func TestWhatIsInTheDispatchStoreGetsAPeersChecks(t *testing.T) {
 	good := p.NextDispatch()
 	s, _ := LoadDispatchStore(nil)
 	s.Put(&dispatch.Body{Head: *good.Head, Parts: good.Parts})
-	s.PutStandIn(pool.Hash{1}, model.EmptyStandIn(1))
+	s.PutStandIn(pool.Hash{1}, &model.EmptyStandIn(1).Frozen)
 	if failures := s.Vet(p.Pool); failures != nil {
 		t.Fatal(failures)
 	}
 	good.Parts[0].Inputs++
-	s.PutStandIn(pool.Hash{2}, model.EmptyStandIn(0))
+	pooltest.WantError(t, s.PutStandIn(pool.Hash{2}, &model.EmptyStandIn(0).Frozen), "needs a number")
+	tooLarge := &pooltest.New(4, 12).Close().Answers.Reports[0].Result.StandIn.Frozen
+	pooltest.Expect(t, "another pool's stand-in", s.PutStandIn(pool.Hash{2}, tooLarge), "")
 	if failures := s.Vet(p.Pool); len(failures) != 2 || s.Dispatch(good.Digest()) != nil || s.StandIn(pool.Hash{2}) != nil || s.StandIn(pool.Hash{1}) == nil {
 		t.Errorf("of a false part and a malformed stand-in, it finds %v", failures)
 	}
@@ -175,7 +177,7 @@ func TestAStandInThatComesBackFromAPeerLeavesADiskThatCanBeRead(t *testing.T) {
 	s.StoreStandIns(p.SaveAltered(repeating).Parts, out)
 	s.Tidy(2, p.Save())
 	s.Tidy(3, p.SaveAltered(repeating))
-	s.PutStandIn(digest, &rep.Result.StandIn)
+	s.PutStandIn(digest, &rep.Result.StandIn.Frozen)
 	s.Tidy(4, p.SaveAltered(repeating))
 	s.StoreStandIns(p.Latest().Parts, out)
 	maps.DeleteFunc(out.Store, func(_ string, value []byte) bool { return value == nil })

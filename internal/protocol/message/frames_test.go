@@ -30,7 +30,7 @@ func TestAMessageIsHeldToTheRosterAndToItsOwnRegion(t *testing.T) {
 		"SlopeScale is beyond":                    &signed.Update{Slice: model.Slice{Signals: model.Signals{SlopeScale: 1e200}}},
 		"Case is -":                               &signed.Update{Slice: model.Slice{Pricing: model.Pricing{Sums: []model.PricedSum{{Sum: model.Sum{Case: -1 << 63}}}}}},
 		"Slopes[0] has 6 entries":                 &signed.Report{Region: 1, Values: model.Report{Slopes: [][]float64{make([]float64, 6)}}},
-		"Buses has 1 entries, and its bound is 0": &signed.Report{Region: 9, Result: &signed.Result{StandIn: model.StandIn{Equivalent: model.Equivalent{Region: 1, Buses: []int{1}}}}},
+		"Buses has 1 entries, and its bound is 0": &signed.Report{Region: 9, Result: &signed.Result{StandIn: model.StandIn{Frozen: model.Frozen{Equivalent: model.Equivalent{Region: 1, Buses: []int{1}}}}}},
 	} {
 		pooltest.Expect(t, want, bounds.Check(p.Pool, m), want)
 		pooltest.Expect(t, want+", on a link", message.PrecheckFrame(p.Pool, message.Encode(&message.GetByDigest{}), withRoster(m, p)), want)
@@ -113,7 +113,7 @@ func TestALongListIsSentInPartsThatFit(t *testing.T) {
 	for i := range 16 {
 		all.Reports = append(all.Reports, &signed.Report{Region: i, Values: model.Report{BaseMW: make([]float64, i%2*(2<<20)/8)}})
 	}
-	all.StandIns = []*model.StandIn{model.EmptyStandIn(1)}
+	all.StandIns = []*model.Frozen{&model.EmptyStandIn(1).Frozen}
 	var out machine.Output
 	out.Post(pool.Replica(2), &all)
 	var got signed.Objects

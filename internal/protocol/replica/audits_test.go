@@ -46,7 +46,7 @@ func TestAnAuditIsGivenTimeForTheListsOfTheAbsentRegionsNeighbours(t *testing.T)
 	held := b.absence.allHeld(d.Head.Absent)[0]
 	q := &dispatch.AuditRequest{Region: 3, Show: dispatch.Surroundings(roster, 3)}
 	needs := limits.TransferTime(message.Size(q.Answer(roster, 2, held, d.Inclusions())))
-	if given := d.AuditTime(roster, []*model.StandIn{&held.StandIn}, nil); needs < time.Second || given < needs-limits.Tick {
+	if given := d.AuditTime(roster, []*model.Frozen{&held.StandIn}, nil); needs < time.Second || given < needs-limits.Tick {
 		t.Errorf("the reply takes %v on a thin line, and is given %v", needs, given)
 	}
 }

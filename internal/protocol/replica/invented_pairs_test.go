@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -31,13 +32,13 @@ func TestProofWithInventedPairsTakesMemoryInProportionToItsSize(t *testing.T) {
 	rd := &signed.Round{Header: signed.Header{Roster: r.Hash, Interval: 1, Turn: 1, Round: 1, Leader: 1}, Update: update}
 	proof := &signed.Proof{Offence: signed.Miscomputation, Round: rd}
 	for i := range r.Agents {
-		s := model.EmptyStandIn(r.Region(i))
+		s := &model.EmptyStandIn(r.Region(i)).Frozen
 		if r.Region(i) == largest {
 			s = swollenStandIn(largest, &r.Agents[i].Territory, 0)
 			zeros := func(n int) []float64 { return make([]float64, n) }
-			buses := len(s.Equivalent.Buses)
-			update.Slices[i] = model.Slice{Prices: zeros(buses), Angles: zeros(buses), TieShadows: zeros(len(s.Equivalent.Ties)), LineShadows: zeros(len(s.LineLimits))}
-			update.Pairs = everyPairOf(largest, s.LineLimits)
+			buses, lines := len(s.Equivalent.Buses), must(interior.Open(s)).LineLimits
+			update.Slices[i] = model.Slice{Prices: zeros(buses), Angles: zeros(buses), TieShadows: zeros(len(s.Equivalent.Ties)), LineShadows: zeros(len(lines))}
+			update.Pairs = everyPairOf(largest, lines)
 		}
 		update.Slices[i].SlopeScale = 1
 		proof.Objects.StandIns, rd.Inputs = append(proof.Objects.StandIns, s), append(rd.Inputs, signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)})

@@ -69,8 +69,10 @@ func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 	if err != nil {
 		return err
 	}
+	if err := b.dispatchStore.PutStandIn(part.StandIn, &m.StandIn); err != nil {
+		return err
+	}
 	b.parts[region] = part
-	b.dispatchStore.PutStandIn(part.StandIn, &m.StandIn)
 	for _, absent := range head.Absent {
 		if o := opened[absent]; o != nil {
 			held := b.absence.nextPart(holding, absent, &o.Boundary)

@@ -51,7 +51,8 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	b.rejects(agent, with(b.run.Reports[0], func(rep *signed.Report) { rep.Incarnation++ }), "signature is not")
 	b.rejects(agent, with(b.run.Equivalents[0], func(e *signed.Equivalent) { e.Network.Region = 0 }), "its bound is 0")
 	b.rejects(agent, &signed.Equivalent{}, "needs a number")
-	b.rejects(peer2, &signed.Lines{Region: 1, List: model.Lines{{Branch: 2}, {Branch: 1}}}, "ascending order")
+	b.rejects(peer2, &signed.Lines{Region: 1, Wiring: &model.Wiring{Buses: []int{2, 1}}}, "ascending order")
+	b.rejects(peer2, &signed.Lines{Region: 1}, "lack their network")
 	forged := with(b.run.Reports[0], func(rep *signed.Report) { rep.Incarnation++ })
 	b.rejects(peer2, &signed.Objects{Reports: []*signed.Report{forged}}, "signature is not")
 	b.rejects(peer2, b.changed(rd, func(rd *signed.Round) { rd.Header.Leader = 2 }), "not its own to lead")
@@ -163,7 +164,7 @@ func TestTheLeaderCannotBeItsOwnWitness(t *testing.T) {
 func TestOnlyContentThatWasAskedForAndFitsItsHeadIsKept(t *testing.T) {
 	b := ready(t)
 	run := b.p.Open().Finish()
-	o, standIn := run.Save(), &run.Reports[0].Result.StandIn
+	o, standIn := run.Save(), &run.Reports[0].Result.StandIn.Frozen
 	content := &dispatch.Body{Head: *o.Head, Parts: o.Parts}
 	b.send(leader1, content, &signed.Objects{StandIns: append((&signed.Objects{}).StandIns, standIn)})
 	if b.send(peer2, o.Summary()); b.ledger.Last() != 0 || b.dispatchStore.StandIn(o.Parts[0].StandIn) != nil {

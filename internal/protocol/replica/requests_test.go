@@ -16,13 +16,13 @@ import (
 
 func TestWhatALeaderNamesAsAReportIsTakenOnlyAsOne(t *testing.T) {
 	b := ready(t)
-	standIn, next := model.EmptyStandIn(77), b.p.NextDispatch()
+	standIn, next := &model.EmptyStandIn(77).Frozen, b.p.NextDispatch()
 	named := []pool.Hash{dispatch.StandInDigest(standIn), next.Digest()}
 	b.send(leader1, b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs[0].Digest, rd.Inputs[1].Digest = named[0], named[1] }))
 	if need := sent[message.GetByDigest](b); need == nil || !slices.Equal(need.Digests, named) {
 		t.Fatalf("the witness asks for %v", need)
 	}
-	b.send(leader1, &signed.Objects{StandIns: []*model.StandIn{standIn}}, &dispatch.Body{Head: *next.Head, Parts: next.Parts})
+	b.send(leader1, &signed.Objects{StandIns: []*model.Frozen{standIn}}, &dispatch.Body{Head: *next.Head, Parts: next.Parts})
 	if b.dispatchStore.StandIn(named[0]) != nil || b.dispatchStore.Dispatch(named[1]) != nil {
 		t.Error("it has stored what it asked for as a report")
 	}

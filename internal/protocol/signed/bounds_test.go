@@ -71,14 +71,14 @@ func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
 }
 
 // A stand-in outlives its author, and agents must fetch it whole to audit the region while it is absent.
-func TestAStandInsGuardsCannotHaveATermForEveryBus(t *testing.T) {
+func TestAStandInIsNoLargerThanAuditorsAllowFor(t *testing.T) {
 	p := pooltest.New(4, 500)
-	territory := &p.Pool.Current().Agents[0].Territory
-	s := &model.StandIn{Equivalent: model.Equivalent{Region: 1, Buses: territory.Buses}}
-	for _, line := range territory.Lines {
-		s.LineLimits = append(s.LineLimits, model.Limit{Branch: line, Terms: make([]model.Term, len(territory.Buses))})
+	s := &p.Close().Answers.Reports[0].Result.StandIn.Frozen
+	if allowed := dispatch.AuditReplyBytes(p.Pool.Current(), 1); message.Size(s) > allowed {
+		t.Errorf("it has %d bytes, and auditors allow for %d", message.Size(s), allowed)
 	}
+	s.Wiring = &model.Wiring{Lines: append(s.Wiring.Lines, s.Wiring.Lines...)}
 	if bounds.Check(p.Pool, s) == nil {
-		t.Errorf("it may have %d bytes, and auditors allow for %d", message.Size(s), dispatch.AuditReplyBytes(p.Pool.Current(), 1))
+		t.Error("it may have more lines than its territory")
 	}
 }

@@ -25,12 +25,14 @@ func costlyProof(p *pooltest.Pool) *signed.Proof {
 	var m signed.Objects
 	var problem []model.Input
 	for _, agent := range roster.Agents {
-		s := &model.StandIn{Equivalent: model.Equivalent{Region: agent.Party.ID}, InjectionsMW: make([]float64, buses)}
+		zeros := make([]float64, buses)
+		s := &model.Frozen{Equivalent: model.Equivalent{Region: agent.Party.ID}, InjectionsMW: zeros, Angles: zeros, BusMW: zeros}
 		for bus := range buses {
 			s.Equivalent.Buses = append(s.Equivalent.Buses, len(m.StandIns)*buses+bus+1)
 		}
+		s.Wiring = &model.Wiring{Buses: s.Equivalent.Buses}
 		m.StandIns, round.Inputs = append(m.StandIns, s), append(round.Inputs, signed.Input{Absent: true, Digest: dispatch.StandInDigest(s)})
-		problem = append(problem, model.Input{Region: agent.Party.ID, Interval: 1, StandIn: s})
+		problem = append(problem, model.Input{Region: agent.Party.ID, Interval: 1, StandIn: &model.StandIn{Frozen: *s}})
 	}
 	solver := coordinator.NewSolver(roster.Settings.Market.Penalties)
 	solver.Overdue = true
@@ -75,20 +77,22 @@ func TestExplainingAProofTakesMemoryInProportion(t *testing.T) {
 func TestStandInInAProofIsHeldToItsTerritory(t *testing.T) {
 	p := pooltest.New(4, 3)
 	roster, honest := p.Pool.Current(), p.Miscomputation().Objects
-	for name, change := range map[string]func(*model.StandIn){
-		"":                 func(*model.StandIn) {},
-		"another's number": func(s *model.StandIn) { s.Equivalent.Region = 3 },
-		"another's bus": func(s *model.StandIn) {
-			s.Equivalent.Buses, s.InjectionsMW = append(s.Equivalent.Buses, 1000), append(s.InjectionsMW, 0)
+	left := &p.Close().Answers.Reports[0].Result.StandIn.Frozen
+	for name, change := range map[string]func(*model.Frozen){
+		"":                 func(*model.Frozen) {},
+		"another's number": func(s *model.Frozen) { s.Equivalent.Region = 3 },
+		"another's bus": func(s *model.Frozen) {
+			s.Wiring.Buses, s.BusMW = append(s.Wiring.Buses, 1000), append(s.BusMW, 0)
+			s.Equivalent.Buses, s.InjectionsMW, s.Angles = append(s.Equivalent.Buses, 1000), append(s.InjectionsMW, 0), append(s.Angles, 0)
+			s.RelaxedMW, s.FineAngles = nil, nil
 		},
-		"a tie that is not":  func(s *model.StandIn) { s.Equivalent.Ties[0].MWPerRad++ },
-		"another's line":     func(s *model.StandIn) { s.LineLimits = []model.Limit{{Branch: 1000, LowMW: -1, HighMW: 1}} },
-		"too few injections": func(s *model.StandIn) { s.InjectionsMW = nil },
+		"a tie that is not":  func(s *model.Frozen) { s.Equivalent.Ties[0].MWPerRad++ },
+		"another's line":     func(s *model.Frozen) { s.Wiring.Lines[len(s.Wiring.Lines)-1].ID = 1000 },
+		"too few injections": func(s *model.Frozen) { s.InjectionsMW = nil },
 	} {
-		s := &model.StandIn{Equivalent: pooltest.Copy(honest.Equivalents[0]).Network, Ratings: honest.Reports[0].Values.Ratings}
-		s.InjectionsMW = make([]float64, len(s.Equivalent.Buses))
+		s := pooltest.Copy(left)
 		change(s)
-		m := signed.Objects{Reports: honest.Reports[1:], Equivalents: honest.Equivalents[1:], StandIns: []*model.StandIn{s}}
+		m := signed.Objects{Reports: honest.Reports[1:], Equivalents: honest.Equivalents[1:], StandIns: []*model.Frozen{s}}
 		inputs := signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(s)}}
 		for _, rep := range m.Reports {
 			inputs = append(inputs, signed.Input{Digest: rep.Digest()})

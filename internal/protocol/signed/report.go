@@ -126,7 +126,7 @@ func (rep *Report) Contradicts(other *Report) bool {
 func (rep *Report) Sign(secret *pool.Secret) pool.Hash {
 	rep.verified, rep.bounded, rep.topology, rep.prepared = pool.Hash{}, nil, Topology{}, preparation{}
 	if res := rep.Result; res != nil {
-		res.BoundaryDigest, res.StandInDigest = dispatch.BoundaryDigest(&res.Boundary), dispatch.StandInDigest(&res.StandIn)
+		res.BoundaryDigest, res.StandInDigest = dispatch.BoundaryDigest(&res.Boundary), dispatch.StandInDigest(&res.StandIn.Frozen)
 		res.Overloads, res.Listing = res.Boundary.Overloads(), res.Boundary.Listing()
 		part := rep.Part()
 		res.Endorsement = part.Leaf().Endorse(rep.Roster, secret)
@@ -252,7 +252,7 @@ func (rep *Report) Code(c *wire.Coder) {
 
 func (res *Result) Code(c *wire.Coder) {
 	res.Result.CodeAbridged(c)
-	res.StandIn.CodeAbridged(c)
+	res.StandIn.CodeInReport(c)
 	res.BoundaryDigest.Code(c)
 	res.StandInDigest.Code(c)
 	res.Overloads.Code(c)

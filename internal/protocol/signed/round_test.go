@@ -1,6 +1,7 @@
 package signed_test
 
 import (
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/crypto/musig"
@@ -66,8 +67,8 @@ func TestObjectsAreExactlyThoseThatTheInputsName(t *testing.T) {
 		{"not its own", func(in list) { (*in)[0], (*in)[1], (*in)[2] = (*in)[2], (*in)[0], (*in)[1] }},
 	}...)
 	pooltest.Expect(t, "another interval's reports", problem(&good, 3, inputs), "not its own")
-	empty := &signed.Objects{StandIns: []*model.StandIn{{}}}
-	pooltest.Expect(t, "a malformed stand-in", problem(empty, 2, signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(empty.StandIns[0])}}), "needs a number")
+	empty := &signed.Objects{StandIns: []*model.Frozen{{Equivalent: model.Equivalent{Region: 1}, InjectionsMW: []float64{1}}}}
+	pooltest.Expect(t, "a malformed stand-in", problem(empty, 2, signed.Inputs{{Absent: true, Digest: dispatch.StandInDigest(empty.StandIns[0])}}), "must be empty")
 	pooltest.Expect(t, "a stand-in for a report", problem(empty, 2, inputs[:1]), unnamed)
 }
 
@@ -104,14 +105,19 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		return err
 	}, []pooltest.Spoiler[report]{
 		{"boundary", func(rep report) { rep.Result.Boundary.Angles = nil }},
-		{"needs one sane injection", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
-		{"more power than any grid", func(rep report) { rep.Result.StandIn.InjectionsMW[0] = 3e8 }},
-		{"another network", func(rep report) { rep.Result.StandIn.Equivalent.Links[0].Weight++ }},
-		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].MWPerRad++ }},
-		{"limits lines that are not", func(rep report) {
-			rep.Result.StandIn.LineLimits = []model.Limit{{Branch: r.Agents[2].Territory.Lines[0], LowMW: -1, HighMW: 1}}
+		{"boundary buses are not", func(rep report) { rep.Result.StandIn.InjectionsMW = nil }},
+		{"do not give those at its boundary", func(rep report) { rep.Result.StandIn.InjectionsMW[0]++ }},
+		{"one sane injection for each bus", func(rep report) { rep.Result.StandIn.BusMW = nil }},
+		{"one sane injection for each bus", func(rep report) { rep.Result.StandIn.BusMW[0] = 2 * model.MaxMWPerRad }},
+		{"sane ratings", func(rep report) { rep.Result.StandIn.LineRatings = nil }},
+		{"sane ratings", func(rep report) { rep.Result.StandIn.LineRatings[0].EmergencyMW = 2 * grid.MaxMW }},
+		{"must state its pairs", func(rep report) { rep.Result.StandIn.Screened = new(model.Screened) }},
+		{"more power than any grid", func(rep report) {
+			rep.Result.StandIn.InjectionsMW[0] += 3e8
+			rep.Result.StandIn.BusMW[0] += 3e8
 		}},
-		{"needs sane bounds", func(rep report) { rep.Result.StandIn.LineLimits = []model.Limit{{Branch: 99}} }},
+		{"another network", func(rep report) { rep.Result.StandIn.Wiring.Lines[0].MWPerRad++ }},
+		{"another network", func(rep report) { rep.Result.Boundary.Ties[0].MWPerRad++ }},
 		{"another network", func(rep report) {
 			for branch := range len(lines) + 1 {
 				pooltest.PriceLine(&rep.Result.Boundary, 100+branch, 1)
@@ -124,14 +130,15 @@ func TestAMalformedReportIsGarbageEvenIfItsAgentSignedIt(t *testing.T) {
 		return err
 	}, []pooltest.Spoiler[*signed.Lines]{
 		{"not the region's", func(l *signed.Lines) { l.Region = 2 }},
-		{"not the region's", func(l *signed.Lines) { l.List = model.Lines{{Branch: 99}} }},
-		{"not the region's", func(l *signed.Lines) {
-			l.List = model.Lines{{Branch: lines[0]}}
-			for bus := range len(e.Network.Buses) + 1 {
-				l.List[0].Terms = append(l.List[0].Terms, model.Term{Bus: bus})
-			}
-		}},
-		{"ascending order", func(l *signed.Lines) { l.List = model.Lines{{Branch: lines[0], Terms: make([]model.Term, 2)}} }},
+		{"not the region's", func(l *signed.Lines) { l.Wiring.Lines[len(lines)-1].ID = 99 }},
+		{"not the region's", func(l *signed.Lines) { l.Wiring.Lines[0].InService = false }},
+		{"not the region's", func(l *signed.Lines) { l.Wiring.Buses = l.Wiring.Buses[1:] }},
+		{"not the region's", func(l *signed.Lines) { l.Wiring.Buses[len(l.Wiring.Buses)-1] = 99 }},
+		{"not that of the region's network", func(l *signed.Lines) { l.Wiring.Lines[0].MWPerRad++ }},
+		{"other contingencies", func(l *signed.Lines) { l.Wiring.Screened = true }},
+		{"other contingencies", func(l *signed.Lines) { l.Wiring.Listed.All = true }},
+		{"ascending order", func(l *signed.Lines) { slices.Reverse(l.Wiring.Buses) }},
+		{"ascending order", func(l *signed.Lines) { l.Wiring.Lines = slices.Repeat(l.Wiring.Lines, 2) }},
 	}...)
 
 	type equivalent = *signed.Equivalent

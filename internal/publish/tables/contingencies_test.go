@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/power/model"
 )
 
 // The absent region's part repeats its old counts here, as one of format 1 does.
@@ -27,7 +26,7 @@ func TestAnAbsentRegionsContingenciesAndTheSingularAreUnchecked(t *testing.T) {
 
 // Such a region's stand-in lets go of some emergency ratings, so any outage in the pool might overload those lines.
 func TestNoOutageCountsAsCheckedWhileALargeRegionIsAbsent(t *testing.T) {
-	p := pooltest.New(4, 2*model.MoreKept)
+	p := pooltest.New(4, 200)
 	whole, partial := p.SaveSecure(), p.SaveSecure(4)
 	roster := p.Pool.Current()
 	if got, want := ContingenciesIn(roster, whole.Head.Absent, whole.Parts...), (Contingencies{Checked: 8, Skipped: 2}); got != want {

@@ -38,7 +38,7 @@ func (s Status) Watched() (count int) {
 	if !f.Wiring.Screened || b.Contingencies.Unguarded {
 		return 0
 	}
-	for _, rating := range f.Ratings {
+	for _, rating := range f.LineRatings {
 		if rating.EmergencyMW > 0 {
 			count++
 		}

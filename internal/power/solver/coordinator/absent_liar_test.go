@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/wire"
 )
 
 var (
@@ -138,19 +139,31 @@ func TestTimeOfALiarsNetwork(t *testing.T) {
 }
 
 func forged(t *testing.T, s *model.StandIn, lie lineLie, worstMW map[int]float64) *model.StandIn {
-	old := s.Frozen.Wiring
-	w := &model.Wiring{Buses: old.Buses, Lines: slices.Clone(old.Lines), Screened: old.Screened, Listed: old.Listed}
-	next := s.Rewired(&s.Equivalent, w)
-	next.Frozen.Ratings = slices.Clone(next.Frozen.Ratings)
-	for i, l := range w.Lines {
-		l.LimitMW, l.EmergencyMW = s.Frozen.Ratings[i].LimitMW, s.Frozen.Ratings[i].EmergencyMW
-		lie.change(i, &l, worstMW[l.ID])
-		w.Lines[i], next.Frozen.Ratings[i] = model.Unrated(l), model.RatingOf(&l)
-	}
-	if err := interior.Open(&next); err != nil {
+	next, err := refrozen(s, func(f *model.Frozen) {
+		for i, l := range f.Wiring.Lines {
+			l.LimitMW, l.EmergencyMW = f.LineRatings[i].LimitMW, f.LineRatings[i].EmergencyMW
+			lie.change(i, &l, worstMW[l.ID])
+			f.Wiring.Lines[i], f.LineRatings[i] = model.Unrated(l), model.RatingOf(&l)
+		}
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
-	return &next
+	return next
+}
+
+// refrozen is the stand-in that a region would leave if it signed a changed copy of another.
+func refrozen(s *model.StandIn, change func(*model.Frozen)) (*model.StandIn, error) {
+	f := new(model.Frozen)
+	if err := wire.Decode(wire.Encode(&s.Frozen), f); err != nil {
+		return nil, err
+	}
+	change(f)
+	sc := s.Screened
+	if sc != nil {
+		sc = &model.Screened{Stated: model.Stated{Pairs: slices.Clone(sc.Pairs), Rests: slices.Clone(sc.Rests), Count: sc.Count}}
+	}
+	return interior.OpenStated(f, sc)
 }
 
 // worstFlows gives those of a region's lines after any outage, in an interval that is over.
@@ -180,12 +193,9 @@ func worstFlows(t *testing.T, iv *interval, liar int) map[int]float64 {
 }
 
 // reopened is a stand-in as its receiver has it, but shares nothing with the original.
-func reopened(t *testing.T, s *model.StandIn) *model.StandIn {
-	sent := resend(t, s)
-	if s.Screened != nil {
-		sent.Screened = &model.Screened{Pairs: slices.Clone(s.Screened.Pairs), Rests: slices.Clone(s.Screened.Rests), Count: s.Screened.Count}
-	}
-	if err := interior.Open(sent); err != nil {
+func reopened(t testing.TB, s *model.StandIn) *model.StandIn {
+	sent, err := refrozen(s, func(*model.Frozen) {})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return sent

@@ -17,6 +17,9 @@ import (
 // resend returns what a receiver would decode.
 func resend[T any, P wire.Pointer[T]](t testing.TB, v P) P {
 	t.Helper()
+	if s, ok := any(v).(*model.StandIn); ok {
+		return any(reopened(t, s)).(P)
+	}
 	received := P(new(T))
 	if err := wire.Decode(wire.Encode(v), received); err != nil {
 		t.Fatal(err)

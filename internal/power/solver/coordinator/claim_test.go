@@ -80,7 +80,7 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 			out.Prices[2].LMP = 9000
 			out.GenRevenuePerH, _ = check.RevenuePerH(out, c.outline.GenBuses)
 		}},
-		{"limits gave way", true, func(c *closed) { c.StandIn.RelaxationMW = model.MaxRelaxationMW }},
+		{"the angles that are published", true, func(c *closed) { c.StandIn.Angles[0] += 1e-9 }},
 		{"over its limit", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW -= model.RelaxationStepMW }},
 		{"priced at", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW += 1 }},
 		{"priced at", true, func(c *closed) { c.StandIn.LineLimits[0].LowMW += 99 }},
@@ -92,7 +92,10 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 		}},
 		{"cannot be the last", false, func(c *closed) { c.slice = resend(t, c.slice); c.slice.Closing = false }},
 		{"cannot be the last", false, func(c *closed) { c.slice = resend(t, c.slice); c.slice.ErrorMW = 2e-6 }},
-		{"does not repeat", false, func(c *closed) { c.Result.Boundary.Angles[0] += 1e-12 }},
+		{"does not repeat", false, func(c *closed) {
+			c.Result.Boundary.Angles[0] += 1e-12
+			c.StandIn.Angles = c.Result.Boundary.Published().Angles
+		}},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.TieShadows[1] = 3; republish(c) }},
 		{"does not repeat", false, func(c *closed) { c.Result.Boundary.Binding[0].Shadow += 1e-3; republish(c) }},
 		{"describes a binding line", false, func(c *closed) { c.basedOn = resend(t, c.basedOn); c.basedOn.Monitored[0].LowMW++ }},
@@ -161,7 +164,7 @@ func (c *closed) floats() (all []*float64) {
 			all = append(all, &l[i].LowMW, &l[i].HighMW)
 		}
 	}
-	return append(all, &b.RelaxationMW, &b.RoundingMW, &c.StandIn.RelaxationMW)
+	return append(all, &b.RelaxationMW, &b.RoundingMW)
 }
 
 // A hostile region uses up whatever the checks allow, and makes its line limits as

@@ -81,7 +81,7 @@ func dear() []*grid.Region {
 func TestAuditorsHoldAStandInToItsLastDigits(t *testing.T) {
 	e := model.Equivalent{Region: 1, Buses: []int{1}}
 	boundMW := 100 + model.BranchRelaxationMW(7, 0)
-	s := &model.StandIn{Equivalent: e, InjectionsMW: []float64{0}, LineLimits: []model.Limit{{Branch: 7, LowMW: -100 - boundMW, HighMW: 100 - boundMW}}}
+	s := &model.StandIn{Frozen: model.Frozen{Equivalent: e, InjectionsMW: []float64{0}}, LineLimits: []model.Limit{{Branch: 7, LowMW: -100 - boundMW, HighMW: 100 - boundMW}}}
 	b := &model.Boundary{Region: 1, Buses: e.Buses, Angles: []float64{0}, Prices: []float64{0}}
 	if err := check.ExactStandIn(s, b, 1, nil); err != nil {
 		t.Fatal(err)

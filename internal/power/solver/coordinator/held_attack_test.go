@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
 )
@@ -43,11 +44,9 @@ func TestARegionCannotChooseWhatItsLoadPaysWhileItIsHeld(t *testing.T) {
 	p := newTestPool()
 	iv := p.solve(t, data)
 	claim, outline := *iv.regions[2].Claim(iv.final), data[1].Outline()
-	lie := resend(t, claim.StandIn)
-	lie.Screened = claim.StandIn.Screened
-	lie.Frozen.BusMW[0] += 1e5
+	lie, err := refrozen(claim.StandIn, func(f *model.Frozen) { f.BusMW[0] += 1e5 })
 	claim.StandIn = lie
-	if interior.Open(lie) != nil || errors.Join(claim.StandIn.Validate(), claim.Consistent(&outline), claim.CheckBorder(iv.boundaries), claim.ExactBorder(1, iv.boundaries),
+	if err != nil || errors.Join(claim.Consistent(&outline), claim.CheckBorder(iv.boundaries), claim.ExactBorder(1, iv.boundaries),
 		region.CheckFollows(claim, iv.inputs[iv.final-1][1].Report, &iv.updates[iv.final-1].Slices[1])) != nil {
 		return
 	}

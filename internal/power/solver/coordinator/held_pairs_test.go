@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/model"
 )
 
 // throughFlow has region 1 feed a load by line 1, and by ties 2 and 3 through the parallel lines of region 2. Only the last
@@ -47,7 +46,7 @@ func raiseLoadAroundHeldRegion(t *testing.T, lines, outage int) {
 
 // Readers rely on this when they count the other regions' outages as checked.
 func TestEveryLineOfASmallHeldRegionSurvivesAnOutageElsewhere(t *testing.T) {
-	raiseLoadAroundHeldRegion(t, model.MoreKept, 1)
+	raiseLoadAroundHeldRegion(t, 100, 1)
 }
 
 func TestEveryLineOfALargeHeldRegionSurvivesAnOutageElsewhere(t *testing.T) {

@@ -2,11 +2,9 @@ package coordinator
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
 )
 
@@ -16,15 +14,21 @@ func TestAStandInCannotHideMegawattsInItsRests(t *testing.T) {
 	for i := range data[1].Lines {
 		data[1].Lines[i].LimitMW, data[1].Lines[i].EmergencyMW = 1000, 1000
 	}
-	_, fresh := newTestPool().close(t, data, 1)
+	iv, fresh := newTestPool().close(t, data, 1)
 	for _, mw := range []float64{0, 1, 90} {
 		c := fresh()
-		honest, s, angles := *c.StandIn, c.StandIn, c.Result.Boundary.WideAngles()
-		s.Frozen = &model.Frozen{Wiring: s.Frozen.Wiring, BusMW: slices.Clone(s.Frozen.BusMW), Ratings: s.Frozen.Ratings}
-		s.Frozen.BusMW[slices.Index(s.Frozen.Wiring.Buses, 7)] += mw
-		if err := interior.Open(s); err != nil {
+		honest, angles := c.StandIn, c.Result.Boundary.WideAngles()
+		s, err := refrozen(honest, func(f *model.Frozen) { // the boundary takes up what bus 7 injects, so only flows change
+			n := iv.regions[2].Network
+			f.BusMW[n.Index(7)] += mw
+			for _, share := range n.SharesOf(n.Index(7)) {
+				f.BusMW[n.Index(f.Equivalent.Buses[share.Bus])] -= mw * share.MWPerRad
+			}
+		})
+		if err != nil {
 			t.Fatal(err)
 		}
+		c.StandIn = s
 		s.Screened.Rests = nil
 		for i := range s.LineLimits {
 			g := &s.LineLimits[i]

@@ -1,16 +1,11 @@
 package coordinator
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // A feeder hangs a town on a magnifyingRing by branch 10, which the loss of line 2 leaves alone until a loop is closed.
@@ -90,42 +85,25 @@ func TestAPricedPairThatGainsAFactorIsKeptWhoeverOwnsItsBranch(t *testing.T) {
 	}
 }
 
-var townPair = []contingency.Name{{Line: 10, Outage: 2}}
-
-// The names are taken out after the witness has looked, as if that lied too. No agent can miss them.
+// No round tells a region of a priced pair in which its outage has a factor of 0. Its stand-in must not need that.
 func TestReplicasThatAllLieCannotKeepARegionFromLearningOfAPricedPair(t *testing.T) {
 	p, f := newTestPool(), feeder{1, 1, 3, false}
-	p.observe = func(_ *interval, u *model.Update) { u.Slices[1].LeftAlone = nil }
-	f.solve(t, p, 1, 1, false)
+	if told := f.solve(t, p, 1, 1, false).boundaries[2].Pairs(); len(told) > 0 {
+		t.Fatalf("region 2 is told of %v", told)
+	}
 	p.absent = map[int]bool{2: true}
 	f.solve(t, p, 2, 1, true)
 }
 
-func TestAWitnessLetsNoPairBeNamedInAPoolWithoutContingencies(t *testing.T) {
+func TestAWitnessLetsNoContingencyBeCountedInAPoolWithoutAny(t *testing.T) {
 	p, data := newTestPool(), magnifyingRing(1, nil)
 	for _, r := range data {
 		r.Contingencies = grid.Contingencies{}
 	}
 	iv := p.solve(t, data)
 	u := iv.updates[0]
-	u.Slices[1].LeftAlone = townPair
+	u.Slices[1].Held.Checked = 1
 	if verdict := p.witness.Check(iv.inputs[0], u); verdict != check.Doubtful {
 		t.Errorf("the update %v", verdict)
-	}
-}
-
-// A slice without such pairs keeps the bytes that it had before there was a list of them.
-func TestTheListOfPairsThatAreLeftAloneIsWrittenOnlyIfThereAreAny(t *testing.T) {
-	var decoded model.Slice
-	with := wire.Encode(&model.Slice{Elsewhere: true, LeftAlone: townPair})
-	if err := wire.Decode(with, &decoded); err != nil || !decoded.Elsewhere || !slices.Equal(decoded.LeftAlone, townPair) {
-		t.Errorf("it is read as %+v: %v", decoded, err)
-	}
-	written := []byte{3, 1, 10, 2, 0}
-	if !bytes.Equal(bytes.Replace(with, written, []byte{1}, 1), wire.Encode(&model.Slice{Elsewhere: true})) {
-		t.Errorf("it is written as %x", with)
-	}
-	if wire.Decode(bytes.Replace(with, written, []byte{3, 0}, 1), new(model.Slice)) == nil {
-		t.Error("an empty list may be written out")
 	}
 }

@@ -96,8 +96,11 @@ func TestAMalformedStandInIsRejected(t *testing.T) {
 		func(s S) { s.Equivalent.Region = 0 },
 		func(s S) { s.InjectionsMW = nil },
 		func(s S) { s.InjectionsMW[0] = nan },
-		func(s S) { s.RelaxationMW = -1e-9 },
-		func(s S) { s.RelaxationMW = 2 * model.MaxRelaxationMW },
+		func(s S) { s.Angles = nil },
+		func(s S) { s.Angles[0] = nan },
+		func(s S) { s.FineAngles = []float64{1, 1} },
+		func(s S) { s.RelaxedMW = []float64{0} },
+		func(s S) { s.RelaxedMW = []float64{0, nan} },
 		func(s S) { s.LineLimits = append(s.LineLimits, s.LineLimits[0]) },
 		func(s S) {
 			s.LineLimits = counted(model.MaxLineLimits+1, func(id int) model.Limit { return model.Limit{Branch: 100 + id, HighMW: 1} })
@@ -112,7 +115,7 @@ func TestAMalformedStandInIsRejected(t *testing.T) {
 			s.Equivalent.Links[0].Weight, s.LineLimits[0].Terms = 1e20, []model.Term{{0, 1e30}, {1, -1e30}}
 		},
 		func(s S) { s.Equivalent.Links = nil },
-		func(s S) { s.Screened = &model.Screened{Kept: []int{2, 1}} },
+		func(s S) { s.Screened = &model.Screened{RatesMW: []float64{1}} },
 	)
 }
 

@@ -68,7 +68,7 @@ func TestTwoLoopsThatMultiplyCannotOverloadALineByTheLastDecimalOfAnOutput(t *te
 func TestARegionThatRaisesOnlyItsGainIsLeftOutAndNotItsNeighbour(t *testing.T) {
 	in := openAll(t, nestedLoops(60, 60))
 	for i := range in {
-		in[i].Saved = &model.StandIn{Equivalent: *in[i].Equivalent}
+		in[i].Saved = &model.StandIn{Frozen: model.Frozen{Equivalent: *in[i].Equivalent}}
 	}
 	in[1].Equivalent.Gain, in[1].Equivalent.Capacitors = 70, nil
 	in[1].Saved.Equivalent.Capacitors = nil
@@ -171,7 +171,7 @@ func TestARegionThatChangesOnlyItsCapacitorsTermsIsLeftOutAndNotItsNeighbour(t *
 	in, witness := openAll(t, nestedLoops(60, 60)), NewSolver(hard)
 	in[1].Equivalent.Gain = model.MaxGain
 	for i := range in {
-		in[i].Saved = &model.StandIn{Equivalent: *in[i].Equivalent}
+		in[i].Saved = &model.StandIn{Frozen: model.Frozen{Equivalent: *in[i].Equivalent}}
 	}
 	u, err := witness.Solve(in)
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,6 +13,7 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
 )
 
@@ -68,36 +68,38 @@ func (d edgeDrawer) enlarge(r *grid.Region) {
 	}
 }
 
-// From this seed on, it also lies about the own pairs in its stand-in.
+// From this seed on, it also leaves a stand-in whose own pairs are far over, or whose loops carry vast flows.
 const forgedDraws = 5_000_000
 
+// forge reports whether the replicas would take the stand-in.
 func (d edgeDrawer) forge(s *model.StandIn) bool {
-	sc := s.Screened
-	if sc == nil || len(s.LineLimits) < 2 {
+	if s.Screened == nil || len(s.LineLimits) < 2 {
 		return false
 	}
-	sc.RatesMW, sc.Pairs, sc.Kept = slices.Clone(sc.RatesMW), slices.Clone(sc.Pairs), nil
-	for _, g := range s.LineLimits {
-		sc.Kept = append(sc.Kept, g.Branch)
-	}
-	for i := range sc.RatesMW {
-		if d.IntN(3) == 0 {
-			sc.RatesMW[i] = d.size(1e-3, 100)
-		}
-	}
-	tiny := func() float64 { return float64(d.IntN(2)) * d.signed(1e-13, 1e-5) }
-	for range 1 + d.IntN(4) {
-		line, rateMW, coupling := s.LineLimits[d.IntN(len(s.LineLimits))], d.size(1e-3, 100), float64(d.IntN(2))*d.signed(1e-3, 10)
-		for _, lost := range s.LineLimits {
-			if lost.Branch != line.Branch && d.IntN(2) == 0 {
-				sc.Pairs = append(sc.Pairs, contingency.OwnPair{Name: contingency.Name{Line: line.Branch, Outage: lost.Branch},
-					Coupling: coupling + tiny(), RateMW: rateMW + tiny(), Self: d.Float64()})
+	lie, err := refrozen(s, func(f *model.Frozen) {
+		for i := range f.LineRatings {
+			if d.IntN(2) == 0 {
+				f.LineRatings[i].EmergencyMW = d.size(1e-3, 100)
+			}
+			if d.IntN(8) == 0 {
+				f.Wiring.Lines[i].ShiftMW = d.signed(1e-3, 9e7)
 			}
 		}
+	})
+	if !takes(lie, err) {
+		return false
 	}
-	slices.SortStableFunc(sc.Pairs, func(a, b contingency.OwnPair) int { return a.Compare(b.Name) })
-	sc.Pairs = slices.CompactFunc(sc.Pairs, func(a, b contingency.OwnPair) bool { return a.Name == b.Name })
-	return s.Validate() == nil
+	*s = *lie
+	return true
+}
+
+// takes reports whether replicas take a stand-in that a report brings, as far as it can be judged alone.
+func takes(s *model.StandIn, err error) bool {
+	if err != nil {
+		return false
+	}
+	study, _ := interior.Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties)
+	return s.Equivalent.Gains(study.Sheet).CheckStandIn(s) == nil
 }
 
 // An edgeDrawer draws figures between two bounds, and often on one.

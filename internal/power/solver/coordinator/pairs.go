@@ -366,7 +366,7 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	if !s.screens(m.In) {
 		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool {
-			return len(s.Monitor) > 0 || s.Elsewhere || len(s.LeftAlone) > 0 || s.Held != (contingency.Count{})
+			return len(s.Monitor) > 0 || s.Elsewhere || s.Held != (contingency.Count{})
 		}) {
 			return errors.New("the pool has no contingencies")
 		}
@@ -395,7 +395,7 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	}
 	meterable := slices.Clone(u.Pairs)
 	for i, monitored := range markMetered(m, meterable) {
-		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) || len(u.Slices[i].LeftAlone) > 0 ||
+		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) ||
 			u.Slices[i].Held != s.screener.Patch(i).Count(u.Slices[i].Pairs()) {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.In[i].Region)
 		}

@@ -10,7 +10,6 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
-	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // In these tests one region works at making the others' part of a solve fail, with figures that pass every check of its own.
@@ -112,22 +111,27 @@ func TestOrdinaryFiguresInARowCannotHideTheFlowOnAnothersBreaker(t *testing.T) {
 	}
 }
 
-// Region 2 leaves a stand-in with a false link, and a line with false terms that is all but full. The ring then opens, and the
+// Region 2 leaves a stand-in with a false link, and a capacitor beside it that magnifies the flow on a small line. The ring then opens, and the
 // load falls so far that power is forced through both. Unless replicas refuse that stand-in, the pool must solve with it.
 func TestAStandInThatIsTakenCanBeSolvedWhateverComesLater(t *testing.T) {
 	taken := 0
 	for _, link := range []float64{1e-30, 1e-9, 1e-6, 0.011, 1000, 1e9} {
-		for _, gain := range []float64{1, 999, 1e6, 1e12} {
+		for _, gain := range []float64{1, 499, 1e6, 1e12} { // the line and the capacitor each carry that
 			p, data := newTestPool(), overBreaker()
 			data[0].Ties[1].InService, data[2].Ties[1].InService, data[1].Lines[0].LimitMW = true, true, 1000
 			p.solve(t, data)
-			s, mwPerRad := p.standIns[2], gain*link
-			s.Equivalent.Links = []sparse.Edge{{From: 0, To: 1, Weight: link}}
-			s.LineLimits = []model.Limit{{Branch: 2, LowMW: -1, HighMW: 1, Terms: []model.Term{{Bus: 0, MWPerRad: mwPerRad}, {Bus: 1, MWPerRad: -mwPerRad}}}}
-			if s.Validate() != nil || s.Equivalent.Gains(model.Lines{{Branch: 2, Terms: s.LineLimits[0].Terms}}).CheckStandIn(s) != nil {
+			s, err := refrozen(p.standIns[2], func(f *model.Frozen) {
+				f.Wiring.Lines[0].MWPerRad, f.LineRatings[0].LimitMW = gain*link, 1
+				if capacitor := f.Wiring.Lines[0]; gain > 1 {
+					capacitor.ID, capacitor.MWPerRad = 99, (1-gain)*link
+					f.Wiring.Lines, f.LineRatings = append(f.Wiring.Lines, capacitor), append(f.LineRatings, model.Rating{})
+				}
+			})
+			if !takes(s, err) {
 				continue
 			}
 			taken++
+			p.standIns[2] = s
 			p.absent = map[int]bool{2: true}
 			for _, loadMW := range []float64{150, 0} {
 				data = overBreaker()
@@ -145,35 +149,41 @@ func TestAStandInThatIsTakenCanBeSolvedWhateverComesLater(t *testing.T) {
 
 // Nobody but region 2 screens its own pairs while it is present, and a flow is its own word.
 func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
-	carrying := func(branch int, mw float64) model.Limit {
-		return model.Limit{Branch: branch, LowMW: -2*mw - 1, HighMW: 1}
+	// A phase shift is a flow that the stand-in's injections need not account for.
+	carrying := func(f *model.Frozen, mwPerRad, mw, emergencyMW float64) {
+		w := f.Wiring
+		if w.Buses[len(w.Buses)-1] != 98 {
+			w.Buses, f.BusMW = append(w.Buses, 98), append(f.BusMW, 0)
+		}
+		w.Lines = append(w.Lines, grid.Branch{ID: 100 + len(w.Lines), From: w.Buses[0], To: 98, InService: true, MWPerRad: mwPerRad, ShiftMW: mw})
+		f.LineRatings = append(f.LineRatings, model.Rating{EmergencyMW: emergencyMW})
 	}
-	for name, spoil := range map[string]func(s *model.StandIn, mw float64){
-		"a line that is full at a vast rating": func(s *model.StandIn, mw float64) { s.LineLimits[0].LowMW, s.LineLimits[0].HighMW = -2*mw, 1 },
-		"a line that is over its emergency rating": func(s *model.StandIn, mw float64) {
-			s.LineLimits = append(s.LineLimits, carrying(98, mw))
-			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: contingency.Name{Line: 98}, RateMW: 1}}
+	magnified := func(factor float64) func(*model.Frozen, float64) {
+		return func(f *model.Frozen, mw float64) {
+			carrying(f, 1000, 1, 1)
+			carrying(f, 1000/factor-1000, 0, 0)
+			carrying(f, 1000, mw, 0)
+		}
+	}
+	for name, spoil := range map[string]func(f *model.Frozen, mw float64){
+		"a line that is full at a vast rating": func(f *model.Frozen, mw float64) {
+			f.Wiring.Lines[0].ShiftMW, f.LineRatings[0].LimitMW = mw, min(mw, grid.MaxMW)
 		},
-		"an outage with a vast factor": func(s *model.StandIn, mw float64) {
-			s.LineLimits = append(s.LineLimits, carrying(98, 1), carrying(99, mw))
-			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: contingency.Name{Line: 98, Outage: 99}, Coupling: 1e6, RateMW: 1}}
-		},
-		"an outage that had a price": func(s *model.StandIn, mw float64) {
-			s.LineLimits, s.Screened.HadPrice = append(s.LineLimits, carrying(98, 1), carrying(99, mw)), []contingency.Name{{Line: 98, Outage: 99}}
-			s.Screened.Kept, s.Screened.Pairs = []int{98}, []contingency.OwnPair{{Name: s.Screened.HadPrice[0], Coupling: 999, RateMW: 1}}
-		},
+		"a line that is over its emergency rating": func(f *model.Frozen, mw float64) { carrying(f, 1000, mw, 1) },
+		"an outage with a factor of a thousand":    magnified(999),
+		"an outage with a factor of ten thousand":  magnified(9999),
+		"an outage with a vast factor":             magnified(1e6),
 	} {
 		for _, mw := range []float64{1e4, 1e8, 1e11} {
 			p, data := newTestPool().centrally(), underPenalties(securedRing())
 			p.solve(t, data)
-			s := p.standIns[2]
-			spoil(s, mw)
-			if err := s.Validate(); err != nil {
-				t.Fatal(err)
-			}
-			if s.Equivalent.Gains(s.Screened.Sheet).CheckStandIn(s) != nil && mw > grid.MaxLoadMW {
+			s, err := refrozen(p.standIns[2], func(f *model.Frozen) { spoil(f, mw) })
+			if !takes(s, err) && mw > grid.MaxLoadMW {
 				continue
+			} else if err != nil {
+				t.Fatalf("%s, of %g MW: %v", name, mw, err)
 			}
+			p.standIns[2] = s
 			p.absent = map[int]bool{2: true}
 			if iv, err := p.play(data); iv.results == nil { // the independent check knows only the true lines
 				t.Errorf("%s, of %g MW: %v", name, mw, err)

@@ -111,7 +111,9 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 	others := []func(*model.Equivalent){func(e *model.Equivalent) { e.Buses[1]++ }, func(e *model.Equivalent) { e.Ties[0].LimitMW++ }, func(e *model.Equivalent) { e.Links[0].Weight++ },
 		func(e *model.Equivalent) { e.Gain = 10 }}
 	eachFails(t, e, func(e *model.Equivalent) error { return holds(e.Describes(b, c.StandIn)) }, others...)
-	eachFails(t, e, func(other *model.Equivalent) error { return holds(e.Describes(b, &model.StandIn{Equivalent: *other})) }, others...)
+	eachFails(t, e, func(other *model.Equivalent) error {
+		return holds(e.Describes(b, &model.StandIn{Frozen: model.Frozen{Equivalent: *other}}))
+	}, others...)
 }
 
 func TestASpoiledAnswerToACentralSolveFails(t *testing.T) {

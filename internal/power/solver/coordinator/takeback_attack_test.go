@@ -8,7 +8,6 @@ import (
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
@@ -134,9 +133,6 @@ func TestAStandInCannotHaveOtherFlowsThanItsNoteByWayOfARest(t *testing.T) {
 	iv := newTestPool().solve(t, data)
 	claim, outline := *iv.regions[2].Claim(iv.final), data[1].Outline()
 	s := resend(t, claim.StandIn)
-	if err := interior.Open(s); err != nil {
-		t.Fatal(err)
-	}
 	g := s.LineLimit(9)
 	heldMW := g.HeldMW()
 	g.LowMW, g.HighMW = g.LowMW-90, g.HighMW-90

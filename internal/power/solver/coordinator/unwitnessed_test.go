@@ -98,39 +98,6 @@ func TestReplicasThatAllLieHaveNoChoiceAmongTheTwinCircuitsOfAHeldRegion(t *test
 	}
 }
 
-// Each number of steps of relaxation draws the twins' shares anew.
-func TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay(t *testing.T) {
-	priceWith := func(moreSteps float64) (price float64, sealed bool) {
-		p := newTestPool()
-		p.solve(t, twinsInARing(1))
-		p.absent = map[int]bool{4: true}
-		p.centrally().observe = func(iv *interval, u *model.Update) {
-			if u.Slices[0].Schedule == nil {
-				return
-			}
-			in := slices.Clone(iv.in)
-			in[3].StandIn = new(*in[3].StandIn)
-			in[3].StandIn.RelaxationMW += moreSteps * model.RelaxationStepMW
-			fake, err := SolverUnder(iv.leader.rules()).Solve(in)
-			if err != nil {
-				t.Fatal(err)
-			}
-			*u, p.observe = *fake, nil
-		}
-		iv, err := p.play(twinsInARing(1))
-		if err != nil {
-			return 0, false
-		}
-		return iv.dispatch.LMP[4], true
-	}
-	honest, _ := priceWith(0)
-	for steps := 1.0; steps < 10; steps++ {
-		if price, sealed := priceWith(steps); sealed && math.Abs(price-honest) > 0.01 {
-			t.Errorf("with %g more steps the price between the twins is $%.2f, and honestly $%.2f", steps, price, honest)
-		}
-	}
-}
-
 // Line 9 carries twice what line 4 does, and its rating is 100 W more than twice line 4's. So line 4 fills first if limits give way by a few watts,
 // and line 9 if they give way by a step, whatever their shares are. Region 4 has no load and no generator. Nobody lies here about anything
 // but its absence, so agents could not decline the second dispatch without declining an honest one.
