@@ -19,7 +19,7 @@ type Network struct {
 	Ties        []Tie     // those in service
 	ShiftMW     []float64 // the transfers by which phase-shifting ties act
 	Stiffness   []float64 // see StiffnessOf
-	breakers    []bool    // by region: its equivalent is stiff
+	breakers    bool      // some equivalent is stiff
 	Island      []int     // of each bus
 	Roots       []int     // each island's first bus, whose angle is zero
 
@@ -47,7 +47,7 @@ func NewNetwork(in []model.Input) (*Network, error) {
 		for _, l := range e.Links {
 			n.Edges = append(n.Edges, sparse.Edge{From: start + l.From, To: start + l.To, Weight: l.Weight})
 		}
-		n.breakers = append(n.breakers, e.Stiff())
+		n.breakers = n.breakers || e.Stiff()
 		n.Equivalents, n.Start = append(n.Equivalents, e), append(n.Start, start+len(e.Buses))
 	}
 	n.ShiftMW = make([]float64, n.Start[len(in)])

@@ -103,7 +103,7 @@ func (c *activeSet) step() {
 	for i, j := range c.members {
 		p.Multipliers[j], change[j] = c.dual.rows[i].multiplier, c.dual.rows[i].change
 	}
-	if !c.problem.Wide && dense.Largest(change) < 1e-3*dense.Largest(p.Multipliers) {
+	if !c.problem.Stiff && dense.Largest(change) < 1e-3*dense.Largest(p.Multipliers) {
 		nudge(c.problem, p, change)
 	} else {
 		c.problem.Reprice(p)

@@ -124,7 +124,7 @@ func (a *auction) advance() {
 		a.offers[k].lift += length * a.offers[k].move
 	}
 	a.shift(direction, length, blocker)
-	if a.problem.Wide { // such prices must follow the multipliers to the last digit
+	if a.problem.Fine { // such prices must follow the multipliers to the last digit
 		a.problem.Reprice(p)
 	} else {
 		dense.AddScaled(p.Prices, length, prices.Coarse)

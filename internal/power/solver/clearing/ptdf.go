@@ -36,7 +36,7 @@ func NewShiftFactors() *ShiftFactors { return &ShiftFactors{rows: map[market.Row
 
 func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 	values, terms := make([][]float64, len(rows)), make([][]model.Term, len(rows))
-	wide := m.Wide && !m.Rough
+	wide := m.Stiff
 	dense.InParallel(len(rows), func(k int) {
 		j := rows[k]
 		r := &m.Rows[j]
@@ -87,7 +87,7 @@ func (s *ShiftFactors) Trim(buses int) {
 // meterSolves counts some solves with the network's factor.
 func meterSolves(m *market.Problem, count int) {
 	eachNs := float64(market.SparseEntryNs)
-	if m.Wide && !m.Rough {
+	if m.Stiff {
 		eachNs *= market.WideSolve
 	}
 	m.Meter.Add(int64(count)*int64(m.Factor.Size()+len(m.Island)), eachNs)

@@ -20,7 +20,7 @@ func (a *auction) soften(limit int64) {
 	for k := range slopes {
 		slopes[k] = a.offers[k].slope
 	}
-	if !a.problem.Wide && a.swamped() && a.restart(limit) {
+	if !a.problem.Fine && a.swamped() && a.restart(limit) {
 		width = restartWidth
 	} else {
 		a.noteTaken()

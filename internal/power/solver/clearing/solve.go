@@ -19,7 +19,7 @@ func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFact
 // metered runs one try at clearing, with budgets that end it when the meter's limit is reached.
 func metered(m *market.Problem, isAuction bool, try func() *market.Point) *market.Point {
 	eachNs := market.MultiplicationNs
-	if m.Wide && !m.Rough && isAuction {
+	if m.Stiff && isAuction {
 		eachNs *= market.WideAuction
 	}
 	left, before := int64(min(float64(m.Meter.Limit-m.Meter.Spent)/eachNs, max(MaxCentralWork, float64(m.AuctionBudget)))), m.Work
@@ -32,7 +32,7 @@ func metered(m *market.Problem, isAuction bool, try func() *market.Point) *marke
 // runAuction clears the market, starting from the multipliers of an earlier one. If it
 // runs out of work, the point that it returns will fail the check.
 func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
-	m.Wide = m.Wide && !m.Rough
+	m.Fine = m.Stiff
 	a := &auction{problem: m, point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
 	a.damping, a.iterations = leastDamping, iterationsPerOffer*len(a.offers)+leastIterations
 	for k := range a.bids() {
@@ -65,8 +65,8 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 			}
 		}
 		done := a.iterate(limit, check.ExactMW/20)
-		if p := a.point; m.Rough && !m.Wide {
-			m.Wide, p.FinePrices, p.FineAngles = true, make([]float64, len(p.Prices)), make([]float64, len(p.Prices))
+		if p := a.point; !m.Fine {
+			m.Fine, p.FinePrices, p.FineAngles = true, make([]float64, len(p.Prices)), make([]float64, len(p.Prices))
 			if m.BidsMayClose(p) {
 				continue
 			}

@@ -78,7 +78,7 @@ func (a *auction) sprint(limit int64) bool {
 		}
 	}
 	s.catchUp()
-	if a.problem.Wide { // see advance
+	if a.problem.Fine { // see advance
 		a.problem.Reprice(a.point)
 	} else {
 		a.problem.PinRoots(a.point)

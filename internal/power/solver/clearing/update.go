@@ -74,17 +74,11 @@ func SumIslands(m *market.Problem, u *model.Update) {
 	}
 }
 
-// Update is what the regions are told of a point. It first drops the fine parts that will not
-// be sent, so that the error and the overloads are those of the angles that regions get.
+// Update is what the regions are told of a point.
 func Update(m *market.Problem, p *market.Point) *model.Update { return NewShiftFactors().Update(m, p) }
 
 // Update is the function Update, with a cache.
 func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update {
-	for i, stiff := range m.Stiff {
-		if m.Wide && !stiff {
-			clear(m.Buses(p.FineAngles, i))
-		}
-	}
 	signals := m.Signals(p, m.MismatchMW(p))
 	u := Cut(m, p, signals)
 	if signals.Closing {
@@ -111,9 +105,7 @@ func Cut(m *market.Problem, p *market.Point, signals model.Signals) *model.Updat
 		u.Slices[i] = model.Slice{Prices: dense.Copy(m.Buses(p.Prices, i)), Angles: dense.Copy(m.Buses(p.Angles, i)),
 			TieShadows: dense.Copy(make([]float64, len(e.Ties))), LineShadows: dense.Copy(m.Lines(net, i)),
 			TakenMW: dense.Copy(m.Taken(p.TakenMW, i)), Curtail: m.SharesOf(i), Pricing: pricing[i], Signals: signals}
-		if m.Stiff[i] {
-			u.Slices[i].FinePrices, u.Slices[i].FineAngles = dense.Copy(m.Buses(p.FinePrices, i)), dense.Copy(m.Buses(p.FineAngles, i))
-		}
+		u.Slices[i].FinePrices, u.Slices[i].FineAngles = dense.Copy(m.Buses(p.FinePrices, i)), dense.Copy(m.Buses(p.FineAngles, i))
 	}
 	for k := range m.Ties {
 		for _, end := range m.Ties[k].Ends {

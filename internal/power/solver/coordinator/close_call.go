@@ -108,9 +108,7 @@ func answeredPoint(m *market.Problem, u *model.Update) *market.Point {
 	for i, s := range u.Slices {
 		copy(m.Buses(p.Prices, i), s.Prices)
 		copy(m.Buses(p.Angles, i), s.Angles)
-		if m.Wide {
-			copy(m.Buses(p.FineAngles, i), s.FineAngles)
-		}
+		copy(m.Buses(p.FineAngles, i), s.FineAngles)
 		copy(m.Taken(p.TakenMW, i), s.TakenMW)
 		for _, sum := range s.Sums {
 			priced[market.KeyOfSum(&sum.Sum)] = sum
