@@ -17,5 +17,4 @@ type Claim struct {
 	// These are the pool's, and no part of what the region signs.
 	Penalties     grid.Penalties
 	Contingencies grid.Contingencies
-	Format1       bool // only a proof has such a claim
 }

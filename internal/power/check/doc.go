@@ -38,5 +38,5 @@
 // region's data. An honest region makes those checks first, with [OwnTolerance], so it never fails them.
 //
 // After a central solve the replicas hold every region's data. They then run these same checks on copies of the
-// regions: see optimal.go in package coordinator, and copy.go in package region.
+// regions: see package examine, and copy.go in package region.
 package check

@@ -13,7 +13,7 @@ const (
 	// flows at the border, and once for each share (see interior.Size) between those
 	// injections and the region's outputs.
 	signedMismatchMW = 1.5 * model.ConvergedMismatchMW
-	signedOverloadMW = 3e-4                          // a line's flow is worked out from rounded outputs,
+	signedOverloadMW = 3e-4                          // a line's flow is worked out from published outputs,
 	signedTieMW      = 3 * model.ConvergedOverloadMW // and a tie's from the angles
 	// signedStrain is by how many times PriceError a boundary price may differ from
 	// the one that its neighbours' prices imply. That is $1e-9/MWh at ordinary prices.
@@ -43,20 +43,6 @@ const (
 	FollowsTolerance ToleranceFactor = 0.8
 	ProvenTolerance  ToleranceFactor = 10
 )
-
-// MostRoundedMW is the most that the rounding of a central solve's outputs may move a flow that is at its limit: see coordinator/rounding.go.
-const MostRoundedMW = 0.008
-
-// roundedToleranceMW is for a line's flow at published outputs, whose rounding the region's series capacitors magnify so many times.
-// A central solve has worked out what the rounding does in the whole network, so a region allows it as much as that solve does, and a
-// little more. Nobody can use that room, since the exact checks hold the outputs before they are rounded. An ordinary round has
-// no such view and gets less, for the pool can still fall back on the central solve.
-func roundedToleranceMW(magnification float64, central bool, k ToleranceFactor) float64 {
-	if central && magnification > 1 {
-		return MostRoundedMW + k*signedOverloadMW
-	}
-	return max(k*signedOverloadMW, min(k, 1)*min(magnification*model.LastDecimal, ProvenTolerance*signedOverloadMW))
-}
 
 // RoundingOf widens a tolerance on prices so high that rounding would fill it.
 func RoundingOf(prices []float64) float64 { return max(1, dense.Largest(prices)/1e6) }

@@ -45,14 +45,11 @@ func TestAnglesThatAreMeasuredFromAfarConvictNoHonestLeader(t *testing.T) {
 	}
 }
 
-func TestAFactorThatIsAHairOffIsProvenSoFromFormat2(t *testing.T) {
+func TestAFactorThatIsAHairOffIsProvenSo(t *testing.T) {
 	c, pairs := ringCase(t, 0)
 	pairs[0].Factor += 5e-8
 	if c.Misstated(pairs) == "" {
 		t.Error("the lie is not proven")
-	}
-	if c.Format1 = true; c.Misstated(pairs) != "" {
-		t.Error("a round of format 1 is held to a later rule")
 	}
 }
 

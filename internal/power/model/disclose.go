@@ -71,7 +71,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 
 // codeSchedule codes one that may be nil.
 func codeSchedule(c *wire.Coder, schedule **Schedule) {
-	const none, plain, withFlows = 0, 1, 2 // format 1 has only the first two
+	const none, plain, withFlows = 0, 1, 2
 	form := none
 	if *schedule != nil {
 		form = plain + min(len((*schedule).FlowsMW), 1)

@@ -40,7 +40,7 @@ const MaxCapacitors = 4
 // A region's Gain is 0, or over OrdinaryGain and at most MaxGain. With more it could leave no stand-in.
 const OrdinaryGain, MaxGain = 4, mostExcessGain
 
-// One of these begins the encoding of an equivalent that has a gain. Neither is an int, so format 1 could not hold it.
+// One of these begins the encoding of an equivalent that has a gain. Neither is a region's number.
 const gainMark, capacitorsMark = 1 << 63, 1<<63 + 1
 
 // Code implements wire.Value.

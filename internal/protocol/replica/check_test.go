@@ -130,7 +130,7 @@ func (b *bench) closeUnheard() {
 
 func TestAnAbsentRegionsPricesAreThoseOfTheClosingRound(t *testing.T) {
 	b := readyWithout(t, 3).wait(5 * time.Second).close()
-	b.objects(b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Boundaries[2].RoundingMW = 1e-6 }), "not from the same round")
+	b.objects(b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Boundaries[2].Elsewhere = true }), "not from the same round")
 }
 
 func TestABarredRegionIsNotInADispatch(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 // Claim is what the optimiser checks of a report that has a result.
 func (rep *Report) Claim(r *pool.Roster) check.Claim {
 	return check.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn,
-		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies, Format1: r.Format == 1}
+		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies}
 }
 
 // Consistent reports what the report's own signed figures contradict. It must
@@ -53,7 +53,7 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if res.Inputs > rep.Interval {
 		return errors.New("it dates its inputs from an interval that is yet to come")
 	}
-	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) || !res.Listing.Equal(new(res.Boundary.ListingUnder(r.Format == 1))) {
+	if !slices.Equal(res.Overloads, res.Boundary.Overloads()) || !res.Listing.Equal(new(res.Boundary.Listing())) {
 		return errors.New("its published overloads are not those of its boundary values")
 	}
 	return rep.Claim(r).Consistent(&territory.Outline)

@@ -4,15 +4,9 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
-
-// Request asks the regions to disclose their data.
-func Request(m *market.Problem) *model.Update {
-	return Cut(m, m.NewPoint(), model.Signals{SlopeScale: model.ColdSlopeScale, Disclose: true})
-}
 
 // SumIslands gives an update its islands' trees, which it finds breadth first.
 func SumIslands(m *market.Problem, u *model.Update) {
@@ -80,7 +74,7 @@ func Update(m *market.Problem, p *market.Point) *model.Update { return NewShiftF
 // Update is the function Update, with a cache.
 func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update {
 	signals := m.Signals(p, m.MismatchMW(p))
-	u := Cut(m, p, signals)
+	u := m.Cut(p, signals)
 	if signals.Closing {
 		SumIslands(m, u)
 		for j, multiplier := range p.Multipliers {
@@ -93,23 +87,6 @@ func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update 
 		// Without the take-back the update cannot be issued: see check.Measure.
 		if d, ok := TakeBack(m, p, s); ok {
 			return AddTakeBack(m, p, d, u)
-		}
-	}
-	return u
-}
-
-// Cut cuts a point into slices.
-func Cut(m *market.Problem, p *market.Point, signals model.Signals) *model.Update {
-	u, net, pricing := &model.Update{Slices: make([]model.Slice, len(m.In))}, m.Net(p.Multipliers), m.Pricing(p)
-	for i, e := range m.Equivalents {
-		u.Slices[i] = model.Slice{Prices: dense.Copy(m.Buses(p.Prices, i)), Angles: dense.Copy(m.Buses(p.Angles, i)),
-			TieShadows: dense.Copy(make([]float64, len(e.Ties))), LineShadows: dense.Copy(m.Lines(net, i)),
-			TakenMW: dense.Copy(m.Taken(p.TakenMW, i)), Curtail: m.SharesOf(i), Pricing: pricing[i], Signals: signals}
-		u.Slices[i].FinePrices, u.Slices[i].FineAngles = dense.Copy(m.Buses(p.FinePrices, i)), dense.Copy(m.Buses(p.FineAngles, i))
-	}
-	for k := range m.Ties {
-		for _, end := range m.Ties[k].Ends {
-			u.Slices[end.Input].TieShadows[end.Index] = net[len(m.Roots)+k]
 		}
 	}
 	return u

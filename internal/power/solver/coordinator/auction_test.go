@@ -89,7 +89,7 @@ func TestEasierMarketsLeadToTheSameAnswer(t *testing.T) {
 		leader := NewSolver(iv.leader.Penalties)
 		for _, start := range []string{"cold", "warm"} {
 			m, _ := leader.market(in)
-			m.AddSums(pairSums(direct.Pairs, 30))
+			m.AddSums(model.SumsOfPairs(direct.Pairs, 30))
 			m.DirectWork = 0
 			staged, err := leader.clear(m)
 			if err != nil || !slices.EqualFunc(staged.Slices, direct.Slices, sameSchedule) {

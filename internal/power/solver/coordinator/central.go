@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -102,8 +103,8 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 		}
 	}
 	failure := &model.Failure{Cause: "the central solve is not accurate enough: " + err.Error()}
-	if failed, ok := errors.AsType[failedCheck](err); ok {
-		failure.Suspects = []int{failed.region}
+	if failed, ok := errors.AsType[examine.RegionError](err); ok {
+		failure.Suspects = []int{failed.Region}
 	}
 	return nil, failure
 }

@@ -45,7 +45,7 @@ var lies = map[string]func(s *model.Slice) bool{
 	"error":         func(s *model.Slice) bool { s.ErrorMW++; return true },
 	"peak":          func(s *model.Slice) bool { s.LargestMultiplier++; return true },
 	"closing":       func(s *model.Slice) bool { s.Closing = !s.Closing; return true },
-	"relaxation":    func(s *model.Slice) bool { s.RelaxationMW += model.RelaxationStepMW; return true },
+	"relaxation":    func(s *model.Slice) bool { s.RelaxationMW *= 1.01; return true },
 	"a short slice": func(s *model.Slice) bool { s.Angles = s.Angles[1:]; return true },
 	"no number":     func(s *model.Slice) bool { return shift(s.Prices, math.NaN()) },
 }

@@ -81,7 +81,7 @@ func TestEachFalseFigureOfAClaimIsCaught(t *testing.T) {
 			out.GenRevenuePerH, _ = check.RevenuePerH(out, c.outline.GenBuses)
 		}},
 		{"the angles that are published", true, func(c *closed) { c.StandIn.Angles[0] += 1e-9 }},
-		{"over its limit", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW -= model.RelaxationStepMW }},
+		{"over its limit", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW -= 2.5e-4 }},
 		{"priced at", true, func(c *closed) { c.StandIn.LineLimits[0].HighMW += 1 }},
 		{"priced at", true, func(c *closed) { c.StandIn.LineLimits[0].LowMW += 99 }},
 		{"priced at", true, func(c *closed) { c.Result.Boundary.Sums[0].HighMW++ }},
@@ -164,7 +164,7 @@ func (c *closed) floats() (all []*float64) {
 			all = append(all, &l[i].LowMW, &l[i].HighMW)
 		}
 	}
-	return append(all, &b.RelaxationMW, &b.RoundingMW)
+	return append(all, &b.RelaxationMW)
 }
 
 // A hostile region uses up whatever the checks allow, and makes its line limits as

@@ -113,7 +113,7 @@ func TestACloseCallEndsInTheCentralSolveAndNothingElseDoes(t *testing.T) {
 				if endsCentrally(iv) != isClose || math.Abs(roomMW) >= 1e-9 && math.Abs(iv.dispatch.LMP[2]-price) > 0.01 {
 					t.Errorf("with room of %g MW the price is $%.2f, for $%.0f; solved centrally: %t", roomMW, iv.dispatch.LMP[2], price, endsCentrally(iv))
 				}
-				if m, _ := iv.witness.market(iv.in); !isClose && iv.witness.Check(iv.in, clearing.Request(m)) == check.Follows {
+				if m, _ := iv.witness.market(iv.in); !isClose && iv.witness.Check(iv.in, m.Request()) == check.Follows {
 					t.Errorf("with room of %g MW, a leader can have the regions' data for the asking", roomMW)
 				}
 			}

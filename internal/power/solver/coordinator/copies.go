@@ -37,9 +37,6 @@ func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copi
 		if err == nil {
 			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.Region.Network.Equivalent, r.Region.Reported(0), nil
 		}
-		if err == nil && in.Format1 {
-			r.InFormat1()
-		}
 		if err == nil && contingencies.On() {
 			in.Lines = r.Region.Lines()
 		}
@@ -56,8 +53,4 @@ func (c *copies) each(do func(i int, in *model.Input) error) error {
 		}
 	})
 	return errors.Join(errs...)
-}
-
-func centralSignals(m *market.Problem) model.Signals {
-	return model.Signals{SlopeScale: model.ColdSlopeScale, Closing: true, RelaxationMW: m.RelaxationMW, LineCap: m.LinePriceCap, Disclose: true}
 }

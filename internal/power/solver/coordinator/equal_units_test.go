@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/power/region"
 )
 
 // farms has a bus in each of regions 1, 2 and 4, and two in region 3. That one's series capacitor has tie 1 carry gain MW for each that
@@ -106,28 +105,5 @@ func TestARegionIsNotLeftOutForTheRoundingOfAShortageThatItsEqualLoadsShare(t *t
 	iv := newTestPool().solve(t, underPenalties(c.Split(regionOf)))
 	if len(iv.leftOut) > 0 || math.Abs(iv.dispatch.MW[1]-1.6*loads) > 0.01 {
 		t.Errorf("the unit runs at %v MW, and these are left out: %v", iv.dispatch.MW[1], iv.leftOut)
-	}
-}
-
-// In format 1 each output went to its nearest watt. A region that did so then must not be convicted now, and one that does so now must be.
-func TestOutputsThatAllGoToTheirNearestWattFollowOnlyInFormat1(t *testing.T) {
-	data := farms(2, 97, false, 0, 0)
-	for _, r := range data {
-		r.Penalties = hard
-	}
-	in, u := scheduled(t, data)
-	old, err := region.OpenCopy(in[0].Report.Disclosure, in[0].Equivalent, grid.Market{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	old.InFormat1()
-	claim, err := old.ClaimOn(&u.Slices[0])
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, claim.Format1 = range []bool{true, false} {
-		if err := region.CheckFollows(claim, in[0].Report, &u.Slices[0]); (err == nil) != claim.Format1 {
-			t.Errorf("where it is %v that the format is 1: %v", claim.Format1, err)
-		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -64,7 +65,7 @@ func TestAScheduleIsHeldToItsLastDigits(t *testing.T) {
 		"does not follow exactly from": {dear, altered(dear, func(u *model.Update) { u.Slices[1].Prices[0] += 2e-8 })},
 	} {
 		in, _ := scheduled(t, c.data())
-		if flaw := NewSolver(hard).Disprove(in, c.u); flaw == nil || !strings.Contains(flaw.What, want) {
+		if flaw := examine.Disprove(in, hard, c.u); flaw == nil || !strings.Contains(flaw.What, want) {
 			t.Errorf("want %q, got %v", want, flaw)
 		}
 	}

@@ -1,6 +1,11 @@
 package coordinator
 
-import "testing"
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/check/examine"
+	"tieline.dev/tieline/internal/power/model/market"
+)
 
 // Anyone can send a proof about any stage: an ADMM round, a request for data, or a central solve.
 func TestDisprovingAnUpdateSolvesNothing(t *testing.T) {
@@ -13,12 +18,12 @@ func TestDisprovingAnUpdateSolvesNothing(t *testing.T) {
 				}
 				for _, lie := range []float64{0, 5} {
 					u.Slices[0].Prices[0] += lie
-					s := NewSolver(hard)
-					if flaw := s.Disprove(iv.in, u); (flaw != nil) != (lie != 0) || flaw != nil && flaw.What == "" {
+					m, _ := market.New(iv.in, hard)
+					if flaw := examine.Update(m, u).Flaw; (flaw != nil) != (lie != 0) || flaw != nil && flaw.What == "" {
 						t.Errorf("with a price that is out by %v, the flaw is %+v", lie, flaw)
 					}
-					if s.network.Factor != nil || s.schedules.last != nil {
-						t.Error("it has factorised the grid, or made a central solve")
+					if m.Factor != nil { // the tests of the tree see that it has no solver to call
+						t.Error("it has factorised the grid")
 					}
 				}
 			}

@@ -48,14 +48,16 @@ func TestAPairWithAFactorOfThousandsLeavesNoRegionOut(t *testing.T) {
 func TestAPairWithAFactorOfThousandsHasAShadowPriceThatGivesTheBusPrices(t *testing.T) {
 	finer := false
 	for _, b := range newTestPool().solve(t, nearlySingular(-0.1712705, 0)).boundaries {
-		listing, old := b.Listing(), b.ListingUnder(true)
-		finer = finer || !listing.Equal(&old)
+		listing := b.Listing()
+		for _, s := range listing.Sums {
+			finer = finer || s.Shadow != model.Rounded(s.Shadow, model.StepsPerUnit)
+		}
 		if !listing.Equal(resend(t, &listing)) {
 			t.Errorf("the encoding changes %+v", listing)
 		}
 	}
 	if !finer {
-		t.Error("a result of format 1 is held to nine decimals")
+		t.Error("no shadow price has over six decimals")
 	}
 }
 

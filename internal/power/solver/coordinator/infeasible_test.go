@@ -58,7 +58,7 @@ func TestAnIslandWithNoGeneratorIsRefused(t *testing.T) {
 		}
 	}
 	_, proof := newTestPool().refuse(t, data)
-	wantNear(t, "the miss", proof.MissMW, 30, model.RelaxationMW)
+	wantNear(t, "the miss", proof.MissMW, 30, 5e-6)
 }
 
 // A bisection walks up to the edge of feasibility from both sides. Every step

@@ -2,62 +2,22 @@ package coordinator
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// A failedCheck is one of a region's, or of its auditors'.
-type failedCheck struct {
-	region int
-	error
-}
-
-// optimal checks every region's part of the optimality conditions.
+// optimal checks a schedule as every region will, and under contingencies as its agent or its auditors will.
 func optimal(m *market.Problem, c *copies, u *model.Update, k check.ToleranceFactor) error {
-	claims, boundaries := make([]check.Claim, len(m.In)), map[int]*model.Boundary{}
-	for i, in := range m.In {
-		slice := &u.Slices[i]
-		if slice.Signals != centralSignals(m) || (in.StandIn == nil) == (slice.Schedule == nil) {
-			return errors.New("the update is not a central solve")
-		}
-		if in.StandIn != nil {
-			b, err := in.StandIn.Boundary(slice)
-			boundaries[in.Region] = b
-			if err != nil {
-				return err
-			}
-			continue
-		}
-		claim, err := c.regions[i].ClaimOn(slice)
-		if err != nil {
-			return err
-		}
-		claims[i] = claim
-		if err := claims[i].Result.Validate(); err != nil {
-			return err
-		}
-		boundaries[in.Region] = &claims[i].Result.Boundary
-	}
-	errs := make([]error, len(m.In))
-	dense.InParallel(len(m.In), func(i int) {
-		in, own := &m.In[i], boundaries[m.In[i].Region]
-		if in.StandIn != nil {
-			errs[i] = cmp.Or(check.StandInWithin(in.StandIn, own, k, boundaries), check.ExactStandIn(in.StandIn, own, k, boundaries))
-		} else if err := cmp.Or(c.regions[i].Region.CheckClaim(claims[i], &u.Slices[i], k), claims[i].CheckBorderWithin(k, boundaries),
-			c.regions[i].CheckExact(&u.Slices[i], k), claims[i].ExactBorder(k, boundaries)); err != nil {
-			errs[i] = failedCheck{in.Region, fmt.Errorf("region %d: %w", in.Region, err)}
-		}
-	})
-	if err := errors.Join(errs...); err != nil {
+	claims, boundaries, err := examine.Schedule(m, c.regions, u, k)
+	if err != nil {
 		return err
 	}
-	return cmp.Or(check.ExactInterfaces(restatedBoundaries(m.In, boundaries), k, check.EveryInterface), c.audit(claims, boundaries, k))
+	return c.audit(claims, boundaries, k)
 }
 
 // secureSchedule is a witness's check that a central solve is secure, and that its pairs are real.
@@ -93,7 +53,7 @@ func (c *copies) audit(claims []check.Claim, boundaries map[int]*model.Boundary,
 			err = cmp.Or(audit.Check(k), check.Pairs(&list[i], boundaries, rules))
 		}
 		if err != nil {
-			errs[i] = failedCheck{c.in[i].Region, err}
+			errs[i] = examine.RegionError{Region: c.in[i].Region, Err: err}
 		}
 	})
 	return cmp.Or(errs...)

@@ -111,7 +111,7 @@ func (w *whole) flowsMW(i int) (flowsMW []float64) {
 // takeIn adds those of some pairs that are new, unless none of them is over, and reports whether it did. None
 // is ever let go, so that this must end.
 func (w *whole) takeIn(pairs []contingency.Pair) bool {
-	pairs = slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[heldName(p)] })
+	pairs = slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] })
 	worstMW, totalMW := 0.0, 0.0
 	var over, opposites []contingency.Pair
 	foreseen := map[contingency.Name]bool{}
@@ -136,28 +136,14 @@ func (w *whole) takeIn(pairs []contingency.Pair) bool {
 	}
 	w.cascade.notePass(over)
 	for _, p := range slices.Concat(pairs, opposites) {
-		if !w.held[heldName(p)] && !spared[p.Name] {
+		if !w.held[model.LimitOf(p)] && !spared[p.Name] {
 			w.cascade.foreseen[len(w.pairs)] = foreseen[p.Name]
-			w.held[heldName(p)], w.pairs = true, append(w.pairs, model.SumOfPair(p, w.market.ContingencyPriceCap))
+			w.held[model.LimitOf(p)], w.pairs = true, append(w.pairs, model.SumOfPair(p, w.market.ContingencyPriceCap))
 			w.addSum(&w.pairs[len(w.pairs)-1])
 		}
 	}
 	w.problem.Rewind(min(worstMW*worstRewound, totalMW*totalRewound) * cmp.Or(w.market.ContingencyPriceCap, w.hardCap()))
 	return true
-}
-
-// A pairLimit tells apart the limits that pairs make. It has the rating, since a liar can give a line another in each of its own pairs.
-type pairLimit struct {
-	contingency.Name
-	rateMW float64
-}
-
-// heldName is one name for all the outages that leave a line alone, since those make one and the same limit.
-func heldName(p contingency.Pair) pairLimit {
-	if p.Factor == 0 {
-		p.Outage = 0
-	}
-	return pairLimit{p.Name, p.RateMW}
 }
 
 // ownPairs counts the pairs that the copies screen among their own lines.
@@ -262,7 +248,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	}
 	m.Supply(p)
 	injectionsMW := w.injectionsMW(m, p.WideAngles())
-	u := clearing.Cut(m, p, centralSignals(m))
+	u := m.Cut(p, m.CentralSignals())
 	w.solver.tellOfOutages(u)
 	for i, r := range w.regions {
 		slice := &u.Slices[i]

@@ -18,18 +18,6 @@ import (
 // maxClearings bounds how often one round is cleared again for pairs that its own update breaks.
 const maxClearings = 6
 
-// pairSums returns the sums of those pairs that are metered. All the outages that leave a line alone make one and the same
-// limit, and the first stands for them. A leader could otherwise share that limit's price among thousands, which its region must list.
-func pairSums(pairs []contingency.Pair, priceCap float64) (sums []model.Sum) {
-	taken := map[pairLimit]bool{}
-	for _, p := range pairs {
-		if limit := heldName(p); p.Metered && !taken[limit] {
-			taken[limit], sums = true, append(sums, model.SumOfPair(p, priceCap))
-		}
-	}
-	return sums
-}
-
 // Skeleton is the pool's network as of the last solve or check. It is nil without contingencies.
 func (s *Solver) Skeleton() *contingency.Skeleton { return s.screener.Skeleton() }
 
@@ -266,7 +254,7 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 			return nil, err
 		}
 		m.Breached = breached
-		m.AddSums(pairSums(pairs, m.ContingencyPriceCap))
+		m.AddSums(model.SumsOfPairs(pairs, m.ContingencyPriceCap))
 		u, err := clear(m)
 		if err != nil || u.Slices[0].Disclose {
 			return u, err

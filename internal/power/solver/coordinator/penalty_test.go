@@ -144,7 +144,7 @@ func TestViolationsAreListedAndPriced(t *testing.T) {
 	iv := newTestPool().solve(t, data)
 	first := iv.results[1]
 	dumped, over := first.Outputs.Surpluses, first.Boundary.Overloads()
-	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !dense.Within(2*model.RelaxationMW+model.SpreadMW, dumped[0].MW-10, over[0].MW-5) || over[0].Branch != 8 {
+	if len(dumped) != 1 || dumped[0].Bus != 7 || len(over) != 1 || !dense.Within(2*5e-6+model.SpreadMW, dumped[0].MW-10, over[0].MW-5) || over[0].Branch != 8 {
 		t.Errorf("region 1 lists %v and %v", first.Outputs.Surpluses, first.Boundary.Overloads())
 	}
 	wantNear(t, "its penalty", model.PenaltyPerH(data[0].Penalties, &first.Outputs, first.Boundary.Overloads()), 10*1000+5*100, 0.01)

@@ -74,8 +74,8 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 	}{
 		{"does not fit", func(c *closed) { c.slice = new(model.Slice) }},
 		{"does not repeat", func(c *closed) { c.Result.Boundary.FineAngles = []float64{0, 0} }},
-		{"does not repeat", func(c *closed) { c.Result.Boundary.FinePrices = []float64{0, 0} }},
-		{"does not repeat", func(c *closed) { c.Result.Boundary.RelaxationMW = model.RelaxationStepMW }},
+		{"does not repeat", func(c *closed) { c.Result.Boundary.FinePrices = nil }},
+		{"does not repeat", func(c *closed) { c.Result.Boundary.RelaxationMW *= 1.01 }},
 		{"describes a binding line", func(c *closed) { c.Result.Priced[0].Branch++ }},
 		{"describes a binding line", func(c *closed) { c.Result.Priced[0].HighMW++ }},
 		{"describes a binding line", func(c *closed) { scale(&c.Result.Priced[0]) }},

@@ -139,13 +139,10 @@ func TestFinePartsHoldOnlyLastDigits(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(u.Slices[2].FinePrices)+len(u.Slices[2].FineAngles) > 0 {
-		t.Error("a region with no breaker was sent fine parts")
-	}
-	padded := resend(t, u)
-	padded.Slices[2].FineAngles = make([]float64, 2)
-	if v := NewSolver(hard).Check(in, padded); v != check.Contradicts {
-		t.Errorf("an update with needless fine parts %v", v)
+	bare := resend(t, u)
+	bare.Slices[2].FineAngles = nil
+	if v := NewSolver(hard).Check(in, bare); v != check.Contradicts {
+		t.Errorf("an update that sends a region no fine angles %v", v)
 	}
 	s := u.Slices[1]
 	s.Prices, s.FinePrices = slices.Clone(s.Prices), slices.Clone(s.FinePrices)

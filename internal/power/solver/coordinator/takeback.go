@@ -63,7 +63,7 @@ func (w *whole) takeBack(disclosed *market.Problem, u *model.Update, multipliers
 func (w *whole) withTakeBack(u *model.Update, multipliers map[market.RowKey]float64, nearlyFullMW float64) *model.Update {
 	sums, watched := slices.Clone(w.pairs), map[int]bool{}
 	for _, p := range w.screened {
-		if !w.held[heldName(p)] {
+		if !w.held[model.LimitOf(p)] {
 			sums = append(sums, model.SumOfPair(p, w.market.ContingencyPriceCap))
 		}
 	}

@@ -165,9 +165,6 @@ func TestAClaimCannotShadeAFlowThatOthersCheckTheirPairsBy(t *testing.T) {
 		if claim.Report.Note != nil && claim.Consistent(&outline) == nil {
 			t.Error("the stand-in agrees with the note")
 		}
-		if claim.Format1 = true; claim.Report.Note != nil && region.CheckFollows(claim, basedOn, slice) != nil {
-			t.Error("a stand-in of format 1 is held to a later rule")
-		}
 		for _, rests := range [][]model.Meter{{{Branch: 1, FlowMW: 1000}}, {{Branch: 7}}, {{Branch: 1}, {Branch: 1}}} {
 			if claim.StandIn.Screened.Rests = rests; claim.StandIn.Validate() == nil {
 				t.Errorf("the rests %v are valid", rests)

@@ -33,7 +33,7 @@ type whole struct {
 	pairs      []model.Sum
 	screened   []contingency.Pair // those that were over or nearly full at the last screening
 	outputsMW  [][]float64        // by region and unit, once it is solved
-	held       map[pairLimit]bool
+	held       map[model.PairLimit]bool
 	cascade    cascade
 	spacing    spacing
 }
@@ -51,7 +51,7 @@ type wholeRating struct {
 
 func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
-		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[pairLimit]bool{}, cascade: newCascade(), spacing: spacing{}}
+		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[model.PairLimit]bool{}, cascade: newCascade(), spacing: spacing{}}
 	w.join()
 	for i, r := range c.regions {
 		if r != nil {

@@ -166,9 +166,8 @@ func TestARegionCannotLeaveBehindAStandInThatNeedsFineParts(t *testing.T) {
 	p.solve(t, []*grid.Region{data[0], &liar, data[2]})
 }
 
-// A region with a breaker makes the leader compute with fine parts, which its neighbours are
-// not sent. If it also has a weak line, their angles are so large that the parts matter. The
-// update must own up to that error, or all would converge on a dispatch whose borders fail.
+// A region has a breaker and a weak line, so its neighbours' angles are so large that their fine parts matter. The
+// update must own up to its error, or all would converge on a dispatch whose borders fail.
 func TestAnUpdateStatesTheErrorOfTheAnglesAsTheyAreSent(t *testing.T) {
 	data := chain()
 	data[1].Buses = append(data[1].Buses, grid.Bus{ID: 7})
@@ -182,7 +181,8 @@ func TestAnUpdateStatesTheErrorOfTheAnglesAsTheyAreSent(t *testing.T) {
 		if sent, _ := check.Measure(m, u); !u.Slices[0].Disclose {
 			mw := m.ErrorMW(sent, m.MismatchMW(sent))
 			wantNear(t, "the stated error", u.Slices[0].ErrorMW, mw, check.ExactMW)
-			worstMW = max(worstMW, mw)
+			clear(sent.FineAngles)
+			worstMW = max(worstMW, m.ErrorMW(sent, m.MismatchMW(sent)))
 		}
 	}
 	if _, _ = p.play(data); worstMW < model.ConvergedMismatchMW {

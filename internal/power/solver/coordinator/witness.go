@@ -7,11 +7,10 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
-	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
-	"tieline.dev/tieline/internal/power/solver/clearing"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -21,91 +20,58 @@ import (
 func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	s.suspects = nil
 	s.allow(s.TimeLeft)
-	switch flaw, rest := s.examine(in, u); {
-	case flaw != nil:
-		return check.Contradicts
-	case rest == nil, resonates(s.network, s.gauge()):
-		return check.Doubtful
-	default:
-		return rest()
+	m, err := s.market(in)
+	if err != nil {
+		return examine.WithoutMarket(err).Verdict
 	}
-}
-
-// Disprove returns what makes Check's verdict Contradicts, or nil if it is another. It is all
-// that judging a proof takes, and it solves nothing.
-func (s *Solver) Disprove(in []model.Input, u *model.Update) *check.Flaw {
-	flaw, _ := s.examine(in, u)
-	return flaw
-}
-
-// examine is the part of a check that can convict. Anyone can make anyone run it, by sending a
-// proof, so it must never clear the market. Whatever takes a solve belongs in rest, which only a
-// witness runs, and which tells Follows from Doubtful. rest is nil if the update cannot follow.
-func (s *Solver) examine(in []model.Input, u *model.Update) (flaw *check.Flaw, rest func() check.Verdict) {
-	m, err := s.market(restatedRound(in))
+	found := examine.Update(m, u)
 	switch {
-	case errors.Is(err, market.ErrInputs):
-		return nil, nil
-	case err != nil: // an honest leader issues no update if ties do not match
-		return &check.Flaw{What: err.Error()}, nil
-	case !check.Fits(m, u):
-		return &check.Flaw{What: "a slice does not fit its region's report"}, nil
+	case found.Verdict == check.Contradicts:
+		return check.Contradicts
+	case resonates(s.network, s.gauge()):
+		return check.Doubtful
+	case found.Point != nil && s.vouch(m, u) != nil: // even a doubtful round may hold a pair that can be proven false
+		return check.Doubtful
+	case found.Verdict == check.Doubtful:
+		return check.Doubtful
+	case found.Point != nil:
+		return s.checkRound(m, found.Point, u)
 	case m.Disclosed():
-		return s.examineSchedule(m, u)
-	case len(u.Slices) > 0 && u.Slices[0].Disclose:
-		if !bytes.Equal(wire.Encode(u), wire.Encode(clearing.Request(m))) {
-			return &check.Flaw{What: "a request for the regions' data holds more than that request"}, nil
-		}
-		return nil, func() check.Verdict { return s.checkRequest(m) }
-	case m.AnyReport(model.Discloses):
-		return &check.Flaw{What: "it clears the market on a report that has no model"}, nil
+		return s.checkSchedule(m, u)
 	}
-	if err := contingency.ValidatePairs(u.Pairs); err != nil {
-		return &check.Flaw{What: err.Error()}, nil
-	}
-	m.AddSums(restatedSums(in, u.Pairs, s.Penalties.ContingencyPriceCap))
-	// Only screening can tell whether the answers break a pair, so a step that counts on that is no proof.
-	m.Breached = len(u.Slices) > 0 && u.Slices[0].Step != m.Step()
-	p, worst := check.Measure(m, u)
-	if worst.Excess > check.ProvenExcess {
-		return check.FlawAt(m, p, worst), nil
-	}
-	return nil, func() check.Verdict {
-		if s.vouch(m, u) != nil || worst.Excess > check.FollowsExcess || !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
-			return check.Doubtful
-		}
-		if check.ExactBorders(m, u, check.FollowsTolerance) != nil || s.choosesItsTakeBack(m, p, u) {
-			return check.Doubtful
-		}
-		s.remember(m, p)
-		return check.Follows
-	}
+	return s.checkRequest(m)
 }
 
-// examineSchedule judges an update that fits, when every region has disclosed.
-// The optimality conditions leave equal offers open, so a witness also makes the solve itself. That
+// Disprove is examine.Disprove.
+func (s *Solver) Disprove(in []model.Input, u *model.Update) *check.Flaw {
+	return examine.Disprove(in, s.Penalties, u)
+}
+
+// checkRound holds an ordinary round, which solves its market at that point, to the last digits.
+func (s *Solver) checkRound(m *market.Problem, p *market.Point, u *model.Update) check.Verdict {
+	if !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
+		return check.Doubtful
+	}
+	if check.ExactBorders(m, u, check.FollowsTolerance) != nil || s.choosesItsTakeBack(m, p, u) {
+		return check.Doubtful
+	}
+	s.remember(m, p)
+	return check.Follows
+}
+
+// checkSchedule judges a central solve that meets the optimality conditions.
+// Those leave equal offers open, so a witness also makes the solve itself. That
 // starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
 // A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
-func (s *Solver) examineSchedule(m *market.Problem, u *model.Update) (flaw *check.Flaw, rest func() check.Verdict) {
-	c, err := openCopies(m)
-	if err != nil {
-		return nil, nil
+func (s *Solver) checkSchedule(m *market.Problem, u *model.Update) check.Verdict {
+	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs) // for the copies on which it was examined
+	if s.Contingencies.On() && secureSchedule(m, s.Contingencies, u) != nil {
+		return check.Doubtful
 	}
-	if optimal(m, c, u, check.FollowsTolerance) != nil {
-		if err := optimal(m, c, u, check.ProvenTolerance); err != nil {
-			return &check.Flaw{What: err.Error()}, nil
-		}
-		return nil, nil
+	if own, err := s.solveCentrally(m); err != nil || !sameSolve(own, u) {
+		return check.Doubtful
 	}
-	return nil, func() check.Verdict {
-		if s.Contingencies.On() && secureSchedule(m, s.Contingencies, u) != nil {
-			return check.Doubtful
-		}
-		if own, err := s.solveCentrally(m); err != nil || !sameSolve(own, u) {
-			return check.Doubtful
-		}
-		return check.Follows
-	}
+	return check.Follows
 }
 
 // sameSolve compares all of two valid central solves. Whatever rounding cannot move must be the same to the bit,
