@@ -37,7 +37,8 @@ func TestProofWithInventedPairsTakesMemoryInProportionToItsSize(t *testing.T) {
 			s = swollenStandIn(largest, &r.Agents[i].Territory, 0)
 			zeros := func(n int) []float64 { return make([]float64, n) }
 			buses, lines := len(s.Equivalent.Buses), must(interior.Open(s)).LineLimits
-			update.Slices[i] = model.Slice{Prices: zeros(buses), Angles: zeros(buses), TieShadows: zeros(len(s.Equivalent.Ties)), LineShadows: zeros(len(lines))}
+			update.Slices[i] = model.Slice{Prices: zeros(buses), Angles: zeros(buses), FinePrices: zeros(buses), FineAngles: zeros(buses),
+				TieShadows: zeros(len(s.Equivalent.Ties)), LineShadows: zeros(len(lines))}
 			update.Pairs = everyPairOf(largest, lines)
 		}
 		update.Slices[i].SlopeScale = 1

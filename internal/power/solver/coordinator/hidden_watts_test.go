@@ -48,8 +48,7 @@ func TestReplicasThatAllLieCannotHideAnIslandsImbalanceBesideACapacitor(t *testi
 	}
 }
 
-// An earlier program's honest schedule might miss the sum too, so it must convict nobody.
-func TestAScheduleThatHidesWattsBesideACapacitorIsTurnedDownButConvictsNobody(t *testing.T) {
+func TestAScheduleThatHidesWattsBesideACapacitorConvictsItsLeader(t *testing.T) {
 	data := func() []*grid.Region {
 		regions := fitBesideALoop()
 		for _, r := range regions {
@@ -59,7 +58,7 @@ func TestAScheduleThatHidesWattsBesideACapacitorIsTurnedDownButConvictsNobody(t 
 	}
 	in, _ := scheduled(t, data())
 	u := doctored(t, data(), func(d []*grid.Region) { d[0].Buses[2].ShuntMW += 5e-8 })
-	if verdict := NewSolver(hard).Check(in, u); verdict != check.Doubtful {
+	if verdict := NewSolver(hard).Check(in, u); verdict != check.Contradicts {
 		t.Errorf("the verdict is %v", verdict)
 	}
 }

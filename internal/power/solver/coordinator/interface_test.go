@@ -204,8 +204,8 @@ func TestNoLieAboutAnInterfacePassesItsRegions(t *testing.T) {
 		spoil func(map[int]*model.Boundary)
 	}{
 		{"priced differently", func(all map[int]*model.Boundary) { all[2].Sums[0].OverMW = 1 }},
-		{"told different things", func(all map[int]*model.Boundary) { all[2].RelaxationMW *= 2 }},
-		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].RelaxationMW *= 2; untie(all[7]) }},
+		{"told different things", func(all map[int]*model.Boundary) { all[2].RelaxationMW /= 2 }},
+		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].RelaxationMW /= 2; untie(all[7]) }},
 		{"priced differently", func(all map[int]*model.Boundary) { all[7] = resend(t, all[2]); all[7].LineCap++; untie(all[7]) }},
 		{"other branches, limits or cap", everywhere(func(b *model.Boundary) { b.Sums[len(b.Sums)-1].Lister = 9 })},
 		{"over its limit", func(all map[int]*model.Boundary) { all[2].InterfaceLinesMW[0] += 1e-3 }},

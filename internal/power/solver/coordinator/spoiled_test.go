@@ -74,7 +74,7 @@ func TestASpoiledClaimIsNotTheOneThatItsRoundScheduled(t *testing.T) {
 	}{
 		{"does not fit", func(c *closed) { c.slice = new(model.Slice) }},
 		{"does not repeat", func(c *closed) { c.Result.Boundary.FineAngles = []float64{0, 0} }},
-		{"does not repeat", func(c *closed) { c.Result.Boundary.FinePrices = nil }},
+		{"does not repeat", func(c *closed) { c.Result.Boundary.FinePrices = []float64{0, 0} }},
 		{"does not repeat", func(c *closed) { c.Result.Boundary.RelaxationMW *= 1.01 }},
 		{"describes a binding line", func(c *closed) { c.Result.Priced[0].Branch++ }},
 		{"describes a binding line", func(c *closed) { c.Result.Priced[0].HighMW++ }},
@@ -147,7 +147,7 @@ func TestASpoiledUpdateIsProof(t *testing.T) {
 	in, honest := iv.inputs[0], iv.updates[0]
 	eachFails(t, honest, contradicts(in),
 		func(u *model.Update) { u.Slices = u.Slices[:2] },
-		func(u *model.Update) { u.Slices[0].FinePrices = []float64{0, 0} },
+		func(u *model.Update) { u.Slices[0].FinePrices = nil },
 		func(u *model.Update) { u.Slices[1].TieShadows[0] = 1; u.Slices[2].TieShadows[1] = 1 },
 	)
 	if NewSolver(hard).Check(in, nil) != check.Contradicts {
