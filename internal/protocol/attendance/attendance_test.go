@@ -163,18 +163,59 @@ func TestARegionAtFaultStaysOut(t *testing.T) {
 	}
 }
 
-func TestARegionThatStaysAwayHasTheWholePatienceInEachInterval(t *testing.T) {
-	b := opened(3).hearing(timing.Patience)
+// reopened begins the next interval, which all but the slow agent open at once.
+func (b *bench) reopened() *bench {
 	b.Register = New(roster, b.Register, b.now)
 	for i := range 3 {
 		b.Reported(i, 0, true, b.now)
 	}
-	if b.hearing(timing.Patience*witnessPercent/100 - limits.Tick).Agrees(slow) {
-		t.Error("a witness counts the last interval's silence against it")
+	return b
+}
+
+// wantWait checks for how long the leader and a witness wait for the slow agent.
+func (b *bench) wantWait(t *testing.T, wait time.Duration) {
+	t.Helper()
+	if b.hearing(wait*witnessPercent/100 - limits.Tick).Agrees(slow) {
+		t.Errorf("a witness does not wait for its part of %v", wait)
 	}
-	if b.hearing(timing.Patience*(100-witnessPercent)/100).out("") || !b.Agrees(slow) || !b.hearing(limits.Tick).out("has not opened") {
-		t.Error("the next interval must wait for it for the patience, and no longer")
+	if b.hearing(wait*(100-witnessPercent)/100).out("") || !b.Agrees(slow) || !b.hearing(limits.Tick).out("has not opened") {
+		t.Errorf("the interval must wait for %v, and no longer", wait)
 	}
+}
+
+func TestARegionThatStaysAwayIsWaitedForOnlyBriefly(t *testing.T) {
+	b := opened(3).hearing(timing.Patience)
+	for range 3 {
+		b.reopened().wantWait(t, 1500*time.Millisecond)
+	}
+}
+
+func TestAnyWordGivesARegionThatWasAwayTheWholePatience(t *testing.T) {
+	b := opened(3).hearing(timing.Patience)
+	b.Register = New(roster, b.Register, b.now)
+	b.Heard(slow, b.now)
+	b.hearing(2 * timing.Patience)
+	for i := range 3 {
+		b.Reported(i, 0, true, b.now)
+	}
+	b.wantWait(t, timing.Patience)
+}
+
+func TestARegionThatTookPartHasTheWholePatienceHoweverLongItHasBeenSilent(t *testing.T) {
+	b := opened(4)
+	b.now += time.Minute
+	b.reopened().wantWait(t, timing.Patience)
+}
+
+func TestARegionThatWasLeftOutWhileItSpokeIsNotAway(t *testing.T) {
+	b := opened(4)
+	b.Fault(slow, "it lied", 0)
+	b.Register = New(roster, b.Register, b.now)
+	b.hearing(2 * timing.Patience)
+	for i := range 3 {
+		b.Reported(i, 0, true, b.now)
+	}
+	b.wantWait(t, timing.Patience)
 }
 
 func TestARollWaitsForTheLastAgentOnlyWhileItKeepsUp(t *testing.T) {
