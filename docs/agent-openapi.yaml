@@ -12,6 +12,7 @@ info:
     the file `token` in its folder. Off
     loopback the API needs TLS. In a browser, `/` leads to the region's console.
 
+    Names of fields are in small letters. An unknown field or query parameter gets 400.
     Power is in MW, money in $/h, and prices in $/MWh.
 servers:
   - url: /
@@ -36,8 +37,24 @@ paths:
                   additionalProperties: false
                   required: [interval, inputs]
                   properties: {interval: {type: integer}, inputs: {$ref: "#/components/schemas/Inputs"}}
+        "400": {$ref: "#/components/responses/Query"}
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
+        "503": {$ref: "#/components/responses/Unread"}
+    delete:
+      operationId: discardInputs
+      summary: Discard all inputs, if they do not fit a new region.json
+      description: |
+        The agent allows this only while `inputs.problem` advises it. Read the plans first, with GET. The region
+        then sits out until each list in `inputs.awaited` has been given again. A file counts once it has been written anew.
+      parameters: [{$ref: "#/components/parameters/region"}]
+      responses:
+        "204": {description: They are gone.}
+        "400": {description: "The inputs fit the region's file, and stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "401": {$ref: "#/components/responses/Token"}
+        "403": {$ref: "#/components/responses/ReadOnly"}
+        "404": {$ref: "#/components/responses/Region"}
+        "503": {description: Too few replicas have stored the change. It may have been made. Try again., content: *error}
 
   /v1/regions/{region}/inputs/{interval}:
     put:
@@ -48,59 +65,49 @@ paths:
         that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
         interval that has no `loads` of its own, so put `{}` or `"loads": []` if they have not changed.
-        In a pool that runs on demand, an interval opens as soon as the one before has its outcome and this one has any inputs at all.
-        So put all its lists in one request there. What comes later gets 409.
 
-        An agent that has lost inputs which it confirmed or signed for sits out, and says so under `inputs.problem`. It waits for each list
-        that its region can have, but for telemetry, and `inputs.awaited` names those that are still missing. A list counts once it
-        comes in a request with no `after`, so send all that is in force with that one, and `[]` for a list that you do not use.
-        The loads need at least one bus, since an empty list of them says only that none has changed.
-        With `feeds` in its `config.json`, it waits only for the loads and those lists.
-        What an old disk still holds of those lists may have been undone since. The region also sits out any interval in which that would make a difference,
-        until it is deleted, that interval's list is put again, or the same equipment is given a later figure. `inputs.problem` warns of such plans beforehand.
-        The same goes for the rows of those lists' files, until the file has changed while the agent runs.
+        **204 means that the replicas keep the change,** encrypted, so that it outlasts the agent's disk, and that every dispatch which covers the
+        region from that interval on has it. If they have not stored it within 20 s, the answer is 503 and says "not confirmed". The change then may
+        or may not hold. Repeat the request until it gets 204.
 
-        Inputs get 204 only once every replica, or a majority of them and a quorum of the agents, have stored a note that they have changed, by which the agent would find that its disk has lost them.
-        If that has not happened within 20 s they get 503, and the error says that they are "not confirmed". They are then on the agent's disk and will be bid,
-        but restoring that disk could lose them unseen. Repeat the request until it gets 204.
+        **After a start** a request waits, within the same 20 s, for the agent to read its inputs back and catch up. If an interval had opened before
+        the start, an earlier run may have bid it. A change for it then gets 409 or 503, and a mere repeat waits for its outcome.
+        A repeat for an interval that is over four intervals old gets 409.
 
-        An agent cannot tell by itself whether its folder is an old copy. So it takes no inputs for an interval that was open as it started, until that has an
-        outcome, nor for any that has opened, until it has caught up. In a pool that runs on demand it takes none until it has caught up.
-        If it then finds that an interval was saved with a bid which its disk lacks, every request for that interval or an earlier one gets 409, even a true repeat.
-        A request waits up to 20 s for the agent to catch up, and otherwise gets 503.
+        **If even the replicas have lost inputs,** the region sits out, `inputs.problem` says so, and `inputs.awaited` names the lists that it waits for.
+        Send each with all that is in force, in a request with no `after`, and `[]` for a list that you do not use. The loads need at least one bus.
 
-        On demand, an earlier run may also have bid the next interval. If there is a sign of that, such as lost inputs, or a replica has not answered since the start,
-        inputs for that one interval are stored and bid, but only its outcome confirms them. The request waits for that within the same 20 s, unless the region still lacks lists,
-        and otherwise gets 503. So do not wait for its 204 before you send other lists, or feed other regions. If the dispatch may have been made from the earlier run's bid, a repeat
-        gets 409, and what was stored holds from the next interval on.
+        In a laboratory's pool that runs on demand, an interval opens as soon as the one before has its outcome and this one has any inputs at all.
+        So put all its lists in one request there.
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
         - name: after
           in: query
           schema: {type: integer, minimum: 0}
-          description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it has lost them.
-            It also says so if it cannot be sure. That happens once for each list, if the agent has started since and had not yet bid that list for that interval.
-            To correct the interval for which you then sent the whole list, send the whole list again.
+          description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it lacks them.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
-        "204": {description: "They are on the agent's disk, and the pool has a note of that."}
-        "400": {description: "They are not valid, and the last good ones stay.", content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+        "204": {description: "The replicas keep them."}
+        "400": {description: "They are not valid, or the body is over 16 MiB. The last good ones stay.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
-        "409": {description: "The interval has already opened with other data, or with data that the agent has lost.", content: *error}
-        "412": {description: "The agent lacks the inputs of `after`, or may, or waits for the lists that the error names. Send everything again, without it.", content: *error}
+        "409": {description: "The interval has already opened with other data, or the agent's inputs do not fit its region's file.", content: *error}
+        "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
-        "503": {description: "The disk failed, too few parties have a note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
-        "507": {description: The agent holds all the inputs that it has room for., content: *error}
+        "503": {description: "Too few replicas have stored the change, or the agent has just started. The change may have been made. Try again.", content: *error}
+        "507": {description: "The agent holds all the plans that it has room for: 4,096 intervals, 16 MiB, or its quota at the replicas. Room is kept for the next two intervals.", content: *error}
     get:
       operationId: getInputs
       summary: Read an interval's inputs back
+      description: That may be any interval, however long past.
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
       responses:
-        "200": {description: As they now stand., content: {application/json: {schema: {$ref: "#/components/schemas/IntervalInputs"}}}}
-        "400": {description: That is no interval., content: *error}
+        "200": {description: "As they were bid, or else as they stand.", content: {application/json: {schema: {$ref: "#/components/schemas/IntervalInputs"}}}}
+        "400": {description: "That is no interval, or the request has a query.", content: *error}
+        "410": {description: "Nobody has them any more: they are from before format 3, or the agent has lost its disk and the replicas no longer keep them.", content: *error}
+        "503": {$ref: "#/components/responses/Unread"}
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
     delete:
@@ -109,14 +116,14 @@ paths:
       description: What earlier intervals and the files say then holds.
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
       responses: &deleted
-        "204": {description: "They are gone from the agent's disk, or never were there."}
+        "204": {description: "They are gone for good, or never were there."}
         "400": {description: "That is no interval or list, the request has a query or a body, or an interface's limits would then cross.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: The interval has already opened., content: *error}
         "422": {description: "The files' rows for that interval would then hold, and are beyond a bound in the agent's config.json. Mend those first.", content: *error}
-        "503": {description: "The disk failed, too few parties have a note of the change yet, or the agent has just started and may already have sealed the interval. The change may have been made. Try again.", content: *error}
+        "503": {description: "Too few replicas have stored the change, or the agent has just started. The change may have been made. Try again.", content: *error}
 
   /v1/regions/{region}/inputs/{interval}/{list}:
     delete:
@@ -135,6 +142,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/region"}]
       responses:
         "200": {description: What holds now., content: {application/json: {schema: {$ref: "#/components/schemas/Dispatch"}}}}
+        "400": {$ref: "#/components/responses/Query"}
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
 
@@ -150,6 +158,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/region"}]
       responses:
         "200": {description: The stream., content: {text/event-stream: {}}}
+        "400": {$ref: "#/components/responses/Query"}
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
 
@@ -160,6 +169,7 @@ paths:
       parameters: [{$ref: "#/components/parameters/region"}]
       responses:
         "200": {description: What the console's page "My region" shows., content: {application/json: {schema: {$ref: "#/components/schemas/Detail"}}}}
+        "400": {$ref: "#/components/responses/Query"}
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
 
@@ -175,8 +185,11 @@ paths:
     get:
       operationId: getMetrics
       summary: Metrics for Prometheus
-      security: []
+      description: |
+        They are the whole process's, and a token of any of its regions opens them. As at a replica,
+        a caller on the same machine needs none, unless the config has `read_tokens`.
       responses:
+        "401": {$ref: "#/components/responses/Token"}
         "200": {description: The text format., content: {text/plain: {}}}
 
   /readyz:
@@ -203,6 +216,8 @@ components:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     interval: {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
   responses:
+    Query: {description: "The request has a query, and takes none.", content: *error}
+    Unread: {description: The agent is still reading its inputs back from the replicas. Try again., content: *error}
     ReadOnly: {description: The token may only read., content: *error}
     Token: {description: The token is not this region's., content: *error}
     Region: {description: This process does not serve that region., content: *error}
@@ -230,10 +245,22 @@ components:
       properties:
         interval: {type: integer}
         opened: {type: boolean, description: They can no longer change.}
-        given: {description: "What was put for this very interval, or null.", nullable: true, allOf: [{$ref: "#/components/schemas/Inputs"}]}
+        given: {description: "What was put for this very interval, or null.", anyOf: [{$ref: "#/components/schemas/Inputs"}, {type: object, nullable: true, enum: [null]}]}
         in_force:
           description: "Every change to the region's file that holds in the interval: those of earlier intervals too, and of the files."
           allOf: [{$ref: "#/components/schemas/Inputs"}]
+        opening:
+          type: object
+          description: |
+            Given once the interval has opened. If `commitment` is the region's `inputs_commitment` in the dispatch, `salt` and `text` prove
+            to anyone what it bid. They tell nothing of other intervals. docs/inputs.md says how to check them.
+          additionalProperties: false
+          required: [commitment, salt, text]
+          properties:
+            commitment: {$ref: "#/components/schemas/Hash"}
+            salt: {$ref: "#/components/schemas/Hash"}
+            text: {type: string, description: "JSON with the `region`, the `interval`, the SHA-256 of its `region_file`, and `in_force` as `inputs`."}
+        bid_lost: {type: boolean, description: "The interval was saved with a bid that the agent does not have, and that may differ from `in_force`."}
 
     Reference:
       description: |
@@ -252,13 +279,20 @@ components:
           items: {type: object, additionalProperties: false, required: [bus, mw], properties: {bus: {$ref: "#/components/schemas/Reference"}, mw: {type: number}}}
         offers:
           type: array
-          description: Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives. Without both c2 and c1, only the limits change.
-            An offer cannot bring back a unit that the region's file has out of service, so one for such a unit is not valid unless both its limits are 0.
+          description: |
+            An offer changes a generator's limits, its cost or its status, and what it leaves out stays as it is.
+            Producing P MW costs c2·P² + c1·P an hour, and a constant that the region's file gives.
           items:
             type: object
             additionalProperties: false
-            required: [gen, pmin, pmax]
-            properties: {gen: {$ref: "#/components/schemas/Reference"}, pmin: {type: number}, pmax: {type: number}, c2: {type: number}, c1: {type: number}}
+            required: [gen]
+            minProperties: 2
+            allOf:
+              - anyOf: [{required: [pmin, pmax]}, {not: {anyOf: [{required: [pmin]}, {required: [pmax]}]}}]
+              - anyOf: [{required: [c2, c1]}, {not: {anyOf: [{required: [c2]}, {required: [c1]}]}}]
+            properties:
+              {gen: {$ref: "#/components/schemas/Reference"}, pmin: {type: number}, pmax: {type: number}, c2: {type: number}, c1: {type: number},
+               status: {type: boolean, description: "True puts the unit in service, and false takes it out."}}
         curves:
           type: array
           description: A curve replaces a generator's cost, even a c2 and c1 of the same interval. It sets no limits.
@@ -289,6 +323,7 @@ components:
             type: object
             additionalProperties: false
             required: [branch]
+            minProperties: 2
             properties: {branch: {$ref: "#/components/schemas/Reference"}, rate_a: {type: number, minimum: 0}, rate_c: {type: number, minimum: 0}}
         interchange:
           type: array
@@ -301,17 +336,18 @@ components:
             type: object
             additionalProperties: false
             required: [interface]
+            minProperties: 2
             properties: {interface: {type: integer}, min_mw: {$ref: "#/components/schemas/Bound"}, max_mw: {$ref: "#/components/schemas/Bound"}}
 
     Dispatch:
       type: object
       additionalProperties: false
       required: [region, caught_up, connected, in_force, latest, inputs]
-      properties: &dispatch
+      properties:
         region: {type: integer}
         caught_up:
           type: boolean
-          description: False from a start until a majority of replicas have shown that the agent has missed nothing, and either all of them or a quorum of the agents have compared their notes with its inputs. Until then `in_force` was truly saved, but may have been replaced.
+          description: False from a start until a majority of replicas have shown that the agent has missed nothing, and it has read its inputs back. Until then `in_force` was truly saved, but may have been replaced.
         connected: {type: boolean, description: It has links to a majority of replicas now.}
         in_force: {$ref: "#/components/schemas/InForce"}
         latest:
@@ -334,8 +370,8 @@ components:
           properties:
             newest: {type: integer, description: The last interval that has inputs of its own.}
             opened: {type: integer, description: Inputs up to this interval can no longer change.}
-            problem: {type: string, description: "Why the files were rejected, that inputs were lost, or that a neighbour gave another interchange."}
-            awaited: {type: array, items: {type: string}, description: "The lists that must be given again, after a loss, before the region can bid."}
+            problem: {type: string, description: "Why the files were not taken, why the region sits out, or that a neighbour gave another interchange."}
+            awaited: {type: array, items: {type: string}, description: "The lists that must be given again before the region can bid."}
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
         needs_switch: {type: boolean, description: "The pool is still in format 1, in which this program takes no part. See the runbook."}
@@ -426,7 +462,17 @@ components:
       additionalProperties: false
       required: [region, caught_up, connected, in_force, latest, inputs, previous_interval, generators, buses, ties, lines, headroom, links, majority, inputs_turned_away]
       properties:
-        <<: *dispatch
+        region: {$ref: "#/components/schemas/Dispatch/properties/region"}
+        caught_up: {$ref: "#/components/schemas/Dispatch/properties/caught_up"}
+        connected: {$ref: "#/components/schemas/Dispatch/properties/connected"}
+        in_force: {$ref: "#/components/schemas/Dispatch/properties/in_force"}
+        latest: {$ref: "#/components/schemas/Dispatch/properties/latest"}
+        open_interval: {$ref: "#/components/schemas/Dispatch/properties/open_interval"}
+        round: {$ref: "#/components/schemas/Dispatch/properties/round"}
+        inputs: {$ref: "#/components/schemas/Dispatch/properties/inputs"}
+        disk_problem: {$ref: "#/components/schemas/Dispatch/properties/disk_problem"}
+        needs_format: {$ref: "#/components/schemas/Dispatch/properties/needs_format"}
+        needs_switch: {$ref: "#/components/schemas/Dispatch/properties/needs_switch"}
         previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}
         totals: {$ref: "#/components/schemas/Totals"}
         previous_totals: {$ref: "#/components/schemas/Totals"}
@@ -446,6 +492,7 @@ components:
                c2: {type: number}, c1: {type: number}, c0: {type: number}, curve: {$ref: "#/components/schemas/Curve"},
                ramp_up: {type: number}, ramp_down: {type: number}, telemetry_mw: {type: number},
                needs_offer: {type: boolean, description: Neither the case nor an input has given it a cost.},
+               needs_limits: {type: boolean, description: "The case has only a placeholder for its pmax, and no offer has given one."},
                mw: {type: number}, previous_mw: {type: number}, lmp: {type: number}, low_mw: {type: number}, high_mw: {type: number}}
         buses:
           type: array

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -20,7 +21,7 @@ func TestAnAgentDoesNotStartOnAnotherPoolsInputs(t *testing.T) {
 		party := newPool(t, onDemand()).party(agent)
 		check(os.RemoveAll(party.InputsDir()))
 		check(os.CopyFS(party.InputsDir(), os.DirFS(old.party(agent).InputsDir())))
-		check(os.Chmod(party.InputsDir()+"/"+acceptedDir, 0o700))
+		check(os.Chmod(party.InputsDir()+"/"+spool.KeptDir, 0o700))
 		as, err := startAgents(context.Background(), []*folder.Party{party}, nil, slog.New(slog.DiscardHandler), openFolder)
 		if err == nil {
 			as.stop()

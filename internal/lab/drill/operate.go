@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -124,17 +125,17 @@ func (c *cluster) crashes() (all []error) {
 
 // feed gives every agent its inputs for an interval, and keeps them given until
 // ctx ends. It never waits for a process; running counts its goroutines.
-func (c *cluster) feed(ctx context.Context, running *sync.WaitGroup, interval int, inputs map[int]grid.Inputs) {
+func (c *cluster) feed(ctx context.Context, running *sync.WaitGroup, interval int, given map[int]grid.Inputs) {
 	for _, p := range c.processes[c.scenario.Replicas:] {
 		for _, party := range p.parties {
 			region := party.Config.Party.ID
 			agent := operator.Client{URL: p.url, Region: region, Token: party.Token, HTTP: c.http}
 			put := func(ctx context.Context) error {
 				start := time.Now()
-				err := agent.PutInputs(ctx, uint64(interval), inputs[region])
+				err := agent.PutInputs(ctx, uint64(interval), given[region])
 				if err == nil {
-					c.record.write("inputs", fields{"start_us": start.UnixMicro(), "party": party.Config.Party, "interval": interval, "inputs": inputs[region]})
-				} else if errors.Is(err, operator.ErrInvalid) || errors.Is(err, operator.ErrOpened) {
+					c.record.write("inputs", fields{"start_us": start.UnixMicro(), "party": party.Config.Party, "interval": interval, "inputs": given[region]})
+				} else if errors.Is(err, inputs.ErrInvalid) || errors.Is(err, inputs.ErrOpened) {
 					err = fmt.Errorf("agent-%d's inputs for interval %d: %w: %w", region, interval, errHopeless, err)
 				}
 				return err

@@ -11,6 +11,7 @@ import (
 	"path"
 	"strings"
 
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -30,7 +31,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Is matches ErrInvalid, ErrOpened, ErrGap and ErrTooMany. ErrUnsure matches a failed disk too, and a change that is not confirmed yet: each time, try again.
+// Is matches inputs.ErrInvalid, inputs.ErrOpened, inputs.ErrGap and inputs.ErrTooMany. inputs.ErrUnsure matches a failed disk too, and a change that is not confirmed yet: each time, try again.
 func (e *Error) Is(target error) bool {
 	for reason, status := range statuses {
 		if reason == target {
@@ -47,19 +48,19 @@ func (c *Client) PutInputs(ctx context.Context, interval uint64, changes grid.In
 }
 
 // PutInputsAfter is PutInputs for changes that build on those of an earlier
-// interval. It fails with ErrGap if the agent has lost those.
+// interval. It fails with inputs.ErrGap if the agent has lost those.
 func (c *Client) PutInputsAfter(ctx context.Context, interval, after uint64, changes grid.Inputs) error {
 	body, err := json.Marshal(changes)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
+		return fmt.Errorf("%w: %w", inputs.ErrInvalid, err)
 	}
 	_, err = c.do(ctx, http.MethodPut, fmt.Sprintf("/v1/regions/%d/inputs/%d?after=%d", c.Region, interval, after), body)
 	return err
 }
 
 // Inputs reads an interval's inputs back.
-func (c *Client) Inputs(ctx context.Context, interval uint64) (*IntervalInputs, error) {
-	return get[IntervalInputs](ctx, c, fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval))
+func (c *Client) Inputs(ctx context.Context, interval uint64) (*inputs.Interval, error) {
+	return get[inputs.Interval](ctx, c, fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval))
 }
 
 // DeleteInputs takes back one list of an interval's inputs or, with no name, all of them.
@@ -103,7 +104,7 @@ func (c *Client) do(ctx context.Context, method, path string, body []byte) ([]by
 		return nil, err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, maxInputBytes))
+	answer, err := io.ReadAll(io.LimitReader(response.Body, inputs.MaxBytes))
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return answer, err
 	}

@@ -1,235 +1,201 @@
 package operator
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// statedInputs are grid.Inputs in which a missing field can be told from a 0.
-type statedInputs struct {
-	Loads []struct {
-		Bus *grid.Reference
-		MW  *float64
-	}
-	Offers []struct {
-		Gen                *grid.Reference
-		PMin, PMax, C2, C1 *float64
-		Status             *bool
-	}
-	Curves []struct {
-		Gen    *grid.Reference
-		Points []statedPoint
-	}
-	Ramps []struct {
-		Gen      *grid.Reference
-		Up, Down *float64
-	}
-	Telemetry []struct {
-		Gen *grid.Reference
-		MW  *float64
-	}
-	Outages []struct {
-		Branch *grid.Reference
-		Status *bool
-	}
-	Ratings []struct {
-		Branch *grid.Reference
-		RateA  *float64 `json:"rate_a"`
-		RateC  *float64 `json:"rate_c"`
-	}
-	Interfaces []struct {
-		Interface *int
-		MinMW     *grid.Bound `json:"min_mw"`
-		MaxMW     *grid.Bound `json:"max_mw"`
-	}
-	Interchange []struct {
-		Network  *int
-		ExportMW *float64 `json:"export_mw"`
-	}
+// A body is decoded strictly, because a misspelt or missing field would otherwise read as a load of 0 MW, a free offer
+// or a line out of service. It is also decoded as it comes, and no list may be longer than the region's equipment.
+// So a bad body is refused at its first fault, and no body takes more memory than a valid one.
+
+// maxTokenBytes bounds one name or number, with the space before it.
+const maxTokenBytes = 16 << 10
+
+// A decoder reads one body. After the first error it reads nothing more.
+type decoder struct {
+	json   *json.Decoder
+	body   *io.LimitedReader
+	region *grid.Region
+	names  *grid.Directory
+	err    error
 }
 
-type statedPoint struct{ MW, Price *float64 }
-
-// decodeInputs is strict, because a misspelt or missing field would otherwise
-// read as a load of 0 MW, a free offer or a line out of service.
-func decodeInputs(body io.Reader, names *grid.Directory) (grid.Inputs, error) {
-	text, err := io.ReadAll(body)
-	if err != nil {
-		return grid.Inputs{}, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	var stated *statedInputs
-	d := json.NewDecoder(bytes.NewReader(text))
-	d.DisallowUnknownFields()
-	err = d.Decode(&stated)
-	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && e.Field != "" {
-		err = fmt.Errorf("%s cannot be the %s given here", strings.ToLower(e.Field), e.Value)
-	}
-	if err != nil {
-		return grid.Inputs{}, fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	if _, err := d.Token(); err != io.EOF || stated == nil {
-		return grid.Inputs{}, fmt.Errorf("%w: the body must be one JSON object", ErrInvalid)
-	}
-	if name := repeatedField(text); name != "" {
-		return grid.Inputs{}, fmt.Errorf("%w: one object has the field %.40q twice", ErrInvalid, name)
-	}
-	if hasNull(text) {
-		return grid.Inputs{}, fmt.Errorf("%w: no value may be null; write [] for an empty list, and leave out what is not to change", ErrInvalid)
-	}
-	return stated.complete(names)
-}
-
-// hasNull reports whether valid JSON has a null. Writers put that for an empty list or for NaN, and it would read as "no change".
-func hasNull(text []byte) bool {
-	if !bytes.Contains(text, []byte("null")) {
-		return false
-	}
-	for d := json.NewDecoder(bytes.NewReader(text)); ; {
-		if t, err := d.Token(); t == nil {
-			return err == nil
+func decodeInputs(body io.Reader, region *grid.Region, names *grid.Directory) (in grid.Inputs, err error) {
+	d := &decoder{body: &io.LimitedReader{R: body}, region: region, names: names}
+	d.json = json.NewDecoder(d.body)
+	d.json.UseNumber()
+	d.object("the body", func(list string) { d.list(list, &in) })
+	if d.err == nil {
+		if _, err := d.json.Token(); err != io.EOF || d.body.N == 0 {
+			d.fail("the body must be one JSON object")
 		}
 	}
-}
-
-// repeatedField returns a name that some object of valid JSON has twice, or "". Package json
-// would keep the last of the two values, and takes capitals for small letters.
-func repeatedField(text []byte) string {
-	var names [][]byte // of the objects that are open
-	var starts []int   // where each object's begin among those
-	var last []byte    // the last string
-	for i := 0; i < len(text); i++ {
-		switch text[i] {
-		case '"':
-			start := i
-			for i++; text[i] != '"'; i++ {
-				if text[i] == '\\' {
-					i++
-				}
-			}
-			last = text[start+1 : i]
-			if bytes.ContainsRune(last, '\\') {
-				var unescaped string
-				_ = json.Unmarshal(text[start:i+1], &unescaped) // it is valid
-				last = []byte(unescaped)
-			}
-		case '{':
-			starts = append(starts, len(names))
-		case '}':
-			names, starts = names[:starts[len(starts)-1]], starts[:len(starts)-1]
-		case ':':
-			if slices.ContainsFunc(names[starts[len(starts)-1]:], func(name []byte) bool { return bytes.EqualFold(name, last) }) {
-				return string(last)
-			}
-			names = append(names, last)
-		}
-	}
-	return ""
-}
-
-// emptyAs returns an empty list if a request has the list, and nil if it does not.
-func emptyAs[T, S any](stated []S) []T {
-	if stated == nil {
-		return nil
-	}
-	return make([]T, 0, len(stated))
-}
-
-func (s *statedInputs) complete(names *grid.Directory) (in grid.Inputs, err error) {
-	lacks := func(list string, i int, fields string) (grid.Inputs, error) {
-		return grid.Inputs{}, fmt.Errorf("%w: %s[%d] needs %s", ErrInvalid, list, i, fields)
-	}
-	// number keeps the first name that it cannot find, for the end.
-	var unknown error
-	number := func(list string, i int, index grid.Index, stated *grid.Reference) int {
-		id, err := index.Resolve(*stated)
-		if err != nil && unknown == nil {
-			unknown = fmt.Errorf("%w: %s[%d]: %w", ErrInvalid, list, i, err)
-		}
-		return id
-	}
-	in = grid.Inputs{
-		Loads: emptyAs[grid.Load](s.Loads), Offers: emptyAs[grid.Offer](s.Offers), Curves: emptyAs[grid.OfferCurve](s.Curves),
-		Ramps: emptyAs[grid.Ramp](s.Ramps), Telemetry: emptyAs[grid.Telemetry](s.Telemetry), Outages: emptyAs[grid.Outage](s.Outages),
-		Ratings: emptyAs[grid.Rating](s.Ratings), Interfaces: emptyAs[grid.InterfaceLimit](s.Interfaces),
-		Interchange: emptyAs[grid.Interchange](s.Interchange),
-	}
-	for i, l := range s.Loads {
-		if l.Bus == nil || l.MW == nil {
-			return lacks("loads", i, "bus and mw")
-		}
-		in.Loads = append(in.Loads, grid.Load{Bus: number("loads", i, names.Bus, l.Bus), MW: *l.MW})
-	}
-	for i, o := range s.Offers {
-		if o.Gen == nil || (o.PMin == nil) != (o.PMax == nil) || (o.C2 == nil) != (o.C1 == nil) {
-			return lacks("offers", i, "gen, both pmin and pmax or neither, and both c2 and c1 or neither")
-		}
-		if o.PMin == nil && o.C2 == nil && o.Status == nil {
-			return lacks("offers", i, "limits, a cost or a status")
-		}
-		offer := grid.Offer{Gen: number("offers", i, names.Gen, o.Gen), InService: o.Status}
-		if o.PMin != nil {
-			offer.Limits = &grid.Limits{MinMW: *o.PMin, MaxMW: *o.PMax}
-		}
-		if o.C2 != nil {
-			offer.Polynomial = &grid.Polynomial{C2: *o.C2, C1: *o.C1}
-		}
-		in.Offers = append(in.Offers, offer)
-	}
-	for i, c := range s.Curves {
-		if c.Gen == nil || slices.ContainsFunc(c.Points, func(p statedPoint) bool { return p.MW == nil || p.Price == nil }) {
-			return lacks("curves", i, "gen, and points that each have mw and price")
-		}
-		curve := grid.OfferCurve{Gen: number("curves", i, names.Gen, c.Gen)}
-		for _, p := range c.Points {
-			curve.Points = append(curve.Points, grid.Point{MW: *p.MW, Price: *p.Price})
-		}
-		in.Curves = append(in.Curves, curve)
-	}
-	for i, r := range s.Ramps {
-		if r.Gen == nil || r.Up == nil || r.Down == nil {
-			return lacks("ramps", i, "gen, up and down")
-		}
-		in.Ramps = append(in.Ramps, grid.Ramp{Gen: number("ramps", i, names.Gen, r.Gen), Up: *r.Up, Down: *r.Down})
-	}
-	for i, t := range s.Telemetry {
-		if t.Gen == nil || t.MW == nil {
-			return lacks("telemetry", i, "gen and mw")
-		}
-		in.Telemetry = append(in.Telemetry, grid.Telemetry{Gen: number("telemetry", i, names.Gen, t.Gen), MW: *t.MW})
-	}
-	for i, o := range s.Outages {
-		if o.Branch == nil || o.Status == nil {
-			return lacks("outages", i, "branch and status")
-		}
-		in.Outages = append(in.Outages, grid.Outage{Branch: number("outages", i, names.Branch, o.Branch), InService: *o.Status})
-	}
-	for i, r := range s.Ratings {
-		if r.Branch == nil || r.RateA == nil && r.RateC == nil {
-			return lacks("ratings", i, "branch, and rate_a or rate_c")
-		}
-		in.Ratings = append(in.Ratings, grid.Rating{Branch: number("ratings", i, names.Branch, r.Branch), RateA: r.RateA, RateC: r.RateC})
-	}
-	for i, l := range s.Interfaces {
-		if l.Interface == nil || l.MinMW == nil && l.MaxMW == nil {
-			return lacks("interfaces", i, "interface, and min_mw or max_mw")
-		}
-		in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: *l.Interface, MinMW: l.MinMW, MaxMW: l.MaxMW})
-	}
-	for i, x := range s.Interchange {
-		if x.Network == nil || x.ExportMW == nil {
-			return lacks("interchange", i, "network and export_mw")
-		}
-		in.Interchange = append(in.Interchange, grid.Interchange{Network: *x.Network, ExportMW: *x.ExportMW})
-	}
-	if unknown != nil {
-		return grid.Inputs{}, unknown
+	if d.err != nil {
+		return grid.Inputs{}, fmt.Errorf("%w: %w", inputs.ErrInvalid, d.err)
 	}
 	return in, nil
+}
+
+func (d *decoder) fail(format string, args ...any) {
+	if d.err == nil {
+		d.err = fmt.Errorf(format, args...)
+	}
+}
+
+// token returns the next token, or nil after an error.
+func (d *decoder) token() json.Token {
+	if d.err != nil {
+		return nil
+	}
+	d.body.N = maxTokenBytes
+	t, err := d.json.Token()
+	switch {
+	case err != nil && d.body.N == 0:
+		d.fail("a name or a number is over %d bytes long", maxTokenBytes)
+	case err == io.EOF:
+		d.fail("the body ends before its JSON object does")
+	case err != nil:
+		d.fail("%w", err)
+	case t == nil: // writers put that for an empty list or for NaN, and it would read as "no change"
+		d.fail("no value may be null; write [] for an empty list, and leave out what is not to change")
+	}
+	d.body.N = maxTokenBytes
+	return t
+}
+
+// object calls field for each name in an object, to read its value.
+func (d *decoder) object(what string, field func(name string)) {
+	if d.token() != json.Delim('{') {
+		d.fail("%s must be one JSON object", what)
+	}
+	var seen []string
+	for t := d.token(); d.err == nil && t != json.Delim('}'); t = d.token() {
+		name, _ := t.(string)
+		if slices.Contains(seen, name) { // nobody can tell which was meant
+			d.fail("%s has the field %q twice", what, name)
+		}
+		seen = append(seen, name)
+		field(name)
+	}
+}
+
+// entries reads a list of at most limit objects that have no other fields than these, and converts each.
+func entries[T any](d *decoder, what string, limit int, fields []string, convert func(*entry) T) []T {
+	if d.token() != json.Delim('[') {
+		d.fail("%s must be a list", what)
+	}
+	all := []T{}
+	for d.err == nil && d.json.More() {
+		e := &entry{d: d, what: fmt.Sprintf("%s[%d]", what, len(all)), values: map[string]any{}}
+		d.object(e.what, func(name string) { e.read(name, fields) })
+		all = append(all, convert(e))
+		if len(all) > limit+1 { // with one too many, the store can say which that is
+			d.fail("%s may have at most %d entries", what, limit)
+		}
+	}
+	d.token()
+	return all
+}
+
+// An entry is one object of a list.
+type entry struct {
+	d      *decoder
+	what   string
+	values map[string]any
+}
+
+func (e *entry) read(name string, fields []string) {
+	switch {
+	case !slices.Contains(fields, name):
+		e.d.fail("%s has the unknown field %.40q, and may have only %s", e.what, name, strings.Join(fields, ", "))
+	case name == "points":
+		e.values[name] = entries(e.d, e.what+".points", grid.MaxCurvePoints, []string{"mw", "price"}, (*entry).point)
+	default:
+		e.values[name] = e.d.token()
+		if _, nested := e.values[name].(json.Delim); nested {
+			e.d.fail("%s.%s cannot be a list or an object", e.what, name)
+		}
+	}
+}
+
+func (e *entry) has(names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return e.values[name] != nil })
+}
+
+// needs fails unless the entry has at least one of some fields.
+func (e *entry) needs(names ...string) {
+	if !e.has(names...) {
+		e.d.fail("%s needs %s", e.what, strings.Join(names, " or "))
+	}
+}
+
+// field returns a field that the entry must have.
+func field[T any](e *entry, name, kind string) T {
+	e.needs(name)
+	value, ok := e.values[name].(T)
+	if !ok {
+		e.d.fail("%s.%s must be %s", e.what, name, kind)
+	}
+	return value
+}
+
+// optional returns a field, or nil if the entry does not have it.
+func optional[T any](e *entry, name string, read func(name string) T) *T {
+	if !e.has(name) {
+		return nil
+	}
+	return new(read(name))
+}
+
+func (e *entry) boolean(name string) bool { return field[bool](e, name, "true or false") }
+
+func (e *entry) number(name string) float64 {
+	value, err := field[json.Number](e, name, "a number").Float64()
+	if err != nil {
+		e.d.fail("%s.%s is too large", e.what, name)
+	}
+	return value
+}
+
+// whole takes 12.0 for 12, as JSON Schema does.
+func (e *entry) whole(name string) int {
+	value := e.number(name)
+	if value != math.Trunc(value) || math.Abs(value) >= 1<<53 {
+		e.d.fail("%s.%s must be a whole number", e.what, name)
+	}
+	return int(value)
+}
+
+// reference reads the number or the name of some equipment. The store checks a number.
+func (e *entry) reference(name string, index grid.Index) int {
+	text, named := e.values[name].(string)
+	if !named {
+		return e.whole(name)
+	}
+	id, err := index.Find(text)
+	if err != nil {
+		e.d.fail("%s: %w", e.what, err)
+	}
+	return id
+}
+
+func (e *entry) bound(name string) grid.Bound {
+	text, isText := e.values[name].(string)
+	switch {
+	case !isText:
+		return grid.Bound(e.number(name))
+	case text == "-Inf":
+		return -grid.NoBound()
+	case text != "Inf":
+		e.d.fail(`%s.%s must be a number, "-Inf" or "Inf"`, e.what, name)
+	}
+	return grid.NoBound()
 }

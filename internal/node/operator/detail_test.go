@@ -7,8 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
 )
 
 // border is the boundary values of a region with one tie, whose price is ten times its bus.
@@ -41,19 +44,19 @@ func TestBothEndsOfATieShowOneFlow(t *testing.T) {
 func TestARetryingFeedHidesNoEarlierRejection(t *testing.T) {
 	f := newFixture(t)
 	c := f.serve(State{})
-	f.writeLoads("1,9,5\n")
-	for range 2 * keptRejections {
-		f.expect(c.PutInputs(t.Context(), 4, load(3, 1)), ErrInvalid)
+	f.WriteLoads("1,9,5\n")
+	for range 2 * inputs.KeptRejections {
+		f.Expect(c.PutInputs(t.Context(), 4, Load(3, 1)), inputs.ErrInvalid)
 	}
 	got := f.Intake()
-	if away := got.TurnedAway; len(away) != 2 || away[0].Source != "files" || away[1].Times != 2*keptRejections || !got.Accepted.IsZero() {
+	if away := got.TurnedAway; len(away) != 2 || away[0].Source != "files" || away[1].Times != 2*inputs.KeptRejections || !got.Accepted.IsZero() {
 		t.Fatalf("the intake is %+v", got)
 	}
-	for n := range uint64(2 * keptRejections) {
-		f.turnAway(n, errors.New("no"))
+	for n := range uint64(2 * inputs.KeptRejections) {
+		f.TurnAway(n, errors.New("no"))
 	}
-	f.expect(c.PutInputs(t.Context(), 4, load(1, 1)), nil)
-	if got := f.Intake(); len(got.TurnedAway) != keptRejections || got.Accepted.IsZero() {
+	f.Expect(c.PutInputs(t.Context(), 4, Load(1, 1)), nil)
+	if got := f.Intake(); len(got.TurnedAway) != inputs.KeptRejections || got.Accepted.IsZero() {
 		t.Fatalf("the intake is %+v", got)
 	}
 }
@@ -71,7 +74,7 @@ func TestAPasswordOpensOnlyItsOwnRegionsConsole(t *testing.T) {
 		req, _ := http.NewRequest(c.method, s.url+c.path, strings.NewReader("{}"))
 		req.SetBasicAuth("me", c.password)
 		resp, err := http.DefaultClient.Do(req)
-		s.expect(err, nil)
+		s.Expect(err, nil)
 		body, _ := io.ReadAll(resp.Body)
 		if resp.Body.Close(); !strings.Contains(string(body), c.want) {
 			t.Errorf("%+v: %s", c, body)

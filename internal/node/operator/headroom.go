@@ -30,6 +30,9 @@ func (list Headrooms) With(n *message.Decision, offered, reach *grid.Region) Hea
 	if part == nil || offered == nil || !n.Dispatch().Head.Covers(part.Region) {
 		return list
 	}
+	if len(list) > 0 && list[len(list)-1].Interval == part.Covered {
+		return list
+	}
 	setMW := part.Outputs.SetPointsMW()
 	next := Headroom{Interval: part.Covered, OpenedMs: n.Dispatch().Head.OpenedMs, MW: offered.HeadroomMW(setMW)}
 	if reach != nil {

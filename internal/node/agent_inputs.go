@@ -1,0 +1,133 @@
+package node
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/node/spool"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/sleep"
+)
+
+// loadInputs makes the agent's store of inputs, and the spool that feeds it the files.
+func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, error)) error {
+	party, config := n.party, &n.party.Config
+	regionFile, err := os.ReadFile(party.Path(folder.RegionFile))
+	if err != nil {
+		return err
+	}
+	n.vaultKey, err = party.VaultKey()
+	if err != nil {
+		return err
+	}
+	n.inputs, err = inputs.New(party.Region, inputs.Rules{
+		InputBounds: config.InputBounds, WaitForInputs: config.WaitForInputs, Feeds: config.Feeds,
+		RegionFile: sha256.Sum256(regionFile), Key: n.vaultKey, Timetable: timetable{p.Current().Settings, n.now},
+		Enrolments: p.Enrolments(n.self), Others: otherEnrolments(p, n.self), CoveredAs: coveredAs(p, n.self, n.store.All()),
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w", party.Dir, err)
+	}
+	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
+		return err
+	}
+	kept, err := open(filepath.Join(party.InputsDir(), spool.KeptDir))
+	if err != nil {
+		return err
+	}
+	files := spool.Config{Dir: party.InputsDir(), Kept: kept, Pool: p.Fingerprint(), WithoutEnd: config.FilesWithoutEnd}
+	n.spool, err = spool.Open(files, n.inputs)
+	return err
+}
+
+// A timetable is an inputs.Timetable. No amendment can change the start or the period.
+type timetable struct {
+	pool.Settings
+	now func() time.Time
+}
+
+func (t timetable) Reached() uint64 { return t.IntervalAt(t.now()) }
+
+// openInputs is the machine's source of inputs. The machine may have caught up in this very
+// step, and what it has learned is all that can show the inputs to be old.
+func (n *agentNode) openInputs(interval uint64) (data *grid.Region, dated uint64) {
+	n.notePassed(n.machine.Status())
+	data, dated = n.inputs.Open(interval)
+	if data == nil {
+		n.warnOfInputs()
+	}
+	return data, dated
+}
+
+// tellInputs is for an agent that has a new outcome, or has just caught up.
+func (n *agentNode) tellInputs(s agent.Status) {
+	n.notePassed(s)
+	if s.Rejoined && n.inputs.CaughtUp() {
+		n.logFiles(n.spool.Offer())
+	}
+	n.warnOfInputs() // the next opening may be minutes away
+}
+
+// notePassed tells the inputs what the pool has made of them.
+func (n *agentNode) notePassed(s agent.Status) {
+	var saved inputs.Saved
+	if covered(s.Decision) != 0 {
+		part := s.Decision.Part
+		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
+	}
+	n.inputs.Passed(s.Committed, saved)
+}
+
+func (n *agentNode) warnOfInputs() {
+	if problem := n.inputs.Status().Problem; problem != "" {
+		n.alarm("inputs", problem)
+	}
+}
+
+func (as *Agents) pollInputs() {
+	for sleep.For(as.ctx, spool.PollEvery) {
+		for _, n := range as.nodes {
+			n.logFiles(n.spool.Poll())
+		}
+	}
+}
+
+func (n *agentNode) logFiles(offered bool, err error) {
+	if err != nil {
+		n.log.event(machine.Event{Kind: machine.Trouble, Detail: err.Error()})
+	} else if offered {
+		s := n.inputs.Status()
+		n.log.Info("read the input files", "from_interval", s.Opened+1, "to_interval", s.Newest)
+	}
+}
+
+// coveredAs is the enrolment with which the dispatch in force in an agent's store covers its region, or nil.
+func coveredAs(p *pool.Pool, self pool.Party, stored map[string][]byte) *pool.Member {
+	for _, o := range agent.StoredOutcomes(stored) {
+		if o != nil && o.Saved() && o.Head.Covers(self.ID) {
+			if roster, err := o.Roster(p); err == nil {
+				return roster.Member(self)
+			}
+		}
+	}
+	return nil
+}
+
+// otherEnrolments lists all that the other regions have had in a pool.
+func otherEnrolments(p *pool.Pool, self pool.Party) []*pool.Member {
+	all := slices.Clone(p.Founding.Members)
+	for _, a := range p.Amendments {
+		all = append(all, a.Enrol...)
+	}
+	return slices.DeleteFunc(all, func(m *pool.Member) bool { return m.Party == self })
+}

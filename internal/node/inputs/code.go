@@ -1,0 +1,89 @@
+package inputs
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// These encode the entries of the lists. Vaults keep them for years, so an encoding may never change its meaning.
+
+func codeLoad(c *wire.Coder, l *grid.Load) {
+	wire.Uint(c, &l.Bus)
+	c.Float(&l.MW)
+}
+
+func codeOffer(c *wire.Coder, o *grid.Offer) {
+	wire.Uint(c, &o.Gen)
+	optional(c, &o.Limits, func(l *grid.Limits) {
+		c.Float(&l.MinMW)
+		c.Float(&l.MaxMW)
+	})
+	optional(c, &o.Polynomial, func(p *grid.Polynomial) {
+		c.Float(&p.C2)
+		c.Float(&p.C1)
+	})
+	optional(c, &o.InService, c.Bool)
+}
+
+func codeCurve(c *wire.Coder, curve *grid.OfferCurve) {
+	wire.Uint(c, &curve.Gen)
+	wire.Each(c, (*[]grid.Point)(&curve.Points), grid.MaxCurvePoints, func(c *wire.Coder, p *grid.Point) {
+		c.Float(&p.MW)
+		c.Float(&p.Price)
+	})
+}
+
+func codeRamp(c *wire.Coder, r *grid.Ramp) {
+	wire.Uint(c, &r.Gen)
+	c.Float(&r.Up)
+	c.Float(&r.Down)
+}
+
+func codeTelemetry(c *wire.Coder, t *grid.Telemetry) {
+	wire.Uint(c, &t.Gen)
+	c.Float(&t.MW)
+}
+
+func codeOutage(c *wire.Coder, o *grid.Outage) {
+	wire.Uint(c, &o.Branch)
+	c.Bool(&o.InService)
+}
+
+func codeRating(c *wire.Coder, r *grid.Rating) {
+	wire.Uint(c, &r.Branch)
+	optional(c, &r.RateA, c.Float)
+	optional(c, &r.RateC, c.Float)
+}
+
+func codeInterfaceLimit(c *wire.Coder, l *grid.InterfaceLimit) {
+	bound := func(b *grid.Bound) { // by its bits, since it may be infinite
+		bits := math.Float64bits(float64(*b))
+		wire.Uint(c, &bits)
+		if c.Decoding() {
+			*b = grid.Bound(math.Float64frombits(bits))
+		}
+	}
+	wire.Uint(c, &l.Interface)
+	optional(c, &l.MinMW, bound)
+	optional(c, &l.MaxMW, bound)
+}
+
+func codeInterchange(c *wire.Coder, x *grid.Interchange) {
+	wire.Uint(c, &x.Network)
+	c.Float(&x.ExportMW)
+}
+
+// optional is wire.Optional for a type that has no Code method.
+func optional[T any](c *wire.Coder, v **T, code func(*T)) {
+	set := *v != nil
+	c.Bool(&set)
+	if !set {
+		return
+	}
+	if c.Decoding() {
+		*v = new(T)
+	}
+	code(*v)
+}

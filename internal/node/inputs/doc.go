@@ -1,0 +1,43 @@
+// Package inputs is the store of one region's loads, offers, ramp rates, telemetry, outages, ratings and interface
+// limits. It has no HTTP and polls nothing: requests come from package operator, and files from package spool.
+// What it accepts is kept in the region's vault, at the replicas.
+//
+// An input is a change that holds from its interval on. For each bus, generator and branch the change with the newest
+// interval counts; within one interval, the API's. Telemetry is the exception: it holds for its own interval alone.
+//
+// A dispatch says from which interval each region's loads date, and calls it stale unless that is its own. An operator
+// with nothing to change says so by putting {} for the interval, or by repeating any one load under its number.
+//
+// In reading order:
+//
+//	store.go     the states that a run goes through
+//	contents.go  what the vault holds, and under which keys
+//	book.go      how changes get there, and are confirmed
+//	given.go     requests, and room.go: how many are kept
+//	filed.go     files
+//	bid.go       what an interval opens with, and the commitment to that
+//	loss.go      a vault that is older than the region's last saved part
+//	read.go      reading back, and archive.go: of intervals long past
+//
+// bounds.go and rejected.go hold inputs to what the operator thinks plausible. numbers.go, gateways.go and
+// takeover.go see that inputs still mean what they did when the region's file changes.
+package inputs
+
+import "time"
+
+const (
+	// MaxBytes bounds one request, the files together, and all that is kept of what the API was given.
+	MaxBytes = 16 << 20
+	// MaxAhead bounds the intervals to come that the API was given inputs for: two weeks' worth.
+	MaxAhead = 4096
+	// comingIntervals is how many of the next intervals always have room. It is more than one
+	// because a feed may send an interval's inputs just before the one before it opens.
+	comingIntervals = 2
+	// KeptWhole is how many past intervals' inputs stay at hand exactly as they were
+	// given, so that a late retry is still recognised as one.
+	KeptWhole = 4
+	// KeptRejections are remembered, each with maxReasonBytes of its reason.
+	KeptRejections, maxReasonBytes = 20, 500
+	// confirmPatience is how long a change waits for the agent to catch up, and for the replicas to store it.
+	confirmPatience = 20 * time.Second
+)

@@ -1,0 +1,166 @@
+package inputs
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A list is one of those that make up grid.Inputs. Different desks feed different lists, so a
+// request replaces only those that it states. A list that is empty is stated, and a nil one is not.
+type list struct {
+	name, noun string // as in JSON, and what its entries are about
+	stated     func(*grid.Inputs) bool
+	ids        func(*grid.Inputs) []int
+	copy       func(to, from *grid.Inputs)
+	drop       func(in *grid.Inputs, ids []int)
+	encode     func(*grid.Inputs) []byte
+	decode     func(into *grid.Inputs, encoded []byte) error
+}
+
+const listCount = schedule.FileCount
+
+// lists are in the order of schedule.Files, and of the tags in a mark.
+var lists = [listCount]list{
+	listOf("loads", "bus", codeLoad,
+		func(in *grid.Inputs) *[]grid.Load { return &in.Loads },
+		func(l grid.Load) int { return l.Bus }),
+	listOf("offers", "generator", codeOffer,
+		func(in *grid.Inputs) *[]grid.Offer { return &in.Offers },
+		grid.Offer.Generator),
+	listOf("curves", "generator", codeCurve,
+		func(in *grid.Inputs) *[]grid.OfferCurve { return &in.Curves },
+		grid.OfferCurve.Generator),
+	listOf("ramps", "generator", codeRamp,
+		func(in *grid.Inputs) *[]grid.Ramp { return &in.Ramps },
+		grid.Ramp.Generator),
+	listOf("telemetry", "generator", codeTelemetry,
+		func(in *grid.Inputs) *[]grid.Telemetry { return &in.Telemetry },
+		grid.Telemetry.Generator),
+	listOf("outages", "branch", codeOutage,
+		func(in *grid.Inputs) *[]grid.Outage { return &in.Outages },
+		func(o grid.Outage) int { return o.Branch }),
+	listOf("ratings", "branch", codeRating,
+		func(in *grid.Inputs) *[]grid.Rating { return &in.Ratings },
+		func(r grid.Rating) int { return r.Branch }),
+	listOf("interfaces", "interface", codeInterfaceLimit,
+		func(in *grid.Inputs) *[]grid.InterfaceLimit { return &in.Interfaces },
+		func(l grid.InterfaceLimit) int { return l.Interface }),
+	listOf("interchange", "network", codeInterchange,
+		func(in *grid.Inputs) *[]grid.Interchange { return &in.Interchange },
+		func(x grid.Interchange) int { return x.Network }),
+}
+
+func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int) list {
+	value := func(in *grid.Inputs) wire.Value {
+		return pool.Fields(func(c *wire.Coder) { wire.Each(c, field(in), grid.MaxID, code) })
+	}
+	return list{
+		name: name, noun: noun,
+		stated: func(in *grid.Inputs) bool { return *field(in) != nil },
+		copy:   func(to, from *grid.Inputs) { *field(to) = *field(from) },
+		drop: func(in *grid.Inputs, ids []int) {
+			*field(in) = slices.DeleteFunc(slices.Clone(*field(in)), func(entry T) bool { return slices.Contains(ids, id(entry)) })
+		},
+		ids: func(in *grid.Inputs) (ids []int) {
+			for _, entry := range *field(in) {
+				ids = append(ids, id(entry))
+			}
+			return ids
+		},
+		encode: func(in *grid.Inputs) []byte { return wire.Encode(value(in)) },
+		decode: func(into *grid.Inputs, encoded []byte) error {
+			err := wire.DecodeOwn(encoded, value(into))
+			if *field(into) == nil {
+				*field(into) = []T{}
+			}
+			return err
+		},
+	}
+}
+
+func listIndex(name string) (int, error) {
+	var names []string
+	for i, l := range lists {
+		if l.name == name {
+			return i, nil
+		}
+		names = append(names, l.name)
+	}
+	return 0, fmt.Errorf("%w: there is no list called %.40q, but only %s", ErrInvalid, name, strings.Join(names, ", "))
+}
+
+// MaxEntries is how many things a region has that a list could be about. No valid list is longer.
+func MaxEntries(r *grid.Region, list string) int {
+	i, err := listIndex(list)
+	if err != nil {
+		return 0
+	}
+	return map[string]int{
+		"bus": len(r.Buses), "generator": len(r.Gens), "branch": len(r.Lines) + len(r.Ties),
+		"interface": len(r.Interfaces), "network": len(r.Outside),
+	}[lists[i].noun]
+}
+
+// statedLists names the lists that are stated.
+func statedLists(in *grid.Inputs) (names []string) {
+	for _, l := range lists {
+		if l.stated(in) {
+			names = append(names, l.name)
+		}
+	}
+	return names
+}
+
+// replaceLists returns old with each list that changes states in place of its own.
+func replaceLists(old, changes grid.Inputs) grid.Inputs {
+	for _, l := range lists {
+		if l.stated(&changes) {
+			l.copy(&old, &changes)
+		}
+	}
+	return old
+}
+
+// onlyLists returns those lists of all that are stated in like.
+func onlyLists(all, like grid.Inputs) (some grid.Inputs) {
+	for _, l := range lists {
+		if l.stated(&like) {
+			l.copy(&some, &all)
+		}
+	}
+	return some
+}
+
+func countEntries(in grid.Inputs) (count int) {
+	for _, l := range lists {
+		count += len(l.ids(&in))
+	}
+	return count
+}
+
+// checkChanges checks all that does not depend on other inputs.
+func checkChanges(base *grid.Region, changes grid.Inputs) error {
+	for _, l := range lists {
+		placeOf := map[int]int{}
+		for i, id := range l.ids(&changes) {
+			if earlier, twice := placeOf[id]; twice { // nobody can tell which was meant, or if both were
+				return fmt.Errorf("%s[%d] gives %s %d again, after %s[%d]", l.name, i, l.noun, id, l.name, earlier)
+			}
+			placeOf[id] = i
+		}
+	}
+	// Whether one limit of an interface crosses the other depends on the inputs before it.
+	unlimited := *base
+	unlimited.Interfaces = slices.Clone(base.Interfaces)
+	for i, f := range base.Interfaces {
+		unlimited.Interfaces[i] = f.Unlimited()
+	}
+	_, err := unlimited.With(changes)
+	return err
+}

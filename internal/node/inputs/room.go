@@ -1,0 +1,143 @@
+package inputs
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Limits are what the agent's vault has to say to its store.
+type Limits struct {
+	MaxMapBytes int    // bounds the keys and values together; 0 means no bound
+	Full        bool   // so much of the region's quota is used that the rest is for the coming intervals
+	Problem     string // why the vault cannot be read or written, if that is known
+}
+
+// Limit tells the store how its vault stands.
+func (s *Store) Limit(l Limits) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.limits = l
+}
+
+// isPlan reports whether an interval is too far off to have room kept for it.
+func (s *Store) isPlan(interval uint64) bool {
+	return interval > max(s.past(), s.reached())+comingIntervals
+}
+
+// checkRoom sees that the vault can hold next in place of the contents. plans says that they differ in a far interval.
+// Such a change must leave room for the coming intervals, or a feed that numbers its plans wrongly would lock them out.
+func (s *Store) checkRoom(next *contents, plans bool) error {
+	ahead, givenBytes := 0, 0
+	for n, g := range next.given {
+		if n > s.past() {
+			ahead++
+		}
+		for _, encoded := range g.encoded {
+			givenBytes += len(encoded)
+		}
+	}
+	mapBytes, maxBytes := sizeBytes(next.values()), cmp.Or(s.limits.MaxMapBytes, math.MaxInt)
+	const advice = "take some plans back, or send these nearer their time"
+	switch {
+	case plans && s.limits.Full:
+		return fmt.Errorf("%w: what is left of the region's quota at the replicas is for the next %d intervals",
+			ErrTooMany, comingIntervals)
+	case mapBytes <= sizeBytes(s.book.stored):
+	case plans && (ahead > MaxAhead || givenBytes > MaxBytes):
+		return fmt.Errorf("%w (%d intervals ahead, or %d MiB); %s", ErrTooMany, MaxAhead, MaxBytes>>20, advice)
+	case plans && mapBytes > maxBytes/4*3, mapBytes > maxBytes/8*7: // the last eighth is for the bids
+		return fmt.Errorf("%w (its vault may hold %d bytes); %s", ErrTooMany, maxBytes, advice)
+	}
+	return nil
+}
+
+func sizeBytes(values map[string][]byte) (total int) {
+	for key, value := range values {
+		total += len(key) + len(value)
+	}
+	return total
+}
+
+// prune drops what only the vault's history need have, and reports whether there are more such intervals than before.
+func (s *Store) prune() bool {
+	by := s.past() - min(s.past(), KeptWhole)
+	if by <= s.pruned {
+		return false
+	}
+	last := s.lastBid()
+	s.pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
+	dropOverruled(s.given, by)
+	maps.DeleteFunc(s.bids, func(n uint64, b *bid) bool { return n <= by && n != s.saved.Covered && b != last })
+	return true
+}
+
+// dropOverruled drops the changes that later ones, up to interval by, have overruled. So
+// the past holds at most one change to each load, limit, cost, ramp rate, branch and rating,
+// and no telemetry.
+func dropOverruled(all map[uint64]given, by uint64) {
+	var buses, limits, costs, statuses, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
+	newest, dated := true, false
+	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
+		if n > by {
+			continue
+		}
+		g := all[n]
+		left := grid.Inputs{
+			Loads: latest(g.Loads, func(l grid.Load) bool { return buses.add(l.Bus) }),
+			// Curves come before offers, because one wins over a polynomial of its interval.
+			Curves: latest(g.Curves, func(c grid.OfferCurve) bool { return costs.add(c.Gen) }),
+			Offers: latest(g.Offers, func(o grid.Offer) bool {
+				setsLimits, setsCost := o.Limits != nil && limits.add(o.Gen), o.Polynomial != nil && costs.add(o.Gen)
+				setsStatus := o.InService != nil && statuses.add(o.Gen)
+				return setsLimits || setsCost || setsStatus
+			}),
+			Interchange: latest(g.Interchange, func(x grid.Interchange) bool { return networks.add(x.Network) }),
+			Ramps:       latest(g.Ramps, func(r grid.Ramp) bool { return ramps.add(r.Gen) }),
+			Outages:     latest(g.Outages, func(o grid.Outage) bool { return branches.add(o.Branch) }),
+			Ratings: latest(g.Ratings, func(r grid.Rating) bool {
+				setsA, setsC := r.RateA != nil && ratesA.add(r.Branch), r.RateC != nil && ratesC.add(r.Branch)
+				return setsA || setsC
+			}),
+			Interfaces: latest(g.Interfaces, func(l grid.InterfaceLimit) bool {
+				setsLow, setsHigh := l.MinMW != nil && lows.add(l.Interface), l.MaxMW != nil && highs.add(l.Interface)
+				return setsLow || setsHigh
+			}),
+		}
+		needed := newest || !dated && !g.Aside // the next Put may build on it, or the inputs date from it
+		if count := countEntries(left); count == 0 && !needed {
+			delete(all, n)
+		} else if count < countEntries(g.Inputs) {
+			all[n] = newGiven(left, g.Aside)
+		}
+		newest, dated = false, dated || !g.Aside
+	}
+}
+
+// latest asks of each change, from the last to the first, whether it still counts. It
+// returns those that do, in their order.
+func latest[T any](changes []T, counts func(T) bool) (left []T) {
+	for _, c := range slices.Backward(changes) {
+		if counts(c) {
+			left = append(left, c)
+		}
+	}
+	slices.Reverse(left)
+	return left
+}
+
+type idSet map[int]bool
+
+// add reports whether the ID is new to the set.
+func (s *idSet) add(id int) bool {
+	if *s == nil {
+		*s = idSet{}
+	}
+	seen := (*s)[id]
+	(*s)[id] = true
+	return !seen
+}
