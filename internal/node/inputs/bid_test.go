@@ -1,0 +1,121 @@
+package inputs_test
+
+import (
+	"context"
+	"testing"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/node/inputs"
+)
+
+// dieAfterSealing has a run confirm 12 MW for interval 2, seal that interval after an unconfirmed correction, and die.
+func dieAfterSealing(t *testing.T, correctedMW float64) *fixture {
+	f := newFixture(t)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.Dispatch(1)
+	f.Expect(f.Put(2, 0, Load(1, 12)), nil)
+	f.Flush()
+	f.Expect(f.Put(2, 0, Load(1, correctedMW)), nil)
+	f.Seal(2)
+	f.LoseUnwritten()
+	f.Restart()
+	return f
+}
+
+func TestAnOpeningWritesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.Flush()
+	f.Seal(1)
+	if changes, _ := f.Unwritten(); changes != nil {
+		t.Errorf("the rounds share their line with a write of %v", changes)
+	}
+}
+
+func TestARepeatIsConfirmedOnlyIfTheEarlierRunBidIt(t *testing.T) {
+	for correctedMW, want := range map[float64]error{12: nil, 13: inputs.ErrOpened} {
+		f := dieAfterSealing(t, correctedMW)
+		for range 2 { // the second run's own bid is no proof, even to a third
+			f.Expect(f.Put(2, 0, Load(1, 14)), inputs.ErrOpened)
+			f.Expect(f.Put(2, 0, Load(1, 12)), inputs.ErrUnsure)
+			f.Expect(f.Put(3, 2, Load(1, 15)), nil)
+			f.Restart()
+		}
+		f.Passed(2, 2)
+		f.Expect(f.Put(2, 0, Load(1, 12)), want)
+		if read, err := f.Read(2); err != nil || read.BidLost != (want != nil) || read.BidLost != (read.Opening == nil) {
+			t.Errorf("%g MW were saved, and the operator reads %+v (%v)", correctedMW, read, err)
+		}
+		f.ExpectLoads(3, false, 15, 20) // nothing that was confirmed is lost
+	}
+}
+
+// This run cannot bid interval 3, but nobody knows under what config the last one ran.
+func TestAChangeForAMissedIntervalDoesNotSlipIntoOneThatIsInDoubt(t *testing.T) {
+	f := newFixture(t)
+	f.Dispatch(1)
+	f.Passed(2, 1)
+	f.Seal(3)
+	f.Rules.WaitForInputs = true
+	f.Restart()
+	for n := uint64(2); n <= 3; n++ {
+		f.Expect(f.Put(n, 0, LineOut), inputs.ErrUnsure)
+	}
+	f.Passed(3, 3)
+	f.Expect(f.Put(2, 0, LineOut), inputs.ErrOpened)
+}
+
+func TestARequestThatOnlyAgreesWithRewrittenFilesIsNotConfirmedForAnOpenedInterval(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.WriteLoads("1,1,11\n"), nil)
+	f.Seal(1)
+	f.Expect(f.WriteLoads("1,1,50.0\n"), nil)
+	f.Expect(f.Put(1, 0, Load(1, 50)), inputs.ErrOpened)
+}
+
+func TestAFileThatCameWhileTheAgentWasDownDoesNotChangeItsOpenInterval(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.WriteLoads("1,1,11\n"), nil)
+	f.Seal(1)
+	f.PlaceFile("loads.csv", "interval,bus,mw\n1,1,50.0\n")
+	f.Restart()
+	f.ExpectLoads(1, false, 11, 20)
+	f.ExpectLoads(2, false, 50, 20)
+}
+
+// With no clock, nothing tells the second run that interval 1 has opened.
+func TestAnOldFolderOnDemandConfirmsNothingForAnIntervalOfWhoseBidNoHonestPartyHasATrace(t *testing.T) {
+	if openbug.Expect(t, "is confirmed, though") {
+		return
+	}
+	f := newFixture(t)
+	f.Clock.NoTimetable.Store(true)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.ExpectLoads(1, true, 11, 20)
+	f.LoseUnwritten()
+	f.Restart()
+	if f.Put(1, 0, Load(1, 12)) == nil {
+		t.Error("12 MW is confirmed, though the seal of 11 MW may yet be saved")
+	}
+}
+
+func TestARequestIsNotConfirmedByAnotherHoldsWrites(t *testing.T) {
+	f := newFixture(t)
+	err := f.Confirmed(t.Context(), func() error {
+		defer f.Restore(f.Vault.Map()) // which drops the write
+		return f.Put(1, 0, LineOut)
+	})
+	f.Expect(err, inputs.ErrUnconfirmed)
+}
+
+func TestARequestIsNotConfirmedBeforeItsOwnWriteIs(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.Put(1, 0, LineOut), nil)
+	_, last := f.Unwritten()
+	f.Confirm(last)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	f.Expect(f.Confirmed(ctx, func() error { return f.Put(1, 0, LineOut) }), inputs.ErrUnconfirmed)
+	f.Expect(f.Confirmed(ctx, func() error { return f.Delete(9, "") }), inputs.ErrUnconfirmed)
+}

@@ -1,0 +1,103 @@
+package inputs_test
+
+import (
+	"testing"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// The backup has a forecast for every interval, so the date of its loads gives nothing away.
+func TestARegionWhoseVaultIsOlderThanItsLastSavedPartSitsOut(t *testing.T) {
+	f := newFixture(t)
+	f.Rules.Feeds = []string{"outages"}
+	for n := uint64(1); n <= 9; n++ {
+		f.Expect(f.Put(n, 0, Load(1, 11)), nil)
+	}
+	f.Dispatch(1)
+	f.Flush()
+	backup := *f.Vault
+	f.Expect(f.Put(2, 0, LineOut), nil)
+	f.Dispatch(2)
+	f.LoseUnwritten()
+	f.Vault = &backup
+	for range 2 {
+		f.Restart()
+		f.ExpectAwaited("loads", "outages")
+		f.ExpectLoads(3, false)
+	}
+	_, err := f.Read(2)
+	f.Expect(err, inputs.ErrGone)
+	f.Expect(f.Put(3, 2, Load(1, 12)), inputs.ErrGap)
+	f.Expect(f.Put(3, 0, grid.Inputs{}), nil)
+	f.Expect(f.Put(3, 0, grid.Inputs{Loads: []grid.Load{}}), nil)
+	f.Expect(f.Put(8, 0, LineOut), nil) // a plan restates nothing yet
+	f.ExpectAwaited("loads", "outages")
+	f.Expect(f.Put(3, 0, Load(1, 12)), nil)
+	f.Expect(f.Put(3, 0, LineOut), nil)
+	f.Expect(f.Delete(3, "outages"), nil)
+	f.ExpectAwaited("outages")
+	f.Expect(f.WriteFile("outages.csv", "interval,branch,status\n2,1,0\n"), nil)
+	f.Restart()
+	f.ExpectLoads(3, false, 12, 20)
+}
+
+func TestAnEmptyVaultIsNotFilledFromTheFilesThatAStartFinds(t *testing.T) {
+	f := newFixture(t)
+	f.Rules.Feeds = []string{"loads"}
+	f.Expect(f.WriteLoads("1,1,11\n2,1,12\n"), nil)
+	f.Dispatch(1)
+	f.LoseUnwritten()
+	f.Restart()
+	f.ExpectLoads(2, false)
+	f.Expect(f.WriteLoads("1,1,11\n2,1,13.0\n"), nil)
+	f.ExpectLoads(2, false, 13, 20)
+}
+
+func TestARunThatDiedBeforeItWroteItsBidDownHasLostNothing(t *testing.T) {
+	for name, edit := range map[string]func(*grid.Region){
+		"the same file": func(*grid.Region) {},
+		"a new rating":  func(r *grid.Region) { r.Lines[0].LimitMW++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, r := newFixture(t), TwoBuses()
+			f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+			f.Flush()
+			f.Dispatch(1)
+			sealed := f.Commitment(1)
+			f.LoseUnwritten()
+			edit(r)
+			f.Expect(f.StartOn(r, f.Rules), nil)
+			f.ExpectProblem("")
+			if read, err := f.Read(1); err != nil || read.Opening == nil || read.Opening.Commitment != sealed {
+				t.Errorf("the commitment cannot be opened: %+v (%v)", read, err)
+			}
+		})
+	}
+}
+
+func TestInputsThatDoNotFitCanBeReadAndThenDiscarded(t *testing.T) {
+	f, r := newFixture(t), TwoBuses()
+	f.Rules.Feeds = []string{"outages"}
+	f.Expect(f.Put(1, 0, LineOut), nil)
+	f.Expect(f.WriteFile("outages.csv", "interval,branch,status\n2,1,0\n"), nil)
+	f.Dispatch(1)
+	f.Expect(f.Discard(), inputs.ErrInvalid)
+
+	r.Buses, r.Lines[0].To = append(r.Buses, grid.Bus{ID: 3}), 3
+	if f.StartOn(r, f.Rules) == nil || f.Put(2, 0, Load(1, 12)) == nil {
+		t.Fatal("the outage has passed to another line")
+	}
+	f.ExpectLoads(2, false)
+	if f.KeptIntervals() != 1 {
+		t.Error("the operator cannot save its plans")
+	}
+	f.Expect(f.Discard(), nil)
+	f.Expect(f.StartOn(r, f.Rules), nil)
+	f.ExpectAwaited("loads", "outages")
+	f.Expect(f.Put(2, 0, grid.Inputs{Loads: Load(1, 12).Loads, Outages: []grid.Outage{}}), nil)
+	if data, _ := f.Open(2, false); data == nil || !data.Lines[0].InService {
+		t.Errorf("the bid is %+v: %s", data, f.Status().Problem)
+	}
+}

@@ -1,0 +1,91 @@
+package inputs_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+// A feed numbers its intervals wrongly.
+func TestFarPlansLeaveRoomForTheComingInterval(t *testing.T) {
+	for name, limits := range map[string]inputs.Limits{
+		"intervals": {}, "bytes": {MaxMapBytes: 4000}, "the quota": {Full: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Expect(f.Put(900, 0, LineOut), nil)
+			if name == "intervals" { // to put each would take seconds
+				f.Flush()
+				plan := f.Vault.Map()["api/900/outages"]
+				for n := range inputs.MaxAhead - 10 {
+					f.Vault.Write(vault.Change{Key: fmt.Sprintf("api/%d/outages", 9000+n), Value: plan})
+				}
+				f.Restart()
+			}
+			f.Limit(limits)
+			var err error
+			for n := uint64(1000); err == nil && n < 2000; n++ {
+				err = f.Put(n, 0, Load(1, 1))
+			}
+			f.Expect(err, inputs.ErrTooMany)
+			for n := uint64(1); n <= 12; n++ {
+				f.Expect(f.Put(n, 0, Load(1, float64(n))), nil)
+				f.ExpectLoads(n, false, float64(n), 20)
+				f.Passed(n, n)
+			}
+			f.Expect(f.Put(900, 0, LineOut), nil) // a repeat
+			f.Expect(f.Delete(900, ""), nil)
+		})
+	}
+}
+
+// Every replica stores each byte, for years.
+func TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged(t *testing.T) {
+	const buses, loadBytes = 500, 10
+	r := TwoBuses()
+	for id := 3; id <= buses; id++ {
+		r.Buses = append(r.Buses, grid.Bus{ID: id})
+		r.Gens = append(r.Gens, grid.Gen{ID: id, Bus: id, InService: true, MaxMW: 9, C1: 20})
+	}
+	for name, feed := range map[string]func(f *fixture, n uint64) error{
+		"requests": func(f *fixture, n uint64) error {
+			loads := r.Restated().Loads
+			loads[0].MW = float64(n)
+			return f.Put(n, 0, grid.Inputs{Loads: loads})
+		},
+		"a file with a rolling forecast": func(f *fixture, n uint64) error {
+			var rows []byte
+			for at := n; at < n+12; at++ {
+				for _, b := range r.Buses {
+					rows = fmt.Appendf(rows, "%d,%d,%[1]d\n", at, b.ID)
+				}
+			}
+			return f.WriteLoads(string(rows))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Expect(f.StartOn(r, f.Rules), nil)
+			f.Expect(f.Put(1, 0, grid.Inputs{Offers: r.Restated().Offers}), nil)
+			for n := uint64(1); n <= 9; n++ {
+				before := len(f.Vault.Writes)
+				f.Expect(feed(f, n), nil)
+				f.Dispatch(n)
+				f.Flush()
+				written := 0
+				for _, c := range slices.Concat(f.Vault.Writes[before:]...) {
+					written += len(c.Key) + len(c.Value)
+				}
+				if n > 1 && written > buses*loadBytes+400 {
+					t.Errorf("interval %d wrote %d bytes for %d loads", n, written, buses)
+				}
+				t.Log(n, written)
+			}
+		})
+	}
+}
