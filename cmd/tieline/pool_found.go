@@ -44,6 +44,10 @@ for --hard-limits.`,
 			if err != nil {
 				return err
 			}
+			if s.OnDemand() {
+				return errors.New("give a --period above 0: a pool that runs on demand is only for the laboratory, " +
+					"and 'tieline pool init' makes one")
+			}
 			p, err := folder.Assemble(name, s, members)
 			if err != nil {
 				return err

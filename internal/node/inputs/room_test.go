@@ -44,7 +44,7 @@ func TestFarPlansLeaveRoomForTheComingInterval(t *testing.T) {
 	}
 }
 
-// Every replica stores each byte, for years.
+// Every replica stores each byte, for years. The standing offers are copied once, by the second bid.
 func TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged(t *testing.T) {
 	const buses, loadBytes = 500, 10
 	r := TwoBuses()
@@ -70,6 +70,10 @@ func TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
+			copies := 1
+			if name != "requests" { // the file drops the rows that were bid, so the bid needs a copy of its own
+				copies = 2
+			}
 			f.Expect(f.StartOn(r, f.Rules), nil)
 			f.Expect(f.Put(1, 0, grid.Inputs{Offers: r.Restated().Offers}), nil)
 			for n := uint64(1); n <= 9; n++ {
@@ -81,10 +85,9 @@ func TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged(t *testing.T) {
 				for _, c := range slices.Concat(f.Vault.Writes[before:]...) {
 					written += len(c.Key) + len(c.Value)
 				}
-				if n > 1 && written > buses*loadBytes+400 {
+				if n > 2 && written > copies*buses*loadBytes+400 {
 					t.Errorf("interval %d wrote %d bytes for %d loads", n, written, buses)
 				}
-				t.Log(n, written)
 			}
 		})
 	}
