@@ -113,7 +113,7 @@ func (h *host) collect(out chan<- prometheus.Metric, committed uint64, inForce *
 	s.gauge("committed_interval", "The newest interval whose outcome is known here.", float64(committed))
 	if inForce != nil {
 		s.gauge("dispatch_interval", "The interval of the dispatch in force.", float64(inForce.Interval))
-		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", h.now().Sub(time.UnixMilli(inForce.OpenedMs)).Seconds())
+		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", time.Since(time.UnixMilli(inForce.OpenedMs)).Seconds())
 		s.gauge("dispatch_absent_regions", "Regions that the dispatch in force does not cover.", float64(len(inForce.Absent)))
 	}
 	return s

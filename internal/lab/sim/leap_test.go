@@ -38,7 +38,7 @@ func TestLeapOfTheClocksUsesUpNoFuture(t *testing.T) {
 		for _, f := range []Fault{
 			{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: AllReplicas, For: 3 * time.Second, What: leap(24 * time.Hour)},
 			{At: Moment{Interval: 1, Message: "Decision", Delay: time.Second}, Whom: Everyone, For: 3 * time.Second, What: leap(24*time.Hour + time.Second)},
-			{At: Moment{Interval: 2, Message: "Update"}, Whom: Everyone, What: leap(time.Minute)}, // this one lasts
+			{At: Moment{Interval: 2, Message: "Update"}, Whom: Everyone, For: 5 * time.Second, What: leap(time.Minute)},
 		} {
 			play(t, periodic(audited(replicas, 3, f)), allSaved, onTheTimetable)
 		}

@@ -17,8 +17,20 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 		wantWrongBy time.Duration
 	}
 	for name, readings := range map[string][]reading{
-		"a leap forward, however long it lasts": {
-			{0, 0, 0, 0}, {time.Second, day, 0, 0}, {2 * time.Second, day, 1, 0}, {100*period + time.Second, day, 101, 0},
+		"a leap forward, until it has lasted a tenth of its length": {
+			{0, 0, 0, 0}, {time.Second, day, 0, 0}, {2 * time.Second, day, 1, 0}, {day / 10, day, 29, 0}, {day/10 + time.Second, day, 29, day},
+		},
+		"a leap of twenty years that lasts for one": {
+			{0, 0, 0, 0}, {time.Second, 7300 * day, 1, 0}, {365 * day, 7300 * day, 1, 0},
+		},
+		"short leaps do not add up": {
+			{0, 0, 0, 0}, {time.Second, time.Hour, 1, 0}, {period, 0, 2, 0}, {2 * period, time.Hour, 3, 0}, {3 * period, time.Hour, 4, 0},
+		},
+		"a leap is dated from its first reading, and not from the one before": {
+			{0, 0, 0, 0}, {time.Second, 0, 1, 0}, {2 * period, time.Hour, 1, 0},
+		},
+		"a small leap does not vouch for a large one": {
+			{0, 0, 0, 0}, {time.Second, time.Hour, 1, 0}, {2 * period, day, 3, 0},
 		},
 		"a leap back costs only its own time": {
 			{0, 0, 0, 0}, {time.Second, -day, 1, -day}, {2 * period, 0, 1, 0},
