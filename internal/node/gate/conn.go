@@ -19,6 +19,8 @@ type conn struct {
 	begin  func()
 	disarm func() bool
 
+	progress progress
+
 	// Only the goroutine that serves the connection changes these, under the lock.
 	mu    sync.Mutex
 	leave func() // gives up its place in a room of connections
@@ -78,7 +80,9 @@ func (c *conn) Close() error {
 
 func (c *conn) Read(b []byte) (int, error) {
 	c.begin()
-	return c.Conn.Read(b)
+	n, err := c.Conn.Read(b)
+	c.progress.moved(n)
+	return n, err
 }
 
 // Write gives each piece a deadline, so a client that stops reading is dropped
@@ -90,6 +94,7 @@ func (c *conn) Write(b []byte) (written int, err error) {
 		}
 		_ = c.Conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if closed, Write says so
 		n, err := c.Conn.Write(piece)
+		c.progress.moved(n)
 		written += n
 		if err != nil {
 			return written, err
@@ -105,6 +110,8 @@ func (c *conn) awaitUplink(bytes int) error {
 	c.mu.Lock()
 	member, name := c.class == &c.port.members, c.name
 	c.mu.Unlock()
+	c.progress.excuse()
+	defer c.progress.restart()
 	return c.port.uplink.spendOnClient(c.life, member, name, bytes)
 }
 
@@ -154,7 +161,9 @@ func Idle(ctx context.Context) (resume func()) {
 // and Work do not wait.
 func Reserve(ctx context.Context) (err error) {
 	if c, ok := ctx.Value(connKey{}).(*conn); ok && c.release == nil {
-		c.release, err = c.class.answers.Wait(c.life, c.name, c.evict)
+		c.progress.excuse()
+		defer c.progress.restart()
+		c.release, err = c.class.answers.Wait(c.life, c.name, c.evict, c.progress.stalled)
 	}
 	return err
 }
@@ -185,6 +194,8 @@ func Work[T any](ctx context.Context, work func() (T, error)) (none T, err error
 		return none, err
 	}
 	if c, ok := ctx.Value(connKey{}).(*conn); ok {
+		c.progress.excuse()
+		defer c.progress.restart()
 		turns, own := ctx.Value(turnsKey{}).(*Turns)
 		if !own {
 			turns = c.port.workers

@@ -45,10 +45,15 @@ func TestSomeCallersOutlastAFloodOfTheirOwnName(t *testing.T) {
 func TestWaitingEvictsOnlyAfterTheGrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		room, started := NewRoom(1, Grace), time.Now()
-		time.AfterFunc(Grace/2, room.Enter("quick", func() { t.Error("evicted within its grace") }))
+		sitStill := func(name string, evict func()) (leave func()) {
+			var entered time.Time
+			defer func() { entered = time.Now() }()
+			return must(room.Wait(t.Context(), name, evict, func() time.Duration { return time.Since(entered) }))
+		}
+		time.AfterFunc(Grace/2, sitStill("quick", func() { t.Error("evicted within its grace") }))
 		evicted := false
-		room.Wait(t.Context(), "slow", func() { evicted = true })
-		room.Wait(t.Context(), "next", func() {})
+		sitStill("slow", func() { evicted = true })
+		sitStill("next", func() {})
 		if !evicted || time.Since(started) != Grace/2+Grace {
 			t.Fatalf("evicted is %v after %v", evicted, time.Since(started))
 		}

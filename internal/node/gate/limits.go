@@ -20,9 +20,11 @@ const (
 	handshakesPerWorker = 250
 
 	// So many guests, and as many members, may hold a large answer in memory.
-	// While others wait, each has answerGrace to read it.
+	// While others wait, each has answerGrace for every piece of it.
 	largeAnswers = 32
 	answerGrace  = 3 * time.Second
+	// deadlockGraces is how many graces a full room may go with no place coming free.
+	deadlockGraces = 10
 
 	// unsentBytes is how much of an answer may wait in the kernel. Its default is
 	// megabytes, out of memory that the pool's links need too.

@@ -38,6 +38,8 @@ type place struct {
 	since  time.Time
 	idle   bool // nothing is being done for its holder, so evicting it wastes nothing
 	evict  func()
+	// stalled is how long its holder has now kept the party waiting. Only a place that was waited for has it.
+	stalled func() time.Duration
 }
 
 // NewRoom returns an empty room. grace is how long an honest caller may need a place.
@@ -95,31 +97,64 @@ func (h *holder) victim(grace time.Duration) *place {
 	return h.places[(len(h.places)-1)/2]
 }
 
-// Wait is Enter for those who can afford to queue. It evicts only a holder
-// whose grace is over, so honest callers never displace each other.
-func (r *Room) Wait(ctx context.Context, name string, evict func()) (leave func(), err error) {
+// Wait is Enter for those who can afford to queue. A room is entered in only one of the two ways.
+// stalled says how long the caller has gone without progress. Callers who make progress do not displace each other: see [Room.oust].
+func (r *Room) Wait(ctx context.Context, name string, evict func(), stalled func() time.Duration) (leave func(), err error) {
 	if err := r.queue.Take(ctx, name); err != nil {
 		return nil, err
 	}
 	defer r.queue.Done()
-	for wait := r.untilPlace(); wait > 0; wait = r.untilPlace() {
+	for began := time.Now(); !r.makePlace(name, time.Since(began)); {
 		select {
 		case <-r.freed:
-		case <-time.After(wait):
+		case <-time.After(r.grace / 10):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return r.Enter(name, evict), nil
+	return r.enter(name, &place{evict: evict, stalled: stalled}), nil
 }
 
-func (r *Room) untilPlace() time.Duration {
+// makePlace reports whether there is a place for the first in the queue, who has been first for so long.
+func (r *Room) makePlace(name string, waited time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.count < r.capacity {
-		return 0
+		return true
 	}
-	return r.grace - time.Since(r.heaviest[0].places[0].since)
+	victim := r.oust(name, waited)
+	if victim == nil {
+		return false
+	}
+	r.remove(victim)
+	r.evicted++
+	victim.evict()
+	return true
+}
+
+// oust chooses who gives way to a caller that waits, if anyone must. That is whoever has stalled for the grace.
+// But callers could keep every place by reading just fast enough. So if no place at all has come free for a grace,
+// one who holds more than its share gives way too, and after far longer even one who does not.
+func (r *Room) oust(name string, waited time.Duration) *place {
+	for _, h := range r.heaviest {
+		for _, p := range h.places {
+			if p.stalled() >= r.grace {
+				return p
+			}
+		}
+	}
+	heaviest, own := r.heaviest[0].places, 0
+	if h := r.byName[name]; h != nil {
+		own = len(h.places)
+	}
+	patience := deadlockGraces * r.grace
+	if len(heaviest) > own+1 {
+		patience = r.grace
+	}
+	if waited < patience {
+		return nil
+	}
+	return heaviest[0]
 }
 
 // Use says how many places are held now, and how many were ever taken away.
