@@ -29,6 +29,9 @@ info:
     from `read_tokens` allows every GET, and gets 403 for a POST. One from
     `admin_tokens`, or the file `token` in the replica's folder, allows everything.
 
+    A query parameter that an operation under `/v1/` does not list, or that is
+    empty or repeated, gets 400. A wrong method gets 405.
+
     Large answers are compressed if the request accepts gzip. Money is in $/h,
     prices in $/MWh, and times in Unix milliseconds.
 servers:
@@ -100,6 +103,8 @@ paths:
         An event is a `dispatch` or a `refusal` with its document as the data, or
         with `view=summary` a `summary`. Its ID is its last interval, so the
         stream resumes at any replica. A replica that loses its majority ends it.
+        One that is recovering answers a resumed stream with 200 and ends it at
+        once, because an `EventSource` never tries again after a 503.
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet committed.}
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}, description: "Resume after this interval. It overrides `from`. A stream that is given neither begins with such an `id`, and no data."}
@@ -257,6 +262,7 @@ paths:
         - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
+        - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
       responses:
         "200": {description: "The table. If it cannot be finished, the connection is broken.", content: {text/csv: {}}}
         default: {$ref: "#/components/responses/Error"}

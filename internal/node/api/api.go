@@ -20,6 +20,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/node/web"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -69,12 +70,13 @@ type Server struct {
 	recent  cache
 	scrapes http.Handler
 
-	zippers semaphore
+	zippers compressors
 }
 
 // A route is one operation of docs/openapi.yaml.
 type route struct {
 	pattern string
+	query   string // the parameters that it takes
 	access  access
 	// always marks the few that a replica serves even while it is recovering:
 	// they say how it is, and nothing about the ledger.
@@ -89,28 +91,28 @@ const amendPattern = "POST /v1/amendments"
 
 func (s *Server) routes() []route {
 	return []route{
-		{"GET /v1/dispatch", readers, false, s.inForce},
-		{"GET /v1/intervals", readers, false, s.history},
-		{"GET /v1/intervals/{n}", readers, false, s.interval},
-		{"GET /v1/intervals/{n}/regions", readers, false, s.regions},
-		{"GET /v1/summaries", readers, false, s.summaries},
-		{"GET /v1/regions/{region}/excerpts", readers, false, s.excerpts},
-		{"GET /v1/regions/{region}/series", readers, false, s.series},
-		{"GET /v1/stream", readers, false, s.stream},
-		{"GET /v1/market/{table}", readers, false, s.market},
-		{"GET /v1/proofs", readers, false, s.proofs},
-		{"GET /v1/proofs/{digest}", readers, false, s.proof},
-		{"GET /v1/proofs/{digest}/contrast", readers, false, s.contrast},
-		{"GET /v1/proofs/{digest}/recipients", readers, false, s.recipients},
-		{"GET /v1/pool", readers, false, s.pool},
-		{"GET /v1/amendments", readers, false, s.amendments},
-		{amendPattern, clerks, false, s.amend},
-		{"POST /v1/intervals/{n}/open", administrators, false, s.open},
-		{"GET /v1/status", readers, true, s.status},
-		{"GET /v1/openapi.yaml", readers, true, s.openAPI},
-		{"GET /metrics", readers, true, s.metrics},
-		{"GET /readyz", anyone, false, s.ready},
-		{"GET /livez", anyone, true, s.live},
+		{"GET /v1/dispatch", "have", readers, false, s.inForce},
+		{"GET /v1/intervals", "from to", readers, false, s.history},
+		{"GET /v1/intervals/{n}", "wait", readers, false, s.interval},
+		{"GET /v1/intervals/{n}/regions", "wait", readers, false, s.regions},
+		{"GET /v1/summaries", "from to count", readers, false, s.summaries},
+		{"GET /v1/regions/{region}/excerpts", "from to", readers, false, s.excerpts},
+		{"GET /v1/regions/{region}/series", "from to bus", readers, false, s.series},
+		{streamPattern, "from view", readers, false, s.stream},
+		{"GET /v1/market/{table}", "from to view", readers, false, s.market},
+		{"GET /v1/proofs", "from to", readers, false, s.proofs},
+		{"GET /v1/proofs/{digest}", "from to", readers, false, s.proof},
+		{"GET /v1/proofs/{digest}/contrast", "from to", readers, false, s.contrast},
+		{"GET /v1/proofs/{digest}/recipients", "from to", readers, false, s.recipients},
+		{"GET /v1/pool", "", readers, false, s.pool},
+		{"GET /v1/amendments", "after", readers, false, s.amendments},
+		{amendPattern, "", clerks, false, s.amend},
+		{"POST /v1/intervals/{n}/open", "", administrators, false, s.open},
+		{"GET /v1/status", "", readers, true, s.status},
+		{"GET /v1/openapi.yaml", "", readers, true, s.openAPI},
+		{"GET /metrics", "", readers, true, s.metrics},
+		{"GET /readyz", "", anyone, false, s.ready},
+		{"GET /livez", "", anyone, true, s.live},
 	}
 }
 
@@ -118,12 +120,12 @@ func (s *Server) routes() []route {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
-		scrapes: gate.Metrics(config.Replica.Metrics), zippers: make(semaphore, gate.Workers()),
+		scrapes: gate.Metrics(config.Replica.Metrics), zippers: newCompressors(gate.Workers()),
 	}
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}
-	for _, r := range append(s.routes(), route{"/v1/", readers, true, noSuchPath}, route{"/", readers, true, s.console}) {
+	for _, r := range append(s.routes(), route{"/v1/", "", readers, true, s.noSuchRoute}, route{"/", "", readers, true, s.console}) {
 		s.mux.HandleFunc(r.pattern, func(w http.ResponseWriter, req *http.Request) {
 			holder, local := s.config.Tokens.Caller(req)
 			holder.Serve(req, func(req *http.Request) {
@@ -140,7 +142,6 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
 	out := newResponse(w, req, s.zippers)
-	defer out.release()
 	s.mux.ServeHTTP(out, req)
 	out.finish()
 }
@@ -149,8 +150,13 @@ func (s *Server) serve(r route, right rights.Right, local bool, w http.ResponseW
 	if err := s.authorise(w, req, right, local, r.access); err != nil {
 		return err
 	}
-	if strings.HasPrefix(r.pattern, http.MethodPost) && req.URL.RawQuery != "" { // such as "?dry_run=1", on what cannot be undone
-		return badRequest("this request takes no query")
+	if strings.Contains(r.pattern, " /v1/") { // probes, scrapers and browsers add parameters of their own
+		if err := web.CheckQuery(req, strings.Fields(r.query)...); err != nil {
+			return badRequest("%v", err)
+		}
+	}
+	if r.pattern == streamPattern && isReconnecting(req) {
+		return r.serve(w, req) // which ends at once if the replica is recovering
 	}
 	switch {
 	case r.always || !s.replica.Recovering():
@@ -163,14 +169,26 @@ func (s *Server) serve(r route, right rights.Right, local bool, w http.ResponseW
 }
 
 func (s *Server) console(w http.ResponseWriter, req *http.Request) error {
-	if s.config.Console == nil {
-		return noSuchPath(w, req)
+	if s.config.Console == nil || req.Method != http.MethodGet && req.Method != http.MethodHead {
+		return s.noSuchRoute(w, req)
 	}
 	s.config.Console.ServeHTTP(w, req)
 	return nil
 }
 
-func noSuchPath(_ http.ResponseWriter, req *http.Request) error {
+// noSuchRoute tells a wrong method from a wrong path.
+func (s *Server) noSuchRoute(w http.ResponseWriter, req *http.Request) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost} {
+		_, pattern := s.mux.Handler(&http.Request{Method: method, URL: req.URL})
+		if strings.Contains(pattern, " ") { // the patterns that catch all the rest name no method
+			allowed = append(allowed, method)
+		}
+	}
+	if list := strings.Join(allowed, ", "); list != "" {
+		w.Header().Set("Allow", list)
+		return &failure{http.StatusMethodNotAllowed, "bad_request", "this path takes only " + list}
+	}
 	return &failure{http.StatusNotFound, "not_found", fmt.Sprintf("there is no %s %.80s; see /v1/openapi.yaml", req.Method, req.URL.Path)}
 }
 

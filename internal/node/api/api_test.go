@@ -290,7 +290,7 @@ func TestOnlyClientsThatAskGetGzip(t *testing.T) {
 	p := pooltest.New(4, 100)
 	p.Save()
 	_, _, c := staged(t, p)
-	for accept, want := range map[string]string{"": "", "gzip;q=0": "", "br, gzip": "gzip"} {
+	for accept, want := range map[string]string{"": "", "gzip;q=0": "", "gzip; Q=0.000": "", "nogzip": "", "GZIP;q=0.5": "gzip", "br, gzip": "gzip"} {
 		req := must(http.NewRequest("GET", c.url+"/v1/intervals/1", nil))
 		req.Header.Set("Accept-Encoding", accept)
 		resp := must((&http.Transport{DisableCompression: true, DisableKeepAlives: true}).RoundTrip(req))

@@ -19,6 +19,7 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/node/web"
 )
 
 func must[T any](value T, err error) T {
@@ -66,7 +67,7 @@ func (c *caller) call(want int, method, path string, body []byte) []byte {
 	resp := must(http.DefaultClient.Do(req))
 	defer resp.Body.Close()
 	var answer []byte
-	if resp.Header.Get("Content-Type") != eventStream {
+	if resp.Header.Get("Content-Type") != web.EventStream {
 		answer = must(io.ReadAll(resp.Body))
 	}
 	if resp.StatusCode != want {

@@ -29,16 +29,3 @@ const (
 	// keepAlive is how often an idle stream shows that it is still there.
 	keepAlive = 15 * time.Second
 )
-
-type semaphore chan struct{}
-
-func (s semaphore) try() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s semaphore) release() { <-s }

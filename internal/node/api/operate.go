@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/web"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/publish/document"
@@ -88,10 +89,14 @@ func writeWork(w http.ResponseWriter, req *http.Request, work func() ([]byte, er
 // amend needs no more than a member's token: the amendment's authority is the
 // consents that it carries.
 func (s *Server) amend(w http.ResponseWriter, req *http.Request) error {
+	limited, err := web.Body(w, req, maxAmendmentBytes)
+	if err != nil {
+		return badRequest("an amendment has at most %d bytes", maxAmendmentBytes)
+	}
 	if err := gate.Reserve(req.Context()); err != nil {
 		return err
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxAmendmentBytes))
+	body, err := io.ReadAll(limited)
 	if err != nil {
 		return badRequest("the body cannot be read: %v", err)
 	}

@@ -1,26 +1,37 @@
 package api
 
 import (
-	"compress/gzip"
+	"cmp"
+	"mime"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"tieline.dev/tieline/internal/node/web"
 )
 
-// A response compresses /v1 answers for clients that ask. A compressor takes a
-// megabyte and a core, so while all are in use an answer goes out as it is.
+// A response compresses /v1 answers for clients that ask.
 type response struct {
 	http.ResponseWriter
 	compress bool
 	started  bool
-	zippers  semaphore
-	zipper   *gzip.Writer
+	zippers  compressors
+	zipper   *zipper
 }
 
-func newResponse(w http.ResponseWriter, req *http.Request, zippers semaphore) *response {
-	accepted := strings.ReplaceAll(req.Header.Get("Accept-Encoding"), " ", "") + ","
-	asked := strings.Contains(accepted, "gzip") && !strings.Contains(accepted, "gzip;q=0,")
-	return &response{ResponseWriter: w, zippers: zippers, compress: asked && strings.HasPrefix(req.URL.Path, "/v1/")}
+func newResponse(w http.ResponseWriter, req *http.Request, zippers compressors) *response {
+	return &response{ResponseWriter: w, zippers: zippers, compress: acceptsGzip(req) && strings.HasPrefix(req.URL.Path, "/v1/")}
+}
+
+func acceptsGzip(req *http.Request) bool {
+	for entry := range strings.SplitSeq(req.Header.Get("Accept-Encoding"), ",") {
+		coding, parameters, _ := mime.ParseMediaType(entry) // an entry that is garbled names no coding
+		if coding == "gzip" {
+			weight, _ := strconv.ParseFloat(cmp.Or(parameters["q"], "1"), 64)
+			return weight > 0
+		}
+	}
+	return false
 }
 
 func (r *response) WriteHeader(status int) {
@@ -31,10 +42,11 @@ func (r *response) WriteHeader(status int) {
 	h := r.Header()
 	length, err := strconv.Atoi(h.Get("Content-Length"))
 	small := err == nil && length < 4096
-	if r.compress && !small && status == http.StatusOK && h.Get("Content-Type") != eventStream && r.zippers.try() {
+	gains := !small && h.Get("Content-Type") != web.EventStream
+	if r.compress && gains && status == http.StatusOK {
 		h.Del("Content-Length")
 		h.Set("Content-Encoding", "gzip")
-		r.zipper, _ = gzip.NewWriterLevel(r.ResponseWriter, gzip.BestSpeed) // the level is valid
+		r.zipper = newZipper(r.ResponseWriter, r.zippers)
 	}
 	r.ResponseWriter.WriteHeader(status)
 }
@@ -52,13 +64,7 @@ func (r *response) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 func (r *response) finish() {
 	if r.zipper != nil {
-		r.zipper.Close()
-	}
-}
-
-func (r *response) release() {
-	if r.zipper != nil {
-		r.zippers.release()
+		r.zipper.finish()
 	}
 }
 

@@ -6,10 +6,18 @@ import (
 	"net/http"
 
 	"tieline.dev/tieline/internal/node/gate"
+	"tieline.dev/tieline/internal/node/web"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
-const eventStream = "text/event-stream"
+const streamPattern = "GET /v1/stream"
+
+// isReconnecting reports whether a request may be from an EventSource that knows where its stream goes on.
+// That gives up for good on any error, but tries again if a stream merely ends.
+func isReconnecting(req *http.Request) bool {
+	isEventSource := req.Header.Get("Accept") == web.EventStream
+	return req.Header.Get("Last-Event-ID") != "" || isEventSource && req.URL.Query().Has("from")
+}
 
 // stream sends every outcome in order as a server-sent event. An event's ID is
 // its last interval, so a client can resume at any replica with no gap.
@@ -22,7 +30,7 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Type", eventStream)
+	web.MarkStream(w)
 	if req.Header.Get("Last-Event-ID") == "" && req.URL.Query().Get("from") == "" {
 		fmt.Fprintf(w, "id: %d\n", next-1) // or a reader whose link dropped before the first event would start afresh
 	}

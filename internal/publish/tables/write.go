@@ -18,7 +18,21 @@ type Writer struct {
 }
 
 // CSV writes a line of headings, and then one for each row.
-func CSV(w io.Writer, t *Table) Writer {
+func CSV(w io.Writer, t *Table) Writer { return writeCSV(w, t, text) }
+
+// Spreadsheet is CSV for a person to open in Excel or the like. That reads a file as UTF-8 only after a byte-order
+// mark, and would make a date of the name 1-2-1 and a number of 12E3. Both cures would mislead a program.
+func Spreadsheet(w io.Writer, t *Table) Writer {
+	io.WriteString(w, "\ufeff") // if this fails, so do the rows
+	return writeCSV(w, t, func(v any) string {
+		if n, ok := v.(name); ok && n != "" {
+			return `="` + strings.ReplaceAll(n.cell(), `"`, `""`) + `"`
+		}
+		return text(v)
+	})
+}
+
+func writeCSV(w io.Writer, t *Table, text func(any) string) Writer {
 	out, fields := csv.NewWriter(w), t.Columns()
 	out.Write(fields) // a failure is remembered, and Flush returns it
 	return Writer{

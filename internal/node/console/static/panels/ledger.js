@@ -78,7 +78,7 @@ export function bindingLines(market, most) {
 const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding limits', violations: 'Violations', regions: 'Regions', exchanges: 'Exchanges' };
 
 export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
-  h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}`, download: '' }, title)));
+  h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}&view=spreadsheet`, download: '' }, title)));
 
 // check says how to verify a file without trusting this page.
 export const check = (href, file, label) => h('div.body.check',
