@@ -1,9 +1,13 @@
 package folder
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"unicode"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -28,7 +32,7 @@ func ReadEnrolment(path string) (*Enrolment, error) {
 	if e.Member == nil {
 		return nil, fmt.Errorf("%s is not an enrolment: 'tieline pool enrol' makes one", path)
 	}
-	if err := e.Member.Verify(e.Pool); err != nil {
+	if err := cmp.Or(e.Member.Verify(e.Pool), checkPrintable(e.Member)); err != nil {
 		return nil, fmt.Errorf("%s: %w; ask its owner to send it again", path, err)
 	}
 	return e, nil
@@ -37,6 +41,9 @@ func ReadEnrolment(path string) (*Enrolment, error) {
 // Enrol makes a party's folder, with new keys and an enrolment for m. The
 // region is nil for a replica.
 func Enrol(dir, poolName string, m pool.Member, config Config, region *grid.Region) (*Enrolment, error) {
+	if err := describe(&m, region); err != nil {
+		return nil, err
+	}
 	secret, err := pool.NewSecret(rand.Reader)
 	if err != nil {
 		return nil, err
@@ -52,6 +59,9 @@ func Enrol(dir, poolName string, m pool.Member, config Config, region *grid.Regi
 // Rotate makes new keys, and an enrolment for m that an amendment can put in
 // place of the party's present one. Until then the old keys stay in use.
 func (p *Party) Rotate(poolName string, m pool.Member) (*Enrolment, error) {
+	if err := describe(&m, p.Region); err != nil {
+		return nil, err
+	}
 	secret, err := p.NewKeys()
 	if err != nil {
 		return nil, err
@@ -59,10 +69,32 @@ func (p *Party) Rotate(poolName string, m pool.Member) (*Enrolment, error) {
 	return p.enrol(poolName, m, secret)
 }
 
-func (p *Party) enrol(poolName string, m pool.Member, secret *pool.Secret) (*Enrolment, error) {
-	if p.Region != nil {
-		m.Territory, m.Names, m.OutsideModel = pool.TerritoryOf(p.Region), p.Region.PublicNames(), p.Region.OutsideModel()
+// describe fills in what an enrolment says of a region, which is nil for a replica.
+func describe(m *pool.Member, region *grid.Region) error {
+	if region != nil {
+		m.Territory, m.Names, m.OutsideModel = pool.TerritoryOf(region), region.PublicNames(), region.OutsideModel()
 	}
+	return checkPrintable(m)
+}
+
+// checkPrintable keeps out of the roster any text that would give orders to another member's terminal, or reorder what it shows.
+func checkPrintable(members ...*pool.Member) error {
+	unprintable := func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) }
+	for _, m := range members {
+		texts := []string{m.Name, m.Address, m.API, m.OutsideModel}
+		for _, n := range slices.Concat(m.Names.Buses, m.Names.Gens, m.Names.Branches) {
+			texts = append(texts, n.Name)
+		}
+		for _, text := range texts {
+			if strings.ContainsFunc(text, unprintable) {
+				return fmt.Errorf("%s: %+q has a character that cannot be printed", m.Party, text)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Party) enrol(poolName string, m pool.Member, secret *pool.Secret) (*Enrolment, error) {
 	e := &Enrolment{poolName, pool.Enrol(poolName, m, secret)}
 	return e, writeJSON(p.Path(EnrolmentFile), e, public)
 }

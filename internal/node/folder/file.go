@@ -86,18 +86,23 @@ func writeJSON(path string, v any, mode fs.FileMode) error {
 }
 
 // writeFile replaces a file durably. A crash leaves the old one or the new.
+//
+// It writes where a symbolic link leads. An operator may keep a secret on a safer disk, and to replace
+// the link would put the new secret on this one, and leave the retired secret on that.
 func writeFile(path string, data []byte, mode fs.FileMode) error {
+	if _, notLink := os.Readlink(path); notLink == nil {
+		target, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("%s is a link that leads nowhere; mount its disk, or remove the link: %w", path, err)
+		}
+		path = target
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
 	_, err = f.Write(data)
-	if old, missing := os.Stat(path); missing == nil && os.Geteuid() == 0 {
-		// A service could never read its keys again if root, in rotating them, became their owner.
-		owner := old.Sys().(*syscall.Stat_t)
-		err = errors.Join(err, f.Chown(int(owner.Uid), int(owner.Gid)))
-	}
-	err = errors.Join(err, f.Chmod(mode), f.Sync(), f.Close())
+	err = errors.Join(err, keepOwner(f, path), f.Chmod(mode), f.Sync(), f.Close())
 	if err == nil {
 		err = os.Rename(f.Name(), path)
 	}
@@ -106,6 +111,23 @@ func writeFile(path string, data []byte, mode fs.FileMode) error {
 		return err
 	}
 	return syncDir(filepath.Dir(path))
+}
+
+// keepOwner gives a file that root writes to the owner of the one that it replaces, or else of its folder.
+// A service could never read its keys again if root, in rotating them, became their owner.
+func keepOwner(f *os.File, path string) error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	like, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		like, err = os.Stat(filepath.Dir(path))
+	}
+	if err != nil {
+		return err
+	}
+	owner := like.Sys().(*syscall.Stat_t)
+	return f.Chown(int(owner.Uid), int(owner.Gid))
 }
 
 func syncDir(dir string) error {

@@ -52,7 +52,7 @@ func readKeys(dir string, self pool.Party) (lent, own pool.Keyring, err error) {
 		return nil, nil, err
 	}
 	path := filepath.Join(dir, KeysFile)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 		if len(lent) == 0 {
 			return nil, nil, fmt.Errorf("%s is missing: restore it from your backup, or have systemd pass the credential %s1", path, credentialPrefix(self))
 		}
