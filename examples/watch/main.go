@@ -2,6 +2,8 @@
 // in each interval as soon as it is saved.
 //
 //	go run ./examples/watch pool.json BUS
+//
+// If the replicas need tokens, set TIELINE_TOKENS to a line "URL TOKEN" for each.
 package main
 
 import (
@@ -10,6 +12,7 @@ import (
 	"log"
 	"os"
 	"strconv"
+	"strings"
 
 	"tieline.dev/tieline/client"
 )
@@ -32,7 +35,12 @@ func watch(ctx context.Context, poolPath, busNumber string) error {
 	if err != nil {
 		return err
 	}
-	c, err := client.New(client.Config{Pool: poolFile, Token: os.Getenv("TIELINE_TOKEN")})
+	tokens := map[string]string{}
+	for line := range strings.Lines(os.Getenv("TIELINE_TOKENS")) {
+		url, token, _ := strings.Cut(line, " ")
+		tokens[url] = strings.TrimSpace(token)
+	}
+	c, err := client.New(client.Config{Pool: poolFile, Tokens: tokens})
 	if err != nil {
 		return err
 	}
