@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	ed "filippo.io/edwards25519"
 )
 
 func TestSignatureIsStockEd25519(t *testing.T) {
@@ -145,4 +147,12 @@ func plusOrder(s Share) Share {
 	order.Add(order, new(big.Int).SetBytes(s[:])).FillBytes(s[:])
 	slices.Reverse(s[:])
 	return s
+}
+
+func TestAShareThatAFaultHasSpoiledIsNotGivenOut(t *testing.T) {
+	s := begin(3)
+	k := s.secrets[0]
+	k.scalar = ed.NewScalar().Add(k.scalar, k.scalar)
+	share, err := s.Sign(k, s.unspent[0], must(SumNonces(s.nonces)), message)
+	expect(t, err != nil && share == Share{}, "no share")
 }

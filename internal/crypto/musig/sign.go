@@ -68,7 +68,12 @@ func (g *Group) Sign(k *SecretKey, nonce *SecretNonce, sum PublicNonce, msg []by
 		return Share{}, err
 	}
 	share := ed.NewScalar().MultiplyAdd(s.binding, &secret[1], &secret[0])
-	return Share(share.MultiplyAdd(g.keyWeight(s, i), k.scalar, share).Bytes()), nil
+	encoded := Share(share.MultiplyAdd(g.keyWeight(s, i), k.scalar, share).Bytes())
+	// As BIP-327 advises: a share that a fault of the machine has spoiled could tell of the key.
+	if !g.VerifyShare(i, nonce.public, sum, msg, encoded) {
+		return Share{}, errors.New("musig: this machine has miscomputed its share")
+	}
+	return encoded, nil
 }
 
 // Combine adds one share from each member, and returns the signature only if
