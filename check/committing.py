@@ -1,8 +1,8 @@
 """The promises about how an interval is committed: the seal, the two rounds of votes, and the turns."""
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import bls
-from documents import ballot, confirmation
+from documents import TURNS_PER_KEYS, ballot, confirmation
 from record import FOR_EVER, HEADER_CARRIERS, check, valid
 
 
@@ -107,18 +107,21 @@ def saved_in_order(run):
 @check("headers")
 def leads_in_turn(run):
     """An honest replica signs one header at most for a round, whatever became of its disk. It does so only in its
-    own turn, once a majority are done with the last, and numbers it above the round that it builds on.
+    own turn, once a majority are done with the last or the replicas' keys have changed, and
+    numbers it above the round that it builds on.
     """
     headers = {f["header"]["digest"]: f for f in reversed(run.sent(*HEADER_CARRIERS))}
     rounds = {f["header"]["digest"]: f["header"]["round"] for f in run.of(*HEADER_CARRIERS)}
-    done = defaultdict(int)  # the first header of a turn may leave before the Status that tells of it, so times are left out
+    done = defaultdict(Counter)  # the first header of a turn may leave before the Status that tells of it, so times are left out
     for f in run.of("ReplicaStatus", "NewView"):
         for replica, turn in f["done"].items():
-            done[replica] = max(done[replica], turn + 1)
+            done[turn // TURNS_PER_KEYS] |= Counter({replica: turn + 1})
     slots, count = {}, len(run.pool.founding.replicas)
     for name, f in headers.items():
         h = f["header"]
         where = f"replica-{h['leader']}'s round {h['round']} of interval {h['interval']}"
         yield slots.setdefault(where, name) == name, f"{where} has two headers"
-        yield h["leader"] == (h["turn"] - 1) % count + 1 and sum(t >= h["turn"] for t in done.values()) >= run.majority, f"{where} is out of turn"
+        first = run.pool.rosters[h["roster"]].first_turn
+        begun = h["turn"] == first > 0 or sum(t >= h["turn"] for t in done[first // TURNS_PER_KEYS].values()) >= run.majority
+        yield h["leader"] == (h["turn"] - 1) % count + 1 and begun, f"{where} is out of turn"
         yield rounds.get(h["parent"], 0) < h["round"], f"{where} builds on a later round"

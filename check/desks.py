@@ -8,7 +8,7 @@ import random
 import threading
 import time
 
-from record import check
+from record import Record, Verdicts, check
 
 STEP_MW = 0.01
 UNUSED = dict.fromkeys(("curves", "ramps", "outages", "ratings", "interfaces", "interchange"), [])
@@ -22,12 +22,11 @@ class Desks:
         self.bus, self.gen = region["buses"][0]["bus"], next((g["gen"] for g in region.get("generators") or [] if g["in_service"]), None)
         self.other_loads_mw = sum(bus["load_mw"] for bus in region["buses"][1:])
         self.sent, self.stop, self.unit_desk = {"loads": 0, "offers": 0}, threading.Event(), threading.Lock()
-        self.threads = [threading.Thread(target=job, daemon=True) for job in (self.correct_loads, self.restate_when_asked)]
+        self.threads = [threading.Thread(target=job, daemon=True) for job in (self.correct_loads, self.note_when_asked)]
         for thread in self.threads:
             thread.start()
 
     def put(self, link, desk, n):
-        """Each request has all that its desk has in force, so it also mends a loss."""
         self.sent[desk] += 1
         mw, start_us = round(self.sent[desk] * STEP_MW, 2), time.time_ns() // 1000
         body = ({"loads": [{"bus": self.bus, "mw": mw}]} if desk == "loads"
@@ -48,16 +47,13 @@ class Desks:
         with self.unit_desk:
             return self.put(self.pool.link(self.agent), "offers", n)
 
-    def restate_when_asked(self):
-        """It asks only once the loads have moved on to the coming interval. Until then the agent speaks of the one that is open."""
+    def note_when_asked(self) -> None:
+        """Nothing is ever given again, whatever became of the agent's disk."""
         link = self.pool.link(self.agent)
         while not self.stop.wait(0.3):
-            if self.pool.phase() < 0.6:
-                continue
             status, text = self.pool.ask(link, self.agent, "GET", "/dispatch")
-            if status == 200 and set(json.loads(text)["inputs"].get("awaited") or []) - {"loads"}:
-                asked_us = time.time_ns() // 1000
-                self.pool.note(type="asked", party=self.agent, start_us=asked_us, status=self.fix_unit(self.pool.coming()))
+            if status == 200:
+                self.pool.note(type="awaited", party=self.agent, lists=json.loads(text)["inputs"].get("awaited"))
 
 
 def allowed(requests, n):
@@ -88,15 +84,11 @@ def confirmed_inputs_are_bid(run):
                         yield part["inputs"] == used[0]["interval"], f"interval {n} dates region {part['region']}'s loads of {used[0]['interval']} as {part['inputs']}"
 
 
-@check("restatements", needs="hazard")
-def asked_again_only_after_a_loss(run):
-    """An agent waits for its inputs to be given again only if it has lost them, and only until they have been. A restart
-    or a power cut loses neither inputs nor their restatement.
-    """
-    for line in run.of("asked"):
-        lost_us = max((f["from_us"] for f in run.faults if f["kind"] == "old folder" and line["party"] in f["targets"] and f["from_us"] < line["start_us"]), default=0)
-        mended = any(r["party"] == line["party"] and r["status"] == 204 and lost_us < r["start_us"] < line["start_us"] for r in run.of("asked"))
-        yield lost_us and not mended, f"{line['party']} asked for inputs that it had confirmed and not lost, at {line['start_us']}"
+@check("reads", needs="hazard")
+def never_asked_again(run: Record) -> Verdicts:
+    """An agent never waits for its inputs to be given again, even on an old or an empty disk."""
+    for line in run.of("awaited"):
+        yield not line["lists"], f"{line['party']} asked for inputs that it had confirmed"
 
 
 @check("requests", needs="hazard")

@@ -3,12 +3,15 @@ import copy
 import json
 import random
 import subprocess
+from collections.abc import Callable
+from pathlib import Path
+from types import ModuleType
 
 import limits
 import markets
 import tally
 import workloads
-from documents import NONE, confirmation
+from documents import NONE, Json, confirmation
 from record import CHECKS, Record
 from tables import write_rows
 
@@ -40,6 +43,15 @@ def sound_market(tieline, folder, judge):
     write_rows(workload / "ratings.csv", "interval,branch,rate_a,rate_c", [[1, branch, "", mw] for branch, mw in rate_a.items()])
     limits.add_interfaces(rng, workload, market, rate_a, ends, [], 4)
     (workload / "scenario.json").write_text(json.dumps({"intervals": 4, "faults": [limits.blackout(rng, workload, ends, [DARK], 4)]}))
+    subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
+    return lambda: Record(folder / "result", workload, tieline, judge)
+
+
+def sound_notice(tieline: Path, folder: Path, judge: ModuleType | None) -> Callable[[], Record]:
+    """A pool that loses its quorum for all of interval 2."""
+    workload, cut = folder / "workload", {"kind": "cut", "agents": [1, 2, 3], "interval": 2}
+    subprocess.run([tieline, "synth", "--force", "--out", workload, "--buses", "120", "--regions", "7", "--intervals", "3"], check=True, stdout=subprocess.DEVNULL)
+    (workload / "scenario.json").write_text(json.dumps({"intervals": 3, "faults": [cut]}))
     subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
     return lambda: Record(folder / "result", workload, tieline, judge)
 
@@ -146,7 +158,7 @@ def endless_turn_with_one_away(run):
                          "targets": [f"replica-{leader % 3 + 1}"], "time_us": 0})
 
 
-def thin_notices(run):
+def thin_decisions(run):
     for line in run.lines:
         if line.get("kind") == "Decision" and line["to"] == "agent-1" and line.get("outcome"):
             del line["outcome"]["receipts"][1:]
@@ -176,7 +188,7 @@ def invented_shortage(run):
 
 
 def on_disk(forge):
-    """The judge and `tieline verify` read files, so these forgeries are made on disk, and come last."""
+    """The judge and `tieline verify` read files, so these forgeries are made on disk."""
     def forge_and_write(run):
         forge(run)
         (run.folder / "dispatches" / "1.json").write_text(json.dumps(run.dispatches[0]))
@@ -207,8 +219,22 @@ def agreed_on(key, by):
     return forge
 
 
-def old_price_kept(run):
-    run.dispatches[1]["buses"] += [b for b in run.dispatches[0]["buses"] if b["region"] == DARK]
+def held_prices_dropped(run: Record) -> None:
+    run.dispatches[1]["buses"] = [b for b in run.dispatches[1]["buses"] if b["region"] != DARK]
+
+
+def old_price_kept(run: Record) -> None:
+    """The liar of interval 5 is held there. This forgery is made on disk, for the judge."""
+    path = run.folder / "dispatches" / "5.json"
+    d = json.loads(path.read_text())
+    for now, before in zip(d["buses"], run.dispatches[0]["buses"]):
+        if now["region"] in d["absent"]:
+            now["lmp"] = before["lmp"]
+    path.write_text(json.dumps(d))
+
+
+def notice(run: Record) -> Json:
+    return find(run, type="notice")["document"]
 
 
 def needless_cut(run):
@@ -228,6 +254,11 @@ FORGERIES = [
     ("figures_agree", "a shortage invented", invented_shortage),
     ("genuine", "a shortage invented", invented_shortage),
     ("genuine", "a penalty invented", lambda r: r.dispatches[0].update(penalty=5000)),
+    ("genuine", "a commitment altered", lambda r: flip(r.dispatches[0]["regions"][0], "inputs_commitment")),
+    ("genuine", "a live bus marked dead", lambda r: r.dispatches[0]["buses"][0].update(status="dead")),
+    ("dead_buses_are_marked", "a live bus marked dead", lambda r: r.dispatches[0]["buses"][0].update(status="dead")),
+    ("inputs_are_committed", "a commitment used again", lambda r: r.dispatches[1]["regions"][0].update(r.dispatches[0]["regions"][0])),
+    ("genuine", "a refusal that no agent confirmed", lambda r: served(r, "refusal")["certificate"].pop("confirmed")),
     ("genuine", "a refusal reworded", lambda r: served(r, "refusal").update(reason="no")),
     ("one_outcome", "saved and refused", lambda r: find(r, event="saved").update(event="refused")),
     ("one_outcome", "other lists under one digest", lambda r: flip(served(r, "dispatch"), "buses_sha256")),
@@ -252,7 +283,7 @@ FORGERIES = [
     ("leads_in_turn", "a turn that nobody began", lambda r: rival(r).update(turn=find(r, kind="Final")["header"]["turn"] + 30)),
     ("saved_in_order", "saved without an agent", lambda r: drop(r, kind="Share", **{"from": "agent-4"})),
     ("saved_in_order", "read before it was confirmed", lambda r: drop(r, kind="Confirmation")),
-    ("saved_in_order", "in force on one receipt", thin_notices),
+    ("saved_in_order", "in force on one receipt", thin_decisions),
     ("lies_are_caught", "a lie certified", certificate_for_the_lie),
     ("lies_are_caught", "a lie not proven in its round", lambda r: drop(r, kind="Proof")),
     ("only_the_guilty", "an honest agent named", lambda r: find(r, event="proved").update(party="agent-5")),
@@ -275,7 +306,8 @@ FORGERIES = [
     ("absent_only_if_away", "a region wrongly absent", lambda r: r.dispatches[0].update(absent=[4])),
     ("drill_is_faithful", "a fault skipped", lambda r: drop(r, type="fault", number=2)),
     ("own_tools_agree", "a megawatt moved", moved_megawatt),
-    ("right_answer", "a megawatt moved", lambda r: None),
+    ("right_answer", "a megawatt moved", moved_megawatt),
+    ("right_answer", "a held region keeps an old price", old_price_kept),
 ]
 
 STRICT_FORGERIES = [
@@ -293,25 +325,43 @@ MARKET_FORGERIES = [
     ("books_balance", "a settlement understated", lambda r: nudge(r.dispatches[0]["regions"][0], "settlement", -0.01)),
     ("books_balance", "a region names its own payment", lambda r: nudge(r.dispatches[0]["exchanges"][0], "payment", -1)),
     ("inputs_are_used", "an absent region's headroom changed", lambda r: nudge(r.dispatches[1]["regions"][DARK - 1], "headroom_mw", 1)),
-    ("absent_have_no_prices", "an old price kept", old_price_kept),
-    ("absent_have_no_prices", "an absent region earns", lambda r: r.dispatches[1]["regions"][DARK - 1].update(generator_revenue=1)),
+    ("inputs_are_used", "an absent region's commitment changed", lambda r: flip(r.dispatches[1]["regions"][DARK - 1], "inputs_commitment")),
+    ("held_are_priced", "a held region's prices dropped", held_prices_dropped),
+    ("held_are_priced", "a held region left unguarded", lambda r: r.dispatches[1]["regions"][DARK - 1].update(unguarded=True)),
+    ("figures_agree", "a held region earns more", lambda r: nudge(r.dispatches[1]["regions"][DARK - 1], "generator_revenue", 1)),
+    ("genuine", "a held price passed off as computed", lambda r: next(b for b in r.dispatches[1]["buses"] if b["region"] == DARK).pop("status")),
+    ("genuine", "more branches said to be watched", lambda r: [nudge(e, "watched_branches", 1) for e in (r.dispatches[0], r.dispatches[0]["regions"][0])]),
+    ("security_is_counted", "more branches said to be watched", lambda r: nudge(r.dispatches[0], "watched_branches", 1)),
+    ("security_is_counted", "a held region's outage not checked", lambda r: nudge(r.dispatches[1], "checked_contingencies", -1)),
     ("settlement_follows_flows", "a false payment agreed on", agreed_on("payment", 50)),
     ("settlement_follows_flows", "a false flow agreed on", agreed_on("import_mw", 0.1)),
     ("held_exchange_gives_way_last", "an exchange cut by too much", lambda r: nudge(having(r.dispatches[1]["violations"], "held"), "mw", 0.1)),
     ("held_exchange_gives_way_last", "an exchange cut for no need", needless_cut),
     ("right_answer", "a contingency overload hidden", on_disk(lambda r: having(r.dispatches[0]["violations"], "contingency").update(mw=0))),
 ]
-NEED_THE_JUDGE = "right_answer", "settlement_follows_flows", "held_exchange_gives_way_last", "headroom_is_true"
+
+NOTICE_FORGERIES = [
+    ("notices_are_true", "a notice by a majority only", lambda r: notice(r)["certificate"]["signatures"].pop()),
+    ("notices_are_true", "a notice's signature altered", lambda r: flip(notice(r)["certificate"]["signatures"][0], "signature")),
+    ("notices_are_true", "a notice stretched", lambda r: notice(r).update(interval=4)),
+    ("notices_are_true", "a notice before the opening", lambda r: find(r, type="notice").update(time_us=0)),
+    ("notices_are_true", "saved despite a notice", lambda r: find(r, type="outcome", interval=2).update(saved=True)),
+    ("keeps_going", "a notice long without its refusal", lambda r: nudge(find(r, type="outcome", interval=2), "time_us", 11_000_000)),
+    ("drill_is_faithful", "refused in time, with no notice to show", lambda r: drop(r, type="notice")),
+]
+NEED_THE_JUDGE = ("right_answer", "settlement_follows_flows", "held_exchange_gives_way_last", "headroom_is_true",
+                  "security_is_counted", "dead_buses_are_marked")
 
 
 def main(tieline, folder, judge, strict):
     """Returns whether the sound records passed and every forgery was caught."""
     checks, passed = {function.__name__: function for function, _, _ in CHECKS}, True
-    for play, forgeries in ((sound_record, STRICT_FORGERIES * strict + FORGERIES), (sound_market, MARKET_FORGERIES)):
+    for play, forgeries in ((sound_record, STRICT_FORGERIES * strict + FORGERIES), (sound_market, MARKET_FORGERIES), (sound_notice, NOTICE_FORGERIES)):
         load = play(tieline, folder / play.__name__, judge)
         counts, complaints = tally.examine(load())
         print("\n".join([f"the sound record: {tally.summary(counts)}"] + complaints))
         passed &= not tally.broken(counts)
+        sound = {path: path.read_bytes() for path in load().folder.glob("dispatches/*")}
         for name, story, forge in forgeries:
             if judge or name not in NEED_THE_JUDGE:
                 run = load()
@@ -319,4 +369,6 @@ def main(tieline, folder, judge, strict):
                 complaint = next((complaint for holds, complaint in checks[name](run) if not holds), None)
                 print(f"{story}: " + (f"caught by {name}: {complaint[:90]}" if complaint else f"MISSED by {name}"))
                 passed &= complaint is not None
+                for path, content in sound.items():
+                    path.write_bytes(content)
     return passed

@@ -64,9 +64,11 @@ def number(party):
 
 
 def encode_settings(s):
-    numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms", "begin_together")
+    numbers = ("start_ms", "period_ms", "deadline_ms", "max_absent", "min_rounds", "quorum", "patience_ms")
+    vault = [s["vault"].get(k, 0) for k in ("days", "quota_mib") if "vault" in s]
     market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
-    return (uint(*(int(s.get(k, 0)) for k in numbers)) + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
+    return (uint(*(s.get(k, 0) for k in numbers), s.get("begin_together", False) + 2 * bool(vault), *vault)
+            + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
             + struct.pack(">5d", *market) + encode_security(s.get("market", {})))
 
 
@@ -74,6 +76,11 @@ def encode_security(market):
     contingencies = market.get("contingencies", [])
     return ((uint(1) + listed([]) if contingencies == "all" else uint(0) + listed(contingencies))
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
+
+
+def vault_entry(name: str) -> bytes:
+    run, place, entry = ("0", "0", NONE) if name == "none" else name.split("-")
+    return uint(int(run, 16), int(place)) + raw(entry)
 
 
 def encode_member(m):
@@ -85,7 +92,8 @@ def encode_member(m):
     return b"".join([uint(1 + m["party"].startswith("agent"), number(m["party"])),
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
-                     listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False), land.get("phase_shifters", False) + 2 * bool(outside)]),
+                     listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False) + 2 * ("vault_from" in m)]),
+                     vault_entry(m["vault_from"]) if "vault_from" in m else b"", bytes([land.get("phase_shifters", False) + 2 * bool(outside)]),
                      sized(outside.encode()) if outside else b"",
                      *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
                        for k in ("buses", "generators", "branches")),

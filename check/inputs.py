@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from record import check
+from record import Record, Verdicts, check
 
 SAME_MW = 0.01
 SAME_PRICE = 0.001  # in $/MWh
@@ -14,7 +14,7 @@ SAME_PRICE = 0.001  # in $/MWh
 @check("regions and dispatches", needs="report")
 def inputs_are_used(run):
     """A region that takes part bids the inputs that its agent accepted in time, and never older ones, whatever became
-    of its disk. An absent region keeps the date and the headroom that it last signed.
+    of its disk. An absent region keeps the date, the commitment and the headroom that it last signed.
     """
     on_demand, parts = not run.pool.founding.settings["period_ms"], {d["digest"]: {r["region"]: r for r in d["regions"]} for d in run.dispatches}
     in_time = {(i["party"], i["interval"]) for i in run.of("inputs") if not on_demand and i["time_us"] < run.opened[i["interval"]]}
@@ -26,7 +26,18 @@ def inputs_are_used(run):
                 yield r["inputs"] == n, f"{where} bids the inputs of interval {r['inputs']}"
             elif r["region"] in d["absent"] and r["covered"]:
                 before = parts[d["previous"]][r["region"]]
-                yield all(r[k] == before[k] for k in ("inputs", "headroom_mw")), f"{where} is absent, but its date or its headroom has moved"
+                yield all(r[k] == before[k] for k in ("inputs", "inputs_commitment", "headroom_mw")), f"{where} is absent, but what it said has changed"
+
+
+@check("regions and dispatches", needs="reads")
+def inputs_are_committed(run: Record) -> Verdicts:
+    """A region that takes part commits to its inputs. No two commitments are alike, so they do not show that inputs are."""
+    seen = {None}
+    for d in {d["digest"]: d for d in run.dispatches}.values():
+        for r in d["regions"]:
+            if r["region"] not in d["absent"]:
+                yield r.get("inputs_commitment") not in seen, f"region {r['region']} has no new commitment in interval {d['interval']}"
+                seen.add(r.get("inputs_commitment"))
 
 
 @check("regions and dispatches", needs="report")

@@ -7,7 +7,7 @@ from itertools import accumulate
 
 import bls
 from documents import NONE
-from record import check, valid
+from record import FOR_EVER, Record, Verdicts, check, valid
 
 RECOVERY_US = 12_000_000
 
@@ -39,13 +39,13 @@ def figures_agree(run):
         for r in d["regions"]:
             land = run.pool.rosters[d["certificate"]["roster"]].members[f"agent-{r['region']}"]["territory"]
             gens, where = land.get("generators", []), f"region {r['region']} in interval {d['interval']}"
-            if r["region"] not in d["absent"]:
+            if r["covered"]:
                 revenue = sum(mw[gen] * lmp[bus] for gen, bus in zip(gens, land.get("generator_buses", [])))
                 yield abs(revenue - r["generator_revenue"]) <= 0.01 + 1e-12 * abs(revenue), f"{where} earns {revenue}, but publishes {r['generator_revenue']}"
-            elif r["covered"] == 0:
+            if r["covered"] == 0:
                 held = any(gen in outputs.get(d["previous"], {}) for gen in gens)
                 yield not held and not any(gen in mw for gen in gens), f"{where} is undispatched, but has outputs or had some to be held at"
-            elif d["previous"] in outputs:
+            elif r["region"] in d["absent"] and d["previous"] in outputs:
                 yield all(mw[gen] == outputs[d["previous"]][gen] for gen in gens), f"{where} is absent, but its outputs have moved"
                 now, before = ([v for v in unbalanced[digest] if v[0] == r["region"] and not v[2]] for digest in (d["digest"], d["previous"]))
                 yield now == before, f"{where} is absent, but its shortages or surpluses have moved"
@@ -127,6 +127,23 @@ def in_force(run):
         latest, held = ((r["body"].get(k) or {}).get("interval", 0) for k in ("latest", "in_force"))
         if r["body"]["caught_up"]:
             yield after.get(latest, [None])[0] == held, f"{r['party']} has {held} in force after interval {latest}, at {r['time_us']}"
+
+
+@check("notices", needs="reads")
+def notices_are_true(run: Record) -> Verdicts:
+    """A notice is signed by every replica, names the dispatch in force, and covers only intervals that have opened and
+    that no dispatch is ever saved for.
+    """
+    after, settings = last_saved(run), run.pool.founding.settings
+    for d in {json.dumps(d): d for _, d in run.notices}.values():
+        first, last = d["first_interval"], d["interval"]
+        yield valid(run.pool.notice, d)
+        yield after.get(first - 1) == (d["in_force"], d["previous"]), f"the notice of interval {last} does not follow the last saved"
+        yield not any(first <= saved <= last for saved, _ in after.values()), f"a dispatch was saved despite the notice of interval {last}"
+    for time_us, d in run.notices:
+        n = d["interval"]
+        opened_us = (settings["start_ms"] + (n - 1) * settings["period_ms"]) * 1000 if settings["period_ms"] else run.opened.get(n, FOR_EVER)
+        yield time_us > opened_us, f"interval {n} had a notice before it opened"
 
 
 def newest_before(sightings):
