@@ -99,7 +99,10 @@ func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, tol
 			err = errors.Join(err, fmt.Errorf("the island of bus %d is out of balance by %.3g MW, which is not the relaxation that its price calls for", b.Buses[root.bus], root.SurplusMW))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return Supplies(b.Islands, e, b.Ratings.Supplies)
 }
 
 // IslandsSummed reports whether an update that fits has trees that every region will accept, if it may be the last.
@@ -114,6 +117,9 @@ func IslandsSummed(m *market.Problem, u *model.Update) bool {
 			return false
 		}
 		if checkBounds(s.Islands, e, m.BoundsMW(i), m.RelaxationMW, FollowsTolerance) != nil {
+			return false
+		}
+		if Supplies(s.Islands, e, m.In[i].Supplies()) != nil {
 			return false
 		}
 		for _, t := range s.Islands {

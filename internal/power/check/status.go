@@ -21,6 +21,9 @@ func (c Claim) checkStatus(o *grid.Outline) error {
 	if want := status.Watched(); out.Watched != want {
 		return fmt.Errorf("it says that N-1 watched %d of its branches, but its ratings give %d", out.Watched, want)
 	}
+	if status.HidesSupply() {
+		return errors.New("it makes power where it has said that it has no source")
+	}
 	withoutOffers := status.Dead(nil)
 	if slices.Equal(out.Dead, withoutOffers) {
 		return nil

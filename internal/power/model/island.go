@@ -28,6 +28,8 @@ type IslandTie struct {
 	SurplusMW float64
 	// BoundMW is that sum with each present region at its bound. It is 0 unless held exchanges give way: see curtail.go.
 	BoundMW float64
+	// Supply is that of the whole island, and SupplyBelow that of all below an edge.
+	Supply, SupplyBelow Supply
 }
 
 // IslandTies has one entry for each of a region's ties, in a round that may be the last.
@@ -43,11 +45,13 @@ func (list *IslandTies) Code(c *wire.Coder) {
 		if c.Decoding() {
 			t.RootRegion, t.RootBus = last.RootRegion+region, last.RootBus+bus
 		}
+		t.Supply.Code(c)
 		wire.Uint(c, &t.Depth)
 		if t.Depth != 0 {
 			c.Bool(&t.FromBelow)
 			c.Float(&t.SurplusMW)
 			codeMostlyZero(c, &t.BoundMW)
+			t.SupplyBelow.Code(c)
 		}
 		last = *t
 	})

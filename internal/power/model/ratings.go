@@ -20,6 +20,7 @@ type Ratings struct {
 	// Interfaces are ascending. Each lists those of the region's ties, and of its lines in service,
 	// that count in it. A report monitors all those lines, and a stand-in limits them.
 	Interfaces []grid.LimitedInterface
+	Supplies   Supplies
 }
 
 // A Rating is a branch's limit as the network is, and after the loss of another. 0 means none.
@@ -41,7 +42,9 @@ func RatingOf(b *grid.Branch) Rating { return Rating{b.LimitMW, b.EmergencyMW} }
 
 // Equal reports whether two regions' ratings are the same.
 func (r *Ratings) Equal(other *Ratings) bool {
-	return slices.Equal(r.Ties, other.Ties) && slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
+	return slices.Equal(r.Ties, other.Ties) &&
+		slices.Equal(r.Supplies, other.Supplies) &&
+		slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
 }
 
 // Lines returns the IDs of the lines that count in any of the interfaces, ascending.
@@ -63,6 +66,9 @@ func (r *Ratings) Validate(ties []grid.Tie) error {
 		return !dense.Within(grid.MaxMW, t.LimitMW, t.EmergencyMW) || min(t.LimitMW, t.EmergencyMW) < 0
 	}) {
 		return errors.New("each tie needs its two ratings, which must be sane and not negative")
+	}
+	if len(r.Supplies) != 0 && len(r.Supplies) != len(ties) {
+		return errors.New("a region must state the supply at each of its ties, or at none")
 	}
 	for i, t := range ties {
 		if grid.IsEquivalent(t.ID) && (!t.InService || r.Ties[i] != Rating{}) {
@@ -104,6 +110,7 @@ func (r *Ratings) Code(c *wire.Coder) {
 		codeRating(c, &t.EmergencyMW)
 	})
 	wire.Each(c, &r.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
+	wire.List(c, (*[]Supply)(&r.Supplies), MaxTies)
 }
 
 // LinesMW returns what the region's lines add to each of its interfaces. flowsMW has no tie.

@@ -55,10 +55,10 @@ func (s Status) Watched() (count int) {
 // closed reports whether a tie is in service at both ends. Only then has it a place in an island, which both ends check.
 func (s Status) closed(tie int) bool { return s.Boundary.Islands.At(tie) != model.IslandTie{} }
 
-// Dead lists the buses of each piece that has no closed tie, and in which no power is made or taken.
+// Dead lists the buses of each piece in which no power is made or taken, and which no tie joins to a fed island.
 //
 // A dead bus borrows the price of the nearest live bus, unless the market gives its piece a price. It does if
-// the piece has a shortage or a surplus, or one of the buses in offered, where a generator could have run.
+// the island has a shortage or a surplus, or one of the buses in offered, where a generator could have run.
 // So a borrowed price moves no money, and leaves every output a best response.
 func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	f := s.StandIn.Frozen
@@ -66,7 +66,8 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	live, priced := map[int]bool{}, map[int]bool{} // by piece
 	for i := range s.Boundary.Ties {
 		if at, _ := model.OwnEnd(g.buses, &s.Boundary.Ties[i]); at >= 0 && s.closed(i) {
-			live[g.piece[at]] = true
+			supply := s.Boundary.Islands[i].Supply
+			live[g.piece[at]], priced[g.piece[at]] = supply == model.Fed, supply == model.Unfed
 		}
 	}
 	for at, mw := range f.BusMW {
@@ -99,6 +100,55 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 		}
 	}
 	return dead
+}
+
+// HidesSupply reports whether the region makes power in a piece that it has not called fed.
+func (s Status) HidesSupply() bool {
+	stated := s.Boundary.Ratings.Supplies
+	if len(stated) == 0 {
+		return false
+	}
+	g, makes := newGraph(s.StandIn.Wiring), map[int]bool{}
+	for at, mw := range s.StandIn.BusMW {
+		if mw-g.shiftMW[at] >= leastLiveMW {
+			makes[g.piece[at]] = true
+		}
+	}
+	for i, supply := range stated {
+		at, _ := model.OwnEnd(g.buses, &s.Boundary.Ties[i])
+		if supply != model.Fed && at >= 0 && makes[g.piece[at]] {
+			return true
+		}
+	}
+	return false
+}
+
+// supplies are those of a region's pieces at its ties.
+func supplies(data *grid.Region, n *Network) model.Supplies {
+	piece := newGraph(&model.Wiring{Buses: n.Buses, Lines: n.InService}).piece
+	byPiece := slices.Repeat([]model.Supply{model.Idle}, len(piece))
+	for at, bus := range data.Buses {
+		if mw := bus.LoadMW + bus.ShuntMW; mw < 0 {
+			byPiece[piece[at]] = model.Fed
+		} else if mw > 0 {
+			byPiece[piece[at]] = min(byPiece[piece[at]], model.Unfed)
+		}
+	}
+	for _, g := range data.Gens {
+		if g.InService && (g.MinMW != 0 || g.MaxMW != 0) {
+			byPiece[piece[n.Index(g.Bus)]] = model.Fed
+		}
+	}
+	list := make(model.Supplies, len(data.Ties))
+	for i := range list {
+		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); at >= 0 {
+			list[i] = byPiece[piece[at]]
+		}
+	}
+	if len(list) == 0 || slices.Max(list) == model.Fed {
+		return nil
+	}
+	return list
 }
 
 // openLines lists the ends of a region's lines that are out of service.

@@ -16,6 +16,7 @@ func SumIslands(m *market.Problem, u *model.Update) {
 		reached   bool
 		surplusMW float64
 		boundMW   float64
+		supply    model.Supply
 	}
 	var vertices []vertex
 	vertexOf := make([]int, len(m.Island))
@@ -26,7 +27,7 @@ func SumIslands(m *market.Problem, u *model.Update) {
 			vertexOf[m.Start[i]+bus] = len(vertices) + k
 		}
 		for k, n := range nodes {
-			vertices = append(vertices, vertex{surplusMW: n.SurplusMW, boundMW: bounds[k].SurplusMW})
+			vertices = append(vertices, vertex{surplusMW: n.SurplusMW, boundMW: bounds[k].SurplusMW, supply: model.Idle})
 		}
 		u.Slices[i].Islands = append(model.IslandTies(nil), make(model.IslandTies, len(e.Ties))...)
 	}
@@ -35,6 +36,12 @@ func SumIslands(m *market.Problem, u *model.Update) {
 	for k, t := range m.Ties {
 		from, to := ends(k)
 		vertices[from].ties, vertices[to].ties = append(vertices[from].ties, k), append(vertices[to].ties, k)
+		for _, end := range t.Ends {
+			e := m.Equivalents[end.Input]
+			bus, _ := model.OwnEnd(e.Buses, &e.Ties[end.Index])
+			v := &vertices[vertexOf[m.Start[end.Input]+bus]]
+			v.supply = min(v.supply, m.In[end.Input].Supplies().At(end.Index))
+		}
 		root := m.Roots[m.Island[t.Terms[0].Bus]]
 		placed[k] = model.IslandTie{RootRegion: m.In[m.Owner(root)].Region, RootBus: m.BusID(root)}
 	}
@@ -58,10 +65,13 @@ func SumIslands(m *market.Problem, u *model.Update) {
 		from, to := ends(v.up)
 		vertices[from+to-child].surplusMW += v.surplusMW
 		vertices[from+to-child].boundMW += v.boundMW
+		vertices[from+to-child].supply = min(vertices[from+to-child].supply, v.supply)
 		edge := &placed[v.up]
+		edge.SupplyBelow = v.supply
 		edge.Depth, edge.FromBelow, edge.SurplusMW, edge.BoundMW = v.depth, child == from, v.surplusMW, v.boundMW
 	}
 	for k, t := range m.Ties {
+		placed[k].Supply = vertices[vertexOf[m.Roots[m.Island[t.Terms[0].Bus]]]].supply
 		for _, end := range t.Ends {
 			u.Slices[end.Input].Islands[end.Index] = placed[k]
 		}

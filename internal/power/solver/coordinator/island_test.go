@@ -85,6 +85,9 @@ func TestAWitnessDoubtsAFalseSumOfAnIsland(t *testing.T) {
 		func(u *model.Update) { u.Slices[0].Islands[0].SurplusMW, u.Slices[1].Islands[0].SurplusMW = 1, 1 },
 		func(u *model.Update) { u.Slices[0].Islands[0].SurplusMW++ },
 		func(u *model.Update) {
+			u.Slices[0].Islands[0].Supply, u.Slices[1].Islands[0].Supply = model.Idle, model.Idle
+		},
+		func(u *model.Update) {
 			u.Slices[1].Islands[1], u.Slices[2].Islands[0] = model.IslandTie{}, model.IslandTie{}
 		},
 	} {

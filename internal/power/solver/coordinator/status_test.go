@@ -67,6 +67,71 @@ func TestAClaimMarksItsDeadBusesAndPricesThemAsTheNearestLiveOne(t *testing.T) {
 	}
 }
 
+// withDeadTies is the ring, and a row of buses 31 to 33, one in each region. Ties join the three, and each region has switched its own off.
+func withDeadTies() []*grid.Region {
+	data := ring()
+	for i, r := range data {
+		r.Penalties = grid.Penalties{ShortagePrice: 5000, SurplusPrice: 1000, LinePriceCap: 7000}
+		r.Buses = append(r.Buses, grid.Bus{ID: 31 + i})
+		r.Lines = append(r.Lines, grid.Branch{ID: 31 + i, From: r.Buses[0].ID, To: 31 + i, MWPerRad: 100})
+	}
+	for i := range 2 {
+		tie := grid.Branch{ID: 41 + i, From: 31 + i, To: 32 + i, InService: true, MWPerRad: 100}
+		data[i].Ties = append(data[i].Ties, grid.Tie{Branch: tie, Neighbour: i + 2})
+		data[i+1].Ties = append(data[i+1].Ties, grid.Tie{Branch: tie, Neighbour: i + 1})
+	}
+	return data
+}
+
+func TestAnIslandThatSpansRegionsIsDeadUnlessOneOfThemFeedsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(far *grid.Region)
+		want   []model.DeadBus
+	}{
+		"nothing": {func(*grid.Region) {}, []model.DeadBus{{Bus: 31, PricedAs: 1}}},
+		"a load":  {func(far *grid.Region) { far.Buses[2].LoadMW = 2 }, []model.DeadBus{{Bus: 31}}},
+		"a generator": {func(far *grid.Region) {
+			far.Gens = append(far.Gens, grid.Gen{ID: 33, Bus: 33, InService: true, MaxMW: 5, C1: 3})
+		}, nil},
+	} {
+		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+			data := withDeadTies()
+			c.change(data[2])
+			_, fresh := p.close(t, data, 0)
+			if got := fresh().Result.Outputs.Dead; !slices.Equal(got, c.want) {
+				t.Errorf("with %s two regions away, the dead buses are %v", name, got)
+			}
+		}
+	}
+}
+
+func TestALeaderCannotMisstateAnIslandsSupply(t *testing.T) {
+	_, root := newTestPool().close(t, withDeadTies(), 0)
+	_, middle := newTestPool().close(t, withDeadTies(), 1)
+	for name, lie := range map[string]struct {
+		told func() *closed
+		tell func(model.IslandTies)
+	}{
+		"a dead island is fed":         {root, func(ties model.IslandTies) { ties[2].Supply = model.Fed }},
+		"a live island is idle":        {root, func(ties model.IslandTies) { ties[0].Supply, ties[1].Supply = model.Idle, model.Idle }},
+		"it is fed beyond one region":  {middle, func(ties model.IslandTies) { ties[3].Supply = model.Fed }},
+		"a source appears on the way":  {middle, func(ties model.IslandTies) { ties[2].SupplyBelow = model.Fed }},
+		"a source vanishes on the way": {middle, func(ties model.IslandTies) { ties[3].SupplyBelow = model.Fed }},
+	} {
+		c := lie.told()
+		lie.tell(c.Result.Boundary.Islands)
+		if err := c.Consistent(&c.outline); err == nil || !strings.Contains(err.Error(), "island's supply") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	c := root()
+	c.Result.Boundary.Ratings.Supplies[0] = model.Idle
+	c.Report.Ratings, c.StandIn.Ratings = c.Result.Boundary.Ratings, c.Result.Boundary.Ratings
+	if err := c.Consistent(&c.outline); err == nil || !strings.Contains(err.Error(), "has no source") {
+		t.Errorf("a region hides its generator: %v", err)
+	}
+}
+
 func TestAClaimCountsTheBranchesThatWereWatched(t *testing.T) {
 	data := withDeadBuses()
 	r := data[1]
