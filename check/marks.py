@@ -19,11 +19,12 @@ def security_is_counted(run: Record) -> Verdicts:
 
 @check("dispatches", needs="reads")
 def dead_buses_are_marked(run: Record) -> Verdicts:
-    """A bus is marked dead just if no power is made or taken in its island, and that island lies in one region."""
+    """A bus is marked dead just if no power is made or taken in its island. One that spans regions must also have no unit that could run."""
     for d, grid, mw in dispatched(run) if run.judge else ():
         w, island = grid.w, grid.net.island
         live = set(island[abs(grid.injection(mw)) >= LEAST_LIVE_MW])
         live |= set(island[w.at[abs(mw[:len(w.gen)]) >= LEAST_LIVE_MW]])
-        live |= set(island[w.fr[grid.net.on & (w.region[w.fr] != w.region[w.to])]])
+        shared = set(island[w.fr[grid.net.on & (w.region[w.fr] != w.region[w.to])]])
+        live |= shared & set(island[w.at[(grid.pmin != 0) | (grid.pmax != 0)]])
         wrong = [b["bus"] for b in d["buses"] if (b.get("status") == "dead") == (island[w.index[b["bus"]]] in live)]
         yield not wrong, f"in interval {d['interval']}, buses {wrong[:9]} have the wrong status"
