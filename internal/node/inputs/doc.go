@@ -36,6 +36,8 @@ const (
 	// KeptWhole is how many past intervals' inputs stay at hand exactly as they were
 	// given, so that a late retry is still recognised as one.
 	KeptWhole = 4
+	// maxMissed is how many intervals that have passed without the region stay so too: a day's worth.
+	maxMissed = 288
 	// KeptRejections are remembered, each with maxReasonBytes of its reason.
 	KeptRejections, maxReasonBytes = 20, 500
 	// confirmPatience is how long a change waits for the agent to catch up, and for the replicas to store it.

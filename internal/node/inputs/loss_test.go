@@ -31,8 +31,9 @@ func TestARegionWhoseVaultIsOlderThanItsLastSavedPartSitsOut(t *testing.T) {
 	f.Expect(err, inputs.ErrGone)
 	f.Expect(f.Put(3, 2, Load(1, 12)), inputs.ErrGap)
 	f.Expect(f.Put(3, 0, grid.Inputs{}), nil)
-	f.Expect(f.Put(3, 0, grid.Inputs{Loads: []grid.Load{}}), nil)
-	f.Expect(f.Put(8, 0, LineOut), nil) // a plan restates nothing yet
+	f.Expect(f.Put(3, 0, Load(1, 12)), nil)
+	f.Expect(f.Put(3, 0, grid.Inputs{Loads: []grid.Load{}}), nil) // which takes the place of the whole list
+	f.Expect(f.Put(8, 0, LineOut), nil)                           // a plan restates nothing yet
 	f.ExpectAwaited("loads", "outages")
 	f.Expect(f.Put(3, 0, Load(1, 12)), nil)
 	f.Expect(f.Put(3, 0, LineOut), nil)

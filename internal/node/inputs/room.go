@@ -65,7 +65,17 @@ func sizeBytes(values map[string][]byte) (total int) {
 
 // prune drops what only the vault's history need have, and reports whether there are more such intervals than before.
 func (s *Store) prune() bool {
-	by := s.past() - min(s.past(), KeptWhole)
+	// An interval that has passed without the region may still be given inputs, which then hold for the next bid.
+	settled, missed := s.opened, 0
+	for n := range s.given {
+		if max(s.opened, s.pruned) < n && n <= s.committed {
+			missed++
+		}
+	}
+	if missed > maxMissed {
+		settled = s.committed
+	}
+	by := settled - min(settled, KeptWhole)
 	if by <= s.pruned {
 		return false
 	}

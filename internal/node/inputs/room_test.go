@@ -92,3 +92,24 @@ func TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged(t *testing.T) {
 		})
 	}
 }
+
+func TestARegionThatJoinsLateMayGiveItsStandingInputsForInterval1(t *testing.T) {
+	f := newFixture(t)
+	f.Passed(5000, 0)
+	f.Restart()
+	f.Expect(f.Put(1, 0, HourlyLimits), nil)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.ExpectLoads(5001, false, 11, 20)
+}
+
+func TestStorageIsBoundedWhileTheRegionIsAbsent(t *testing.T) {
+	f := newFixture(t)
+	for n := uint64(1); n <= 700; n++ {
+		f.Expect(f.Put(n, n-1, Load(1, float64(n))), nil)
+		f.Passed(n, 0)
+	}
+	if kept := f.KeptIntervals(); kept > 300 {
+		t.Errorf("%d intervals are kept", kept)
+	}
+	f.ExpectLoads(701, false, 700, 20)
+}
