@@ -32,7 +32,8 @@ docs/deployment.md goes through every step.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(poolInitCommand(), poolCutCommand(), poolEnrolCommand(), poolAssembleCommand(), poolConfirmCommand(),
-		poolShowCommand(), poolRotateCommand(), poolProposeCommand(), poolConsentCommand(), poolAmendCommand())
+		poolShowCommand(), poolRotateCommand(), poolProposeCommand(), poolConsentCommand(), poolAmendCommand(),
+		poolSummariseCommand())
 	return cmd
 }
 

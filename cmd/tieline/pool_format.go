@@ -37,7 +37,7 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 // Each operator asks before it consents, because a consent cannot be taken back: whoever has
 // collected enough of them can make the switch at any time, ready or not.
 func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment, own pool.Party) error {
-	if a.Format == 0 || s.offline {
+	if a.Format == 0 || a.ClosesLedger() || s.offline {
 		return nil
 	}
 	var despite []pool.Party
@@ -142,19 +142,6 @@ func printPrograms(out io.Writer, now *replica.Snapshot) {
 	if len(now.Programs) > mostShown {
 		fmt.Fprintf(out, "version     %d more: --json lists all\n", len(now.Programs)-mostShown)
 	}
-}
-
-// printSwitch says what to do if a replica waits for a switch of format. Such a replica takes no part, so
-// who runs what is shown by its account if no other has one.
-func (s *poolStatus) printSwitch(out io.Writer) {
-	i := slices.IndexFunc(s.Replicas, func(r replicaStatus) bool { return r.Snapshot != nil && r.Snapshot.NeedsSwitch })
-	if i < 0 {
-		return
-	}
-	if s.bestInformed() == nil {
-		printPrograms(out, s.Replicas[i].Snapshot)
-	}
-	fmt.Fprintf(out, "format      %s says that %v\n", s.Replicas[i].URL, pool.ErrAwaitsSwitch)
 }
 
 // leftBehind reports whether a replica says that its own program does not know the format in force.

@@ -51,23 +51,14 @@ func TestNoSwitchLeavesThePoolAtTheMercyOfOneParty(t *testing.T) {
 	}
 }
 
-func TestStatusAndUpSayHowAPoolOfFormat1GoesOn(t *testing.T) {
-	waiting := &replica.Snapshot{Replica: 1, Recovering: true, Format: 1, NeedsSwitch: true,
-		Programs: []replica.Program{{Version: "v2", Format: 2, Parties: []pool.Party{pool.Replica(1), pool.Agent(3)}}}}
-	var out strings.Builder
-	(&poolStatus{Replicas: []replicaStatus{{URL: "http://site-1", Snapshot: waiting}}}).print(&out)
-	for _, want := range []string{"Upgrading from format 1", "up to format 2: replica-1 agent-3", "waiting for the switch"} {
-		if !strings.Contains(out.String(), want) {
-			t.Errorf("status does not say %q:\n%s", want, &out)
-		}
-	}
+func TestUpSaysHowAnOldPoolGoesOn(t *testing.T) {
 	dir := t.TempDir()
 	site := &folder.Party{Dir: folder.Dir(dir, pool.Replica(1)), Config: folder.Config{Party: pool.Replica(1)}}
 	old := pooltest.New(4, 2).InFormat1().Pool.Marshal()
 	if err := errors.Join(os.Mkdir(site.Dir, 0o700), site.SaveConfig(), os.WriteFile(filepath.Join(dir, folder.PoolFile), old, 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	if err := runUp(t.Context(), dir, 1, new(upPrinter)); !errors.Is(err, pool.ErrAwaitsSwitch) {
+	if err := runUp(t.Context(), dir, 1, new(upPrinter)); err == nil || !strings.Contains(err.Error(), "run 'tieline upgrade "+dir) {
 		t.Errorf("up says: %v", err)
 	}
 }

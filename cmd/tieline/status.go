@@ -198,7 +198,6 @@ func (s *poolStatus) print(out io.Writer) {
 		printClocks(out, now)
 		printPrograms(out, now)
 	}
-	s.printSwitch(out)
 	s.printBarred(out)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nAPI\treplica\tcommitted\tturn\troster\tsync\tstate")
@@ -354,8 +353,6 @@ func roleOf(now *replica.Snapshot) string {
 	switch {
 	case leftBehind(now):
 		return fmt.Sprintf("left behind: it needs a program that knows format version %d", now.Format)
-	case now.NeedsSwitch:
-		return "waiting for the switch of format"
 	case now.Recovering:
 		return "recovering"
 	case now.Leader == now.Replica:

@@ -55,8 +55,8 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 	if err != nil {
 		return err
 	}
-	if p.Current().AwaitsSwitch() {
-		return fmt.Errorf("%s: %w", dir, pool.ErrAwaitsSwitch)
+	if p.Current().IsPast() {
+		return fmt.Errorf("%s is a pool of format %d: run 'tieline upgrade %[1]s' first", dir, p.Format)
 	}
 	logs, err := disk.Open(filepath.Join(dir, "logs"))
 	if errors.Is(err, disk.ErrLocked) {

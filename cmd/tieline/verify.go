@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
@@ -32,7 +34,9 @@ or repeating any value is not. The exit status is 1 unless every file is genuine
 A notice verifies only until the replicas' keys change: the refusal that follows it
 is the lasting record. Before format 3 the replicas could sign a refusal alone. Unless
 pool.json has the step to format 3, give such a file with the dispatches on either side.
-A dispatch and a file that gives its interval another outcome are both rejected.`,
+A dispatch and a file that gives its interval another outcome are both rejected.
+
+Of a miscomputation or a contradiction from format 1 or 2, only the signature is checked.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
   curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
 		Args: atLeastArgs(1),
@@ -60,6 +64,8 @@ type verdict struct {
 	Round    uint64             `json:"round,omitempty"`
 	Offence  string             `json:"offence,omitempty"`
 	Contrast *document.Contrast `json:"contrast,omitempty"`
+	// NeedsRelease names the program that can redo the arithmetic of an old proof. This one checks only its signature.
+	NeedsRelease string `json:"needs_release,omitempty"`
 
 	outcome *signed.Outcome // if it is one, and its signatures are genuine
 	notice  *signed.Notice  // likewise
@@ -265,6 +271,12 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 	}
 	_, v.Interval, v.Round = proof.When()
 	v.Digest, v.Party, v.Offence = proof.Digest(), proof.Accused(), proof.Offence.String()
+	if unchecked, is := errors.AsType[*past.UncheckedError](proof.Verify(p)); is {
+		v.NeedsRelease = past.Release(unchecked.Format)
+		v.say("an old proof against %s (%s), whose signature is genuine and whose figures are NOT CHECKED", v.Party, v.Offence)
+		v.say("  %s\n  By itself it convicts nobody here: run that release's 'tieline verify' on it.", v.Contrast.Finding)
+		return nil
+	}
 	v.say("a genuine proof against %s (%s)\n  %s\n", v.Party, v.Offence, v.Contrast.Finding)
 	printContrast(&v.words, v.Contrast)
 	if proof.Bars(p, p.Current()) {

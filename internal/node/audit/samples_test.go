@@ -41,7 +41,7 @@ var samples = map[string]func() *pooltest.Pool{
 		p.Rotate(pool.Agent(2))
 		p.Save(3) // held
 		p.Refuse(2, "the pool was down")
-		p.RefuseWithoutAgents("too few agents were up")
+		p.Refuse(1, "too few agents were up")
 		sealed, acrossRosters := p.NextDispatch(), p.EquivocationAcrossRosters()
 		p.File(p.Commit(sealed).Last(), acrossRosters) // confirmed under a later roster than it was sealed under
 		for _, lie := range []func() *signed.Proof{p.Equivocation, p.DoubleReport, p.Miscomputation, p.Forgery, p.Contradiction} {
@@ -128,9 +128,17 @@ func readSample(t *testing.T, dir string, proven map[signed.Offence]bool) {
 	if !bytes.Equal(must(json.Marshal(then)), must(json.Marshal(now))) {
 		t.Errorf("the audit found %+v, and once found %+v\n%s", now, then, unreadable)
 	}
+	ledger := must(Folder(p, filepath.Join(dir, "data")))
+	served := func(path string, now []byte) {
+		if !bytes.Equal(now, must(os.ReadFile(path))) {
+			t.Errorf("%s is now served as %s\n%s", path, now, unreadable)
+		}
+	}
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "documents", "interval-*"))) {
-		if _, err := document.ReadOutcome(p, must(os.ReadFile(path))); err != nil {
+		if v, err := document.ReadOutcome(p, must(os.ReadFile(path))); err != nil {
 			t.Errorf("%s: %v\n%s", path, err, unreadable)
+		} else {
+			served(path, must(document.WriteOutcome(p, &must(ledger.Get(t.Context(), v.Outcome.Last())).Outcome)))
 		}
 	}
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "documents", "proof-*"))) {
@@ -138,6 +146,7 @@ func readSample(t *testing.T, dir string, proven map[signed.Offence]bool) {
 			t.Errorf("%s: %v\n%s", path, err, unreadable)
 		} else {
 			proven[proof.Offence] = true
+			served(path, must(document.WriteProof(p, proof)))
 		}
 	}
 }
@@ -154,7 +163,7 @@ func TestTheSamplesOfEveryFormatStillVerify(t *testing.T) {
 		for _, dir := range must(filepath.Glob(filepath.Join(formatDir(format), "*"))) {
 			t.Run(dir, func(t *testing.T) { readSample(t, dir, proven) })
 		}
-		for offence := signed.Equivocation; offence <= signed.Contradiction; offence++ {
+		for _, offence := range []signed.Offence{signed.Equivocation, signed.Miscomputation, signed.DoubleReport, signed.Contradiction} {
 			if !proven[offence] {
 				t.Errorf("format %d has no sample of a proof of %s", format, offence)
 			}

@@ -48,8 +48,6 @@ func greetingOf(lim Limits) greeting {
 	g := greeting{welcome: true, idleTimeout: lim.IdleTimeout, program: ThisProgram()}
 	if lim.Format != nil {
 		g.inForce = lim.Format()
-		// An older program would make a link, and each end would then hold the other to rules of its own.
-		g.visit = g.inForce < pool.OldestLiveFormat
 	}
 	return g
 }

@@ -60,12 +60,8 @@ func knockAndShake(under net.Conn, config *tls.Config, self ed25519.PrivateKey, 
 	return conn, conn.Handshake()
 }
 
-// isEarly reports whether the other end's program is from before format 2 was finished.
-func isEarly(conn *tls.Conn) bool { return conn.ConnectionState().NegotiatedProtocol != finishedName }
-
 // greet is the client's last step.
 func greet(raw net.Conn, conn *tls.Conn, peer Key, ours greeting, lim Limits) (*Link, error) {
-	ours.visit = ours.visit || isEarly(conn)
 	if _, err := conn.Write(ours.encode()); err != nil {
 		return nil, err
 	}
@@ -106,7 +102,6 @@ func welcome(raw net.Conn, conn *tls.Conn, accept func(Key) bool, limitsFor func
 	}
 	lim := limitsFor(peer)
 	ours := greetingOf(lim)
-	ours.visit = ours.visit || isEarly(conn)
 	if _, err := conn.Write(ours.encode()); err != nil {
 		return nil, err
 	}

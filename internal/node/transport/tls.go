@@ -14,11 +14,7 @@ import (
 
 // protocolName is negotiated in the handshake. It keeps other programs out,
 // and other versions of the framing.
-const protocolName = "tieline/2"
-
-// finishedName is offered first. Programs that offer only protocolName know format 1, or a draft of format 2
-// whose rules were since changed. The greeting cannot tell a draft apart, so this does: they get only a visit.
-const finishedName = protocolName + ".4"
+const protocolName = "tieline/2.4"
 
 // Key is an Ed25519 public key: all that identifies an end of a link.
 type Key = [32]byte
@@ -50,7 +46,7 @@ func newConfig(self ed25519.PrivateKey) (*tls.Config, error) {
 	}
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
-		NextProtos:         []string{finishedName, protocolName},
+		NextProtos:         []string{protocolName},
 		Certificates:       []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: self}},
 		InsecureSkipVerify: true,
 		ClientAuth:         tls.RequireAnyClientCert,
@@ -62,7 +58,7 @@ func newConfig(self ed25519.PrivateKey) (*tls.Config, error) {
 }
 
 func peerKey(state tls.ConnectionState) (Key, error) {
-	if state.NegotiatedProtocol != finishedName && state.NegotiatedProtocol != protocolName || len(state.PeerCertificates) != 1 {
+	if state.NegotiatedProtocol != protocolName || len(state.PeerCertificates) != 1 {
 		return Key{}, ErrNotPeer
 	}
 	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)

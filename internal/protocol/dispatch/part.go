@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -40,6 +41,8 @@ type Part struct {
 	Exchanges model.Exchanges
 	Boundary  pool.Hash // its boundary values, which only its agent and its neighbours need
 	StandIn   pool.Hash // what it leaves behind in case it is absent next
+
+	past *past.Part // see past.go
 }
 
 // CheckTerritory sees that a part speaks for exactly its own region's equipment.
@@ -68,13 +71,18 @@ type Leaf struct {
 	Covered, Inputs, HeadroomMW                              uint64
 	Commitment                                               pool.Hash
 	Outputs, Prices, Overloads, Exchanges, Boundary, StandIn pool.Hash
+
+	past merkle.Hash // the hash of an old part, which is never sent as a leaf
 }
 
 // Leaf is p's leaf.
 func (p *Part) Leaf() Leaf {
+	if p.IsPast() {
+		return Leaf{Region: p.Region, Covered: p.Covered, Inputs: p.Inputs, past: p.past.Leaf()}
+	}
 	return Leaf{p.Region, p.Covered, p.Inputs, p.HeadroomMW, p.Commitment,
 		QuantitiesDigest(&p.Outputs), pricesDigest(&p.Outputs, p.Starts),
-		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn}
+		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn, merkle.Hash{}}
 }
 
 func QuantitiesDigest(o *model.Outputs) pool.Hash {
@@ -92,6 +100,9 @@ func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
 }
 
 func (l Leaf) hash() merkle.Hash {
+	if l.isPast() {
+		return l.past
+	}
 	digest := pool.Digest("leaf", &l)
 	return merkle.Leaf(digest[:])
 }
@@ -130,6 +141,9 @@ func PartsTree(parts []Part) *merkle.Tree {
 }
 
 func (p *Part) Code(c *wire.Coder) {
+	if p.codePast(c) {
+		return
+	}
 	var mark [1]byte // a part of format 1 or 2 never begins with a zero
 	c.Fixed(mark[:])
 	if mark[0] != 0 {

@@ -33,7 +33,7 @@ type Store struct {
 	barred    map[pool.Party]*signed.Proof
 	convicted []pool.Key // is replaced and never changed, so other goroutines may read it
 
-	unprovedKeys []pool.Key // see format1.go
+	unprovedKeys []pool.Key // see unproved.go
 	unproved     map[pool.Party]bool
 }
 
@@ -62,16 +62,13 @@ func storeKey(prefix string, key pool.Key) string { return prefix + pool.Hash(ke
 func Load(stored map[string][]byte, p *pool.Pool) (d *Store, unreadable []error) {
 	d = new(Store)
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
-		if strings.HasPrefix(name, unprovedPrefix) {
-			d.loadUnproved(p, name, nil)
-		}
+		d.loadUnproved(name)
 		if !strings.HasPrefix(name, proofPrefix) {
 			continue
 		}
 		f, err := loadFile(stored, name, p)
 		if err != nil {
 			unreadable = append(unreadable, err)
-			d.loadUnproved(p, name, stored[name])
 			continue
 		}
 		d.cases = append(d.cases, f)
@@ -99,7 +96,7 @@ func read(data []byte, p *pool.Pool) (*signed.Proof, error) {
 	if err := wire.Decode(data, proof); err != nil {
 		return nil, err
 	}
-	return proof, proof.Verify(p)
+	return proof, proof.VerifySigned(p) // the replica believed an old one when it stored it
 }
 
 // Stored returns the proofs in a replica's store by their digests, unverified, for an audit.
@@ -179,19 +176,26 @@ type Parcel struct {
 
 // LackedBy lists the proofs against keys that a peer's status does not show as convicted.
 // The smallest comes first, so that one liar's bulk cannot hold up the proof against
-// another. The status must be under the roster that the evidence store last reviewed.
-func (d *Store) LackedBy(status *message.ReplicaStatus) (lacked []Parcel) {
+// another. The status must be under the roster in force.
+func (d *Store) LackedBy(p *pool.Pool, status *message.ReplicaStatus) (lacked []Parcel) {
 	for _, f := range d.cases {
-		held := slices.Contains(status.Retired, pool.Hash(f.key))
-		if d.inForce(f) {
-			held = slices.Contains(status.Barred, f.Proof.Accused())
-		}
-		if !held {
+		if !Shown(p, status, f.Proof) {
 			lacked = append(lacked, Parcel{f.Proof, f.key, f.bytes})
 		}
 	}
 	slices.SortStableFunc(lacked, func(a, b Parcel) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	return lacked
+}
+
+// Shown reports whether a peer's status shows the key that a proof accuses as convicted.
+func Shown(p *pool.Pool, status *message.ReplicaStatus, proof *signed.Proof) bool {
+	if status.Version != p.Current().Version {
+		return false
+	}
+	if proof.Bars(p, p.Current()) {
+		return slices.Contains(status.Barred, proof.Accused())
+	}
+	return slices.Contains(status.Retired, pool.Hash(proof.Key(p)))
 }
 
 // File keeps an incident, and reports whether it is the first against its key.

@@ -48,12 +48,16 @@ func NewContrast(p *pool.Pool, proof *signed.Proof) (*Contrast, error) {
 	c := &Contrast{}
 	deed := ""
 	switch {
+	case proof.Past() != nil:
+		deed = c.past(r, proof.Past())
 	case proof.Offence == signed.Equivocation:
 		deed = "two different headers"
 		c.headers(&proof.Headers[0], &proof.Headers[1])
 	case proof.Offence == signed.DoubleReport:
 		deed = "two different reports"
-		c.reports(proof.Reports[0], proof.Reports[1])
+		a, b := showReport(proof.Reports[0]), showReport(proof.Reports[1])
+		a.BaseMW, b.BaseMW = proof.Reports[0].Values.BaseMW, proof.Reports[1].Values.BaseMW // all of them
+		c.reports(a, b)
 	case proof.Offence == signed.Contradiction:
 		deed = "a report whose figures contradict one another"
 		c.Left, c.Right = "the agent signed", "an honest report has"
@@ -95,14 +99,14 @@ func (c *Contrast) headers(a, b *signed.Header) {
 	c.add("signature", fmt.Sprintf("%x", a.Signature), fmt.Sprintf("%x", b.Signature))
 }
 
-func (c *Contrast) reports(a, b *signed.Report) {
+func (c *Contrast) reports(a, b Report) {
 	c.Left, c.Right = "one report", "the other"
 	c.add("agent", pool.Agent(a.Region), pool.Agent(b.Region))
 	c.add("interval", a.Interval, b.Interval)
 	c.add("round", a.Round, b.Round)
 	c.add("answers header", a.Answers, b.Answers)
-	c.addWidest(gaps(a.Values.BaseMW, b.Values.BaseMW, func(i int) string { return fmt.Sprintf("boundary value %d, MW", i+1) }))
-	c.add("whole report", a.Digest(), b.Digest())
+	c.addWidest(gaps(a.BaseMW, b.BaseMW, func(i int) string { return fmt.Sprintf("boundary value %d, MW", i+1) }))
+	c.add("whole report", a.Digest, b.Digest)
 	c.add("signature", fmt.Sprintf("%x", a.Signature), fmt.Sprintf("%x", b.Signature))
 }
 

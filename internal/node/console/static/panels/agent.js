@@ -39,7 +39,6 @@ export function links(d) {
       { title: 'State', cell: (l) => (l.up ? tag('good', 'Up') : tag('bad', 'Down')) },
     ], d.links),
     d.needs_format > 0 && h('p.body', tag('bad', 'Left behind'), ` The pool has switched to format version ${d.needs_format}. Install a program that knows it, and restart this agent.`),
-    d.needs_switch && h('p.body', tag('bad', 'Waiting for the switch'), ' This program takes no part in a pool of format 1. The operators must switch the format, as the runbook says.'),
   ];
 }
 

@@ -8,12 +8,11 @@ import (
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // The last program of format 1 made this proof, and it convicted replica 1 there. The
-// leader's false update has a priced pair of three parts, which this program does not decode.
+// leader's false update has a priced pair of three parts, which format 2 did not decode.
 func TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade(t *testing.T) {
 	proof, err := os.ReadFile("testdata/format-1-proof-with-a-long-pair")
 	if err != nil {
@@ -23,29 +22,6 @@ func TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade(t *testing.T) {
 	key := pool.Hash(p.Pool.Current().Member(liar).Keys.Message)
 	if d, unreadable := evidence.Load(map[string][]byte{"proof/" + key.String(): proof}, p.Pool); !d.Bars(liar) {
 		t.Errorf("the liar is no longer barred: %v", unreadable)
-	}
-}
-
-func TestOnlyAProofThatFormat1MayHaveTakenBarsThoughItFails(t *testing.T) {
-	liar, old, fresh := pool.Replica(1), pooltest.New(4, 3).InFormat1(), pooltest.New(4, 3)
-	outOfBounds := old.Miscomputation()
-	outOfBounds.Objects = signed.Objects{}
-	forged := old.Equivocation()
-	forged.Headers[0].Round++
-	for name, c := range map[string]struct {
-		p    *pooltest.Pool
-		data []byte
-		bars bool
-	}{
-		"a false round of format 1":         {old, wire.Encode(outOfBounds), true},
-		"two headers, which have no bounds": {old, wire.Encode(forged), false},
-		"an unreadable one of format 2":     {fresh, []byte("unreadable"), false},
-	} {
-		key := pool.Hash(c.p.Pool.Current().Member(liar).Keys.Message)
-		d, unreadable := evidence.Load(map[string][]byte{"proof/" + key.String(): c.data}, c.p.Pool)
-		if len(unreadable) != 1 || d.Bars(liar) != c.bars || len(d.Proved()) > 0 || d.Bars(pool.Replica(2)) {
-			t.Errorf("%s bars %v: %v", name, d.Barred(), unreadable)
-		}
 	}
 }
 
@@ -68,5 +44,19 @@ func TestABarWithoutAProofIsKeptOnlyForAKeyOfFormat1(t *testing.T) {
 	p.Rotate(liar)
 	if d.Review(p.Pool.Current()); d.Bars(liar) {
 		t.Error("a new key does not lift the bar")
+	}
+}
+
+func TestAStoredOldProofBarsOnlyIfItsSignaturesAreGenuine(t *testing.T) {
+	liar, p := pool.Replica(1), pooltest.New(4, 3).InFormat(2)
+	genuine, forged, equivocation := wire.Encode(p.PastMiscomputation()), wire.Encode(p.PastMiscomputation()), p.Equivocation()
+	forged[len(forged)-1]++
+	equivocation.Headers[0].Round++
+	key := pool.Hash(p.Pool.Current().Member(liar).Keys.Message)
+	for i, data := range [][]byte{genuine, forged, wire.Encode(equivocation), []byte("unreadable")} {
+		d, unreadable := evidence.Load(map[string][]byte{"proof/" + key.String(): data}, p.Pool)
+		if bars := i == 0; d.Bars(liar) != bars || (len(unreadable) == 0) != bars || d.Bars(pool.Replica(2)) {
+			t.Errorf("proof %d bars %v: %v", i, d.Barred(), unreadable)
+		}
 	}
 }

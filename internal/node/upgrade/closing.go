@@ -1,0 +1,161 @@
+package upgrade
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// The switch closes the old ledger, and no old outcome counts afterwards unless it agrees with that closing.
+// This file sees that no saved dispatch is lost that way, whoever drafts the switch and whichever ledgers it is shown.
+//
+// A dispatch was saved only if a quorum of agents had locked on it. One of those is correct and must consent, and it still
+// holds that lock, or a later lock or outcome. It consents only if the closing reaches that far, and if the ledgers
+// lead up to its own outcome, whose digest covers every earlier dispatch. It is stopped by then, and the
+// old program cannot start it again. So nothing more is saved in the old format once enough have consented.
+
+// errUnsettled is the way forward from every stop that leaves the ledger's end in doubt.
+var errUnsettled = errors.New("give the other replicas' ledgers too. If that does not help, start the pool with the old program, " +
+	"let it commit one more interval, stop it, and draft the switch again")
+
+// Draft fills in a switch from the ledgers of a majority of the replicas, or more.
+func Draft(p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
+	closing, err := closingOf(p, ledgers)
+	if err != nil {
+		return err
+	}
+	a.Closing = *closing
+	a.Reason += closing.Tag()
+	return nil
+}
+
+// closingOf ends the ledger at the last interval that a majority hold. One of them is correct, and will serve it.
+func closingOf(p *pool.Pool, ledgers []*Summary) (*pool.Closing, error) {
+	if err := checkLedgers(p, ledgers); err != nil {
+		return nil, err
+	}
+	longestFirst := slices.SortedFunc(slices.Values(ledgers), func(a, b *Summary) int { return cmp.Compare(b.Last(), a.Last()) })
+	longest, agreed := longestFirst[0], longestFirst[p.Newest().Majority()-1]
+	for _, s := range longestFirst[1:] {
+		for i := range min(len(s.Outcomes), len(longest.Outcomes)) {
+			if first, _ := s.Outcomes[i].Span(); s.Outcomes[i].Digest() != longest.Outcomes[i].Digest() {
+				return nil, fmt.Errorf("replicas %d and %d differ on interval %d: give only the ledgers of a majority that agree",
+					longest.Replica, s.Replica, first)
+			}
+		}
+	}
+	closing := &pool.Closing{Closes: agreed.Last()}
+	for i := range agreed.Outcomes {
+		if f := agreed.Outcomes[i].Refusal; f != nil {
+			closing.Refused = append(closing.Refused, pool.Refused{First: f.First, Last: f.Last, Digest: f.Digest()})
+		}
+	}
+	return closing, checkEnds(p, closing, ledgers)
+}
+
+func checkLedgers(p *pool.Pool, ledgers []*Summary) error {
+	roster, given := p.Newest(), map[int]bool{}
+	for _, s := range ledgers {
+		if given[s.Replica] || roster.Member(pool.Replica(s.Replica)) == nil {
+			return fmt.Errorf("the ledger of replica %d is given twice, or the pool has no such replica", s.Replica)
+		}
+		given[s.Replica] = true
+		if err := s.verify(p); err != nil {
+			return fmt.Errorf("the ledger of replica %d does not verify: %w", s.Replica, err)
+		}
+	}
+	if len(given) < roster.Majority() {
+		return fmt.Errorf("the switch closes the old ledger, so give --ledger for each of at least %d replicas: "+
+			`see "Upgrading to format 3" in docs/runbook.md`, roster.Majority())
+	}
+	return nil
+}
+
+// checkEnds sees that nothing beyond the closing may have been committed, but what the pool will commit again.
+func checkEnds(p *pool.Pool, closing *pool.Closing, ledgers []*Summary) error {
+	for _, s := range ledgers {
+		self := pool.Replica(s.Replica)
+		if s.Last() > closing.Closes && !s.Outcomes[len(s.Outcomes)-1].AgreesWith(closing) {
+			return fmt.Errorf("%s holds interval %d, and a majority only %d: %w", self, s.Last(), closing.Closes, errUnsettled)
+		}
+		if err := checkLock(p, closing, ledgers, s.Lock); err != nil {
+			return fmt.Errorf("%s %w: %w", self, err, errUnsettled)
+		}
+	}
+	return nil
+}
+
+// checkLock sees that the pool can honour a party's lock after the switch, or may forget it.
+func checkLock(p *pool.Pool, closing *pool.Closing, ledgers []*Summary, lock *signed.Lock) error {
+	if lock == nil || lock.Certificate.Header.Interval <= closing.Closes {
+		return nil
+	}
+	holds := func(s *Summary) bool { return slices.Contains(s.Holds, lock.Digest()) || s.Last() > closing.Closes }
+	switch interval := lock.Certificate.Header.Interval; {
+	case lock.Certificate.Agents == nil && len(ledgers) < len(p.Newest().Replicas):
+		return fmt.Errorf("was refusing interval %d without the agents, which another replica may have committed", interval)
+	case lock.Certificate.Agents == nil:
+		return nil
+	case interval > closing.Closes+1:
+		return fmt.Errorf("has voted in interval %d, and a majority of those ledgers end at %d", interval, closing.Closes)
+	case lock.Head != nil && !slices.ContainsFunc(ledgers, holds):
+		return fmt.Errorf("is locked on a dispatch of interval %d that none of those replicas holds", interval)
+	}
+	return nil
+}
+
+// Prepare comes before an agent's consent to the switch. It checks the switch against the ledgers and against
+// what the stopped agent holds, and then marks the agent's folder so that the old program refuses it.
+func Prepare(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
+	if party.Config.Party.IsReplica() {
+		return fmt.Errorf("%s is a replica's folder, and only the regions' operators consent", party.Dir)
+	}
+	closing, err := closingOf(p, ledgers)
+	if err != nil {
+		return err
+	}
+	if closing.Tag() != a.Tag() {
+		return fmt.Errorf("the switch is not what those ledgers give: it ends at interval %d with %d refusals, and they at %d with %d. "+
+			"Give the ledgers that it was drafted from, or have it drafted again", a.Closes, len(a.Refused), closing.Closes, len(closing.Refused))
+	}
+	data, err := openStopped(party)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	store, err := disk.OpenStore(data)
+	if err != nil {
+		return err
+	}
+	own := store.All()
+	if err := cmp.Or(checkDecided(p, closing, ledgers, decided(own)), checkLock(p, closing, ledgers, lockIn(own))); err != nil {
+		return fmt.Errorf("%s %w: %w", party.Config.Party, err, errUnsettled)
+	}
+	return disk.MarkFormat(data, pool.OldestLiveFormat)
+}
+
+// checkDecided sees that an agent's newest outcome is in the ledgers, or comes straight after the closing.
+func checkDecided(p *pool.Pool, closing *pool.Closing, ledgers []*Summary, own *signed.Outcome) error {
+	if own == nil {
+		return nil
+	}
+	longest := slices.MaxFunc(ledgers, func(a, b *Summary) int { return cmp.Compare(a.Last(), b.Last()) }).Outcomes
+	first, _ := own.Span()
+	at := sort.Search(len(longest), func(i int) bool { return longest[i].Last() >= first })
+	var before *signed.Outcome
+	if at > 0 {
+		before = &longest[at-1]
+	}
+	rivalled := at < len(longest) && longest[at].Digest() != own.Digest()
+	if rivalled || !own.Follows(p, before) || !own.AgreesWith(closing) {
+		return fmt.Errorf("holds an outcome of interval %d that those ledgers do not lead to", own.Last())
+	}
+	return nil
+}
