@@ -374,7 +374,6 @@ components:
             awaited: {type: array, items: {type: string}, description: "The lists that must be given again before the region can bid."}
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
-        needs_switch: {type: boolean, description: "The pool is still in format 1, in which this program takes no part. See the runbook."}
 
     InForce:
       type: object
@@ -472,7 +471,6 @@ components:
         inputs: {$ref: "#/components/schemas/Dispatch/properties/inputs"}
         disk_problem: {$ref: "#/components/schemas/Dispatch/properties/disk_problem"}
         needs_format: {$ref: "#/components/schemas/Dispatch/properties/needs_format"}
-        needs_switch: {$ref: "#/components/schemas/Dispatch/properties/needs_switch"}
         previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}
         totals: {$ref: "#/components/schemas/Totals"}
         previous_totals: {$ref: "#/components/schemas/Totals"}

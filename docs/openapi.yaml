@@ -1045,7 +1045,6 @@ components:
             format: {type: integer, description: The format in force. A party whose program does not know it is left behind.}
             awaits_notes: {type: boolean, description: "Its disk was emptied or restored, and it may still lack a note of some agent's inputs. It votes and serves reads, but is not ready."}
             awaits_agents: {type: boolean, description: "Since it started, neither a quorum of the agents nor most other replicas have shown it that its disk is not old. It cannot say what is newest, or refuse an interval."}
-            needs_switch: {type: boolean, description: "The pool is still in format 1, in which this replica's program takes no part. See the runbook."}
             programs:
               type: array
               description: What this replica runs, and what each party said that it runs when it last connected.

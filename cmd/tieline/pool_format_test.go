@@ -54,7 +54,7 @@ func TestNoSwitchLeavesThePoolAtTheMercyOfOneParty(t *testing.T) {
 func TestUpSaysHowAnOldPoolGoesOn(t *testing.T) {
 	dir := t.TempDir()
 	site := &folder.Party{Dir: folder.Dir(dir, pool.Replica(1)), Config: folder.Config{Party: pool.Replica(1)}}
-	old := pooltest.New(4, 2).InFormat1().Pool.Marshal()
+	old := pooltest.New(4, 2).InFormat(1).Pool.Marshal()
 	if err := errors.Join(os.Mkdir(site.Dir, 0o700), site.SaveConfig(), os.WriteFile(filepath.Join(dir, folder.PoolFile), old, 0o644)); err != nil {
 		t.Fatal(err)
 	}

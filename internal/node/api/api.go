@@ -87,8 +87,6 @@ type route struct {
 // A handler returns an error only if it has written nothing.
 type handler func(http.ResponseWriter, *http.Request) error
 
-const amendPattern = "POST /v1/amendments"
-
 func (s *Server) routes() []route {
 	return []route{
 		{"GET /v1/dispatch", "have", readers, false, s.inForce},
@@ -106,7 +104,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/proofs/{digest}/recipients", "from to", readers, false, s.recipients},
 		{"GET /v1/pool", "", readers, false, s.pool},
 		{"GET /v1/amendments", "after", readers, false, s.amendments},
-		{amendPattern, "", clerks, false, s.amend},
+		{"POST /v1/amendments", "", clerks, false, s.amend},
 		{"POST /v1/intervals/{n}/open", "", administrators, false, s.open},
 		{"GET /v1/status", "", readers, true, s.status},
 		{"GET /v1/openapi.yaml", "", readers, true, s.openAPI},
@@ -158,12 +156,8 @@ func (s *Server) serve(r route, right rights.Right, local bool, w http.ResponseW
 	if r.pattern == streamPattern && isReconnecting(req) {
 		return r.serve(w, req) // which ends at once if the replica is recovering
 	}
-	switch {
-	case r.always || !s.replica.Recovering():
-	case !s.replica.Pool().Current().AwaitsSwitch():
+	if !r.always && s.replica.Recovering() {
 		return errRecovering
-	case r.pattern != amendPattern: // it cannot catch up before the switch, which comes as an amendment
-		return &failure{errRecovering.status, errRecovering.Code, pool.ErrAwaitsSwitch.Error()}
 	}
 	return r.serve(w, req)
 }

@@ -384,14 +384,3 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
-
-func TestAReplicaThatWaitsForTheSwitchOfFormatSaysSoAndTakesIt(t *testing.T) {
-	p := pooltest.New(4, 2).InFormat1()
-	p.Save()
-	replica, _, c := staged(t, p)
-	replica.Change(func(s *apitest.State) { s.Recovering = true })
-	c.expect(503, "/readyz", "Upgrading from format 1")
-	c.expect(503, "/v1/dispatch", `"recovering"`)
-	c.token = "own"
-	c.call(200, "POST", "/v1/amendments", must(json.Marshal(p.Upgrade())))
-}

@@ -18,7 +18,7 @@ func TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, liar := pooltest.New(4, 3).InFormat1(), pool.Replica(1)
+	p, liar := pooltest.New(4, 3).InFormat(1), pool.Replica(1)
 	key := pool.Hash(p.Pool.Current().Member(liar).Keys.Message)
 	if d, unreadable := evidence.Load(map[string][]byte{"proof/" + key.String(): proof}, p.Pool); !d.Bars(liar) {
 		t.Errorf("the liar is no longer barred: %v", unreadable)
@@ -26,7 +26,7 @@ func TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade(t *testing.T) {
 }
 
 func TestABarWithoutAProofIsKeptOnlyForAKeyOfFormat1(t *testing.T) {
-	p, liar, out := pooltest.New(4, 3).InFormat1(), pool.Agent(2), new(machine.Output)
+	p, liar, out := pooltest.New(4, 3).InFormat(1), pool.Agent(2), new(machine.Output)
 	p.Upgrade()
 	p.Rotate(pool.Agent(3))
 	d, _ := evidence.Load(nil, p.Pool)

@@ -11,7 +11,7 @@ import (
 
 // The replica has lost its disk since the upgrade, and the others cannot send it the proof.
 func TestABarOfFormat1ThatHasLostItsProofIsPassedOnByAMajority(t *testing.T) {
-	p, liar := pooltest.New(4, 3).InFormat1(), pool.Agent(2)
+	p, liar := pooltest.New(4, 3).InFormat(1), pool.Agent(2)
 	p.Upgrade()
 	b := readyIn(t, p)
 	status, behind := b.statusOfPeer(1), b.statusOfPeer(1)
