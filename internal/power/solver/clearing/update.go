@@ -8,8 +8,9 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// SumIslands gives an update its islands' trees, which it finds breadth first.
-func SumIslands(m *market.Problem, u *model.Update) {
+// SumIslands gives an update its islands' trees, which it finds breadth first. It adds up the injections that the
+// update schedules at the boundaries, except for the regions, by index, for which it is given others that have the same sums.
+func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) {
 	type vertex struct {
 		ties      []int // indices into m.ties
 		up, depth int   // the edge to its parent, and its distance from the root
@@ -21,7 +22,11 @@ func SumIslands(m *market.Problem, u *model.Update) {
 	var vertices []vertex
 	vertexOf := make([]int, len(m.Island))
 	for i, e := range m.Equivalents {
-		piece, nodes := check.NodesOf(model.IslandTies(nil), e, m.InjectionsMW(i, &u.Slices[i]))
+		injectionsMW, given := summedMW[i]
+		if !given {
+			injectionsMW = m.InjectionsMW(i, &u.Slices[i])
+		}
+		piece, nodes := check.NodesOf(model.IslandTies(nil), e, injectionsMW)
 		_, bounds := check.NodesOf(model.IslandTies(nil), e, m.BoundsMW(i))
 		for bus, k := range piece {
 			vertexOf[m.Start[i]+bus] = len(vertices) + k
@@ -86,7 +91,7 @@ func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update 
 	signals := m.Signals(p, m.MismatchMW(p))
 	u := m.Cut(p, signals)
 	if signals.Closing {
-		SumIslands(m, u)
+		SumIslands(m, u, nil)
 		for j, multiplier := range p.Multipliers {
 			if multiplier != 0 {
 				u.FineMultipliers = append(u.FineMultipliers, p.FineMultipliers[j])

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -143,9 +142,6 @@ func TestReplicasThatAllLieCannotChooseAmongEqualOffersBesideACapacitor(t *testi
 
 // Each of sixteen regions has its load between a line and a capacitor. The replicas add a sixteenth of the island's watts to each.
 func TestReplicasThatAllLieCannotSpreadAnIslandsImbalanceOverManyRegionsWithCapacitors(t *testing.T) {
-	if openbug.Expect(t, `a lie was sealed with a price of \$300`) {
-		return
-	}
 	const regions, hub = 16, 17
 	data := func() []*grid.Region {
 		s := sketch{loadsMW: append(slices.Repeat([]float64{10}, regions), 0, 0), gens: []grid.Gen{{Bus: hub, C1: 35}, {Bus: hub + 1, C1: 300}},
@@ -163,7 +159,8 @@ func TestReplicasThatAllLieCannotSpreadAnIslandsImbalanceOverManyRegionsWithCapa
 		data[regions].Gens[0].MaxMW = regions * 4010
 		return data
 	}
-	for mw := 1e-7; mw < 5e-7; mw *= 1.1 {
+	sealed := 0
+	for mw := 1e-9; mw < 5e-7; mw *= 1.1 {
 		tb := &table{method: usualMethod, alone: true, regions: map[int]*region.Region{}, interval: 1}
 		g, err := tb.play(data(), nil, ploy{doctor: func(d *model.Disclosure) {
 			if d.ID <= regions {
@@ -171,7 +168,11 @@ func TestReplicasThatAllLieCannotSpreadAnIslandsImbalanceOverManyRegionsWithCapa
 			}
 		}}, NewSolver(hard), NewSolver(hard))
 		if err == nil {
+			sealed++
 			wantTheCheapPrice(t, []*model.Outputs{&g.results[1].Outputs}, 1)
 		}
+	}
+	if sealed == 0 {
+		t.Error("even a lie of a milliwatt was turned down, so the test shows nothing")
 	}
 }

@@ -262,11 +262,31 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 			slice.Schedule.FlowsMW = w.flowsMW(i)
 		}
 	}
-	clearing.SumIslands(m, u)
+	clearing.SumIslands(m, u, w.unmagnifiedMW(u))
 	if w.rings(m, p) {
 		return nil, &model.Failure{Cause: "reactances so nearly cancel that the outputs' last digits decide the flows"}
 	}
 	return u, nil
+}
+
+// unmagnifiedMW sums the buses' own injections, by piece, in each region whose capacitors make its injections at the
+// boundary far larger than those. Such a region holds its island's tree to these sums.
+func (w *whole) unmagnifiedMW(u *model.Update) map[int][]float64 {
+	const magnified = 10
+	summedMW := map[int][]float64{}
+	for i, r := range w.regions {
+		if r == nil {
+			continue
+		}
+		busMW, sizeMW := r.BusMW(w.outputsMW[i]), 0.0
+		for _, mw := range busMW {
+			sizeMW += math.Abs(mw)
+		}
+		if dense.Largest(u.Slices[i].Schedule.InjectionsMW) > magnified*sizeMW {
+			summedMW[i] = r.Region.Network.Surpluses(busMW, nil)
+		}
+	}
+	return summedMW
 }
 
 // tetherPrices gives a point the optimum's prices. The point's multipliers have been rounded, and across a closed breaker the

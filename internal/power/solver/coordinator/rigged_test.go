@@ -189,7 +189,7 @@ func TestAgentsRejectACurtailmentThatLeavesThePriceOpen(t *testing.T) {
 		for i := range u.Slices { // an honest leader would not close at such a price
 			u.Slices[i].Closing = true
 		}
-		clearing.SumIslands(m, u)
+		clearing.SumIslands(m, u, nil)
 		held, _ := p.standIns[1].Boundary(&u.Slices[0])
 		told := map[int]*model.Boundary{1: held}
 		for i, x := range in[1:] {

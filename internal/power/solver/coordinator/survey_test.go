@@ -53,6 +53,16 @@ func TestSurveyOfTunedGrids(t *testing.T) {
 					t.Logf("%g seed %d %s %s: %v", share, seed, name, outcome, err)
 				}
 				counts[strings.TrimSpace(name)+" "+outcome]++
+				if iv.results == nil {
+					continue
+				}
+				last := iv.updates[iv.final-1].Slices[0]
+				if last.Disclose && name != "central" {
+					counts["fell back"]++
+				}
+				if last.Back == nil {
+					counts["kept the watts"]++
+				}
 			}
 		}
 		fmt.Printf("SUMMARY share %g: worst overload %.3g MW;", share, worstMW)
