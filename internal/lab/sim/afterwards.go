@@ -154,13 +154,13 @@ func (w *world) startCopy(n *node) error {
 	if n.party.IsReplica() {
 		s, err := signer.NewReplica(w.signerConfig(n, store))
 		if err == nil {
-			_, err = replica.New(replica.Config{Signer: s, Stored: store.All(), History: must(ledger.Open(copied))})
+			_, err = replica.New(replica.Config{Signer: s, Stored: store.All(), History: must(ledger.Open(copied)), VaultFiles: vaultFiles(copied)})
 		}
 		return err
 	}
 	s, err := signer.NewAgent(w.signerConfig(n, store))
 	if err == nil {
-		_, err = agent.New(agent.Config{Signer: s, Random: w.entropy, Stored: store.All()})
+		_, err = agent.New(agent.Config{Signer: s, Random: w.entropy, Stored: store.All(), VaultFiles: vaultFiles(copied)})
 	}
 	return err
 }

@@ -12,15 +12,16 @@ import (
 
 // A Member is a party's public enrolment, signed by that party.
 type Member struct {
-	Party        Party      `json:"party"`
-	Name         string     `json:"name,omitempty"`
-	Address      string     `json:"address,omitempty"` // a replica's host:port for links
-	API          string     `json:"api,omitempty"`     // the URL of a replica's public API
-	Territory    Territory  `json:"territory,omitzero"`
-	Names        grid.Names `json:"names,omitzero"`          // of its equipment
-	OutsideModel string     `json:"outside_model,omitempty"` // see grid.Outside
-	Keys         Keys       `json:"keys"`
-	Signature    Signature  `json:"signature"`
+	Party        Party       `json:"party"`
+	Name         string      `json:"name,omitempty"`
+	Address      string      `json:"address,omitempty"` // a replica's host:port for links
+	API          string      `json:"api,omitempty"`     // the URL of a replica's public API
+	Territory    Territory   `json:"territory,omitzero"`
+	Names        grid.Names  `json:"names,omitzero"`          // of its equipment
+	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
+	Keys         Keys        `json:"keys"`
+	Vault        *VaultStart `json:"vault_from,omitempty"` // nil if the region's vault goes on from its newest entry
+	Signature    Signature   `json:"signature"`
 }
 
 // A Territory is what a region answers for. The roster fixes it, so that no
@@ -110,7 +111,12 @@ func (t *Territory) tie(branch int) (Tie, bool) {
 
 // Enrol fills in m's keys from secret and signs it, for the pool of this name.
 func Enrol(poolName string, m Member, secret *Secret) *Member {
-	m.Keys = secret.public(poolName, m.Party)
+	return EnrolFrom(poolName, m, secret, nil) // m may be a copy of an enrolment that named an entry
+}
+
+// EnrolFrom is Enrol for an agent's new keys, which may name the entry that its vault goes on from.
+func EnrolFrom(poolName string, m Member, secret *Secret, start *VaultStart) *Member {
+	m.Keys, m.Vault = secret.public(poolName, m.Party), start
 	m.Signature = secret.Sign(m.digest())
 	return &m
 }
@@ -189,7 +195,9 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	}
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
-	c.Bool(&m.Territory.Capacitors)
+	if c.BoolAndMore(&m.Territory.Capacitors, m.Vault != nil) {
+		wire.Ref(c, &m.Vault)
+	}
 	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
 		codeText(c, &m.OutsideModel)
 		if m.OutsideModel == "" {

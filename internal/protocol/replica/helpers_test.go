@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
+	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -88,7 +89,7 @@ func newSigner(p *pooltest.Pool, id int, stored map[string][]byte) *signer.Repli
 
 func (b *bench) restart() {
 	var err error
-	b.Replica, err = New(Config{Signer: newSigner(b.p, 3, b.stored), Stored: maps.Clone(b.stored), History: b.ledger, Solve: (*coordinator.Solver).Solve})
+	b.Replica, err = New(Config{Signer: newSigner(b.p, 3, b.stored), Stored: maps.Clone(b.stored), History: b.ledger, VaultFiles: volumes.Open(disktest.New()), Solve: (*coordinator.Solver).Solve})
 	if err != nil {
 		b.Fatal(err)
 	}
