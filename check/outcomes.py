@@ -58,12 +58,12 @@ def claims(run):
             yield r["party"], n, d["kind"] == "dispatch", d["digest"]
     for d in run.dispatches:
         yield "a file", d["interval"], True, d["digest"]
-    for o in run.of("outcome") + [c["latest"] for c in run.of("client") if c.get("latest")]:
+    for o in run.of("outcome") + [c["latest"] for c in run.of("client") if c.get("latest") and not c["latest"].get("pending")]:
         yield "a client", o["last"], o["saved"], o["digest"]
     for e in run.of("saved", "refused"):
         yield e["self"], e["interval"], e["event"] == "saved", e["digest"]
     for r in agent_answers(run):
-        if latest := r["body"].get("latest"):
+        if (latest := r["body"].get("latest")) and not latest.get("pending"):
             yield r["party"], latest["interval"], latest["status"] == "saved", latest["digest"]
         if in_force := r["body"].get("in_force"):
             yield r["party"], in_force["interval"], True, in_force["digest"]
@@ -117,7 +117,7 @@ def in_force(run):
         if r["path"] == "/v1/dispatch":
             d = b.get("dispatch", {"interval": 0, "digest": NONE})
             own = "stale" if d["digest"] in stale else "fresh"
-            state = "none" if not d["interval"] else "carried_over" if d["interval"] < b["latest"] else "partial" if d["absent"] else own
+            state = "none" if not d["interval"] else "carried_over" if d["interval"] < b["latest"] or "notice" in b else "partial" if d["absent"] else own
             yield (after.get(b["latest"]) == (d["interval"], d["digest"]) and (b["in_force"], b["state"]) == (d["interval"], state),
                    f"{r['party']} has {b['in_force']} in force ({b['state']}) after interval {b['latest']}")
         elif "kind" in b:
@@ -140,6 +140,9 @@ def notices_are_true(run: Record) -> Verdicts:
         yield valid(run.pool.notice, d)
         yield after.get(first - 1) == (d["in_force"], d["previous"]), f"the notice of interval {last} does not follow the last saved"
         yield not any(first <= saved <= last for saved, _ in after.values()), f"a dispatch was saved despite the notice of interval {last}"
+    noticed = {r["body"]["latest"]["interval"] for r in agent_answers(run) if (r["body"].get("latest") or {}).get("pending")}
+    for n in noticed:
+        yield after.get(n, [0])[0] != n, f"an agent showed interval {n} as refused, and it was saved"
     for time_us, d in run.notices:
         n = d["interval"]
         opened_us = (settings["start_ms"] + (n - 1) * settings["period_ms"]) * 1000 if settings["period_ms"] else run.opened.get(n, FOR_EVER)
@@ -179,7 +182,7 @@ def agents_never_go_back(run):
         n, (most, when) = (r["body"].get("latest") or {}).get("interval", 0), shown.get(r["party"], (0, 0))
         if r["body"]["caught_up"]:
             yield n >= most or r["start_us"] < when, f"{r['party']} went back from interval {most} to {n} at {r['time_us']}"
-        if n > most:
+        if n > most and not r["body"]["latest"].get("pending"):  # a notice is on no disk
             shown[r["party"]] = n, r["time_us"]
 
 
