@@ -7,7 +7,9 @@ import json
 import random
 import threading
 import time
+from hashlib import sha256
 
+from documents import digest, raw
 from record import Record, Verdicts, check
 
 STEP_MW = 0.01
@@ -47,6 +49,12 @@ class Desks:
         with self.unit_desk:
             return self.put(self.pool.link(self.agent), "offers", n)
 
+    def read_back(self, last: int) -> None:
+        link = self.pool.link(self.agent)
+        for n in range(1, last + 1):
+            status, text = self.pool.ask(link, self.agent, "GET", f"/inputs/{n}")
+            self.pool.note(type="opening", party=self.agent, interval=n, opening=json.loads(text).get("opening") if status == 200 else None)
+
     def note_when_asked(self) -> None:
         """Nothing is ever given again, whatever became of the agent's disk."""
         link = self.pool.link(self.agent)
@@ -82,6 +90,19 @@ def confirmed_inputs_are_bid(run):
                     yield used, f"interval {n} has {mw} MW in region {part['region']}'s {desk}, though {due[0]['mw']:.2f} got 204 for interval {due[0]['interval']}"
                     if used and desk == "loads":
                         yield part["inputs"] == used[0]["interval"], f"interval {n} dates region {part['region']}'s loads of {used[0]['interval']} as {part['inputs']}"
+
+
+@check("regions and dispatches", needs="hazard")
+def commitments_open(run: Record) -> Verdicts:
+    """At the end, each agent can still show the inputs behind every commitment that it signed, whatever became of its disk."""
+    openings = {(line["party"], line["interval"]): line["opening"] for line in run.of("opening")}
+    for d in run.dispatches:
+        for r in d["regions"]:
+            key = f"agent-{r['region']}", d["interval"]
+            if r["region"] not in d["absent"] and key in openings:
+                shown = openings[key]
+                opened = shown and digest("inputs-commitment", raw(shown["salt"]), sha256(shown["text"].encode()).digest())
+                yield opened == r["inputs_commitment"], f"{key[0]} cannot open its commitment of interval {key[1]}"
 
 
 @check("reads", needs="hazard")

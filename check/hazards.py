@@ -70,7 +70,7 @@ def go_back(pool, *parties):
 @hazard
 def old_disks(pool, desks, rng):
     """An agent and a replica go back to copies from before an outage that has since been dispatched.
-    Once its desks have mended that, the agent restarts with its disk whole.
+    Later the agent restarts with its disk whole.
     """
     for n in strikes(pool, 3):
         victim, replica = rng.choice([d for d in desks if d.gen]), rng.choice(pool.replicas)
@@ -101,6 +101,21 @@ def lost_outage(pool, desks, rng):
         go_back(pool, victim.agent)
         pool.wait_for(n + 1, 1)
         victim.fix_unit(n + 2)
+
+
+@hazard
+def empty_disks(pool: LivePool, desks: list[Desks], rng: random.Random) -> None:
+    """An agent loses all that it has written, just after it confirmed an outage. Every other time, so does a replica."""
+    for i, n in enumerate(strikes(pool, 2)):
+        victim = rng.choice([d for d in desks if d.gen])
+        parties = [victim.agent, *rng.sample(pool.replicas, i % 2)]
+        pool.wait_for(n, -pool.period_s / 2)
+        victim.fix_unit(n + 1)
+        with pool.fault("empty disk", parties):
+            pool.kill(*parties)
+            for written in (pool.home / party / name for party in parties for name in ("data", "inputs")):
+                shutil.rmtree(written, ignore_errors=True)
+            pool.start(*parties)
 
 
 def all_replicas_go_back(pool, unheard_s):
@@ -217,6 +232,8 @@ def play(name, tieline, folder, seed, replicas, period_s):
     for thread in (thread for desk in desks for thread in desk.threads):
         thread.join()
     pool.wait_for(last + 1, 1)
+    for desk in desks:
+        desk.read_back(last)
     pool.finish()
 
 

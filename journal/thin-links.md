@@ -87,4 +87,4 @@ The drill used to end an interval's faults at its deadline, lift longer ones 5 s
 replica that was held back as down, which cut `seconds` to the deadline. Each of these hid a stall.
 With one replica of three down and a second restarted for half a second, it reported 20 s, and the
 judge passed that. The same scenario now fails after two deadlines, as it should until the protocol
-can restart without the third replica. [docs/record.md](../docs/record.md) has the rule.
+can restart without the third replica. [check/README.md](../check/README.md) has the rule.

@@ -52,7 +52,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 	// A record lets check/run hold a drill to the promises. It is off because recording loads the machine, and so
 	// changes the times. Give --record to check a run, --record-quietly to time its frames, and --record-sparsely for
 	// a long one. What the last two save was not measured. See journal/outside-check.md.
-	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see docs/record.md)")
+	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see check/README.md)")
 	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
 	f.BoolVar(&options.Sparse, "record-sparsely", false, "a record for a long run: no frames, no debug logs, and few reads")
 	// --rest gains the cost of an idle pool. It is off because it lengthens the drill by that much. Give it after a

@@ -21,7 +21,7 @@ const (
 	maxLogLine   = 1 << 20
 )
 
-// fields are one line of the record. docs/record.md lists them all.
+// fields are one line of the record. check/README.md lists them all.
 type fields map[string]any
 
 // A recorder writes the record. A nil one writes nothing.

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// These checks read the record as an outsider would, from docs/record.md alone.
+// These checks read the record as an outsider would, from check/README.md alone.
 
 type line struct {
 	Type, What, Name, Kind, From, To, Fate, Event, Self, Party, Path, Digest string
