@@ -7,6 +7,9 @@ Had its lost run got as far as the seal, the dispatch could have been saved with
 
 **Cause.** A pool with a clock [shuts the interval in which an agent starts](bug-old-folder-takes-inputs.md). On demand there is no clock to say that one is open, so an agent took inputs as soon as it had caught up.
 
+**Since format 3** the contest below is gone. The vault shows a new run every confirmed request, and the run repeats the bid that those opened. A request that was bid but never confirmed leaves no trace,
+so [pools on demand are only for the laboratory](inputs-store.md#pools-on-demand). The rest of this entry is of format 2.
+
 **Fix.** Still open in one corner, which is described last. An earlier run can have bid only as far as the first interval that had no outcome when the agent caught up. That interval is **contested** if any of these holds:
 
 - The disk has lost inputs, whatever the replicas say of a bid.

@@ -119,3 +119,13 @@ func TestARequestIsNotConfirmedBeforeItsOwnWriteIs(t *testing.T) {
 	f.Expect(f.Confirmed(ctx, func() error { return f.Put(1, 0, LineOut) }), inputs.ErrUnconfirmed)
 	f.Expect(f.Confirmed(ctx, func() error { return f.Delete(9, "") }), inputs.ErrUnconfirmed)
 }
+
+// The agent opens interval 1 alone, because its clock is ahead. Its operator puts that right, and restarts it.
+func TestAClockThatIsPutRightReopensTheInterval(t *testing.T) {
+	f := newFixture(t)
+	f.Seal(1)
+	f.Clock.Interval.Store(0)
+	f.Restart()
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.ExpectLoads(1, false, 11, 20)
+}

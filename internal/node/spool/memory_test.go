@@ -82,3 +82,13 @@ func TestAnEmptyDiskLosesNoRowsAndAsksForNothing(t *testing.T) {
 	f.ExpectProblem("")
 	f.ExpectLoads(2, true, 12, 20)
 }
+
+func TestAFileThatIsRestoredByItselfWithItsOldDateIsNotTaken(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.WriteLoads("1,1,31\n"), nil)
+	f.PlaceFile("loads.csv", "interval,bus,mw\n1,1,11\n")
+	f.Expect(os.Chtimes(filepath.Join(f.Folder, "loads.csv"), time.Time{}, time.Now().Add(-time.Hour)), nil)
+	f.Restart()
+	f.ExpectProblem("may be older")
+	f.ExpectLoads(1, false, 31, 20)
+}

@@ -1,0 +1,27 @@
+# Tests of an agent's inputs that format 3 changed
+
+The tests of `node/operator` moved to `inputs`, `spool` and `operator`, on the fixture in `lab/inputstest`. These changed in substance.
+
+| test | change, and why |
+| --- | --- |
+| `TestARestartTakesInputsForAnIntervalThatNoRoundHasOpened` | Deleted: it stated the opposite of the new rule. `TestARunTakesNoInputsForAnIntervalThatOpenedBeforeItStarted` replaces it, and `TestAClockThatIsPutRightReopensTheInterval` has its hazard. |
+| `TestARestartedAgentTakesNoOtherInputsForASavedInterval` | Still wants 409, but starts the replicas, since the agent's inputs are there. |
+| `TestMyRegionDoesNotShowTheBaseCaseAsDispatchedOnceTheBidIsLost` | Now `TestMyRegionShowsItsBidThoughItsDiskIsLost`. `TestARepeatIsConfirmedOnlyIfTheEarlierRunBidIt` has a bid that is truly lost. |
+| `TestAnOutageIsNotConfirmedIfAFullDiskKeepsItsNoteFromGoingOut` | Still wants 503, and then 204. It no longer wants the unconfirmed change to be held. |
+| Two tests `TestOnDemandAFeedThat…` | Their bug is cured, so they must pass. One now goes through HTTP, and so waits for a true 204. |
+| Four tests of takeovers | Await only offers after taking over only a unit. The region's own loads are no longer counted as lost. It still sits out. |
+| `TestAFeedThatHadNoEndLineBeforeTheUpgradeGoesOn` | Moved to `upgrade`, which now sets the option. |
+| `TestStorageIsBoundedAndForgetsNothingInForce` | Its last lines wanted 507 for the coming interval, which was the bug. See `TestFarPlansLeaveRoomForTheComingInterval`. |
+| `TestAFeedOfChangesIsToldWhileItsRegionSitsOut` | Loses the vault, since a lost disk no longer loses anything. |
+| `TestBadMarketInputsNameTheirFieldAndChangeNothing` | Four errors have other words. |
+| `TestAFileThatIsSlowToReadDoesNotHoldUpAnInterval` | Opens the interval, in place of trying the lock. |
+| Whole pools with files | Their files have `end`, and the harness no longer waives it. |
+
+## Deleted with the mechanisms that only detected a loss
+
+| files | where the hazard is tested now |
+| --- | --- |
+| `any_old_disk`, `loss`, `restating`, `leftovers`, and those of `feed_hazards`, `inputs` and `lost_inputs` about restating | An old disk loses nothing: `TestAnAgentBidsAndReadsBackWhatItWasTold`, and `spool/memory_test.go`. An old vault: `inputs/loss_test.go`. Marks on single plans are gone. |
+| `old_folder`, `contest`, `TestWhichIntervalsAnEarlierRunMayHaveSealed` | `inputs/bid_test.go`, which has the open bug of pools on demand again. |
+| `revision` | The vault's own tests, and `TestARequestIsNotConfirmedBeforeItsOwnWriteIs`. |
+| `format1` | `upgrade/inputs_test.go`. |

@@ -1,0 +1,55 @@
+# The store of inputs, once the seal does not wait
+
+**The problem.** A confirmed input lived on one disk. A pilot on RTS-GMLC lost a planned outage that had got 204, and `GET inputs/10` answered with the base case's 2,850 MW for an interval
+in which the region had signed for 1,481. The first vault cured the loss, but made each opening a write and had the seal wait for it. A second reading found three ways for one party to
+stop every seal like that, and a restored folder that bid 25.4 MW as fresh after signing for 45.4. The store was also one type of 100 methods, which knew of HTTP and polled files.
+
+It is now `inputs` (five named states), `spool` and `operator`. Where no figure is given below, an option was reasoned about and not built.
+
+## A bid that the vault may never hear of
+
+A run can seal and die before anything of that interval reaches the replicas. The next run must not confirm a change that the sealed bid lacks.
+
+- A run takes no inputs for an interval that opened before it started.
+- Each write carries every bid made before it. So a vault either has the bid, or is just as it was when that was made, but for unconfirmed changes. The next run makes the bid again, and checks it against the saved part's commitment.
+- **Even a true repeat waits for the outcome.** Our first guess was that a repeat is always safe. It is not: 12 MW is confirmed, 13 MW is bid but not confirmed, the agent dies, and 12 MW is put again.
+
+## Pools on demand
+
+They have no clock to say that an interval has opened.
+
+| option | cost |
+| --- | --- |
+| Open only once the request is confirmed | Right, but it is the wait under another name: 0.09 s an interval in the vault's simulation, 0.7 to 1.4 s with a replica away, and a jammed vault stops every region. A straggler's two more round trips could have it left out. |
+| Confirm the first interval after a start only with its outcome | Format 2 did so. [A feed that goes from agent to agent](bug-feeding-one-by-one.md) stalled the pool. |
+| **Keep them for the laboratory** | `pool assemble` founds none. One corner stays open there, and has its test. |
+
+## What the vault keeps of a bid
+
+| option | cost |
+| --- | --- |
+| The whole bid in each interval | 684 kB an interval for 9,000 buses, against 201 kB for the loads and telemetry alone. |
+| Nothing: derive it from the inputs | A new `region.json`, or any change to how inputs combine, would break old openings. |
+| **A mark that names each list by its digest** | A list is stored again only if no key of that interval has it. |
+
+Measured with 500 buses and 500 standing offers (`TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged`), an interval of new loads writes 4,989 bytes, of which the loads are about 4,875. A file with a rolling forecast of
+twelve intervals writes 10,041, where the first vault wrote its whole text, some 50 kB. We had expected 5,000 there too. But the file drops the rows that were bid, so the bid needs its own copy.
+
+## An old vault
+
+The proposal was to sit out if the last saved part's date is later than the vault's last bid. A backup with a forecast has the right dates, though, and lacks the outage. So the test is the commitment.
+Its price: a region must restate its lists if it seals an unconfirmed change and dies before any replica has a note of that. The note takes one round trip and a seal several, so that needs a jammed vault.
+The marks on each plan that "may have been called off" are gone. Such a loss is now beyond the assumed faults, and the operator is told to check the plans.
+
+## Files at a start
+
+The proposal was to take no file that a start finds, until it is written again. That would drop an outage that a desk writes during a restart, which format 2 took. So each file has a generation, which the folder
+remembers before the vault does, and a start holds back only a file whose folder is behind, or whose date has gone back. One number for the folder was not enough: a new `loads.csv` would have vouched for an old `outages.csv`.
+What is left is an old file that is copied in by itself with a new date. Nothing can tell that from an edit.
+
+The first vault let a file without `end` go on if it had been taken so. Then nobody could turn the check on. The upgrade now writes `files_without_end` into the config, and says so.
+
+## Large requests
+
+A body of 15 MB took an agent from 72 to 284 MB, and sixteen took 2 GB, because it was decoded whole and then walked twice more. A valid list is never longer than the region's equipment, so the
+decoder now reads token by token and stops there. Eleven endless bodies are each refused within 64 kB. Names of fields must now be in small letters, as the schema always said.
