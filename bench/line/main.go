@@ -33,10 +33,10 @@ import (
 type plot struct {
 	liar, victim        pool.Party
 	honestBytes, forged atomic.Int64
-	victimHolds         atomic.Uint64 // the index of its newest Raft entry
+	victimHolds         atomic.Uint64 // the last interval in its ledger
 
 	// These belong to the link from the liar to the victim.
-	claimed uint64 // the index that the liar's process has been told
+	claimed uint64 // the interval that the liar's process has been told
 	batchAt time.Time
 }
 
@@ -74,7 +74,7 @@ func (p *plot) tap(f proxy.Frame, forward func(proxy.Frame)) {
 	name := message.PeekName(f.Data)
 	switch {
 	case name == "Learned" && f.From == p.victim && f.To == p.liar:
-		p.victimHolds.Store(decode(f.Data).(*message.Learned).Last)
+		p.victimHolds.Store(decode(f.Data).(*message.Learned).Committed)
 		return // the victim's true answers would slow the liar down
 	case name == "Records" && f.To == p.victim && f.From == p.liar:
 		p.forged.Add(int64(len(f.Data)))
@@ -90,22 +90,17 @@ func (p *plot) tap(f proxy.Frame, forward func(proxy.Frame)) {
 // that process has nothing left to send, it is told where the victim really stands.
 func (p *plot) forge(frame []byte, forward func(proxy.Frame)) []byte {
 	batch := decode(frame).(*message.Records)
-	holds := max(p.victimHolds.Load(), 1)
-	if holds > p.claimed || len(batch.Outcomes) == 0 && time.Since(p.batchAt) > limits.Retry {
+	holds := p.victimHolds.Load()
+	if holds > p.claimed || time.Since(p.batchAt) > limits.Retry {
 		p.claimed = holds
 	}
-	answer := &message.Learned{Heartbeat: batch.Heartbeat, Rejects: batch.After > p.claimed, Index: batch.After}
 	for _, o := range batch.Outcomes {
 		if o.Saved() {
 			o.Parts[0].Outputs.Prices[0].LMP++
 		}
-		if !answer.Rejects {
-			p.claimed, p.batchAt = max(p.claimed, o.Last()+1), time.Now()
-		}
+		p.claimed, p.batchAt = max(p.claimed, o.Last()), time.Now()
 	}
-	if answer.Last = p.claimed; !answer.Rejects {
-		answer.Index = p.claimed
-	}
+	answer := &message.Learned{Committed: p.claimed}
 	forward(proxy.Frame{From: p.victim, To: p.liar, Data: message.Encode(answer), Forged: true})
 	return message.Encode(batch)
 }

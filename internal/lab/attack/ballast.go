@@ -111,8 +111,10 @@ func (b *Ballast) forReplica() []message.Message {
 	forged := &signed.Outcome{Head: &dispatch.Head{Roster: b.Roster.Hash, Interval: b.Interval, Previous: b.Previous}, Voters: b.Roster.Hash}
 	forged.Parts = slices.Repeat(b.widestPart(), len(b.Roster.Agents))
 	batch := func(number uint64) message.Message {
+		distinct := *forged
+		distinct.Ballot.Round = 3*b.made + number
 		return b.heaviest(limits.FetchRecords, func(n int) message.Message {
-			return &message.Records{After: 3*b.made + number, Outcomes: slices.Repeat([]*signed.Outcome{forged}, n)}
+			return &message.Records{Outcomes: slices.Repeat([]*signed.Outcome{&distinct}, n)}
 		})
 	}
 	return []message.Message{

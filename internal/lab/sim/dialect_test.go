@@ -18,5 +18,5 @@ func offer(records ...*machine.Record) *message.Records {
 
 // demand makes a replica send history from an interval on: "my disk is empty", and then "I hold this much".
 func demand(from uint64) []message.Message {
-	return []message.Message{&message.Learned{}, &message.Learned{Index: from, Last: from}}
+	return []message.Message{&message.Learned{}, &message.Learned{Committed: max(from, 1) - 1}}
 }

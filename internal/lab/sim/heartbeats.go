@@ -21,7 +21,8 @@ type beatKey struct{ from, to pool.Party }
 func beatOf(m message.Message) (beat, bool) {
 	switch m := m.(type) {
 	case *message.ReplicaStatus:
-		return beat{m.Progress, when(m.Recovering, "catching up"), m.Probe, m.Echo}, true
+		lapse := list(when(m.Lapse != nil, "pledges"), when(m.Lapse != nil && m.Lapse.Notice != nil, "gives notice"))
+		return beat{m.Progress, list(when(m.Recovering, "catching up"), lapse), m.Probe, m.Echo}, true
 	case *message.AgentStatus:
 		return beat{m.Progress, when(m.Challenge != 0, "starting, with a challenge"), 0, m.Echo}, true
 	case *message.StatusToAgent:

@@ -35,14 +35,11 @@ func TestADamagedPieceDoesNotStopTheAgent(t *testing.T) {
 	}
 }
 
-func TestAPieceIsWrittenOnceAndNeverAlone(t *testing.T) {
+// The agent seals before it signs, so the piece cannot wait for that signature's write.
+func TestAPieceIsWrittenAtOnceAndOnlyOnce(t *testing.T) {
 	in := &inbox{pieces: []*message.Piece{{}}}
-	var idle machine.Output
-	if in.storePieces(&idle); len(idle.Store) != 0 {
-		t.Error("the piece caused a write of its own")
-	}
-	for i, want := range []int{2, 1} {
-		out := machine.Output{Store: map[string][]byte{"rounds": {}}}
+	for i, want := range []int{1, 0} {
+		var out machine.Output
 		if in.storePieces(&out); len(out.Store) != want {
 			t.Errorf("write %d has %d keys, want %d", i, len(out.Store), want)
 		}

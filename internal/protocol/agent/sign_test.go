@@ -92,7 +92,7 @@ func TestNothingIsSignedBeforeCatchingUp(t *testing.T) {
 func TestNothingIsSignedUnderAnOldRosterOrWithRetiredKeys(t *testing.T) {
 	b := ready(t)
 	u, lock := b.update(), b.p.Lock(b.p.NextDispatch(), ballot(1, 9))
-	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}}, b.p.NewView(b.p.Turn(1)))
 	if b.signs(u) || b.confirms(1, lock) {
 		t.Error("the agent voted under the old roster")
 	}
@@ -109,11 +109,11 @@ func TestNothingIsSignedUnderAnOldRosterOrWithRetiredKeys(t *testing.T) {
 func TestRetiredKeysCannotMoveTheAgentOn(t *testing.T) {
 	b := ready(t)
 	thieves := b.p.Fork()
-	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}}, b.p.NewView(b.p.Turn(1)))
 	b.commit(b.p.Save())
 	thieves.Records = b.p.Records
-	b.send(1, &thieves.Lock(thieves.NextDispatch(), ballot(7, 9)).Certificate)
-	if b.turns.Turn() != 1 {
+	b.send(1, &thieves.Lock(thieves.NextDispatch(), ballot(b.p.Turn(7), 9)).Certificate)
+	if b.turns.Turn() != b.p.Turn(1) {
 		t.Error("a certificate under a retired roster began a turn")
 	}
 }
@@ -127,11 +127,11 @@ func TestALeaderCaughtLyingIsReportedAndNotFollowed(t *testing.T) {
 	if b.send(1, b.update(func(rd *signed.Round) { rd.Update.Slices[3].Prices[0]++ })); len(b.events) > 0 {
 		t.Error("the liar can have the agent send a proof for each further lie")
 	}
-	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}})
+	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(3))}}, b.p.NewView(b.p.Turn(1)))
 	if b.open(); b.signs(b.update(numbered(2))) {
 		t.Error("the agent signed for a proven liar, once another replica had a new key")
 	}
-	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
+	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}}, b.p.NewView(b.p.Turn(1)))
 	if b.open(); !b.signs(b.update(numbered(3))) {
 		t.Error("the old proof counts against the replica's new key")
 	}
@@ -140,7 +140,7 @@ func TestALeaderCaughtLyingIsReportedAndNotFollowed(t *testing.T) {
 func TestAnOldKeysLieIsNotHeldAgainstTheNewKey(t *testing.T) {
 	b := ready(t)
 	one, other := b.update(), b.update(func(rd *signed.Round) { rd.Update.Slices[2].Prices[0]++ })
-	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}})
+	b.send(2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Replica(1))}}, b.p.NewView(b.p.Turn(1)))
 	if b.open(); !b.signs(one, other, b.update(numbered(2))) {
 		t.Error("whoever holds a retired key can have its replica shunned")
 	}

@@ -22,6 +22,7 @@ const (
 	Opened   EventKind = "opened"
 	Saved    EventKind = "saved"
 	Refused  EventKind = "refused"
+	Noticed  EventKind = "noticed"  // it holds every replica's notice of the intervals up to this one
 	Proved   EventKind = "proved"   // it holds a proof against Party
 	Rejected EventKind = "rejected" // Party sent something bad that proves nothing
 	Amended  EventKind = "amended"

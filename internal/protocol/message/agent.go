@@ -30,6 +30,13 @@ type Share struct {
 	Declined bool
 }
 
+// A Vouch tells an agent that the witness which sends it has checked and signed a final round. An agent signs
+// for a new outcome only after a majority of the replicas, so a retired key finds no certificate to complete.
+// The signature itself stays with the witness until the agents have had their grace to show another header.
+type Vouch struct {
+	Header pool.Hash
+}
+
 // An AgentStatus says how far an agent has got. It is the first message on a link,
 // answers a probe or a new turn, announces a large report, and is repeated while the agent is kept waiting.
 type AgentStatus struct {
@@ -42,6 +49,8 @@ type AgentStatus struct {
 	Signed    uint64    // the agent signs only later rounds than this
 	Certified uint64    // the newest round whose certificate it holds
 	Shown     pool.Hash // the last header that it showed
+	Bound     bool      // it has confirmed a dispatch, and is still locked on it
+	Noticed   uint64    // the last interval of the notice that it holds, or 0
 
 	Interval    uint64    // the interval that it has open, or 0
 	AgeMs       int64     // since it opened that interval, by its running time: a leap of its clock must not age the interval
@@ -122,6 +131,8 @@ func (s *Share) Code(c *wire.Coder) {
 	c.Bool(&s.Auditing)
 }
 
+func (v *Vouch) Code(c *wire.Coder) { v.Header.Code(c) }
+
 func (s *AgentStatus) Code(c *wire.Coder) {
 	s.Progress.Code(c)
 	wire.Uint(c, &s.Challenge)
@@ -130,14 +141,15 @@ func (s *AgentStatus) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Signed)
 	wire.Uint(c, &s.Certified)
 	s.Shown.Code(c)
+	c.Bool(&s.Bound)
+	wire.Uint(c, &s.Noticed)
 	wire.Uint(c, &s.Interval)
 	wire.Uint(c, &s.AgeMs)
 	s.Report.Code(c)
 	wire.Uint(c, &s.ReportBytes)
 	wire.Uint(c, &s.Acted)
-	if c.BoolAndMore(&s.Withdraws, s.LacksStarts) && !s.LacksStarts {
-		s.LacksStarts = true
-	}
+	c.Bool(&s.Withdraws)
+	c.Bool(&s.LacksStarts)
 }
 
 func (v *StatusToAgent) Code(c *wire.Coder) {

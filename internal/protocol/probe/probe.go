@@ -64,9 +64,8 @@ func (p *Prober) Passed() uint64 { return p.passed }
 
 // Admits reports whether a probe has got far enough to let in an agent that has just
 // started, if this replica has itself caught up since its own start. A quorum of agents
-// will then do without the other replicas. Any outcome was confirmed either by a quorum
-// too, or by every replica, and so by this one. That lets an agent rejoin while the
-// replicas can reach one another only through their leader.
+// will then do without the other replicas. Any outcome was confirmed by a quorum too.
+// That lets an agent rejoin while the replicas can reach one another only through their leader.
 func (p *Prober) Admits(number uint64) bool { return max(p.passed, p.byAgents) >= number }
 
 // Heard takes a voter's progress, and the newest number that it has echoed.

@@ -30,5 +30,5 @@ func padded(m message.Message, record *machine.Record, proofs ...*signed.Proof) 
 
 // demand makes a replica send history from an interval on: "my disk is empty", and then "I hold this much".
 func demand(from uint64) []message.Message {
-	return []message.Message{&message.Learned{}, &message.Learned{Index: from, Last: from}}
+	return []message.Message{&message.Learned{}, &message.Learned{Committed: max(from, 1) - 1}}
 }

@@ -102,8 +102,7 @@ func TestAReplicaThatIsRecoveringIsStoppedByNoDispatch(t *testing.T) {
 // learns has a peer send the next outcome as history.
 func (b *bench) learns(o *signed.Outcome) {
 	b.Helper()
-	before := b.ledger.Last()
-	if b.send(leader1, &message.Records{After: before, Outcomes: []*signed.Outcome{o}}); b.ledger.Last() != o.Last() {
+	if b.send(leader1, &message.Records{Outcomes: []*signed.Outcome{o}}); b.ledger.Last() != o.Last() {
 		b.Fatalf("interval %d is not committed", o.Last())
 	}
 }

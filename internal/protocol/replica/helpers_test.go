@@ -251,9 +251,12 @@ func (b *bench) commit(o *signed.Outcome) {
 	b.heartbeat()
 }
 
-// amend gives a party new keys, and tells the replica.
+// amend gives a party new keys, and tells the replica. If that party is a replica, the first turn of the new keys begins.
 func (b *bench) amend(party pool.Party) {
 	b.send(peer2, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(party)}})
+	if party.IsReplica() {
+		b.send(leader1, b.statusOfPeer(b.p.Turn(1)))
+	}
 }
 
 // changed is a round after a change, signed by the leader that it then names.

@@ -32,7 +32,7 @@ type rebuilder struct {
 
 // step asks the agents for their pieces, once the peers have had ample time.
 func (b *rebuilder) step() {
-	lock := b.it.lock
+	lock := b.it.liveLock()
 	if lock == nil || !b.self.active() || b.clock.Since(b.it.lockedAt) < b.it.timing.Patience || b.library.stored(lock) {
 		b.digest, b.parts = pool.Hash{}, nil
 		return

@@ -121,13 +121,13 @@ func TestOtherIntervalsAndRostersDoNotTouchThisOne(t *testing.T) {
 	if !b.countersigns(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Header.Round = 2 })) || b.says(machine.Rejected, "") {
 		t.Errorf("a round of the old roster is in the way: %v", b.events)
 	}
-	stale, staleReport := b.p.Lock(b.p.NextRefusal(1, "x"), ballot(7, 50)), b.run.Alter(0, func(rep *signed.Report) { rep.Incarnation = 9 })
+	stale, staleReport := b.p.Lock(b.p.NextRefusal(1, "x"), ballot(b.p.Turn(7), 50)), b.run.Alter(0, func(rep *signed.Report) { rep.Incarnation = 9 })
 	b.commit(b.p.Refuse(1, "late"))
 	b.open()
 	old.Records = b.p.Records
 	b.send(pool.Agent(1), stale, &stale.Certificate, staleReport, &old.Lock(old.NextRefusal(1, "x"), ballot(7, 60)).Certificate)
 	b.send(peer2, &signed.Objects{Reports: []*signed.Report{staleReport}, Equivalents: b.run.Equivalents[:1]})
-	if b.says(machine.Rejected, "") || b.newest(0).Interval != 2 || !b.countersigns(b.run.Round()) || b.status.Turn != 1 {
+	if b.says(machine.Rejected, "") || b.newest(0).Interval != 2 || !b.countersigns(b.run.Round()) || b.status.Turn != b.p.Turn(1) {
 		t.Errorf("the last interval's messages, or retired keys, have had an effect: %v", b.events)
 	}
 }

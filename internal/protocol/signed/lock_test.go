@@ -38,13 +38,12 @@ func TestALockNeedsItsOwnCertificateAndSeal(t *testing.T) {
 	}
 }
 
-// Every replica together may certify a refusal. They must not get a dispatch
-// through by calling it one.
-func TestReplicasAloneCannotLockOnADispatch(t *testing.T) {
+// Agents sign for a refusal without checking any figures.
+func TestADispatchCannotBeLockedOnByCallingItARefusal(t *testing.T) {
 	p := pooltest.NewSaved()
 	o := p.NextDispatch()
 	h := resigned(p, p.Header(o, early), headerChanges["refuses"])
-	l := &signed.Lock{Certificate: *p.Certify(h, 0, 2, 3), Head: o.Head, Seal: o.Seal}
+	l := &signed.Lock{Certificate: *p.Certify(h, quorum, 2, 3), Head: o.Head, Seal: o.Seal}
 	pooltest.Expect(t, "its certificate", l.Certificate.Verify(p.Pool.Current()), "")
 	pooltest.Expect(t, "the lock", l.Verify(p.Pool), "for another outcome")
 }

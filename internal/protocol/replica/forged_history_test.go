@@ -36,28 +36,25 @@ func mixed(replicas int) *pooltest.Pool {
 	return p
 }
 
-// forgedRaft has every field of Raft's two messages at a value that is near the truth, or extreme.
-func forgedRaft(random *rand.Rand, last uint64, records []*machine.Record) (*message.Records, *message.Learned) {
+// forgedHistory has a batch of records, and an answer whose interval is near the truth, or extreme.
+func forgedHistory(random *rand.Rand, last uint64, records []*machine.Record) (*message.Records, *message.Learned) {
 	number := func() uint64 {
 		return []uint64{0, 1, 2, 3, random.Uint64N(last + 2), last, last + 1, last + 2, 1 << 63, 1<<64 - 1}[random.IntN(10)]
 	}
-	flag := func() bool { return random.IntN(2) == 0 }
-	m := offer(records...)
-	m.Heartbeat, m.After = flag(), number()
-	return m, &message.Learned{Heartbeat: flag(), Rejects: flag(), Index: number(), Last: number()}
+	return offer(records...), &message.Learned{Committed: number()}
 }
 
-// Replica 1 forges every field to everybody, with genuine records out of order. The
+// Replica 1 forges answers to everybody, with genuine records out of order. The
 // others restart, replica 2 with an old or empty disk, and replica 3 has a damaged record.
-func TestRaftFenceHoldsAgainstForgedFields(t *testing.T) {
+func TestForgedAnswersAndStrayRecordsKeepNoReplicaFromCatchingUp(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
-		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) { fenceHolds(t, replicas) })
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) { catchUpAmidForgeries(t, replicas) })
 	}
 }
 
-func fenceHolds(t *testing.T, replicas int) {
+func catchUpAmidForgeries(t *testing.T, replicas int) {
 	p := mixedHistory[replicas]()
 	count, last := len(p.Records), p.Latest().Last()
 	for seed := range longtest.Choose[uint64](4, 100) {
@@ -79,7 +76,7 @@ func fenceHolds(t *testing.T, replicas int) {
 				if next := p.Record(y.hosts[to].Last() + 1); next != nil && random.IntN(4) == 0 {
 					records = slices.Insert(records, random.IntN(len(records)+1), next)
 				}
-				batch, answer := forgedRaft(random, last, records)
+				batch, answer := forgedHistory(random, last, records)
 				y.send(1, to, answer)
 				y.send(1, to, batch)
 			})
