@@ -148,6 +148,9 @@ func (c *config) Next(s *state, f func(*state, move)) {
 	locks := c.locks(s)
 	var t state
 	for i := range s.voters {
+		if i < replicas && c.stolen != 0 {
+			continue // the liar can sign all that a replica would
+		}
 		try := func(does string, p vote, change func(*state, *voter)) {
 			t = *s
 			change(&t, &t.voters[i])
