@@ -143,8 +143,8 @@ func Siege(seed uint64) Scenario {
 	return withMarket(withMethod(thinned(d.Scenario)))
 }
 
-// Exodus draws a pool that loses its quorum of agents for the rest of the run, so that the replicas must refuse
-// by themselves. Most often they also stand in a star, and they suffer short faults around the time of the refusal.
+// Exodus draws a pool that loses its quorum of agents for the rest of the run, so that the replicas must give
+// notice. Most often they also stand in a star, and they suffer short faults around the time of the refusal.
 func Exodus(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 6)), Calm(seed)}
 	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 3, pick[int64](d.Rand, 10_000, 20_000)

@@ -58,7 +58,7 @@ func (c *progress) check(f *facts, observation any) error {
 	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(since-aftermath, f.spells) {
 		return fmt.Errorf("interval %d is not committed, although enough voters have been correct for %v", interval, limit)
 	}
-	// In a star only the hub can lead a refusal without the agents, and each spoke may have its turn first.
+	// In a star the spokes must first find a detour to each other.
 	limit += timing.Deadline
 	if since := f.now - limit; since > max(opened, c.committedAt) && f.canCommit(since-aftermath, f.apart) {
 		return fmt.Errorf("interval %d is not committed, although one replica has reached all the others for %v", interval, limit)
