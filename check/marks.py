@@ -1,4 +1,4 @@
-"""The promises that what a dispatch says of its own security, and of its dead buses, is true. They need the judge's model."""
+"""What a dispatch says of its own security, and of its dead buses, held to the judge's model."""
 from money import dispatched
 from record import Record, Verdicts, check
 
@@ -14,12 +14,14 @@ def security_is_counted(run: Record) -> Verdicts:
             true = len(grid.net.lost), grid.net.skipped, watched
             stated = (d.get("checked_contingencies", 0) + d.get("singular_contingencies", 0),
                       d.get("skipped_contingencies", 0), d.get("watched_branches", 0))
-            yield stated == true, f"interval {d['interval']} has {stated} checked, skipped and watched, and not {true}"
+            yield stated == true, f"interval {d['interval']} has {stated} checked, skipped and watched, not {true}"
 
 
 @check("dispatches", needs="reads")
 def dead_buses_are_marked(run: Record) -> Verdicts:
-    """A bus is marked dead just if no power is made or taken in its island. One that spans regions must also have no unit that could run."""
+    """A bus is marked dead just if no power is made or taken in its island.
+    One that spans regions must also have no unit that could run.
+    """
     for d, grid, mw in dispatched(run) if run.judge else ():
         w, island = grid.w, grid.net.island
         live = set(island[abs(grid.injection(mw)) >= LEAST_LIVE_MW])
