@@ -11,13 +11,16 @@ import (
 // and stops early at the first that is not committed. Each is checked to follow
 // from the one before. An error ends the sequence.
 func (c *Client) History(ctx context.Context, from, to uint64) iter.Seq2[*Outcome, error] {
-	return chain(ctx, from, to, c.Outcome)
+	return chain(ctx, from, to, c.Committed)
 }
 
 // Watch yields every outcome from an interval on, as soon as any replica has
 // it, with no gap and no repeat. It lasts through outages, and ends with an
 // error: the context's, unless the pool has forked, refuses the token or
 // has switched to a newer format.
+//
+// Each interval is told of once. After a Pending refusal, the committed one is yielded only
+// for any further intervals that it covers, with First moved on to the first of those.
 func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*Outcome, error] {
 	return chain(ctx, from, math.MaxUint64, c.Await)
 }
@@ -27,14 +30,18 @@ func chain(ctx context.Context, from, to uint64, get func(context.Context, uint6
 		var last *Outcome
 		for next := from; next <= to; next = last.Interval + 1 {
 			o, err := get(ctx, next)
-			if err == nil && last != nil {
-				err = errors.Join(consistent(last, o), consistent(o, last))
+			if err == nil {
+				err = agree(last, o)
 			}
 			if err != nil {
 				if !errors.Is(err, ErrUnknown) {
 					yield(nil, err)
 				}
 				return
+			}
+			if last != nil && o.First < next {
+				o = new(*o)
+				o.First = next
 			}
 			last = o
 			if !yield(o, nil) {

@@ -14,6 +14,12 @@ info:
     can show that nothing is newer, so to rule out a lying replica, ask a
     majority and take the newest, as the Go client does.
 
+    **While over a third of the agents are away,** nothing is committed. All the
+    replicas then sign a `Notice` by each deadline, which stands for the refusal
+    until the agents are back. It is the answer for its intervals and for what is
+    in force, but ranges of history have only what is committed. One replica may
+    have it a moment before another.
+
     **`tieline console`** serves every GET of this API on the reader's own machine,
     from documents that it has verified and from a majority of replicas. There
     the unsigned tables and summaries can be believed too, all but the counts of
@@ -61,17 +67,20 @@ paths:
     get:
       operationId: getOutcome
       summary: One interval's dispatch or refusal
-      description: The body is the bare document, which `tieline verify` accepts. An interval that is not committed is 404, with the code `unknown`. HEAD waits in the same way, so a reader can wait at every replica and fetch from one.
-      parameters: [{$ref: "#/components/parameters/n"}, {$ref: "#/components/parameters/wait"}]
+      description: The body is the bare document, which `tieline verify` accepts. An interval that is neither committed nor under a notice is 404, with the code `unknown`. HEAD waits in the same way, so a reader can wait at every replica and fetch from one.
+      parameters:
+        - {$ref: "#/components/parameters/n"}
+        - {$ref: "#/components/parameters/wait"}
+        - {name: committed, in: query, schema: {type: boolean}, description: "Answer only from the ledger, and never with a notice."}
       responses:
         "200":
-          description: The interval is committed, for ever.
+          description: The interval is saved or refused, for ever. A notice later gives way to its refusal.
           headers:
             Tieline-State: {required: true, schema: {$ref: "#/components/schemas/State"}}
             Tieline-Rounds: {required: true, schema: {type: integer}, description: How many rounds the replica saw certified.}
             Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica committed it.}
             Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs its record names.}
-          content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Notice"}]}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/intervals:
@@ -105,6 +114,10 @@ paths:
         stream resumes at any replica. A replica that loses its majority ends it.
         One that is recovering answers a resumed stream with 200 and ends it at
         once, because an `EventSource` never tries again after a 503.
+
+        In either view, a `notice` event tells early of a refusal that is still to
+        come. It has no ID, so the refusal follows in its place. It is sent again
+        when it covers more intervals, and when the stream is resumed.
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet committed.}
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}, description: "Resume after this interval. It overrides `from`. A stream that is given neither begins with such an `id`, and no data."}
@@ -134,6 +147,7 @@ paths:
                 properties:
                   confirmed: {type: boolean, description: "If false, more of the range may be committed."}
                   summaries: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+                  pending: {allOf: [{$ref: "#/components/schemas/Summary"}], description: "That of the notice, if there is one and the range has no `to`."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/intervals/{n}/regions:
@@ -456,7 +470,7 @@ components:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     from: {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The first interval.}
     to: {name: to, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The last interval. The default is the newest.}
-    wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be committed."}
+    wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be saved or refused."}
 
   responses:
     Error:
@@ -527,6 +541,7 @@ components:
         outdated: {$ref: "#/components/schemas/Outdated"}
         rounds: {type: integer, description: "Of the newest outcome, as in a summary."}
         elapsed_ms: {type: integer}
+        notice: {$ref: "#/components/schemas/Notice"}
         refusal: {$ref: "#/components/schemas/Refusal"}
         dispatch: {$ref: "#/components/schemas/Dispatch"}
 
@@ -861,6 +876,7 @@ components:
         interval: {$ref: "#/components/schemas/Interval"}
         first_interval: {$ref: "#/components/schemas/Interval"}
         status: {type: string, enum: [saved, refused]}
+        pending: {type: boolean, description: "It is refused by a notice, whose digest this has, and is not yet committed."}
         state: {$ref: "#/components/schemas/State"}
         in_force: {type: integer}
         digest: {$ref: "#/components/schemas/Hash"}
@@ -964,6 +980,7 @@ components:
             state: {$ref: "#/components/schemas/State"}
             outdated: {$ref: "#/components/schemas/Outdated"}
             age_ms: {type: integer}
+            notice: {$ref: "#/components/schemas/Notice"}
         verified:
           type: object
           description: Only from `tieline console`, whose `replica` is 0. It says how each replica has answered it.

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Replica shows the API whatever history a test gives it. That lets a test
@@ -29,6 +30,7 @@ type State struct {
 	History pooltest.Pool
 	// Ahead, if set, is what it catches up with in its next read barrier.
 	Ahead      *pooltest.Pool
+	Notice     *signed.Notice
 	Incidents  []evidence.Incident
 	Damaged    uint64 // an interval that it cannot read
 	Recovering bool
@@ -65,6 +67,7 @@ func (r *Replica) Pool() *pool.Pool               { return r.now().History.Pool 
 func (r *Replica) Incidents() []evidence.Incident { return r.now().Incidents }
 func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistry() }
 func (r *Replica) Recovering() bool               { return r.now().Recovering }
+func (r *Replica) Notice() *signed.Notice         { return r.now().Notice }
 func (r *Replica) Open(uint64) error              { return nil }
 
 func (r *Replica) Snapshot() replica.Snapshot {

@@ -25,6 +25,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // A Replica is what the API serves. Its methods are safe for concurrent use.
@@ -37,8 +38,10 @@ type Replica interface {
 	Metrics() prometheus.Gatherer
 	// Record reads the ledger, and never returns a damaged record.
 	Record(interval uint64) (*machine.Record, error)
-	// Committed is the end of the local ledger. changed closes when it grows.
+	// Committed is the end of the local ledger. changed closes when it grows, or the notice changes.
 	Committed() (latest uint64, changed <-chan struct{})
+	// Notice is that of the intervals which can now only be refused, or nil. It goes only once Committed has reached its end.
+	Notice() *signed.Notice
 	// Sync returns once the local ledger holds all that was committed when it
 	// was called. It fails without a majority, or with replica.ErrAgentsUnheard.
 	Sync(ctx context.Context) (latest uint64, err error)
@@ -91,7 +94,7 @@ func (s *Server) routes() []route {
 	return []route{
 		{"GET /v1/dispatch", "have", readers, false, s.inForce},
 		{"GET /v1/intervals", "from to", readers, false, s.history},
-		{"GET /v1/intervals/{n}", "wait", readers, false, s.interval},
+		{"GET /v1/intervals/{n}", "wait committed", readers, false, s.interval},
 		{"GET /v1/intervals/{n}/regions", "wait", readers, false, s.regions},
 		{"GET /v1/summaries", "from to count", readers, false, s.summaries},
 		{"GET /v1/regions/{region}/excerpts", "from to", readers, false, s.excerpts},
@@ -259,8 +262,8 @@ func (s *Server) reach(ctx context.Context, interval uint64) (latest uint64, con
 	return latest, confirmed || latest >= interval
 }
 
-// await waits, up to a limit, until the local ledger holds an interval.
-func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration) bool {
+// await waits, up to a limit, until the end of the local ledger and the notice, which may be nil, are as wanted.
+func (s *Server) await(ctx context.Context, limit time.Duration, wanted func(latest uint64, n *signed.Notice) bool) bool {
 	timeout := time.After(limit)
 	defer gate.Idle(ctx)()
 	var ask <-chan time.Time
@@ -268,8 +271,8 @@ func (s *Server) await(ctx context.Context, interval uint64, limit time.Duration
 		ask = time.Tick(mirrorAsksEvery)
 	}
 	for {
-		latest, changed := s.replica.Committed()
-		if latest >= interval {
+		_, changed := s.replica.Committed()
+		if wanted(s.newest()) {
 			return true
 		}
 		select {

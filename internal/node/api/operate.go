@@ -36,7 +36,7 @@ type status struct {
 func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
 	p, snapshot := s.replica.Pool(), s.replica.Snapshot()
 	latest, _ := s.replica.Committed()
-	known, _ := s.standing(latest) // a damaged record must not hide the rest
+	known, _ := s.standing() // a damaged record must not hide the rest
 	return writeWork(w, req, func() ([]byte, error) {
 		return json.Marshal(status{
 			s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
@@ -146,11 +146,10 @@ func (s *Server) live(w http.ResponseWriter, _ *http.Request) error {
 
 // ready succeeds if a read of the dispatch in force would, and a new disk has its notes back. Operators wait for it before they replace the next.
 func (s *Server) ready(w http.ResponseWriter, req *http.Request) error {
-	latest, level := s.level(req.Context())
-	if !level {
+	if _, level := s.level(req.Context()); !level {
 		return errNoMajority
 	}
-	if _, err := s.standing(latest); err != nil {
+	if _, err := s.standing(); err != nil {
 		return err
 	}
 	if s.replica.Snapshot().AwaitsNotes {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"strconv"
 	"time"
@@ -21,6 +22,14 @@ func intervalParam(req *http.Request, name string) (uint64, error) {
 		return parseInterval(name, text)
 	}
 	return 0, nil
+}
+
+func flagParam(req *http.Request, name string) (bool, error) {
+	set, err := strconv.ParseBool(cmp.Or(req.URL.Query().Get(name), "false"))
+	if err != nil {
+		return false, badRequest("%s must be true or false", name)
+	}
+	return set, nil
 }
 
 func waitParam(req *http.Request) (time.Duration, error) {

@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/web"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -35,16 +36,27 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 		fmt.Fprintf(w, "id: %d\n", next-1) // or a reader whose link dropped before the first event would start afresh
 	}
 	fmt.Fprint(w, "retry: 1000\n\n")
+	var noticed uint64 // the last interval of the last notice that was sent
 	for http.NewResponseController(w).Flush() == nil && req.Context().Err() == nil && !s.replica.Recovering() {
-		if s.await(req.Context(), next, keepAlive) {
+		var committed bool
+		var notice *signed.Notice
+		news := s.await(req.Context(), keepAlive, func(latest uint64, n *signed.Notice) bool {
+			committed, notice = latest >= next, n
+			return committed || n.Covers(max(next, noticed+1))
+		})
+		switch {
+		case committed:
 			next, err = s.sendEvent(w, req, next, view == "summary")
-			if err != nil {
-				s.abort(req, err)
+		case news:
+			noticed, err = notice.Last, s.sendNotice(w, notice)
+		default:
+			if _, confirmed := s.sync(req.Context()); !confirmed {
+				return nil // silence would now be a claim that this replica cannot make
 			}
-		} else if _, confirmed := s.sync(req.Context()); confirmed {
 			fmt.Fprint(w, ": nothing new\n\n")
-		} else {
-			break // silence would now be a claim that this replica cannot make
+		}
+		if err != nil {
+			s.abort(req, err)
 		}
 	}
 	return nil

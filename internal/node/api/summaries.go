@@ -16,6 +16,7 @@ type summary struct {
 	Interval    uint64           `json:"interval"`
 	First       uint64           `json:"first_interval"`
 	Status      string           `json:"status"`
+	Pending     bool             `json:"pending,omitempty"` // it is a notice's, and not yet committed
 	State       tables.State     `json:"state"`
 	InForce     uint64           `json:"in_force"`
 	Digest      pool.Hash        `json:"digest"`
@@ -91,7 +92,11 @@ func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"confirmed": r.confirmed, "summaries": list})
+	answer := map[string]any{"confirmed": r.confirmed, "summaries": list}
+	if _, n := s.newest(); n != nil && !req.URL.Query().Has("to") {
+		answer["pending"] = s.summariseNotice(n)
+	}
+	return writeJSON(w, http.StatusOK, answer)
 }
 
 type regionSummary struct {
@@ -106,16 +111,25 @@ type regionSummary struct {
 
 // regions sums up, region by region, the dispatch in force after an interval.
 func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
-	n, err := s.committedParam(req)
+	n, pending, err := s.decidedParam(req)
 	if err != nil {
 		return err
 	}
-	record, err := s.record(req.Context(), n)
-	if err != nil {
-		return err
+	var sum summary
+	record := new(machine.Record)
+	if pending != nil {
+		sum = s.summariseNotice(pending)
+	} else {
+		record, err = s.record(req.Context(), n)
+		if err != nil {
+			return err
+		}
+		sum = s.summarise(record)
 	}
-	sum := s.summarise(record)
-	if !record.Outcome.Saved() && sum.InForce > 0 {
+	if sum.InForce == 0 {
+		return writeJSON(w, http.StatusOK, map[string]any{"summary": sum, "regions": []regionSummary{}})
+	}
+	if !record.Outcome.Saved() {
 		record, err = s.record(req.Context(), sum.InForce)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@
 //	mirror.go    the pool, and the replicas that it lists
 //	serve.go     the mirror behind the API
 //	newest.go    what is in force, and which replicas answered wrongly
+//	notice.go    the intervals that can now only be refused
 //	records.go   older outcomes
 //	excerpts.go  one region's part of many outcomes
 //	proofs.go    the proofs that any replica holds
@@ -29,6 +30,7 @@ import (
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 const (
@@ -79,7 +81,8 @@ type Mirror struct {
 
 	latest      *machine.Record // the newest that any replica has shown
 	inForce     *machine.Record
-	grown       chan struct{} // closed when latest changes
+	notice      *signed.Notice // the last that any replica has shown, of those that reach furthest
+	grown       chan struct{}  // closed when latest or notice changes
 	records     []*machine.Record
 	tickets     uint64 // counts the calls of Sync
 	forked      string // how two fully signed outcomes contradict each other, if they do

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,7 @@ func (m *Mirror) ask(r *upstream) {
 	go func() {
 		f, err := r.source.InForce(m.ctx, last)
 		if f != nil && f != last {
-			if failure := m.keepNewest(c, f); failure != nil {
+			if failure := cmp.Or(m.keepNewest(c, f), m.keepNotice(c, f.Latest)); failure != nil {
 				f, err = nil, failure
 			}
 		}
@@ -109,9 +110,9 @@ func (m *Mirror) keepNewest(c *client.Client, f *client.InForce) error {
 	if latest, _ := m.Committed(); f.Committed() <= latest {
 		return nil
 	}
-	latest, err := m.recordOf(c, f.Latest)
+	latest, err := m.recordOf(c, f.Ledger)
 	inForce := latest
-	if err == nil && f.Dispatch != f.Latest {
+	if err == nil && f.Dispatch != f.Ledger {
 		inForce, err = m.recordOf(c, f.Dispatch)
 	}
 	if err != nil {
@@ -121,10 +122,14 @@ func (m *Mirror) keepNewest(c *client.Client, f *client.InForce) error {
 	defer m.mu.Unlock()
 	if f.Committed() > m.committed() {
 		m.latest, m.inForce = latest, inForce
-		close(m.grown)
-		m.grown = make(chan struct{})
+		m.announce()
 	}
 	return nil
+}
+
+func (m *Mirror) announce() {
+	close(m.grown)
+	m.grown = make(chan struct{})
 }
 
 // judge notes how a replica has answered, and reports whether it vouches that

@@ -43,7 +43,7 @@ func (m *Mirror) outcome(interval uint64) (*machine.Record, error) {
 	defer cancel()
 	m.yield(ctx)
 	c := m.currentClient()
-	o, err := c.Outcome(ctx, interval)
+	o, err := c.Committed(ctx, interval)
 	if err != nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()

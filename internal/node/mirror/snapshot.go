@@ -34,6 +34,10 @@ func (m *Mirror) Snapshot() replica.Snapshot {
 	if m.inForce != nil {
 		s.InForce = m.inForce.Outcome.Last()
 	}
+	s.Notice = nil
+	if n := m.pending(); n != nil {
+		s.Notice = &replica.Notice{First: n.First, Last: n.Last}
+	}
 	if m.word.from == nil {
 		s.Interval, s.Phase = s.Committed+1, replica.Idle
 	}
