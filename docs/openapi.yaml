@@ -981,6 +981,10 @@ components:
             outdated: {$ref: "#/components/schemas/Outdated"}
             age_ms: {type: integer}
             notice: {$ref: "#/components/schemas/Notice"}
+        wrong_clocks:
+          type: array
+          description: The parties whose clocks are a second or more from the median of those in the snapshot.
+          items: {type: object, required: [party, ahead_ms], properties: {party: {$ref: "#/components/schemas/Party"}, ahead_ms: {type: integer}}}
         verified:
           type: object
           description: Only from `tieline console`, whose `replica` is 0. It says how each replica has answered it.

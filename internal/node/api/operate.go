@@ -27,8 +27,9 @@ type status struct {
 	Turn        uint64    `json:"turn"`
 	Committed   uint64    `json:"committed"`
 	// LastKnown is what this replica's own ledger ends on. It is unconfirmed.
-	LastKnown *standing        `json:"last_known,omitempty"`
-	Snapshot  replica.Snapshot `json:"snapshot"`
+	LastKnown   *standing             `json:"last_known,omitempty"`
+	Snapshot    replica.Snapshot      `json:"snapshot"`
+	WrongClocks []replica.ClockOffset `json:"wrong_clocks"`
 	// Verified is given only by a mirror.
 	Verified *Findings `json:"verified,omitempty"`
 }
@@ -38,9 +39,10 @@ func (s *Server) status(w http.ResponseWriter, req *http.Request) error {
 	latest, _ := s.replica.Committed()
 	known, _ := s.standing() // a damaged record must not hide the rest
 	return writeWork(w, req, func() ([]byte, error) {
+		wrongClocks, _ := WrongClocks(&snapshot)
 		return json.Marshal(status{
 			s.config.ID, p.Founding.Name, p.Fingerprint(), p.Current().Version,
-			snapshot.Recovering, snapshot.Leader, snapshot.Turn, latest, known, snapshot, s.findings(),
+			snapshot.Recovering, snapshot.Leader, snapshot.Turn, latest, known, snapshot, wrongClocks, s.findings(),
 		})
 	})
 }

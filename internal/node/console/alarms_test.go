@@ -1,6 +1,7 @@
 package console
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -85,4 +86,65 @@ func TestEachProvenLieIsAnAlarmUntilAcknowledged(t *testing.T) {
 		b.counts("nav .count", 1)
 		b.counts(".alarm", 0)
 	}
+}
+
+func TestNoAlarmIsOverwrittenBeforeItIsAcknowledged(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.SetMarket(pooltest.Market)
+	b.open(s.url)
+	for i, absent := range [][]int{{4}, {4}, nil, {2}, {3}} {
+		s.pool.Save(absent...)
+		s.show(uint64(i + 1))
+		b.shows("#standing", fmt.Sprint("Interval ", i+1))
+	}
+	b.shows(".alarm", "Ended", "Region 4", "intervals 1 to 2")
+	b.shows(".alarm:not(.calm)", "Region 3", "Earlier, in interval 4", "Region 2", "intervals 4 to 5")
+	b.follow(".alarm:not(.calm)" + acknowledge)
+	b.counts(".alarm"+acknowledge, 1)
+
+	// Nor does a small trouble hide the great one just before it.
+	s.pool.SaveScarce()
+	s.show(6)
+	b.shows(".alarm", "Shortage of 8.10 MW")
+	s.pool.SaveAltered(func(parts []dispatch.Part) {
+		line := s.pool.Pool.Current().Agents[2].Territory.Lines[0]
+		parts[2].Outputs.Constraints = []model.Constraint{{Branch: line, Shadow: pooltest.Market.LinePriceCap}}
+		parts[2].Overloads = model.Overloads{{Branch: line, MW: 1.2}}
+	})
+	s.show(7)
+	b.shows(".alarm", "Overload of 1.20 MW", "Earlier, in interval 6", "Shortage of 8.10 MW")
+}
+
+func TestCatchingUpKeepsAnAcknowledgementAndTheWholeRunOfRefusals(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.SetMarket(pooltest.Market)
+	s.pool.SaveScarce()
+	s.show(1)
+	b.open(s.url)
+	b.follow(".alarm" + acknowledge)
+	s.pool.Refuse(1, "late")
+	s.show(2)
+	b.shows(".alarm", "Interval 2 was refused")
+	for range 3 {
+		s.pool.Refuse(1, "late")
+	}
+	s.pool.Save()
+	s.show(6)
+	b.shows(".alarm", "Ended", "No new dispatch", "intervals 2 to 5")
+	b.counts(".alarm", 1)
+}
+
+func TestAlarmsThatWereStoredByIDAreKept(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save(4)
+	s.pool.Save()
+	s.show(2)
+	b.open(s.url + "/livez")
+	const book = `{"newest": 2, "missed": [], "alarms": {"pool absent": {"id": "pool absent", "scope": "pool", "title": "Left out.",
+		"text": "Region 4", "first": 1, "last": 1, "href": "#/intervals/1", "causes": [4], "acknowledged": false, "ended": true}}}`
+	b.until(`localStorage.setItem('alarms %s pool', %q) ?? true`, s.pool.Pool.Fingerprint(), book)
+	b.open(s.url)
+	b.shows(".alarm", "Ended", "Region 4")
+	b.follow(".alarm" + acknowledge)
+	b.counts(".alarm", 0)
 }

@@ -1,15 +1,15 @@
-// Alarms. One is raised by a committed interval or by a proof, and stays until someone acknowledges
+// Alarms. One is raised by an interval or by a proof, and stays until someone acknowledges
 // it, even if its cause has ended. They are kept in the browser, so each desk acknowledges its own.
 
 import { get, ownRegion } from './api.js';
 import { foreign, h, tag } from './dom.js';
 import { count } from './format.js';
 import { troublesIn, lies } from './troubles.js';
-import { known, pageIntervals } from './watch.js';
+import { decided, known, pageIntervals } from './watch.js';
 
-// The book has `alarms` by their troubles' ids, the `newest` interval that has been looked
-// at, and the ranges of earlier ones that were `missed` and are still to be looked at.
-let book = { alarms: {}, newest: 0, missed: [] };
+// An alarm is one kind of trouble over one unbroken run of intervals. The book has those `alarms`, the `newest` interval
+// that has been looked at, and the ranges of earlier ones that were `missed` and are still to be looked at.
+let book = { alarms: [], newest: 0, missed: [] };
 let current = new Map(); // the troubles of the newest interval and the proofs, by id
 
 const shelf = () => `alarms ${known.status.fingerprint} ${ownRegion ?? 'pool'}`;
@@ -20,28 +20,42 @@ function change(edit) {
   try {
     book = JSON.parse(localStorage.getItem(shelf())) ?? book;
   } catch { /* the book in memory serves */ }
+  book.alarms = Object.values(book.alarms); // a book may have been stored with its alarms by id
   edit();
+  // One that is done with is kept while a missed interval may yet show that it never ended.
+  book.alarms = book.alarms.filter((a) => !(a.acknowledged && hasEnded(a)) || book.missed.length > 0);
   try {
     localStorage.setItem(shelf(), JSON.stringify(book));
   } catch { /* likewise */ }
 }
 
-// raise enters a trouble. An acknowledgement covers the causes that were known
-// when it was given, so a trouble that spreads, or ends and returns, sounds again.
-function raise({ content, causes, ...trouble }) {
-  const old = book.alarms[trouble.id];
-  const lasts = old && !old.ended;
-  book.alarms[trouble.id] = {
-    ...trouble, text: h('span', content).textContent,
-    first: old?.first ?? trouble.first,
-    causes: [...new Set([...(lasts ? old.causes : []), ...causes])],
-    acknowledged: Boolean(lasts && old.acknowledged && causes.every((cause) => old.causes.includes(cause))),
-  };
-}
+const hasEnded = (alarm) => !alarm.proven && alarm.last < book.newest;
+const keyOf = (alarm) => `${alarm.id} ${alarm.first}`;
 
-function end(alarm) {
-  if (alarm.acknowledged) delete book.alarms[alarm.id];
-  else alarm.ended = true;
+// An acknowledgement covers the causes that were known when it was given, so a trouble that spreads sounds again.
+const covers = (alarm, causes) => alarm.acknowledged && causes.every((cause) => alarm.causes.includes(cause));
+
+// mayContinue is whether only missed intervals lie between two alarms of one kind.
+const mayContinue = (earlier, later) => earlier.id === later.id && earlier.last < later.first &&
+  book.missed.some(([from, to]) => from <= earlier.last + 1 && later.first - 1 <= to);
+
+const isAcknowledged = (a) => a.acknowledged || book.alarms.some((earlier) => mayContinue(earlier, a) && covers(earlier, a.causes));
+
+// raise enters a trouble of any interval, and joins it to the alarms whose runs it touches. The newest interval
+// speaks for a run. But until it is acknowledged, a run also keeps as `peaks` what was said at the worst of each cause.
+function raise({ content, sizeMW = 0, ...trouble }) {
+  const text = h('span', content).textContent;
+  const touches = (a) => a.id === trouble.id && (a.proven || (a.first <= trouble.last + 1 && trouble.first <= a.last + 1));
+  const parts = [{ ...trouble, text, peaks: [{ text, sizeMW, last: trouble.last, causes: trouble.causes }] }, ...book.alarms.filter(touches)];
+  const causes = [...new Set(parts.flatMap((a) => a.causes))];
+  const acknowledged = parts.some((a) => covers(a, causes));
+  const worstFirst = parts.flatMap((a) => a.peaks ?? []).sort((a, b) => b.sizeMW - a.sizeMW || b.last - a.last);
+  const peaks = new Set(causes.map((cause) => worstFirst.find((peak) => peak.causes.includes(cause))));
+  const joined = {
+    ...parts.reduce((a, b) => (b.last > a.last ? b : a)), first: Math.min(...parts.map((a) => a.first)),
+    causes, acknowledged, peaks: worstFirst.filter((peak) => !acknowledged && peaks.has(peak)),
+  };
+  book.alarms = [...book.alarms.filter((a) => !touches(a)), joined];
 }
 
 function noteNewest(summary, troubles) {
@@ -50,19 +64,6 @@ function noteNewest(summary, troubles) {
   if (book.newest > 0 && from < summary.first_interval) book.missed.push([from, summary.first_interval - 1]);
   book.newest = summary.interval;
   troubles.forEach(raise);
-  Object.values(book.alarms).filter((a) => !a.proven && !troubles.some((t) => t.id === a.id)).forEach(end);
-}
-
-// notePast enters a trouble of an earlier interval. An alarm that is up already stands for it too.
-function notePast(trouble) {
-  const alarm = book.alarms[trouble.id];
-  if (!alarm) {
-    raise(trouble);
-    end(book.alarms[trouble.id]);
-  } else {
-    alarm.first = Math.min(alarm.first, trouble.first);
-    alarm.acknowledged &&= trouble.causes.every((cause) => alarm.causes.includes(cause));
-  }
 }
 
 // A page that was closed, asleep or cut off has missed intervals. A trouble that came and went in them is an alarm too.
@@ -75,7 +76,7 @@ async function readMissed() {
   try {
     const { summary, regions } = await get(`v1/intervals/${n}/regions`);
     change(() => {
-      troublesIn(summary, regions).forEach(notePast);
+      troublesIn(summary, regions).forEach(raise);
       book.missed = book.missed.map(([from, to]) => [from, to === n ? summary.first_interval - 1 : to]).filter(([from, to]) => from <= to);
     });
     nextReadMs = 0;
@@ -89,7 +90,7 @@ let notedAsOf = [];
 // noteAlarms brings the book up to date with what is known.
 export function noteAlarms() {
   if (!known.roster) return;
-  const summary = known.summaries.at(-1);
+  const summary = decided().at(-1);
   const asOf = [summary, known.proofs, known.roster];
   if (asOf.some((value, i) => value !== notedAsOf[i])) {
     const [troubles, proven] = [summary ? troublesIn(summary, known.market?.regions ?? []) : [], lies(known.proofs ?? [])];
@@ -102,35 +103,50 @@ export function noteAlarms() {
   if (book.missed.length > 0 && performance.now() >= nextReadMs) readMissed();
 }
 
-export const unacknowledged = () => Object.values(book.alarms).filter((a) => !a.acknowledged);
+export const unacknowledged = () => book.alarms.filter((a) => !isAcknowledged(a));
 
 const scopes = { own: 'Your region', pool: 'The pool', other: 'Elsewhere' };
 
-function row(a) {
-  const when = a.first < a.last ? `intervals ${a.first} to ${a.last}` : `interval ${a.last}`;
-  const content = (!a.ended && current.get(a.id)?.content) || foreign(a.text);
-  return h(`div.alarm.${a.scope}.${a.scope === 'other' ? 'warn' : 'bad'}.${a.acknowledged || a.ended ? 'calm' : ''}`,
-    h('span.scope', scopes[a.scope]),
-    h('p', a.ended && [tag('plain', 'Ended'), ' '], h('strong', a.title), content),
-    h('a', { href: a.href }, a.proven ? 'See the proof' : `See ${when}`),
-    a.acknowledged ? h('span.quiet', 'Acknowledged') : h('button', { type: 'button', 'data-acknowledge': a.id }, 'Acknowledge'));
+const mostEnded = 4; // or a trouble that comes and goes all night would push the page off the screen
+const mostPeaks = 3;
+
+function earlier(a) {
+  const peaks = (a.peaks ?? []).filter((peak) => !a.proven && peak.text !== a.text);
+  return [
+    peaks.slice(0, mostPeaks).map((peak) => [` Earlier, in interval ${peak.last}: `, foreign(peak.text)]),
+    peaks.length > mostPeaks && ` And more, in ${count(peaks.length - mostPeaks, 'other interval')}.`,
+  ];
 }
 
-// alarms lists the operator's own first. A lie never ends, so it leaves as soon as it is acknowledged.
+function row(a) {
+  const when = a.first < a.last ? `intervals ${a.first} to ${a.last}` : `interval ${a.last}`;
+  const [ended, acknowledged] = [hasEnded(a), isAcknowledged(a)];
+  const content = (!ended && current.get(a.id)?.content) || foreign(a.text);
+  return h(`div.alarm.${a.scope}.${a.scope === 'other' ? 'warn' : 'bad'}.${acknowledged || ended ? 'calm' : ''}`,
+    h('span.scope', scopes[a.scope]),
+    h('p', ended && [tag('plain', 'Ended'), ' '], h('strong', a.title), content, earlier(a)),
+    h('a', { href: a.href }, a.proven ? 'See the proof' : `See ${when}`),
+    acknowledged ? h('span.quiet', 'Acknowledged') : h('button', { type: 'button', 'data-acknowledge': keyOf(a) }, 'Acknowledge'));
+}
+
+// alarms lists those that last first, and of those the operator's own. A lie never ends, so it leaves as soon as it is acknowledged.
 export function alarms() {
   const rank = (a) => Object.keys(scopes).indexOf(a.scope);
-  const shown = Object.values(book.alarms).filter((a) => !(a.proven && a.acknowledged)).sort((a, b) => rank(a) - rank(b));
-  const waiting = unacknowledged().length;
-  return [shown.map(row), waiting > 2 && h('div.all', h('button', { type: 'button', 'data-acknowledge': '' }, `Acknowledge all ${count(waiting, 'alarm')}`))];
+  const standing = book.alarms.filter((a) => !isAcknowledged(a) || !(a.proven || hasEnded(a)))
+    .sort((a, b) => hasEnded(a) - hasEnded(b) || rank(a) - rank(b) || a.id.localeCompare(b.id) || b.last - a.last);
+  const shown = standing.slice(0, standing.filter((a) => !hasEnded(a)).length + mostEnded);
+  const [waiting, hidden] = [unacknowledged().length, standing.length - shown.length];
+  return [shown.map(row), (waiting > 2 || hidden > 0) && h('div.all',
+    hidden > 0 && h('span.quiet', `${count(hidden, 'more ended alarm')} will be shown as these are acknowledged. `),
+    h('button', { type: 'button', 'data-acknowledge': '' }, `Acknowledge all ${count(waiting, 'alarm')}`))];
 }
 
 export function listenForAcknowledgements(element) {
   element.onclick = ({ target: { dataset: { acknowledge } } }) => {
     if (acknowledge === undefined) return;
     change(() => {
-      for (const alarm of unacknowledged().filter((a) => acknowledge === '' || a.id === acknowledge)) {
-        alarm.acknowledged = true;
-        if (alarm.ended) end(alarm);
+      for (const alarm of unacknowledged().filter((a) => acknowledge === '' || keyOf(a) === acknowledge)) {
+        Object.assign(alarm, { acknowledged: true, peaks: [] });
       }
     });
     dispatchEvent(new Event('refresh'));

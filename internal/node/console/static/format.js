@@ -10,7 +10,7 @@ export const signed = (x, digits = 0) => (x >= 0.5 * 10 ** -digits ? '+' : '') +
 export const dollars = (x, digits = 2) => number(x, digits).replace(/^(−?)/, '$1$$');
 // megawatts never rounds a violation away.
 export const megawatts = (mw) => (mw < 0.01 ? '<0.01' : number(mw, mw < 100 ? 2 : 0));
-// priced is whether a region's totals have prices. Those of an absent region do not.
+// priced is whether a region's totals have prices. Those of a held region have none in an old dispatch.
 export const priced = (totals) => totals?.mean_lmp !== undefined;
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 

@@ -42,6 +42,11 @@ export class Roster {
     return [...founding.members, ...amendments.flatMap((a) => a.enrol ?? [])].findLast((m) => m.party === party && m.keys.message === key);
   }
 
+  // hasHad is whether a region is a member, or ever was.
+  hasHad(region) {
+    return Boolean(this.region(region)) || this.#file.amendments.some((a) => a.remove?.includes(region));
+  }
+
   // A link stands for all the ties between the regions at two positions.
   #links() {
     return this.regions.flatMap((region, a) =>

@@ -18,7 +18,7 @@ const ownViolation = (v) => v.region === ownRegion || known.roster.touches(ownRe
 
 function violations(regions) {
   return byScope(regions.flatMap((r) => r.violations), ownViolation).map(([scope, list]) => ({
-    kind: 'violations', scope, title: 'Limits give way.', content: sentences(sums(list)),
+    kind: 'violations', scope, title: 'Limits give way.', content: sentences(sums(list)), sizeMW: list.reduce((mw, v) => mw + v.mw, 0),
     // An operator is told of each new line of its own, and of others only by region.
     causes: list.map((v) => `${v.kind} ${v.region} ${scope === 'own' ? [v.branch, v.contingency && 'pair', v.interface, v.held] : ''}`),
   }));
@@ -27,7 +27,7 @@ function violations(regions) {
 function absences(regions) {
   return byScope(regions.filter((r) => r.absent), (r) => r.region === ownRegion).map(([scope, list]) => ({
     kind: 'absent', scope, title: 'Left out of the dispatch.', causes: list.map((r) => r.region),
-    content: [' ', known.roster.title(list[0].region), list.length > 1 ? ` and ${count(list.length - 1, 'other')} have` : ' has', ' no new set points or prices.'],
+    content: [' ', known.roster.title(list[0].region), list.length > 1 ? ` and ${count(list.length - 1, 'other')} have` : ' has', ' no new set points.'],
   }));
 }
 
@@ -40,7 +40,7 @@ const refusals = (summary) => (summary.status !== 'refused' ? [] : [{
   kind: 'refused', scope: 'pool', title: 'No new dispatch.', causes: [], content: [` Interval ${span(summary)} was refused: `, foreign(summary.reason ?? '')],
 }]);
 
-// troublesIn finds those of a committed interval, given the regions of the dispatch in force after it.
+// troublesIn finds those of an interval, given the regions of the dispatch in force after it.
 export const troublesIn = (summary, regions) => [...violations(regions), ...absences(regions), ...staleInputs(regions), ...refusals(summary)]
   .map(({ kind, ...t }) => ({ ...t, id: `${t.scope} ${kind}`, first: summary.first_interval, last: summary.interval, href: `#/intervals/${summary.interval}` }));
 

@@ -17,12 +17,16 @@ export const known = {
   confirmed: undefined, // whether a majority vouches that nothing newer is committed
   roster: undefined,
   summaries: [], // of the newest intervals, oldest first
+  pending: undefined, // the summary of later ones, which a notice refuses while the agents are away
   market: undefined, // /v1/intervals/{n}/regions for the dispatch in force
   proofs: undefined,
 };
 
 // verified is what a verified console has seen of the replicas. A replica's own page has none.
 export const verified = () => known.status?.verified;
+
+// decided lists the summaries of the newest intervals that are saved or refused, whether or not the ledger has them yet.
+export const decided = () => [...known.summaries, known.pending].filter(Boolean);
 
 // proofsIn lists an interval's incidents. A verified console may learn of one after the outcome.
 export const proofsIn = (summary) =>
@@ -55,13 +59,16 @@ async function readLedger() {
 
   // An open-ended range passes the read barrier, even when it is empty.
   const follows = newest() > 0 && committed - newest() < pageIntervals;
-  const { confirmed, summaries } = await get(follows ? `v1/summaries?from=${newest() + 1}` : 'v1/summaries?count=1');
+  const { confirmed, summaries, pending } = await get(follows ? `v1/summaries?from=${newest() + 1}` : 'v1/summaries?count=1');
   const all = [...(follows ? known.summaries : []), ...summaries].slice(-pageIntervals);
   const inForce = all.at(-1)?.in_force;
   const market = inForce && inForce !== known.market?.summary.interval ? await get(`v1/intervals/${inForce}/regions`) : known.market;
   // These change together, so that no page has one interval's number over
   // another's prices.
   Object.assign(known, { confirmed, summaries: all, market });
+  // A notice holds until its intervals are committed, even if the server has since restarted and lacks it.
+  const notice = [pending, known.pending].find((n) => n?.first_interval <= newest() + 1 && newest() < n.interval);
+  known.pending = notice && Object.assign(notice, { first_interval: newest() + 1 });
 }
 
 // The newest interval comes first, so that the page does not wait for those before it.

@@ -12,7 +12,7 @@ export function card(roster, id, figures, trouble, pinned) {
     h('p.quiet', `${number(buses)} ${buses === 1 ? 'bus' : 'buses'} · ${count(ties.length, 'tie')} to ${count(neighbours, 'region')}`),
     figures?.covered > 0 ? facts(
       ...regionFacts(figures.violations),
-      ['Mean price', priced(figures) ? `${dollars(figures.mean_lmp)}/MWh` : 'None while absent'],
+      ['Mean price', priced(figures) ? `${dollars(figures.mean_lmp)}/MWh` : 'None was published'],
       priced(figures) && ['Bus prices', `${dollars(figures.min_lmp)} to ${dollars(figures.max_lmp)}`],
       ['Load', `${number(figures.load_mw, 1)} MW`],
       ['Generation', `${number(figures.generation_mw, 1)} MW`],

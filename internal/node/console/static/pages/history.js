@@ -3,6 +3,7 @@
 import { ownRegion } from '../api.js';
 import { empty, h, heading, loading, patch, tag } from '../dom.js';
 import { count, dollars, duration, moment, number, scarcities, signed, span } from '../format.js';
+import { priceMark } from '../panels/equipment.js';
 import { deed } from '../panels/ledger.js';
 import { Frame, plot } from '../panels/plot.js';
 import { figure } from '../panels/standing.js';
@@ -20,7 +21,7 @@ function pictures(bus, generates) {
   const whose = bus ? ' of its region' : '';
   const mw = (x) => `${number(x, 1)} MW`;
   return [
-    bus ? { title: 'Price, $/MWh', note: 'the dotted line is its region’s mean', show: dollars, lines: [{ value: (p) => p.bus?.lmp }, { value: total('mean_lmp'), kind: 'beside' }] }
+    bus ? { title: 'Price, $/MWh', note: 'the dotted line is its region’s mean', show: dollars, lines: [{ value: (p) => p.bus?.lmp, mark: (p) => priceMark(p.bus) }, { value: total('mean_lmp'), kind: 'beside' }] }
       : { title: 'Price, $/MWh', note: 'weighted by load', show: dollars, lines: [{ value: total('mean_lmp') }] },
     generates && { title: 'Generation at the bus, MW', show: mw, lines: [{ value: (p) => p.bus?.generation_mw }] },
     { title: `Load${whose}, MW`, note: 'served or not', show: mw, lines: [{ value: total('load_mw') }] },
@@ -75,6 +76,15 @@ function within(points, windowMs) {
   });
 }
 
+// mistakeIn says what an address asks for that the pool does not have, if anything.
+function mistakeIn(given, roster) {
+  const [region, bus] = [given.get('region'), given.get('bus')];
+  const home = roster.regionOfBus(Number(bus));
+  if (region && !roster.hasHad(Number(region))) return `The pool has no region ${region}.`;
+  if (bus && !home) return `The pool has no bus ${bus}.`;
+  return bus && region && home !== Number(region) && `Bus ${bus} is in region ${home}, and not in region ${region}.`;
+}
+
 let series; // outlives the page, so that another window reads only what is missing
 
 export function history(main, query) {
@@ -91,6 +101,8 @@ export function history(main, query) {
     const { roster } = known;
     if (!roster) return patch(strip, loading());
     if (!region) {
+      const mistake = mistakeIn(given, roster);
+      if (mistake) return patch(strip, empty(mistake));
       region = Number(given.get('region')) || roster.regionOfBus(bus) || ownRegion || roster.regions[0].id;
       title.replaceChildren(...controls(region, bus, over));
       if (series?.path !== new Series(region, bus).path) series = new Series(region, bus);
@@ -111,7 +123,7 @@ export function history(main, query) {
       const value = lines[0].value(shown);
       return h('section.panel',
         heading([label, note && h('span.quiet.note', note)], values.length > 0 && `from ${show(Math.min(...values))} to ${show(Math.max(...values))}`,
-          h('strong.reading', value === undefined ? '–' : show(value))),
+          h('strong.reading', lines[0].mark?.(shown), value === undefined ? '–' : show(value))),
         plot({ points, lines, incidents, frame, heightPx: plotPx, pointed, label }));
     }));
   }

@@ -35,6 +35,7 @@ function record(s) {
     facts(
       s.opened_ms && ['Opened', moment(s.opened_ms)],
       s.reason && ['Reason', foreign(s.reason)],
+      s.pending && ['Ledger', 'All the replicas have signed a notice. The refusal is recorded once the agents are back.'],
       ['In force after', s.in_force ? h('a', { href: `#/intervals/${s.in_force}` }, `Interval ${s.in_force}`) : 'No dispatch'],
       s.absent.length > 0 && ['Absent', h('span.chips', regionList(s.absent, 60, roster))],
       s.outdated?.stale.regions.length > 0 && ['Stale inputs', h('span.chips', regionList(s.outdated.stale.regions, 60, roster))],
@@ -51,7 +52,7 @@ async function load(n) {
 }
 
 export function interval(main, n) {
-  const read = lasting(() => load(n));
+  let read = lasting(() => load(n));
   const map = new MapPanel();
   const title = h('div.title');
   const [strip, about, verify, regions, binding] = ['.strip', '', '', '', ''].map((kind) => h(`section.panel${kind}`));
@@ -63,13 +64,15 @@ export function interval(main, n) {
   main.append(title, strip);
 
   return () => {
-    const { value, error } = read();
+    // A notice gives way to its refusal.
+    if (read().value?.summary.pending && known.status?.committed >= n) read = lasting(() => load(n));
+    const { value = drawn.value, error } = read();
     const [first, last] = [value?.summary.first_interval ?? Number(n), value?.summary.interval ?? Number(n)];
-    patch(title, h('h1', `Interval ${value ? span(value.summary) : n}`), value?.market && downloads(n, n), h('span.buttons',
+    patch(title, h('h1', `Interval ${value ? span(value.summary) : n}`), value?.market && !value.summary.pending && downloads(n, n), h('span.buttons',
       h('a.button', { href: first > 1 && `#/intervals/${first - 1}` }, '← Earlier'),
       h('a.button', { href: last < known.status?.committed && `#/intervals/${last + 1}` }, 'Later →')));
     if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
-    if (drawn.value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
+    if (drawn.value === value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     const violated = violationsIn(value.market);
     if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), regions, binding);
     drawn = { value, roster: known.roster, proofs: known.proofs };
@@ -81,7 +84,7 @@ export function interval(main, n) {
       figure(unsigned('Took'), s.elapsed_ms ? seconds(s.elapsed_ms) : '–', s.rounds > 0 && count(s.rounds, 'round')),
       marketFigures(market));
     patch(about, record(s));
-    patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : 'refusal'}`));
+    patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : s.pending ? 'notice' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
     patch(binding, bindingLines(market, Infinity));
     drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions.map((r) => ({ ...r, roster })) ?? []);

@@ -8,15 +8,15 @@ import { replicas } from '../panels/replicas.js';
 import { running } from '../panels/running.js';
 import { standing } from '../panels/standing.js';
 import { violationsIn, worstViolations } from '../panels/violations.js';
-import { known, trust, verified } from '../watch.js';
+import { decided, known, trust, verified } from '../watch.js';
 
 const rows = 5;
 
 function recent() {
   const inForce = known.market?.summary.interval;
   return [
-    heading(h('a', { href: '#/intervals' }, 'Intervals'), timeline(known.summaries), inForce && downloads(inForce, inForce)),
-    intervalTable(known.summaries.slice(-rows)),
+    heading(h('a', { href: '#/intervals' }, 'Intervals'), timeline(decided()), inForce && downloads(inForce, inForce)),
+    intervalTable(decided().slice(-rows)),
   ];
 }
 

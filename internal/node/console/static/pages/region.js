@@ -46,8 +46,8 @@ function strip(d, answers) {
     figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : change('load_mw', 1)),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
     spare ? figure('Your headroom', [number(spare.mw), unit('MW')], headroomTrend(d.headroom)) : figure('Your headroom', '–'),
-    priced(t) ? figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`)
-      : figure('Mean price', '–', 'none while absent'),
+    priced(t) ? figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `${d.in_force.absent ? 'while held; ' : ''}buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`)
+      : figure('Mean price', '–', 'none was published'),
   ];
 }
 
@@ -81,7 +81,8 @@ export function region(main) {
   function drawTables(d) {
     const since = d.previous_interval > 0 && `changes are since interval ${d.previous_interval}`;
     const limits = ownLimits(d);
-    const rows = { ...d, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
+    const generators = d.generators.map((g) => ({ ...g, held: d.in_force?.absent, bid_lost: d.bid_lost }));
+    const rows = { ...d, generators, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
     const draw = (id, label, none, aside) => {
       const found = matching(find.value, rows[id]);
       if (found.length > 0) tables[id](heading(label, found.length < rows[id].length ? `${number(found.length)} of ${number(rows[id].length)} match` : aside), found);

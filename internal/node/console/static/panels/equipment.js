@@ -26,12 +26,18 @@ function bar(low, high, from, to, tick, full, frame) {
     Number.isFinite(tick) && svg('path.tick', { d: `M${x(tick)} 0V14` }));
 }
 
+const notKnown = (why) => h('span.quiet', { title: why }, 'Not known');
+
+// position says why a generator has its set point. `held` and `bid_lost` are those of its region.
 function position(g) {
+  if (g.held && g.mw !== undefined) return tag('warn', 'Held');
+  if (g.bid_lost) return notKnown('The agent no longer has the offer that it bid.');
   if (!g.in_service) return tag('plain', 'Out of service');
   if (g.mw === undefined) return '';
   if (g.pmax - g.pmin < nearMW) return Math.abs(g.pmax) < nearMW ? tag('plain', 'Unavailable') : 'Fixed';
   if (g.mw > g.pmax - nearMW) return 'At maximum';
   if (g.mw < g.pmin + nearMW) return 'At minimum';
+  if (g.high_mw === undefined) return notKnown('The agent has restarted, and no longer has the ramp window.');
   if (g.mw > g.high_mw - nearMW) return tag('warn', 'Ramping up');
   if (g.mw < g.low_mw + nearMW) return tag('warn', 'Ramping down');
   return g.curve?.some((p, i) => Math.abs(p.mw - g.mw) < nearMW && g.curve[i + 1]?.mw === p.mw) ? 'At a step' : 'Marginal';
@@ -98,12 +104,16 @@ export const tieColumns = [
   numeric('Shadow price', (t) => Math.abs(t.shadow_price) || NaN, price),
 ];
 
+// priceMark comes before a price that is not the bus's own, or that its region had no part in.
+export const priceMark = (bus) => bus?.status &&
+  [tag('warn', bus.status !== 'dead' ? 'Held' : bus.priced_as ? `Dead: priced as bus ${bus.priced_as}` : 'Dead'), ' '];
+
 export const busColumns = [
   { name: 'Bus', value: (b) => -b.bus, kind: 'wide', cell: (b) => h('a', { href: `#/history?bus=${b.bus}` }, known.roster?.bus(b.bus) ?? b.bus) },
   numeric('Load, MW', (b) => b.load_mw, (x) => number(x, 2)),
   numeric('Shortage', (b) => b.shortage_mw, violated),
   numeric('Surplus', (b) => b.surplus_mw, violated),
-  numeric('Price, $/MWh', (b) => b.lmp, price),
+  numeric('Price, $/MWh', (b) => b.lmp, (x, b) => [priceMark(b), price(x)]),
   numeric('Before', (b) => b.previous_lmp, price),
   change('Change', (b) => b.lmp - b.previous_lmp, 2),
   numeric('Load pays, $/h', (b) => b.lmp * (b.load_mw - (b.shortage_mw ?? 0)), (x) => number(x)),

@@ -1,7 +1,7 @@
 // Who is taking part: the regions, as one replica hears them.
 
 import { empty, foreign, h, heading, loading, tag } from '../dom.js';
-import { number } from '../format.js';
+import { count, number } from '../format.js';
 import { known } from '../watch.js';
 import { speaker, unheard, word } from './replicas.js';
 
@@ -51,17 +51,28 @@ function reasons(leftOut) {
     h('li', h('span.chips', regionList(ids.sort((a, b) => a - b))), h('span.quiet', 'Left out: ', foreign(reason)))));
 }
 
+// clocks names the parties whose clocks are wrong. They answer promptly, and may yet be why intervals are refused.
+function clocks(wrong) {
+  const mostClocks = 5;
+  const offset = ({ party, ahead_ms: ms }) => `${party} is ${number(Math.abs(ms) / 1000, 1)} s ${ms > 0 ? 'ahead' : 'behind'}`;
+  return wrong.length > 0 && h('ul.attendance.reasons', h('li', tag('warn', count(wrong.length, 'wrong clock')),
+    h('span.quiet', wrong.slice(0, mostClocks).map(offset).join(', '), wrong.length > mostClocks && ', …')));
+}
+
 export function attendance() {
   if (!known.status) return [heading('Regions'), loading()];
   const ailing = trouble();
   const total = known.roster?.regions.length;
+  const wrongClocks = known.status.wrong_clocks;
+  const keepsUp = ({ id }) => !ailing.has(id) && !wrongClocks.some((c) => c.party === `agent-${id}`);
   const row = ([kind, tone, meaning]) => {
     const regions = [...ailing.keys()].filter((r) => ailing.get(r) === kind).sort((a, b) => a - b);
     return regions.length > 0 && h('li', { title: meaning }, tag(tone, `${number(regions.length)} ${kind.toLowerCase()}`), h('span.chips', regionList(regions)));
   };
   return [
-    heading('Regions', word(), total && speaker() && `${number(total - ailing.size)} of ${number(total)} keeping up`),
+    heading('Regions', word(), total && speaker() && `${number(known.roster.regions.filter(keepsUp).length)} of ${number(total)} keeping up`),
     ailing.size > 0 ? h('ul.attendance', kinds.map(row)) : speaker() ? empty('None is late, absent or barred.') : unheard(),
+    clocks(wrongClocks),
     reasons(known.status.snapshot.left_out),
   ];
 }

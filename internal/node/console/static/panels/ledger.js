@@ -23,7 +23,8 @@ export const incidentLink = (proof, filedIn) =>
 
 function notes(s) {
   return h('span.notes', proofsIn(s).map((proof) => incidentLink(proof, s.interval)),
-    scarcities(s.totals).map((text) => tag('bad', text)), lags(s).map((lag) => h('span', lag)), s.reason && foreign(s.reason));
+    scarcities(s.totals).map((text) => tag('bad', text)), lags(s).map((lag) => h('span', lag)), s.reason && foreign(s.reason),
+    s.pending && h('span', 'not yet in the ledger'));
 }
 
 // intervalTable lists summaries, newest first. A long one has more columns.

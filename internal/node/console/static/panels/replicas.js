@@ -40,7 +40,8 @@ function rows(s) {
       .map((r) => ({ ...r, serving: r.up && !r.recovering, shown: heardState(r, s) }));
   }
   return verified().sources.map((r) => ({
-    ...r, serving: r.state === 'vouching', shown: known.failure ? tag('plain', 'Unknown') : h('span', { title: r.detail }, tag(...foundStates[r.state])),
+    ...r, up: ['vouching', 'recovering', 'no_majority'].includes(r.state), serving: r.state === 'vouching',
+    shown: known.failure ? tag('plain', 'Unknown') : h('span', { title: r.detail }, tag(...foundStates[r.state])),
   }));
 }
 
@@ -66,9 +67,10 @@ export function replicas() {
   const all = rows(s);
   const needed = verified()?.majority ?? Math.floor(all.length / 2) + 1;
   const turn = speaker() ? [' · ', h('span.unsigned', s.leader ? `turn ${s.turn}` : 'no leader')] : [];
+  const [up, serving] = ['up', 'serving'].map((key) => all.filter((r) => r[key]).length);
   const wrong = all.filter((r) => r.wrong);
   return [
-    heading('Replicas', !known.failure && h('span', `${all.filter((r) => r.serving).length} of ${all.length} up, ${needed} needed`, turn)),
+    heading('Replicas', !known.failure && h('span', `${up} of ${all.length} up, ${serving < up ? `${serving} ready, ` : ''}${needed} needed`, turn)),
     table([
       { title: 'Replica', cell: (r) => name(r, s), kind: 'wide' },
       { title: 'Role', kind: 'unsigned', cell: (r) => (s.leader && r.replica === s.leader ? 'Leader' : s.leader && r.replica && r.serving ? 'Witness' : '–') },

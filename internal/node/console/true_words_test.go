@@ -1,0 +1,56 @@
+package console
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
+)
+
+func TestAnIntervalUnderANoticeIsShownAsRefused(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	s.show(1)
+	b.open(s.url)
+	b.shows("#standing", "Interval 1Fresh")
+	s.Change(func(state *apitest.State) { state.Notice = s.pool.Notice(2) })
+	s.show(4)
+	b.shows("#standing", "Interval 1Carried over", "Interval 2–3 was refused: too few agents")
+	b.shows("#recent tr", "2–3", "Refused", "not yet in the ledger")
+	b.follow(".alarm" + acknowledge)
+	b.follow(".alarm a")
+	b.shows(".check", "Download the notice")
+
+	s.pool.Refuse(2, "no quorum")
+	s.show(4)
+	b.shows(".check", "Download the refusal")
+	b.shows(".alarm", "no quorum", "intervals 2 to 3", "Acknowledged")
+	b.counts(".alarm", 1)
+}
+
+func TestWrongClocksAreNamed(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.Change(func(*apitest.State) {
+		for i, aheadMs := range []int64{31_000, 0, 31_000, -2_500, 0, 0, 0, 0} {
+			s.clocks = append(s.clocks, replica.ClockOffset{Party: pool.Agent(i + 1), AheadMs: aheadMs})
+		}
+	})
+	b.open(s.url)
+	b.shows("#attendance", "4 of 12 keeping up", "3 wrong clocks", "agent-1 is 31.0 s ahead", "agent-4 is 2.5 s behind")
+}
+
+func TestTheHistoryOfWhatDoesNotExistIsAnError(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	s.show(1)
+	for query, want := range map[string]string{
+		"bus=9999": "no bus 9999", "bus=x": "no bus x", "region=99": "no region 99", "region=2&bus=1": "Bus 1 is in region 1, and not in region 2",
+	} {
+		b.open("about:blank")
+		b.open(s.url + "/#/history?" + query)
+		b.shows("#span", want)
+		b.shows("h1", "History")
+		b.counts(".plot", 0)
+	}
+}
