@@ -924,6 +924,7 @@ components:
           properties:
             region: {type: integer}
             absent: {type: boolean}
+            unguarded: {type: boolean, description: "It is absent, and its lines were left out of N-1."}
             covered: {type: integer}
             inputs: {type: integer}
             violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}

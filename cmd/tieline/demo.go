@@ -91,7 +91,7 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 	}
 	demo.Committed = func(n int, o *client.Outcome, rounds int, elapsed time.Duration) {
 		if !o.Saved {
-			fmt.Fprintf(out, "interval %d  refused after %.2f s, so interval %d stays in force: %q\n", n, elapsed.Seconds(), o.InForce, o.Reason)
+			fmt.Fprintf(out, "interval %d  refused after %.2f s, so %s: %q\n", n, elapsed.Seconds(), describeInForce(o.InForce), o.Reason)
 			return
 		}
 		prices := make([]float64, len(o.Buses))
@@ -134,4 +134,11 @@ func describePairs(o *client.Outcome) string {
 		text += fmt.Sprintf(", led by %s ($%.2f/MWh)", dearest.Limit, math.Abs(dearest.ShadowPrice))
 	}
 	return text
+}
+
+func describeInForce(interval uint64) string {
+	if interval == 0 {
+		return "no dispatch is in force yet"
+	}
+	return fmt.Sprintf("interval %d stays in force", interval)
 }

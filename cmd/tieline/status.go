@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -75,7 +76,9 @@ type poolStatus struct {
 	Confirmed   bool            `json:"confirmed"`
 	State       client.State    `json:"state,omitempty"`
 	Latest      uint64          `json:"latest"`
-	Reason      string          `json:"reason,omitempty"` // why the latest was refused
+	Reason      string          `json:"reason,omitempty"`  // why the latest was refused
+	Pending     bool            `json:"pending,omitempty"` // that refusal is not in the ledger yet
+	Overdue     bool            `json:"overdue,omitempty"` // the interval after the latest is past its deadline
 	InForce     *inForceStatus  `json:"in_force,omitempty"`
 	Replicas    []replicaStatus `json:"replicas"`
 
@@ -115,6 +118,14 @@ type replicaStatus struct {
 	URL      string            `json:"url"`
 	Error    string            `json:"error,omitempty"`
 	Snapshot *replica.Snapshot `json:"snapshot,omitempty"`
+
+	lastKnown lastKnown
+}
+
+// lastKnown is the age of the dispatch in force, by a replica's clock.
+type lastKnown struct {
+	InForce uint64 `json:"in_force"`
+	AgeMs   int64  `json:"age_ms"`
 }
 
 func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus {
@@ -131,28 +142,50 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 	if unconfirmed, ok := errors.AsType[*client.UnconfirmedError](err); ok {
 		now = unconfirmed.LastKnown
 	}
+	for _, status := range <-statuses {
+		s.Replicas = append(s.Replicas, replicaStatusOf(status, p))
+	}
+	at := time.Now()
 	if now != nil {
 		s.State = now.State
 		if now.Latest != nil {
-			s.Latest, s.Reason = now.Latest.Interval, p.Current().WithNames(now.Latest.Reason)
+			s.Latest, s.Pending, s.Reason = now.Latest.Interval, now.Latest.Pending, p.Current().WithNames(now.Latest.Reason)
 		}
 		if d := now.Dispatch; d != nil {
+			at = s.poolTime(d)
 			s.InForce = &inForceStatus{
-				d.Interval, d.Digest, max(0, time.Since(d.Opened).Milliseconds()), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched,
+				d.Interval, d.Digest, at.Sub(d.Opened).Milliseconds(), d.CostPerH, d.Absent, d.Held, d.Stale, d.Undispatched,
 				limitsOf(d),
 			}
 		}
 	}
-	for _, status := range <-statuses {
-		s.Replicas = append(s.Replicas, replicaStatusOf(status, p))
-	}
+	settings := p.Current().Settings
+	s.Overdue = now != nil && !settings.OnDemand() && settings.IntervalAt(at.Add(-settings.Deadline())) > s.Latest
 	return s
+}
+
+// poolTime is this machine's time, or that which a majority of the replicas have reached if that is later.
+// A clock here that is behind would otherwise pass off an old dispatch as new.
+func (s *poolStatus) poolTime(inForce *client.Outcome) time.Time {
+	var agesMs []int64
+	for _, r := range s.Replicas {
+		if r.lastKnown.InForce == inForce.Interval {
+			agesMs = append(agesMs, r.lastKnown.AgeMs)
+		}
+	}
+	slices.Sort(agesMs)
+	age := max(0, time.Since(inForce.Opened))
+	if len(agesMs) >= s.majority {
+		age = max(age, time.Duration(agesMs[len(agesMs)-s.majority])*time.Millisecond)
+	}
+	return inForce.Opened.Add(age)
 }
 
 func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 	var answer struct {
 		Fingerprint pool.Hash        `json:"fingerprint"`
 		Snapshot    replica.Snapshot `json:"snapshot"`
+		LastKnown   lastKnown        `json:"last_known"`
 	}
 	switch network, unreachable := errors.AsType[*net.OpError](status.Err); {
 	case unreachable:
@@ -164,7 +197,7 @@ func replicaStatusOf(status client.Status, p *pool.Pool) replicaStatus {
 	case document.ParseToRepeat(status.Raw, mostStatusValues, &answer) != nil || answer.Fingerprint != p.Fingerprint():
 		return replicaStatus{URL: status.URL, Error: "it is not a replica of this pool"}
 	}
-	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot}
+	return replicaStatus{URL: status.URL, Snapshot: &answer.Snapshot, lastKnown: answer.LastKnown}
 }
 
 func (s *poolStatus) print(out io.Writer) {
@@ -179,8 +212,12 @@ func (s *poolStatus) print(out io.Writer) {
 	case d == nil:
 		fmt.Fprintln(out, heading, " no dispatch has been saved")
 	default:
+		state := strings.ReplaceAll(string(s.State), "_", " ")
+		if s.Overdue && s.State == client.Fresh {
+			state = "out of date"
+		}
 		fmt.Fprintf(out, "%s  interval %d, %s, opened %s ago, $%.2f/h\n", heading, d.Interval,
-			strings.ReplaceAll(string(s.State), "_", " "), (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
+			state, (time.Duration(d.AgeMs) * time.Millisecond).Round(time.Second), d.CostPerH)
 		for _, line := range d.lines(s.names) {
 			fmt.Fprintf(out, "%-11s %s\n", line.label, line.text)
 		}
@@ -192,6 +229,12 @@ func (s *poolStatus) print(out io.Writer) {
 	}
 	if s.Reason != "" {
 		fmt.Fprintf(out, "refused     interval %d: %q\n", s.Latest, s.Reason)
+	}
+	if s.Pending {
+		fmt.Fprintln(out, "            by a notice of all the replicas; the ledger gets it once the agents are back")
+	}
+	if s.Overdue {
+		fmt.Fprintf(out, "OVERDUE     interval %d is past its deadline, and no outcome of it is known\n", s.Latest+1)
 	}
 	if now := s.bestInformed(); now != nil {
 		printRunning(out, now)
@@ -284,35 +327,22 @@ func (s *poolStatus) printBarred(out io.Writer) {
 	}
 }
 
-// printClocks names the parties whose clocks are far from the pool's, which is the median of all
-// that the replica hears. Measured against its own, a wrong replica would blame everyone else.
+// printClocks names the parties whose clocks are far from the pool's.
 func printClocks(out io.Writer, now *replica.Snapshot) {
-	const closeEnoughMs, mostNamed = 1000, 10
-	clocks := append([]replica.ClockOffset{{Party: pool.Replica(now.Replica)}}, now.Clocks...)
-	var aheadMs []float64
-	for _, c := range clocks {
-		aheadMs = append(aheadMs, float64(c.AheadMs))
-	}
-	medianMs := slices.Sorted(slices.Values(aheadMs))[len(aheadMs)/2]
-	wrong, widestMs := 0, 0.0
-	for i, c := range clocks {
-		offMs, way := math.Abs(aheadMs[i]-medianMs), "ahead of"
-		if offMs < closeEnoughMs {
-			widestMs = max(widestMs, offMs)
-			continue
-		}
-		if aheadMs[i] < medianMs {
+	const mostNamed = 10
+	wrong, restWithinMs := api.WrongClocks(now)
+	for _, c := range wrong[:min(len(wrong), mostNamed)] {
+		way := "ahead of"
+		if c.AheadMs < 0 {
 			way = "behind"
 		}
-		wrong++
-		if wrong <= mostNamed {
-			fmt.Fprintf(out, "clock       %s is %.1f s %s the pool\n", c.Party, offMs/1000, way)
-		}
+		fmt.Fprintf(out, "clock       %s is %.1f s %s the pool\n", c.Party, math.Abs(float64(c.AheadMs))/1000, way)
 	}
-	if wrong > mostNamed {
-		fmt.Fprintf(out, "clock       %d more are wrong: --json lists all\n", wrong-mostNamed)
+	if len(wrong) > mostNamed {
+		fmt.Fprintf(out, "clock       %d more are wrong: --json lists all\n", len(wrong)-mostNamed)
 	}
-	fmt.Fprintf(out, "clocks      %d of %d agree to within %.0f ms\n", len(clocks)-wrong, len(clocks), widestMs)
+	all := 1 + len(now.Clocks)
+	fmt.Fprintf(out, "clocks      %d of %d agree to within %d ms\n", all-len(wrong), all, restWithinMs)
 }
 
 // printReasons says why regions are left out. A reason is one replica's word, so

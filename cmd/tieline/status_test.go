@@ -3,11 +3,15 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -65,5 +69,45 @@ func TestOneReplicaCannotKeepStatusFromPrintingJSON(t *testing.T) {
 	raw := fmt.Appendf(nil, `{"fingerprint":"%s","snapshot":{"opened":"2027-01-05T00:00:00+24:00"}}`, p.Fingerprint())
 	if err := printIndented(io.Discard, replicaStatusOf(client.Status{Raw: raw}, p)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestStatusShowsANoticeAndNeverCallsAnOldDispatchFresh(t *testing.T) {
+	p, sites := apitest.NewSites(t, 4, func(id int, r *apitest.Replica) http.Handler { return api.New(api.Config{Replica: r, ID: id}) })
+	p.Save() // long ago
+	sites.Show(p)
+	expect := func(texts ...string) {
+		t.Helper()
+		var out strings.Builder
+		askStatus(t.Context(), p.Pool, must(client.New(client.Config{Pool: p.Pool.Marshal()}))).print(&out)
+		for _, text := range texts {
+			if !strings.Contains(out.String(), text) {
+				t.Errorf("it does not say %q:\n%s", text, &out)
+			}
+		}
+	}
+	expect("interval 1, out of date", "OVERDUE     interval 2 is past")
+	for id := 1; id <= 3; id++ {
+		sites[id].Change(func(s *apitest.State) { s.Notice = p.Notice(2) })
+	}
+	expect("interval 1, carried over", "refused     interval 3: \"too few agents", "by a notice")
+}
+
+func TestNeitherASlowClockHereNorOneReplicaCanFalsifyAnAge(t *testing.T) {
+	aged := func(age time.Duration) replicaStatus {
+		return replicaStatus{lastKnown: lastKnown{7, age.Milliseconds()}}
+	}
+	d := &client.Outcome{Interval: 7, Opened: time.Now().Add(time.Hour)}
+	for _, lie := range []time.Duration{0, 24 * time.Hour} {
+		s := &poolStatus{majority: 2, Replicas: []replicaStatus{aged(lie), aged(3 * time.Minute), aged(3 * time.Minute)}}
+		if age := s.poolTime(d).Sub(d.Opened); age != 3*time.Minute {
+			t.Errorf("beside a replica that says %v, the age is %v", lie, age)
+		}
+	}
+}
+
+func TestTheDemoPutsNoIntervalZeroInForce(t *testing.T) {
+	if said := describeInForce(0); strings.Contains(said, "interval") {
+		t.Error(said)
 	}
 }

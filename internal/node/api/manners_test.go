@@ -130,3 +130,13 @@ func TestAnAnswerHoldsNoCompressorWhileItIsSentAndUnzipsWithOrWithoutOne(t *test
 		}
 	}
 }
+
+func TestThereIsNoSeriesOfWhatThePoolNeverHad(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	_, _, c := staged(t, p)
+	c.get("/v1/regions/1/series?bus=1")
+	for _, path := range []string{"9/series", "1/series?bus=9999", "2/series?bus=1"} {
+		c.expect(404, "/v1/regions/"+path, `"not_found"`)
+	}
+}

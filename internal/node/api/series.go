@@ -118,6 +118,10 @@ func (s *Server) series(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return badRequest("bus must be a bus's number")
 	}
+	hadBus := func(m *pool.Member) bool { return bus == 0 || m.Territory.HasBus(bus) }
+	if !slices.ContainsFunc(s.replica.Pool().Enrolments(pool.Agent(region)), hadBus) {
+		return &failure{http.StatusNotFound, "not_found", "the pool has never had that region, or that region that bus"}
+	}
 	points := []point{}
 	var held point // of the last dispatch
 	note := func(e *document.Excerpt) error {

@@ -100,10 +100,11 @@ func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
 }
 
 type regionSummary struct {
-	Region  int    `json:"region"`
-	Absent  bool   `json:"absent"`
-	Covered uint64 `json:"covered"`
-	Inputs  uint64 `json:"inputs"`
+	Region    int    `json:"region"`
+	Absent    bool   `json:"absent"`
+	Unguarded bool   `json:"unguarded,omitempty"`
+	Covered   uint64 `json:"covered"`
+	Inputs    uint64 `json:"inputs"`
 	tables.Totals
 	Binding    []tables.Binding     `json:"binding"`
 	Violations []dispatch.Violation `json:"violations"`
@@ -139,7 +140,7 @@ func (s *Server) regions(w http.ResponseWriter, req *http.Request) error {
 	roster, _ := record.Outcome.Roster(s.replica.Pool())
 	for _, part := range record.Outcome.Parts {
 		list = append(list, regionSummary{
-			part.Region, !record.Outcome.Head.Covers(part.Region), part.Covered, part.Inputs,
+			part.Region, !record.Outcome.Head.Covers(part.Region), part.Listing.Unguarded, part.Covered, part.Inputs,
 			tables.SumUnder(roster, record.Outcome.Head.Absent, part), tables.BindingIn(part), dispatch.Violations(prices, part),
 		})
 	}

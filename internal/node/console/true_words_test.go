@@ -1,9 +1,12 @@
 package console
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -53,4 +56,48 @@ func TestTheHistoryOfWhatDoesNotExistIsAnError(t *testing.T) {
 		b.shows("h1", "History")
 		b.counts(".plot", 0)
 	}
+}
+
+func TestTheVerifiedConsoleShowsANoticeAndCountsTheLastReplicaAsUp(t *testing.T) {
+	b := newBrowser(t)
+	p, sites := apitest.NewSites(t, stagedRegions, replicaAPI)
+	p.Save()
+	sites.Show(p)
+	sites[2].Change(func(s *apitest.State) { s.Notice = p.Notice(1) })
+	b.open(serveMirror(t, p.Pool))
+	b.shows(".alarm", "Interval 2 was refused: too few agents")
+
+	sites[1].Server.Close()
+	sites[2].Server.Close()
+	sites[3].Change(func(s *apitest.State) { s.Alone = true })
+	b.shows("#replicas", "1 of 3 up, 0 ready, 2 needed")
+	b.shows("#standing", "Interval 1Unconfirmed", "Interval 3 is past its deadline") // this pool began long ago
+}
+
+func TestPricesAndContingenciesAreShownWithTheirCaveats(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.Save()
+	parts := s.pool.SaveWithStatuses().Parts
+	s.show(2)
+	dead, held := parts[0].Outputs.Dead[0], parts[stagedRegions-1]
+	b.open(s.url + "/#/intervals/2")
+	b.shows(".strip", "24checked", "on 12 lines")
+	b.shows("tbody tr", "Region 12", "Held since 1", strings.TrimLeft(meanPrice(held), "$-"))
+	b.open(fmt.Sprint(s.url, "/#/history?bus=", dead.Bus))
+	b.shows(".reading", fmt.Sprint("Dead: priced as bus ", dead.PricedAs))
+	b.open(fmt.Sprint(s.url, "/#/history?bus=", held.Outputs.Prices[0].Bus))
+	b.shows(".reading", "Held", "$")
+
+	s.pool.SaveWithStatuses(func(parts []dispatch.Part) {
+		for i := range parts {
+			parts[i].Outputs.Watched = 0
+		}
+	})
+	s.pool.SaveWithStatuses(func(parts []dispatch.Part) { parts[stagedRegions-1].Listing.Unguarded = true })
+	s.show(4)
+	b.open(s.url + "/#/intervals/3")
+	b.shows(".strip", "No line watched")
+	b.shows(".alarm", "Not secure", "Region 12")
+	b.open(s.url + "/#/intervals/4")
+	b.shows("tbody tr", "Region 12", "Unguarded")
 }

@@ -10,12 +10,14 @@ export class Roster {
     this.#file = { founding, amendments: amendments ?? [] };
     this.settings = founding.settings;
     this.version = 1;
+    this.format = founding.format;
     this.members = new Map(founding.members.map((m) => [m.party, m]));
     for (const a of amendments ?? []) {
       for (const region of a.remove ?? []) this.members.delete(`agent-${region}`);
       for (const m of a.enrol ?? []) this.members.set(m.party, m);
       this.settings = a.settings ?? this.settings;
       this.version = a.version;
+      this.format = a.format ?? this.format;
     }
     this.regions = [...this.members.values()].filter((m) => m.party.startsWith('agent-'))
       .map((m) => ({ id: Number(m.party.slice('agent-'.length)), name: m.name, buses: m.territory.buses.length, ties: m.territory.ties ?? [] }))

@@ -24,12 +24,18 @@ function violations(regions) {
   }));
 }
 
-function absences(regions) {
-  return byScope(regions.filter((r) => r.absent), (r) => r.region === ownRegion).map(([scope, list]) => ({
-    kind: 'absent', scope, title: 'Left out of the dispatch.', causes: list.map((r) => r.region),
-    content: [' ', known.roster.title(list[0].region), list.length > 1 ? ` and ${count(list.length - 1, 'other')} have` : ' has', ' no new set points.'],
+// flagged finds the regions for which a dispatch sets a flag, which is also the trouble's kind.
+function flagged(regions, kind, title, what) {
+  return byScope(regions.filter((r) => r[kind]), (r) => r.region === ownRegion).map(([scope, list]) => ({
+    kind, scope, title, causes: list.map((r) => r.region),
+    content: [' ', known.roster.title(list[0].region), list.length > 1 ? ` and ${count(list.length - 1, 'other')} have ` : ' has ', what],
   }));
 }
+
+const absences = (regions) => [
+  ...flagged(regions, 'absent', 'Left out of the dispatch.', 'no new set points.'),
+  ...flagged(regions, 'unguarded', 'Not secure.', 'lines that are not guarded against outages.'),
+];
 
 const staleInputs = (regions) => regions.filter((r) => r.region === ownRegion && !r.absent && r.inputs < r.covered).map((r) => ({
   kind: 'stale', scope: 'own', title: 'Stale inputs.', causes: [],

@@ -20,6 +20,7 @@ export function card(roster, id, figures, trouble, pinned) {
       ['Net export', `${signed(figures.net_export_mw, 1)} MW`],
       [figures.settlement < 0 ? 'Is owed' : 'Owes', `${dollars(Math.abs(figures.settlement), 0)}/h`],
       figures.absent && ['Held since', `interval ${figures.covered}`],
+      figures.unguarded && ['Unguarded', 'Its lines were left out of N-1'],
       staleInputs(figures) && ['Stale', staleInputs(figures)],
     ) : h('p.quiet', figures ? 'Never dispatched as now enrolled. Its ties count as open.' : 'No dispatch covers this region.'),
     pinned && h('a.onward', { href: `#/history?region=${id}` }, 'History →'),

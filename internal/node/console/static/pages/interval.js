@@ -14,7 +14,8 @@ import { historyOf } from './history.js';
 
 const numeric = (name, value, show) => ({ name, value, kind: 'figure', cell: (r) => (r.covered > 0 && value(r) !== undefined ? show(value(r)) : '–') });
 const price = (x) => number(x, 2);
-const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), staleInputs(r)].filter(Boolean).map((text) => [' ', tag('warn', text)]);
+const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` : 'Never dispatched'), r.unguarded && 'Unguarded', staleInputs(r)]
+  .filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const violatedIn = (r) => scarcities(r).map((text) => [' ', tag('bad', text)]);
 const columns = [
   { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, r.roster?.title(r.region) ?? r.region), violatedIn(r), warnings(r)] },

@@ -3,7 +3,7 @@
 import { get, lasting } from '../api.js';
 import { empty, h, heading, loading, patch } from '../dom.js';
 import { downloads, intervalTable } from '../panels/ledger.js';
-import { filling, known, pageIntervals } from '../watch.js';
+import { decided, filling, known, pageIntervals } from '../watch.js';
 
 // Without an end, the page follows the newest intervals.
 export function intervals(main, to) {
@@ -26,6 +26,6 @@ export function intervals(main, to) {
     patch(links,
       h('a.button', { href: summaries[0]?.first_interval > 1 && `#/intervals?to=${summaries[0].first_interval - 1}` }, '← Older'),
       h('a.button', { href: Boolean(to) && `#/intervals${next < known.status?.committed ? `?to=${next}` : ''}` }, 'Newer →'));
-    patch(list, last && heading(`${first} to ${last}`, downloads(first, last)), intervalTable(summaries, true), !older && filling() && loading());
+    patch(list, last && heading(`${first} to ${last}`, downloads(first, last)), intervalTable(older ? summaries : decided(), true), !older && filling() && loading());
   };
 }
