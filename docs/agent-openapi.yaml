@@ -359,6 +359,7 @@ components:
           properties:
             interval: {type: integer}
             status: {type: string, enum: [saved, refused]}
+            pending: {type: boolean, description: "All the replicas have signed a notice of the refusal, which is committed once enough agents are back. The digest is the notice's."}
             digest: {$ref: "#/components/schemas/Hash"}
             reason: {type: string, description: "The signed text, with the roster's names added."}
         open_interval: {type: integer, description: The one that it is working on.}

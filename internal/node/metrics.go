@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
@@ -89,7 +90,7 @@ func ownScarcity(part *dispatch.Part, prices grid.Penalties) []tables.Scarcity {
 }
 
 // collect writes the figures that replicas and agents share.
-func (h *host) collect(out chan<- prometheus.Metric, committed uint64, inForce *dispatch.Head) scrape {
+func (h *host) collect(out chan<- prometheus.Metric, committed uint64, notice *signed.Notice, inForce *dispatch.Head) scrape {
 	s := scrape{out, h.self.String()}
 	for kind, count := range h.log.totals() {
 		s.counter("events", "Events since the start: saved and refused intervals, rejected messages, proofs and so on.", count, "event", string(kind))
@@ -110,7 +111,12 @@ func (h *host) collect(out chan<- prometheus.Metric, committed uint64, inForce *
 	s.gauge("roster_replicas", "Replicas in the pool.", float64(len(roster.Replicas)))
 	s.gauge("roster_agents", "Agents in the pool.", float64(len(roster.Agents)))
 	s.gauge("period_seconds", "The time between intervals; 0 if they open on demand.", float64(roster.Settings.PeriodMs)/1000)
-	s.gauge("committed_interval", "The newest interval whose outcome is known here.", float64(committed))
+	var pending uint64
+	if notice.Covers(committed + 1) {
+		pending = notice.Last - committed
+	}
+	s.gauge("committed_interval", "The newest interval whose outcome is known here, if only from a notice.", float64(committed+pending))
+	s.gauge("pending_intervals", "Intervals that a notice refuses, and that the ledger lacks until the agents are back.", float64(pending))
 	if inForce != nil {
 		s.gauge("dispatch_interval", "The interval of the dispatch in force.", float64(inForce.Interval))
 		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", time.Since(time.UnixMilli(inForce.OpenedMs)).Seconds())
@@ -127,7 +133,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		if state.Decision != nil && state.Decision.Dispatch() != nil {
 			inForce = state.Decision.Dispatch().Head
 		}
-		s := n.collect(out, state.Committed, inForce)
+		s := n.collect(out, state.Committed, state.Notice, inForce)
 		s.flag("recovering", "1 from a start until the party has caught up.", !state.Rejoined)
 		s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(state.Round))
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))

@@ -21,6 +21,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -37,9 +38,10 @@ type Replica struct {
 	calls    chan *call
 	finished chan finishedJob
 
-	growth    sync.Mutex    // guards the next two
-	committed uint64        // the end of the ledger, as last announced
-	grown     chan struct{} // closed and replaced when committed moves
+	growth    sync.Mutex     // guards the next three
+	committed uint64         // the end of the ledger, as last announced
+	notice    *signed.Notice // likewise
+	grown     chan struct{}  // closed and replaced when either changes
 	view      atomic.Pointer[view]
 
 	reads, views batcher
@@ -146,20 +148,31 @@ func (r *Replica) Record(interval uint64) (*machine.Record, error) {
 }
 
 // Committed is the newest interval in this replica's ledger, which may be behind
-// the pool: see Sync. The channel is closed when the ledger grows.
+// the pool: see Sync. The channel is closed when the ledger grows, or the notice changes.
 func (r *Replica) Committed() (latest uint64, changed <-chan struct{}) {
 	r.growth.Lock()
 	defer r.growth.Unlock()
 	return r.committed, r.grown
 }
 
-// announceGrowth wakes whoever waits for the ledger to grow.
+// Notice is that of the intervals which can now only be refused, or nil.
+func (r *Replica) Notice() *signed.Notice {
+	r.growth.Lock()
+	defer r.growth.Unlock()
+	return r.notice
+}
+
+// announceGrowth wakes whoever waits for the ledger to grow, or for a notice.
 func (r *Replica) announceGrowth() {
 	r.growth.Lock()
 	defer r.growth.Unlock()
-	if last := r.ledger.Last(); last != r.committed {
+	last, notice := r.ledger.Last(), r.notice
+	if r.machine != nil {
+		notice = r.machine.Notice()
+	}
+	if last != r.committed || notice != r.notice {
 		close(r.grown)
-		r.committed, r.grown = last, make(chan struct{})
+		r.committed, r.notice, r.grown = last, notice, make(chan struct{})
 	}
 }
 

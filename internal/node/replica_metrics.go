@@ -54,7 +54,7 @@ func (m *replicaMetrics) observe(appended []ledger.Record) {
 }
 
 func (r *Replica) collectAll(out chan<- prometheus.Metric) {
-	v := r.Snapshot()
+	notice, v := r.Notice(), r.Snapshot()
 	inForce := cmp.Or(r.metrics.inForce.Load(), &inForceMetrics{})
 	if v.InForce != 0 && (inForce.head == nil || inForce.head.Interval != v.InForce) {
 		if record, err := r.Record(v.InForce); err == nil {
@@ -63,7 +63,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 			r.metrics.inForce.Store(inForce)
 		}
 	}
-	s := r.collect(out, v.Committed, inForce.head)
+	s := r.collect(out, v.Committed, notice, inForce.head)
 	s.port("link", r.lobby.Figures())
 	s.port("uplink", r.uplink.Figures())
 	s.port("api", r.port.Figures())

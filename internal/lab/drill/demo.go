@@ -106,7 +106,7 @@ func (r *demoRun) play(ctx context.Context, n int) error {
 	// run on stale inputs. So those are given now too.
 	next := max(n, int(r.roster().Settings.IntervalAt(time.Now()))) + 1
 	r.feed(open, &telling, next, r.inputs(next))
-	outcome, err := r.client.Await(open, uint64(n))
+	outcome, err := r.client.AwaitCommitted(open, uint64(n))
 	elapsed := time.Since(opening)
 	committed()
 	telling.Wait()

@@ -158,5 +158,8 @@ func (r *recorder) copyEvents(log string) error {
 func describeOutcome(o *client.Outcome, line fields) fields {
 	line["saved"], line["first"], line["last"], line["in_force"] = o.Saved, o.First, o.Interval, o.InForce
 	line["digest"], line["previous"], line["absent"] = o.Digest, o.Previous, append([]int{}, o.Absent...)
+	if o.Pending {
+		line["pending"] = true
+	}
 	return line
 }

@@ -32,29 +32,37 @@ type livePool struct {
 	pool      *pool.Pool
 	operators []*operator.Client
 	stops     [4]func() // by replica
+
+	agentStops [5]func() // by region
 }
 
-func startPool(t *testing.T) *livePool {
-	ports := must(launch.FreePorts(7))
+func startPool(t *testing.T) *livePool { return startPoolWith(t, pool.Settings{DeadlineMs: 60000}) }
+
+func startPoolWith(t *testing.T, settings pool.Settings) *livePool {
+	ports := must(launch.FreePorts(10))
 	t.Cleanup(ports.Release)
 	at := ports.Addresses
 	l := &livePool{t: t, dir: filepath.Join(t.TempDir(), "pool")}
 	l.pool = must(folder.Init(l.dir, folder.InitOptions{
-		Name: "Live", Regions: pooltest.Regions(4, 3), Replicas: 3, Settings: pool.Settings{DeadlineMs: 60000},
-		Addresses: func(id int) (listen, public, api string) { return at[id], at[id], at[3+id] },
-		AgentAPI:  func(int) string { return at[0] },
+		Name: "Live", Regions: pooltest.Regions(4, 3), Replicas: 3, Settings: settings,
+		Addresses: func(id int) (listen, public, api string) { return at[id-1], at[id-1], at[2+id] },
+		AgentAPI:  func(region int) string { return at[5+region] },
 	}))
-	var agents []*folder.Party
-	for _, m := range l.pool.Current().Agents {
-		agents = append(agents, l.party(m.Party))
-		l.operators = append(l.operators, &operator.Client{URL: "http://" + at[0], Region: m.Party.ID, Token: agents[len(agents)-1].Token})
+	for region := 1; region <= 4; region++ {
+		l.operators = append(l.operators, &operator.Client{URL: "http://" + at[5+region], Region: region, Token: l.party(pool.Agent(region)).Token})
+		l.startAgent(region)
 	}
-	running := must(node.StartAgents(t.Context(), agents, nil, slog.New(slog.DiscardHandler)))
-	t.Cleanup(func() { running.Wait() })
 	for id := 1; id <= 3; id++ {
 		l.start(id)
 	}
 	return l
+}
+
+func (l *livePool) startAgent(region int) {
+	ctx, cancel := context.WithCancel(l.t.Context())
+	running := must(node.StartAgents(ctx, []*folder.Party{l.party(pool.Agent(region))}, nil, slog.New(slog.DiscardHandler)))
+	l.agentStops[region] = sync.OnceFunc(func() { cancel(); running.Wait() })
+	l.t.Cleanup(l.agentStops[region])
 }
 
 func (l *livePool) party(p pool.Party) *folder.Party {

@@ -2,12 +2,21 @@ package api
 
 import (
 	"bufio"
+	"context"
+	"io"
+	"iter"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
+	"tieline.dev/tieline/internal/sleep"
 )
 
 func TestAnIntervalUnderANoticeIsShownAsRefused(t *testing.T) {
@@ -57,5 +66,63 @@ func TestAStreamTellsOfANoticeAndStillHasEveryOutcomeOnce(t *testing.T) {
 		if head != step.want {
 			t.Fatalf("got %q, want %q", head, step.want)
 		}
+	}
+}
+
+// awaitLine reads a stream up to a line that holds all the texts.
+func awaitLine(lines *bufio.Reader, texts ...string) {
+	for {
+		line := must(lines.ReadString('\n'))
+		if !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(line, text) }) {
+			return
+		}
+	}
+}
+
+func TestWhileHalfOfARealPoolsAgentsAreAwayEveryReaderIsToldOfTheRefusal(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	l := startPoolWith(t, pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: 5000, DeadlineMs: 5000})
+	reader := must(client.New(client.Config{Pool: l.pool.Marshal()}))
+	defer reader.Close()
+	next, stop := iter.Pull2(reader.Watch(ctx, 1))
+	defer stop()
+	var last *client.Outcome
+	watchUntil := func(wanted func(*client.Outcome) bool) {
+		for found := false; !found; found = wanted(last) {
+			o, err, _ := next()
+			if must(o, err); last != nil && o.First != last.Interval+1 {
+				t.Fatalf("interval %d follows interval %d", o.First, last.Interval)
+			}
+			last = o
+		}
+	}
+	watchUntil(func(o *client.Outcome) bool { return o.Saved })
+	site, agent := l.caller(2), &caller{t: t, url: l.operators[0].URL}
+	own := bufio.NewReader(agent.ask("GET", "/v1/regions/1/stream", "Authorization", "Bearer "+l.operators[0].Token).Body)
+	for site.ask("GET", "/readyz").StatusCode != 200 && sleep.For(ctx, 10*time.Millisecond) {
+	}
+	public := bufio.NewReader(site.ask("GET", "/v1/stream?from=1").Body)
+	l.agentStops[3]()
+	l.agentStops[4]()
+
+	watchUntil(func(o *client.Outcome) bool { return o.Pending })
+	awaitLine(public, "event: notice")
+	awaitLine(own, `"carried_over":true`, `"status":"refused","pending":true`)
+	site.expect(200, "/v1/dispatch", `"state":"carried_over"`)
+	for _, party := range []*caller{site, agent} {
+		metrics := must(io.ReadAll(party.ask("GET", "/metrics").Body))
+		if !regexp.MustCompile(`tieline_pending_intervals{.*} [1-9]`).Match(metrics) {
+			t.Errorf("the metrics of %s have no pending interval", party.url)
+		}
+	}
+
+	noticed := last.Interval
+	l.startAgent(3)
+	l.startAgent(4)
+	watchUntil(func(o *client.Outcome) bool { return o.Saved })
+	if o := must(reader.Outcome(ctx, noticed)); o.Saved || o.Pending {
+		t.Errorf("the ledger has no refusal of interval %d", noticed)
 	}
 }

@@ -36,7 +36,7 @@ func (m *Mirror) Snapshot() replica.Snapshot {
 	}
 	s.Notice = nil
 	if n := m.pending(); n != nil {
-		s.Notice = &replica.Notice{First: n.First, Last: n.Last}
+		s.Notice = &replica.Noticed{First: s.Committed + 1, Last: n.Last}
 	}
 	if m.word.from == nil {
 		s.Interval, s.Phase = s.Committed+1, replica.Idle
