@@ -93,7 +93,9 @@ func PenaltyPerH(list []Violation) float64 {
 // An absent region has no prices, so only a fresh part's are compared with its violations.
 func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	t, prices := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market.Penalties
-	for _, v := range Violations(prices, *p) {
+	priced := *p
+	priced.Listing.Sums = p.Listing.Priced() // what an unguarded region overloads may be anywhere, even under hard limits
+	for _, v := range Violations(prices, priced) {
 		if v.Price == 0 {
 			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
 		}
@@ -121,7 +123,7 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 func (p *Part) checkListing(r *pool.Roster) error {
 	t, m, l := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market, &p.Listing
 	for _, s := range l.Sums {
-		isPair := t.Prices(s.Branch) && m.Contingencies.Has(s.Contingency)
+		isPair := (t.Prices(s.Branch) || s.Unguarded()) && m.Contingencies.Has(s.Contingency)
 		if !isPair && !slices.ContainsFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == s.Interface }) {
 			return errors.New("it lists a pair that is not on its own branch, or a contingency or an interface that the pool does not have")
 		}

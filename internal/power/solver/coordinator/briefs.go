@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"slices"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // Briefs returns what each region of a dispatch must be shown of the pool's outages. It takes every region's
@@ -33,6 +35,7 @@ func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int
 		u.Slices[i], priced[i] = model.Slice{Angles: b.Angles, FineAngles: b.FineAngles, Pricing: b.Pricing, Signals: model.Signals{RelaxationMW: b.RelaxationMW}}, check.PricedPairs(b)
 	}
 	flow := s.flowAt(u, views)
+	flow.TakeBack(parallel.Map(len(boundaries), func(i int) sparse.Vector { return boundaries[i].BackAngles() }))
 	if grades == nil {
 		grades = flow.Grades()
 	}

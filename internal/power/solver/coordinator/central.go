@@ -49,6 +49,9 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 	if err != nil {
 		return nil, err
 	}
+	if c.mayUnguard {
+		c.absurd = c.solver.screener.Absurd()
+	}
 	if unfit := c.selfCancelling(opening); unfit != nil {
 		return nil, unfit
 	}

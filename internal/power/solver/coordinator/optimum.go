@@ -90,7 +90,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	}
 	var names []contingency.Name
 	flow := screener.Flow(angles, localMW, give)
-	flow.Search, w.absurd = search, flow.Absurd()
+	flow.Search = search
 	for _, f := range flow.Screen() {
 		names = append(names, f.Name)
 	}

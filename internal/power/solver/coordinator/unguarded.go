@@ -7,12 +7,12 @@ import (
 
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// A region that is present and stalls the central solve is left out. One that is absent already is left unguarded: its
-// lines lose their emergency ratings, and are no contingencies, for this dispatch alone. The dispatch says so. That takes two things.
-// The solve has failed, or has taken in heldPairs or worked for heldWork, mostly for that region, which a witness sees by repeating it.
-// And the region is absurd in the very dispatch that results, which its auditors see: see contingency.Flow.Absurd.
+// A region that is present and stalls the central solve is left out. One that is absent already is left unguarded: see
+// contingency/unguarded.go. That takes two things. The region is absurd, which its auditors see. And the solve has failed,
+// or has taken in heldPairs or worked for heldWork, mostly for such regions, which a witness sees by repeating it.
 
 // heldWork is by the meter, so that every replica decides alike.
 // Pairs are counted too, since one step on a great many can overrun any time.
@@ -40,7 +40,7 @@ func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
 	if _, failed := errors.AsType[*model.Failure](err); c == nil || !failed && err != errFlooded {
 		return c, u, err
 	}
-	for absurd := c.absurd; len(absurd) > 0; {
+	if absurd := c.absurd; len(absurd) > 0 {
 		in := slices.Clone(m.In)
 		for i := range in {
 			in[i].Unguarded = slices.Contains(absurd, in[i].Region)
@@ -49,16 +49,40 @@ func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
 		rest.Meter = m.Meter
 		_, u, err := s.tryWhole(rest, false, false)
 		if err == nil {
+			c.listBreaches(u, absurd)
 			return c, u, nil
 		}
-		failure, failed := errors.AsType[*model.Failure](err) // one may have been absurd only for another's sake
-		if !failed || len(failure.Suspects) != 1 || !slices.Contains(absurd, failure.Suspects[0]) {
-			break
-		}
-		absurd = slices.DeleteFunc(absurd, func(region int) bool { return region == failure.Suspects[0] })
 	}
 	if err == errFlooded {
 		return s.tryWhole(m, true, false)
 	}
 	return c, u, err
+}
+
+// listBreaches tells each unguarded region what a schedule leaves over for its sake. c must guard them all.
+func (c *copies) listBreaches(u *model.Update, unguarded []int) {
+	var all model.Pricing
+	angles, localMW := make([]sparse.Vector, len(c.in)), make([][]float64, len(c.in))
+	for i, slice := range u.Slices {
+		angles[i] = slice.WideAngles()
+		if slice.Back != nil {
+			angles[i] = model.SumOf(angles[i], slice.Back.WideAngles())
+		}
+		for _, s := range slice.Sums {
+			all.Sums = append(all.Sums, s.Published())
+		}
+		if s := c.in[i].StandIn; s != nil {
+			localMW[i] = s.View(true).LocalMW
+		}
+	}
+	flow := c.solver.screener.Flow(angles, localMW, all.Give(0))
+	for i, r := range c.regions {
+		for l := 0; r != nil && l < len(r.Region.Network.Lines); l++ {
+			flow.Set(i, r.Region.Network.Lines[l].ID, u.Slices[i].Schedule.FlowsMW[l])
+		}
+	}
+	breaches := flow.Breaches(unguarded)
+	for i := range u.Slices {
+		u.Slices[i].Breaches = breaches[c.in[i].Region]
+	}
 }

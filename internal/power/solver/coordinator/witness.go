@@ -111,6 +111,11 @@ func splitFigures(u *model.Update) (names []byte, shadows []float64) {
 			shadows = append(shadows, s.Sums[k].Shadow)
 			s.Sums[k].Shadow, s.Sums[k].OverMW, s.Sums[k].Back = 0, 0, nil
 		}
+		s.Breaches = slices.Clone(s.Breaches)
+		for k := range s.Breaches { // these too are compared to a thousandth
+			shadows = append(shadows, s.Breaches[k].OverMW)
+			s.Breaches[k].OverMW = 0
+		}
 		for k := range s.Meters {
 			s.Meters[k].FlowMW = 0
 		}

@@ -1,0 +1,164 @@
+package contingency
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Nobody but a region screens its own pairs while it is present. So a liar can leave a network that no solve could
+// secure in time, and an absent region cannot be left out for that. It is left unguarded: for that dispatch its lines
+// have no emergency ratings, and are no contingencies. What is then over is listed, with no price.
+//
+// Only an absurd region may be unguarded. That is judged at the flows which it signed itself. At the flows of
+// the new dispatch, replicas that all lie could make any region absurd by ignoring its pairs.
+
+// No real outage throws absurdMW onto a line, and no real dispatch leaves absurdLines of one region over after its own outages.
+const absurdMW, absurdLines = 5000, 100
+
+// MostBreachMW is the most that a Breach states, so that it can be published. It stands for anything more.
+const MostBreachMW = 9e8
+
+// A Breach is a branch's worst pair, if that is over and has a line of an unguarded region.
+type Breach struct {
+	Line, Outage int
+	OverMW       float64 // beyond the emergency rating
+}
+
+// Code implements wire.Value.
+func (b *Breach) Code(c *wire.Coder) {
+	wire.Uint(c, &b.Line)
+	wire.Uint(c, &b.Outage)
+	c.Float(&b.OverMW)
+}
+
+// ValidateBreaches checks those of a region with this count, from a sender who may be hostile.
+func ValidateBreaches(breaches []Breach, n Count) error {
+	if len(breaches) > 0 && !n.Unguarded {
+		return errors.New("only an unguarded region lists overloads that have no price")
+	}
+	for i, b := range breaches {
+		sane := Name{Line: b.Line, Outage: b.Outage}.valid() && b.Outage > 0
+		if !sane || !(b.OverMW >= leastBreachMW && b.OverMW <= MostBreachMW) {
+			return errors.New("an unguarded region's overloads must be sane")
+		}
+		if i > 0 && b.Line <= breaches[i-1].Line {
+			return errors.New("an unguarded region's overloads must be in order")
+		}
+	}
+	return nil
+}
+
+// leastBreachMW is well within what the strictest check of published flows allows.
+const leastBreachMW = RoundedMW / 10
+
+// giveOf is that of pairs which give way only by their lines' overloads.
+func giveOf(overMW func(line int) float64) Give {
+	return Give{OverMW: overMW, RelaxationMW: func(int, int, float64) float64 { return 0 }}
+}
+
+// An absurdity gathers, span by span, what makes an absent region absurd.
+type absurdity struct {
+	signed Flows
+	vast   bool
+	over   map[int]bool // by line
+}
+
+func (in *Inside) absurdity(v *View) *absurdity {
+	none := giveOf(func(int) float64 { return 0 })
+	return &absurdity{signed: in.heldFlows(v, v.SignedMW, none, true), over: map[int]bool{}}
+}
+
+func (x *absurdity) add(part *Survey) {
+	for k, factors := range part.factors {
+		if lost := part.lines[k]; factors != nil || len(lost.terms) > 0 && lost.gain != 0 {
+			thrownMW := x.signed.MW[k] * max(1, lost.tieFactor, dense.Largest(factors))
+			x.vast = x.vast || !within(absurdMW, thrownMW)
+		}
+	}
+	for _, found := range part.Screen(x.signed) {
+		if found.BreachMW > RoundedMW {
+			x.over[found.Line] = true
+		}
+	}
+}
+
+func (x *absurdity) shown() bool { return x.vast || len(x.over) > absurdLines }
+
+// Absurd lists the absent regions that may be left unguarded, and are not yet.
+func (c *Screener) Absurd() (regions []int) {
+	for i, p := range c.patches {
+		if p.held == nil {
+			continue
+		}
+		x := p.held.absurdity(&c.views[i])
+		x.add(p.survey)
+		if x.shown() {
+			regions = append(regions, p.region())
+		}
+	}
+	return regions
+}
+
+// Breaches returns, by region, what is over at a flow that was found with some regions unguarded. The screener
+// itself must guard them all. A breach goes under its line's region if that is one of them, and else under its outage's.
+func (f *Flow) Breaches(unguarded []int) map[int][]Breach {
+	owner := func(line int) int {
+		if i, held := f.c.heldLines[line]; held && slices.Contains(unguarded, f.c.patches[i].region()) {
+			return f.c.patches[i].region()
+		}
+		return 0
+	}
+	exact := *f
+	exact.give = giveOf(f.give.OverMW)
+	found := slices.DeleteFunc(exact.Screen(), func(x Finding) bool {
+		return !(x.BreachMW >= leastBreachMW) || cmp.Or(owner(x.Line), owner(x.Outage)) == 0
+	})
+	slices.SortFunc(found, func(x, y Finding) int {
+		return cmp.Or(x.Line-y.Line, cmp.Compare(y.BreachMW, x.BreachMW), x.Outage-y.Outage)
+	})
+	breaches := map[int][]Breach{}
+	for _, x := range slices.CompactFunc(found, func(x, y Finding) bool { return x.Line == y.Line }) {
+		region, overMW := cmp.Or(owner(x.Line), owner(x.Outage)), x.BreachMW+f.give.OverMW(x.Line)
+		breaches[region] = append(breaches[region], Breach{x.Line, x.Outage, min(overMW, MostBreachMW)})
+	}
+	return breaches
+}
+
+// unguardedTasks see that an unguarded region is absurd, and that it lists what its own outages overload of its own lines.
+// The rest of its list rests on the witnesses, since no brief shows its outages, or what could overload its lines.
+func (a *Audit) unguardedTasks(toleranceFactor float64) []task {
+	ordinary := errors.New("it is left unguarded, though its figures are ordinary")
+	if a.Inside == nil {
+		return []task{func() error { return ordinary }}
+	}
+	listedMW := map[int]float64{}
+	for _, b := range a.Breaches {
+		listedMW[b.Line] = b.OverMW * (1 + sameMW)
+		if b.OverMW == MostBreachMW {
+			listedMW[b.Line] = math.MaxFloat32
+		}
+	}
+	guarded, in := a.View, a.Inside(a.under)
+	guarded.Unguarded = false
+	patch := sync.OnceValue(func() *Patch { return a.skeleton.patch(a.x, a.regionIndex, &guarded, a.under, nil) })
+	x, give := in.absurdity(&guarded), giveOf(func(line int) float64 { return listedMW[line] })
+	published := in.heldFlows(&guarded, a.publishedMW, give, a.outagesElsewhere())
+	var unlisted error
+	tasks := a.inSpans(patch, func(part *Survey, _ span) error {
+		x.add(part)
+		unlisted = cmp.Or(unlisted, part.CheckRounded(published, toleranceFactor))
+		return nil
+	})
+	return append(tasks, func() error {
+		if !x.shown() {
+			return ordinary
+		}
+		return unlisted
+	})
+}
