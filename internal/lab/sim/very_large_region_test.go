@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/limits"
@@ -28,14 +27,11 @@ func TestPoolDoesNotHurryALargeRegionThatIsPresent(t *testing.T) {
 	play(t, coldStartOnThinLines(4500), allSaved)
 }
 
-// This one has 4,200 lines, and has not finished when the pool hurries.
+// This one has 4,200 lines, and would not finish before the pool hurries if it had to send its sheet.
 func TestVeryLargeRegionOnAThinLineStaysIn(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	needsBids(t)
-	if openbug.Expect(t, `would leave agent-\d+ out of interval 1, although both are sound`) {
-		return
-	}
 	play(t, coldStartOnThinLines(6000), allSaved)
 }
 
@@ -57,9 +53,6 @@ func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForAHostileAgent(t *testing
 	longtest.Only(t)
 	t.Parallel()
 	needsBids(t)
-	if openbug.Expect(t, `interval 2 is feasible and its faults are tolerable, but it is refused`) {
-		return
-	}
 	s := coldStartOnThinLines(4500)
 	s.Intervals, s.Faults = 2, []Fault{from2(4, gone), from2(2, falseAuditor.harm())}
 	play(t, s, savedWithin(time.Minute))

@@ -70,7 +70,7 @@ func TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular(t *testing.T) {
 			t.Fatalf("at a factor of %g the pair is real: %v (%v)", factor, c.Real(pair), err)
 		}
 		proof := Case{Evidence: c.Evidence(pair), Equivalents: regions, Views: [2]View{view, view}, Contingencies: all}
-		give := Give{func(int) float64 { return 0 }, func(int, int, float64) float64 { return 0 }}
+		give := giveOf(func(int) float64 { return 0 })
 		if broken := proof.Broken([]sparse.Vector{{Coarse: []float64{0.01}}, {Coarse: []float64{0}}}, give); (broken != "") != named {
 			t.Errorf("at a factor of %g the proof says %q", factor, broken)
 		}

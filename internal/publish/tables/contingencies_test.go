@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/contingency"
 )
 
 // The absent region's part repeats its old counts here, as one of format 1 does.
@@ -24,9 +25,9 @@ func TestAnAbsentRegionsContingenciesAndTheSingularAreUnchecked(t *testing.T) {
 	}
 }
 
-// Such a region's stand-in lets go of some emergency ratings, so any outage in the pool might overload those lines.
-func TestNoOutageCountsAsCheckedWhileALargeRegionIsAbsent(t *testing.T) {
-	p := pooltest.New(4, 200)
+// In format 2, such a region's stand-in let go of some emergency ratings, so any outage in the pool might overload those lines.
+func TestNoOutageOfFormat2CountsAsCheckedWhileALargeRegionIsAbsent(t *testing.T) {
+	p := pooltest.New(4, 200).InFormat(2)
 	whole, partial := p.SaveSecure(), p.SaveSecure(4)
 	roster := p.Pool.Current()
 	if got, want := ContingenciesIn(roster, whole.Head.Absent, whole.Parts...), (Contingencies{Checked: 8, Skipped: 2}); got != want {
@@ -37,5 +38,21 @@ func TestNoOutageCountsAsCheckedWhileALargeRegionIsAbsent(t *testing.T) {
 	}
 	if got, want := ContingenciesIn(roster, partial.Head.Absent, partial.Parts[0]), (Contingencies{Unchecked: 2}); got != want {
 		t.Errorf("those of a region that is present are counted as %+v, not %+v", got, want)
+	}
+}
+
+func TestAHeldRegionsOutagesCountAsCheckedUnlessItIsUnguarded(t *testing.T) {
+	p := pooltest.New(4, 200)
+	parts, roster, absent := p.SaveSecure().Parts, p.Pool.Current(), []int{4}
+	if got, want := ContingenciesIn(roster, absent, parts...), (Contingencies{Checked: 8, Skipped: 2}); got != want {
+		t.Errorf("with one held they are counted as %+v, not %+v", got, want)
+	}
+	if got, want := ContingenciesIn(roster, absent, parts[0]), (Contingencies{Checked: 2}); got != want {
+		t.Errorf("those of a region that is present are counted as %+v, not %+v", got, want)
+	}
+	parts[3].Listing.Count = contingency.Count{Unguarded: true}
+	want := Contingencies{Checked: 6, Skipped: 1, Unchecked: roster.ContingenciesOf(4), Unguarded: 1}
+	if got := ContingenciesIn(roster, absent, parts...); got != want {
+		t.Errorf("with one unguarded they are counted as %+v, not %+v", got, want)
 	}
 }

@@ -27,7 +27,7 @@ func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 }
 
 // tryWhole also returns the copies, if it came to opening them. A solve that is itself an experiment may make none.
-func (s *Solver) tryWhole(m *market.Problem, mayExperiment, mayUnguard bool) (*copies, *model.Update, error) {
+func (s *Solver) tryWhole(m *market.Problem, mayExperiment bool, g guard) (*copies, *model.Update, error) {
 	if f := find(m, nil, check.EchoError); f.MissMW > 0 { // the method needs every island to be able to balance
 		return nil, nil, f.Proof(nil)
 	}
@@ -35,7 +35,7 @@ func (s *Solver) tryWhole(m *market.Problem, mayExperiment, mayUnguard bool) (*c
 	if err != nil {
 		return nil, nil, err
 	}
-	c.mayUnguard = mayUnguard
+	c.guard = g
 	u, err := c.solve(m, mayExperiment)
 	return c, u, err
 }
@@ -100,7 +100,7 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 		if back := w.takeBack(disclosed, u, multipliers); back != nil {
 			return back, nil
 		}
-		err = optimal(disclosed, w.copies, u, check.IssuedTolerance)
+		err = w.complete(disclosed, u)
 		if err == nil {
 			return u, nil
 		}
@@ -110,6 +110,12 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 		failure.Suspects = []int{failed.Region}
 	}
 	return nil, failure
+}
+
+// complete lists what is over in a schedule that fits, and checks it as every region will.
+func (w *whole) complete(disclosed *market.Problem, u *model.Update) error {
+	w.listBreaches(u)
+	return optimal(disclosed, w.copies, u, check.IssuedTolerance)
 }
 
 // survey returns the market of the copies' opening reports, and has them study the outages in its network.

@@ -16,9 +16,7 @@ type copies struct {
 	regions []*region.Copy // nil for one that is absent
 	in      []model.Input  // with the copies' reports in place of the disclosures
 	solver  *Solver        // of their rounds; it starts from no pairs, so that every replica finds the same
-	// These are for unguarded.go.
-	mayUnguard bool
-	absurd     []int
+	guard
 }
 
 // openCopies opens every region cold, so that nothing that was sent in the rounds

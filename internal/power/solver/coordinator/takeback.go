@@ -51,7 +51,7 @@ func sameTakeBack(own, u *model.Update, share float64) bool {
 func (w *whole) takeBack(disclosed *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
 	for _, nearlyFullMW := range []float64{0.01, 10 * model.MostBackMW} {
 		back := w.withTakeBack(u, multipliers, nearlyFullMW)
-		if back == nil || check.Fits(disclosed, back) && optimal(disclosed, w.copies, back, check.IssuedTolerance) == nil {
+		if back == nil || check.Fits(disclosed, back) && w.complete(disclosed, back) == nil {
 			return back
 		}
 	}

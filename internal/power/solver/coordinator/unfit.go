@@ -104,7 +104,7 @@ func (s *Solver) solvesWithout(m *market.Problem, held ...suspicion) bool {
 	rest, err := market.New(in, m.Penalties)
 	if err == nil {
 		rest.Meter = m.Meter
-		_, _, err = s.tryWhole(rest, false, false)
+		_, _, err = s.tryWhole(rest, false, guard{})
 	}
 	_, infeasible := errors.AsType[*model.Infeasible](err) // that is an answer too, and holding others as well could hide it
 	return err == nil || infeasible

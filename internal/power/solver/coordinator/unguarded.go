@@ -21,6 +21,13 @@ const heldWork, heldPairs = 5 * time.Second, 4000
 // sparePairs is how many that are not over one screening may take in for absent regions' lines.
 const sparePairs = 1000
 
+// A guard is what one try at the central solve knows of absurd regions. The zero value guards them whatever that takes.
+type guard struct {
+	mayUnguard bool    // the try gives up once they flood it
+	absurd     []int   // which they are, if so
+	guarded    *copies // the try that gave up or failed, if this one leaves its absurd regions unguarded
+}
+
 var errFlooded = errors.New("absent regions' pairs have used up their share of the central solve")
 
 // flooded reports whether most of the solve's pairs have a branch in an absent region that is absurd.
@@ -36,7 +43,7 @@ func (w *whole) flooded(late bool) bool {
 
 // tryGuarded is tryWhole, but leaves absurd regions unguarded if it must.
 func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
-	c, u, err := s.tryWhole(m, true, true)
+	c, u, err := s.tryWhole(m, true, guard{mayUnguard: true})
 	if _, failed := errors.AsType[*model.Failure](err); c == nil || !failed && err != errFlooded {
 		return c, u, err
 	}
@@ -47,20 +54,23 @@ func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
 		}
 		rest := market.On(m.Network, in, m.Penalties)
 		rest.Meter = m.Meter
-		_, u, err := s.tryWhole(rest, false, false)
+		_, u, err := s.tryWhole(rest, false, guard{guarded: c})
 		if err == nil {
-			c.listBreaches(u, absurd)
 			return c, u, nil
 		}
 	}
 	if err == errFlooded {
-		return s.tryWhole(m, true, false)
+		return s.tryWhole(m, true, guard{})
 	}
 	return c, u, err
 }
 
-// listBreaches tells each unguarded region what a schedule leaves over for its sake. c must guard them all.
-func (c *copies) listBreaches(u *model.Update, unguarded []int) {
+// listBreaches tells each unguarded region what a schedule leaves over for its sake.
+func (g *guard) listBreaches(u *model.Update) {
+	c := g.guarded
+	if c == nil {
+		return
+	}
 	var all model.Pricing
 	angles, localMW := make([]sparse.Vector, len(c.in)), make([][]float64, len(c.in))
 	for i, slice := range u.Slices {
@@ -81,7 +91,7 @@ func (c *copies) listBreaches(u *model.Update, unguarded []int) {
 			flow.Set(i, r.Region.Network.Lines[l].ID, u.Slices[i].Schedule.FlowsMW[l])
 		}
 	}
-	breaches := flow.Breaches(unguarded)
+	breaches := flow.Breaches(c.absurd)
 	for i := range u.Slices {
 		u.Slices[i].Breaches = breaches[c.in[i].Region]
 	}
