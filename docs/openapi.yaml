@@ -271,7 +271,7 @@ paths:
         would take for a formula has `'` before it.
 
         Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
-        `Branches Watched` and `Inputs Commitment`, which are empty before format 3.
+        `Branches Watched` and `Inputs Commitment`, which are empty before format 3, and `Unguarded`.
       parameters:
         - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges]}}
         - {$ref: "#/components/parameters/from"}
@@ -910,6 +910,7 @@ components:
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
         unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and an undispatched region's. While a region is unguarded, so are all that are not skipped. The dispatch is N-1 secure only if there are none."}
+        unguarded_regions: {type: integer, description: "Absent regions whose lines were left out of N-1. What that leaves over is among the violations."}
         watched_branches: {type: integer, description: Those that had an emergency rating to keep.}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
         shortage_mw: {type: number}

@@ -53,7 +53,7 @@ func BindingIn(parts ...dispatch.Part) []Binding {
 		for _, c := range part.Outputs.Constraints {
 			list = append(list, Binding{Limit{Branch: c.Branch}, c.Shadow, overMW[c.Branch], part.Region})
 		}
-		for _, s := range part.Listing.Sums {
+		for _, s := range part.Listing.Priced() {
 			list = append(list, Binding{Limit{s.Branch, s.Contingency, s.Interface}, s.Shadow, s.OverMW, part.Region})
 		}
 	}
