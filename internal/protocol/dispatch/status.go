@@ -45,6 +45,14 @@ func (p *Part) checkStatus(r *pool.Roster) error {
 	return check.Borrowed(&p.Outputs, func(gen int) int { return busOf(t, gen) })
 }
 
+// genBuses has the bus of each of the part's generators. A held part may list fewer than its territory now has.
+func (p *Part) genBuses(t *pool.Territory) (buses []int) {
+	for _, g := range p.Outputs.Gens {
+		buses = append(buses, busOf(t, g.Gen))
+	}
+	return buses
+}
+
 // busOf is the bus of a generator, or 0 if that is not the territory's.
 func busOf(t *pool.Territory, gen int) int {
 	if i, own := slices.BinarySearch(t.Gens, gen); own {

@@ -37,6 +37,13 @@ func TestAReaderRejectsAFalseStatusThatEveryoneSigned(t *testing.T) {
 	pooltest.WantError(t, withoutContingencies.Verify(p.Pool), "watched more branches")
 }
 
+func TestAReaderChecksAHeldRegionsRevenue(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.SaveSecure()
+	o := p.SaveWithStatuses(func(parts []dispatch.Part) { parts[3].Outputs.GenRevenuePerH = 1 })
+	pooltest.WantError(t, o.Verify(p.Pool), "generators earn")
+}
+
 func TestACommitmentDependsOnItsSaltAndItsInputs(t *testing.T) {
 	commitment := dispatch.Commit(pool.Hash{1}, []byte("loads"))
 	if commitment == dispatch.Commit(pool.Hash{2}, []byte("loads")) {
