@@ -48,3 +48,5 @@ We prefer that to believing a lasting step, since a restart undoes it and nothin
 **A quorum of agents that are ahead.** A step of 11 s stays within the period, so it is believed. In two of 100,000 seeds most agents took such a step, opened
 early, and had those with right clocks left out. Now nobody is late while both its own clock and the replica's say that the interval has not opened. The price is that
 a quorum which is more than a deadline ahead gets the interval refused, where it used to get an early dispatch without the others.
+
+A lasting step is now believed after all: see [a suspended pool](suspension.md).

@@ -40,7 +40,7 @@ func (r *readingFlags) add(f *pflag.FlagSet) {
 
 func (r *readingFlags) addRemote(f *pflag.FlagSet) {
 	f.StringSliceVar(&r.urls, "url", nil, "a replica's API; repeat it for several (default: those in the pool's file)")
-	f.StringVar(&r.tokenFile, "token-file", "", "a `file` with the bearer token, or with a line 'URL TOKEN' for each replica")
+	f.StringVar(&r.tokenFile, "token-file", "", "a `file` with a line 'URL TOKEN' for each replica, or with just the token of the only --url")
 	f.StringVar(&r.caFile, "ca-file", "", "a PEM `file` of the authorities that sign the replicas' TLS certificates")
 }
 

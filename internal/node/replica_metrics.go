@@ -80,7 +80,8 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	s.gauge("round", "The newest round of the open interval; 0 between intervals.", float64(v.Round))
 	s.flag("interval_running", "1 while an interval is open.", v.Phase != replica.Idle)
 	s.gauge("leader", "The number of the replica that leads; 0 if none does.", float64(v.Leader))
-	s.gauge("turn", "The present turn, which rises with each change of leader.", float64(v.Turn))
+	s.gauge("turn", "The present turn, which rises with each change of leader, and starts again when a replica's keys change.",
+		max(0, float64(v.Turn)-float64(r.Pool().Current().FirstTurn)+1))
 	s.gauge("agent_links", "Links to agents that are up.", float64(r.agentCount.Load()))
 	s.gauge("late_regions", "Regions that are not keeping up with the open interval.", float64(len(v.Late)))
 	s.gauge("absent_regions", "Regions that the open interval goes on without.", float64(len(v.Absent)))
