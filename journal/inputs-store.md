@@ -35,6 +35,13 @@ They have no clock to say that an interval has opened.
 Measured with 500 buses and 500 standing offers (`TestAnIntervalCostsTheVaultLittleMoreThanWhatChanged`), an interval of new loads writes 4,989 bytes, of which the loads are about 4,875. A file with a rolling forecast of
 twelve intervals writes 10,041, where the first vault wrote its whole text, some 50 kB. We had expected 5,000 there too. But the file drops the rows that were bid, so the bid needs its own copy.
 
+## Reading the past
+
+A second archive, with one record for each interval, would need its own syncs, and its own refill after an empty disk. The agent keeps the vault's entries for good anyway, so `GET inputs/N` reads the map as it was
+just before N was pruned. A walk back from the newest entry read 188 writes for interval 3 of 100. With an index of 60 bytes an interval, which is only a cache, it reads one.
+
+We first thought that bids were enough to keep the files' past. A random test showed otherwise at once: a region that misses an interval makes no bid, and its feed then trims the rows. So each write also says which interval had passed.
+
 ## An old vault
 
 The proposal was to sit out if the last saved part's date is later than the vault's last bid. A backup with a forecast has the right dates, though, and lacks the outage. So the test is the commitment.

@@ -12,10 +12,12 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/spool"
+	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/vault"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -38,6 +40,7 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	if err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
 	}
+	n.inputs.UseHistory(vault.Archive{Files: volumes.Open(n.data), Key: n.vaultKey, Region: n.self.ID}, n.data)
 	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
 		return err
 	}
@@ -98,6 +101,7 @@ func (as *Agents) pollInputs() {
 	for sleep.For(as.ctx, spool.PollEvery) {
 		for _, n := range as.nodes {
 			n.logFiles(n.spool.Poll())
+			n.inputs.Index()
 		}
 	}
 }

@@ -1,25 +1,66 @@
 package inputstest
 
 import (
+	"iter"
 	"slices"
 
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 // A Vault is the writes that the replicas have, oldest first. A copy of one is a backup.
-type Vault struct{ Writes [][]vault.Change }
+type Vault struct {
+	Writes [][]vault.Change
+	// Lacks is how many of the oldest the agent's disk lacks.
+	Lacks int
+	// Reads counts the writes that Back has yielded.
+	Reads int
+}
 
 // Write adds a write.
 func (v *Vault) Write(changes ...vault.Change) { v.Writes = append(slices.Clip(v.Writes), changes) }
 
+func refOf(writes int) vault.Ref {
+	if writes == 0 {
+		return vault.Ref{}
+	}
+	return vault.Ref{Stamp: vault.Stamp{Run: 1, Seq: uint64(writes)}, Digest: pool.Hash{1}}
+}
+
+// Status is what the agent would say of the vault.
+func (v *Vault) Status() vault.Status {
+	return vault.Status{Head: refOf(len(v.Writes)), Recalled: true}
+}
+
 // Map is what the writes leave.
 func (v *Vault) Map() map[string][]byte {
+	all, _ := v.At(v.Status().Head)
+	return all
+}
+
+// At implements inputs.History.
+func (v *Vault) At(write vault.Ref) (map[string][]byte, error) {
 	all := map[string][]byte{}
-	for _, c := range slices.Concat(v.Writes...) {
+	for _, c := range slices.Concat(v.Writes[:write.Seq]...) {
 		all[c.Key] = c.Value
 		if len(c.Value) == 0 {
 			delete(all, c.Key)
 		}
 	}
-	return all
+	return all, nil
+}
+
+// Back implements inputs.History.
+func (v *Vault) Back(head vault.Ref) iter.Seq2[vault.Write, error] {
+	return func(yield func(vault.Write, error) bool) {
+		for n := int(head.Seq); n > v.Lacks; n-- {
+			v.Reads++
+			if !yield(vault.Write{Ref: refOf(n), Changes: v.Writes[n-1]}, nil) {
+				return
+			}
+		}
+		if v.Lacks > 0 {
+			yield(vault.Write{}, vault.ErrMissing)
+		}
+	}
 }

@@ -8,20 +8,14 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/vault"
 )
 
-// Limits are what the agent's vault has to say to its store.
-type Limits struct {
-	MaxMapBytes int    // bounds the keys and values together; 0 means no bound
-	Full        bool   // so much of the region's quota is used that the rest is for the coming intervals
-	Problem     string // why the vault cannot be read or written, if that is known
-}
-
-// Limit tells the store how its vault stands.
-func (s *Store) Limit(l Limits) {
+// NoteVault tells the store how its vault stands.
+func (s *Store) NoteVault(status vault.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.limits = l
+	s.vault = status
 }
 
 // isPlan reports whether an interval is too far off to have room kept for it.
@@ -41,10 +35,10 @@ func (s *Store) checkRoom(next *contents, plans bool) error {
 			givenBytes += len(encoded)
 		}
 	}
-	mapBytes, maxBytes := sizeBytes(next.values()), cmp.Or(s.limits.MaxMapBytes, math.MaxInt)
+	mapBytes, maxBytes := sizeBytes(next.values()), cmp.Or(s.vault.MaxMapBytes, math.MaxInt)
 	const advice = "take some plans back, or send these nearer their time"
 	switch {
-	case plans && s.limits.Full:
+	case plans && s.vault.Full:
 		return fmt.Errorf("%w: what is left of the region's quota at the replicas is for the next %d intervals",
 			ErrTooMany, comingIntervals)
 	case mapBytes <= sizeBytes(s.book.stored):

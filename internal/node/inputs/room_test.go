@@ -13,7 +13,7 @@ import (
 
 // A feed numbers its intervals wrongly.
 func TestFarPlansLeaveRoomForTheComingInterval(t *testing.T) {
-	for name, limits := range map[string]inputs.Limits{
+	for name, limits := range map[string]vault.Status{
 		"intervals": {}, "bytes": {MaxMapBytes: 4000}, "the quota": {Full: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -27,7 +27,7 @@ func TestFarPlansLeaveRoomForTheComingInterval(t *testing.T) {
 				}
 				f.Restart()
 			}
-			f.Limit(limits)
+			f.NoteVault(limits)
 			var err error
 			for n := uint64(1000); err == nil && n < 2000; n++ {
 				err = f.Put(n, 0, Load(1, 1))

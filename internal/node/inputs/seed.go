@@ -25,7 +25,8 @@ type Plans struct {
 
 // Seed is what the region's vault is to begin with.
 func (p Plans) Seed(base *grid.Region) (map[string][]byte, error) {
-	c := contents{given: map[uint64]given{}, bids: map[uint64]*bid{}, notes: p.Notes, pruned: p.Pruned}
+	c := contents{given: map[uint64]given{}, bids: map[uint64]*bid{}, notes: p.Notes}
+	c.progress = progress{p.Pruned, p.Pruned}
 	c = c.withFiles(p.Files)
 	for n, in := range p.Given {
 		c.given[n] = newGiven(in, p.Aside[n])

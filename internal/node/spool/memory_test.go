@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 // backUp copies the folder, and returns what restarts the agent on that copy.
@@ -32,9 +33,9 @@ func TestARestoredFolderDoesNotBidItsOldFiles(t *testing.T) {
 		"copied once they were taken":  func(f *fixture) { f.Expect(f.WriteLoads(old), nil) },
 		"copied before they were read": func(f *fixture) { f.PlaceFile("loads.csv", "interval,bus,mw\n"+old) },
 		"copied while they were turned away": func(f *fixture) {
-			f.Limit(inputs.Limits{Full: true})
+			f.NoteVault(vault.Status{Full: true})
 			f.Expect(f.WriteLoads(old), inputs.ErrTooMany)
-			f.Limit(inputs.Limits{})
+			f.NoteVault(vault.Status{})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -81,8 +81,11 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 	if err := folder.SavePool(party.PoolPath(), switched); err != nil {
 		return nil, err
 	}
-	if len(changes.Store) == 0 {
-		return notes, nil
+	if !party.Config.Party.IsReplica() { // an old copy of the inputs may have been restored into a converted folder
+		notes, err = stepInputs(party, decided(store.All()).Last())
+	}
+	if err != nil || len(changes.Store) == 0 {
+		return notes, err
 	}
 	if !party.Config.Party.IsReplica() {
 		if err := party.MakeVaultKey(); err != nil {

@@ -1,0 +1,165 @@
+package upgrade
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/node/spool"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
+)
+
+// Formats 1 and 2 kept an agent's inputs in a store in its inputs folder. All but the files are in JSON.
+const (
+	givenPrefix = "given/" // and an interval
+	bidPrefix   = "bid/"   // and an interval; only in format 2
+	filePrefix  = "file/"  // and the name of a file, as it was last taken
+	progressKey = "progress"
+	verdictKey  = "verdict" // is there while the folder's files are beyond a bound
+)
+
+// keptNotes are the keys that a vault has too, with the same values.
+var keptNotes = []string{"numbering", "outside", "equipment"}
+
+type oldGiven struct {
+	grid.Inputs
+	Aside     bool     `json:"aside"`
+	Leftovers []string `json:"leftovers"` // the lists that came back with an old disk
+}
+
+type oldProgress struct {
+	Lost bool `json:"lost"`
+	// FormerDate is the interval that the last bid of format 1 dated from. In that format any list dated the inputs.
+	FormerDate uint64 `json:"bid"`
+
+	// Format 1 has none of these.
+	Sealed   *uint64 `json:"sealed"` // the last interval that was bid
+	Dated    uint64  `json:"dated"`  // the interval that its loads dated from
+	Pruned   uint64  `json:"pruned"`
+	OldFiles string  `json:"old_files"` // the lists whose files came back with an old disk
+}
+
+// stepInputs turns a stopped agent's inputs into what its vault begins with, in one write. It does nothing if that has
+// been done. committed is the agent's last interval. The notes are for its operator.
+func stepInputs(party *folder.Party, committed uint64) (notes []string, err error) {
+	dir, err := disk.Open(filepath.Join(party.InputsDir(), spool.KeptDir))
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	kept, err := disk.OpenStore(dir)
+	if err != nil || !spool.IsOld(kept.All()) {
+		return nil, err
+	}
+	stored := kept.All()
+	plans, doubted, err := readPlans(stored, party.Region, committed)
+	if err != nil {
+		return nil, fmt.Errorf("the inputs kept in %s cannot be read: %w", party.InputsDir(), err)
+	}
+	plans.Lost, plans.Feeds = plans.Lost || kept.Damaged(), party.Config.Feeds
+	if plans.Lost {
+		notes = append(notes, "The agent had lost inputs, so its region sits out until each list has been given again.")
+	}
+	if doubted {
+		notes = append(notes, "Some of its plans came back with an old disk, and may have been called off: check them.")
+	}
+	if lacksEnd(plans.Files) && !party.Config.FilesWithoutEnd {
+		party.Config.FilesWithoutEnd = true
+		if err := party.SaveConfig(); err != nil {
+			return nil, err
+		}
+		notes = append(notes, `Its input files do not all close with the line "end", so config.json now has `+
+			`"files_without_end". A file that is cut off could be bid: have the feed write that line, and take the setting out.`)
+	}
+	// Files that are beyond a bound must not get in by being judged anew, with a larger jump allowed.
+	return notes, spool.Plant(kept, plans, party.Region, spool.Trust(stored[verdictKey] == nil))
+}
+
+// readPlans also reports whether any of the plans came back with an old disk.
+func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) (p inputs.Plans, doubted bool, err error) {
+	var progress oldProgress
+	if stored[progressKey] != nil {
+		if err := json.Unmarshal(stored[progressKey], &progress); err != nil {
+			return p, false, err
+		}
+	}
+	given, errGiven := byInterval[oldGiven](stored, givenPrefix)
+	bids, errBids := byInterval[*grid.Inputs](stored, bidPrefix)
+	if err := cmp.Or(errGiven, errBids); err != nil {
+		return p, false, err
+	}
+	p = inputs.Plans{
+		Given: map[uint64]grid.Inputs{}, Aside: map[uint64]bool{}, Files: readFiles(stored, region),
+		Pruned: progress.Pruned, Bids: bids, Notes: map[string][]byte{}, Lost: progress.Lost,
+	}
+	doubted = progress.OldFiles != ""
+	for n, g := range given {
+		p.Given[n], p.Aside[n] = g.Inputs, g.Aside
+		doubted = doubted || len(g.Leftovers) > 0
+	}
+	for _, key := range keptNotes {
+		if stored[key] != nil {
+			p.Notes[key] = stored[key]
+		}
+	}
+	if progress.Sealed != nil {
+		p.Dated = map[uint64]uint64{*progress.Sealed: progress.Dated}
+	} else {
+		p.Pruned = committed - min(committed, inputs.KeptWhole-1) // it may have opened one interval more
+		for n, in := range p.Given {                              // or an outage that was planned then would pass old loads off as fresh
+			p.Aside[n] = n > progress.FormerDate && inputs.IsAside(&in)
+		}
+	}
+	if n := progress.FormerDate; n > 0 && len(bids) == 0 && p.Files.Rows[int(n)].Loads == nil {
+		// The pool has published that date. Without word of the loads for it, the vault would look older than that part.
+		p.Given[n], p.Aside[n] = given[n].Inputs, false
+	}
+	return p, doubted, nil
+}
+
+func byInterval[T any](stored map[string][]byte, prefix string) (map[uint64]T, error) {
+	all := map[uint64]T{}
+	for key, encoded := range stored {
+		if number, ok := strings.CutPrefix(key, prefix); ok {
+			var value T
+			n, err := strconv.ParseUint(number, 10, 31)
+			if err := cmp.Or(err, json.Unmarshal(encoded, &value)); err != nil {
+				return nil, fmt.Errorf("%s: %w", key, err)
+			}
+			all[n] = value
+		}
+	}
+	return all, nil
+}
+
+// readFiles parses the last good files. If they no longer fit the region's file, it sits out until they are mended.
+func readFiles(stored map[string][]byte, region *grid.Region) inputs.Files {
+	contents := map[string][]byte{}
+	for _, name := range schedule.Files() {
+		if text := stored[filePrefix+name]; len(text) > 0 {
+			contents[name] = text
+		}
+	}
+	files := spool.Parse(contents, region)
+	for list, source := range files.Sources {
+		source.Unread = files.Err != nil
+		files.Sources[list] = source
+	}
+	return files
+}
+
+func lacksEnd(files inputs.Files) bool {
+	for _, source := range files.Sources {
+		if !source.Ended {
+			return true
+		}
+	}
+	return false
+}
