@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
 )
 
@@ -66,7 +67,7 @@ func TestAReplicaThatRestartsBeforeItsMoveIsAmendedListensWhereItIsLookedFor(t *
 func TestARegionEnrolsNewEquipmentWithoutTouchingTheFileThatItsAgentStartsFrom(t *testing.T) {
 	run := inNewPool(t)
 	listed := func() bool {
-		party, p, err := openMember("whole/agent-1")
+		party, p, err := admin.OpenMember("whole/agent-1")
 		if err != nil {
 			t.Fatal(err)
 		}

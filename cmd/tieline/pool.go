@@ -4,12 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -121,7 +121,7 @@ func (s *settingsFlags) founding(start time.Time, market grid.Market, branches g
 // A poolReport is what a pool command has to say, to a person or to a script.
 type poolReport struct {
 	asJSON bool
-	words  strings.Builder
+	admin.Report
 }
 
 func (r *poolReport) addFlag(f *pflag.FlagSet) {
@@ -130,11 +130,9 @@ func (r *poolReport) addFlag(f *pflag.FlagSet) {
 	f.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 }
 
-func (r *poolReport) say(format string, args ...any) { fmt.Fprintf(&r.words, format+"\n", args...) }
-
 func (r *poolReport) print(cmd *cobra.Command, facts any) error {
 	if !r.asJSON {
-		_, err := io.WriteString(cmd.OutOrStdout(), r.words.String())
+		_, err := io.WriteString(cmd.OutOrStdout(), r.String())
 		return err
 	}
 	return printIndented(cmd.OutOrStdout(), facts)

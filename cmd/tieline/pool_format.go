@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/spf13/pflag"
 
+	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -66,67 +66,7 @@ func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment
 		return fmt.Errorf("a switch of format takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
 			roster.Majority(), errors.Join(failures...))
 	}
-	return checkSwitch(p.Current(), accounts, a.Format, own, despite)
-}
-
-// checkSwitch sees that a switch would leave the pool able to outlast any one party. A liar can
-// say that it is ready and then fall silent, so no replica may be left behind, and one region
-// fewer than a dispatch can leave out. A liar can also say that it is not ready, which is what despite is for.
-func checkSwitch(r *pool.Roster, accounts []*replica.Snapshot, format int, own pool.Party, despite []pool.Party) error {
-	var replicas, agents []pool.Party
-	for _, party := range unready(r, accounts, format) {
-		switch {
-		case party == own:
-			return fmt.Errorf("%s is not running a program that knows format version %d: restart it with this one first", own, format)
-		case slices.Contains(despite, party):
-		case party.IsReplica():
-			replicas = append(replicas, party)
-		default:
-			agents = append(agents, party)
-		}
-	}
-	if spare := max(r.MaxAbsent()-1, 0); len(replicas) > 0 || len(agents) > spare {
-		return fmt.Errorf("not known to be ready for format version %d: %s. The pool can spare no replica, and %s: have them upgraded first",
-			format, listParties(append(replicas, agents...)), plural(spare, "region", "regions"))
-	}
-	return nil
-}
-
-// unready lists the members of which no majority of the replicas says that they know a format.
-// So one lying replica can neither vouch for a party, nor disown one that the others vouch for.
-func unready(r *pool.Roster, accounts []*replica.Snapshot, format int) (parties []pool.Party) {
-	vouchers := map[pool.Party]int{}
-	for _, account := range accounts {
-		ready := map[pool.Party]bool{}
-		for _, program := range account.Programs {
-			for _, party := range program.Parties {
-				ready[party] = program.Format >= format
-			}
-		}
-		for party, is := range ready {
-			if is {
-				vouchers[party]++
-			}
-		}
-	}
-	for _, m := range r.Members() {
-		if vouchers[m.Party] < r.Majority() {
-			parties = append(parties, m.Party)
-		}
-	}
-	return parties
-}
-
-func listParties(parties []pool.Party) string {
-	const mostNamed = 12
-	var names []string
-	for _, party := range parties[:min(len(parties), mostNamed)] {
-		names = append(names, party.String())
-	}
-	if len(parties) > mostNamed {
-		names = append(names, fmt.Sprintf("and %d more", len(parties)-mostNamed))
-	}
-	return strings.Join(names, " ")
+	return admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite)
 }
 
 // printPrograms says who runs which version, by one replica's account.
@@ -137,7 +77,7 @@ func printPrograms(out io.Writer, now *replica.Snapshot) {
 		if program.Format < now.Format {
 			state = fmt.Sprintf(" (LEFT BEHIND: the pool uses format %d)", now.Format)
 		}
-		fmt.Fprintf(out, "version     %.64q, up to format %d: %s%s\n", program.Version, program.Format, listParties(program.Parties), state)
+		fmt.Fprintf(out, "version     %.64q, up to format %d: %s%s\n", program.Version, program.Format, admin.ListParties(program.Parties), state)
 	}
 	if len(now.Programs) > mostShown {
 		fmt.Fprintf(out, "version     %d more: --json lists all\n", len(now.Programs)-mostShown)

@@ -3,12 +3,12 @@ package main
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -18,6 +18,7 @@ func poolAssembleCommand() *cobra.Command {
 	var settings settingsFlags
 	var report poolReport
 	var out string
+	var small bool
 	cmd := &cobra.Command{
 		Use:   "assemble ENROLMENT... --out FILE",
 		Short: "Put enrolments together into a new pool.json",
@@ -33,61 +34,23 @@ for --hard-limits.`,
 			if err := needFlags(cmd, "out"); err != nil {
 				return err
 			}
-			if _, err := os.Stat(out); err == nil {
-				return fmt.Errorf("%s exists, and assembling makes a different pool each time: name a new file", out)
-			}
-			name, members, err := readEnrolments("", args)
+			start := time.Now().Truncate(settings.period).Add(settings.period)
+			p, err := admin.Assemble(&report.Report, args, out, small, func(branches grid.Index) (pool.Settings, error) {
+				return settings.founding(start, grid.DefaultMarket(), branches)
+			})
 			if err != nil {
 				return err
 			}
-			s, err := settings.founding(time.Now().Truncate(settings.period).Add(settings.period), grid.DefaultMarket(), branchNames(members...))
-			if err != nil {
-				return err
-			}
-			if s.OnDemand() {
-				return errors.New("give a --period above 0: a pool that runs on demand is only for the laboratory, " +
-					"and 'tieline pool init' makes one")
-			}
-			p, err := folder.Assemble(name, s, members)
-			if err != nil {
-				return err
-			}
-			if err := folder.SavePool(out, p); err != nil {
-				return err
-			}
-			report.pool(p)
-			report.looseTies(p.Current())
-			report.say("\nSend %s to every party. Compare its fingerprint with all of them, by a way that you trust.", out)
-			return report.print(cmd, poolFactsOf(p))
+			return report.print(cmd, admin.FactsOf(p))
 		},
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&out, "out", "", "the `file` to write, such as pool.json")
 	settings.addAll(f, "the next whole period")
+	addSmallFlag(f, &small)
 	report.addFlag(f)
 	return cmd
-}
-
-// readEnrolments reads enrolments for the named pool, or else the first one's.
-func readEnrolments(poolName string, paths []string) (string, []*pool.Member, error) {
-	var members []*pool.Member
-	files := map[pool.Party]string{}
-	for _, path := range paths {
-		e, err := folder.ReadEnrolment(path)
-		if err != nil {
-			return "", nil, err
-		}
-		poolName = cmp.Or(poolName, e.Pool)
-		if e.Pool != poolName {
-			return "", nil, fmt.Errorf("%s is for pool %q, not %q: its owner must enrol again with that --pool-name", path, e.Pool, poolName)
-		}
-		if other, twice := files[e.Member.Party]; twice {
-			return "", nil, fmt.Errorf("%s and %s both enrol %s: leave one out", other, path, e.Member.Party)
-		}
-		files[e.Member.Party], members = path, append(members, e.Member)
-	}
-	return poolName, members, nil
 }
 
 func poolConfirmCommand() *cobra.Command {
@@ -112,16 +75,9 @@ that replaces another never does: it learns the history from the others.`,
 			if err := cmp.Or(err, needFlags(cmd, "pool")); err != nil {
 				return err
 			}
-			want := party.Config.Fingerprint
-			if (want.IsZero() || fingerprint != "") && want.UnmarshalText([]byte(fingerprint)) != nil {
-				return errors.New("add --fingerprint with the 64 hexadecimal digits that the other members have confirmed to you")
-			}
-			p, err := folder.ReadPool(file, pool.Hash{})
+			p, err := admin.ReadAgreed(party, file, fingerprint)
 			if err != nil {
 				return err
-			}
-			if p.Fingerprint() != want {
-				return fmt.Errorf("%s is not the pool with that fingerprint: do not use it, and ask another member for theirs", file)
 			}
 			history := folder.Unstated
 			switch {
@@ -135,13 +91,13 @@ that replaces another never does: it learns the history from the others.`,
 			if err := party.Confirm(p, history); err != nil {
 				return err
 			}
-			report.pool(p)
+			report.Pool(p)
 			command := "agent"
 			if party.Config.Party.IsReplica() {
 				command = "coordinator"
 			}
-			report.say("\nIt holds your enrolment as %s. Run it with: tieline %s %s", party.Config.Party, command, args[0])
-			return report.print(cmd, poolFactsOf(p))
+			report.Say("\nIt holds your enrolment as %s. Run it with: tieline %s %s", party.Config.Party, command, args[0])
+			return report.print(cmd, admin.FactsOf(p))
 		},
 	}
 	f := cmd.Flags()
@@ -156,4 +112,10 @@ that replaces another never does: it learns the history from the others.`,
 	f.BoolVar(&rejoin, "rejoin", false, "for a founding replica that has run, restored from before it confirmed")
 	report.addFlag(f)
 	return cmd
+}
+
+// --allow-small gains a pool of under four regions, for a trial. It is off because one lost key then ends all
+// amendments. There is no gain to measure. See journal/scheduled-amendments.md.
+func addSmallFlag(f *pflag.FlagSet, allow *bool) {
+	f.BoolVar(allow, "allow-small", false, "accept a pool of under four regions, which can never be amended once one has lost its keys")
 }

@@ -2,10 +2,10 @@ package main
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/pflag"
 
+	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -13,8 +13,8 @@ import (
 type marketFlags struct {
 	given         grid.Market
 	hardLimits    bool
-	contingencies contingenciesFlag
-	interfaces    interfacesFlag
+	contingencies admin.Contingencies
+	interfaces    admin.Interfaces
 }
 
 // A marketSetting is one number of a grid.Market, with its flag.
@@ -61,33 +61,11 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, branches grid.Ind
 		}
 	}
 	if f.Changed("contingencies") {
-		base.Contingencies, err = m.contingencies.parse(branches)
+		base.Contingencies, err = m.contingencies.Parse(branches)
 		if err != nil {
 			return base, err
 		}
 	}
-	base.Interfaces, err = m.interfaces.over(base.Interfaces, branches)
+	base.Interfaces, err = m.interfaces.Over(base.Interfaces, branches)
 	return base, err
-}
-
-func describeMarket(m grid.Market) string {
-	return strings.Join(append([]string{describePrices(m)}, describeSecurity(m)...), "; ")
-}
-
-func describePrices(m grid.Market) string {
-	parts := []string{"no ramp limits"}
-	if m.RampMinutes > 0 {
-		parts[0] = fmt.Sprintf("ramps of %g min", m.RampMinutes)
-	}
-	if m.Penalties == (grid.Penalties{}) {
-		return parts[0] + ", hard limits"
-	}
-	for i, price := range []float64{m.ShortagePrice, m.SurplusPrice, m.LinePriceCap} {
-		if what := []string{"shortage", "surplus", "overload"}[i]; price > 0 {
-			parts = append(parts, fmt.Sprintf("%s at $%.10g/MWh", what, price))
-		} else {
-			parts = append(parts, "no "+what+" allowed")
-		}
-	}
-	return strings.Join(parts, ", ")
 }

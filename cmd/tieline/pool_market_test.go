@@ -1,7 +1,6 @@
 package main
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,8 +8,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
@@ -28,8 +27,8 @@ func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
 		if err := set.Parse(strings.Fields(args)); err != nil {
 			t.Fatal(err)
 		}
-		if s, err := flags.founding(time.Now(), marketFor("", new(workload.Workload)), grid.Index{}); err != nil || describeMarket(s.Market) != want {
-			t.Errorf("%q gives %s, and %v", args, describeMarket(s.Market), err)
+		if s, err := flags.founding(time.Now(), marketFor("", new(workload.Workload)), grid.Index{}); err != nil || admin.DescribeMarket(s.Market) != want {
+			t.Errorf("%q gives %s, and %v", args, admin.DescribeMarket(s.Market), err)
 		}
 	}
 }
@@ -38,20 +37,5 @@ func TestAWorkloadFolderKeepsItsOwnMarket(t *testing.T) {
 	hard := new(workload.Workload)
 	if !marketFor(t.TempDir(), hard).Equal(hard.Market) || !marketFor("../../deploy/rehearsal.m", hard).Equal(grid.DefaultMarket()) {
 		t.Error("a folder without market.json must keep hard limits, and a bare case get the default prices")
-	}
-}
-
-func TestFlagsTakeBranchesByTheirNewestNames(t *testing.T) {
-	called := func(region int, names ...grid.Name) *pool.Member {
-		return &pool.Member{Party: pool.Agent(region), Names: grid.Names{Branches: names}}
-	}
-	names := branchNames(called(1, grid.Name{ID: 7, Name: "Old"}), called(2, grid.Name{ID: 9, Name: "Coast (1-2-1)"}), called(1, grid.Name{ID: 7, Name: "New"}))
-	if got, err := parseBranches("new, -1-2-1,-4", names); err != nil || !slices.Equal(got, []int{7, -9, -4}) {
-		t.Errorf("got %v, %v", got, err)
-	}
-	for _, bad := range []contingenciesFlag{"old", "", "0", "-7", "7,", "--7"} {
-		if _, err := bad.parse(names); err == nil {
-			t.Errorf("%q was accepted", bad)
-		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/node/admin"
 )
 
 // clearLine makes a terminal write over the line that it is on.
@@ -26,23 +26,6 @@ func printIndented(out io.Writer, v any) error {
 	encoder := json.NewEncoder(out)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(v)
-}
-
-func plural(n int, one, many string) string {
-	if n == 1 {
-		return "1 " + one
-	}
-	return fmt.Sprintf("%d %s", n, many)
-}
-
-// listSome lists numbers, but only the first few of a long list.
-func listSome(ids []int) string {
-	const most = 20
-	text := strings.ReplaceAll(strings.Trim(fmt.Sprint(ids[:min(len(ids), most)]), "[]"), " ", ", ")
-	if len(ids) > most {
-		text += fmt.Sprintf(" and %d more", len(ids)-most)
-	}
-	return text
 }
 
 // describeGrid says how large a workload's grid is, and how it is divided.
@@ -65,3 +48,6 @@ func describeGrid(w *workload.Workload) string {
 func describeWorkload(out io.Writer, name string, w *workload.Workload) {
 	fmt.Fprintf(out, "%s: %s, %s\n", name, describeGrid(w), plural(w.Scenario.Intervals, "interval", "intervals"))
 }
+
+// Every command counts and lists as the pool commands do.
+var plural, listSome = admin.Plural, admin.ListSome

@@ -87,7 +87,7 @@ func TestReadingScripts(t *testing.T) {
 	t.Cleanup(secure.Close)
 	secure2 := httptest.NewServer(secure.Config.Handler)
 	t.Cleanup(secure2.Close)
-	rekeyed := pooltest.New(4, 2)
+	rekeyed := pooltest.New(4, 2).InFormat(2)
 	history := []*signed.Outcome{rekeyed.Save(), rekeyed.RefuseWithoutAgents("no agent is up")}
 	rekeyed.Rotate(pool.Replica(1))
 	for i, o := range append(history, rekeyed.Save()) {

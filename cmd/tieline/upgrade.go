@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/upgrade"
@@ -68,8 +67,4 @@ them. The file holds nothing private.`,
 	}
 	out.addFlags(cmd.Flags())
 	return cmd
-}
-
-func addLedgerFlag(f *pflag.FlagSet, paths *[]string) {
-	f.StringArrayVar(paths, "ledger", nil, "for the switch to format 3: a `file` from 'pool summarise'; repeat it for each replica")
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func TestVerifyRejectsTwoOutcomesOfOneInterval(t *testing.T) {
-	p := pooltest.New(4, 2)
+	p := pooltest.New(4, 2).InFormat(2)
 	first := p.Save()
 	rival, refusal := p.Fork().Save(), p.RefuseWithoutAgents("genuine")
 	forged := p.Fork().RefuseWithoutAgents("forged")

@@ -61,7 +61,7 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 	defer cancel()
 	context.AfterFunc(ctx, raw.Close)
 
-	known := ls.pool.Load()
+	known := ls.pool.Load().Eventually()
 	raw.Send(binary.BigEndian.AppendUint32(nil, uint32(known.Current().Version)))
 	frame, err := raw.Receive()
 	if err != nil || len(frame) != versionBytes {

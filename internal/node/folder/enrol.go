@@ -69,6 +69,18 @@ func (p *Party) Rotate(poolName string, m pool.Member) (*Enrolment, error) {
 	return p.enrol(poolName, m, secret)
 }
 
+// Restate is Rotate with the keys that the pool lists, in place of new ones.
+func (p *Party) Restate(pl *pool.Pool, m pool.Member) (*Enrolment, error) {
+	secret := p.Keys.For(pl.Newest(), m.Party)
+	if secret == nil {
+		return nil, fmt.Errorf("the pool lists no key of %s, so there is none to keep", p.Dir)
+	}
+	if err := describe(&m, p.Region); err != nil {
+		return nil, err
+	}
+	return p.enrol(pl.Founding.Name, m, secret)
+}
+
 // describe fills in what an enrolment says of a region, which is nil for a replica.
 func describe(m *pool.Member, region *grid.Region) error {
 	if region != nil {

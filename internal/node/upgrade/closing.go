@@ -25,11 +25,16 @@ import (
 var errUnsettled = errors.New("give the other replicas' ledgers too. If that does not help, start the pool with the old program, " +
 	"let it commit one more interval, stop it, and draft the switch again")
 
+const maxReasonBytes = 190
+
 // Draft fills in a switch from the ledgers of a majority of the replicas, or more.
 func Draft(p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
 	closing, err := closingOf(p, ledgers)
 	if err != nil {
 		return err
+	}
+	if len(a.Reason) > maxReasonBytes {
+		return fmt.Errorf("--reason must have at most %d bytes, since the ledger's digest is added to it", maxReasonBytes)
 	}
 	a.Closing = *closing
 	a.Reason += closing.Tag()

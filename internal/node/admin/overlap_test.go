@@ -1,9 +1,10 @@
-package main
+package admin
 
 import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/folder"
@@ -25,12 +26,12 @@ func TestAnOperatorWithNoDataConsentsOnADispatchFromAFile(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	inFile := func(o *signed.Outcome) outcomeFlag {
+	inFile := func(o *signed.Outcome) string {
 		path := filepath.Join(t.TempDir(), "outcome.json")
 		data, err := document.WriteOutcome(p.Pool, o)
 		check(err)
 		check(os.WriteFile(path, data, 0o600))
-		return outcomeFlag(path)
+		return path
 	}
 	for region := 1; region <= 7; region++ {
 		c, err := operator(region).Consent(p.Pool, fewer)
@@ -43,13 +44,13 @@ func TestAnOperatorWithNoDataConsentsOnADispatchFromAFile(t *testing.T) {
 	a := &pool.Amendment{Version: 3, Parent: amended.Current().Hash, Remove: []int{8}}
 
 	old, recent := inFile(before), inFile(p.Save())
-	pooltest.WantError(t, reviewDraft(amended, a, old, new(poolReport)), "saved under a later version than 1")
-	check(reviewDraft(amended, a, recent, new(poolReport)))
-	check(reviewDraft(amended, a, "", new(poolReport)))
-	for _, outcome := range []outcomeFlag{"", old} {
-		_, err := consent(operator(1), amended, a, outcome, "")
+	pooltest.WantError(t, reviewDraft(amended, a, old, new(Report)), "saved under a later version than 1")
+	check(reviewDraft(amended, a, recent, new(Report)))
+	check(reviewDraft(amended, a, "", new(Report)))
+	for _, outcome := range []string{"", old} {
+		_, err := (&Checks{OutcomeFile: outcome}).Consent(operator(1), amended, a, "", time.Now())
 		pooltest.WantError(t, err, "could be saved twice")
 	}
-	_, err = consent(operator(1), amended, a, recent, "")
+	_, err = (&Checks{OutcomeFile: recent}).Consent(operator(1), amended, a, "", time.Now())
 	check(err)
 }

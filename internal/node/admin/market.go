@@ -1,4 +1,4 @@
-package main
+package admin
 
 import (
 	"errors"
@@ -11,10 +11,11 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// contingenciesFlag is --contingencies: all, none, or branches with commas between.
-type contingenciesFlag string
+// Contingencies is --contingencies: all, none, or branches with commas between.
+type Contingencies string
 
-func (c contingenciesFlag) parse(names grid.Index) (grid.Contingencies, error) {
+// Parse reads the flag, in which a branch may go by its name.
+func (c Contingencies) Parse(names grid.Index) (grid.Contingencies, error) {
 	if c == "all" || c == "none" {
 		return grid.Contingencies{All: c == "all"}, nil
 	}
@@ -29,12 +30,12 @@ func (c contingenciesFlag) parse(names grid.Index) (grid.Contingencies, error) {
 	return grid.Contingencies{Branches: slices.Compact(branches)}, nil
 }
 
-// interfacesFlag is --interface, which may be given many times. An entry with no branch takes
+// Interfaces is --interface, which may be given many times. An entry with no branch takes
 // its interface off the map.
-type interfacesFlag []string
+type Interfaces []string
 
-// over returns a map with the flag's changes.
-func (f interfacesFlag) over(base []grid.Interface, names grid.Index) ([]grid.Interface, error) {
+// Over returns a map with the flag's changes.
+func (f Interfaces) Over(base []grid.Interface, names grid.Index) ([]grid.Interface, error) {
 	const usage = "--interface takes the interface's number and its branches, such as 5=12,-14, or 5=none"
 	for _, text := range f {
 		number, list, found := strings.Cut(text, "=")
@@ -77,8 +78,8 @@ func parseBranches(text string, names grid.Index) (branches []int, err error) {
 	return branches, nil
 }
 
-// branchNames indexes the names in some enrolments. Of two for one party, the later counts.
-func branchNames(members ...*pool.Member) grid.Index {
+// BranchNames indexes the names in some enrolments. Of two for one party, the later counts.
+func BranchNames(members ...*pool.Member) grid.Index {
 	var all grid.Names
 	seen := map[pool.Party]bool{}
 	for _, m := range slices.Backward(members) {
@@ -94,8 +95,8 @@ func formatNumbers(numbers []int) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(numbers), "[]"), " ", ",")
 }
 
-// interfaceFlags returns the flags that put some interfaces on a pool's map.
-func interfaceFlags(all []grid.Interface) string {
+// InterfaceFlags returns the flags that put some interfaces on a pool's map.
+func InterfaceFlags(all []grid.Interface) string {
 	var flags []string
 	for _, f := range all {
 		flags = append(flags, fmt.Sprintf("--interface %d=%s", f.ID, formatNumbers(f.Branches)))
@@ -120,4 +121,27 @@ func describeSecurity(m grid.Market) (parts []string) {
 		parts = append(parts, fmt.Sprintf("interface %d over branches %s", f.ID, formatNumbers(f.Branches)))
 	}
 	return parts
+}
+
+// DescribeMarket puts all of a market's rules on one line.
+func DescribeMarket(m grid.Market) string {
+	return strings.Join(append([]string{describePrices(m)}, describeSecurity(m)...), "; ")
+}
+
+func describePrices(m grid.Market) string {
+	parts := []string{"no ramp limits"}
+	if m.RampMinutes > 0 {
+		parts[0] = fmt.Sprintf("ramps of %g min", m.RampMinutes)
+	}
+	if m.Penalties == (grid.Penalties{}) {
+		return parts[0] + ", hard limits"
+	}
+	for i, price := range []float64{m.ShortagePrice, m.SurplusPrice, m.LinePriceCap} {
+		if what := []string{"shortage", "surplus", "overload"}[i]; price > 0 {
+			parts = append(parts, fmt.Sprintf("%s at $%.10g/MWh", what, price))
+		} else {
+			parts = append(parts, "no "+what+" allowed")
+		}
+	}
+	return strings.Join(parts, ", ")
 }

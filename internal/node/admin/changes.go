@@ -1,13 +1,15 @@
-package main
+package admin
 
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-type amendmentFacts struct {
+// AmendmentFacts are what a script is told of an amendment.
+type AmendmentFacts struct {
 	Amendment pool.Hash `json:"amendment"`
 	Version   int       `json:"version"`
 	Reason    string    `json:"reason"`
@@ -15,21 +17,22 @@ type amendmentFacts struct {
 	Needs     int       `json:"consents_needed"`
 }
 
-// amendment says what a would do. It compares the two rosters rather than
+// Amendment says what a would do. It compares the two rosters rather than
 // reading a's fields, so nothing that takes effect can go unmentioned.
-func (r *poolReport) amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) amendmentFacts {
+func (r *Report) Amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) AmendmentFacts {
 	now := p.Current()
-	facts := amendmentFacts{a.Digest(), a.Version, a.Reason, rosterChanges(now, next), now.ConsentsNeeded()}
-	r.say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment, a.Version, p.Founding.Name, a.Reason)
+	changes := append(rosterChanges(now, next), timingChanges(p, a, time.Now())...)
+	facts := AmendmentFacts{a.Digest(), a.Version, a.Reason, changes, now.ConsentsNeeded()}
+	r.Say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment, a.Version, p.Founding.Name, a.Reason)
 	for _, change := range facts.Changes {
-		r.say("  - %s", change)
+		r.Say("  - %s", change)
 	}
 	r.looseTies(next)
 	r.unknownBranches(next)
 	r.tightLimits(next)
-	r.say("It needs the consent of %d of the %s.", now.ConsentsNeeded(), plural(len(now.Agents), "operator", "operators"))
+	r.Say("It needs the consent of %d of the %s.", now.ConsentsNeeded(), Plural(len(now.Agents), "operator", "operators"))
 	if len(a.Enrol) > 0 {
-		r.say("Anyone can make a key in another's name: check each new one with its owner.")
+		r.Say("Anyone can make a key in another's name: check each new one with its owner.")
 	}
 	return facts
 }
@@ -60,7 +63,7 @@ func rosterChanges(now, next *pool.Roster) []string {
 		changes = append(changes, fmt.Sprintf("the rules become: %s (they were: %s)", rulesOf(next), rulesOf(now)))
 	}
 	if was, is := now.Settings.Market, next.Settings.Market; !was.Equal(is) {
-		changes = append(changes, fmt.Sprintf("the market becomes: %s (it was: %s)", describeMarket(is), describeMarket(was)))
+		changes = append(changes, fmt.Sprintf("the market becomes: %s (it was: %s)", DescribeMarket(is), DescribeMarket(was)))
 	}
 	return append(changes, lapsingLimits(now, next)...)
 }
@@ -80,7 +83,7 @@ func lapsingLimits(now, next *pool.Roster) (changes []string) {
 	was, is := limiters(now), limiters(next)
 	for _, f := range next.Settings.Market.Interfaces {
 		if lost := without(was[f.ID], is[f.ID]); len(lost) > 0 {
-			changes = append(changes, fmt.Sprintf("interface %d loses any limits from regions %s, and keeps only those that regions %s give", f.ID, listSome(lost), listSome(is[f.ID])))
+			changes = append(changes, fmt.Sprintf("interface %d loses any limits from regions %s, and keeps only those that regions %s give", f.ID, ListSome(lost), ListSome(is[f.ID])))
 		}
 	}
 	return changes
@@ -103,8 +106,8 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	was, is := equipmentOf(&old.Territory), equipmentOf(&m.Territory)
 	for i, kind := range []string{"buses", "generators", "lines", "ties"} {
 		gained, lost := without(is[i], was[i]), without(was[i], is[i])
-		note(len(gained) > 0, "gains %s %s", kind, listSome(gained))
-		note(len(lost) > 0, "gives up %s %s", kind, listSome(lost))
+		note(len(gained) > 0, "gains %s %s", kind, ListSome(gained))
+		note(len(lost) > 0, "gives up %s %s", kind, ListSome(lost))
 	}
 	for i, gen := range m.Territory.Gens {
 		if k, kept := slices.BinarySearch(old.Territory.Gens, gen); kept {

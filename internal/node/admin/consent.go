@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/upgrade"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/protocol/signer"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+// Checks are what an amendment is checked with, both when it is proposed and by each operator who consents.
+type Checks struct {
+	OutcomeFile string   // shows that the rosters before its own can commit no more
+	Ledgers     []string // for the switch from a past format: see upgrade.ReadSummaries
+	AllowSmall  bool
+	Early       bool
+}
+
+// Consent signs an amendment for a region. abandon is empty, or the digest of a rival draft that it has consented to.
+func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, abandon string, now time.Time) (*folder.Consent, error) {
+	var rival pool.Hash
+	if err := rival.UnmarshalText([]byte(abandon)); err != nil && abandon != "" {
+		return nil, fmt.Errorf("--abandon: %w", err)
+	}
+	shown, err := readOutcome(p, c.OutcomeFile)
+	if err := cmp.Or(err, c.checkSlips(p, a, now)); err != nil {
+		return nil, err
+	}
+	ledgers, err := c.ledgersFor(p, a)
+	if err == nil && closesLedgerOf(p, a) {
+		err = upgrade.Prepare(party, p, a, ledgers)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var consent *folder.Consent
+	if abandon == "" {
+		consent, err = party.Consent(p, a, shown)
+	} else {
+		consent, err = party.Abandon(p, rival, a, shown)
+	}
+	return consent, adviseOnOverlap(p, err)
+}
+
+// checkSlips fails if an amendment does harm that its author is unlikely to mean, unless the checks allow that.
+func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) error {
+	next, err := p.Preview(a)
+	if err != nil {
+		return err
+	}
+	if waiting := hastened(p, a, now); waiting != nil && !c.Early {
+		return fmt.Errorf("version %d is to wait until interval %d, and this would bring it into force before then: "+
+			"undo it in this amendment and schedule it again, or give a later --first-interval. To go on, add --early",
+			waiting.Version, waiting.FirstInterval)
+	}
+	shrinks := len(next.Agents) < len(p.Newest().Agents)
+	return checkSize(next, c.AllowSmall || !shrinks)
+}
+
+func closesLedgerOf(p *pool.Pool, a *pool.Amendment) bool {
+	return a.ClosesLedger() && p.Newest().IsPast()
+}
+
+func (c *Checks) ledgersFor(p *pool.Pool, a *pool.Amendment) ([]*upgrade.Summary, error) {
+	if len(c.Ledgers) > 0 && !closesLedgerOf(p, a) {
+		return nil, fmt.Errorf("--ledger is only for the switch to format %d", pool.OldestLiveFormat)
+	}
+	return upgrade.ReadSummaries(c.Ledgers...)
+}
+
+// readOutcome returns the outcome in a file, verified, or nil if no file is named.
+func readOutcome(p *pool.Pool, path string) (*signed.Outcome, error) {
+	if path == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	read, err := document.ReadOutcome(p, data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return read.Outcome, nil
+}
+
+// adviseOnOverlap adds to an error what can be done about it, if it is one of overlap.
+func adviseOnOverlap(p *pool.Pool, err error) error {
+	overlap, ok := errors.AsType[*signer.OverlapError](err)
+	switch {
+	case !ok:
+		return err
+	case overlap.Older == p.Current().Version:
+		return fmt.Errorf("%w: add or remove fewer regions at a time, and let an interval be saved in between", err)
+	}
+	return fmt.Errorf("%w: give --outcome a dispatch that was saved under a later version than %d, or wait for one", err, overlap.Older)
+}

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// nextInterval is the first that has yet to open. A pool on demand has no clock, so for that it is 1.
+func nextInterval(p *pool.Pool, now time.Time) uint64 {
+	if settings := p.Newest().Settings; !settings.OnDemand() {
+		return settings.IntervalAt(now) + 1
+	}
+	return 1
+}
+
+// hastened returns a roster that the amendment would bring into force before its first interval, or nil.
+// Each roster builds on the one before, so it cannot come into force without that one's changes.
+func hastened(p *pool.Pool, a *pool.Amendment, now time.Time) *pool.Roster {
+	if p.At(max(a.FirstInterval, nextInterval(p, now))).Current() != p.Newest() {
+		return p.Newest()
+	}
+	return nil
+}
+
+// timingChanges says when an amendment takes effect, and what it does to the pool's past.
+func timingChanges(p *pool.Pool, a *pool.Amendment, now time.Time) (changes []string) {
+	if a.FirstInterval != 0 {
+		changes = append(changes, "all that waits until "+describeInterval(p, a.FirstInterval))
+	}
+	if waiting := hastened(p, a, now); waiting != nil {
+		changes = append(changes, fmt.Sprintf("version %d, as changed here, NO LONGER WAITS until %s",
+			waiting.Version, describeInterval(p, waiting.FirstInterval)))
+	}
+	if a.ClosesLedger() {
+		changes = append(changes, fmt.Sprintf("the old ledger ends at interval %d, with %s, and a region that is absent next is undispatched",
+			a.Closes, Plural(len(a.Refused), "refusal", "refusals")))
+	}
+	return changes
+}
+
+func describeInterval(p *pool.Pool, interval uint64) string {
+	if settings := p.Newest().Settings; !settings.OnDemand() {
+		return fmt.Sprintf("interval %d, at %s", interval, settings.Opening(interval).UTC().Format(time.RFC3339))
+	}
+	return fmt.Sprint("interval ", interval)
+}
