@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -66,7 +67,9 @@ func TestAScheduledAmendmentComesIntoForceEarlyOnlyIfAllSaySo(t *testing.T) {
 		{open: 19},
 	} {
 		_, err := pass(t, p.Fork(), c.open, Proposal{FirstInterval: c.first, Settings: withDeadline(80_000), Checks: c.proposing}, c.consenting)
-		pooltest.WantError(t, err, c.says)
+		if !strings.Contains(fmt.Sprint(err), cmp.Or(c.says, "<nil>")) {
+			t.Errorf("%+v gets: %v", c, err)
+		}
 	}
 	_, err = pass(t, p, 30, Proposal{FirstInterval: 40, Remove: []string{"agent-4"}, Settings: withDeadline(70_000)}, Checks{})
 	pooltest.WantError(t, err, "only for a change of equipment or settings")
