@@ -2,16 +2,11 @@ package coordinator
 
 import (
 	"testing"
-
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // Region 4's outage magnifies thousands of times. Whether a clearing is then exact to its last digits turns on the pairs that it holds,
 // and the witness holds others than the leader. That is a matter of luck, so several loads are tried.
 func TestAWitnessGrantsTheCentralSolveToALeaderThatMissedOnlyItsLastDigits(t *testing.T) {
-	if openbug.Expect(t, `an honest update doubtful|honest region 1 would be left out`) {
-		return
-	}
 	const seed, absent = 2116, 4
 	for step := range 10 {
 		p := newTestPool()
@@ -28,6 +23,19 @@ func TestAWitnessGrantsTheCentralSolveToALeaderThatMissedOnlyItsLastDigits(t *te
 		p.absent = map[int]bool{absent: true}
 		if iv, err := p.play(data); iv.results == nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+// In each of these grids a leader's clearing misses, and a witness's does not, under one method or the other.
+func TestAWitnessGrantsTheCentralSolveWhereAPricedPairMagnifiesRounding(t *testing.T) {
+	for _, seed := range []uint64{507, 514, 906, 1686, 2116, 3063, 3839, 4571, 4716} {
+		p, data := newTestPool(), tunedGrid(seed, 1e-5, true)
+		for range 2 {
+			if iv, err := p.play(data); iv.results == nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			p.absent = map[int]bool{data[len(data)-1].ID: true}
 		}
 	}
 }

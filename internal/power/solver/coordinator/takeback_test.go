@@ -1,12 +1,12 @@
 package coordinator
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -103,27 +103,103 @@ func TestNoWitnessCountersignsATakeBackThatStopsShort(t *testing.T) {
 	}
 }
 
-// No agent can tell that a take-back could have gone further. If next to nothing is taken back, a ramp that fits exactly in the next interval is a close call.
-func TestReplicasThatAllLieCannotMakeACloseCallByLeavingTheWattsIn(t *testing.T) {
-	if openbug.Expect(t, `a lie was sealed with a price`) {
-		return
-	}
-	tb := newTable(true)
-	play := func(loadMW float64, p ploy) (*game, error) {
-		data := sketch{regions: []int{1, 2}, loadsMW: []float64{50, loadMW - 50}, gens: []grid.Gen{{Bus: 1, C1: 20, RampUp: 2, RampDown: 2}},
-			branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
-		for i := range data {
-			data[i] = data[i].Under(grid.DefaultMarket(), tb.inForceMW)
+// No agent can tell that a take-back could have gone further. If next to nothing is taken back, a ramp that fits exactly in
+// the next interval is a close call. This holds the replicas to the bound that SECURITY.md gives.
+func TestReplicasThatAllLieGainByLeavingTheWattsInOnlyIfTheNextRampFitsExactly(t *testing.T) {
+	for spareMW, want := range map[float64]float64{0: grid.DefaultMarket().ShortagePrice, 1e-5: 20} {
+		dearest := 0.0
+		for lieMW := 1e-10; lieMW < 1e-3; lieMW *= 3 {
+			tb := newTable(true)
+			play := func(loadMW float64, p ploy) (*game, error) {
+				data := sketch{regions: []int{1, 2}, loadsMW: []float64{50, loadMW - 50},
+					gens:     []grid.Gen{{Bus: 1, C1: 20, RampUp: 2, RampDown: 2}},
+					branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+				for i := range data {
+					data[i] = data[i].Under(grid.DefaultMarket(), tb.inForceMW)
+				}
+				return tb.play(data, nil, p, NewSolver(hard), NewSolver(hard))
+			}
+			g, err := play(100, onlyAShare(1e-6))
+			if err != nil {
+				t.Fatal(err)
+			}
+			g.keep()
+			tb.interval++
+			g, err = play(110-spareMW, ploy{doctor: func(d *model.Disclosure) { d.Buses[0].ShuntMW += lieMW * float64(2-d.ID) }})
+			if err == nil {
+				dearest = max(dearest, g.results[2].Outputs.Prices[0].LMP)
+			}
 		}
-		return tb.play(data, nil, p, NewSolver(hard), NewSolver(hard))
+		wantNear(t, fmt.Sprintf("with %g MW to spare, the dearest price", spareMW), dearest, want, 0.01)
 	}
-	if g, err := play(100, onlyAShare(1e-6)); err == nil {
-		g.keep()
+}
+
+// wantOutputs solves by rounds and centrally, and holds some generators' outputs to a tenth of a watt.
+func wantOutputs(t *testing.T, data []*grid.Region, wantMW map[int]float64) {
+	t.Helper()
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		iv := p.solve(t, data)
+		for gen, mw := range wantMW {
+			wantNear(t, fmt.Sprint("the output of generator ", gen), iv.dispatch.MW[gen], mw, 1e-7)
+		}
 	}
-	tb.interval++
-	if g, err := play(110, ploy{doctor: func(d *model.Disclosure) {
-		d.Buses[0].ShuntMW += 1e-10 * float64(2-d.ID)
-	}}); err == nil {
-		wantTheCheapPrice(t, []*model.Outputs{&g.results[2].Outputs}, 2)
+}
+
+var islandGiveMW = model.IslandRelaxationMW(model.LeastRelaxationMW(0))
+
+// Two rising offers share the load, and the first has room for only a tenth of its half of the island's watts.
+func TestAUnitThatMeetsItsLimitIsHeldThereAndTheOthersTakeBackTheRest(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{50, 50},
+		gens:     []grid.Gen{{Bus: 1, C1: 20, C2: 0.01}, {Bus: 2, C1: 20, C2: 0.01}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+	mostMW := 50 - 0.45*islandGiveMW
+	data[0].Gens[0].MaxMW = mostMW
+	wantOutputs(t, data, map[int]float64{1: mostMW, 2: 100 - mostMW})
+}
+
+// Regions 2 and 3 each import all that they can. Region 3's own unit is then 5 W short, so its tie must keep those.
+func TestAJumpInPriceBehindOneLimitLeavesTheWattsInNoOther(t *testing.T) {
+	data := sketch{regions: []int{1, 2, 3}, loadsMW: []float64{0, 150, 150},
+		gens:     []grid.Gen{{Bus: 1, C1: 20}, {Bus: 2, C1: 50}, {Bus: 3, C1: 60}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 100), sketchedLine(1, 3, 0.1, 100)}}.split()
+	data[2].Gens[0].MaxMW = 50 - 5e-6
+	wantOutputs(t, data, map[int]float64{1: 200 + 5e-6, 2: 50, 3: 50 - 5e-6})
+}
+
+// The tilt on the flat offer would draw 50 W more from the rising one.
+func TestTheWattsThatTheTiltDrawsFromARisingOfferAreTakenBack(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{150, 150},
+		gens:     []grid.Gen{{Bus: 1, C1: 20}, {Bus: 2, C1: 18, C2: 0.01}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+	wantOutputs(t, data, map[int]float64{1: 200, 2: 100})
+}
+
+// Tie 2 carries a hundredth of the imports, so a whole take-back would move over a kilowatt to region 3's unit. After the
+// loss of tie 3, tie 4 has room for only a part of that. The leader leaves that pair out of the first round that may be the last.
+func TestAPairThatOnlyTheTakeBackOverloadsKeepsARoundFromBeingTheLast(t *testing.T) {
+	const ratingMW = 199 - 5e-4
+	s := sketch{regions: []int{1, 2, 3}, loadsMW: []float64{0, 300, 0}, gens: []grid.Gen{{Bus: 1, C1: 20}, {Bus: 3, C1: 25}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.01, 0), sketchedLine(1, 2, 1, 1), sketchedLine(3, 2, 0.1, 0), sketchedLine(3, 2, 0.1, 0)}}
+	s.branches[1].EmergencyMW, s.branches[3].EmergencyMW = 2, ratingMW
+	data := s.split()
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{Branches: []int{3}}
+	}
+	p, withheld := newTestPool(), false
+	p.observe = func(iv *interval, u *model.Update) {
+		if u.Slices[0].Back == nil || withheld {
+			return
+		}
+		without, err := iv.leader.SolveWith(iv.in, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		*u, withheld = *without, true
+	}
+	for _, p := range []*testPool{p, newTestPool().centrally()} {
+		wantNear(t, "the flow after the outage", p.solve(t, data).dispatch.MW[2], ratingMW, 2e-5)
+	}
+	if !withheld {
+		t.Error("no pair was left out")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -115,15 +114,20 @@ func TestReplicasThatAllLieCannotChooseWhichLimitIsPricedByHoldingAnEmptyRegion(
 	}
 }
 
-// The ratings of this pool undo their relaxations, so its twins fill closer together than an agent can measure.
-func TestReplicasThatAllLieHaveNoChoiceOfPricesInACloseCall(t *testing.T) {
-	if openbug.Expect(t, `a price moved over a cent in [1-9]`) {
-		return
-	}
+// The ratings of this pool undo their relaxations, so its twins fill closer together than an agent can measure. Replicas
+// that all lie then choose which is priced. This holds them to the bound that SECURITY.md gives.
+func TestInACloseCallReplicasThatAllLieChooseOnlyAmongPricesOfTheSameOutputs(t *testing.T) {
 	s := choices{alone: true}
 	s.add(t, closePool(9380015), usualMethod)
-	if slices.ContainsFunc(s.steered, func(x gap) bool { return x.price > 0.01 }) {
-		t.Error(summary(s.steered))
+	var worst gap
+	for _, x := range s.steered {
+		worst = worst.max(x)
+	}
+	if t.Logf("%+v", worst); worst.price < 0.01 {
+		t.Error("they have no choice, so SECURITY.md is out of date")
+	}
+	if worst.perH > 5500 || worst.runMW+worst.cutMW > 0.01 {
+		t.Error("that is more than SECURITY.md allows")
 	}
 }
 

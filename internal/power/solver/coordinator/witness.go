@@ -42,11 +42,6 @@ func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	return s.checkRequest(m)
 }
 
-// Disprove is examine.Disprove.
-func (s *Solver) Disprove(in []model.Input, u *model.Update) *check.Flaw {
-	return examine.Disprove(in, s.Penalties, u)
-}
-
 // checkRound holds an ordinary round, which solves its market at that point, to the last digits.
 func (s *Solver) checkRound(m *market.Problem, p *market.Point, u *model.Update) check.Verdict {
 	if !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
