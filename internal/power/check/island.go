@@ -92,6 +92,13 @@ func summedToleranceMW(r *model.Report) float64 {
 
 // Islands checks a region's share of the trees, and the balance of each island whose root it holds.
 func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k ToleranceFactor) error {
+	if err := islandsBalance(b, e, injectionsMW, toleranceMW, k); err != nil {
+		return err
+	}
+	return Supplies(b.Islands, e, b.Ratings.Supplies)
+}
+
+func islandsBalance(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k ToleranceFactor) error {
 	roots, err := Trees(b.Islands, e, injectionsMW, toleranceMW, k)
 	for _, root := range roots {
 		bound := model.IslandRelaxationMW(b.RelaxationMW)
@@ -99,10 +106,7 @@ func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, tol
 			err = errors.Join(err, fmt.Errorf("the island of bus %d is out of balance by %.3g MW, which is not the relaxation that its price calls for", b.Buses[root.bus], root.SurplusMW))
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return Supplies(b.Islands, e, b.Ratings.Supplies)
+	return err
 }
 
 // IslandsSummed reports whether an update that fits has trees that every region will accept, if it may be the last.
