@@ -3,6 +3,7 @@ package pooltest
 import (
 	"math"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -78,4 +79,15 @@ func (p *Pool) SaveSecure(absent ...int) *signed.Outcome {
 			parts[i].Listing.Checked, parts[i].Listing.Skipped = 2, i%2
 		}
 	}, absent...)
+}
+
+// SaveUnguarded follows SaveSecure with a dispatch from which region 4 is absent, and in which it is unguarded.
+// The loss of its first line would overload that of region 1.
+func (p *Pool) SaveUnguarded() *signed.Outcome {
+	line := func(index int) int { return p.Pool.Current().Agents[index].Territory.Lines[0] }
+	return p.SaveAltered(func(parts []dispatch.Part) {
+		parts[3].Listing = model.Listing{Count: contingency.Count{Unguarded: true}, Sums: []model.BindingSum{
+			{Branch: line(0), Contingency: line(3), OverMW: 12.5}, {Branch: line(3), Contingency: line(1), OverMW: 3},
+		}}
+	}, 4)
 }

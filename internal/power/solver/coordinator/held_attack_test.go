@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"math"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -55,5 +56,24 @@ func TestARegionCannotChooseWhatItsLoadPaysWhileItIsHeld(t *testing.T) {
 	o, err := interior.Priced(claim.StandIn, iv.results[2].Outputs, held.boundaries[2], nil)
 	if want := iv.results[2].Outputs.LoadPaymentPerH; err != nil || math.Abs(o.LoadPaymentPerH-want) > 1 {
 		t.Errorf("its load pays $%.0f/h, and honestly $%.0f/h: %v", o.LoadPaymentPerH, want, err)
+	}
+}
+
+// Replicas that all lie solve as if the held region had no emergency ratings. Its auditors have the true stand-in.
+func TestAuditorsDeclineADispatchThatIgnoresAHeldRegionsOwnPairs(t *testing.T) {
+	for _, unguarded := range []bool{false, true} {
+		p := newTestPool()
+		p.solve(t, throughFlow(2, 4, 10))
+		signed := p.standIns[2]
+		p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)
+		iv, _ := p.play(throughFlow(2, 4, 600))
+		iv.in[1].StandIn = signed
+		want := "over its relaxed emergency rating"
+		if unguarded {
+			iv.boundaries[2].Contingencies, want = contingency.Count{Unguarded: true}, "its figures are ordinary"
+		}
+		if err := iv.checkOutages(iv.standIns); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }

@@ -44,7 +44,6 @@ func raiseLoadAroundHeldRegion(t *testing.T, lines, outage int) {
 	}
 }
 
-// Readers rely on this when they count the other regions' outages as checked.
 func TestEveryLineOfASmallHeldRegionSurvivesAnOutageElsewhere(t *testing.T) {
 	raiseLoadAroundHeldRegion(t, 100, 1)
 }

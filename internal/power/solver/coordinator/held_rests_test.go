@@ -8,7 +8,7 @@ import (
 	"tieline.dev/tieline/internal/power/region"
 )
 
-// Rests have room for a take-back. The seal counts them and a held region's flows do not, so they must have room for no more.
+// The seal counts rests and a held region's flows do not, so they must have room for nothing but rounding.
 func TestAStandInCannotHideMegawattsInItsRests(t *testing.T) {
 	data := securedRing()
 	for i := range data[1].Lines {
@@ -38,6 +38,34 @@ func TestAStandInCannotHideMegawattsInItsRests(t *testing.T) {
 		}
 		if err := errors.Join(s.Validate(), c.Consistent(&c.outline), region.CheckFollows(c.Claim, c.basedOn, c.slice)); (err == nil) != (mw == 0) {
 			t.Errorf("with a bus that is %g MW out, the checks say: %v", mw, err)
+		}
+	}
+}
+
+// The same 90 MW are here called a take-back, which leaves the scheduled flows as they were.
+func TestAStandInCannotHideMegawattsInItsTakeBack(t *testing.T) {
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		data := securedRing()
+		for i := range data[1].Lines {
+			data[1].Lines[i].LimitMW, data[1].Lines[i].EmergencyMW = 1000, 1000
+		}
+		iv, fresh := p.close(t, data, 1)
+		c, n := fresh(), iv.regions[2].Network
+		lie, err := refrozen(c.StandIn, func(f *model.Frozen) {
+			f.BackMW = append(f.BackMW, make([]float64, len(f.BusMW)-len(f.BackMW))...)
+			for _, byBusMW := range [][]float64{f.BusMW, f.BackMW} {
+				byBusMW[n.Index(7)] += 90
+				for _, share := range n.SharesOf(n.Index(7)) {
+					byBusMW[n.Index(f.Equivalent.Buses[share.Bus])] -= 90 * share.MWPerRad
+				}
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.StandIn = lie
+		if errors.Join(c.Consistent(&c.outline), region.CheckFollows(c.Claim, c.basedOn, c.slice)) == nil {
+			t.Error("the claim passes")
 		}
 	}
 }

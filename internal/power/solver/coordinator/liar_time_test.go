@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
-	"tieline.dev/tieline/internal/wire"
 )
 
 var (
@@ -77,11 +74,7 @@ func TestTimeOfALiarsNetwork(t *testing.T) {
 	}
 	begin := func() (*testPool, *interval) {
 		p := newTestPool()
-		p.judge = func(judged []*grid.Region) { // it is far too slow for this grid
-			for i, r := range judged {
-				judged[i] = &grid.Region{ID: r.ID, Buses: r.Buses[:1]}
-			}
-		}
+		p.judge = judgeNothing
 		iv, err := p.play(regions(1))
 		if iv.declined(0, err) != nil {
 			t.Fatal(err)
@@ -138,34 +131,6 @@ func TestTimeOfALiarsNetwork(t *testing.T) {
 	}
 }
 
-func forged(t *testing.T, s *model.StandIn, lie lineLie, worstMW map[int]float64) *model.StandIn {
-	next, err := refrozen(s, func(f *model.Frozen) {
-		for i, l := range f.Wiring.Lines {
-			l.LimitMW, l.EmergencyMW = f.LineRatings[i].LimitMW, f.LineRatings[i].EmergencyMW
-			lie.change(i, &l, worstMW[l.ID])
-			f.Wiring.Lines[i], f.LineRatings[i] = model.Unrated(l), model.RatingOf(&l)
-		}
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return next
-}
-
-// refrozen is the stand-in that a region would leave if it signed a changed copy of another.
-func refrozen(s *model.StandIn, change func(*model.Frozen)) (*model.StandIn, error) {
-	f := new(model.Frozen)
-	if err := wire.Decode(wire.Encode(&s.Frozen), f); err != nil {
-		return nil, err
-	}
-	change(f)
-	sc := s.Screened
-	if sc != nil {
-		sc = &model.Screened{Stated: model.Stated{Pairs: slices.Clone(sc.Pairs), Rests: slices.Clone(sc.Rests), Count: sc.Count}}
-	}
-	return interior.OpenStated(f, sc)
-}
-
 // worstFlows gives those of a region's lines after any outage, in an interval that is over.
 func worstFlows(t *testing.T, iv *interval, liar int) map[int]float64 {
 	in := make([]model.Input, len(iv.in))
@@ -190,32 +155,4 @@ func worstFlows(t *testing.T, iv *interval, liar int) map[int]float64 {
 		worstMW[f.Line] = max(worstMW[f.Line], f.BreachMW+0.01)
 	}
 	return worstMW
-}
-
-// reopened is a stand-in as its receiver has it, but shares nothing with the original.
-func reopened(t testing.TB, s *model.StandIn) *model.StandIn {
-	sent, err := refrozen(s, func(*model.Frozen) {})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return sent
-}
-
-// Replicas that all lie solve as if the held region had no emergency ratings. Its auditors have the true stand-in.
-func TestAuditorsDeclineADispatchThatIgnoresAHeldRegionsOwnPairs(t *testing.T) {
-	for _, unguarded := range []bool{false, true} {
-		p := newTestPool()
-		p.solve(t, throughFlow(2, 4, 10))
-		signed := p.standIns[2]
-		p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)
-		iv, _ := p.play(throughFlow(2, 4, 600))
-		iv.in[1].StandIn = signed
-		want := "over its relaxed emergency rating"
-		if unguarded {
-			iv.boundaries[2].Contingencies, want = contingency.Count{Unguarded: true}, "its figures are ordinary"
-		}
-		if err := iv.checkOutages(iv.standIns); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
-	}
 }
