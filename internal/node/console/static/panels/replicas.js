@@ -66,7 +66,8 @@ export function replicas() {
   if (!s) return [heading('Replicas'), loading()];
   const all = rows(s);
   const needed = verified()?.majority ?? Math.floor(all.length / 2) + 1;
-  const turn = speaker() ? [' · ', h('span.unsigned', s.leader ? `turn ${s.turn}` : 'no leader')] : [];
+  const turnsPerKeys = 15_000_000; // each set of the replicas' keys begins at a multiple of this
+  const turn = speaker() ? [' · ', h('span.unsigned', s.leader ? `turn ${s.turn % turnsPerKeys}` : 'no leader')] : [];
   const [up, serving] = ['up', 'serving'].map((key) => all.filter((r) => r[key]).length);
   const wrong = all.filter((r) => r.wrong);
   return [
