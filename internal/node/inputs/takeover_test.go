@@ -173,9 +173,7 @@ func TestALineThatComesBackDoesNotBringTheOutageThatItLeftWith(t *testing.T) {
 			r.Lines = append(r.Lines, grid.Branch{ID: 9, From: 2, To: 50, InService: true, MWPerRad: 100})
 		}
 		rules.Others = []*pool.Member{{Territory: pool.Territory{Buses: []int{50}}}}
-		var err error
-		err = f.StartOn(r, rules)
-		f.Expect(err, nil)
+		f.Expect(f.StartOn(r, rules), nil)
 	}
 	loads := []grid.Load{{Bus: 1, MW: 11}, {Bus: 50, MW: 1}}
 	restart(true)

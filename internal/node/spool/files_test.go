@@ -1,14 +1,17 @@
 package spool_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/spool"
+	"tieline.dev/tieline/internal/power/schedule"
 )
 
 func TestRowsThatGoMissingAreHeldToTheBounds(t *testing.T) {
@@ -116,4 +119,24 @@ func TestAFirstStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
 	if <-pause < spool.PollEvery*9/10 { // or else the machine is so busy that the file did stand still
 		f.ExpectLoads(1, false, 80, 90)
 	}
+}
+
+func TestFilesPastALimitAreRefusedBriefly(t *testing.T) {
+	var many []byte
+	for n := range schedule.MaxIntervals + 1 {
+		many = fmt.Appendf(many, "%d,1,1\n", n+1)
+	}
+	f := newFixture(t)
+	f.Expect(f.WriteLoads("1,1,11\n"), nil)
+	for want, rows := range map[string]string{
+		"at most 131072 intervals": string(many),
+		"exceed 16 MiB":            strings.Repeat("\n", inputs.MaxBytes),
+		"no bus is called":         "1," + strings.Repeat("x", 1<<20) + ",1\n",
+		"loads.csv:2":              "1,1," + strings.Repeat("9", 2<<20) + "\n",
+	} {
+		if got := fmt.Sprint(f.WriteLoads(rows)); !strings.Contains(got, want) || len(got) > 400 {
+			t.Errorf("got %.400s, want %s", got, want)
+		}
+	}
+	f.ExpectLoads(1, false, 11, 20)
 }

@@ -1,18 +1,33 @@
 package schedule
 
 import (
+	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // Rows are what files state for each interval, with nothing carried over from earlier ones.
 type Rows map[int]grid.Inputs
 
+// MaxIntervals bounds Rows, each of whose intervals takes far more memory than a row does. It is over a year's worth.
+const MaxIntervals = 1 << 17
+
 // ParseRows is Parse for whoever keeps the rows themselves.
 func ParseRows(files map[string][]byte, region *grid.Region) (Rows, error) {
 	rows := Rows{}
-	if _, err := newSchedule(equipmentOf(region), rows, given(files)); err != nil {
+	bounded := func(f csvfile.Format, add func([]float64) error) error {
+		return given(files)(f, func(row []float64) error {
+			if _, known := rows[int(row[0])]; !known && len(rows) >= MaxIntervals {
+				return fmt.Errorf("the files may have rows for at most %d intervals; remove those long past or far ahead", MaxIntervals)
+			} else if !known {
+				rows[int(row[0])] = grid.Inputs{} // a curve is added only at the end
+			}
+			return add(row)
+		})
+	}
+	if _, err := newSchedule(equipmentOf(region), rows, bounded); err != nil {
 		return nil, err
 	}
 	for _, in := range rows {
