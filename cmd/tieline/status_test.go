@@ -12,6 +12,7 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -72,7 +73,7 @@ func TestOneReplicaCannotKeepStatusFromPrintingJSON(t *testing.T) {
 	}
 }
 
-func TestStatusShowsANoticeAndNeverCallsAnOldDispatchFresh(t *testing.T) {
+func TestStatusMakesNoDispatchLookBetterThanItIs(t *testing.T) {
 	p, sites := apitest.NewSites(t, 4, func(id int, r *apitest.Replica) http.Handler { return api.New(api.Config{Replica: r, ID: id}) })
 	p.Save() // long ago
 	sites.Show(p)
@@ -91,6 +92,12 @@ func TestStatusShowsANoticeAndNeverCallsAnOldDispatchFresh(t *testing.T) {
 		sites[id].Change(func(s *apitest.State) { s.Notice = p.Notice(2) })
 	}
 	expect("interval 1, carried over", "refused     interval 3: \"too few agents", "by a notice")
+
+	p.Refuse(2, "late")
+	p.Save()
+	p.SaveWithStatuses(func(parts []dispatch.Part) { parts[3].Listing.Unguarded = true })
+	sites.Show(p)
+	expect("UNGUARDED   not N-1 secure: region 4")
 }
 
 func TestNeitherASlowClockHereNorOneReplicaCanFalsifyAnAge(t *testing.T) {

@@ -201,7 +201,9 @@ func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
 		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
-	l := marketLimits{t.Checked, t.Skipped, t.Unchecked, t.Watched, tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations}
+	l := marketLimits{
+		t.Checked, t.Skipped, t.Unchecked, t.Watched, tables.UnguardedIn(o.Parts...), tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations,
+	}
 	for _, line := range l.lines(names) {
 		v.say("  %-9s %s", line.label, line.text)
 	}
