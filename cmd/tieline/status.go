@@ -22,6 +22,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/publish/tables"
 )
@@ -246,7 +247,7 @@ func (s *poolStatus) print(out io.Writer) {
 	fmt.Fprintln(table, "\nAPI\treplica\tcommitted\tturn\troster\tsync\tstate")
 	for _, r := range s.Replicas {
 		if now := r.Snapshot; now != nil {
-			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.0f ms\t%s\n", r.URL, now.Replica, now.Committed, now.Turn, now.Version, now.SyncMs, roleOf(now))
+			fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%.0f ms\t%s\n", r.URL, now.Replica, now.Committed, signed.ShownTurn(now.Turn), now.Version, now.SyncMs, roleOf(now))
 		} else {
 			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t%s\n", r.URL, r.Error)
 		}

@@ -12,7 +12,6 @@ import (
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/api"
-	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 )
@@ -94,8 +93,8 @@ func TestStatusMakesNoDispatchLookBetterThanItIs(t *testing.T) {
 	expect("interval 1, carried over", "refused     interval 3: \"too few agents", "by a notice")
 
 	p.Refuse(2, "late")
-	p.Save()
-	p.SaveWithStatuses(func(parts []dispatch.Part) { parts[3].Listing.Unguarded = true })
+	p.SaveSecure()
+	p.SaveUnguarded()
 	sites.Show(p)
 	expect("UNGUARDED   not N-1 secure: region 4")
 }

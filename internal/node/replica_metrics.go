@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/replica"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -81,7 +82,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	s.flag("interval_running", "1 while an interval is open.", v.Phase != replica.Idle)
 	s.gauge("leader", "The number of the replica that leads; 0 if none does.", float64(v.Leader))
 	s.gauge("turn", "The present turn, which rises with each change of leader, and starts again when a replica's keys change.",
-		max(0, float64(v.Turn)-float64(r.Pool().Current().FirstTurn)+1))
+		float64(signed.ShownTurn(v.Turn)))
 	s.gauge("agent_links", "Links to agents that are up.", float64(r.agentCount.Load()))
 	s.gauge("late_regions", "Regions that are not keeping up with the open interval.", float64(len(v.Late)))
 	s.gauge("absent_regions", "Regions that the open interval goes on without.", float64(len(v.Absent)))
