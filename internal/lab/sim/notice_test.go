@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // While the agents are away for a moment, some replicas start on a clock that is a day ahead. Then all is put right.
@@ -140,5 +141,50 @@ func TestANoticeOutlastsRestartsAndIsSignedAgainWithNewKeys(t *testing.T) {
 	p.idle(5 * time.Second)
 	if !p.lapsed(2) || slices.ContainsFunc(p.replicas, func(n *node) bool { return n.replica.Notice().Verify(p.pool) != nil }) {
 		t.Error("some replica has no notice by the keys in force")
+	}
+}
+
+// Keys change at each step of the notice, with or without a lost disk.
+func TestANoticeIsGivenThoughKeysChangeAtAnyMoment(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for after := time.Duration(0); after <= 100*time.Millisecond; after += 20 * time.Millisecond {
+		for id := 0; id <= 3; id++ { // the replica that is replaced, or 0 if all three are rekeyed and keep their disks
+			p := newHandPool(t, 4)
+			p.reach(1, p.nodes...)
+			for _, n := range p.agents {
+				p.stop(n, false)
+			}
+			pledged := false
+			p.sever(func(pk packet) bool {
+				s, is := pk.Message.(*message.ReplicaStatus)
+				pledged = pledged || is && s.Lapse != nil
+				return false
+			})
+			if !p.within(time.Minute, func() bool { return pledged }) {
+				t.Fatal("no replica has pledged")
+			}
+			if p.idle(after); id == 0 {
+				p.readmit(pool.Replica(1), pool.Replica(2), pool.Replica(3))
+				p.agentsLookIn()
+			} else {
+				p.stop(p.replicas[id-1], true)
+				p.swapDisk(p.replicas[id-1], EmptyDisk)
+				p.start(p.replicas[id-1])
+				p.readmit(pool.Replica(id))
+			}
+			if !p.within(10*time.Second, func() bool { return p.lapsed(2) }) {
+				t.Errorf("after %v, with replica %d replaced, there is no notice", after, id)
+			}
+			for _, n := range p.agents {
+				p.start(n)
+			}
+			p.reach(4, p.nodes...)
+			for _, n := range p.replicas {
+				if p.outcomeAt(n, 2).Saved() || !p.outcomeAt(n, 4).Saved() {
+					t.Errorf("after %v, with replica %d replaced, %s has saved interval 2, or not 4", after, id, n.party)
+				}
+			}
+		}
 	}
 }

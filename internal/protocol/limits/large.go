@@ -1,6 +1,8 @@
 package limits
 
 import (
+	"time"
+
 	"cmp"
 
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -49,4 +51,11 @@ func LinesBytes(r *pool.Roster, region int) int {
 	const bytesPerTerm = 10
 	t := &r.Member(pool.Agent(region)).Territory
 	return len(t.Lines) * min(len(t.Ties), len(t.Buses)) * bytesPerTerm
+}
+
+// HelpPause is how long a witness waits with its next update for a late agent, after it has sent so many bytes.
+// The witnesses' copies then take half of the slowest line at most. If each sent every round, those copies would hold
+// up the leader's, and the agent would stay late for good. The pause always leaves half of the allowed delay.
+func (t Timing) HelpPause(bytes int, r *pool.Roster) time.Duration {
+	return min(2*TransferTime(bytes*(len(r.Replicas)-1)), t.AllowedDelay/2)
 }
