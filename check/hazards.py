@@ -5,6 +5,7 @@ Each hazard is given a running pool, its desks and a source of chance.
 import multiprocessing
 import random
 import resource
+import shutil
 import signal
 import socket
 import sys
