@@ -26,3 +26,23 @@ func TestEveryReaderTakesAShadowPriceOfNineDecimals(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+func TestEveryReaderTakesAPairThatTwoUnguardedRegionsLeaveOverloaded(t *testing.T) {
+	need(t, "python3")
+	p := pooltest.New(7, 2)
+	before := p.SaveSecure().Parts
+	o := p.SaveAltered(func(parts []dispatch.Part) {
+		for _, i := range []int{4, 5} {
+			parts[i].Outputs = before[i].Outputs
+			parts[i].Listing = model.Listing{Sums: []model.BindingSum{{Branch: 5, Contingency: 6, OverMW: float64(i)}}}
+			parts[i].Listing.Unguarded = true
+		}
+	}, 5, 6)
+	data := must(document.WriteOutcome(p.Pool, o))
+	if _, err := document.ReadOutcome(p.Pool, data); err != nil {
+		t.Error(err)
+	}
+	if out, err := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
