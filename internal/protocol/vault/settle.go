@@ -131,7 +131,9 @@ func (s *settler) step(now time.Time) {
 	if len(s.unsettled) > 0 {
 		beats = urgentBeats
 	}
-	if s.wanted && s.listed.due(now, beats*s.cfg.Beat) {
+	// An inventory that had to wait for its turn to be told would miss the notes that came meanwhile.
+	toldSoon := s.spoken.over(now, s.gap()-s.cfg.Beat/2) || s.held() != s.told
+	if s.wanted && toldSoon && s.listed.due(now, beats*s.cfg.Beat) {
 		s.list(now)
 	}
 	if s.news && len(s.unsettled) > 0 {
@@ -216,8 +218,11 @@ func (e *echoes) count(version int, held Ticks, self int) {
 	}
 }
 
-// agentsPerBeat bounds how many agents a replica wakes, taken over time.
-const agentsPerBeat = 200
+// gap is the least time between two wakings of all the agents. It bounds that work for a pool of any size.
+func (s *settler) gap() time.Duration {
+	const agentsPerBeat = 400
+	return s.cfg.Beat + s.cfg.Beat*time.Duration(len(s.cfg.Regions))/agentsPerBeat
+}
 
 // tell tells the agents which inventories the replica holds. It first waits half a beat for those of the peers,
 // which the same writers have asked, so that each agent stores its marks once for all.
@@ -226,10 +231,9 @@ func (s *settler) tell(now time.Time) {
 	if held == s.told {
 		s.calm.last = now
 	}
-	gap := beat + beat*time.Duration(len(s.cfg.Regions))/agentsPerBeat
 	var needs func(echo Marks) bool
 	switch {
-	case s.calm.over(now, beat/2) && s.spoken.due(now, gap):
+	case s.calm.over(now, beat/2) && s.spoken.due(now, s.gap()):
 		s.repeat.reset(now)
 		s.told, needs = held, func(Marks) bool { return true }
 	case (s.urged || s.waits(now)) && s.repeat.due(now, beat, urgentBeats):
