@@ -12,36 +12,38 @@ import (
 func backupCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "backup FOLDER BACKUP",
-		Short: "Copy a replica's ledger and state, while it runs",
-		Long: `Copy the data of the replica in FOLDER into the folder BACKUP, checking every
-record. Run again with the same BACKUP, it copies only what is new, and mends what
-has been damaged there since.
+		Short: "Copy a replica's or an agent's data, while it runs",
+		Long: `Copy the data of the party in FOLDER into the folder BACKUP, checking every record.
+That is a replica's ledger and every region's vault, or an agent's own vault. Run again
+with the same BACKUP, it copies only what is new, and mends what has been damaged there.
 
-A backup holds no keys, config or pool.json: keep those apart.`,
+A backup holds no keys, config or pool.json: keep those apart. An agent's inputs cannot
+be read without its vault.key.`,
 		Example: "  tieline backup westmark/replica-1 /mnt/backup/replica-1",
 		Args:    exactArgs(2),
-		RunE:    copyReplicaData(node.Backup, "The backup holds the ledger up to interval %d.\n"),
+		RunE:    copyPartyData(node.Backup, "The backup holds %s.\n"),
 	}
 }
 
 func restoreCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "restore FOLDER BACKUP",
-		Short: "Fill a replica's empty data folder from its backup",
-		Long: `Fill the empty data folder of the stopped replica in FOLDER from BACKUP.
+		Short: "Fill a party's empty data folder from its backup",
+		Long: `Fill the empty data folder of the stopped replica or agent in FOLDER from BACKUP.
 
-Once started, the replica fetches what is newer from the others before it votes
+Once started, the party fetches what is newer from the others before it votes
 or answers. It would do that from an empty folder too; a backup saves the time,
-and is the only way back if every replica has lost its disk.`,
+and is the only way back if every replica has lost its disk. An agent also gets back
+its inputs from before the period for which the replicas keep them.`,
 		Example: "  tieline restore westmark/replica-1 /mnt/backup/replica-1",
 		Args:    exactArgs(2),
-		RunE:    copyReplicaData(node.Restore, "Restored the ledger up to interval %d. Start the replica, and it fetches the rest.\n"),
+		RunE:    copyPartyData(node.Restore, "Restored %s. Start the party, and it fetches the rest.\n"),
 	}
 }
 
-func copyReplicaData(copyData func(*folder.Party, string) (uint64, error), success string) func(*cobra.Command, []string) error {
+func copyPartyData(copyData func(*folder.Party, string) (uint64, error), success string) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		party, err := folder.OpenConfig(args[0]) // a ledger is copied without the keys, which may be encrypted
+		party, err := folder.OpenConfig(args[0]) // data is copied without the keys, which may be encrypted
 		if err != nil {
 			return err
 		}
@@ -49,7 +51,11 @@ func copyReplicaData(copyData func(*folder.Party, string) (uint64, error), succe
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), success, last)
+		copied := "the region's vault"
+		if party.Config.Party.IsReplica() {
+			copied = fmt.Sprint("the vaults, and the ledger up to interval ", last)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), success, copied)
 		return err
 	}
 }

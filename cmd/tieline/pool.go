@@ -43,6 +43,7 @@ type settingsFlags struct {
 	period, deadline, patience     time.Duration
 	start, method                  string
 	maxAbsent, quorum, windowCents int
+	vault                          pool.VaultSettings
 	beginTogether                  bool
 	market                         marketFlags
 }
@@ -58,6 +59,8 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
 	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 4% of the price, from 1 to 100)")
+	f.IntVar(&s.vault.Days, "vault-days", 0, "how long the replicas keep a region's inputs that are no longer in force (0: 30)")
+	f.IntVar(&s.vault.QuotaMiB, "vault-quota-mib", 0, "how much of each replica's disk one region's inputs may take, from 64 (0: 1024)")
 	s.market.add(f)
 }
 
@@ -90,6 +93,12 @@ func (s *settingsFlags) over(base pool.Settings, branches grid.Index) (_ pool.Se
 	}
 	if s.flags.Changed("window-cents") {
 		base.WindowCents = s.windowCents
+	}
+	if s.flags.Changed("vault-days") {
+		base.Vault.Days = s.vault.Days
+	}
+	if s.flags.Changed("vault-quota-mib") {
+		base.Vault.QuotaMiB = s.vault.QuotaMiB
 	}
 	base.Market, err = s.market.over(s.flags, base.Market, branches)
 	return base, err

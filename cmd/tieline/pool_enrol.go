@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"tieline.dev/tieline/internal/node/admin"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func poolEnrolCommand() *cobra.Command {
@@ -96,4 +97,9 @@ func addDetails(f *pflag.FlagSet, d *admin.Details) {
 	f.StringVar(&d.URL, "url", "", "the `URL` at which clients reach this replica's API")
 	f.StringVar(&d.Listen, "listen", "", "the `host:port` at which a replica listens for links (default: --address's port)")
 	f.StringVar(&d.API, "api", "", "the `host:port` at which the API listens (default: loopback, on --url's port or 7121)")
+	f.Func("vault-from", "take the region's inputs back to this `entry`, as 'tieline vault' lists it, or to none (see docs/vault.md)",
+		func(text string) error {
+			d.VaultFrom = new(pool.VaultStart)
+			return d.VaultFrom.UnmarshalText([]byte(text))
+		})
 }

@@ -49,6 +49,9 @@ func rosterChanges(now, next *pool.Roster) []string {
 	}
 	for _, m := range next.Members() {
 		old := now.Member(m.Party)
+		if m != old && m.Vault != nil {
+			changes = append(changes, memberTitle(m)+" "+vaultStartChange(*m.Vault))
+		}
 		if old == nil {
 			changes = append(changes, fmt.Sprintf("%s joins with %s, and key %s", memberTitle(m), memberOutline(m), pool.Hash(m.Keys.Message)))
 			continue

@@ -93,6 +93,9 @@ func (r *Report) tightLimits(roster *pool.Roster) {
 func rulesOf(r *pool.Roster) string {
 	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent to a change",
 		r.Settings.Deadline(), r.Quorum(), Plural(r.MaxAbsent(), "region", "regions"), limits.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
+	if v := r.Settings.Vault; v != (pool.VaultSettings{}) {
+		rules += fmt.Sprintf(", past inputs kept for %.0f days within %d MiB for each region", v.Period().Hours()/24, v.QuotaBytes()>>20)
+	}
 	if method := r.Settings.Optimiser(); method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
 	} else {

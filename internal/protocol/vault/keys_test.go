@@ -54,6 +54,23 @@ func TestARetiredKeyCountsForNothingOnceTheNewOneHasClaimed(t *testing.T) {
 	s.expect("plan", "outage")
 }
 
+// Replica 3 lies by not hearing of the amendment, or of the new run.
+func TestARunThatHasMissedItsOwnReplacementConfirmsNothing(t *testing.T) {
+	s := newStage(t, 3, 4)
+	s.put("plan", []byte("no outage"))
+	old, verify := s.agents[0], s.cfg.Verify
+	old.own.Verify = func(p pool.Party, era uint64, d pool.Hash, s pool.Signature) bool {
+		return era == 0 && verify(p, era, d, s)
+	}
+	s.replicas[2].own.Verify, s.cfg.Era = old.own.Verify, 1
+	if !s.claims(s.add(old.party, 50*time.Millisecond)) {
+		t.Fatal("the new run cannot claim")
+	}
+	if s.confirms(old, Change{"plan", []byte("outage")}) {
+		t.Error("a write is confirmed that the new run will never see")
+	}
+}
+
 func TestAThiefWithoutTheVaultsKeyCannotBringBackAnOldWrite(t *testing.T) {
 	for _, restamped := range []bool{false, true} {
 		s := newStage(t, 3, 4)

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/volumes"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+// ListVault returns the newest writes of a region's vault that a party has. The party may be running.
+func ListVault(party *folder.Party, region, most int) ([]vault.Listed, error) {
+	p, err := party.LoadPool()
+	if err != nil {
+		return nil, err
+	}
+	data, err := disk.OpenReadOnly(party.DataDir())
+	if err != nil {
+		return nil, err
+	}
+	defer data.Close()
+	state, err := readState(data)
+	if err != nil {
+		return nil, err
+	}
+	p, err = machine.StoredPool(p, state)
+	if err != nil {
+		return nil, err
+	}
+	return vault.List(volumes.Open(data), region, vault.StoredHead(p, region, state), most)
+}
