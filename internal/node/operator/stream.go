@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"tieline.dev/tieline/internal/node/web"
 )
 
 // getStream sends the region's Dispatch as a server-sent event: at once, and then
-// whenever an outcome arrives or the agent has caught up. A set point replaces the
+// whenever an outcome or notice arrives or the agent has caught up. A set point replaces the
 // one before, so a reader that is slow gets the newest and misses those between.
 func getStream(w http.ResponseWriter, r *http.Request, region Region) {
-	w.Header().Set("Content-Type", "text/event-stream")
-	w.Header().Set("Cache-Control", "no-store")
+	web.MarkStream(w)
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for {
 		s := region.State()
