@@ -133,10 +133,12 @@ func TestReplicasThatAllLieCannotPriceALineThatIsNotFullBesideACapacitor(t *test
 
 // Two equal units should share the load equally. The replicas solve as if region 1's were a little cheaper.
 func TestReplicasThatAllLieCannotChooseAmongEqualOffersBesideACapacitor(t *testing.T) {
-	data := func() []*grid.Region { return besideAnIdleLoop(1000, 0, 35) }
-	sealed := sealedLies(t, data, 1e-10, 1e-5, func(d *model.Disclosure, price float64) { d.Gens[0].C1 -= price })
-	if mw := sealed[len(sealed)-1].Gens[0].MW; mw > 2010 {
-		t.Errorf("a lie was sealed in which the unit runs at %.0f MW, and not at 2,000", mw)
+	for _, gain := range []float64{1e3, 1e6} {
+		data := func() []*grid.Region { return besideAnIdleLoop(gain, 0, 35) }
+		sealed := sealedLies(t, data, 1e-10, 1e-5, func(d *model.Disclosure, price float64) { d.Gens[0].C1 -= price })
+		if mw := sealed[len(sealed)-1].Gens[0].MW; mw > 2001 {
+			t.Errorf("with a gain of %g, a lie was sealed in which the unit runs at %.0f MW, and not at 2,000", gain, mw)
+		}
 	}
 }
 
