@@ -13,6 +13,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/outbox"
+	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -136,7 +137,7 @@ func (l *pipe) open() {
 func (y *yard) start(id int) {
 	h := y.hosts[id]
 	h.Replica = must(New(Config{
-		Signer: newSigner(y.p, id, h.stored), Stored: maps.Clone(h.stored), History: h,
+		Signer: newSigner(y.p, id, h.stored), Stored: maps.Clone(h.stored), History: h, VaultFiles: volumes.Open(h.disk),
 		Solve: (*coordinator.Solver).Solve,
 	}))
 }
