@@ -35,7 +35,8 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	n.inputs, err = inputs.New(party.Region, inputs.Rules{
 		InputBounds: config.InputBounds, WaitForInputs: config.WaitForInputs, Feeds: config.Feeds,
 		RegionFile: sha256.Sum256(regionFile), Key: n.vaultKey, Timetable: timetable{p.Current().Settings, n.now},
-		Enrolments: p.Enrolments(n.self), Others: otherEnrolments(p, n.self), CoveredAs: coveredAs(p, n.self, n.store.All()),
+		Enrolments: p.Enrolments(n.self), Others: otherEnrolments(p, n.self),
+		CoveredAs: coveredAs(p, n.self, n.store.All()),
 	})
 	if err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)

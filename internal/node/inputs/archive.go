@@ -100,7 +100,7 @@ func (a *archive) withFilesThen(c contents, status vault.Status, interval uint64
 			return c, lacking(status, err)
 		}
 		then, err := contentsOf(values)
-		c.filed, c.schedule = then.filed, then.schedule
+		c.filed, c.rows = then.filed, then.rows
 		return c, err
 	}
 	return c, nil // the vault began later
@@ -145,7 +145,8 @@ func (a *archive) scan(from vault.Ref, interval uint64) (found vault.Ref, newest
 	return vault.Ref{}, newest, errors.New("they are from before the region's vault began")
 }
 
-// nearest is the write before the first indexed cut that pruned an interval or a later one. It is zero if there is none.
+// nearest is the write before the first indexed cut that pruned an interval or a later one. It is zero if there is
+// none.
 func (a *archive) nearest(interval uint64) vault.Ref {
 	index, err := a.folder.Open(indexFile)
 	if err != nil {
@@ -165,7 +166,8 @@ func (a *archive) nearest(interval uint64) vault.Ref {
 	}
 }
 
-// put leaves a slot alone if it is in use. Its cut may be from before the vault went back to a backup, and is then the truer.
+// put leaves a slot alone if it is in use. Its cut may be from before the vault went back to a backup, and is then the
+// truer.
 func (a *archive) put(interval uint64, c cut) {
 	a.writing.Lock()
 	defer a.writing.Unlock()

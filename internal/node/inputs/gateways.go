@@ -39,8 +39,9 @@ func gatewaysOf(r *grid.Region) gateways {
 	return all
 }
 
-// checkGateways sees that no gateway keeps a load from under another model, and stores the new one. A request that
-// only repeated the old model's figure gives way to the new model's. Nobody but the operator can say what takes the place of any other.
+// checkGateways sees that no gateway keeps a load from under another model, and stores the new one. A request that only
+// repeated the old model's figure gives way to the new model's. Nobody but the operator can say what takes the place of
+// any other.
 func (s *Store) checkGateways() error {
 	var was gateways
 	s.noted(outsideKey, &was)
@@ -56,7 +57,8 @@ func (s *Store) checkGateways() error {
 		return known && (wasGateway || isGateway) && was.Model != is.Model
 	}
 	refuse := func(interval uint64, bus int) error {
-		return fmt.Errorf("the agent holds a load of interval %d for bus %d, a gateway, but the model of the networks outside the pool has changed since: "+
+		return fmt.Errorf("the agent holds a load of interval %d for bus %d, a gateway, but the model of the "+
+			"networks outside the pool has changed since: "+
 			"%s", interval, bus, discardAdvice)
 	}
 	if !known {
@@ -72,13 +74,15 @@ func (s *Store) checkGateways() error {
 	next := maps.Clone(s.given)
 	for n, g := range s.given {
 		for _, l := range g.Loads {
-			// The load of an ordinary bus that has become a gateway has passed to the network outside, and gives way too.
-			// That cannot be undone, so it waits until the pool has enrolled the model.
+			// The load of an ordinary bus that has become a gateway has passed to the network outside, and gives way
+			// too. That cannot be undone, so it waits until the pool has enrolled the model.
 			switch modelMW, wasGateway := was.LoadsMW[l.Bus]; {
 			case !stale(l.Bus):
 			case !wasGateway && !s.rules.enrols(is.Model):
-				return fmt.Errorf("the agent holds a load of interval %d for bus %d, which the region's file would drop, but the pool has not enrolled that file's model of the networks outside it: "+
-					"put the old region.json back until the amendment is made, or if it has been, give this folder the new pool.json with 'tieline pool confirm'", n, l.Bus)
+				return fmt.Errorf("the agent holds a load of interval %d for bus %d, which the region's file would "+
+					"drop, but the pool has not enrolled that file's model of the networks outside it: "+
+					"put the old region.json back until the amendment is made, or if it has been, give this folder "+
+					"the new pool.json with 'tieline pool confirm'", n, l.Bus)
 			case wasGateway && math.Abs(l.MW-modelMW) > repeatMW:
 				return refuse(n, l.Bus)
 			}
@@ -107,7 +111,8 @@ func (r *Rules) enrols(model string) bool {
 }
 
 // checkUnnamedModel is for an earlier program's store, which names no model. If the region has never enrolled another
-// than it has now, its loads were given under that. Otherwise nobody can tell, and only the operator can say what they are to be.
+// than it has now, its loads were given under that. Otherwise nobody can tell, and only the operator can say what they
+// are to be.
 func (s *Store) checkUnnamedModel(is gateways) error {
 	territory := pool.TerritoryOf(s.base)
 	links := equivalentsOf(&territory)
@@ -130,14 +135,16 @@ func (s *Store) checkUnnamedModel(is gateways) error {
 	}
 	for n, buses := range held {
 		if i := slices.IndexFunc(buses, inDoubt); i >= 0 {
-			return fmt.Errorf("an earlier program stored a load of interval %d for bus %d, which is or may have been a gateway, and the region has had another model of the networks outside the pool: "+
+			return fmt.Errorf("an earlier program stored a load of interval %d for bus %d, which is or may have "+
+				"been a gateway, and the region has had another model of the networks outside the pool: "+
 				"%s", n, buses[i], discardAdvice)
 		}
 	}
 	return nil
 }
 
-// equivalentsOf lists the branches that stand for outside networks. Of one inside the region, an enrolment has only the number.
+// equivalentsOf lists the branches that stand for outside networks. Of one inside the region, an enrolment has only the
+// number.
 func equivalentsOf(t *pool.Territory) []pool.Tie {
 	all := slices.Clone(t.Ties)
 	for _, line := range t.Lines {

@@ -68,12 +68,14 @@ func (s *Store) checkNumbering() error {
 		}
 		for where, ids := range held {
 			if at := slices.IndexFunc(ids, isChanged); at >= 0 {
-				return fmt.Errorf("the agent holds %s %s for %s %d, but the region's file no longer gives that number to the "+
+				return fmt.Errorf("the agent holds %s %s for %s %d, but the region's file no longer gives "+
+					"that number to the "+
 					"same equipment: keep the old numbers, or %s", l.name, where, l.noun, ids[at], discardAdvice)
 			}
 		}
 		for _, rows := range s.filed {
-			if slices.ContainsFunc(l.ids(&rows.Inputs), isChanged) { // the file has a name there, which now leads elsewhere
+			// The file has a name there, which now leads elsewhere.
+			if slices.ContainsFunc(l.ids(&rows.Inputs), isChanged) {
 				s.unread(i)
 				break
 			}

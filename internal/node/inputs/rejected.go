@@ -12,12 +12,14 @@ import (
 	"tieline.dev/tieline/internal/power/schedule"
 )
 
-// The jump that is allowed grows with each interval. So files that are beyond a bound must not simply be judged again, at a start or at any
-// other time: a typing error would get in with nobody's help. But good files can be beyond a bound too. A feed that trims its rows may be ahead of
-// its agent, and then has no load for what the agent takes to be the next interval. Only such files are judged again, once their rows have begun.
+// The jump that is allowed grows with each interval. So files that are beyond a bound must not simply be judged again,
+// at a start or at any other time: a typing error would get in with nobody's help. But good files can be beyond a bound
+// too. A feed that trims its rows may be ahead of its agent, and then has no load for what the agent takes to be the
+// next interval. Only such files are judged again, once their rows have begun.
 //
-// Nor can an agent that is behind the pool judge its files: a step in an interval that is long past would count as one that is still to come.
-// Such a verdict is provisional, and the files are judged once more when the agent has caught up.
+// Nor can an agent that is behind the pool judge its files: a step in an interval that is long past would count as one
+// that is still to come. Such a verdict is provisional, and the files are judged once more when the agent has caught
+// up.
 
 const verdictKey = "verdict"
 
@@ -80,7 +82,8 @@ func (s *Store) earlierVerdict(sources map[string]Source) error {
 	return errors.New(v.Reason)
 }
 
-// retryAfter is for files that are beyond a bound. If that is only for want of rows that begin later, it returns the last interval before those. Otherwise it returns 0.
+// retryAfter is for files that are beyond a bound. If that is only for want of rows that begin later, it returns the
+// last interval before those. Otherwise it returns 0.
 func (s *Store) retryAfter(files *schedule.Schedule) uint64 {
 	bridged := s.bridge(files)
 	if s.checkFileBounds(bridged, s.toCome(bridged)) != nil {
@@ -100,7 +103,8 @@ func (s *Store) retryAfter(files *schedule.Schedule) uint64 {
 	return uint64(later[i] - 1)
 }
 
-// bridge lays files over what the last good ones had up to the next interval, and over the last bid, so that no figure falls back to an older one.
+// bridge lays files over what the last good ones had up to the next interval, and over the last bid, so that no figure
+// falls back to an older one.
 func (s *Store) bridge(files *schedule.Schedule) *schedule.Schedule {
 	bridged := new(schedule.Schedule)
 	add := func(rows *schedule.Schedule, through uint64) {

@@ -35,13 +35,13 @@ func (s *Store) checkRoom(next *contents, plans bool) error {
 			givenBytes += len(encoded)
 		}
 	}
-	mapBytes, maxBytes := sizeBytes(next.values()), cmp.Or(s.vault.MaxMapBytes, math.MaxInt)
+	mapBytes, maxBytes := sizeBytes(next.values())+next.rows.sizeBytes, cmp.Or(s.vault.MaxMapBytes, math.MaxInt)
 	const advice = "take some plans back, or send these nearer their time"
 	switch {
 	case plans && s.vault.Full:
 		return fmt.Errorf("%w: what is left of the region's quota at the replicas is for the next %d intervals",
 			ErrTooMany, comingIntervals)
-	case mapBytes <= sizeBytes(s.book.stored):
+	case mapBytes <= sizeBytes(s.book.stored)+s.rows.sizeBytes:
 	case plans && (ahead > MaxAhead || givenBytes > MaxBytes):
 		return fmt.Errorf("%w (%d intervals ahead, or %d MiB); %s", ErrTooMany, MaxAhead, MaxBytes>>20, advice)
 	case plans && mapBytes > maxBytes/4*3, mapBytes > maxBytes/8*7: // the last eighth is for the bids

@@ -2,6 +2,7 @@ package inputs
 
 import (
 	"cmp"
+	"maps"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -32,7 +33,8 @@ func (p Plans) Seed(base *grid.Region) (map[string][]byte, error) {
 		c.given[n] = newGiven(in, p.Aside[n])
 	}
 	for n, in := range p.Bids {
-		c.bids[n] = newBid(n, mark{Dated: cmp.Or(p.Dated[n], c.dateOf(n)), Lost: in == nil}, *cmp.Or(in, new(grid.Inputs)))
+		m := mark{Dated: cmp.Or(p.Dated[n], c.dateOf(n)), Lost: in == nil}
+		c.bids[n] = newBid(n, m, *cmp.Or(in, new(grid.Inputs)))
 	}
 	if p.Lost {
 		feeds, err := feedsOf(base, p.Feeds)
@@ -42,6 +44,7 @@ func (p Plans) Seed(base *grid.Region) (map[string][]byte, error) {
 		c.note(lossKey, newLoss(0, c.lastBid().interval, feeds))
 	}
 	values := c.values()
+	maps.Copy(values, c.rows.values)
 	_, err := contentsOf(values)
 	return values, err
 }

@@ -70,7 +70,8 @@ func (e *entry) outage() grid.Outage {
 
 func (e *entry) rating() grid.Rating {
 	e.needs("rate_a", "rate_c")
-	return grid.Rating{Branch: e.branch(), RateA: optional(e, "rate_a", e.number), RateC: optional(e, "rate_c", e.number)}
+	rateA, rateC := optional(e, "rate_a", e.number), optional(e, "rate_c", e.number)
+	return grid.Rating{Branch: e.branch(), RateA: rateA, RateC: rateC}
 }
 
 func (e *entry) interfaceLimit() grid.InterfaceLimit {

@@ -1,8 +1,11 @@
 package operator
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -11,6 +14,7 @@ import (
 
 	"tieline.dev/tieline/docs"
 	"tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -129,5 +133,26 @@ func TestTheSchemaAllowsJustTheBodiesThatAreTaken(t *testing.T) {
 	}
 	if bytes.Contains(docs.AgentOpenAPI, []byte("<<:")) {
 		t.Error("OpenAPI is YAML 1.2, which has no merge key")
+	}
+}
+
+// So does Python's urllib.
+func TestAClientThatSendsAllOfABadBodyBeforeItReadsGetsTheError(t *testing.T) {
+	f := newFixture(t)
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	f.Expect(err, nil)
+	api := Handler(map[int]Region{7: {Tokens: ourTokens(), Inputs: f.Store}}, http.NotFoundHandler())
+	go gate.NewPort(8, nil).Serve(t.Context(), l, nil, api, 0, nil)
+	conn, err := net.Dial("tcp", l.Addr().String())
+	f.Expect(err, nil)
+	defer conn.Close()
+	body := strings.NewReader(`{"load": []` + strings.Repeat(" ", 15<<20))
+	r, _ := http.NewRequest(http.MethodPut, "http://"+l.Addr().String()+"/v1/regions/7/inputs/1", body)
+	r.Header.Set("Authorization", "Bearer feed")
+	f.Expect(r.Write(conn), nil)
+	answer, err := http.ReadResponse(bufio.NewReader(conn), r)
+	f.Expect(err, nil)
+	if text, _ := io.ReadAll(answer.Body); !bytes.Contains(text, []byte("unknown field")) {
+		t.Errorf("the answer is %s", text)
 	}
 }

@@ -23,8 +23,9 @@ type stamps struct {
 	misnamed string // what checkFolder says, if anything
 }
 
-// A stamp has more than the size and the date, because tools that copy a file may keep both.
-// The time of the last change is the kernel's own, which no tool can set. The mode and the owner are there so that a file which could not be read is tried again.
+// A stamp has more than the size and the date, because tools that copy a file may keep both. The time of the last
+// change is the kernel's own, which no tool can set. The mode and the owner are there so that a file which could not be
+// read is tried again.
 type stamp struct {
 	listed                bool // it is in the folder, if only as a link to nothing
 	sizeBytes, modifiedNs int64
@@ -46,7 +47,8 @@ func stampsOf(dir string) (s stamps) {
 // untilStill is how much longer the files must stay as they are, to have done so for the time between two looks.
 func (s stamps) untilStill(now time.Time) (wait time.Duration) {
 	for _, file := range s.files {
-		wait = max(wait, min(time.Unix(0, file.changedNs).Add(PollEvery).Sub(now), PollEvery)) // a share's clock may be ahead
+		// A share's clock may be ahead.
+		wait = max(wait, min(time.Unix(0, file.changedNs).Add(PollEvery).Sub(now), PollEvery))
 	}
 	return wait
 }
@@ -88,7 +90,8 @@ func readAll(dir string) (contents map[string][]byte, problem error) {
 		data, err := readAtMost(path, max(roomBytes, 0)+1)
 		contents[name], roomBytes = data, roomBytes-len(data)
 		if err == nil && roomBytes < 0 {
-			err = fmt.Errorf("together they exceed %d MiB; remove rows that are overruled or far ahead", inputs.MaxBytes>>20)
+			err = fmt.Errorf("together they exceed %d MiB; remove rows that are "+
+				"overruled or far ahead", inputs.MaxBytes>>20)
 		}
 		problem = cmp.Or(problem, err, checkWhole(name, data))
 	}

@@ -76,30 +76,31 @@ func stepInputs(party *folder.Party, committed uint64) (notes []string, err erro
 			return nil, err
 		}
 		notes = append(notes, `Its input files do not all close with the line "end", so config.json now has `+
-			`"files_without_end". A file that is cut off could be bid: have the feed write that line, and take the setting out.`)
+			`"files_without_end". A file that is cut off could be bid: have the feed write that line, and `+
+			`take the setting out.`)
 	}
 	// Files that are beyond a bound must not get in by being judged anew, with a larger jump allowed.
 	return notes, spool.Plant(kept, plans, party.Region, spool.Trust(stored[verdictKey] == nil))
 }
 
 // readPlans also reports whether any of the plans came back with an old disk.
-func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) (p inputs.Plans, doubted bool, err error) {
+func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) (inputs.Plans, bool, error) {
 	var progress oldProgress
 	if stored[progressKey] != nil {
 		if err := json.Unmarshal(stored[progressKey], &progress); err != nil {
-			return p, false, err
+			return inputs.Plans{}, false, err
 		}
 	}
 	given, errGiven := byInterval[oldGiven](stored, givenPrefix)
 	bids, errBids := byInterval[*grid.Inputs](stored, bidPrefix)
 	if err := cmp.Or(errGiven, errBids); err != nil {
-		return p, false, err
+		return inputs.Plans{}, false, err
 	}
-	p = inputs.Plans{
+	p := inputs.Plans{
 		Given: map[uint64]grid.Inputs{}, Aside: map[uint64]bool{}, Files: readFiles(stored, region),
 		Pruned: progress.Pruned, Bids: bids, Notes: map[string][]byte{}, Lost: progress.Lost,
 	}
-	doubted = progress.OldFiles != ""
+	doubted := progress.OldFiles != ""
 	for n, g := range given {
 		p.Given[n], p.Aside[n] = g.Inputs, g.Aside
 		doubted = doubted || len(g.Leftovers) > 0
@@ -113,12 +114,14 @@ func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) 
 		p.Dated = map[uint64]uint64{*progress.Sealed: progress.Dated}
 	} else {
 		p.Pruned = committed - min(committed, inputs.KeptWhole-1) // it may have opened one interval more
-		for n, in := range p.Given {                              // or an outage that was planned then would pass old loads off as fresh
+		// Or an outage that was planned then would pass old loads off as fresh.
+		for n, in := range p.Given {
 			p.Aside[n] = n > progress.FormerDate && inputs.IsAside(&in)
 		}
 	}
 	if n := progress.FormerDate; n > 0 && len(bids) == 0 && p.Files.Rows[int(n)].Loads == nil {
-		// The pool has published that date. Without word of the loads for it, the vault would look older than that part.
+		// The pool has published that date. Without word of the loads for it, the vault would look older than that
+		// part.
 		p.Given[n], p.Aside[n] = given[n].Inputs, false
 	}
 	return p, doubted, nil
