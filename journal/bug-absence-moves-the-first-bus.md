@@ -1,5 +1,7 @@
 # A region could have another left out by staying away
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** Region 1 was ordinary, and had bus 1. Region 2's first bus lay on a loop of its own that magnifies 1,500 times. With all present, every interval was saved and right. When region 1 was cut off, region 2 was left out too, and the intervals were refused. Commit 8ea4c56f had saved them.
 
 **Found by.** A tester, on real processes.

@@ -1,5 +1,7 @@
 # Replicas that all lie can choose among equal offers, in a region with a capacitor
 
+**Mended since,** by [allowances that a capacitor cannot widen](capacitors-and-allowances.md). The rest of this entry is from before that.
+
 **How it showed.** Two units of 4,000 MW at $35, in two regions, should have shared a load of 4,000 MW equally. One region had an idle loop that magnified 1,000 times.
 Replicas that all lie made a central solve as if its unit were $0.000003/MWh cheaper. Every agent sealed it, and that unit ran at 4,000 MW. A loop of 100 times let them move 255 MW, and one of 10 times 25 MW.
 With no capacitor they could move about 1 MW. No price moved by a cent, and the dispatch was still least-cost. An honest witness would turn it down.

@@ -8,9 +8,14 @@ With the loads varied in 60 steps, it happened in 54 on that grid, and in 4 on a
 **Cause.** A leader asks for the central solve if it cannot clear a round exactly. A witness agrees only if it cannot either, with half the work and twice the precision, since a leader could otherwise have every region's data for the asking.
 That margin takes both to clear the same market. But each holds its own pairs, and a request lists none. On this grid the last digits are a matter of luck: with sets of pairs that differed by a few, a clearing's drift was anywhere from 0 to 5.5 times what may be issued.
 
-**Fix.** Still open. We had a leader that fails let go of all its pairs, and try once more before it asks. The screening brought back pairs that were as unlucky, and the request was turned down in 56 of the 60 cases.
-A request could list the leader's pairs, for the witness to try. But a liar could then search for an unlucky set, and so have the regions disclose their data.
+**What failed.** We had a leader that fails let go of all its pairs, and try once more before it asks. The screening brought back pairs that were as unlucky, and the request was turned down in 56 of the 60 cases.
+A request could list the leader's pairs, for the witness to try. But a liar could then search any pool for an unlucky set, and so have the regions disclose their data.
 
-**Test.** `TestAWitnessGrantsTheCentralSolveToALeaderThatMissedOnlyItsLastDigits` in `internal/power/coordinator` is expected to fail.
+After the solver changed, the first test passed by luck. A new sweep of tuned outages, under both methods, found 9 doubted requests in 15,761 intervals. In each, a priced pair had a factor of 16 to 17,500.
 
-**Cost.** None yet.
+**Fix.** A witness grants the request if its own clearing prices a pair whose factor is over 10. That does not depend on which unpriced pairs it holds. The sweep, widened to 59,446 intervals of four kinds of grid, then found none.
+This is a rule from evidence, and no proof: a leader that is unlucky elsewhere would still lose its turn.
+
+**Test.** `TestAWitnessGrantsTheCentralSolveWhereAPricedPairMagnifiesRounding` has the nine grids.
+
+**Cost.** In a pool with such a pair, which takes a capacitor that cancels nine tenths of a loop, a leader can have the central solve for the asking. It could already have it by stalling.

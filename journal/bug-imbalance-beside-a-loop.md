@@ -1,5 +1,7 @@
 # An island's last watts overloaded a line beside a capacitor
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** A region had a loop that magnified some thousands of times. The outside judge found one of its lines 0.013 or 0.022 MW over its rating, and nothing was listed. In another pool it was 0.011 MW, while a different region was absent.
 
 **Found by.** A tester, on real processes.

@@ -1,5 +1,7 @@
 # Replicas that all lie could hide an island's imbalance in magnified injections
 
+**Mended since,** by [allowances that a capacitor cannot widen](capacitors-and-allowances.md). The rest of this entry is from before that.
+
 **How it showed.** It is the case of [an earlier bug](bug-imbalance-hidden-beside-a-capacitor.md), but the 4,000 MW of load lay between a line and a second capacitor, which led to two boundary buses.
 Replicas that all lie made a central solve as if that load were 5 W more. Every agent sealed it, and the price was $300 for $35 in five intervals of five.
 

@@ -1,5 +1,7 @@
 # Islands that only a held region feeds were short once they are joined
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** Two of region 1's units each fed a load of region 2, as separate islands. Region 1 was cut off, and region 2 closed the line between the loads. Two shortages of 1 W were listed, the price went from $0 to $5,000, and region 2 owed $200,153 an hour where it had owed $153.
 Under hard limits, every interval was refused until region 1 was back.
 

@@ -1,5 +1,7 @@
 # Replicas that all lie can price a line that is not full, in a region with a tuned capacitor
 
+**Mended since,** by [allowances that a capacitor cannot widen](capacitors-and-allowances.md). The rest of this entry is from before that.
+
 **How it showed.** A radial line was rated at just the 4,000 MW of load behind it, where a $300 unit stood. Elsewhere in its region, an idle loop magnified a million times.
 Replicas that all lie made a central solve as if the rating were 21 W less. Every agent sealed it, and the price was $300 for $35, which is $1.06 million an hour.
 With a loop of 300,000 times that worked in two intervals of three, and with 100,000 times or no capacitor it was turned down. An honest witness would turn it down too.

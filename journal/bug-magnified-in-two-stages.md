@@ -1,5 +1,7 @@
 # One capacitor magnifies an island's last watts in two stages
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** With every region present and nothing listed, a tie rated at 200 MW was up to 0.32 MW over after an outage that was published as checked, and in another grid 0.03 MW over its normal rating. That is with the first bus as the slack bus.
 With a unit at the capacitor's bus, its rounding alone put the tie 0.012 MW over by our own slack bus too. Commit 8ea4c56f gives the same figures.
 

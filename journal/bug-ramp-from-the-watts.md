@@ -1,5 +1,7 @@
 # Load that rises by exactly a ramp limit can get the shortage price, or a refusal
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** One $20 unit with no telemetry can move 10 MW in an interval, and load is 100, 110 ... 150 MW. Under the default penalty prices, intervals 2, 4, 5 and 6 listed a shortage of 1 or 2 W,
 and had a price of $5,000/MWh. At 110 MW that is $548,000 an hour more. Under hard limits interval 2 was refused "by 0.000001 MW", and so were all after it, since a window never widens.
 Likewise a unit that offers −$20, under load that falls by exactly its ramp limit, got the surplus price. Nobody is at fault.

@@ -1,5 +1,7 @@
 # The watts by which limits give way can move a price by more than a cent
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** Behind a full tie, an offer that rises from $60 to $3,000 over one MW sets a price a few cents under the exact $1,530. One of 1,600 small random markets had a price that was
 more than a cent from the exact problem's. The most that we have seen is $1.79/MWh on a stressed public grid with hard limits, and $3.58/MWh in markets that were drawn with steep offers.
 A tester later solved the worst misses again in 90 digits. Each published price was the optimum of the altered problem. One of −$1.8 million was $2,261 from the exact price, behind an interface that the units could relieve only across a breaker.

@@ -1,5 +1,7 @@
 # A region is left out if its capacitor resonates with its boundary held
 
+**Mended since,** by [the take-back](take-back.md): the watts are no longer published, and nothing is rounded. The rest of this entry is from before that.
+
 **How it showed.** In 2 of 9,941 small grids with one or two tuned capacitors, the central solve failed and an honest region would have been left out. In one of them no branch carries over 31 MW of 1 MW sent between any two buses.
 
 **Found by.** A sweep of small grids, while [another bug](bug-central-solve-fails-on-a-sensitive-line.md) was being mended.

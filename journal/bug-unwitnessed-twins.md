@@ -1,5 +1,7 @@
 # Replicas that all lie could choose between twin circuits under N-1
 
+**Mended since,** as far as it can be. With [the take-back](take-back.md), limits give way no further while a region is held. Twins within a milliwatt are [beyond any check](../SECURITY.md#what-no-check-of-figures-can-do). The rest of this entry is from before that.
+
 **How it showed.** With no honest witness, replicas moved a price in one or two intervals of a hundred, in pools that were built of twin circuits. [The survey](last-digits.md#what-a-leader-can-still-move) has the figures.
 Each such dispatch is feasible and least-cost, and its prices are among the right ones.
 

@@ -5,30 +5,22 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 ## Open, or mended only in part
 
-- [A region could have another left out by staying away](bug-absence-moves-the-first-bus.md)
 - [An agent that confirmed what was never committed may not be released after a change of keys](bug-agent-locked-on-what-was-never-committed.md)
 - [Agents that lack an amendment take a retired key for one in force](bug-agents-that-lack-an-amendment.md)
 - [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
-- [Replicas that all lie can choose among equal offers, in a region with a capacitor](bug-equal-offers-beside-a-capacitor.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
 - [On demand, a program that feeds the agents one by one stops the pool after a restart](bug-feeding-one-by-one.md)
 - [While a region is held, pairs on its lines can be far over, unlisted](bug-held-pairs-over-unlisted.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
-- [A witness turns down an honest leader's request for the central solve](bug-honest-request-doubted.md)
-- [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
-- [Replicas that all lie could hide an island's imbalance in magnified injections](bug-imbalance-hidden-in-magnified-injections.md)
-- [Islands that only a held region feeds were short once they are joined](bug-joined-islands-a-few-watts-short.md)
 - [One party that hears late of new keys can be used to have an interval refused](bug-late-party-takes-a-forged-lock.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
-- [Replicas that all lie can price a line that is not full, in a region with a tuned capacitor](bug-line-priced-beside-a-capacitor.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
 - [A locked dispatch whose every copy is lost stops the pool for good](bug-lost-locked-dispatch.md)
-- [One capacitor magnifies an island's last watts in two stages](bug-magnified-in-two-stages.md)
 - [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
 - [On demand, an old folder can confirm inputs for an interval that it has bid](bug-on-demand-bid-forgotten.md)
 - [An outage beside a series capacitor was not guarded against, though it could have been](bug-outage-beside-a-capacitor-not-guarded.md)
@@ -37,13 +29,10 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
 - [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
-- [Load that rises by exactly a ramp limit can get the shortage price, or a refusal](bug-ramp-from-the-watts.md)
 - [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
-- [The watts by which limits give way can move a price by more than a cent](bug-relaxed-prices.md)
 - [A replica that missed a refusal and what followed cannot catch up from one peer after keys change](bug-replica-left-behind-a-completed-refusal.md)
 - [An agent can send a report for an interval whose refusal it has yet to believe](bug-report-for-a-doubted-refusal.md)
-- [A region is left out if its capacitor resonates with its boundary held](bug-resonance-with-the-boundary-held.md)
 - [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
 - [A retired key could complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
@@ -53,13 +42,13 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A replica that is locked on a refusal doubts a later lock once keys have changed](bug-true-lock-doubted.md)
 - [Two replicas with damaged or old disks cannot get an old refusal back from the third](bug-two-old-disks-and-a-doubted-refusal.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
-- [Replicas that all lie could choose between twin circuits under N-1](bug-unwitnessed-twins.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
 - [Replicas that all restart can have a large region on a thin line left out](bug-whole-reports-at-once.md)
 
 ## Mended
 
 - [A draft that was abandoned as the runbook said could split the pool](bug-abandoned-draft.md)
+- [A region could have another left out by staying away](bug-absence-moves-the-first-bus.md)
 - [An absent region's priced pair held in one direction only](bug-absent-pairs-held-one-way.md)
 - [One region's absence took away the others' second chances](bug-absent-region-hurried-the-others.md)
 - [`?after=` did not tell a desk that its inputs were lost](bug-after-is-silent.md)
@@ -113,6 +102,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [One replica could make a client check and keep proofs without end](bug-endless-list-of-proofs.md)
 - [Thousands of equal amounts that were milliwatts from a whole watt were still all rounded the same way](bug-equal-amounts-near-a-whole-watt.md)
 - [Equal amounts were all rounded the same way, which overloaded lines in silence](bug-equal-amounts-rounded-alike.md)
+- [Replicas that all lie can choose among equal offers, in a region with a capacitor](bug-equal-offers-beside-a-capacitor.md)
 - [A leader could erase a region's share of the seal, and have the region left out](bug-erased-seal-share.md)
 - [A node logged a step after it had sent its messages](bug-events-logged-after-their-effects.md)
 - [The example control system died at an overloaded interface](bug-example-dies-at-an-overloaded-interface.md)
@@ -140,9 +130,12 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A start took a file that was still being written](bug-half-a-file-at-a-start.md)
 - [A region that was just back was left out after half a second](bug-half-second-wait.md)
 - [A pool that was held to 150 rounds spent them on the central solve, and had the interval refused](bug-held-rounds-spent-on-the-central-solve.md)
+- [A witness turns down an honest leader's request for the central solve](bug-honest-request-doubted.md)
 - [A pool with a short deadline hurried into a central solve that could not fit](bug-hurried-into-a-solve-that-could-not-fit.md)
 - [A pool that was short everywhere played idle rounds until its time ran out](bug-idle-rounds.md)
+- [An island's last watts overloaded a line beside a capacitor](bug-imbalance-beside-a-loop.md)
 - [Replicas that all lie could hide an island's imbalance beside a capacitor](bug-imbalance-hidden-beside-a-capacitor.md)
+- [Replicas that all lie could hide an island's imbalance in magnified injections](bug-imbalance-hidden-in-magnified-injections.md)
 - [An island's last watts overloaded a pair or an interface beside a capacitor](bug-imbalance-on-pairs-and-interfaces.md)
 - [After a lost disk an agent waited for lists that its region cannot have](bug-impossible-lists-awaited.md)
 - [An outage that could not be held to 0.01 MW was published as checked](bug-imprecise-outage-counted-as-checked.md)
@@ -151,6 +144,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A stand-in limited an interface that had left the map](bug-interface-off-the-map.md)
 - [An amendment that redrew an interface left honest regions out for good](bug-interface-redrawn.md)
 - [Agents sealed a contingency that does not exist](bug-invented-contingency.md)
+- [Islands that only a held region feeds were short once they are joined](bug-joined-islands-a-few-watts-short.md)
 - [Replica keys that had just been retired still counted, until the next outcome](bug-keys-just-retired.md)
 - [An old disk counted past a note that came late](bug-late-note-masked.md)
 - [In a star, a refusal without the agents could come after the deadline](bug-late-refusal-in-a-star.md)
@@ -163,6 +157,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The check of the promises excused failures that the promises do not](bug-lenient-check.md)
 - [A leader could keep an agent from showing a lie until the round was certified](bug-lie-behind-a-flood.md)
 - [A lie that arrived as its turn ended was named a round late](bug-lie-once-named-a-round-late.md)
+- [Replicas that all lie can price a line that is not full, in a region with a tuned capacitor](bug-line-priced-beside-a-capacitor.md)
 - [A line that was nearly a bridge had an honest neighbour left out](bug-line-that-is-nearly-a-bridge.md)
 - [Routine loads brought an agent back without its lost outages](bug-loads-alone-mend-a-loss.md)
 - [A forged lock on a refusal that only one replica signed stopped the pool](bug-lock-that-one-replica-vouches-for.md)
@@ -173,6 +168,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An agent sealed an open interval though it had learned that its inputs were old](bug-loss-found-while-open.md)
 - [Inputs that an old disk lost before any bid had used them were passed over](bug-lost-before-any-bid.md)
 - [A machine that a RAW file had switched off by its bus was dispatched](bug-machine-at-a-load-bus.md)
+- [One capacitor magnifies an island's last watts in two stages](bug-magnified-in-two-stages.md)
 - [A `market.json` that gave a price twice was read as the last](bug-market-key-given-twice.md)
 - [With negative loads, the mean price lay outside all prices](bug-mean-price.md)
 - [Members could disagree on a network outside the pool, and nobody was told](bug-members-differ-on-outside.md)
@@ -216,6 +212,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Witnesses rejected a true proof of infeasibility that weighed many pairs of one line](bug-proof-that-weighs-many-pairs.md)
 - [A proof of 5 MB took 5 GB to check, at every start](bug-proof-took-gigabytes.md)
 - [Two dispatches could be saved for one interval when regions joined or left](bug-quorums-of-two-rosters.md)
+- [Load that rises by exactly a ramp limit can get the shortage price, or a refusal](bug-ramp-from-the-watts.md)
 - [A region that had been undispatched came back with no ramp limits](bug-ramp-lost-while-undispatched.md)
 - [A generator that changed owner was dispatched outside its ramp window](bug-ramp-lost-with-owner.md)
 - [An emptied replica was ready before it had its notes back](bug-ready-before-its-notes.md)
@@ -226,11 +223,13 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Agents that had restarted put off a refusal until long after the deadline](bug-refusal-put-off.md)
 - [The client waited half a minute for silent replicas before it gave a refusal](bug-refusal-waited-for-silent-replicas.md)
 - [A liar could make a replica's list of refusals grow without end](bug-refusals-without-a-bound.md)
+- [The watts by which limits give way can move a price by more than a cent](bug-relaxed-prices.md)
 - [A row of a file passed to other equipment that had taken its number](bug-renumbered-rows.md)
 - [After a case got a new row, each unit ramped from another's set point](bug-renumbered-units-swapped-set-points.md)
 - [A replica that adopted an older lock was never released after a change of keys](bug-replica-adopts-an-older-lock.md)
 - [Agents that started during a leap of every clock took the running replicas with them](bug-replicas-followed-agents-into-a-leap.md)
 - [A port that had just been reserved could be in use](bug-reserved-port-held-by-a-child.md)
+- [A region is left out if its capacitor resonates with its boundary held](bug-resonance-with-the-boundary-held.md)
 - [A replica that restarted before its move was amended could not be reached](bug-restart-before-a-move.md)
 - [A restart before new equipment was amended left the region out](bug-restart-before-new-equipment.md)
 - [A plain restart made an agent forget that its inputs had been sent again](bug-restart-forgets-restatement.md)
@@ -295,6 +294,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [The overload of a tie or an interface could go unlisted](bug-unlisted-tie-overload.md)
 - [Auditors passed a curtailment for which the pool has no price](bug-unpriced-curtailment.md)
 - [Replaced disks kept a healthy region out while one replica was down](bug-unsure-replicas-kept-a-region-out.md)
+- [Replicas that all lie could choose between twin circuits under N-1](bug-unwitnessed-twins.md)
 - [`tieline up` printed nothing once its replicas set `read_tokens`](bug-up-without-tokens.md)
 - [Inputs from just before the upgrade had no note](bug-upgrade-leaves-no-note.md)
 - [After an upgrade, an agent took its whole disk for an old one](bug-upgrade-taken-for-lost-inputs.md)

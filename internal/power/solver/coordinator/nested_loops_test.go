@@ -225,3 +225,29 @@ func TestAnEquivalentWithNoCapacitorsHasOneEncoding(t *testing.T) {
 		t.Error("an empty list of capacitors may be written out")
 	}
 }
+
+// Tie 1 carries nearly a thousand times what goes between bus 2, which is the root, and region 5's bus 1. The capacitor is region 3's.
+func TestNobodyIsLeftOutForAnIslandsLastWatts(t *testing.T) {
+	const gain = 998
+	c := tabulated([]float64{100, 100, 0, 0}, [][4]float64{{2, 1, 0.1, 200}, {2, 3, 5e-5, 0}, {3, 4, -0.1*gain/(gain-1) - 1e-4, 0}, {4, 1, 5e-5, 0}},
+		[][4]float64{{1, 400, 20, 0}, {2, 400, 30, 0}})
+	newTestPool().solve(t, underEveryPrice(c.Split(map[int]int{2: 1, 3: 3, 4: 3, 1: 5})))
+}
+
+// Region 2's two lines, which all but cancel, magnify the half watts of twenty small regions. Region 3 has a capacitor too, but a harmless one.
+func TestNobodyIsLeftOutForLinesThatMagnifyANeighboursHalfWatts(t *testing.T) {
+	data := nestedLoops(900, 4)
+	r := data[2]
+	for id := 100; id < 120; id++ {
+		tie := grid.Branch{ID: id, From: 4, To: id, InService: true, MWPerRad: 1000}
+		r.Ties = append(r.Ties, grid.Tie{Branch: tie, Neighbour: id})
+		data = append(data, &grid.Region{ID: id, Buses: []grid.Bus{{ID: id}}, Ties: []grid.Tie{{Branch: tie, Neighbour: r.ID}},
+			Gens: []grid.Gen{{ID: id, Bus: id, InService: true, MinMW: 0.50000049, MaxMW: 0.50000049}}})
+	}
+	for bus := 5; bus < 20; bus++ {
+		r.Buses = append(r.Buses, grid.Bus{ID: bus})
+		r.Lines = append(r.Lines, grid.Branch{ID: 10 + bus, From: bus - 1, To: bus, InService: true, MWPerRad: 1000})
+	}
+	r.Lines[0].MWPerRad = -3000
+	newTestPool().solve(t, data)
+}
