@@ -2,6 +2,7 @@ package inputs
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -51,6 +52,7 @@ func reassigned(was, is map[int]equipment) map[int]bool {
 			changed[id] = named[old.Name] || inUse && now.Buses != old.Buses
 		}
 	}
+	maps.DeleteFunc(changed, func(_ int, is bool) bool { return !is })
 	return changed
 }
 
@@ -61,6 +63,9 @@ func (s *Store) checkNumbering() error {
 	is := numberingOf(s.base)
 	for i, l := range lists {
 		changed := reassigned(was[l.noun], is[l.noun])
+		if len(changed) == 0 {
+			continue
+		}
 		isChanged := func(id int) bool { return changed[id] }
 		held := map[string][]int{"in " + l.name + ".csv": s.sources[l.name].Numbered}
 		for n, g := range s.given {
