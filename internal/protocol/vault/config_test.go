@@ -99,7 +99,7 @@ func TestThePoolSetsThePeriodAndTheQuota(t *testing.T) {
 	if cfg := vault.NewConfig(next, pool.Agent(1), 0, nil); cfg.Period.Hours() != 48 || cfg.QuotaBytes != 100<<20 {
 		t.Errorf("the period is %v, and the quota %d", cfg.Period, cfg.QuotaBytes)
 	}
-	for _, settings.Vault = range []pool.VaultSettings{{Days: 1e6}, {QuotaMiB: 1}, {QuotaMiB: 1e9}} {
+	for _, settings.Vault = range []pool.VaultSettings{{Days: -1}, {Days: 1e6}, {QuotaMiB: 1}, {QuotaMiB: 1e9}} {
 		if _, err := amend(p, pool.Amendment{Settings: &settings}); err == nil {
 			t.Errorf("%+v is taken", settings.Vault)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // The thief fills the quota, says that no older entry is needed, and goes on signing once the key is retired.
@@ -63,10 +64,14 @@ func TestARunThatHasMissedItsOwnReplacementConfirmsNothing(t *testing.T) {
 		return era == 0 && verify(p, era, d, s)
 	}
 	s.replicas[2].own.Verify, s.cfg.Era = old.own.Verify, 1
+	write := must(old.writer.Write(old.clock(), Change{"plan", []byte("outage")}))
+	s.lost = func(from, _ *node, _ wire.Value) bool { return from == old && old.writer.note == write.Stamp }
+	s.run(time.Second, nil)
 	if !s.claims(s.add(old.party, 50*time.Millisecond)) {
 		t.Fatal("the new run cannot claim")
 	}
-	if s.confirms(old, Change{"plan", []byte("outage")}) {
+	s.cut()
+	if s.run(20*time.Second, nil); old.writer.note != write.Stamp || old.writer.Confirmed() == write.Stamp {
 		t.Error("a write is confirmed that the new run will never see")
 	}
 }
