@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -273,10 +272,8 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 	}
 	_, v.Interval, v.Round = proof.When()
 	v.Digest, v.Party, v.Offence = proof.Digest(), proof.Accused(), proof.Offence.String()
-	if unchecked, is := errors.AsType[*past.UncheckedError](proof.Verify(p)); is {
-		v.NeedsRelease = past.Release(unchecked.Format)
-		v.say("an old proof against %s (%s), whose signature is genuine and whose figures are NOT CHECKED", v.Party, v.Offence)
-		v.say("  %s\n  By itself it convicts nobody here: run that release's 'tieline verify' on it.", v.Contrast.Finding)
+	if proof.Unchecked() {
+		v.uncheckedProof(p, proof)
 		return nil
 	}
 	v.say("a genuine proof against %s (%s)\n  %s\n", v.Party, v.Offence, v.Contrast.Finding)
@@ -287,6 +284,19 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 		v.say("\n  The pool has since retired the key that signed this.")
 	}
 	return nil
+}
+
+func (v *verdict) uncheckedProof(p *pool.Pool, proof *signed.Proof) {
+	hash, _, _ := proof.When()
+	roster, _ := p.Roster(hash) // its signature has been checked under that
+	v.NeedsRelease = past.Release(roster.Format)
+	v.say("an old proof against %s (%s), whose signature is genuine and whose figures are NOT CHECKED", v.Party, v.Offence)
+	v.say("  %s", v.Contrast.Finding)
+	if proof.Verify(p) == nil {
+		v.say("  The switch to format 3 lists that key as convicted.")
+	} else {
+		v.say("  Nothing in pool.json bears that out, and anyone can make such a file of an honest party's signature.")
+	}
 }
 
 // printContrast prints two statements side by side, and marks where they differ.

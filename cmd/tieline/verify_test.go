@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -46,6 +47,23 @@ func TestVerifyRejectsTwoOutcomesOfOneInterval(t *testing.T) {
 		err := verifyFiles(cmd, p.Pool, files, false)
 		if strings.Count(said.String(), "REJECTED") != c.rejected || (err != nil) != (c.rejected > 0) {
 			t.Errorf("%s: want %d rejected, and got %v:\n%s", name, c.rejected, err, said)
+		}
+	}
+}
+
+func TestVerifyNamesTheReleaseThatCanCheckAnOldProof(t *testing.T) {
+	for file, says := range map[string]string{
+		"vectors-1/miscomputation.json": "NOT CHECKED(.|\n)*release 582b9f50(.|\n)*anyone can make such a file",
+		"vectors-2/contradiction.json":  "NOT CHECKED(.|\n)*release 4f5ed9e8",
+		"vectors-2/double-report.json":  "a genuine proof against agent-2(.|\n)*47.25",
+		"vectors-1/equivocation.json":   "a genuine proof against replica-1",
+	} {
+		path := filepath.Join("../../internal/past/testdata", file)
+		cmd, said := rootCommand(), new(strings.Builder)
+		cmd.SetOut(said)
+		cmd.SetArgs([]string{"verify", "--pool", filepath.Dir(path), path})
+		if err := cmd.Execute(); err != nil || !regexp.MustCompile(says).MatchString(said.String()) {
+			t.Errorf("%s: %v\n%s", file, err, said)
 		}
 	}
 }

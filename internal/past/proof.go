@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -69,7 +70,7 @@ const maxShown = 256
 
 // An UncheckedError says that the accused party did sign what a proof holds, and that this program cannot tell
 // whether those figures are wrong. Anyone can dress an honest round or report as such a proof. So it convicts
-// nobody, and counts only on the word of replicas that checked it in its time.
+// nobody.
 type UncheckedError struct{ Format int }
 
 func (e *UncheckedError) Error() string {
@@ -101,7 +102,8 @@ func (p *Proof) When() (roster pool.Hash, interval, round uint64) {
 	return p.Reports[0].Roster, p.Reports[0].Interval, p.Reports[0].Round
 }
 
-// Verify checks a double report in full. For any other proof, the best that it returns is an [*UncheckedError].
+// Verify checks a double report in full. Of any other proof it checks the signature, and then
+// returns an [*UncheckedError] unless the switch to format 3 lists that key as convicted already.
 func (p *Proof) Verify(of *pool.Pool) error {
 	hash, _, _ := p.When()
 	r, err := of.Roster(hash)
@@ -114,9 +116,9 @@ func (p *Proof) Verify(of *pool.Pool) error {
 		return errors.New("the proof is in an older format than its roster")
 	case accused == nil || !p.signedBy(accused.Keys.Message):
 		return fmt.Errorf("a signature in the proof is not %s's", p.Accused())
-	case p.Offence != DoubleReport:
+	case p.Offence != DoubleReport && !slices.Contains(of.ConvictedInPast(), accused.Keys.Message):
 		return &UncheckedError{r.Format}
-	case !p.Reports[0].contradicts(&p.Reports[1]):
+	case p.Offence == DoubleReport && !p.Reports[0].contradicts(&p.Reports[1]):
 		return errors.New("these are not two different reports, in order, by one agent for one round")
 	}
 	return nil

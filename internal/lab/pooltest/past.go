@@ -25,6 +25,9 @@ func (p *Pool) Upgrade() *pool.Amendment {
 			closing.Refused = append(closing.Refused, pool.Refused{First: f.First, Last: f.Last, Digest: f.Digest()})
 		}
 	}
+	for _, in := range p.Incidents {
+		closing.Convicted = append(closing.Convicted, in.Proof.Key(p.Pool))
+	}
 	return p.amend(&pool.Amendment{Reason: "a new release" + closing.Tag(), Format: pool.OldestLiveFormat, Closing: closing})
 }
 

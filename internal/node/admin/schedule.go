@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -36,6 +37,11 @@ func timingChanges(p *pool.Pool, a *pool.Amendment, now time.Time) (changes []st
 	if a.ClosesLedger() {
 		changes = append(changes, fmt.Sprintf("the old ledger ends at interval %d, with %s, and a region that is absent next is undispatched",
 			a.Closes, Plural(len(a.Refused), "refusal", "refusals")))
+	}
+	for _, m := range p.Newest().Members() {
+		if slices.Contains(a.Convicted, m.Keys.Message) {
+			changes = append(changes, memberTitle(m)+" stays barred until it has a new key")
+		}
 	}
 	return changes
 }

@@ -126,9 +126,6 @@ func (m *Mirror) incidents() []evidence.Incident {
 	var all, own []*incident
 	for _, r := range m.replicas {
 		for _, in := range r.docket.cases {
-			if in.Proof.Unchecked() && m.listers(in.lie.key) < m.pool.Current().Majority() {
-				continue // a liar can make such a proof of anyone's old signature
-			}
 			if in.Proof.Accused() == pool.Replica(r.number) {
 				own = append(own, in)
 			} else {
@@ -148,16 +145,6 @@ func (m *Mirror) incidents() []evidence.Incident {
 		}
 	}
 	return incidents
-}
-
-// listers counts the replicas that have shown a proof against a key.
-func (m *Mirror) listers(key pool.Key) (count int) {
-	for _, r := range m.replicas {
-		if slices.ContainsFunc(r.docket.cases, func(in *incident) bool { return in.lie.key == key }) {
-			count++
-		}
-	}
-	return count
 }
 
 // Recipients asks the replicas each time, since they have no shares until the

@@ -1,9 +1,11 @@
 package upgrade
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 
@@ -62,7 +64,31 @@ func closingOf(p *pool.Pool, ledgers []*Summary) (*pool.Closing, error) {
 			closing.Refused = append(closing.Refused, pool.Refused{First: f.First, Last: f.Last, Digest: f.Digest()})
 		}
 	}
-	return closing, checkEnds(p, closing, ledgers)
+	var err error
+	closing.Convicted, err = convictedBy(p.Newest(), ledgers)
+	return closing, cmp.Or(checkEnds(p, closing, ledgers), err)
+}
+
+// convictedBy lists the keys that a majority hold a proof against, since one of those replicas is correct and has checked it.
+func convictedBy(roster *pool.Roster, ledgers []*Summary) (convicted []pool.Key, err error) {
+	holders := map[pool.Hash]map[int]bool{}
+	for _, s := range ledgers {
+		for _, key := range s.Convicted {
+			if holders[key] == nil {
+				holders[key] = map[int]bool{}
+			}
+			holders[key][s.Replica] = true
+		}
+	}
+	unheard := len(roster.Replicas) - len(ledgers)
+	for _, key := range slices.SortedFunc(maps.Keys(holders), func(a, b pool.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+		if count := len(holders[key]); count >= roster.Majority() {
+			convicted = append(convicted, pool.Key(key))
+		} else if count+unheard >= roster.Majority() {
+			return nil, fmt.Errorf("only some of those replicas hold a proof against key %s: %w", key.Short(), errUnsettled)
+		}
+	}
+	return convicted, nil
 }
 
 func checkLedgers(p *pool.Pool, ledgers []*Summary) error {
@@ -127,8 +153,8 @@ func Prepare(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Su
 		return err
 	}
 	if closing.Tag() != a.Tag() {
-		return fmt.Errorf("the switch is not what those ledgers give: it ends at interval %d with %d refusals, and they at %d with %d. "+
-			"Give the ledgers that it was drafted from, or have it drafted again", a.Closes, len(a.Refused), closing.Closes, len(closing.Refused))
+		return fmt.Errorf("the switch is not what those ledgers give, which is %d refusals and %d convicted keys up to interval %d: "+
+			"give the ledgers that it was drafted from, or have it drafted again", len(closing.Refused), len(closing.Convicted), closing.Closes)
 	}
 	data, err := openStopped(party)
 	if err != nil {

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,13 +19,15 @@ const (
 	voterKey       = "voter"     // its promises and its lock
 	decisionKey    = "notice"    // an agent's newest outcome, with its own part
 	dispatchPrefix = "dispatch/" // and the digest of one that a replica has signed for
+	proofPrefix    = "proof/"    // and the key that it convicts
+	unprovedPrefix = "unproved/" // and a key that format 2 barred by a proof of format 1 which it could not read
 )
 
 // kept are the keys, or their beginnings, whose values mean the same in format 3. The others hold stand-ins, which
 // all lapse at the switch, networks that are sent again, and notes for rules that are gone.
 var kept = []string{
 	voterKey, decisionKey, dispatchPrefix, "shared", "rounds", "founded", "restored", "rival",
-	"proof/", "proof-notes/", "unproved/",
+	proofPrefix, "proof-notes/",
 }
 
 // changesTo converts a store.
@@ -57,4 +60,15 @@ func lockIn(stored map[string][]byte) *signed.Lock {
 // decided returns the newest outcome that an agent's store holds, or nil.
 func decided(stored map[string][]byte) *signed.Outcome {
 	return cmp.Or(agent.StoredOutcomes(stored)...)
+}
+
+// hashesUnder lists, in order, the hashes that follow a prefix in a store's keys.
+func hashesUnder(stored map[string][]byte, prefix string) (hashes []pool.Hash) {
+	for _, key := range slices.Sorted(maps.Keys(stored)) {
+		var hash pool.Hash
+		if text, is := strings.CutPrefix(key, prefix); is && hash.UnmarshalText([]byte(text)) == nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
 }

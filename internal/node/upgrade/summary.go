@@ -2,12 +2,9 @@ package upgrade
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"runtime"
-	"slices"
-	"strings"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
@@ -22,10 +19,11 @@ import (
 // A Summary is a stopped replica's ledger without the figures, which leaves some 500 bytes for each interval.
 // Its outcomes and its lock speak for themselves. The rest is the word of whoever sent it.
 type Summary struct {
-	Replica  int
-	Outcomes []signed.Outcome
-	Lock     *signed.Lock
-	Holds    []pool.Hash // the digests of the dispatches that it keeps beside its ledger
+	Replica   int
+	Outcomes  []signed.Outcome
+	Lock      *signed.Lock
+	Holds     []pool.Hash // the digests of the dispatches that it keeps beside its ledger
+	Convicted []pool.Hash // the keys that it holds a proof against
 }
 
 func (s *Summary) Code(c *wire.Coder) {
@@ -33,6 +31,7 @@ func (s *Summary) Code(c *wire.Coder) {
 	wire.List(c, &s.Outcomes, math.MaxInt32)
 	wire.Optional(c, &s.Lock)
 	wire.List(c, &s.Holds, math.MaxInt32)
+	wire.List(c, &s.Convicted, math.MaxInt32)
 }
 
 // Last is the ledger's last interval.
@@ -57,12 +56,10 @@ func Summarise(party *folder.Party) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Summary{Replica: party.Config.Party.ID, Lock: lockIn(store.All())}
-	for _, key := range slices.Sorted(maps.Keys(store.All())) {
-		var digest pool.Hash
-		if text, is := strings.CutPrefix(key, dispatchPrefix); is && digest.UnmarshalText([]byte(text)) == nil {
-			s.Holds = append(s.Holds, digest)
-		}
+	stored := store.All()
+	s := &Summary{
+		Replica: party.Config.Party.ID, Lock: lockIn(stored), Holds: hashesUnder(stored, dispatchPrefix),
+		Convicted: append(hashesUnder(stored, proofPrefix), hashesUnder(stored, unprovedPrefix)...),
 	}
 	l, err := ledger.OpenReadOnly(data)
 	if err != nil {

@@ -110,6 +110,10 @@ func TestTheSwitchIsDraftedOnlyFromLedgersThatLeaveNoDoubt(t *testing.T) {
 		change(s)
 		return s
 	}
+	accuses := func(s *Summary) { s.Convicted = []pool.Hash{{1}, {1}} }
+	if a := must(draft(p, ledgerOf(1, p), with(2, accuses), with(3, accuses))); !slices.Equal(a.Convicted, []pool.Key{{1}}) {
+		t.Errorf("a majority hold a proof, and it lists %v", a.Convicted)
+	}
 	ahead := p.Fork()
 	next, refusing := lockOn(p, ahead.Save(), 3), lockOn(p, p.NextRefusal(1, "too few"), 0)
 	later := lockOn(p, ahead.Save(), 3)
@@ -131,6 +135,8 @@ func TestTheSwitchIsDraftedOnlyFromLedgersThatLeaveNoDoubt(t *testing.T) {
 		"a refusal left out":  {[]*Summary{with(2, func(s *Summary) { s.Outcomes = slices.Delete(s.Outcomes, 1, 2) })}, "does not follow"},
 		"a forged refusal":    {[]*Summary{with(2, func(s *Summary) { s.Outcomes[2].Receipts = nil })}, "interval 4"},
 		"a forged end":        {[]*Summary{with(2, func(s *Summary) { s.Outcomes[3].Seal[0]++ })}, "interval 5"},
+		"one holds a proof":   {[]*Summary{with(2, accuses)}, "only some of those replicas hold a proof"},
+		"it alone does":       {[]*Summary{with(2, accuses), ledgerOf(3, p)}, ""},
 		"a lock":              {[]*Summary{with(2, func(s *Summary) { s.Lock, s.Holds = next, []pool.Hash{next.Digest()} })}, ""},
 		"a lock on no body":   {[]*Summary{with(2, func(s *Summary) { s.Lock = next })}, "none of those replicas holds"},
 		"a later lock":        {[]*Summary{with(2, func(s *Summary) { s.Lock = later })}, "has voted in interval 7"},

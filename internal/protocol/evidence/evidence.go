@@ -33,8 +33,9 @@ type Store struct {
 	barred    map[pool.Party]*signed.Proof
 	convicted []pool.Key // is replaced and never changed, so other goroutines may read it
 
-	unprovedKeys []pool.Key // see unproved.go
-	unproved     map[pool.Party]bool
+	// The switch from a past format bars some keys, whether or not the replica holds their proofs.
+	pastKeys   []pool.Key
+	pastBarred []pool.Party
 }
 
 // A file is an incident, and whether it is in the ledger yet.
@@ -60,9 +61,8 @@ func storeKey(prefix string, key pool.Key) string { return prefix + pool.Hash(ke
 // of one that a peer sends. One that fails them is passed over, and its error returned:
 // the replica's status then shows that it lacks the proof, and the peers send theirs.
 func Load(stored map[string][]byte, p *pool.Pool) (d *Store, unreadable []error) {
-	d = new(Store)
+	d = &Store{pastKeys: p.ConvictedInPast()}
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
-		d.loadUnproved(name)
 		if !strings.HasPrefix(name, proofPrefix) {
 			continue
 		}
@@ -119,16 +119,18 @@ func (d *Store) Review(roster *pool.Roster) {
 			d.barred[m.Party] = f.Proof
 		}
 	}
-	d.unproved = map[pool.Party]bool{}
+	d.pastBarred = nil
 	for _, m := range roster.Members() {
-		if slices.Contains(d.unprovedKeys, m.Keys.Message) {
-			d.unproved[m.Party] = true
+		if slices.Contains(d.pastKeys, m.Keys.Message) {
+			d.pastBarred = append(d.pastBarred, m.Party)
 		}
 	}
 }
 
 // Bars reports whether a party is barred.
-func (d *Store) Bars(party pool.Party) bool { return d.barred[party] != nil || d.unproved[party] }
+func (d *Store) Bars(party pool.Party) bool {
+	return d.barred[party] != nil || slices.Contains(d.pastBarred, party)
+}
 
 // Against is the proof that bars a party, or nil.
 func (d *Store) Against(party pool.Party) *signed.Proof { return d.barred[party] }
@@ -140,7 +142,7 @@ func (d *Store) Proved() []pool.Party {
 
 // Barred lists the barred parties in order.
 func (d *Store) Barred() []pool.Party {
-	return slices.Compact(slices.SortedFunc(slices.Values(append(d.Proved(), d.Unproved()...)), pool.Party.Compare))
+	return slices.Compact(slices.SortedFunc(slices.Values(append(d.Proved(), d.pastBarred...)), pool.Party.Compare))
 }
 
 func (d *Store) inForce(f *file) bool { return d.barred[f.Proof.Accused()] == f.Proof }
@@ -176,26 +178,22 @@ type Parcel struct {
 
 // LackedBy lists the proofs against keys that a peer's status does not show as convicted.
 // The smallest comes first, so that one liar's bulk cannot hold up the proof against
-// another. The status must be under the roster in force.
-func (d *Store) LackedBy(p *pool.Pool, status *message.ReplicaStatus) (lacked []Parcel) {
+// another. The status must be under the roster that the evidence store last reviewed.
+func (d *Store) LackedBy(status *message.ReplicaStatus) (lacked []Parcel) {
 	for _, f := range d.cases {
-		if !Shown(p, status, f.Proof) {
+		if f.Proof.Unchecked() && !slices.Contains(d.pastKeys, f.key) {
+			continue // no peer would take it
+		}
+		held := slices.Contains(status.Retired, pool.Hash(f.key))
+		if d.inForce(f) {
+			held = slices.Contains(status.Barred, f.Proof.Accused())
+		}
+		if !held {
 			lacked = append(lacked, Parcel{f.Proof, f.key, f.bytes})
 		}
 	}
 	slices.SortStableFunc(lacked, func(a, b Parcel) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	return lacked
-}
-
-// Shown reports whether a peer's status shows the key that a proof accuses as convicted.
-func Shown(p *pool.Pool, status *message.ReplicaStatus, proof *signed.Proof) bool {
-	if status.Version != p.Current().Version {
-		return false
-	}
-	if proof.Bars(p, p.Current()) {
-		return slices.Contains(status.Barred, proof.Accused())
-	}
-	return slices.Contains(status.Retired, pool.Hash(proof.Key(p)))
 }
 
 // File keeps an incident, and reports whether it is the first against its key.

@@ -2,11 +2,12 @@ package evidence_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/evidence"
-	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -25,28 +26,6 @@ func TestALiarOfFormat1CannotMakeItsBarLiftWithTheUpgrade(t *testing.T) {
 	}
 }
 
-func TestABarWithoutAProofIsKeptOnlyForAKeyOfFormat1(t *testing.T) {
-	p, liar, out := pooltest.New(4, 3).InFormat(1), pool.Agent(2), new(machine.Output)
-	p.Upgrade()
-	p.Rotate(pool.Agent(3))
-	d, _ := evidence.Load(nil, p.Pool)
-	for _, party := range []pool.Party{liar, pool.Agent(3), pool.Agent(9)} {
-		d.BarUnproved(p.Pool, party, out)
-	}
-	restarted, _ := evidence.Load(out.Store, p.Pool)
-	if len(d.Barred()) != 1 || !d.Bars(liar) || len(restarted.Barred()) != 1 || !restarted.Bars(liar) {
-		t.Errorf("it bars %v, and after a restart %v", d.Barred(), restarted.Barred())
-	}
-	var again machine.Output
-	if d.BarUnproved(p.Pool, liar, &again); again.Store != nil {
-		t.Error("a bar that it holds costs a write")
-	}
-	p.Rotate(liar)
-	if d.Review(p.Pool.Current()); d.Bars(liar) {
-		t.Error("a new key does not lift the bar")
-	}
-}
-
 func TestAStoredOldProofBarsOnlyIfItsSignaturesAreGenuine(t *testing.T) {
 	liar, p := pool.Replica(1), pooltest.New(4, 3).InFormat(2)
 	genuine, forged, equivocation := wire.Encode(p.PastMiscomputation()), wire.Encode(p.PastMiscomputation()), p.Equivocation()
@@ -57,6 +36,34 @@ func TestAStoredOldProofBarsOnlyIfItsSignaturesAreGenuine(t *testing.T) {
 		d, unreadable := evidence.Load(map[string][]byte{"proof/" + key.String(): data}, p.Pool)
 		if bars := i == 0; d.Bars(liar) != bars || (len(unreadable) == 0) != bars || d.Bars(pool.Replica(2)) {
 			t.Errorf("proof %d bars %v: %v", i, d.Barred(), unreadable)
+		}
+	}
+}
+
+func TestTheSwitchBarsAKeyWithoutItsProofUntilItIsReplaced(t *testing.T) {
+	p, liar := pooltest.New(4, 3).InFormat(1), pool.Replica(1)
+	p.File(p.Save().Last(), p.PastMiscomputation())
+	p.Upgrade()
+	d, _ := evidence.Load(nil, p.Pool)
+	if !slices.Equal(d.Barred(), []pool.Party{liar}) || !d.Bars(liar) || len(d.Proved()) > 0 {
+		t.Errorf("an empty replica bars %v, and claims proofs against %v", d.Barred(), d.Proved())
+	}
+	p.Rotate(liar)
+	if d.Review(p.Pool.Current()); d.Bars(liar) {
+		t.Error("a new key does not lift the bar")
+	}
+}
+
+func TestAnOldProofIsPassedOnOnlyIfTheSwitchListsItsKey(t *testing.T) {
+	listed := pooltest.New(4, 3).InFormat(2)
+	last, proof := listed.Save().Last(), listed.PastMiscomputation()
+	unlisted := listed.Fork()
+	listed.File(last, proof)
+	stored := map[string][]byte{"proof/" + pool.Hash(proof.Key(listed.Pool)).String(): wire.Encode(proof)}
+	for want, p := range []*pooltest.Pool{unlisted, listed} {
+		p.Upgrade()
+		if d, _ := evidence.Load(stored, p.Pool); len(d.Incidents()) != 1 || len(d.LackedBy(new(message.ReplicaStatus))) != want {
+			t.Errorf("it must keep the proof, and pass on %d", want)
 		}
 	}
 }

@@ -19,6 +19,9 @@ import (
 type Closing struct {
 	Closes  uint64    `json:"closes,omitempty"`  // the ledger's last interval
 	Refused []Refused `json:"refused,omitempty"` // all its refusals, in order
+	// Convicted are the keys that a majority of the replicas held a proof against. They stay barred, though
+	// no program of format 3 can check the arithmetic of such a proof.
+	Convicted []Key `json:"convicted,omitempty"`
 }
 
 // A Refused names one refusal.
@@ -35,6 +38,14 @@ func (a *Amendment) ClosesLedger() bool { return a.Format == OldestLiveFormat }
 func (p *Pool) Closing() *Closing {
 	if i := slices.IndexFunc(p.Amendments, (*Amendment).ClosesLedger); i >= 0 {
 		return &p.Amendments[i].Closing
+	}
+	return nil
+}
+
+// ConvictedInPast returns the keys that the pool's switch from a past format lists as convicted.
+func (p *Pool) ConvictedInPast() []Key {
+	if closing := p.Closing(); closing != nil {
+		return closing.Convicted
 	}
 	return nil
 }
@@ -56,10 +67,10 @@ func (a *Amendment) checkClosing(now *Roster) error {
 	switch {
 	case now.IsPast() && a.Format > OldestLiveFormat:
 		return fmt.Errorf("a pool of format %d must be switched to format %d first", now.Format, OldestLiveFormat)
-	case !a.ClosesLedger() && (a.Closes > 0 || len(a.Refused) > 0):
+	case !a.ClosesLedger() && (a.Closes > 0 || len(a.Refused)+len(a.Convicted) > 0):
 		return fmt.Errorf("only the switch to format %d closes a ledger", OldestLiveFormat)
 	case a.ClosesLedger() && !strings.HasSuffix(a.Reason, a.Tag()):
-		return errors.New("its reason does not end with the digest of its last interval and its refusals")
+		return errors.New("its reason does not end with the digest of what it says of the old ledger")
 	}
 	var before uint64
 	for _, f := range a.Refused {
@@ -78,4 +89,5 @@ func (cl *Closing) code(c *wire.Coder) {
 		wire.Uint(c, &f.Last)
 		f.Digest.Code(c)
 	})
+	wire.Each(c, &cl.Convicted, math.MaxInt32, func(c *wire.Coder, key *Key) { c.Fixed(key[:]) })
 }

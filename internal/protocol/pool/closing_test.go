@@ -39,6 +39,7 @@ func TestTheConsentsToASwitchCoverItsClosing(t *testing.T) {
 	genuine := p.Upgrade()
 	for name, change := range map[string]func(*pool.Amendment){
 		"an earlier end":    func(a *pool.Amendment) { a.Closes-- },
+		"one more key":      func(a *pool.Amendment) { a.Convicted = []pool.Key{{1}} },
 		"no refusals":       func(a *pool.Amendment) { a.Refused = nil },
 		"another amendment": func(a *pool.Amendment) { *a = *rotation; a.Closes = 1 },
 	} {

@@ -8,7 +8,6 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
-	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
@@ -35,9 +34,6 @@ func (c *court) convict(proof *signed.Proof) error {
 	if proof.AccusesOneOf(c.self.pool(), c.evidenceStore.Convicted()) {
 		return nil
 	}
-	if proof.Unchecked() {
-		return c.adopt(proof)
-	}
 	if err := proof.Verify(c.self.pool()); err != nil {
 		return err
 	}
@@ -62,33 +58,6 @@ func (c *court) convict(proof *signed.Proof) error {
 		Kind: machine.Proved, Interval: interval, Round: round, Party: proof.Accused(), Digest: incident.Digest(), Detail: proof.Offence.String(),
 	})
 	return nil
-}
-
-// adopt files a proof whose arithmetic is of a past format, if the other replicas hold that key convicted.
-// So a replica that has lost its disk gets its old proofs back, and nobody is barred anew.
-func (c *court) adopt(proof *signed.Proof) error {
-	whole := c.self.pool()
-	if err := proof.VerifySigned(whole); err != nil {
-		return err
-	}
-	if c.peers.vouchFor(proof, whole, c.evidenceStore) {
-		incident := evidence.NewIncident(proof)
-		_, _, incident.DetectedRound = proof.When()
-		incident.DetectedMs = max(c.clock.Wall.UnixMilli(), 0)
-		c.evidenceStore.File(whole, incident, &c.out.Output)
-	}
-	return nil
-}
-
-// vouchFor reports whether a correct replica must be among those that hold a proof against the same key. It takes
-// a majority, less one for each barred peer, since each of those is one of the faulty minority.
-func (ps *peers) vouchFor(proof *signed.Proof, whole *pool.Pool, own *evidence.Store) bool {
-	barred := ps.count(func(p *peer) bool { return own.Bars(p.party) })
-	holders := ps.count(func(p *peer) bool { return !own.Bars(p.party) && evidence.Shown(whole, &p.status, proof) })
-	if proof.AccusesOneOf(whole, own.Convicted()) {
-		holders++
-	}
-	return holders >= max(whole.Current().Majority()-barred, 1)
 }
 
 // expel leaves a region out for a report that does not follow from its round.

@@ -22,7 +22,8 @@ func FromPast(old *past.Proof) *Proof {
 // Past is the old proof that p stands for, or nil.
 func (p *Proof) Past() *past.Proof { return p.past }
 
-// Unchecked reports whether the proof rests on the arithmetic of a past format, so that it never passes Verify.
+// Unchecked reports whether the proof rests on the arithmetic of a past format. Such a proof
+// passes Verify only if the switch lists its key as convicted.
 func (p *Proof) Unchecked() bool { return p.past != nil && p.Offence != DoubleReport }
 
 // VerifySigned is Verify, but an Unchecked proof passes if the accused has signed what it holds. So the
