@@ -202,7 +202,7 @@ var (
 	errUnknown     = &failure{http.StatusNotFound, "unknown", "that interval is not committed yet"}
 	errRecovering  = &failure{http.StatusServiceUnavailable, "recovering", "this replica has restarted and is catching up; ask another"}
 	errNoMajority  = &failure{http.StatusServiceUnavailable, "no_majority", "this replica cannot reach a majority, or has heard too few agents since it started, so it cannot tell what is newest; ask another"}
-	errAwaitsNotes = &failure{http.StatusServiceUnavailable, "recovering", "this replica's disk is new, and it waits for its peers' notes of the agents' inputs; leave the live replicas and their disks alone, but rebuild and start any that is dead"}
+	errAwaitsNotes = &failure{http.StatusServiceUnavailable, "recovering", "this replica's disk is new, and it waits for its peers' copies of the agents' inputs; leave the live replicas and their disks alone, but rebuild and start any that is dead"}
 	errNotSpread   = &failure{http.StatusServiceUnavailable, "not_spread", "this replica has adopted the amendment, but has not heard that a majority have, so the pool may be going on without it; submit it to another"}
 )
 

@@ -55,7 +55,7 @@ func TestARetiredKeyCountsForNothingOnceTheNewOneHasClaimed(t *testing.T) {
 	s.expect("plan", "outage")
 }
 
-// Replica 3 lies by not hearing of the amendment, or of the new run.
+// Replica 3 lies by showing each run only its own note.
 func TestARunThatHasMissedItsOwnReplacementConfirmsNothing(t *testing.T) {
 	s := newStage(t, 3, 4)
 	s.put("plan", []byte("no outage"))
@@ -63,14 +63,14 @@ func TestARunThatHasMissedItsOwnReplacementConfirmsNothing(t *testing.T) {
 	old.own.Verify = func(p pool.Party, era uint64, d pool.Hash, s pool.Signature) bool {
 		return era == 0 && verify(p, era, d, s)
 	}
-	s.replicas[2].own.Verify, s.cfg.Era = old.own.Verify, 1
+	s.cfg.Era = 1
 	write := must(old.writer.Write(old.clock(), Change{"plan", []byte("outage")}))
 	s.lost = func(from, _ *node, _ wire.Value) bool { return from == old && old.writer.note == write.Stamp }
 	s.run(time.Second, nil)
 	if !s.claims(s.add(old.party, 50*time.Millisecond)) {
 		t.Fatal("the new run cannot claim")
 	}
-	s.cut()
+	s.replicas[2].send(old.party, &Receipt{Notes: []Note{s.note(write)}})
 	if s.run(20*time.Second, nil); old.writer.note != write.Stamp || old.writer.Confirmed() == write.Stamp {
 		t.Error("a write is confirmed that the new run will never see")
 	}
