@@ -14,3 +14,5 @@
 **Test.** `TestAnAgentThatConfirmedWhatWasNeverCommittedIsReleasedAfterAChangeOfKeys` is expected to fail.
 
 **Cost.** None.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

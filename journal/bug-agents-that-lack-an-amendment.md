@@ -16,3 +16,5 @@ Destroy retired keys, and count a key as retired only once the agents show the n
 **Test.** `TestAClientTakesNoDispatchThatAgentsWithoutAnAmendmentConfirmedBesideARefusal` is expected to fail.
 
 **Cost.** None.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

@@ -11,3 +11,5 @@
 **Test.** `TestALedgerThatEndsInARefusalByRetiredKeysIsNotCalledGenuine` and `TestAClientOfOneReplicaTakesNoRefusalThatRetiredKeysHaveForged`. `TestAClientOfOneReplicaFetchesTheRosterOfTheOutcomeThatBearsOutARefusal` is for the first cure's fault.
 
 **Cost.** A true refusal that only replicas signed is reported as a problem by those readers too, from when the keys change until the ledger has an outcome under the new ones. A backup that ends in one stays so until it is brought up to date. That breaks a promise, which `TestABackupThatEndsInATrueRefusalPassesTheAuditAfterKeysHaveChanged` shows as an expected failure. No cure exists, since a thief of the old keys could write the same ledger.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

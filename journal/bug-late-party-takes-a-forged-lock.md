@@ -13,3 +13,5 @@ But the liar could as well have it confirm the lock, and the interval was then r
 **Test.** `TestOneAgentThatHearsLateOfNewKeysCannotBeUsedToHaveAnIntervalRefused` is expected to fail.
 
 **Cost.** None, since nothing is fixed.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

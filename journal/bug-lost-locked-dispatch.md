@@ -13,3 +13,5 @@ A long run of the simulator found a passing form of this, which `TestAnIntervalI
 **Test.** `TestALockedDispatchWhoseEveryCopyIsLostDoesNotStopThePool`, whose second case is expected to fail, `TestThoseWhoRemainCannotTellWhetherALostDispatchWasSaved` and `TestDeploymentGuideWorksAsWritten`.
 
 **Cost.** The members need new keys and a new `pool.json`, and intervals count from 1 again.
+
+**In format 3.** No design removes this, so it is now [a stated limit](../SECURITY.md#what-no-agreement-protocol-can-do), and [its tests pin it](changed-tests-commit.md).

@@ -11,3 +11,5 @@
 **Test.** `TestReplicasAndAQuorumOfAgentsThatAllGoBackRefuseNothingThatWasSaved` is expected to fail.
 
 **Cost.** None.
+
+**In format 3.** No design removes this, so it is now [a stated limit](../SECURITY.md#what-no-agreement-protocol-can-do), and [its tests pin it](changed-tests-commit.md).

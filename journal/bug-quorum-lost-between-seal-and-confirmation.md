@@ -15,3 +15,5 @@ No safe cure exists for the first. A leader that has given its receipt cannot kn
 **Test.** `TestAnIntervalIsRefusedIfItsQuorumHangsUpBeforeTheLastShareOfTheSeal` and `TestALeaderGivesNoFirstReceiptWhileClosedLinksLeaveItNoQuorum` show what is cured, and the tester's pool with the slow agent now refuses both intervals, if the two are killed as soon as they have sealed. `TestAnIntervalIsRefusedThoughItsQuorumFallsSilentBetweenSealingAndConfirming` is expected to fail.
 
 **Cost.** If the leader alone loses its links to a third of the agents at that moment, the dispatch waits until it hears them again, or until the next leader takes over.
+
+**In format 3.** No design removes this, so it is now [a stated limit](../SECURITY.md#what-no-agreement-protocol-can-do), and [its tests pin it](changed-tests-commit.md).

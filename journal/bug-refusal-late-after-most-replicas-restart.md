@@ -18,3 +18,5 @@ In the tester's run, replica 3 heard its peers until a moment before they restar
 **Test.** `TestReplicasThatRestartWhileTheAgentsAreAwayRefuseByTheDeadline` is expected to fail. `TestReplicasOnOldDisksRefuseNothingHoweverLongTheAgentsAreAway` plays the second run.
 
 **Cost.** None.
+
+**In format 3.** No design removes this, so it is now [a stated limit](../SECURITY.md#what-no-agreement-protocol-can-do), and [its tests pin it](changed-tests-commit.md).

@@ -16,3 +16,5 @@ A whole cure would have each outcome name the refusal before it, which takes a n
 **Test.** `TestALiarThatCompletesARefusalAtOneReplicaAndGoesOnWithoutTheOtherCannotStopThePool` is expected to fail.
 
 **Cost.** None.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

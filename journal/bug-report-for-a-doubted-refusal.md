@@ -12,3 +12,5 @@ It was locked on that very refusal, so it could vote for nothing else, and its r
 **Test.** `TestAnAgentThatDoubtsARefusalSendsNoReportForThatInterval` is expected to fail.
 
 **Cost.** None, since nothing is fixed.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

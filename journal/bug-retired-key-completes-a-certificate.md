@@ -30,3 +30,5 @@ The signer has `TestAReplicaThatIsLockedOnARefusalWithstandsALockThatRetiredKeys
 `TestAKeyThatIsRetiredInAnIntervalCannotSaveADispatchThatNoWitnessChecked` is expected to fail.
 
 **Cost.** A replica stores one more ballot when it signs for a dispatch, in the same write. No message changes. A replica that starts just then may wait for a deadline before it rejoins, if the agents are away. On demand it waits until they are back. [A true lock can now be doubted](bug-true-lock-doubted.md), which can hold the pool up until its third replica is back.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

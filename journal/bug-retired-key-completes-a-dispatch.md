@@ -46,3 +46,5 @@ A leader gives no receipt if it has not heard a quorum for 2 s, or if closed lin
 
 A dispatch takes as many hops as before with three replicas, and one more with five. It waits for one more write to disk, since the leader's comes before the witnesses'. A refusal takes one or two more hops, between replicas or to the agents. None of these is an agent's answer, so the sum of the time limits stands.
 Each agent gets one more message from each replica, of 170 or 230 bytes. Earlier builds make no link with this one.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

@@ -13,3 +13,5 @@ A whole cure needs the agents to sign a final round only after the witnesses, wh
 **Test.** `TestReplicasThatALiarHasLockedApartAsKeysChangeGoOnOnceItIsReplaced`. `TestAReplicaThatIsAloneLockedOnARefusalFollowsALaterLockThoughKeysHaveChanged` is expected to fail.
 
 **Cost.** None, since nothing is fixed.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

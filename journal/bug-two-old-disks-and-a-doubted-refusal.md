@@ -11,3 +11,5 @@
 **Test.** `TestTwoReplicasOnOldDisksLearnARefusalByRetiredKeysFromTheThird` is expected to fail.
 
 **Cost.** None, since nothing is fixed.
+
+**In format 3.** Mended, by [committing in one way only](one-way-to-commit.md). [Its tests changed](changed-tests-commit.md) with that.

@@ -5,9 +5,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 ## Open, or mended only in part
 
-- [An agent that confirmed what was never committed may not be released after a change of keys](bug-agent-locked-on-what-was-never-committed.md)
-- [Agents that lack an amendment take a retired key for one in force](bug-agents-that-lack-an-amendment.md)
-- [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
 - [A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills](bug-cascade-blamed-on-the-neighbour.md)
 - [A few agents that collude can have every interval refused](bug-colluders-stop-the-pool.md)
 - [A CSV file that was cut off was bid](bug-cut-file.md)
@@ -15,35 +12,44 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [On demand, a program that feeds the agents one by one stops the pool after a restart](bug-feeding-one-by-one.md)
 - [While a region is held, pairs on its lines can be far over, unlisted](bug-held-pairs-over-unlisted.md)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
-- [One party that hears late of new keys can be used to have an interval refused](bug-late-party-takes-a-forged-lock.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
-- [A locked dispatch whose every copy is lost stops the pool for good](bug-lost-locked-dispatch.md)
-- [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
 - [On demand, an old folder can confirm inputs for an interval that it has bid](bug-on-demand-bid-forgotten.md)
 - [An outage beside a series capacitor was not guarded against, though it could have been](bug-outage-beside-a-capacitor-not-guarded.md)
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
 - [A priced pair lapses if its absent region's outage magnifies over a hundred thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
 - [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
-- [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
-- [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
-- [A replica that missed a refusal and what followed cannot catch up from one peer after keys change](bug-replica-left-behind-a-completed-refusal.md)
-- [An agent can send a report for an interval whose refusal it has yet to believe](bug-report-for-a-doubted-refusal.md)
-- [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
-- [A retired key could complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
 - [The sum of the time limits does not hold for a large pool under N-1](bug-sum-omits-secure-central-solves.md)
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
-- [A replica that is locked on a refusal doubts a later lock once keys have changed](bug-true-lock-doubted.md)
-- [Two replicas with damaged or old disks cannot get an old refusal back from the third](bug-two-old-disks-and-a-doubted-refusal.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
 - [Replicas that all restart can have a large region on a thin line left out](bug-whole-reports-at-once.md)
+
+## Limits that no design removes
+
+- [A locked dispatch whose every copy is lost stops the pool for good](bug-lost-locked-dispatch.md)
+- [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
+- [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
+- [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
+
+## Mended by committing in one way only
+
+- [An agent that confirmed what was never committed may not be released after a change of keys](bug-agent-locked-on-what-was-never-committed.md)
+- [Agents that lack an amendment take a retired key for one in force](bug-agents-that-lack-an-amendment.md)
+- [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
+- [One party that hears late of new keys can be used to have an interval refused](bug-late-party-takes-a-forged-lock.md)
+- [A replica that missed a refusal and what followed cannot catch up from one peer after keys change](bug-replica-left-behind-a-completed-refusal.md)
+- [An agent can send a report for an interval whose refusal it has yet to believe](bug-report-for-a-doubted-refusal.md)
+- [A retired key could complete a certificate, and so undo a refusal](bug-retired-key-completes-a-certificate.md)
+- [A retired key could complete a dispatch whose interval was refused](bug-retired-key-completes-a-dispatch.md)
+- [A replica that is locked on a refusal doubts a later lock once keys have changed](bug-true-lock-doubted.md)
+- [Two replicas with damaged or old disks cannot get an old refusal back from the third](bug-two-old-disks-and-a-doubted-refusal.md)
 
 ## Mended
 

@@ -173,3 +173,30 @@ func TestAReplicaFillsAGapOnlyWithTheRefusalThatFollowsItsLedger(t *testing.T) {
 		t.Errorf("its ledger ends at interval %d, and a dispatch without its parts is of no use", b.ledger.Last())
 	}
 }
+
+func TestOnlyOnDemandIsAMajoritysPledgeBelievedThatTheTimeIsUp(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		onDemand bool
+		second   func(*message.ReplicaStatus)
+		pledges  bool
+	}{
+		{"a majority", true, func(*message.ReplicaStatus) {}, true},
+		{"on a timetable", false, func(*message.ReplicaStatus) {}, false},
+		{"one peer", true, func(s *message.ReplicaStatus) { s.Lapse = nil }, false},
+		{"another interval", true, func(s *message.ReplicaStatus) { s.Lapse.First++ }, false},
+	} {
+		b := ready(t)
+		if c.onDemand {
+			b.it.roster.Settings.PeriodMs = 0
+		}
+		b.waitWith(time.Second, func(peer pool.Party, s *message.ReplicaStatus) {
+			if b.lapsing(peer, s); peer == peer2 {
+				c.second(s)
+			}
+		})
+		if pledged := b.status.Lapse != nil; pledged != c.pledges {
+			t.Errorf("%s: it has pledged: %t", c.name, pledged)
+		}
+	}
+}

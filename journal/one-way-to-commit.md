@@ -1,0 +1,68 @@
+# One way to commit
+
+## The problem
+
+Format 2 committed in two ways: by a quorum of the agents with a majority of the replicas or, for a refusal, by all the replicas.
+Two such sets share only replicas. So safety rested on the replicas' keys, which are retired just because they may be stolen.
+Hearsay, doubted locks and reaffirming all grew from that, each cure brought the next bug, and ten were still open at 4f5ed9e8.
+Two of those gave an interval two outcomes.
+
+A new campaign, `TestAThiefOfRetiredKeysNeitherForksNorStopsThePool`, showed that these were no corner cases. A liar gets each key
+as it is retired, amid partitions. In 300 seeds, format 2 forked 46 times and halted 85 times.
+
+## The options
+
+`model/keys` has a lying replica, a lying agent of four, and one or both honest replicas' old keys stolen.
+
+| design | result |
+| --- | --- |
+| format 2 | two outcomes, in 7 moves; an unchecked dispatch; a halt |
+| amendments in the log | the same two outcomes, if the key is stolen between consent and handover. Two lost replicas stop it for good. |
+| that, and the agents can end an epoch with new replicas | two outcomes, with no stolen key |
+| that, and no refusal by the replicas alone | one outcome |
+| **no refusal by the replicas alone, and amendments count on receipt** | one outcome, even for a reader with an old `pool.json`, in up to 39 million states |
+
+We had guessed that the log was the cure, since most protocols reconfigure through it. The fourth row shows that it is not, so it was never built.
+
+## The rules, and what each gains by itself
+
+| rule | without it |
+| --- | --- |
+| Every certificate and outcome needs a quorum of the agents. | Two outcomes. |
+| Each set of the replicas' keys has its own turns. | Retired keys lead an agent into the last turn, and the pool halts. |
+| An agent signs for a new outcome only after a witness has vouched. | A retired key completes a certificate that no witness checked. That was two open bugs. |
+| Without the agents the replicas [give notice](notices.md). | Readers get no verdict by the deadline. |
+| The switch of format lists the old refusals. | Retired keys still forge those. Our first list had only the refusals by the replicas alone, and the model broke it. |
+| Agents keep their recent refusals. | Seed 227 of the thief halts. |
+
+The first draft of these took 1,165 lines out of the product, and put 488 in.
+
+The vouch costs a small message from each witness to each agent, a second share, and one write at each agent. With 40 agents an interval has 23% more
+messages, and takes 260 ms as before. We first sent agents the countersignature itself, after the grace. That cost a third answer: a pool of four
+missed the sum of the time limits, and a refusal came 1.6 s late.
+
+The model says that one outcome no longer needs agents to wait for the receipts. We kept that wait, because the notice rests on it.
+
+## Seed 227
+
+Agents that lacked the amendment committed two refusals with the thief alone. Each kept only its newest outcome, so no honest replica could get the first,
+and a ledger can skip none.
+
+- *Let a ledger have gaps.* A later outcome that names the same dispatch does show that the gap was refused. But every reader, audit and export would need a third kind of record.
+- *Have agents keep the refusals since the dispatch in force* (chosen). An agent votes in an interval only if it holds the one before, so a quorum holds each. The list is
+  empty in a pool that saves, and holds at most 864, which is three days.
+
+With only the replica's half of that cure removed, seed 227 and `TestRefusalsThatAgentsCommitWithAThiefAloneReachTheHonestReplicas` both fail.
+Such a thief can still withhold a dispatch that it has had saved, as any majority of lying replicas can.
+
+## Raft
+
+Raft copied committed outcomes between ledgers. Each of its groups had one voter, a constant term and empty entries, behind a fence of 212 lines.
+A window of 45 lines does the same work, and a dependency has gone.
+
+## A collapse that a few bytes brought on
+
+`TestRoundsThatAPoolIsHeldToFitThinLines` began to fail with five replicas, once format 3 had changed the sizes of messages. We first suspected the vouches,
+but the trace had none. An agent on 1 Mbit/s fell a little behind, and four witnesses each sent it every update and certificate: 25 of each a second.
+The leader's copies then came later than the next certificate, and the agent never caught up. At 4f5ed9e8 the same run peaks at 22 a second, and just recovers.
+The witnesses' copies are now paced to half of the slowest line, and that run's 150 rounds take 50 s.
