@@ -260,7 +260,7 @@ components:
             commitment: {$ref: "#/components/schemas/Hash"}
             salt: {$ref: "#/components/schemas/Hash"}
             text: {type: string, description: "JSON with the `region`, the `interval`, the SHA-256 of its `region_file`, and `in_force` as `inputs`."}
-        bid_lost: {type: boolean, description: "The interval was saved with a bid that the agent does not have, and that may differ from `in_force`."}
+        bid_lost: {type: boolean, description: "The agent does not have what was bid, which may differ from `in_force`. The interval is from before format 3, or a run died with a change that was never confirmed."}
 
     Reference:
       description: |

@@ -29,6 +29,9 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 		return err
 	}
 	n.vaultKey, err = party.VaultKey()
+	if err != nil && p.Closing() != nil {
+		return fmt.Errorf("%w; a folder from before format 3 gets its first from 'tieline upgrade %s'", err, party.Dir)
+	}
 	if err != nil {
 		return err
 	}

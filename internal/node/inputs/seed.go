@@ -7,6 +7,9 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
+// steppedKey has Plans.Last.
+const steppedKey = "stepped"
+
 // Plans are inputs from before the region had a vault.
 type Plans struct {
 	Given  map[uint64]grid.Inputs
@@ -14,6 +17,8 @@ type Plans struct {
 	Files  Files           // the last good ones
 	Pruned uint64          // up to here, inputs that were overruled have been dropped
 
+	// Last is the last interval that may have been bid. Nothing says what the files held in those that Bids lacks.
+	Last uint64
 	// Bids has what the last intervals opened with, or nil where that was not kept.
 	Bids  map[uint64]*grid.Inputs
 	Dated map[uint64]uint64 // the interval that the loads of each of those dated from
@@ -36,6 +41,7 @@ func (p Plans) Seed(base *grid.Region) (map[string][]byte, error) {
 		m := mark{Dated: cmp.Or(p.Dated[n], c.dateOf(n)), Lost: in == nil}
 		c.bids[n] = newBid(n, m, *cmp.Or(in, new(grid.Inputs)))
 	}
+	c.note(steppedKey, p.Last)
 	if p.Lost {
 		feeds, err := feedsOf(base, p.Feeds)
 		if err != nil {

@@ -98,7 +98,7 @@ func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) 
 	}
 	p := inputs.Plans{
 		Given: map[uint64]grid.Inputs{}, Aside: map[uint64]bool{}, Files: readFiles(stored, region),
-		Pruned: progress.Pruned, Bids: bids, Notes: map[string][]byte{}, Lost: progress.Lost,
+		Last: committed, Bids: bids, Notes: map[string][]byte{}, Lost: progress.Lost,
 	}
 	doubted := progress.OldFiles != ""
 	for n, g := range given {
@@ -111,14 +111,16 @@ func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) 
 		}
 	}
 	if progress.Sealed != nil {
+		p.Last = cmp.Or(*progress.Sealed, committed)
 		p.Dated = map[uint64]uint64{*progress.Sealed: progress.Dated}
 	} else {
-		p.Pruned = committed - min(committed, inputs.KeptWhole-1) // it may have opened one interval more
 		// Or an outage that was planned then would pass old loads off as fresh.
 		for n, in := range p.Given {
 			p.Aside[n] = n > progress.FormerDate && inputs.IsAside(&in)
 		}
 	}
+	// Format 1 did not say how far it had pruned, and may have opened one interval more than it saw committed.
+	p.Pruned = max(progress.Pruned, p.Last-min(p.Last, inputs.KeptWhole-1))
 	if n := progress.FormerDate; n > 0 && len(bids) == 0 && p.Files.Rows[int(n)].Loads == nil {
 		// The pool has published that date. Without word of the loads for it, the vault would look older than that
 		// part.

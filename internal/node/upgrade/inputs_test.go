@@ -74,6 +74,9 @@ func TestInputsOfFormat2StepOverWithAllTheirPlans(t *testing.T) {
 	if read := must(a.Read(9)); notes != "" || read.InForce.Loads[1].MW != 28 || read.Opening != nil {
 		t.Errorf("the last bid reads %+v, and the notes are %q", read, notes)
 	}
+	if read := must(a.Read(8)); !read.BidLost || read.Opening != nil {
+		t.Errorf("a bid that format 2 did not keep reads %+v", read)
+	}
 	_, err := a.Read(5)
 	a.Expect(err, inputs.ErrGone)
 	expectPlans(a, 10)
