@@ -23,6 +23,9 @@ func TestAnOldProofOfMiscomputationNamesAPartyOnlyIfTheSwitchListsItsKey(t *test
 			p.Upgrade()
 		}
 		sites.Show(p)
+		for _, site := range sites {
+			site.Change(func(s *apitest.State) { s.Incidents = p.Incidents })
+		}
 		c := must(New(Config{Pool: old, Unverified: func(url string, err error) { t.Errorf("%s is blamed: %v", url, err) }}))
 		all, errAll := c.Proofs(t.Context())
 		filed, errFiled := c.ProofsFiled(t.Context(), 1)

@@ -25,7 +25,7 @@ func TestAReplicaThatHasLostItsDiskGetsAnOldBarAndItsProofBack(t *testing.T) {
 	proof := p.PastMiscomputation()
 	p.Incidents = append(p.Incidents, evidence.NewIncident(proof))
 	p.Upgrade()
-	b := startedIn(t, p, nil)
+	b := startedIn(t, p, map[string][]byte{})
 	if !slices.Equal(b.Snapshot().Barred, []pool.Party{leader1}) {
 		t.Errorf("before it has heard from anyone, it bars %v", b.Snapshot().Barred)
 	}
