@@ -88,6 +88,7 @@ func Update(m *market.Problem, p *market.Point) *model.Update { return NewShiftF
 
 // Update is the function Update, with a cache.
 func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update {
+	m.Shorten(p) // first, so that the error and the overloads are those of the angles that regions get
 	signals := m.Signals(p, m.MismatchMW(p))
 	u := m.Cut(p, signals)
 	if signals.Closing {

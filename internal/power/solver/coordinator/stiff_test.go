@@ -11,10 +11,12 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // judgedPU is small enough to stand for zero, and large enough for the
@@ -201,5 +203,23 @@ func TestBreakersHoldAfterTheLossOfAnyLine(t *testing.T) {
 		if iv, err := judgedAs(twin).play(data); err != nil {
 			t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
 		}
+	}
+}
+
+func TestAFinePartTakesOneByteUnlessTheMarketIsStiff(t *testing.T) {
+	iv, needed := newTestPool().solve(t, congested()), false
+	for _, s := range iv.updates[iv.final-1].Slices {
+		needed = needed || !dense.Within(0, s.FineAngles...)
+		bare := s
+		bare.FineAngles, bare.FinePrices = nil, nil
+		if extra := len(wire.Encode(&s)) - len(wire.Encode(&bare)); extra != 2*len(s.Angles) {
+			t.Errorf("the fine parts of %d buses take %d bytes", len(s.Angles), extra)
+		}
+		if !slices.Equal(resend(t, &s).FineAngles, s.FineAngles) {
+			t.Errorf("the encoding changes %v", s.FineAngles)
+		}
+	}
+	if !needed {
+		t.Error("every fine part is zero")
 	}
 }
