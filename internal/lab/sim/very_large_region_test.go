@@ -35,7 +35,7 @@ func TestVeryLargeRegionOnAThinLineStaysIn(t *testing.T) {
 	play(t, coldStartOnThinLines(6000), allSaved)
 }
 
-// The region of 2,900 lines is down, and its stand-in takes 8 s to reach an auditor. The restart draws a second dispatch. Nobody lies.
+// The region of 2,900 lines is down, and its stand-in takes a second to reach an auditor. The restart draws a second dispatch. Nobody lies.
 func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -43,7 +43,7 @@ func TestAuditsOfAVeryLargeRegionOnThinLinesLeaveTimeForARestart(t *testing.T) {
 	s := coldStartOnThinLines(4500)
 	s.Intervals, s.Faults = 2, []Fault{
 		from2(4, gone), from2(1, Slow(Outbound, limits.SlowRegion)),
-		{At: Moment{Interval: 2, Delay: 12 * time.Second}, Whom: Agents(1), For: time.Second, What: Crash(Killed, KeptDisk)},
+		{At: Moment{Interval: 2, Message: "Final"}, Whom: Agents(1), For: time.Second, What: Crash(Killed, KeptDisk)},
 	}
 	play(t, s, onlyAbsent(1), onlyAbsent(2, 4))
 }

@@ -99,9 +99,6 @@ type Lines []Line
 // A Line says how the boundary's angles move one line's flow.
 type Line = contingency.Line
 
-// Code implements wire.Value.
-func (lines *Lines) Code(c *wire.Coder) { wire.List(c, (*[]Line)(lines), MaxLineLimits) }
-
 // Validate checks the order of lines from a sender who may be hostile. Their
 // figures are checked with each stand-in that uses them.
 func (lines Lines) Validate() error {

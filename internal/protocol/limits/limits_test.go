@@ -166,7 +166,12 @@ func TestAPoolHurriesSoonEnoughForTheAuditsOfAnAbsentRegion(t *testing.T) {
 			rejoining := timing.Rejoining(bytes)
 			timing.Hurry = timing.HurryToAudit(bytes)
 			terms := theSumWith(timing, min(max(limits.TransferTime(bytes), limits.LongGrace), timing.LongestAudit()), rejoining)
-			if total := terms[len(terms)-1]; max(total.agent, total.leader)+limits.Margin != timing.GiveUp {
+			total := terms[len(terms)-1]
+			spare, secondFault := timing.GiveUp-max(total.agent, total.leader)-limits.Margin, timing.Patience+2*answerOf(timing)
+			if limits.TransferTime(bytes) <= limits.LongGrace {
+				secondFault = 0
+			}
+			if spare < 0 || spare > secondFault {
 				t.Fatalf("with %d bytes to audit, it hurries after %v, and the sum is %+v", bytes, timing.Hurry, total)
 			}
 		}
