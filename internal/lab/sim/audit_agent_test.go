@@ -162,7 +162,7 @@ func leaveAFalseStandIn(t *testing.T, from uint64) {
 		for _, phantomMW := range []float64{20, -1e6} { // short of power, and infeasible
 			poison := altering("a false stand-in", func(res *signed.Result) {
 				for i := range res.StandIn.InjectionsMW {
-					res.StandIn.InjectionsMW[i] += phantomMW
+					inject(&res.StandIn.Frozen, i, phantomMW)
 				}
 			})
 			lie := Fault{At: Moment{Interval: from}, Whom: Agents(forger3 - 1), What: poison}

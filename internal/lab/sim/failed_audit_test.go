@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -18,6 +19,11 @@ func restating(change func(sc *model.Screened, round uint64)) Harm {
 		}
 		sc := rep.Result.StandIn.Screened
 		change(sc, rep.Round)
+		s := &rep.Result.StandIn
+		for i, line := range sc.Sheet { // the ratings travel by line of the wiring
+			at := slices.IndexFunc(s.Wiring.Lines, func(l grid.Branch) bool { return l.ID == line.Branch })
+			s.LineRatings[at].EmergencyMW = sc.RatesMW[i]
+		}
 		if note := rep.Values.Note; note != nil {
 			note.RatesMW, note.Pairs = sc.RatesMW, sc.Pairs
 		}
