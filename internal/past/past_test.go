@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/past"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -154,9 +155,13 @@ func TestTwoOldReportsConvictOnlyIfNoHonestAgentSignsBoth(t *testing.T) {
 	}
 	rest := sample.Encoding[len(heading(sample))+1 : len(sample.Encoding)-len(sample.Signature)]
 	sample.Roster = p.Pool.Current().Hash
+	p.Rotate(pool.Replica(1))
 	sign := func(rep past.Report, after byte) []byte {
 		content := slices.Concat(heading(rep), []byte{after}, rest)
-		signature := p.Secret(pool.Agent(rep.Region)).Sign(pool.Digest("report", pool.Fields(func(c *wire.Coder) { c.Fixed(content) })))
+		signature := p.Secret(pool.Agent(sample.Region)).Sign(pool.Digest("report", pool.Fields(func(c *wire.Coder) { c.Fixed(content) })))
+		if rep.Signature == (pool.Signature{}) {
+			signature[0]++
+		}
 		return append(content, signature[:]...)
 	}
 	for name, c := range map[string]struct {
@@ -169,6 +174,9 @@ func TestTwoOldReportsConvictOnlyIfNoHonestAgentSignsBoth(t *testing.T) {
 		"two openings":                 {func(a, b *past.Report) { a.Round, b.Round = 0, 0; b.Incarnation++ }, 0},
 		"two rounds":                   {func(_, b *past.Report) { b.Round++ }, 0},
 		"two intervals":                {func(_, b *past.Report) { b.Interval++ }, 0},
+		"two rosters":                  {func(_, b *past.Report) { b.Roster = p.Pool.Current().Hash }, 0},
+		"no member":                    {func(a, b *past.Report) { a.Region, b.Region = 9, 9 }, 0},
+		"a forgery":                    {func(_, b *past.Report) { b.Signature = pool.Signature{} }, 0},
 		"two agents":                   {func(_, b *past.Report) { b.Region++ }, 0},
 	} {
 		a, b := sample, sample
@@ -176,14 +184,40 @@ func TestTwoOldReportsConvictOnlyIfNoHonestAgentSignsBoth(t *testing.T) {
 		x, y, convictions := sign(a, 0), sign(b, 1), 0
 		for _, pair := range [][]byte{slices.Concat(x, y), slices.Concat(y, x), slices.Concat(x, x)} {
 			proof := new(signed.Proof)
-			if must(proof, wire.Decode(append([]byte{past.DoubleReport}, pair...), proof)).Verify(p.Pool) == nil {
+			err := must(proof, wire.Decode(append([]byte{past.DoubleReport}, pair...), proof)).Verify(p.Pool)
+			if err == nil {
 				convictions++
+			}
+			if p.Pool.Current().Member(proof.Accused()) == nil {
+				continue
+			}
+			if _, asDocument := document.ReadProof(p.Pool, must(document.WriteProof(p.Pool, proof))); (asDocument == nil) != (err == nil) {
+				t.Errorf("%s: the proof gets %v, and its document %v", name, err, asDocument)
 			}
 		}
 		if convictions != c.convicts {
 			t.Errorf("%s: %d convictions", name, convictions)
 		}
 	}
+}
+
+func TestAnOldDispatchHasEachRegionInItsPlaceWhateverIsSigned(t *testing.T) {
+	r := pooltest.New(4, 2).InFormat(2).Pool.Current()
+	check := func(absent []int, regions ...int) error {
+		var parts []*past.Part
+		var leaves []merkle.Hash
+		for _, region := range regions {
+			part := &past.Part{Region: region, Covered: 1}
+			parts, leaves = append(parts, part), append(leaves, part.Leaf())
+		}
+		return past.CheckParts(r, 1, absent, merkle.New(leaves).Root(), parts)
+	}
+	if err := check(nil, 1, 2, 3, 4); err != nil {
+		t.Error(err)
+	}
+	pooltest.WantError(t, check(nil, 1, 2, 3), "has 3 regions")
+	pooltest.WantError(t, check(nil, 1, 2, 4, 3), "in its place")
+	pooltest.WantError(t, check([]int{2}, 1, 2, 3, 4), "whether it is absent")
 }
 
 func TestNothingCountsUnderARosterOfAnotherFormat(t *testing.T) {

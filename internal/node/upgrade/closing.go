@@ -24,8 +24,8 @@ import (
 // old program cannot start it again. So nothing more is saved in the old format once enough have consented.
 
 // errUnsettled is the way forward from every stop that leaves the ledger's end in doubt.
-var errUnsettled = errors.New("give the other replicas' ledgers too. If that does not help, start the pool with the old program, " +
-	"let it commit one more interval, stop it, and draft the switch again")
+var errUnsettled = errors.New("give the other replicas' ledgers too. If that does not help, the old program must " +
+	`commit one more interval: see "If the switch is declined" in docs/runbook.md`)
 
 const maxReasonBytes = 190
 

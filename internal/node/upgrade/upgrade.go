@@ -11,7 +11,10 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
@@ -91,12 +94,17 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 		if err := party.MakeVaultKey(); err != nil {
 			return nil, err
 		}
+		notes = append(notes, fmt.Sprintf("Back up %s now: without it the region's inputs cannot be read.", party.Path(folder.VaultKeyFile)))
 	}
 	return notes, store.Write(disk.Changes(changes.Store))
 }
 
 // openStopped locks a party's data folder, as the party does while it runs.
 func openStopped(party *folder.Party) (*disk.Dir, error) {
+	var owned unix.Stat_t
+	if unix.Stat(party.Dir, &owned) == nil && int(owned.Uid) != os.Geteuid() {
+		return nil, fmt.Errorf("run this as the user who owns %s, or the party could not use the files that it makes", party.Dir)
+	}
 	data, err := disk.Open(party.DataDir())
 	if errors.Is(err, disk.ErrLocked) {
 		return nil, fmt.Errorf("%s is running: stop it first", party.Config.Party)

@@ -255,3 +255,14 @@ func TestAPowerCutAtAnyStepLeavesAFolderThatCanBeConvertedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestRootLeavesNoFileThatTheServiceCannotUse(t *testing.T) {
+	p := oldPool()
+	party := agentOf(t, p, oldStore(p.Latest(), nil))
+	if os.Chown(party.Dir, os.Geteuid()+1, -1) != nil {
+		t.Skip("only root can give a folder away")
+	}
+	p.Upgrade()
+	_, err := Folder(party, p.Pool)
+	expect(t, "upgrade", err, "run this as the user who owns")
+}

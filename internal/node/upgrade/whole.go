@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -54,7 +55,9 @@ func WholePool(dir string) (notes []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		notes = append(notes, own...)
+		for _, note := range own {
+			notes = append(notes, fmt.Sprintf("%s: %s", party.Config.Party, note))
+		}
 	}
 	return notes, nil
 }

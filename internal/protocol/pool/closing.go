@@ -32,7 +32,7 @@ type Refused struct {
 }
 
 // ClosesLedger reports whether the amendment is the switch from a past format.
-func (a *Amendment) ClosesLedger() bool { return a.Format == OldestLiveFormat }
+func (a *Amendment) ClosesLedger() bool { return a.Format == 3 }
 
 // Closing returns that of the pool's switch from a past format, or nil if it has made none.
 func (p *Pool) Closing() *Closing {
