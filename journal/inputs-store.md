@@ -11,6 +11,7 @@ It is now `inputs` (five named states), `spool` and `operator`. Where no figure 
 A run can seal and die before anything of that interval reaches the replicas. The next run must not confirm a change that the sealed bid lacks.
 
 - A run takes no inputs for an interval that opened before it started.
+  A file that it finds counts for that interval only if the region missed the one before. Files get no 204, and a region that has been away should not come back on old rows.
 - Each write carries every bid made before it. So a vault either has the bid, or is just as it was when that was made, but for unconfirmed changes. The next run makes the bid again, and checks it against the saved part's commitment.
 - **Even a true repeat waits for the outcome.** Our first guess was that a repeat is always safe. It is not: 12 MW is confirmed, 13 MW is bid but not confirmed, the agent dies, and 12 MW is put again.
 
@@ -46,6 +47,7 @@ We first thought that bids were enough to keep the files' past. A random test sh
 
 The proposal was to sit out if the last saved part's date is later than the vault's last bid. A backup with a forecast has the right dates, though, and lacks the outage. So the test is the commitment.
 Its price: a region must restate its lists if it seals an unconfirmed change and dies before any replica has a note of that. The note takes one round trip and a seal several, so that needs a jammed vault.
+A region that is undispatched has no saved part, and so no such test.
 The marks on each plan that "may have been called off" are gone. Such a loss is now beyond the assumed faults, and the operator is told to check the plans.
 
 ## Files at a start
@@ -56,7 +58,20 @@ What is left is an old file that is copied in by itself with a new date. Nothing
 
 The first vault let a file without `end` go on if it had been taken so. Then nobody could turn the check on. The upgrade now writes `files_without_end` into the config, and says so.
 
+## On real processes
+
+Four agents and three replicas ran at 2 s an interval, while one feed put a new load every few milliseconds. Its agent was killed 24 times, mostly within 50 ms of an opening, and lost its disk every other time.
+It had caught up 0.04 to 0.06 s after each start. All 26 intervals covered the region, none lacked a write that had got 204, and each commitment opened.
+
+| with a year of rows in `loads.csv` | before | after |
+| --- | --- | --- |
+| A request, once the files' keys are left out of its work | 0.34 to 0.44 s | 0.005 s |
+| A start on an empty disk, once it stops going through the rows for nothing | 2.4 to 3.2 s | 0.7 s |
+
+Removing each condition of the store and the spool in turn, the tests noticed 134 of 226. `store_test.go` was written for those of the rest that guard an answer. We did not count again.
+
 ## Large requests
 
 A body of 15 MB took an agent from 72 to 284 MB, and sixteen took 2 GB, because it was decoded whole and then walked twice more. A valid list is never longer than the region's equipment, so the
-decoder now reads token by token and stops there. Eleven endless bodies are each refused within 64 kB. Names of fields must now be in small letters, as the schema always said.
+decoder now reads token by token and stops there. Eleven endless bodies are each refused within 64 kB, and sixteen of 14 MB at once took a real agent from 41 to 42 MB, in 0.12 s.
+At first Python's clients saw only a reset, since they read no answer until they have sent everything. The agent now answers, and then throws the rest away. Names of fields must now be in small letters, as the schema always said.

@@ -7,6 +7,7 @@ import (
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/power/grid"
 )
 
 // dieAfterSealing has a run confirm 12 MW for interval 2, seal that interval after an unconfirmed correction, and die.
@@ -47,6 +48,10 @@ func TestARepeatIsConfirmedOnlyIfTheEarlierRunBidIt(t *testing.T) {
 		if read, err := f.Read(2); err != nil || read.BidLost != (want != nil) || read.BidLost != (read.Opening == nil) {
 			t.Errorf("%g MW were saved, and the operator reads %+v (%v)", correctedMW, read, err)
 		}
+		f.Expect(f.Put(2, 0, grid.Inputs{}), want)
+		if _, known := f.Store.Used(2); known != (want == nil) {
+			t.Errorf("%g MW were saved, and the bid counts as known: %t", correctedMW, known)
+		}
 		f.ExpectLoads(3, false, 15, 20) // nothing that was confirmed is lost
 	}
 }
@@ -56,12 +61,14 @@ func TestAChangeForAMissedIntervalDoesNotSlipIntoOneThatIsInDoubt(t *testing.T) 
 	f := newFixture(t)
 	f.Dispatch(1)
 	f.Passed(2, 1)
+	f.Expect(f.Put(3, 0, HourlyLimits), nil)
 	f.Seal(3)
 	f.Rules.WaitForInputs = true
 	f.Restart()
 	for n := uint64(2); n <= 3; n++ {
 		f.Expect(f.Put(n, 0, LineOut), inputs.ErrUnsure)
 	}
+	f.Expect(f.Delete(3, ""), inputs.ErrUnsure)
 	f.Passed(3, 3)
 	f.Expect(f.Put(2, 0, LineOut), inputs.ErrOpened)
 }
@@ -128,4 +135,15 @@ func TestAClockThatIsPutRightReopensTheInterval(t *testing.T) {
 	f.Restart()
 	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
 	f.ExpectLoads(1, false, 11, 20)
+}
+
+func TestAnAgentThatHasBeenAwayBidsTheFilesThatCameMeanwhile(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.WriteLoads("1,1,11\n"), nil)
+	f.Dispatch(1)
+	f.Passed(8, 1)
+	f.Clock.Interval.Store(9)
+	f.PlaceFile("loads.csv", "interval,bus,mw\n9,1,19\n")
+	f.Restart()
+	f.ExpectLoads(9, false, 19, 20)
 }
