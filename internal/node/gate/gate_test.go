@@ -54,7 +54,7 @@ func TestWaitingEvictsOnlyAfterTheGrace(t *testing.T) {
 		evicted := false
 		sitStill("slow", func() { evicted = true })
 		sitStill("next", func() {})
-		if !evicted || time.Since(started) != Grace/2+Grace {
+		if !evicted || time.Since(started) != Grace/2+stallGraces*Grace {
 			t.Fatalf("evicted is %v after %v", evicted, time.Since(started))
 		}
 	})

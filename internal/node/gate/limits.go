@@ -20,9 +20,12 @@ const (
 	handshakesPerWorker = 250
 
 	// So many guests, and as many members, may hold a large answer in memory.
-	// While others wait, each has answerGrace for every piece of it.
+	// answerGrace is how long one who holds few may be kept waiting by one who holds many.
 	largeAnswers = 32
 	answerGrace  = 3 * time.Second
+	// stallGraces is how many graces a client may take over one piece while others wait.
+	// Kernels show a slow reader's progress only in steps of some 100 kB, so this must allow for such a step.
+	stallGraces = 5
 	// deadlockGraces is how many graces a full room may go with no place coming free.
 	deadlockGraces = 10
 

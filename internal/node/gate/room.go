@@ -19,11 +19,12 @@ type Room struct {
 	queue    *Turns        // of those who Wait
 	freed    chan struct{} // wakes the first of them
 
-	mu       sync.Mutex
-	count    int
-	evicted  uint64
-	byName   map[string]*holder
-	heaviest holders
+	mu        sync.Mutex
+	count     int
+	enteredAt time.Time // by the last to come
+	evicted   uint64
+	byName    map[string]*holder
+	heaviest  holders
 }
 
 // A holder is one caller, with its places, oldest first.
@@ -100,29 +101,40 @@ func (h *holder) victim(grace time.Duration) *place {
 // Wait is Enter for those who can afford to queue. A room is entered in only one of the two ways.
 // stalled says how long the caller has gone without progress. Callers who make progress do not displace each other: see [Room.oust].
 func (r *Room) Wait(ctx context.Context, name string, evict func(), stalled func() time.Duration) (leave func(), err error) {
-	if err := r.queue.Take(ctx, name); err != nil {
+	p, arrived := &place{evict: evict, stalled: stalled}, time.Now()
+	for leave == nil && err == nil {
+		leave, err = r.tryInTurn(ctx, name, p, time.Since(arrived))
+	}
+	return leave, err
+}
+
+// tryInTurn returns nil and no error if no place came. The turn is short, since
+// a caller of another name may be entitled to a place although this one is not.
+func (r *Room) tryInTurn(ctx context.Context, name string, p *place, waited time.Duration) (leave func(), err error) {
+	if err := r.queue.take(ctx, name, waited); err != nil {
 		return nil, err
 	}
 	defer r.queue.Done()
-	for began := time.Now(); !r.makePlace(name, time.Since(began)); {
+	for turnEnds := time.After(r.grace / 25); !r.makePlace(name); {
 		select {
 		case <-r.freed:
-		case <-time.After(r.grace / 10):
+		case <-turnEnds:
+			return nil, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
-	return r.enter(name, &place{evict: evict, stalled: stalled}), nil
+	return r.enter(name, p), nil
 }
 
-// makePlace reports whether there is a place for the first in the queue, who has been first for so long.
-func (r *Room) makePlace(name string, waited time.Duration) bool {
+// makePlace reports whether there is a place for a caller who waits.
+func (r *Room) makePlace(name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.count < r.capacity {
 		return true
 	}
-	victim := r.oust(name, waited)
+	victim := r.oust(name)
 	if victim == nil {
 		return false
 	}
@@ -132,13 +144,14 @@ func (r *Room) makePlace(name string, waited time.Duration) bool {
 	return true
 }
 
-// oust chooses who gives way to a caller that waits, if anyone must. That is whoever has stalled for the grace.
-// But callers could keep every place by reading just fast enough. So if no place at all has come free for a grace,
-// one who holds more than its share gives way too, and after far longer even one who does not.
-func (r *Room) oust(name string, waited time.Duration) *place {
+// oust chooses who gives way to a caller that waits, if anyone must. That is whoever has stalled.
+//
+// But callers could keep every place by reading just fast enough. So if nobody at all has got in for a grace, one who holds
+// more than its share gives way too, and after far longer even one who does not. It loses its newest place, so that the others finish.
+func (r *Room) oust(name string) *place {
 	for _, h := range r.heaviest {
 		for _, p := range h.places {
-			if p.stalled() >= r.grace {
+			if p.stalled() >= stallGraces*r.grace {
 				return p
 			}
 		}
@@ -151,10 +164,10 @@ func (r *Room) oust(name string, waited time.Duration) *place {
 	if len(heaviest) > own+1 {
 		patience = r.grace
 	}
-	if waited < patience {
+	if time.Since(r.enteredAt) < patience {
 		return nil
 	}
-	return heaviest[0]
+	return heaviest[len(heaviest)-1]
 }
 
 // Use says how many places are held now, and how many were ever taken away.
@@ -175,6 +188,7 @@ func (r *Room) add(name string, p *place) {
 		heap.Fix(&r.heaviest, p.holder.index)
 	}
 	r.count++
+	r.enteredAt = p.since
 }
 
 func (r *Room) remove(p *place) {

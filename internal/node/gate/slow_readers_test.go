@@ -55,14 +55,18 @@ func TestSlowReadersDoNotCutEachOtherOff(t *testing.T) {
 
 func TestReadersThatTrickleCannotKeepEveryPlace(t *testing.T) {
 	for name, longest := range map[string]time.Duration{"another": answerGrace, "trickler": deadlockGraces * answerGrace} {
+		crowd := largeAnswers
+		if name == "another" {
+			crowd *= 2 // so some of them are ahead in the queue
+		}
 		synctest.Test(t, func(t *testing.T) {
 			p := NewPort(maxPlaces, nil)
 			ctx, stop := context.WithCancel(t.Context())
 			var tricklers sync.WaitGroup
-			for range largeAnswers {
+			for range crowd {
 				tricklers.Go(func() { readSlowly(ctx, p, "trickler", 1<<20, pieceBytes/2) })
 			}
-			time.Sleep(2 * answerGrace)
+			time.Sleep(2 * time.Second)
 			began := time.Now()
 			if err := readSlowly(ctx, p, name, 100, 1e6); err != nil || time.Since(began) > longest+time.Second {
 				t.Errorf("%s waited for %v: %v", name, time.Since(began), err)
