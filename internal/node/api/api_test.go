@@ -99,7 +99,7 @@ func TestAReplicaThatAwaitsItsNotesIsNotReadyThoughItServesReads(t *testing.T) {
 	p.Save()
 	replica, _, c := staged(t, p)
 	replica.Change(func(s *apitest.State) { s.AwaitsNotes = true })
-	c.expect(503, "/readyz", `"recovering"`, "notes", "start any that is dead")
+	c.expect(503, "/readyz", `"recovering"`, "copies of the agents' inputs", "start any that is dead")
 	c.expect(200, "/v1/status", `"awaits_notes":true`)
 	c.get("/v1/dispatch")
 }
