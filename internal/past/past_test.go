@@ -177,6 +177,8 @@ func TestTwoOldReportsConvictOnlyIfNoHonestAgentSignsBoth(t *testing.T) {
 		"two rosters":                  {func(_, b *past.Report) { b.Roster = p.Pool.Current().Hash }, 0},
 		"no member":                    {func(a, b *past.Report) { a.Region, b.Region = 9, 9 }, 0},
 		"a forgery":                    {func(_, b *past.Report) { b.Signature = pool.Signature{} }, 0},
+		"two more agents":              {func(_, b *past.Report) { b.Region += 2 }, 0},
+		"another two":                  {func(_, b *past.Report) { b.Region-- }, 0},
 		"two agents":                   {func(_, b *past.Report) { b.Region++ }, 0},
 	} {
 		a, b := sample, sample

@@ -124,25 +124,28 @@ func TestTheSwitchIsDraftedOnlyFromLedgersThatLeaveNoDoubt(t *testing.T) {
 		others []*Summary
 		says   string
 	}{
-		"a majority":          {[]*Summary{ledgerOf(2, p)}, ""},
-		"one alone":           {nil, "at least 2 replicas"},
-		"one twice":           {[]*Summary{ledgerOf(1, p)}, "given twice"},
-		"a power cut":         {[]*Summary{after(2, func(p *pooltest.Pool) { p.Save() })}, ""},
-		"one lags":            {[]*Summary{ledgerOf(2, ahead)}, "holds interval 7, and a majority only 5"},
-		"the third is empty":  {[]*Summary{ledgerOf(2, p), {Replica: 3}}, ""},
-		"a lone refusal":      {[]*Summary{after(2, func(p *pooltest.Pool) { p.RefuseWithoutAgents("") })}, "holds interval 6"},
-		"another history":     {[]*Summary{ledgerOf(2, rival)}, "differ on interval 5"},
-		"a refusal left out":  {[]*Summary{with(2, func(s *Summary) { s.Outcomes = slices.Delete(s.Outcomes, 1, 2) })}, "does not follow"},
-		"a forged refusal":    {[]*Summary{with(2, func(s *Summary) { s.Outcomes[2].Receipts = nil })}, "interval 4"},
-		"a forged end":        {[]*Summary{with(2, func(s *Summary) { s.Outcomes[3].Seal[0]++ })}, "interval 5"},
-		"one holds a proof":   {[]*Summary{with(2, accuses)}, "only some of those replicas hold a proof"},
-		"it alone does":       {[]*Summary{with(2, accuses), ledgerOf(3, p)}, ""},
-		"a lock":              {[]*Summary{with(2, func(s *Summary) { s.Lock, s.Holds = next, []pool.Hash{next.Digest()} })}, ""},
-		"a lock on no body":   {[]*Summary{with(2, func(s *Summary) { s.Lock = next })}, "none of those replicas holds"},
-		"a later lock":        {[]*Summary{with(2, func(s *Summary) { s.Lock = later })}, "has voted in interval 7"},
-		"a forged lock":       {[]*Summary{with(2, func(s *Summary) { s.Lock = lockOn(p, p.NextDispatch(), 1) })}, "its lock"},
-		"refusing":            {[]*Summary{with(2, func(s *Summary) { s.Lock = refusing })}, "another replica may have committed"},
-		"refusing, all given": {[]*Summary{with(2, func(s *Summary) { s.Lock = refusing }), ledgerOf(3, p)}, ""},
+		"a majority":                {[]*Summary{ledgerOf(2, p)}, ""},
+		"one alone":                 {nil, "at least 2 replicas"},
+		"a stranger":                {[]*Summary{ledgerOf(4, p)}, "no such replica"},
+		"an old lock":               {[]*Summary{with(2, func(s *Summary) { s.Lock = lockOn(p, p.Latest(), 3) })}, ""},
+		"refusing later, all given": {[]*Summary{with(2, func(s *Summary) { s.Lock = lockOn(p, ahead.NextRefusal(1, ""), 0) }), ledgerOf(3, p)}, ""},
+		"one twice":                 {[]*Summary{ledgerOf(1, p)}, "given twice"},
+		"a power cut":               {[]*Summary{after(2, func(p *pooltest.Pool) { p.Save() })}, ""},
+		"one lags":                  {[]*Summary{ledgerOf(2, ahead)}, "holds interval 7, and a majority only 5"},
+		"the third is empty":        {[]*Summary{ledgerOf(2, p), {Replica: 3}}, ""},
+		"a lone refusal":            {[]*Summary{after(2, func(p *pooltest.Pool) { p.RefuseWithoutAgents("") })}, "holds interval 6"},
+		"another history":           {[]*Summary{ledgerOf(2, rival)}, "differ on interval 5"},
+		"a refusal left out":        {[]*Summary{with(2, func(s *Summary) { s.Outcomes = slices.Delete(s.Outcomes, 1, 2) })}, "does not follow"},
+		"a forged refusal":          {[]*Summary{with(2, func(s *Summary) { s.Outcomes[2].Receipts = nil })}, "interval 4"},
+		"a forged end":              {[]*Summary{with(2, func(s *Summary) { s.Outcomes[3].Seal[0]++ })}, "interval 5"},
+		"one holds a proof":         {[]*Summary{with(2, accuses)}, "only some of those replicas hold a proof"},
+		"it alone does":             {[]*Summary{with(2, accuses), ledgerOf(3, p)}, ""},
+		"a lock":                    {[]*Summary{with(2, func(s *Summary) { s.Lock, s.Holds = next, []pool.Hash{next.Digest()} })}, ""},
+		"a lock on no body":         {[]*Summary{with(2, func(s *Summary) { s.Lock = next })}, "none of those replicas holds"},
+		"a later lock":              {[]*Summary{with(2, func(s *Summary) { s.Lock = later })}, "has voted in interval 7"},
+		"a forged lock":             {[]*Summary{with(2, func(s *Summary) { s.Lock = lockOn(p, p.NextDispatch(), 1) })}, "its lock"},
+		"refusing":                  {[]*Summary{with(2, func(s *Summary) { s.Lock = refusing })}, "another replica may have committed"},
+		"refusing, all given":       {[]*Summary{with(2, func(s *Summary) { s.Lock = refusing }), ledgerOf(3, p)}, ""},
 	} {
 		a, err := draft(p, append(c.others, ledgerOf(1, p))...)
 		if expect(t, name, err, c.says); err == nil && (!reflect.DeepEqual(a.Closing, want) || must(p.Pool.Preview(a)).Format != 3) {
@@ -171,6 +174,7 @@ func TestAnAgentConsentsOnlyToASwitchThatReachesAllThatItHolds(t *testing.T) {
 		"locked on the next":    {p.Latest(), lockOn(p, sixth, 3), ""},
 		"one ahead":             {sixth, nil, ""},
 		"locked after the next": {sixth, lockOn(p, seventh, 3), "has voted in interval 7"},
+		"a lone refusal":        {p.Fork().RefuseWithoutAgents(""), nil, "do not lead to"},
 		"two ahead":             {seventh, nil, "interval 7 that those ledgers do not lead to"},
 		"another outcome":       {otherFifth, nil, "do not lead to"},
 		"after another outcome": {otherSixth, nil, "do not lead to"},
@@ -181,6 +185,7 @@ func TestAnAgentConsentsOnlyToASwitchThatReachesAllThatItHolds(t *testing.T) {
 			t.Errorf("%s: the old program must be shut out just if the agent may consent", name)
 		}
 	}
+	expect(t, "an empty disk", Prepare(agentOf(t, p, nil), p.Pool, a, ledgers), "")
 	party := agentOf(t, p, oldStore(p.Latest(), nil))
 	expect(t, "an empty closing", Prepare(party, p.Pool, &pool.Amendment{Format: 3}, ledgers), "not what those ledgers give")
 	running := must(disk.Open(party.DataDir()))
