@@ -83,8 +83,8 @@ func (g *gossiper) onGossip(from pool.Party, m *Gossip) {
 		return
 	}
 	for _, n := range m.Notes {
-		if d := g.desks.member(n.Region); d != nil {
-			d.takeNote(n)
+		if d := g.desks.member(n.Region); d != nil && d.takeNote(n) {
+			return // a liar could go on for hundreds; a peer that has a later roster will send the rest again
 		}
 	}
 	for j := range m.Inventories {

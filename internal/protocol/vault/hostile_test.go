@@ -136,3 +136,17 @@ func TestAConfirmationSpeaksForNoOtherRun(t *testing.T) {
 		t.Error("a writer that has yet to claim takes a receipt")
 	}
 }
+
+func TestGossipOfForgedNotesCostsOneCheck(t *testing.T) {
+	s := newStage(t, 3, 4)
+	r, checks := s.replicas[0], 0
+	r.own.Verify = func(pool.Party, uint64, pool.Hash, pool.Signature) bool { checks++; return false }
+	m := new(Gossip)
+	for range 800 {
+		m.Notes = append(m.Notes, Note{Region: 1, Stamp: Stamp{Run: thiefsRun}})
+	}
+	r.receive(pool.Replica(3), m)
+	if checks > 2 {
+		t.Errorf("%d signatures were checked", checks)
+	}
+}

@@ -19,9 +19,10 @@ const (
 
 // A search is the asking for one gap in a trail.
 type search struct {
-	entry  Ref
-	repeat backoff
-	source pool.Party // who filled the last gap, and is asked first
+	entry   Ref
+	repeat  backoff
+	source  pool.Party // who has just sent a full page, and is asked first
+	dripped bool       // the last page was not full
 	// lacking has those who say that they lack the entry, and whether each is sure that it never had it.
 	lacking map[pool.Party]bool
 	useless bool // the entry has come, but cannot be stored
@@ -29,9 +30,14 @@ type search struct {
 
 // aim begins afresh if the gap has moved.
 func (q *search) aim(entry Ref) {
-	if entry != q.entry {
-		*q = search{entry: entry, source: q.source}
+	if entry == q.entry {
+		return
 	}
+	next := search{entry: entry, source: q.source}
+	if q.dripped { // the others' full pages may be on their way, and a liar must not have them sent for each entry
+		next.repeat = backoff{q.repeat.pace, 1}
+	}
+	*q = next
 }
 
 // ask asks the party that last helped, or else all of them, unless they have just been asked.
@@ -54,18 +60,22 @@ func (q *search) ask(now time.Time, s *shelf, w *Want, mostBeats time.Duration, 
 
 // take stores a page, if it answers the search.
 func (q *search) take(s *shelf, from pool.Party, m *Page, admit func(*Entry) bool) {
-	if m.Wanted != q.entry {
+	// A liar's short page may have moved the gap on since this one was asked for.
+	at := slices.IndexFunc(m.Entries, func(e Entry) bool { return e.Stamp == q.entry.Stamp })
+	if at < 0 && m.Wanted != q.entry {
 		return
 	}
-	genuine, stored := s.takeChain(q.entry, m.Entries, admit)
+	genuine, stored := s.takeChain(q.entry, m.Entries[max(at, 0):], admit)
 	switch {
-	case !genuine:
+	case genuine == 0:
 		if q.lacking == nil {
 			q.lacking = map[pool.Party]bool{}
 		}
 		q.lacking[from] = !m.Refilling
+	case stored > 0 && isFull(m.Entries[at:at+genuine]):
+		q.source, q.dripped = from, false
 	case stored > 0:
-		q.source = from
+		q.dripped = true
 	case s.stock.unsavedBytes == 0: // so it was not turned away merely because the disk is behind
 		q.useless = true
 	}
@@ -142,13 +152,21 @@ func (p *pager) step(now time.Time, refilling bool, rationOf func(pool.Party) ra
 	})
 }
 
+func isFull(page []Entry) bool {
+	sizeBytes := 0
+	for i := range page {
+		sizeBytes += len(page[i].Box)
+	}
+	return sizeBytes >= pageBytes || len(page) == MaxPageEntries
+}
+
 func (s *shelf) page(w *Want) (list []Entry) {
-	for next, sizeBytes := w.Entry, 0; sizeBytes < pageBytes && len(list) < MaxPageEntries; {
+	for next := w.Entry; !isFull(list); {
 		e := s.read(next)
 		if e == nil {
 			break
 		}
-		list, next, sizeBytes = append(list, *e), e.before(), sizeBytes+len(e.Box)
+		list, next = append(list, *e), e.before()
 		if next.IsZero() || next.Before(w.Until) {
 			break
 		}

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -74,5 +75,37 @@ func TestALiarsPageTakesNoEntrysPlace(t *testing.T) {
 			return time.Duration(from.party.ID) * 50 * time.Millisecond, false
 		}
 		s.expect("plan", "outage")
+	}
+}
+
+// The liar answers first, with one entry. From then on it alone is asked, and it answers just within a beat.
+func TestALiarThatDripsPagesDoesNotSlowAnAgentsStart(t *testing.T) {
+	s := newStage(t, 3, 4)
+	for i := range 200 {
+		s.put(fmt.Sprint("plan ", i), []byte("x"))
+	}
+	liar, agent, alone := s.replicas[2], s.agents[0], false
+	liar.say = func(e Envelope) wire.Value {
+		if p, is := e.Message.(*Page); is && len(p.Entries) > 1 {
+			p.Entries = p.Entries[:1]
+		}
+		return e.Message
+	}
+	s.delay = func(from, to *node, m wire.Value) (time.Duration, bool) {
+		if _, page := m.(*Page); !page || to != agent {
+			return time.Millisecond, false
+		} else if from != liar {
+			return 60 * time.Millisecond, false
+		} else if !alone {
+			alone = true
+			return time.Millisecond, false
+		}
+		return 200 * time.Millisecond, false
+	}
+	s.every(time.Millisecond, agent.step)
+	began := s.now
+	s.readBack()
+	if took := s.now - began; took > 2*time.Second {
+		t.Errorf("it took %v", took)
 	}
 }

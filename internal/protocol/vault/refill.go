@@ -58,13 +58,16 @@ func (r *refiller) step(now time.Time) {
 // enough reports whether some peers' word, each sure or not, shows that this replica has missed nothing. What a
 // majority stored is with one of any majority of sure peers, even if this replica was among the first.
 func (r *refiller) enough(sure map[pool.Party]bool) bool {
-	count := 0
+	return countSure(sure) >= r.cfg.majority() || len(sure) == len(r.gossiper.peers)
+}
+
+func countSure(sure map[pool.Party]bool) (count int) {
 	for _, is := range sure {
 		if is {
 			count++
 		}
 	}
-	return count >= r.cfg.majority() || len(sure) == len(r.gossiper.peers)
+	return count
 }
 
 // compareNotes acts once the replica has had its peers' notes.
@@ -78,6 +81,9 @@ func (r *refiller) compareNotes() {
 			matched[p.party] = p.sure
 		}
 	}
+	// Replicas that know that their disks are new must not make a majority among themselves. They would have an
+	// agent go on from their backups, while the replica that has its last writes is away.
+	r.settler.informed = countSure(matched) >= r.cfg.majority()-1 || r.enough(matched)
 	switch {
 	case r.settler.refilling() && r.enough(matched):
 		r.awaited = map[*desk]Ref{}
@@ -111,7 +117,9 @@ func (r *refiller) visit(now time.Time, d *desk, reads int) {
 		q.aim(gap.Entry)
 		mostBeats := time.Duration(urgentBeats)
 		// The peers have dropped the entry, or the region's agent has named one that it never gave.
-		hopeless := q.useless || r.enough(q.lacking)
+		// One that the map needs is given up only on the word of them all, since one of a majority may lie.
+		ofThePast := gap.Entry.Before(d.past.from)
+		hopeless := q.useless || len(q.lacking) == len(r.gossiper.peers) || ofThePast && r.enough(q.lacking)
 		if hopeless {
 			mostBeats = leisurelyBeats
 			delete(r.awaited, d)

@@ -156,3 +156,41 @@ func TestAReplicaThatMissedAnEntryDoesNotSayThatItHoldsTheMap(t *testing.T) {
 		t.Error("a write is confirmed, though only one replica has the whole map")
 	}
 }
+
+func TestTwoRestoredReplicasSettleNoClaimUntilTheyHaveCaughtUp(t *testing.T) {
+	s := newStage(t, 3, 4)
+	s.put("outage", []byte("old"))
+	s.run(5*time.Second, nil)
+	backups := []*memory{s.replicas[0].disk.clone(), s.replicas[1].disk.clone()}
+	s.put("outage", []byte("new"))
+	s.cut(s.replicas[2])
+	s.after(5*time.Second, func() { s.lost = nil })
+	for i, disk := range backups {
+		MarkRestored(disk.stored)
+		s.replicas[i].disk = disk
+		s.replicas[i].start()
+	}
+	s.expect("outage", "new")
+}
+
+// Replicas 1, 2 and the liar 5 store the entry. Replica 1 is replaced while replica 2 is slow to answer.
+func TestANewDiskOfFiveIsNotReadyOnALiarsWordThatAnEntryIsMissing(t *testing.T) {
+	s := newStage(t, 5, 4)
+	s.put("outage", []byte("old"))
+	s.cut(s.replicas[2], s.replicas[3])
+	head := s.put("outage", []byte("new"))
+	s.replicas[4].say = func(e Envelope) wire.Value {
+		if p, is := e.Message.(*Page); is {
+			p.Entries = nil
+		}
+		return e.Message
+	}
+	s.cut(s.replicas[1])
+	fresh := s.replicas[0]
+	fresh.disk = newMemory()
+	fresh.start()
+	s.run(10*time.Second, nil)
+	if !fresh.keeper.Refilling() && ReadEntry(fresh.disk, 1, head) == nil {
+		t.Error("it is ready without a confirmed entry, of which one honest copy is left")
+	}
+}

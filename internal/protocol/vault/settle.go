@@ -21,6 +21,8 @@ type settler struct {
 	// caughtUp is the version of a roster. The replica holds whatever was settled under those before it.
 	// It is 0 while the replica is refilling.
 	caughtUp int
+	// informed says that a replica which is refilling has heard enough to take part: see refiller.compareNotes.
+	informed bool
 
 	inventories [pool.MaxReplicas]Inventory // of each replica, the newest whose notes this one has
 	unsettled   []Inventory                 // its own, oldest first
@@ -133,7 +135,8 @@ func (s *settler) step(now time.Time) {
 	}
 	// An inventory that had to wait for its turn to be told would miss the notes that came meanwhile.
 	toldSoon := s.spoken.over(now, s.gap()-s.cfg.Beat/2) || s.held() != s.told
-	if s.wanted && toldSoon && s.listed.due(now, beats*s.cfg.Beat) {
+	wanted := s.wanted && (s.informed || !s.refilling())
+	if wanted && toldSoon && s.listed.due(now, beats*s.cfg.Beat) {
 		s.list(now)
 	}
 	if s.news && len(s.unsettled) > 0 {
