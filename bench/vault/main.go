@@ -65,13 +65,13 @@ func run(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	p, err := live.Start(ctx, live.Options{
+	p := live.New(live.Options{
 		Binary: *binary, Dir: dir, Regions: w.Base(), Replicas: 3, AgentsPerProcess: 10,
 		Settings: pool.Settings{StartMs: time.Now().Add(24 * time.Hour).UnixMilli(), PeriodMs: 300_000},
 		Network:  workload.Network{AgentRTTMS: *rttMs, ReplicaRTTMS: *rttMs / 2},
 	})
 	defer p.Close()
-	if err != nil {
+	if err := p.Launch(ctx); err != nil {
 		return err
 	}
 	b := &bench{p, make([]int, *agents)}

@@ -49,25 +49,29 @@ type host struct {
 	process *launch.Process // nil while it is down
 }
 
-// Start founds a pool and starts all its processes. Whether or not it succeeds, the caller must call Close.
-func Start(ctx context.Context, o Options) (p *Pool, err error) {
-	p = &Pool{Options: o, hosts: map[pool.Party]*host{}}
-	p.http = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4 * o.AgentsPerProcess}}
+// New returns a pool that has yet to be founded. The caller must call Close.
+func New(o Options) *Pool {
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4 * o.AgentsPerProcess}}
+	return &Pool{Options: o, hosts: map[pool.Party]*host{}, http: client}
+}
+
+// Launch founds the pool, starts all its processes, and waits until they are ready.
+func (p *Pool) Launch(ctx context.Context) error {
 	founded, err := p.found()
 	if err != nil {
-		return p, err
+		return err
 	}
 	for _, m := range founded.Members() {
 		if err := p.Start(m.Party); err != nil {
-			return p, err
+			return err
 		}
 	}
 	for _, m := range founded.Members() {
 		if err := p.AwaitReady(ctx, m.Party); err != nil {
-			return p, err
+			return err
 		}
 	}
-	return p, nil
+	return nil
 }
 
 func (p *Pool) found() (_ *pool.Roster, err error) {

@@ -61,7 +61,7 @@ func newTrial(t *testing.T, binary string, replicas int) *trial {
 	p.check(err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	p.Pool, err = Start(ctx, Options{Binary: binary, Dir: t.TempDir(), Regions: w.Base(), Replicas: replicas, AgentsPerProcess: 1,
+	p.Pool = New(Options{Binary: binary, Dir: t.TempDir(), Regions: w.Base(), Replicas: replicas, AgentsPerProcess: 1,
 		Settings: pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: 3000, DeadlineMs: 3000, MaxAbsent: 2}})
 	t.Cleanup(func() {
 		if p.Close(); t.Failed() {
@@ -70,7 +70,7 @@ func newTrial(t *testing.T, binary string, replicas int) *trial {
 			t.Logf("%s", last)
 		}
 	})
-	p.check(err)
+	p.check(p.Launch(ctx))
 	var writing sync.WaitGroup
 	t.Cleanup(writing.Wait)
 	for _, r := range p.Regions {

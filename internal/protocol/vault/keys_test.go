@@ -65,12 +65,14 @@ func TestARunThatHasMissedItsOwnReplacementConfirmsNothing(t *testing.T) {
 	}
 	s.cfg.Era = 1
 	write := must(old.writer.Write(old.clock(), Change{"plan", []byte("outage")}))
-	s.lost = func(from, _ *node, _ wire.Value) bool { return from == old && old.writer.note == write.Stamp }
+	s.lost = func(from, to *node, _ wire.Value) bool {
+		return from == old && old.writer.note == write.Stamp || from == s.replicas[2] && to == old
+	}
 	s.run(time.Second, nil)
 	if !s.claims(s.add(old.party, 50*time.Millisecond)) {
 		t.Fatal("the new run cannot claim")
 	}
-	s.replicas[2].send(old.party, &Receipt{Notes: []Note{s.note(write)}})
+	old.receive(pool.Replica(3), &Receipt{Notes: []Note{s.note(write)}})
 	if s.run(20*time.Second, nil); old.writer.note != write.Stamp || old.writer.Confirmed() == write.Stamp {
 		t.Error("a write is confirmed that the new run will never see")
 	}

@@ -72,10 +72,11 @@ func (q *search) take(s *shelf, from pool.Party, m *Page, admit func(*Entry) boo
 			q.lacking = map[pool.Party]bool{}
 		}
 		q.lacking[from] = !m.Refilling
-	case stored > 0 && isFull(m.Entries[at:at+genuine]):
-		q.source, q.dripped = from, false
 	case stored > 0:
-		q.dripped = true
+		q.dripped = !isFull(m.Entries[at : at+genuine])
+		if !q.dripped {
+			q.source = from
+		}
 	case s.stock.unsavedBytes == 0: // so it was not turned away merely because the disk is behind
 		q.useless = true
 	}

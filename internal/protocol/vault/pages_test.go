@@ -109,3 +109,28 @@ func TestALiarThatDripsPagesDoesNotSlowAnAgentsStart(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+func TestALiarThatDripsQuicklyDoesNotHaveTheOthersSendAPageForEachEntry(t *testing.T) {
+	s := newStage(t, 3, 4)
+	for i := range 200 {
+		s.put(fmt.Sprint("plan ", i), make([]byte, 1000))
+	}
+	liar, agent := s.replicas[2], s.agents[0]
+	liar.say = func(e Envelope) wire.Value {
+		if p, is := e.Message.(*Page); is && len(p.Entries) > 1 {
+			p.Entries = p.Entries[:1]
+		}
+		return e.Message
+	}
+	pages := 0
+	s.delay = func(from, to *node, m wire.Value) (time.Duration, bool) {
+		if _, page := m.(*Page); page && to == agent && from != liar {
+			pages++
+			return 60 * time.Millisecond, false
+		}
+		return time.Millisecond, false
+	}
+	if s.readBack(); pages > 4 {
+		t.Errorf("the honest replicas send %d pages", pages)
+	}
+}
