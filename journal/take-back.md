@@ -15,8 +15,8 @@ We knew how common it was from a solver in rational arithmetic, by Lemke's metho
 
 | | published watts | one share for the pool | **each relaxation by itself** |
 | --- | --- | --- | --- |
-| 10,000 rational intervals: a needless penalty price | 477 | 1 | 0 of 800 so far |
-| the same: a wrong price | 18 | 2 | 0 of 800 so far |
+| 10,000 rational intervals: a needless penalty price | 477 | 1 | 0 |
+| the same: a wrong price | 18 | 2 | 0 |
 | tuned grids: a line over by 0.01 MW, unlisted, with some slack bus | 386 of 13,624 | 0 of 14,224 | 0 of 6,946 |
 | the same: the worst | 58 MW | 63 W | 19 W |
 | intervals of a tight 9,000-bus market that kept some watts | all | 1 of 12, and 3 of 16 | 0 of 12 |
