@@ -7,6 +7,6 @@
 | `sim`: the referee's check that a seal is in time | It goes by the system's clock, and not by the party's reckoning. | That is stricter. The old check passed a suspended pool. |
 | `client`: `TestAReplicaIsSentNoOtherReplicasToken` | A bare token with several URLs must be refused. It used to expect it at two of them. | That was the leak. |
 | `client`: `TestAClientTakesNoDispatchThatARetiredKeyCompletedBesideARefusal` | The true refusal has the agents' confirmation. | Format 3 has no other kind. |
-| `gate`: the test of `Room.Wait`'s grace | Its callers say that they have stalled. The times are the same. | [Only stalling is evicted](slow-readers.md). |
+| `gate`: `TestWaitingEvictsOnlyAfterTheGrace` | Its callers say how long they have stalled, and one is evicted after exactly five graces, and not one. | [Only stalling is evicted](slow-readers.md). |
 | `console`: `TestAGeneratorIsShownWithItsOwnKindOfOffer` | Its units have a ramp window, and four cases are new. | It expected "Marginal" with no window, which was the fault. |
 | `console`: `TestNoDispatchLooksBetterThanItIs` | "Last known: fresh" is "As of interval 6: fresh". | The old words stayed however old the dispatch was. |
