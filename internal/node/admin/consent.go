@@ -34,18 +34,19 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 		return nil, err
 	}
 	ledgers, err := c.ledgersFor(p, a)
-	if err == nil && closesLedgerOf(p, a) {
-		err = upgrade.Prepare(party, p, a, ledgers)
-	}
 	if err != nil {
 		return nil, err
 	}
-	var consent *folder.Consent
-	if abandon == "" {
-		consent, err = party.Consent(p, a, shown)
-	} else {
-		consent, err = party.Abandon(p, rival, a, shown)
+	sign := func() (*folder.Consent, error) {
+		if abandon == "" {
+			return party.Consent(p, a, shown)
+		}
+		return party.Abandon(p, rival, a, shown)
 	}
+	if closesLedgerOf(p, a) {
+		return upgrade.Consent(party, p, a, ledgers, sign)
+	}
+	consent, err := sign()
 	return consent, adviseOnOverlap(p, err)
 }
 

@@ -142,9 +142,28 @@ func checkLock(p *pool.Pool, closing *pool.Closing, ledgers []*Summary, lock *si
 	return nil
 }
 
-// Prepare comes before an agent's consent to the switch. It checks the switch against the ledgers and against
-// what the stopped agent holds, and then marks the agent's folder so that the old program refuses it.
-func Prepare(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
+// Consent checks the switch against the ledgers and against what a stopped agent holds, and then has sign make its consent.
+// Before that leaves, it marks the agent's folder so that the old program refuses it. If sign refuses, the folder stays as it was.
+func Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary, sign func() (*folder.Consent, error)) (*folder.Consent, error) {
+	if err := checkDraft(party, p, a, ledgers); err != nil {
+		return nil, err
+	}
+	if err := checkAgent(party, p, &a.Closing, ledgers, func(disk.FS) error { return nil }); err != nil {
+		return nil, err
+	}
+	consent, err := sign()
+	if err != nil {
+		return nil, err
+	}
+	// sign may need the folder's lock, so the agent could have run meanwhile.
+	shutOut := func(data disk.FS) error { return disk.MarkFormat(data, pool.OldestLiveFormat) }
+	if err := checkAgent(party, p, &a.Closing, ledgers, shutOut); err != nil {
+		return nil, err
+	}
+	return consent, nil
+}
+
+func checkDraft(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
 	if party.Config.Party.IsReplica() {
 		return fmt.Errorf("%s is a replica's folder, and only the regions' operators consent", party.Dir)
 	}
@@ -156,6 +175,11 @@ func Prepare(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Su
 		return fmt.Errorf("the switch is not what those ledgers give, which is %d refusals and %d convicted keys up to interval %d: "+
 			"give the ledgers that it was drafted from, or have it drafted again", len(closing.Refused), len(closing.Convicted), closing.Closes)
 	}
+	return nil
+}
+
+// checkAgent holds the closing to what a stopped agent has stored. If that passes, it calls then before the agent can start.
+func checkAgent(party *folder.Party, p *pool.Pool, closing *pool.Closing, ledgers []*Summary, then func(disk.FS) error) error {
 	data, err := openStopped(party)
 	if err != nil {
 		return err
@@ -169,7 +193,7 @@ func Prepare(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Su
 	if err := cmp.Or(checkDecided(p, closing, ledgers, decided(own)), checkLock(p, closing, ledgers, lockIn(own))); err != nil {
 		return fmt.Errorf("%s %w: %w", party.Config.Party, err, errUnsettled)
 	}
-	return disk.MarkFormat(data, pool.OldestLiveFormat)
+	return then(data)
 }
 
 // checkDecided sees that an agent's newest outcome is in the ledgers, or comes straight after the closing.

@@ -2,7 +2,7 @@
 //
 //  1. Each replica gives a [Summary] of its ledger.
 //  2. Anyone drafts the switch from a majority of those, with [Draft].
-//  3. Each operator checks it and shuts the old program out, with [Prepare], and then consents.
+//  3. Each operator checks it, and gives a [Consent] that shuts the old program out.
 //  4. Each party converts its [Folder].
 //
 // Ledgers, proofs and signed amendments keep their bytes, which package past reads.

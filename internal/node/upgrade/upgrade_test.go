@@ -85,6 +85,11 @@ func agentOf(t *testing.T, p *pooltest.Pool, stored map[string][]byte) *folder.P
 	return must(party, must(disk.OpenStore(data)).Write(disk.Changes(stored)))
 }
 
+func consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
+	_, err := Consent(party, p, a, ledgers, func() (*folder.Consent, error) { return party.Consent(p, a) })
+	return err
+}
+
 func isFenced(party *folder.Party) bool {
 	_, err := os.Stat(filepath.Join(party.DataDir(), "format-3"))
 	return err == nil
@@ -180,17 +185,21 @@ func TestAnAgentConsentsOnlyToASwitchThatReachesAllThatItHolds(t *testing.T) {
 		"after another outcome": {otherSixth, nil, "do not lead to"},
 	} {
 		party := agentOf(t, p, oldStore(c.latest, c.lock))
-		expect(t, name, Prepare(party, p.Pool, a, ledgers), c.says)
+		expect(t, name, consent(party, p.Pool, a, ledgers), c.says)
 		if isFenced(party) != (c.says == "") {
 			t.Errorf("%s: the old program must be shut out just if the agent may consent", name)
 		}
 	}
-	expect(t, "an empty disk", Prepare(agentOf(t, p, nil), p.Pool, a, ledgers), "")
+	expect(t, "an empty disk", consent(agentOf(t, p, nil), p.Pool, a, ledgers), "")
 	party := agentOf(t, p, oldStore(p.Latest(), nil))
-	expect(t, "an empty closing", Prepare(party, p.Pool, &pool.Amendment{Format: 3}, ledgers), "not what those ledgers give")
+	expect(t, "an empty closing", consent(party, p.Pool, &pool.Amendment{Format: 3}, ledgers), "not what those ledgers give")
+	must(party.Consent(p.Pool, &pool.Amendment{Version: a.Version, Parent: a.Parent}))
+	if expect(t, "another draft under way", consent(party, p.Pool, a, ledgers), "already consented"); isFenced(party) {
+		t.Error("a consent that was refused has shut the old program out")
+	}
 	running := must(disk.Open(party.DataDir()))
 	defer running.Close()
-	expect(t, "a running agent", Prepare(party, p.Pool, a, ledgers), "stop it first")
+	expect(t, "a running agent", consent(party, p.Pool, a, ledgers), "stop it first")
 
 	p.Upgrade()
 	expect(t, "the dispatch that the liar hid", sixth.Verify(p.Pool), "")

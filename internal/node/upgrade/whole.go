@@ -82,10 +82,7 @@ func switchByAll(p *pool.Pool, parties []*folder.Party) (*pool.Pool, error) {
 		return nil, err
 	}
 	for _, party := range agents {
-		if err := Prepare(party, p, a, ledgers); err != nil {
-			return nil, err
-		}
-		c, err := party.Consent(p, a)
+		c, err := Consent(party, p, a, ledgers, func() (*folder.Consent, error) { return party.Consent(p, a) })
 		if err != nil {
 			return nil, err
 		}
