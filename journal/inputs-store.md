@@ -46,7 +46,8 @@ We first thought that bids were enough to keep the files' past. A random test sh
 ## An old vault
 
 The proposal was to sit out if the last saved part's date is later than the vault's last bid. A backup with a forecast has the right dates, though, and lacks the outage. So the test is the commitment.
-Its price: a region must restate its lists if it seals an unconfirmed change and dies before any replica has a note of that. The note takes one round trip and a seal several, so that needs a jammed vault.
+That also fails if a run seals an unconfirmed change and dies. We guessed that this needed a jammed vault, but a second reader saw that a long file on a slow line is enough.
+So the agent's disk notes such a bid, with no sync, and only a region that loses that disk too must restate its lists. The same reader found that we fell back on the date whenever `region.json` had changed, which let a lost outage through.
 A region that is undispatched has no saved part, and so no such test.
 The marks on each plan that "may have been called off" are gone. Such a loss is now beyond the assumed faults, and the operator is told to check the plans.
 
@@ -54,7 +55,8 @@ The marks on each plan that "may have been called off" are gone. Such a loss is 
 
 The proposal was to take no file that a start finds, until it is written again. That would drop an outage that a desk writes during a restart, which format 2 took. So each file has a generation, which the folder
 remembers before the vault does, and a start holds back only a file whose folder is behind, or whose date has gone back. One number for the folder was not enough: a new `loads.csv` would have vouched for an old `outages.csv`.
-What is left is an old file that is copied in by itself with a new date. Nothing can tell that from an edit.
+What is left is an old file that is copied in by itself with a new date, or into the up-to-date folder of an agent that is running. Both pass for an edit.
+To go by the date in the second case would stop a feed that moves prepared files into place.
 
 The first vault let a file without `end` go on if it had been taken so. Then nobody could turn the check on. The upgrade now writes `files_without_end` into the config, and says so.
 

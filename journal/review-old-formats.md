@@ -7,7 +7,7 @@ They were given plans in seven lists and a file with no `end`, killed, and upgra
 
 | | what happened | since |
 | --- | --- | --- |
-| 1 | A consent that was refused, for an unfinished amendment of the same version, had already shut the old program out. Neither program then started on that folder. | reported |
+| 1 | A consent that was refused, for an unfinished amendment of the same version, had already shut the old program out. Neither program then started on that folder. | It is shut out only once every check has passed. |
 | 2 | Run as root, the commands left `consents`, and an emptied agent's `data` and `inputs`, owned by root. | They refuse. |
 | 3 | Once over a third have consented, the advice to start the old program could not be followed. | The runbook has the way back. |
 | 4 | `upgrade` made `vault.key` without a word. A folder from before the step then got a second key, which opened nothing. | It says to back the key up. The agent names the fault. |

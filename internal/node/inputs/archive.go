@@ -171,10 +171,7 @@ func (a *archive) nearest(interval uint64) vault.Ref {
 func (a *archive) put(interval uint64, c cut) {
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	index, err := a.folder.Open(indexFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		index, err = a.folder.Create(indexFile)
-	}
+	index, err := a.openToWrite(indexFile)
 	if err != nil {
 		return
 	}
@@ -185,4 +182,12 @@ func (a *archive) put(interval uint64, c cut) {
 	}
 	slot, _ = binary.Append(nil, binary.BigEndian, c) // it has a fixed size
 	_, _ = index.WriteAt(disk.AppendChecksum(slot), offset)
+}
+
+func (a *archive) openToWrite(name string) (disk.File, error) {
+	file, err := a.folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return a.folder.Create(name)
+	}
+	return file, err
 }

@@ -1,8 +1,10 @@
 package inputs_test
 
 import (
+	"math"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/disktest"
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -100,5 +102,45 @@ func TestInputsThatDoNotFitCanBeReadAndThenDiscarded(t *testing.T) {
 	f.Expect(f.Put(2, 0, grid.Inputs{Loads: Load(1, 12).Loads, Outages: []grid.Outage{}}), nil)
 	if data, _ := f.Open(2, false); data == nil || !data.Lines[0].InService {
 		t.Errorf("the bid is %+v: %s", data, f.Status().Problem)
+	}
+}
+
+func TestAnEditOfTheRegionsFileDoesNotHideAnOldVault(t *testing.T) {
+	f, r := newFixture(t), TwoBuses()
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.Flush()
+	f.Expect(f.Put(1, 0, LineOut), nil)
+	f.Dispatch(1)
+	f.LoseUnwritten()
+	r.Gens[0].C1++
+	f.Expect(f.StartOn(r, f.Rules), nil)
+	f.ExpectLoads(2, false)
+}
+
+// A long file is still on its way to the replicas when it is bid, and when the agent is killed.
+func TestAVaultThatLacksOnlyWhatWasNeverConfirmedKeepsNoRegionOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   func(*fixture)
+		wantMW []float64
+	}{
+		"nothing else happens":     {func(*fixture) {}, []float64{11, 22}},
+		"the file was confirmed":   {func(f *fixture) { f.Confirm(math.MaxUint64) }, nil},
+		"the vault has lost more":  {func(f *fixture) { f.Vault = new(Vault) }, nil},
+		"the agent's disk is lost": {func(f *fixture) { f.Data = disktest.New() }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+			f.Flush()
+			_, last := f.Unwritten()
+			f.Confirm(last)
+			f.NoteVault(f.Vault.Status())
+			f.Expect(f.WriteLoads("1,2,22\n"), nil)
+			f.Dispatch(1)
+			f.LoseUnwritten()
+			c.then(f)
+			f.Restart()
+			f.ExpectLoads(2, false, c.wantMW...)
+		})
 	}
 }

@@ -93,3 +93,15 @@ func TestAFileThatIsRestoredByItselfWithItsOldDateIsNotTaken(t *testing.T) {
 	f.ExpectProblem("may be older")
 	f.ExpectLoads(1, false, 31, 20)
 }
+
+func TestABackupThatIsCopiedInAfterAStartOnAnEmptyDiskIsNotTaken(t *testing.T) {
+	f := newFixture(t)
+	restore := f.backUp()
+	f.Expect(f.WriteLoads("1,1,31\n"), nil)
+	restore()
+	f.PlaceFile("loads.csv", "interval,bus,mw\n1,1,11\n")
+	f.Expect(os.Chtimes(filepath.Join(f.Folder, "loads.csv"), time.Time{}, time.Now().Add(-time.Hour)), nil)
+	f.Expect(f.Poll(), nil)
+	f.ExpectProblem("may be older")
+	f.ExpectLoads(1, false, 31, 20)
+}
