@@ -53,7 +53,9 @@ Only the last was built. The others lost on the cases shown.
 - If over a third of the agents have such a leap, no dispatch is saved while it lasts.
 - A false leap that most of the pool shares for a tenth of its length does refuse future intervals. Nothing can avoid that and also recover from a suspension.
 
-## A wrong guess
+## Wrong guesses
+
+We first dated a leap from the first reading at which the system's clock was ahead at all. But a nanosecond of jitter counted, so a process that was then stopped for six minutes would at once believe a leap of an hour. A leap now earns only twice its own probation.
 
 The report of this fault said that `tieline status` called a dispatch of three minutes "0s ago", and we took that for the same bug. It was another: the rig ran that command on a clock that was behind the pool's, and a negative age was shown as 0.
 `status` now takes the later of its own clock and a majority of the replicas', and says `OVERDUE` when the next interval is past its deadline.

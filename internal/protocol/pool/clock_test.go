@@ -32,6 +32,9 @@ func TestClockIgnoresLeapsAndTakesCorrections(t *testing.T) {
 		"a small leap does not vouch for a large one": {
 			{0, 0, 0, 0}, {time.Second, time.Hour, 1, 0}, {2 * period, day, 3, 0},
 		},
+		"nor does a millisecond, though the process is then stopped for long": {
+			{0, 0, 0, 0}, {time.Second, time.Millisecond, 0, 0}, {2 * period, time.Hour, 0, 0},
+		},
 		"a leap back costs only its own time": {
 			{0, 0, 0, 0}, {time.Second, -day, 1, -day}, {2 * period, 0, 1, 0},
 		},
