@@ -6,7 +6,7 @@ We ran the program against the proxies, browsers, monitors and file systems that
 | --- | --- | --- |
 | Behind a default nginx, a stream gave four intervals together. One stated an age of 0.07 s when it was 12 s old. | Both streams send `X-Accel-Buffering: no`. | |
 | A file with one token had that administrator's token sent to every site. | A bare token needs exactly one URL, in `client.New`, so every command and console has the rule. | A warning would still have sent it. |
-| A rotation replaced a `keys.json` that was a link, and left the retired seed at its target. | Every file of a folder is written where its link leads. A link that leads nowhere is an error. | Creating the target would write a key to the mount point of a disk that is not mounted. |
+| A rotation replaced a `keys.json` that was a link, and left the retired seed at its target. | Every file of a folder is written where its link leads. A link that leads nowhere is an error. Our first cure let a service have root overwrite any file, as its second reading found. Root now follows a link only to a file of the folder's owner. | Creating the target would write a key to the mount point of a disk that is not mounted. |
 | A rotation by root left a new `keys.json` that the service could not read. | A new file takes its folder's owner. | |
 | An unknown query parameter was answered with the newest interval. | Each operation lists its parameters, and a test holds the lists to `openapi.yaml`. Empty and repeated ones are refused too. | Probes and scrapers add their own, so only `/v1/` is strict. |
 | An `EventSource` stopped for good at the 503 of a recovering replica. | A request that knows where its stream goes on gets 200, and the stream ends at once. | A first request with no place still gets 503. A retry would start later, and hide a gap. |

@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,44 +91,78 @@ func writeJSON(path string, v any, mode fs.FileMode) error {
 // It writes where a symbolic link leads. An operator may keep a secret on a safer disk, and to replace
 // the link would put the new secret on this one, and leave the retired secret on that.
 func writeFile(path string, data []byte, mode fs.FileMode) error {
-	if _, notLink := os.Readlink(path); notLink == nil {
-		target, err := filepath.EvalSymlinks(path)
-		if err != nil {
-			return fmt.Errorf("%s is a link that leads nowhere; mount its disk, or remove the link: %w", path, err)
-		}
-		path = target
+	dir, name, err := locate(path)
+	if err != nil {
+		return err
 	}
-	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	defer dir.Close()
+	temporary := "." + name + "-" + rand.Text()
+	f, err := dir.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, private)
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
 	}
 	_, err = f.Write(data)
-	err = errors.Join(err, keepOwner(f, path), f.Chmod(mode), f.Sync(), f.Close())
+	err = errors.Join(err, keepOwner(f, dir, name), f.Chmod(mode), f.Sync(), f.Close())
 	if err == nil {
-		err = os.Rename(f.Name(), path)
+		err = dir.Rename(temporary, name)
 	}
 	if err != nil {
-		os.Remove(f.Name())
+		dir.Remove(temporary)
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return syncDir(dir.Name())
 }
+
+// locate opens the folder that really holds a file. What is checked through that handle stays true if the folder is then swapped for another.
+func locate(path string) (dir *os.Root, name string, err error) {
+	target := path
+	link, err := os.Lstat(path)
+	isLink := err == nil && link.Mode()&fs.ModeSymlink != 0
+	if isLink {
+		target, err = filepath.EvalSymlinks(path)
+		if err != nil {
+			return nil, "", fmt.Errorf("%s is a link that leads nowhere; mount its disk, or remove the link: %w", path, err)
+		}
+	}
+	dir, err = os.OpenRoot(filepath.Dir(target))
+	if err != nil {
+		return nil, "", fmt.Errorf("cannot write %s: %w", path, errors.Unwrap(err))
+	}
+	name = filepath.Base(target)
+	if isLink && os.Geteuid() == 0 && !rootMayFollow(link, filepath.Dir(path), dir, name) {
+		dir.Close()
+		return nil, "", fmt.Errorf("%s is a link to %s, which has another owner, so root will not write through it", path, target)
+	}
+	return dir, name, nil
+}
+
+// rootMayFollow keeps a service from having root overwrite another user's file, by a link in the service's own folder.
+func rootMayFollow(link fs.FileInfo, linkDir string, targetDir *os.Root, name string) bool {
+	home, errHome := os.Stat(linkDir)
+	target, errTarget := targetDir.Lstat(name)
+	if errHome != nil || errTarget != nil {
+		return false
+	}
+	user, maker := ownerOf(target).Uid, ownerOf(link).Uid
+	return ownerOf(home).Uid == user && (maker == user || maker == 0)
+}
+
+func ownerOf(info fs.FileInfo) *syscall.Stat_t { return info.Sys().(*syscall.Stat_t) }
 
 // keepOwner gives a file that root writes to the owner of the one that it replaces, or else of its folder.
 // A service could never read its keys again if root, in rotating them, became their owner.
-func keepOwner(f *os.File, path string) error {
+func keepOwner(f *os.File, dir *os.Root, name string) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
-	like, err := os.Stat(path)
+	like, err := dir.Lstat(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		like, err = os.Stat(filepath.Dir(path))
+		like, err = dir.Stat(".")
 	}
 	if err != nil {
 		return err
 	}
-	owner := like.Sys().(*syscall.Stat_t)
-	return f.Chown(int(owner.Uid), int(owner.Gid))
+	return f.Chown(int(ownerOf(like).Uid), int(ownerOf(like).Gid))
 }
 
 func syncDir(dir string) error {

@@ -62,3 +62,23 @@ func TestTextThatATerminalWouldObeyIsNotEnrolled(t *testing.T) {
 		refused(t, err, "cannot be printed")
 	}
 }
+
+func TestAServiceCannotHaveRootWriteThroughALinkToAnothersFile(t *testing.T) {
+	const service = 65534
+	dir, target := t.TempDir(), filepath.Join(t.TempDir(), "target")
+	if err := os.Chown(dir, service, service); err != nil {
+		t.Skip("this needs root")
+	}
+	link := filepath.Join(dir, EnrolmentFile)
+	ok(os.WriteFile(target, []byte("kept"), private))
+	ok(os.Symlink(target, link))
+	for _, maker := range []int{0, service} { // root's own link may lead on through one of the service's
+		ok(os.Lchown(link, maker, maker))
+		refused(t, writeFile(link, nil, public), "another owner")
+	}
+	if string(must(os.ReadFile(target))) != "kept" {
+		t.Error("root's file was overwritten")
+	}
+	ok(os.Chown(target, service, service))
+	ok(writeFile(link, nil, public))
+}
