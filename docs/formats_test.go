@@ -292,6 +292,8 @@ func TestThePythonExampleAgrees(t *testing.T) {
 	for complaint, alter := range map[string]func([]dispatch.Part){
 		"differ on their exchange": func(parts []dispatch.Part) { parts[0].Exchanges[0].PaymentPerH++ },
 		"revenue is wrong":         func(parts []dispatch.Part) { parts[1].Outputs.GenRevenuePerH = 1 },
+		"more branches watched":    func(parts []dispatch.Part) { parts[1].Outputs.Watched = 1 },
+		"and yet is unguarded":     func(parts []dispatch.Part) { parts[1].Listing.Unguarded = true },
 		"does not meet load":       func(parts []dispatch.Part) { parts[1].Outputs.LoadMW = 1000 },
 	} {
 		p := pooltest.New(4, 2)

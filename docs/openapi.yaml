@@ -910,7 +910,7 @@ components:
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
-        unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and an undispatched region's. While a region is unguarded, so are all that are not skipped. The dispatch is N-1 secure only if there are none."}
+        unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and an undispatched or unguarded region's. The dispatch is N-1 secure only if there are none, and no region is unguarded."}
         unguarded_regions: {type: integer, description: "Absent regions whose lines were left out of N-1. What that leaves over is among the violations."}
         watched_branches: {type: integer, description: Those that had an emergency rating to keep.}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}

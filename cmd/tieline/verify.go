@@ -198,7 +198,7 @@ func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.
 	t, outdated := tables.SumUnder(names, o.Head.Absent, o.Parts...), tables.OutdatedIn(o)
 	v.say("a genuine dispatch of interval %d, opened %s", d.Interval, time.UnixMilli(d.OpenedMs).UTC().Format(time.RFC3339))
 	v.say("  content   %s, %s, %s", plural(len(d.Generators), "generator", "generators"),
-		plural(len(d.Buses), "bus", "buses"), plural(len(d.Constraints), "binding limit", "binding limits"))
+		plural(len(d.Buses), "bus", "buses"), plural(t.Constraints, "binding limit", "binding limits"))
 	v.say("  cost      $%.2f/h for %.1f MW, at prices from %.2f to %.2f $/MWh", d.CostPerH, t.LoadMW, t.MinLMP, t.MaxLMP)
 	l := marketLimits{
 		t.Checked, t.Skipped, t.Unchecked, t.Watched, tables.UnguardedIn(o.Parts...), tables.BindingIn(o.Parts...), d.PenaltyPerH, d.Violations,

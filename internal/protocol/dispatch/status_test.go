@@ -44,6 +44,13 @@ func TestAReaderChecksAHeldRegionsRevenue(t *testing.T) {
 	pooltest.WantError(t, o.Verify(p.Pool), "generators earn")
 }
 
+func TestOnlyAHeldRegionMayBeUnguarded(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.SaveSecure()
+	o := p.SaveAltered(func(parts []dispatch.Part) { parts[0].Listing.Unguarded = true })
+	pooltest.WantError(t, o.Verify(p.Pool), "and yet is unguarded")
+}
+
 func TestACommitmentDependsOnItsSaltAndItsInputs(t *testing.T) {
 	commitment := dispatch.Commit(pool.Hash{1}, []byte("loads"))
 	if commitment == dispatch.Commit(pool.Hash{2}, []byte("loads")) {

@@ -51,8 +51,17 @@ func TestAHeldRegionsOutagesCountAsCheckedUnlessItIsUnguarded(t *testing.T) {
 		t.Errorf("those of a region that is present are counted as %+v, not %+v", got, want)
 	}
 	parts[3].Listing.Count = contingency.Count{Unguarded: true}
-	want := Contingencies{Skipped: 1, Unchecked: 6 + roster.ContingenciesOf(4), Unguarded: 1}
+	want := Contingencies{Checked: 6, Skipped: 1, Unchecked: roster.ContingenciesOf(4), Unguarded: 1}
 	if got := ContingenciesIn(roster, absent, parts...); got != want {
 		t.Errorf("with one unguarded they are counted as %+v, not %+v", got, want)
+	}
+}
+
+func TestWhatAnUnguardedRegionLeavesOverIsNoBindingLimit(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.SaveSecure()
+	parts := p.SaveUnguarded().Parts
+	if got, want := Sum(parts...).Constraints, len(BindingIn(parts...)); got != want {
+		t.Errorf("%d limits are counted, and %d listed", got, want)
 	}
 }

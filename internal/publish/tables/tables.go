@@ -139,7 +139,7 @@ func (t *Totals) add(part *dispatch.Part) {
 	t.LoadMW += out.LoadMW
 	t.CostPerH += out.CostPerH
 	t.SettlementPerH += part.Exchanges.SettlementPerH()
-	t.Constraints += len(out.Constraints) + len(part.Listing.Sums)
+	t.Constraints += len(out.Constraints) + len(part.Listing.Priced())
 }
 
 // round drops the noise that adding decimals in binary leaves behind. Adding
