@@ -292,3 +292,14 @@ func TestAnUpdateForAnotherHistoryDoesNotHideOneThatCanBeAnswered(t *testing.T) 
 		t.Errorf("the agent did not act: %v", b.events)
 	}
 }
+
+func TestARosterFromBeforeTheNewestOutcomeCannotMoveTheAgentOn(t *testing.T) {
+	b := ready(t)
+	thieves := b.p.Fork()
+	b.send(1, &message.Amendments{List: []*pool.Amendment{b.p.Rotate(pool.Agent(3))}})
+	b.commit(b.p.Save())
+	thieves.Records = b.p.Records
+	if b.send(1, &thieves.Lock(thieves.NextDispatch(), ballot(7, 9)).Certificate); b.turns.Turn() != 1 {
+		t.Error("a certificate by retired agents' keys began a turn")
+	}
+}

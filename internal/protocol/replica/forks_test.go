@@ -33,7 +33,7 @@ func TestOnlyASavedDispatchThatContradictsTheLedgerStopsAReplica(t *testing.T) {
 		case "retired keys":
 			b.amend(pool.Agent(1))
 		case "a refusal":
-			shown = other.RefuseWithoutAgents("another reason")
+			shown = other.Refuse(1, "another reason")
 		}
 		b.send(pool.Agent(2), shown.Summary())
 		b.wait(time.Second)

@@ -165,6 +165,10 @@ func TestANoticeIsWithdrawnOnlyIfACorrectAgentHasConfirmedTheVoidLock(t *testing
 
 func TestAReplicaFillsAGapOnlyWithTheRefusalThatFollowsItsLedger(t *testing.T) {
 	b := ready(t)
+	if b.send(pool.Agent(1), b.p.Refuse(1, "late")); sent[signed.Outcome](b) == nil {
+		t.Error("the newest outcome is taken for a gap, so the peers are not told of it")
+	}
+	b = ready(t)
 	first, second, saved := b.p.Refuse(1, "late"), b.p.Refuse(1, "late"), b.p.Save().Summary()
 	if b.send(pool.Agent(1), b.p.Refuse(1, "late"), second); b.ledger.Last() != 0 {
 		t.Fatal("it has skipped an interval")

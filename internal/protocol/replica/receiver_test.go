@@ -216,3 +216,12 @@ func TestOnlyItsLeaderMaySendACertifiedRoundUntilItsTurnIsOver(t *testing.T) {
 		t.Errorf("the round is not taken from a peer in the next turn: %v", b.events)
 	}
 }
+
+func TestARoundOfTheLastRosterIsNotFiled(t *testing.T) {
+	b := ready(t)
+	old := b.run.Round()
+	b.amend(pool.Agent(2))
+	if b.send(leader1, old); b.it.roundStore.Find(old.Header.Digest()) != nil {
+		t.Error("it is among the new roster's rounds")
+	}
+}

@@ -134,3 +134,16 @@ func TestPledgesReleaseAVoterFromAllButADispatchThatItHasConfirmed(t *testing.T)
 		t.Error("a voter with no lock writes each time that it is shown the pledges")
 	}
 }
+
+func TestOnlyADispatchThatItHasConfirmedBindsAParty(t *testing.T) {
+	b := ready(t)
+	if b.want(nil, b.receipt(b.p.Lock(b.p.NextRefusal(1, "late"), signed.Ballot{Turn: 1, Round: 4}))); b.r.Bound() {
+		t.Error("a refusal binds it")
+	}
+	if b.r.Recall(b.lock(), b.out); b.r.Bound() {
+		t.Error("a lock that it has adopted binds it")
+	}
+	if b.want(nil, b.receipt(b.lock())); !b.r.Bound() {
+		t.Error("its receipt does not bind it")
+	}
+}
