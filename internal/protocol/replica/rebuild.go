@@ -72,6 +72,9 @@ func (b *rebuilder) onPiece(region int, m *message.Piece) error {
 	if err := b.dispatchStore.PutStandIn(part.StandIn, &m.StandIn); err != nil {
 		return err
 	}
+	if len(b.absence.allHeld(head.Absent)) < len(head.Absent) {
+		return nil // their prices follow from their stand-ins, so the piece is asked for again while those are fetched
+	}
 	b.parts[region] = part
 	for _, absent := range head.Absent {
 		if o := opened[absent]; o != nil {

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -191,4 +192,20 @@ func TestTwoRegionsReportsCannotChangePlaces(t *testing.T) {
 	inputs, m := run.Inputs()
 	_, err := m.Problem(p.Pool.Current(), 2, inputs)
 	pooltest.WantError(t, err, "is not its own")
+}
+
+// A node does that work ahead of its loop, with the roster's ties. If Whole did not find it, the loop would do it again.
+func TestWhatIsStudiedOfLinesAloneServesTheirReport(t *testing.T) {
+	p := pooltest.NewSecure()
+	sent := p.Open().Topologies[0]
+	lines := pooltest.Copy(sent.Lines)
+	ahead := lines.Study(p.Pool.Current()).Sheet()
+	if sheet := (signed.Topology{Equivalent: sent.Equivalent, Lines: lines}).Sheet(); &sheet[0] != &ahead[0] || !contingency.SameSheet(sheet, sent.Sheet()) {
+		t.Error("the sheet is made again, or is not the region's own")
+	}
+	for _, lines.Region = range []int{2, 99} {
+		if lines.Study(p.Pool.Current()) != nil {
+			t.Errorf("they are studied for region %d", lines.Region)
+		}
+	}
 }
