@@ -51,6 +51,7 @@ A formal model broke an earlier form, which listed only the refusals by the repl
 - **Consents cannot be gathered while the pool runs,** as they were for format 2, since each interval would outdate them. An agent consents only while stopped, and that shuts the old program out of its folder.
 - **A lock is carried over.** The first plan was to decline the switch while anyone held one. But the envelope is shared, so the new roster can commit the old dispatch as it stands.
   An outcome that the agents confirmed straight after the closing counts too: a liar may have shown it to a reader, and the locks allow no other. Only deeper doubt needs the old program again.
+  The agents' old pieces are dropped, so one replica that stored that dispatch must keep its disk until it is committed.
 - **The list has no bound.** The prototype allowed 10,000 refusals, which is five weeks without a quorum. No live party is ever sent the switch, so no frame need hold it. 200,000 are tested.
   A client with an older `pool.json` still fetches it as one page, and needs the file by hand if that is beyond its limit.
 - **The list is signed through the reason,** which ends with its digest. In the signed encoding, as in the prototype, it would have made an old client call the consents forged. Both old programs now say that they need a newer one.

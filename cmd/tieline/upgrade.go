@@ -61,7 +61,8 @@ them. The file holds nothing private.`,
 			if err := summary.Write(out.path); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The ledger ends at interval %d. Send %s to every operator.\n", summary.Last(), out.path)
+			fmt.Fprintf(cmd.OutOrStdout(), "The ledger ends at interval %d. Send %s to every operator.\n",
+				summary.Last(), out.path)
 			return nil
 		},
 	}

@@ -35,7 +35,8 @@ is the lasting record. Before format 3 the replicas could sign a refusal alone. 
 pool.json has the step to format 3, give such a file with the dispatches on either side.
 A dispatch and a file that gives its interval another outcome are both rejected.
 
-Of a miscomputation or a contradiction from format 1 or 2, only the signature is checked.`,
+Of a miscomputation or a contradiction from format 1 or 2, only the signature is checked.
+Once pool.json has the switch to format 3, that must list the accused's key as convicted.`,
 		Example: `  tieline verify --pool result/pool.json result/dispatches/*.json result/proofs/*.json
   curl -s http://127.0.0.1:7101/v1/intervals/3 | tieline verify -`,
 		Args: atLeastArgs(1),
@@ -273,8 +274,7 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 	_, v.Interval, v.Round = proof.When()
 	v.Digest, v.Party, v.Offence = proof.Digest(), proof.Accused(), proof.Offence.String()
 	if proof.Unchecked() {
-		v.uncheckedProof(p, proof)
-		return nil
+		return v.uncheckedProof(p, proof)
 	}
 	v.say("a genuine proof against %s (%s)\n  %s\n", v.Party, v.Offence, v.Contrast.Finding)
 	printContrast(&v.words, v.Contrast)
@@ -286,17 +286,22 @@ func (v *verdict) proof(p *pool.Pool, data []byte) error {
 	return nil
 }
 
-func (v *verdict) uncheckedProof(p *pool.Pool, proof *signed.Proof) {
+func (v *verdict) uncheckedProof(p *pool.Pool, proof *signed.Proof) error {
+	unlisted := proof.Verify(p)
+	if unlisted != nil && p.Closing() != nil {
+		return fmt.Errorf("the switch to format 3 does not list that key as convicted, and %w", unlisted)
+	}
 	hash, _, _ := proof.When()
 	roster, _ := p.Roster(hash) // its signature has been checked under that
 	v.NeedsRelease = past.Release(roster.Format)
 	v.say("an old proof against %s (%s), whose signature is genuine and whose figures are NOT CHECKED", v.Party, v.Offence)
 	v.say("  %s", v.Contrast.Finding)
-	if proof.Verify(p) == nil {
+	if unlisted == nil {
 		v.say("  The switch to format 3 lists that key as convicted.")
 	} else {
 		v.say("  Nothing in pool.json bears that out, and anyone can make such a file of an honest party's signature.")
 	}
+	return nil
 }
 
 // printContrast prints two statements side by side, and marks where they differ.

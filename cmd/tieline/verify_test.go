@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -64,6 +65,20 @@ func TestVerifyNamesTheReleaseThatCanCheckAnOldProof(t *testing.T) {
 		cmd.SetArgs([]string{"verify", "--pool", filepath.Dir(path), path})
 		if err := cmd.Execute(); err != nil || !regexp.MustCompile(says).MatchString(said.String()) {
 			t.Errorf("%s: %v\n%s", file, err, said)
+		}
+	}
+}
+
+func TestVerifyRejectsAnOldProofAgainstAKeyThatTheSwitchDoesNotList(t *testing.T) {
+	listed := pooltest.New(4, 2).InFormat(2)
+	last, proof := listed.Save().Last(), listed.PastMiscomputation()
+	unlisted := listed.Fork()
+	listed.File(last, proof)
+	for _, p := range []*pooltest.Pool{listed, unlisted} {
+		p.Upgrade()
+		data, err := document.WriteProof(p.Pool, proof)
+		if err := cmp.Or(err, new(verdict).proof(p.Pool, data)); (err == nil) != (p == listed) {
+			t.Errorf("where it is %v that the key is listed: %v", p == listed, err)
 		}
 	}
 }

@@ -119,7 +119,8 @@ func (f *Figures) addLists(p *Part) {
 		f.Constraints = append(f.Constraints, Constraint{limit{Branch: e.ID}, e.Value, p.Region})
 	}
 	for _, s := range p.Sums {
-		f.Constraints = append(f.Constraints, Constraint{limit{s.Branch, s.Contingency, s.Interface}, s.Shadow, p.Region})
+		f.Constraints = append(f.Constraints, Constraint{limit{s.Branch, s.Contingency, s.Interface}, s.Shadow,
+			p.Region})
 	}
 	for _, x := range p.Exchanges {
 		f.Exchanges = append(f.Exchanges, RegionExchange{p.Region, x})
@@ -136,7 +137,8 @@ func (f *Figures) addViolations(p *Part, r *pool.Roster) {
 		if l.Contingency != 0 {
 			price = prices.ContingencyPriceCap
 		}
-		f.Violations = append(f.Violations, Violation{Kind: overload, limit: l, MW: mw, Price: price, Region: p.Region})
+		f.Violations = append(f.Violations, Violation{Kind: overload, limit: l, MW: mw, Price: price,
+			Region: p.Region})
 	}
 	for _, e := range p.Shortages {
 		atBus(shortage, e, prices.ShortagePrice, false)

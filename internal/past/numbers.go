@@ -85,8 +85,8 @@ func codeShadow(c *wire.Coder, shadow *float64) {
 	}
 }
 
-// codeRare codes a number. If rare is true, a mark that the number cannot be comes first, and then what codeExtra codes.
-// It reports whether there was such a mark.
+// codeRare codes a number. If rare is true, a mark that the number cannot be comes first, and then what codeExtra
+// codes. It reports whether there was such a mark.
 func codeRare(c *wire.Coder, n *int, mark uint64, rare bool, codeExtra func()) bool {
 	first := uint64(*n)
 	if rare {

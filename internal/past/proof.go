@@ -74,7 +74,8 @@ const maxShown = 256
 type UncheckedError struct{ Format int }
 
 func (e *UncheckedError) Error() string {
-	return fmt.Sprintf("it is of format %d, so only its signature is checked; release %s of tieline can redo its arithmetic",
+	return fmt.Sprintf("it is of format %d, so only its signature is checked; release %s of tieline can redo its "+
+		"arithmetic",
 		e.Format, Release(e.Format))
 }
 

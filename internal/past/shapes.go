@@ -110,8 +110,9 @@ var (
 // A report's result.
 var (
 	sumKind   = tagged(map[uint64]shape{256: all(float, float)}) // that kind is an interface whose limits cross
-	pricedSum = all(sumKind, integer, integer, list(integer, integer, float), rating, rating, float, mostlyZero, integer)
-	boundary  = all(
+	pricedSum = all(sumKind, integer, integer, list(integer, integer, float), rating, rating, float, mostlyZero,
+		integer)
+	boundary = all(
 		floats, floats, floats, floats, list(mostlyZero), byID, // angles and prices
 		ratings, floats, mostlyZero, mostlyZero, // limits
 		floats, list(integer, integer), // curtailments

@@ -28,7 +28,8 @@ func (p *Pool) Upgrade() *pool.Amendment {
 	for _, in := range p.Incidents {
 		closing.Convicted = append(closing.Convicted, in.Proof.Key(p.Pool))
 	}
-	return p.amend(&pool.Amendment{Reason: "a new release" + closing.Tag(), Format: pool.OldestLiveFormat, Closing: closing})
+	return p.amend(&pool.Amendment{Reason: "a new release" + closing.Tag(), Format: pool.OldestLiveFormat,
+		Closing: closing})
 }
 
 // PastMiscomputation dresses a header of replica 1 as a past format's proof, which anyone can do.
@@ -42,8 +43,10 @@ func (p *Pool) PastMiscomputation() *signed.Proof {
 func pastPart(p dispatch.Part) dispatch.Part {
 	out := &p.Outputs
 	old := &past.Part{
-		Region: p.Region, Covered: p.Covered, Inputs: p.Inputs, HeadroomMW: p.HeadroomMW, Boundary: p.Boundary, StandIn: p.StandIn,
-		LoadMW: out.LoadMW, CostPerH: out.CostPerH, LoadPaymentPerH: out.LoadPaymentPerH, GenRevenuePerH: out.GenRevenuePerH,
+		Region: p.Region, Covered: p.Covered, Inputs: p.Inputs, HeadroomMW: p.HeadroomMW, Boundary: p.Boundary,
+		StandIn: p.StandIn,
+		LoadMW:  out.LoadMW, CostPerH: out.CostPerH, LoadPaymentPerH: out.LoadPaymentPerH,
+		GenRevenuePerH: out.GenRevenuePerH,
 	}
 	for _, g := range out.Gens {
 		old.Gens = append(old.Gens, past.Entry{ID: g.Gen, Value: g.MW})

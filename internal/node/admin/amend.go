@@ -29,7 +29,8 @@ func Collect(poolPath, path string, consents []string, offline bool) (*pool.Pool
 		return nil, nil, err
 	}
 	if abandons && !offline {
-		return nil, nil, errors.New("an operator has abandoned a rival draft for this one, which a running party could still be given: stop every party, and use --offline")
+		return nil, nil, errors.New("an operator has abandoned a rival draft for this one, which a running party " +
+			"could still be given: stop every party, and use --offline")
 	} else if abandons {
 		err = folder.CheckStopped(p.Current())
 	}
@@ -37,7 +38,8 @@ func Collect(poolPath, path string, consents []string, offline bool) (*pool.Pool
 		return nil, nil, err
 	}
 	if needs := p.Current().ConsentsNeeded(); len(a.Consents) < needs {
-		return nil, nil, fmt.Errorf("it has %s and needs %d: collect more", Plural(len(a.Consents), "consent", "consents"), needs)
+		return nil, nil, fmt.Errorf("it has %s and needs %d: collect more", Plural(len(a.Consents), "consent",
+			"consents"), needs)
 	}
 	p, err = p.Amend(a)
 	return p, a, err
@@ -67,7 +69,8 @@ func Submit(ctx context.Context, c *client.Client, p *pool.Pool, a *pool.Amendme
 	ctx, cancel := context.WithTimeout(ctx, p.Newest().Settings.Deadline()+time.Minute)
 	defer cancel()
 	if err := c.Amend(ctx, body); err != nil {
-		return fmt.Errorf("the pool may not have adopted it: run this again, with another --url, or with --offline if the pool is stopped: %w", err)
+		return fmt.Errorf("the pool may not have adopted it: run this again, with another --url, or with --offline "+
+			"if the pool is stopped: %w", err)
 	}
 	return nil
 }

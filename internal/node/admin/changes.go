@@ -23,14 +23,16 @@ func (r *Report) Amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) A
 	now := p.Current()
 	changes := append(rosterChanges(now, next), timingChanges(p, a, time.Now())...)
 	facts := AmendmentFacts{a.Digest(), a.Version, a.Reason, changes, now.ConsentsNeeded()}
-	r.Say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment, a.Version, p.Founding.Name, a.Reason)
+	r.Say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment, a.Version,
+		p.Founding.Name, a.Reason)
 	for _, change := range facts.Changes {
 		r.Say("  - %s", change)
 	}
 	r.looseTies(next)
 	r.unknownBranches(next)
 	r.tightLimits(next)
-	r.Say("It needs the consent of %d of the %s.", now.ConsentsNeeded(), Plural(len(now.Agents), "operator", "operators"))
+	r.Say("It needs the consent of %d of the %s.", now.ConsentsNeeded(), Plural(len(now.Agents), "operator",
+		"operators"))
 	if len(a.Enrol) > 0 {
 		r.Say("Anyone can make a key in another's name: check each new one with its owner.")
 	}
@@ -40,7 +42,8 @@ func (r *Report) Amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) A
 func rosterChanges(now, next *pool.Roster) []string {
 	var changes []string
 	if next.Format != now.Format {
-		changes = append(changes, fmt.Sprintf("the format becomes version %d for good (it was %d), and a program that does not know it can take no part", next.Format, now.Format))
+		changes = append(changes, fmt.Sprintf("the format becomes version %d for good (it was %d), and a program "+
+			"that does not know it can take no part", next.Format, now.Format))
 	}
 	for _, m := range now.Members() {
 		if next.Member(m.Party) == nil {
@@ -53,7 +56,8 @@ func rosterChanges(now, next *pool.Roster) []string {
 			changes = append(changes, memberTitle(m)+" "+vaultStartChange(*m.Vault))
 		}
 		if old == nil {
-			changes = append(changes, fmt.Sprintf("%s joins with %s, and key %s", memberTitle(m), memberOutline(m), pool.Hash(m.Keys.Message)))
+			changes = append(changes, fmt.Sprintf("%s joins with %s, and key %s", memberTitle(m), memberOutline(m),
+				pool.Hash(m.Keys.Message)))
 			continue
 		}
 		for _, change := range memberChanges(old, m) {
@@ -66,7 +70,8 @@ func rosterChanges(now, next *pool.Roster) []string {
 		changes = append(changes, fmt.Sprintf("the rules become: %s (they were: %s)", rulesOf(next), rulesOf(now)))
 	}
 	if was, is := now.Settings.Market, next.Settings.Market; !was.Equal(is) {
-		changes = append(changes, fmt.Sprintf("the market becomes: %s (it was: %s)", DescribeMarket(is), DescribeMarket(was)))
+		changes = append(changes, fmt.Sprintf("the market becomes: %s (it was: %s)", DescribeMarket(is),
+			DescribeMarket(was)))
 	}
 	return append(changes, lapsingLimits(now, next)...)
 }
@@ -86,7 +91,8 @@ func lapsingLimits(now, next *pool.Roster) (changes []string) {
 	was, is := limiters(now), limiters(next)
 	for _, f := range next.Settings.Market.Interfaces {
 		if lost := without(was[f.ID], is[f.ID]); len(lost) > 0 {
-			changes = append(changes, fmt.Sprintf("interface %d loses any limits from regions %s, and keeps only those that regions %s give", f.ID, ListSome(lost), ListSome(is[f.ID])))
+			changes = append(changes, fmt.Sprintf("interface %d loses any limits from regions %s, and keeps only "+
+				"those that regions %s give", f.ID, ListSome(lost), ListSome(is[f.ID])))
 		}
 	}
 	return changes
@@ -105,7 +111,8 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	note(old.Address != m.Address, "moves from %q to %q", old.Address, m.Address)
 	note(old.API != m.API, "serves its API at %q instead of %q", m.API, old.API)
 	note(!old.Names.Equal(&m.Names), "changes the names of some of its equipment")
-	note(old.OutsideModel != m.OutsideModel, "has another model of the networks outside the pool, and cannot be held until it has bid with that")
+	note(old.OutsideModel != m.OutsideModel, "has another model of the networks outside the pool, and cannot be "+
+		"held until it has bid with that")
 	was, is := equipmentOf(&old.Territory), equipmentOf(&m.Territory)
 	for i, kind := range []string{"buses", "generators", "lines", "ties"} {
 		gained, lost := without(is[i], was[i]), without(was[i], is[i])
@@ -114,15 +121,19 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	}
 	for i, gen := range m.Territory.Gens {
 		if k, kept := slices.BinarySearch(old.Territory.Gens, gen); kept {
-			note(old.Territory.GenBuses[k] != m.Territory.GenBuses[i], "moves generator %d to bus %d", gen, m.Territory.GenBuses[i])
+			note(old.Territory.GenBuses[k] != m.Territory.GenBuses[i], "moves generator %d to bus %d", gen,
+				m.Territory.GenBuses[i])
 		}
 	}
-	note(m.Territory.Capacitors && !old.Territory.Capacitors, "now has a series capacitor, so that its inner prices are its own word")
-	note(m.Territory.Shifters && !old.Territory.Shifters, "now has a phase shifter, so that its loads' payment is its own word")
+	note(m.Territory.Capacitors && !old.Territory.Capacitors, "now has a series capacitor, so that its inner "+
+		"prices are its own word")
+	note(m.Territory.Shifters && !old.Territory.Shifters, "now has a phase shifter, so that its loads' payment is "+
+		"its own word")
 	note(old.Territory.Capacitors && !m.Territory.Capacitors, "no longer has a series capacitor")
 	note(old.Territory.Shifters && !m.Territory.Shifters, "no longer has a phase shifter")
 	for _, tie := range m.Territory.Ties {
-		altered := slices.ContainsFunc(old.Territory.Ties, func(t pool.Tie) bool { return t.Branch == tie.Branch && t != tie })
+		altered := slices.ContainsFunc(old.Territory.Ties,
+			func(t pool.Tie) bool { return t.Branch == tie.Branch && t != tie })
 		note(altered, "restates tie %d: bus %d to %d, with region %d, %g MW/rad, a shift of %g MW",
 			tie.Branch, tie.From, tie.To, tie.Neighbour, tie.MWPerRad, tie.ShiftMW)
 	}

@@ -24,7 +24,8 @@ type Checks struct {
 }
 
 // Consent signs an amendment for a region. abandon is empty, or the digest of a rival draft that it has consented to.
-func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, abandon string, now time.Time) (*folder.Consent, error) {
+func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, abandon string,
+	now time.Time) (*folder.Consent, error) {
 	var rival pool.Hash
 	if err := rival.UnmarshalText([]byte(abandon)); err != nil && abandon != "" {
 		return nil, fmt.Errorf("--abandon: %w", err)

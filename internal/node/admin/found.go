@@ -12,7 +12,8 @@ import (
 )
 
 // Assemble writes a new pool.json from some enrolments. settings is given the names of their branches.
-func Assemble(r *Report, enrolments []string, out string, allowSmall bool, settings func(grid.Index) (pool.Settings, error)) (*pool.Pool, error) {
+func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
+	settings func(grid.Index) (pool.Settings, error)) (*pool.Pool, error) {
 	if _, err := os.Stat(out); err == nil {
 		return nil, fmt.Errorf("%s exists, and assembling makes a different pool each time: name a new file", out)
 	}
@@ -62,7 +63,9 @@ func readEnrolments(poolName string, paths []string) (string, []*pool.Member, er
 		}
 		poolName = cmp.Or(poolName, e.Pool)
 		if e.Pool != poolName {
-			return "", nil, fmt.Errorf("%s is for pool %q, not %q: its owner must enrol again with that --pool-name", path, e.Pool, poolName)
+			return "", nil,
+				fmt.Errorf("%s is for pool %q, not %q: its owner must enrol again with that --pool-name", path,
+					e.Pool, poolName)
 		}
 		if other, twice := files[e.Member.Party]; twice {
 			return "", nil, fmt.Errorf("%s and %s both enrol %s: leave one out", other, path, e.Member.Party)
@@ -72,18 +75,21 @@ func readEnrolments(poolName string, paths []string) (string, []*pool.Member, er
 	return poolName, members, nil
 }
 
-// ReadAgreed checks all of a pool.json, and that it has a fingerprint. By default that is the one which the party has joined.
+// ReadAgreed checks all of a pool.json, and that it has a fingerprint. By default that is the one which the party has
+// joined.
 func ReadAgreed(party *folder.Party, file, fingerprint string) (*pool.Pool, error) {
 	want := party.Config.Fingerprint
 	if (want.IsZero() || fingerprint != "") && want.UnmarshalText([]byte(fingerprint)) != nil {
-		return nil, errors.New("add --fingerprint with the 64 hexadecimal digits that the other members have confirmed to you")
+		return nil, errors.New("add --fingerprint with the 64 hexadecimal digits that the other members have " +
+			"confirmed to you")
 	}
 	p, err := folder.ReadPool(file, pool.Hash{})
 	if err != nil {
 		return nil, err
 	}
 	if p.Fingerprint() != want {
-		return nil, fmt.Errorf("%s is not the pool with that fingerprint: do not use it, and ask another member for theirs", file)
+		return nil, fmt.Errorf("%s is not the pool with that fingerprint: do not use it, and ask another member "+
+			"for theirs", file)
 	}
 	return p, nil
 }

@@ -37,7 +37,8 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 		return nil, facts, err
 	}
 	if len(rosterChanges(p.Newest(), next)) == 0 {
-		return nil, facts, errors.New("this would change nothing: give a new --enrol, or --remove, or another value for a setting (see --help)")
+		return nil, facts, errors.New("this would change nothing: give a new --enrol, or --remove, or another " +
+			"value for a setting (see --help)")
 	}
 	if first := nextInterval(p, now); 0 < a.FirstInterval && a.FirstInterval < first {
 		return nil, facts, fmt.Errorf("interval %d has opened already: the next is %d", a.FirstInterval, first)
@@ -74,8 +75,9 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	return a, err
 }
 
-// reviewDraft makes the check that each consent will, so that no operator consents to a draft which the rest must refuse.
-// If only an outcome is lacking, the draft stands: without one no operator can consent, and with one in a file all can.
+// reviewDraft makes the check that each consent will, so that no operator consents to a draft which the rest must
+// refuse. If only an outcome is lacking, the draft stands: without one no operator can consent, and with one in a file
+// all can.
 func reviewDraft(p *pool.Pool, a *pool.Amendment, outcomeFile string, report *Report) error {
 	shown, err := readOutcome(p, outcomeFile)
 	if err != nil {
@@ -84,7 +86,8 @@ func reviewDraft(p *pool.Pool, a *pool.Amendment, outcomeFile string, report *Re
 	_, err = signer.Review(p, a, shown)
 	if overlap, ok := errors.AsType[*signer.OverlapError](err); ok && shown == nil && overlap.Older < p.Current().Version {
 		report.Say("\nOperators can consent only once an interval has been saved under a later version than %d.\n"+
-			"One whose agent has seen none gives 'tieline pool consent' such a dispatch, with --outcome.", overlap.Older)
+			"One whose agent has seen none gives 'tieline pool consent' such a dispatch, with --outcome.",
+			overlap.Older)
 		return nil
 	}
 	return adviseOnOverlap(p, err)
@@ -97,7 +100,8 @@ func leavingRegions(names []string) (regions []int, err error) {
 			return nil, err
 		}
 		if party.IsReplica() {
-			return nil, errors.New("a replica cannot be removed, only replaced: --enrol a new one with the same number")
+			return nil, errors.New("a replica cannot be removed, only replaced: --enrol a new one with the same " +
+				"number")
 		}
 		regions = append(regions, party.ID)
 	}
@@ -116,9 +120,11 @@ func ReadProposal(p *pool.Pool, poolPath, path string) (*pool.Amendment, *pool.R
 	if _, err := p.Roster(a.Digest()); err == nil {
 		return a, nil, fmt.Errorf("%s %w, as version %d", path, errAlreadyMade, a.Version)
 	} else if a.Version <= version {
-		return nil, nil, fmt.Errorf("%s amends version %d, and %s is at %d: propose it again", path, a.Version-1, poolPath, version)
+		return nil, nil, fmt.Errorf("%s amends version %d, and %s is at %d: propose it again", path, a.Version-1,
+			poolPath, version)
 	} else if a.Version > version+1 {
-		return nil, nil, fmt.Errorf("%s amends version %d, and %s is only at %d: get the newest from a replica's /v1/pool", path, a.Version-1, poolPath, version)
+		return nil, nil, fmt.Errorf("%s amends version %d, and %s is only at %d: get the newest from a replica's "+
+			"/v1/pool", path, a.Version-1, poolPath, version)
 	}
 	next, err := p.Preview(a)
 	if err != nil {

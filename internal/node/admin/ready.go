@@ -11,12 +11,14 @@ import (
 // CheckSwitch sees that a switch would leave the pool able to outlast any one party. A liar can
 // say that it is ready and then fall silent, so no replica may be left behind, and one region
 // fewer than a dispatch can leave out. A liar can also say that it is not ready, which is what despite is for.
-func CheckSwitch(r *pool.Roster, accounts []*replica.Snapshot, format int, own pool.Party, despite []pool.Party) error {
+func CheckSwitch(r *pool.Roster, accounts []*replica.Snapshot, format int, own pool.Party,
+	despite []pool.Party) error {
 	var replicas, agents []pool.Party
 	for _, party := range unready(r, accounts, format) {
 		switch {
 		case party == own:
-			return fmt.Errorf("%s is not running a program that knows format version %d: restart it with this one first", own, format)
+			return fmt.Errorf("%s is not running a program that knows format version %d: restart it with this one "+
+				"first", own, format)
 		case slices.Contains(despite, party):
 		case party.IsReplica():
 			replicas = append(replicas, party)
@@ -25,7 +27,8 @@ func CheckSwitch(r *pool.Roster, accounts []*replica.Snapshot, format int, own p
 		}
 	}
 	if spare := max(r.MaxAbsent()-1, 0); len(replicas) > 0 || len(agents) > spare {
-		return fmt.Errorf("not known to be ready for format version %d: %s. The pool can spare no replica, and %s: have them upgraded first",
+		return fmt.Errorf("not known to be ready for format version %d: %s. The pool can spare no replica, and %s: "+
+			"have them upgraded first",
 			format, ListParties(append(replicas, agents...)), Plural(spare, "region", "regions"))
 	}
 	return nil

@@ -64,7 +64,8 @@ func (r *Report) Pool(p *pool.Pool) {
 	if s := now.Settings; s.OnDemand() {
 		r.Say("  intervals    on demand")
 	} else {
-		r.Say("  intervals    every %s from %s", time.Duration(s.PeriodMs)*time.Millisecond, s.Opening(1).UTC().Format(time.RFC3339))
+		r.Say("  intervals    every %s from %s", time.Duration(s.PeriodMs)*time.Millisecond,
+			s.Opening(1).UTC().Format(time.RFC3339))
 	}
 	if now.FirstInterval != 0 {
 		r.Say("  holds from   %s", describeInterval(p, now.FirstInterval))
@@ -85,16 +86,20 @@ func (r *Report) tightLimits(roster *pool.Roster) {
 	if shortest := limits.ShortestDeadline(roster); shortest > 0 {
 		remedy = fmt.Sprintf("a --deadline of at least %.0fs", shortest.Seconds())
 	}
-	r.Say("Warning: with a deadline of %s and a patience of %s, one dishonest party and one fault may have an interval refused,\n"+
+	r.Say("Warning: with a deadline of %s and a patience of %s, one dishonest party and one fault may have an "+
+		"interval refused,\n"+
 		"or a slow region left out. To rule that out, choose %s: see \"The time limits\" in docs/protocol.md.",
 		timing.Deadline, timing.Patience.Round(time.Millisecond), remedy)
 }
 
 func rulesOf(r *pool.Roster) string {
-	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent to a change",
-		r.Settings.Deadline(), r.Quorum(), Plural(r.MaxAbsent(), "region", "regions"), limits.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
+	rules := fmt.Sprintf("a deadline of %s, a quorum of %d, at most %s absent after %s of silence, %d to consent "+
+		"to a change",
+		r.Settings.Deadline(), r.Quorum(), Plural(r.MaxAbsent(), "region", "regions"),
+		limits.PatienceOf(r.Settings).Round(time.Millisecond), r.ConsentsNeeded())
 	if v := r.Settings.Vault; v != (pool.VaultSettings{}) {
-		rules += fmt.Sprintf(", past inputs kept for %.0f days within %d MiB for each region", v.Period().Hours()/24, v.QuotaBytes()>>20)
+		rules += fmt.Sprintf(", past inputs kept for %.0f days within %d MiB for each region",
+			v.Period().Hours()/24, v.QuotaBytes()>>20)
 	}
 	if method := r.Settings.Optimiser(); method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
@@ -158,7 +163,8 @@ func (r *Report) unknownBranches(roster *pool.Roster) {
 		}
 	}
 	if len(unknown) > 0 {
-		r.Say("Warning: no member has these branches of the contingencies or interfaces, so they count for nothing: %s.", ListSome(slices.Sorted(maps.Keys(unknown))))
+		r.Say("Warning: no member has these branches of the contingencies or interfaces, so they count for "+
+			"nothing: %s.", ListSome(slices.Sorted(maps.Keys(unknown))))
 	}
 }
 

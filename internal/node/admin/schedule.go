@@ -35,7 +35,8 @@ func timingChanges(p *pool.Pool, a *pool.Amendment, now time.Time) (changes []st
 			waiting.Version, describeInterval(p, waiting.FirstInterval)))
 	}
 	if a.ClosesLedger() {
-		changes = append(changes, fmt.Sprintf("the old ledger ends at interval %d, with %s, and a region that is absent next is undispatched",
+		changes = append(changes, fmt.Sprintf("the old ledger ends at interval %d, with %s, and a region that is "+
+			"absent next is undispatched",
 			a.Closes, Plural(len(a.Refused), "refusal", "refusals")))
 	}
 	for _, m := range p.Newest().Members() {

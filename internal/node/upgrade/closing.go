@@ -18,10 +18,10 @@ import (
 // The switch closes the old ledger, and no old outcome counts afterwards unless it agrees with that closing.
 // This file sees that no saved dispatch is lost that way, whoever drafts the switch and whichever ledgers it is shown.
 //
-// A dispatch was saved only if a quorum of agents had locked on it. One of those is correct and must consent, and it still
-// holds that lock, or a later lock or outcome. It consents only if the closing reaches that far, and if the ledgers
-// lead up to its own outcome, whose digest covers every earlier dispatch. It is stopped by then, and the
-// old program cannot start it again. So nothing more is saved in the old format once enough have consented.
+// A dispatch was saved only if a quorum of agents had locked on it. One of those is correct and must consent, and it
+// still holds that lock, or a later lock or outcome. It consents only if the closing reaches that far, and if the
+// ledgers lead up to its own outcome, whose digest covers every earlier dispatch. It is stopped by then, and the old
+// program cannot start it again. So nothing more is saved in the old format once enough have consented.
 
 // errUnsettled is the way forward from every stop that leaves the ledger's end in doubt.
 var errUnsettled = errors.New("give the other replicas' ledgers too. If that does not help, the old program must " +
@@ -36,7 +36,8 @@ func Draft(p *pool.Pool, a *pool.Amendment, ledgers []*Summary) error {
 		return err
 	}
 	if len(a.Reason) > maxReasonBytes {
-		return fmt.Errorf("--reason must have at most %d bytes, since the ledger's digest is added to it", maxReasonBytes)
+		return fmt.Errorf("--reason must have at most %d bytes, since the ledger's digest is added to it",
+			maxReasonBytes)
 	}
 	a.Closing = *closing
 	a.Reason += closing.Tag()
@@ -48,12 +49,14 @@ func closingOf(p *pool.Pool, ledgers []*Summary) (*pool.Closing, error) {
 	if err := checkLedgers(p, ledgers); err != nil {
 		return nil, err
 	}
-	longestFirst := slices.SortedFunc(slices.Values(ledgers), func(a, b *Summary) int { return cmp.Compare(b.Last(), a.Last()) })
+	longestFirst := slices.SortedFunc(slices.Values(ledgers),
+		func(a, b *Summary) int { return cmp.Compare(b.Last(), a.Last()) })
 	longest, agreed := longestFirst[0], longestFirst[p.Newest().Majority()-1]
 	for _, s := range longestFirst[1:] {
 		for i := range min(len(s.Outcomes), len(longest.Outcomes)) {
 			if first, _ := s.Outcomes[i].Span(); s.Outcomes[i].Digest() != longest.Outcomes[i].Digest() {
-				return nil, fmt.Errorf("replicas %d and %d differ on interval %d: give only the ledgers of a majority that agree",
+				return nil, fmt.Errorf("replicas %d and %d differ on interval %d: give only the ledgers of a "+
+					"majority that agree",
 					longest.Replica, s.Replica, first)
 			}
 		}
@@ -69,7 +72,8 @@ func closingOf(p *pool.Pool, ledgers []*Summary) (*pool.Closing, error) {
 	return closing, cmp.Or(checkEnds(p, closing, ledgers), err)
 }
 
-// convictedBy lists the keys that a majority hold a proof against, since one of those replicas is correct and has checked it.
+// convictedBy lists the keys that a majority hold a proof against, since one of those replicas is correct and has
+// checked it.
 func convictedBy(roster *pool.Roster, ledgers []*Summary) (convicted []pool.Key, err error) {
 	holders := map[pool.Hash]map[int]bool{}
 	for _, s := range ledgers {
@@ -81,11 +85,13 @@ func convictedBy(roster *pool.Roster, ledgers []*Summary) (convicted []pool.Key,
 		}
 	}
 	unheard := len(roster.Replicas) - len(ledgers)
-	for _, key := range slices.SortedFunc(maps.Keys(holders), func(a, b pool.Hash) int { return bytes.Compare(a[:], b[:]) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(holders),
+		func(a, b pool.Hash) int { return bytes.Compare(a[:], b[:]) }) {
 		if count := len(holders[key]); count >= roster.Majority() {
 			convicted = append(convicted, pool.Key(key))
 		} else if count+unheard >= roster.Majority() {
-			return nil, fmt.Errorf("only some of those replicas hold a proof against key %s: %w", key.Short(), errUnsettled)
+			return nil, fmt.Errorf("only some of those replicas hold a proof against key %s: %w", key.Short(),
+				errUnsettled)
 		}
 	}
 	return convicted, nil
@@ -114,7 +120,8 @@ func checkEnds(p *pool.Pool, closing *pool.Closing, ledgers []*Summary) error {
 	for _, s := range ledgers {
 		self := pool.Replica(s.Replica)
 		if s.Last() > closing.Closes && !s.Outcomes[len(s.Outcomes)-1].AgreesWith(closing) {
-			return fmt.Errorf("%s holds interval %d, and a majority only %d: %w", self, s.Last(), closing.Closes, errUnsettled)
+			return fmt.Errorf("%s holds interval %d, and a majority only %d: %w", self, s.Last(), closing.Closes,
+				errUnsettled)
 		}
 		if err := checkLock(p, closing, ledgers, s.Lock); err != nil {
 			return fmt.Errorf("%s %w: %w", self, err, errUnsettled)
@@ -131,20 +138,24 @@ func checkLock(p *pool.Pool, closing *pool.Closing, ledgers []*Summary, lock *si
 	holds := func(s *Summary) bool { return slices.Contains(s.Holds, lock.Digest()) || s.Last() > closing.Closes }
 	switch interval := lock.Certificate.Header.Interval; {
 	case lock.Certificate.Agents == nil && len(ledgers) < len(p.Newest().Replicas):
-		return fmt.Errorf("was refusing interval %d without the agents, which another replica may have committed", interval)
+		return fmt.Errorf("was refusing interval %d without the agents, which another replica may have committed",
+			interval)
 	case lock.Certificate.Agents == nil:
 		return nil
 	case interval > closing.Closes+1:
-		return fmt.Errorf("has voted in interval %d, and a majority of those ledgers end at %d", interval, closing.Closes)
+		return fmt.Errorf("has voted in interval %d, and a majority of those ledgers end at %d", interval,
+			closing.Closes)
 	case lock.Head != nil && !slices.ContainsFunc(ledgers, holds):
 		return fmt.Errorf("is locked on a dispatch of interval %d that none of those replicas holds", interval)
 	}
 	return nil
 }
 
-// Consent checks the switch against the ledgers and against what a stopped agent holds, and then has sign make its consent.
-// Before that leaves, it marks the agent's folder so that the old program refuses it. If sign refuses, the folder stays as it was.
-func Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary, sign func() (*folder.Consent, error)) (*folder.Consent, error) {
+// Consent checks the switch against the ledgers and against what a stopped agent holds, and then has sign make its
+// consent. Before that leaves, it marks the agent's folder so that the old program refuses it. If sign refuses, the
+// folder stays as it was.
+func Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []*Summary,
+	sign func() (*folder.Consent, error)) (*folder.Consent, error) {
 	if err := checkDraft(party, p, a, ledgers); err != nil {
 		return nil, err
 	}
@@ -172,14 +183,18 @@ func checkDraft(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []
 		return err
 	}
 	if closing.Tag() != a.Tag() {
-		return fmt.Errorf("the switch is not what those ledgers give, which is %d refusals and %d convicted keys up to interval %d: "+
-			"give the ledgers that it was drafted from, or have it drafted again", len(closing.Refused), len(closing.Convicted), closing.Closes)
+		return fmt.Errorf("the switch is not what those ledgers give, which is %d refusals and %d convicted keys "+
+			"up to interval %d: "+
+			"give the ledgers that it was drafted from, or have it drafted again", len(closing.Refused),
+			len(closing.Convicted), closing.Closes)
 	}
 	return nil
 }
 
-// checkAgent holds the closing to what a stopped agent has stored. If that passes, it calls then before the agent can start.
-func checkAgent(party *folder.Party, p *pool.Pool, closing *pool.Closing, ledgers []*Summary, then func(disk.FS) error) error {
+// checkAgent holds the closing to what a stopped agent has stored. If that passes, it calls then before the agent can
+// start.
+func checkAgent(party *folder.Party, p *pool.Pool, closing *pool.Closing, ledgers []*Summary,
+	then func(disk.FS) error) error {
 	data, err := openStopped(party)
 	if err != nil {
 		return err
@@ -190,7 +205,8 @@ func checkAgent(party *folder.Party, p *pool.Pool, closing *pool.Closing, ledger
 		return err
 	}
 	own := store.All()
-	if err := cmp.Or(checkDecided(p, closing, ledgers, decided(own)), checkLock(p, closing, ledgers, lockIn(own))); err != nil {
+	if err := cmp.Or(checkDecided(p, closing, ledgers, decided(own)), checkLock(p, closing, ledgers,
+		lockIn(own))); err != nil {
 		return fmt.Errorf("%s %w: %w", party.Config.Party, err, errUnsettled)
 	}
 	return then(data)

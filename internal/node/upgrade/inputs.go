@@ -65,10 +65,12 @@ func stepInputs(party *folder.Party, committed uint64) (notes []string, err erro
 	}
 	plans.Lost, plans.Feeds = plans.Lost || kept.Damaged(), party.Config.Feeds
 	if plans.Lost {
-		notes = append(notes, "The agent had lost inputs, so its region sits out until each list has been given again.")
+		notes = append(notes, "The agent had lost inputs, so its region sits out until each list has been given "+
+			"again.")
 	}
 	if doubted {
-		notes = append(notes, "Some of its plans came back with an old disk, and may have been called off: check them.")
+		notes = append(notes, "Some of its plans came back with an old disk, and may have been called off: check "+
+			"them.")
 	}
 	if lacksEnd(plans.Files) && !party.Config.FilesWithoutEnd {
 		party.Config.FilesWithoutEnd = true

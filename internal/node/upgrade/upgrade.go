@@ -55,7 +55,8 @@ func Folder(party *folder.Party, switched *pool.Pool) (notes []string, err error
 		return nil, fmt.Errorf("%s belongs to another pool than that pool.json", party.Dir)
 	}
 	if switched.Newest().IsPast() {
-		return nil, fmt.Errorf("that pool.json is still in format %d: give --pool the one to which 'tieline pool amend' has added the switch",
+		return nil, fmt.Errorf("that pool.json is still in format %d: give --pool the one to which 'tieline pool "+
+			"amend' has added the switch",
 			switched.Format)
 	}
 	data, err := openStopped(party)
@@ -94,7 +95,8 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 		if err := party.MakeVaultKey(); err != nil {
 			return nil, err
 		}
-		notes = append(notes, fmt.Sprintf("Back up %s now: without it the region's inputs cannot be read.", party.Path(folder.VaultKeyFile)))
+		notes = append(notes, fmt.Sprintf("Back up %s now: without it the region's inputs cannot be read.",
+			party.Path(folder.VaultKeyFile)))
 	}
 	return notes, store.Write(disk.Changes(changes.Store))
 }
@@ -136,7 +138,8 @@ func checkHeld(party *folder.Party, switched *pool.Pool, data disk.FS, stored ma
 	case latest == nil || latest.Committed(switched) == nil:
 		return nil
 	case latest.Confirmed != nil:
-		return fmt.Errorf("%s holds an outcome of interval %d that the agents confirmed, and the switch would void it: "+
+		return fmt.Errorf("%s holds an outcome of interval %d that the agents confirmed, and the switch would void "+
+			"it: "+
 			"start no party, and tell the other operators", party.Dir, latest.Last())
 	case party.Config.Party.IsReplica():
 		return fmt.Errorf("the replicas alone refused interval %d, and the switch does not list that: "+

@@ -77,7 +77,8 @@ func switchByAll(p *pool.Pool, parties []*folder.Party) (*pool.Pool, error) {
 		return nil, err
 	}
 	now := p.Newest()
-	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Format: pool.OldestLiveFormat, Reason: "tieline upgrade"}
+	a := &pool.Amendment{Version: now.Version + 1, Parent: now.Hash, Format: pool.OldestLiveFormat,
+		Reason: "tieline upgrade"}
 	if err := Draft(p, a, ledgers); err != nil {
 		return nil, err
 	}

@@ -30,14 +30,17 @@ func FromPast(old *past.Part) Part {
 	return Part{
 		past: old, Region: old.Region, Covered: old.Covered, Inputs: old.Inputs, HeadroomMW: old.HeadroomMW,
 		Outputs: model.Outputs{
-			Gens: lift(old.Gens, output), Prices: lift(old.Prices, price), Constraints: lift(old.Constraints, constraint),
+			Gens: lift(old.Gens, output), Prices: lift(old.Prices, price), Constraints: lift(old.Constraints,
+				constraint),
 			Shortages: lift(old.Shortages, unbalance), Surpluses: lift(old.Surpluses, unbalance), LoadMW: old.LoadMW,
 			CostPerH: old.CostPerH, LoadPaymentPerH: old.LoadPaymentPerH, GenRevenuePerH: old.GenRevenuePerH,
 		},
-		Starts: lift(old.Starts, output), Overloads: lift(old.Overloads, overload), Curtailed: lift(old.Curtailed, curtailment),
+		Starts: lift(old.Starts, output), Overloads: lift(old.Overloads, overload), Curtailed: lift(old.Curtailed,
+			curtailment),
 		Listing: model.Listing{
-			Sums:  lift(old.Sums, sum),
-			Count: contingency.Count{Checked: old.Count.Checked, Skipped: old.Count.Skipped, Singular: old.Count.Singular},
+			Sums: lift(old.Sums, sum),
+			Count: contingency.Count{Checked: old.Count.Checked, Skipped: old.Count.Skipped,
+				Singular: old.Count.Singular},
 		},
 		Exchanges: lift(old.Exchanges, exchange), Boundary: old.Boundary, StandIn: old.StandIn,
 	}

@@ -77,11 +77,12 @@ func (o *Outcome) RestsOnRetiredKeys(p *pool.Pool) bool {
 
 // BorneOut reports whether a reader that is offline can rely on o, given other outcomes. All must have been verified.
 //
-// A refusal that rests on retired keys needs two of them: the dispatch that it leaves in force, if any, and a later outcome
-// that follows the same dispatch and does not rest on such keys. Those show that nothing was saved in between.
+// A refusal that rests on retired keys needs two of them: the dispatch that it leaves in force, if any, and a later
+// outcome that follows the same dispatch and does not rest on such keys. Those show that nothing was saved in between.
 //
-// This is only for a pool.json that is still in format 2. Format 1 had no such rule, and the switch lists the refusals.
-// It is the pool's format that counts, and not that of the roster which o names, since a forger chooses that.
+// This is only for a pool.json that is still in format 2. Format 1 had no such rule, and the switch lists the
+// refusals. It is the pool's format that counts, and not that of the roster which o names, since a forger chooses
+// that.
 func (o *Outcome) BorneOut(p *pool.Pool, others []*Outcome) bool {
 	if p.Current().Format != 2 || !o.RestsOnRetiredKeys(p) {
 		return true
@@ -92,13 +93,15 @@ func (o *Outcome) BorneOut(p *pool.Pool, others []*Outcome) bool {
 		first, _ := a.Span()
 		return first > o.Last() && a.Previous() == previous && !a.RestsOnRetiredKeys(p)
 	}
-	return (inForce == 0 && previous.IsZero() || slices.ContainsFunc(others, before)) && slices.ContainsFunc(others, after)
+	return (inForce == 0 && previous.IsZero() || slices.ContainsFunc(others,
+		before)) && slices.ContainsFunc(others, after)
 }
 
-// BearerIn looks through one history for what [Outcome.BorneOut] needs, and returns the later outcome that bears o out.
-// It fails if there is none. get returns the verified outcome of an interval. The likely bearer, which
-// may be nil, is tried first, so that a long run of refusals is read once and not once for each.
-func (o *Outcome) BearerIn(p *pool.Pool, likely *Outcome, get func(interval uint64) (*Outcome, error)) (*Outcome, error) {
+// BearerIn looks through one history for what [Outcome.BorneOut] needs, and returns the later outcome that bears o
+// out. It fails if there is none. get returns the verified outcome of an interval. The likely bearer, which may be
+// nil, is tried first, so that a long run of refusals is read once and not once for each.
+func (o *Outcome) BearerIn(p *pool.Pool, likely *Outcome,
+	get func(interval uint64) (*Outcome, error)) (*Outcome, error) {
 	var inForce []*Outcome
 	if interval, _ := o.InForce(); interval > 0 {
 		saved, err := get(interval)

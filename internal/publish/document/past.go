@@ -80,7 +80,8 @@ func newPastDispatch(p *pool.Pool, o *signed.Outcome) (*pastDispatch, error) {
 	}
 	r, _ := o.Roster(p) // NewDispatch has found it
 	figures := past.Lay(r, head.Interval, head.Absent, dispatch.PastParts(o.Parts))
-	return &pastDispatch{head.Kind, head.Interval, head.Digest, head.Previous, head.OpenedMs, figures, head.Certificate}, nil
+	return &pastDispatch{head.Kind, head.Interval, head.Digest, head.Previous, head.OpenedMs, figures,
+		head.Certificate}, nil
 }
 
 func (d *pastDispatch) outcome() (*signed.Outcome, error) {
