@@ -32,7 +32,7 @@ The last column is for other seeds than the first two. The second version is the
    A share for each island would not stop a unit in the same island. Holding the blocked unit is not enough either: with flat offers there are only as many marginal units as priced limits, so none can be spared.
    And a unit's limit is only one of six kinds of bound that can block. So there are two steps. A blocked unit is held, and keeps a slope that is next to none, so that its price runs off if the others cannot do its part.
    Any breach that is left is ended by cutting the causes that push hardest against it. The equations are symmetric, so one solve gives every cause's push. Agents check only that each limit moved towards its true value.
-3. **It was capped at 10 kW a region,** since nobody screened the pairs after it. Now the replicas and the seal do.
+3. **It was capped at 10 kW a region,** since nobody screened the pairs after it. Now the replicas and the seal do. We first forgot the interfaces, which only witnesses then checked after it.
 4. **It was dense in all priced limits, and dropped in silence** past 20 billion multiplications. ACTIVSg70k has 1,200, of which the auction's keys leave about 420. A round of bids without a take-back can no longer be issued.
    A central solve still can, and says so in the log: to refuse an interval for 5 W would be worse.
 5. **The tilt was a second source of watts,** up to 360 W, and caused the three prices that were left. Putting the tilt into every unit's equation cured those, but moved flat offers by MW where two differ by millionths, and cut the share in 2 to 6% of awkward rounds.
