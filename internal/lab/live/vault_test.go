@@ -323,6 +323,21 @@ var harms = map[string]func(p *trial){
 		p.goesOn()
 		p.restores(append(p.replicas(), victim), victim)
 	},
+	"a second backup of an agent that has just lost its disk": func(p *trial) {
+		for _, r := range p.replicas() {
+			p.tieline("backup", p.path(r, ""), p.path(r, "backup"))
+		}
+		p.goesOn()
+		p.Kill(victim)
+		backUp := []string{"backup", p.path(victim, ""), p.path(victim, "backup")}
+		p.tieline(backUp...)
+		for _, party := range append(p.replicas(), victim) {
+			p.wipe(party)
+		}
+		p.check(p.Start(victim))
+		p.until("the empty disk is backed up", func() bool { return exec.Command(p.Binary, backUp...).Run() == nil })
+		p.restores(append(p.replicas(), victim))
+	},
 }
 
 // restores backs up some parties while they run. The lost then lose their disks, and start from any backup that they have.
