@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -279,4 +281,18 @@ func TestRootLeavesNoFileThatTheServiceCannotUse(t *testing.T) {
 	p.Upgrade()
 	_, err := Folder(party, p.Pool)
 	expect(t, "upgrade", err, "run this as the user who owns")
+}
+
+func TestAnOperatorIsToldOfLinesThatAnOldFileLeavesUnwatched(t *testing.T) {
+	for _, secure := range []bool{true, false} {
+		p := oldPool()
+		p.SetMarket(grid.Market{Contingencies: grid.Contingencies{All: secure}})
+		party := agentOf(t, p, oldStore(p.Latest(), nil))
+		party.Region.Lines[0].LimitMW, party.Region.Ties[0].LimitMW = 50, 50
+		party.Region.Ties[1].LimitMW, party.Region.Ties[1].EmergencyMW = 50, 60
+		p.Upgrade()
+		if notes := fmt.Sprint(must(Folder(party, p.Pool))); strings.Contains(notes, "does not watch 2 of") != secure {
+			t.Errorf("where it is %v that the pool has contingencies: %s", secure, notes)
+		}
+	}
 }
