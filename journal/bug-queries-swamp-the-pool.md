@@ -34,7 +34,7 @@ We then played three builds in turn, three times each, after the pool had settle
 | with queries at a start, and none for notes | 2 of 3 | 63 to 115 s |
 
 So the queries for notes make it worse, but to leave them out is no cure, and these samples are too small to say more. All three builds are near the limit of those cores.
-We keep the queries, since the bug that they cure loses confirmed inputs. `TestOneRequestFromEachAgentCostsTheOthersLittleMoreThanAnInterval` is expected to fail. It counts that work, and does not play the refusal, which takes 400 processes.
+We kept the queries then, since the bug that they cured lost confirmed inputs.
 
 **Test.** `TestQueriesWithNotesCannotSwampAnOpenIntervalOrHoldUpAStart` counts what a replica of 400 agents sends. Also `TestAnAgentThatIsSlowToReplyIsSentAQueryAgainOnlyMuchLaterOrOnANewLink`, `TestAQueryThatIsSettledIsTakenOutOfLine`,
 `TestInALargePoolAReplicaThatHasALinkIsWaitedForButOnlyOnce` and `TestAMinorityOfTheReplicasCannotHaveAForgedNoteKept`.
@@ -54,3 +54,6 @@ With 400 processes on those cores, one request each is confirmed within 0.15 s w
 - If all 400 send one at once, the last waits 6 s for the budget alone. On the three cores, all got 204, within 14 s in one run and 19.6 s in the next. That is close to the limit of 20 s, and costs 40 to 60 s of processor time in all.
 - While an interval is open, the pool confirms only about 10 requests a second. If it stays open for 20 s, those beyond the first 200 or so get 503. They are stored and bid all the same.
 - A query that is lost on a link which stays up is made good only after 4 s, unless the other replica has brought it.
+
+**Fixed** by [the vault](vault.md), which has no queries. `TestOneRequestFromEachAgentCostsEachNoMoreInALargerPool` holds a request to 40 messages at 40 and at 400 agents, with or without a replica away.
+The run of 400 processes on three cores has not been repeated. What is left of that is [a pool that is short of processors](bug-overloaded-pool-saves-nothing.md).

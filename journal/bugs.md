@@ -21,7 +21,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
 - [A priced pair lapses if its absent region's outage magnifies over a hundred thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
-- [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)
 - [A slow region that restarts in the hurry is left out where the sum has no room](bug-slow-restart-without-room.md)
 - [A small pool's default deadline was too short for its time limits](bug-small-pool-had-too-short-a-deadline.md)
@@ -40,6 +39,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 ## Mended by committing in one way only
 
+- [The agents' queries swamped a pool of 400](bug-queries-swamp-the-pool.md)
 - [An agent that confirmed what was never committed may not be released after a change of keys](bug-agent-locked-on-what-was-never-committed.md)
 - [Agents that lack an amendment take a retired key for one in force](bug-agents-that-lack-an-amendment.md)
 - [`audit`, `export` and a client of one replica believed a refusal that retired keys had forged](bug-audit-took-retired-keys.md)
