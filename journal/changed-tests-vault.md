@@ -11,6 +11,7 @@ See [the vault](vault.md). The comparison is with 4f5ed9e8, and with the vault's
 | `sim`: `TestStandbysThatTakeOverBehindAPartitionSaveNoSecondDispatch` | It was expected to fail, and takes more faulty agents than are assumed. `TestSecondCopiesOfOverAThirdOfTheAgentsCanSaveASecondDispatch` pins that limit. |
 | `cmd/tieline/testdata/node.txtar` | An agent can be backed up, once it has run. |
 | Script 21 | It shows the input read back, and not its loss. |
+| `live`: the three cases of `TestNoWriteThatGot204IsLost` that restore every replica from a backup | They are played after the first dispatch of a pool whose period is an hour, and not at a period of 3 s. One failed on a busy machine: a dispatch was saved between the backups and the loss, and the emptied agent had the only copy of its part. The pool then [rightly stays down](../SECURITY.md#what-no-agreement-protocol-can-do). The writes, harms and checks are as before. |
 
 | deleted | what guards its hazard |
 | --- | --- |

@@ -55,14 +55,20 @@ func (p *trial) check(err error) {
 	}
 }
 
-func newTrial(t *testing.T, binary string, replicas int) *trial {
+// A trial's intervals follow one another throughout, or only its first falls within it.
+const (
+	brisk = 3 * time.Second
+	once  = time.Hour
+)
+
+func newTrial(t *testing.T, binary string, replicas int, period time.Duration) *trial {
 	p := &trial{t: t}
 	w, err := synth.Generate(synth.Options{Buses: 70, Regions: 7, Intervals: 1, Seed: 1})
 	p.check(err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	p.Pool = New(Options{Binary: binary, Dir: t.TempDir(), Regions: w.Base(), Replicas: replicas, AgentsPerProcess: 1,
-		Settings: pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: 3000, DeadlineMs: 3000, MaxAbsent: 2}})
+		Settings: pool.Settings{StartMs: time.Now().UnixMilli(), PeriodMs: period.Milliseconds(), DeadlineMs: period.Milliseconds(), MaxAbsent: 2}})
 	t.Cleanup(func() {
 		if p.Close(); t.Failed() {
 			logs, _ := filepath.Glob(filepath.Join(p.Dir, "logs", "*"))
@@ -312,6 +318,11 @@ var harms = map[string]func(p *trial){
 		p.start(pool.Replica(3))
 		p.Kill(pool.Replica(2))
 	},
+}
+
+// These lose every replica's disk. A dispatch that was saved after the backups would be lost for good, and the pool
+// would rightly stay down. So they are played between two intervals.
+var disasters = map[string]func(p *trial){
 	"backups of the replicas": func(p *trial) {
 		p.wipe(victim)
 		p.restores(append(p.replicas(), victim), p.replicas()...)
@@ -358,24 +369,37 @@ func (p *trial) restores(lost []pool.Party, backedUp ...pool.Party) {
 	})
 }
 
-func TestNoWriteThatGot204IsLost(t *testing.T) {
-	longtest.Only(t)
-	binary := filepath.Join(t.TempDir(), "tieline")
+func build(t *testing.T) (binary string) {
+	binary = filepath.Join(t.TempDir(), "tieline")
 	if out, err := exec.Command("go", "build", "-o", binary, "tieline.dev/tieline/cmd/tieline").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
+	return binary
+}
+
+func (p *trial) outlasts(harm func(*trial)) {
+	harm(p)
+	p.goesOn()
+	p.losesItsDisk()
+	for _, d := range p.desks {
+		p.unchanged(d, func() {})
+	}
+}
+
+func TestNoWriteThatGot204IsLost(t *testing.T) {
+	longtest.Only(t)
+	binary := build(t)
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			for name, harm := range harms {
+				t.Run(name, func(t *testing.T) { newTrial(t, binary, replicas, brisk).outlasts(harm) })
+			}
+			for name, harm := range disasters {
 				t.Run(name, func(t *testing.T) {
-					p := newTrial(t, binary, replicas)
-					harm(p)
-					p.goesOn()
-					p.losesItsDisk()
-					for _, d := range p.desks {
-						p.unchanged(d, func() {})
-					}
+					p := newTrial(t, binary, replicas, once)
+					p.until("the first dispatch is saved", func() bool { return p.inForce() == 1 })
+					p.outlasts(harm)
 				})
 			}
 		})
