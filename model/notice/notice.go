@@ -31,6 +31,7 @@ const (
 var Variants = []string{
 	"PLEDGE_WHILE_LOCKED", "RECEIPT_AFTER_PLEDGE", "SIGNS_AFTER_NOTICE", "ANY_LOCK_OVERRULES", "MAJORITY_NOTICE",
 	"NOTICE_WITHOUT_PLEDGES", "NO_LOCK_OVERRULES", "NO_RELEASE", "RELEASE_ONLY_FROM_THE_VOID", "RELEASE_CONFIRMERS",
+	"PLEDGE_AFTER_RECEIPT",
 }
 
 type config struct {
@@ -67,6 +68,7 @@ type voter struct {
 	lock             vote
 	adopted          uint8 // 1 if it has not confirmed that lock's outcome
 	confirmed        uint8 // an agent's last turn for that, so that it is counted once
+	receipted        uint8 // 1 if a replica has ever given a receipt for the dispatch
 	pledged, noticed uint8 // a replica's last turn for each
 }
 
@@ -217,6 +219,9 @@ func (c *config) confirm(s *state, i int, l vote, try attempt) {
 		v.adopted = 0
 		if i < replicas {
 			t.tally(l).receipts = 1
+			if l.outcome == dispatch && !c.is("PLEDGE_AFTER_RECEIPT") && !c.is("PLEDGE_WHILE_LOCKED") {
+				v.receipted = 1
+			}
 		} else {
 			v.confirmed = l.turn
 			t.tally(l).confirmations = min(t.tally(l).confirmations+1, quorum)
@@ -227,7 +232,7 @@ func (c *config) confirm(s *state, i int, l vote, try attempt) {
 // lapse is Replica.Pledge and Replica.GiveNotice.
 func (c *config) lapse(s *state, i int, turn uint8, try attempt) {
 	v := &s.voters[i]
-	if turn < v.turn || v.lock.outcome == dispatch && !c.is("PLEDGE_WHILE_LOCKED") {
+	if turn < v.turn || v.receipted == 1 || v.lock.outcome == dispatch && !c.is("PLEDGE_WHILE_LOCKED") {
 		return
 	}
 	try("pledges against", vote{turn, dispatch}, func(t *state, v *voter) {

@@ -9,6 +9,17 @@ var properties = map[string]func(*config, *state) bool{
 		whole := func(signers uint8) bool { return signers == all || signers != 0 && c.is("MAJORITY_NOTICE") }
 		return !slices.ContainsFunc(s.notices[:], whole) || !c.committed(s, dispatch)
 	},
+	// No correct agent confirms a void lock. So liars alone cannot have a notice withdrawn: see notifier.overrule.
+	"stands": func(c *config, s *state) bool {
+		confirmed := false
+		for turn := uint8(1); int(turn) <= c.turns; turn++ {
+			confirmed = confirmed || s.tally(vote{turn, dispatch}).confirmations > 0
+			if confirmed && c.pledgedByAll(s, turn) {
+				return false
+			}
+		}
+		return true
+	},
 	"goes_on": (*config).goesOn,
 	// No notice is whole once a dispatch has a lock. This must break.
 	"mute": func(c *config, s *state) bool {

@@ -59,6 +59,10 @@ func TestAReplicaPledgesOnlyWhereItStands(t *testing.T) {
 		{ErrRecovering, func(b *bench, _ *signed.Lapse) { b.r.rejoined = false }},
 		{ErrLocked, func(b *bench, _ *signed.Lapse) { b.want(nil, b.receipt(b.lock())) }},
 		{ErrLocked, func(b *bench, _ *signed.Lapse) { b.r.Recall(b.lock(), b.out) }},
+		{ErrReceipted, func(b *bench, _ *signed.Lapse) {
+			b.want(nil, b.receipt(b.lock()), b.receipt(b.lockIn(1, b.p.NextRefusal(1, "late"))))
+			b.restartReplica()
+		}},
 		{nil, func(b *bench, _ *signed.Lapse) { b.want(nil, b.receipt(b.lockIn(1, b.p.NextRefusal(1, "late")))) }},
 	} {
 		b := ready(t)
