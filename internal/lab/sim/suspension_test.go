@@ -72,3 +72,31 @@ func TestALeapOfEveryClockThatLastsForPeriodsCostsOnlyThose(t *testing.T) {
 		}
 	}
 }
+
+// This pins a limit: see SECURITY.md. Until it is mended, this run is that of a suspension of ten minutes.
+func TestALeapOfEveryClockThatOutlastsItsProbationUsesUpOnlyItsOwnLength(t *testing.T) {
+	t.Parallel()
+	const by = 10 * time.Minute
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	p.unjudged = true
+	settings, first := p.pool.Current().Settings, p.replicas[0]
+	skew := func(d time.Duration) {
+		for _, n := range p.nodes {
+			n.skew = d
+		}
+	}
+	skew(by)
+	if p.idle(pool.Probation(by) - time.Second); first.committed() > settings.IntervalAt(epoch.Add(p.now)) {
+		t.Fatal("the future is refused while the leap is on probation")
+	}
+	p.idle(5 * time.Second)
+	used := settings.IntervalAt(epoch.Add(p.now + by))
+	if last := first.committed(); last+1 < used || last > used {
+		t.Fatalf("the clocks show interval %d, and the ledger ends at %d", used, last)
+	}
+	skew(0)
+	if p.untilDeadline(used + 1); first.committed() != used+1 || !p.outcomeAt(first, used+1).Saved() {
+		t.Error("the first interval beyond the leap is not saved by its deadline")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -204,3 +205,19 @@ func TestOnlyOnDemandIsAMajoritysPledgeBelievedThatTheTimeIsUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatHasGivenAReceiptTakesNoPledges(t *testing.T) {
+	b := withLock(t)
+	if _, err := b.signer.Confirm(b.it.lock, everyDispatch{}, new(machine.Output)); err != nil {
+		t.Fatal(err)
+	}
+	if b.send(peer2, b.p.Pledge(b.p.Lapse(1, 1))); b.it.lockIsVoid() {
+		t.Error("it has given up a lock that the agents may have confirmed")
+	}
+}
+
+type everyDispatch struct{}
+
+func (everyDispatch) Dispatch(pool.Hash) *dispatch.Body { return new(dispatch.Body) }
+
+func (everyDispatch) Store(pool.Hash, *machine.Output) {}
