@@ -64,3 +64,6 @@ We compared the tests in [changed-tests-commit.md](changed-tests-commit.md) and 
 | The leap in `TestLeapOfTheClocksUsesUpNoFuture` now ends a second before it would be believed. | `TestALeapOfEveryClockThatOutlastsItsProbationUsesUpOnlyItsOwnLength` has the other side. |
 
 Two are weaker on purpose, and say so: an agent writes once more, and a stalled caller is evicted after five graces and not one.
+
+Commit 0aa83517 deleted tests of what a stand-in kept, named or priced, which no list of changed tests had. A stand-in now has none of those lists, and a held region brings no pairs of its own to a round.
+`TestAnOfferForAUnitThatIsOutOfServiceIsTurnedAway` went when units got [a status](missing-figures.md), and `TestTheOldOffersOfARetiredUnitKeepNoLaterInputsOut` has its hazard.
