@@ -48,6 +48,6 @@ It costs the leader little. In 12 intervals at 9,000 buses, on four cores of a b
 
 ## What remains
 
-- Data within the watts of a jump get the near side's price, and the limits that lead across keep some watts. An agent that is the only marginal one behind a limit can arrange that for that limit.
+- Data within the watts of a jump get the near side's price, and the limits that lead across keep some watts. An agent can arrange that for its own limits, and for others' if it foresees their figures to the watt: see [the second reading](review-take-back.md).
 - A stand-in's line may now lie anywhere up to its relaxed limit, since no share says that half must be spare.
 - [Two choices](../SECURITY.md#what-no-check-of-figures-can-do) are left to replicas that all lie. We thought of having each short take-back name the bound that stopped it. One hostile agent could supply that bound, so we did not build it.

@@ -17,6 +17,8 @@ const (
 	gentlePasses, cuttingPasses = 6, 24
 	// passWork bounds the multiplications of a pass. Thousands of breaches that have one cause all end with the first.
 	passWork = 2e8
+	// One region can have more breaches than the passes can end. It is then given up on, and the cuts go on without it.
+	mostGivingUp = 3
 )
 
 // cutBack cuts the causes of a take-back until it passes no bound, and reports whether it came to that.
@@ -40,6 +42,38 @@ func (t *taker) cutBack(d *market.Point) (_ *market.Point, ok bool) {
 		d = t.solve()
 	}
 	return d, false
+}
+
+// giveUp drops every cause of the regions that have some breaches, but for the balances of islands that they share.
+func (t *taker) giveUp(breaches []market.Breach) {
+	m := t.problem
+	groupInput := make([]int, len(m.Overloads))
+	for j := range m.Rows {
+		if g := groupOf(m, j); g >= 0 {
+			groupInput[g] = m.Rows[j].Input
+		}
+	}
+	stuck := make([]bool, len(m.In))
+	for _, b := range breaches {
+		switch b.Kind {
+		case market.BidOutput, market.BidMargin:
+			stuck[t.offers[b.Index].input] = true
+		case market.RowFlow, market.RowMultiplier:
+			stuck[m.Rows[b.Index].Input] = true
+		case market.GroupOverload, market.GroupShadow:
+			stuck[groupInput[b.Index]] = true
+		}
+	}
+	shared := make([]bool, len(m.Rows)) // an island's index is that of its balance
+	for _, tie := range m.Ties {
+		shared[m.Island[tie.Terms[0].Bus]] = true
+	}
+	for c, cause := range t.causes {
+		if cause.row < 0 && stuck[t.offers[t.movers[cause.mover].index].input] ||
+			cause.row >= 0 && stuck[m.Rows[cause.row].Input] && !shared[cause.row] {
+			t.causes[c].mw = 0
+		}
+	}
 }
 
 // cut ends a breach that was measured with some earlier causes. It begins with the causes that push hardest.

@@ -169,7 +169,7 @@ func TestAClaimCannotShadeAFlowThatOthersCheckTheirPairsBy(t *testing.T) {
 		if claim.Report.Note != nil && claim.Consistent(&outline) == nil {
 			t.Error("the stand-in agrees with the note")
 		}
-		for _, rests := range [][]model.Meter{{{Branch: 1, FlowMW: 1000}}, {{Branch: 7}}, {{Branch: 1}, {Branch: 1}}} {
+		for _, rests := range [][]model.Meter{{{Branch: 1, FlowMW: 1e-3}}, {{Branch: 7}}, {{Branch: 1}, {Branch: 1}}} {
 			if claim.StandIn.Screened.Rests = rests; claim.StandIn.Validate() == nil {
 				t.Errorf("the rests %v are valid", rests)
 			}
