@@ -17,7 +17,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
 - [On demand, an old folder can confirm inputs for an interval that it has bid](bug-on-demand-bid-forgotten.md)
-- [An outage beside a series capacitor was not guarded against, though it could have been](bug-outage-beside-a-capacitor-not-guarded.md)
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
 - [A priced pair lapses if its absent region's outage magnifies over a hundred thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
@@ -32,6 +31,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 
 ## Limits that no design removes
 
+- [An outage beside a series capacitor was not guarded against, though it could have been](bug-outage-beside-a-capacitor-not-guarded.md)
 - [A locked dispatch whose every copy is lost stops the pool for good](bug-lost-locked-dispatch.md)
 - [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
 - [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)

@@ -60,7 +60,7 @@ func (s *Security) KeepPriced(regions []*grid.Region, covering map[int]map[[2]in
 
 // mostFactor is the most MW that a branch may carry, after an outage, for each MW that is sent between two buses by way of the lost branch. Beyond it, the
 // documents call the network that is left singular. Its limits must hold even so, while no LODF is above mostGuardedFactor.
-const mostFactor, mostGuardedFactor = 1e3, 1e4
+const mostFactor, mostGuardedFactor = 1e3, 1e5
 
 // A tally counts the outages that would split an island, those that their owners can see to leave it singular, and all that do.
 type tally struct{ skipped, seenSingular, singular int }

@@ -190,7 +190,7 @@ func TestALineMayHaveAnyNumberOfPricedPairs(t *testing.T) {
 func TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted(t *testing.T) {
 	for name, regionOf := range map[string]map[int]int{"ties": {1: 1, 2: 2, 3: 2, 4: 1, 5: 2}, "lines": {1: 1, 2: 1, 3: 1, 4: 1, 5: 2}} {
 		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
-			for _, factor := range []float64{900, 1100, 900, 9000, 11000, 9000, 2e4, 1e7, 1e12, 900} {
+			for _, factor := range []float64{900, 1100, 900, 9000, 11000, 9000, 2e4, 9e4, 11e4, 9e4, 2e5, 1e7, 1e12, 900} {
 				c := grid.Case{BaseMVA: 100}
 				for bus := 1; bus <= len(regionOf); bus++ {
 					c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus, LoadMW: 50 + 1/float64(bus+2)}})
@@ -208,7 +208,7 @@ func TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted(t *testing.T) {
 					t.Fatalf("%s, factor %g: %v", name, factor, err)
 				}
 				s := iv.security(data)
-				if singular := factor > contingency.MostFactor; s.Skipped != 0 || (s.Singular == 1) != singular || (len(s.Shadow) == 0) != (factor > 1e4) {
+				if singular := factor > contingency.MostFactor; s.Skipped != 0 || (s.Singular == 1) != singular || (len(s.Shadow) == 0) != (factor > 1e5) {
 					t.Errorf("%s, factor %g: %d outages are skipped, %d singular, and %d pairs priced", name, factor, s.Skipped, s.Singular, len(s.Shadow))
 				}
 			}

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
@@ -98,12 +98,49 @@ func TestAPairWithASmallFactorOnAResonantLineHasAShadowPriceThatGivesTheBusPrice
 }
 
 func TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst(t *testing.T) {
-	if openbug.Expect(t, `no pair has a price for the loss of a twin`) {
-		return
-	}
 	data := nearlySingular(-0.1712736, 0)
 	if s := newTestPool().solve(t, data).security(data); s.Shadow[[2]int{4, 5}] == 0 && s.Shadow[[2]int{5, 4}] == 0 {
 		t.Errorf("no pair has a price for the loss of a twin, and %d outages are unchecked", s.Singular)
+	}
+}
+
+// Such an outage counts as unchecked, and yet each of these dispatches must be right, with its pairs.
+func TestOutagesWithFactorsOfUpToAHundredThousandAreGuardedAgainstOnTunedGrids(t *testing.T) {
+	played := 0
+	for seed := range longtest.Choose[uint64](60, 230) {
+		if data := tunedGrid(600_001+seed, 2e-6, true); data != nil && CheckResonance(data) == nil {
+			newTestPool().solve(t, data)
+			played++
+		}
+	}
+	if played < 20 {
+		t.Errorf("only %d grids were played", played)
+	}
+}
+
+// This pins the bound that SECURITY.md gives. The loop cancels exactly between the first two reactances.
+func TestAnOutageTooNearResonanceIsCountedAsUncheckedAndOnlyItsOwnPairsAreLeftOut(t *testing.T) {
+	perH := func(iv *interval) (sum float64) {
+		for _, r := range iv.results {
+			sum += r.Outputs.CostPerH
+		}
+		return sum + iv.dispatch.Shortage[3]*iv.data[0].ShortagePrice
+	}
+	guarded := newTestPool().solve(t, nearlySingular(-0.1712736, 0))
+	for _, capacitorPU := range []float64{-0.171274, -0.1712738} {
+		data, others := nearlySingular(capacitorPU, 0), nearlySingular(capacitorPU, 0)
+		for _, r := range others {
+			r.Contingencies = grid.Contingencies{Branches: []int{1, 2, 3, 6, 7, 8}}
+		}
+		iv, want := newTestPool().solve(t, data), newTestPool().solve(t, others)
+		if got, least := iv.security(data).Singular, 2+want.security(others).Singular; got != least {
+			t.Errorf("%d outages are unchecked, not %d", got, least)
+		}
+		for bus, price := range want.dispatch.LMP {
+			wantNear(t, "a price", iv.dispatch.LMP[bus], price, 0.01)
+		}
+		wantNear(t, "the cost", perH(iv), perH(want), 0.01)
+		wantNear(t, "what guarding would add to it", perH(guarded)-perH(iv), 16_000, 100)
 	}
 }
 
