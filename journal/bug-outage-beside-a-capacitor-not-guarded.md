@@ -32,7 +32,7 @@ The worst were 0.04 MW and $0.07, and in three a held region's prices had too ma
 
 The allowance on an offer's price still grows only tenfold with the factor. A hundredfold saved one interval of 759, and would leave lying replicas a twentieth of each equal offer.
 We did not list such overloads without a price, as for an unguarded region. By the same arithmetic, 100 MW on the lost branch gives a figure that is out by 0.01 MW at a factor of a million, and at resonance there is none.
-What is left is in [SECURITY.md](../SECURITY.md).
+What is left is in [SECURITY.md](../SECURITY.md#an-outage-that-leaves-no-power-flow).
 
 The rounding of such a pair's shadow price [has its own page](bug-shadow-price-with-too-few-decimals.md).
 
