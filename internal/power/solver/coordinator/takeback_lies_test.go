@@ -172,3 +172,65 @@ func TestNoRegionSealsATakeBackThatOverloadsAnInterface(t *testing.T) {
 	iv.boundaries[2].InterfaceBackMW[0] -= 0.01
 	wantReason(t, 2, check.StandIn(p.standIns[2], iv.boundaries[2], iv.boundaries), "add to an interface")
 }
+
+func TestAnAuditorTurnsDownAFalseTakeBackOfAHeldRegion(t *testing.T) {
+	for i, c := range []struct {
+		want     string
+		ratingMW float64 // of region 2's line, which is priced at 100 MW and met exactly at 150
+		spoil    func(b *model.Boundary)
+	}{
+		{"", 100, func(*model.Boundary) {}},
+		{"misstates what it moves on branch 2", 100, func(b *model.Boundary) { b.Sums[0].Back.PartsMW[0] /= 2 }},
+		{"does not follow from its neighbours'", 100, func(b *model.Boundary) { b.Back.Prices[0] += 1e-6 }},
+		{"overloads branch 2", 150, func(b *model.Boundary) { b.Back.Angles[0] += 3e-8 }},
+	} {
+		data := sketch{regions: []int{1, 2, 2, 3}, loadsMW: []float64{0, 0, 0, 150}, gens: []grid.Gen{{Bus: 1, C1: 20}, {Bus: 4, C1: 50}},
+			branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0), sketchedLine(2, 3, 0.1, c.ratingMW), sketchedLine(3, 4, 0.1, 0)}}.split()
+		p := newTestPool()
+		p.solve(t, data)
+		p.absent = map[int]bool{2: true}
+		told := p.solve(t, data).boundaries
+		told[2] = resend(t, told[2])
+		c.spoil(told[2])
+		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], 1, told), c.want)
+	}
+}
+
+// Load falls by just the ramp limit, so no unit is marginal and the price is $0. No witness is honest.
+func TestNoRegionSealsAFalseTakeBackThatPricesAnIslandWithNoPrice(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{150, 150}, gens: []grid.Gen{{Bus: 1, C1: 20, RampUp: 2, RampDown: 2}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+	for i := range data {
+		data[i] = data[i].Under(grid.DefaultMarket(), map[int]float64{1: 310})
+	}
+	iv := newTestPool().solve(t, data)
+	told := map[int]*model.Boundary{}
+	for id, b := range iv.boundaries {
+		told[id] = resend(t, b)
+		told[id].Back.Prices[0] += 19
+	}
+	claim := *iv.regions[1].Claim(iv.final)
+	claim.Result = &model.Result{Boundary: *told[1], Priced: claim.Result.Priced}
+	wantReason(t, 0, claim.ExactBorder(1, told), "an island that has none")
+}
+
+func TestAWitnessTellsEachFigureOfAFalseTakeBackFromItsOwn(t *testing.T) {
+	_, own := takenBack(t)
+	for i, spoil := range []func(s *model.Slice){
+		func(s *model.Slice) { s.Back = nil },
+		func(s *model.Slice) { s.Back.Prices[0] += 1e-5 },
+		func(s *model.Slice) { s.BackMW[0] += 1e-8 },
+		func(s *model.Slice) { s.Sums[0].Back = nil },
+		func(s *model.Slice) { s.Sums[0].Back.Shadow += 1e-5 },
+		func(s *model.Slice) { s.Sums[0].Back.OverMW += 1e-8 },
+	} {
+		u := resend(t, own)
+		if !sameTakeBack(own, u, roundBackShare) {
+			t.Fatal("a take-back differs from itself")
+		}
+		spoil(&u.Slices[1])
+		if sameTakeBack(own, u, roundBackShare) {
+			t.Errorf("case %d passes", i)
+		}
+	}
+}
