@@ -291,6 +291,16 @@ func (b *barrier) measure(gap float64, warm []float64) {
 	})
 }
 
+// leastFactorWork is what the next factoring must count, since all of a part's limits meet in one front. A region can
+// make that far more than a round's whole budget, and a factoring cannot be stopped halfway.
+func (b *barrier) leastFactorWork() (work int64) {
+	for i := range b.parts {
+		n := int64(len(b.parts[i].limits))
+		work += n * n * n / 48
+	}
+	return work
+}
+
 // run is Mehrotra's method with Gondzio's correctors. It reports whether the point is worth starting from.
 func (b *barrier) run(warm []float64, limit int64) bool {
 	const edge, longer, spread = 0.995, 0.3, 10
@@ -301,6 +311,9 @@ func (b *barrier) run(warm []float64, limit int64) bool {
 		warm, gap = nil, dense.Dot(b.mw, b.price)/float64(len(b.mw))
 		if !(gap > lastGap) {
 			break
+		}
+		if m.Work+b.leastFactorWork() > limit {
+			return false
 		}
 		dense.InParallel(len(b.parts), b.respond)
 		b.factor(b.fronts[len(b.fronts)-1], make([]int32, 2*len(m.Island)+len(b.limits)))

@@ -94,7 +94,18 @@ func (p *Problem) reorder(neighbours [][]int32) error {
 	if err != nil {
 		return err
 	}
-	p.order = append(slices.DeleteFunc(eliminated.Order(), func(node int) bool { return isRoot[node] }), p.roots...)
+	// An overload whose neighbours are all hubs has no edge, so it is left over. After the hubs, all such would fill one dense block.
+	p.order = eliminated.Order()
+	p.order = p.order[:len(p.order)-len(eliminated.Kept)]
+	var last []int
+	for _, node := range eliminated.Kept {
+		if node >= len(p.parent) && !keep[node] {
+			p.order = append(p.order, node)
+		} else if !isRoot[node] {
+			last = append(last, node)
+		}
+	}
+	p.order = slices.Concat(p.order, last, p.roots)
 	p.ordered = len(p.signals)
 	p.workNs += entryNs*int64(len(edges)) + orderingNs*eliminated.Work()
 	return nil

@@ -110,3 +110,20 @@ func TestAnEarlierPointIsNotTakenToMeetTheEquations(t *testing.T) {
 	solve(t, p)
 	near(t, "the cheap output", p.Value(cheap), 300)
 }
+
+// Every pair on an absent region's lines is a flow between its boundary buses, and has an overload of its own.
+func TestOverloadsBetweenTheSameBusesAddToTheWorkOnlyInProportion(t *testing.T) {
+	work := func(overloads int) int64 {
+		p, last, _ := triangle()
+		for i := range overloads {
+			p.AddSharedLimit(last, exactly(float64(100+i)), p.AddOverload(1))
+		}
+		if _, err := p.Step(); err != nil {
+			t.Fatal(err)
+		}
+		return p.TakeWork()
+	}
+	if few, many := work(hubNeighbours+1), work(2*(hubNeighbours+1)); many > 3*few {
+		t.Errorf("twice as many take %d for %d", many, few)
+	}
+}
