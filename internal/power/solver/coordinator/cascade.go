@@ -68,7 +68,10 @@ func (w *whole) cascader() *Unfit {
 	each := (limit - meter.Spent) / 3
 	for _, input := range suspects[:min(len(suspects), 2)] {
 		meter.Limit = meter.Spent + each
-		if each > 0 && w.solver.solvesWithout(m, suspicion{input: input}) {
+		if each <= 0 {
+			break
+		}
+		if _, err := w.solver.solveWithout(m, suspicion{input: input}); isAnswer(err) {
 			return &Unfit{Region: m.In[input].Region}
 		}
 	}

@@ -33,6 +33,12 @@ func lineLies(exposed int) (lies []lineLie) {
 		{"tiny-emergency", func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0.01 }},
 		{"tiny-both", func(_ int, l *grid.Branch, _ float64) { l.LimitMW, l.EmergencyMW = 0.01, 0.01 }},
 		{"all-but-full", func(_ int, l *grid.Branch, worstMW float64) { l.EmergencyMW = worstMW + 0.001 }},
+		{"all-but-crowded", func(i int, l *grid.Branch, worstMW float64) { // which is just short of absurd
+			l.EmergencyMW = 1.251*worstMW + 0.001
+			if i < 5940 && i%6 == 0 {
+				l.EmergencyMW = worstMW + 0.001
+			}
+		}},
 		{"a-hundred-over", func(i int, l *grid.Branch, worstMW float64) { // which is just short of absurd
 			if l.EmergencyMW = 1.2*worstMW + 1; i < 950 && i%10 == 0 {
 				l.EmergencyMW = 0.01
@@ -88,11 +94,12 @@ func TestTimeOfALiarsNetwork(t *testing.T) {
 	worstMW := worstFlows(t, first, liar)
 	fmt.Printf("the liar has %d lines and %d boundary buses\n", len(p.standIns[liar].LineLimits), len(p.standIns[liar].InjectionsMW))
 	for _, lie := range lineLies(exposed) {
-		for _, how := range []string{"present", "absent"} {
+		for _, how := range []string{"present", "absent", "absent-as-loads-swing", "absent-as-ties-open"} {
 			t.Run(lie.name+"/"+how, func(t *testing.T) {
 				p, _ := begin()
 				data := regions(2)
-				if how == "absent" {
+				if how != "present" {
+					disturb(data, liar, how)
 					p.standIns[liar], p.absent = forged(t, p.standIns[liar], lie, worstMW), map[int]bool{liar: true}
 				} else {
 					r := gridtest.Largest(data)
@@ -155,4 +162,21 @@ func worstFlows(t *testing.T, iv *interval, liar int) map[int]float64 {
 		worstMW[f.Line] = max(worstMW[f.Line], f.BreachMW+0.01)
 	}
 	return worstMW
+}
+
+// disturb changes the flows through a held region.
+func disturb(data []*grid.Region, held int, how string) {
+	ties := 0
+	for _, r := range data {
+		r.Ties = slices.Clone(r.Ties)
+		for i := range r.Ties {
+			if r.Ties[i].Neighbour == held && how == "absent-as-ties-open" {
+				ties++
+				r.Ties[i].InService = r.Ties[i].InService && ties%4 != 0
+			}
+		}
+		for i := 0; how == "absent-as-loads-swing" && i < len(r.Buses); i++ {
+			r.Buses[i].LoadMW *= 0.85 + 0.2*float64(r.ID%2)
+		}
+	}
 }

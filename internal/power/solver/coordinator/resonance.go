@@ -51,20 +51,25 @@ func resonates(n *market.Network, meter *market.Meter) bool {
 // switched lists the inputs whose network is not their saved one. Those with a capacitor come last. So
 // in a new pool, where that is all of them, a region without one is never left out.
 func switched(m *market.Problem) []int {
-	var plain, compensated []int
+	var plain, others []int
 	for i, x := range m.In {
 		e := x.Ward()
 		switch {
 		case x.StandIn != nil:
 		case x.Saved != nil && e.Equal(&x.Saved.Equivalent):
-		case e.Gain > 0, slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }),
-			slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && t.MWPerRad < 0 }):
-			compensated = append(compensated, i)
+		case compensated(e):
+			others = append(others, i)
 		default:
 			plain = append(plain, i)
 		}
 	}
-	return append(plain, compensated...)
+	return append(plain, others...)
+}
+
+// compensated reports whether a region's equivalent shows a capacitor.
+func compensated(e *model.Equivalent) bool {
+	return e.Gain > 0 || slices.ContainsFunc(e.Links, func(l sparse.Edge) bool { return l.Weight < 0 }) ||
+		slices.ContainsFunc(e.Ties, func(t grid.Tie) bool { return t.InService && t.MWPerRad < 0 })
 }
 
 // resonatesWithout tries the network as it would be if some inputs were left out.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ import (
 // Pairs are counted too, since one step on a great many can overrun any time.
 const heldWork, heldPairs = 5 * time.Second, 4000
 
+// triedAlone is how many of several absurd regions are tried as the only one that is unguarded. Each try may take heldWork.
+const triedAlone = 2
+
 // sparePairs is how many that are not over one screening may take in for absent regions' lines.
 const sparePairs = 1000
 
@@ -25,7 +29,8 @@ const sparePairs = 1000
 type guard struct {
 	mayUnguard bool    // the try gives up once they flood it
 	absurd     []int   // which they are, if so
-	guarded    *copies // the try that gave up or failed, if this one leaves its absurd regions unguarded
+	unguarded  []int   // the regions that this try leaves so
+	guarded    *copies // the try that gave up or failed, if there are any
 }
 
 var errFlooded = errors.New("absent regions' pairs have used up their share of the central solve")
@@ -41,28 +46,64 @@ func (w *whole) flooded(late bool) bool {
 	return 2*count > len(w.pairs) && (late || count > heldPairs)
 }
 
+// stalled reports whether a try, which may have no copies, has failed or given up while some region is absurd.
+func (c *copies) stalled(err error) bool {
+	_, failed := errors.AsType[*model.Failure](err)
+	return (failed || err == errFlooded) && c != nil && len(c.absurd) > 0
+}
+
 // tryGuarded is tryWhole, but leaves absurd regions unguarded if it must.
 func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
 	c, u, err := s.tryWhole(m, true, guard{mayUnguard: true})
-	if _, failed := errors.AsType[*model.Failure](err); c == nil || !failed && err != errFlooded {
+	if !c.stalled(err) {
 		return c, u, err
 	}
-	if absurd := c.absurd; len(absurd) > 0 {
-		in := slices.Clone(m.In)
-		for i := range in {
-			in[i].Unguarded = slices.Contains(absurd, in[i].Region)
-		}
-		rest := market.On(m.Network, in, m.Penalties)
-		rest.Meter = m.Meter
-		_, u, err := s.tryWhole(rest, false, guard{guarded: c})
-		if err == nil {
-			return c, u, nil
-		}
+	if unfit := s.magnifier(m, c, err); unfit != nil {
+		return c, nil, unfit
+	}
+	if u := s.solveUnguarded(m, c, c.absurd); u != nil {
+		return c, u, nil
 	}
 	if err == errFlooded {
 		return s.tryWhole(m, true, guard{})
 	}
-	return c, u, err
+	return c, nil, err
+}
+
+// magnifier finds a region that is present, has a capacitor that others feel, and stalls the solve. Such a capacitor can
+// magnify the outages of an honest absent region until that is absurd. So its owner is left out before any region is unguarded.
+func (s *Solver) magnifier(m *market.Problem, c *copies, stall error) *Unfit {
+	failure, _ := errors.AsType[*model.Failure](stall)
+	suspects := slices.DeleteFunc(c.suspects(m, cmp.Or(failure, new(model.Failure))), func(x suspicion) bool { return !x.compensated(m) })
+	if len(suspects) == 0 {
+		return nil
+	}
+	if _, err := s.solveWithout(m, suspects...); err != nil {
+		return nil
+	}
+	return s.obstacle(m, suspects)
+}
+
+// solveUnguarded follows a try that has stalled. It returns nil unless the solve succeeds with some of these regions unguarded.
+// An absent liar's capacitor can make an honest region absurd too, so a few are first tried alone.
+func (s *Solver) solveUnguarded(m *market.Problem, guarded *copies, absurd []int) *model.Update {
+	tries := slices.Collect(slices.Chunk(absurd[:min(len(absurd), triedAlone)], 1))
+	if len(absurd) > 1 {
+		tries = append(tries, absurd)
+	}
+	for _, regions := range tries {
+		in := slices.Clone(m.In)
+		for i := range in {
+			in[i].Unguarded = slices.Contains(regions, in[i].Region)
+		}
+		rest := market.On(m.Network, in, m.Penalties)
+		rest.Meter = m.Meter
+		_, u, err := s.tryWhole(rest, false, guard{mayUnguard: true, unguarded: regions, guarded: guarded})
+		if err == nil {
+			return u
+		}
+	}
+	return nil
 }
 
 // listBreaches tells each unguarded region what a schedule leaves over for its sake.
@@ -91,7 +132,7 @@ func (g *guard) listBreaches(u *model.Update) {
 			flow.Set(i, r.Region.Network.Lines[l].ID, u.Slices[i].Schedule.FlowsMW[l])
 		}
 	}
-	breaches := flow.Breaches(c.absurd)
+	breaches := flow.Breaches(g.unguarded)
 	for i := range u.Slices {
 		u.Slices[i].Breaches = breaches[c.in[i].Region]
 	}

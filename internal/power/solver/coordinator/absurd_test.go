@@ -1,0 +1,124 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// addRow joins two buses of a region by 600 lines in series, which together have 1,000 MW a radian and can carry
+// next to nothing after an outage. Once that is magnified, their shadow prices add up to more than can be published.
+func addRow(r *grid.Region, from, to int, shiftMW float64) {
+	const lines, first = 600, 1000
+	for i := range lines {
+		l := grid.Branch{ID: first + i, From: first + i - 1, To: first + i, InService: true, MWPerRad: 1000 * lines, EmergencyMW: 1}
+		if i == 0 {
+			l.From = from
+		}
+		if i == lines-1 {
+			l.To, l.ShiftMW = to, shiftMW
+		} else {
+			r.Buses = append(r.Buses, grid.Bus{ID: l.To})
+		}
+		r.Lines = append(r.Lines, l)
+	}
+}
+
+// Region 2 has left an absurd stand-in, and now discloses a network that cannot be solved either. So the solve fails with it and without it.
+func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
+	data := throughFlow(2, 4, 10)
+	for _, r := range data {
+		r.Contingencies.Branches = []int{4, 103, 9001}
+	}
+	p := newTestPool().centrally()
+	p.solve(t, data)
+	lie, err := refrozen(p.standIns[2], func(f *model.Frozen) { withVastLoop(f, 1e7) })
+	if !takes(lie, err) {
+		t.Fatal("the region could not leave this stand-in:", err)
+	}
+	p.standIns[2], p.hostile = lie, map[int]Optimiser{2: p.regions[2]}
+	r := data[1].Clone()
+	r.Buses = append(r.Buses, grid.Bus{ID: 100})
+	addRow(r, 100, 4, 100)
+	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -998.99},
+		grid.Branch{ID: 9001, From: 4, To: 100, InService: true, MWPerRad: 1000})
+	iv, err := p.play([]*grid.Region{data[0], r})
+	if err := iv.declined(0, err); err != nil || iv.leftOut[2] == nil || !iv.boundaries[2].Contingencies.Unguarded {
+		t.Errorf("%v, and left out for %v", err, iv.leftOut[2])
+	}
+}
+
+// resonating gives region 1 a capacitor that all but cancels the loop through region 2, once that has lost line 4.
+func resonating(data []*grid.Region) []*grid.Region {
+	data[0].Lines[0].MWPerRad = -1 / (0.003 * (1 - 1./27000))
+	return data
+}
+
+// stalling has region 1 make the central solve fail by that loss.
+func stalling() []*grid.Region {
+	data := resonating(throughFlow(2, 4, 400))
+	data[0].Lines[0].MWPerRad -= 1000
+	addRow(data[0], 1, 2, 1e6)
+	return data
+}
+
+// withBystander adds a region that is present when the other two are not.
+func withBystander(data []*grid.Region) []*grid.Region {
+	return append(data, &grid.Region{ID: 3, Buses: []grid.Bus{{ID: 9}}, Penalties: data[0].Penalties, Contingencies: data[0].Contingencies})
+}
+
+// Region 2 is honest and absent, and signed for under 60 MW on each of its lines.
+func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
+	p := newTestPool().centrally()
+	p.solve(t, withBystander(throughFlow(2, 4, 400)))
+	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
+	iv, err := p.play(withBystander(stalling()))
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	if iv.boundaries[2].Contingencies.Unguarded || iv.leftOut[1] == nil {
+		t.Errorf("region 2 counts %+v, and region 1 is left out for %v", iv.boundaries[2].Contingencies, iv.leftOut[1])
+	}
+}
+
+// The same liar is absent too, and its stand-in is absurd by a loop of its own.
+func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
+	data := resonating(throughFlow(2, 4, 400))
+	data[1].Lines[1].EmergencyMW = 0
+	for _, r := range data {
+		r.Contingencies.Branches = []int{4, 103}
+	}
+	data = withBystander(data)
+	p := newTestPool().centrally()
+	p.solve(t, data)
+	lie, err := refrozen(p.standIns[1], func(f *model.Frozen) { withVastLoop(f, 1e7) })
+	if !takes(lie, err) {
+		t.Fatal("the region could not leave this stand-in:", err)
+	}
+	p.absent, p.standIns[1] = map[int]bool{1: true, 2: true}, lie
+	iv, err := p.play(data)
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	if liar, honest := iv.boundaries[1].Contingencies, iv.boundaries[2].Contingencies; !liar.Unguarded || honest.Unguarded {
+		t.Errorf("the liar counts %+v, and the honest region %+v", liar, honest)
+	}
+}
+
+// Region 2 is present this time, and the first suspect. Held and unguarded, it too would let the solve succeed.
+func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.T) {
+	p := newTestPool().centrally()
+	p.solve(t, throughFlow(2, 4, 400))
+	p.hostile = map[int]Optimiser{1: p.regions[1]}
+	var blamed *Unfit
+	p.before = func(iv *interval) {
+		if m, err := p.leader.market(iv.in); err == nil && m.Disclosed() && blamed == nil {
+			blamed = p.leader.obstacle(m, []suspicion{{input: 1}, {input: 0}})
+		}
+	}
+	iv, err := p.play(stalling())
+	if err := iv.declined(0, err); err != nil || blamed == nil || blamed.Region != 1 {
+		t.Errorf("%v, and the blame is %+v", err, blamed)
+	}
+}
