@@ -152,7 +152,9 @@ func (a *Audit) unguardedTasks(toleranceFactor float64) []task {
 	var unlisted error
 	tasks := a.inSpans(patch, func(part *Survey, _ span) error {
 		x.add(part)
-		unlisted = cmp.Or(unlisted, part.CheckRounded(published, toleranceFactor))
+		if unlisted == nil {
+			unlisted = part.CheckRounded(published, toleranceFactor)
+		}
 		return nil
 	})
 	return append(tasks, func() error {

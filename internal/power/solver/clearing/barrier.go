@@ -51,7 +51,7 @@ const (
 	barrierRows = 500  // so many limits must be far off for the barrier to pay: see swamped
 )
 
-const barrierIterations = 100
+const fewestIterations, barrierIterations = 16, 100
 
 // give is how many MW a pair's room falls for each $/MWh that its price rises.
 func (b *barrier) give(pair int) float64 { return b.mw[pair] / b.price[pair] }
@@ -292,7 +292,7 @@ func (b *barrier) measure(gap float64, warm []float64) {
 }
 
 // leastFactorWork is what the next factoring must count, since all of a part's limits meet in one front. A region can
-// make that far more than a round's whole budget, and a factoring cannot be stopped halfway.
+// make that more than a round's whole budget, and a factoring cannot be stopped halfway.
 func (b *barrier) leastFactorWork() (work int64) {
 	for i := range b.parts {
 		n := int64(len(b.parts[i].limits))
@@ -312,7 +312,7 @@ func (b *barrier) run(warm []float64, limit int64) bool {
 		if !(gap > lastGap) {
 			break
 		}
-		if m.Work+b.leastFactorWork() > limit {
+		if fewestIterations*b.leastFactorWork() > limit {
 			return false
 		}
 		dense.InParallel(len(b.parts), b.respond)

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -120,5 +121,41 @@ func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.
 	iv, err := p.play(stalling())
 	if err := iv.declined(0, err); err != nil || blamed == nil || blamed.Region != 1 {
 		t.Errorf("%v, and the blame is %+v", err, blamed)
+	}
+}
+
+// The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
+func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
+	const lines, factor, thrownMW = 99, 0.9 * contingency.MostGuardedFactor, 4500
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		data := throughFlow(2, 4, 10)
+		for _, r := range data {
+			r.Contingencies.Branches = []int{4, 9001}
+		}
+		p.solve(t, data)
+		lie, err := refrozen(p.standIns[2], func(f *model.Frozen) {
+			add := func(l grid.Branch, emergencyMW float64) {
+				l.InService = true
+				f.Wiring.Lines, f.LineRatings = append(f.Wiring.Lines, l), append(f.LineRatings, model.Rating{EmergencyMW: emergencyMW})
+			}
+			for i := range lines {
+				f.Wiring.Buses, f.BusMW, f.BackMW = append(f.Wiring.Buses, 100+i), append(f.BusMW, 0), nil
+				add(grid.Branch{ID: 100 + i, From: 100 + i, To: 101 + i, MWPerRad: 1000 * lines}, 1)
+			}
+			f.Wiring.Lines[len(f.Wiring.Lines)-1].To = 4
+			add(grid.Branch{ID: 9000, From: 4, To: 100, MWPerRad: 1000/factor - 1000}, 0)
+			add(grid.Branch{ID: 9001, From: 4, To: 100, MWPerRad: 1000, ShiftMW: thrownMW / factor}, 0)
+		})
+		if !takes(lie, err) {
+			t.Fatal("the region could not leave this stand-in:", err)
+		}
+		p.absent, p.standIns[2] = map[int]bool{2: true}, lie
+		iv, err := p.play(data)
+		if err := iv.declined(0, err); err != nil {
+			t.Fatal(err)
+		}
+		if b := iv.boundaries[2]; b.Contingencies.Unguarded || len(b.Sums) != lines {
+			t.Errorf("it counts %+v, and has %d priced pairs", b.Contingencies, len(b.Sums))
+		}
 	}
 }

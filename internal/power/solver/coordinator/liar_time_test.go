@@ -33,12 +33,7 @@ func lineLies(exposed int) (lies []lineLie) {
 		{"tiny-emergency", func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0.01 }},
 		{"tiny-both", func(_ int, l *grid.Branch, _ float64) { l.LimitMW, l.EmergencyMW = 0.01, 0.01 }},
 		{"all-but-full", func(_ int, l *grid.Branch, worstMW float64) { l.EmergencyMW = worstMW + 0.001 }},
-		{"all-but-crowded", func(i int, l *grid.Branch, worstMW float64) { // which is just short of absurd
-			l.EmergencyMW = 1.251*worstMW + 0.001
-			if i < 5940 && i%6 == 0 {
-				l.EmergencyMW = worstMW + 0.001
-			}
-		}},
+		{"a-quarter-to-spare", func(_ int, l *grid.Branch, worstMW float64) { l.EmergencyMW = 1.251*worstMW + 0.001 }}, // so that none is nearly full
 		{"a-hundred-over", func(i int, l *grid.Branch, worstMW float64) { // which is just short of absurd
 			if l.EmergencyMW = 1.2*worstMW + 1; i < 950 && i%10 == 0 {
 				l.EmergencyMW = 0.01
