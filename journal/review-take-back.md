@@ -11,6 +11,8 @@ The reader had written neither. The tests are in `coordinator/takeback_review_te
 2. **One leader shaded each contingency overload by its relaxation,** past an honest witness. The witness compared a take-back's outputs and prices with its own, but not its overloads.
    That is up to 20 W on each, or four cents an hour of `penalty`. It now compares those too. `TestLeaderCannotShadeAnOverloadByWayOfATakeBack`
 
+The take-back's checks were also not among those that `scripts/mutants` removes, and those of a held region had no test of their own. They are now listed, and tested.
+
 ## Found, and left
 
 Both leave only watts, so their harm is [that of replicas that leave the watts in](../SECURITY.md#what-no-check-of-figures-can-do).

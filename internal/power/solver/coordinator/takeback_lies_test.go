@@ -61,6 +61,16 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 	}
 }
 
+// keepWatts drops a take-back, as a central solve may.
+func keepWatts(told map[int]*model.Boundary) {
+	for _, b := range told {
+		b.Back = nil
+		for k := range b.Sums {
+			b.Sums[k].Back = nil
+		}
+	}
+}
+
 func TestARegionTurnsDownAFalseTakeBackAtItsBorder(t *testing.T) {
 	iv, _ := takenBack(t)
 	type all = map[int]*model.Boundary
@@ -70,6 +80,7 @@ func TestARegionTurnsDownAFalseTakeBackAtItsBorder(t *testing.T) {
 		spoil  func(b all)
 	}{
 		{"", 2, func(all) {}},
+		{"", 2, keepWatts},
 		{"whether there is a take-back", 2, func(b all) { b[2].Sums[0].Back = nil }},
 		{"whether there is a take-back", 1, func(b all) { b[1].Back, b[2].Back = nil, nil }},
 		{"told different things of the take-back", 3, func(b all) { b[3].Back = nil }},
@@ -105,6 +116,7 @@ func TestAFalseTakeBackConvictsItsLeader(t *testing.T) {
 		{"out of balance in the take-back", func(s []model.Slice) { s[2].Back.Angles[0] *= 1.001; s[2].Back.FineAngles[0] = 0 }},
 		{"does not move a bid as its price asks", func(s []model.Slice) { s[1].Back.Prices[0] += 0.01 }},
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back = nil }},
+		{"slices differ", func(s []model.Slice) { s[1].Sums[1].Back = nil }},
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back.OverMW = 1e-20 }},
 		{"misstates a flow", func(s []model.Slice) { s[1].Sums[1].Back.PartsMW[0] /= 2 }},
 		{"does not fit", func(s []model.Slice) { s[2].Back = nil }},
@@ -193,6 +205,8 @@ func TestAnAuditorTurnsDownAFalseTakeBackOfAHeldRegion(t *testing.T) {
 		told[2] = resend(t, told[2])
 		c.spoil(told[2])
 		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], 1, told), c.want)
+		keepWatts(told)
+		wantVerdict(t, i, check.ExactStandIn(p.standIns[2], told[2], 1, told), "")
 	}
 }
 
