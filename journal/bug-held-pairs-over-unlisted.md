@@ -26,3 +26,5 @@ the console, `status`, `verify` and `export`. A smaller region keeps all its rat
 Beside it, `TestAHeldRegionSurvivesTheLossOfItsOwnLineThoughItsNeighboursSendMoreThroughIt` and `TestEveryLineOfALargeHeldRegionSurvivesAnOutageElsewhere` are expected to fail.
 
 **Cost.** The count errs on the safe side. It goes by the roster, so it shows no outage as checked even if the large region has kept every rating that matters, or is undispatched. No dispatch, message or stored byte has changed.
+
+**Cured in format 3,** in which [a stand-in is the region's whole network](held-regions.md).

@@ -10,7 +10,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A CSV file that was cut off was bid](bug-cut-file.md)
 - [An agent that pretends to audit can have the interval refused if two regions fail](bug-false-auditor-and-two-faults.md)
 - [On demand, a program that feeds the agents one by one stops the pool after a restart](bug-feeding-one-by-one.md)
-- [While a region is held, pairs on its lines can be far over, unlisted](bug-held-pairs-over-unlisted.md)
+- [A neighbour's capacitor can make an absent region absurd to its auditors](review-held.md#what-is-left-of-3)
 - [An honest region whose capacitor all but cancels a loop is left out](bug-honest-region-that-resonates.md)
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
@@ -135,6 +135,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [Guarding against an unchecked outage left an honest region out](bug-guarding-left-a-region-out.md)
 - [A start took a file that was still being written](bug-half-a-file-at-a-start.md)
 - [A region that was just back was left out after half a second](bug-half-second-wait.md)
+- [While a region was held, pairs on its lines could be far over, unlisted](bug-held-pairs-over-unlisted.md)
 - [A pool that was held to 150 rounds spent them on the central solve, and had the interval refused](bug-held-rounds-spent-on-the-central-solve.md)
 - [A witness turns down an honest leader's request for the central solve](bug-honest-request-doubted.md)
 - [A pool with a short deadline hurried into a central solve that could not fit](bug-hurried-into-a-solve-that-could-not-fit.md)

@@ -4,7 +4,7 @@
 
 | test | why, and where its hazard went |
 | --- | --- |
-| `TestAnAbsentRegionCannotLeaveAnOutageThatFloodsThePool` | The rule of 100,000 MW is gone. See `TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList` and `TestWhatAnUnguardedRegionLeavesOverIsListed`. Those reach an unguarded region by a solve that fails. A flood is played only by `TestTimeOfALiarsNetwork`, which needs a flag. |
+| `TestAnAbsentRegionCannotLeaveAnOutageThatFloodsThePool` | The rule of 100,000 MW is gone. See `TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList` and `TestWhatAnUnguardedRegionLeavesOverIsListed`. A flood is in `TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded`. |
 | `TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened`, `TestAStandInKeepsEveryOneOfThousandsOfPricedLines` | Every line is now screened: `TestEveryLineOfALargeHeldRegionSurvivesAnOutageElsewhere`. |
 | `TestAWitnessInsistsThatARegionIsToldOfThePricedPairsThatItsOutagesLeaveAlone`, `TestAStandInMustNameExactlyThePairsThatItWasToldItsOutagesLeaveAlone`, `TestTheListOfPairsThatAreLeftAloneIsWrittenOnlyIfThereAreAny`, `TestAVastOutageInAStandInCountsOnlyWhereItHadAPrice`, `TestAStandInMustNameExactlyThePairsThatItsOutagesPriced` | A stand-in names no pairs for its absence. |
 | `TestAWitnessLetsNoPairBeNamedInAPoolWithoutContingencies` | It became `TestAWitnessLetsNoContingencyBeCountedInAPoolWithoutAny`. |

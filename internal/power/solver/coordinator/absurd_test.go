@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -157,5 +158,49 @@ func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
 		if b := iv.boundaries[2]; b.Contingencies.Unguarded || len(b.Sums) != lines {
 			t.Errorf("it counts %+v, and has %d priced pairs", b.Contingencies, len(b.Sums))
 		}
+	}
+}
+
+// Auditors know only this dispatch's network, in which region 1 magnifies the loss of line 4 thousands of times.
+func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
+	if openbug.Expect(t, "the auditors let it be unguarded") {
+		return
+	}
+	p, data := newTestPool().centrally(), throughFlow(2, 4, 400)
+	data[1].Lines[1].EmergencyMW = 0
+	p.solve(t, data)
+	p.absent = map[int]bool{2: true}
+	iv, err := p.play(resonating(data))
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	iv.boundaries[2].Contingencies = contingency.Count{Unguarded: true}
+	if iv.checkOutages(iv.standIns) == nil {
+		t.Error("the auditors let it be unguarded")
+	}
+}
+
+// Nothing fails here. The liar's lines all have next to no emergency rating, and bring two pairs each.
+func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
+	data := throughFlow(heldPairs/2+100, 4, 200)
+	data[1].Lines[0].MWPerRad, data[1].Lines[1].MWPerRad = 1e5, 2e5
+	for _, r := range data {
+		r.Contingencies.Branches = []int{4, 5}
+	}
+	p := newTestPool().centrally()
+	p.judge = judgeNothing
+	iv, err := p.play(data)
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	tiny := lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 1e-5 }}
+	p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, p.standIns[2], tiny, nil)
+	data[0].Buses[1].LoadMW, data[0].Gens[1].MaxMW = 600, 0
+	iv, err = p.play(data)
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	if b := iv.boundaries[2]; !b.Contingencies.Unguarded || len(b.Breaches) < heldPairs/2 {
+		t.Errorf("it counts %+v, and lists %d overloads", b.Contingencies, len(b.Breaches))
 	}
 }
