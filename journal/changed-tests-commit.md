@@ -52,3 +52,10 @@ Commits 36ba0877 and 7dda7e3c have every name.
 | `TestReplicasInDifferentTurnsMeetAgainAfterAllTheirKeysChange`, `TestNoViewChangeCountsFromBeforeTheRosterOfTheNewestOutcome`, `TestAViewChangeByAStolenKeyIsNotSignedAgainWithTheNewOne` | New keys begin in a turn of their own. | the two tests of `turn` above |
 | `TestEachTurnButTheFirstSetsItsFirstNumbersAside`, `TestOneKindOfSetSaysNothingOfTheOther`, `TestARefusalIsConfirmedOnlyOnceTheLeaderHoldsIt` | No leader is followed by the replicas alone. | `model/headers` |
 | `TestOnlyOnDemandIsAMajorityBelievedThatTheTimeIsUp` | That rule has moved to the notice. | `TestOnlyOnDemandIsAMajoritysPledgeBelievedThatTheTimeIsUp` |
+
+## Changed in [the second reading](review-commit.md), and not yet checked by another
+
+| test | change |
+| --- | --- |
+| `TestLeadersDoNotEachWaitForAnAgentThatWithholdsItsShareOfTheSeal` | At seed 32 under ADMM, the first leader used up its share 12 ms before interval 1 was saved. That change of leader fell into interval 2, and was counted with the two that the test allows. It is now left out, if interval 1 outlasted a share with no change and its leader never lied. The seeds and the limit are the same. |
+| `TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport` | This open bug had stopped showing at its one moment, and nothing had cured it. It now tries three more moments, and shows again. |

@@ -74,9 +74,12 @@ func TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport(t *te
 			return append(carrying(packet{From: tr.party, To: largeRegion}, &message.GetByDigest{Digests: []pool.Hash{last}}), p)
 		}
 	})
-	at := Moment{Interval: 2, Message: "Update", Skip: 17}
-	s := withLargeRegion(3, 2, from2(5, phantomLoad), Fault{At: at, Whom: Replicas(3), What: hog},
-		Fault{At: at, Whom: Replicas(1, 2), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)})
-	s.Seed = 1
-	play(t, s)
+	// Which moment shows it changes with the sizes of messages.
+	for _, skip := range []int{17, 12, 22, 27} {
+		at := Moment{Interval: 2, Message: "Update", Skip: skip}
+		s := withLargeRegion(3, 2, from2(5, phantomLoad), Fault{At: at, Whom: Replicas(3), What: hog},
+			Fault{At: at, Whom: Replicas(1, 2), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)})
+		s.Seed = 1
+		play(t, s)
+	}
 }
