@@ -47,5 +47,6 @@ Real processes on four cores, ten agents to a process, each run once. An indepen
 | goc2000-40-limits, from night to day, seed 11 | 6 | 1 or 4 | 0 |
 | goc2000-40-market, with switching, seed 12 | 9 | 1 to 4 | 0 |
 | goc10000-400-market, from night to day, seed 13 | 6 | 1 or 20 | 0 |
+| goc10000-400-market, with switching, seed 14, after the second reading | 6 | 1 or 20 | 0 |
 
 At 40 agents the first interval of an absence took 5.6 s, and the later ones 2.2 s. No region was absent that had not been cut off.

@@ -26,7 +26,7 @@ The liar had only 37 boundary buses, so its pairs should have been cheap. There 
 
 | | before | with the order | and the barrier's bound |
 | --- | --- | --- | --- |
-| loads swing | 60 and 62, refused | 16 and 31, saved and guarded | not run |
+| loads swing | 60 and 62, refused | 16 and 31, saved and guarded | 16 and 28 |
 | a quarter of its ties open | 50 and 86, refused | not run | 9 and 23, saved and unguarded |
 
 A first bound on the barrier, that it could pay for one factoring, left 49 s on the clock: the meter counts a front that outgrows the cache several times too low.
