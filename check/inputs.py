@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 from record import Record, Verdicts, check
+from workloads import IMPOSTURES
 
 SAME_MW = 0.01
 SAME_PRICE = 0.001  # in $/MWh
@@ -31,11 +32,12 @@ def inputs_are_used(run):
 
 @check("regions and dispatches", needs="reads")
 def inputs_are_committed(run: Record) -> Verdicts:
-    """A region that takes part commits to its inputs. No two commitments are alike, so they do not show that inputs are."""
+    """An honest region that takes part commits to its inputs. No two commitments are alike, so they do not show that inputs are."""
     seen = {None}
     for d in {d["digest"]: d for d in run.dispatches}.values():
+        impostors = run.liars(d["interval"], IMPOSTURES)  # these sign results of their own making
         for r in d["regions"]:
-            if r["region"] not in d["absent"]:
+            if r["region"] not in d["absent"] and f"agent-{r['region']}" not in impostors:
                 yield r.get("inputs_commitment") not in seen, f"region {r['region']} has no new commitment in interval {d['interval']}"
                 seen.add(r.get("inputs_commitment"))
 

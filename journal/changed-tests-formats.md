@@ -11,3 +11,4 @@
 | `check/`: `keeps_going`, `drill_is_faithful` | A notice by the deadline counts as the refusal, which must then follow within 10 s of its voters. | P23. `notices_are_true` is new. |
 | `check/`: `absent_only_if_away` | A region that the last interval left out has 1.5 s. | P28. This is more lenient, as the promise is. |
 | `check/`: `asked_again_only_after_a_loss` | It is `never_asked_again`, and the desks restate nothing. | P54 and P58. |
+| `check/`: `inputs_are_committed` | It no longer asks a commitment of an agent in an interval in which it plays `spoil`, `churn` or `inflate`. | Those liars sign results of their own making, with none, and seed 94201 failed on that. A rule against it would gain nothing, since a random hash passes. |
