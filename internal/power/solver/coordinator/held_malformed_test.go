@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -147,6 +148,32 @@ func TestAuditorsHoldAHeldRegionsOwnPairsAtThePublishedFlows(t *testing.T) {
 	b.Back.Angles[0] += 1e-4
 	iv.boundaries[2] = b
 	if err := iv.checkOutages(iv.standIns); err == nil || !strings.Contains(err.Error(), "branch 5 is 0.175 MW over its emergency rating") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAuditorsCheckAHeldRegionsTakeBack(t *testing.T) {
+	iv := heldAtItsLimit(t)
+	b := resend(t, iv.boundaries[2])
+	b.Back.Angles[0] += 1e-4
+	if check.ExactStandIn(iv.standIns[2], b, 1, iv.boundaries) == nil {
+		t.Error("a take-back may leave the region out of balance")
+	}
+}
+
+func TestABorderListsNoOverloadWithoutAPriceUnlessItIsUnguarded(t *testing.T) {
+	b := honest(t).Result.Boundary
+	b.Breaches = []contingency.Breach{{Line: 1, Outage: 3, OverMW: 2}}
+	if err := b.ValidateBorder(); err == nil || !strings.Contains(err.Error(), "unguarded") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStandInHasThePublishedAnglesToTheirFineParts(t *testing.T) {
+	c := honest(t)
+	c.StandIn.FineAngles = make([]float64, len(c.StandIn.Angles))
+	c.StandIn.FineAngles[0] = 1e-25
+	if err := c.Consistent(&c.outline); err == nil || !strings.Contains(err.Error(), "differ on the angles") {
 		t.Errorf("got %v", err)
 	}
 }
