@@ -52,6 +52,12 @@ SECURITY.md did not say this, and no test had a leap that outlasts its probation
 
 We did not attack the client's and the console's handling of notices, and played nothing on real processes.
 
+## A seed that still fails
+
+`TestRiggedBidsBreakNoPromise` fails at seed 931. A region is held, the pool's ratings are hard, and the interval is refused because a tie would be 69 W over.
+The referee's own solver agrees that no dispatch is within 70 W of that rating, and finds one within 100 W. Limits now give way by 9 to 20 W, so the refusal is as documented.
+But `gridtest.FeasibleHeld` still demands 250 W while a region is held, which the steps of relaxation used to give. To use `Feasible` there would pass this seed, and would be less strict. We have changed neither side.
+
 ## The changed tests
 
 We compared the tests in [changed-tests-commit.md](changed-tests-commit.md) and [changed-tests-edges.md](changed-tests-edges.md) with 4f5ed9e8, most of them line by line, and went through the names of all 297 that are gone. These hazards had lost their tests:
@@ -67,3 +73,5 @@ Two are weaker on purpose, and say so: an agent writes once more, and a stalled 
 
 Commit 0aa83517 deleted tests of what a stand-in kept, named or priced, which no list of changed tests had. A stand-in now has none of those lists, and a held region brings no pairs of its own to a round.
 `TestAnOfferForAUnitThatIsOutOfServiceIsTurnedAway` went when units got [a status](missing-figures.md), and `TestTheOldOffersOfARetiredUnitKeepNoLaterInputsOut` has its hazard.
+
+The four changes in [changed-tests-prices.md](changed-tests-prices.md) are each as strict, or stricter.
