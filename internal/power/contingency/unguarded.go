@@ -66,6 +66,7 @@ func giveOf(overMW func(line int) float64) Give {
 type absurdity struct {
 	signed Flows
 	vast   bool
+	factor float64      // the largest of its outages'
 	over   map[int]bool // by line
 }
 
@@ -77,8 +78,9 @@ func (in *Inside) absurdity(v *View) *absurdity {
 func (x *absurdity) add(part *Survey) {
 	for k, factors := range part.factors {
 		if lost := part.lines[k]; factors != nil || len(lost.terms) > 0 && lost.gain != 0 {
-			thrownMW := x.signed.MW[k] * max(1, lost.tieFactor, dense.Largest(factors))
-			x.vast = x.vast || !within(absurdMW, thrownMW)
+			factor := max(1, lost.tieFactor, dense.Largest(factors))
+			x.factor = max(x.factor, factor)
+			x.vast = x.vast || !within(absurdMW, x.signed.MW[k]*factor)
 		}
 	}
 	for _, found := range part.Screen(x.signed) {
@@ -90,8 +92,11 @@ func (x *absurdity) add(part *Survey) {
 
 func (x *absurdity) shown() bool { return x.vast || len(x.over) > absurdLines }
 
-// Absurd lists the absent regions that may be left unguarded, and are not yet.
-func (c *Screener) Absurd() (regions []int) {
+// Absurd lists the absent regions that may be left unguarded, and are not yet. It also reports
+// whether each has an outage that throws more than it carried, which takes a capacitor.
+func (c *Screener) Absurd() (regions []int, magnified bool) {
+	const plainFactor = 1.01 // with room for rounding
+	magnified = true
 	for i, p := range c.patches {
 		if p.held == nil {
 			continue
@@ -100,9 +105,10 @@ func (c *Screener) Absurd() (regions []int) {
 		x.add(p.survey)
 		if x.shown() {
 			regions = append(regions, p.region())
+			magnified = magnified && x.factor > plainFactor
 		}
 	}
-	return regions
+	return regions, magnified
 }
 
 // Breaches returns, by region, what is over at a flow that was found with some regions unguarded. The screener

@@ -204,3 +204,77 @@ func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
 		t.Errorf("it counts %+v, and lists %d overloads", b.Contingencies, len(b.Breaches))
 	}
 }
+
+// Region 1 is honest, and has a capacitor that magnifies nothing. The absent liar is absurd by 200 lines, and floods the solve with
+// the rest only once region 1's load has risen. So to hold region 1 would help too. The liar may magnify an outage of its own.
+func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T) {
+	allButFull := lineLie{change: func(i int, l *grid.Branch, _ float64) {
+		if l.EmergencyMW = 0.05; i < 200 {
+			l.EmergencyMW = 1e-5
+		}
+	}}
+	for _, loopMWPerRad := range []float64{1500, -1500} {
+		data := throughFlow(heldPairs/2+100, 4, 200)
+		data[0].Lines[0].MWPerRad = -2000
+		r := data[1]
+		r.Lines[0].MWPerRad, r.Lines[1].MWPerRad = 1e5, 2e5
+		r.Buses = append(r.Buses, grid.Bus{ID: 100})
+		for i, mwPerRad := range []float64{1000, 1000, loopMWPerRad} {
+			r.Lines = append(r.Lines, grid.Branch{ID: 9000 + i, From: 4, To: 100, InService: true, MWPerRad: mwPerRad})
+		}
+		for _, r := range data {
+			r.Contingencies.Branches = []int{4, 5, 9000}
+		}
+		data = withBystander(data)
+		p := newTestPool().centrally()
+		p.judge = judgeNothing
+		iv, err := p.play(data)
+		if err := iv.declined(0, err); err != nil {
+			t.Fatal(err)
+		}
+		p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, p.standIns[2], allButFull, nil)
+		data[0].Buses[1].LoadMW, data[0].Gens[1].MaxMW = 600, 0
+		iv, err = p.play(data)
+		if err := iv.declined(0, err); err != nil {
+			t.Error(err)
+		} else if !iv.boundaries[2].Contingencies.Unguarded {
+			t.Error("the liar is guarded, so it flooded nothing")
+		}
+	}
+}
+
+// stallsLater has region 1 save its capacitor in one interval, and stall the next. It reports whether that leaves region 2 unguarded.
+func stallsLater(t *testing.T, change func(honest *grid.Region)) bool {
+	p := newTestPool().centrally()
+	var iv *interval
+	for _, data := range [][]*grid.Region{throughFlow(2, 4, 400), resonating(throughFlow(2, 4, 400)), stalling()} {
+		change(data[1])
+		var err error
+		iv, err = p.play(withBystander(data))
+		if err := iv.declined(0, err); err != nil {
+			t.Fatal(err)
+		}
+		p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
+	}
+	return iv.boundaries[2].Contingencies.Unguarded
+}
+
+// Region 2 is absurd whether or not the liar is held.
+func TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
+	if stallsLater(t, func(*grid.Region) {}) {
+		t.Error("the honest region is unguarded")
+	}
+}
+
+// Region 2's capacitor is on a spur, but nobody works out whose magnifies its outage.
+func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *testing.T) {
+	if openbug.Expect(t, "the honest region is unguarded") {
+		return
+	}
+	if stallsLater(t, func(r *grid.Region) {
+		r.Buses = append(r.Buses, grid.Bus{ID: 100})
+		r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -1000})
+	}) {
+		t.Error("the honest region is unguarded")
+	}
+}

@@ -50,7 +50,7 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 		return nil, err
 	}
 	if c.mayUnguard {
-		c.absurd = c.solver.screener.Absurd()
+		c.absurd, c.magnified = c.solver.screener.Absurd()
 	}
 	if unfit := c.selfCancelling(opening); unfit != nil {
 		return nil, unfit

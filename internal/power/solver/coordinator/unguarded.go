@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -29,6 +30,7 @@ const sparePairs = 1000
 type guard struct {
 	mayUnguard bool    // the try gives up once they flood it
 	absurd     []int   // which they are, if so
+	magnified  bool    // a capacitor magnifies an outage of each
 	unguarded  []int   // the regions that this try leaves so
 	guarded    *copies // the try that gave up or failed, if there are any
 }
@@ -72,7 +74,14 @@ func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
 
 // magnifier finds a region that is present, has a capacitor that others feel, and stalls the solve. Such a capacitor can
 // magnify the outages of an honest absent region until that is absurd. So its owner is left out before any region is unguarded.
+// That is only if no absurd region can have made itself so. Its flood may well end when an honest neighbour is held.
 func (s *Solver) magnifier(m *market.Problem, c *copies, stall error) *Unfit {
+	ownCapacitor := func(in model.Input) bool {
+		return slices.Contains(c.absurd, in.Region) && slices.ContainsFunc(in.StandIn.Wiring.Lines, func(l grid.Branch) bool { return l.MWPerRad < 0 })
+	}
+	if !c.magnified || slices.ContainsFunc(m.In, ownCapacitor) {
+		return nil
+	}
 	failure, _ := errors.AsType[*model.Failure](stall)
 	suspects := slices.DeleteFunc(c.suspects(m, cmp.Or(failure, new(model.Failure))), func(x suspicion) bool { return !x.compensated(m) })
 	if len(suspects) == 0 {
