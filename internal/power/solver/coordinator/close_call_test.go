@@ -121,6 +121,16 @@ func TestACloseCallEndsInTheCentralSolveAndNothingElseDoes(t *testing.T) {
 	}
 }
 
+// A region's note has the pairs that are nearly full, too.
+func TestAPairOfANoteThatHasRoomMakesNoCloseCall(t *testing.T) {
+	data := twinOutages(0)
+	data[0].Lines[0].EmergencyMW = 300.001
+	iv := newTestPool().solve(t, data)
+	if pairs := iv.standIns[1].Screened.Pairs; len(pairs) == 0 || endsCentrally(iv) {
+		t.Errorf("the note has %v; solved centrally: %t", pairs, endsCentrally(iv))
+	}
+}
+
 // lying has a pool's leader issue another round than it should, whenever a witness accepts that. It returns how many it issued.
 func lying(p *testPool, lie func(iv *interval, truth *model.Update) *model.Update) (lies *int) {
 	lies = new(int)

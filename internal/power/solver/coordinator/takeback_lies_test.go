@@ -120,6 +120,7 @@ func TestAFalseTakeBackConvictsItsLeader(t *testing.T) {
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back.OverMW = 1e-20 }},
 		{"misstates a flow", func(s []model.Slice) { s[1].Sums[1].Back.PartsMW[0] /= 2 }},
 		{"does not fit", func(s []model.Slice) { s[2].Back = nil }},
+		{"does not fit", func(s []model.Slice) { s[2].Back, s[2].BackMW = nil, nil }},
 		{"does not fit", func(s []model.Slice) { s[0].Closing, s[1].Closing, s[2].Closing = false, false, false }},
 		{"does not fit", func(s []model.Slice) { s[1].Back.Angles = nil }},
 		{"does not fit", func(s []model.Slice) { s[1].BackMW = s[1].BackMW[1:] }},
