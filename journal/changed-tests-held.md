@@ -12,3 +12,6 @@
 | `TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay`, and the simulator's `MoreSlack` | Limits give way by the same watts whoever is absent. |
 | `TestARoundHasRoomForAllThePairsOfAnAbsentRegion` | An absent region states no pairs. The screener thins those on its lines as it does any others. No test fills a round with them. |
 | `TestAStandInsGuardsCannotHaveATermForEveryBus` | Terms are no longer sent: `TestAStandInIsNoLargerThanAuditorsAllowFor`. |
+
+A third reader found that every test on the right exists, and compared four old bodies with their replacements. Those for a pool without contingencies and for a stand-in's size are as strict.
+The two on kept lines tested a list that is gone. Their replacement judges every pair, but of 101 lines. Thousands are played only in the tests of floods, which end unguarded.

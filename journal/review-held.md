@@ -47,3 +47,20 @@ A whole cure needs the network of the dispatch that the region signed, which aud
 
 **Only read:** the 1.5 s wait, the lapse of stand-ins, held starts and audit draws. No pair was found that could be over and unlisted, and no way to move a price.
 While one liar is absent and absurd, a second region that breaks the solve is probably not found out, since only suspects are unguarded in the search.
+
+## A third reading
+
+This reader wrote neither the design nor the cures above. Both findings take one agent's keys, and were shown without processes.
+
+**5. The cure of 3 let an absent liar have any honest owner of a visible capacitor left out.** The liar is absurd by 200 lines, and rates 1,900 more so that they flood the solve only once the neighbour's load rises.
+To hold that neighbour ends the flood, so it was blamed, though its capacitor magnified nothing. Owners are now tried first only if each absurd region has an outage with a factor above 1, and no capacitor of its own:
+`TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut`.
+
+That has a price. An honest absent region with a capacitor of its own is again open to 3: `TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded`. We took that, since the region is absent already, and the dispatch lists its overloads.
+By reasoning, a liar can still use an honest capacitor that outweighs the rest of a loop through it.
+Blaming an owner only if holding it ends the absurdity lost (reasoned). A liar would save its capacitor an interval earlier: `TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded`.
+
+**6. Open: a liar can have a present neighbour left out when that moves a phase shifter.** It saves a tuned capacitor and a row of 600 rated lines while the neighbour's line carries nothing, so its stand-in is not absurd.
+Once the shifter forces a flow, the solve fails with the liar held too, and succeeds with the neighbour held: `TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut`.
+The same grid is dispatched whole if the bound on guarded factors is 10,000, so raising that opened this case. We expect that a row ten times as long did the same before, but did not try it.
+In 15 other such pairs of intervals, and in 38 without the row, no honest region was left out. A cure must let a liar be unguarded for flows that it did not sign, which auditors cannot check.

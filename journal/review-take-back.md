@@ -38,3 +38,9 @@ Both leave only watts, so their harm is [that of replicas that leave the watts i
 
 We compared the old and new bodies of the named tests that [were replaced](changed-tests-exact.md). One was looser, and its line did not say so: `TestAClaimCannotShadeAFlowThatOthersCheckTheirPairsBy` demanded that a rest of 1,000 MW be invalid, where it had demanded that of 1 MW.
 It now demands it of 1 kW. The two tests that pin a bound are weaker than the open bugs' tests that they replace, as that page says. The rest are as strict, or stricter. We did not check the "two tables of lies", which it does not name.
+
+## A third reading
+
+The two mends were read by someone who had not written them, and nothing was found. By reasoning, a liar's breaches can have another region given up on, if they fall on its lines. That leaves only watts.
+
+Of 51 conditions in `internal/power` whose removal no test noticed, none was wrong. Three change no verdict, and are in `harmless.txt`. The rest have tests, most in `coordinator/one_lie_test.go`.

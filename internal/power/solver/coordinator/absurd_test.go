@@ -278,3 +278,29 @@ func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *te
 		t.Error("the honest region is unguarded")
 	}
 }
+
+// The liar saves its capacitor and its row while line 4 carries nothing, so its stand-in is not absurd. Once region 2 moves
+// a phase shifter, the solve fails whether or not the liar is held.
+func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
+	if openbug.Expect(t, "honest region 2 would be left out") {
+		return
+	}
+	p := newTestPool()
+	p.judge = judgeNothing
+	for _, shiftMW := range []float64{0, 200} {
+		data := throughFlow(2, 4, 0)
+		liar, honest := data[0], data[1]
+		liar.Gens[1].MaxMW = 0
+		liar.Lines[0].MWPerRad, liar.Lines[0].EmergencyMW = -1/(0.003*(1-1./250_000))-1000, 1000
+		addRow(liar, 1, 2, 0)
+		honest.Lines[0].ShiftMW, honest.Lines[1].EmergencyMW, honest.Buses[1].LoadMW = shiftMW, 1000, shiftMW/2
+		for i := range liar.Ties {
+			liar.Ties[i].EmergencyMW, honest.Ties[i].EmergencyMW = 1000, 1000
+		}
+		iv, err := p.play(withBystander(data))
+		if err := iv.declined(0, err); err != nil {
+			t.Fatal(err)
+		}
+		p.hostile = map[int]Optimiser{1: p.regions[1]}
+	}
+}
