@@ -11,12 +11,8 @@ import (
 
 // Feasible reports whether any dispatch keeps every hard limit to within the least by which
 // a pool lets it give way. It says yes only if it has found one.
-func Feasible(regions []*grid.Region) bool { return feasibleWithin(regions, 2.5e-6, 5e-6) }
-
-// FeasibleHeld is Feasible while some region is held, when a pool must allow more.
-func FeasibleHeld(regions []*grid.Region) bool { return feasibleWithin(regions, 2.5e-5, 2.5e-4) }
-
-func feasibleWithin(regions []*grid.Region, balanceMW, toleranceMW float64) bool {
+func Feasible(regions []*grid.Region) bool {
+	const balanceMW, toleranceMW = 2.5e-6, 5e-6
 	n := assemble(regions)
 	idleMW, surplusMW := n.flows(nil)
 	var outputs []span

@@ -119,9 +119,6 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 	for _, r := range regions {
 		r.Contingencies = roster.Settings.Market.Contingencies
 	}
-	if len(held) > 0 {
-		return gridtest.FeasibleHeld(regions)
-	}
 	return gridtest.Feasible(regions)
 }
 

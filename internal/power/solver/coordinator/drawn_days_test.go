@@ -154,7 +154,7 @@ func playDrawnDay(seed uint64, missing int, tally map[string]int) error {
 					judged[i] = p.saved.Hold(p.covered[r.ID])
 				}
 			}
-			if bothEnds(judged); len(absent) == 0 && gridtest.Feasible(judged) || len(absent) > 0 && gridtest.FeasibleHeld(judged) {
+			if bothEnds(judged); gridtest.Feasible(judged) {
 				return fmt.Errorf("%s: feasible, but refused: %w", about, err)
 			}
 		}
