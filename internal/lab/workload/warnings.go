@@ -9,6 +9,7 @@ import (
 
 // Warnings says where a workload probably does not mean what its author thinks.
 func (w *Workload) Warnings() (warnings []string) {
+	warnings = slices.Clone(w.Case.Remarks)
 	if first, second, found := w.Case.RivalReferences(); found {
 		warnings = append(warnings, fmt.Sprintf("buses %d and %d are both reference buses of one island. "+
 			"Tieline fixes no bus's angle, so its answer may differ from MATPOWER's, which fixes both", first, second))

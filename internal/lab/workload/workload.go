@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/csvfile"
@@ -18,7 +17,7 @@ import (
 	"tieline.dev/tieline/internal/power/schedule"
 )
 
-const caseFile, rawFile, scenarioFile = "case.m", "case.raw", "scenario.json"
+const caseFile, scenarioFile = "case.m", "scenario.json"
 
 // A Workload is a whole pool's data. Only the tools that play every operator
 // at once hold one. Its methods are safe to call from several goroutines.
@@ -62,7 +61,7 @@ type Options struct {
 func Load(path string, opts Options) (*Workload, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("name a workload folder or a case, in MATPOWER or PSS/E RAW form: %w", err)
+		return nil, fmt.Errorf("name a workload folder or a case, in MATPOWER or PSS/E RAW or RAWX form: %w", err)
 	}
 	if !info.IsDir() {
 		w, err := loadCase(path, opts)
@@ -77,12 +76,9 @@ func Load(path string, opts Options) (*Workload, error) {
 	if own := filepath.Join(path, regionsCSV.Name); opts.Regions == 0 && opts.RegionsFile == "" && csvfile.Exists(own) {
 		opts.RegionsFile = own
 	}
-	casePath := filepath.Join(path, caseFile)
-	if raw := filepath.Join(path, rawFile); csvfile.Exists(raw) {
-		if csvfile.Exists(casePath) {
-			return nil, fmt.Errorf("%s has both %s and %s: move one away", path, caseFile, rawFile)
-		}
-		casePath = raw
+	casePath, err := findCase(path)
+	if err != nil {
+		return nil, err
 	}
 	w, err := loadCase(casePath, opts)
 	if err != nil {
@@ -111,7 +107,7 @@ func loadCase(path string, opts Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := parseCase(path, data, opts)
+	c, err := casefile.Parse(path, data, casefile.RawOptions{Normal: opts.NormalRating, Emergency: opts.EmergencyRating, Ignored: opts.IgnoreTables})
 	if err != nil {
 		return nil, err
 	}
@@ -120,17 +116,6 @@ func loadCase(path string, opts Options) (*Workload, error) {
 		return nil, err
 	}
 	return New(c, regionOf), nil
-}
-
-// parseCase tells the two formats apart by the file's name.
-func parseCase(path string, data []byte, opts Options) (*grid.Case, error) {
-	if strings.EqualFold(filepath.Ext(path), filepath.Ext(rawFile)) {
-		return casefile.ParseRaw(path, data, casefile.RawOptions{Normal: opts.NormalRating, Emergency: opts.EmergencyRating, Ignored: opts.IgnoreTables})
-	}
-	if opts.NormalRating != 0 || opts.EmergencyRating != 0 {
-		return nil, fmt.Errorf("%s is a MATPOWER case, whose limits are always RATE_A and RATE_C: only a RAW file's can be chosen", path)
-	}
-	return casefile.ParseCase(path, data, opts.IgnoreTables...)
 }
 
 // CheckPriced sees that every generator in service has a cost from the first interval on,

@@ -41,7 +41,10 @@ var branchingWords = slices.Concat(openingWords, []string{"return"})
 var neededFields = []string{"baseMVA", "bus", "gen", "branch"}
 
 // isRead reports whether a field, or a part of it, bears on the grid that is read.
-func isRead(field string) bool {
+func (p *parser) isRead(field string) bool {
+	if field == linkField || field == linkCostField {
+		return !slices.Contains(p.ignored, linkField)
+	}
 	return slices.Contains(neededFields, field) || field == "gencost" || field == "if" || field == interfaceMapField || field == interfaceLimitsField
 }
 
@@ -86,6 +89,10 @@ func (p *parser) statement(first token) error {
 		return nil
 	case "baseMVA", "bus", "gen", "branch", "gencost", interfaceMapField, interfaceLimitsField:
 		return p.assignment(first, field)
+	case linkField, linkCostField:
+		if p.isRead(field) {
+			return p.assignment(first, field)
+		}
 	case "bus_name", "gen_name", "branch_name":
 		if p.names[field] != nil { // inputs go by name, so the names that were read must be the last word
 			return p.computed(first)
@@ -134,7 +141,7 @@ func (p *parser) skip(first token) error {
 	depth, target := 0, token{}
 	var unmodelled error
 	for t := first; depth > 0 || !t.endsStatement(); t = p.next() {
-		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || isRead(field) || t != first && p.names[field] != nil) {
+		if name, field, _ := strings.Cut(t.text, "."); name == p.result && (field == "" || p.isRead(field) || t != first && p.names[field] != nil) {
 			target = t
 		}
 		p.branched = p.branched || slices.Contains(branchingWords, t.text)

@@ -6,19 +6,22 @@ import (
 	"strings"
 )
 
-// UnmodelledTables are the tables of a case that would change the answer of MATPOWER or
+// UnmodelledTables are those that a case may be read without: the ones that must be, and then some that need not.
+var UnmodelledTables = append(slices.Clone(refusedTables), linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection)
+
+// refusedTables are the tables of a case that would change the answer of MATPOWER or
 // PowerModels, but that the DC model has no place for. Both pass over any other table, as we do.
-var UnmodelledTables = []string{
-	"dcline", "branchdc", "convdc", "dcbranch", "dcconv", // HVDC links, and HVDC grids under both their usual names
+var refusedTables = []string{
+	"branchdc", "convdc", "dcbranch", "dcconv", // HVDC grids, under both their usual names
 	"switch", "storage", "Storage", "branch_limit", // PowerModels' and MOST's equipment and limits
 	"buslink",                               // joins a three-phase network to the case
 	"A", "N", "user_constraints", "userfcn", // a user's own constraints, costs and code
 	"reserves", "softlims", // MATPOWER's extensions
 	// These are sections of a PSS/E RAW file.
-	rawTwoTerminal, rawVSC, rawMultiTerminal, rawFACTS, rawGNE, rawInduction, rawSubstation, rawCorrection,
+	rawMultiTerminal, rawFACTS, rawGNE, rawInduction,
 }
 
-// An UnmodelledError says that a case has one of the UnmodelledTables.
+// An UnmodelledError says that a case has one of the refusedTables.
 type UnmodelledError struct{ Table string }
 
 func (e *UnmodelledError) Error() string {
@@ -33,7 +36,7 @@ func (e *UnmodelledError) Error() string {
 func (p *parser) unmodelled(t token) error {
 	field, ok := strings.CutPrefix(t.text, p.result+".")
 	field, _, _ = strings.Cut(field, ".")
-	if !ok || !slices.Contains(UnmodelledTables, field) || slices.Contains(p.ignored, field) {
+	if !ok || !slices.Contains(refusedTables, field) || slices.Contains(p.ignored, field) {
 		return nil
 	}
 	return p.errorAt(t.line, "%w", &UnmodelledError{field})

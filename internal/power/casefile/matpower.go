@@ -1,4 +1,3 @@
-// Package casefile reads a grid from a MATPOWER or PSS/E file, and writes one for MATPOWER.
 package casefile
 
 import (
@@ -21,8 +20,8 @@ const (
 )
 
 // ParseCase reads a MATPOWER version 2 case. Errors begin with file and a
-// line number. Every region split from the result is valid. Any of the
-// UnmodelledTables is an error, unless it is empty or named in ignored.
+// line number. Every region split from the result is valid. A table that is not
+// modelled is an error, unless it is empty or named in ignored, which has some of UnmodelledTables.
 func ParseCase(file string, data []byte, ignored ...string) (*grid.Case, error) {
 	p := &parser{scanner: newScanner(data), file: file, result: "mpc", tables: map[string]*table{}, names: map[string][]string{}, ignored: ignored}
 	if err := p.parse(); err != nil {
@@ -51,9 +50,13 @@ func ParseCase(file string, data []byte, ignored ...string) (*grid.Case, error) 
 	if err := p.readCosts(b.Gens); err != nil {
 		return nil, err
 	}
+	if err := p.readLinks(b); err != nil {
+		return nil, err
+	}
 	if err := p.readInterfaces(&b.Case); err != nil {
 		return nil, err
 	}
+	remarkOnLinks(&b.Case)
 	grid.DropPlaceholders(b.Gens)
 	b.Names = p.namesOf(&b.Case)
 	return &b.Case, nil

@@ -185,7 +185,7 @@ func FuzzParseCase(f *testing.F) {
 }
 
 func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
-	for _, table := range []string{"dcline", "branchdc", "convdc", "dcbranch", "dcconv", "switch"} {
+	for _, table := range []string{"branchdc", "convdc", "dcbranch", "dcconv", "switch"} {
 		for statement, harmless := range map[string]bool{
 			"mpc.%s = [10 20 1];":           false,
 			"mpc.%s = [\n10 20 1;\n];":      false,

@@ -38,18 +38,21 @@ func Format(c *grid.Case) []byte {
 		}
 		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, b.EmergencyMW, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
-	if slices.ContainsFunc(c.Gens, func(g grid.Gen) bool { return g.Unpriced }) { // costs of 0 would make the units free
-		return appendAllNames(c, appendInterfaces(c, out))
+	if !slices.ContainsFunc(c.Gens, func(g grid.Gen) bool { return g.Unpriced }) { // costs of 0 would make the units free
+		out = appendCosts(out, "gencost", c.Gens)
 	}
+	return appendAllNames(c, appendInterfaces(c, appendLinks(c, out)))
+}
+
+func appendCosts(out []byte, field string, gens []grid.Gen) []byte {
 	width := 0 // MATLAB wants rows of one length
-	for _, g := range c.Gens {
+	for _, g := range gens {
 		width = max(width, len(costRow(g)))
 	}
-	out = appendTable(out, "gencost", "model startup shutdown n, then c2 c1 c0 (model 2) or n points of MW and $/h (model 1)", c.Gens, func(g grid.Gen) []float64 {
+	return appendTable(out, field, "model startup shutdown n, then c2 c1 c0 (model 2) or n points of MW and $/h (model 1)", gens, func(g grid.Gen) []float64 {
 		row := costRow(g)
 		return append(row, make([]float64, width-len(row))...)
 	})
-	return appendAllNames(c, appendInterfaces(c, out))
 }
 
 // busTypes gives MATPOWER the one reference bus that it needs.

@@ -2,7 +2,6 @@ package casefile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -32,6 +31,7 @@ type rawLayout struct {
 }
 
 var rawLayouts = map[int]rawLayout{
+	32: {ratings: 3, genStatus: 14, branchRating: 6, windingCode: 6, windingTab: 13},
 	33: {ratings: 3, genStatus: 14, branchRating: 6, windingCode: 6, windingTab: 13},
 	34: {ratings: 12, genStatus: 14, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 22},
 	35: {ratings: 12, genStatus: 15, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 23},
@@ -39,10 +39,11 @@ var rawLayouts = map[int]rawLayout{
 
 // mostRawFields says how many fields each kind of record has in a version.
 func mostRawFields(version int) map[string]int {
-	by := func(counts ...int) int { return counts[version-33] }
+	by := func(counts ...int) int { return counts[version-32] }
 	return map[string]int{
-		"bus": 13, "load": by(14, 18, 18), "fixed shunt": 5, "generator": by(28, 29, 30), "branch": by(24, 34, 34), "switching device": 21,
-		"transformer": by(21, 22, 22), "transformer impedance": 11, "transformer winding": by(17, 27, 27),
+		"bus": by(9, 13, 13, 13), "load": by(13, 14, 18, 18), "fixed shunt": 5, "generator": by(28, 28, 29, 30),
+		"branch": by(24, 24, 34, 34), "switching device": 21,
+		"transformer": by(20, 21, 22, 22), "transformer impedance": 11, "transformer winding": by(17, 17, 27, 27),
 		"area": 5, "multi-section line": 13, "zone": 2, "inter-area transfer": 4, "owner": 2,
 	}
 }
@@ -81,9 +82,21 @@ type rawParser struct {
 	references   []int
 	gens         []rawItem[grid.Gen]
 	branches     []rawItem[grid.CaseBranch]
+	links        []rawItem[grid.CaseLink]
+	demands      []rawDemand
 	transformers []rawTransformer
 	corrections  map[int]correctionTable
-	lineOf       map[string]int // where each thing was first listed
+	lineOf       map[string]int      // where each thing was first listed
+	remarks      map[string][]string // the things that each is about
+
+	nodes    map[nodeKey]*rawNode
+	switches []rawSwitch    // that are open, or join two of the file's buses
+	moved    map[rawEnd]int // to a new bus, or to 0 if it is cut off
+}
+
+func newRawParser(file string, opts RawOptions) *rawParser {
+	return &rawParser{rawScanner: rawScanner{file: file}, RawOptions: opts, buses: map[int]*rawBus{}, corrections: map[int]correctionTable{},
+		lineOf: map[string]int{}, remarks: map[string][]string{}, nodes: map[nodeKey]*rawNode{}, moved: map[rawEnd]int{}}
 }
 
 type rawBus struct {
@@ -93,12 +106,12 @@ type rawBus struct {
 	loadOnly bool // its type is 1
 }
 
-// ParseRaw reads a PSS/E RAW file of version 33, 34 or 35. Errors begin with file and a line
+// ParseRaw reads a PSS/E RAW file of version 32 to 35. Errors begin with file and a line
 // number. Every region split from the result is valid. The format has no costs, so every
 // generator is Unpriced. It has no row numbers either: see rawItem for those that it gets.
 func ParseRaw(file string, data []byte, opts RawOptions) (*grid.Case, error) {
-	p := &rawParser{RawOptions: opts, buses: map[int]*rawBus{}, corrections: map[int]correctionTable{}, lineOf: map[string]int{}}
-	p.file, p.rest = file, strings.TrimPrefix(string(data), "\ufeff")
+	p := newRawParser(file, opts)
+	p.rest = strings.TrimPrefix(string(data), "\ufeff")
 	p.readHeading()
 	p.section("bus", p.addBus)
 	p.section("load", p.addLoad)
@@ -110,21 +123,25 @@ func ParseRaw(file string, data []byte, opts RawOptions) (*grid.Case, error) {
 	}
 	p.section("transformer", p.readTransformer)
 	p.readLaterSections()
-	for _, t := range p.transformers {
-		p.addTransformer(t)
-	}
-	if p.err != nil {
-		return nil, p.err
-	}
-	c := p.assemble()
-	if p.err != nil {
-		return nil, p.err
-	}
-	return c, nil
+	return p.finish()
 }
 
 func (p *rawParser) readHeading() {
 	r := p.record("heading")
+	p.setHeading(r, r.whole(2, "REV", 0, 0, grid.MaxID))
+	if p.err != nil {
+		return
+	}
+	p.mostFields, p.decimals = mostRawFields(p.version), p.decimalFields()
+	p.short, p.doubtful = map[string]bool{}, map[string]rawComma{}
+	p.nextLine() // the title has two lines
+	p.nextLine()
+	if p.version >= 34 {
+		p.skipSystemWideData()
+	}
+}
+
+func (p *rawParser) setHeading(r rawRecord, version int) {
 	if r.number(0, "IC", 0) != 0 {
 		r.failf("IC is not 0, so the file holds only changes to another case: save the whole case")
 	}
@@ -132,22 +149,15 @@ func (p *rawParser) readHeading() {
 	if !(p.baseMVA > 0 && p.baseMVA <= grid.MaxMW) {
 		r.failf("SBASE is %g, but must be a positive number of MVA", p.baseMVA)
 	}
-	p.version = r.whole(2, "REV", 0, 0, grid.MaxID)
-	layout, known := rawLayouts[p.version]
-	if !known {
-		r.failf("the version, REV, is %q, but only PSS/E RAW 33, 34 and 35 can be read: save the case as one of those", r.text(2))
-		return
+	layout, known := rawLayouts[version]
+	if version == 0 {
+		r.failf("the file gives no version, REV, so it is PSS/E RAW 30 or older, but only 32 to 35 can be read: save the case as one of those")
+	} else if !known {
+		r.failf("this is PSS/E RAW %d, but only 32 to 35 can be read: save the case as one of those", version)
 	}
-	p.mostFields, p.decimals = mostRawFields(p.version), layout.decimalFields()
-	p.short, p.doubtful = map[string]bool{}, map[string]rawComma{}
-	p.rawLayout, p.Normal, p.Emergency = layout, cmp.Or(p.Normal, 1), cmp.Or(p.Emergency, 3)
+	p.version, p.rawLayout, p.Normal, p.Emergency = version, layout, cmp.Or(p.Normal, 1), cmp.Or(p.Emergency, 3)
 	if min(p.Normal, p.Emergency) < 1 || max(p.Normal, p.Emergency) > p.ratings {
 		r.failf("version %d has ratings 1 to %d, so it cannot give ratings %d and %d", p.version, p.ratings, p.Normal, p.Emergency)
-	}
-	p.nextLine() // the title has two lines
-	p.nextLine()
-	if p.version >= 34 {
-		p.skipSystemWideData()
 	}
 }
 
@@ -203,40 +213,41 @@ func (p *rawParser) bus(r rawRecord, i int) *rawBus {
 
 // addLoad takes the parts that depend on the voltage at 1 p.u., as the DC model does.
 func (p *rawParser) addLoad(r rawRecord) {
-	b := p.bus(r, 0)
-	p.once(r, fmt.Sprintf("load %d-%s", b.ID, r.id(1)))
 	mw := r.number(5, "PL", 0) + r.number(7, "IP", 0) + r.number(9, "YP", 0)
 	if p.version >= 34 && r.whole(16, "DGENF", 0, 0, 1) == 1 {
 		mw -= r.number(14, "DGENP", 0)
 	}
-	if r.inService(2) {
-		b.LoadMW += mw
-	}
-	r.fail(b.Validate())
+	p.addDemand(r, loadKind, rawDemand{loadMW: mw})
 }
 
 func (p *rawParser) addShunt(r rawRecord) {
-	b := p.bus(r, 0)
-	p.once(r, fmt.Sprintf("fixed shunt %d-%s", b.ID, r.id(1)))
+	p.addDemand(r, shuntKind, rawDemand{shuntMW: r.number(3, "GL", 0)})
+}
+
+// addDemand adds a load or a shunt, whose records both begin with a bus, an identifier and a status.
+func (p *rawParser) addDemand(r rawRecord, kind string, d rawDemand) {
+	d.line, d.bus = r.line, p.bus(r, 0).ID
+	d.thing = thingAt(kind, d.bus, r.id(1))
+	p.once(r, d.thing)
 	if r.inService(2) {
-		b.ShuntMW += r.number(3, "GL", 0)
+		p.demands = append(p.demands, d)
 	}
-	r.fail(b.Validate())
 }
 
 func (p *rawParser) addGen(r rawRecord) {
 	b, id := p.bus(r, 0), r.id(1)
 	g := grid.Gen{Bus: b.ID, InService: r.inService(p.genStatus), Unpriced: true,
 		MaxMW: min(r.number(p.genStatus+2, "PT", grid.PlaceholderMW), grid.MaxMW), MinMW: max(r.number(p.genStatus+3, "PB", -grid.PlaceholderMW), -grid.MaxMW)}
+	key, thing := fmt.Sprintf("%d-%s", b.ID, id), thingAt(genKind, b.ID, id)
+	p.once(r, thing)
+	if g.InService && b.loadOnly { // other programs run it, so its owner is told
+		g.InService = false
+		p.remark("these machines are at buses of type 1, so they are off, as in PSS/E, until an offer's status puts them on", key)
+	}
 	if g.MinMW > g.MaxMW && (!g.InService || b.Isolated) {
 		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone
 	}
-	key := fmt.Sprintf("%d-%s", b.ID, id)
-	p.once(r, "generator "+key)
-	if g.InService && b.loadOnly { // PSS/E takes it as off, and other programs as on
-		r.failf("machine %s has the status 1, but its bus has the type 1: make that 2 if it runs, or its status 0 if it does not", key)
-	}
-	p.gens = append(p.gens, rawItem[grid.Gen]{value: g, line: r.line, bus: b.ID, identity: id, name: keyedName(b.name, key)})
+	p.gens = append(p.gens, rawItem[grid.Gen]{value: g, line: r.line, bus: b.ID, identity: id, thing: thing, name: keyedName(b.name, key)})
 }
 
 // rated gives a branch the chosen two of the ratings that begin at a field. They are in MVA,
@@ -259,66 +270,33 @@ func (p *rawParser) addLine(r rawRecord) {
 		name = r.text(p.branchName)
 	}
 	b := grid.CaseBranch{From: from.ID, To: to.ID, ReactancePU: r.number(4, "X", required), InService: r.inService(shunts + 4)}
-	if b.InService && !from.Isolated && !to.Isolated {
-		from.ShuntMW += p.baseMVA * r.number(shunts, "GI", 0)
-		to.ShuntMW += p.baseMVA * r.number(shunts+2, "GJ", 0)
-		r.fail(cmp.Or(from.Validate(), to.Validate()))
+	thing := p.addBranch(r, p.rated(b, r, p.branchRating), r.id(2), name)
+	if !b.InService || from.Isolated || to.Isolated {
+		return
 	}
-	p.addBranch(r, p.rated(b, r, p.branchRating), r.id(2), name)
+	if pu := r.number(shunts, "GI", 0); pu != 0 {
+		p.demands = append(p.demands, rawDemand{rawEnd: rawEnd{thing, from.ID}, line: r.line, farBus: to.ID, shuntMW: p.baseMVA * pu})
+	}
+	if pu := r.number(shunts+2, "GJ", 0); pu != 0 {
+		p.demands = append(p.demands, rawDemand{rawEnd: rawEnd{thing, to.ID}, line: r.line, farBus: from.ID, shuntMW: p.baseMVA * pu})
+	}
 }
 
 // addSwitch reads a breaker or a disconnector between two buses. It is a branch like any
 // other, which an outage opens or closes.
 func (p *rawParser) addSwitch(r rawRecord) {
-	const firstRating, status, name = 4, 16, 20
-	const open, stuckClosed, defaultPU = 0, 2, 0.0001
-	b := grid.CaseBranch{From: p.bus(r, 0).ID, To: p.bus(r, 1).ID, ReactancePU: r.number(3, "X", defaultPU),
-		InService: r.whole(status, "the status", 1, open, stuckClosed) != open}
+	const reactance, firstRating, status, name = 3, 4, 16, 20
+	b := r.switchingDevice(reactance, status)
+	b.From, b.To = p.bus(r, 0).ID, p.bus(r, 1).ID
 	p.addBranch(r, p.rated(b, r, firstRating), r.id(2), r.text(name))
 }
 
-// addBranch adds a branch between two of the file's buses. Its direction is no part of its identity.
-func (p *rawParser) addBranch(r rawRecord, b grid.CaseBranch, circuit, name string) {
-	low, high := min(b.From, b.To), max(b.From, b.To)
-	identity := fmt.Sprintf("%d-%d-%s", low, high, circuit)
-	p.once(r, "branch "+identity)
-	p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: r.line, bus: low, identity: identity,
+// addBranch adds a branch between two of the file's buses.
+func (p *rawParser) addBranch(r rawRecord, b grid.CaseBranch, circuit, name string) (thing string) {
+	identity := identityBetween(circuit, b.From, b.To)
+	thing = branchKind + " " + identity
+	p.once(r, thing)
+	p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: r.line, bus: min(b.From, b.To), identity: identity, thing: thing,
 		name: keyedName(name, fmt.Sprintf("%d-%d-%s", b.From, b.To, circuit))})
-}
-
-// assemble numbers the equipment, checks it, and sorts every list by number.
-func (p *rawParser) assemble() *grid.Case {
-	c := &grid.Case{BaseMVA: p.baseMVA, References: slices.Sorted(slices.Values(p.references))}
-	numberItems(&p.rawScanner, p.gens)
-	numberItems(&p.rawScanner, p.branches)
-	p.addStarPoints()
-	for _, b := range p.buses {
-		c.Buses = append(c.Buses, b.CaseBus)
-		if b.name != "" {
-			c.Names.Buses = append(c.Names.Buses, grid.Name{ID: b.ID, Name: b.name})
-		}
-	}
-	slices.SortFunc(c.Buses, func(a, b grid.CaseBus) int { return a.ID - b.ID })
-	c.Names.Buses.Sort()
-	if !slices.ContainsFunc(c.Buses, func(b grid.CaseBus) bool { return !b.Isolated }) {
-		p.fail(p.line, errors.New("the case has no bus that takes part"))
-	}
-	for _, item := range p.gens {
-		g := item.value
-		g.ID = item.id
-		item.check(&p.rawScanner, g.Validate())
-		c.Gens, c.Names.Gens = append(c.Gens, g), append(c.Names.Gens, grid.Name{ID: item.id, Name: item.name})
-	}
-	grid.DropPlaceholders(c.Gens)
-	for _, item := range p.branches {
-		row := item.value
-		row.ID = item.id
-		b := row.Branch(c.BaseMVA)
-		b.InService = b.InService && !p.buses[b.From].Isolated && !p.buses[b.To].Isolated
-		item.check(&p.rawScanner, grid.About("branch", b.ID, cmp.Or(grid.Within("the reactance", row.ReactancePU, math.MaxFloat32),
-			grid.Within("the tap ratio", row.Tap, math.MaxFloat32), grid.Within("the phase shift", row.ShiftDeg, fullTurnDeg))))
-		item.check(&p.rawScanner, b.Validate())
-		c.Branches, c.Names.Branches = append(c.Branches, row), append(c.Names.Branches, grid.Name{ID: item.id, Name: item.name})
-	}
-	return c
+	return thing
 }

@@ -14,7 +14,10 @@ import (
 // numbersPerBus is how many numbers each bus has for its generators, and for its branches.
 const numbersPerBus = 1000
 
-// A rawItem is a generator or a branch of a RAW file that is waiting for its number.
+// plainNumbers is how many of those are for identities that are numbers.
+const plainNumbers = 100
+
+// A rawItem is a generator, a branch or a link of a RAW file that is waiting for its number.
 //
 // The number follows from what the file calls the item, and not from where the file lists it.
 // So operators who each keep a model of their own agree on the numbers of their ties, give no
@@ -26,6 +29,7 @@ type rawItem[T any] struct {
 	line     int
 	bus      int    // a generator's own, the lower of a branch's two, or the one that a winding is at
 	identity string // tells it from the others of that bus
+	thing    string // tells it from all other equipment
 	name     string
 	// star is shared by the three windings of one transformer, and nil for anything else.
 	star *starPoint
@@ -37,7 +41,7 @@ type rawItem[T any] struct {
 // as one pair in 900 does, the later in alphabetical order takes the next number that no item's
 // hash asks for. Only its number can then depend on what else the file has at that bus.
 func numberItems[T any](s *rawScanner, items []rawItem[T]) {
-	const plain, hashed = 100, numbersPerBus - 100
+	const plain, hashed = plainNumbers, numbersPerBus - plainNumbers
 	slices.SortFunc(items, func(a, b rawItem[T]) int { return cmp.Or(a.bus-b.bus, cmp.Compare(a.identity, b.identity)) })
 	taken := make(map[int]bool, len(items))
 	var displaced []*rawItem[T]
@@ -79,13 +83,14 @@ type starPoint struct {
 	name  string
 	first *rawBus // that of winding 1, whose area the star point is in
 	id    int
+	place int // in the list of transformers
 }
 
 // firstStarPoint is above the number of any bus of a file, and leaves room for a branch's number.
 const firstStarPoint = (maxRawBus + 1) * numbersPerBus
 
 // addStarPoints numbers each star point after the lowest of its windings, which are sorted.
-func (p *rawParser) addStarPoints() {
+func (p *rawParser) addStarPoints() (transformers []grid.ThreeWindings) {
 	for i := range p.branches {
 		winding := &p.branches[i]
 		star := winding.star
@@ -96,7 +101,9 @@ func (p *rawParser) addStarPoints() {
 			star.id = firstStarPoint + winding.id
 			bus := grid.CaseBus{Bus: grid.Bus{ID: star.id}, Area: star.first.Area, Isolated: true, Beside: star.first.ID}
 			p.buses[star.id] = &rawBus{CaseBus: bus, name: star.name}
+			star.place, transformers = len(transformers), append(transformers, grid.ThreeWindings{Name: star.name, Star: star.id})
 		}
+		transformers[star.place].Branches = append(transformers[star.place].Branches, winding.id)
 		// The star point takes part if any winding's bus does, and goes with such a bus.
 		if bus, end := p.buses[star.id], p.buses[winding.value.From]; !end.Isolated {
 			bus.Isolated = false
@@ -106,4 +113,5 @@ func (p *rawParser) addStarPoints() {
 		}
 		winding.value.To = star.id
 	}
+	return transformers
 }

@@ -30,7 +30,8 @@ type rawRecord struct {
 	scanner *rawScanner
 	line    int
 	fields  []rawField
-	tight   []int // the fields that a comma alone, with no blank, keeps from the next
+	names   []string // of the fields, in a RAWX file
+	tight   []int    // the fields that a comma alone, with no blank, keeps from the next
 }
 
 // A rawComma is two fields that could also be one number with a decimal comma.
@@ -146,7 +147,7 @@ func (r *rawRecord) split(text string) {
 		}
 		var f rawField
 		if quote := text[:1]; quote == "'" || quote == `"` {
-			f.text, text, f.quoted = strings.Cut(text[1:], quote)
+			f.text, text, f.quoted = cutQuoted(text[1:], quote)
 			if !f.quoted {
 				r.failf("the quote before %.20q is never closed", f.text)
 			}
@@ -161,6 +162,41 @@ func (r *rawRecord) split(text string) {
 		r.fields = append(r.fields, f)
 		text = strings.TrimPrefix(strings.TrimLeft(text, rawBlanks), ",")
 	}
+}
+
+// cutQuoted finds the quote that closes a name. Programs double a quote inside a name, or write it bare, as in 'O'Hare' or '26' pole'.
+// A bare one is told from the closing one by what follows it, as far as the next comma.
+func cutQuoted(text, quote string) (name, rest string, closed bool) {
+	for at := 0; ; at++ {
+		next := strings.Index(text[at:], quote)
+		if next < 0 {
+			return text, "", false
+		}
+		at += next
+		after, _, _ := strings.Cut(text[at+1:], ",")
+		trimmed := strings.TrimRight(after, rawBlanks)
+		switch {
+		case trimmed == quote && after[:1] == quote: // a bare one, and then the closing one
+			continue
+		case strings.HasPrefix(after, quote): // a doubled one
+			at++
+			continue
+		case strings.HasPrefix(after, "/") && !strings.HasSuffix(trimmed, quote): // a comment follows
+		case strings.Contains(after, quote) && !strings.ContainsAny(after[:1], rawBlanks): // it is inside a word
+			continue
+		case strings.Count(after, quote) == 1 && strings.HasSuffix(trimmed, quote) && !strings.Contains(after, "/"): // the next opens no other name
+			continue
+		}
+		return strings.ReplaceAll(text[:at], quote+quote, quote), text[at+1:], true
+	}
+}
+
+// about says which field is meant, whose name in the format's manual is name.
+func (r rawRecord) about(i int, name string) string {
+	if i < len(r.names) {
+		return fmt.Sprintf("the field %q", r.names[i])
+	}
+	return fmt.Sprintf("field %d, %s,", i+1, name)
 }
 
 func (r rawRecord) fail(err error)                   { r.scanner.fail(r.line, err) }
@@ -185,14 +221,14 @@ func (r rawRecord) number(i int, name string, otherwise float64) float64 {
 	f := r.field(i)
 	if f == (rawField{}) {
 		if math.IsNaN(otherwise) {
-			r.failf("field %d, %s, is missing", i+1, name)
+			r.failf("%s is missing", r.about(i, name))
 			return 0
 		}
 		return otherwise
 	}
 	v, err := strconv.ParseFloat(f.text, 64)
 	if err != nil || f.quoted || !(math.Abs(v) <= math.MaxFloat32) {
-		r.failf("field %d, %s, is %.40q, but must be a number with no quotes", i+1, name, f.text)
+		r.failf("%s is %.40q, but must be a number with no quotes", r.about(i, name), f.text)
 		return 0
 	}
 	return v
@@ -202,7 +238,7 @@ func (r rawRecord) number(i int, name string, otherwise float64) float64 {
 func (r rawRecord) whole(i int, name string, otherwise float64, low, high int) int {
 	v := r.number(i, name, otherwise)
 	if !isWhole(v, float64(low), float64(high)) {
-		r.failf("field %d, %s, is %.10g, but must be a whole number from %d to %d", i+1, name, v, low, high)
+		r.failf("%s is %.10g, but must be a whole number from %d to %d", r.about(i, name), v, low, high)
 		return low
 	}
 	return int(v)
@@ -219,10 +255,16 @@ func (r rawRecord) id(i int) string {
 	const longest = 4 // some other programs write more than PSS/E does
 	id := strings.ToUpper(r.text(i))
 	if len(id) > longest || strings.ContainsAny(id, "()") {
-		r.failf("field %d is %.40q, but must be an identifier of one or two characters", i+1, id)
+		r.failf("%s is %.40q, but must have one or two characters", r.about(i, "an identifier"), id)
 	}
 	if id == "" {
 		return "1"
 	}
 	return id
+}
+
+// switchingDevice reads a breaker or a disconnector as a branch, with neither ends nor ratings.
+func (r rawRecord) switchingDevice(reactance, status int) grid.CaseBranch {
+	const open, stuckClosed, defaultPU = 0, 2, 0.0001
+	return grid.CaseBranch{ReactancePU: r.number(reactance, "X", defaultPU), InService: r.whole(status, "the status", 1, open, stuckClosed) != open}
 }

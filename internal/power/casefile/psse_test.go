@@ -26,6 +26,7 @@ var rawSections = []string{"bus", "load", "shunt", "gen", "branch", "switch", "t
 // of a generator and a winding that lie before the status and the table in that version. Each comma gets a blank after it, and · is one that does not.
 func rawFile(version int, records map[string]string) []byte {
 	words := map[int]*strings.Replacer{
+		32: strings.NewReplacer("<R>", "100,110,120", "<N>", "", "<G>", ",,,,,,,,,,,", "<W>", ",,,,,"),
 		33: strings.NewReplacer("<R>", "100,110,120", "<N>", "", "<G>", ",,,,,,,,,,,", "<W>", ",,,,,"),
 		34: strings.NewReplacer("<R>", "100,110,120,,,,,,,,,", "<N>", "'Coast line',", "<G>", ",,,,,,,,,,,", "<W>", ",,,,,"),
 		35: strings.NewReplacer("<R>", "100,110,120,,,,,,,,,", "<N>", "'Coast line',", "<G>", ",,,,,,,,,,,,", "<W>", ",,,,,,"),
@@ -36,7 +37,7 @@ func rawFile(version int, records map[string]string) []byte {
 	}
 	text += "1,'North  ',230,3,1\n2 'A/B· C' 115 2 2\n3,,13.8\n"
 	for _, section := range rawSections {
-		if version == 33 && (section == "switch" || section == "substation") {
+		if version <= 33 && (section == "switch" || section == "substation") {
 			continue
 		}
 		if records[section] != "" {
@@ -68,7 +69,7 @@ func branchCalled(t *testing.T, c *grid.Case, name string) grid.Branch {
 func near(a, b float64) bool { return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b)) }
 
 func TestEveryVersionOfRawGivesTheSameGrid(t *testing.T) {
-	for version := 33; version <= 35; version++ {
+	for version := 32; version <= 35; version++ {
 		c := parseRaw(t, version, map[string]string{
 			"load":   "2,'1',1,,,50,9,3,9,2,9\n2,'2',0,,,1000\n2,'3',,,,5",
 			"shunt":  "2,'1',1,1.5,40\n2,'2',0,7",
@@ -196,13 +197,10 @@ func TestNumbersDoNotDependOnTheRestOfTheFile(t *testing.T) {
 }
 
 var unmodelledRecords = []struct{ table, section, live, idle string }{
-	{"two-terminal-dc", "dc", "'L',1\n1\n2", "'L',0\n1\n2"},
-	{"vsc-dc", "vsc", "'L'\n1\n2", "'L',0\n1\n2"},
 	{"multi-terminal-dc", "mtdc", "'L',1,1,1,1\n1\n1\n1", "'L',1,1,1,0\n1\n1\n1"},
 	{"facts", "facts", "'F',1,2,1", "'F',1,0,1\n'G',1,2,0"},
 	{"gne", "gne", "'G','M',1,1,1,0,0\n1\n0", "'G','M',2,1,2,11,1,0\n0\n0\n0\n0"},
 	{"induction-machine", "induction", "1,'1',1", "1,'1',0"},
-	{"substation", "substation", "1,'S'\n1,'N',1\n0\n1,2,'1','B',2,0\n0\n0", "1,'S'\n1,'N',1\n0\n1,2,'1','B',2,1\n0\n1,1,'M','1'\n0"},
 }
 
 func TestWhatARawFileHasAndWeDoNotModelIsRefusedByName(t *testing.T) {
@@ -240,7 +238,7 @@ func TestBadRawFilesNameTheirLine(t *testing.T) {
 			t.Errorf("%q: got %v, want %s", c.records, err, c.want)
 		}
 	}
-	for heading, want := range map[string]string{"0,100,32": `REV, is "32"`, "0,100": `REV, is ""`, "1,100,35": "only changes", "0,0,35": "SBASE"} {
+	for heading, want := range map[string]string{"0,100,31": "PSS/E RAW 31", "0,100": "gives no version", "1,100,35": "only changes", "0,0,35": "SBASE"} {
 		if _, err := casefile.ParseRaw("case.raw", []byte(heading), casefile.RawOptions{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", heading, err, want)
 		}
@@ -306,7 +304,7 @@ func checkRegions(t *testing.T, c *grid.Case) {
 var rawErrorPlace = regexp.MustCompile(`^case\.raw:[1-9]\d*: `)
 
 func checkRaw(t *testing.T, data []byte) (accepted bool) {
-	c, err := casefile.ParseRaw("case.raw", data, casefile.RawOptions{Ignored: casefile.UnmodelledTables[:len(casefile.UnmodelledTables)-1]})
+	c, err := casefile.ParseRaw("case.raw", data, casefile.RawOptions{Ignored: []string{"multi-terminal-dc", "facts", "gne", "induction-machine"}})
 	if err == nil {
 		checkRegions(t, c)
 	} else if !rawErrorPlace.MatchString(err.Error()) {
@@ -319,6 +317,8 @@ func rawSeeds(t testing.TB) [][]byte {
 	records := map[string]string{
 		"bus": "4,'Dead',230,4", "load": "2,'1',1,,,50", "shunt": "2,'1',1,1.5", "gen": "1,'2',<G>,1,,80,10", "switch": "1,2,'@1',0,<R>,1",
 		"branch": "1,2,'1',0.01,0.1,0,<N><R>,0.01,,,,1", "correction": "7, 0.9,1,1, 1.1,2,2\n8, -10,1,1, 10,2,2",
+		"dc": "'L',1,10,510,500\n1\n2", "vsc": "'V',1,10\n1,1,1,300\n3,2,1,288,1,500",
+		"substation":  "7,'S'\n1,'',2\n2,'',2\n3,'',3\n4,'',2\n0\n1,2,'1','',2,0\n2,3,'1','',2,1\n0\n2,1,'B',1,'1'\n2,1,'D','L'\n2,2,'L','1'\n2,4,'3',4,3,'1'\n0",
 		"transformer": "1,3,0,'1',3,3\n30e6,0.25,200\n1,241.5,3,<R>,3,<W>,8\n0.8,13\n4,2,3,'1',2,2,1,0,0,2,'T',1\n0,0.1,50,0,0.2,50,0,0.35,50\n230,,5,<R>,1,<W>,7\n115\n13",
 	}
 	for _, c := range unmodelledRecords {
@@ -373,18 +373,6 @@ func TestARawRecordThatIsTooLongIsRefused(t *testing.T) {
 		"a DC line among the areas": strings.Replace(live, "0 / end of area\n", "", 1),
 	} {
 		if _, err := casefile.ParseRaw("case.raw", []byte(text), casefile.RawOptions{}); err == nil || !strings.Contains(err.Error(), "has at most") {
-			t.Errorf("%s: got %v", what, err)
-		}
-	}
-}
-
-func TestASubstationThatIsNotAsItsBusesSayIsRefused(t *testing.T) {
-	for what, records := range map[string]string{
-		"a closed coupler between two buses": "1,'S'\n1,'N',1\n2,'M',2\n0\n1,2,'1','B',2,1\n0\n0",
-		"a dead node of a live bus":          "1,'S'\n1,'N',1\n2,'M',1,0\n0\n0\n1,2,'M','1'\n0",
-	} {
-		_, err := casefile.ParseRaw("case.raw", rawFile(35, map[string]string{"substation": records}), casefile.RawOptions{})
-		if e, ok := errors.AsType[*casefile.UnmodelledError](err); !ok || e.Table != "substation" {
 			t.Errorf("%s: got %v", what, err)
 		}
 	}

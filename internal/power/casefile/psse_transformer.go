@@ -24,11 +24,17 @@ const (
 
 func (p *rawParser) readTransformer(head rawRecord) {
 	t := rawTransformer{head: head, impedances: p.record("transformer impedance")}
-	t.windings = []rawRecord{p.record("transformer winding"), p.record("transformer winding")}
-	if head.number(xfThirdBus, "K", 0) != 0 {
+	for range windingCount(head) {
 		t.windings = append(t.windings, p.record("transformer winding"))
 	}
 	p.transformers = append(p.transformers, t)
+}
+
+func windingCount(head rawRecord) int {
+	if head.number(xfThirdBus, "K", 0) == 0 {
+		return 2
+	}
+	return 3
 }
 
 // addTransformer leaves out the magnetising branch, whose only real power is a loss.
@@ -61,18 +67,19 @@ func (p *rawParser) addThreeWindings(t rawTransformer) {
 	buses, circuit, name := []int{windings[0].From, windings[1].From, windings[2].From}, t.head.id(xfCircuit), t.head.text(xfName)
 	key := fmt.Sprintf("%d-%d-%d-%s", buses[0], buses[1], buses[2], circuit)
 	slices.Sort(buses)
-	identity := fmt.Sprintf("%d-%d-%d-%s", buses[0], buses[1], buses[2], circuit)
+	identity := identityBetween(circuit, buses...)
+	thing := threeWindingsKind + " " + identity
 	if buses[0] == buses[1] || buses[1] == buses[2] {
 		t.head.failf("transformer %s has two windings at one bus", key)
 	}
-	p.once(t.head, "transformer "+identity)
+	p.once(t.head, thing)
 
 	star := &starPoint{name: keyedName(name, key), first: p.bus(t.head, 0)}
 	status, aloneOut := t.head.whole(xfStatus, "the status", 1, 0, 4), [3]int{4, 2, 3}
 	for w, b := range windings {
 		b.ReactancePU = imag((between[w] + between[(w+2)%3] - between[(w+1)%3]) / 2 * correction[w])
 		b.InService = status != 0 && status != aloneOut[w]
-		p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: t.head.line, bus: b.From, identity: identity,
+		p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: t.head.line, bus: b.From, identity: identity, thing: thing,
 			name: keyedName(name, fmt.Sprintf("%s/%d", key, w+1)), star: star})
 	}
 }
@@ -167,7 +174,6 @@ func (p *rawParser) readCorrection(r rawRecord) {
 	const pointsPerLine = 6
 	number := r.whole(0, "the table's number", required, 1, grid.MaxID)
 	p.once(r, fmt.Sprint("impedance correction table ", number))
-	var table correctionTable
 	for at := 1; p.err == nil; {
 		point := correctionPoint{r.number(at, "T", 0), complex(r.number(at+1, "F", 0), 0)}
 		at += 2
@@ -178,15 +184,19 @@ func (p *rawParser) readCorrection(r rawRecord) {
 		if point.factor == 0 {
 			break
 		}
-		if len(table) > 0 && point.setting <= table[len(table)-1].setting {
-			r.failf("the settings of impedance correction table %d must rise", number)
-		}
-		table = append(table, point)
-		if p.version >= 34 && len(table)%pointsPerLine == 0 && at >= len(r.fields) {
+		p.addCorrection(r, number, point)
+		if p.version >= 34 && len(p.corrections[number])%pointsPerLine == 0 && at >= len(r.fields) {
 			r, at = p.record("impedance correction"), 0
 		}
 	}
-	p.corrections[number] = table
+}
+
+func (p *rawParser) addCorrection(r rawRecord, number int, point correctionPoint) {
+	table := p.corrections[number]
+	if len(table) > 0 && point.setting <= table[len(table)-1].setting {
+		r.failf("the settings of impedance correction table %d must rise", number)
+	}
+	p.corrections[number] = append(table, point)
 }
 
 // couldBeOfRatios reports whether the table keeps to the range in which PSS/E takes its settings for turns ratios.

@@ -6,21 +6,24 @@ import "slices"
 const (
 	rawTwoTerminal, rawVSC, rawMultiTerminal = "two-terminal-dc", "vsc-dc", "multi-terminal-dc"
 	rawFACTS, rawGNE, rawInduction           = "facts", "gne", "induction-machine"
-	rawSubstation                            = "substation"
-	rawCorrection                            = "impedance-correction" // which is modelled, unless it is ignored
+	rawSubstation, rawCorrection             = "substation", "impedance-correction"
 )
 
 // readLaterSections reads all that follows the transformers. Most of it moves no real power.
-// What does is refused if it is in service, since the answer would be for another grid.
+// What does, and is not modelled, is refused if it is in service, since the answer would be for another grid.
 func (p *rawParser) readLaterSections() {
 	skip := func(rawRecord) {}
 	p.section("area", skip)
-	p.section("two-terminal DC", func(r rawRecord) { p.refuseLink(r, rawTwoTerminal, 1, 2) })
-	p.section("VSC DC", func(r rawRecord) { p.refuseLink(r, rawVSC, 1, 2) })
+	p.section("two-terminal DC", func(r rawRecord) { p.addTwoTerminal(r, p.record("DC rectifier"), p.record("DC inverter")) })
+	p.section("VSC DC", func(r rawRecord) { p.addVSC(r, p.record("VSC converter"), p.record("VSC converter")) })
 	p.section("impedance correction", p.readCorrection)
 	p.section("multi-terminal DC", func(r rawRecord) {
 		const most = 1 << 16
-		p.refuseLink(r, rawMultiTerminal, 4, r.whole(1, "NCONV", 0, 0, most)+r.whole(2, "NDCBS", 0, 0, most)+r.whole(3, "NDCLN", 0, 0, most))
+		p.refuseMultiTerminal(r)
+		left := r.whole(1, "NCONV", 0, 0, most) + r.whole(2, "NDCBS", 0, 0, most) + r.whole(3, "NDCLN", 0, 0, most)
+		for ; left > 0 && p.err == nil; left-- {
+			p.record(rawMultiTerminal)
+		}
 	})
 	for _, what := range []string{"multi-section line", "zone", "inter-area transfer", "owner"} {
 		p.section(what, skip)
@@ -32,10 +35,10 @@ func (p *rawParser) readLaterSections() {
 		p.section("GNE device", p.refuseGNE)
 	}
 	if !p.atEnd() {
-		p.section("induction machine", func(r rawRecord) { p.refuseIf(r.inService(2), r, rawInduction) })
+		p.section("induction machine", p.refuseInduction)
 	}
 	if !p.atEnd() && p.version >= 34 {
-		p.section("substation", p.refuseOtherTopology)
+		p.section("substation", p.readSubstation)
 	}
 	for !p.atEnd() {
 		p.section("last", func(r rawRecord) {
@@ -50,17 +53,12 @@ func (p *rawParser) refuseIf(matters bool, r rawRecord, table string) {
 	}
 }
 
-// refuseLink lets a DC link pass if it is blocked, and passes over its further lines.
-func (p *rawParser) refuseLink(r rawRecord, table string, modeField, furtherLines int) {
-	byDefault := 0.0
-	if table == rawVSC {
-		byDefault = 1
-	}
-	p.refuseIf(r.number(modeField, "MDC", byDefault) != 0, r, table)
-	for i := 0; i < furtherLines && p.err == nil; i++ {
-		p.record(table)
-	}
+// refuseMultiTerminal lets a DC grid pass if it is blocked.
+func (p *rawParser) refuseMultiTerminal(r rawRecord) {
+	p.refuseIf(r.number(4, "MDC", 0) != 0, r, rawMultiTerminal)
 }
+
+func (p *rawParser) refuseInduction(r rawRecord) { p.refuseIf(r.inService(2), r, rawInduction) }
 
 // refuseSeriesDevice lets a FACTS device pass if it has one bus, and so gives only reactive power.
 func (p *rawParser) refuseSeriesDevice(r rawRecord) {
@@ -77,23 +75,4 @@ func (p *rawParser) refuseGNE(r rawRecord) {
 			p.record(rawGNE)
 		}
 	}
-}
-
-// refuseOtherTopology reads one substation's nodes, switches and terminals. We take its buses as the rest
-// of the file states them. But an open switch or a dead node may split a bus, and a closed switch may join two.
-func (p *rawParser) refuseOtherTopology(rawRecord) {
-	const nodeBus, nodeStatus = 2, 3
-	const status, open, stuckClosed = 5, 0, 2
-	busOf := map[float64]*rawBus{} // by node
-	p.section("substation node", func(r rawRecord) {
-		bus := p.bus(r, nodeBus)
-		busOf[r.number(0, "NI", required)] = bus
-		p.refuseIf(!r.inService(nodeStatus) && !bus.Isolated, r, rawSubstation)
-	})
-	p.section("substation switching device", func(r rawRecord) {
-		from, to := busOf[r.number(0, "NI", required)], busOf[r.number(1, "NJ", 0)]
-		joinsTwo := from != nil && to != nil && from != to
-		p.refuseIf(joinsTwo || r.whole(status, "the status", 1, open, stuckClosed) == open, r, rawSubstation)
-	})
-	p.section("substation terminal", func(rawRecord) {})
 }

@@ -18,6 +18,12 @@ type Case struct {
 	Gens     []Gen
 	Branches []CaseBranch
 	Names    Names
+	// Links are ascending by ID. Split holds each at its schedule.
+	Links []CaseLink
+	// Transformers are those with three windings, ascending by star point.
+	Transformers []ThreeWindings
+	// Remarks tell the case's owner of what was read in a way that they may not expect.
+	Remarks []string
 	// References are the buses of type 3. They serve only for a warning.
 	References []int
 	// Interfaces are ascending by ID.
@@ -26,13 +32,20 @@ type Case struct {
 	Outside []Outside
 }
 
+// ThreeWindings are the branches of one transformer, which a fault takes out together.
+type ThreeWindings struct {
+	Name     string
+	Star     int   // the bus at which they meet, which has nothing else
+	Branches []int // ascending; each runs to the Star
+}
+
 // A CaseBus is a row of mpc.bus.
 type CaseBus struct {
 	Bus
 	Area     int
 	Isolated bool // type 4: it takes no part, nor does anything that touches it
 	// Beside is set for a bus that the file does not list: the star point of a three-winding
-	// transformer. It is a bus of that transformer, whose region it shares.
+	// transformer, or a part that open switches split off. It is a listed bus, whose region it shares.
 	Beside int
 }
 
@@ -90,7 +103,7 @@ func (b CaseBranch) Branch(baseMVA float64) Branch {
 func (c *Case) Split(regionOf map[int]int) []*Region {
 	regions := map[int]*Region{}
 	owner := make(map[int]*Region, len(c.Buses))
-	for _, b := range c.Buses {
+	for _, b := range c.busesWithLinksHeld() {
 		if b.Isolated {
 			continue
 		}
