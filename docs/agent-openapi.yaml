@@ -456,6 +456,10 @@ components:
       required: [generation_mw, load_mw, net_export_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
       additionalProperties: {type: number}
 
+    Flow:
+      type: number
+      description: MW from→to in the dispatch in force. Missing while the region is absent, and from a restart until the next dispatch.
+
     Detail:
       type: object
       description: A figure that the agent does not have is left out. It forgets the previous dispatch, the ramp windows, the ties' flows and the rejections when it stops.
@@ -509,7 +513,7 @@ components:
             required: [branch, neighbour, in_service]
             properties:
               {branch: {type: integer}, neighbour: {type: integer}, in_service: {type: boolean}, limit_mw: {type: number},
-               export_mw: {type: number}, shadow_price: {type: number}, lmp: {type: number}, far_lmp: {type: number}}
+               flow_mw: {$ref: "#/components/schemas/Flow"}, export_mw: {type: number}, shadow_price: {type: number}, lmp: {type: number}, far_lmp: {type: number}}
         lines:
           type: array
           description: The branches inside the region, with the ratings and outages that it was dispatched on.
@@ -519,7 +523,8 @@ components:
             required: [branch, from, to, in_service, mw_per_rad]
             properties:
               {branch: {type: integer}, from: {type: integer}, to: {type: integer}, in_service: {type: boolean},
-               mw_per_rad: {type: number}, shift_mw: {type: number}, limit_mw: {type: number}, emergency_mw: {type: number}}
+               mw_per_rad: {type: number}, shift_mw: {type: number}, limit_mw: {type: number}, emergency_mw: {type: number},
+               flow_mw: {$ref: "#/components/schemas/Flow"}}
         headroom:
           type: array
           description: What the region's generators offered beyond their set points, in each of the last 48 dispatches that covered it since the agent started.

@@ -169,6 +169,20 @@ paths:
                   regions: {type: array, items: {$ref: "#/components/schemas/RegionSummary"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/intervals/{n}/buses/{bus}:
+    get:
+      operationId: explainPrice
+      summary: Why a bus had its price, in the dispatch in force after an interval
+      parameters:
+        - {$ref: "#/components/parameters/n"}
+        - {name: bus, in: path, required: true, schema: {type: integer, minimum: 1}}
+        - {$ref: "#/components/parameters/wait"}
+      responses:
+        "200":
+          description: The price and its parts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/regions/{region}/excerpts:
     get:
       operationId: listExcerpts
@@ -939,6 +953,51 @@ components:
                 properties:
                   {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer},
                    shadow_price: {type: number}, overload_mw: {type: number}, region: {type: integer}}
+
+    Explanation:
+      type: object
+      additionalProperties: false
+      description: In $/MWh. `energy`, `loss` and `congestion` add up to `lmp`, as in the table of prices.
+      required: [interval, bus, region, lmp, energy, loss, congestion]
+      properties:
+        interval: {$ref: "#/components/schemas/Interval"}
+        bus: {type: integer}
+        region: {type: integer}
+        lmp: {type: number}
+        status: {$ref: "#/components/schemas/PriceStatus"}
+        priced_as: {$ref: "#/components/schemas/PricedAs"}
+        energy: {type: number}
+        loss: {type: number}
+        congestion: {type: number}
+        no_split: {type: string, description: "Why there is no `split`. A replica has the networks of up to a day's dispatches, until it restarts."}
+        split:
+          type: object
+          additionalProperties: false
+          description: |
+            `island`, each limit's `price` and `unexplained` add up to `congestion`. Nothing signs `island`, or a limit's
+            shift factor, flow and rating. `tieline console` gives a split only if a majority of replicas agree on those.
+          required: [island, limits, unexplained]
+          properties:
+            island: {type: number, description: "How much dearer than the pool the bus's island is, if the grid is in pieces."}
+            unexplained: {type: number, description: "Rounding, unless a region's prices do not follow from its own network."}
+            limits:
+              type: array
+              description: Every binding limit.
+              items:
+                type: object
+                additionalProperties: false
+                required: [region, shadow_price, shift_factor, price, flow_mw, limit_mw]
+                properties:
+                  branch: {type: integer}
+                  contingency: {type: integer}
+                  interface: {type: integer}
+                  region: {type: integer}
+                  shadow_price: {type: number}
+                  overload_mw: {type: number}
+                  shift_factor: {type: number, description: "The MW on the limit for each put in at the bus, and taken out by its island's loads."}
+                  price: {type: number, description: Minus the shadow price times the shift factor.}
+                  flow_mw: {type: number, description: "From→to, and after the loss of any `contingency`."}
+                  limit_mw: {type: number, description: "The rating, the emergency rating, or the interface's limit that binds."}
 
     Amendment:
       type: object

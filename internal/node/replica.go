@@ -22,6 +22,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/explain"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -34,6 +35,8 @@ type Replica struct {
 	metrics *replicaMetrics
 	lobby   *transport.Lobby
 	port    *gate.Port
+
+	networks explain.Archive
 
 	calls    chan *call
 	finished chan finishedJob

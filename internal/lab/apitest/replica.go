@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/explain"
 )
 
 // A Replica shows the API whatever history a test gives it. That lets a test
@@ -69,6 +70,17 @@ func (r *Replica) Metrics() prometheus.Gatherer   { return prometheus.NewRegistr
 func (r *Replica) Recovering() bool               { return r.now().Recovering }
 func (r *Replica) Notice() *signed.Notice         { return r.now().Notice }
 func (r *Replica) Open(uint64) error              { return nil }
+
+// Networks are those of the dispatches that real regions have solved.
+func (r *Replica) Networks() *explain.Archive {
+	history, archive := r.now().History, new(explain.Archive)
+	for _, record := range history.Records {
+		if standIns := history.StandIns(&record.Outcome); standIns != nil {
+			archive.Keep(record.Outcome.Last(), standIns)
+		}
+	}
+	return archive
+}
 
 func (r *Replica) Snapshot() replica.Snapshot {
 	latest, _ := r.Committed()

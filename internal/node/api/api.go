@@ -96,6 +96,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/intervals", "from to", readers, false, s.history},
 		{"GET /v1/intervals/{n}", "wait committed", readers, false, s.interval},
 		{"GET /v1/intervals/{n}/regions", "wait", readers, false, s.regions},
+		{"GET /v1/intervals/{n}/buses/{bus}", "wait", readers, false, s.explainPrice},
 		{"GET /v1/summaries", "from to count", readers, false, s.summaries},
 		{"GET /v1/regions/{region}/excerpts", "from to", readers, false, s.excerpts},
 		{"GET /v1/regions/{region}/series", "from to bus", readers, false, s.series},

@@ -120,6 +120,11 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 	}
 	c.expect(200, "/v1/dispatch", `"latest":2,"in_force":1,"state":"carried_over"`)
 	c.expect(404, "/v1/intervals/3", `"unknown"`)
+	c.expect(200, "/v1/intervals/2/buses/5", `{"interval":1,"bus":5,"region":1,`)
+	c.expect(404, "/v1/intervals/2/buses/99", "no price for that bus")
+	if e := must(reader.Explain(ctx, 1, 5)); e.Split == nil || e.Energy+e.Congestion != e.LMP {
+		t.Errorf("the replicas explain a price as %+v", e)
+	}
 	c.expect(200, "/v1/market/regions?from=1", ",2,carried_over,1,1,,0,")
 	for _, path := range strings.Fields(`/v1/intervals/1 /v1/intervals/2 /v1/intervals?from=1 /v1/intervals/1/regions /v1/summaries
 		/v1/stream /v1/proofs /v1/pool /v1/amendments /v1/status /v1/openapi.yaml /metrics /readyz /livez`) {

@@ -5,6 +5,7 @@ import (
 
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
+	"tieline.dev/tieline/internal/publish/explain"
 )
 
 // A Mirror is a Replica that takes no part in the pool. It runs on a reader's own
@@ -18,6 +19,8 @@ type Mirror interface {
 	Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error)
 	// Recipients lists the regions that any replica shows to have signed each header that a proof has.
 	Recipients(ctx context.Context, proof *signed.Proof) ([2][]int, error)
+	// Factors are those of a price, as a majority of replicas give them.
+	Factors(ctx context.Context, e *explain.Explanation) (*explain.Factors, error)
 }
 
 // Findings are what a mirror has seen of the replicas for itself.
