@@ -173,7 +173,7 @@ func TestBadFilesNameTheirLine(t *testing.T) {
 		"regions.csv:2: the case has no bus 9":        "bus,region\n9,2\n",
 		"regions.csv:3: bus 1 is already in region 2": "bus,region\n1,2\n1,7\n",
 		"regions.csv:1: region is 0":                  "1,0\n",
-		"loads.csv:1: the first line must be":         "bus,interval,mw\n",
+		"loads.csv:1: the header lacks the column mw": "bus,interval,kw\n",
 		"loads.csv:2: this line has 2 values":         loads + "2,1",
 		"loads.csv:2: interval is 0":                  loads + "0,1,5",
 		"loads.csv:2: bus is 1.5":                     loads + "1,1.5,5",

@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -93,7 +92,7 @@ func readAll(dir string) (contents map[string][]byte, problem error) {
 			err = fmt.Errorf("together they exceed %d MiB; remove rows that are "+
 				"overruled or far ahead", inputs.MaxBytes>>20)
 		}
-		problem = cmp.Or(problem, err, checkWhole(name, data))
+		problem = cmp.Or(problem, err, schedule.FormatOf(name).CheckWhole(data))
 	}
 	return contents, problem
 }
@@ -105,15 +104,4 @@ func readAtMost(path string, sizeBytes int) ([]byte, error) {
 	}
 	data, err := io.ReadAll(io.LimitReader(f, int64(sizeBytes)))
 	return data, errors.Join(err, f.Close())
-}
-
-// checkWhole sees that a file which its writer left in the middle of a number is not bid.
-func checkWhole(name string, data []byte) error {
-	if len(bytes.Trim(data, "\ufeff \t\r\n\"")) == 0 {
-		return fmt.Errorf("%s is empty; give it its header line", name)
-	}
-	if data[len(data)-1] != '\n' {
-		return fmt.Errorf("%s does not end with a line break, so it may be cut off; end its last line", name)
-	}
-	return nil
 }

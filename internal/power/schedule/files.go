@@ -19,9 +19,6 @@ var (
 	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
 )
 
-// FileCount is how many Files there are.
-const FileCount = 9
-
 // equipment is what a schedule may mention.
 type equipment struct {
 	owner       string

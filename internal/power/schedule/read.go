@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// formats pairs each file with what takes its rows.
-var formats = [FileCount]struct {
+// formats pairs each file with what takes its rows. A new kind of file is one more line here.
+var formats = [...]struct {
 	csvfile.Format
 	add func(*reader, []float64) error
 }{
@@ -24,6 +25,12 @@ var formats = [FileCount]struct {
 	{interfacesCSV, (*reader).addInterfaceLimit},
 	{interchangeCSV, (*reader).addInterchange},
 }
+
+// FileCount is how many Files there are.
+const FileCount = len(formats)
+
+// FormatOf returns the format of one of the Files.
+func FormatOf(name string) csvfile.Format { return formats[slices.Index(Files(), name)].Format }
 
 // Files names the files that make up a schedule.
 func Files() (names []string) {

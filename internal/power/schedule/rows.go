@@ -14,10 +14,13 @@ type Rows map[int]grid.Inputs
 // MaxIntervals bounds Rows, each of whose intervals takes far more memory than a row does. It is over a year's worth.
 const MaxIntervals = 1 << 17
 
-// ParseRows is Parse for whoever keeps the rows themselves.
-func ParseRows(files map[string][]byte, region *grid.Region) (Rows, error) {
+// ParseRows is Parse for whoever keeps the rows themselves. intervalOf, unless it is nil, reads an interval that is not a number.
+func ParseRows(files map[string][]byte, region *grid.Region, intervalOf func(string) (uint64, error)) (Rows, error) {
 	rows := Rows{}
 	bounded := func(f csvfile.Format, add func([]float64) error) error {
+		if intervalOf != nil {
+			f = csvfile.WithWords(f, "interval", intervalOf)
+		}
 		return given(files)(f, func(row []float64) error {
 			if _, known := rows[int(row[0])]; !known && len(rows) >= MaxIntervals {
 				return fmt.Errorf("the files may have rows for at most %d intervals; remove those long past or far ahead", MaxIntervals)

@@ -1,0 +1,123 @@
+package csvfile
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// eachRow passes the cells of each row to take, with its line. Blank rows, comments and the line "end" are no rows.
+func (l *layout) eachRow(take func(cells []string, line int) error) *lineError {
+	r, ended := newReader(l.body, l.delimiter), false
+	for {
+		cells, err := r.Read()
+		if err == io.EOF {
+			return nil
+		}
+		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
+			return &lineError{l.headLines + syntax.Line, syntax.Err}
+		}
+		line, _ := r.FieldPos(0)
+		line += l.headLines
+		switch n := filled(cells); {
+		case n == 0:
+		case ended:
+			err = errors.New(`nothing may follow the line "end"`)
+		case n == 1 && slices.ContainsFunc(cells, isEnd):
+			ended = true
+		case n == 1 && strings.HasPrefix(cells[0], "# "): // with the blank, it is not a spreadsheet's #N/A
+		default:
+			err = l.checkWidth(cells)
+			if err == nil {
+				err = take(cells, line)
+			}
+		}
+		if err != nil {
+			return &lineError{line, err}
+		}
+	}
+}
+
+// mostWhole bounds Format.Whole.
+const mostWhole = 4
+
+// A rowReader turns one file's cells into numbers.
+type rowReader struct {
+	*layout
+	decimals
+	finders []finder // by column
+	row     []float64
+	lineOf  map[[mostWhole]int32]int32 // by a row's whole numbers
+}
+
+// parse passes each row to add.
+func (l *layout) parse(add func(row []float64) error) *lineError {
+	r := &rowReader{layout: l, row: make([]float64, len(l.columns)), lineOf: map[[mostWhole]int32]int32{}}
+	for _, column := range l.columns {
+		r.finders = append(r.finders, l.words[column])
+	}
+	fault := l.eachRow(func(cells []string, line int) error {
+		if err := r.read(cells, line); err != nil {
+			return err
+		}
+		return add(r.row)
+	})
+	if fault != nil {
+		return fault
+	}
+	return r.decimals.check(l.delimiter)
+}
+
+func (r *rowReader) read(cells []string, line int) (err error) {
+	for i, at := range r.at {
+		text := ""
+		if at >= 0 {
+			text = strings.TrimSpace(cells[at])
+		}
+		r.row[i], err = r.value(i, text, line)
+		if err != nil {
+			return err
+		}
+	}
+	if r.Repeats {
+		return nil
+	}
+	var about [mostWhole]int32
+	for i, v := range r.row[:r.Whole] {
+		about[i] = int32(v)
+	}
+	if earlier, twice := r.lineOf[about]; twice {
+		return fmt.Errorf("%s %d is given twice, here and on line %d", r.columns[r.Whole-1], about[r.Whole-1], earlier)
+	}
+	r.lineOf[about] = int32(line)
+	return nil
+}
+
+// value reads the trimmed text of column i.
+func (r *rowReader) value(i int, text string, line int) (v float64, err error) {
+	column, find := r.columns[i], r.finders[i]
+	switch {
+	case text == "" && (r.at[i] < 0 || r.Sparse && i >= r.Whole):
+		return math.NaN(), nil
+	case text != "" && find != nil && !isDigits(text) && !isNumber(text):
+		v, err = find(text)
+		if err != nil {
+			return 0, err
+		}
+	default:
+		v, err = r.decimals.parse(text, column, line)
+	}
+	if err != nil || math.IsNaN(v) || math.IsInf(v, 0) && !r.Infinite {
+		return 0, fmt.Errorf("%s is %.40q, but must be a finite number", column, text)
+	}
+	if i < r.Whole && (v < 1 || v > grid.MaxID || v != math.Trunc(v)) {
+		return 0, fmt.Errorf("%s is %.40s, but must be a whole number from 1", column, text)
+	}
+	return v, nil
+}
