@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ func solveCommand() *cobra.Command {
 	var opts workload.Options
 	var out, method string
 	var verbose bool
+	var again rerunFlags
 	cmd := &cobra.Command{
 		Use:   "solve WORKLOAD --out DIR",
 		Short: "Dispatch a workload or a case in one process, unsigned",
@@ -27,13 +29,26 @@ The regions come from --regions or --regions-file, or else from the folder's
 regions.csv, or else from the case's area column. An interval that has no
 feasible dispatch is refused, with the cause; that is a result, not an error.
 With the penalty prices of a market.json, limits give way instead, and the
-interval's line says by how much.`,
+interval's line says by how much.
+
+With --pool, the arguments are instead each region's file of 'tieline export inputs',
+and their interval is solved again. A held region gives that of the interval in which
+it last bid. The saved dispatch and the one before come from the API, from --folder,
+or from further files. The exit status is 1 unless the rerun has the saved figures.
+--correct then solves it with other inputs, and shows who gains.`,
 		Example: `  tieline solve westmark --out result
-  tieline solve case118.m --regions 4 --out result`,
-		Args: exactArgs(1),
+  tieline solve case118.m --regions 4 --out result
+  tieline solve --pool pool.json exports/*.json --correct 3=true-load.json --out result`,
+		Args: atLeastArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if out == "" {
 				return errors.New("say where to write the result, with --out DIR")
+			}
+			if cmd.Flags().Changed("pool") {
+				return again.run(cmd, args, out)
+			}
+			if err := cmp.Or(exactArgs(1)(cmd, args), again.checkUnused()); err != nil {
+				return err
 			}
 			w, err := loadPricedWorkload(cmd, args[0], opts)
 			if err != nil {
@@ -61,6 +76,7 @@ interval's line says by how much.`,
 	addRegionFlags(cmd, &opts)
 	addCaseFlags(cmd, &opts)
 	f.BoolVarP(&verbose, "verbose", "v", false, "print every round's distance from the optimum")
+	again.add(cmd)
 	return cmd
 }
 

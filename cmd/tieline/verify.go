@@ -19,16 +19,19 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/publish/tables"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func verifyCommand() *cobra.Command {
 	var flags readingFlags
 	cmd := &cobra.Command{
 		Use:   "verify --pool pool.json FILE...",
-		Short: "Check dispatches, refusals, notices and proofs, offline",
+		Short: "Check dispatches, refusals, notices, proofs and exported inputs, offline",
 		Long: `Check files as the API returned them, against the pool's public keys alone. A
 FILE of - is standard input. Reformatting a file is harmless; changing, adding
 or repeating any value is not. The exit status is 1 unless every file is genuine.
+
+Give a file of 'tieline export inputs' together with the dispatch of its interval.
 
 A notice verifies only until the replicas' keys change: the refusal that follows it
 is the lasting record. Before format 3 the replicas could sign a refusal alone. Unless
@@ -67,9 +70,11 @@ type verdict struct {
 	// NeedsRelease names the program that can redo the arithmetic of an old proof. This one checks only its signature.
 	NeedsRelease string `json:"needs_release,omitempty"`
 
-	outcome *signed.Outcome // if it is one, and its signatures are genuine
-	notice  *signed.Notice  // likewise
-	words   strings.Builder
+	outcome  *signed.Outcome // if it is one, and its signatures are genuine
+	notice   *signed.Notice  // likewise
+	bid      *document.Bid   // if it is an export of inputs, which is genuine only once a dispatch bears it out
+	encoding []byte          // of that outcome, whole
+	words    strings.Builder
 }
 
 func (v *verdict) say(format string, args ...any) { fmt.Fprintf(&v.words, format+"\n", args...) }
@@ -97,6 +102,7 @@ func verifyFiles(cmd *cobra.Command, p *pool.Pool, files []string, asJSON bool) 
 		}
 	}
 	rejectRivals(verdicts)
+	checkBids(p, verdicts)
 	failed := 0
 	for _, v := range verdicts {
 		if !v.Genuine {
@@ -136,6 +142,29 @@ func rejectRivals(verdicts []*verdict) {
 	}
 }
 
+// checkBids gives each export of inputs its verdict, by the dispatches that verified beside it.
+func checkBids(p *pool.Pool, verdicts []*verdict) {
+	for _, v := range verdicts {
+		if v.bid == nil {
+			continue
+		}
+		err := fmt.Errorf("give it together with a genuine dispatch of interval %d", v.bid.Interval)
+		for _, other := range verdicts {
+			o := new(signed.Outcome)
+			if other.outcome == nil || other.Interval != v.bid.Interval || wire.Decode(other.encoding, o) != nil {
+				continue
+			}
+			err = v.bid.Check(p, o)
+		}
+		if err != nil {
+			v.reject(err)
+			continue
+		}
+		v.Interval, v.Digest, v.Party = v.bid.Interval, v.bid.Commitment, pool.Agent(v.bid.Region)
+		v.say("all that region %d bid in interval %d, as the dispatch commits to it", v.bid.Region, v.bid.Interval)
+	}
+}
+
 // span is the intervals that a file decides, or zeros.
 func (v *verdict) span() (first, last uint64) {
 	switch {
@@ -164,6 +193,9 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	switch v.Kind {
 	case document.KindProof:
 		return v.proof(p, data)
+	case document.KindInputs:
+		v.bid, err = document.ParseInputs(data)
+		return err
 	case document.KindNotice:
 		return v.readNotice(p, data)
 	}
@@ -176,6 +208,7 @@ func (v *verdict) check(p *pool.Pool, stdin io.Reader) (err error) {
 	roster, _ := o.Roster(p)
 	voters, _ := p.Roster(o.Voters)
 	v.Interval, v.Digest, v.outcome = o.Last(), o.Digest(), o.Summary()
+	v.encoding = wire.Encode(o)
 	if o.Saved() {
 		v.dispatch(read.Dispatch, o, roster)
 	} else {

@@ -15,6 +15,8 @@ const (
 	amendmentsPageBytes = 1 << 19
 	// maxSpan is the most intervals in any other range: a day's.
 	maxSpan = 288
+	// maxStatementSpan is 32 days, which covers any month.
+	maxStatementSpan = 32 * maxSpan
 	// defaultSummaries is how many of the newest are listed if no range is given.
 	defaultSummaries = 48
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strconv"
 	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // parseInterval reads an interval's number. 62 bits leave room to add to it.
@@ -22,6 +24,30 @@ func intervalParam(req *http.Request, name string) (uint64, error) {
 		return parseInterval(name, text)
 	}
 	return 0, nil
+}
+
+// timeParam reads an interval's number, or a time as one of the pool's readers takes it. No text gives 0.
+func timeParam(name, text string, read func(string) (uint64, error)) (uint64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	n, err := read(text)
+	if err != nil {
+		return 0, badRequest("%s: %v", name, err)
+	}
+	return parseInterval(name, strconv.FormatUint(n, 10))
+}
+
+func (s *Server) settings() pool.Settings { return s.replica.Pool().Current().Settings }
+
+// rangeParams reads from and to, each of which is 0 if it is left out.
+func (s *Server) rangeParams(req *http.Request) (from, to uint64, err error) {
+	from, errFrom := timeParam("from", req.URL.Query().Get("from"), s.settings().IntervalFrom)
+	to, errTo := timeParam("to", req.URL.Query().Get("to"), s.settings().IntervalUntil)
+	if to != 0 && to < from {
+		return 0, 0, badRequest("to must not be before from")
+	}
+	return from, to, cmp.Or(errFrom, errTo)
 }
 
 func flagParam(req *http.Request, name string) (bool, error) {
@@ -54,19 +80,11 @@ type span struct {
 // spanParams reads from and to. Without to, the range ends at the newest
 // interval, and without from it is count long.
 func (s *Server) spanParams(req *http.Request, count uint64) (span, error) {
-	from, err := intervalParam(req, "from")
+	from, to, err := s.rangeParams(req)
 	if err != nil {
 		return span{}, err
 	}
-	to, err := intervalParam(req, "to")
-	switch {
-	case err != nil:
-		return span{}, err
-	case to == 0:
-		to = 1 << 63
-	case to < from:
-		return span{}, badRequest("to must not be before from")
-	}
+	to = cmp.Or(to, 1<<63)
 	latest, confirmed := s.reach(req.Context(), to)
 	to = min(to, latest)
 	if from == 0 {

@@ -69,7 +69,7 @@ func (s *Server) streamStart(req *http.Request) (uint64, error) {
 		last, err := parseInterval("Last-Event-ID", id)
 		return last + 1, err
 	}
-	if from, err := intervalParam(req, "from"); err != nil || from > 0 {
+	if from, err := timeParam("from", req.URL.Query().Get("from"), s.settings().IntervalFrom); err != nil || from > 0 {
 		return from, err
 	}
 	latest, level := s.level(req.Context())

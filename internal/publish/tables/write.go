@@ -17,12 +17,18 @@ type Writer struct {
 	Flush func() error
 }
 
+// Headed is whatever has columns.
+type Headed interface{ Columns() []string }
+
+// A Format begins a table.
+type Format func(io.Writer, Headed) Writer
+
 // CSV writes a line of headings, and then one for each row.
-func CSV(w io.Writer, t *Table) Writer { return writeCSV(w, t, text) }
+func CSV(w io.Writer, t Headed) Writer { return writeCSV(w, t, text) }
 
 // Spreadsheet is CSV for a person to open in Excel or the like. That reads a file as UTF-8 only after a byte-order
 // mark, and would make a date of the name 1-2-1 and a number of 12E3. Both cures would mislead a program.
-func Spreadsheet(w io.Writer, t *Table) Writer {
+func Spreadsheet(w io.Writer, t Headed) Writer {
 	io.WriteString(w, "\ufeff") // if this fails, so do the rows
 	return writeCSV(w, t, func(v any) string {
 		if n, ok := v.(name); ok && n != "" {
@@ -32,7 +38,7 @@ func Spreadsheet(w io.Writer, t *Table) Writer {
 	})
 }
 
-func writeCSV(w io.Writer, t *Table, text func(any) string) Writer {
+func writeCSV(w io.Writer, t Headed, text func(any) string) Writer {
 	out, fields := csv.NewWriter(w), t.Columns()
 	out.Write(fields) // a failure is remembered, and Flush returns it
 	return Writer{
@@ -51,6 +57,9 @@ func writeCSV(w io.Writer, t *Table, text func(any) string) Writer {
 
 // A name is text that a member of the pool has chosen.
 type name string
+
+// Name marks a cell as such a text.
+func Name(text string) any { return name(text) }
 
 // cell makes a name safe to open in a spreadsheet, which would run a formula, and
 // to print on a terminal, which would obey a control character.
@@ -81,7 +90,7 @@ func text(v any) string {
 }
 
 // JSONLines writes each row as an object on a line, keyed by the headings.
-func JSONLines(w io.Writer, t *Table) Writer {
+func JSONLines(w io.Writer, t Headed) Writer {
 	out, columns, object := bufio.NewWriter(w), t.Columns(), map[string]any{}
 	encoder := json.NewEncoder(out)
 	return Writer{

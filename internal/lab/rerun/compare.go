@@ -1,0 +1,157 @@
+package rerun
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/publish/statement"
+)
+
+// A rerun starts cold, and a pool warm, so they stop at other last digits. These are a tenth of what a dispatch may be wrong by.
+const sameMW, samePrice = 1e-3, 1e-3
+
+// A Gap is the largest difference in some figure, and the unit, bus or region that has it.
+type Gap struct {
+	Size float64 `json:"size"`
+	At   int     `json:"at,omitempty"`
+}
+
+func (g *Gap) note(a, b float64, at int) {
+	if size := math.Abs(a - b); size > g.Size {
+		*g = Gap{size, at}
+	}
+}
+
+// A Difference is how far a solution is from the saved dispatch.
+type Difference struct {
+	Same     bool `json:"same"`
+	OutputMW Gap  `json:"output_mw"`
+	Price    Gap  `json:"price"`
+	ImportMW Gap  `json:"import_mw"`
+	// SettlementPerH follows from the last two, so Same does not go by it.
+	SettlementPerH Gap `json:"settlement"`
+}
+
+// FromSaved compares a solution with the dispatch that the pool saved.
+func (s *Solution) FromSaved() (d Difference) {
+	for i := range s.Parts {
+		ours, theirs := &s.Parts[i], &s.saved.Parts[i]
+		setMW := ours.Outputs.SetPointsMW()
+		for _, g := range theirs.Outputs.Gens {
+			d.OutputMW.note(g.MW, setMW[g.Gen], g.Gen)
+		}
+		for _, p := range theirs.Outputs.Prices {
+			lmp, _ := ours.Outputs.Price(p.Bus)
+			d.Price.note(p.LMP, lmp, p.Bus)
+		}
+		for _, x := range slices.Concat(ours.Exchanges, theirs.Exchanges) {
+			d.ImportMW.note(importMW(ours, x.Neighbour), importMW(theirs, x.Neighbour), ours.Region)
+		}
+		d.SettlementPerH.note(ours.Exchanges.SettlementPerH(), theirs.Exchanges.SettlementPerH(), ours.Region)
+	}
+	d.Same = max(d.OutputMW.Size, d.ImportMW.Size) <= sameMW && d.Price.Size <= samePrice
+	return d
+}
+
+func importMW(part *dispatch.Part, neighbour int) float64 {
+	for _, x := range part.Exchanges {
+		if x.Neighbour == neighbour {
+			return x.ImportMW
+		}
+	}
+	return 0
+}
+
+// A Change is how a correction moves one line of the interval's statement.
+type Change struct {
+	Region int `json:"region"`
+	statement.Item
+	MWh     float64 `json:"mwh"`
+	Dollars float64 `json:"dollars"`
+	// Cost is how much more a unit's output costs it. Its corrected offer values both outputs.
+	Cost float64 `json:"cost,omitempty"`
+}
+
+// Gain is how much better off the line's owner is.
+func (c Change) Gain() float64 { return cents(c.Dollars - c.Cost) }
+
+// A Gain is how much better off a region's units and loads are, and its congestion rent.
+// Total is all three: the fall in what it owes its neighbours, less the rise in its units' costs.
+type Gain struct {
+	Region int     `json:"region"`
+	Units  float64 `json:"units"`
+	Loads  float64 `json:"loads"`
+	Rent   float64 `json:"rent"`
+	Total  float64 `json:"total"`
+}
+
+func cents(dollars float64) float64 { return math.Round(dollars*100)/100 + 0 }
+
+// Changes lists the lines that differ from one solution to a corrected one, in dollars for the interval.
+func Changes(before, after *Solution) (changes []Change, gains []Gain) {
+	hours := statement.Hours(after.roster.Settings)
+	was, is := before.accounts(hours), after.accounts(hours)
+	for i, region := range after.data {
+		lines := map[statement.Item]Change{}
+		add := func(sign float64, account statement.Account) {
+			for _, l := range account.Lines {
+				c := lines[l.Item]
+				lines[l.Item] = Change{region.ID, l.Item, c.MWh + sign*statement.Float(l.MWh), c.Dollars + sign*statement.Float(l.Dollars), 0}
+			}
+		}
+		add(1, is[i])
+		add(-1, was[i])
+		costs, gain := costChanges(before, after, i), Gain{Region: region.ID}
+		for _, item := range slices.SortedFunc(maps.Keys(lines), statement.Item.Compare) {
+			c := lines[item]
+			c.MWh, c.Dollars, c.Cost = math.Round(c.MWh*1000)/1000+0, cents(c.Dollars), cents(costs[item.Gen]*hours)
+			if c.MWh != 0 || c.Dollars != 0 || c.Cost != 0 {
+				changes = append(changes, c)
+				gain.add(c)
+			}
+		}
+		gains = append(gains, gain)
+	}
+	return changes, gains
+}
+
+func (g *Gain) add(c Change) {
+	switch c.Kind {
+	case statement.Tie: // that is the neighbour's money
+	case statement.Unit:
+		g.Units = cents(g.Units + c.Gain())
+	case statement.Rent, statement.Surplus:
+		g.Rent = cents(g.Rent + c.Gain())
+	default:
+		g.Loads = cents(g.Loads + c.Gain())
+	}
+	g.Total = cents(g.Units + g.Loads + g.Rent)
+}
+
+// costChanges has, by unit, the rise in $/h in the costs of the region at an index.
+func costChanges(before, after *Solution, i int) map[int]float64 {
+	wasMW, isMW := before.Parts[i].Outputs.SetPointsMW(), after.Parts[i].Outputs.SetPointsMW()
+	perH := map[int]float64{}
+	for k, g := range after.data[i].Gens {
+		if g.InService {
+			perH[g.ID] += g.CostPerH(isMW[g.ID])
+		}
+		if before.data[i].Gens[k].InService {
+			perH[g.ID] -= g.CostPerH(wasMW[g.ID])
+		}
+	}
+	return perH
+}
+
+func (s *Solution) accounts(hours float64) []statement.Account {
+	var book statement.Book
+	for i := range s.Parts {
+		part := &s.Parts[i]
+		book.Add(statement.Entry{Member: s.roster.Agents[i], Part: part, Buses: s.data[i].Buses,
+			Substitute: statement.Substitute(s.roster, s.Parts, part.Region)})
+	}
+	accounts, _ := book.Close(hours)
+	return accounts
+}

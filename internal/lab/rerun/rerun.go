@@ -1,0 +1,145 @@
+// Package rerun solves a saved interval again from the regions' exports, and shows who would gain by other inputs.
+//
+//	rerun.go     what an interval was solved from, and solving that
+//	held.go      an absent region's stand-in, made again
+//	compare.go   how two dispatches differ
+//	report.go    the whole of a dispute, from its files
+package rerun
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+// A Case is all that a saved interval was solved from.
+type Case struct {
+	roster   *pool.Roster
+	saved    *signed.Outcome
+	startsMW map[int]float64
+	data     []*grid.Region // by index, before the market's rules; an undispatched region has only its number
+}
+
+// NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
+func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid) (*Case, error) {
+	roster, err := saved.Roster(p)
+	if err != nil {
+		return nil, err
+	}
+	if roster.IsPast() {
+		return nil, fmt.Errorf("interval %d is of format %d, which has no commitment to inputs", saved.Last(), roster.Format)
+	}
+	if _, digest := previous.InForce(); digest != saved.Previous() {
+		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
+	}
+	c := &Case{roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
+	if previous != nil {
+		for i := range previous.Parts {
+			maps.Copy(c.startsMW, previous.Parts[i].SetPointsMW())
+		}
+	}
+	for _, b := range bids {
+		if err := b.Check(p, saved); err != nil {
+			return nil, fmt.Errorf("region %d's export: %w", b.Region, err)
+		}
+		i, _ := roster.Index(b.Region)
+		c.data[i] = b.Data
+	}
+	var missing []string
+	for i, part := range saved.Parts {
+		if part.Covered == 0 {
+			c.data[i] = &grid.Region{ID: part.Region}
+		} else if c.data[i] == nil {
+			missing = append(missing, fmt.Sprintf("region %d's of interval %d", part.Region, part.Covered))
+		}
+	}
+	if len(missing) > 0 {
+		return nil, fmt.Errorf("these exports are missing: %s", strings.Join(missing, ", "))
+	}
+	return c, nil
+}
+
+// Corrected returns the case with changes to one region's bid. All else stays, its telemetry too.
+func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs, error)) (*Case, error) {
+	i, member := c.roster.Index(region)
+	if !member || !c.saved.Head.Covers(region) {
+		return nil, fmt.Errorf("region %d took no part in interval %d, so it has no bid there to correct", region, c.saved.Last())
+	}
+	in, err := changes(c.data[i])
+	if err != nil {
+		return nil, err
+	}
+	in.Telemetry = slices.Concat(c.data[i].Restated().Telemetry, in.Telemetry)
+	next := *c
+	next.data = slices.Clone(c.data)
+	next.data[i], err = c.data[i].With(in)
+	if err == nil {
+		err = next.data[i].CheckPriced()
+	}
+	return &next, err
+}
+
+// A Solution is a case's dispatch, which nobody has signed.
+type Solution struct {
+	*Case
+	Parts    []dispatch.Part
+	Dispatch *solve.Dispatch
+}
+
+// Solve runs the pool's own optimiser, from a cold start.
+func (c *Case) Solve(ctx context.Context) (*Solution, error) {
+	head, settings := c.saved.Head, c.roster.Settings
+	opts := solve.Options{Method: settings.Optimiser(), Interval: head.Interval, Absent: map[int]*model.StandIn{}}
+	data := make([]*grid.Region, len(c.data))
+	for i, bid := range c.data {
+		market := settings.Market
+		market.Interfaces = c.roster.LimitableBy(bid.ID)
+		data[i] = bid.Under(market, c.startsMW)
+		if head.Covers(bid.ID) {
+			continue
+		}
+		standIn, err := standInOf(data[i], &c.saved.Parts[i])
+		if err != nil {
+			return nil, fmt.Errorf("held region %d: %w", bid.ID, err)
+		}
+		opts.Absent[bid.ID] = standIn
+	}
+	out := new(solve.Pool).Interval(ctx, data, opts)
+	if out.Refusal != nil {
+		return nil, fmt.Errorf("there is no dispatch: %w", out.Refusal)
+	}
+	s := &Solution{Case: c, Parts: c.partsOf(out.Results, opts.Absent)}
+	for i := range s.Parts {
+		out.Results[i].Outputs = s.Parts[i].Outputs
+	}
+	s.Dispatch = solve.NewDispatch(int(head.Interval), "", settings.Market.Penalties, out.Results)
+	s.Dispatch.Absent = append(s.Dispatch.Absent, head.Absent...)
+	return s, nil
+}
+
+// partsOf lays out results as a leader would.
+func (c *Case) partsOf(results []*model.Result, absent map[int]*model.StandIn) []dispatch.Part {
+	d := dispatch.Draft{Head: *c.saved.Head}
+	for i, result := range results {
+		part := c.saved.Parts[i].Hold(&result.Boundary)
+		if standIn := absent[part.Region]; standIn != nil {
+			part = part.Priced(c.roster, standIn, &result.Boundary)
+		} else {
+			part.Outputs = result.Outputs
+		}
+		d.Parts, d.Boundaries = append(d.Parts, part), append(d.Boundaries, result.Boundary)
+	}
+	d.Bind(c.roster)
+	return d.Parts
+}

@@ -1,0 +1,136 @@
+package document
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// Inputs are all that a region bid in one interval, as its operator exports them. Nobody signs the file:
+// the commitment in the region's part of a dispatch covers the text, and the text the region's file.
+type Inputs struct {
+	Kind       string    `json:"kind"`
+	Salt       pool.Hash `json:"salt"`
+	Text       string    `json:"text"`
+	RegionFile []byte    `json:"region_file"`
+}
+
+// A BidText is the text of a commitment.
+type BidText struct {
+	Region     int         `json:"region"`
+	Interval   uint64      `json:"interval"`
+	RegionFile pool.Hash   `json:"region_file"`
+	Inputs     grid.Inputs `json:"inputs"`
+}
+
+// ParseBidText verifies nothing. It takes only the one spelling that an agent writes, so that a region cannot
+// commit to a text which two programs would read in two ways.
+func ParseBidText(text string) (*BidText, error) {
+	t := new(BidText)
+	if err := unmarshal([]byte(text), t); err != nil {
+		return nil, err
+	}
+	if again, _ := json.Marshal(t); string(again) != text {
+		return nil, errors.New("its text is not as an agent writes it")
+	}
+	return t, nil
+}
+
+// ParseRegionFile reads a region.json as its agent does.
+func ParseRegionFile(file []byte) (*grid.Region, error) {
+	r := new(grid.Region)
+	if err := unmarshal(file, r); err != nil {
+		return nil, err
+	}
+	if err := r.Validate(); err != nil {
+		return nil, err
+	}
+	grid.DropPlaceholders(r.Gens)
+	return r, nil
+}
+
+// A Bid is what an export claims. Only Check shows that it is true.
+type Bid struct {
+	Region     int
+	Interval   uint64
+	Commitment pool.Hash
+	Data       *grid.Region // the region's file, with the inputs applied
+}
+
+// ParseInputs reads an export.
+func ParseInputs(data []byte) (*Bid, error) {
+	var in Inputs
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := cmp.Or(unmarshal(data, new(struct{})), decoder.Decode(&in)); err != nil || in.Kind != KindInputs {
+		return nil, errors.New("it is not as 'tieline export inputs' writes it")
+	}
+	text, err := ParseBidText(in.Text)
+	if err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(in.RegionFile) != text.RegionFile {
+		return nil, errors.New("its region_file is not the one that its text names")
+	}
+	base, err := ParseRegionFile(in.RegionFile)
+	if err != nil {
+		return nil, fmt.Errorf("its region_file: %w", err)
+	}
+	b := &Bid{Region: text.Region, Interval: text.Interval, Commitment: dispatch.Commit(in.Salt, []byte(in.Text))}
+	b.Data, err = base.With(text.Inputs)
+	if err == nil && base.ID != text.Region {
+		err = errors.New("its region_file is another region's")
+	}
+	return b, err
+}
+
+// Check sees that a verified dispatch rests on the bid. That may be a later one, in which the region is held.
+func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
+	i := slices.IndexFunc(o.Parts, func(part dispatch.Part) bool { return part.Region == b.Region })
+	if i < 0 || o.Parts[i].Covered != b.Interval {
+		return fmt.Errorf("the outcome of interval %d rests on no bid that region %d made in interval %d", o.Last(), b.Region, b.Interval)
+	}
+	part, territory := &o.Parts[i], pool.TerritoryOf(b.Data)
+	if part.Commitment != b.Commitment {
+		return fmt.Errorf("it is not what region %d committed to in interval %d", b.Region, b.Interval)
+	}
+	enrolled := p.Enrolments(pool.Agent(b.Region))
+	if roster, err := o.Roster(p); err == nil && o.Last() == b.Interval {
+		enrolled = []*pool.Member{roster.Member(pool.Agent(b.Region))}
+	}
+	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
+		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
+	}
+	return b.checkSums(part)
+}
+
+// checkSums catches a region that committed to one story, and signed the load or the cost of another.
+func (b *Bid) checkSums(part *dispatch.Part) error {
+	var loadMW, sizeMW, costPerH, sizePerH float64
+	for _, bus := range b.Data.Buses {
+		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
+	}
+	setMW := part.Outputs.SetPointsMW()
+	for _, g := range b.Data.Gens {
+		if g.InService {
+			cost := g.CostPerH(setMW[g.ID])
+			costPerH, sizePerH = costPerH+cost, sizePerH+math.Abs(cost)
+		}
+	}
+	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
+	if out := &part.Outputs; differs(loadMW, out.LoadMW, sizeMW) || differs(costPerH, out.CostPerH, sizePerH) {
+		return fmt.Errorf("region %d committed to it, with %.3f MW of load at a cost of $%.2f/h, but signed for %.3f MW at $%.2f/h",
+			b.Region, loadMW, costPerH, out.LoadMW, out.CostPerH)
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package statement
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// Every product below is rounded by itself, and each sum takes its intervals in order. So a line has the same bits
+// on every processor, in a region's statement as in the pool's, and at both ends of a tie.
+
+// An Entry is one region's part of the dispatch in force.
+type Entry struct {
+	Member *pool.Member // in that dispatch's roster
+	Part   *dispatch.Part
+	Held   bool
+	// Substitute is the price of any bus that the part gives none.
+	Substitute float64
+	// Buses are those that the region bid for the part's outputs, or nil if their loads are not known.
+	Buses []grid.Bus
+}
+
+// A Book holds the sums of some intervals. Its memory does not grow with their number.
+type Book struct {
+	regions map[int]*sums
+}
+
+// A sum is in MW and $/h, added over intervals.
+type sum struct {
+	mw, perH float64
+	name     string
+	branches []int // of a tie
+	busSum
+}
+
+type busSum struct {
+	prices                    float64
+	priced, substituted, dead uint64
+	itemised                  bool
+}
+
+func (s *sum) add(mw, price float64) {
+	s.mw += mw
+	s.perH += float64(mw * price)
+}
+
+// sums are one region's.
+type sums struct {
+	account Account
+	items   map[Item]*sum
+
+	// The rest is in the order of the newest enrolment's lists, which spares an interval any search.
+	member       *pool.Member
+	buses, units []*sum
+	unitBuses    []int // indices
+	prices       []float64
+}
+
+func (r *sums) of(item Item) *sum {
+	if r.items[item] == nil {
+		r.items[item] = new(sum)
+	}
+	return r.items[item]
+}
+
+func (r *sums) enrol(m *pool.Member) {
+	t := &m.Territory
+	r.member, r.account.Name = m, m.Name
+	r.buses, r.units, r.unitBuses, r.prices = nil, nil, nil, make([]float64, len(t.Buses))
+	for _, bus := range t.Buses {
+		s := r.of(Item{Kind: Bus, Bus: bus})
+		s.name = m.Names.Buses.Of(bus)
+		r.buses = append(r.buses, s)
+	}
+	for i, gen := range t.Gens {
+		s := r.of(Item{Kind: Unit, Gen: gen, Bus: t.GenBuses[i]})
+		s.name = m.Names.Gens.Of(gen)
+		at, _ := slices.BinarySearch(t.Buses, t.GenBuses[i])
+		r.units, r.unitBuses = append(r.units, s), append(r.unitBuses, at)
+	}
+	for _, tie := range t.Ties {
+		if s := r.of(Item{Kind: Tie, Neighbour: tie.Neighbour}); !slices.Contains(s.branches, tie.Branch) {
+			s.branches = append(s.branches, tie.Branch)
+		}
+	}
+}
+
+// Add enters one region's figures for one interval.
+func (b *Book) Add(e Entry) {
+	if b.regions == nil {
+		b.regions = map[int]*sums{}
+	}
+	r := b.regions[e.Part.Region]
+	if r == nil {
+		r = &sums{account: Account{Region: e.Part.Region}, items: map[Item]*sum{}}
+		b.regions[e.Part.Region] = r
+	}
+	if r.member != e.Member {
+		r.enrol(e.Member)
+	}
+	if e.Part.Covered == 0 {
+		r.account.Undispatched++
+	} else if e.Held {
+		r.account.Held++
+	}
+	r.addPrices(e)
+	r.addUnits(e)
+	r.addLoads(e)
+	for _, v := range e.Part.Outputs.Surpluses {
+		r.of(Item{Kind: Surplus, Bus: v.Bus}).add(-v.MW, r.price(e, v.Bus))
+	}
+	for _, v := range e.Part.Curtailed {
+		r.of(Item{Kind: Curtailed, Bus: v.Bus}).add(v.MW, r.price(e, v.Bus))
+	}
+	for _, x := range e.Part.Exchanges {
+		s := r.of(Item{Kind: Tie, Neighbour: x.Neighbour})
+		s.mw += x.ImportMW
+		s.perH += x.PaymentPerH
+	}
+}
+
+// addPrices also sets r.prices. A verified part prices only buses of its territory.
+func (r *sums) addPrices(e Entry) {
+	published := e.Part.Outputs.Prices
+	for i, bus := range r.member.Territory.Buses {
+		s := r.buses[i]
+		if len(published) > 0 && published[0].Bus == bus {
+			r.prices[i], published = published[0].LMP, published[1:]
+		} else {
+			r.prices[i] = e.Substitute
+			s.substituted++
+		}
+		s.prices += r.prices[i]
+		s.priced++
+	}
+	for _, d := range e.Part.Outputs.Dead {
+		r.of(Item{Kind: Bus, Bus: d.Bus}).dead++
+	}
+}
+
+func (r *sums) price(e Entry, bus int) float64 {
+	if i, own := slices.BinarySearch(r.member.Territory.Buses, bus); own {
+		return r.prices[i]
+	}
+	return e.Substitute
+}
+
+func (r *sums) addUnits(e Entry) {
+	gens := r.member.Territory.Gens
+	for i, g := range e.Part.Outputs.Gens {
+		own := i < len(gens) && gens[i] == g.Gen
+		if !own { // a held region has no output for a unit that it has gained since
+			i, own = slices.BinarySearch(gens, g.Gen)
+		}
+		if own {
+			r.units[i].add(g.MW, r.prices[r.unitBuses[i]])
+		} else {
+			r.of(Item{Kind: Unit, Gen: g.Gen}).add(g.MW, e.Substitute)
+		}
+	}
+}
+
+// addLoads gives the region's whole load to its line of that kind. Close takes out what the buses' lines have.
+func (r *sums) addLoads(e Entry) {
+	out, load := &e.Part.Outputs, r.of(Item{Kind: Load})
+	load.mw -= out.LoadMW
+	load.perH -= out.LoadPaymentPerH
+	if len(out.Prices) == 0 {
+		load.perH -= float64((out.LoadMW - model.TotalMW(out.Shortages)) * e.Substitute)
+	}
+	for _, v := range out.Shortages {
+		price := r.price(e, v.Bus)
+		r.of(Item{Kind: Shortage, Bus: v.Bus}).add(v.MW, price)
+		load.perH -= float64(v.MW * price) // the signed payment is only for what was served
+	}
+	if e.Buses == nil {
+		return
+	}
+	r.account.Itemised++
+	for _, bus := range e.Buses {
+		s := r.of(Item{Kind: Bus, Bus: bus.ID})
+		s.itemised = true
+		s.add(-(bus.LoadMW + bus.ShuntMW), r.price(e, bus.ID))
+	}
+}

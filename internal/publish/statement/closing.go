@@ -1,0 +1,114 @@
+package statement
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// An amount is in whole kWh and cents. A region may sign for more dollars than 64 bits hold,
+// and that must spoil no other region's lines.
+type amount struct{ kWh, cents big.Int }
+
+const mwhDecimals, dollarDecimals, priceDecimals = 3, 2, 6
+
+// amountOf rounds x and -x alike, so that the two ends of a tie cancel.
+func amountOf(s *sum, hours float64) *amount {
+	a := new(amount)
+	a.kWh.SetString(digits(s.mw*hours, mwhDecimals), 10)
+	a.cents.SetString(digits(s.perH*hours, dollarDecimals), 10)
+	return a
+}
+
+func digits(x float64, decimals int) string {
+	return strings.Replace(strconv.FormatFloat(x, 'f', decimals, 64), ".", "", 1)
+}
+
+func (a *amount) add(b *amount) {
+	a.kWh.Add(&a.kWh, &b.kWh)
+	a.cents.Add(&a.cents, &b.cents)
+}
+
+func (a *amount) subtract(b *amount) {
+	a.kWh.Sub(&a.kWh, &b.kWh)
+	a.cents.Sub(&a.cents, &b.cents)
+}
+
+func (a *amount) text() (mwh, dollars json.Number) {
+	return json.Number(new(big.Rat).SetFrac(&a.kWh, big.NewInt(1000)).FloatString(mwhDecimals)),
+		json.Number(new(big.Rat).SetFrac(&a.cents, big.NewInt(100)).FloatString(dollarDecimals))
+}
+
+// A tally adds amounts up by kind.
+type tally map[Kind]*amount
+
+func (t tally) add(kind Kind, a *amount) {
+	if t[kind] == nil {
+		t[kind] = new(amount)
+	}
+	t[kind].add(a)
+}
+
+func (t tally) totals() []Total {
+	totals := []Total{}
+	for _, kind := range kinds {
+		if a := t[kind]; a != nil {
+			mwh, dollars := a.text()
+			totals = append(totals, Total{kind, mwh, dollars})
+		}
+	}
+	return totals
+}
+
+// Close rounds the sums of intervals that each last so many hours. It returns each region's account, and their totals.
+func (b *Book) Close(hours float64) ([]Account, []Total) {
+	accounts, all := []Account{}, tally{}
+	for _, region := range slices.Sorted(maps.Keys(b.regions)) {
+		accounts = append(accounts, b.regions[region].close(hours, all))
+	}
+	return accounts, all.totals()
+}
+
+func (r *sums) close(hours float64, all tally) Account {
+	r.of(Item{Kind: Rent})
+	account, own := r.account, tally{}
+	rent, byBus := new(amount), new(amount)
+	for _, item := range slices.SortedFunc(maps.Keys(r.items), Item.Compare) {
+		s := r.items[item]
+		line := Line{Item: item, Name: s.name, Branches: slices.Sorted(slices.Values(s.branches))}
+		line.Substituted, line.Dead = s.substituted, s.dead
+		if s.priced > 0 {
+			line.MeanPrice = json.Number(strconv.FormatFloat(s.prices/float64(s.priced), 'f', priceDecimals, 64))
+		}
+		if item.Kind != Bus || s.itemised {
+			a := amountOf(s, hours)
+			switch item.Kind {
+			case Bus:
+				byBus.add(a)
+			case Load:
+				a.subtract(byBus)
+			case Rent:
+				a.add(rent)
+			}
+			rent.subtract(a)
+			own.add(item.Kind, a)
+			all.add(item.Kind, a)
+			line.MWh, line.Dollars = a.text()
+		}
+		account.Lines = append(account.Lines, line)
+	}
+	account.Totals = own.totals()
+	return account
+}
+
+// Compare gives the order of a region's lines.
+func (a Item) Compare(b Item) int {
+	if a.Kind != b.Kind {
+		return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind)
+	}
+	return cmp.Or(a.Gen-b.Gen, a.Bus-b.Bus, a.Neighbour-b.Neighbour)
+}
