@@ -173,6 +173,41 @@ paths:
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
 
+  /v1/regions/{region}/exports/{interval}:
+    get:
+      operationId: exportInputs
+      summary: All that the region bid in a past interval, as a file that anyone can check
+      description: "`tieline verify` and `tieline solve` take it: see `docs/settlement.md`."
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
+      responses:
+        "200":
+          description: The opening of the commitment, and the region.json that its text names.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [kind, salt, text, region_file]
+                properties: {kind: {type: string, enum: [inputs]}, salt: {type: string}, text: {type: string}, region_file: {type: string, format: byte}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+        default: {description: "400 if the interval has not opened, 410 if the agent lacks its bid or that file, and 503 if it cannot tell yet.", content: {application/json: {schema: {type: object}}}}
+
+  /v1/regions/{region}/statement:
+    get:
+      operationId: getStatement
+      summary: The region's MWh and dollars by unit, bus and tie
+      description: This is the public API's `/v1/statement` with each bus's load, from dispatches that the agent has verified.
+      parameters:
+        - {$ref: "#/components/parameters/region"}
+        - {name: from, in: query, required: true, schema: {type: string}, description: "The first interval, or when it opens."}
+        - {name: to, in: query, required: true, schema: {type: string}, description: "The last interval, or when it ends."}
+        - {name: view, in: query, schema: {type: string, enum: [csv, spreadsheet]}}
+      responses:
+        "200": {description: The public API's `Statement`., content: {application/json: {schema: {type: object}}, text/csv: {}}}
+        "401": {$ref: "#/components/responses/Token"}
+        default: {description: As in the public API., content: {application/json: {schema: {type: object}}}}
+
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPI

@@ -119,7 +119,7 @@ paths:
         come. It has no ID, so the refusal follows in its place. It is sent again
         when it covers more intervals, and when the stream is resumed.
       parameters:
-        - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet committed.}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: The default is the first interval not yet committed.}
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}, description: "Resume after this interval. It overrides `from`. A stream that is given neither begins with such an `id`, and no data."}
         - {name: view, in: query, schema: {type: string, enum: [full, summary]}}
       responses:
@@ -293,6 +293,24 @@ paths:
         - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
       responses:
         "200": {description: "The table. If it cannot be finished, the connection is broken.", content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/statement:
+    get:
+      operationId: getStatement
+      summary: MWh and dollars by unit, bus and tie, unsigned
+      description: |
+        At most 9,216 intervals, which must all be committed. `docs/settlement.md` has the rules.
+        `tieline statement` gives the same from dispatches that it has verified, and a region's agent adds each bus's load.
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/IntervalOrTime"}}
+        - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/IntervalOrTime"}}
+        - {name: region, in: query, schema: {type: integer, minimum: 1}, description: The default is every region.}
+        - {name: view, in: query, schema: {type: string, enum: [csv, spreadsheet]}, description: The lines alone as a table.}
+      responses:
+        "200":
+          description: The whole range.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}, text/csv: {}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/proofs:
@@ -480,10 +498,10 @@ components:
     browser: {type: http, scheme: basic, description: "Any name, and the token as the password. It only reads."}
 
   parameters:
-    n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/Interval"}}
+    n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: A time means the interval that was running then.}
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
-    from: {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The first interval.}
-    to: {name: to, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The last interval. The default is the newest.}
+    from: {name: from, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The first interval, or when it opens."}
+    to: {name: to, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The last interval, or when it ends. The default is the newest."}
     wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be saved or refused."}
 
   responses:
@@ -492,6 +510,60 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
+    IntervalOrTime: {type: string, description: "An interval's number, or a time such as 2027-03-01T00:00:00-05:00. In a query, write + as %2B."}
+    Statement:
+      type: object
+      additionalProperties: false
+      required: [pool, from, to, saved, carried_over, unsettled, regions, totals]
+      properties:
+        pool: {$ref: "#/components/schemas/Hash"}
+        region: {type: integer}
+        from: {$ref: "#/components/schemas/Interval"}
+        to: {$ref: "#/components/schemas/Interval"}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        saved: {type: integer}
+        carried_over: {type: integer, description: Refused intervals that are settled on the dispatch in force.}
+        unsettled: {type: integer, description: Intervals before the first dispatch.}
+        digest: {$ref: "#/components/schemas/Hash"}
+        totals: &totals
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, mwh, dollars]
+            properties: {kind: {type: string}, mwh: {type: number}, dollars: {type: number}}
+        regions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, held, undispatched, itemised, totals, lines]
+            properties:
+              region: {type: integer}
+              name: {type: string}
+              held: {type: integer}
+              undispatched: {type: integer}
+              itemised: {type: integer, description: Intervals whose load is shown by bus.}
+              totals: *totals
+              lines:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [kind]
+                  properties:
+                    kind: {type: string, description: "As in docs/settlement.md. There may be more kinds later."}
+                    gen: {type: integer}
+                    bus: {type: integer}
+                    neighbour: {type: integer}
+                    branches: {type: array, items: {type: integer}}
+                    name: {type: string}
+                    mwh: {type: number, description: Positive if it brings power.}
+                    dollars: {type: number, description: Positive if it is paid.}
+                    mean_price: {type: number}
+                    substituted: {type: integer, description: Intervals in which a bus had a substitute price.}
+                    dead: {type: integer, description: Intervals in which it was dead.}
     Error:
       type: object
       additionalProperties: false

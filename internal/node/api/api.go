@@ -102,6 +102,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/regions/{region}/series", "from to bus", readers, false, s.series},
 		{streamPattern, "from view", readers, false, s.stream},
 		{"GET /v1/market/{table}", "from to view", readers, false, s.market},
+		{"GET /v1/statement", "from to region view", readers, false, s.statement},
 		{"GET /v1/proofs", "from to", readers, false, s.proofs},
 		{"GET /v1/proofs/{digest}", "from to", readers, false, s.proof},
 		{"GET /v1/proofs/{digest}/contrast", "from to", readers, false, s.contrast},

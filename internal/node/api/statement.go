@@ -13,13 +13,6 @@ import (
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
-type bidsKey struct{}
-
-// WithBids is for an agent that passes on a request for its own region's statement. That then has each bus's load.
-func WithBids(ctx context.Context, bids statement.Bids) context.Context {
-	return context.WithValue(ctx, bidsKey{}, bids)
-}
-
 // statement never serves part of a range: a bill for fewer intervals would look like the whole.
 func (s *Server) statement(w http.ResponseWriter, req *http.Request) error {
 	query := req.URL.Query()
@@ -71,7 +64,7 @@ func (s *Server) statementSource(ctx context.Context) statement.Source {
 		}
 		return &record.Outcome, nil
 	}}
-	src.Bids, _ = ctx.Value(bidsKey{}).(statement.Bids)
+	src.Bids = statement.BidsIn(ctx)
 	if m, ok := s.replica.(Mirror); ok {
 		src.Excerpts = m.Excerpts
 	}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/web"
@@ -38,7 +37,7 @@ func statements() operation {
 		}
 		query := r.URL.Query()
 		query.Set("region", r.PathValue("region"))
-		r = r.Clone(api.WithBids(gate.WithTurns(r.Context(), turns), own.buses))
+		r = r.Clone(statement.WithBids(gate.WithTurns(r.Context(), turns), own.buses))
 		r.URL.Path, r.URL.RawPath, r.URL.RawQuery = "/v1/statement", "", query.Encode()
 		region.Console.ServeHTTP(w, r)
 	}

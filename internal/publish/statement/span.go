@@ -25,6 +25,19 @@ const (
 // It gives nil if nobody has that bid.
 type Bids func(ctx context.Context, part *dispatch.Part) ([]grid.Bus, error)
 
+type bidsKey struct{}
+
+// WithBids is for an agent that passes on a request for its own region's statement to the API in its process.
+func WithBids(ctx context.Context, bids Bids) context.Context {
+	return context.WithValue(ctx, bidsKey{}, bids)
+}
+
+// BidsIn returns those of WithBids, or nil.
+func BidsIn(ctx context.Context) Bids {
+	bids, _ := ctx.Value(bidsKey{}).(Bids)
+	return bids
+}
+
 // A Source is a ledger whose outcomes are verified. Make checks that each follows from the last.
 type Source struct {
 	// Pool has the roster of every outcome that has been read.
