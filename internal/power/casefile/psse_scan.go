@@ -31,7 +31,7 @@ type rawRecord struct {
 	line    int
 	fields  []rawField
 	names   []string // of the fields, in a RAWX file
-	tight   []int    // the fields that a comma alone, with no blank, keeps from the next
+	tight   []int    // the fields that a comma alone, with no blank, keeps from a digit
 }
 
 // A rawComma is two fields that could also be one number with a decimal comma.
@@ -88,11 +88,14 @@ func (s *rawScanner) checkCommas(r rawRecord, what string) {
 	if s.decimals[what] == nil || len(r.fields) == 0 {
 		return
 	}
-	digits := func(f rawField) bool { return !f.quoted && f.text != "" && strings.Trim(f.text, "0123456789") == "" }
+	digits := func(f rawField) bool { return !f.quoted && f.text != "" && !strings.ContainsFunc(f.text, isNoDigit) }
 	for _, i := range r.tight {
 		whole, fraction := r.field(i), r.field(i+1)
 		whole.text = strings.TrimLeft(whole.text, "+-")
-		if _, found := s.doubtful[what]; !found && s.decimals[what](i) && digits(whole) && digits(fraction) {
+		if !digits(whole) || !digits(fraction) || !s.decimals[what](i) {
+			continue
+		}
+		if _, found := s.doubtful[what]; !found {
 			s.doubtful[what] = rawComma{r.line, r.field(i).text + "," + fraction.text}
 		}
 	}
@@ -138,10 +141,23 @@ func (s *rawScanner) atEnd() bool {
 
 const rawBlanks = " \t\r"
 
+func isRawBlank(c rune) bool { return c == ' ' || c == '\t' || c == '\r' }
+func isNoDigit(c rune) bool  { return c < '0' || c > '9' }
+func endsField(c rune) bool  { return c == ',' || c == '/' || isRawBlank(c) }
+
+// skipBlanks is strings.TrimLeft, which takes a seventh of the time to read a large file.
+func skipBlanks(text string) string {
+	for text != "" && isRawBlank(rune(text[0])) {
+		text = text[1:]
+	}
+	return text
+}
+
 // split finds the fields, which a comma or blanks keep apart. A slash begins a comment.
 func (r *rawRecord) split(text string) {
+	r.fields = make([]rawField, 0, strings.Count(text, ",")+1)
 	for {
-		text = strings.TrimLeft(text, rawBlanks)
+		text = skipBlanks(text)
 		if text == "" || text[0] == '/' {
 			return
 		}
@@ -151,16 +167,16 @@ func (r *rawRecord) split(text string) {
 			if !f.quoted {
 				r.failf("the quote before %.20q is never closed", f.text)
 			}
-		} else if end := strings.IndexAny(text, rawBlanks+",/"); end >= 0 {
+		} else if end := strings.IndexFunc(text, endsField); end >= 0 {
 			f.text, text = text[:end], text[end:]
 		} else {
 			f.text, text = text, ""
 		}
-		if len(text) > 1 && text[0] == ',' && !strings.ContainsAny(text[1:2], rawBlanks) {
+		if len(text) > 1 && text[0] == ',' && '0' <= text[1] && text[1] <= '9' {
 			r.tight = append(r.tight, len(r.fields))
 		}
 		r.fields = append(r.fields, f)
-		text = strings.TrimPrefix(strings.TrimLeft(text, rawBlanks), ",")
+		text = strings.TrimPrefix(skipBlanks(text), ",")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -27,10 +28,11 @@ const (
 
 func thingAt(kind string, bus int, id string) string { return fmt.Sprintf("%s %d-%s", kind, bus, id) }
 
-// identityBetween tells a branch or a transformer from all others. The order of its buses is no part of that.
+// identityBetween tells a branch or a transformer from all others. The order of its buses, which it sorts, is no part of that.
 func identityBetween(circuit string, buses ...int) (identity string) {
-	for _, bus := range slices.Sorted(slices.Values(buses)) {
-		identity += fmt.Sprint(bus, "-")
+	slices.Sort(buses)
+	for _, bus := range buses {
+		identity += strconv.Itoa(bus) + "-"
 	}
 	return identity + circuit
 }

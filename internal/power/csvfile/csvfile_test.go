@@ -50,6 +50,7 @@ var savedForms = []string{
 	"sep=;\ninterval;bus;mw\n1;7;50,5\n2;8;\u22123\nend;;\n",
 	"Loads by bus, 8 January\n\n\"Interval\",\"Bus\",\"MW\"\n# a comment\n\"1\",\"7\",\"50,5\"\n2,8,-3\n\"end\"\n",
 	"bus,note,mw,interval\nEndicott,\"end\nend\nof it\",50.5,1\nEnd,,-3,2\nend\n",
+	"interval,bus,mw,by\n1,7,50.5,Ann\n2,8,-3,Ann\nend,,,Ann\n",
 	",interval,bus,mw\n0,1,7,50.5\n1,2,8,-3\n,end\n",
 }
 
@@ -102,6 +103,7 @@ func TestWhatCouldBeReadInTwoWaysIsNamed(t *testing.T) {
 		{loads, ",,\r\n,,\r\n", "f is empty"},
 		{loads, "interval,bus,mw\nend\n1,7,5", `f:3: nothing may follow`},
 		{loads, "interval,bus,mw\n1,7,5\n1,endicott,5", "f:3: bus 7 is given twice, here and on line 2"},
+		{offers, "interval;gen;pmin;pmax\n1;2;1.200;x", "f:2: pmin is 1.200, which could mean 1200"},
 		{offers, "interval,gen,pmin,pmax,status\n1,2,0,50,1,", "f:2: this line has 6 values"},
 		{offers, "interval\tgen\tpmin\tpmax\tstatus\n1\t2\t\t\t0", "[1 2 NaN NaN 0]"},
 		{offers, "gen,interval,status\n2,1,0", "[1 2 NaN NaN 0]"},

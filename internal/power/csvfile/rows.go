@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -29,7 +28,7 @@ func (l *layout) eachRow(take func(cells []string, line int) error) *lineError {
 		case n == 0:
 		case ended:
 			err = errors.New(`nothing may follow the line "end"`)
-		case n == 1 && slices.ContainsFunc(cells, isEnd):
+		case l.isEndRow(cells):
 			ended = true
 		case n == 1 && strings.HasPrefix(cells[0], "# "): // with the blank, it is not a spreadsheet's #N/A
 		default:
@@ -53,12 +52,14 @@ type rowReader struct {
 	decimals
 	finders []finder // by column
 	row     []float64
-	lineOf  map[[mostWhole]int32]int32 // by a row's whole numbers
+	// lineOf finds a row by its first whole number, and then by the others. Rows mostly come interval
+	// by interval, so that keeps the search within the processor's cache.
+	lineOf map[int32]map[[mostWhole - 1]int32]int32
 }
 
 // parse passes each row to add.
 func (l *layout) parse(add func(row []float64) error) *lineError {
-	r := &rowReader{layout: l, row: make([]float64, len(l.columns)), lineOf: map[[mostWhole]int32]int32{}}
+	r := &rowReader{layout: l, row: make([]float64, len(l.columns)), lineOf: map[int32]map[[mostWhole - 1]int32]int32{}}
 	for _, column := range l.columns {
 		r.finders = append(r.finders, l.words[column])
 	}
@@ -68,10 +69,11 @@ func (l *layout) parse(add func(row []float64) error) *lineError {
 		}
 		return add(r.row)
 	})
-	if fault != nil {
-		return fault
+	// A doubtful number may be why its own row was refused.
+	if doubt := r.decimals.check(l.delimiter); fault == nil || doubt != nil && doubt.line == fault.line {
+		return doubt
 	}
-	return r.decimals.check(l.delimiter)
+	return fault
 }
 
 func (r *rowReader) read(cells []string, line int) (err error) {
@@ -92,10 +94,14 @@ func (r *rowReader) read(cells []string, line int) (err error) {
 	for i, v := range r.row[:r.Whole] {
 		about[i] = int32(v)
 	}
-	if earlier, twice := r.lineOf[about]; twice {
+	first, others := about[0], [mostWhole - 1]int32(about[1:])
+	if r.lineOf[first] == nil {
+		r.lineOf[first] = map[[mostWhole - 1]int32]int32{}
+	}
+	if earlier, twice := r.lineOf[first][others]; twice {
 		return fmt.Errorf("%s %d is given twice, here and on line %d", r.columns[r.Whole-1], about[r.Whole-1], earlier)
 	}
-	r.lineOf[about] = int32(line)
+	r.lineOf[first][others] = int32(line)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package csvfile
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -13,21 +14,30 @@ func isEnd(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell),
 
 func isEmpty(text []byte) bool { return len(bytes.Trim(text, padding)) == 0 }
 
+// endsInFirstColumn reports whether a row has "end" for its interval, and nothing in the format's other columns.
+// Columns of the user's own may have been filled down to it.
+func (l *layout) endsInFirstColumn(cells []string) bool {
+	has := func(at int) bool { return at >= 0 && at < len(cells) && !isBlank(cells[at]) }
+	return has(l.at[0]) && isEnd(cells[l.at[0]]) && l.columns[0] == "interval" && !slices.ContainsFunc(l.at[1:], has)
+}
+
+func isEndAlone(cells []string) bool { return slices.ContainsFunc(cells, isEnd) && filled(cells) == 1 }
+
+func (l *layout) isEndRow(cells []string) bool {
+	return isEndAlone(cells) || l.endsInFirstColumn(cells)
+}
+
 // Ended reports whether a file's last row is the word "end", which shows that it was not cut off between two rows.
 func (f Format) Ended(data []byte) bool {
 	text := textOf(data)
-	rows := bytes.TrimRight(text, padding)
-	last := rows[bytes.LastIndexByte(rows, '\n')+1:]
-	if !isEnd(string(bytes.Trim(last, padding))) {
-		return false
-	}
-	if bytes.Contains(text[len(rows):], []byte("\n")) {
+	start := bytes.LastIndexByte(bytes.TrimRight(text, padding), '\n') + 1
+	last, _, hasLineBreak := bytes.Cut(text[start:], []byte("\n"))
+	if hasLineBreak && isEnd(string(bytes.Trim(last, padding))) {
 		return true
 	}
-	// With no line break, this could be a row that was cut off in a name or a note, such as "Endicott".
-	// It cannot be if the first column is the interval.
+	// With no line break, "end" in any other column could be a row that was cut off in a name, such as Endicott.
 	l, fault := f.layoutOf(text)
-	return fault == nil && l.headings[0] == "interval" && isEnd(string(bytes.Trim(last, ` "`)))
+	return fault == nil && l.endsInFirstColumn(cellsOf(last, l.delimiter))
 }
 
 // CheckWhole sees that a file which its writer left in the middle of a number is not read.
