@@ -1,0 +1,206 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// addRow joins two buses of a region by 600 lines in series, which together have 1,000 MW a radian and can carry
+// next to nothing after an outage. Once that is magnified, their shadow prices add up to more than can be published.
+func addRow(r *grid.Region, from, to int, shiftMW float64) {
+	const lines, first = 600, 1000
+	for i := range lines {
+		l := grid.Branch{ID: first + i, From: first + i - 1, To: first + i, InService: true, MWPerRad: 1000 * lines, EmergencyMW: 1}
+		if i == 0 {
+			l.From = from
+		}
+		if i == lines-1 {
+			l.To, l.ShiftMW = to, shiftMW
+		} else {
+			r.Buses = append(r.Buses, grid.Bus{ID: l.To})
+		}
+		r.Lines = append(r.Lines, l)
+	}
+}
+
+// Region 2 has left an absurd stand-in, and now discloses a network that cannot be solved either. So the solve fails with it and without it.
+func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
+	data := throughFlow(2, 4, 10)
+	for _, r := range data {
+		r.Contingencies.Branches = []int{4, 103, 9001}
+	}
+	p := newTestPool().centrally()
+	p.solve(t, data)
+	lie, err := refrozen(p.standIns[2], func(f *model.Frozen) { withVastLoop(f, 1e7) })
+	if !takes(lie, err) {
+		t.Fatal("the region could not leave this stand-in:", err)
+	}
+	p.standIns[2], p.hostile = lie, map[int]Optimiser{2: p.regions[2]}
+	r := data[1].Clone()
+	r.Buses = append(r.Buses, grid.Bus{ID: 100})
+	addRow(r, 100, 4, 100)
+	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -998.99},
+		grid.Branch{ID: 9001, From: 4, To: 100, InService: true, MWPerRad: 1000})
+	iv, err := p.play([]*grid.Region{data[0], r})
+	if err := iv.declined(0, err); err != nil || iv.leftOut[2] == nil || !iv.boundaries[2].Contingencies.Unguarded {
+		t.Errorf("%v, and left out for %v", err, iv.leftOut[2])
+	}
+}
+
+// resonating gives region 1 a capacitor that all but cancels the loop through region 2, once that has lost line 4.
+func resonating(data []*grid.Region) []*grid.Region {
+	data[0].Lines[0].MWPerRad = -1 / (0.003 * (1 - 1./27000))
+	return data
+}
+
+// stalling has region 1 make the central solve fail by that loss.
+func stalling() []*grid.Region {
+	data := resonating(throughFlow(2, 4, 400))
+	data[0].Lines[0].MWPerRad -= 1000
+	addRow(data[0], 1, 2, 1e6)
+	return data
+}
+
+// withBystander adds a region that is present when the other two are not.
+func withBystander(data []*grid.Region) []*grid.Region {
+	return append(data, &grid.Region{ID: 3, Buses: []grid.Bus{{ID: 9}}, Penalties: data[0].Penalties, Contingencies: data[0].Contingencies})
+}
+
+// Region 2 is honest and absent, and signed for under 60 MW on each of its lines.
+func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
+	p := newTestPool().centrally()
+	p.solve(t, withBystander(throughFlow(2, 4, 400)))
+	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
+	iv, err := p.play(withBystander(stalling()))
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	if iv.boundaries[2].Contingencies.Unguarded || iv.leftOut[1] == nil {
+		t.Errorf("region 2 counts %+v, and region 1 is left out for %v", iv.boundaries[2].Contingencies, iv.leftOut[1])
+	}
+}
+
+// The same liar is absent too, and its stand-in is absurd by a loop of its own.
+func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
+	data := resonating(throughFlow(2, 4, 400))
+	data[1].Lines[1].EmergencyMW = 0
+	for _, r := range data {
+		r.Contingencies.Branches = []int{4, 103}
+	}
+	data = withBystander(data)
+	p := newTestPool().centrally()
+	p.solve(t, data)
+	lie, err := refrozen(p.standIns[1], func(f *model.Frozen) { withVastLoop(f, 1e7) })
+	if !takes(lie, err) {
+		t.Fatal("the region could not leave this stand-in:", err)
+	}
+	p.absent, p.standIns[1] = map[int]bool{1: true, 2: true}, lie
+	iv, err := p.play(data)
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	if liar, honest := iv.boundaries[1].Contingencies, iv.boundaries[2].Contingencies; !liar.Unguarded || honest.Unguarded {
+		t.Errorf("the liar counts %+v, and the honest region %+v", liar, honest)
+	}
+}
+
+// Region 2 is present this time, and the first suspect. Held and unguarded, it too would let the solve succeed.
+func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.T) {
+	p := newTestPool().centrally()
+	p.solve(t, throughFlow(2, 4, 400))
+	p.hostile = map[int]Optimiser{1: p.regions[1]}
+	var blamed *Unfit
+	p.before = func(iv *interval) {
+		if m, err := p.leader.market(iv.in); err == nil && m.Disclosed() && blamed == nil {
+			blamed = p.leader.obstacle(m, []suspicion{{input: 1}, {input: 0}})
+		}
+	}
+	iv, err := p.play(stalling())
+	if err := iv.declined(0, err); err != nil || blamed == nil || blamed.Region != 1 {
+		t.Errorf("%v, and the blame is %+v", err, blamed)
+	}
+}
+
+// The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
+func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
+	const lines, factor, thrownMW = 99, 0.9 * contingency.MostGuardedFactor, 4500
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		data := throughFlow(2, 4, 10)
+		for _, r := range data {
+			r.Contingencies.Branches = []int{4, 9001}
+		}
+		p.solve(t, data)
+		lie, err := refrozen(p.standIns[2], func(f *model.Frozen) {
+			add := func(l grid.Branch, emergencyMW float64) {
+				l.InService = true
+				f.Wiring.Lines, f.LineRatings = append(f.Wiring.Lines, l), append(f.LineRatings, model.Rating{EmergencyMW: emergencyMW})
+			}
+			for i := range lines {
+				f.Wiring.Buses, f.BusMW, f.BackMW = append(f.Wiring.Buses, 100+i), append(f.BusMW, 0), nil
+				add(grid.Branch{ID: 100 + i, From: 100 + i, To: 101 + i, MWPerRad: 1000 * lines}, 1)
+			}
+			f.Wiring.Lines[len(f.Wiring.Lines)-1].To = 4
+			add(grid.Branch{ID: 9000, From: 4, To: 100, MWPerRad: 1000/factor - 1000}, 0)
+			add(grid.Branch{ID: 9001, From: 4, To: 100, MWPerRad: 1000, ShiftMW: thrownMW / factor}, 0)
+		})
+		if !takes(lie, err) {
+			t.Fatal("the region could not leave this stand-in:", err)
+		}
+		p.absent, p.standIns[2] = map[int]bool{2: true}, lie
+		iv, err := p.play(data)
+		if err := iv.declined(0, err); err != nil {
+			t.Fatal(err)
+		}
+		if b := iv.boundaries[2]; b.Contingencies.Unguarded || len(b.Sums) != lines {
+			t.Errorf("it counts %+v, and has %d priced pairs", b.Contingencies, len(b.Sums))
+		}
+	}
+}
+
+// Auditors know only this dispatch's network, in which region 1 magnifies the loss of line 4 thousands of times.
+func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
+	if openbug.Expect(t, "the auditors let it be unguarded") {
+		return
+	}
+	p, data := newTestPool().centrally(), throughFlow(2, 4, 400)
+	data[1].Lines[1].EmergencyMW = 0
+	p.solve(t, data)
+	p.absent = map[int]bool{2: true}
+	iv, err := p.play(resonating(data))
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	iv.boundaries[2].Contingencies = contingency.Count{Unguarded: true}
+	if iv.checkOutages(iv.standIns) == nil {
+		t.Error("the auditors let it be unguarded")
+	}
+}
+
+// Nothing fails here. The liar's lines all have next to no emergency rating, and bring two pairs each.
+func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
+	data := throughFlow(heldPairs/2+100, 4, 200)
+	data[1].Lines[0].MWPerRad, data[1].Lines[1].MWPerRad = 1e5, 2e5
+	for _, r := range data {
+		r.Contingencies.Branches = []int{4, 5}
+	}
+	p := newTestPool().centrally()
+	p.judge = judgeNothing
+	iv, err := p.play(data)
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	tiny := lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 1e-5 }}
+	p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, p.standIns[2], tiny, nil)
+	data[0].Buses[1].LoadMW, data[0].Gens[1].MaxMW = 600, 0
+	iv, err = p.play(data)
+	if err := iv.declined(0, err); err != nil {
+		t.Fatal(err)
+	}
+	if b := iv.boundaries[2]; !b.Contingencies.Unguarded || len(b.Breaches) < heldPairs/2 {
+		t.Errorf("it counts %+v, and lists %d overloads", b.Contingencies, len(b.Breaches))
+	}
+}
