@@ -34,12 +34,12 @@ func newBrowser(t *testing.T) *browser {
 }
 
 // another starts a second browser for the same test. A second tab would be put to sleep.
-func (b *browser) another() *browser {
+func (b *browser) another(more ...chromedp.ExecAllocatorOption) *browser {
 	t := b.T
 	path, _ := exec.LookPath("chromium")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1600, 1000), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	messages, read := chromedp.Console(ctx), make(chan struct{})
 	go func() {

@@ -8,6 +8,7 @@
 //	static/watch.js   what the server last said, and how far to trust it
 //	static/banner.js  how the pages say that
 //	static/alarms.js  the alarms and their acknowledgement; troubles.js says what raises one
+//	static/search.js  what every search box takes
 //	static/pages/     one module for each page, made of static/panels/
 //	static/map/       from the graph of ties to a coloured map
 package console

@@ -98,15 +98,21 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	operator.shows("#generators tbody tr", "Generator ")
 	operator.shows("#limits", "of your own contingencies")
 	operator.shows("#headroom .plot .line")
-	operator.shows("#lines tbody tr", "Branch ")
+	operator.shows("#lines tbody tr", "Branch ", "%")
 	line := evaluate[string](operator, `document.querySelector('#lines tbody td').textContent`)
-	operator.do(chromedp.SendKeys(chromedp.CSS(".title input"), strings.TrimPrefix(line, "Branch ")))
+	operator.do(chromedp.SendKeys(chromedp.CSS(".title input"), line))
 	operator.shows("#lines", line, " match")
 	operator.shows("#links", "3 of 3 up")
 	operator.shows("#source", "Verified here", "Live")
 	// The flows come from boundary values, and the net export from set points and loads.
 	operator.until(`fetch(location.origin + location.pathname + 'v1/region').then((r) => r.json()).then((d) => d.previous_interval > 0 &&
 		Math.abs(d.ties.reduce((mw, t) => mw + (t.in_service ? t.export_mw : 0), 0) - d.totals.net_export_mw) < 0.01)`)
+	operator.until(`fetch(location.origin + location.pathname + 'v1/region').then((r) => r.json()).then((d) => d.lines.every((l) => 'flow_mw' in l))`)
+	operator.do(chromedp.Reload())
+	operator.follow("#buses tbody a")
+	operator.shows("#why", "Energy", "the replicas’ word")
+	operator.follow(`nav a[href="#/region"]`)
+	operator.shows("#own", "MW offered")
 
 	b.follow("a.brand")
 	b.shows("#standing", "Fresh")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/mirror"
@@ -26,7 +27,11 @@ func replicaAPI(id int, r *apitest.Replica) http.Handler {
 
 // serveMirror is 'tieline console'.
 func serveMirror(t *testing.T, p *pool.Pool) (url string) {
-	m, err := mirror.New(t.Context(), mirror.Config{Pool: p})
+	return serveMirrorWith(t, p, client.Config{})
+}
+
+func serveMirrorWith(t *testing.T, p *pool.Pool, config client.Config) (url string) {
+	m, err := mirror.New(t.Context(), mirror.Config{Pool: p, Client: config})
 	if err != nil {
 		t.Error(err)
 	}

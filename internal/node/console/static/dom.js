@@ -36,9 +36,22 @@ function reconcile(element, wanted) {
     const old = element.childNodes[i];
     if (!old) element.append(node);
     else if (old.isEqualNode(node)) return;
-    else if (old.cloneNode().isEqualNode(node.cloneNode())) reconcile(old, node);
+    else if (old instanceof Element && identity(old) === identity(node)) rework(old, node);
     else old.replaceWith(node);
   });
+}
+
+// Its data say what a button does. One that has the focus must not come to acknowledge another alarm.
+const identity = (node) => JSON.stringify([node.nodeName, { ...node.dataset }]);
+
+function rework(element, wanted) {
+  for (const name of element.getAttributeNames()) {
+    if (!wanted.hasAttribute(name)) element.removeAttribute(name);
+  }
+  for (const { name, value } of wanted.attributes) {
+    if (element.getAttribute(name) !== value) element.setAttribute(name, value);
+  }
+  reconcile(element, wanted);
 }
 
 // foreign shows text from a member. It cannot reorder the text around it.

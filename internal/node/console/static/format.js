@@ -1,7 +1,7 @@
 // Numbers, times and names as the console writes them. Times are the desk's own, and
 // each names its zone, since a pool spans several and an hour repeats every autumn.
 
-const formats = [0, 1, 2].map((digits) => new Intl.NumberFormat('en-US', {
+const formats = [0, 1, 2, 3, 4].map((digits) => new Intl.NumberFormat('en-US', {
   minimumFractionDigits: digits, maximumFractionDigits: digits, signDisplay: 'negative',
 }));
 

@@ -82,11 +82,12 @@ export class Roster {
     return Boolean(this.#territory(region)?.generator_buses?.includes(bus));
   }
 
-  // findBus takes a number, a whole name or a part of one.
-  findBus(text) {
-    if (this.regionOfBus(Number(text))) return Number(text);
-    const [wanted, all] = [text.toLowerCase(), [...this.names.buses].map(([id, name]) => [id, name.toLowerCase()])];
-    return wanted && (all.find(([, name]) => name === wanted) ?? all.find(([, name]) => name.includes(wanted)))?.[0];
+  findBus(search) {
+    return search.best('buses', this.regions.flatMap((r) => this.#territory(r.id).buses).map((id) => [id, this.names.buses.get(id)]));
+  }
+
+  findRegion(search) {
+    return search.best('regions', this.regions.map((r) => [r.id, r.name]));
   }
 
   // Equipment goes by its name if it has one, but keeps its number, as a region does.

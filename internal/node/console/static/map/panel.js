@@ -3,6 +3,7 @@
 import { empty, h, patch, svg } from '../dom.js';
 import { number, priced } from '../format.js';
 import { violationsIn } from '../panels/violations.js';
+import { Search } from '../search.js';
 import { atlas } from './atlas.js';
 import { card } from './card.js';
 import { height, width } from './land.js';
@@ -53,7 +54,7 @@ export class MapPanel {
     this.#image.onpointerleave = () => this.#focus(undefined, this.#selected);
     this.#image.onclick = (event) => this.#zoom.dragged || this.#focus(this.#hovered, regionAt(event) === this.#selected ? undefined : regionAt(event));
     this.#ties.onchange = () => this.#drawMarks();
-    find.oninput = () => this.#find(find.value.trim().toLowerCase());
+    find.oninput = () => this.#find(new Search(find.value));
     new ResizeObserver(() => this.#drawMarks()).observe(this.#image);
   }
 
@@ -134,11 +135,12 @@ export class MapPanel {
     this.#focus(this.#hovered, this.#selected);
   }
 
-  #find(text) {
-    const regions = (text && this.#shown.roster?.regions) || [];
-    const found = regions.find((r) => `${r.id}` === text) ?? regions.find((r) => r.name?.toLowerCase().includes(text));
-    if (found) this.#zoom.centre(this.#cell(found.id));
-    this.#focus(undefined, found?.id);
+  // A bus leads to its region.
+  #find(search) {
+    const { roster } = this.#shown;
+    const found = roster && (roster.findRegion(search) ?? (search.kind === 'buses' ? roster.regionOfBus(search.id) : undefined));
+    if (found) this.#zoom.centre(this.#cell(found));
+    this.#focus(undefined, found);
   }
 
   #focus(hovered, selected) {

@@ -14,6 +14,7 @@ import { violationColumns } from '../panels/violations.js';
 import { known } from '../watch.js';
 
 const readEveryMs = 1000;
+const flowsLater = 'flows come with the next dispatch that this agent seals';
 
 // state says the worst that is true of the set points in force.
 function state(d, answers) {
@@ -55,13 +56,17 @@ export function region(main) {
   const name = h('h1');
   const find = h('input', { type: 'search', placeholder: 'Find a line, bus or generator', 'aria-label': 'Find equipment by number or name', size: 30 });
   const title = h('div.title', name, h('span.quiet', 'No other page shows these loads and offers'), find);
-  const [left, right] = [['violations', 'limits', 'generators', 'ties', 'lines', 'buses'], ['headroom', 'outages', 'inputs', 'links', 'payments']];
-  const boxes = Object.fromEntries(['own', ...left, ...right].map((id) => [id, h('section.panel', { id })]));
+  const stacks = {
+    'div.stack.across': ['violations', 'limits', 'generators', 'ties', 'lines'],
+    'div.stack.left': ['buses', 'outages', 'links'],
+    'div.stack.right': ['headroom', 'inputs', 'payments'],
+  };
+  const boxes = Object.fromEntries(['own', ...Object.values(stacks).flat()].map((id) => [id, h('section.panel', { id })]));
   boxes.own.classList.add('strip');
   const tables = {
     violations: sortable(boxes.violations, violationColumns.filter((c) => c.name !== 'Region'), { by: 2, most: 5 }),
     limits: sortable(boxes.limits, limitColumns, { by: 4, most: 6 }),
-    lines: sortable(boxes.lines, lineColumns, { by: 5, most: 8 }),
+    lines: sortable(boxes.lines, lineColumns, { by: 4, most: 8 }),
     outages: sortable(boxes.outages, outageColumns, { by: 2, most: 6 }),
     generators: sortable(boxes.generators, generatorColumns, { by: 2, most: 10 }),
     ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
@@ -94,11 +99,12 @@ export function region(main) {
     const [checked, skipped, unchecked] = ['checked', 'skipped', 'unchecked'].map((kind) => d.totals?.[`${kind}_contingencies`] ?? 0);
     draw('limits', 'Binding limits', 'None of your limits binds.', checked + skipped + unchecked > 0 &&
       `of your own contingencies, ${number(checked)} were checked and ${number(skipped)} skipped${unchecked > 0 ? `, and ${number(unchecked)} are unchecked` : ''}`);
-    draw('lines', 'Lines', 'The region has no line inside it.', count(d.lines.length, 'line'));
+    draw('lines', 'Lines', 'The region has no line inside it.', [count(d.lines.length, 'line'), ' · ',
+      d.lines.some((l) => l.flow_mw === undefined) ? flowsLater : 'a positive flow runs from the first bus to the second']);
     draw('outages', 'Outages', 'Everything is in service.', 'as dispatched');
     draw('generators', 'Set points', 'The region has no generator.', [count(d.generators.length, 'generator'), ' · in MW and $/MWh', since && ` · ${since}`]);
     draw('ties', 'Ties', 'The region has no tie.', d.totals && d.ties.some((t) => t.in_service && t.export_mw === undefined)
-      ? 'flows come with the next dispatch that this agent seals' : 'a positive flow is an export');
+      ? flowsLater : 'a positive flow is an export');
     const buses = new Map(d.buses.map((b) => [b.bus, b]));
     for (const v of violated.filter(({ bus }) => buses.has(bus))) buses.get(v.bus)[`${v.kind}_mw`] = v.mw;
     draw('buses', 'Prices and loads', '', `${number(d.buses.length)} ${d.buses.length === 1 ? 'bus' : 'buses'}`);
@@ -110,7 +116,7 @@ export function region(main) {
     if (performance.now() >= dueMs) read();
     patch(name, known.roster?.title(ownRegion) ?? `Region ${ownRegion}`);
     if (!detail) return patch(boxes.own, error ? empty(`The region cannot be shown: ${error.message}.`) : loading());
-    if (!drawn) main.append(...[left, right].map((ids) => h('div.stack', ids.map((id) => boxes[id]))));
+    if (!drawn) main.append(...Object.entries(stacks).map(([stack, ids]) => h(stack, ids.map((id) => boxes[id]))));
     patch(boxes.own, strip(detail, !error));
     for (const [id, panel] of Object.entries({ inputs, links, payments })) patch(boxes[id], panel(detail));
     patch(boxes.headroom, headroom(detail, boxes.headroom.clientWidth));

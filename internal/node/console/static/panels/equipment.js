@@ -5,6 +5,7 @@ import { dollars, megawatts, number, signed } from '../format.js';
 import { known } from '../watch.js';
 
 const nearMW = 0.005; // closer to a limit than this is at it
+const halfCent = 0.005;
 const [barWidth, curveWidth, curveHeight] = [90, 60, 18];
 
 // A figure that the agent lacks is undefined, and anything worked out from it is NaN.
@@ -28,6 +29,12 @@ function bar(low, high, from, to, tick, full, frame) {
 
 const notKnown = (why) => h('span.quiet', { title: why }, 'Not known');
 
+// because adds to a limit what keeps a generator there: a margin in $/MWh, or else its ramp rate.
+function because(limit, margin, reason, unableToRamp) {
+  const why = margin > halfCent ? reason : unableToRamp && 'cannot ramp yet';
+  return [limit, why && h('span.quiet', `: ${why}`)];
+}
+
 // position says why a generator has its set point. `held` and `bid_lost` are those of its region.
 function position(g) {
   if (g.held && g.mw !== undefined) return tag('warn', 'Held');
@@ -35,8 +42,8 @@ function position(g) {
   if (!g.in_service) return tag('plain', 'Out of service');
   if (g.mw === undefined) return '';
   if (g.pmax - g.pmin < nearMW) return Math.abs(g.pmax) < nearMW ? tag('plain', 'Unavailable') : 'Fixed';
-  if (g.mw > g.pmax - nearMW) return 'At maximum';
-  if (g.mw < g.pmin + nearMW) return 'At minimum';
+  if (g.mw > g.pmax - nearMW) return because('At maximum', g.lmp - offer(g), 'offer below the price', g.low_mw > g.mw - nearMW);
+  if (g.mw < g.pmin + nearMW) return because(Math.abs(g.mw) < nearMW ? 'Idle' : 'At minimum', offer(g) - g.lmp, 'offer above the price', g.high_mw < g.mw + nearMW);
   if (g.high_mw === undefined) return notKnown('The agent has restarted, and no longer has the ramp window.');
   if (g.mw > g.high_mw - nearMW) return tag('warn', 'Ramping up');
   if (g.mw < g.low_mw + nearMW) return tag('warn', 'Ramping down');
@@ -45,10 +52,10 @@ function position(g) {
 
 const ramped = (g) => g.in_service && (g.low_mw > g.pmin || g.high_mw < g.pmax);
 
-// offer is the price of a generator's last MW.
-function offer({ curve, mw, c1, c2 }) {
+// offer is the price of a generator's last MW or, at its minimum, of its next.
+function offer({ curve, mw, pmin, c1, c2 }) {
   if (!curve || mw === undefined) return c1 + 2 * c2 * mw;
-  const next = curve.findIndex((p) => p.mw > mw - nearMW);
+  const next = curve.findIndex((p) => p.mw > (mw < pmin + nearMW ? mw + nearMW : mw - nearMW));
   if (next <= 0) return curve.at(next).price;
   const [a, b] = [curve[next - 1], curve[next]];
   return a.price + (b.price - a.price) * Math.min((mw - a.mw) / (b.mw - a.mw), 1);
@@ -74,6 +81,9 @@ export const generatorColumns = [
   { name: 'Generator', value: (g) => -g.gen, kind: 'wide', cell: (g) => known.roster?.generator(g.gen, g.bus) ?? g.gen },
   numeric('Set point', (g) => g.mw, power),
   change('Change', (g) => g.mw - g.previous_mw, 1),
+  numeric('Offer', (g) => (g.in_service ? offer(g) : NaN), price),
+  numeric('Price', (g) => g.lmp, (x, g) => h('a', { href: `#/history?bus=${g.bus}`, title: 'Why this price' }, price(x))),
+  { name: 'State', value: (g) => Number(position(g) === 'Marginal'), cell: position },
   numeric('Telemetry', (g) => g.telemetry_mw, power),
   numeric('Min', (g) => g.pmin, power),
   {
@@ -82,22 +92,24 @@ export const generatorColumns = [
   },
   numeric('Max', (g) => g.pmax, power),
   { name: 'Ramp window', value: (g) => g.high_mw - g.low_mw, kind: 'figure', cell: (g) => (ramped(g) ? `${power(g.low_mw)} to ${power(g.high_mw)}` : '–') },
-  { name: 'State', value: (g) => Number(position(g) === 'Marginal'), cell: position },
   { name: 'Curve', value: (g) => g.curve?.at(-1).price, cell: offerCurve },
-  numeric('Offer', (g) => (g.in_service ? offer(g) : NaN), price),
-  numeric('Price', (g) => g.lmp, price),
 ];
 
-const loading = (t) => Math.abs(t.export_mw) / t.limit_mw;
+// These two are of a line or a tie, whose flow is under a key.
+export const flowColumn = (key) => numeric('Flow, MW', (b) => (b.in_service ? b[key] : NaN),
+  (x, b) => (Math.abs(x) > b.limit_mw + 2 * nearMW ? tag('bad', `Overloaded: ${signed(x, 1)}`) : signed(x, 1)), (b) => Math.abs(b[key]));
+
+export function loadingColumn(key, binds, open) {
+  const loading = (b) => Math.abs(b[key]) / b.limit_mw;
+  const cell = (b) => h('span.gauge', bar(-b.limit_mw, b.limit_mw, 0, b[key], 0, binds(b)), `${number(100 * loading(b))}%`);
+  return { name: 'Loading', value: loading, cell: (b) => (b.in_service ? Number.isFinite(loading(b)) && cell(b) : open?.()) };
+}
 
 export const tieColumns = [
   { name: 'Tie', value: (t) => -t.branch, kind: 'wide major', cell: (t) => known.roster?.branch(t.branch) ?? t.branch },
   { name: 'To', value: (t) => -t.neighbour, kind: 'wide minor', cell: (t) => known.roster?.title(t.neighbour) ?? t.neighbour },
-  numeric('Flow, MW', (t) => t.export_mw, (x, t) => (Math.abs(x) > t.limit_mw + nearMW ? tag('bad', `Overloaded: ${signed(x, 1)}`) : signed(x, 1))),
-  {
-    name: 'Loading', value: loading,
-    cell: (t) => (t.in_service ? t.limit_mw > 0 && bar(-t.limit_mw, t.limit_mw, 0, t.export_mw, 0, Boolean(t.shadow_price)) : tag('plain', 'Open')),
-  },
+  flowColumn('export_mw'),
+  loadingColumn('export_mw', (t) => Boolean(t.shadow_price), () => tag('plain', 'Open')),
   numeric('Limit', (t) => t.limit_mw, power),
   numeric('Price here', (t) => t.lmp, price),
   numeric('There', (t) => t.far_lmp, price),

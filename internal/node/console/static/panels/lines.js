@@ -3,7 +3,9 @@
 import { ownRegion } from '../api.js';
 import { h, tag } from '../dom.js';
 import { dollars, megawatts, number } from '../format.js';
+import { Search } from '../search.js';
 import { known } from '../watch.js';
+import { flowColumn, loadingColumn } from './equipment.js';
 
 // ownLimits are those that bind on the region's branches and interfaces, or for the loss of one of its branches. Its
 // own part of the dispatch has some. The rest are listed under other regions, and so need the whole of the same dispatch.
@@ -33,15 +35,17 @@ export function withLimits(lines, limits) {
   return lines.map((line) => ({ ...line, binds: on.has(line.branch), loads: forLoss.get(line.branch)?.length ?? 0 }));
 }
 
-const bus = (id) => known.roster?.bus(id) ?? id;
+const bus = (id) => h('a', { href: `#/history?bus=${id}` }, known.roster?.bus(id) ?? id);
 const rating = (name, key) => ({ name, value: (l) => l[key], kind: 'figure', cell: (l) => (l[key] ? number(l[key], 1) : '–') });
-const lineState = (l) => (!l.in_service ? tag('plain', 'Out of service') : [l.binds && tag('warn', 'Binding'), ' ', l.loads > 0 && tag('warn', 'Its loss binds')]);
+const lineState = (l) => (!l.in_service ? tag('plain', 'Out') : [l.binds && tag('warn', 'Binding'), ' ', l.loads > 0 && tag('warn', 'Its loss binds')]);
 
 export const lineColumns = [
-  { name: 'Line', value: (l) => -l.branch, kind: 'wide minor', cell: (l) => known.roster?.branch(l.branch) ?? l.branch },
-  { name: 'From', value: (l) => -l.from, kind: 'wide minor', cell: (l) => bus(l.from) },
-  { name: 'To', value: (l) => -l.to, kind: 'wide minor', cell: (l) => bus(l.to) },
-  rating('Rating, MW', 'limit_mw'),
+  { name: 'Line', value: (l) => -l.branch, kind: 'wide third', cell: (l) => known.roster?.branch(l.branch) ?? l.branch },
+  { name: 'From', value: (l) => -l.from, kind: 'wide third', cell: (l) => bus(l.from) },
+  { name: 'To', value: (l) => -l.to, kind: 'wide third', cell: (l) => bus(l.to) },
+  flowColumn('flow_mw'),
+  loadingColumn('flow_mw', (l) => l.binds),
+  rating('Rating', 'limit_mw'),
   rating('Emergency', 'emergency_mw'),
   { name: 'State', value: (l) => 4 * l.binds + 2 * (l.loads > 0) + !l.in_service, cell: lineState },
 ];
@@ -59,11 +63,13 @@ export const outageColumns = [
   { name: 'Rated MW', value: (o) => o.mw, kind: 'figure', cell: (o) => (o.mw ? number(o.mw, 1) : '–') },
 ];
 
-// matching keeps the rows that have to do with some equipment, given by its number or by a part of its name.
+// matching keeps the rows that have to do with some equipment, or with a neighbour.
 export function matching(text, rows) {
-  const wanted = text.trim().toLowerCase();
-  const fields = { bus: 'buses', from: 'buses', to: 'buses', gen: 'generators', branch: 'branches', contingency: 'branches', interface: undefined };
-  const is = (id, kind) => id !== undefined && (`${id}` === wanted || (!/^\d+$/.test(wanted) && known.roster?.names[kind]?.get(id)?.toLowerCase().includes(wanted)));
+  const search = new Search(text);
+  const fields = { bus: 'buses', from: 'buses', to: 'buses', gen: 'generators', branch: 'branches', contingency: 'branches', interface: 'interfaces' };
+  const is = (id, kind) => search.numbers(kind, id) || search.names(known.roster?.names[kind]?.get(id));
   const ends = (row) => known.roster?.tieEnds.get(row.branch) ?? [];
-  return wanted ? rows.filter((row) => Object.entries(fields).some(([field, kind]) => is(row[field], kind)) || ends(row).some((id) => is(id, 'buses'))) : rows;
+  const leadsTo = (id) => !search.bare && (search.numbers('regions', id) || search.names(known.roster?.region(id)?.name));
+  const matches = (row) => Object.entries(fields).some(([field, kind]) => is(row[field], kind)) || ends(row).some((id) => is(id, 'buses')) || leadsTo(row.neighbour ?? row.region);
+  return search.text ? rows.filter(matches) : rows;
 }

@@ -70,10 +70,11 @@ function bands(points, flag, frame, from, to) {
 }
 
 // plot draws lines, each {value(point), kind}. incidents are {atMs, href, label}.
-export function plot({ points, lines, incidents, frame, heightPx, pointed, label }) {
+export function plot({ points, lines, incidents, frame, heightPx, pointed, pinned, label }) {
   const values = lines.flatMap((line) => points.map(line.value)).filter((v) => v !== undefined);
   const { y, ticks, digits } = axis(values.length > 0 ? values : [0], heightPx);
   const floor = heightPx - bottom;
+  const upright = (p) => ({ d: `M${frame.x((p.fromMs + p.toMs) / 2)} ${top}V${floor}` });
   return svg('svg.plot', { width: frame.widthPx, height: heightPx, role: 'img', 'aria-label': label },
     bands(points, 'refused', frame, top, floor), bands(points, 'absent', frame, top, floor), bands(points, 'stale', frame, floor - 3, floor),
     bands(points, 'violated', frame, top - 5, top),
@@ -85,5 +86,5 @@ export function plot({ points, lines, incidents, frame, heightPx, pointed, label
     lines.toReversed().map((line) => svg(`path.line.${line.kind ?? ''}`, { d: steps(points, line.value, frame, y) })),
     incidents.map(({ atMs, href, label: title }) => svg('a.lie', { href }, svg('title', title),
       svg('path.stem', { d: `M${frame.x(atMs)} ${top - 3}V${floor}` }), svg('path', { d: `M${frame.x(atMs)} 2l6 11h-12Z` }))),
-    pointed && svg('path.pointer', { d: `M${frame.x((pointed.fromMs + pointed.toMs) / 2)} ${top}V${floor}` }));
+    pinned && svg('path.pointer.pinned', upright(pinned)), pointed && svg('path.pointer', upright(pointed)));
 }

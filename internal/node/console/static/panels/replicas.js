@@ -41,7 +41,7 @@ function rows(s) {
   }
   return verified().sources.map((r) => ({
     ...r, up: ['vouching', 'recovering', 'no_majority'].includes(r.state), serving: r.state === 'vouching',
-    shown: known.failure ? tag('plain', 'Unknown') : h('span', { title: r.detail }, tag(...foundStates[r.state])),
+    shown: known.failure ? tag('plain', 'Unknown') : tag(...foundStates[r.state]),
   }));
 }
 
@@ -70,6 +70,7 @@ export function replicas() {
   const turn = speaker() ? [' · ', h('span.unsigned', s.leader ? `turn ${s.turn % turnsPerKeys}` : 'no leader')] : [];
   const [up, serving] = ['up', 'serving'].map((key) => all.filter((r) => r[key]).length);
   const wrong = all.filter((r) => r.wrong);
+  const silent = all.filter((r) => r.detail && !r.wrong && !known.failure);
   return [
     heading('Replicas', !known.failure && h('span', `${up} of ${all.length} up, ${serving < up ? `${serving} ready, ` : ''}${needed} needed`, turn)),
     table([
@@ -78,6 +79,7 @@ export function replicas() {
       { title: 'Ledger at', cell: (r) => r.committed || '–', kind: 'figure' },
       { title: 'State', cell: (r) => (s.barred.includes(`replica-${r.replica}`) ? tag('bad', 'Barred') : r.shown) },
     ], all),
+    silent.length > 0 && h('ul.versions', silent.map((r) => h('li', h('strong', sourceName(r)), ': ', foreign(r.detail)))),
     versions(s),
     wrong.length > 0 && h('ul.wrongs', wrong.map((r) =>
       h('li', h('strong', sourceName(r)), ` at ${clock(r.wrong.at_ms)}: `, foreign(r.wrong.detail)))),
