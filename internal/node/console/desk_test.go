@@ -14,6 +14,7 @@ import (
 )
 
 const ownDetail = `{"region": 1, "caught_up": true, "connected": true, "inputs": {}, "headroom": [], "links": [], "inputs_turned_away": [], "majority": 2,
+	"warnings": ["generator 1 could not have reached 1000 MW"],
 	"generators": [
 		{"gen": 1, "bus": 1, "in_service": true, "pmin": 0, "pmax": 1200, "low_mw": 0, "high_mw": 1100, "c1": 97.5, "c2": 0, "mw": 0, "lmp": 30, "telemetry_mw": 1000},
 		{"gen": 2, "bus": 3, "in_service": true, "pmin": 0, "pmax": 90, "low_mw": 0, "high_mw": 90, "c1": 30, "c2": 0, "mw": 50, "lmp": 30}],
@@ -52,6 +53,7 @@ func TestMyRegionShowsFlowsAndFitsALaptopAndAPhone(t *testing.T) {
 	b.shows("#lines tbody tr:first-child", "Branch 2", "Overloaded: +45.0", "113%")
 	b.shows("#lines tbody tr:last-child", "Branch 1", "−30.0", "75%")
 	b.shows("#generators tr", "Generator 1", "97.5030.00Idle: offer above the price")
+	b.shows("#cautions", "Your inputs", "could not have reached")
 
 	b.do(chromedp.EmulateViewport(1280, 800))
 	b.until(`innerWidth === 1280 && [...document.querySelectorAll('.scroll')].every((table) => table.scrollWidth <= table.clientWidth)`)

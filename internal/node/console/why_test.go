@@ -108,7 +108,7 @@ func TestAnEarlierIntervalOfABusHasAnAddressOfItsOwn(t *testing.T) {
 	b.click(".plot") // in its middle, where the refusal is
 	b.until(`location.hash === '#/history?region=1&bus=2&over=hour&at=13'`)
 	b.do(chromedp.Reload())
-	b.shows("#span", "Reading, held", "Interval 2–13Refused")
+	b.shows("#span", "Reading, pinned", "Interval 2–13Refused")
 	b.shows("#why", whyOf(first, 2), "Interface 1")
 	b.counts(".plot .pinned", 3)
 

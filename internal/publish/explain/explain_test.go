@@ -188,7 +188,7 @@ func check(t *testing.T, p *pooltest.Pool, regions []*grid.Region, o *signed.Out
 				near(name+"the part", l.Price, -l.ShadowPrice*(tr.flowMW(l.Limit, transfer)-flowsMW[l.Limit]), 0.005)
 			}
 			if sum += l.Price; math.Abs(l.Price) > 0.01 {
-				seen[map[bool]string{true: "interface", false: "rating"}[l.Interface != 0]+map[bool]string{true: " after a loss"}[l.Contingency != 0]]++
+				seen[kindOf(l.Limit)]++
 			}
 		}
 		near(fmt.Sprint("the sum of the parts at bus ", bus), sum, price, 0.005)
@@ -198,6 +198,16 @@ func check(t *testing.T, p *pooltest.Pool, regions []*grid.Region, o *signed.Out
 			seen["island"]++
 		}
 	}
+}
+
+func kindOf(l tables.Limit) string {
+	switch {
+	case l.Interface != 0:
+		return "interface"
+	case l.Contingency != 0:
+		return "pair"
+	}
+	return "rating"
 }
 
 func expect(t *testing.T, seen map[string]int, kinds ...string) {
@@ -214,7 +224,7 @@ func TestAPricesPartsAreThoseOfTheWholeGrid(t *testing.T) {
 	p, seen := pooltest.Congested(), map[string]int{}
 	first := p.Open().Save()
 	check(t, p, p.Regions, first, seen)
-	expect(t, seen, "rating", "rating after a loss", "interface")
+	expect(t, seen, "rating", "pair", "interface")
 
 	// Region 1, which has the binding rating, is held while a neighbour's load rises.
 	p.Regions[3].Buses[1].LoadMW += 30
@@ -240,6 +250,23 @@ func TestAPricesPartsAreThoseOfTheWholeGrid(t *testing.T) {
 	p.Regions[3].Buses[0].LoadMW = 5
 	check(t, p, p.Regions, p.Open().Save(), seen)
 	expect(t, seen, "dead", "shortage", "island")
+}
+
+// Region 1 exports, and is then held while the others can take only a little of that.
+func TestFlowsAllowForAHeldExchangeThatGaveWay(t *testing.T) {
+	p, seen := pooltest.Congested(), map[string]int{}
+	p.Open().Save()
+	for _, r := range p.Regions[1:] {
+		for i := range r.Buses {
+			r.Buses[i].LoadMW = 1
+		}
+	}
+	p.Regions[1].Branch(3).LimitMW = 1
+	o := p.Open(1).Save()
+	check(t, p, p.Regions, o, seen)
+	if len(o.Parts[0].Curtailed) == 0 || len(tables.BindingIn(o.Parts...)) == 0 {
+		t.Errorf("the exchange gave way by %v, and %v bind", o.Parts[0].Curtailed, tables.BindingIn(o.Parts...))
+	}
 }
 
 func TestAClosedBreakerThatIsLostIsExplainedToo(t *testing.T) {

@@ -32,13 +32,13 @@ function pictures(bus, generates) {
   ].filter(Boolean);
 }
 
-function summary(points, incidents, shown, pending, held) {
+function summary(points, incidents, shown, pending, pin) {
   // A refusal may begin before the window, so only the intervals within it count.
   const intervals = (flag) => points.filter((p) => !flag || p[flag]).reduce((n, p) => n + p.intervals, 0);
   const marked = (name, kind, n, note) => figure([h(`span.swatch.${kind}`), name], number(n), note);
   const state = shown.refused ? tag('bad', 'Refused') : shown.absent ? tag('warn', 'Absent') : shown.stale && tag('warn', 'Stale inputs');
   return [
-    figure(held ? 'Reading, held' : 'Reading', [h('a', { href: `#/intervals/${shown.interval}` }, `Interval ${span(shown)}`), state], [moment(shown.fromMs), ...shown.violated ? scarcities(shown.totals) : [held ? 'click a plot for another' : 'point for another, click to hold it']].join('; ')),
+    figure(pin ? 'Reading, pinned' : 'Reading', [h('a', { href: `#/intervals/${shown.interval}` }, `Interval ${span(shown)}`), state], [moment(shown.fromMs), ...shown.violated ? scarcities(shown.totals) : [pin ? 'click a plot for another' : 'point for another, click to pin it']].join('; ')),
     figure('Shown', duration(points.at(-1).toMs - points[0].fromMs), pending ?? `${count(intervals(), 'interval')}${points.length >= mostPoints ? ', the most at once' : ''}`),
     marked('Refused', 'refused', intervals('refused'), 'the last dispatch held'),
     marked('Region absent', 'absent', intervals('absent'), 'held at its last outputs'),
@@ -48,9 +48,10 @@ function summary(points, incidents, shown, pending, held) {
   ];
 }
 
-function controls(region, bus, over) {
+// controls keep the interval that is pinned, as they lead to another region or bus.
+function controls(region, bus, over, pinnedAt) {
   const { roster } = known;
-  const go = (...where) => { location.hash = historyOf(...where, over); };
+  const go = (...where) => { location.hash = historyOf(...where, over, pinnedAt()); };
   const regions = h('select', { 'aria-label': 'Region' }, roster.regions.map((r) => h('option', { value: r.id, selected: r.id === region && '' }, roster.title(r.id))));
   regions.onchange = () => go(regions.value, undefined);
   const find = h('input', { type: 'search', placeholder: 'Find a bus', 'aria-label': 'Find a bus by number or name', size: 16 });
@@ -67,9 +68,11 @@ function controls(region, bus, over) {
   return [
     h('h1', bus ? [roster.bus(bus), h('span.quiet', ' in '), h('a', { href: historyOf(region, undefined, over) }, roster.title(region))] : roster.title(region)),
     regions, find,
-    h('span.buttons', Object.keys(windows).map((name) => h('a.button', { href: historyOf(region, bus, name), 'aria-current': name === over && 'true' }, `Last ${name}`))),
   ];
 }
+
+const spans = (region, bus, over, at) =>
+  Object.keys(windows).map((name) => h('a.button', { href: historyOf(region, bus, name, at), 'aria-current': name === over && 'true' }, `Last ${name}`));
 
 // within cuts the points to the newest window of time.
 function within(points, windowMs) {
@@ -91,9 +94,9 @@ function mistakeIn(given, roster) {
 }
 
 // steps lead from the point that is shown to those beside it, and back to the newest.
-function steps(shown, newest, held) {
+function steps(shown, newest, pin) {
   const step = (text, at, possible) => h('button', { type: 'button', value: at, disabled: !possible && '' }, text);
-  return [step('← Earlier', shown.first_interval - 1, shown.first_interval > 1), step('Later →', shown.interval + 1, shown.interval < newest), step('Newest', 0, held)];
+  return [step('← Earlier', shown.first_interval - 1, shown.first_interval > 1), step('Later →', shown.interval + 1, shown.interval < newest), step('Newest', 0, pin)];
 }
 
 let series; // outlives the page, so that another window reads only what is missing
@@ -102,23 +105,24 @@ export function history(main, query) {
   const given = new URLSearchParams(query);
   const bus = Number(given.get('bus')) || undefined;
   const over = Object.hasOwn(windows, given.get('over')) ? given.get('over') : 'hour';
-  const [title, strip, stepper] = [h('div.title', h('h1', 'History')), h('section.panel.strip', { id: 'span' }), h('span.buttons', { id: 'steps' })];
+  const [title, strip] = [h('div.title', h('h1', 'History')), h('section.panel.strip', { id: 'span' })];
+  const [spanner, stepper] = [h('span.buttons'), h('span.buttons', { id: 'steps' })];
   const [first, reasons, rest] = [h('div.stack.plots'), h('section.panel', { id: 'why', hidden: '' }), h('div.stack.plots')];
   const explain = why(reasons, bus);
   main.append(title, strip, first, reasons, rest);
-  let region, pointerX, pointAt, held;
+  let region, pointerX, pointAt, pin;
 
-  // hold keeps the page on one interval, at an address of its own. That may lie before the window, so it can be read alone.
-  function hold(at) {
+  // pinTo keeps the page on one interval, at an address of its own. That may lie before the window, so it can be read alone.
+  function pinTo(at) {
     const alone = async () => {
       const [point] = (await get(`${series.path}from=${at}&to=${at}`)).points;
       if (!point) throw new Error('it is not committed yet');
       return { ...point, fromMs: known.roster.opensMs(point.first_interval) ?? point.opened_ms, violated: scarcities(point.totals).length > 0 };
     };
-    held = at ? { at, read: lasting(alone) } : undefined;
+    pin = at ? { at, read: lasting(alone) } : undefined;
   }
   function turnTo(at) {
-    hold(at);
+    pinTo(at);
     window.history.replaceState(null, '', historyOf(region, bus, over, at));
     draw();
   }
@@ -137,10 +141,11 @@ export function history(main, query) {
       const mistake = mistakeIn(given, roster);
       if (mistake) return patch(strip, empty(mistake));
       region = Number(given.get('region')) || roster.regionOfBus(bus) || ownRegion || roster.regions[0].id;
-      title.replaceChildren(...controls(region, bus, over), stepper);
+      title.replaceChildren(...controls(region, bus, over, () => pin?.at), spanner, stepper);
       if (series?.path !== new Series(region, bus).path) series = new Series(region, bus);
-      hold(Number(given.get('at')));
+      pinTo(Number(given.get('at')));
     }
+    patch(spanner, spans(region, bus, over, pin?.at));
     const pending = series.fill(windows[over]) ? (series.error ? `More cannot be read: ${series.error.message}` : 'Loading…') : undefined;
     if (series.points.length === 0) {
       return patch(strip, series.error ? empty(`The history cannot be read: ${series.error.message}.`) : pending || trust() === 'connecting' ? loading() : empty('No committed interval is known.'));
@@ -148,16 +153,16 @@ export function history(main, query) {
     const points = within(series.timed(), windows[over]);
     const frame = new Frame(points[0].fromMs, points.at(-1).toMs, first.clientWidth - 2);
     pointAt = (x) => points.find((p) => p.toMs > frame.timeAt(x)) ?? points.at(-1);
-    const pinned = held && points.find((p) => p.first_interval <= held.at && held.at <= p.interval);
-    const { value: chosen, error } = held && !pinned ? held.read() : { value: pinned ?? points.at(-1) };
+    const pinned = pin && points.find((p) => p.first_interval <= pin.at && pin.at <= p.interval);
+    const { value: chosen, error } = pin && !pinned ? pin.read() : { value: pinned ?? points.at(-1) };
     reasons.hidden = !bus || !chosen;
-    if (!chosen) return patch(strip, error ? empty(`Interval ${held.at} cannot be shown: ${error.message}.`) : loading());
+    if (!chosen) return patch(strip, error ? empty(`Interval ${pin.at} cannot be shown: ${error.message}.`) : loading());
     const pointed = pointerX !== undefined && pointAt(pointerX);
     const shown = pointed || chosen;
     const incidents = (known.proofs ?? []).flatMap((proof) => points.filter((p) => p.first_interval <= proof.interval && proof.interval <= p.interval)
       .map((p) => ({ atMs: p.fromMs, href: `#/incidents/${proof.digest}`, label: `Interval ${proof.interval}: ${deed(proof)}` })));
-    patch(strip, summary(points, incidents, shown, pending, held && shown === chosen));
-    patch(stepper, steps(chosen, points.at(-1).interval, held));
+    patch(strip, summary(points, incidents, shown, pending, pin && shown === chosen));
+    patch(stepper, steps(chosen, points.at(-1).interval, pin));
     if (bus) explain(chosen.interval);
     const panels = pictures(bus, roster.generatesAt(region, bus)).map(({ title: label, note, show, lines }) => {
       const values = points.map(lines[0].value).filter((v) => v !== undefined);

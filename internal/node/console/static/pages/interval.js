@@ -5,7 +5,7 @@ import { empty, facts, foreign, h, heading, loading, patch, tag } from '../dom.j
 import { count, dollars, moment, number, scarcities, seconds, signed, span, staleInputs } from '../format.js';
 import { MapPanel } from '../map/panel.js';
 import { regionList } from '../panels/health.js';
-import { bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
+import { bindingColumns, bindingIn, bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
 import { sortable } from '../panels/sortable.js';
 import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
 import { violationColumns, violationsIn } from '../panels/violations.js';
@@ -18,7 +18,7 @@ const warnings = (r) => [r.absent && (r.covered > 0 ? `Held since ${r.covered}` 
   .filter(Boolean).map((text) => [' ', tag('warn', text)]);
 const violatedIn = (r) => scarcities(r).map((text) => [' ', tag('bad', text)]);
 const columns = [
-  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region) }, r.roster?.title(r.region) ?? r.region), violatedIn(r), warnings(r)] },
+  { name: 'Region', value: (r) => -r.region, kind: 'wide', cell: (r) => [h('a', { href: historyOf(r.region, undefined, undefined, r.at) }, r.roster?.title(r.region) ?? r.region), violatedIn(r), warnings(r)] },
   numeric('Mean $/MWh', (r) => r.mean_lmp, price),
   numeric('Lowest', (r) => r.min_lmp, price),
   numeric('Highest', (r) => r.max_lmp, price),
@@ -56,8 +56,9 @@ export function interval(main, n) {
   let read = lasting(() => load(n));
   const map = new MapPanel();
   const title = h('div.title');
-  const [strip, about, verify, regions, binding] = ['.strip', '', '', '', ''].map((kind) => h(`section.panel${kind}`));
-  const drawRegions = sortable(regions, columns);
+  const [strip, about, verify, regions, binding] = ['.strip', '', '', '.across', '.across'].map((kind) => h(`section.panel${kind}`));
+  const drawRegions = sortable(regions, columns, { most: 25 });
+  const drawBinding = sortable(binding, bindingColumns, { by: 2, most: 10 });
   const violations = h('section.panel.across', { id: 'violations' });
   const drawViolations = sortable(violations, violationColumns, { by: 3, most: 8 });
   let drawn = {};
@@ -75,7 +76,7 @@ export function interval(main, n) {
     if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
     if (drawn.value === value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     const violated = violationsIn(value.market);
-    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), regions, binding);
+    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, regions);
     drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
@@ -87,8 +88,10 @@ export function interval(main, n) {
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : s.pending ? 'notice' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
-    patch(binding, bindingLines(market, Infinity));
-    drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions.map((r) => ({ ...r, roster })) ?? []);
+    const limits = bindingIn(market);
+    if (limits.length > 0) drawBinding(heading('Binding limits', number(limits.length)), limits);
+    else patch(binding, bindingLines(market));
+    drawRegions(heading('Regions', `${count(market?.regions.length ?? 0, 'region')} · settle on what each owes; inside prices are its operator’s own`), market?.regions.map((r) => ({ ...r, roster, at: s.pending ? undefined : n })) ?? []);
     map.show(roster, market, new Map(), 'No dispatch was in force.');
   };
 }

@@ -57,7 +57,7 @@ export function region(main) {
   const find = h('input', { type: 'search', placeholder: 'Find a line, bus or generator', 'aria-label': 'Find equipment by number or name', size: 30 });
   const title = h('div.title', name, h('span.quiet', 'No other page shows these loads and offers'), find);
   const stacks = {
-    'div.stack.across': ['violations', 'limits', 'generators', 'ties', 'lines'],
+    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'ties', 'lines'],
     'div.stack.left': ['buses', 'outages', 'links'],
     'div.stack.right': ['headroom', 'inputs', 'payments'],
   };
@@ -119,6 +119,8 @@ export function region(main) {
     if (!drawn) main.append(...Object.entries(stacks).map(([stack, ids]) => h(stack, ids.map((id) => boxes[id]))));
     patch(boxes.own, strip(detail, !error));
     for (const [id, panel] of Object.entries({ inputs, links, payments })) patch(boxes[id], panel(detail));
+    boxes.cautions.hidden = !detail.warnings?.length;
+    patch(boxes.cautions, detail.warnings?.map((text) => h('div.alarm.warn', { role: 'alert' }, h('span.scope', 'Your inputs'), h('p', foreign(text)))));
     patch(boxes.headroom, headroom(detail, boxes.headroom.clientWidth));
     if (drawn?.detail !== detail || drawn.roster !== known.roster) drawTables(detail);
     drawn = { detail, roster: known.roster };

@@ -43,7 +43,7 @@ export function intervalTable(summaries, long) {
     long && total('Highest $/MWh', (t) => number(t.max_lmp, 2)),
     long && total('Cost, $/h', (t) => number(t.cost)),
     total('Binding', (t) => number(t.constraints)),
-    { title: 'Notes', kind: 'wide', cell: notes },
+    { title: 'Notes', kind: long ? 'wide wraps' : 'wide', cell: notes },
   ].filter(Boolean), summaries.toReversed());
 }
 
@@ -54,25 +54,26 @@ export const timeline = (summaries) => h('span.timeline', summaries.map((s) => {
     { href: `#/intervals/${s.interval}`, title: label, 'aria-label': label, tabindex: -1 });
 }));
 
-// whole shows, on pointing, a name that its column has cut short.
-const whole = (...content) => {
-  const element = h('span', content);
-  return Object.assign(element, { title: element.textContent });
-};
+const where = (l) => h('span', { title: (l.flow ?? [l.region]).map((id) => l.roster.plainTitle(id)).join(' → ') },
+  l.flow ? `Tie ${l.flow.join(' → ')}` : l.interface ? `At ${l.shadow_price > 0 ? 'maximum' : 'minimum'}` : `Region ${l.region}`);
+
+export const bindingColumns = [
+  { name: 'Limit', value: (l) => -(l.branch ?? l.interface), kind: 'wide wraps', cell: (l) => [l.roster.limit(l), l.overload_mw > 0 && [' ', tag('bad', `${megawatts(l.overload_mw)} MW over`)]] },
+  { name: 'Where', value: (l) => -l.region, cell: where },
+  { name: 'Shadow price', value: (l) => Math.abs(l.shadow_price), kind: 'figure', cell: (l) => dollars(Math.abs(l.shadow_price)) },
+];
+
+export function bindingIn(market) {
+  const roster = known.roster?.of(market);
+  return roster?.binding(market?.regions ?? []).map((l) => ({ ...l, roster })) ?? [];
+}
 
 export function bindingLines(market, most) {
   if (!market || !known.roster) return [heading('Binding limits'), trust() === 'connecting' || market ? loading() : empty('No dispatch is known.')];
-  const roster = known.roster.of(market);
-  const lines = roster.binding(market.regions);
-  const where = (l) => h('span', { title: (l.flow ?? [l.region]).map((id) => roster.plainTitle(id)).join(' → ') },
-    l.flow ? `Tie ${l.flow.join(' → ')}` : l.interface ? `At ${l.shadow_price > 0 ? 'maximum' : 'minimum'}` : `Region ${l.region}`);
+  const lines = bindingIn(market);
   return [
     heading('Binding limits', lines.length > most && `the dearest ${most} of ${number(lines.length)}`),
-    lines.length === 0 ? empty('No limit binds.') : table([
-      { title: 'Limit', cell: (l) => whole(roster.limit(l), l.overload_mw > 0 && [' ', tag('bad', `${megawatts(l.overload_mw)} MW over`)]), kind: 'wide wraps' },
-      { title: 'Where', cell: where },
-      { title: 'Shadow price', cell: (l) => dollars(Math.abs(l.shadow_price)), kind: 'figure' },
-    ], lines.slice(0, most)),
+    lines.length === 0 ? empty('No limit binds.') : table(bindingColumns.map((c) => ({ ...c, title: c.name })), lines.slice(0, most)),
   ];
 }
 

@@ -6,7 +6,7 @@ import { known } from '../watch.js';
 
 const kinds = { shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' };
 
-export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations).map((v) => ({ ...v, roster: known.roster?.of(market) }));
+export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations).map((v) => ({ ...v, roster: known.roster?.of(market), at: market.summary.interval }));
 
 const rosterOf = (v) => v.roster ?? known.roster;
 
@@ -15,6 +15,9 @@ function place(v) {
   return [v.held ? 'Held exchange, at ' : '', rosterOf(v)?.bus(v.bus) ?? `Bus ${v.bus}`];
 }
 
+// linked leads from a bus to why it had its price.
+const linked = (v) => (v.bus ? h('a', { href: `#/history?bus=${v.bus}${v.at ? `&at=${v.at}` : ''}` }, place(v)) : place(v));
+
 const noun = (v) => (v.contingency ? 'Contingency overload' : kinds[v.kind]);
 const kindOf = (v) => noun(v) + (v.held ? ' of held exchange' : '');
 
@@ -22,7 +25,7 @@ const regionOf = (v) => rosterOf(v)?.title(v.region) ?? `Region ${v.region}`;
 
 export const violationColumns = [
   { name: 'Kind', value: (v) => -Object.keys(kinds).indexOf(v.kind), cell: (v) => tag('bad', kindOf(v)) },
-  { name: 'Where', value: (v) => -(v.bus ?? v.branch ?? v.interface), kind: 'wide major wraps', cell: place },
+  { name: 'Where', value: (v) => -(v.bus ?? v.branch ?? v.interface), kind: 'wide major wraps', cell: linked },
   { name: 'Region', value: (v) => -v.region, kind: 'wide minor', cell: regionOf },
   { name: 'MW', value: (v) => v.mw, kind: 'figure', cell: (v) => megawatts(v.mw) },
   { name: 'Price, $/MWh', value: (v) => v.price, kind: 'figure', cell: (v) => dollars(v.price, 0) },
