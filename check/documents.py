@@ -69,12 +69,14 @@ def encode_settings(s):
     market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
     return (uint(*(s.get(k, 0) for k in numbers), s.get("begin_together", False) + 2 * bool(vault), *vault)
             + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
-            + struct.pack(">5d", *market) + encode_security(s.get("market", {})))
+            + struct.pack(">5d", *market) + encode_security(s.get("market", {}), s.get("offers")))
 
 
-def encode_security(market):
+def encode_security(market, offers):
     contingencies = market.get("contingencies", [])
-    return ((uint(1) + listed([]) if contingencies == "all" else uint(0) + listed(contingencies))
+    everything = contingencies == "all"
+    limits = b"".join(uint(1) + struct.pack(">d", offers[k]) if k in offers else uint(0) for k in ("floor", "cap") if offers)
+    return (uint(everything + 2 * bool(offers)) + limits + listed([] if everything else contingencies)
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 
 

@@ -61,6 +61,7 @@ paths:
       operationId: putInputs
       summary: Change loads, offers, ramp rates, outages, ratings or interface limits from an interval on, and give its telemetry
       description: |
+        The inputs are for the equipment that the region will have in that interval, if an amendment is waiting.
         What is not mentioned stays as it is, except for telemetry. Each list in the body replaces
         that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
@@ -84,18 +85,21 @@ paths:
         - {$ref: "#/components/parameters/interval"}
         - name: after
           in: query
-          schema: {type: integer, minimum: 0}
+          schema: {$ref: "#/components/schemas/When"}
           description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it lacks them.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
-        "204": {description: "The replicas keep them."}
+        "204":
+          description: The replicas keep them.
+          headers:
+            Tieline-Warning: {description: "One for each reading of telemetry that its unit could not have reached. It is bid unless you put another.", schema: {type: string}}
         "400": {description: "They are not valid, or the body is over 16 MiB. The last good ones stay.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: "The interval has already opened with other data, or the agent's inputs do not fit its region's file.", content: *error}
         "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
-        "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
+        "422": {description: "An input is beyond the pool's offer cap or floor, or `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: "Too few replicas have stored the change, or the agent has just started. The change may have been made. Try again.", content: *error}
         "507": {description: "The agent holds all the plans that it has room for: 4,096 intervals, 16 MiB, or its quota at the replicas. Room is kept for the next two intervals.", content: *error}
     get:
@@ -249,7 +253,7 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
-    interval: {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
+    interval: {name: interval, in: path, required: true, schema: {$ref: "#/components/schemas/When"}}
   responses:
     Query: {description: "The request has a query, and takes none.", content: *error}
     Unread: {description: The agent is still reading its inputs back from the replicas. Try again., content: *error}
@@ -261,6 +265,12 @@ components:
     Error: {type: object, additionalProperties: false, required: [error], properties: {error: {type: string}}}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Time: {type: string, format: date-time}
+    When:
+      description: |
+        An interval's number, or a time in RFC 3339 with an offset. A GET takes any time, and answers for the interval that was running then.
+        A change needs the very time at which its interval opens.
+      anyOf: [{type: integer, minimum: 0}, {type: string}]
+      example: "2027-03-01T14:05:00-05:00"
 
     Curve:
       type: array
@@ -279,6 +289,7 @@ components:
       required: [interval, opened, given, in_force]
       properties:
         interval: {type: integer}
+        opens: {$ref: "#/components/schemas/Time"}
         opened: {type: boolean, description: They can no longer change.}
         given: {description: "What was put for this very interval, or null.", anyOf: [{$ref: "#/components/schemas/Inputs"}, {type: object, nullable: true, enum: [null]}]}
         in_force:
@@ -408,6 +419,10 @@ components:
             opened: {type: integer, description: Inputs up to this interval can no longer change.}
             problem: {type: string, description: "Why the files were not taken, why the region sits out, or that a neighbour gave another interchange."}
             awaited: {type: array, items: {type: string}, description: "The lists that must be given again before the region can bid."}
+        warnings:
+          type: array
+          items: {type: string}
+          description: Telemetry that a unit could not have reached, what new equipment still lacks, and offers that are bid at the pool's cap or floor.
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
 
@@ -509,6 +524,7 @@ components:
         open_interval: {$ref: "#/components/schemas/Dispatch/properties/open_interval"}
         round: {$ref: "#/components/schemas/Dispatch/properties/round"}
         inputs: {$ref: "#/components/schemas/Dispatch/properties/inputs"}
+        warnings: {$ref: "#/components/schemas/Dispatch/properties/warnings"}
         disk_problem: {$ref: "#/components/schemas/Dispatch/properties/disk_problem"}
         needs_format: {$ref: "#/components/schemas/Dispatch/properties/needs_format"}
         previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}

@@ -58,7 +58,7 @@ func TestThePythonVerifierKnowsEveryFieldOfARoster(t *testing.T) {
 	p := pooltest.New(4, 2)
 	p.Rotate(pool.Agent(2), func(m *pool.Member) { m.Vault = &pool.VaultStart{Run: 0xabc, Seq: 17, Digest: pool.Hash{9}} })
 	settings := p.Pool.Current().Settings
-	settings.Vault.Days = 30
+	settings.Vault.Days, settings.Offers.Floor = 30, new(0.0)
 	p.Schedule(settings, 1)
 	dispatch := must(document.WriteOutcome(p.Pool, p.Save()))
 	if out, err := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), dispatch); err != nil {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +46,7 @@ type settingsFlags struct {
 	start, method                  string
 	maxAbsent, quorum, windowCents int
 	vault                          pool.VaultSettings
+	offers                         grid.OfferLimits
 	beginTogether                  bool
 	market                         marketFlags
 }
@@ -61,7 +64,24 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 4% of the price, from 1 to 100)")
 	f.IntVar(&s.vault.Days, "vault-days", 0, "how long the replicas keep a region's inputs that are no longer in force (0: 30)")
 	f.IntVar(&s.vault.QuotaMiB, "vault-quota-mib", 0, "how much of each replica's disk one region's inputs may take, from 64 (0: 1024)")
+	f.Func("offer-cap", "the highest `price` in $/MWh that an agent takes in an offer, or none (a new pool: none)", priceOrNone(&s.offers.Cap))
+	f.Func("offer-floor", "the lowest such `price`, or none (a new pool: none)", priceOrNone(&s.offers.Floor))
 	s.market.add(f)
+}
+
+func priceOrNone(into **float64) func(string) error {
+	return func(text string) error {
+		price, err := strconv.ParseFloat(text, 64)
+		switch {
+		case text == "none":
+			*into = nil
+		case err != nil || math.IsNaN(price) || math.IsInf(price, 0):
+			return errors.New("give a price in $/MWh, or none")
+		default:
+			*into = &price
+		}
+		return nil
+	}
 }
 
 func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
@@ -99,6 +119,12 @@ func (s *settingsFlags) over(base pool.Settings, branches grid.Index) (_ pool.Se
 	}
 	if s.flags.Changed("vault-quota-mib") {
 		base.Vault.QuotaMiB = s.vault.QuotaMiB
+	}
+	if s.flags.Changed("offer-cap") {
+		base.Offers.Cap = s.offers.Cap
+	}
+	if s.flags.Changed("offer-floor") {
+		base.Offers.Floor = s.offers.Floor
 	}
 	base.Market, err = s.market.over(s.flags, base.Market, branches)
 	return base, err

@@ -65,11 +65,10 @@ func poolRotateCommand() *cobra.Command {
 		Long: `Add new keys to a member's folder and rewrite DIR/enrolment.json, for an amendment
 to put in place of the old one. This is how to rotate a key, to ask for readmission
 after being barred, to move a replica, and to announce a change in a region's equipment.
-For that, give the new file with --region, and leave DIR/region.json as it is until the
-amendment is made: an agent whose file differs from its enrolment takes no part.
+For that, give the new file with --region. A copy is kept in DIR/regions.
 
-The party goes on with its old keys until the amendment is made, and then turns to
-the new ones by itself. A new address or region.json takes a restart.`,
+The party goes on with its old keys and equipment until the amendment is in force, and
+then turns to the new ones by itself. A new address takes a restart.`,
 		Example: `  tieline pool rotate north
   tieline pool rotate site-2 --address new.example.net:7111`,
 		Args: exactArgs(1),
@@ -82,7 +81,7 @@ the new ones by itself. A new address or region.json takes a restart.`,
 		},
 	}
 	cmd.Flags().SortFlags = false
-	cmd.Flags().StringVar(&o.RegionFile, "region", "", "enrol the region in this `file`, which is to replace DIR/region.json after the amendment")
+	cmd.Flags().StringVar(&o.RegionFile, "region", "", "enrol the region in this `file`, which replaces DIR/region.json once the amendment is in force")
 	// --keep-keys lets a change of equipment wait for its first interval, which a change of keys may not. It is off
 	// because new keys cost nothing otherwise. There is no gain to measure. See journal/scheduled-amendments.md.
 	cmd.Flags().BoolVar(&o.KeepKeys, "keep-keys", false, "make no new keys, for an amendment with a --first-interval")

@@ -1,15 +1,15 @@
 package node
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/node/volumes"
@@ -24,7 +24,8 @@ import (
 // loadInputs makes the agent's store of inputs, and the spool that feeds it the files.
 func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, error)) error {
 	party, config := n.party, &n.party.Config
-	regionFile, err := os.ReadFile(party.Path(folder.RegionFile))
+	var err error
+	n.regions, err = openRegionFiles(party)
 	if err != nil {
 		return err
 	}
@@ -37,7 +38,7 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	}
 	n.inputs, err = inputs.New(party.Region, inputs.Rules{
 		InputBounds: config.InputBounds, WaitForInputs: config.WaitForInputs, Feeds: config.Feeds,
-		RegionFile: sha256.Sum256(regionFile), Key: n.vaultKey, Timetable: timetable{p.Current().Settings, n.now},
+		RegionFile: n.regions.present.Digest(), Key: n.vaultKey, Timetable: timetable{p.Current().Settings, n.now},
 		Enrolments: p.Enrolments(n.self), Others: otherEnrolments(p, n.self),
 		CoveredAs: coveredAs(p, n.self, n.store.All()),
 	})
@@ -69,9 +70,12 @@ func (t timetable) Reached() uint64 { return t.IntervalAt(t.now()) }
 // step, and what it has learned is all that can show the inputs to be old.
 func (n *agentNode) openInputs(interval uint64) (data *grid.Region, dated uint64) {
 	n.notePassed(n.machine.Status())
+	n.followAmendments(n.machine.Pool(), false)
 	data, dated = n.inputs.Open(interval)
 	if data == nil {
 		n.warnOfInputs()
+	} else {
+		n.spawn(n.logWarnings) // telemetry may have come since the last poll
 	}
 	return data, dated
 }
@@ -79,6 +83,12 @@ func (n *agentNode) openInputs(interval uint64) (data *grid.Region, dated uint64
 // tellInputs is for an agent that has a new outcome, or has just caught up.
 func (n *agentNode) tellInputs(s agent.Status) {
 	n.notePassed(s)
+	if covered(s.Decision) != 0 {
+		n.inputs.NoteSetPoints(covered(s.Decision), s.Decision.Part.SetPointsMW())
+	}
+	if n.machine != nil {
+		n.followAmendments(n.machine.Pool(), true)
+	}
 	if s.Rejoined && n.inputs.CaughtUp() {
 		n.logFiles(n.spool.Offer())
 	}
@@ -105,9 +115,34 @@ func (as *Agents) pollInputs() {
 	for sleep.For(as.ctx, spool.PollEvery) {
 		for _, n := range as.nodes {
 			n.logFiles(n.spool.Poll())
+			n.logWarnings()
 			n.inputs.Index()
 		}
 	}
+}
+
+// A warningLog remembers which warnings about the inputs have been logged.
+type warningLog struct {
+	mu      sync.Mutex
+	logged  []string
+	flagged atomic.Uint64 // counts those of telemetry
+}
+
+// logWarnings logs each that is new. Any goroutine may call it.
+func (n *agentNode) logWarnings() {
+	n.warnings.mu.Lock()
+	defer n.warnings.mu.Unlock()
+	now := n.inputs.Warnings()
+	for i, warning := range now.All() {
+		if slices.Contains(n.warnings.logged, warning) {
+			continue
+		}
+		n.log.Warn("check the inputs", "detail", warning)
+		if i < len(now.Telemetry) {
+			n.warnings.flagged.Add(1)
+		}
+	}
+	n.warnings.logged = now.All()
 }
 
 func (n *agentNode) logFiles(offered bool, err error) {

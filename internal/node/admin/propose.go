@@ -20,7 +20,7 @@ type Proposal struct {
 	Enrolments    []string // files
 	Remove        []string // parties
 	Format        int
-	FirstInterval uint64
+	FirstInterval string // a number or a time, or empty for the next
 	// Settings is given the present ones, and the names of the pool's branches.
 	Settings func(pool.Settings, grid.Index) (pool.Settings, error)
 	Checks
@@ -41,7 +41,7 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 			"value for a setting (see --help)")
 	}
 	if first := nextInterval(p, now); 0 < a.FirstInterval && a.FirstInterval < first {
-		return nil, facts, fmt.Errorf("interval %d has opened already: the next is %d", a.FirstInterval, first)
+		return nil, facts, fmt.Errorf("interval %d has opened already: the next is %s", a.FirstInterval, describeInterval(p, first))
 	}
 	facts = r.Amendment(p, a, next)
 	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now))
@@ -51,7 +51,11 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	now := p.Newest()
 	a = &pool.Amendment{
 		Version: now.Version + 1, Parent: now.Hash, Format: o.Format, Reason: o.Reason,
-		FirstInterval: o.FirstInterval, Consents: []pool.Consent{},
+		Consents: []pool.Consent{},
+	}
+	a.FirstInterval, err = now.Settings.IntervalFrom(cmp.Or(o.FirstInterval, "0"))
+	if err != nil {
+		return nil, fmt.Errorf("--first-interval: %w", err)
 	}
 	_, a.Enrol, err = readEnrolments(p.Founding.Name, o.Enrolments)
 	if err := cmp.Or(checkLabel("reason", o.Reason), err); err != nil {

@@ -48,9 +48,11 @@ func pass(t *testing.T, p *pooltest.Pool, open uint64, o Proposal, consenting Ch
 
 func TestAScheduledAmendmentComesIntoForceEarlyOnlyIfAllSaySo(t *testing.T) {
 	p := pooltest.New(4, 2)
-	_, err := pass(t, p, 10, Proposal{FirstInterval: 10, Settings: withDeadline(70_000)}, Checks{})
+	_, err := pass(t, p, 10, Proposal{FirstInterval: "10", Settings: withDeadline(70_000)}, Checks{})
 	pooltest.WantError(t, err, "interval 10 has opened already")
-	said := must(pass(t, p, 10, Proposal{FirstInterval: 20, Settings: withDeadline(70_000)}, Checks{}))
+	_, err = pass(t, p, 10, Proposal{FirstInterval: "2026-01-01T01:37:00Z", Settings: withDeadline(70_000)}, Checks{})
+	pooltest.WantError(t, err, "give 2026-01-01T01:35:00Z or 2026-01-01T01:40:00Z")
+	said := must(pass(t, p, 10, Proposal{FirstInterval: "2025-12-31T20:35:00-05:00", Settings: withDeadline(70_000)}, Checks{}))
 	if !strings.Contains(said, "waits until interval 20, at 2026-01-01T01:35:00Z") {
 		t.Errorf("the operators are told: %s", said)
 	}
@@ -66,12 +68,12 @@ func TestAScheduledAmendmentComesIntoForceEarlyOnlyIfAllSaySo(t *testing.T) {
 		{open: 10, first: 20},
 		{open: 19},
 	} {
-		_, err := pass(t, p.Fork(), c.open, Proposal{FirstInterval: c.first, Settings: withDeadline(80_000), Checks: c.proposing}, c.consenting)
+		_, err := pass(t, p.Fork(), c.open, Proposal{FirstInterval: fmt.Sprint(c.first), Settings: withDeadline(80_000), Checks: c.proposing}, c.consenting)
 		if !strings.Contains(fmt.Sprint(err), cmp.Or(c.says, "<nil>")) {
 			t.Errorf("%+v gets: %v", c, err)
 		}
 	}
-	_, err = pass(t, p, 30, Proposal{FirstInterval: 40, Remove: []string{"agent-4"}, Settings: withDeadline(70_000)}, Checks{})
+	_, err = pass(t, p, 30, Proposal{FirstInterval: "40", Remove: []string{"agent-4"}, Settings: withDeadline(70_000)}, Checks{})
 	pooltest.WantError(t, err, "only for a change of equipment or settings")
 }
 

@@ -101,6 +101,12 @@ func rulesOf(r *pool.Roster) string {
 		rules += fmt.Sprintf(", past inputs kept for %.0f days within %d MiB for each region",
 			v.Period().Hours()/24, v.QuotaBytes()>>20)
 	}
+	if floor := r.Settings.Offers.Floor; floor != nil {
+		rules += fmt.Sprintf(", an offer floor of %.10g $/MWh", *floor)
+	}
+	if most := r.Settings.Offers.Cap; most != nil {
+		rules += fmt.Sprintf(", an offer cap of %.10g $/MWh", *most)
+	}
 	if method := r.Settings.Optimiser(); method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
 	} else {

@@ -165,6 +165,25 @@ func keepOwner(f *os.File, dir *os.Root, name string) error {
 	return f.Chown(int(ownerOf(like).Uid), int(ownerOf(like).Gid))
 }
 
+// makeOwnDir makes a private folder in another, unless it is there. If root makes it, it goes to the other's owner.
+func makeOwnDir(parent, name string) error {
+	dir, err := os.OpenRoot(parent)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if err := dir.Mkdir(name, privateDir); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	like, err := dir.Stat(".")
+	if err == nil && os.Geteuid() == 0 {
+		err = dir.Lchown(name, int(ownerOf(like).Uid), int(ownerOf(like).Gid))
+	}
+	return cmp.Or(err, syncDir(parent))
+}
+
 func syncDir(dir string) error {
 	d, err := os.Open(dir)
 	if err != nil {

@@ -20,7 +20,9 @@
 //	read.go      reading back, and archive.go: of intervals long past
 //
 // bounds.go and rejected.go hold inputs to what the operator thinks plausible. numbers.go, gateways.go and
-// takeover.go see that inputs still mean what they did when the region's file changes.
+// takeover.go see that inputs still mean what they did when the region's file changes, and outlook.go holds
+// the next file until then. offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
+// operator should look at.
 package inputs
 
 import "time"

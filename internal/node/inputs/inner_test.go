@@ -31,7 +31,7 @@ func TestLaterIntervalsOfFilesAreHeldToTheSameBoundsAsTheNext(t *testing.T) {
 	rejected := 0
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 3))
-		in := &Store{base: region, contents: contents{given: map[uint64]given{}}, rules: Rules{InputBounds: grid.InputBounds{
+		in := &Store{base: region, outlook: &Outlook{Present: Terms{Region: region}}, contents: contents{given: map[uint64]given{}}, rules: Rules{InputBounds: grid.InputBounds{
 			MaxJumpMW: 70, MaxCapacityJumpMW: 70, MaxBeyondUnitMW: 1, MaxOfferPrice: 95, MaxReratingPercent: 90, MaxInterfaceChangeMW: 72}}}
 		draw := func() grid.Inputs {
 			v := float64(random.IntN(106))

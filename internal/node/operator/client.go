@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -50,22 +51,47 @@ func (c *Client) PutInputs(ctx context.Context, interval uint64, changes grid.In
 // PutInputsAfter is PutInputs for changes that build on those of an earlier
 // interval. It fails with inputs.ErrGap if the agent has lost those.
 func (c *Client) PutInputsAfter(ctx context.Context, interval, after uint64, changes grid.Inputs) error {
+	_, err := c.put(ctx, fmt.Sprintf("%s?after=%d", c.inputsPath(interval), after), changes)
+	return err
+}
+
+// PutInputsFrom is PutInputs for the interval that opens at a time. It returns the agent's warnings of telemetry.
+func (c *Client) PutInputsFrom(ctx context.Context, opening time.Time, changes grid.Inputs) (warnings []string, err error) {
+	return c.put(ctx, c.inputsPath(opening.Format(time.RFC3339Nano)), changes)
+}
+
+func (c *Client) put(ctx context.Context, path string, changes grid.Inputs) (warnings []string, err error) {
 	body, err := json.Marshal(changes)
 	if err != nil {
-		return fmt.Errorf("%w: %w", inputs.ErrInvalid, err)
+		return nil, fmt.Errorf("%w: %w", inputs.ErrInvalid, err)
 	}
-	_, err = c.do(ctx, http.MethodPut, fmt.Sprintf("/v1/regions/%d/inputs/%d?after=%d", c.Region, interval, after), body)
-	return err
+	_, header, err := c.exchange(ctx, http.MethodPut, path, body)
+	return header.Values(warningHeader), err
+}
+
+func (c *Client) inputsPath(interval any) string {
+	return fmt.Sprintf("/v1/regions/%d/inputs/%v", c.Region, interval)
 }
 
 // Inputs reads an interval's inputs back.
 func (c *Client) Inputs(ctx context.Context, interval uint64) (*inputs.Interval, error) {
-	return get[inputs.Interval](ctx, c, fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval))
+	return get[inputs.Interval](ctx, c, c.inputsPath(interval))
+}
+
+// InputsDuring is Inputs for the interval that is running at a time.
+func (c *Client) InputsDuring(ctx context.Context, t time.Time) (*inputs.Interval, error) {
+	return get[inputs.Interval](ctx, c, c.inputsPath(t.Format(time.RFC3339Nano)))
 }
 
 // DeleteInputs takes back one list of an interval's inputs or, with no name, all of them.
 func (c *Client) DeleteInputs(ctx context.Context, interval uint64, list string) error {
-	_, err := c.do(ctx, http.MethodDelete, path.Join(fmt.Sprintf("/v1/regions/%d/inputs/%d", c.Region, interval), list), nil)
+	_, err := c.do(ctx, http.MethodDelete, path.Join(c.inputsPath(interval), list), nil)
+	return err
+}
+
+// DeleteInputsFrom is DeleteInputs for the interval that opens at a time.
+func (c *Client) DeleteInputsFrom(ctx context.Context, opening time.Time, list string) error {
+	_, err := c.do(ctx, http.MethodDelete, path.Join(c.inputsPath(opening.Format(time.RFC3339Nano)), list), nil)
 	return err
 }
 
@@ -93,22 +119,27 @@ func (c *Client) Ready(ctx context.Context) error {
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	answer, _, err := c.exchange(ctx, method, path, body)
+	return answer, err
+}
+
+func (c *Client) exchange(ctx context.Context, method, path string, body []byte) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, inputs.MaxBytes))
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
-		return answer, err
+		return answer, response.Header, err
 	}
 	var f failure
 	_ = json.Unmarshal(answer, &f) // a proxy's answer has only its status
-	return nil, &Error{response.StatusCode, cmp.Or(f.Error, response.Status)}
+	return nil, nil, &Error{response.StatusCode, cmp.Or(f.Error, response.Status)}
 }

@@ -17,7 +17,7 @@ func getStream(w http.ResponseWriter, r *http.Request, region Region) {
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for {
 		s := region.State()
-		data, err := json.Marshal(describe(region.Inputs.Region(), s, region.Inputs.Status(), time.Now()))
+		data, err := json.Marshal(describe(region.Inputs, s, time.Now()))
 		if err != nil {
 			return // not reached: every figure is finite
 		}

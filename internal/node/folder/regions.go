@@ -1,0 +1,102 @@
+package folder
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// RegionsDir holds the other versions of an agent's region.json: those that it has had, and those that it has enrolled.
+// They are called 1.json, 2.json and so on, in the order in which they were put there.
+const RegionsDir = "regions"
+
+// A RegionVersion is one version of region.json.
+type RegionVersion struct {
+	Region *grid.Region
+	Text   []byte
+}
+
+// Digest is what a commitment knows the version by.
+func (v *RegionVersion) Digest() pool.Hash { return sha256.Sum256(v.Text) }
+
+// Fits reports whether the version has the equipment of an enrolment.
+func (v *RegionVersion) Fits(m *pool.Member) bool {
+	territory := pool.TerritoryOf(v.Region)
+	return territory.Equal(&m.Territory) && v.Region.OutsideModel() == m.OutsideModel
+}
+
+// RegionVersions reads those in RegionsDir, newest first. It returns all that it can, with any error.
+func (p *Party) RegionVersions() (versions []*RegionVersion, problem error) {
+	numbers, problem := p.regionNumbers()
+	for _, n := range slices.Backward(numbers) {
+		text, err := os.ReadFile(p.regionPath(n))
+		region, errRegion := ReadRegion(p.regionPath(n))
+		if problem = errors.Join(problem, errRegion); err == nil && errRegion == nil {
+			versions = append(versions, &RegionVersion{region, text})
+		}
+	}
+	return versions, problem
+}
+
+func (p *Party) regionPath(number int) string {
+	return filepath.Join(p.Path(RegionsDir), fmt.Sprint(number, ".json"))
+}
+
+func (p *Party) regionNumbers() (numbers []int, err error) {
+	entries, err := os.ReadDir(p.Path(RegionsDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, e := range entries {
+		digits, isJSON := strings.CutSuffix(e.Name(), ".json")
+		if n, err := strconv.Atoi(digits); err == nil && isJSON {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// AddRegionVersion copies a file into RegionsDir as the newest version, unless it is that already.
+func (p *Party) AddRegionVersion(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return locked(p.Dir, func() error {
+		numbers, err := p.regionNumbers()
+		if err != nil {
+			return err
+		}
+		newest := slices.Max(append(numbers, 0))
+		if held, _ := os.ReadFile(p.regionPath(newest)); bytes.Equal(held, text) {
+			return nil
+		}
+		if err := makeOwnDir(p.Dir, RegionsDir); err != nil {
+			return err
+		}
+		return writeFile(p.regionPath(newest+1), text, private)
+	})
+}
+
+// PutRegionInPlace makes a version the folder's region.json, and keeps the file that was there.
+func (p *Party) PutRegionInPlace(v *RegionVersion) error {
+	path := p.Path(RegionFile)
+	if held, _ := os.ReadFile(path); bytes.Equal(held, v.Text) {
+		return nil
+	}
+	if err := p.AddRegionVersion(path); err != nil {
+		return err
+	}
+	return writeFile(path, v.Text, private)
+}

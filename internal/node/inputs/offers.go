@@ -1,0 +1,134 @@
+package inputs
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
+)
+
+// A pool may have an offer cap and floor. A cost that is given beyond them is turned away. But one may be there
+// already: in the region's file, or from before the amendment. To sit out for that would let a new cap stop the pool,
+// so it is bid at the limit. The bid has that as a curve, so its commitment opens to what was dispatched.
+
+// ErrBeyondOfferLimits is for a cost above the pool's offer cap, or below its floor.
+var ErrBeyondOfferLimits = errors.New("an offer is beyond the pool's limits")
+
+// offersKey has the limits under which the contents are bid, so that a later run can make a bid again.
+const offersKey = "offer-limits"
+
+func (c *contents) offerLimits() (l grid.OfferLimits) {
+	c.noted(offersKey, &l)
+	return l
+}
+
+// noteOfferLimits reports whether those in force are new.
+func (s *Store) noteOfferLimits() bool {
+	changed := !s.offerLimits().Equal(s.outlook.Present.Offers)
+	if changed {
+		s.note(offersKey, s.outlook.Present.Offers)
+	}
+	return changed
+}
+
+// withinLimits returns inputs with a curve in place of each cost that would break the limits.
+func withinLimits(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) grid.Inputs {
+	if limits.IsZero() {
+		return in
+	}
+	clamped := map[int]grid.Curve{}
+	for _, g := range offered(r.Gens, in) {
+		if g.InService && limits.Check(&g) != nil {
+			clamped[g.ID] = limits.Clamp(&g)
+		}
+	}
+	in.Curves = slices.DeleteFunc(slices.Clone(in.Curves), func(c grid.OfferCurve) bool { return clamped[c.Gen] != nil })
+	for gen, points := range clamped {
+		in.Curves = append(in.Curves, grid.OfferCurve{Gen: gen, Points: points})
+	}
+	slices.SortFunc(in.Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
+	return in
+}
+
+// offered returns some generators with their offers, or nil if those are not valid.
+func offered(gens []grid.Gen, in grid.Inputs) []grid.Gen {
+	data, err := (&grid.Region{Gens: gens}).WithUnchecked(grid.Inputs{Offers: in.Offers, Curves: in.Curves})
+	if err != nil {
+		return nil
+	}
+	return data.Gens
+}
+
+// checkCosts holds the costs that are stated for an interval to its limits. Other changes pass, so that a trip is never
+// turned away for its unit's price. all gives each unit's range, over which a polynomial is judged.
+func (s *Store) checkCosts(all *schedule.Schedule, interval uint64, stated grid.Inputs) error {
+	terms := s.outlook.At(interval)
+	costs := map[int]grid.Inputs{}
+	for _, o := range stated.Offers {
+		if o.Polynomial != nil {
+			costs[o.Gen] = grid.Inputs{Offers: []grid.Offer{o}}
+		}
+	}
+	for _, c := range stated.Curves { // a curve wins over a polynomial
+		costs[c.Gen] = grid.Inputs{Curves: []grid.OfferCurve{c}}
+	}
+	for _, id := range slices.Sorted(maps.Keys(costs)) {
+		i, found := slices.BinarySearchFunc(terms.Region.Gens, id, func(g grid.Gen, id int) int { return g.ID - id })
+		if !found { // the unit has left, or has yet to come
+			continue
+		}
+		unit := &grid.Region{Gens: terms.Region.Gens[i : i+1]}
+		for _, g := range offered(offered(unit.Gens, all.Inputs(unit, int(interval))), costs[id]) {
+			if err := terms.Offers.Check(&g); err != nil {
+				return fmt.Errorf("%w: in interval %d %w", ErrBeyondOfferLimits, interval, err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkPutCosts passes a request for an interval that has opened, since that can only be a repeat.
+func (s *Store) checkPutCosts(interval uint64, changes grid.Inputs, next map[uint64]given) error {
+	if s.outlook.At(interval).Offers.IsZero() || interval <= s.opened || len(changes.Offers)+len(changes.Curves) == 0 {
+		return nil
+	}
+	return s.checkCosts(merge(s.files(), next, interval), interval, changes)
+}
+
+// checkFiledCosts checks only the costs that are new in the files. Rows from before a cap must not keep out the loads.
+func (s *Store) checkFiledCosts(next *contents) error {
+	var all *schedule.Schedule
+	for _, n := range slices.Sorted(maps.Keys(next.filed)) {
+		if s.outlook.At(n).Offers.IsZero() {
+			continue
+		}
+		if all == nil {
+			all = merge(next.files(), s.given, grid.MaxID)
+		}
+		if err := s.checkCosts(all, n, newCosts(s.filed[n].Inputs, next.filed[n].Inputs)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newCosts has those of an interval's offers and curves that give another cost than before.
+func newCosts(was, is grid.Inputs) (changed grid.Inputs) {
+	polynomials, curves := map[int]*grid.Polynomial{}, map[int]grid.Curve{}
+	for _, o := range was.Offers {
+		polynomials[o.Gen] = o.Polynomial
+	}
+	for _, c := range was.Curves {
+		curves[c.Gen] = c.Points
+	}
+	changed.Offers = slices.DeleteFunc(slices.Clone(is.Offers), func(o grid.Offer) bool {
+		return o.Polynomial == nil || polynomials[o.Gen] != nil && *polynomials[o.Gen] == *o.Polynomial
+	})
+	changed.Curves = slices.DeleteFunc(slices.Clone(is.Curves), func(c grid.OfferCurve) bool {
+		return slices.Equal(curves[c.Gen], c.Points)
+	})
+	return changed
+}

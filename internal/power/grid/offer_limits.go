@@ -1,0 +1,82 @@
+package grid
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// OfferLimits are the least and the most that a pool lets any MW be offered at, in $/MWh. Nil is no limit.
+type OfferLimits struct {
+	Floor *float64 `json:"floor,omitempty"`
+	Cap   *float64 `json:"cap,omitempty"`
+}
+
+// IsZero reports whether there is neither a floor nor a cap.
+func (l OfferLimits) IsZero() bool { return l.Floor == nil && l.Cap == nil }
+
+// Equal reports whether two limits allow the same offers.
+func (l OfferLimits) Equal(m OfferLimits) bool { return l.low() == m.low() && l.high() == m.high() }
+
+func (l OfferLimits) low() float64  { return *cmp.Or(l.Floor, new(float64(-maxC1))) }
+func (l OfferLimits) high() float64 { return *cmp.Or(l.Cap, new(float64(maxC1))) }
+
+// Validate sees that some price lies between the limits.
+func (l OfferLimits) Validate() error {
+	err := cmp.Or(Within("the offer floor", l.low(), maxC1), Within("the offer cap", l.high(), maxC1))
+	if err == nil && l.low() >= l.high() {
+		return errors.New("the offer floor must be below the offer cap")
+	}
+	return err
+}
+
+// Check says how a generator's offer breaks the limits, if it does. A polynomial counts from pmin to pmax.
+func (l OfferLimits) Check(g *Gen) error {
+	if g.Unpriced {
+		return nil
+	}
+	first, last := g.pointAt(g.MinMW), g.pointAt(g.MaxMW)
+	if len(g.Curve) > 0 {
+		first, last = g.Curve[0], g.Curve[len(g.Curve)-1]
+	}
+	const asks = "generator %d asks %.10g $/MWh at %.10g MW, but the pool's offer %s is %.10g"
+	switch {
+	case l.Cap != nil && last.Price > *l.Cap:
+		return fmt.Errorf(asks, g.ID, last.Price, last.MW, "cap", *l.Cap)
+	case l.Floor != nil && first.Price < *l.Floor:
+		return fmt.Errorf(asks, g.ID, first.Price, first.MW, "floor", *l.Floor)
+	}
+	return nil
+}
+
+// pointAt is the polynomial's price at some output. The conversion keeps its bits the same on every processor.
+func (g *Gen) pointAt(mw float64) Point { return Point{mw, g.C1 + float64(2*g.C2*mw)} }
+
+// Clamp returns a generator's offer with each price that is beyond a limit moved to that limit.
+func (l OfferLimits) Clamp(g *Gen) (clamped Curve) {
+	curve := g.Curve
+	if len(curve) == 0 {
+		curve = Curve{g.pointAt(min(g.MinMW, 0)), g.pointAt(g.MaxMW)} // a cost is counted from 0 MW
+	}
+	for i, p := range curve {
+		for _, limit := range []float64{l.low(), l.high()} {
+			if i > 0 && curve[i-1].Price < limit && limit < p.Price {
+				clamped = append(clamped, crossing(curve[i-1], p, limit))
+			}
+		}
+		if l.low() <= p.Price && p.Price <= l.high() {
+			clamped = append(clamped, p)
+		}
+	}
+	// A curve is flat beyond its ends, so only the last point is still needed: it rates a generator that has no pmax.
+	last := curve[len(curve)-1]
+	last.Price = min(max(last.Price, l.low()), l.high())
+	return slices.Compact(append(clamped[:min(len(clamped), MaxCurvePoints-1)], last))
+}
+
+// crossing is the point between two others that has a price.
+func crossing(from, to Point, price float64) Point {
+	share := (price - from.Price) / (to.Price - from.Price)
+	return Point{min(from.MW+float64(share*(to.MW-from.MW)), to.MW), price}
+}
