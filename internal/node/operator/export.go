@@ -73,7 +73,13 @@ func (region Region) export(interval uint64) (*document.Inputs, error) {
 }
 
 func getExport(w http.ResponseWriter, r *http.Request, region Region) {
-	replyInTurn(w, r, func() (any, error) { return region.export(intervalOf(r)) })
+	replyInTurn(w, r, func() (any, error) {
+		interval, err := region.intervalDuring(r)
+		if err != nil {
+			return nil, err
+		}
+		return region.export(interval)
+	})
 }
 
 // Export returns all that the region bid in an interval. It fails with inputs.ErrGone if the agent lacks that.

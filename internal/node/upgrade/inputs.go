@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Formats 1 and 2 kept an agent's inputs in a store in its inputs folder. All but the files are in JSON.
@@ -154,7 +155,7 @@ func readFiles(stored map[string][]byte, region *grid.Region) inputs.Files {
 			contents[name] = text
 		}
 	}
-	files := spool.Parse(contents, region)
+	files := spool.Parse(contents, region, pool.Settings{}) // no earlier format took times
 	for list, source := range files.Sources {
 		source.Unread = files.Err != nil
 		files.Sources[list] = source
