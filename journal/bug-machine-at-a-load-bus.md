@@ -11,3 +11,5 @@
 **Test.** `TestAMachineAtALoadBusIsNotDispatchedInSilence` in `internal/power/grid`.
 
 **Cost.** Such a file must be corrected before it loads. Of 115 RAW files in the repositories of PowerModels, Sienna and RTS-GMLC, 72 load and 7 are refused for this, of which 6 are variants of one case.
+
+**Later.** The machine is now read as off, with a warning, since an offer's status can put it on. See [peoples-files](peoples-files.md).

@@ -49,4 +49,4 @@ ignores impedance correction, so that was switched off for the 67 files. Our cor
 Of 100,000 files with fields swapped and replaced, 31,184 were accepted, and all gave valid regions. None caused a panic, nor did
 338,000 from Go's fuzzer. Two of our rules were too strict for real files: MATPOWER writes a turns ratio of 0 for 1, and some files end in a comment with no `Q`.
 
-A substation's node-breaker data is refused if any switch in it is open. We did not build a topology processor: the buses and branches of the same file are what we read.
+Node-breaker data, DC links, version 32 and RAWX came later: see [peoples-files](peoples-files.md).

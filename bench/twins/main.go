@@ -97,8 +97,11 @@ func netLoads(r *grid.Region) map[int]float64 {
 		loadMW += netMW[b.ID]
 	}
 	running := slices.DeleteFunc(r.Gens, func(g grid.Gen) bool { return !g.InService })
-	for _, g := range running {
-		capacityMW += g.MaxMW
+	for i := range running {
+		if running[i].Unrated { // its pmax is a placeholder
+			running[i].MaxMW = grid.PlaceholderMW
+		}
+		capacityMW += running[i].MaxMW
 	}
 	for _, g := range running {
 		netMW[g.Bus] -= g.MaxMW * loadMW / capacityMW

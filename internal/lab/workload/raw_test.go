@@ -2,6 +2,7 @@ package workload
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -92,6 +93,17 @@ func TestAnOutsideRegionsScheduleBecomesLoadsAtItsGateways(t *testing.T) {
 	} {
 		if _, err := Load(rawFolder(t, map[string]string{file[0]: file[1]}), Options{Outside: []int{3}}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestAFoldersCaseMayBeRawxAndAnotherFormatIsNamed(t *testing.T) {
+	const rawx = `{"network": {"caseid": {"fields": ["rev"], "data": [35]}, "bus": {"fields": ["ibus"], "data": [[1]]}}}`
+	for name, want := range map[string]string{"case.rawx": "<nil>", "case.RAWX": "<nil>", "case.epc": "is a PSLF case"} {
+		dir := t.TempDir()
+		must(t, os.WriteFile(filepath.Join(dir, name), []byte(rawx), 0o666))
+		if _, err := Load(dir, Options{}); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v, want %s", name, err, want)
 		}
 	}
 }

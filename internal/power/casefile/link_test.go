@@ -45,16 +45,18 @@ mpc.dclinecost = [2 0 0 2 3 1; 2 0 0 2 0 0; 2 0 0 2 0 0; 2 0 0 2 0 0];`
 
 func TestBadLinksNameTheirLine(t *testing.T) {
 	for statement, want := range map[string]string{
-		"mpc.dcline = [1 9 1 0 0 0 0 1 1 0 5 0 0 0 0 0 0];":     "bus 9 is not in",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.01];": "two opposed links",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 6 5 0 0 0 0 0 0];":     "is above max_mw",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 Inf 0 0 0 0 0 0];":   "max_mw is",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 -1 0];":    "LOSS0 is",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 0 1];":     "LOSS1 is",
-		"mpc.dcline = [1 2 1];":                                 "needs at least 17",
-		"mpc.dclinecost = [2 0 0 2 3 1];":                       "there are 0 links",
-		"mpc.dcline(1, :) = [1 2 1];":                           "by code",
-		"if 1, mpc.dcline = [1 2 1]; end":                       "by code",
+		"mpc.dcline = [1 9 1 0 0 0 0 1 1 0 5 0 0 0 0 0 0];":                                                "bus 9 is not in",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.01];":                                            "two opposed links",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 6 5 0 0 0 0 0 0];":                                                "is above max_mw",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 Inf 0 0 0 0 0 0];":                                              "max_mw is",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 -1 0];":                                               "LOSS0 is",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 0 1];":                                                "LOSS1 is",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -1e7 -1e7 0 0 0 0 0 0; 1 2 1 0 0 0 0 1 1 -1e7 -1e7 0 0 0 0 0 0];": "with its DC links, bus 1",
+
+		"mpc.dcline = [1 2 1];":           "needs at least 17",
+		"mpc.dclinecost = [2 0 0 2 3 1];": "there are 0 links",
+		"mpc.dcline(1, :) = [1 2 1];":     "by code",
+		"if 1, mpc.dcline = [1 2 1]; end": "by code",
 	} {
 		_, err := casefile.ParseCase("case.m", []byte(linkedCase+statement))
 		if err == nil || !strings.HasPrefix(err.Error(), "case.m:7: ") || !strings.Contains(err.Error(), want) {

@@ -20,6 +20,9 @@ func (p *parser) readLinks(b *caseBuilder) error {
 		if err := p.eachRow(linkField, dcLoss1+1, b.addLink); err != nil {
 			return err
 		}
+		if err := b.CheckHeldLinks(); err != nil {
+			return p.errorAt(p.tables[linkField].line, "%w", err)
+		}
 	}
 	costs := p.tables[linkCostField]
 	if costs == nil || len(costs.rows) == 0 {

@@ -178,7 +178,9 @@ func FuzzParseCase(f *testing.F) {
 				t.Fatal(err)
 			}
 		}
-		if again := parse(t, string(casefile.Format(c))); !reflect.DeepEqual(again, c) {
+		again := parse(t, string(casefile.Format(c)))
+		again.References = c.References // the writer chooses its own
+		if !reflect.DeepEqual(again, c) {
 			t.Fatalf("wrote %+v\nread back %+v", c, again)
 		}
 	})

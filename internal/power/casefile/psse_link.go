@@ -68,7 +68,7 @@ func (p *rawParser) addVSC(head, first, second rawRecord) {
 	l.InService = head.whole(1, "MDC", 1, 0, 1) == 1 && firstType != out && secondType != out
 	switch {
 	case !l.InService:
-	case firstType == holdsPower && secondType == holdsPower: // PSS/E would not write this, but other programs do
+	case firstType == holdsPower && secondType == holdsPower: // as PowSyBl writes it
 		l.ScheduledMW = -first.number(3, "DCSET", required)
 		l.Loss0MW = l.ScheduledMW - second.number(3, "DCSET", required)
 		if l.Loss0MW < 0 {

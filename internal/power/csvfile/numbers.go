@@ -44,7 +44,7 @@ func (d *decimals) parse(text, column string, line int) (float64, error) {
 	case !eitherWay:
 		m.shown = true
 	case m.doubtful == nil:
-		m.doubtful = &lineError{line, fmt.Errorf("%s is %s, which could mean %s%s or have a decimal mark: write %[3]s%[4]s or %[2]s0", column, text, whole, fraction)}
+		m.doubtful = &lineError{line, fmt.Errorf("%s is %s, which could mean %s%s or have a decimal mark: write it without the mark, or add a 0 to its fraction", column, text, whole, fraction)}
 	}
 	if strings.ContainsAny(whole, ".,") && grouped.MatchString(plain) {
 		plain = strings.NewReplacer(".", "", ",", "").Replace(whole) + "." + fraction

@@ -82,3 +82,13 @@ func (c *Case) busesWithLinksHeld() []CaseBus {
 	}
 	return buses
 }
+
+// CheckHeldLinks sees that no bus is taken beyond its bounds by the links that end at it.
+func (c *Case) CheckHeldLinks() error {
+	for _, b := range c.busesWithLinksHeld() {
+		if err := b.Validate(); err != nil {
+			return fmt.Errorf("with its DC links, %w", err)
+		}
+	}
+	return nil
+}
