@@ -277,6 +277,14 @@ def doubles(*figures):
     return b"".join(struct.pack(">d", float(x) + 0.0) for x in figures)
 
 
+def tie_flows(ties: list[Json]) -> bytes:
+    def any_size(value: float) -> bytes:
+        return amount(value) if abs(value) < 1e9 else signed_int(10**15) + doubles(value)
+
+    gaps = [t["branch"] - before["branch"] for before, t in zip([{"branch": 0}, *ties], ties)]
+    return uint(len(ties)) + b"".join(uint(gap) + any_size(t["mw"]) + any_size(t["price"]) for gap, t in zip(gaps, ties))
+
+
 def limit(entry):
     return tuple(entry.get(k, 0) for k in ("branch", "contingency", "interface"))
 
@@ -318,7 +326,8 @@ def leaf(d, r, roster):
     branches = land.get("lines", []) + [t["branch"] for t in land.get("ties", []) if t["from"] in land["buses"]]
     need(all(v["bus"] in land["buses"] for v in short + dumped + held) and all(v["branch"] in branches for v in over),
          f"region {region}'s violations are not its own")
-    exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) for x in d["exchanges"] if x["region"] == region]
+    exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
+                 for x in d["exchanges"] if x["region"] == region]
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),

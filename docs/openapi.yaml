@@ -190,7 +190,8 @@ paths:
       description: |
         At most 288 intervals, oldest first; without `from`, only the last of the range. Each
         is in the encoding of `docs/formats.md`: an outcome without its parts, an optional
-        part, and that part's Merkle path. A refusal has no part. The Go client verifies them.
+        part, and that part's Merkle path. A refusal has no part. If a part of format 3 has exchanges with regions of lower numbers, a list of those
+        follows, each as its `Leaf`, its `Exchange*` and its path, since they list the ties. The Go client verifies them.
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
       responses:
         "200":
@@ -557,7 +558,7 @@ components:
                     gen: {type: integer}
                     bus: {type: integer}
                     neighbour: {type: integer}
-                    branches: {type: array, items: {type: integer}}
+                    branch: {type: integer}
                     name: {type: string}
                     mwh: {type: number, description: Positive if it brings power.}
                     dollars: {type: number, description: Positive if it is paid.}
@@ -725,7 +726,19 @@ components:
             type: object
             additionalProperties: false
             required: [region, neighbour, import_mw, payment]
-            properties: {region: {type: integer}, neighbour: {type: integer}, import_mw: {type: number}, payment: {type: number}}
+            properties:
+              region: {type: integer}
+              neighbour: {type: integer}
+              import_mw: {type: number}
+              payment: {type: number}
+              ties:
+                type: array
+                description: Only under the lower of the two regions, and from format 3. Each has the import over one branch, and its price.
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [branch, mw, price]
+                  properties: {branch: {type: integer}, mw: {type: number}, price: {type: number}}
         regions:
           type: array
           items:

@@ -243,7 +243,8 @@ func (d *tradingDay) settlesTheDay(outcomes []*client.Outcome) {
 		return statement.Float(totals[slices.IndexFunc(totals, func(t statement.Total) bool { return t.Kind == kind })].Dollars)
 	}
 	public := all.Regions[1]
-	if total(all.Totals, statement.Tie) != 0 || math.Abs(total(public.Totals, statement.Tie)-owed) > 0.1 || public.Held != 2 {
+	cancel := total(all.Totals, statement.Tie) == 0 && total(all.Totals, statement.Exchange) == 0
+	if !cancel || math.Abs(total(public.Totals, statement.Tie)-owed) > 0.1 || public.Held != 2 {
 		d.t.Errorf("region 2 owes %v, and the totals are %+v and %+v", owed, public.Totals, all.Totals)
 	}
 	a := own.Regions[0]

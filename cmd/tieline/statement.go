@@ -22,7 +22,7 @@ func statementCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "statement --from START --to END",
 		Short: "Add verified dispatches up into MWh and dollars",
-		Long: `Print a line of CSV for each unit, bus and neighbour, and the totals on standard
+		Long: `Print a line of CSV for each unit, bus and tie, and the totals on standard
 error. Every dispatch is verified first. A figure is positive for what brings power
 and is paid. Each region's lines add up to zero, and so do all the regions' ties.
 

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/publish/statement"
 )
 
@@ -47,21 +46,12 @@ func (s *Solution) FromSaved() (d Difference) {
 			d.Price.note(p.LMP, lmp, p.Bus)
 		}
 		for _, x := range slices.Concat(ours.Exchanges, theirs.Exchanges) {
-			d.ImportMW.note(importMW(ours, x.Neighbour), importMW(theirs, x.Neighbour), ours.Region)
+			d.ImportMW.note(ours.Exchanges.With(x.Neighbour).ImportMW, theirs.Exchanges.With(x.Neighbour).ImportMW, ours.Region)
 		}
 		d.SettlementPerH.note(ours.Exchanges.SettlementPerH(), theirs.Exchanges.SettlementPerH(), ours.Region)
 	}
 	d.Same = max(d.OutputMW.Size, d.ImportMW.Size) <= sameMW && d.Price.Size <= samePrice
 	return d
-}
-
-func importMW(part *dispatch.Part, neighbour int) float64 {
-	for _, x := range part.Exchanges {
-		if x.Neighbour == neighbour {
-			return x.ImportMW
-		}
-	}
-	return 0
 }
 
 // A Change is how a correction moves one line of the interval's statement.
@@ -119,7 +109,7 @@ func Changes(before, after *Solution) (changes []Change, gains []Gain) {
 
 func (g *Gain) add(c Change) {
 	switch c.Kind {
-	case statement.Tie: // that is the neighbour's money
+	case statement.Tie, statement.Exchange: // that is the neighbour's money
 	case statement.Unit:
 		g.Units = cents(g.Units + c.Gain())
 	case statement.Rent, statement.Surplus:
@@ -147,9 +137,10 @@ func costChanges(before, after *Solution, i int) map[int]float64 {
 
 func (s *Solution) accounts(hours float64) []statement.Account {
 	var book statement.Book
+	listed := statement.ListedIn(s.Parts)
 	for i := range s.Parts {
 		part := &s.Parts[i]
-		book.Add(statement.Entry{Member: s.roster.Agents[i], Part: part, Buses: s.data[i].Buses,
+		book.Add(statement.Entry{Roster: s.roster, Part: part, Listed: listed, Buses: s.data[i].Buses,
 			Substitute: statement.Substitute(s.roster, s.Parts, part.Region)})
 	}
 	accounts, _ := book.Close(hours)

@@ -26,6 +26,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/document"
 )
 
 // A Replica is what the API serves. Its methods are safe for concurrent use.
@@ -70,8 +71,11 @@ type Server struct {
 	replica Replica
 	log     *slog.Logger
 	mux     *http.ServeMux
-	recent  cache
 	scrapes http.Handler
+
+	recent    cache[uint64, *record]
+	glances   cache[uint64, *glance]
+	excerpted cache[excerptKey, *document.Excerpt]
 
 	zippers compressors
 }
@@ -125,6 +129,8 @@ func New(config Config) *Server {
 		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
 		scrapes: gate.Metrics(config.Replica.Metrics), zippers: newCompressors(gate.Workers()),
 	}
+	s.recent.room, s.glances.room = cachedOutcomes, cachedGlances
+	s.excerpted.room, s.excerpted.weigh = cachedExcerptBytes, excerptBytes
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}

@@ -6,6 +6,10 @@ import "time"
 const (
 	// cachedOutcomes covers the newest outcomes and the dispatch in force.
 	cachedOutcomes = 4
+	// cachedGlances is a week of summaries, at about 2 kB each.
+	cachedGlances = 7 * maxSpan
+	// cachedExcerptBytes is a day of 9,000 buses, in whichever regions are being read.
+	cachedExcerptBytes = 128 << 20
 
 	// maxOutcomes and maxPageBytes end a page of history.
 	maxOutcomes  = 100

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 
-	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -41,14 +40,7 @@ func (s *Server) eachExcerpt(ctx context.Context, region int, r span, visit func
 		return err
 	}
 	for next := r.from; next <= r.to; {
-		gate.Release(ctx)
-		e, err := gate.Work(ctx, func() (*document.Excerpt, error) {
-			record, err := s.replica.Record(next)
-			if err != nil {
-				return nil, err
-			}
-			return document.NewExcerpt(&record.Outcome, region), nil
-		})
+		e, err := s.excerpt(ctx, region, next)
 		if err == nil {
 			err = visit(e)
 		}

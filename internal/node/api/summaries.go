@@ -36,7 +36,7 @@ func (s *Server) summarise(r *machine.Record) summary {
 	o := &r.Outcome
 	sum := summary{
 		Status: "refused", State: tables.StateAfter(o), Digest: o.Digest(), Absent: []int{},
-		Rounds: r.Rounds, ElapsedMs: r.ElapsedMs, Proofs: []proofNote{},
+		Rounds: r.Rounds, ElapsedMs: r.ElapsedMs,
 	}
 	roster, err := o.Roster(s.replica.Pool())
 	if err != nil {
@@ -53,6 +53,11 @@ func (s *Server) summarise(r *machine.Record) summary {
 	} else {
 		sum.Reason = roster.WithNames(o.Refusal.Reason)
 	}
+	return s.withProofs(sum, r)
+}
+
+func (s *Server) withProofs(sum summary, r *machine.Record) summary {
+	sum.Proofs = []proofNote{}
 	for _, in := range s.filedWith(r) {
 		sum.Proofs = append(sum.Proofs, noteOf(in))
 	}
@@ -84,13 +89,16 @@ func (s *Server) summaries(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	list := []summary{}
-	err = s.eachRecord(req.Context(), r, func(record *machine.Record) bool {
-		list = append(list, s.summarise(record))
-		return true
-	})
-	if err != nil {
+	if err := r.bounded(); err != nil {
 		return err
+	}
+	list := []summary{}
+	for next := r.from; next <= r.to; next = list[len(list)-1].Interval + 1 {
+		sum, err := s.glanceAt(req.Context(), next)
+		if err != nil {
+			return err
+		}
+		list = append(list, sum)
 	}
 	answer := map[string]any{"confirmed": r.confirmed, "summaries": list}
 	if _, n := s.newest(); n != nil && !req.URL.Query().Has("to") {

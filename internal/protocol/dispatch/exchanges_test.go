@@ -14,6 +14,9 @@ func TestAWitnessWorksOutWhatEachRegionOwes(t *testing.T) {
 	r, closing := p.Pool.Current(), p.Close()
 	d := closing.Draft(r)
 	pooltest.Expect(t, "the honest draft", figures.CheckDraft(d, p.Pool, r, nil, nil, closing.Answers), "")
+	d.Parts[0].Exchanges[0].Ties[0].Price++
+	pooltest.Expect(t, "a tie's price", figures.CheckDraft(d, p.Pool, r, nil, nil, closing.Answers), "not its tie flows")
+	d = closing.Draft(r)
 	d.Parts[0].Exchanges[0].PaymentPerH, d.Parts[1].Exchanges[0].PaymentPerH = 1, -1
 	pooltest.Expect(t, "a payment that both sides list", figures.CheckDraft(d, p.Pool, r, nil, nil, closing.Answers), "not its tie flows")
 }
@@ -26,7 +29,19 @@ func TestAReaderRejectsExchangesThatDoNotCancelAndPricesOfTheAbsent(t *testing.T
 		want  string
 		spoil func(parts []dispatch.Part)
 	}{
-		{"", func(parts []dispatch.Part) { parts[2].Exchanges, parts[3].Exchanges = with(4, 1), with(3, -1) }},
+		{"", func(parts []dispatch.Part) {
+			parts[2].Exchanges, parts[3].Exchanges = with(4, 1), with(3, -1)
+			parts[2].Exchanges[0].Ties = []model.TieFlow{{Branch: 10, ImportMW: 1}}
+		}},
+		{"are missing", func(parts []dispatch.Part) { parts[0].Exchanges[0].Ties = nil }},
+		{"out of place", func(parts []dispatch.Part) { parts[1].Exchanges[0].Ties = parts[0].Exchanges[0].Ties }},
+		{"not enrolled", func(parts []dispatch.Part) { parts[0].Exchanges[0].Ties[0].Branch = 1 }},
+		{"not enrolled", func(parts []dispatch.Part) { parts[0].Exchanges[0].Ties[0].Branch = 12 }}, // to another neighbour
+		{"do not add up", func(parts []dispatch.Part) { parts[0].Exchanges[0].Ties[0].Price = 24.46 }},
+		{"do not add up", func(parts []dispatch.Part) {
+			parts[0].Exchanges[0].Ties[0].ImportMW, parts[0].Exchanges[0].Ties[0].Price = 5, 12.225
+		}},
+		{"six decimals", func(parts []dispatch.Part) { parts[0].Exchanges[0].Ties[0].Price = 24.4500001 }},
 		{"signs reversed", func(parts []dispatch.Part) { parts[0].Exchanges[0].PaymentPerH++ }},
 		{"signs reversed", func(parts []dispatch.Part) { parts[0].Exchanges[0].ImportMW++ }},
 		{"signs reversed", func(parts []dispatch.Part) { parts[1].Exchanges = nil }},
@@ -46,5 +61,21 @@ func TestAReaderRejectsExchangesThatDoNotCancelAndPricesOfTheAbsent(t *testing.T
 		p := pooltest.New(4, 3)
 		p.Save()
 		pooltest.Expect(t, c.want, p.SaveAltered(c.spoil, 3).Verify(p.Pool), c.want)
+	}
+}
+
+func TestBothEndsCheckTheTiesThatOnlyOneLists(t *testing.T) {
+	p := pooltest.New(4, 6)
+	r := p.Pool.Current()
+	d := p.Close().Draft(r)
+	for _, want := range []string{"", "not its tie flows"} {
+		near := dispatch.Neighbourhood{}
+		for i, part := range d.Parts {
+			near[part.Region] = &dispatch.Inclusion{Boundary: d.Boundaries[i].Border(), Exchanges: part.Exchanges}
+		}
+		for region := 1; region <= 2; region++ {
+			pooltest.Expect(t, "one end", near.CheckExchanges(r, &d.Head, region), want)
+		}
+		d.Parts[0].Exchanges[0].Ties[0].ImportMW++
 	}
 }

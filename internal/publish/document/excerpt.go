@@ -3,7 +3,9 @@ package document
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -17,14 +19,49 @@ type Excerpt struct {
 	// Part is nil in a refusal, and if the region was not then in the pool.
 	Part *dispatch.Part
 	Path dispatch.Path // from the part to the dispatch's digest
+	// Across has each neighbour of a lower number with which the part has an exchange, since those list the ties.
+	Across []Across
+}
+
+// An Across shows a neighbour's exchanges in the same dispatch.
+type Across struct {
+	Leaf      dispatch.Leaf
+	Exchanges model.Exchanges
+	Path      dispatch.Path
+}
+
+func (a *Across) Code(c *wire.Coder) {
+	a.Leaf.Code(c)
+	a.Exchanges.Code(c)
+	a.Path.Code(c)
+}
+
+// listers are the regions that an excerpt's Across must have.
+func listers(part *dispatch.Part) (regions []int) {
+	if part == nil || part.IsPast() {
+		return nil
+	}
+	for _, x := range part.Exchanges {
+		if x.Neighbour < part.Region {
+			regions = append(regions, x.Neighbour)
+		}
+	}
+	return regions
 }
 
 // NewExcerpt cuts a region's excerpt out of a whole outcome.
 func NewExcerpt(o *signed.Outcome, region int) *Excerpt {
 	e := &Excerpt{Outcome: o.Summary()}
-	for i, part := range o.Parts {
-		if part.Region == region {
-			e.Part, e.Path = &part, dispatch.PartsTree(o.Parts).Path(i) // a copy, which keeps no other part in memory
+	at := slices.IndexFunc(o.Parts, func(part dispatch.Part) bool { return part.Region == region })
+	if at < 0 {
+		return e
+	}
+	tree := dispatch.PartsTree(o.Parts)
+	e.Part, e.Path = new(o.Parts[at]), tree.Path(at) // a copy, which keeps no other part in memory
+	lower := listers(e.Part)
+	for i := range o.Parts {
+		if part := &o.Parts[i]; slices.Contains(lower, part.Region) {
+			e.Across = append(e.Across, Across{part.Leaf(), part.Exchanges, tree.Path(i)})
 		}
 	}
 	return e
@@ -47,6 +84,12 @@ func ReadExcerpt(p *pool.Pool, region int, encoding []byte) (*Excerpt, error) {
 	case due && (e.Part == nil || e.Part.Region != region || !e.Part.Leaf().In(roster, e.Outcome.Head, e.Path)):
 		return nil, fmt.Errorf("it lacks region %d's part of interval %d", region, e.Outcome.Last())
 	}
+	shows := func(a Across, neighbour int) bool {
+		return a.Leaf.Region == neighbour && a.Leaf.Exchanges == dispatch.ExchangesDigest(a.Exchanges) && a.Leaf.In(roster, e.Outcome.Head, a.Path)
+	}
+	if !slices.EqualFunc(e.Across, listers(e.Part), shows) {
+		return nil, fmt.Errorf("it lacks region %d's ties in interval %d", region, e.Outcome.Last())
+	}
 	return e, nil
 }
 
@@ -54,4 +97,7 @@ func (e *Excerpt) Code(c *wire.Coder) {
 	wire.Ref(c, &e.Outcome)
 	wire.Optional(c, &e.Part)
 	e.Path.Code(c)
+	if len(listers(e.Part)) > 0 {
+		wire.List(c, &e.Across, pool.MaxAgents)
+	}
 }

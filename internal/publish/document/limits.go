@@ -32,7 +32,7 @@ const (
 
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
-	const perEntry, perExchange, perViolation, perRegion = 3, 4, 5, 18
+	const perEntry, perExchange, perViolation, perRegion = 3, 4 + 3, 5, 18
 	const perStatus = 2
 	const perPair, perOverloadedPair = 4, 6
 	const perInterface = 12 // two limits and an overload
@@ -119,7 +119,7 @@ type (
 		Constraints []weighed[Constraint, struct{}]
 		Regions     []weighed[Region, struct{ Starts []weighed[Start, struct{}] }]
 		Violations  []weighed[dispatch.Violation, struct{}]
-		Exchanges   []weighed[Exchange, struct{}]
+		Exchanges   []weighed[Exchange, struct{ Ties []weighed[Tie, struct{}] }]
 		Headers     []weighed[Header, struct{}]
 		Reports     []weighed[Report, struct{}]
 		Certificate struct{ Receipts []weighed[Receipt, struct{}] }

@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -14,9 +15,11 @@ import (
 
 // An Entry is one region's part of the dispatch in force.
 type Entry struct {
-	Member *pool.Member // in that dispatch's roster
+	Roster *pool.Roster // that dispatch's
 	Part   *dispatch.Part
 	Held   bool
+	// Listed has the exchanges of its neighbours of lower numbers, which list the ties.
+	Listed map[int]model.Exchanges
 	// Substitute is the price of any bus that the part gives none.
 	Substitute float64
 	// Buses are those that the region bid for the part's outputs, or nil if their loads are not known.
@@ -32,7 +35,6 @@ type Book struct {
 type sum struct {
 	mw, perH float64
 	name     string
-	branches []int // of a tie
 	busSum
 }
 
@@ -53,6 +55,7 @@ type sums struct {
 	items   map[Item]*sum
 
 	// The rest is in the order of the newest enrolment's lists, which spares an interval any search.
+	roster       *pool.Roster
 	member       *pool.Member
 	buses, units []*sum
 	unitBuses    []int // indices
@@ -66,9 +69,9 @@ func (r *sums) of(item Item) *sum {
 	return r.items[item]
 }
 
-func (r *sums) enrol(m *pool.Member) {
+func (r *sums) enrol(roster *pool.Roster, m *pool.Member) {
 	t := &m.Territory
-	r.member, r.account.Name = m, m.Name
+	r.roster, r.member, r.account.Name = roster, m, m.Name
 	r.buses, r.units, r.unitBuses, r.prices = nil, nil, nil, make([]float64, len(t.Buses))
 	for _, bus := range t.Buses {
 		s := r.of(Item{Kind: Bus, Bus: bus})
@@ -82,8 +85,9 @@ func (r *sums) enrol(m *pool.Member) {
 		r.units, r.unitBuses = append(r.units, s), append(r.unitBuses, at)
 	}
 	for _, tie := range t.Ties {
-		if s := r.of(Item{Kind: Tie, Neighbour: tie.Neighbour}); !slices.Contains(s.branches, tie.Branch) {
-			s.branches = append(s.branches, tie.Branch)
+		if far := roster.Member(pool.Agent(tie.Neighbour)); far != nil {
+			s := r.of(Item{Kind: Tie, Neighbour: tie.Neighbour, Branch: tie.Branch})
+			s.name = cmp.Or(m.Names.Branches.Of(tie.Branch), far.Names.Branches.Of(tie.Branch))
 		}
 	}
 }
@@ -98,8 +102,8 @@ func (b *Book) Add(e Entry) {
 		r = &sums{account: Account{Region: e.Part.Region}, items: map[Item]*sum{}}
 		b.regions[e.Part.Region] = r
 	}
-	if r.member != e.Member {
-		r.enrol(e.Member)
+	if r.roster != e.Roster {
+		r.enrol(e.Roster, e.Roster.Member(pool.Agent(e.Part.Region)))
 	}
 	if e.Part.Covered == 0 {
 		r.account.Undispatched++
@@ -115,11 +119,32 @@ func (b *Book) Add(e Entry) {
 	for _, v := range e.Part.Curtailed {
 		r.of(Item{Kind: Curtailed, Bus: v.Bus}).add(v.MW, r.price(e, v.Bus))
 	}
+	r.addExchanges(e)
+}
+
+// addExchanges gives each whole exchange to its line of that kind. Close takes out what the ties' lines have.
+func (r *sums) addExchanges(e Entry) {
 	for _, x := range e.Part.Exchanges {
-		s := r.of(Item{Kind: Tie, Neighbour: x.Neighbour})
+		s := r.of(Item{Kind: Exchange, Neighbour: x.Neighbour})
 		s.mw += x.ImportMW
 		s.perH += x.PaymentPerH
+		ties, inward := x.Ties, 1.0
+		if x.Neighbour < e.Part.Region {
+			ties, inward = e.Listed[x.Neighbour].With(e.Part.Region).Ties, -1
+		}
+		for _, t := range ties {
+			r.of(Item{Kind: Tie, Neighbour: x.Neighbour, Branch: t.Branch}).add(inward*t.ImportMW, t.Price)
+		}
 	}
+}
+
+// ListedIn is an Entry's Listed, for any region of a whole dispatch.
+func ListedIn(parts []dispatch.Part) map[int]model.Exchanges {
+	listed := make(map[int]model.Exchanges, len(parts))
+	for i := range parts {
+		listed[parts[i].Region] = parts[i].Exchanges
+	}
+	return listed
 }
 
 // addPrices also sets r.prices. A verified part prices only buses of its territory.

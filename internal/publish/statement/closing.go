@@ -73,25 +73,30 @@ func (b *Book) Close(hours float64) ([]Account, []Total) {
 	return accounts, all.totals()
 }
 
+// partOf has the kinds that break a signed total down. The line of that total keeps the rest, so no rounding changes it.
+var partOf = map[Kind]Kind{Bus: Load, Tie: Exchange}
+
 func (r *sums) close(hours float64, all tally) Account {
 	r.of(Item{Kind: Rent})
 	account, own := r.account, tally{}
-	rent, byBus := new(amount), new(amount)
+	rent := new(amount)
+	itemised := map[Item]*amount{} // what the lines so far take out of a later one
 	for _, item := range slices.SortedFunc(maps.Keys(r.items), Item.Compare) {
 		s := r.items[item]
-		line := Line{Item: item, Name: s.name, Branches: slices.Sorted(slices.Values(s.branches))}
+		line := Line{Item: item, Name: s.name}
 		line.Substituted, line.Dead = s.substituted, s.dead
 		if s.priced > 0 {
 			line.MeanPrice = json.Number(strconv.FormatFloat(s.prices/float64(s.priced), 'f', priceDecimals, 64))
 		}
 		if item.Kind != Bus || s.itemised {
 			a := amountOf(s, hours)
-			switch item.Kind {
-			case Bus:
-				byBus.add(a)
-			case Load:
-				a.subtract(byBus)
-			case Rent:
+			if kind, isPart := partOf[item.Kind]; isPart {
+				whole := Item{Kind: kind, Neighbour: item.Neighbour}
+				itemised[whole] = cmp.Or(itemised[whole], new(amount))
+				itemised[whole].add(a)
+			}
+			a.subtract(cmp.Or(itemised[item], new(amount)))
+			if item.Kind == Rent {
 				a.add(rent)
 			}
 			rent.subtract(a)
@@ -110,5 +115,5 @@ func (a Item) Compare(b Item) int {
 	if a.Kind != b.Kind {
 		return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind)
 	}
-	return cmp.Or(a.Gen-b.Gen, a.Bus-b.Bus, a.Neighbour-b.Neighbour)
+	return cmp.Or(a.Gen-b.Gen, a.Bus-b.Bus, a.Neighbour-b.Neighbour, a.Branch-b.Branch)
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // lacksPrices is so of an undispatched region, of a held one before format 3, and of a held one that has gained a bus.
-func lacksPrices(m *pool.Member, part *dispatch.Part) bool {
-	return len(part.Outputs.Prices) < len(m.Territory.Buses)
+func lacksPrices(r *pool.Roster, part *dispatch.Part) bool {
+	return len(part.Outputs.Prices) < len(r.Member(pool.Agent(part.Region)).Territory.Buses)
 }
 
 // Substitute is the price of a region's buses that have none in a dispatch. It is the mean of the prices at the far

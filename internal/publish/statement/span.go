@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -140,7 +141,8 @@ type reader struct {
 // A view is an outcome with those parts. It may lack the others.
 type view struct {
 	*signed.Outcome
-	parts []dispatch.Part
+	parts  []dispatch.Part
+	listed map[int]model.Exchanges
 }
 
 func (r reader) takesExcerpts() bool { return r.region != 0 && r.Excerpts != nil }
@@ -154,20 +156,23 @@ func (r reader) views(ctx context.Context, from, to uint64) (views []view, err e
 		}
 		for i, part := range o.Parts {
 			if part.Region == r.region {
-				return []view{{o, o.Parts[i : i+1]}}, nil
+				return []view{{o, o.Parts[i : i+1], ListedIn(o.Parts)}}, nil
 			}
 		}
 		if r.region != 0 {
-			return []view{{o, nil}}, nil
+			return []view{{Outcome: o}}, nil
 		}
-		return []view{{o, o.Parts}}, nil
+		return []view{{o, o.Parts, ListedIn(o.Parts)}}, nil
 	}
 	excerpts, err := r.Excerpts(ctx, r.region, from, to)
 	if err != nil {
 		return nil, fmt.Errorf("intervals %d to %d: %w", from, to, err)
 	}
 	for _, e := range excerpts {
-		v := view{Outcome: e.Outcome}
+		v := view{Outcome: e.Outcome, listed: map[int]model.Exchanges{}}
+		for _, a := range e.Across {
+			v.listed[a.Leaf.Region] = a.Exchanges
+		}
 		if e.Part != nil {
 			v.parts = []dispatch.Part{*e.Part}
 		}
@@ -219,8 +224,8 @@ func (r reader) entries(ctx context.Context, v view) (entries []Entry, err error
 	whole := v.Outcome
 	for i := range v.parts {
 		part := &v.parts[i]
-		e := Entry{Member: roster.Member(pool.Agent(part.Region)), Part: part, Held: part.Covered < interval}
-		if lacksPrices(e.Member, part) && len(whole.Parts) == 0 {
+		e := Entry{Roster: roster, Part: part, Listed: v.listed, Held: part.Covered < interval}
+		if lacksPrices(roster, part) && len(whole.Parts) == 0 {
 			whole, err = r.Outcome(ctx, interval)
 			if err == nil {
 				err = isDispatch(whole, interval, digest)
@@ -229,7 +234,7 @@ func (r reader) entries(ctx context.Context, v view) (entries []Entry, err error
 				return nil, fmt.Errorf("interval %d: %w", interval, err)
 			}
 		}
-		if lacksPrices(e.Member, part) {
+		if lacksPrices(roster, part) {
 			e.Substitute = Substitute(roster, whole.Parts, part.Region)
 		}
 		if r.region != 0 && r.Bids != nil && !part.Commitment.IsZero() {

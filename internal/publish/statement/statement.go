@@ -1,7 +1,7 @@
 // Package statement adds dispatches up into MWh and dollars, as docs/settlement.md describes.
 //
 // Each region's lines are a balance: what its units and ties bring, what its loads take, and the congestion
-// rent that is left. So they add up to zero, and so do the tie lines of all the regions.
+// rent that is left. So they add up to zero, and so do the ties and exchanges of all the regions.
 //
 //	statement.go  the lines, and their kinds
 //	book.go       one interval's figures, added to the sums
@@ -58,8 +58,6 @@ type Total struct {
 type Line struct {
 	Item
 	Name string `json:"name,omitempty"`
-	// Branches are the ties to a neighbour.
-	Branches []int `json:"branches,omitempty"`
 	// MWh has three decimals and Dollars two. A bus has neither unless its operator has shown its loads.
 	MWh     json.Number `json:"mwh,omitempty"`
 	Dollars json.Number `json:"dollars,omitempty"`
@@ -76,6 +74,7 @@ type Item struct {
 	Gen       int  `json:"gen,omitempty"`
 	Bus       int  `json:"bus,omitempty"`
 	Neighbour int  `json:"neighbour,omitempty"`
+	Branch    int  `json:"branch,omitempty"`
 }
 
 // A Kind is a kind of line. A new one needs a place in kinds, and an entry in Book.Add.
@@ -88,9 +87,10 @@ const (
 	Shortage  Kind = "shortage"  // gives back to a bus what it was charged for load that was not served
 	Surplus   Kind = "surplus"   // output that had nowhere to go
 	Curtailed Kind = "curtailed" // how far a held region's exchange gave way at a bus
-	Tie       Kind = "tie"       // the import from a neighbour, and what is owed for it
+	Tie       Kind = "tie"       // the import over one branch, and what the neighbour is owed for it
+	Exchange  Kind = "exchange"  // the same with a neighbour, as far as no line of a tie has it
 	Rent      Kind = "rent"      // what the region is left with, which balances its lines
 )
 
 // kinds is the order of the lines.
-var kinds = []Kind{Unit, Bus, Load, Shortage, Surplus, Curtailed, Tie, Rent}
+var kinds = []Kind{Unit, Bus, Load, Shortage, Surplus, Curtailed, Tie, Exchange, Rent}

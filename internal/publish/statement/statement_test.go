@@ -59,7 +59,7 @@ func balanced(t *testing.T, p *pooltest.Pool, from, to uint64) *Statement {
 		}
 	}
 	for _, total := range s.Totals {
-		if total.Kind == Tie && (total.MWh != "0.000" || total.Dollars != "0.00") {
+		if (total.Kind == Tie || total.Kind == Exchange) && (total.MWh != "0.000" || total.Dollars != "0.00") {
 			t.Errorf("the ties add up to %+v", total)
 		}
 	}
@@ -87,6 +87,8 @@ func TestARefusedIntervalIsSettledOnTheDispatchInForce(t *testing.T) {
 	for from, firstTimes := range map[uint64]float64{1: 101, 10: 94} {
 		s := balanced(t, p, from, 104)
 		unit := lineOf(s, 1, Item{Kind: Unit, Gen: 1, Bus: 1})
+		near(t, "the tie", Float(lineOf(s, 2, Item{Kind: Tie, Neighbour: 1, Branch: 6}).Dollars), -61.125*(firstTimes+1)/12)
+		near(t, "half the rest of the exchange", Float(lineOf(s, 2, Item{Kind: Exchange, Neighbour: 1}).Dollars)/2, 0)
 		near(t, "the energy", Float(unit.MWh), (firstTimes*first.Gens[0].MW+second.Gens[0].MW)/12)
 		near(t, "the revenue", Float(unit.Dollars), (firstTimes*first.GenRevenuePerH+second.GenRevenuePerH)/12)
 		near(t, "the load's payment", Float(lineOf(s, 1, Item{Kind: Load}).Dollars), -(firstTimes*first.LoadPaymentPerH+second.LoadPaymentPerH)/12)

@@ -2,17 +2,15 @@ package statement
 
 import (
 	"encoding/json"
-	"fmt"
 	"io"
-	"strings"
 
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
 // Columns are the headings of a statement as a table. That has no row of totals, so its columns can be summed.
 func (*Statement) Columns() []string {
-	return []string{"Region", "Kind", "Generator", "Bus", "Neighbour", "MWh", "Dollars", "Mean Price", "Intervals Substituted",
-		"Intervals Dead", "Branches", "Name", "Region Name", "From Interval", "To Interval", "Start", "End"}
+	return []string{"Region", "Kind", "Generator", "Bus", "Neighbour", "Branch", "MWh", "Dollars", "Mean Price", "Intervals Substituted",
+		"Intervals Dead", "Name", "Region Name", "From Interval", "To Interval", "Start", "End"}
 }
 
 // Write writes each line as a row under those headings.
@@ -20,9 +18,8 @@ func (s *Statement) Write(w io.Writer, format tables.Format) error {
 	out := format(w, s)
 	for _, a := range s.Regions {
 		for _, l := range a.Lines {
-			branches := tables.Name(strings.Trim(fmt.Sprint(l.Branches), "[]"))
-			err := out.Row([]any{a.Region, l.Kind, cell(l.Gen), cell(l.Bus), cell(l.Neighbour), l.MWh, l.Dollars, l.MeanPrice,
-				cell(l.Substituted), cell(l.Dead), branches, tables.Name(l.Name), tables.Name(a.Name), s.From, s.To, s.Start, s.End})
+			err := out.Row([]any{a.Region, l.Kind, cell(l.Gen), cell(l.Bus), cell(l.Neighbour), cell(l.Branch), l.MWh, l.Dollars, l.MeanPrice,
+				cell(l.Substituted), cell(l.Dead), tables.Name(l.Name), tables.Name(a.Name), s.From, s.To, s.Start, s.End})
 			if err != nil {
 				return err
 			}

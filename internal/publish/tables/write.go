@@ -41,10 +41,13 @@ func Spreadsheet(w io.Writer, t Headed) Writer {
 func writeCSV(w io.Writer, t Headed, text func(any) string) Writer {
 	out, fields := csv.NewWriter(w), t.Columns()
 	out.Write(fields) // a failure is remembered, and Flush returns it
+	last := make([]any, len(fields))
 	return Writer{
 		Row: func(row []any) error {
 			for i, v := range row {
-				fields[i] = text(v)
+				if v != last[i] || v == nil { // most cells repeat those above them
+					fields[i], last[i] = text(v), v
+				}
 			}
 			return out.Write(fields)
 		},
@@ -77,14 +80,17 @@ func (n name) cell() string {
 }
 
 func text(v any) string {
-	if n, ok := v.(name); ok {
-		return n.cell()
-	}
-	if v == nil {
+	switch v := v.(type) {
+	case nil:
 		return ""
-	}
-	if x, ok := v.(float64); ok {
-		return strconv.FormatFloat(x, 'f', -1, 64) // spreadsheets misread exponents
+	case name:
+		return v.cell()
+	case string:
+		return v
+	case int:
+		return strconv.Itoa(v)
+	case float64:
+		return strconv.FormatFloat(v, 'f', -1, 64) // spreadsheets misread exponents
 	}
 	return fmt.Sprint(v)
 }

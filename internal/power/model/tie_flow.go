@@ -1,0 +1,66 @@
+package model
+
+import (
+	"math"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A TieFlow is one tie's share of an exchange. It has six decimals, unless that would take over 15 digits.
+type TieFlow struct {
+	Branch   int
+	ImportMW float64 // into the region that lists it
+	Price    float64 // at which that is settled
+}
+
+func (t *TieFlow) valid() bool {
+	return validSum(t.ImportMW, StepsPerUnit) && validSum(t.Price, StepsPerUnit)
+}
+
+func codeTieFlows(c *wire.Coder, list *[]TieFlow) {
+	lastID := 0
+	wire.Each(c, list, MaxTies, func(c *wire.Coder, t *TieFlow) {
+		gap := t.Branch - lastID
+		wire.Uint(c, &gap)
+		if gap == 0 || gap > MaxID-lastID {
+			c.Fail("a tie is repeated or out of range")
+		}
+		lastID += gap
+		if c.Decoding() {
+			t.Branch = lastID
+		}
+		codeFigure(c, &t.ImportMW)
+		codeFigure(c, &t.Price)
+	})
+}
+
+// codeFigure is codeAmount for a figure of any size, since an absurd flow must be published too.
+func codeFigure(c *wire.Coder, x *float64) {
+	first := int64(fineMark)
+	if onStep(*x, StepsPerUnit) {
+		first = int64(math.Round(*x * StepsPerUnit))
+	}
+	wire.Int(c, &first)
+	if first == fineMark {
+		c.Float(x)
+	} else if c.Decoding() {
+		*x = float64(first) / StepsPerUnit
+	}
+	if c.Decoding() && onStep(*x, StepsPerUnit) == (first == fineMark) {
+		c.Fail("a number is not written in its shortest form")
+	}
+}
+
+// TiesAddUp reports whether an exchange's ties give its totals, to within twice what their rounding can explain.
+func (x *Exchange) TiesAddUp() bool {
+	var mw, perH, sizeMW, sizePerH, prices float64
+	for _, t := range x.Ties {
+		paid := float64(t.ImportMW * t.Price)
+		mw, sizeMW = mw+t.ImportMW, sizeMW+math.Abs(t.ImportMW)
+		perH, sizePerH = perH+paid, sizePerH+math.Abs(paid)
+		prices += math.Abs(t.Price)
+	}
+	const relative = 1e-9
+	return math.Abs(mw-x.ImportMW) <= LastDecimal*float64(len(x.Ties)+1)+relative*sizeMW &&
+		math.Abs(perH-x.PaymentPerH) <= 1/StepsPerDollar+LastDecimal*(sizeMW+prices)+relative*sizePerH
+}

@@ -1,0 +1,62 @@
+package document_test
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+// A story is what a region commits to, signs and then shows.
+type story struct {
+	region *grid.Region
+	text   document.BidText
+	spell  func(string) string
+	part   *dispatch.Part
+	shown  func(*document.Inputs)
+}
+
+func TestAnExportIsOnlyWhatItsRegionCommittedToAndSignedFor(t *testing.T) {
+	for _, c := range []struct {
+		want  string
+		spoil func(*story)
+	}{
+		{"", func(*story) {}},
+		{"not what region 1 committed to", func(s *story) { s.shown = func(in *document.Inputs) { in.Salt[0]++ } }},
+		{"not the one that its text names", func(s *story) { s.shown = func(in *document.Inputs) { in.RegionFile = append(in.RegionFile, ' ') } }},
+		{"is not as 'tieline export inputs'", func(s *story) { s.shown = func(in *document.Inputs) { in.Kind = "proof" } }},
+		{"not as an agent writes it", func(s *story) {
+			s.spell = func(text string) string { return strings.Replace(text, "{", `{"region":2,`, 1) }
+		}},
+		{"rests on no bid", func(s *story) { s.text.Interval = 2 }},
+		{"another region's", func(s *story) { s.region.ID = 3 }},
+		{"other equipment", func(s *story) { s.region.Gens[0].Bus = 5 }},
+		{"but signed for", func(s *story) { s.text.Inputs.Loads = []grid.Load{{Bus: 1, MW: 11}} }},
+		{"but signed for", func(s *story) { s.part.Outputs.CostPerH++ }},
+	} {
+		p := pooltest.New(4, 3)
+		var export []byte
+		o := p.SaveAltered(func(parts []dispatch.Part) {
+			s := story{p.Regions[0].Clone(), document.BidText{Region: 1, Interval: 1}, strings.Clone, &parts[0], func(*document.Inputs) {}}
+			s.part.Outputs.LoadMW, s.part.Outputs.CostPerH = 30, s.region.Gens[0].CostPerH(s.part.Outputs.Gens[0].MW)
+			c.spoil(&s)
+			file, _ := json.Marshal(s.region)
+			s.text.RegionFile = sha256.Sum256(file)
+			text, _ := json.Marshal(s.text)
+			in := document.Inputs{Kind: document.KindInputs, Text: s.spell(string(text)), RegionFile: file}
+			s.part.Commitment = dispatch.Commit(in.Salt, []byte(in.Text))
+			s.shown(&in)
+			export, _ = json.Marshal(in)
+		})
+		bid, err := document.ParseInputs(export)
+		if err == nil {
+			err = bid.Check(p.Pool, o)
+		}
+		pooltest.Expect(t, c.want, err, c.want)
+	}
+}
