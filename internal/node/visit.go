@@ -64,7 +64,13 @@ func (ls *links) compareRosters(ctx context.Context, raw *transport.Link, peer p
 	known := ls.pool.Load().Eventually()
 	raw.Send(binary.BigEndian.AppendUint32(nil, uint32(known.Current().Version)))
 	frame, err := raw.Receive()
-	if err != nil || len(frame) != versionBytes {
+	if err != nil {
+		return
+	}
+	if len(frame) != versionBytes {
+		if !peer.IsReplica() {
+			ls.relayRollCall(ctx, raw, peer, frame)
+		}
 		return
 	}
 	theirs := int(binary.BigEndian.Uint32(frame))

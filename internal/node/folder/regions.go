@@ -41,7 +41,8 @@ func (p *Party) RegionVersions() (versions []*RegionVersion, problem error) {
 	for _, n := range slices.Backward(numbers) {
 		text, err := os.ReadFile(p.regionPath(n))
 		region, errRegion := ReadRegion(p.regionPath(n))
-		if problem = errors.Join(problem, errRegion); err == nil && errRegion == nil {
+		problem = errors.Join(problem, errRegion)
+		if err == nil && errRegion == nil {
 			versions = append(versions, &RegionVersion{region, text})
 		}
 	}

@@ -12,7 +12,7 @@ var vaultBounds = map[reflect.Type]fields{
 	reflect.TypeFor[vault.Stamp]():     {"Run": {aToken}, "Seq": {aCount}},
 	reflect.TypeFor[vault.Ref]():       {},
 	reflect.TypeFor[vault.Entry]():     {"Piece TimeMs": {aCount}, "Box": {atMost(vault.MaxBoxBytes)}},
-	reflect.TypeFor[vault.Note]():      {"Region": {anID}},
+	reflect.TypeFor[vault.Note]():      {"Region": {anID}, "Term": {aToken}},
 	reflect.TypeFor[vault.Row]():       {"Region": {anID}, "Claimed": {aToken}},
 	reflect.TypeFor[vault.Inventory](): {"Replica Version": {anID}, "Tick": {aToken}, "Rows": {agents}},
 	reflect.TypeFor[vault.Offer]():     {"Notes": {atMost(2)}, "Entries": {atMost(vault.MaxPageEntries)}},

@@ -83,6 +83,14 @@ func (k Keyring) For(r *Roster, p Party) *Secret {
 	return nil
 }
 
+// Public lists the key for single messages of each generation.
+func (k Keyring) Public() (keys []Key) {
+	for _, s := range k {
+		keys = append(keys, s.Key())
+	}
+	return keys
+}
+
 // Keys are a party's public keys, with proofs that it holds the private ones.
 // The proofs name their owner, so they cannot be copied under another name.
 // The member's own signature is the proof for Message.

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tieline.dev/tieline/internal/node"
+	"tieline.dev/tieline/internal/node/folder"
+)
+
+func standbyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "standby DIR COPY",
+		Short: "Make a copy of an agent's folder for a backup control centre",
+		Long: `Copy an agent's keys, tokens and settings to a new folder, which only 'tieline takeover'
+can start. Keep it as safe as DIR. Make it again after each rotation, consent and amendment.`,
+		Example: "  tieline standby north /media/safe/north",
+		Args:    exactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			party, err := folder.OpenConfig(args[0])
+			if err == nil {
+				err = party.MakeStandby(args[1])
+			}
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is a standby of %s. To move there, run: tieline takeover %[1]s\n", args[1], party.Config.Party)
+			return err
+		},
+	}
+}
+
+func takeoverCommand() *cobra.Command {
+	var flags nodeFlags
+	var move node.Move
+	var exit bool
+	cmd := &cobra.Command{
+		Use:   "takeover DIR",
+		Short: "Move an agent to its standby, and run it there",
+		Long: `Make DIR the live copy of its region's agent, and run it as 'tieline agent' does. It reads
+its inputs from the replicas. It declines while the old copy answers through any replica.
+If that copy comes back later, it stops, and becomes the standby.
+
+From then on 'tieline agent DIR' starts it. Never put this command where it runs by itself.`,
+		Example: `  tieline takeover north
+  tieline takeover north --exit && systemctl start tieline-agent`,
+		Args: exactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			hangups := catchHangups()
+			log, err := flags.logger(cmd)
+			if err != nil {
+				return err
+			}
+			party, err := flags.open(args[0])
+			if err != nil {
+				return err
+			}
+			agents, err := node.TakeOver(cmd.Context(), party, move, agentConsole(cmd.Context()), log)
+			if err != nil {
+				return err
+			}
+			if !agents.AwaitReady() {
+				return cmp.Or(agents.Wait(), errors.New("it was stopped before it was ready: run it again"))
+			}
+			log.Info("ready", "api", fmt.Sprint(agents.APIAddr()))
+			if exit {
+				agents.Stop()
+			}
+			return flags.await(agents, hangups, log)
+		},
+	}
+	// --exit lets a service manager run the agent afterwards. It is off because the region is out until that does. See journal/standby.md.
+	cmd.Flags().BoolVar(&exit, "exit", false, "stop once the move is made, so that a service can start the agent")
+	// --old-copy-is-off gains a move while a replica and too many other agents are lost as well. It is off because
+	// several such moves behind a partition could fork the pool. Give it once the old machine has no power. See journal/standby.md.
+	cmd.Flags().BoolVar(&move.OldCopyIsOff, "old-copy-is-off", false, "you have cut the old machine's power, so count this agent towards the quorum that confirms the move")
+	flags.register(cmd, "the operator API")
+	return cmd
+}
