@@ -24,11 +24,8 @@ type (
 // every dispatch. A region's load is one line, since only its own agent knows each bus's.
 func (c *Client) Statement(ctx context.Context, region int, from, to uint64) (*Statement, error) {
 	outcome := func(ctx context.Context, interval uint64) (*signed.Outcome, error) {
-		o, err := c.Committed(ctx, interval)
-		if err != nil {
-			return nil, err
-		}
-		return o.signed, nil
+		e, err := c.encoded(ctx, interval)
+		return e.outcome, err
 	}
 	excerpts := func(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error) {
 		list, err := c.Excerpts(ctx, region, from, to)

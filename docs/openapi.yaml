@@ -150,6 +150,16 @@ paths:
                   pending: {allOf: [{$ref: "#/components/schemas/Summary"}], description: "That of the notice, if there is one and the range has no `to`."}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/intervals/{n}/encoding:
+    get:
+      operationId: getEncoding
+      summary: A committed outcome in the binary form of a ledger
+      description: It is about a ninth of the document's size. The Go client verifies it, and reads long ranges this way.
+      parameters: [{$ref: "#/components/parameters/n"}]
+      responses:
+        "200": {description: The outcome with all its parts., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/intervals/{n}/regions:
     get:
       operationId: getRegions

@@ -99,6 +99,7 @@ func (s *Server) routes() []route {
 		{"GET /v1/dispatch", "have", readers, false, s.inForce},
 		{"GET /v1/intervals", "from to", readers, false, s.history},
 		{"GET /v1/intervals/{n}", "wait committed", readers, false, s.interval},
+		{"GET /v1/intervals/{n}/encoding", "", readers, false, s.encoding},
 		{"GET /v1/intervals/{n}/regions", "wait", readers, false, s.regions},
 		{"GET /v1/intervals/{n}/buses/{bus}", "wait", readers, false, s.explainPrice},
 		{"GET /v1/summaries", "from to count", readers, false, s.summaries},

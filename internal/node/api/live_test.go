@@ -151,6 +151,7 @@ func TestOpenAPIDescribesARealPool(t *testing.T) {
 	c.expect(200, "/v1/regions/1/excerpts?from=1", `{"excerpts":["`)
 	c.expect(200, "/v1/regions/1/series?from=1&bus=1", `"refused":true`, `"bus":{"lmp":`)
 
+	c.get("/v1/intervals/1/encoding")
 	c.expect(200, "/v1/statement?from=1&to=3", `"carried_over":1`)
 
 	// Nobody lies here; another test holds the routes of a proof to the file.

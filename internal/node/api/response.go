@@ -10,6 +10,8 @@ import (
 	"tieline.dev/tieline/internal/node/web"
 )
 
+const binaryType = "application/octet-stream"
+
 // A response compresses /v1 answers for clients that ask.
 type response struct {
 	http.ResponseWriter
@@ -42,7 +44,7 @@ func (r *response) WriteHeader(status int) {
 	h := r.Header()
 	length, err := strconv.Atoi(h.Get("Content-Length"))
 	small := err == nil && length < 4096
-	gains := !small && h.Get("Content-Type") != web.EventStream
+	gains := !small && h.Get("Content-Type") != web.EventStream && h.Get("Content-Type") != binaryType
 	if r.compress && gains && status == http.StatusOK {
 		h.Del("Content-Length")
 		h.Set("Content-Encoding", "gzip")

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"runtime"
 
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -10,8 +11,16 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// Outcome is Get, for the outcome alone.
+// Outcome is Get, for the outcome alone. Over the API that is far less to read.
 func (s *Source) Outcome(ctx context.Context, interval uint64) (*signed.Outcome, error) {
+	if s.client != nil {
+		encoding, err := s.client.Encoding(ctx, interval)
+		if err != nil {
+			return nil, err
+		}
+		o := new(signed.Outcome)
+		return o, errors.Join(wire.Decode(encoding, o), s.follow(s.client, s.client.Version()))
+	}
 	record, err := s.Get(ctx, interval)
 	if err != nil {
 		return nil, err
