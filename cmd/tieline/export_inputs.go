@@ -1,6 +1,10 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"net/url"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -37,7 +41,7 @@ loads and offers.`,
 			}
 			export, err := agent.Export(cmd.Context(), interval)
 			if err != nil {
-				return err
+				return own.explain(err)
 			}
 			return printIndented(cmd.OutOrStdout(), export)
 		},
@@ -52,6 +56,15 @@ type agentFlags struct{ dir, url string }
 func (a *agentFlags) add(f *pflag.FlagSet) {
 	f.StringVar(&a.dir, "agent", "", "the `folder` of your region's agent, which must be running")
 	f.StringVar(&a.url, "agent-url", "", "the `URL` of its API (default: from its config.json)")
+}
+
+// explain adds advice if the agent could not be reached.
+func (a *agentFlags) explain(err error) error {
+	if _, unreached := errors.AsType[*url.Error](err); unreached && a.dir != "" {
+		return fmt.Errorf("%w\nThe agent must be running. Agents that share a process, as under 'tieline up', "+
+			"all answer at the first one's address: give that as --agent-url", err)
+	}
+	return err
 }
 
 func (a *agentFlags) open() (*folder.Party, *operator.Client, error) {

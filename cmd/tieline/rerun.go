@@ -92,6 +92,7 @@ func printRerun(out io.Writer, r *rerun.Report) {
 		fmt.Fprintln(out)
 	}
 	gap("output", d.OutputMW, "MW", "generator")
+	gap("shortage", d.ShortageMW, "MW", "bus")
 	gap("price", d.Price, "$/MWh", "bus")
 	gap("import", d.ImportMW, "MW", "region")
 	gap("settlement", d.SettlementPerH, "$/h", "region")

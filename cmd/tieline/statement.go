@@ -63,7 +63,7 @@ docs/settlement.md has the rules for refused intervals and absent regions.`,
 			s, err := statement.Make(cmd.Context(), src, region, from, to)
 			bar.clear()
 			if err != nil {
-				return err
+				return own.explain(err)
 			}
 			printStatement(cmd.ErrOrStderr(), s, bids != nil)
 			switch {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/publish/statement"
 )
 
@@ -27,8 +28,10 @@ func (g *Gap) note(a, b float64, at int) {
 type Difference struct {
 	Same     bool `json:"same"`
 	OutputMW Gap  `json:"output_mw"`
-	Price    Gap  `json:"price"`
-	ImportMW Gap  `json:"import_mw"`
+	// ShortageMW is of a bus's shortage less its surplus.
+	ShortageMW Gap `json:"shortage_mw"`
+	Price      Gap `json:"price"`
+	ImportMW   Gap `json:"import_mw"`
 	// SettlementPerH follows from the last two, so Same does not go by it.
 	SettlementPerH Gap `json:"settlement"`
 }
@@ -41,7 +44,9 @@ func (s *Solution) FromSaved() (d Difference) {
 		for _, g := range theirs.Outputs.Gens {
 			d.OutputMW.note(g.MW, setMW[g.Gen], g.Gen)
 		}
+		oursMW, theirsMW := shortagesMW(ours), shortagesMW(theirs)
 		for _, p := range theirs.Outputs.Prices {
+			d.ShortageMW.note(oursMW[p.Bus], theirsMW[p.Bus], p.Bus)
 			lmp, _ := ours.Outputs.Price(p.Bus)
 			d.Price.note(p.LMP, lmp, p.Bus)
 		}
@@ -50,8 +55,19 @@ func (s *Solution) FromSaved() (d Difference) {
 		}
 		d.SettlementPerH.note(ours.Exchanges.SettlementPerH(), theirs.Exchanges.SettlementPerH(), ours.Region)
 	}
-	d.Same = max(d.OutputMW.Size, d.ImportMW.Size) <= sameMW && d.Price.Size <= samePrice
+	d.Same = max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size) <= sameMW && d.Price.Size <= samePrice
 	return d
+}
+
+func shortagesMW(part *dispatch.Part) map[int]float64 {
+	mw := map[int]float64{}
+	for _, v := range part.Outputs.Shortages {
+		mw[v.Bus] += v.MW
+	}
+	for _, v := range part.Outputs.Surpluses {
+		mw[v.Bus] -= v.MW
+	}
+	return mw
 }
 
 // A Change is how a correction moves one line of the interval's statement.
