@@ -35,10 +35,19 @@ Totals are sums of rounded lines, in big integers, since a region may sign for 1
 ## A held region in a rerun
 
 No ledger keeps a stand-in. Solving the interval in which it was left would need every region's export of that one too, and so on back. Entering the region as present, with fixed units, would let its loads be cut.
-So the stand-in is made again from its bid and its held outputs. On real processes with N-1 and ramps, reruns were within 10⁻⁶ in every output and price, and 10⁻⁵ MW in imports, held or not. That last is $0.11/h at the price of an overloaded line.
+So the stand-in is made again from its bid and its held outputs. On real processes with N-1 and ramps, at 200 and 2,000 buses, reruns were within 10⁻⁶ in every output and price, with a region held, undispatched or neither.
+In a shortage, how that is shared among buses differed by up to 76 W, imports by 161 W, and a settlement by $1.43/h.
 
 ## Reading
 
 Every summary, and every point of a series, decoded a whole record, and a series hashed all its parts too. Replicas now keep summaries, and the last two days' excerpts. Keeping decoded records would take 400 MB a day at 70,000 buses.
 
-FIGURES
+| on 3 cores, with the reader; one run each | before | after |
+| --- | --- | --- |
+| Answers a second to 32 readers of 48 summaries, at 9,000 and 70,000 buses | 30 and none in 2 s | 4,000 and 4,000 |
+| The same for a day's series | none in 2 s | 2,400 and 2,500 |
+| Four hours of prices as CSV, once repeated cells are not formatted again | 1.5 s | 1.1 s |
+| The pool's statement over the API for each day, once outcomes come in binary and not as documents | 3.2 s | 0.66 s |
+
+The first two are then near the gate's own limit on requests. A month of 9,000 buses from a folder takes 3.6 ms of processor time an interval, and over the API 3.8.
+What is left: the first reader of a region's day still has every record decoded and hashed, 0.2 s at 9,000 buses and 2.3 s at 70,000. An index of each record's parts would cure that. An agent reads each past bid from its vault in about 5 ms.
