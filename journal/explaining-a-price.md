@@ -46,4 +46,7 @@ ACTIVSg70k in 400 regions, with 1,180 binding limits, on three cores that a solv
 | the most that was unexplained, at 300 random buses | $0.00007/MWh |
 | the most by which a flow differed from its rating plus its listed overload | under 1 W |
 
+On the demo's 9,000 buses, with real processes, a verified console gave a dispatch's first price in 50 to 90 ms, and the next in 5.
+We then asked it for random prices for 50 s, while an agent and then also a replica were paused. All 1,001 had a split, 321 of them at a held region's buses, with at most $0.00001 unexplained.
+
 A region's flows take one factoring of its own network, when its operator first asks. They rest on the boundary angles whose digest is in the region's part.

@@ -88,4 +88,8 @@ func TestAThingIsFoundAsThePagesNameIt(t *testing.T) {
 	b.shows("h1", "Region 4")
 	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "Bus 5\r"))
 	b.shows("h1", "Bus 5 in Region 2")
+	b.follow(`nav a[href="#/intervals"]`)
+	b.shows("h1", "Intervals")
+	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "2026-01-01 00:14:59 UTC\r"))
+	b.shows("h1", "Interval 3")
 }

@@ -133,6 +133,11 @@ export class Roster {
     return period_ms ? start_ms + (interval - 1) * period_ms : undefined;
   }
 
+  intervalAt(ms) {
+    const { start_ms, period_ms } = this.settings;
+    return period_ms ? Math.floor((ms - start_ms) / period_ms) + 1 : undefined;
+  }
+
   // binding lists a dispatch's binding limits, dearest first. A tie has a flow:
   // the regions that the power goes from and to.
   binding(regions) {

@@ -5,12 +5,23 @@ import { empty, h, heading, loading, patch } from '../dom.js';
 import { downloads, intervalTable } from '../panels/ledger.js';
 import { decided, filling, known, pageIntervals } from '../watch.js';
 
+// intervalOf takes a number, or a date and a time. Those are the desk's own, unless they name a zone.
+function intervalOf(text) {
+  if (/^\d{1,15}$/.test(text)) return Number(text);
+  return /^\d{4}-\d\d-\d\d[ T]\d\d:\d\d/.test(text) ? known.roster?.intervalAt(Date.parse(text)) : undefined;
+}
+
 // Without an end, the page follows the newest intervals.
 export function intervals(main, to) {
   const older = to && lasting(() => get(`v1/summaries?to=${to}`));
-  const jump = h('input', { type: 'number', min: 1, placeholder: 'Go to interval', 'aria-label': 'Go to interval' });
+  const jump = h('input', { type: 'search', placeholder: 'Go to an interval or a time', 'aria-label': 'Go to an interval or a time', size: 26 });
+  jump.oninput = () => jump.setCustomValidity('');
   jump.onkeydown = (event) => {
-    if (event.key === 'Enter' && jump.value && jump.validity.valid) location.hash = `#/intervals/${jump.valueAsNumber}`;
+    if (event.key !== 'Enter') return;
+    const n = intervalOf(jump.value.trim());
+    if (n >= 1) location.hash = `#/intervals/${n}`;
+    else jump.setCustomValidity('Give an interval’s number, or a time since the pool began, such as 2027-01-08 14:05.');
+    jump.reportValidity();
   };
   const [links, list] = [h('span.buttons'), h('section.panel')];
   main.append(h('div.title', h('h1', 'Intervals'), jump, links), list);
