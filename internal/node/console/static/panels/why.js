@@ -1,3 +1,4 @@
+// @ts-check
 // Why a bus's price is what it is: energy, and what each binding limit adds.
 
 import { get, lasting } from '../api.js';
@@ -6,29 +7,48 @@ import { count, dollars, number, signed } from '../format.js';
 import { known, verified } from '../watch.js';
 import { priceMark } from './equipment.js';
 
+/**
+ * The first two are as in docs/openapi.yaml. A row is a line of the table, and one that is whole has no bar.
+ * @typedef {{branch?: number, contingency?: number, interface?: number, region: number, shadow_price: number,
+ *   shift_factor: number, price: number, flow_mw: number, limit_mw: number}} Part
+ * @typedef {{interval: number, lmp: number, energy: number, loss: number, congestion: number, no_split?: string,
+ *   split?: {island: number, unexplained: number, limits: Part[]}}} Explanation
+ * @typedef {{name: unknown, price: number, whole?: boolean, total?: boolean, flow?: string, limit?: string, shadow?: string, shift?: string}} Row
+ * @typedef {import('../roster.js').Roster} Roster
+ */
+
 const halfCent = 0.005;
 const barWidth = 160;
 const askAgainMs = 10000; // for a split that the replicas could not give
 
+/** @type {(name: string, note: string) => unknown[]} */
 const named = (name, note) => [name, h('span.quiet', ` · ${note}`)];
 
-// A limit's figures count in the direction in which it binds, but for an interface's flow and limit, which have their own signs.
+/**
+ * A limit's figures count in the direction in which it binds, but for an interface's flow and limit, which have their own signs.
+ * @param {Part} l @param {Roster} roster @returns {Row}
+ */
 function limitRow(l, roster) {
   const side = Math.sign(l.shadow_price);
   const flowMW = l.interface ? l.flow_mw : side * l.flow_mw;
   const over = (l.interface ? side : 1) * (flowMW - l.limit_mw) > 0.01;
   return {
-    name: [roster.limit(l), h('span.quiet', ` · region ${l.region}`), over && [' ', tag('bad', 'Overloaded')]], price: l.price,
+    name: [roster.limit({ branch: l.branch, contingency: l.contingency, interface: l.interface }), h('span.quiet', ` · region ${l.region}`), over && [' ', tag('bad', 'Overloaded')]], price: l.price,
     flow: number(flowMW, 1), limit: number(l.limit_mw, 1), shadow: dollars(Math.abs(l.shadow_price)), shift: signed(side * l.shift_factor, 4),
   };
 }
 
-// rows add up to the price. Beyond the largest few limits, the rest share one row.
+/**
+ * rows add up to the price. Beyond the largest few limits, the rest share one row.
+ * @param {Explanation} e @param {Roster} roster @param {number} most @returns {Row[]}
+ */
 function rows(e, roster, most) {
-  const { island, unexplained, limits = [] } = e.split ?? {};
+  const { island = 0, unexplained = 0, limits = [] } = e.split ?? {};
   const felt = limits.filter((l) => Math.abs(l.price) >= halfCent).sort((a, b) => Math.abs(b.price) - Math.abs(a.price));
   const shown = felt.slice(0, most);
+  /** @param {Part[]} list */
   const sum = (list) => list.reduce((total, l) => total + l.price, 0);
+  /** @param {unknown} name @param {number} price */
   const unless0 = (name, price) => Math.abs(price) >= halfCent && { name, price };
   return [
     { name: named('Energy', 'the pool’s mean price, weighted by load'), price: e.energy, whole: true },
@@ -42,24 +62,30 @@ function rows(e, roster, most) {
       price: sum(limits) - sum(shown),
     },
     unless0([tag('bad', 'Unexplained'), ' The signed price does not follow from the regions’ networks.'], unexplained),
-  ].filter(Boolean);
+  ].filter((row) => row !== false);
 }
 
-function columns(all, split) {
+/** @param {Row[]} all @param {boolean} detailed */
+function columns(all, detailed) {
   const largest = Math.max(halfCent, ...all.filter((r) => !r.whole).map((r) => Math.abs(r.price)));
   const middle = barWidth / 2;
+  /** @param {Row} row */
   const bar = ({ price, whole }) => !whole && svg('svg.bar', { width: barWidth, height: 14, 'aria-hidden': 'true' },
     svg(`rect.${price > 0 ? 'full' : 'used'}`, { x: middle * (1 + Math.min(price, 0) / largest), y: 3, width: (middle * Math.abs(price)) / largest, height: 8 }),
     svg('path.tick', { d: `M${middle} 0V14` }));
-  const detail = (title, key) => split?.limits.length > 0 && { title, kind: 'figure', cell: (r) => r[key] };
+  /** @param {Row} r */
+  const amount = (r) => (r.total ? h('strong', number(r.price, 2)) : (r.whole ? number : signed)(r.price, 2));
+  /** @param {string} title @param {keyof Row} key @param {string} kind */
+  const plain = (title, key, kind = 'figure') => ({ title, kind, cell: (/** @type {Row} */ r) => r[key] });
   return [
-    { title: 'Part', kind: 'wide wraps', cell: (r) => r.name },
-    { title: '$/MWh', kind: 'figure', cell: (r) => r.total ?? (r.whole ? number(r.price, 2) : signed(r.price, 2)) },
+    plain('Part', 'name', 'wide wraps'),
+    { title: '$/MWh', kind: 'figure', cell: amount },
     { title: '', cell: bar },
-    detail('Flow, MW', 'flow'), detail('Limit, MW', 'limit'), detail('Shadow price', 'shadow'), detail('Shift factor', 'shift'),
-  ].filter(Boolean);
+    ...detailed ? [plain('Flow, MW', 'flow'), plain('Limit, MW', 'limit'), plain('Shadow price', 'shadow'), plain('Shift factor', 'shift')] : [],
+  ];
 }
 
+/** @param {Explanation} e */
 function note(e) {
   if (!e.split) return ['The congestion cannot be split by limit: ', foreign(e.no_split), '.'];
   if (e.split.limits.length === 0) return 'No limit binds.';
@@ -69,37 +95,43 @@ function note(e) {
   ];
 }
 
+/** @param {Explanation} e @param {number} most */
 function explanation(e, most) {
-  const roster = known.roster.of({ summary: known.summaries.find((s) => s.interval === e.interval) ?? {} });
-  const all = rows(e, roster, most);
-  const total = { name: [h('strong', 'Price'), ' ', priceMark(e)], total: h('strong', number(e.lmp, 2)), whole: true };
+  const { roster, summaries } = /** @type {{roster: Roster, summaries: {interval: number}[]}} */ (/** @type {unknown} */ (known));
+  const all = rows(e, roster.of({ summary: summaries.find((s) => s.interval === e.interval) ?? {} }), most);
+  const total = { name: [h('strong', 'Price'), ' ', priceMark(e)], price: e.lmp, whole: true, total: true };
   return [
     heading([`Why ${dollars(e.lmp)}`, h('span.quiet.note', `in the dispatch of interval ${e.interval}`)],
       e.split && verified() && h('span.word', 'the split is the replicas’ word')),
-    table(columns(all, e.split), [...all, total]),
+    table(columns(all, all.some((r) => r.flow)), [...all, total]),
     h('p.footnote', note(e)),
   ];
 }
 
-// why returns how to fill an element for an interval. The last explanation, which names its own, stays up until the next has come.
+/**
+ * why returns how to fill an element for an interval. The last explanation, which names its own, stays up until the next has come.
+ * @param {HTMLElement} element @param {number} bus
+ */
 export function why(element, bus) {
-  let [asked, read, shown, drawn, most] = [{}, undefined, undefined, undefined, 6];
-  element.onclick = ({ target: { dataset } }) => {
-    if (!('more' in dataset)) return;
+  /** @type {{interval: number, atMs: number, read: () => {value?: Explanation, error?: Error}} | undefined} */
+  let asked;
+  /** @type {Explanation | undefined} */
+  let shown;
+  let most = 6;
+  element.onclick = ({ target }) => {
+    if (!shown || !(target instanceof HTMLElement && 'more' in target.dataset)) return;
     most *= 4;
     patch(element, explanation(shown, most));
   };
-  return (interval) => {
-    const waiting = read && !read().value && !read().error;
-    const lacking = shown?.no_split && performance.now() > asked.atMs + askAgainMs;
-    if (!waiting && (interval !== asked.interval || lacking)) {
-      asked = { interval, atMs: performance.now() };
-      read = lasting(() => get(`v1/intervals/${interval}/buses/${bus}`, 60000));
+  return (/** @type {number} */ interval) => {
+    const last = asked?.read();
+    const lacking = asked && last?.value?.no_split && performance.now() > asked.atMs + askAgainMs;
+    if (!asked || ((last?.value || last?.error) && (interval !== asked.interval || lacking))) {
+      asked = { interval, atMs: performance.now(), read: lasting(() => get(`v1/intervals/${interval}/buses/${bus}`, 60000)) };
     }
-    const { value, error } = read();
+    const { value, error } = asked.read();
+    if (value && value !== shown) patch(element, explanation(value, most));
     shown = error ? undefined : value ?? shown;
     if (!shown) patch(element, heading('Why this price'), error ? empty(`Interval ${asked.interval} cannot be explained: ${error.message}.`) : loading());
-    else if (shown !== drawn) patch(element, explanation(shown, most));
-    drawn = shown;
   };
 }
