@@ -11,7 +11,23 @@ Now an amendment of equipment or settings may name its first interval. An interv
 - **A replica's status says how many waiting rosters it holds.** The state machines alone passed their test without that. But `pool amend` waits to hear that a majority hold the version,
   and a status gave only the one in force. An agent that misses the first broadcast still learns of it only at the first interval.
 
-The operator must still put the new `region.json` in place, and restart, just before that interval.
+## Both networks
+
+That still left the operator to swap `region.json` and restart between two intervals, and a region that took over equipment sat out until it had been given inputs for that, which it could not be beforehand.
+
+| option | why |
+| --- | --- |
+| The agent restarts itself at the first interval | It takes no inputs for the new equipment until then, so the absence stays. |
+| A second store, for the next network | The two would share a vault, and every request would go to both. |
+| **One store, which checks each interval against that interval's network** | Inputs are kept by number, and those for absent equipment were already passed over. The change itself is the fitting that a start does. |
+
+Only the last was built. The fitting is also rehearsed on a copy, so that a missing offer or a reused number is reported when the amendment is made, and not when it comes into force.
+
+We first put the new file in place as soon as the roster changed. But an agent on an empty disk begins at the founding roster, and would have gone back through every old file. It now does that only once it has caught up.
+
+## Times
+
+An input for 14:02 could mean the interval of 14:00, which has opened, or that of 14:05. For the start of an outage the first is the safe one, and for its end the second. So a change must name an opening, and only a question may name any time.
 
 ## Under four regions
 

@@ -33,6 +33,7 @@ Each takes its inputs from these files in its inputs folder:
   interchange.csv interval,network,export_mw        of a network outside the pool
 
 Write each under another name and rename it, so that half a file is never read.
+An interval may be given by its opening time, such as 2030-03-01T06:00:00-05:00.
 A bus, generator or branch may be given by its name in region.json. Inputs come
 from those files, or from the operator API, which also tells the set points and
 prices in force. The API needs the region's token file, which allows everything, or a
