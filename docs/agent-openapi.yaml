@@ -422,7 +422,7 @@ components:
         warnings:
           type: array
           items: {type: string}
-          description: Telemetry that a unit could not have reached, what new equipment still lacks, and offers that are bid at the pool's cap or floor.
+          description: Telemetry that a unit could not have reached, what new equipment still lacks, and offers that are bid at the pool's cap or floor. They may be half a second behind the inputs.
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
 

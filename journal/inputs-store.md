@@ -77,3 +77,8 @@ Removing each condition of the store and the spool in turn, the tests noticed 13
 A body of 15 MB took an agent from 72 to 284 MB, and sixteen took 2 GB, because it was decoded whole and then walked twice more. A valid list is never longer than the region's equipment, so the
 decoder now reads token by token and stops there. Eleven endless bodies are each refused within 64 kB, and sixteen of 14 MB at once took a real agent from 41 to 42 MB, in 0.12 s.
 At first Python's clients saw only a reset, since they read no answer until they have sent everything. The agent now answers, and then throws the rest away. Names of fields must now be in small letters, as the schema always said.
+
+## A request that crosses with a start
+
+A request noted the agent's hold on the vault, made its change, and gave up if the hold had changed since. If the agent read its vault between those first two steps, a good change got 503.
+It showed once, on a busy machine. Such a change is now made again: `TestAChangeThatCrossesWithTheReadingOfTheVaultIsConfirmed`.

@@ -143,7 +143,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")
-		warnings := n.inputs.Warnings()
+		warnings := n.inputs.LastWarnings()
 		s.counter("telemetry_flagged", "Readings that a unit could not have reached.", n.warnings.flagged.Load())
 		s.flag("offers_clamped", "1 while an offer is, or is to be, bid at the pool's cap or floor.", len(warnings.Offers) > 0)
 		s.flag("equipment_unready", "1 if the region would sit out under an amendment of its equipment.", len(warnings.Equipment) > 0)

@@ -2,6 +2,7 @@ package inputs_test
 
 import (
 	"errors"
+	"sync"
 	"testing"
 
 	"tieline.dev/tieline/internal/node/inputs"
@@ -68,4 +69,20 @@ func TestAFeedOfChangesIsToldWhileItsRegionSitsOut(t *testing.T) {
 		feed(n + 1)
 	}
 	t.Errorf("every request got 204, and the region has sat out 99 intervals: %s", f.Status().Problem)
+}
+
+// The request comes while the agent starts, and the agent reads its vault just before the change is made.
+func TestAChangeThatCrossesWithTheReadingOfTheVaultIsConfirmed(t *testing.T) {
+	f := newFixture(t)
+	f.Flush()
+	read := sync.OnceFunc(func() {
+		f.Restore(f.Vault.Map())
+		f.CaughtUp()
+		f.Expect(f.Poll(), nil)
+	})
+	f.Restore(nil)
+	f.Expect(f.Confirmed(t.Context(), func() error {
+		read()
+		return f.Put(1, 0, grid.Inputs{})
+	}), nil)
 }
