@@ -69,12 +69,14 @@ def encode_settings(s):
     market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
     return (uint(*(s.get(k, 0) for k in numbers), s.get("begin_together", False) + 2 * bool(vault), *vault)
             + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
-            + struct.pack(">5d", *market) + encode_security(s.get("market", {})))
+            + struct.pack(">5d", *market) + encode_security(s.get("market", {}), s.get("offers")))
 
 
-def encode_security(market):
+def encode_security(market, offers):
     contingencies = market.get("contingencies", [])
-    return ((uint(1) + listed([]) if contingencies == "all" else uint(0) + listed(contingencies))
+    everything = contingencies == "all"
+    limits = b"".join(uint(1) + struct.pack(">d", offers[k]) if k in offers else uint(0) for k in ("floor", "cap") if offers)
+    return (uint(everything + 2 * bool(offers)) + limits + listed([] if everything else contingencies)
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 
 
@@ -275,6 +277,14 @@ def doubles(*figures):
     return b"".join(struct.pack(">d", float(x) + 0.0) for x in figures)
 
 
+def tie_flows(ties: list[Json]) -> bytes:
+    def any_size(value: float) -> bytes:
+        return amount(value) if abs(value) < 1e9 else signed_int(10**15) + doubles(value)
+
+    gaps = [t["branch"] - before["branch"] for before, t in zip([{"branch": 0}, *ties], ties)]
+    return uint(len(ties)) + b"".join(uint(gap) + any_size(t["mw"]) + any_size(t["price"]) for gap, t in zip(gaps, ties))
+
+
 def limit(entry):
     return tuple(entry.get(k, 0) for k in ("branch", "contingency", "interface"))
 
@@ -316,7 +326,8 @@ def leaf(d, r, roster):
     branches = land.get("lines", []) + [t["branch"] for t in land.get("ties", []) if t["from"] in land["buses"]]
     need(all(v["bus"] in land["buses"] for v in short + dumped + held) and all(v["branch"] in branches for v in over),
          f"region {region}'s violations are not its own")
-    exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) for x in d["exchanges"] if x["region"] == region]
+    exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
+                 for x in d["exchanges"] if x["region"] == region]
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),

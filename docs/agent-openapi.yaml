@@ -61,6 +61,7 @@ paths:
       operationId: putInputs
       summary: Change loads, offers, ramp rates, outages, ratings or interface limits from an interval on, and give its telemetry
       description: |
+        The inputs are for the equipment that the region will have in that interval, if an amendment is waiting.
         What is not mentioned stays as it is, except for telemetry. Each list in the body replaces
         that list of the interval, and leaves the others alone. So a feed of loads does not cancel a planned
         outage, and repeating a request is harmless. A dispatch calls the region stale in any
@@ -84,18 +85,21 @@ paths:
         - {$ref: "#/components/parameters/interval"}
         - name: after
           in: query
-          schema: {type: integer, minimum: 0}
+          schema: {$ref: "#/components/schemas/When"}
           description: The last earlier interval that was given inputs, if these are only changes to those. The agent then says if it lacks them.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Inputs"}}}}
       responses:
-        "204": {description: "The replicas keep them."}
+        "204":
+          description: The replicas keep them.
+          headers:
+            Tieline-Warning: {description: "One for each reading of telemetry that its unit could not have reached. It is bid unless you put another.", schema: {type: string}}
         "400": {description: "They are not valid, or the body is over 16 MiB. The last good ones stay.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
         "404": {$ref: "#/components/responses/Region"}
         "409": {description: "The interval has already opened with other data, or the agent's inputs do not fit its region's file.", content: *error}
         "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
-        "422": {description: "An input is beyond `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
+        "422": {description: "An input is beyond the pool's offer cap or floor, or `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: "Too few replicas have stored the change, or the agent has just started. The change may have been made. Try again.", content: *error}
         "507": {description: "The agent holds all the plans that it has room for: 4,096 intervals, 16 MiB, or its quota at the replicas. Room is kept for the next two intervals.", content: *error}
     get:
@@ -173,6 +177,41 @@ paths:
         "401": {$ref: "#/components/responses/Token"}
         "404": {$ref: "#/components/responses/Region"}
 
+  /v1/regions/{region}/exports/{interval}:
+    get:
+      operationId: exportInputs
+      summary: All that the region bid in a past interval, as a file that anyone can check
+      description: "`tieline verify` and `tieline solve` take it: see `docs/settlement.md`."
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
+      responses:
+        "200":
+          description: The opening of the commitment, and the region.json that its text names.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [kind, salt, text, region_file]
+                properties: {kind: {type: string, enum: [inputs]}, salt: {type: string}, text: {type: string}, region_file: {type: string, format: byte}}
+        "401": {$ref: "#/components/responses/Token"}
+        "404": {$ref: "#/components/responses/Region"}
+        default: {description: "400 if the interval has not opened, 410 if the agent lacks its bid or that file, and 503 if it cannot tell yet.", content: {application/json: {schema: {type: object}}}}
+
+  /v1/regions/{region}/statement:
+    get:
+      operationId: getStatement
+      summary: The region's MWh and dollars by unit, bus and tie
+      description: This is the public API's `/v1/statement` with each bus's load, from dispatches that the agent has verified.
+      parameters:
+        - {$ref: "#/components/parameters/region"}
+        - {name: from, in: query, required: true, schema: {type: string}, description: "The first interval, or when it opens."}
+        - {name: to, in: query, required: true, schema: {type: string}, description: "The last interval, or when it ends."}
+        - {name: view, in: query, schema: {type: string, enum: [csv, spreadsheet]}}
+      responses:
+        "200": {description: The public API's `Statement`., content: {application/json: {schema: {type: object}}, text/csv: {}}}
+        "401": {$ref: "#/components/responses/Token"}
+        default: {description: As in the public API., content: {application/json: {schema: {type: object}}}}
+
   /v1/openapi.yaml:
     get:
       operationId: getOpenAPI
@@ -214,7 +253,7 @@ components:
     bearer: {type: http, scheme: bearer}
   parameters:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
-    interval: {name: interval, in: path, required: true, schema: {type: integer, minimum: 1}}
+    interval: {name: interval, in: path, required: true, schema: {$ref: "#/components/schemas/When"}}
   responses:
     Query: {description: "The request has a query, and takes none.", content: *error}
     Unread: {description: The agent is still reading its inputs back from the replicas. Try again., content: *error}
@@ -226,6 +265,12 @@ components:
     Error: {type: object, additionalProperties: false, required: [error], properties: {error: {type: string}}}
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Time: {type: string, format: date-time}
+    When:
+      description: |
+        An interval's number, or a time in RFC 3339 with an offset. A GET takes any time, and answers for the interval that was running then.
+        A change needs the very time at which its interval opens.
+      anyOf: [{type: integer, minimum: 0}, {type: string}]
+      example: "2027-03-01T14:05:00-05:00"
 
     Curve:
       type: array
@@ -244,6 +289,7 @@ components:
       required: [interval, opened, given, in_force]
       properties:
         interval: {type: integer}
+        opens: {$ref: "#/components/schemas/Time"}
         opened: {type: boolean, description: They can no longer change.}
         given: {description: "What was put for this very interval, or null.", anyOf: [{$ref: "#/components/schemas/Inputs"}, {type: object, nullable: true, enum: [null]}]}
         in_force:
@@ -373,6 +419,10 @@ components:
             opened: {type: integer, description: Inputs up to this interval can no longer change.}
             problem: {type: string, description: "Why the files were not taken, why the region sits out, or that a neighbour gave another interchange."}
             awaited: {type: array, items: {type: string}, description: "The lists that must be given again before the region can bid."}
+        warnings:
+          type: array
+          items: {type: string}
+          description: Telemetry that a unit could not have reached, what new equipment still lacks, and offers that are bid at the pool's cap or floor. They may be half a second behind the inputs.
         disk_problem: {type: string}
         needs_format: {type: integer, description: "The format that the pool has switched to, if this program does not know it. Upgrade the agent."}
 
@@ -456,6 +506,10 @@ components:
       required: [generation_mw, load_mw, net_export_mw, settlement, cost, constraints, shortage_mw, surplus_mw, overload_mw]
       additionalProperties: {type: number}
 
+    Flow:
+      type: number
+      description: MW from→to in the dispatch in force. Missing while the region is absent, and from a restart until the next dispatch.
+
     Detail:
       type: object
       description: A figure that the agent does not have is left out. It forgets the previous dispatch, the ramp windows, the ties' flows and the rejections when it stops.
@@ -470,6 +524,7 @@ components:
         open_interval: {$ref: "#/components/schemas/Dispatch/properties/open_interval"}
         round: {$ref: "#/components/schemas/Dispatch/properties/round"}
         inputs: {$ref: "#/components/schemas/Dispatch/properties/inputs"}
+        warnings: {$ref: "#/components/schemas/Dispatch/properties/warnings"}
         disk_problem: {$ref: "#/components/schemas/Dispatch/properties/disk_problem"}
         needs_format: {$ref: "#/components/schemas/Dispatch/properties/needs_format"}
         previous_interval: {type: integer, description: "That of the dispatch in force before, or 0."}
@@ -509,7 +564,7 @@ components:
             required: [branch, neighbour, in_service]
             properties:
               {branch: {type: integer}, neighbour: {type: integer}, in_service: {type: boolean}, limit_mw: {type: number},
-               export_mw: {type: number}, shadow_price: {type: number}, lmp: {type: number}, far_lmp: {type: number}}
+               flow_mw: {$ref: "#/components/schemas/Flow"}, export_mw: {type: number}, shadow_price: {type: number}, lmp: {type: number}, far_lmp: {type: number}}
         lines:
           type: array
           description: The branches inside the region, with the ratings and outages that it was dispatched on.
@@ -519,7 +574,8 @@ components:
             required: [branch, from, to, in_service, mw_per_rad]
             properties:
               {branch: {type: integer}, from: {type: integer}, to: {type: integer}, in_service: {type: boolean},
-               mw_per_rad: {type: number}, shift_mw: {type: number}, limit_mw: {type: number}, emergency_mw: {type: number}}
+               mw_per_rad: {type: number}, shift_mw: {type: number}, limit_mw: {type: number}, emergency_mw: {type: number},
+               flow_mw: {$ref: "#/components/schemas/Flow"}}
         headroom:
           type: array
           description: What the region's generators offered beyond their set points, in each of the last 48 dispatches that covered it since the agent started.

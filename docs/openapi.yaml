@@ -119,7 +119,7 @@ paths:
         come. It has no ID, so the refusal follows in its place. It is sent again
         when it covers more intervals, and when the stream is resumed.
       parameters:
-        - {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The default is the first interval not yet committed.}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: The default is the first interval not yet committed.}
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}, description: "Resume after this interval. It overrides `from`. A stream that is given neither begins with such an `id`, and no data."}
         - {name: view, in: query, schema: {type: string, enum: [full, summary]}}
       responses:
@@ -150,6 +150,16 @@ paths:
                   pending: {allOf: [{$ref: "#/components/schemas/Summary"}], description: "That of the notice, if there is one and the range has no `to`."}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/intervals/{n}/encoding:
+    get:
+      operationId: getEncoding
+      summary: A committed outcome in the binary form of a ledger
+      description: It is about a ninth of the document's size. The Go client verifies it, and reads long ranges this way.
+      parameters: [{$ref: "#/components/parameters/n"}]
+      responses:
+        "200": {description: The outcome with all its parts., content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/intervals/{n}/regions:
     get:
       operationId: getRegions
@@ -169,6 +179,20 @@ paths:
                   regions: {type: array, items: {$ref: "#/components/schemas/RegionSummary"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/intervals/{n}/buses/{bus}:
+    get:
+      operationId: explainPrice
+      summary: Why a bus had its price, in the dispatch in force after an interval
+      parameters:
+        - {$ref: "#/components/parameters/n"}
+        - {name: bus, in: path, required: true, schema: {type: integer, minimum: 1}}
+        - {$ref: "#/components/parameters/wait"}
+      responses:
+        "200":
+          description: The price and its parts.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/regions/{region}/excerpts:
     get:
       operationId: listExcerpts
@@ -176,7 +200,8 @@ paths:
       description: |
         At most 288 intervals, oldest first; without `from`, only the last of the range. Each
         is in the encoding of `docs/formats.md`: an outcome without its parts, an optional
-        part, and that part's Merkle path. A refusal has no part. The Go client verifies them.
+        part, and that part's Merkle path. A refusal has no part. If a part of format 3 has exchanges with regions of lower numbers, a list of those
+        follows, each as its `Leaf`, its `Exchange*` and its path, since they list the ties. The Go client verifies them.
       parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/from"}, {$ref: "#/components/parameters/to"}]
       responses:
         "200":
@@ -279,6 +304,24 @@ paths:
         - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
       responses:
         "200": {description: "The table. If it cannot be finished, the connection is broken.", content: {text/csv: {}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/statement:
+    get:
+      operationId: getStatement
+      summary: MWh and dollars by unit, bus and tie, unsigned
+      description: |
+        At most 9,216 intervals, which must all be committed. `docs/settlement.md` has the rules.
+        `tieline statement` gives the same from dispatches that it has verified, and a region's agent adds each bus's load.
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/IntervalOrTime"}}
+        - {name: to, in: query, required: true, schema: {$ref: "#/components/schemas/IntervalOrTime"}}
+        - {name: region, in: query, schema: {type: integer, minimum: 1}, description: The default is every region.}
+        - {name: view, in: query, schema: {type: string, enum: [csv, spreadsheet]}, description: The lines alone as a table.}
+      responses:
+        "200":
+          description: The whole range.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}, text/csv: {}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/proofs:
@@ -466,10 +509,10 @@ components:
     browser: {type: http, scheme: basic, description: "Any name, and the token as the password. It only reads."}
 
   parameters:
-    n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/Interval"}}
+    n: {name: "n", in: path, required: true, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: A time means the interval that was running then.}
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
-    from: {name: from, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The first interval.}
-    to: {name: to, in: query, schema: {$ref: "#/components/schemas/Interval"}, description: The last interval. The default is the newest.}
+    from: {name: from, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The first interval, or when it opens."}
+    to: {name: to, in: query, schema: {$ref: "#/components/schemas/IntervalOrTime"}, description: "The last interval, or when it ends. The default is the newest."}
     wait: {name: wait, in: query, schema: {type: number, minimum: 0}, description: "Seconds, up to 60, to wait for the interval to be saved or refused."}
 
   responses:
@@ -478,6 +521,60 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
 
   schemas:
+    IntervalOrTime: {type: string, description: "An interval's number, or a time such as 2027-03-01T00:00:00-05:00. In a query, write + as %2B."}
+    Statement:
+      type: object
+      additionalProperties: false
+      required: [pool, from, to, saved, carried_over, unsettled, regions, totals]
+      properties:
+        pool: {$ref: "#/components/schemas/Hash"}
+        region: {type: integer}
+        from: {$ref: "#/components/schemas/Interval"}
+        to: {$ref: "#/components/schemas/Interval"}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
+        saved: {type: integer}
+        carried_over: {type: integer, description: Refused intervals that are settled on the dispatch in force.}
+        unsettled: {type: integer, description: Intervals before the first dispatch.}
+        digest: {$ref: "#/components/schemas/Hash"}
+        totals: &totals
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [kind, mwh, dollars]
+            properties: {kind: {type: string}, mwh: {type: number}, dollars: {type: number}}
+        regions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, held, undispatched, itemised, totals, lines]
+            properties:
+              region: {type: integer}
+              name: {type: string}
+              held: {type: integer}
+              undispatched: {type: integer}
+              itemised: {type: integer, description: Intervals whose load is shown by bus.}
+              totals: *totals
+              lines:
+                type: array
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [kind]
+                  properties:
+                    kind: {type: string, description: "As in docs/settlement.md. There may be more kinds later."}
+                    gen: {type: integer}
+                    bus: {type: integer}
+                    neighbour: {type: integer}
+                    branch: {type: integer}
+                    name: {type: string}
+                    mwh: {type: number, description: Positive if it brings power.}
+                    dollars: {type: number, description: Positive if it is paid.}
+                    mean_price: {type: number}
+                    substituted: {type: integer, description: Intervals in which a bus had a substitute price.}
+                    dead: {type: integer, description: Intervals in which it was dead.}
     Error:
       type: object
       additionalProperties: false
@@ -639,7 +736,19 @@ components:
             type: object
             additionalProperties: false
             required: [region, neighbour, import_mw, payment]
-            properties: {region: {type: integer}, neighbour: {type: integer}, import_mw: {type: number}, payment: {type: number}}
+            properties:
+              region: {type: integer}
+              neighbour: {type: integer}
+              import_mw: {type: number}
+              payment: {type: number}
+              ties:
+                type: array
+                description: Only under the lower of the two regions, and from format 3. Each has the import over one branch, and its price.
+                items:
+                  type: object
+                  additionalProperties: false
+                  required: [branch, mw, price]
+                  properties: {branch: {type: integer}, mw: {type: number}, price: {type: number}}
         regions:
           type: array
           items:
@@ -939,6 +1048,51 @@ components:
                 properties:
                   {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer},
                    shadow_price: {type: number}, overload_mw: {type: number}, region: {type: integer}}
+
+    Explanation:
+      type: object
+      additionalProperties: false
+      description: In $/MWh. `energy`, `loss` and `congestion` add up to `lmp`, as in the table of prices.
+      required: [interval, bus, region, lmp, energy, loss, congestion]
+      properties:
+        interval: {$ref: "#/components/schemas/Interval"}
+        bus: {type: integer}
+        region: {type: integer}
+        lmp: {type: number}
+        status: {$ref: "#/components/schemas/PriceStatus"}
+        priced_as: {$ref: "#/components/schemas/PricedAs"}
+        energy: {type: number}
+        loss: {type: number}
+        congestion: {type: number}
+        no_split: {type: string, description: "Why there is no `split`. A replica has the networks of up to a day's dispatches, until it restarts."}
+        split:
+          type: object
+          additionalProperties: false
+          description: |
+            `island`, each limit's `price` and `unexplained` add up to `congestion`. Nothing signs `island`, or a limit's
+            shift factor, flow and rating. `tieline console` gives a split only if a majority of replicas agree on those.
+          required: [island, limits, unexplained]
+          properties:
+            island: {type: number, description: "How much dearer than the pool the bus's island is, if the grid is in pieces."}
+            unexplained: {type: number, description: "Rounding, unless a region's prices do not follow from its own network."}
+            limits:
+              type: array
+              description: Every binding limit.
+              items:
+                type: object
+                additionalProperties: false
+                required: [region, shadow_price, shift_factor, price, flow_mw, limit_mw]
+                properties:
+                  branch: {type: integer}
+                  contingency: {type: integer}
+                  interface: {type: integer}
+                  region: {type: integer}
+                  shadow_price: {type: number}
+                  overload_mw: {type: number}
+                  shift_factor: {type: number, description: "The MW on the limit for each put in at the bus, and taken out by its island's loads."}
+                  price: {type: number, description: Minus the shadow price times the shift factor.}
+                  flow_mw: {type: number, description: "From→to, and after the loss of any `contingency`."}
+                  limit_mw: {type: number, description: "The rating, the emergency rating, or the interface's limit that binds."}
 
     Amendment:
       type: object

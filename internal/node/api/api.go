@@ -26,6 +26,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/document"
 )
 
 // A Replica is what the API serves. Its methods are safe for concurrent use.
@@ -70,8 +71,11 @@ type Server struct {
 	replica Replica
 	log     *slog.Logger
 	mux     *http.ServeMux
-	recent  cache
 	scrapes http.Handler
+
+	recent    cache[uint64, *record]
+	glances   cache[uint64, *glance]
+	excerpted cache[excerptKey, *document.Excerpt]
 
 	zippers compressors
 }
@@ -95,12 +99,15 @@ func (s *Server) routes() []route {
 		{"GET /v1/dispatch", "have", readers, false, s.inForce},
 		{"GET /v1/intervals", "from to", readers, false, s.history},
 		{"GET /v1/intervals/{n}", "wait committed", readers, false, s.interval},
+		{"GET /v1/intervals/{n}/encoding", "", readers, false, s.encoding},
 		{"GET /v1/intervals/{n}/regions", "wait", readers, false, s.regions},
+		{"GET /v1/intervals/{n}/buses/{bus}", "wait", readers, false, s.explainPrice},
 		{"GET /v1/summaries", "from to count", readers, false, s.summaries},
 		{"GET /v1/regions/{region}/excerpts", "from to", readers, false, s.excerpts},
 		{"GET /v1/regions/{region}/series", "from to bus", readers, false, s.series},
 		{streamPattern, "from view", readers, false, s.stream},
 		{"GET /v1/market/{table}", "from to view", readers, false, s.market},
+		{"GET /v1/statement", "from to region view", readers, false, s.statement},
 		{"GET /v1/proofs", "from to", readers, false, s.proofs},
 		{"GET /v1/proofs/{digest}", "from to", readers, false, s.proof},
 		{"GET /v1/proofs/{digest}/contrast", "from to", readers, false, s.contrast},
@@ -123,6 +130,8 @@ func New(config Config) *Server {
 		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
 		scrapes: gate.Metrics(config.Replica.Metrics), zippers: newCompressors(gate.Workers()),
 	}
+	s.recent.room, s.glances.room = cachedOutcomes, cachedGlances
+	s.excerpted.room, s.excerpted.weigh = cachedExcerptBytes, excerptBytes
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)
 	}

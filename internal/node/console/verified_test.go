@@ -10,6 +10,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/node/mirror"
@@ -26,7 +27,11 @@ func replicaAPI(id int, r *apitest.Replica) http.Handler {
 
 // serveMirror is 'tieline console'.
 func serveMirror(t *testing.T, p *pool.Pool) (url string) {
-	m, err := mirror.New(t.Context(), mirror.Config{Pool: p})
+	return serveMirrorWith(t, p, client.Config{})
+}
+
+func serveMirrorWith(t *testing.T, p *pool.Pool, config client.Config) (url string) {
+	m, err := mirror.New(t.Context(), mirror.Config{Pool: p, Client: config})
 	if err != nil {
 		t.Error(err)
 	}
@@ -107,7 +112,9 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	p.Refuse(10, "region 4 adds most to this")
 	last := p.Save()
 	sites.Show(p)
-	b.click(`a[href="#/history?region=4"]`)
+	b.click(`a[href="#/history?region=4&at=2"]`)
+	b.shows("#span", "Reading, pinned", "Interval 2")
+	b.follow("#steps button:last-child")
 	b.shows("#span", "Interval 15", "12 intervals", "Refused10", "Region absent1", "Incidents0")
 	b.shows(".reading", meanPrice(last.Parts[3]))
 	b.counts(".band.refused, .band.absent", 2*4)

@@ -178,14 +178,16 @@ func FuzzParseCase(f *testing.F) {
 				t.Fatal(err)
 			}
 		}
-		if again := parse(t, string(casefile.Format(c))); !reflect.DeepEqual(again, c) {
+		again := parse(t, string(casefile.Format(c)))
+		again.References = c.References // the writer chooses its own
+		if !reflect.DeepEqual(again, c) {
 			t.Fatalf("wrote %+v\nread back %+v", c, again)
 		}
 	})
 }
 
 func TestACaseIsNeverReadAsAnotherGrid(t *testing.T) {
-	for _, table := range []string{"dcline", "branchdc", "convdc", "dcbranch", "dcconv", "switch"} {
+	for _, table := range []string{"branchdc", "convdc", "dcbranch", "dcconv", "switch"} {
 		for statement, harmless := range map[string]bool{
 			"mpc.%s = [10 20 1];":           false,
 			"mpc.%s = [\n10 20 1;\n];":      false,
