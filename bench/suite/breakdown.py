@@ -70,7 +70,7 @@ def first(lines, when):
 
 def split_interval(lines):
     outcome, rounds = lines["outcome"][0], collections.defaultdict(list)
-    for frame in lines["Round"] + lines["Update"] + lines["Final"]:
+    for frame in lines["Round"] + lines["ShortRound"] + lines["Update"] + lines["Final"]:
         if frame["header"]["interval"] == outcome["interval"]:
             rounds[frame["header"]["digest"]].append(frame)
     rounds = sorted(rounds.values(), key=lambda frames: first(frames, SENT))
@@ -103,7 +103,7 @@ def of_round(lines, frames):
 
 
 def attestation(lines, frames, leader):
-    updates = [f for f in frames if f["kind"] != "Round"]
+    updates = [f for f in frames if f["kind"] in ("Update", "Final")]
     shares = [f for f in of_round(lines["Share"], frames) if f["to"] == leader]
     witnesses = [f for f in of_round(lines["Countersignature"], frames) if f["to"] == leader]
     return [

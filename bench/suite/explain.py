@@ -38,7 +38,7 @@ def replay(bench, run, numbers):
 
 def timeline(lines):
     outcome, rounds, moments = lines["outcome"][0], collections.defaultdict(list), []
-    for frame in lines["Round"] + lines["Update"] + lines["Final"] + lines["Proposal"]:
+    for frame in lines["Round"] + lines["ShortRound"] + lines["Update"] + lines["Final"] + lines["Proposal"]:
         if frame["header"]["interval"] == outcome["interval"] and not frame.get("forged"):
             rounds[frame["header"]["digest"]].append(frame)
     for digest, frames in rounds.items():

@@ -216,6 +216,8 @@ func issued(p Packet) *signed.Header {
 	switch m := p.Message.(type) {
 	case *signed.Round:
 		h = &m.Header
+	case *message.ShortRound:
+		h = &m.Header
 	case *signed.Update:
 		h = &m.Header
 	case *message.Final:

@@ -3,6 +3,7 @@ package attack
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -76,6 +77,9 @@ func (l *lie) find(h *signed.Header) *forgery {
 // update when that goes by. Its first true update, sooner or later, is dropped,
 // and any repeat is swapped for the forged one.
 func (l *lie) mislead(p Packet, f *forgery) []Packet {
+	if short, ok := p.Message.(*message.ShortRound); ok {
+		return l.askForWhole(p, short, f)
+	}
 	round, whole := p.Message.(*signed.Round)
 	switch {
 	case !whole && !l.deceives(p.To):
@@ -97,6 +101,23 @@ func (l *lie) mislead(p Packet, f *forgery) []Packet {
 		p.Message = f.round
 	}
 	return append(packets, p)
+}
+
+// askForWhole has the core send a witness all of a dispatch, by asking in its name. An equivocator
+// passes the true header on, but leaves none of its victims to that witness.
+func (l *lie) askForWhole(p Packet, short *message.ShortRound, f *forgery) []Packet {
+	ask := Packet{p.To, p.From, &message.GetByDigest{Digests: []pool.Hash{short.Header.Digest()}}}
+	if l.deceives(p.To) {
+		return []Packet{ask}
+	}
+	spared := *short
+	spared.Agents = bls.NewBitmap(len(f.roster.Agents))
+	for index, agent := range f.roster.Agents {
+		if short.Agents.Has(index) && !l.deceives(agent.Party) {
+			spared.Agents.Set(index)
+		}
+	}
+	return append(p.carrying(&spared), ask)
 }
 
 func (l *lie) toVictims(f *forgery, message func(pool.Party) message.Message) []Packet {

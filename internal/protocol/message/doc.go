@@ -16,8 +16,8 @@
 //
 // The final round carries an outcome, and the confirming round commits it:
 //
-//	leader   --Final, or Proposal-----------> each agent
-//	leader   --Round, or Proposal-----------> witnesses
+//	leader   --ShortRound, or Proposal------> witnesses
+//	replicas --Final, or Proposal-----------> each agent
 //	agents   --Share (and share of the seal)> all replicas
 //	witness  --Countersignature-------------> leader
 //	leader   --Lock (certificate and seal)--> agents and witnesses

@@ -15,10 +15,10 @@ func PeekName(frame []byte) string {
 }
 
 // PeekHeader reads only the header of a frame that holds an Update, a Final, a
-// Round or a Proposal, for those who watch links. It checks nothing.
+// Round, a ShortRound or a Proposal, for those who watch links. It checks nothing.
 func PeekHeader(frame []byte) (h signed.Header, ok bool) {
 	switch PeekName(frame) {
-	case "Update", "Final", "Round", "Proposal":
+	case "Update", "Final", "Round", "ShortRound", "Proposal":
 		_ = wire.Decode(frame[1:], pool.Fields(h.Code)) // it complains of the rest
 	}
 	return h, h.Signature != pool.Signature{}

@@ -103,6 +103,13 @@ func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
 	return u
 }
 
+// post sends the agent at an index a round, unless that leaves it out.
+func (lib *library) post(rd *rounds.Round, index int, out *Output) {
+	if m := lib.forAgent(rd, index); m != nil {
+		out.Post(lib.it.agent(index), m)
+	}
+}
+
 // nonces lists those of the regions that a dispatch covers, in order.
 func nonces(p rounds.Problem) (list []musig.PublicNonce) {
 	for _, rep := range p.Objects.Reports {

@@ -23,6 +23,8 @@ func headerOf(m message.Message) *signed.Header {
 	switch m := m.(type) {
 	case *signed.Round:
 		return &m.Header
+	case *message.ShortRound:
+		return &m.Header
 	case *signed.Certificate:
 		return &m.Header
 	case *signed.Lock:

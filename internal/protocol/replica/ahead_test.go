@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// short leaves regions 2 and 3 to the witness.
+func short(rd *signed.Round) *message.ShortRound {
+	return &message.ShortRound{Header: rd.Header, Closes: rd.Draft.Head.Rounds, OpenedMs: rd.Draft.Head.OpenedMs, Agents: bls.Bitmap{0b0110}}
+}
+
+// copiesSent lists the agents that the replica has sent a dispatch.
+func (b *bench) copiesSent() (to []pool.Party) {
+	for _, e := range b.sent {
+		if _, ok := e.Message.(*message.Final); ok {
+			to = append(to, e.To)
+		}
+	}
+	return to
+}
+
+func (b *bench) askedFor(rd *signed.Round) bool {
+	need := sent[message.GetByDigest](b)
+	return need != nil && slices.Contains(need.Digests, rd.Header.Digest())
+}
+
+func TestWitnessSignsItsOwnDraftAndSendsItsShareOnce(t *testing.T) {
+	b := ready(t).close()
+	final := b.run.Final()
+	b.forget()
+	b.send(leader1, short(final), short(final))
+	b.show(final.Header)
+	if !b.signed(final) || b.askedFor(final) {
+		t.Errorf("signed: %t; asked for the content: %t; %v", b.signed(final), b.askedFor(final), b.events)
+	}
+	if to := b.copiesSent(); !slices.Equal(to, []pool.Party{pool.Agent(2), pool.Agent(3)}) {
+		t.Errorf("it sent copies to %v", to)
+	}
+	b.forget()
+	again := b.changed(final, func(rd *signed.Round) { rd.Header.Round++ })
+	if b.send(leader1, short(again)); len(b.copiesSent()) > 0 || !b.askedFor(again) {
+		t.Error("one draft has served two headers")
+	}
+}
+
+func TestWitnessTakesItsOwnDraftForNoOtherHeader(t *testing.T) {
+	for name, change := range map[string]func(*bench, *signed.Round){
+		"prices": func(_ *bench, rd *signed.Round) {
+			rd.Draft.Parts[1].Outputs.Prices[0].LMP++
+			rd.Draft.Head.Parts = dispatch.PartsTree(rd.Draft.Parts).Root()
+		},
+		"nonces":       func(b *bench, rd *signed.Round) { rd.Header.Nonces = b.run.Reports[0].Result.Nonce },
+		"endorsements": func(_ *bench, rd *signed.Round) { rd.Draft.Endorsements[1][0]++ },
+		"opening":      func(_ *bench, rd *signed.Round) { rd.Draft.Head.OpenedMs++ },
+		"parent":       func(_ *bench, rd *signed.Round) { rd.Header.Parent[0]++ },
+		"turn":         func(_ *bench, rd *signed.Round) { rd.Header.Turn += 3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := ready(t).close()
+			lie := b.changed(b.run.Final(), func(rd *signed.Round) { change(b, rd) })
+			b.forget()
+			if b.send(leader1, short(lie)); !b.askedFor(lie) || len(b.copiesSent()) > 0 {
+				t.Errorf("asked for the content: %t; sent copies to %v", b.askedFor(lie), b.copiesSent())
+			}
+			b.show(lie.Header)
+			if b.wait(3 * time.Second); b.signed(lie) || sent[message.Vouch](b) != nil || !b.says(machine.Deposed, "does not show the witnesses") {
+				t.Errorf("signed: %t; %v", b.signed(lie), b.events)
+			}
+		})
+	}
+}
+
+func TestOnlyTheLeaderSaysWhomAWitnessServes(t *testing.T) {
+	b := ready(t).close()
+	final := b.run.Final()
+	everyone := short(final)
+	everyone.Agents = bls.Bitmap{0b1111}
+	b.forget()
+	b.send(peer2, everyone)
+	b.send(leader1, short(final))
+	if to := b.copiesSent(); len(to) != 2 {
+		t.Errorf("it sent copies to %v", to)
+	}
+}

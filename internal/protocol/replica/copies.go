@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/rounds"
+)
+
+// The agents' copies of a dispatch are most of what an interval sends, so the replicas share them out. An agent checks
+// its copy against the leader's header, whoever sends it. A witness can therefore only fail to send, and the leader then does.
+
+// A handout says which copies of its dispatch a leader has left to the witnesses.
+type handout struct {
+	round  *rounds.Round
+	left   map[*peer]bls.Bitmap // by index
+	backAt time.Duration        // when the first answers had come back, or 0
+}
+
+// handOutCopies sends the witnesses the header of a new dispatch, and the leader's own share of the agents their copies.
+func (l *leader) handOutCopies(rd *rounds.Round) {
+	agents := len(l.it.roster.Agents)
+	l.handout = handout{round: rd, left: map[*peer]bls.Bitmap{}}
+	var helpers []*peer
+	for _, p := range l.peers.all {
+		l.handout.left[p] = bls.NewBitmap(agents)
+		if l.keepsUp(p) {
+			helpers = append(helpers, p)
+		}
+	}
+	var own []int
+	for index := range agents {
+		if place := index % (len(helpers) + 1); place > 0 && helpers[place-1].status.Reached.Has(index) {
+			l.handout.left[helpers[place-1]].Set(index)
+		} else {
+			own = append(own, index)
+		}
+	}
+	head := &rd.Draft().Head
+	for _, p := range l.peers.all {
+		if !l.evidenceStore.Bars(p.party) {
+			l.out.Post(p.party, &message.ShortRound{Header: rd.Header, Closes: head.Rounds, OpenedMs: head.OpenedMs, Agents: l.handout.left[p]})
+		}
+	}
+	for _, index := range own {
+		l.library.post(rd, index, l.out)
+	}
+}
+
+// keepsUp reports whether a peer is likely to have made the dispatch too.
+func (l *leader) keepsUp(p *peer) bool {
+	own, theirs := l.self.progress(), &p.status
+	level := theirs.Version == own.Version && theirs.Committed == own.Committed && theirs.Turn == own.Turn
+	prompt := l.clock.Since(p.heardAt) < limits.Heartbeat+limits.InFlight && !p.lags(l.it.timing)
+	return l.peers.hears(p) && level && prompt && theirs.Follows && !theirs.Recovering
+}
+
+// coverForWitnesses sends the copies that a witness seems not to have. It is late only against the leader's own
+// share, so a pool that is merely slow is not sent everything twice.
+func (l *leader) coverForWitnesses() {
+	h, roster := &l.handout, l.it.roster
+	if len(h.left) == 0 || h.round != l.round {
+		return
+	}
+	rd := h.round
+	if h.backAt == 0 && 2*len(roster.Replicas)*(rd.Shown.Count()+len(rd.Auditing)) >= len(roster.Agents) {
+		h.backAt = l.clock.Running
+	}
+	late := h.backAt != 0 && l.clock.Since(h.backAt) >= max(limits.InFlight, h.backAt-rd.Seen)
+	for _, p := range l.peers.all {
+		left, pending := h.left[p]
+		if !pending || !late && l.peers.hears(p) {
+			continue
+		}
+		delete(h.left, p)
+		for index := range roster.Agents {
+			if left.Has(index) && !rd.HasReached(index) {
+				l.library.post(rd, index, l.out)
+			}
+		}
+	}
+}
+
+// sendCopies sends a dispatch to the agents that its leader has left to this witness, once.
+func (w *witness) sendCopies(rd *rounds.Round) {
+	if rd.Short == nil || w.copied == rd {
+		return
+	}
+	w.copied = rd
+	for index := range w.it.roster.Agents {
+		if rd.Short.Agents.Has(index) && !rd.HasReached(index) {
+			w.library.post(rd, index, w.out)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/musig"
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
+	"tieline.dev/tieline/internal/protocol/bounds"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// A dispatch is a function of the signed answers to one round, which every replica holds. So each makes it for
+// itself, at the same time and with the same code. The leader then sends the witnesses only its header (ahead.go),
+// and the replicas share out the agents' copies (copies.go).
+
+// A drafter makes dispatches, for a leader or a witness.
+type drafter struct {
+	self          *member
+	it            *interval
+	chain         *history.Chain
+	dispatchStore *history.DispatchStore
+	absence       *absence
+	library       *library
+}
+
+// A draft is a dispatch in the making. Only the job that has the solver may change it.
+type draft struct {
+	closing *rounds.Round // the round whose answers it is made of
+	body    *signed.Round // of its header, only the nonces are set
+	problem rounds.Problem
+
+	// These are as they were when it was begun, for the jobs to read.
+	pool   *pool.Pool
+	roster *pool.Roster
+	closed *signed.Round // the content of closing
+	last   *dispatch.Head
+	held   []dispatch.Held
+
+	// complete adds these.
+	briefs     []*contingency.Brief
+	inclusions *dispatch.Inclusions
+}
+
+// hasResults reports whether every region of a certified update has answered it with a good result.
+func (dr *drafter) hasResults(rd *rounds.Round) bool {
+	reports := dr.it.reports
+	if rd.Certificate == nil || rd.Body == nil || rd.Header.Final {
+		return false
+	}
+	for index := range dr.it.roster.Agents {
+		if rd.LeavesOut(index) {
+			continue
+		}
+		if rep := reports.Answer(index, rd); rep == nil || rep.Result == nil {
+			return false
+		} else if reports.Find(rd.Body.Inputs[index].Digest) == nil { // a peer may need to borrow it
+			return false
+		} else if judged, fault := reports.Judge(rep, rd); !judged || fault != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// begin puts together the results of a round that has them all. It adds nothing but the boundary values of the absent.
+func (dr *drafter) begin(closing *rounds.Round) (*draft, error) {
+	it, n := dr.it, len(dr.it.roster.Agents)
+	absent := it.absentFrom(closing.Body.Inputs)
+	if err := dr.absence.check(absent); err != nil {
+		return nil, err
+	}
+	_, previous := dr.chain.Latest().InForce()
+	d := &dispatch.Draft{
+		Head: dispatch.Head{
+			Roster: it.roster.Hash, Interval: it.number, OpenedMs: max(it.opening.at.UnixMilli(), 0),
+			Previous: previous, Rounds: closing.Digest, Absent: absent,
+		},
+		Parts: make([]dispatch.Part, n), Boundaries: make([]model.Boundary, n), Endorsements: make([]pool.Signature, n),
+	}
+	body := &signed.Round{Inputs: slices.Clone(closing.Body.Inputs), Draft: d}
+	holding := dr.absence.holding(absent)
+	for index := range n {
+		if closing.LeavesOut(index) {
+			if err := dr.hold(d, holding, index, &closing.Body.Update.Slices[index]); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		rep := it.reports.Answer(index, closing)
+		d.Parts[index], d.Boundaries[index], d.Endorsements[index] = rep.Part(), rep.Result.Boundary, rep.Result.Endorsement
+		body.Inputs[index].Digest = rep.Digest()
+	}
+	p, missing := dr.library.problem(body.Inputs)
+	if len(missing) > 0 {
+		return nil, errors.New("a stand-in of its round has not been found")
+	}
+	return &draft{
+		closing: closing, body: body, problem: p,
+		pool: dr.self.pool(), roster: it.roster, closed: closing.Body, last: dr.chain.Head(), held: dr.absence.allHeld(absent),
+	}, nil
+}
+
+// hold fills in an absent region's part of a draft.
+func (dr *drafter) hold(d *dispatch.Draft, g *dispatch.Holding, index int, slice *model.Slice) error {
+	part := dr.absence.heldPart(g, dr.it.roster.Region(index))
+	boundary, err := dr.dispatchStore.StandIn(part.StandIn).Boundary(slice)
+	if err != nil {
+		return err
+	}
+	d.Parts[index], d.Boundaries[index] = dr.absence.nextPart(g, part.Region, boundary), *boundary
+	return nil
+}
+
+var errInsecure = errors.New("the answers break a pair, and the next update will hold it")
+
+// complete works out the rest of the dispatch, and makes every check on which a proof could rest. A leader may then sign it.
+func (d *draft) complete(solver *coordinator.Solver) (err error) {
+	content, objects := d.body.Draft, d.problem.Objects
+	if solver.Secure(d.problem.Inputs) != nil {
+		return errInsecure
+	}
+	if d.briefs, err = figures.Grade(content, d.roster, solver, d.closed.Skeleton, objects); err != nil {
+		return err
+	}
+	content.Bind(d.roster)
+	var errs [3]error
+	parallel.Do(
+		func() { errs[0] = figures.CheckDraft(content, d.pool, d.roster, d.last, d.held, objects) },
+		func() { errs[1] = cmp.Or(bounds.Check(d.pool, content), content.VerifyShape(d.roster)) },
+		func() { d.body.Header.Nonces, errs[2] = musig.SumNonces(nonces(d.problem)) },
+		func() { d.inclusions = content.Inclusions() },
+	)
+	return cmp.Or(errs[:]...)
+}
+
+// audit makes the remaining checks that a witness makes of a dispatch which it is sent whole. It must be the solver's next
+// job after complete. The agents' copies need not wait for it, but every signature other than the leader's header does.
+func (d *draft) audit(solver *coordinator.Solver) error {
+	content, objects := d.body.Draft, d.problem.Objects
+	if err := figures.CheckResults(d.body, objects, d.closed); err != nil {
+		return err
+	}
+	return figures.Audit(content, d.roster, solver, d.briefs, objects, check.FollowsTolerance)
+}
+
+// accept marks a final round whose new dispatch has passed every check, and begins to gather its seal.
+func (dr *drafter) accept(rd, closing *rounds.Round, p rounds.Problem) error {
+	rd.Checked, rd.Closing = true, closing.Header.Round
+	rd.AuditTime = rd.Draft().AuditTime(dr.it.roster, p.Objects.StandIns, rd.Briefs)
+	return rd.Seal.Open(dr.it.roster, rd.Body, nonces(p))
+}
