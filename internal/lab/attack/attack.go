@@ -141,7 +141,7 @@ func (a *Attack) Concerns(from, to pool.Party) bool {
 	case a.byAgent:
 		return a.names(from) || answers && a.names(to)
 	case a.fault.Kind == workload.Replay:
-		return a.names(to)
+		return a.names(to) || from.IsReplica() && to.IsReplica()
 	case a.strike == nil:
 		return from.IsReplica()
 	}

@@ -1,6 +1,8 @@
 package attack
 
 import (
+	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -23,16 +25,19 @@ type recording struct {
 }
 
 func (r *replay) Intercept(p Packet) []Packet {
+	if short, ok := p.Message.(*message.ShortRound); ok {
+		return r.takeBack(p, short)
+	}
+	if !r.names(p.To) {
+		return []Packet{p}
+	}
 	v := r.victims[p.To]
 	if v == nil {
 		v = new(recording)
 		r.victims[p.To] = v
 	}
 	if h := issued(p); h != nil && r.strikes(v, h) {
-		r.begin(p.From, h.Interval, h.Round)
-		slot := h.Slot()
-		v.withheld = &slot
-		return p.carrying(v.update, v.certificate)
+		return r.inPlaceOf(h, p.To)
 	}
 	switch m := p.Message.(type) {
 	case *signed.Update:
@@ -52,6 +57,33 @@ func (r *replay) Intercept(p Packet) []Packet {
 		}
 	}
 	return []Packet{p}
+}
+
+// inPlaceOf is what a leader sends a victim in place of a round.
+func (r *replay) inPlaceOf(h *signed.Header, victim pool.Party) []Packet {
+	v, leader := r.victims[victim], pool.Replica(h.Leader)
+	r.begin(leader, h.Interval, h.Round)
+	v.withheld = new(h.Slot())
+	return Packet{From: leader, To: victim}.carrying(v.update, v.certificate)
+}
+
+// takeBack leaves none of the victims' copies of a dispatch to a witness.
+func (r *replay) takeBack(p Packet, short *message.ShortRound) (packets []Packet) {
+	agents, spared := r.loot.Pool().Current().Agents, *short
+	spared.Agents = bls.NewBitmap(len(agents))
+	for index, agent := range agents {
+		switch v := r.victims[agent.Party]; {
+		case !short.Agents.Has(index):
+		case v != nil && r.strikes(v, &short.Header):
+			packets = append(packets, r.inPlaceOf(&short.Header, agent.Party)...)
+		default:
+			spared.Agents.Set(index)
+		}
+	}
+	if packets == nil {
+		return []Packet{p}
+	}
+	return append(p.carrying(&spared), packets...)
 }
 
 func (r *replay) strikes(v *recording, h *signed.Header) bool {

@@ -32,7 +32,9 @@ func TestEachReplicaMakesTheDispatchAndSendsItsShare(t *testing.T) {
 				s.Faults, present = []Fault{{At: Moment{Interval: 2}, Whom: Agents(4), For: time.Minute, What: Cut(Both)}}, present-1
 			}
 			counts := countingCopies(&s)
-			play(t, s, allSaved, namesNobody)
+			if o := play(t, s, namesNobody).Intervals[2].Outcome; !o.Saved() || len(o.Head.Absent) != s.Regions-present {
+				t.Fatalf("the outcome is %+v", o)
+			}
 			if len(counts["Round"]) > 0 {
 				t.Errorf("the whole dispatch was sent: %v", counts)
 			}
