@@ -11,28 +11,30 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // A Dispatch is a solved interval, in the form of a result folder's
 // dispatches/N.json. Nobody has signed it, so its certificate is empty.
 type Dispatch struct {
-	Interval    int          `json:"interval"`
-	Digest      string       `json:"digest"`
-	Previous    string       `json:"previous"`
-	CostPerH    float64      `json:"cost"`
-	PenaltyPerH float64      `json:"penalty,omitempty"`
-	LoadMW      float64      `json:"load_mw"`
-	Generators  []Generator  `json:"generators"`
-	Buses       []Bus        `json:"buses"`
-	Constraints []Constraint `json:"constraints"`
-	Violations  []Violation  `json:"violations,omitempty"`
-	Checked     int          `json:"checked_contingencies,omitempty"`
-	Skipped     int          `json:"skipped_contingencies,omitempty"`
-	Singular    int          `json:"singular_contingencies,omitempty"`
-	Watched     int          `json:"watched_branches,omitempty"`
-	Absent      []int        `json:"absent"`
-	Certificate struct{}     `json:"certificate"`
+	Interval    int             `json:"interval"`
+	Digest      string          `json:"digest"`
+	Previous    string          `json:"previous"`
+	CostPerH    float64         `json:"cost"`
+	PenaltyPerH float64         `json:"penalty,omitempty"`
+	LoadMW      float64         `json:"load_mw"`
+	Generators  []Generator     `json:"generators"`
+	Buses       []Bus           `json:"buses"`
+	Constraints []Constraint    `json:"constraints"`
+	Violations  []Violation     `json:"violations,omitempty"`
+	Links       []document.Link `json:"links,omitempty"`
+	Checked     int             `json:"checked_contingencies,omitempty"`
+	Skipped     int             `json:"skipped_contingencies,omitempty"`
+	Singular    int             `json:"singular_contingencies,omitempty"`
+	Watched     int             `json:"watched_branches,omitempty"`
+	Absent      []int           `json:"absent"`
+	Certificate struct{}        `json:"certificate"`
 }
 
 // A Generator is what one generator produces.
@@ -73,18 +75,22 @@ const digestLabel = "tieline/v1/unsigned-dispatch"
 func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*model.Result) *Dispatch {
 	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: []int{}}
 	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
+	var parts []dispatch.Part
 	for _, r := range results {
 		overloads, listing := r.Boundary.Overloads(), r.Boundary.Listing()
 		preimage = wire.Append(wire.Append(wire.Append(preimage, &r.Outputs), &overloads), &listing)
 		d.add(&r.Outputs)
-		d.addViolations(&r.Outputs, overloads)
-		d.addSums(&listing, penalties)
-		d.PenaltyPerH += model.PenaltyPerH(penalties, &r.Outputs, overloads)
+		d.addSums(&listing)
+		parts = append(parts, dispatch.Part{Region: r.Boundary.Region, Outputs: r.Outputs, Overloads: overloads, Listing: listing})
 	}
+	violations := dispatch.Violations(penalties, parts...)
+	for _, v := range violations {
+		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.MW})
+	}
+	d.CostPerH, d.PenaltyPerH, d.Links = document.CostPerH(parts), dispatch.PenaltyPerH(violations), document.Links(parts)
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
-	d.CostPerH, d.LoadMW = math.Round(d.CostPerH*1e4)/1e4, math.Round(d.LoadMW*1e6)/1e6
-	d.PenaltyPerH = math.Round(d.PenaltyPerH*1e4) / 1e4
+	d.LoadMW = math.Round(d.LoadMW*1e6) / 1e6
 	slices.SortFunc(d.Violations, func(a, b Violation) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), a.Bus-b.Bus, a.Branch-b.Branch) })
 	slices.SortFunc(d.Generators, func(a, b Generator) int { return a.Gen - b.Gen })
 	slices.SortFunc(d.Buses, func(a, b Bus) int { return a.Bus - b.Bus })
@@ -93,7 +99,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 }
 
 func (d *Dispatch) add(o *model.Outputs) {
-	d.CostPerH, d.LoadMW = d.CostPerH+o.CostPerH, d.LoadMW+o.LoadMW
+	d.LoadMW += o.LoadMW
 	for _, g := range o.Gens {
 		d.Generators = append(d.Generators, Generator(g))
 	}
@@ -107,35 +113,22 @@ func (d *Dispatch) add(o *model.Outputs) {
 	}
 }
 
-// addSums lists the pairs and the interfaces that bind, with their overloads.
-func (d *Dispatch) addSums(l *model.Listing, penalties grid.Penalties) {
+// addSums lists the pairs and the interfaces that bind.
+func (d *Dispatch) addSums(l *model.Listing) {
 	d.Checked, d.Skipped, d.Singular = d.Checked+l.Checked, d.Skipped+l.Skipped, d.Singular+l.Singular
 	for _, s := range l.Sums {
 		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
-		if s.OverMW > 0 {
-			d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, MW: s.OverMW})
-			d.PenaltyPerH += s.OverMW * s.Cap(penalties)
-		}
 	}
 }
 
-func (d *Dispatch) addViolations(o *model.Outputs, overloads model.Overloads) {
-	for _, v := range o.Shortages {
-		d.Violations = append(d.Violations, Violation{Kind: "shortage", Bus: v.Bus, MW: v.MW})
-	}
-	for _, v := range o.Surpluses {
-		d.Violations = append(d.Violations, Violation{Kind: "surplus", Bus: v.Bus, MW: v.MW})
-	}
-	for _, v := range overloads {
-		d.Violations = append(d.Violations, Violation{Kind: "overload", Branch: v.Branch, MW: v.MW})
-	}
-}
-
-// OutputsMW returns each generator's output.
+// OutputsMW returns each generator's output, and each link's MW by grid.LinkStart.
 func (d *Dispatch) OutputsMW() map[int]float64 {
 	outputs := make(map[int]float64, len(d.Generators))
 	for _, g := range d.Generators {
 		outputs[g.Gen] = g.MW
+	}
+	for _, l := range d.Links {
+		outputs[grid.LinkStart(l.Link)] = l.MW
 	}
 	return outputs
 }

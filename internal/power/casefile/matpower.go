@@ -56,7 +56,7 @@ func ParseCase(file string, data []byte, ignored ...string) (*grid.Case, error) 
 	if err := p.readInterfaces(&b.Case); err != nil {
 		return nil, err
 	}
-	remarkOnLinks(&b.Case)
+
 	grid.DropPlaceholders(b.Gens)
 	b.Names = p.namesOf(&b.Case)
 	return &b.Case, nil

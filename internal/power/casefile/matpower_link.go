@@ -2,7 +2,6 @@ package casefile
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -20,9 +19,7 @@ func (p *parser) readLinks(b *caseBuilder) error {
 		if err := p.eachRow(linkField, dcLoss1+1, b.addLink); err != nil {
 			return err
 		}
-		if err := b.CheckHeldLinks(); err != nil {
-			return p.errorAt(p.tables[linkField].line, "%w", err)
-		}
+
 	}
 	costs := p.tables[linkCostField]
 	if costs == nil || len(costs.rows) == 0 {
@@ -83,14 +80,3 @@ func appendLinks(c *grid.Case, out []byte) []byte {
 }
 
 func hasCost(g grid.Gen) bool { return g.C2 != 0 || g.C1 != 0 || g.C0 != 0 || len(g.Curve) > 0 }
-
-// remarkOnLinks tells of a link that Case.Split cannot state in full.
-func remarkOnLinks(c *grid.Case) {
-	for _, l := range c.LiveLinks() {
-		if l.MinMW < l.MaxMW || hasCost(l.AsGen()) {
-			c.Remarks = append(c.Remarks, fmt.Sprintf("the market does not dispatch HVDC links, so each is held at its schedule, PF, and costs nothing: "+
-				"link %d carries %g MW", l.ID, l.ScheduledMW))
-			return
-		}
-	}
-}

@@ -35,7 +35,7 @@ func (p *rawParser) finish() (*grid.Case, error) {
 	p.listBranches(c)
 	p.listLinks(c)
 	p.listBuses(c)
-	p.fail(p.line, c.CheckHeldLinks())
+
 	p.listRemarks(c)
 	if p.err != nil {
 		return nil, p.err

@@ -2,7 +2,9 @@ package check
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -29,10 +31,10 @@ func (t *tally) StrainAllowed(bus int) float64 {
 	return signedStrain * PriceError(max(t.peak, t.highest), max(t.peak, t.dearest[bus])) * (t.stiffness[bus] + 100)
 }
 
-// TallyInside tallies all but the ties: the region's injections, which it uses up, its
+// TallyInside tallies all but the ties: the region's injections, which it uses up, those of its HVDC links, its
 // links and its priced lines.
 func TallyInside(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, priced []model.Limit) *tally {
-	t := &tally{injectionsMW, sparse.NewVector(make([]float64, len(b.Buses)), e.Stiff()),
+	t := &tally{b.HVDC.AddMW(b.Buses, injectionsMW), sparse.NewVector(make([]float64, len(b.Buses)), e.Stiff()),
 		model.StiffnessOf(e.Links, len(b.Buses)), max(model.OrdinaryPrice, dense.Largest(b.TieShadows)), dense.Largest(b.Prices), make([]float64, len(b.Buses))}
 	piece, first := e.Pieces()
 	for bus, price := range b.Prices {
@@ -132,13 +134,18 @@ func validateAround(b *model.Boundary, neighbours map[int]*model.Boundary) error
 	if err := b.Validate(); err != nil {
 		return err
 	}
-	seen := map[int]bool{}
+	near := map[int]bool{}
 	for _, tie := range b.Ties {
-		if far := neighbours[tie.Neighbour]; far != nil && !seen[tie.Neighbour] {
+		near[tie.Neighbour] = true
+	}
+	for _, l := range b.HVDC {
+		near[l.Across(b.Region)] = true
+	}
+	for _, region := range slices.Sorted(maps.Keys(near)) {
+		if far := neighbours[region]; far != nil {
 			if err := far.ValidateBorder(); err != nil {
-				return fmt.Errorf("region %d: %w", tie.Neighbour, err)
+				return fmt.Errorf("region %d: %w", region, err)
 			}
-			seen[tie.Neighbour] = true
 		}
 	}
 	return nil

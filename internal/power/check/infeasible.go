@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
@@ -81,6 +82,13 @@ func unbalancedIsland(m *market.Problem) (worst Finding) {
 		surplusMW[island] += s.LeastMW
 		shortMW[island] -= s.MostMW
 	})
+	for k := range m.Links {
+		l := &m.Links[k]
+		for _, island := range slices.Compact([]int{m.Island[l.At[0]], m.Island[l.At[1]]}) {
+			surplusMW[island] -= m.MostEarned(l, pricedAt(m, island, -1).Prices)
+			shortMW[island] -= m.MostEarned(l, pricedAt(m, island, 1).Prices)
+		}
+	}
 	at := -1
 	for island := range m.Roots {
 		if missMW := max(surplusMW[island], shortMW[island]) - m.Rows[island].HighMW; missMW > worst.MissMW {
@@ -99,15 +107,12 @@ func unbalancedIsland(m *market.Problem) (worst Finding) {
 		worst.words = fmt.Sprintf("in the island of bus %d, %s", m.Rows[at].Key.Root, worst.words)
 	}
 	// As a proof by weights, this has a price of 1 throughout the island, or of -1.
-	p, price := m.NewPoint(), 1.0
+	price := 1.0
 	if surplus {
 		price = -1
 	}
-	for bus, island := range m.Island {
-		if island == at {
-			p.Prices[bus] = price
-		}
-	}
+	p := pricedAt(m, at, price)
+	worst.addLinks(m, p, 1)
 	held, heldMW := map[int]float64{}, 0.0
 	m.Exports(func(in *model.Input, island int, s model.Span) {
 		if needMW := -max(price*s.LeastMW, price*s.MostMW); island == at {
@@ -128,6 +133,29 @@ func unbalancedIsland(m *market.Problem) (worst Finding) {
 	return worst
 }
 
+// pricedAt returns the point that has a price throughout one island, and none elsewhere.
+func pricedAt(m *market.Problem, island int, price float64) *market.Point {
+	p := m.NewPoint()
+	for bus := range m.Island {
+		if m.Island[bus] == island {
+			p.Prices[bus] = price
+		}
+	}
+	return p
+}
+
+// addLinks counts each HVDC link's term for the region at its From end, and returns their sum. The weights are those of p, divided by scale.
+func (f *Finding) addLinks(m *market.Problem, p *market.Point, scale float64) (sumMW float64) {
+	for k := range m.Links {
+		if l := &m.Links[k]; l.InService {
+			mw := -m.MostEarned(l, p.Prices) / scale
+			f.needMW[l.FromRegion] += mw
+			sumMW += mw
+		}
+	}
+	return sumMW
+}
+
 // EchoError is how closely, relative to the largest multiplier, the prices that
 // a region answered must match those that the weights imply.
 const EchoError = 1e-12
@@ -142,7 +170,13 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 	}
 	// Tiny weights on lines would magnify what the tolerance lets through.
 	heaviest := dense.Largest(p.Multipliers[len(m.Roots):])
-	if heaviest < 1e-3*dense.Largest(p.Multipliers) || heaviest == 0 {
+	var words string
+	switch largest := dense.Largest(p.Multipliers); {
+	case heaviest > 0 && heaviest >= 1e-3*largest:
+		words = blame(m, weights, heaviest)
+	case largest > 0 && len(m.LinkBids) > 0: // each island could balance, but not all at once
+		heaviest, words = largest, "the islands that links join would be out of balance by a total of at least"
+	default:
 		return Finding{}
 	}
 	allowedPerH := func(first, end int) (sum float64) {
@@ -153,8 +187,9 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 		}
 		return sum
 	}
-	f := Finding{words: blame(m, weights, heaviest), needMW: map[int]float64{},
+	f := Finding{words: words, needMW: map[int]float64{},
 		MissMW: -(allowedPerH(0, m.FirstLine[0]) + dense.Dot(p.Prices, m.ShiftMW)) / heaviest}
+	f.MissMW += f.addLinks(m, p, heaviest)
 	for j := m.FirstSum(); j < len(m.Rows); j++ { // a sum's limit counts for the region that gave it
 		f.needMW[m.In[m.Rows[j].Input].Region] -= allowedPerH(j, j+1) / heaviest
 	}

@@ -99,7 +99,7 @@ func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, tol
 }
 
 func islandsBalance(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k ToleranceFactor) error {
-	roots, err := Trees(b.Islands, e, injectionsMW, toleranceMW, k)
+	roots, err := Trees(b.Islands, e, b.HVDC.AddMW(e.Buses, slices.Clone(injectionsMW)), toleranceMW, k)
 	for _, root := range roots {
 		bound := model.IslandRelaxationMW(b.RelaxationMW)
 		if !dense.Within(k*(signedMismatchMW+summedShare*root.sizeMW), model.BreachMW(root.SurplusMW, -bound, bound, -b.Prices[root.bus])) {
@@ -117,10 +117,11 @@ func IslandsSummed(m *market.Problem, u *model.Update) bool {
 	placed := 0 // ends of ties that name a root
 	for i, e := range m.Equivalents {
 		s := &u.Slices[i]
-		if _, err := Trees(s.Islands, e, m.InjectionsMW(i, s), summedToleranceMW(m.In[i].Report), FollowsTolerance); err != nil {
+		injectionsMW := s.HVDC.AddMW(e.Buses, slices.Clone(m.InjectionsMW(i, s)))
+		if _, err := Trees(s.Islands, e, injectionsMW, summedToleranceMW(m.In[i].Report), FollowsTolerance); err != nil {
 			return false
 		}
-		if checkBounds(s.Islands, e, m.BoundsMW(i), m.RelaxationMW, FollowsTolerance) != nil {
+		if checkBounds(s.Islands, e, m.BoundsMW(i, s.HVDC), m.RelaxationMW, FollowsTolerance) != nil {
 			return false
 		}
 		if Supplies(s.Islands, e, m.In[i].Supplies()) != nil {

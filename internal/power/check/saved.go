@@ -101,6 +101,17 @@ func measureFromSaved(m *market.Problem, f *Finding, p *market.Point, scale floa
 		}
 		tieMW[t.ID] += gap * t.ShiftMW / scale
 	}
+	for _, l := range then.Links { // a link has counted for its From end, which now pays for what the To end got
+		i := l.Ends[1].Input
+		if !l.InService {
+			continue
+		}
+		if bus, kept := slices.BinarySearch(m.Equivalents[i].Buses, l.To); kept {
+			mw := p.Prices[m.Start[i]+bus] * l.BaseMW()[1] / scale
+			f.needMW[l.FromRegion] += mw
+			f.needMW[l.ToRegion] -= mw
+		}
+	}
 	// A sum's limit has counted for the region that gave it. That region now pays for the saved flows
 	// of the sum's branches, and their owners are credited with them.
 	savedRow := then.BranchRows()

@@ -18,7 +18,7 @@ type Case struct {
 	Gens     []Gen
 	Branches []CaseBranch
 	Names    Names
-	// Links are ascending by ID. Split holds each at its schedule.
+	// Links are ascending by ID.
 	Links []CaseLink
 	// Transformers are those with three windings, ascending by star point.
 	Transformers []ThreeWindings
@@ -103,7 +103,7 @@ func (b CaseBranch) Branch(baseMVA float64) Branch {
 func (c *Case) Split(regionOf map[int]int) []*Region {
 	regions := map[int]*Region{}
 	owner := make(map[int]*Region, len(c.Buses))
-	for _, b := range c.busesWithLinksHeld() {
+	for _, b := range c.Buses {
 		if b.Isolated {
 			continue
 		}
@@ -130,6 +130,7 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 			to.Ties = append(to.Ties, Tie{b, from.ID})
 		}
 	}
+	c.dealLinks(owner)
 	for _, r := range regions {
 		slices.SortFunc(r.Buses, func(a, b Bus) int { return a.ID - b.ID })
 		r.Names = c.Names.namesFor(r)

@@ -66,7 +66,7 @@ func (c Curve) Pieces(fromMW, toMW float64) (pieces []Piece) {
 		p := Piece{FromMW: fromMW, ToMW: endMW, Price: c[max(0, i-1)].Price, Segment: i}
 		if i > 0 && i < len(c) && c[i].MW-c[i-1].MW >= wattMW {
 			p.Rise = (c[i].Price - c[i-1].Price) / (c[i].MW - c[i-1].MW)
-			p.Price += p.Rise * max(0, fromMW-c[i-1].MW)
+			p.Price += float64(p.Rise * max(0, fromMW-c[i-1].MW))
 		}
 		pieces, fromMW = append(pieces, p), endMW
 		if endMW == toMW {
@@ -75,14 +75,14 @@ func (c Curve) Pieces(fromMW, toMW float64) (pieces []Piece) {
 	}
 }
 
-// CostPerH is what it costs a generator in service to produce so much.
+// CostPerH is what it costs a generator in service to produce so much. Every processor gets the same bits.
 func (g *Gen) CostPerH(mw float64) float64 {
 	if len(g.Curve) == 0 {
-		return (g.C2*mw+g.C1)*mw + g.C0
+		return float64((float64(g.C2*mw)+g.C1)*mw) + g.C0
 	}
 	area := 0.0
 	for _, p := range g.Curve.Pieces(min(0, mw), max(0, mw)) {
-		area += (p.Price + p.Rise*(p.ToMW-p.FromMW)/2) * (p.ToMW - p.FromMW)
+		area += float64((p.Price + float64(p.Rise*(p.ToMW-p.FromMW)/2)) * (p.ToMW - p.FromMW))
 	}
 	return g.C0 + math.Copysign(1, mw)*area
 }

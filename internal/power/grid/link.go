@@ -2,6 +2,7 @@ package grid
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -52,43 +53,191 @@ func (l CaseLink) Validate() error {
 	return About("link", l.ID, err)
 }
 
-// LiveLinks are the links that are in service, between buses that take part.
-func (c *Case) LiveLinks() []CaseLink {
-	if len(c.Links) == 0 {
-		return nil
-	}
-	isolated := map[int]bool{}
-	for _, b := range c.Buses {
-		if b.Isolated {
-			isolated[b.ID] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(c.Links), func(l CaseLink) bool { return !l.InService || isolated[l.From] || isolated[l.To] })
+// MaxLinks bounds the links that end in one region. Each end is one of its boundary buses.
+const MaxLinks = 16
+
+// A LinkOutline is what is public of a link, and the same at both its ends. No interval's inputs can change it.
+type LinkOutline struct {
+	ID         int     `json:"link"`
+	From       int     `json:"from"`
+	To         int     `json:"to"`
+	FromRegion int     `json:"from_region"`
+	ToRegion   int     `json:"to_region"`
+	Loss0MW    float64 `json:"loss0_mw,omitempty"`
+	Loss1      float64 `json:"loss1,omitempty"`
+	// The cost of its MW is stated like a Gen's.
+	C2    float64 `json:"c2,omitempty"`
+	C1    float64 `json:"c1,omitempty"`
+	C0    float64 `json:"c0,omitempty"`
+	Curve Curve   `json:"curve,omitempty"`
 }
 
-// busesWithLinksHeld returns the buses with each link's schedule as a fixed injection at its two ends.
-// That is part of ShuntMW, which no input replaces.
-func (c *Case) busesWithLinksHeld() []CaseBus {
-	takenMW := map[int]float64{}
-	for _, l := range c.LiveLinks() {
-		takenMW[l.From] += l.ScheduledMW
-		takenMW[l.To] -= l.DeliveredMW(l.ScheduledMW)
-	}
-	buses := slices.Clone(c.Buses)
-	for i := range buses {
-		if mw, isEnd := takenMW[buses[i].ID]; isEnd {
-			buses[i].ShuntMW += mw
-		}
-	}
-	return buses
+// A Link is an HVDC link as one of its ends has it. Each end gives its own status, limits and ramp rate.
+type Link struct {
+	LinkOutline
+	InService bool    `json:"in_service"`
+	MinMW     float64 `json:"min_mw"`
+	MaxMW     float64 `json:"max_mw"`
+	Ramp      float64 `json:"ramp,omitempty"` // MW a minute; 0 means no limit
+
+	// Reach is where its ramp rate can take it in this interval, limits aside. Only Region.Under sets it.
+	Reach Reach `json:"-"`
 }
 
-// CheckHeldLinks sees that no bus is taken beyond its bounds by the links that end at it.
-func (c *Case) CheckHeldLinks() error {
-	for _, b := range c.busesWithLinksHeld() {
-		if err := b.Validate(); err != nil {
-			return fmt.Errorf("with its DC links, %w", err)
+// A Reach is a range of MW. The zero value has no bounds.
+type Reach struct {
+	Bounded       bool
+	LowMW, HighMW float64
+}
+
+// LinkStart is a link's key among the set points that Region.Under takes. No generator has that number.
+func LinkStart(link int) int { return -link }
+
+func (l LinkOutline) number() int { return l.ID }
+
+// Buses are the link's From and To. Whatever has a figure for each end has them in this order.
+func (l *LinkOutline) Buses() [2]int { return [2]int{l.From, l.To} }
+
+// Regions are those of its Buses.
+func (l *LinkOutline) Regions() [2]int { return [2]int{l.FromRegion, l.ToRegion} }
+
+// Across is the region at the other end from one of its Regions. That is the same one if the link lies inside it.
+func (l *LinkOutline) Across(region int) int { return l.FromRegion + l.ToRegion - region }
+
+// InjectionsMW are what a link in service adds to its Buses while it carries mw.
+func (l *LinkOutline) InjectionsMW(mw float64) [2]float64 {
+	return [2]float64{-mw, float64((1-l.Loss1)*mw) - l.Loss0MW}
+}
+
+// CostPerH is that of a link in service that carries mw.
+func (l *LinkOutline) CostPerH(mw float64) float64 {
+	return (&Gen{C2: l.C2, C1: l.C1, C0: l.C0, Curve: l.Curve}).CostPerH(mw)
+}
+
+// Equal reports whether two outlines are the same in every figure.
+func (l LinkOutline) Equal(m LinkOutline) bool {
+	return l.ID == m.ID && l.Buses() == m.Buses() && l.Regions() == m.Regions() &&
+		l.Loss0MW == m.Loss0MW && l.Loss1 == m.Loss1 &&
+		l.C2 == m.C2 && l.C1 == m.C1 && l.C0 == m.C0 && slices.Equal(l.Curve, m.Curve)
+}
+
+// Equal reports whether two links are the same in every figure.
+func (l Link) Equal(m Link) bool {
+	return l.LinkOutline.Equal(m.LinkOutline) && l.InService == m.InService &&
+		l.MinMW == m.MinMW && l.MaxMW == m.MaxMW && l.Ramp == m.Ramp && l.Reach == m.Reach
+}
+
+// Validate checks the figures of l by themselves.
+func (l Link) Validate() error {
+	var err error
+	numbers := []int{l.ID, l.From, l.To, l.FromRegion, l.ToRegion}
+	switch {
+	case slices.Min(numbers) < 1 || slices.Max(numbers) > MaxID:
+		err = fmt.Errorf("it, its buses and their regions must be numbered from 1 to %d", MaxID)
+	case !(l.Ramp >= 0 && l.Ramp <= MaxMW):
+		err = fmt.Errorf("ramp is %g MW a minute, but must be from 0, for no limit, to %g", l.Ramp, MaxMW)
+	case len(l.Curve) > 0 && (l.C2 != 0 || l.C1 != 0):
+		err = errors.New("it has both a curve and c2 or c1")
+	case !(-MaxMW <= l.Reach.LowMW && l.Reach.LowMW <= l.Reach.HighMW && l.Reach.HighMW <= MaxMW):
+		err = errors.New("what its ramp rate can reach is out of range")
+	}
+	figures := CaseLink{ID: l.ID, From: l.From, To: l.To, MinMW: l.MinMW, MaxMW: l.MaxMW,
+		Loss0MW: l.Loss0MW, Loss1: l.Loss1, C2: l.C2, C1: l.C1, C0: l.C0, Curve: l.Curve}
+	return cmp.Or(About("link", l.ID, err), figures.Validate())
+}
+
+// CheckLinks checks the links of a region, given which buses it has. Those need only include the links' ends.
+func CheckLinks(links []Link, region int, hasBus func(bus int) bool) error {
+	if len(links) > MaxLinks {
+		return fmt.Errorf("at most %d links may end in one region", MaxLinks)
+	}
+	return checkList("link", links, func(l Link) error {
+		here := [2]bool{l.FromRegion == region, l.ToRegion == region}
+		if here == [2]bool{} || here != [2]bool{hasBus(l.From), hasBus(l.To)} {
+			return fmt.Errorf("link %d must have an end in the region, and name the right regions for buses %d and %d", l.ID, l.From, l.To)
 		}
+		return l.Validate()
+	})
+}
+
+// Link returns one of the region's links, or nil.
+func (r *Region) Link(id int) *Link { return find(r.Links, id) }
+
+// Terminals are the region's buses at which a link ends, in service or not, ascending.
+func (r *Region) Terminals() (buses []int) {
+	for _, l := range r.Links {
+		for _, bus := range l.Buses() {
+			if r.hasBus(bus) {
+				buses = append(buses, bus)
+			}
+		}
+	}
+	slices.Sort(buses)
+	return slices.Compact(buses)
+}
+
+// Between returns a case's link as the regions at its ends have it at first.
+func (l CaseLink) Between(fromRegion, toRegion int) Link {
+	outline := LinkOutline{l.ID, l.From, l.To, fromRegion, toRegion, l.Loss0MW, l.Loss1, l.C2, l.C1, l.C0, l.Curve}
+	return Link{LinkOutline: outline, InService: l.InService, MinMW: l.MinMW, MaxMW: l.MaxMW}
+}
+
+// dealLinks gives each link to the regions at its ends. owner has the region of each bus that takes part.
+func (c *Case) dealLinks(owner map[int]*Region) {
+	for _, l := range c.Links {
+		from, to := owner[l.From], owner[l.To]
+		if from == nil || to == nil {
+			continue
+		}
+		for _, r := range slices.Compact([]*Region{from, to}) {
+			r.Links = append(r.Links, l.Between(from.ID, to.ID))
+		}
+	}
+}
+
+// reach turns a link's ramp rate into its Reach.
+func (l *Link) reach(rampMinutes float64, inForceMW map[int]float64) {
+	startMW, known := inForceMW[LinkStart(l.ID)]
+	if mw := float64(l.Ramp * rampMinutes); known && mw > 0 {
+		l.Reach = Reach{true, max(startMW-mw, -MaxMW), min(startMW+mw, MaxMW)}
+	}
+	l.Ramp = 0
+}
+
+// A LinkSetting replaces whichever it has of one end's status, limits and ramp rate for a link.
+type LinkSetting struct {
+	Link      int      `json:"link"`
+	InService *bool    `json:"status,omitempty"`
+	MinMW     *float64 `json:"min_mw,omitempty"`
+	MaxMW     *float64 `json:"max_mw,omitempty"`
+	Ramp      *float64 `json:"ramp,omitempty"`
+}
+
+// With returns l with a new setting, which it does not check.
+func (l Link) With(s LinkSetting) Link {
+	l.InService = *cmp.Or(s.InService, &l.InService)
+	l.MinMW = *cmp.Or(s.MinMW, &l.MinMW)
+	l.MaxMW = *cmp.Or(s.MaxMW, &l.MaxMW)
+	l.Ramp = *cmp.Or(s.Ramp, &l.Ramp)
+	return l
+}
+
+// Validate checks the setting by itself. Its limits may yet cross one that stays as it is.
+func (s LinkSetting) Validate() error {
+	widest := CaseLink{ID: s.Link, From: 1, To: 2, MinMW: -MaxMW, MaxMW: MaxMW}
+	return widest.Between(1, 1).With(s).Validate()
+}
+
+func (r *Region) setLinks(settings []LinkSetting) error {
+	for _, s := range settings {
+		l := r.Link(s.Link)
+		if l == nil {
+			return fmt.Errorf("region %d has no link %d", r.ID, s.Link)
+		}
+		if err := s.Validate(); err != nil {
+			return fmt.Errorf("region %d: %w", r.ID, err)
+		}
+		*l = l.With(s)
 	}
 	return nil
 }

@@ -64,7 +64,7 @@ func (m Market) Validate() error {
 
 // Under returns a copy of r as the optimiser takes it: with the market's rules, and each
 // generator's limits narrowed to what it can reach. A generator starts from its telemetry,
-// or else from inForceMW, which has the outputs of the dispatch in force by generator.
+// or else from inForceMW, which has the outputs of the dispatch in force by generator, and its links' MW by LinkStart.
 // With neither it has no ramp limit. Its own limits always win, so a trip takes effect at once.
 func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next := r.WithInterfaces(m.Interfaces)
@@ -76,6 +76,9 @@ func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 		for i := range next.Ties {
 			next.Ties[i].EmergencyMW = 0
 		}
+	}
+	for i := range next.Links {
+		next.Links[i].reach(m.RampMinutes, inForceMW)
 	}
 	reachMW := func(perMinute float64) float64 {
 		if perMinute == 0 {

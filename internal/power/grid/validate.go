@@ -42,6 +42,7 @@ func (r *Region) Validate() error {
 		checkList("generator", r.Gens, r.checkGen),
 		checkList("branch", r.Lines, r.checkLine),
 		checkList("branch", r.Ties, r.checkTie),
+		CheckLinks(r.Links, r.ID, r.hasBus),
 		checkInterfaces(r.Interfaces, r.checkInterface),
 		checkList("outside network", r.Outside, r.checkOutside),
 		r.checkTotal(), Market{Penalties: r.Penalties}.Validate())

@@ -75,10 +75,11 @@ func (e *Equivalent) Exchanges(injectionsMW []float64) []Span {
 
 // BoundsMW is what a region adds to that sum, by boundary bus. For one that is present, that is the bound
 // of each piece that is told a share. It is nil if there is no share.
-func (e *Equivalent) BoundsMW(shares []float64, exports []Span) []float64 {
+func (e *Equivalent) BoundsMW(shares []float64, exports []Span, links HVDC) []float64 {
 	if len(shares) == 0 {
 		return nil
 	}
+	exports = links.Widen(e, exports)
 	_, first := e.Pieces()
 	mw := make([]float64, len(e.Buses))
 	for piece, can := range exports[:min(len(exports), len(first))] {

@@ -49,10 +49,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 		for _, v := range []*float64{&g.MinMW, &g.MaxMW, &g.C2, &g.C1, &g.C0} {
 			codeMostlyZero(c, v)
 		}
-		wire.Each(c, (*[]grid.Point)(&g.Curve), grid.MaxCurvePoints, func(c *wire.Coder, p *grid.Point) {
-			c.Float(&p.MW)
-			c.Float(&p.Price)
-		})
+		codeCurve(c, &g.Curve)
 	})
 	codeRatings := func(b *grid.Branch) {
 		codeRating(c, &b.LimitMW)
@@ -67,6 +64,14 @@ func (d *Disclosure) Code(c *wire.Coder) {
 		codeRatings(&t.Branch)
 	})
 	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
+	wire.Each(c, &d.Links, grid.MaxLinks, codeLink)
+}
+
+func codeCurve(c *wire.Coder, curve *grid.Curve) {
+	wire.Each(c, (*[]grid.Point)(curve), grid.MaxCurvePoints, func(c *wire.Coder, p *grid.Point) {
+		c.Float(&p.MW)
+		c.Float(&p.Price)
+	})
 }
 
 // codeSchedule codes one that may be nil.
@@ -98,5 +103,6 @@ func codeSchedule(c *wire.Coder, schedule **Schedule) {
 // Equal reports whether two disclosures are the same in every figure.
 func (d *Disclosure) Equal(e *Disclosure) bool {
 	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
+		slices.EqualFunc(d.Links, e.Links, grid.Link.Equal) &&
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
 }

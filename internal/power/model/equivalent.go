@@ -17,7 +17,7 @@ import (
 // buses, joined by links that behave exactly as its own lines do.
 type Equivalent struct {
 	Region int
-	// Buses are the boundary buses' IDs, ascending: every end of a tie, in
+	// Buses are the boundary buses' IDs, ascending: every end of a tie or an HVDC link, in
 	// service or not, and one bus of each piece of the region that has no tie.
 	// Links, Terms and a slice's prices name a bus by its index here.
 	Buses []int
@@ -125,7 +125,7 @@ func (e *Equivalent) Equal(other *Equivalent) bool {
 		e.Gain == other.Gain && slices.EqualFunc(e.Capacitors, other.Capacitors, slices.Equal)
 }
 
-// linkedWithoutTies counts such buses. An honest region has them only where reactances cancel. Links grow with
+// linkedWithoutTies counts such buses. An honest region has them only where reactances cancel, or an HVDC link ends. Links grow with
 // the square of their number, and in a pool with contingencies every agent must take them all in.
 func (e *Equivalent) linkedWithoutTies() int {
 	linked := map[int]bool{}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,7 @@ type Ratings struct {
 	// that count in it. A report monitors all those lines, and a stand-in limits them.
 	Interfaces []grid.LimitedInterface
 	Supplies   Supplies
+	HVDC       []grid.Link // ascending, as the region's end has them
 }
 
 // A Rating is a branch's limit as the network is, and after the loss of another. 0 means none.
@@ -44,6 +46,7 @@ func RatingOf(b *grid.Branch) Rating { return Rating{b.LimitMW, b.EmergencyMW} }
 func (r *Ratings) Equal(other *Ratings) bool {
 	return slices.Equal(r.Ties, other.Ties) &&
 		slices.Equal(r.Supplies, other.Supplies) &&
+		slices.EqualFunc(r.HVDC, other.HVDC, grid.Link.Equal) &&
 		slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
 }
 
@@ -87,15 +90,15 @@ func (r *Ratings) Validate(ties []grid.Tie) error {
 }
 
 // validateWith also sees that the flow of every line in an interface follows from one of the limits.
-func (r *Ratings) validateWith(ties []grid.Tie, limits []Limit) error {
-	if err := r.Validate(ties); err != nil || len(r.Interfaces) == 0 {
+func (r *Ratings) validateWith(e *Equivalent, limits []Limit) error {
+	if err := cmp.Or(r.Validate(e.Ties), validateLinks(r.HVDC, e.Region, e.Buses)); err != nil || len(r.Interfaces) == 0 {
 		return err
 	}
 	described := make(map[int]bool, len(limits))
 	for _, l := range limits {
 		described[l.Branch] = true
 	}
-	for _, id := range r.Lines(ties) {
+	for _, id := range r.Lines(e.Ties) {
 		if !described[id] {
 			return fmt.Errorf("line %d counts in an interface, so it must be monitored, or limited by its stand-in", id)
 		}
@@ -111,6 +114,7 @@ func (r *Ratings) Code(c *wire.Coder) {
 	})
 	wire.Each(c, &r.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
 	wire.List(c, (*[]Supply)(&r.Supplies), MaxTies)
+	wire.Each(c, &r.HVDC, grid.MaxLinks, codeLink)
 }
 
 // LinesMW returns what the region's lines add to each of its interfaces. flowsMW has no tie.

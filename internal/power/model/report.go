@@ -169,7 +169,7 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 	if len(slices.Compact(branches)) < len(r.Monitored) {
 		return errors.New("a report may monitor each line only once")
 	}
-	return errors.Join(ValidateLimits(r.Monitored, e), r.Ratings.validateWith(e.Ties, r.Monitored))
+	return errors.Join(ValidateLimits(r.Monitored, e), r.Ratings.validateWith(e, r.Monitored))
 }
 
 // ValidateBids also bounds the work that a report can cause. Consistent then holds a

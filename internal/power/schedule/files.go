@@ -16,6 +16,7 @@ var (
 	outagesCSV     = csvfile.Format{Name: "outages.csv", Header: "interval,branch,status", Whole: 2}
 	ratingsCSV     = csvfile.Format{Name: "ratings.csv", Header: "interval,branch,rate_a,rate_c", Whole: 2, Sparse: true}
 	interfacesCSV  = csvfile.Format{Name: "interfaces.csv", Header: "interval,interface,min_mw,max_mw", Whole: 2, Sparse: true, Infinite: true}
+	linksCSV       = csvfile.Format{Name: "links.csv", Header: "interval,link,status,min_mw,max_mw,ramp", Whole: 2, Sparse: true}
 	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
 )
 
@@ -25,12 +26,13 @@ type equipment struct {
 	buses, gens map[int]bool
 	branches    map[int]error // why the branch may not be switched in, or nil
 	interfaces  map[int]grid.LimitedInterface
+	links       map[int]grid.Link
 	outside     map[int]bool // networks
 	names       *grid.Directory
 }
 
 func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]bool{}, names.Directory()}
+	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, names.Directory()}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}
@@ -51,6 +53,9 @@ func equipmentOf(r *grid.Region) *equipment {
 	for _, t := range r.Ties {
 		e.branches[t.ID] = t.CanSwitchIn()
 	}
+	for _, l := range r.Links {
+		e.links[l.ID] = l
+	}
 	for _, o := range r.Outside {
 		e.outside[o.ID] = true
 	}
@@ -64,6 +69,9 @@ func equipmentOfCase(c *grid.Case) *equipment {
 	}
 	for _, g := range c.Gens {
 		e.gens[g.ID] = true
+	}
+	for _, l := range c.Links {
+		e.links[l.ID] = l.Between(1, 1)
 	}
 	for _, b := range c.Branches {
 		e.branches[b.ID] = b.Branch(c.BaseMVA).CanSwitchIn()

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,6 +25,7 @@ var formats = [...]struct {
 	{ratingsCSV, (*reader).addRating},
 	{interfacesCSV, (*reader).addInterfaceLimit},
 	{interchangeCSV, (*reader).addInterchange},
+	{linksCSV, (*reader).addLinkSetting},
 }
 
 // FileCount is how many Files there are.
@@ -75,7 +77,7 @@ func newSchedule(e *equipment, rows Rows, read source) (*Schedule, error) {
 		}
 	}
 	// Rows may come in any order, so only now is it known which limits are in force together.
-	if err := read(interfacesCSV, r.checkUncrossed); err != nil {
+	if err := cmp.Or(read(interfacesCSV, r.checkUncrossed), read(linksCSV, r.checkLink)); err != nil {
 		return nil, err
 	}
 	// Curves come last, because one wins over a polynomial of the same interval.

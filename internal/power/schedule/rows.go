@@ -55,5 +55,6 @@ func (r *reader) Add(interval int, row grid.Inputs) {
 	in.Ratings = append(in.Ratings, row.Ratings...)
 	in.Interfaces = append(in.Interfaces, row.Interfaces...)
 	in.Interchange = append(in.Interchange, row.Interchange...)
+	in.Links = append(in.Links, row.Links...)
 	r.rows[interval] = in
 }

@@ -25,6 +25,7 @@ type Schedule struct {
 	interfaces twoSided[grid.Bound] // min_mw and max_mw
 
 	interchange timeline[grid.Interchange]
+	links       linkSettings
 
 	intervals []int // ascending
 }
@@ -70,6 +71,9 @@ func (s *Schedule) Add(interval int, in grid.Inputs) {
 	}
 	for _, l := range in.Interfaces {
 		s.interfaces.add(l.Interface, interval, l.MinMW, l.MaxMW)
+	}
+	for _, l := range in.Links {
+		s.links.add(interval, l)
 	}
 	for _, x := range in.Interchange {
 		s.interchange.add(x.Network, interval, x)
@@ -119,6 +123,9 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
 		}
 	}
+	for _, l := range r.Links {
+		in.Links = append(in.Links, s.links.inForce(l.ID, interval)...)
+	}
 	for _, o := range r.Outside {
 		in.Interchange = s.interchange.appendInForce(in.Interchange, o.ID, interval)
 	}
@@ -166,6 +173,9 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
 		})
 	}
+	for _, l := range r.Links {
+		gather(changes, s.links.timeline[l.ID], func(in *grid.Inputs, x grid.LinkSetting) { in.Links = append(in.Links, x) })
+	}
 	for _, o := range r.Outside {
 		gather(changes, s.interchange[o.ID], func(in *grid.Inputs, x grid.Interchange) { in.Interchange = append(in.Interchange, x) })
 	}
@@ -194,7 +204,7 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
 	return &Schedule{s.loads.clone(), s.limits.clone(), s.statuses.clone(), s.costs.clone(), s.ramps.clone(),
-		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), s.Intervals()}
+		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), linkSettings{s.links.clone()}, s.Intervals()}
 }
 
 // Without returns a schedule that lacks the rows of one of the Files, which is named without its ".csv". It has the same Intervals.
@@ -223,6 +233,8 @@ func (s *Schedule) Without(list string) *Schedule {
 		rest.ratings = twoSided[float64]{}
 	case interfacesCSV.Name:
 		rest.interfaces = twoSided[grid.Bound]{}
+	case linksCSV.Name:
+		rest.links = linkSettings{}
 	case interchangeCSV.Name:
 		rest.interchange = nil
 	}
@@ -237,6 +249,7 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own.statuses = only(s.statuses, e.gens, own.note)
 	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
 	own.interchange = only(s.interchange, e.outside, own.note)
+	own.links.timeline = only(s.links.timeline, e.links, own.note)
 	for side := range 2 {
 		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
 		own.interfaces[side] = only(s.interfaces[side], e.interfaces, own.note)
@@ -253,6 +266,7 @@ func (s *Schedule) Write(dir string) error {
 		rampsCSV.Write(dir, s.ramps.rows(func(_ int, r grid.Ramp) [][]float64 { return [][]float64{{r.Up, r.Down}} })),
 		telemetryCSV.Write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
 		interchangeCSV.Write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
+		linksCSV.Write(dir, s.links.rows(linkRow)),
 		ratingsCSV.Write(dir, s.ratings.rows()),
 		interfacesCSV.Write(dir, s.interfaces.rows()),
 		outagesCSV.Write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 { return [][]float64{{status(o.InService)}} })))

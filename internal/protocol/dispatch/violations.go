@@ -40,6 +40,8 @@ type Violation struct {
 	Region      int     `json:"region"`
 	// Held marks the part of an absent region's held exchange that its island could not balance.
 	Held bool `json:"held,omitempty"`
+	// ApartFromLinksMW is the rest of a shortage or a surplus, if a part of it is an HVDC link's relief.
+	ApartFromLinksMW *float64 `json:"apart_from_links_mw,omitempty"`
 }
 
 // Violations lists those of some parts by kind, then by bus or branch with the interfaces last, and then in the
@@ -54,6 +56,8 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		for _, v := range p.Outputs.Surpluses {
 			surpluses = append(surpluses, Violation{Kind: Surplus, Bus: v.Bus, MW: v.MW, Price: prices.SurplusPrice, Region: p.Region})
 		}
+		shortages = p.withReliefs(shortages, Shortage, prices.ShortagePrice)
+		surpluses = p.withReliefs(surpluses, Surplus, prices.SurplusPrice)
 		for _, v := range p.Curtailed {
 			if v.MW > 0 {
 				shortages = append(shortages, Violation{Kind: Shortage, Bus: v.Bus, MW: v.MW, Price: prices.ShortagePrice, Region: p.Region, Held: true})

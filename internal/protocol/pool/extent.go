@@ -4,7 +4,8 @@ import "maps"
 
 // An Extent counts what a territory holds. The lengths of a region's messages follow from it.
 type Extent struct {
-	Buses, Gens, Lines, Ties int
+	Buses, Gens, Lines int
+	Ties               int // with the ends of its HVDC links, which also make boundary buses and neighbours
 }
 
 func (e Extent) widened(by Extent) Extent {
@@ -30,7 +31,7 @@ func (x Extents) including(r *Roster) Extents {
 	var total Extent
 	for _, m := range r.Agents {
 		t := &m.Territory
-		e := Extent{len(t.Buses), len(t.Gens), len(t.Lines), len(t.Ties)}
+		e := Extent{len(t.Buses), len(t.Gens), len(t.Lines), len(t.Ties) + 2*len(t.Links)}
 		byRegion[m.Party.ID] = byRegion[m.Party.ID].widened(e)
 		x.Widest = x.Widest.widened(e)
 		total = Extent{total.Buses + e.Buses, total.Gens + e.Gens, total.Lines + e.Lines, total.Ties + e.Ties}

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -32,6 +33,8 @@ type Territory struct {
 	Gens  []int `json:"generators,omitempty"`
 	Lines []int `json:"lines,omitempty"`
 	Ties  []Tie `json:"ties,omitempty"`
+	// Links are the HVDC links that end in it. Their status and limits come from the agents at both ends, like a tie's.
+	Links []grid.LinkOutline `json:"links,omitempty"`
 	grid.Outline
 }
 
@@ -61,6 +64,9 @@ func TerritoryOf(r *grid.Region) Territory {
 	for _, tie := range r.Ties {
 		t.Ties = append(t.Ties, outline(tie))
 	}
+	for _, l := range r.Links {
+		t.Links = append(t.Links, l.LinkOutline)
+	}
 	return t
 }
 
@@ -82,7 +88,8 @@ func (t *Territory) HasAllOf(ties []grid.Tie) bool {
 // Equal reports whether two territories are the same.
 func (t *Territory) Equal(u *Territory) bool {
 	return slices.Equal(t.Buses, u.Buses) && slices.Equal(t.Gens, u.Gens) &&
-		slices.Equal(t.Lines, u.Lines) && slices.Equal(t.Ties, u.Ties) && t.Outline.Equal(&u.Outline)
+		slices.Equal(t.Lines, u.Lines) && slices.Equal(t.Ties, u.Ties) && t.Outline.Equal(&u.Outline) &&
+		slices.EqualFunc(t.Links, u.Links, grid.LinkOutline.Equal)
 }
 
 // HasBus reports whether the bus lies in the territory.
@@ -163,7 +170,7 @@ func (m *Member) checkShape() error {
 			}
 		}
 	}
-	return m.checkNames()
+	return cmp.Or(m.checkLinks(), m.checkNames())
 }
 
 // checkRanges holds an agent's enrolment to what a region's file may state. Messages have no room for

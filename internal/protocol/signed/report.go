@@ -200,6 +200,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
 		return errors.New("the region's ties or buses are not those of the roster")
 	}
+	if !territory.HasLinks(rep.Values.Ratings.HVDC) {
+		return errors.New("the region's HVDC links are not those of the roster")
+	}
 	if (rep.Round == 0) != (rep.Values.Residuals == nil) {
 		return errors.New("an opening report has no residuals, and every other has")
 	}

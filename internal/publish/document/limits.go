@@ -33,7 +33,7 @@ const (
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
 	const perEntry, perExchange, perViolation, perRegion = 3, 4 + 3, 5, 18
-	const perStatus = 2
+	const perStatus, perLink = 2, 20
 	const perPair, perOverloadedPair = 4, 6
 	const perInterface = 12 // two limits and an overload
 	total, perBranch := maxOtherValues+perInterface*grid.MaxInterfaces, 0
@@ -46,6 +46,7 @@ func maxValues(p *pool.Pool) int {
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
 			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
 			total += perStatus * len(t.Buses)
+			total += perLink * len(t.Links)
 			total += perBranch * (len(t.Lines) + len(t.Ties))
 		}
 	}
@@ -120,6 +121,7 @@ type (
 		Regions     []weighed[Region, struct{ Starts []weighed[Start, struct{}] }]
 		Violations  []weighed[dispatch.Violation, struct{}]
 		Exchanges   []weighed[Exchange, struct{ Ties []weighed[Tie, struct{}] }]
+		Links       []weighed[Link, struct{}]
 		Headers     []weighed[Header, struct{}]
 		Reports     []weighed[Report, struct{}]
 		Certificate struct{ Receipts []weighed[Receipt, struct{}] }
@@ -129,8 +131,13 @@ type (
 		Consents []weighed[pool.Consent, struct{}]
 	}
 	memberLists struct {
-		Territory struct{ Ties []weighed[pool.Tie, struct{}] }
-		Names     struct {
+		Territory struct {
+			Ties  []weighed[pool.Tie, struct{}]
+			Links []weighed[grid.LinkOutline, struct {
+				Curve []weighed[grid.Point, struct{}]
+			}]
+		}
+		Names struct {
 			Buses, Generators, Branches []weighed[grid.Name, struct{}]
 		}
 	}

@@ -73,11 +73,12 @@ func Schedule(m *market.Problem, copies []*region.Copy, u *model.Update, k check
 	dense.InParallel(len(m.In), func(i int) {
 		in, own := &m.In[i], boundaries[m.In[i].Region]
 		if s := in.StandIn; s != nil {
-			errs[i] = cmp.Or(check.StandInWithin(s, own, k, boundaries), check.ExactStandIn(s, own, k, boundaries))
+			errs[i] = cmp.Or(check.StandInWithin(s, own, k, boundaries), check.ExactStandIn(s, own, k, boundaries),
+				check.HVDC(own, boundaries, m.Penalties, k))
 			return
 		}
 		err := cmp.Or(copies[i].Region.CheckClaim(claims[i], k), claims[i].CheckBorderWithin(k, boundaries),
-			copies[i].CheckExact(&u.Slices[i], k), claims[i].ExactBorder(k, boundaries))
+			copies[i].CheckExact(&u.Slices[i], k), claims[i].ExactBorder(k, boundaries), check.HVDC(own, boundaries, m.Penalties, k))
 		if err != nil {
 			errs[i] = RegionError{in.Region, err}
 		}

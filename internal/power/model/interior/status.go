@@ -83,6 +83,14 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	for _, v := range slices.Concat(s.Outputs.Shortages, s.Outputs.Surpluses) {
 		priced[g.pieceOf(v.Bus)] = true
 	}
+	for _, l := range s.Boundary.HVDC {
+		injectionsMW := l.InjectionsMW(l.Published().MW)
+		for side, bus := range l.Buses() {
+			piece := g.pieceOf(bus)
+			live[piece] = live[piece] || l.InService && math.Abs(injectionsMW[side]) >= leastLiveMW
+			priced[piece] = priced[piece] || l.InService
+		}
+	}
 	for _, bus := range offered {
 		priced[g.pieceOf(bus)] = true
 	}
@@ -137,6 +145,13 @@ func supplies(data *grid.Region, n *Network) model.Supplies {
 	for _, g := range data.Gens {
 		if g.InService && (g.MinMW != 0 || g.MaxMW != 0) {
 			byPiece[piece[n.Index(g.Bus)]] = model.Fed
+		}
+	}
+	for _, l := range data.Links {
+		for _, bus := range l.Buses() {
+			if at := n.Index(bus); at >= 0 && l.InService {
+				byPiece[piece[at]] = model.Fed
+			}
 		}
 	}
 	list := make(model.Supplies, len(data.Ties))

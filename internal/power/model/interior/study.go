@@ -24,7 +24,7 @@ type Studied struct {
 
 // Wire returns the wiring of a region's own network, whose sheet it has made already.
 func Wire(n *Network, c grid.Contingencies, sheet model.Lines) *model.Wiring {
-	w := &model.Wiring{Buses: n.Buses, Open: n.open, Screened: c.On(), Listed: ListedOf(c, n.InService)}
+	w := &model.Wiring{Buses: n.Buses, Open: n.open, Terminals: n.terminals, Screened: c.On(), Listed: ListedOf(c, n.InService)}
 	for _, l := range n.InService {
 		w.Lines = append(w.Lines, model.Unrated(l))
 	}
@@ -72,7 +72,7 @@ func Study(w *model.Wiring, region int, ties []grid.Tie) (*Studied, error) {
 	if err := data.Validate(); err != nil {
 		return nil, err
 	}
-	n, err := NewWithin(data, OrdinaryWork(len(data.Lines)))
+	n, err := newKeeping(data, w.Terminals, OrdinaryWork(len(data.Lines)))
 	if err != nil {
 		return nil, err
 	}

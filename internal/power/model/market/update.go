@@ -14,6 +14,9 @@ func (m *Problem) Cut(p *Point, signals model.Signals) *model.Update {
 			TakenMW: dense.Copy(m.Taken(p.TakenMW, i)), Curtail: m.SharesOf(i), Pricing: pricing[i], Signals: signals}
 		u.Slices[i].FinePrices, u.Slices[i].FineAngles = dense.Copy(m.Buses(p.FinePrices, i)), dense.Copy(m.Buses(p.FineAngles, i))
 	}
+	for i, links := range m.HVDC(p, nil) {
+		u.Slices[i].HVDC = links
+	}
 	for k := range m.Ties {
 		for _, end := range m.Ties[k].Ends {
 			u.Slices[end.Input].TieShadows[end.Index] = net[len(m.Roots)+k]

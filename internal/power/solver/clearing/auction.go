@@ -73,7 +73,11 @@ func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price 
 			if k == from || o.input != a.offers[k-1].input {
 				x = model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
 			}
-			do(k, dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):]))
+			if o.link != nil {
+				do(k, o.link.Earns(prices))
+			} else {
+				do(k, dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):]))
+			}
 		}
 	})
 }
@@ -83,7 +87,7 @@ func (a *auction) measureLifts() {
 	if !a.exact {
 		a.eachPrice(a.point.Prices, a.point.Multipliers, func(k int, price float64) {
 			if o := &a.offers[k]; k < a.bids() {
-				o.lift = price - a.problem.In[o.input].Bids().At(k-a.problem.FirstBid[o.input]).Price
+				o.lift = price - o.price
 			}
 		})
 		return
@@ -94,7 +98,7 @@ func (a *auction) measureLifts() {
 }
 
 // bids is how many of the offers are bids.
-func (a *auction) bids() int { return a.problem.FirstBid[len(a.problem.In)] }
+func (a *auction) bids() int { return a.problem.BidCount() }
 
 // iterationWork estimates the multiplications of an iteration through the network, apart from the factor's.
 func iterationWork(m *market.Problem, offers []offer) int64 {

@@ -78,18 +78,23 @@ func newBarrier(a *auction) *barrier {
 	b := &barrier{auction: &auction{problem: m, offers: offersOf(m)}, fronts: a.factors.fronts, parts: make([]part, len(m.In)),
 		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), overOf: make([]int, len(m.Overloads))}
 	idle := m.NewPoint()
+	copy(m.OfLinks(idle.TakenMW), m.OfLinks(a.point.TakenMW)) // a link would join distant fronts, so it stays where it is
 	m.Flow(idle)
 	b.baseMW = m.FlowsMW(idle)
 	for k := range b.offers {
 		o, p := &b.offers[k], &b.parts[b.offers[k].input]
-		p.first = k - len(p.offers)
-		p.offers, b.bids[k].rise = b.offers[k-len(p.offers):k+1], 1/o.slope
+		b.bids[k].rise = 1 / o.slope
+		if o.link == nil {
+			p.first = k - len(p.offers)
+			p.offers = b.offers[p.first : k+1]
+		}
+		o.link = nil // it is in no part, and answers to no price
 		if k < a.bids() {
 			sizeMW := max(o.highMW-o.lowMW, 1e-9)
 			mw := central(sizeMW, a.offers[k].lift-(o.lowMW+sizeMW/2)/o.slope, firstGap)
 			b.addPair(mw, firstGap/mw)
 			b.addPair(sizeMW-mw, firstGap/(sizeMW-mw))
-			b.bids[k].takenMW, b.bids[k].price = o.lowMW+mw, m.In[o.input].Bids().At(k-m.FirstBid[o.input]).Price
+			b.bids[k].takenMW, b.bids[k].price = o.lowMW+mw, o.price
 		}
 	}
 	b.eachPrice(a.point.Prices, a.point.Multipliers, func(k int, price float64) {
@@ -380,7 +385,7 @@ func (a *auction) restart(limit int64) bool {
 			a.setKey(g, a.dearest(g))
 		}
 	}
-	for k := range a.bids() {
+	for k := range a.problem.FirstBid[len(a.problem.In)] {
 		p.TakenMW[k] = b.bids[k].takenMW
 	}
 	clear(a.isActive)

@@ -95,6 +95,9 @@ func (a *auction) addRow(j int, side float64, factors []float64) *activeRow {
 
 // effect is what one MW of an offer adds to a row's flow.
 func effect(m *market.Problem, o *offer, r *activeRow) float64 {
+	if o.link != nil {
+		return o.link.Earns(r.factors)
+	}
 	if o.input < 0 {
 		if s := m.Rows[r.index].Sum; s != nil && s.Overload == -1-o.input {
 			return -1

@@ -28,6 +28,11 @@ func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftF
 			}
 		}
 	}
+	for k, mw := range m.OfLinks(p.TakenMW) {
+		if b := &m.LinkBids[k]; b.LowMW < mw && mw < b.HighMW {
+			offers, roomsMW = append(offers, offer{link: b}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
+		}
+	}
 	// An overload is an offer too. Most move only one row, which then needs nothing else.
 	sharers := map[int]int{}
 	for _, j := range rows {

@@ -10,8 +10,10 @@ import (
 // is a bid without ends.
 type offer struct {
 	input         int
-	shiftFactors  []float64 // without leading zeros
-	slope         float64   // MW for each $/MWh
+	shiftFactors  []float64       // without leading zeros
+	link          *market.LinkBid // if it is an HVDC link's, which has no shiftFactors
+	price         float64         // of a bid
+	slope         float64         // MW for each $/MWh
 	lowMW, highMW float64
 	// lift is its price less its Bid.Price. It is kept as a difference, and moved by
 	// differences, since a flat offer's whole range spans only the last digits of a price.
@@ -22,12 +24,16 @@ type offer struct {
 }
 
 func offersOf(m *market.Problem) []offer {
-	offers := make([]offer, 0, m.FirstBid[len(m.In)])
+	offers := make([]offer, 0, m.BidCount())
 	for i, in := range m.In {
 		for k := range in.Bids().Count() {
 			b := in.Bids().At(k)
-			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
+			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
 		}
+	}
+	for k := range m.LinkBids {
+		b := &m.LinkBids[k]
+		offers = append(offers, offer{input: b.Input, link: b, price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
 	}
 	for i := range m.In {
 		for _, v := range m.In[i].Slopes() {

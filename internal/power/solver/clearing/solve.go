@@ -10,7 +10,7 @@ import (
 
 // Solve returns a point that clears the market, unless it runs out of work.
 func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
-	if m.AnyReport(model.HasBids) || m.FirstSum() < len(m.Rows) {
+	if m.AnyReport(model.HasBids) || m.FirstSum() < len(m.Rows) || len(m.LinkBids) > 0 {
 		return metered(m, true, func() *market.Point { return runAuction(m, warm, factors) })
 	}
 	return metered(m, false, func() *market.Point { return runActiveSet(m, warm, factors) })

@@ -26,8 +26,9 @@ func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) 
 		if !given {
 			injectionsMW = m.InjectionsMW(i, &u.Slices[i])
 		}
-		piece, nodes := check.NodesOf(model.IslandTies(nil), e, injectionsMW)
-		_, bounds := check.NodesOf(model.IslandTies(nil), e, m.BoundsMW(i))
+		links := u.Slices[i].HVDC
+		piece, nodes := check.NodesOf(model.IslandTies(nil), e, links.AddMW(e.Buses, slices.Clone(injectionsMW)))
+		_, bounds := check.NodesOf(model.IslandTies(nil), e, m.BoundsMW(i, links))
 		for bus, k := range piece {
 			vertexOf[m.Start[i]+bus] = len(vertices) + k
 		}

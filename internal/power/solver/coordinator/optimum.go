@@ -238,6 +238,9 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 			m.OverMW(p.TakenMW)[r.Sum.Overload] = w.overloadMW(market.RowKey{Kind: r.Sum.Kind, Branch: r.Sum.Group})
 		}
 	}
+	for k, at := range w.links {
+		m.OfLinks(p.TakenMW)[k] = min(max(w.problem.Value(at), m.LinkBids[k].LowMW), m.LinkBids[k].HighMW)
+	}
 	if !tethered {
 		m.Reprice(p)
 	} else if err := w.tetherPrices(m, p); err != nil {
@@ -247,7 +250,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 		p.WideAngles().Set(bus, w.problem.Angle(bus))
 	}
 	m.Supply(p)
-	injectionsMW := w.injectionsMW(m, p.WideAngles())
+	injectionsMW := w.injectionsMW(m, p)
 	u := m.Cut(p, m.CentralSignals())
 	w.solver.tellOfOutages(u)
 	for i, r := range w.regions {
@@ -337,9 +340,10 @@ func (w *whole) rings(m *market.Problem, p *market.Point) bool {
 
 // injectionsMW returns what the optimum's angles carry away from each of a market's buses. It sums with fine
 // parts, since a huge flow may pass through a bus that injects little.
-func (w *whole) injectionsMW(m *market.Problem, angles sparse.Vector) []float64 {
+func (w *whole) injectionsMW(m *market.Problem, p *market.Point) []float64 {
 	left := sparse.NewVector(slices.Clone(m.ShiftMW), true)
-	left.Drain(m.Edges, angles)
+	m.AddLinksMW(left.Coarse, p.TakenMW)
+	left.Drain(m.Edges, p.WideAngles())
 	for island, root := range m.Roots {
 		left.Set(root, left.At(root).Plus(sparse.Wide{Coarse: w.problem.Value(w.imbalances[island])}))
 	}

@@ -42,6 +42,11 @@ func sameTakeBack(own, u *model.Update, share float64) bool {
 		for k, mw := range a.BackMW {
 			apartMW, movedMW = apartMW+math.Abs(mw-b.BackMW[k]), movedMW+math.Abs(mw)
 		}
+		for k, l := range a.HVDC {
+			for n, mw := range l.BackMW {
+				apartMW, movedMW = apartMW+math.Abs(mw-b.HVDC[k].BackMW[n]), movedMW+math.Abs(mw)
+			}
+		}
 		for k, sum := range a.Sums {
 			mw := sum.Back.OverMW
 			apartMW, movedMW = apartMW+math.Abs(mw-b.Sums[k].Back.OverMW), movedMW+math.Abs(mw)

@@ -27,6 +27,7 @@ type whole struct {
 	branches   map[int]wholeFlow  // by ID
 	outputs    [][][]ipm.Response // by region, unit and piece
 	imbalances []ipm.Response     // by island
+	links      []ipm.Response     // by link bid
 	ratings    []wholeRating
 	sums       map[market.RowKey]ipm.Response
 	overloads  map[market.RowKey]*ipm.Overload // by group
@@ -58,6 +59,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 			w.addRegion(i, w.buses[i])
 		}
 	}
+	w.addLinks()
 	for j := range m.Rows {
 		switch r := &m.Rows[j]; {
 		case j < len(m.Roots): // an island's relaxation is an offer at no price
@@ -73,6 +75,31 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 		}
 	}
 	return w
+}
+
+// addLinks adds the HVDC links' bids. Under hard limits, islands that they join may be unable to balance all at once, which
+// no bound shows beforehand. So each gives way like any hard limit, by as much as the links could have done for it.
+func (w *whole) addLinks() {
+	m := w.market
+	baseMW, rangesMW := make([]float64, len(m.Island)), make([]float64, len(m.Roots))
+	m.AddLinksMW(baseMW, make([]float64, m.BidCount()))
+	for bus, mw := range baseMW {
+		if mw != 0 {
+			w.problem.Inject(bus, mw)
+		}
+	}
+	for _, b := range m.LinkBids {
+		w.links = append(w.links, w.problem.AddTransfer(b.At, b.ShiftFactors, b.LowMW, b.HighMW, w.costs*b.Price, w.costs*b.Rise))
+		for _, bus := range b.At {
+			rangesMW[m.Island[bus]] += b.HighMW - b.LowMW
+		}
+	}
+	for island, mw := range rangesMW {
+		if mw > 0 && len(m.Roots) > 1 && (m.ShortagePrice == 0 || m.SurplusPrice == 0) {
+			w.problem.AddOffer(m.Roots[island], 0, mw, w.hardCap(), 0)
+			w.problem.AddOffer(m.Roots[island], -mw, 0, -w.hardCap(), 0)
+		}
+	}
 }
 
 // join makes the network.

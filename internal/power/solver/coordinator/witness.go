@@ -85,6 +85,9 @@ const mostApartMW = 0.2
 
 func apartMW(a, b *model.Update) (mw float64) {
 	for i, s := range a.Slices {
+		for k, l := range s.HVDC {
+			mw += model.DistanceMW(l.TakenMW, b.Slices[i].HVDC[k].TakenMW)
+		}
 		if s.Schedule != nil {
 			mw += model.DistanceMW(s.Schedule.OutputMW, b.Slices[i].Schedule.OutputMW)
 		}
@@ -100,7 +103,10 @@ func splitFigures(u *model.Update) (names []byte, shadows []float64) {
 	for i := range bare.Slices {
 		s := &bare.Slices[i]
 		s.Prices, s.Angles, s.FinePrices, s.FineAngles, s.TieShadows, s.LineShadows, s.Schedule = nil, nil, nil, nil, nil, nil, nil
-		s.Back, s.BackMW = nil, nil
+		s.Back, s.BackMW, s.HVDC = nil, nil, slices.Clone(s.HVDC)
+		for k := range s.HVDC {
+			s.HVDC[k].TakenMW, s.HVDC[k].BackMW = nil, nil
+		}
 		s.Curtail, s.Sums, s.Meters, s.Islands = make([]float64, len(s.Curtail)), slices.Clone(s.Sums), slices.Clone(s.Meters), slices.Clone(s.Islands)
 		for k := range s.Sums {
 			shadows = append(shadows, s.Sums[k].Shadow)

@@ -122,7 +122,7 @@ func (p *Problem) anchor() {
 
 // termsOf restates a flow over the nodes. A parent has a lower number than its child, and the
 // parents that an edge's two ends share drop out.
-func (p *Problem) termsOf(flow Flow) (terms []term) {
+func (p *Problem) termsOf(flow Flow) []term {
 	var all []term
 	for _, e := range flow {
 		for from, to := e.From, e.To; from != to; {
@@ -133,6 +133,11 @@ func (p *Problem) termsOf(flow Flow) (terms []term) {
 			}
 		}
 	}
+	return merged(all)
+}
+
+// merged puts some terms in order, with one for each node.
+func merged(all []term) (terms []term) {
 	slices.SortStableFunc(all, func(a, b term) int { return cmp.Compare(a.node, b.node) })
 	for _, t := range all {
 		if last := len(terms) - 1; last >= 0 && terms[last].node == t.node {
@@ -171,6 +176,17 @@ func (p *Problem) AddOffer(bus int, lowMW, highMW, atZero, rise float64) Respons
 		p.atBus[bus] = signal
 	}
 	return p.respond(signal, response{side: 1, low: lowMW, high: highMW, threshold: atZero, rise: rise})
+}
+
+// AddTransfer is AddOffer for an output that injects so much of each MW at each of two buses.
+func (p *Problem) AddTransfer(buses [2]int, perMW []float64, lowMW, highMW, atZero, rise float64) Response {
+	var terms []term
+	for side, bus := range buses {
+		for _, t := range p.busTerms(bus) {
+			terms = append(terms, term{t.node, exactly(perMW[side])})
+		}
+	}
+	return p.respond(p.addSignal(price, merged(terms)), response{side: 1, low: lowMW, high: highMW, threshold: atZero, rise: rise})
 }
 
 // AddRating keeps a flow between two bounds, at shadow prices of up to priceCap.

@@ -1,0 +1,92 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// HVDC checks each of a region's links: that both ends were told the same, that its limits are those which the two have signed,
+// and that it carries just what the prices at its ends ask, before the take-back and after it. [Border] counts what it injects.
+// The boundaries must be valid, and neighbours is as for [Result].
+func HVDC(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penalties, k ToleranceFactor) error {
+	for i := range b.HVDC {
+		f := &b.HVDC[i]
+		ends, buses := b.LinkEnds(i, neighbours)
+		if err := checkLinkTerms(f, ends, buses, p); err != nil {
+			return fmt.Errorf("link %d %w", f.ID, err)
+		}
+		if !f.InService {
+			continue
+		}
+		if err := checkLinkResponse(f, ends, buses, k); err != nil {
+			return fmt.Errorf("link %d %w", f.ID, err)
+		}
+	}
+	return nil
+}
+
+// HVDCBorder is to [HVDC] what Claim.CheckBorder is to [Result].
+func HVDCBorder(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penalties) error {
+	return HVDC(b, neighbours, p, borderTolerance)
+}
+
+// checkLinkTerms returns an error that completes the sentence "link N ...".
+func checkLinkTerms(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, p grid.Penalties) error {
+	var signed [2]model.LinkEnd
+	curtailed := false
+	for side, end := range ends {
+		if end == nil {
+			continue
+		}
+		var index int
+		signed[side], index = model.LinkEndOf(f.ID, &end.Ratings, end.HeldHVDC)
+		if !end.HVDC[index].Equal(*f) {
+			return errors.New("is not the same at its two ends")
+		}
+		curtailed = curtailed || model.ShareAt(end.Curtail, buses[side]) != 0
+	}
+	want := model.JoinLink(signed, p)
+	if curtailed && f.MinMW == f.MaxMW { // it is pinned where it helps: see market/curtail.go
+		pinnedMW := min(max(f.MinMW, want.MinMW), want.MaxMW)
+		want.MinMW, want.MaxMW = pinnedMW, pinnedMW
+	}
+	if !want.SameTerms(f) {
+		return errors.New("has another status, or other limits, than its ends have signed")
+	}
+	return nil
+}
+
+// checkLinkResponse holds the bids of a link in service as ExactInside and TakeBackInside hold a unit.
+func checkLinkResponse(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, k ToleranceFactor) error {
+	prices, backPrices := make([]float64, 2), make([]float64, 2)
+	for side, end := range ends {
+		prices[side] = end.Prices[buses[side]]
+		if end.Back != nil {
+			backPrices[side] = end.Back.Prices[buses[side]]
+		}
+	}
+	for n, bid := range f.Bids() {
+		mw, price := f.TakenMW[n], dense.Dot(bid.ShiftFactors, prices)
+		tolerance := exactTolerancePrice(dense.Largest(prices)) + bid.Rise*exactToleranceMW(math.Abs(mw))
+		if mw < bid.LowMW || mw > bid.HighMW || !dense.Within(k*tolerance, bid.Regret(price, mw)) {
+			return errors.New("does not carry exactly what the prices at its ends ask")
+		}
+		if len(f.BackMW) == 0 {
+			continue
+		}
+		movedMW, movedPrice := f.BackMW[n], dense.Dot(bid.ShiftFactors, backPrices)
+		beyondMW := model.BreachMW(mw+movedMW, bid.LowMW, bid.HighMW, 0)
+		if beyondMW > k*(1e-4*math.Abs(movedMW)+lastDigits*(bid.HighMW-bid.LowMW)) || math.Abs(movedMW) > model.MostBackMW+k*exactMW {
+			return errors.New("is moved beyond its limits by the take-back")
+		}
+		if !followsBackPrice(&bid, mw, movedMW, price, movedPrice, dense.Largest(backPrices), k) {
+			return errors.New("does not carry what the prices at its ends ask after the take-back")
+		}
+	}
+	return nil
+}

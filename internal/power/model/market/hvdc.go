@@ -1,0 +1,160 @@
+package market
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// A Link is an HVDC link that some region states, with nothing taken: see model/hvdc.go.
+type Link struct {
+	model.LinkFlow
+	Ends [2]listedAt // an Input is -1 if that end does not state the link, which is then out of service
+	At   [2]int      // its buses, if it is in service
+	// Its bids are those from first up to end among the market's LinkBids.
+	first, end int
+}
+
+// A LinkBid is a bid whose two shift factors are on two of the market's buses.
+type LinkBid struct {
+	model.Bid
+	At    [2]int
+	Input int // at its link's From end
+}
+
+// Earns is what each MW of the bid is worth at some prices, or adds to a row that has those factors, by bus.
+func (b *LinkBid) Earns(byBus []float64) float64 {
+	return float64(b.ShiftFactors[0]*byBus[b.At[0]]) + float64(b.ShiftFactors[1]*byBus[b.At[1]])
+}
+
+// BidCount counts the regions' bids and the links', which follow those in a list by bid.
+func (m *Problem) BidCount() int { return m.FirstBid[len(m.In)] + len(m.LinkBids) }
+
+// OfLinks returns the links' part of a list by bid.
+func (m *Problem) OfLinks(list []float64) []float64 { return list[m.FirstBid[len(m.In)]:m.BidCount()] }
+
+// joinLinks finds the links that the inputs state.
+func (m *Problem) joinLinks() {
+	var stated []*grid.Link
+	for i := range m.In {
+		for k := range m.In[i].Ratings().HVDC {
+			stated = append(stated, &m.In[i].Ratings().HVDC[k])
+		}
+	}
+	slices.SortStableFunc(stated, func(a, b *grid.Link) int { return a.ID - b.ID })
+	for _, l := range slices.CompactFunc(stated, func(a, b *grid.Link) bool { return a.LinkOutline.Equal(b.LinkOutline) }) {
+		var link Link
+		var ends [2]model.LinkEnd
+		for side, region := range l.Regions() {
+			link.Ends[side].Input = -1
+			i, member := slices.BinarySearchFunc(m.In, region, func(in model.Input, id int) int { return in.Region - id })
+			if !member {
+				continue
+			}
+			end, index := model.LinkEndOf(l.ID, m.In[i].Ratings(), m.In[i].HeldHVDC())
+			if end.Stated != nil && end.Stated.LinkOutline.Equal(l.LinkOutline) {
+				bus, _ := slices.BinarySearch(m.Equivalents[i].Buses, l.Buses()[side])
+				ends[side], link.Ends[side], link.At[side] = end, listedAt{i, index}, m.Start[i]+bus
+			}
+		}
+		link.LinkFlow = model.JoinLink(ends, m.Penalties)
+		m.Links = append(m.Links, link)
+	}
+}
+
+// bidLinks makes the links' bids, once their limits are final.
+func (m *Problem) bidLinks() {
+	for k := range m.Links {
+		l := &m.Links[k]
+		l.first = len(m.LinkBids)
+		for _, b := range l.Bids() {
+			m.LinkBids = append(m.LinkBids, LinkBid{b, l.At, l.Ends[0].Input})
+		}
+		l.end = len(m.LinkBids)
+	}
+}
+
+// AddLinksMW adds what the links inject, with so much taken of each bid, to a list by bus.
+func (m *Problem) AddLinksMW(sumMW, takenMW []float64) {
+	for k := range m.Links {
+		if l := &m.Links[k]; l.InService {
+			for side, mw := range l.BaseMW() {
+				sumMW[l.At[side]] += mw
+			}
+		}
+	}
+	m.addLinkBidsMW(sumMW, takenMW)
+}
+
+func (m *Problem) addLinkBidsMW(sumMW, takenMW []float64) {
+	for k, mw := range m.OfLinks(takenMW) {
+		for side, factor := range m.LinkBids[k].ShiftFactors {
+			sumMW[m.LinkBids[k].At[side]] += float64(factor * mw)
+		}
+	}
+}
+
+// MostEarned is the most that a link could earn at some prices, by bus, if it cost nothing to run.
+func (m *Problem) MostEarned(l *Link, prices []float64) (perH float64) {
+	if !l.InService {
+		return 0
+	}
+	for side, mw := range l.BaseMW() {
+		perH += prices[l.At[side]] * mw
+	}
+	for _, b := range m.LinkBids[l.first:l.end] {
+		perH += max(b.Earns(prices)*b.LowMW, b.Earns(prices)*b.HighMW)
+	}
+	return perH
+}
+
+// HVDC returns what each input is told of its links, at a point and its take-back. Either may be nil.
+func (m *Problem) HVDC(p, back *Point) []model.HVDC {
+	all := make([]model.HVDC, len(m.In))
+	for _, l := range m.Links {
+		f := l.LinkFlow
+		if p != nil {
+			f.TakenMW = dense.Copy(m.OfLinks(p.TakenMW)[l.first:l.end])
+		}
+		if back != nil {
+			f.BackMW = dense.Copy(m.OfLinks(back.TakenMW)[l.first:l.end])
+		}
+		for _, end := range slices.Compact(l.Ends[:]) {
+			if end.Input >= 0 {
+				all[end.Input] = append(all[end.Input], f)
+			}
+		}
+	}
+	return all
+}
+
+// ReadLinks gives a point and its take-back what an update takes of the links' bids. The take-back may be nil.
+func (m *Problem) ReadLinks(u *model.Update, p, back *Point) {
+	for _, l := range m.Links {
+		if end := l.Ends[0]; l.InService && end.Index < len(u.Slices[end.Input].HVDC) {
+			told := &u.Slices[end.Input].HVDC[end.Index]
+			copy(m.OfLinks(p.TakenMW)[l.first:l.end], told.TakenMW)
+			if back != nil {
+				copy(m.OfLinks(back.TakenMW)[l.first:l.end], told.BackMW)
+			}
+		}
+	}
+}
+
+// TellsLinks reports whether an update has a slice's links as the market does, and tells both ends of each the same.
+func (m *Problem) TellsLinks(u *model.Update) bool {
+	if len(m.Links) == 0 {
+		return !slices.ContainsFunc(u.Slices, func(s model.Slice) bool { return len(s.HVDC) > 0 })
+	}
+	p := m.NewPoint()
+	var back *Point
+	if u.Slices[0].Back != nil {
+		back = m.NewPoint()
+	}
+	m.ReadLinks(u, p, back)
+	return slices.EqualFunc(u.Slices, m.HVDC(p, back), func(s model.Slice, want model.HVDC) bool {
+		return slices.EqualFunc(s.HVDC, want, model.LinkFlow.Equal)
+	})
+}
