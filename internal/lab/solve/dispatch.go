@@ -29,12 +29,19 @@ type Dispatch struct {
 	Constraints []Constraint    `json:"constraints"`
 	Violations  []Violation     `json:"violations,omitempty"`
 	Links       []document.Link `json:"links,omitempty"`
+	Regions     []Region        `json:"regions,omitempty"`
 	Checked     int             `json:"checked_contingencies,omitempty"`
 	Skipped     int             `json:"skipped_contingencies,omitempty"`
 	Singular    int             `json:"singular_contingencies,omitempty"`
 	Watched     int             `json:"watched_branches,omitempty"`
 	Absent      []int           `json:"absent"`
 	Certificate struct{}        `json:"certificate"`
+}
+
+// A Region has what one owes its neighbours, in $/h.
+type Region struct {
+	Region         int     `json:"region"`
+	SettlementPerH float64 `json:"settlement"`
 }
 
 // A Generator is what one generator produces.
@@ -71,9 +78,14 @@ type Violation struct {
 // digestLabel keeps an unsigned digest from ever equalling one that a pool signs.
 const digestLabel = "tieline/v1/unsigned-dispatch"
 
-// NewDispatch joins the regions' results, and chains them to the previous digest.
-func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*model.Result) *Dispatch {
-	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: []int{}}
+// NewDispatch joins the regions' results, of which some may be held, and chains them to the previous digest.
+func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*model.Result, absent ...int) *Dispatch {
+	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: append([]int{}, absent...)}
+	boundaries := map[int]*model.Boundary{}
+	for _, r := range results {
+		boundaries[r.Boundary.Region] = &r.Boundary
+	}
+	present := func(region int) bool { return !slices.Contains(absent, region) }
 	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
 	var parts []dispatch.Part
 	for _, r := range results {
@@ -81,6 +93,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 		preimage = wire.Append(wire.Append(wire.Append(preimage, &r.Outputs), &overloads), &listing)
 		d.add(&r.Outputs)
 		d.addSums(&listing)
+		d.Regions = append(d.Regions, Region{r.Boundary.Region, r.Boundary.Exchanges(boundaries, present, penalties).SettlementPerH()})
 		parts = append(parts, dispatch.Part{Region: r.Boundary.Region, Outputs: r.Outputs, Overloads: overloads, Listing: listing})
 	}
 	violations := dispatch.Violations(penalties, parts...)

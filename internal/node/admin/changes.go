@@ -137,6 +137,12 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 		note(altered, "restates tie %d: bus %d to %d, with region %d, %g MW/rad, a shift of %g MW",
 			tie.Branch, tie.From, tie.To, tie.Neighbour, tie.MWPerRad, tie.ShiftMW)
 	}
+	for _, l := range m.Territory.Links {
+		note(!old.Territory.HasLink(l), "has %s", linkOutline(l))
+	}
+	for _, l := range old.Territory.Links {
+		note(m.Territory.Link(l.ID) == nil, "gives up link %d", l.ID)
+	}
 	return changes
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -137,9 +138,9 @@ func (r *Report) Members(p *pool.Pool) {
 func (r *Report) looseTies(roster *pool.Roster) {
 	outside := map[int]bool{}
 	for _, m := range roster.Agents {
-		for _, tie := range m.Territory.Ties {
-			if roster.Member(pool.Agent(tie.Neighbour)) == nil {
-				outside[tie.Neighbour] = true
+		for _, far := range m.Neighbours() {
+			if roster.Member(pool.Agent(far)) == nil {
+				outside[far] = true
 			}
 		}
 	}
@@ -188,6 +189,9 @@ func memberOutline(m *pool.Member) string {
 	t := &m.Territory
 	parts := []string{Plural(len(t.Buses), "bus", "buses"), Plural(len(t.Gens), "generator", "generators"),
 		Plural(len(t.Lines), "line", "lines"), Plural(len(t.Ties), "tie", "ties")}
+	for _, l := range t.Links {
+		parts = append(parts, linkOutline(l))
+	}
 	if t.Capacitors {
 		parts = append(parts, "a series capacitor (so its inner prices are its own word)")
 	}
@@ -195,4 +199,14 @@ func memberOutline(m *pool.Member) string {
 		parts = append(parts, "a phase shifter (so its loads' payment is its own word)")
 	}
 	return strings.Join(parts, ", ")
+}
+
+// linkOutline shows all that is enrolled of an HVDC link, since its losses and its cost move every region's prices.
+func linkOutline(l grid.LinkOutline) string {
+	cost := fmt.Sprintf("c2 %g, c1 %g", l.C2, l.C1)
+	if len(l.Curve) > 0 {
+		cost = fmt.Sprintf("the curve %v", l.Curve)
+	}
+	return fmt.Sprintf("link %d (from bus %d in region %d to bus %d in region %d, losing %g MW and %g of its flow, at %s and c0 %g)",
+		l.ID, l.From, l.FromRegion, l.To, l.ToRegion, l.Loss0MW, l.Loss1, cost, l.C0)
 }

@@ -75,6 +75,14 @@ func codeInterchange(c *wire.Coder, x *grid.Interchange) {
 	c.Float(&x.ExportMW)
 }
 
+func codeLinkSetting(c *wire.Coder, s *grid.LinkSetting) {
+	wire.Uint(c, &s.Link)
+	optional(c, &s.InService, c.Bool)
+	optional(c, &s.MinMW, c.Float)
+	optional(c, &s.MaxMW, c.Float)
+	optional(c, &s.Ramp, c.Float)
+}
+
 // optional is wire.Optional for a type that has no Code method.
 func optional[T any](c *wire.Coder, v **T, code func(*T)) {
 	set := *v != nil

@@ -54,6 +54,9 @@ var lists = [listCount]list{
 	listOf("interchange", "network", codeInterchange,
 		func(in *grid.Inputs) *[]grid.Interchange { return &in.Interchange },
 		func(x grid.Interchange) int { return x.Network }),
+	listOf("links", "link", codeLinkSetting,
+		func(in *grid.Inputs) *[]grid.LinkSetting { return &in.Links },
+		func(s grid.LinkSetting) int { return s.Link }),
 }
 
 func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int) list {
@@ -103,7 +106,7 @@ func MaxEntries(r *grid.Region, list string) int {
 	}
 	return map[string]int{
 		"bus": len(r.Buses), "generator": len(r.Gens), "branch": len(r.Lines) + len(r.Ties),
-		"interface": len(r.Interfaces), "network": len(r.Outside),
+		"interface": len(r.Interfaces), "network": len(r.Outside), "link": len(r.Links),
 	}[lists[i].noun]
 }
 
@@ -160,6 +163,14 @@ func checkChanges(base *grid.Region, changes grid.Inputs) error {
 	unlimited.Interfaces = slices.Clone(base.Interfaces)
 	for i, f := range base.Interfaces {
 		unlimited.Interfaces[i] = f.Unlimited()
+	}
+	unlimited.Links = slices.Clone(base.Links) // likewise
+	for i := range unlimited.Links {
+		l := &unlimited.Links[i]
+		l.MinMW, l.MaxMW = -grid.MaxMW, grid.MaxMW
+		if l.Loss1 > 0 {
+			l.MinMW = 0
+		}
 	}
 	_, err := unlimited.With(changes)
 	return err

@@ -85,6 +85,7 @@ func (s *Store) prune() bool {
 // and no telemetry.
 func dropOverruled(all map[uint64]given, by uint64) {
 	var buses, limits, costs, statuses, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
+	var linkFields [4]idSet
 	newest, dated := true, false
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if n > by {
@@ -110,6 +111,12 @@ func dropOverruled(all map[uint64]given, by uint64) {
 			Interfaces: latest(g.Interfaces, func(l grid.InterfaceLimit) bool {
 				setsLow, setsHigh := l.MinMW != nil && lows.add(l.Interface), l.MaxMW != nil && highs.add(l.Interface)
 				return setsLow || setsHigh
+			}),
+			Links: latest(g.Links, func(s grid.LinkSetting) (counts bool) {
+				for field, sets := range []bool{s.InService != nil, s.MinMW != nil, s.MaxMW != nil, s.Ramp != nil} {
+					counts = sets && linkFields[field].add(s.Link) || counts
+				}
+				return counts
 			}),
 		}
 		needed := newest || !dated && !g.Aside // the next Put may build on it, or the inputs date from it

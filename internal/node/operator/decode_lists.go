@@ -26,6 +26,8 @@ func (d *decoder) list(name string, in *grid.Inputs) {
 		in.Interfaces = entries(d, name, limit, []string{"interface", "min_mw", "max_mw"}, (*entry).interfaceLimit)
 	case "interchange":
 		in.Interchange = entries(d, name, limit, []string{"network", "export_mw"}, (*entry).interchange)
+	case "links":
+		in.Links = entries(d, name, limit, []string{"link", "status", "min_mw", "max_mw", "ramp"}, (*entry).linkSetting)
 	default:
 		d.fail("the body has the unknown field %.40q; a list's name is in small letters, such as \"loads\"", name)
 	}
@@ -82,4 +84,10 @@ func (e *entry) interfaceLimit() grid.InterfaceLimit {
 
 func (e *entry) interchange() grid.Interchange {
 	return grid.Interchange{Network: e.whole("network"), ExportMW: e.number("export_mw")}
+}
+
+func (e *entry) linkSetting() grid.LinkSetting {
+	e.needs("status", "min_mw", "max_mw", "ramp")
+	return grid.LinkSetting{Link: e.whole("link"), InService: optional(e, "status", e.boolean),
+		MinMW: optional(e, "min_mw", e.number), MaxMW: optional(e, "max_mw", e.number), Ramp: optional(e, "ramp", e.number)}
 }

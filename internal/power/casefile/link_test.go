@@ -17,7 +17,7 @@ mpc.branch = [1 2 0 0.1 0 0 0 0 0 0 1];
 mpc.gencost = [2 0 0 2 10 0];
 `
 
-func TestMatpowersLinksAreReadWrittenAndHeldAtTheirSchedules(t *testing.T) {
+func TestMatpowersLinksAreReadWrittenAndDealtOut(t *testing.T) {
 	text := linkedCase + `mpc.dcline = [
 1 2 1 60 0 0 0 1 1 0 50 0 0 0 0 1 0.02
 2 1 1 -5 0 0 0 1 1 -30 30 0 0 0 0 0.5 0
@@ -29,14 +29,16 @@ mpc.dclinecost = [2 0 0 2 3 1; 2 0 0 2 0 0; 2 0 0 2 0 0; 2 0 0 2 0 0];`
 		{ID: 1, From: 1, To: 2, InService: true, MaxMW: 50, ScheduledMW: 50, Loss0MW: 1, Loss1: 0.02, C1: 3, C0: 1},
 		{ID: 2, From: 2, To: 1, InService: true, MinMW: -29.5, MaxMW: 30, ScheduledMW: -5, Loss0MW: 0.5},
 	}
-	if !reflect.DeepEqual(c.LiveLinks(), want) || len(c.Links) != 4 {
+	if !reflect.DeepEqual(c.Links[:2], want) || len(c.Links) != 4 {
 		t.Errorf("the links are %+v", c.Links)
 	}
 	if again := parse(t, string(casefile.Format(c))); !reflect.DeepEqual(again, c) {
 		t.Errorf("the written case has %+v", again.Links)
 	}
-	if buses := c.Split(nil)[0].Buses; buses[0].ShuntMW != 55.5 || buses[1].ShuntMW != -53 || len(c.Remarks) != 1 {
-		t.Errorf("the buses are %+v, with the remarks %q", buses, c.Remarks)
+	regions := c.Split(map[int]int{1: 1, 2: 2})
+	dealt := []grid.Link{c.Links[0].Between(1, 2), c.Links[1].Between(2, 1), c.Links[2].Between(1, 2)} // the last ends at an isolated bus
+	if !reflect.DeepEqual(regions[0].Links, dealt) || !reflect.DeepEqual(regions[1].Links, dealt) || len(c.Remarks) != 0 {
+		t.Errorf("the regions have %+v and %+v, with the remarks %q", regions[0].Links, regions[1].Links, c.Remarks)
 	}
 	if without, err := casefile.ParseCase("case.m", []byte(text), "dcline"); err != nil || !reflect.DeepEqual(without, parse(t, linkedCase)) {
 		t.Errorf("the links were not ignored: %v", err)
@@ -45,13 +47,12 @@ mpc.dclinecost = [2 0 0 2 3 1; 2 0 0 2 0 0; 2 0 0 2 0 0; 2 0 0 2 0 0];`
 
 func TestBadLinksNameTheirLine(t *testing.T) {
 	for statement, want := range map[string]string{
-		"mpc.dcline = [1 9 1 0 0 0 0 1 1 0 5 0 0 0 0 0 0];":                                                "bus 9 is not in",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.01];":                                            "two opposed links",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 6 5 0 0 0 0 0 0];":                                                "is above max_mw",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 Inf 0 0 0 0 0 0];":                                              "max_mw is",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 -1 0];":                                               "LOSS0 is",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 0 1];":                                                "LOSS1 is",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -1e7 -1e7 0 0 0 0 0 0; 1 2 1 0 0 0 0 1 1 -1e7 -1e7 0 0 0 0 0 0];": "with its DC links, bus 1",
+		"mpc.dcline = [1 9 1 0 0 0 0 1 1 0 5 0 0 0 0 0 0];":     "bus 9 is not in",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.01];": "two opposed links",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 6 5 0 0 0 0 0 0];":     "is above max_mw",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 Inf 0 0 0 0 0 0];":   "max_mw is",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 -1 0];":    "LOSS0 is",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 0 1];":     "LOSS1 is",
 
 		"mpc.dcline = [1 2 1];":           "needs at least 17",
 		"mpc.dclinecost = [2 0 0 2 3 1];": "there are 0 links",

@@ -9,7 +9,7 @@ type InputBounds struct {
 	MaxLoadMW float64 `json:"max_load_mw,omitempty"` // either way
 	MaxJumpMW float64 `json:"max_jump_mw,omitempty"` // from one interval to the next
 
-	// MaxBeyondUnitMW is how far a generator's limits and telemetry may lie outside the range
+	// MaxBeyondUnitMW is how far a generator's limits and telemetry, or a link's limits, may lie outside the range
 	// that the region's file gives it, widened to take in 0.
 	MaxBeyondUnitMW float64 `json:"max_beyond_unit_mw,omitempty"`
 	// MaxCapacityJumpMW is how far the region's sum of pmax, or of pmin, may move in an interval.

@@ -51,9 +51,10 @@ func codeFigure(c *wire.Coder, x *float64) {
 	}
 }
 
-// TiesAddUp reports whether an exchange's ties give its totals, to within twice what their rounding can explain.
+// TiesAddUp reports whether an exchange's ties and links give its totals, to within twice what their rounding can explain.
 func (x *Exchange) TiesAddUp() bool {
-	var mw, perH, sizeMW, sizePerH, prices float64
+	mw, perH, prices := x.LinksMW, x.LinksPerH, 0.0
+	sizeMW, sizePerH := math.Abs(mw), math.Abs(perH)
 	for _, t := range x.Ties {
 		paid := float64(t.ImportMW * t.Price)
 		mw, sizeMW = mw+t.ImportMW, sizeMW+math.Abs(t.ImportMW)
@@ -61,6 +62,6 @@ func (x *Exchange) TiesAddUp() bool {
 		prices += math.Abs(t.Price)
 	}
 	const relative = 1e-9
-	return math.Abs(mw-x.ImportMW) <= LastDecimal*float64(len(x.Ties)+1)+relative*sizeMW &&
-		math.Abs(perH-x.PaymentPerH) <= 1/StepsPerDollar+LastDecimal*(sizeMW+prices)+relative*sizePerH
+	return math.Abs(mw-x.ImportMW) <= LastDecimal*float64(len(x.Ties)+2)+relative*sizeMW &&
+		math.Abs(perH-x.PaymentPerH) <= 2/StepsPerDollar+LastDecimal*(sizeMW+prices)+relative*sizePerH
 }

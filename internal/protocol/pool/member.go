@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -202,8 +203,16 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	}
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
-	if c.BoolAndMore(&m.Territory.Capacitors, m.Vault != nil) {
+	hasVault, hasLinks := m.Vault != nil, len(m.Territory.Links) > 0
+	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks)
+	if hasVault {
 		wire.Ref(c, &m.Vault)
+	}
+	if hasLinks {
+		wire.Each(c, &m.Territory.Links, grid.MaxLinks, model.CodeLinkOutline)
+		if len(m.Territory.Links) == 0 {
+			c.Fail("an empty list of links is not left out")
+		}
 	}
 	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
 		codeText(c, &m.OutsideModel)

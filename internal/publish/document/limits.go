@@ -33,7 +33,7 @@ const (
 // maxValues is the most values that a document of this pool can hold.
 func maxValues(p *pool.Pool) int {
 	const perEntry, perExchange, perViolation, perRegion = 3, 4 + 3, 5, 18
-	const perStatus, perLink = 2, 20
+	const perStatus, perLink = 2, 24
 	const perPair, perOverloadedPair = 4, 6
 	const perInterface = 12 // two limits and an overload
 	total, perBranch := maxOtherValues+perInterface*grid.MaxInterfaces, 0

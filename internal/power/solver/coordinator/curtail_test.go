@@ -96,7 +96,7 @@ func TestALeaderHasNoChoiceInACurtailment(t *testing.T) {
 		"one for each bus":               func(held *model.Boundary, _ *check.Claim) { held.Curtail = []float64{2, 2} },
 		"within one island": func(held *model.Boundary, _ *check.Claim) {
 			held.Curtail[1] = 1
-			held.Curtailed = p.standIns[1].Curtailments(held.Curtail)
+			held.Curtailed = p.standIns[1].Curtailments(held.Curtail, nil)
 		},
 		"two ends of tie":      func(_ *model.Boundary, c *check.Claim) { c.Result.Boundary.Curtail = nil },
 		"could do more itself": func(_ *model.Boundary, c *check.Claim) { c.Report.Exports[0].LeastMW -= 0.01 },
