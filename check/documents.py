@@ -94,8 +94,9 @@ def encode_member(m):
     return b"".join([uint(1 + m["party"].startswith("agent"), number(m["party"])),
                      *(sized(m.get(k, "").encode()) for k in ("name", "address", "api")),
                      *(listed(land.get(k, [])) for k in ("buses", "generators", "lines")), listed(land.get("ties", []), tie),
-                     listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False) + 2 * ("vault_from" in m)]),
-                     vault_entry(m["vault_from"]) if "vault_from" in m else b"", bytes([land.get("phase_shifters", False) + 2 * bool(outside)]),
+                     listed(land.get("generator_buses", [])), bytes([land.get("series_capacitors", False) + 2 * ("vault_from" in m) + 4 * ("links" in land)]),
+                     vault_entry(m["vault_from"]) if "vault_from" in m else b"", listed(land["links"], link_outline) if "links" in land else b"",
+                     bytes([land.get("phase_shifters", False) + 2 * bool(outside)]),
                      sized(outside.encode()) if outside else b"",
                      *(listed(m.get("names", {}).get(k, []), lambda n: uint(n["id"]) + sized(n["name"].encode()))
                        for k in ("buses", "generators", "branches")),
@@ -177,7 +178,7 @@ class Pool:
         need(key == c["seal_key"] and ed25519.verify(key, d["digest"], c["seal"]), "its seal is not by all who took part")
         if "regions" in d:
             need([r["region"] for r in d["regions"]] == roster.regions, "its regions are not the roster's")
-            costs = [float(r["cost"]) for r in d["regions"]]
+            costs = [float(r.get("cost", 0)) for r in d["regions"] + d.get("links", [])]
             need(abs(float(d["cost"]) - sum(costs)) <= 5e-5 + 1e-12 * sum(map(abs, costs)), "its cost is not the regions' sum")
             need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in (*COUNTS, "watched_branches")), "its counts are not the regions' sums")
             need(d.get("unguarded", False) == any(r.get("unguarded") for r in d["regions"]), "it misstates whether a region is unguarded")
@@ -294,6 +295,24 @@ def on_a_sum(entry):
     return any(limit(entry)[1:])
 
 
+LINK_NUMBERS = "link", "from", "to", "from_region", "to_region"
+
+
+def sparse(x: float) -> bytes:
+    return b"\1" + doubles(x) if x else b"\0"
+
+
+def link_outline(link: dict) -> bytes:
+    return (uint(*(link[k] for k in LINK_NUMBERS)) + b"".join(sparse(link.get(k, 0)) for k in ("loss0_mw", "loss1", "c2", "c1", "c0"))
+            + listed(link.get("curve", []), lambda p: doubles(p["mw"], p["price"])))
+
+
+def link_flows(d: dict, region: int) -> bytes:
+    own = [k for k in d.get("links", []) if region in ([k["only_in"]] if "only_in" in k else [k["from_region"], k["to_region"]])]
+    return listed(own, lambda link: uint(*(link[k] for k in LINK_NUMBERS), int(link["in_service"]))
+                  + b"".join(amount(link.get(k, 0)) for k in ("mw", "from_relief_mw", "to_relief_mw")) + doubles(link.get("cost", 0)))
+
+
 def listing(d, r):
     constraints, overloads = ([e for e in d[name] if e["region"] == r["region"] and on_a_sum(e)] for name in ("constraints", "violations"))
     over, (checked, skipped, singular) = {limit(v): v["mw"] for v in overloads}, (r.get(k, 0) for k in COUNTS)
@@ -319,6 +338,7 @@ def leaf(d, r, roster):
     need(all(b in dead and b["lmp"] == buses[b["priced_as"]]["lmp"] for b in buses.values() if "priced_as" in b),
          f"a bus of region {region} does not have the price that it names")
     plain = [v for v in d["violations"] if v["region"] == region and not v.get("held") and not on_a_sum(v)]
+    plain = [{**v, "mw": v.get("apart_from_links_mw", v["mw"])} for v in plain if v.get("apart_from_links_mw") != 0]
     short, dumped, over = ([v for v in plain if v["kind"] == kind] for kind in PRICES)
     held = sorted(({"bus": v["bus"], "mw": v["mw"] if v["kind"] == "shortage" else -v["mw"]}
                    for v in d["violations"] if v["region"] == region and v.get("held")), key=lambda v: v["bus"])
@@ -327,13 +347,13 @@ def leaf(d, r, roster):
     need(all(v["bus"] in land["buses"] for v in short + dumped + held) and all(v["branch"] in branches for v in over),
          f"region {region}'s violations are not its own")
     exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
-                 for x in d["exchanges"] if x["region"] == region]
+                 + sparse(x.get("links_import_mw", 0)) + sparse(x.get("links_payment", 0)) for x in d["exchanges"] if x["region"] == region]
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
                       series(r.get("starts", []), "gen", "mw", exact=True)),
-               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r)),
+               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r), link_flows(d, region)),
                digest("exchanges", uint(len(exchanges)), *exchanges))
     return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), raw(r.get("inputs_commitment", NONE)),
                       *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))

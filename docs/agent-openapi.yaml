@@ -136,7 +136,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
-        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange]}}
+        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links]}}
       responses: *deleted
 
   /v1/regions/{region}/dispatch:
@@ -371,6 +371,15 @@ components:
             required: [branch]
             minProperties: 2
             properties: {branch: {$ref: "#/components/schemas/Reference"}, rate_a: {type: number, minimum: 0}, rate_c: {type: number, minimum: 0}}
+        links:
+          type: array
+          description: This end's status, limits and ramp rate (MW a minute, or 0 for none) for HVDC links. What is left out stays. The limits may not cross, now or later.
+          items:
+            type: object
+            additionalProperties: false
+            required: [link]
+            minProperties: 2
+            properties: {link: {type: integer}, status: {oneOf: [{type: boolean}, {type: integer, enum: [0, 1]}]}, min_mw: {type: number}, max_mw: {type: number}, ramp: {type: number, minimum: 0}}
         interchange:
           type: array
           description: The scheduled net export of each network outside the pool of which the region holds a gateway. Every such member gives the whole figure, and its agent takes its own gateways' shares.
@@ -492,7 +501,18 @@ components:
             required: [kind, mw, price, region]
             properties:
               {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
-               contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean}}
+               contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean},
+               apart_from_links_mw: {type: number}}
+        links:
+          type: array
+          description: The set points of the HVDC links that end in the region, as in a dispatch of openapi.yaml.
+          items:
+            type: object
+            additionalProperties: false
+            required: [link, from, to, from_region, to_region, in_service, mw]
+            properties:
+              {link: {type: integer}, from: {type: integer}, to: {type: integer}, from_region: {type: integer}, to_region: {type: integer},
+               in_service: {type: boolean}, mw: {type: number}, cost: {type: number}, from_relief_mw: {type: number}, to_relief_mw: {type: number}}
         shared_unknown:
           type: boolean
           description: |

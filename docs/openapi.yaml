@@ -675,6 +675,24 @@ components:
         price: {type: number, description: "The pool's penalty price for this kind, in $/MWh."}
         region: {type: integer, description: "For a tie, the region of its `from` bus."}
         held: {type: boolean, description: "Present, and true, if this is the part of an absent region's held exchange that its island could not balance."}
+        apart_from_links_mw: {type: number, description: "The rest of a shortage or a surplus, if a part of it is a link's relief."}
+    Link:
+      type: object
+      description: An HVDC link's set point. Its `from` bus gives `mw`, and its `to` bus gets that less the losses which `pool.json` has.
+      additionalProperties: false
+      required: [link, from, to, from_region, to_region, in_service, mw]
+      properties:
+        link: {type: integer}
+        from: {type: integer}
+        to: {type: integer}
+        from_region: {type: integer}
+        to_region: {type: integer}
+        in_service: {type: boolean}
+        mw: {type: number}
+        cost: {type: number, description: "In $/h. It is part of the dispatch's cost, and of no region's."}
+        from_relief_mw: {type: number, description: "The part of that bus's shortage, or minus that of its surplus, which is there because the link cannot come to zero."}
+        to_relief_mw: {type: number}
+        only_in: {type: integer, description: "The one region that lists it, if the other end is undispatched or does not have it yet."}
     Dispatch:
       type: object
       additionalProperties: false
@@ -689,6 +707,7 @@ components:
         penalty: {type: number, description: "Of the violations, in $/h. The dispatch has the least sum of cost and penalty."}
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
+        links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         checked_contingencies: {type: integer, description: "How many outages the dispatch survives. Left out if 0, like the next three."}
         skipped_contingencies: {type: integer, description: "How many are in service, but would split an island."}
         singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular."}
@@ -741,6 +760,8 @@ components:
               neighbour: {type: integer}
               import_mw: {type: number}
               payment: {type: number}
+              links_import_mw: {type: number, description: "The part of `import_mw` that HVDC links bring, measured at their middles."}
+              links_payment: {type: number}
               ties:
                 type: array
                 description: Only under the lower of the two regions, and from format 3. Each has the import over one branch, and its price.

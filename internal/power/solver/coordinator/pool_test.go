@@ -342,6 +342,11 @@ func (iv *interval) finish() (err error) {
 		}
 		judged[i], iv.results[id], iv.boundaries[id], standIns[id] = iv.data[i], result, &result.Boundary, standIn
 	}
+	for _, b := range iv.boundaries {
+		if err := check.HVDC(b, iv.boundaries, iv.leader.Penalties, 1); err != nil {
+			return err
+		}
+	}
 	for i, in := range iv.in {
 		if err := iv.sign(in, judged[i]); err != nil {
 			return fmt.Errorf("region %d will not sign: %w", in.Region, err)
@@ -356,6 +361,7 @@ func (iv *interval) finish() (err error) {
 		}
 		balance.Add(iv.published[in.Region], len(iv.published[in.Region].Prices))
 		balance.AddCurtailed(iv.boundaries[in.Region].Curtailed)
+		judged[i] = withLinksAsLoads(judged[i], iv.boundaries[in.Region], &balance)
 	}
 	if err := errors.Join(err, balance.Check(len(iv.absent) > 0)); err != nil {
 		return err

@@ -1,0 +1,205 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// withLinksAsLoads restates a region for the independent check, which knows no links, and counts its links in the balance.
+func withLinksAsLoads(data *grid.Region, b *model.Boundary, balance *check.Balance) *grid.Region {
+	if len(b.HVDC) == 0 {
+		return data
+	}
+	data = data.Clone()
+	data.Links = nil
+	for _, f := range b.HVDC {
+		if !f.InService {
+			continue
+		}
+		l := f.Published()
+		if f.FromRegion == b.Region {
+			balance.AddLink(&f.LinkOutline, l)
+		}
+		for side, mw := range f.InjectionsMW(l.MW) {
+			if f.Regions()[side] == b.Region { 
+				data.Buses[slices.IndexFunc(data.Buses, func(bus grid.Bus) bool { return bus.ID == l.Buses[side] })].ShuntMW -= mw + l.ReliefMW[side]
+			}
+		}
+	}
+	return data
+}
+
+// linkedIslands are three regions of one bus each. The first has power at $10 and the others at $40. A link leads from
+// the first to the second, which has a tie to the third. Each of those two has a load of 60 MW.
+func linkedIslands(adjust func(from, to *grid.Link)) []*grid.Region {
+	var data []*grid.Region
+	for i, price := range []float64{10, 40, 41} {
+		id := i + 1
+		data = append(data, &grid.Region{ID: id, Buses: []grid.Bus{{ID: id, LoadMW: 60 * float64(min(i, 1))}},
+			Gens: []grid.Gen{{ID: id, Bus: id, InService: true, MaxMW: 200, C1: price}}})
+	}
+	tie := grid.Branch{ID: 1, From: 2, To: 3, InService: true, MWPerRad: 1000}
+	data[1].Ties, data[2].Ties = []grid.Tie{{Branch: tie, Neighbour: 3}}, []grid.Tie{{Branch: tie, Neighbour: 2}}
+	link := grid.CaseLink{ID: 7, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 2)
+	data[0].Links, data[1].Links = []grid.Link{link}, []grid.Link{link}
+	if adjust != nil {
+		adjust(&data[0].Links[0], &data[1].Links[0])
+	}
+	return data
+}
+
+func eachWay(t *testing.T, play func(t *testing.T, p *testPool)) {
+	t.Run("rounds", func(t *testing.T) { play(t, newTestPool()) })
+	t.Run("central", func(t *testing.T) { play(t, newTestPool().centrally()) })
+}
+
+func linkOf(iv *interval) model.LinkMW { return iv.boundaries[2].HVDC[0].Published() }
+
+func TestALinkCarriesWhatBothItsEndsAllowAndItsPricesAsk(t *testing.T) {
+	for name, c := range map[string]struct {
+		adjust    func(from, to *grid.Link)
+		mw, price float64 // at the To bus
+	}{
+		"full":              {nil, 100, 40},
+		"an exact fit":      {func(from, to *grid.Link) { from.MaxMW, to.MaxMW = 120, 120 }, 120, 10},
+		"the lower limit":   {func(_, to *grid.Link) { to.MaxMW = 30 }, 30, 40},
+		"limits that cross": {func(from, to *grid.Link) { from.MinMW, to.MaxMW = 80, 30 }, 30, 40},
+		"out at one end":    {func(from, _ *grid.Link) { from.InService = false }, 0, 40},
+		"a ramp":            {func(from, _ *grid.Link) { from.Reach = grid.Reach{Bounded: true, LowMW: -10, HighMW: 10} }, 10, 40},
+		"a limit over a ramp": {func(from, to *grid.Link) {
+			from.Reach, to.MinMW = grid.Reach{Bounded: true, LowMW: -10, HighMW: 10}, 50
+		}, 50, 40},
+		"losses and a cost": {func(from, to *grid.Link) {
+			from.MaxMW, from.Loss0MW, from.Loss1, from.C1 = 200, 4, 0.2, 2
+			*to = *from
+		}, 155, 15},
+		"a step in its cost": {func(from, to *grid.Link) {
+			from.Curve = grid.Curve{{MW: 70, Price: 1}, {MW: 70, Price: 35}}
+			*to = *from
+		}, 70, 40},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachWay(t, func(t *testing.T, p *testPool) {
+				iv := p.solve(t, priced(linkedIslands(c.adjust)))
+				wantNear(t, "the link", linkOf(iv).MW, c.mw, 1e-9)
+				wantNear(t, "the price", iv.dispatch.LMP[2], c.price, 1e-5)
+			})
+		})
+	}
+}
+
+func TestEqualLinksShareAndAFreeOneRests(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *testPool) {
+		data := linkedIslands(nil)
+		twin, idle := grid.CaseLink{ID: 8, From: 1, To: 2, InService: true, MaxMW: 300}, grid.CaseLink{ID: 9, From: 2, To: 3, InService: true, MinMW: -50, MaxMW: 50}
+		data[0].Links = append(data[0].Links, twin.Between(1, 2))
+		data[1].Links = append(data[1].Links, twin.Between(1, 2), idle.Between(2, 3))
+		data[2].Links = []grid.Link{idle.Between(2, 3)}
+		for i, l := range p.solve(t, data).boundaries[2].HVDC.Published() {
+			wantNear(t, fmt.Sprint("link ", l.Link), l.MW, []float64{30, 90, 0}[i], 1e-4)
+		}
+	})
+}
+
+func TestOneEndCannotStopAPricedPoolByForcingItsLink(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *testPool) {
+		l := linkOf(p.solve(t, priced(linkedIslands(func(from, to *grid.Link) { from.MinMW, from.MaxMW, to.MaxMW = 500, 500, 500 }))))
+		wantNear(t, "the shortage at its From bus", l.ReliefMW[0], 300, 1e-6)
+		wantNear(t, "the surplus at its To bus", -l.ReliefMW[1], 380, 1e-6)
+	})
+}
+
+func TestALinkWithAnAbsentEndIsHeldAsFarAsTheOtherAllows(t *testing.T) {
+	for maxMW, wantCurtailedMW := range map[float64]float64{150: 0, 40: -60} {
+		eachWay(t, func(t *testing.T, p *testPool) {
+			p.solve(t, priced(linkedIslands(nil)))
+			p.absent = map[int]bool{1: true}
+			iv := p.solve(t, priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW = maxMW })))
+			wantNear(t, "the link", linkOf(iv).MW, min(100, maxMW), 0)
+			wantNear(t, "the curtailment", curtailedMW(iv, 1), wantCurtailedMW, 1e-5)
+		})
+	}
+}
+
+func TestAHeldImportGivesWayOnlyOnceALinkHasDoneItsBest(t *testing.T) {
+	// Region 3 is held at an import of 60 MW. Region 2 loses its generator and its load.
+	for _, c := range []struct{ linkMW, genMW, wantMW float64 }{{100, 200, 0}, {45, 200, 15}, {100, 20, 40}} {
+		eachWay(t, func(t *testing.T, p *testPool) {
+			p.solve(t, priced(linkedIslands(nil)))
+			p.absent = map[int]bool{3: true}
+			data := priced(linkedIslands(func(from, _ *grid.Link) { from.MaxMW = c.linkMW }))
+			data[0].Gens[0].MaxMW, data[1].Gens[0].MaxMW, data[1].Buses[0].LoadMW = c.genMW, 0, 0
+			iv := p.solve(t, data)
+			wantNear(t, "the curtailment", curtailedMW(iv, 3), c.wantMW, 1e-5)
+			wantNear(t, "the link", linkOf(iv).MW, 60-c.wantMW, 1e-5)
+		})
+	}
+}
+
+func TestIslandsThatCannotAllBalanceAreProvenSo(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *testPool) {
+		data := linkedIslands(nil)
+		data[0].Gens[0].MaxMW, data[1].Gens[0].MaxMW, data[2].Gens[0].MaxMW = 50, 20, 20
+		_, proof := p.refuse(t, data)
+		wantNear(t, "the miss", proof.MissMW, 30, 0.1)
+	})
+}
+
+func TestNeitherAWitnessNorAnEndTakesAnAlteredLink(t *testing.T) {
+	lies := map[string]func(f *model.LinkFlow){
+		"its MW":         func(f *model.LinkFlow) { f.TakenMW[0] -= 1e-3 },
+		"more than all":  func(f *model.LinkFlow) { f.TakenMW[0] += 1e-3 },
+		"its take-back":  func(f *model.LinkFlow) { f.BackMW[0] = -1e-4 },
+		"past its limit": func(f *model.LinkFlow) { f.BackMW[0] = 1e-4 },
+		"its limit":      func(f *model.LinkFlow) { f.MaxMW, f.TakenMW[0] = 90, 90 },
+		"a pin":          func(f *model.LinkFlow) { f.MinMW, f.TakenMW, f.BackMW = f.MaxMW, nil, nil },
+		"its status":     func(f *model.LinkFlow) { *f = model.LinkFlow{Link: grid.Link{LinkOutline: f.LinkOutline}} },
+		"a relief":       func(f *model.LinkFlow) { f.Reliefs[1] = model.Relief{LowMW: 5, HighMW: 5} },
+		"its losses":     func(f *model.LinkFlow) { f.Loss0MW = 1 },
+	}
+	eachWay(t, func(t *testing.T, p *testPool) {
+		iv := p.solve(t, priced(linkedIslands(nil)))
+		for name, lie := range lies {
+			for _, told := range [][]int{{1}, {1, 2}} {
+				u, boundaries := *iv.updates[iv.final-1], maps.Clone(iv.boundaries)
+				u.Slices = slices.Clone(u.Slices)
+				for _, region := range told {
+					f, b := u.Slices[region-1].HVDC[0], *boundaries[region]
+					f.TakenMW, f.BackMW = slices.Clone(f.TakenMW), slices.Clone(f.BackMW)
+					lie(&f)
+					u.Slices[region-1].HVDC, b.HVDC, boundaries[region] = model.HVDC{f}, model.HVDC{f}, &b
+				}
+				if p.witness.Check(iv.inputs[iv.final-1], &u) == check.Follows {
+					t.Errorf("a witness takes a lie about %s to regions %v", name, told)
+				}
+				if b := boundaries[1]; b.Validate() == nil && check.HVDC(b, boundaries, p.leader.Penalties, 1) == nil {
+					t.Errorf("its From end takes a lie about %s to regions %v", name, told)
+				}
+			}
+		}
+	})
+}
+
+func TestNoRegionChoosesWhereItsLinkIsHeld(t *testing.T) {
+	p := newTestPool()
+	iv := p.solve(t, priced(linkedIslands(nil)))
+	claim, outline := *p.regions[1].Claim(iv.final), iv.data[0].Outline()
+	claim.StandIn = new(*claim.StandIn)
+	claim.StandIn.HVDC = slices.Clone(claim.StandIn.HVDC)
+	claim.StandIn.HVDC[0].MW--
+	if claim.Consistent(&outline) == nil {
+		t.Error("a stand-in may hold a link elsewhere than it was published")
+	}
+	p.absent = map[int]bool{1: true}
+	iv = p.solve(t, priced(linkedIslands(nil)))
+	iv.boundaries[1].HeldHVDC = nil
+	if check.StandIn(p.standIns[1], iv.boundaries[1], iv.boundaries) == nil {
+		t.Error("a leader may free an absent region's link")
+	}
+}
