@@ -280,6 +280,7 @@ paths:
           `Energy` (the `mean_lmp` of the pool, which is weighted by load), `Congestion` (`LMP` less
           `Energy`) and `Loss` (0).
         - `setpoints`: `Generator` and `MW`.
+        - `links`: `Link`, `From Bus`, `To Bus`, `To Region`, `In Service`, `MW` and `Cost`, under the region of the From bus.
         - `constraints`: `Branch`, `Contingency` (the branch for whose loss it binds) or else `Interface`, `Direction`
           (`from-to`, `to-from`, `at-maximum` or `at-minimum`), `Shadow Price` and `Overload MW`.
         - `violations`: `Kind`, `Bus`, `Branch`, `Contingency`, `Interface`, `Held` (true for an absent
@@ -298,7 +299,7 @@ paths:
         Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
         `Branches Watched` and `Inputs Commitment`, which are empty before format 3, and `Unguarded`.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges]}}
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}

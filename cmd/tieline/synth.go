@@ -66,6 +66,7 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	// so that a plain workload is feasible in every interval. Give it to rehearse or time the whole market. See
 	// journal/load-bounds.md.
 	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security and a tight hour")
+	f.IntVar(&opts.Links, "links", 0, "how many HVDC links to add")
 	f.Int64Var(&opts.Seed, "seed", defaults.Seed, "which grid of that size")
 	f.IntVar(&opts.Replicas, "replicas", defaults.Replicas, "the scenario's number of replicas")
 	f.IntVar(&opts.AgentsPerProcess, "agents-per-process", defaults.AgentsPerProcess, "how many agents share a process in a drill")

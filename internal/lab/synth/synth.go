@@ -36,6 +36,9 @@ type Options struct {
 	// Market adds both of those, with offers of ten steps, telemetry and a tight hour.
 	Market bool
 
+	// Links is how many HVDC links to add, each between two buses drawn at random. The ratings take no account of them.
+	Links int
+
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
 	AgentsPerProcess int
@@ -115,6 +118,9 @@ func build(opts Options) (*builder, error) {
 		for i := range b.Branches {
 			b.Branches[i].EmergencyMW = b.Branches[i].LimitMW // as in any case that has none
 		}
+	}
+	if err := b.addLinks(opts.Links); err != nil {
+		return nil, err
 	}
 	b.finish(scenario)
 	b.workload.Market = market

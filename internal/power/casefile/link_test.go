@@ -84,8 +84,15 @@ func TestARawLinkTakesItsScheduleAndDeliversThatLessItsLosses(t *testing.T) {
 		{"vsc", "'L',1,10\n1,0,1,300\n2,2,1,288", [2]float64{}},
 	} {
 		read := parseRaw(t, 33, map[string]string{c.section: c.records})
-		buses := read.Split(nil)[0].Buses
-		if len(read.Links) != 1 || !near(buses[0].ShuntMW, c.takenMW[0]) || !near(buses[1].ShuntMW, c.takenMW[1]) {
+		takenMW := map[int]float64{}
+		for _, l := range read.Split(nil)[0].Links {
+			for side, mw := range l.InjectionsMW(l.MinMW) {
+				if l.InService && l.MinMW == l.MaxMW {
+					takenMW[l.Buses()[side]] -= mw
+				}
+			}
+		}
+		if len(read.Links) != 1 || !near(takenMW[1], c.takenMW[0]) || !near(takenMW[2], c.takenMW[1]) {
 			t.Errorf("%q gives %+v", c.records, read.Links)
 		}
 	}

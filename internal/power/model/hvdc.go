@@ -199,7 +199,8 @@ func (f *LinkFlow) adding(mw [2]float64, byBid []float64) [2]float64 {
 // Published is the link after its take-back.
 func (f *LinkFlow) Published() LinkMW {
 	settled := func(mw, backMW, lowMW, highMW float64) float64 {
-		switch mw = AfterTakeBack(mw, backMW, lowMW, highMW); {
+		mw = AfterTakeBack(mw, backMW, lowMW, highMW)
+		switch {
 		case mw < lowMW+snapMW:
 			return lowMW + 0
 		case mw > highMW-snapMW:

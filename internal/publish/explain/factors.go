@@ -51,6 +51,7 @@ func newStudy(roster *pool.Roster, parts []dispatch.Part, regions []region) (*st
 		for _, c := range parts[i].Curtailed {
 			s.addAt(s.injectedMW, c.Bus, c.MW)
 		}
+		s.addLinks(roster, &parts[i])
 	}
 	s.share(servedMW)
 	return s, s.describe(tables.BindingIn(parts...))
@@ -183,4 +184,16 @@ func (s *study) factors(e *Explanation) (*Factors, error) {
 		f.Limits = append(f.Limits, Factor{round(shift, perFactor), round(l.flowMW, perUnit), l.limitMW})
 	}
 	return f, nil
+}
+
+// addLinks counts what the HVDC links that start in a region inject at both their ends. No stand-in's buses have that.
+func (s *study) addLinks(roster *pool.Roster, part *dispatch.Part) {
+	for _, l := range part.Listing.HVDC {
+		if !l.InService || l.Regions[0] != part.Region {
+			continue
+		}
+		for side, mw := range roster.Member(pool.Agent(part.Region)).Territory.Link(l.Link).InjectionsMW(l.MW) {
+			s.addAt(s.injectedMW, l.Buses[side], mw+l.ReliefMW[side])
+		}
+	}
 }

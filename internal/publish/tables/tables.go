@@ -43,8 +43,8 @@ func StateAfter(o *signed.Outcome) State {
 // Totals sum up one region, or the whole pool.
 type Totals struct {
 	GenerationMW float64 `json:"generation_mw"`
-	LoadMW       float64 `json:"load_mw"` // served or not
-	NetExportMW  float64 `json:"net_export_mw"`
+	LoadMW       float64 `json:"load_mw"`       // served or not
+	NetExportMW  float64 `json:"net_export_mw"` // with what HVDC links lose
 	// HeadroomMW is by the regions' own word. An absent one has none, since no dispatch can call on it.
 	// Only SumUnder gives it.
 	HeadroomMW float64 `json:"headroom_mw"`
@@ -130,6 +130,14 @@ func (t *Totals) add(part *dispatch.Part) {
 		t.ShortageMW += max(v.MW, 0)
 		t.SurplusMW += max(-v.MW, 0)
 	}
+	for _, l := range part.Listing.HVDC {
+		for side, mw := range l.ReliefMW {
+			if l.Regions[side] == part.Region {
+				t.ShortageMW += max(mw, 0)
+				t.SurplusMW += max(-mw, 0)
+			}
+		}
+	}
 	for _, v := range part.Overloads {
 		t.OverloadMW += v.MW
 	}
@@ -137,7 +145,7 @@ func (t *Totals) add(part *dispatch.Part) {
 		t.OverloadMW += s.OverMW
 	}
 	t.LoadMW += out.LoadMW
-	t.CostPerH += out.CostPerH
+	t.CostPerH += out.CostPerH + part.Listing.HVDC.CostPerH(part.Region)
 	t.SettlementPerH += part.Exchanges.SettlementPerH()
 	t.Constraints += len(out.Constraints) + len(part.Listing.Priced())
 }

@@ -7,7 +7,7 @@ import { count, dollars, duration, megawatts, number, priced, signed } from '../
 import { inputs, links, payments } from '../panels/agent.js';
 import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
 import { headroom, headroomTrend } from '../panels/headroom.js';
-import { limitColumns, lineColumns, matching, outageColumns, outages, ownLimits, withLimits } from '../panels/lines.js';
+import { limitColumns, lineColumns, linkColumns, matching, outageColumns, outages, ownLimits, withLimits } from '../panels/lines.js';
 import { sortable } from '../panels/sortable.js';
 import { figure, unit } from '../panels/standing.js';
 import { violationColumns } from '../panels/violations.js';
@@ -57,7 +57,7 @@ export function region(main) {
   const find = h('input', { type: 'search', placeholder: 'Find a line, bus or generator', 'aria-label': 'Find equipment by number or name', size: 30 });
   const title = h('div.title', name, h('span.quiet', 'No other page shows these loads and offers'), find);
   const stacks = {
-    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'ties', 'lines'],
+    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'hvdc', 'ties', 'lines'],
     'div.stack.left': ['buses', 'outages', 'links'],
     'div.stack.right': ['headroom', 'inputs', 'payments'],
   };
@@ -67,6 +67,7 @@ export function region(main) {
     violations: sortable(boxes.violations, violationColumns.filter((c) => c.name !== 'Region'), { by: 2, most: 5 }),
     limits: sortable(boxes.limits, limitColumns, { by: 4, most: 6 }),
     lines: sortable(boxes.lines, lineColumns, { by: 4, most: 8 }),
+    hvdc: sortable(boxes.hvdc, linkColumns, { by: 3, most: 6 }),
     outages: sortable(boxes.outages, outageColumns, { by: 2, most: 6 }),
     generators: sortable(boxes.generators, generatorColumns, { by: 2, most: 10 }),
     ties: sortable(boxes.ties, tieColumns, { by: 3, most: 8 }),
@@ -96,6 +97,8 @@ export function region(main) {
     const violated = d.in_force?.violations ?? [];
     boxes.violations.hidden = violated.length === 0;
     tables.violations(heading('Violations', 'the set points take these for granted, and only you can act on them'), violated);
+    boxes.hvdc.hidden = !d.in_force?.links;
+    tables.hvdc(heading('HVDC links', 'a set point is what the first bus gives'), d.in_force?.links ?? []);
     const [checked, skipped, unchecked] = ['checked', 'skipped', 'unchecked'].map((kind) => d.totals?.[`${kind}_contingencies`] ?? 0);
     draw('limits', 'Binding limits', 'None of your limits binds.', checked + skipped + unchecked > 0 &&
       `of your own contingencies, ${number(checked)} were checked and ${number(skipped)} skipped${unchecked > 0 ? `, and ${number(unchecked)} are unchecked` : ''}`);

@@ -50,6 +50,15 @@ export const lineColumns = [
   { name: 'State', value: (l) => 4 * l.binds + 2 * (l.loads > 0) + !l.in_service, cell: lineState },
 ];
 
+const linkEnd = (name, side) => ({ name, value: (l) => -l[side], kind: 'wide third', cell: (l) => [bus(l[side]), `, region ${l[`${side}_region`]}`] });
+
+export const linkColumns = [
+  { name: 'Link', value: (l) => -l.link, cell: (l) => l.link },
+  linkEnd('From', 'from'),
+  linkEnd('To', 'to'),
+  { name: 'Set point, MW', value: (l) => Math.abs(l.mw), kind: 'figure', cell: (l) => (l.in_service ? number(l.mw, 1) : tag('plain', 'Out')) },
+];
+
 // outages lists the lines, ties and generators that are out of service. A unit that offers nothing is as good as out.
 export const outages = (d) => [
   ...d.lines.filter((l) => !l.in_service).map((l) => ({ ...l, what: 'Line', mw: l.limit_mw })),

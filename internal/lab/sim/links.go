@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// The parties in this file lie about HVDC links.
+
+// tollPrice is what a liar adds to a link's cost, in $/MWh.
+const tollPrice = 3
+
+// eachLink changes what a report states of its links. The report shares them with its honest region.
+func eachLink(rep *signed.Report, change func(*grid.Link)) {
+	links := slices.Clone(rep.Values.Ratings.HVDC)
+	for i := range links {
+		change(&links[i])
+	}
+	rep.Values.Ratings.HVDC = links
+}
+
+func (s Scheme) distortLinks(reports []*signed.Report) {
+	for _, rep := range reports {
+		eachLink(rep, func(l *grid.Link) {
+			switch s {
+			case DeratedLinks:
+				l.MaxMW -= 0.25
+			case TrippedLinks:
+				l.InService = false
+			case TolledLinks:
+				l.C1 += tollPrice
+			}
+		})
+	}
+}
+
+func (s Scheme) hideTolls(u *model.Update) {
+	for i := 0; s == TolledLinks && i < len(u.Slices); i++ {
+		for k := range u.Slices[i].HVDC {
+			u.Slices[i].HVDC[k].C1 -= tollPrice
+		}
+	}
+}
+
+// restating is an agent that changes its links in each report from some round on.
+func restating(name string, from uint64, change func(*grid.Link)) Harm {
+	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
+		if rep.Round >= from {
+			eachLink(rep, change)
+		}
+	})
+}
+
+// LinkCheats are agents that state another link than they enrolled, or than they opened the interval with.
+var LinkCheats = []Harm{
+	restating("adds a toll to its link", 0, func(l *grid.Link) { l.C1 += tollPrice }),
+	restating("hides its link's losses", 0, func(l *grid.Link) { l.Loss0MW = 0 }),
+	restating("derates its link once it has seen prices", 1, func(l *grid.Link) { l.MaxMW-- }),
+	restating("trips its link once it has seen prices", 1, func(l *grid.Link) { l.InService = false }),
+	restating("gives its link another ramp", 1, func(l *grid.Link) { l.Reach = grid.Reach{Bounded: true} }),
+}
+
+// misrouting is a leader that changes what it tells every region of its links.
+func misrouting(name string, change func(*model.LinkFlow)) Harm {
+	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
+		if genuine.Draft != nil {
+			return nil
+		}
+		lie := clone(genuine)
+		for i := range lie.Update.Slices {
+			for k := range lie.Update.Slices[i].HVDC {
+				change(&lie.Update.Slices[i].HVDC[k])
+			}
+		}
+		return toAll(f.w.nodes, f.sign(lie))
+	})
+}
+
+// Misrouters are leaders that each alter one field of the links in a round.
+var Misrouters = []Harm{
+	misrouting("moves a link's MW", func(f *model.LinkFlow) { f.TakenMW[0] -= 0.01 }),
+	misrouting("widens a link's limits", func(f *model.LinkFlow) { f.MaxMW++ }),
+	misrouting("makes up a link's relief", func(f *model.LinkFlow) { f.Reliefs[0] = model.Relief{LowMW: 1, HighMW: 1} }),
+	misrouting("changes a link's losses", func(f *model.LinkFlow) { f.Loss0MW++ }),
+}

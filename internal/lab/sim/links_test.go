@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/machine"
+)
+
+// withLinks has a full link from region 1, where power is cheap, to region 3, with which that has no tie. Another, which is
+// marginal, is the only way from region 2 to a load of its own.
+func withLinks(replicas int, faults ...Fault) Scenario {
+	s := bazaar(replicas, func(interval uint64, c *grid.Case) {
+		c.Gens[0].MaxMW, c.Gens[0].C1, c.Branches[0].LimitMW = 9000, 20, 100+float64(interval)
+		c.Buses[5].LoadMW, c.Branches[5].InService = 50, false
+		c.Links = []grid.CaseLink{
+			{ID: 1, From: 1, To: 3, InService: true, MaxMW: 300, Loss0MW: 1, Loss1: 0.02, C1: 1},
+			{ID: 2, From: 2, To: 6, InService: true, MinMW: -80, MaxMW: 80, Loss0MW: 2},
+		}
+	})
+	s.Intervals, s.Faults = 3, faults
+	return s
+}
+
+func TestLinksAreDispatchedAndHeldWithEitherEnd(t *testing.T) {
+	for _, index := range []int{0, 1, 2} {
+		r := play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(index), For: time.Minute, What: Crash(Killed, KeptDisk)}), allSaved)
+		for interval := uint64(1); interval <= 3; interval++ {
+			parts := r.Intervals[interval].Outcome.Parts
+			if full, marginal := parts[2].Listing.HVDC[0].MW, parts[1].Listing.HVDC[0].MW; full != 300 || math.Abs(marginal-52) > 1e-9 {
+				t.Errorf("in interval %d the links carry %v and %v MW", interval, full, marginal)
+			}
+		}
+		if r.Intervals[2].Outcome.Head.Covers(index + 1) {
+			t.Errorf("region %d was not absent", index+1)
+		}
+	}
+}
+
+func TestLeaderThatAltersALinkIsNamed(t *testing.T) {
+	for _, harm := range Misrouters {
+		t.Run(harm.name, func(t *testing.T) {
+			play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
+		})
+	}
+}
+
+func TestAgentThatMisstatesALinkIsLeftOut(t *testing.T) {
+	for _, harm := range LinkCheats {
+		t.Run(harm.name, func(t *testing.T) {
+			play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: harm}), allSaved, onlyAbsent(2, 0))
+		})
+	}
+}
+
+func TestAllReplicasTogetherCannotAlterALink(t *testing.T) {
+	for _, scheme := range []Scheme{DeratedLinks, TrippedLinks, TolledLinks} {
+		s := withLinks(3, Fault{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(scheme)})
+		if play(t, s).Counts[string(machine.Declined)] == 0 {
+			t.Errorf("no agent was shown the dispatch with the %s", scheme)
+		}
+	}
+}
