@@ -46,8 +46,8 @@ func (s Scheme) hideTolls(u *model.Update) {
 	}
 }
 
-// restating is an agent that changes its links in each report from some round on.
-func restating(name string, from uint64, change func(*grid.Link)) Harm {
+// cheatingOnLinks is an agent that changes its links in each report from some round on.
+func cheatingOnLinks(name string, from uint64, change func(*grid.Link)) Harm {
 	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
 		if rep.Round >= from {
 			eachLink(rep, change)
@@ -57,11 +57,11 @@ func restating(name string, from uint64, change func(*grid.Link)) Harm {
 
 // LinkCheats are agents that state another link than they enrolled, or than they opened the interval with.
 var LinkCheats = []Harm{
-	restating("adds a toll to its link", 0, func(l *grid.Link) { l.C1 += tollPrice }),
-	restating("hides its link's losses", 0, func(l *grid.Link) { l.Loss0MW = 0 }),
-	restating("derates its link once it has seen prices", 1, func(l *grid.Link) { l.MaxMW-- }),
-	restating("trips its link once it has seen prices", 1, func(l *grid.Link) { l.InService = false }),
-	restating("gives its link another ramp", 1, func(l *grid.Link) { l.Reach = grid.Reach{Bounded: true} }),
+	cheatingOnLinks("adds a toll to its link", 0, func(l *grid.Link) { l.C1 += tollPrice }),
+	cheatingOnLinks("hides its link's losses", 0, func(l *grid.Link) { l.Loss0MW = 0 }),
+	cheatingOnLinks("derates its link once it has seen prices", 1, func(l *grid.Link) { l.MaxMW-- }),
+	cheatingOnLinks("trips its link once it has seen prices", 1, func(l *grid.Link) { l.InService = false }),
+	cheatingOnLinks("gives its link another ramp", 1, func(l *grid.Link) { l.Reach = grid.Reach{Bounded: true} }),
 }
 
 // misrouting is a leader that changes what it tells every region of its links.

@@ -26,7 +26,7 @@ func withLinks(replicas int, faults ...Fault) Scenario {
 
 func TestLinksAreDispatchedAndHeldWithEitherEnd(t *testing.T) {
 	for _, index := range []int{0, 1, 2} {
-		r := play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(index), For: time.Minute, What: Crash(Killed, KeptDisk)}), allSaved)
+		r := play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(index), For: time.Minute, What: Crash(Killed, KeptDisk)}))
 		for interval := uint64(1); interval <= 3; interval++ {
 			parts := r.Intervals[interval].Outcome.Parts
 			if full, marginal := parts[2].Listing.HVDC[0].MW, parts[1].Listing.HVDC[0].MW; full != 300 || math.Abs(marginal-52) > 1e-9 {
@@ -50,7 +50,7 @@ func TestLeaderThatAltersALinkIsNamed(t *testing.T) {
 func TestAgentThatMisstatesALinkIsLeftOut(t *testing.T) {
 	for _, harm := range LinkCheats {
 		t.Run(harm.name, func(t *testing.T) {
-			play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: harm}), allSaved, onlyAbsent(2, 0))
+			play(t, withLinks(3, Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: harm}), onlyAbsent(2, 0))
 		})
 	}
 }
