@@ -3,9 +3,11 @@ package coordinator
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -27,7 +29,7 @@ func withLinksAsLoads(data *grid.Region, b *model.Boundary, balance *check.Balan
 			balance.AddLink(&f.LinkOutline, l)
 		}
 		for side, mw := range f.InjectionsMW(l.MW) {
-			if f.Regions()[side] == b.Region { 
+			if f.Regions()[side] == b.Region {
 				data.Buses[slices.IndexFunc(data.Buses, func(bus grid.Bus) bool { return bus.ID == l.Buses[side] })].ShuntMW -= mw + l.ReliefMW[side]
 			}
 		}
@@ -201,5 +203,68 @@ func TestNoRegionChoosesWhereItsLinkIsHeld(t *testing.T) {
 	iv.boundaries[1].HeldHVDC = nil
 	if check.StandIn(p.standIns[1], iv.boundaries[1], iv.boundaries) == nil {
 		t.Error("a leader may free an absent region's link")
+	}
+}
+
+// addRandomLinks gives a market links that are the same in every interval, but for what each end says of them.
+func addRandomLinks(data []*grid.Region, seed, interval uint64) []*grid.Region {
+	wiring, word := rand.New(rand.NewPCG(seed, 7)), rand.New(rand.NewPCG(seed, 8+interval))
+	for id := 1; id <= 4; id++ {
+		from, to := data[wiring.IntN(len(data))], data[wiring.IntN(len(data))]
+		l := grid.CaseLink{ID: id, From: from.Buses[wiring.IntN(len(from.Buses))].ID, To: to.Buses[wiring.IntN(len(to.Buses))].ID,
+			Loss0MW: float64(wiring.IntN(2)), Loss1: 0.05 * float64(wiring.IntN(2)), C1: float64(wiring.IntN(2)), C2: 0.01 * float64(wiring.IntN(4)/3)}
+		for _, r := range slices.Compact([]*grid.Region{from, to}) {
+			l.InService, l.MinMW = word.IntN(10) > 0, float64(20*word.IntN(4)-40)
+			if l.Loss1 > 0 {
+				l.MinMW = max(l.MinMW, 0)
+			}
+			l.MaxMW = l.MinMW + float64(30*word.IntN(5))
+			if l.From != l.To {
+				r.Links = append(r.Links, l.Between(from.ID, to.ID))
+			}
+		}
+	}
+	return data
+}
+
+// The ends differ, and in the second interval some regions are absent and their ties trip. The independent check would take a
+// link for a load, and so give its buses other bounds. The two solvers share no arithmetic, so each is held to the other.
+func TestRoundsAndTheCentralSolveAgreeOnLinksWhateverTheirEndsSay(t *testing.T) {
+	t.Parallel()
+seeds:
+	for seed := range uint64(*markets) {
+		pools := []*testPool{newTestPool(), newTestPool().centrally()}
+		for n := range uint64(2) {
+			var solved []*interval
+			for _, p := range pools {
+				first, data := gridtest.RandomMarket(seed, 0), addRandomLinks(gridtest.RandomMarket(seed, int(n)), seed, n)
+				p.unjudged, p.absent = true, map[int]bool{}
+				for k, r := range data {
+					r.Ties, r.Penalties = first[k].Ties, first[k].Penalties
+					if n > 0 && k > 0 && (seed+uint64(k))%3 == 0 {
+						p.absent[r.ID] = true
+					}
+				}
+				for _, r := range data {
+					for i, tie := range r.Ties {
+						r.Ties[i].InService = tie.InService && !(p.absent[tie.Neighbour] && tie.ID%2 == 0)
+					}
+				}
+				iv, err := p.play(data)
+				if err != nil {
+					t.Errorf("seed %d, interval %d, round %d: %v", seed, n, iv.round, err)
+					continue seeds
+				}
+				solved = append(solved, iv)
+			}
+			for region, b := range solved[0].boundaries {
+				for k, l := range b.HVDC.Published() {
+					wantNear(t, fmt.Sprintf("with seed %d, in interval %d link %d", seed, n, l.Link), solved[1].boundaries[region].HVDC[k].Published().MW, l.MW, 0.01)
+				}
+			}
+			for bus, price := range solved[0].dispatch.LMP {
+				wantNear(t, fmt.Sprintf("with seed %d, in interval %d the price at bus %d", seed, n, bus), solved[1].dispatch.LMP[bus], price, 1e-3)
+			}
+		}
 	}
 }

@@ -77,6 +77,7 @@ type testPool struct {
 	method    model.Method
 	absent    map[int]bool
 	judgeHeld bool // the prices of a dispatch with stand-ins are checked too
+	unjudged  bool // there is no independent check, but only those of the regions and the witness
 	minRounds uint64
 	lateness  func(region int, round uint64) int  // ticks by which an answer is late
 	before    func(iv *interval)                  // runs before each solve
@@ -369,7 +370,9 @@ func (iv *interval) finish() (err error) {
 	if iv.judge != nil {
 		iv.judge(judged)
 	}
-	if iv.leader.Contingencies.On() {
+	if iv.unjudged {
+		err = iv.witness.CheckSecure(iv.in)
+	} else if iv.leader.Contingencies.On() {
 		err = cmp.Or(iv.witness.CheckSecure(iv.in), iv.checkOutages(standIns), iv.judgeOutages(judged))
 	} else if len(iv.absent)+len(iv.leftOut) > 0 {
 		err = iv.dispatch.CheckFeasible(judged)
