@@ -48,7 +48,7 @@ func (a *Agent) keepShared(inForce pool.Hash) {
 
 // sharedInForce is nil if the agent has not sealed the dispatch in force.
 func (a *Agent) sharedInForce() *Shared {
-	if _, inForce := a.latest().InForce(); a.shared == nil || a.shared.Dispatch != inForce {
+	if a.shared == nil || a.shared.Dispatch != a.inbox.previous {
 		return nil
 	}
 	return a.shared

@@ -19,7 +19,7 @@ var errLacksStarts = errors.New("it has yet to learn the set points of the gener
 // lackedOwners lists the regions whose parts the agent still needs.
 func (a *Agent) lackedOwners() []int {
 	head := a.inForce()
-	if head == nil {
+	if head == nil || head.Roster == a.pool.Current().Hash {
 		return nil
 	}
 	then, _ := a.pool.Roster(head.Roster) // the decision has been checked under it

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -75,9 +76,15 @@ func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *sign
 
 // Beyond returns the first few of a replica's headers for an interval that come after some round. The caller must not change them.
 func (a *Archive) Beyond(r *pool.Roster, leader int, interval, round uint64, most int) []*signed.Header {
-	key, from, _ := a.find(r, &signed.Header{Leader: leader, Interval: interval, Round: round + 1})
-	_, to, _ := a.find(r, &signed.Header{Leader: leader, Interval: interval + 1})
-	return a.byKey[key][from:min(to, from+most)]
+	kept := a.byKey[r.Member(pool.Replica(leader)).Keys.Message]
+	from := sort.Search(len(kept), func(i int) bool {
+		return kept[i].Interval > interval || kept[i].Interval == interval && kept[i].Round > round
+	})
+	to := from
+	for to < min(len(kept), from+most) && kept[to].Interval == interval {
+		to++
+	}
+	return kept[from:to]
 }
 
 // Holds reports whether a header that was added is still there. If it is not, its

@@ -22,7 +22,12 @@ func (b *Briefing) Due(now time.Duration, p *pool.Pool, version int) *Amendments
 		return nil
 	}
 	lacked := &Amendments{List: p.Since(version)}
-	b.version = own
-	b.next.Set(now + 4*limits.TransferTime(Size(lacked)))
+	b.Sent(now, p, lacked)
 	return lacked
+}
+
+// Sent notes that the peer has been sent all that it lacked.
+func (b *Briefing) Sent(now time.Duration, p *pool.Pool, lacked *Amendments) {
+	b.version = p.Current().Version
+	b.next.Set(now + 4*limits.TransferTime(Size(lacked)))
 }

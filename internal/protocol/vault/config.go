@@ -122,7 +122,8 @@ func (c *Config) majority() int { return len(c.Replicas)/2 + 1 }
 
 // reached returns the most that a majority of the replicas have reached, and the most that all have.
 func reached[T any](c *Config, of func(replica int) T, compare func(T, T) int) (majority, all T) {
-	var values []T
+	var room [pool.MaxReplicas]T
+	values := room[:0]
 	for _, id := range c.Replicas {
 		values = append(values, of(id))
 	}

@@ -133,6 +133,9 @@ func (p *pager) spentBy(party pool.Party, now time.Time, r ration) *spending {
 
 // step sends the pages that it has time and rations for.
 func (p *pager) step(now time.Time, refilling bool, rationOf func(pool.Party) ration) {
+	if len(p.waiting) == 0 {
+		return
+	}
 	reads := stepReads
 	p.waiting = slices.DeleteFunc(p.waiting, func(r request) bool {
 		spent := p.spentBy(r.from, now, rationOf(r.from))
