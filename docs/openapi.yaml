@@ -67,7 +67,7 @@ paths:
     get:
       operationId: getOutcome
       summary: One interval's dispatch or refusal
-      description: The body is the bare document, which `tieline verify` accepts. An interval that is neither committed nor under a notice is 404, with the code `unknown`. HEAD waits in the same way, so a reader can wait at every replica and fetch from one.
+      description: The body is the bare document, which `tieline verify` accepts. An interval that is neither committed nor under a notice is 404, with the code `unknown`. HEAD waits in the same way, so a reader can wait at every replica and fetch from one. If `Accept` is just `application/octet-stream`, a committed outcome comes in its binary form.
       parameters:
         - {$ref: "#/components/parameters/n"}
         - {$ref: "#/components/parameters/wait"}
@@ -80,7 +80,7 @@ paths:
             Tieline-Rounds: {required: true, schema: {type: integer}, description: How many rounds the replica saw certified.}
             Tieline-Elapsed-Ms: {required: true, schema: {type: integer}, description: From the opening until a replica committed it.}
             Tieline-Proofs: {required: true, schema: {type: integer}, description: How many proofs its record names.}
-          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Notice"}]}}}
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Notice"}]}}, application/octet-stream: {}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/intervals:

@@ -57,11 +57,28 @@ func (s *stage) inForce(region int) (outputs *model.Outputs) {
 		if !told {
 			continue
 		}
-		if n, ok := decode(f.(proxy.Frame)).(*message.Decision); ok && n.Part != nil && n.Latest.Last() > newest {
-			newest, outputs = n.Latest.Last(), &n.Part.Outputs
+		if n, ok := decode(f.(proxy.Frame)).(*message.Decision); ok && n.Latest.Last() > newest {
+			if own := s.outputsIn(n, region); own != nil {
+				newest, outputs = n.Latest.Last(), own
+			}
 		}
 	}
 	return outputs
+}
+
+// outputsIn are a region's in a decision or else, if that leaves them out, in the final round that its agent was sent.
+func (s *stage) outputsIn(n *message.Decision, region int) *model.Outputs {
+	if n.Part != nil {
+		return &n.Part.Outputs
+	}
+	for _, m := range s.pool().Current().Replicas {
+		if f, sent := s.finals.Load([2]pool.Party{m.Party, pool.Agent(region)}); sent {
+			if final, ok := decode(f.(proxy.Frame)).(*message.Final); ok && final.Header.Update == n.Latest.Digest() {
+				return &final.Outputs
+			}
+		}
+	}
+	return nil
 }
 
 // aimAttackers is told of each header before any attacker sees it. An attack

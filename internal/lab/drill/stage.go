@@ -21,6 +21,7 @@ type stage struct {
 	attacked atomic.Bool // there are attackers on the links
 	ending   sync.WaitGroup
 	notices  sync.Map // the last frame with a notice, by its sender and its recipient
+	finals   sync.Map // likewise with a final round
 
 	mu         sync.Mutex
 	faults     []*fault

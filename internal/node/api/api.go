@@ -74,6 +74,7 @@ type Server struct {
 	scrapes http.Handler
 
 	recent    cache[uint64, *record]
+	encodings cache[uint64, *record]
 	glances   cache[uint64, *glance]
 	excerpted cache[excerptKey, *document.Excerpt]
 
@@ -130,7 +131,7 @@ func New(config Config) *Server {
 		config: config, replica: config.Replica, log: config.Log, mux: http.NewServeMux(),
 		scrapes: gate.Metrics(config.Replica.Metrics), zippers: newCompressors(gate.Workers()),
 	}
-	s.recent.room, s.glances.room = cachedOutcomes, cachedGlances
+	s.recent.room, s.encodings.room, s.glances.room = cachedOutcomes, cachedOutcomes, cachedGlances
 	s.excerpted.room, s.excerpted.weigh = cachedExcerptBytes, excerptBytes
 	if s.log == nil {
 		s.log = slog.New(slog.DiscardHandler)

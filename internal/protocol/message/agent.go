@@ -92,8 +92,9 @@ type StatusToAgent struct {
 type Decision struct {
 	Latest  *signed.Outcome // a summary
 	InForce *signed.Outcome // a summary; nil if there is none, or if it is Latest
-	Part    *dispatch.Part  // nil if that dispatch has none for the region
-	Path    dispatch.Path
+	// Part is nil if that dispatch has none for the region. A leader also leaves it out for an agent that has just sealed it.
+	Part *dispatch.Part
+	Path dispatch.Path
 }
 
 // Dispatch is the summary of the dispatch in force, or nil.
