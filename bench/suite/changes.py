@@ -41,22 +41,6 @@ def drift(bench, original, intervals, **scenario):
     return workload
 
 
-def merge_regions(workload, count):
-    """Leaves that many regions, by joining the first with its nearest neighbours. That one is then region 1."""
-    region, beside = regions_of(workload), {}
-    for branch in matrix(workload, "branch"):
-        a, b = region[int(branch[0])], region[int(branch[1])]
-        beside.setdefault(a, set()).add(b)
-        beside.setdefault(b, set()).add(a)
-    nearest = [1]
-    for r in nearest:
-        nearest += sorted(beside[r] - set(nearest))
-    joined = set(nearest[:len(beside) - count + 1])
-    number = {r: n for n, r in enumerate(sorted(set(beside) - joined), 2)}
-    write(workload / "regions.csv", "bus,region", [(bus, number.get(r, 1)) for bus, r in region.items()])
-    return workload
-
-
 def eight_intervals(workload, seed):
     """Write the changes for a bare case. In 2, 3 and 8 the loads of four zones move by up to 2%. In 4 a large generator
     goes out, and in 5 three lines. In 6 a fifth of the offers change by up to 20%. In 7 the generator and the lines

@@ -1,4 +1,4 @@
-"""Each class of fault by itself, in the warm intervals of synthetic grids; and intervals that are held to many rounds."""
+"""Faults that the table of speed lacks, on grids without the market; and intervals that are held to many rounds."""
 import collections
 import csv
 import itertools
@@ -13,23 +13,10 @@ SAMPLES, EACH = 50, 17  # faults of a class, and on one grid
 STEPS = (1, 2, "final", "confirm", 3, "final", "confirm")
 ROUNDS = (1, 2, "final", 1, 3, 1, "final")  # 7 and 5 have no common factor, so every lie meets every round
 LIED_TO = ("one", 0.5, 0.6, 1, "skew")
-GONE_FOR = 10  # intervals, after the one in which the region falls silent
-
-
-def straggler(bench, name="straggler", limit=2.3, switches=()):
-    yield from strike(bench, name, limit, lambda i, regions: {"kind": "slow", "agents": [next(regions.telling)], "delay_ms": 500}, switches=switches)
 
 
 def late(bench):
     yield from strike(bench, "1% late", 1.5, lambda i, regions: {"kind": "slow", "share": 0.01, "delay_ms": 500})
-
-
-def cut(bench, name="silent region", limit=6.3, switches=()):
-    yield from strike(bench, name, limit, lambda i, regions: {"kind": "cut", "agents": [next(regions.telling)], "round": STEPS[i % 7]}, switches=switches)
-
-
-def kill(bench):
-    yield from strike(bench, "killed leader", 1.3, lambda i, regions: {"kind": "kill", "replica": "leader", "round": STEPS[i % 7]})
 
 
 def silent(bench):
@@ -37,39 +24,12 @@ def silent(bench):
     yield from strike(bench, "silent leader", 2.2, lambda i, regions: {"kind": ("cut", "pause")[i % 2], "replica": "leader", "round": STEPS[i % 7]}, every=2)
 
 
-def lie(bench, name="lie", limit=1.3, switches=()):
-    def fault(i, regions):
-        share, when = LIED_TO[i % 5], {"round": ROUNDS[i % 7]}
-        if share == "skew":
-            return {"kind": "skew"} | when
-        count = 1 if share == "one" else round(share * len(regions.all))
-        return {"kind": "equivocate", "agents": sorted(bench.random.sample(regions.all, count))} | when
-
-    yield from strike(bench, name, limit, fault, switches=switches)
-
-
-def gone(bench):
-    """One region after another is cut off for several intervals. All but the first of them count."""
-    count, struck = bench.samples(SAMPLES), []
-    for done in range(0, count, 2 * GONE_FOR):
-        spells = [min(GONE_FOR, count - start) for start in (done, done + GONE_FOR) if start < count]
-        workload = bench.synth(1 + len(spells) + sum(spells))
-        regions, faults = Regions(bench, workload), []
-        for spell in spells:
-            first = faults[-1]["until_interval"] + 1 if faults else 2
-            faults.append({"kind": "cut", "agents": [next(regions.telling)], "interval": first, "until_interval": first + spell})
-        for run in bench.play("gone", [bench.vary(workload, faults=faults)]):
-            struck += [(run, n + 1) for f in faults for n in range(f["interval"], f["until_interval"])]
-    yield
-    bench.hold("gone beforehand", struck, 1)
-
-
-def strike(bench, name, limit, fault, every=1, switches=()):
+def strike(bench, name, limit, fault, every=1):
     """Hold the slowest interval to the limit, with fault(i, regions) in the i-th."""
     count, struck = bench.samples(SAMPLES, 7), []
     for done in range(0, count, EACH):
         numbers = range(2, 2 + min(EACH, count - done) * every, every)
-        workload = bench.synth(numbers[-1], switches=switches)
+        workload = bench.synth(numbers[-1])
         regions = Regions(bench, workload)
         faults = [fault(i, regions) | {"interval": n} for i, n in enumerate(numbers, done)]
         for run in bench.play(name.replace(" ", "-"), [bench.vary(workload, faults=faults, seed=bench.random.randrange(1, 10**9))]):

@@ -1,15 +1,17 @@
 """Makes workloads, plays them one at a time, and has them judged afterwards."""
 import itertools
 import json
+import os
 import random
 import re
 import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import judging
+from . import judging, meter
 from .table import MISS, Table
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -31,6 +33,7 @@ class Run:
         self.scenario = json.loads((workload / "scenario.json").read_text())
         report = out / "report.json"
         self.report = json.loads(report.read_text()) if report.exists() else {"intervals": []}
+        self.cpu = {}  # see meter.follow
         self.entries = self.report["intervals"]
         self.faults = {n: "it was never played" for n in range(len(self.entries) + 1, self.scenario["intervals"] + 1)}
         expected = workload / "expected.json"
@@ -64,7 +67,7 @@ class Bench:
         self.options, self.quick, self.scratch = options, options.quick, scratch.resolve()
         self.random, self.table = random.Random(options.seed), Table()
         self.played, self.unjudged = [], []
-        self.slowest = []  # of each row that missed its limit: (the row's name, the run, the interval)
+        self.short, self.built = options.short, set()
         if (SHARED / "judge").is_file() and subprocess.run([judging.PYTHON, SHARED / "judge", "--help"], capture_output=True).returncode:
             sys.exit(f"the judge does not start: install SciPy for {judging.PYTHON}")
         self.scratch.mkdir(parents=True, exist_ok=True)
@@ -83,11 +86,13 @@ class Bench:
 
     def build(self, package):
         binary = self.scratch / ("bin-" + Path(package).name)
-        subprocess.run(["go", "build", "-o", binary, package], cwd=ROOT, check=True)
+        if package not in self.built:
+            subprocess.run(["go", "build", "-o", binary, package], cwd=ROOT, check=True)
+            self.built.add(package)
         return binary
 
-    def samples(self, full, quick=4):
-        return self.options.samples or (quick if self.quick else full)
+    def samples(self, full, quick=4, short=None):
+        return self.options.samples or (quick if self.quick else self.short and short or full)
 
     def wants(self, name):
         return re.search(self.options.only, name) is not None
@@ -135,30 +140,30 @@ class Bench:
         path.write_text(json.dumps(json.loads(path.read_text()) | self.settings | scenario))
         return folder
 
-    def has_flag(self, command, flag):
-        """Whether the program, which may be an older one, knows a flag."""
-        return flag in subprocess.run([self.binary, command, "--help"], capture_output=True, text=True).stdout
-
     def solve(self, workload):
         """The result folder of an untimed solve by this checkout, without a cluster."""
         out = self.folder("solved")
         subprocess.run([self.own, "solve", workload, "--out", out], check=True, stdout=subprocess.DEVNULL)
         return out
 
-    def play(self, name, workloads, *flags, command="drill", watch=None, binary=None, may_refuse=False):
-        """Play each in turn. watch(pid, out) is called every second. A drill that fails leaves intervals unplayed."""
+    def play(self, name, workloads, *flags, command="drill", watch=None, binary=None, may_refuse=False, give_up=False, cores=None):
+        """Play each in turn. watch(pid, out) is called every second. A drill that fails, or gives up, leaves intervals unplayed."""
+        pinned = ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores]))] if cores else []
         runs = []
         for workload in workloads if self.wants(name) else []:
             out = self.folder(name + "-out")
             out.mkdir()
-            with open(out / "output.txt", "w") as output:
-                process = subprocess.Popen([binary or self.binary, command, workload, "--out", out, *flags], stdout=output, stderr=output)
+            with open(out / "output.txt", "w") as output, ThreadPoolExecutor(1) as reader:
+                process = subprocess.Popen([*pinned, binary or self.binary, command, workload, "--out", out, *flags],
+                                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                cpu = reader.submit(meter.follow, process, output, give_up)
                 while watch and process.poll() is None:
                     watch(process.pid, out)
                     time.sleep(1)
-                if process.wait() != 0:
-                    self.table.wrong.append(f"{name}: {(out / 'output.txt').read_text()[-130:].strip()}")
-            run = Run(name, workload, out, may_refuse)
+            failed, run = process.wait() != 0, Run(name, workload, out, may_refuse)
+            run.cpu = cpu.result()
+            if failed and not (give_up and any(e["status"] != "saved" for e in run.entries)):
+                self.table.wrong.append(f"{name}: {(out / 'output.txt').read_text()[-130:].strip()}")
             self.table.wrong += [f"{name}: {crash}" for crash in run.report.get("crashes") or []]
             say(f"{name} on {workload.name}, seconds/rounds: " + " ".join(f"{e['seconds']:.2f}/{e['rounds']}" for e in run.entries[:60]))
             runs.append(run)
@@ -166,19 +171,16 @@ class Bench:
         return runs
 
     def hold(self, name, intervals, limit, measure=max):
-        """Add a row for the seconds of these (run, interval) pairs, and remember the slowest if they are too slow."""
-        seconds = [run.value("seconds", n) for run, n in intervals]
-        self.table.add(name, seconds, limit, measure)
-        if seconds and limit is not None and measure(seconds) > limit:
-            played = [(run.entries[n - 1]["seconds"], run, n) for run, n in intervals if n <= len(run.entries)]
-            self.slowest += [(name, run, n) for _, run, n in sorted(played, key=lambda p: -p[0])[:self.options.explain]]
+        """Add a row for the seconds of these (run, interval) pairs."""
+        self.table.add(name, [run.value("seconds", n) for run, n in intervals], limit, measure)
 
     def judge(self):
         """Judge all that has been played. It takes every core, so call it once the timed part is over."""
         runs, self.unjudged = self.unjudged, []
         if (SHARED / "judge").is_file():
             say(f"judging {len(runs)} runs")
-            judging.judge(SHARED / "judge", runs)
+            by_conditions = judging.judge(SHARED / "judge", runs, self.scratch / "outage-factors")
+            self.table.note(f"judged {sum(len(run.entries) for run in runs)} intervals of {len(runs)} runs, {by_conditions} runs by KKT conditions")
         else:
             self.table.note("NOT JUDGED: there is no ../shared/judge, so only refusals count as misses")
         for run in runs:

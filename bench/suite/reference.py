@@ -23,19 +23,22 @@ end
 
 
 def crypto(bench):
-    """This one times the checkout's source, whatever --binary says."""
-    time_steps(bench, "CriticalPath", "a round's signing and verifying, ms")
-    time_steps(bench, "WithJitter", "the same, with 5 ms of jitter")
+    """This one times the checkout's source, so --binary skips it."""
+    if bench.options.binary:
+        return
+    time_steps(bench, "CriticalPath", "a round's signatures, ms")
+    if not bench.short:
+        time_steps(bench, "WithJitter", "the same, with 5 ms of jitter")
 
 
 def time_steps(bench, benchmark, row):
-    command = ["go", "test", "./bench/crypto", "-run=^$", f"-bench={benchmark}", "-count=5", f"-benchtime={3 if bench.quick else 40}x"]
+    command = ["go", "test", "./bench/crypto", "-run=^$", f"-bench={benchmark}", "-count=5", f"-benchtime={3 if bench.quick else 10 if bench.short else 40}x"]
     output = subprocess.run(command, cwd=ROOT, check=True, stdout=subprocess.PIPE, text=True).stdout
     steps = {}
     for ms, step in re.findall(r"([\d.]+) ([\w-]+)-ms", output):
         steps.setdefault(step, []).append(float(ms))
     bench.table.add(row, steps.pop("total"), 5, statistics.median)
-    for step, values in steps.items():
+    for step, values in () if bench.short else steps.items():
         bench.table.add(f"  {step}", values, None, statistics.median)
 
 

@@ -1,13 +1,13 @@
-"""Runs without faults of their own: the public workloads, fresh grids, growth and memory."""
+"""Runs without faults of their own: the public workloads, convergence and memory."""
 import collections
-import statistics
+import math
+import re
 from pathlib import Path
 
 from . import changes
-from .harness import column, warm
+from .harness import warm
 from .table import MISS, short, slowest_percent
 
-LINEAR = 1.25  # how much more an agent may cost in a pool ten times the size
 FLAT = 1.1  # how much more memory the last quarter of a run may take than the second
 
 
@@ -21,16 +21,6 @@ def public(bench):
             bench.table.add("  warm s", run.column("seconds", 2), 0.7)
 
 
-def clean(bench):
-    runs = bench.play("clean", bench.grids(bench.samples(300, 24), 20))
-    yield
-    bench.hold("clean, slowest 1%", warm(runs), 0.8, slowest_percent)
-    bench.hold("clean, median", warm(runs), 0.55, statistics.median)
-    bench.table.add("  rounds", column(runs, "rounds", 2))
-    bench.hold("cold", [(run, 1) for run in runs], 1.8)
-    note_cpu(bench, "clean", runs)
-
-
 def congested(bench):
     workloads = [changes.drift(bench, w, 1 + bench.samples(50)) for w in bench.public("goc10000-400-congested")]
     runs = bench.play("congested", workloads, may_refuse=True)
@@ -38,15 +28,6 @@ def congested(bench):
     bench.hold("congested", warm(runs), 1.2, slowest_percent)
     bench.hold("  cold", [(run, 1) for run in runs], None)
     note_cpu(bench, "congested", runs)
-
-
-def huge(bench):
-    agents = 100 if bench.quick else 4000
-    runs = bench.play("huge", [bench.synth(1 + bench.samples(10, 2), agents, 20 * agents)])
-    yield
-    bench.hold(f"{agents} agents", warm(runs), 2.5)
-    bench.hold(f"{agents} agents, cold", [(run, 1) for run in runs], 8)
-    note_cpu(bench, f"{agents} agents", runs)
 
 
 def note_cpu(bench, name, runs):
@@ -59,36 +40,16 @@ def note_cpu(bench, name, runs):
         bench.table.note(f"{name}, an interval: {short(megabytes)} MB; CPU s " + ", ".join(f"{who} {short(s / count)}" for who, s in used.items()))
 
 
-def scale(bench):
-    """Regions keep their size as the pool grows. The production pool, with larger ones, is timed besides."""
-    sizes = [(5, 100), (10, 200), (20, 400)] if bench.quick else [(40, 900), (400, 9000), (4000, 80000)]
-    production = bench.play("scale-production", [bench.synth(bench.samples(12), agents=sizes[0][0])])
-    played = {}
-    for agents, buses in sizes:
-        if bench.wants(name := f"scale-{agents}-agents"):
-            played[agents] = bench.play(name, [bench.synth(bench.samples(12 if agents < 1000 else 4), agents, buses)])[0]
+def convergence(bench):
+    """`tieline solve` runs the cluster's own optimiser, and prints every round."""
+    runs = [run for name in ("goc10000-400", "goc10000-400-congested") for run in bench.play(name, bench.public(name), "-v", command="solve")]
     yield
-    bench.table.add(f"{sizes[0][0]} agents, {bench.buses} buses, s", column(production, "seconds"))
-    costs = {}
-    for agents, run in played.items():
-        seconds = run.column("seconds")
-        bench.table.add(f"{agents} agents, {dict(sizes)[agents]} buses, s", seconds, 30)
-        if not run.faults:
-            bench.table.figure("scale", agents, [round(statistics.median(seconds), 2), round(max(seconds), 2)])
-            costs[agents] = cost = agent_round_cost(run, agents)
-            bench.table.note(f"{agents} agents: {statistics.median(run.column('rounds')):g} rounds; an agent-round is "
-                             + ", ".join(f"{short(value)} {what}" for what, value in cost.items())
-                             + f"; a round is {short(cost['replica CPU us'] * agents / 1000)} replica CPU ms")
-    for what in ("messages", "bytes", "replica CPU us"):
-        growth = [costs[more][what] / costs[fewer][what] for fewer, more in zip(costs, list(costs)[1:])]
-        bench.table.add(f"growth of {what.removesuffix(' us')} an agent-round", growth, LINEAR)
-
-
-def agent_round_cost(run, agents):
-    """The CPU is all that the busiest replica used: starting, solving and serving too."""
-    count = agents * sum(run.column("rounds"))
-    cpu = max(seconds for name, seconds in run.report["cpu_seconds"].items() if name.startswith("replica"))
-    return {"messages": sum(run.column("messages")) / count, "bytes": sum(run.column("bytes")) / count, "replica CPU us": cpu * 1e6 / count}
+    for run in runs:
+        bench.table.add(f"{run.name} rounds", run.column("rounds"))
+        found = re.findall(r"(\d+) +round \d+ +mismatch (\S+) MW", (run.out / "output.txt").read_text())
+        for interval, start in (("1", "cold"), ("2", "warm")):
+            exponents = [round(math.log10(max(float(mw), 1e-9)), 1) for n, mw in found if n == interval]
+            bench.table.figure("convergence", f"{run.name}, {start}", exponents)
 
 
 def memory(bench):

@@ -27,7 +27,8 @@ def read_intervals(result: Path) -> list[Interval]:
     intervals: list[Interval] = [collections.defaultdict(list) for _ in outcomes]
     for line in sorted(lines, key=lambda line: line.setdefault(SENT, line[DELIVERED])):
         if (i := bisect.bisect_right(openings, line[SENT]) - 1) >= 0:
-            intervals[i][line["kind"] if line["type"] == "frame" else line.get("event") or line["type"]].append(line)
+            kind = line["kind"] if line["type"] == "frame" else line.get("event") or line["type"]
+            intervals[i][kind].append(line)
     return intervals
 
 
@@ -62,18 +63,23 @@ def phases(lines: Interval) -> Iterator[tuple[str, Moments]]:
     leader, starts, read = rounds[0][0]["from"], [frames[0][SENT] for frames in rounds], outcome[DELIVERED]
 
     def reports(start: int, end: int) -> Moments:
-        return trip("agents", earliest((f for f in between(lines["Report"], start, end) if f["to"] == leader), "from")) + [("leader", end)]
+        sent = earliest((f for f in between(lines["Report"], start, end) if f["to"] == leader), "from")
+        return trip("agents", sent) + [("leader", end)]
 
     yield "open", reports(outcome[SENT], starts[0])
-    for frames, start, end in zip(rounds, starts, starts[1:] + [read]):
+    for frames, start, end in zip(rounds, starts, starts[1:] + [read], strict=True):
         final = end == read
         certificates = between(lines["Lock" if final else "Certificate"], start, end)
         certified = certificates[0][SENT] if certificates else start
         shares = earliest(between(lines["Share"], start, certified), "from")
         signing = trip("send", earliest(frames, "to")) + trip("sign", shares) + [("certify", certified)]
-        yield ("final", signing) if final else ("rounds", signing + trip("send", earliest(certificates, "to")) + reports(certified, end))
-    saved = min((e[DELIVERED] for e in lines["saved"] if e["self"].startswith("replica") and e[DELIVERED] > certified), default=read)
-    confirmations = earliest((f for f in between(lines["Confirmation"], certified, saved) if f[DELIVERED] <= saved), "from")
+        if final:
+            yield "final", signing
+        else:
+            yield "rounds", signing + trip("send", earliest(certificates, "to")) + reports(certified, end)
+    saves = [event for event in between(lines["saved"], certified, read) if event["self"].startswith("replica")]
+    saved = saves[0][DELIVERED] if saves else read
+    confirmations = earliest((f for f in lines["Confirmation"] if certified < f[DELIVERED] <= saved), "from")
     receipts = earliest(between(lines["Receipts"] or lines["Lock"], certified, saved), "to")
     yield "commit", trip("receipts", receipts) + trip("confirm", confirmations) + [("ledger", saved), ("read", read)]
 
@@ -91,20 +97,28 @@ def milliseconds(lines: Interval) -> dict[tuple[str, str], float]:
 def leader_bytes(lines: Interval) -> dict[str, int]:
     """What the first leader sent, by the kind of frame, until the next interval opened."""
     leader = rounds_of(lines)[0][0]["from"]
-    return {kind: sum(f["bytes"] for f in frames if f.get("from") == leader and f["type"] == "frame") for kind, frames in lines.items()}
+    return {kind: sum(f.get("bytes", 0) for f in frames if f.get("from") == leader) for kind, frames in lines.items()}
+
+
+def means(intervals: list[Interval]) -> dict[str, dict[str, float]]:
+    """Milliseconds, by phase and step."""
+    spent: dict[str, dict[str, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
+    for lines in intervals:
+        for (phase, step), ms in milliseconds(lines).items():
+            spent[phase][step] += ms / len(intervals)
+    return spent
 
 
 def describe(intervals: list[Interval]) -> list[str]:
-    """The means of these intervals, a line for each phase."""
-    spent, sent, count = collections.Counter[tuple[str, str]](), collections.Counter[str](), len(intervals)
+    spent, sent, count = means(intervals), collections.Counter[str](), len(intervals)
     for lines in intervals:
-        spent.update(milliseconds(lines))
         sent.update(leader_bytes(lines))
-    text = [f"mean of {count}: {sum(spent.values()) / count:.0f} ms, {statistics.mean(len(rounds_of(lines)) for lines in intervals):.1f} rounds with the final one"]
-    for phase in dict.fromkeys(phase for phase, _ in spent):
-        steps = {step: ms / count for (of, step), ms in spent.items() if of == phase}
-        text.append(f" {phase} {sum(steps.values()):.0f}: " + ", ".join(f"{step} {ms:.0f}" for step, ms in steps.items()))
-    kinds = ", ".join(f"{kind} {size / count / 1e6:.2f}" for kind, size in sent.most_common(4))
+    total = sum(ms for steps in spent.values() for ms in steps.values())
+    rounds = statistics.mean(len(rounds_of(lines)) for lines in intervals)
+    text = [f"mean of {count}: {total:.0f} ms, {rounds:.1f} rounds"]
+    for phase, steps in spent.items():
+        text.append(f" {phase}: " + ", ".join(f"{step} {ms:.0f}" for step, ms in steps.items()))
+    kinds = ", ".join(f"{kind} {size / count / 1e6:.1f}" for kind, size in sent.most_common(4))
     return text + [f" leader MB out {sum(sent.values()) / count / 1e6:.1f}: {kinds}"]
 
 

@@ -28,7 +28,7 @@ const squareKMPerBus = 200
 
 // layNetwork builds the levels from the bottom up. A hub stands at a bus of the
 // level below and shares its region, so every region is in one piece.
-func (b *builder) layNetwork(buses, regions int) {
+func (b *builder) layNetwork(buses, regions, largest int) {
 	b.lowBuses = buses
 	var hubs []int
 	for _, l := range levels[1:] {
@@ -38,7 +38,7 @@ func (b *builder) layNetwork(buses, regions int) {
 	}
 	b.settle()
 	b.wire(0, levels[0])
-	b.drawBorders(regions)
+	b.drawBorders(regions, float64(largest)/float64(buses))
 	below := 0
 	for i, n := range hubs {
 		first := len(b.places)
@@ -102,11 +102,11 @@ func (b *builder) addBranch(row grid.CaseBranch) {
 	b.Branches = append(b.Branches, row)
 }
 
-// drawBorders makes the largest of 40 regions some 50 times the smallest.
-func (b *builder) drawBorders(regions int) {
-	shares, edges := make([]float64, regions), make([][2]int, len(b.Branches))
-	for i := range shares {
-		shares[i] = b.spread(0.95)
+// drawBorders makes very unequal regions, and gives the first that share of the buses unless it is 0.
+func (b *builder) drawBorders(regions int, firstShare float64) {
+	shares, edges := partition.Uneven(regions, b.Rand), make([][2]int, len(b.Branches))
+	if firstShare > 0 {
+		partition.GiveFirst(shares, firstShare)
 	}
 	for i, line := range b.Branches {
 		edges[i] = [2]int{line.From - 1, line.To - 1}

@@ -10,6 +10,7 @@ package synth
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -24,6 +25,11 @@ type Options struct {
 	Regions   int
 	Intervals int
 	Seed      int64
+
+	// LargeRegion is about how many buses region 1 gets. With 0 it is drawn like the rest.
+	LargeRegion int
+	// Switchings is how many branches go out in turn. It needs Market, and changes nothing else.
+	Switchings int
 
 	// Ramps adds ramp rates, and the default market with its penalty prices.
 	//
@@ -85,12 +91,12 @@ type builder struct {
 func build(opts Options) (*builder, error) {
 	buses, regions := cmp.Or(opts.Buses, DefaultBuses), cmp.Or(opts.Regions, DefaultRegions)
 	scenario := opts.scenario()
-	if err := cmp.Or(scenario.Validate(), checkSize(buses, regions, scenario.Intervals)); err != nil {
+	if err := cmp.Or(scenario.Validate(), checkSize(buses, regions, scenario.Intervals), opts.checkExtras(buses, regions, scenario.Intervals)); err != nil {
 		return nil, err
 	}
 	b := &builder{Rand: rand.New(rand.NewPCG(uint64(opts.Seed), 0)), Case: grid.Case{BaseMVA: 100},
 		changes: make([]grid.Inputs, scenario.Intervals)}
-	b.layNetwork(buses, regions)
+	b.layNetwork(buses, regions, opts.LargeRegion)
 	b.addLoads()
 	b.varyLoads(regions)
 	b.addGenerators()
@@ -122,6 +128,9 @@ func build(opts Options) (*builder, error) {
 	if err := b.addLinks(opts.Links); err != nil {
 		return nil, err
 	}
+	if err := b.switchLines(opts.Switchings); err != nil {
+		return nil, err
+	}
 	b.finish(scenario)
 	b.workload.Market = market
 	return b, nil
@@ -143,6 +152,21 @@ func checkSize(buses, regions, intervals int) error {
 		return fmt.Errorf("cannot make %d regions of %d buses: ask for 1 to %d", regions, buses, buses/2)
 	case intervals > maxBusIntervals/buses:
 		return fmt.Errorf("%d intervals of %d buses would not fit in memory: ask for %d at most", intervals, buses, maxBusIntervals/buses)
+	}
+	return nil
+}
+
+func (opts Options) checkExtras(buses, regions, intervals int) error {
+	mostBuses, mostSwitchings := max(0, buses-2*(regions-1)), max(0, intervals-firstSwitching)
+	switch {
+	case opts.LargeRegion != 0 && regions == 1:
+		return errors.New("a large region needs other regions beside it")
+	case opts.LargeRegion < 0 || opts.LargeRegion > mostBuses:
+		return fmt.Errorf("cannot give one of %d regions %d buses: ask for %d at most", regions, opts.LargeRegion, mostBuses)
+	case opts.Switchings != 0 && !opts.Market:
+		return errors.New("switchings need the market, whose penalty prices keep every interval feasible")
+	case opts.Switchings < 0 || opts.Switchings > mostSwitchings:
+		return fmt.Errorf("cannot make %d switchings in %d intervals: ask for %d at most", opts.Switchings, intervals, mostSwitchings)
 	}
 	return nil
 }

@@ -84,8 +84,54 @@ func TestWestmarkIsNotAnEasyGrid(t *testing.T) {
 	}
 }
 
+func TestOneRegionCanBeLarge(t *testing.T) {
+	for seed := range int64(4) {
+		regions := mustBuild(t, Options{Buses: 3500, Regions: 40, Intervals: 1, LargeRegion: 750, Seed: seed}).workload.Base()
+		if got := len(regions[0].Buses); len(regions) != 40 || got < 680 || got > 820 {
+			t.Errorf("seed %d: the first of %d regions has %d buses", seed, len(regions), got)
+		}
+	}
+}
+
+func TestSwitchingsChangeOnlyTheOutagesAndSplitNothing(t *testing.T) {
+	opts := Options{Buses: 200, Regions: 4, Intervals: 12, Market: true, Seed: 3}
+	plain := mustBuild(t, opts)
+	opts.Switchings = 5
+	b, switched := mustBuild(t, opts), 0
+	if !reflect.DeepEqual(b.Case, plain.Case) {
+		t.Error("the case has changed")
+	}
+	for step, in := range b.changes {
+		for _, o := range in.Outages {
+			b.Branches[o.Branch-1].InService = o.InService
+		}
+		switched += min(1, len(in.Outages))
+		if in.Outages = nil; !reflect.DeepEqual(in, plain.changes[step]) {
+			t.Errorf("interval %d has other changes", step+1)
+		}
+		reached, out := map[int]bool{1: true}, 0
+		for range b.Buses {
+			out = 0
+			for _, row := range b.Branches {
+				if !row.InService {
+					out++
+				} else if reached[row.From] || reached[row.To] {
+					reached[row.From], reached[row.To] = true, true
+				}
+			}
+		}
+		if len(reached) != opts.Buses || out != min(1, switched) {
+			t.Errorf("interval %d: %d branches are out, and %d buses are joined", step+1, out, len(reached))
+		}
+	}
+	if switched != opts.Switchings {
+		t.Errorf("%d intervals switch", switched)
+	}
+}
+
 func TestImpossibleSizesAreRefused(t *testing.T) {
-	for _, opts := range []Options{{Buses: 3}, {Buses: 1e9}, {Buses: 30}, {Regions: -1}, {Intervals: -1}, {Intervals: 1e6}, {Replicas: -1}} {
+	for _, opts := range []Options{{Buses: 3}, {Buses: 1e9}, {Buses: 30}, {Regions: -1}, {Intervals: -1}, {Intervals: 1e6}, {Replicas: -1},
+		{LargeRegion: -1}, {LargeRegion: 9000}, {LargeRegion: 10, Regions: 1}, {Switchings: 1}, {Switchings: 11, Market: true}, {Switchings: -1, Market: true}} {
 		if _, err := Generate(opts); err == nil {
 			t.Errorf("%+v was accepted", opts)
 		}

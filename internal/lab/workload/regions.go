@@ -68,14 +68,25 @@ func areasAsRegions(c *grid.Case) map[int]int {
 
 // partitionCase makes regions of about equal size, with few ties between them.
 func partitionCase(c *grid.Case, regions int) (map[int]int, error) {
+	live := 0
+	for _, b := range c.Buses {
+		if !b.Isolated {
+			live++
+		}
+	}
+	if regions < 1 || regions > live {
+		return nil, fmt.Errorf("cannot make %d regions of %d buses: ask for 1 to %[2]d", regions, live)
+	}
+	return Partition(c, slices.Repeat([]float64{1}, regions)), nil
+}
+
+// Partition gives each bus that is not isolated a region, whose sizes follow the shares. There must be a bus for each share.
+func Partition(c *grid.Case, shares []float64) map[int]int {
 	vertex := make(map[int]int, len(c.Buses))
 	for _, b := range c.Buses {
 		if !b.Isolated {
 			vertex[b.ID] = len(vertex)
 		}
-	}
-	if regions < 1 || regions > len(vertex) {
-		return nil, fmt.Errorf("cannot make %d regions of %d buses: ask for 1 to %[2]d", regions, len(vertex))
 	}
 	var edges [][2]int
 	for _, b := range c.Branches {
@@ -85,10 +96,10 @@ func partitionCase(c *grid.Case, regions int) (map[int]int, error) {
 			edges = append(edges, [2]int{from, to})
 		}
 	}
-	part := partition.Split(len(vertex), edges, slices.Repeat([]float64{1}, regions))
+	part := partition.Split(len(vertex), edges, shares)
 	regionOf := make(map[int]int, len(vertex))
 	for bus, v := range vertex {
 		regionOf[bus] = part[v] + 1
 	}
-	return regionOf, nil
+	return regionOf
 }
