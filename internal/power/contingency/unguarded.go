@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -76,11 +75,13 @@ func (in *Inside) absurdity(v *View) *absurdity {
 }
 
 func (x *absurdity) add(part *Survey) {
-	for k, factors := range part.factors {
-		if lost := part.lines[k]; factors != nil || len(lost.terms) > 0 && lost.gain != 0 {
-			factor := max(1, lost.tieFactor, dense.Largest(factors))
-			x.factor = max(x.factor, factor)
-			x.vast = x.vast || !within(absurdMW, x.signed.MW[k]*factor)
+	for _, g := range part.measured() {
+		for i, lost := range g.lanes {
+			if lost.screened || len(lost.terms) > 0 && lost.gain != 0 {
+				factor := max(1, lost.tieFactor, lost.largest)
+				x.vast = x.vast || !within(absurdMW, x.signed.MW[g.outages[i]]*factor)
+				x.factor = max(x.factor, factor)
+			}
 		}
 	}
 	for _, found := range part.Screen(x.signed) {
@@ -156,7 +157,7 @@ func (a *Audit) unguardedTasks(toleranceFactor float64) []task {
 	x, give := in.absurdity(&guarded), giveOf(func(line int) float64 { return listedMW[line] })
 	published := in.heldFlows(&guarded, a.publishedMW, give, a.outagesElsewhere())
 	var unlisted error
-	tasks := a.inSpans(patch, func(part *Survey, _ span) error {
+	tasks := a.inSpans(patch, func(part *Survey) error {
 		x.add(part)
 		if unlisted == nil {
 			unlisted = part.CheckRounded(published, toleranceFactor)

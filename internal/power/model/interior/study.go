@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // A Studied wiring has what its region works out from it, to the same bits. It is safe for concurrent use.
@@ -28,7 +29,6 @@ func Wire(n *Network, c grid.Contingencies, sheet model.Lines) *model.Wiring {
 	for _, l := range n.InService {
 		w.Lines = append(w.Lines, model.Unrated(l))
 	}
-	n.SharesOf(0) // so that the copy is never written to
 	w.Cache().Store(&Studied{network: new(*n), sheet: sheet, measured: len(n.Lines)})
 	return w
 }
@@ -76,7 +76,6 @@ func Study(w *model.Wiring, region int, ties []grid.Tie) (*Studied, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.SharesOf(0)
 	s := &Studied{network: n}
 	if w.Screened {
 		s.maker = contingency.Unmeasured(n.Equivalent.ForScreening(), n.Lines, w.Listed, n).NewSheetMaker()
@@ -96,33 +95,42 @@ func (s *Studied) Sheet() model.Lines {
 	return s.sheet
 }
 
-// Step makes as much of the sheet as a budget pays for, and reports whether it is whole. Each line takes a solve, and
-// a closed breaker several with fine parts. So 1,500 lines usually take 0.05 s, but a liar can make that 6 s.
+// Step makes as much of the sheet as a budget pays for, and reports whether it is whole. Each line takes a solve along
+// its path, and a closed breaker several of the whole network. So 1,500 lines usually take 0.01 s, but a liar can make that 6 s.
 func (s *Studied) Step(budget *contingency.Budget) (whole bool) {
-	const productsPerEntry, forABreaker = 4, 200
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n, start, products := s.network, *budget, 0
-	entries := n.factor.Size() + len(n.Lines)
-	for ; s.measured < len(n.Lines); s.measured++ {
-		if *budget <= 0 {
-			return false
-		}
-		if s.maker != nil {
-			s.maker.Add(s.measured)
-			s.sheet = s.maker.Lines
-		} else {
+	n, first, start, products := s.network, s.measured, *budget, 0
+	for ; s.measured < len(n.Lines) && *budget > 0; s.measured++ {
+		if s.maker == nil {
 			s.sheet = n.appendMoved(s.sheet, s.measured)
 		}
-		products += productsPerEntry * entries
-		if math.Abs(n.Lines[s.measured].MWPerRad) > heavyMWPerRad {
-			products += forABreaker * entries
-		}
+		products += n.productsFor(s.measured)
 		*budget = start
 		budget.Spend(products)
 	}
+	if s.maker != nil {
+		s.maker.Add(s.measured - first)
+		s.sheet = s.maker.Lines
+	}
+	if s.measured < len(n.Lines) {
+		return false
+	}
 	s.maker = nil
 	return true
+}
+
+// productsFor is about how many a line's entry in the sheet takes.
+func (n *Network) productsFor(l int) int {
+	const perEntry, withFineParts, forABreaker = 2, 10, 200
+	products := perEntry * (n.Paths().Entries(l) + len(n.factor.Kept))
+	if n.stiff || math.Abs(n.Lines[l].MWPerRad) > heavyMWPerRad {
+		products *= withFineParts
+	}
+	if sparse.Stiff(n.Lines[l].MWPerRad) {
+		products += forABreaker * (n.factor.Size() + len(n.Lines))
+	}
+	return products
 }
 
 // relisted is the last result of Under, so that a solver is given the same stand-in in every round.
@@ -146,9 +154,7 @@ func Under(s *model.StandIn, c grid.Contingencies) *model.StandIn {
 	study.mu.Lock()
 	defer study.mu.Unlock()
 	if last := study.relisted; last.from != s || !last.listed.Equal(listed) {
-		for l := range study.network.Lines {
-			sheet.Add(l)
-		}
+		sheet.Add(len(study.network.Lines))
 		study.relisted = relisted{s, s.WithSheet(sheet.Lines), listed}
 	}
 	return study.relisted.to

@@ -11,14 +11,19 @@ import (
 )
 
 // A region of 1,600 lines is held, and the loss of its last line is the one that limits the flow through it.
+// Its closed breakers make it slow to survey.
 func TestAnAuditorSurveysALargeHeldRegionInStepsAndKeepsLittle(t *testing.T) {
-	const lines = 1600
+	const lines, breakers = 1600, 300
 	regions := func(loadMW float64) []*grid.Region {
 		data := throughFlow(lines, 4, loadMW)
 		all := data[1].Lines
 		all[0].EmergencyMW, all[lines-1].EmergencyMW, all[lines-1].MWPerRad = all[lines-1].EmergencyMW, 0, 1e5
+		data[1].Buses = append(data[1].Buses, grid.Bus{ID: 5})
+		for i := range breakers {
+			data[1].Lines = append(data[1].Lines, grid.Branch{ID: 4 + lines + i, From: 3, To: 5, InService: true, MWPerRad: 1e8})
+		}
 		for _, r := range data {
-			r.Contingencies.Branches = counted(lines, func(i int) int { return 3 + i })
+			r.Contingencies.Branches = counted(lines+breakers, func(i int) int { return 3 + i })
 		}
 		return data
 	}
@@ -30,7 +35,7 @@ func TestAnAuditorSurveysALargeHeldRegionInStepsAndKeepsLittle(t *testing.T) {
 			t.Fatal(err)
 		}
 		if p.absent != nil {
-			auditInSteps(t, iv, lines)
+			auditInSteps(t, iv, lines, breakers)
 		}
 		p.absent = map[int]bool{2: true}
 	}
@@ -43,9 +48,9 @@ func judgeNothing(judged []*grid.Region) {
 	}
 }
 
-func auditInSteps(t *testing.T, iv *interval, lines int) {
+func auditInSteps(t *testing.T, iv *interval, lines, breakers int) {
 	own, s := iv.boundaries[2], reopened(t, iv.standIns[2])
-	if priced := own.Pairs(); len(priced) != 1 || priced[0].Outage != 3+lines || own.Contingencies.Checked != lines {
+	if priced := own.Pairs(); len(priced) != 1 || priced[0].Outage != 3+lines || own.Contingencies.Checked != lines+breakers {
 		t.Fatalf("it prices %+v, and counts %+v", priced, own.Contingencies)
 	}
 	standIns, boundaries := []*model.StandIn{iv.standIns[1], iv.standIns[2]}, []model.Boundary{*iv.boundaries[1], *own}

@@ -1,0 +1,165 @@
+package contingency
+
+import (
+	"fmt"
+	"math"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// Flows are a region's own, by line.
+type Flows struct {
+	MW, RatesMW []float64
+	Give
+	// Elsewhere says that the pool has a contingency that is not one of the region's lines.
+	Elsewhere bool
+	Search
+}
+
+// Screen returns the worst outages inside the region, for each line that they leave nearly full.
+func (v *Survey) Screen(f Flows) []Finding {
+	return v.screen(f, func(o *lane) bool { return o.screened })
+}
+
+// A screening is the search for each line's worst outages.
+type screening struct {
+	Flows
+	lines []worst
+	// These are by row. The floor of a line that has no rating is infinite.
+	sizeMW, floorMW []float64
+	rows            []int // scratch
+}
+
+// screen looks at those of the survey's outages that count.
+func (v *Survey) screen(f Flows, counts func(*lane) bool) (found []Finding) {
+	order := v.inside.layout().lines
+	s := &screening{Flows: f, lines: make([]worst, len(v.lines)), sizeMW: make([]float64, len(order)), floorMW: make([]float64, len(order))}
+	for l, line := range v.lines {
+		if f.RatesMW[l] == 0 {
+			s.lines[l].floorMW = math.Inf(1)
+			continue
+		}
+		s.lines[l] = *newWorst(f.Give, line.id, f.RatesMW[l]).after(f.Search, v.inside.equivalent.Region)
+		if f.Elsewhere && line.unmoved() {
+			s.lines[l].note(0, 0, f.MW[l])
+		}
+	}
+	for row, l := range order {
+		s.sizeMW[row], s.floorMW[row] = math.Abs(f.MW[l]), s.lines[l].floorMW
+	}
+	lowest := len(v.lines)
+	for _, g := range v.measured() {
+		var lanes []int
+		for i := range g.lanes {
+			if counts(&g.lanes[i]) {
+				lanes, lowest = append(lanes, i), min(lowest, g.outages[i])
+			}
+		}
+		v.screenGroup(s, g, lanes)
+	}
+	for l := range s.lines {
+		if v.inside.stub[l] && lowest < len(v.lines) { // no outage moves it, so the first stands for all
+			s.lines[l].note(v.lines[lowest].id, 0, f.MW[l])
+		}
+		found = append(found, s.lines[l].findings(f.RatesMW[l])...)
+	}
+	return found
+}
+
+// screenGroup passes over a line only if its bound shows that no outage in some lanes takes it above its floor.
+// Rounding never makes a smaller sum the larger, so that is certain.
+func (v *Survey) screenGroup(s *screening, g *group, lanes []int) {
+	if len(lanes) == 0 {
+		return
+	}
+	var lostMW dense.Lanes
+	for _, i := range lanes {
+		lostMW[i] = s.MW[g.outages[i]]
+	}
+	mostMW, order := dense.Largest(lostMW[:]), v.inside.layout().lines
+	rows, sizeMW, floorMW := s.rows[:0], s.sizeMW[:len(g.bounds)], s.floorMW[:len(g.bounds)]
+	for row, b := range g.bounds {
+		if !(sizeMW[row]+float64(b.value()*mostMW) <= floorMW[row]) {
+			rows = append(rows, row)
+		}
+	}
+	s.rows = rows
+	for at, factors := range v.blocks(g, rows) {
+		row := rows[at]
+		l := order[row]
+		w, flowMW := &s.lines[l], s.MW[l]
+		for _, i := range lanes {
+			if mw := flowMW + float64(factors[i]*lostMW[i]); math.Abs(mw) > w.floorMW && g.outages[i] != l {
+				w.note(g.lanes[i].id, factors[i], mw)
+				if g.bounds[row] == 0 { // the rest leave it alone too, and have higher numbers
+					break
+				}
+			}
+		}
+		floorMW[row] = w.floorMW
+	}
+}
+
+// Loading is a pair's flow over its rating, or 0 if it is no pair of this region.
+func (v *Survey) Loading(f Flows, n Name) float64 {
+	l, found := v.inside.line(n.Line)
+	k, inner := v.inside.line(n.Outage)
+	if !found || f.RatesMW[l] == 0 || n.Outage != 0 && (!inner || !v.screens(k)) {
+		return 0
+	}
+	mw := f.MW[l]
+	if inner {
+		mw += v.factor(k, l) * f.MW[k]
+	}
+	return n.Side() * mw / f.RatesMW[l]
+}
+
+// Skips reports whether a pair is of two of the region's lines, and its outage is none that the region screens for.
+func (v *Survey) Skips(n Name) bool {
+	_, own := v.inside.line(n.Line)
+	k, inner := v.inside.line(n.Outage)
+	return own && inner && !v.screens(k)
+}
+
+// NearlyFull reports whether a pair is worth keeping for the next interval.
+func (v *Survey) NearlyFull(f Flows, n Name) bool { return v.Loading(f, n) >= nearlyFull }
+
+// Check sees that every line holds after the loss of any other line of the region, at the flows
+// of unrounded outputs. The tolerance is a multiple of what the seal allows.
+func (v *Survey) Check(f Flows, toleranceFactor float64) error {
+	return checkFindings(v.Screen(f), toleranceFactor*signedMW)
+}
+
+// CheckRounded is Check for the outputs as they are published, and the outages that count as checked.
+func (v *Survey) CheckRounded(f Flows, toleranceFactor float64) error {
+	return checkFindings(v.screen(f, func(o *lane) bool { return o.swing != 0 }), toleranceFactor*RoundedMW)
+}
+
+func checkFindings(findings []Finding, toleranceMW float64) error {
+	for _, found := range findings {
+		if !(found.BreachMW <= toleranceMW) {
+			return fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+		}
+	}
+	return nil
+}
+
+// CheckExact is Check for the flows that were scheduled, finely enough to see a relaxation.
+func (v *Survey) CheckExact(f Flows, toleranceFactor float64) error {
+	for _, found := range v.Screen(f) {
+		l, _ := v.inside.line(found.Line)
+		toleranceMW := exactToleranceMW(0, f.MW[l], 0)
+		if k, inner := v.inside.line(found.Outage); inner {
+			// A round states the factor by a sum in another order.
+			factor, stated := v.factor(k, l), 0.0
+			if lost := v.lane(k).branch; factor != 0 {
+				stated = lost.lodf(v.through(v.lines[l], lost) + v.inside.coupling(k, l))
+			}
+			toleranceMW = exactToleranceMW(factor, f.MW[l], f.MW[k]) + 2*math.Abs((stated-factor)*f.MW[k])
+		}
+		if !(found.BreachMW <= toleranceFactor*toleranceMW) {
+			return fmt.Errorf("branch %d is %.3g MW over its relaxed emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+		}
+	}
+	return nil
+}

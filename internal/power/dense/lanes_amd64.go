@@ -1,0 +1,11 @@
+//go:build !purego
+
+package dense
+
+// These are in lanes_amd64.s.
+
+//go:noescape
+func vectorMix(sum *Lanes, x []Lanes, at []int32, share []float64)
+
+//go:noescape
+func vectorApart(out, from, to, scale, sizes *Lanes, weight float64) float64

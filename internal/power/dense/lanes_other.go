@@ -1,0 +1,8 @@
+//go:build !amd64 || purego
+
+package dense
+
+// These are never called, and only let lanes.go compile.
+
+func vectorMix(*Lanes, []Lanes, []int32, []float64)       { panic("unreachable") }
+func vectorApart(_, _, _, _, _ *Lanes, _ float64) float64 { panic("unreachable") }
