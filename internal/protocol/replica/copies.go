@@ -6,6 +6,7 @@ import (
 	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 )
 
@@ -30,14 +31,7 @@ func (l *leader) handOutCopies(rd *rounds.Round) {
 			helpers = append(helpers, p)
 		}
 	}
-	var own []int
-	for index := range agents {
-		if place := index % (len(helpers) + 1); place > 0 && helpers[place-1].status.Reached.Has(index) {
-			l.handout.left[helpers[place-1]].Set(index)
-		} else {
-			own = append(own, index)
-		}
-	}
+	own := l.shareOut(rd, helpers)
 	head := &rd.Draft().Head
 	for _, p := range l.peers.all {
 		if !l.evidenceStore.Bars(p.party) {
@@ -47,6 +41,42 @@ func (l *leader) handOutCopies(rd *rounds.Round) {
 	for _, index := range own {
 		l.library.post(rd, index, l.out)
 	}
+}
+
+// shareOut leaves each small copy to whoever has the fewest bytes to send so far, and returns the leader's own.
+func (l *leader) shareOut(rd *rounds.Round, helpers []*peer) (own []int) {
+	roster := l.it.roster
+	rd.MeasureCopies(roster)
+	ownBytes, helperBytes := 0, make([]int, len(helpers))
+	var small []int
+	for index := range roster.Agents {
+		if isLargeCopy(roster, rd, index) {
+			own, ownBytes = append(own, index), ownBytes+rd.BriefedBytes(roster, index)
+		} else {
+			small = append(small, index)
+		}
+	}
+	for _, index := range small {
+		least, chosen := &ownBytes, (*peer)(nil)
+		for i, p := range helpers {
+			if helperBytes[i] < *least && p.status.Reached.Has(index) {
+				least, chosen = &helperBytes[i], p
+			}
+		}
+		*least += 1 + rd.BriefedBytes(roster, index)
+		if chosen == nil {
+			own = append(own, index)
+		} else {
+			l.handout.left[chosen].Set(index)
+		}
+	}
+	return own
+}
+
+// isLargeCopy reports whether an agent's copy is the leader's to send. A second one would hold it up on a thin line,
+// so the others are sent only in their turn: see attendance.Register.MaySendBrief.
+func isLargeCopy(roster *pool.Roster, rd *rounds.Round, index int) bool {
+	return limits.Large(roster, rd.BriefedBytes(roster, index))
 }
 
 // keepsUp reports whether a peer is likely to have made the dispatch too.
@@ -89,8 +119,9 @@ func (w *witness) sendCopies(rd *rounds.Round) {
 		return
 	}
 	w.copied = rd
+	rd.MeasureCopies(w.it.roster)
 	for index := range w.it.roster.Agents {
-		if rd.Short.Agents.Has(index) && !rd.HasReached(index) {
+		if rd.Short.Agents.Has(index) && !rd.HasReached(index) && !isLargeCopy(w.it.roster, rd, index) {
 			w.library.post(rd, index, w.out)
 		}
 	}

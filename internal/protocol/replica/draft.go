@@ -125,33 +125,51 @@ func (dr *drafter) hold(d *dispatch.Draft, g *dispatch.Holding, index int, slice
 var errInsecure = errors.New("the answers break a pair, and the next update will hold it")
 
 // complete works out the rest of the dispatch, and makes every check on which a proof could rest. A leader may then sign it.
-func (d *draft) complete(solver *coordinator.Solver) (err error) {
+func (d *draft) complete(solver *coordinator.Solver) error {
 	content, objects := d.body.Draft, d.problem.Objects
+	var unscreened, unsummed, unchecked error
+	parallel.Do( // each sets other fields
+		func() { unscreened = d.screen(solver) },
+		func() { d.body.Header.Nonces, unsummed = musig.SumNonces(nonces(d.problem)) },
+		func() {
+			content.Bind(d.roster)
+			unchecked = figures.CheckDraft(content, d.pool, d.roster, d.last, d.held, objects)
+			if unchecked == nil {
+				d.inclusions = content.Inclusions()
+			}
+		},
+	)
+	return cmp.Or(unscreened, unsummed, unchecked)
+}
+
+// screen sees that the answers break no pair, and commits the dispatch to every region's outages.
+func (d *draft) screen(solver *coordinator.Solver) (err error) {
 	if solver.Secure(d.problem.Inputs) != nil {
 		return errInsecure
 	}
-	if d.briefs, err = figures.Grade(content, d.roster, solver, d.closed.Skeleton, objects); err != nil {
-		return err
-	}
-	content.Bind(d.roster)
-	var errs [3]error
-	parallel.Do(
-		func() { errs[0] = figures.CheckDraft(content, d.pool, d.roster, d.last, d.held, objects) },
-		func() { errs[1] = cmp.Or(bounds.Check(d.pool, content), content.VerifyShape(d.roster)) },
-		func() { d.body.Header.Nonces, errs[2] = musig.SumNonces(nonces(d.problem)) },
-		func() { d.inclusions = content.Inclusions() },
-	)
-	return cmp.Or(errs[:]...)
+	d.briefs, err = figures.Grade(d.body.Draft, d.roster, solver, d.closed.Skeleton, d.problem.Objects)
+	return err
 }
 
 // audit makes the remaining checks that a witness makes of a dispatch which it is sent whole. It must be the solver's next
 // job after complete. The agents' copies need not wait for it, but every signature other than the leader's header does.
 func (d *draft) audit(solver *coordinator.Solver) error {
 	content, objects := d.body.Draft, d.problem.Objects
-	if err := figures.CheckResults(d.body, objects, d.closed); err != nil {
-		return err
-	}
-	return figures.Audit(content, d.roster, solver, d.briefs, objects, check.FollowsTolerance)
+	var unaudited, misshapen error
+	parallel.Do(
+		func() {
+			unaudited = figures.Audit(content, d.roster, solver, d.briefs, objects, check.FollowsTolerance)
+		},
+		func() {
+			misshapen = cmp.Or(checkShape(d.pool, d.roster, content), figures.CheckResults(d.body, objects, d.closed))
+		},
+	)
+	return cmp.Or(misshapen, unaudited)
+}
+
+// checkShape holds a dispatch that has crossed no link to all that one is held to on arrival.
+func checkShape(p *pool.Pool, roster *pool.Roster, d *dispatch.Draft) error {
+	return cmp.Or(bounds.Check(p, d), d.VerifyShape(roster))
 }
 
 // accept marks a final round whose new dispatch has passed every check, and begins to gather its seal.
