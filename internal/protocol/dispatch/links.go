@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -50,4 +51,11 @@ func (p *Part) withReliefs(list []Violation, kind string, price float64) []Viola
 		}
 	}
 	return list
+}
+
+// linksBetween picks out the links in service that join two regions.
+func linksBetween(list model.LinksMW, a, b int) model.LinksMW {
+	return slices.DeleteFunc(slices.Clone(list), func(l model.LinkMW) bool {
+		return !l.InService || l.Regions != [2]int{a, b} && l.Regions != [2]int{b, a}
+	})
 }

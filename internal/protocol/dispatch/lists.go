@@ -27,7 +27,7 @@ func CheckLists(inclusions []Inclusion) error {
 	return nil
 }
 
-// checkListsShared sees that a region which is present lists just what it should of another's ties and interfaces.
+// checkListsShared sees that a region which is present lists just what it should of another's ties, links and interfaces.
 // The inclusion has passed CheckLists, and other is valid and whole.
 func (o *Inclusion) checkListsShared(other *model.Boundary) error {
 	told := model.Boundary{Region: o.Leaf.Region, Pricing: other.Pricing}
@@ -39,6 +39,9 @@ func (o *Inclusion) checkListsShared(other *model.Boundary) error {
 	}
 	if !slices.Equal(shared(o.Listing), shared(told.Listing())) {
 		return fmt.Errorf("region %d does not list the pairs and interfaces that it shares as they are", told.Region)
+	}
+	if !slices.Equal(linksBetween(o.Listing.HVDC, told.Region, other.Region), linksBetween(other.HVDC.Published(), told.Region, other.Region)) {
+		return fmt.Errorf("region %d does not list the links that it shares as they are", told.Region)
 	}
 	unlistedMW := map[int]float64{}
 	for _, v := range told.Overloads() {
