@@ -35,6 +35,10 @@ def figures_agree(run):
     for d in run.dispatches:
         mw, lmp = outputs[d["digest"]], {b["bus"]: b["lmp"] for b in d["buses"]}
         surplus = sum(mw.values()) + sum(short for *_, short in unbalanced[d["digest"]]) - sum(r["load_mw"] for r in d["regions"])
+        members = run.pool.rosters[d["certificate"]["roster"]].members
+        for link in (link for link in d.get("links", []) if link["in_service"]):
+            enrolled = next(k for k in members[f"agent-{link['from_region']}"]["territory"]["links"] if k["link"] == link["link"])
+            surplus -= enrolled.get("loss0_mw", 0) + enrolled.get("loss1", 0) * link["mw"]
         yield abs(surplus) <= 0.01, f"in interval {d['interval']}, generation exceeds load by {surplus} MW"
         for r in d["regions"]:
             land = run.pool.rosters[d["certificate"]["roster"]].members[f"agent-{r['region']}"]["territory"]

@@ -32,3 +32,20 @@ A report is a vector *y*: the boundary's injections, and then the local part of 
 When this was written, 20 files of `internal/power` used `Monitored` and 37 a `Meter`. Most take an entry for a line: they look it up in the network, bound its terms by the equivalent, or sum its rent.
 `CheckPriceRange` and `checkPayment` are the two that are wrong, and not just narrow, once a unit has a price of its own. The central solve builds its rows from disclosed branches, and needs the same `Weights`.
 Dense shift factors for rows of room would grow with the square of the units bid, so those rows need a short encoding of their own.
+
+## What is next, after links
+
+[Links](hvdc-links.md) did not need entries. None of the rest is built, and their inputs are refused: `market.json` by its unknown keys, `mpc.reserves` as a table, and their files by `csvfile.CheckNames`.
+
+**The way that links took is the list of places to change.** `git log --grep 'HVDC links'` has the commits, and `hvdc` or `Link` finds each seam: `grid`, `schedule`, `inputs`, the roster and `bounds`, `Ratings`, `Slice`, `Boundary`, `Frozen`, `Listing`,
+the central solve and its `splitFigures`, `rerun`'s stand-in, `explain`, `tables`, both Python verifiers and `check/`. Whatever both ends or all regions share is best bid by the leader, as `LinkBids` are. A shortfall's steps and `L` are of that kind.
+
+**Several branches lost at once.** Today a three-winding transformer is still lost a winding at a time.
+
+- A named pair must share its line's overload with the ordinary pairs. So it is a `PairSum` with more parts, and a `Case` outside the branches' numbers. `Sum.Code` allows a pair two parts, and `OwnPairs`, `Pricing.Give`, `SharedPairs`, `pricedLimits` and `RelaxationMW` all take it for one outage.
+- Making each member's ends boundary buses would reduce a contingency to a change of the boundary's angles, which each region could check at its border as it does the take-back. But a RAW file brings a contingency for every transformer, and equivalents grow with the square of their buses.
+  So use the members' `Terms` and `coupling` instead: with Φ what each member carries of 1 MW sent along another, the transfers that open them all are (I - Φ)⁻¹ times their flows.
+- Nearly all contingencies, and every transformer, lie in one region. That region can screen its own lines, and decide which buses are idle. Others then need only one `contingency.Outage`: how the loss comes out at the boundary. That changes with the members' flows, where a single outage's only scales.
+- A contingency across regions needs the idle buses of several. Gather those along the islands' trees, as `Supply` is.
+
+**Reserves** need a unit that moves several entries. In `region`, a vector by bus becomes one by bus and then by entry, and `prices[u.BusIndex]` a short sum. ADMM's `slopes` are by bus too. `Under` narrows a unit's limits and drops its ramp rates, and rows of room need both kept.

@@ -24,7 +24,7 @@ func standInOf(data *grid.Region, part *dispatch.Part) (*model.StandIn, error) {
 	n := r.Network
 	f := &model.Frozen{
 		Equivalent: *n.Equivalent, Ratings: interior.Ratings(data, n), BusMW: n.Withdrawals(data),
-		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(),
+		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(), HVDC: part.Listing.HVDC,
 	}
 	setMW := part.Outputs.SetPointsMW()
 	for _, g := range data.Gens {

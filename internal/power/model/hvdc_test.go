@@ -41,4 +41,11 @@ func TestMalformedLinksAreNotValid(t *testing.T) {
 	if s.Validate(&Equivalent{Region: 1, Buses: b.Buses}, 0, 0) == nil {
 		t.Error("a slice need not say what it takes of a link")
 	}
+	if b.HVDC.Validate(1, b.Buses, true) == nil {
+		t.Error("a take-back need not say what it moves on a link")
+	}
+	report := Report{BaseMW: []float64{0}, SlopeScale: 1, Ratings: b.Ratings}
+	if report.ValidateShape(&Equivalent{Region: 1, Buses: b.Buses}) != nil || report.ValidateShape(&Equivalent{Region: 1, Buses: []int{3}}) == nil {
+		t.Error("a report's links need not end at its boundary")
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // withLinksAsLoads restates a region for the independent check, which knows no links, and counts its links in the balance.
@@ -155,20 +156,21 @@ func TestIslandsThatCannotAllBalanceAreProvenSo(t *testing.T) {
 
 func TestNeitherAWitnessNorAnEndTakesAnAlteredLink(t *testing.T) {
 	lies := map[string]func(f *model.LinkFlow){
-		"its MW":         func(f *model.LinkFlow) { f.TakenMW[0] -= 1e-3 },
-		"more than all":  func(f *model.LinkFlow) { f.TakenMW[0] += 1e-3 },
-		"its take-back":  func(f *model.LinkFlow) { f.BackMW[0] = -1e-4 },
-		"past its limit": func(f *model.LinkFlow) { f.BackMW[0] = 1e-4 },
-		"its limit":      func(f *model.LinkFlow) { f.MaxMW, f.TakenMW[0] = 90, 90 },
-		"a pin":          func(f *model.LinkFlow) { f.MinMW, f.TakenMW, f.BackMW = f.MaxMW, nil, nil },
-		"its status":     func(f *model.LinkFlow) { *f = model.LinkFlow{Link: grid.Link{LinkOutline: f.LinkOutline}} },
-		"a relief":       func(f *model.LinkFlow) { f.Reliefs[1] = model.Relief{LowMW: 5, HighMW: 5} },
-		"its losses":     func(f *model.LinkFlow) { f.Loss0MW = 1 },
+		"its MW":           func(f *model.LinkFlow) { f.TakenMW[0] -= 1e-3 },
+		"more than all":    func(f *model.LinkFlow) { f.TakenMW[0] += 1e-3 },
+		"its take-back":    func(f *model.LinkFlow) { f.BackMW[0] = -1e-4 },
+		"past its limit":   func(f *model.LinkFlow) { f.BackMW[0] = 1e-4 },
+		"its limit":        func(f *model.LinkFlow) { f.MaxMW, f.TakenMW[0] = 90, 90 },
+		"a pin":            func(f *model.LinkFlow) { f.MinMW, f.TakenMW, f.BackMW = f.MaxMW, nil, nil },
+		"its status":       func(f *model.LinkFlow) { *f = model.LinkFlow{Link: grid.Link{LinkOutline: f.LinkOutline}} },
+		"a relief":         func(f *model.LinkFlow) { f.Reliefs[1] = model.Relief{LowMW: 5, HighMW: 5} },
+		"a relief's price": func(f *model.LinkFlow) { f.Reliefs[0].Price = 1 },
+		"its losses":       func(f *model.LinkFlow) { f.Loss0MW = 1 },
 	}
 	eachWay(t, func(t *testing.T, p *testPool) {
 		iv := p.solve(t, priced(linkedIslands(nil)))
 		for name, lie := range lies {
-			for _, told := range [][]int{{1}, {1, 2}} {
+			for _, told := range [][]int{{1}, {2}, {1, 2}} {
 				u, boundaries := *iv.updates[iv.final-1], maps.Clone(iv.boundaries)
 				u.Slices = slices.Clone(u.Slices)
 				for _, region := range told {
@@ -180,8 +182,14 @@ func TestNeitherAWitnessNorAnEndTakesAnAlteredLink(t *testing.T) {
 				if p.witness.Check(iv.inputs[iv.final-1], &u) == check.Follows {
 					t.Errorf("a witness takes a lie about %s to regions %v", name, told)
 				}
-				if b := boundaries[1]; b.Validate() == nil && check.HVDC(b, boundaries, p.leader.Penalties, 1) == nil {
+				b, result := boundaries[1], *iv.results[1]
+				result.Boundary = *b
+				if check.Result(iv.data[0], &result, boundaries) == nil || b.Validate() == nil && check.HVDCBorder(b, boundaries, p.leader.Penalties) == nil {
 					t.Errorf("its From end takes a lie about %s to regions %v", name, told)
+				}
+				m, _ := market.New(iv.inputs[iv.final-1], p.leader.Penalties)
+				if b.Repeats(&iv.updates[iv.final-1].Slices[0]) == slices.Contains(told, 1) || !m.Disclosed() && check.ExactBorders(m, &u, 1) == nil {
+					t.Errorf("a lie about %s to regions %v passes for the round", name, told)
 				}
 			}
 		}
@@ -197,6 +205,16 @@ func TestNoRegionChoosesWhereItsLinkIsHeld(t *testing.T) {
 	claim.StandIn.HVDC[0].MW--
 	if claim.Consistent(&outline) == nil {
 		t.Error("a stand-in may hold a link elsewhere than it was published")
+	}
+	claim.StandIn.HVDC = nil
+	if claim.StandIn.Validate() == nil {
+		t.Error("a stand-in need not hold its links")
+	}
+	claim = *p.regions[1].Claim(iv.final)
+	claim.Result = new(*claim.Result)
+	claim.Result.Boundary.HeldHVDC = claim.StandIn.HVDC
+	if claim.Consistent(&outline) == nil {
+		t.Error("a region that is present may say that its link is held")
 	}
 	p.absent = map[int]bool{1: true}
 	iv = p.solve(t, priced(linkedIslands(nil)))
@@ -267,4 +285,12 @@ seeds:
 			}
 		}
 	}
+}
+
+func TestALinkToAnUndispatchedRegionIsOutOfService(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *testPool) {
+		if l := linkOf(p.solve(t, priced(linkedIslands(nil))[1:])); l.InService {
+			t.Errorf("the link is %+v", l)
+		}
+	})
 }
