@@ -146,7 +146,8 @@ func costsOnePatience(t *testing.T, s Scenario) {
 	calm := s
 	calm.Faults = nil
 	patience, rounds := limits.PatienceOf(s.Settings), play(t, calm, allSaved).Intervals[2].Took()
-	least, most := patience+rounds, patience+400*time.Millisecond
+	// The rounds may run during the wait. But no dispatch goes out before its end, and that takes four round trips to save.
+	least, most := patience+4*s.Latency, patience+400*time.Millisecond
 	if *plainFlag {
 		// Plain rounds are many. To those of a calm interval come the tick at which the
 		// patience is found to be up, and the round trip in which the absent region is audited.
