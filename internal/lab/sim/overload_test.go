@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// watching shows every packet of the second interval, with that interval's age.
+func watching(see func(age time.Duration, p packet)) Fault {
+	return Fault{At: Moment{Interval: 2}, Whom: Replicas(1), What: Harm{"is watched", func(w *world, _ *node) func() {
+		opened := w.now
+		return w.hatch(func(p packet) []packet {
+			see(w.now-opened, p)
+			return []packet{p}
+		})
+	}}}
+}
+
+// The agents' answers come one after another, as they do when all share a processor. Nothing is lost.
+func TestAPoolThatIsMerelySlowIsSentNoRoundTwice(t *testing.T) {
+	t.Parallel()
+	type copyOf struct {
+		to    pool.Party
+		round uint64
+	}
+	copies := map[copyOf]int{}
+	s := inRing(3, watching(func(_ time.Duration, p packet) {
+		if u, ok := p.Message.(*signed.Update); ok && u.Header.Interval == 2 {
+			copies[copyOf{p.To, u.Header.Round}]++
+		}
+	}))
+	s.Regions, s.Data = 18, meshed(18)
+	for index := range s.Regions {
+		s.Faults = append(s.Faults, from2(index, Slow(Outbound, time.Duration(index)*55*time.Millisecond)))
+	}
+	play(t, s, allSaved)
+	for c, count := range copies {
+		if count > 1 {
+			t.Errorf("%v is sent round %d %d times", c.to, c.round, count)
+		}
+	}
+	if len(copies) < s.Regions {
+		t.Errorf("only %d updates were seen", len(copies))
+	}
+}
+
+func TestTheRoundsRunWhileASilentRegionIsWaitedForButNoDispatchGoesOut(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		var lastUpdate, firstFinal time.Duration
+		s := inRing(replicas, from2(0, Cut(Both)), watching(func(age time.Duration, p packet) {
+			switch m := p.Message.(type) {
+			case *signed.Update:
+				if m.Header.Interval == 2 {
+					lastUpdate = age
+				}
+			case *message.Final, *message.ShortRound:
+				if firstFinal == 0 {
+					firstFinal = age
+				}
+			}
+		}))
+		play(t, s, onlyAbsent(2, 0))
+		patience := limits.PatienceOf(s.Settings)
+		if firstFinal < patience {
+			t.Errorf("a dispatch without the region is signed after %v, and a lying witness could have it saved", firstFinal)
+		}
+		if lastUpdate > patience && !*plainFlag {
+			t.Errorf("the last round is begun after %v, when the wait is over", lastUpdate)
+		}
+	})
+}
+
+func TestARegionThatReturnsAfterTheRoundsHaveGoneAheadIsInTheDispatch(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"", "Update"} {
+		for _, away := range []time.Duration{2550 * time.Millisecond, 2700 * time.Millisecond, 3500 * time.Millisecond, 4500 * time.Millisecond} {
+			s := inRing(3, Fault{At: Moment{Interval: 2, Message: at}, Whom: Agents(0), For: away, What: Cut(Both)})
+			if r := play(t, s, onlyAbsent(2)); r.Counts["disclosed"] > 0 {
+				t.Errorf("cut off at %q for %v, it has every region disclose its data", at, away)
+			}
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package attendance
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/protocol/limits"
+)
+
+var twelve = pooltest.New(12, 2).Pool.Current()
+
+// openedApart returns a register in which twelve agents have opened the interval, each so long after the last.
+func openedApart(gap time.Duration) *bench {
+	b := &bench{Register: New(twelve, nil, 0)}
+	for index := range twelve.Agents {
+		b.wait(gap).Reported(index, 0, true, b.now)
+	}
+	return b
+}
+
+// round has all but one agent answer a step, each so long after the last.
+func (b *bench) round(gap func(rank int) time.Duration) {
+	var answers AnswerSet
+	for rank := range len(b.agents) - 1 {
+		index := (slow + 1 + rank) % len(b.agents)
+		b.wait(gap(rank)).Answer(&answers, index, b.now)
+		b.Heard(index, b.now)
+	}
+}
+
+func apart(gap time.Duration) func(int) time.Duration { return func(int) time.Duration { return gap } }
+
+func TestTheLastAnswersOfASlowPoolCostNothingAndDrawNoHelp(t *testing.T) {
+	b := openedApart(0)
+	b.round(apart(150 * time.Millisecond))
+	b.Owe(slow, 1, b.now)
+	if b.wait(1500 * time.Millisecond); b.NeedsHelp(slow) || b.agents[slow].late > 0 {
+		t.Errorf("with a slack of %v, the agent is helped or charged", b.Slack())
+	}
+}
+
+func TestAThirdOfTheAgentsCannotMakeSlack(t *testing.T) {
+	b := openedApart(0)
+	b.round(func(rank int) time.Duration {
+		if rank == 1 || rank >= 7 { // one is early, and four are late
+			return time.Second
+		}
+		return 0
+	})
+	if b.Slack() > 0 {
+		t.Errorf("the slack is %v", b.Slack())
+	}
+}
+
+func TestTheSlowestPoolWaitsOnlyOnePatienceMore(t *testing.T) {
+	b := openedApart(0)
+	b.round(apart(time.Second))
+	b.Owe(slow, 1, b.now)
+	for end := b.now + 2*timing.Patience + limits.Tick; b.now < end; {
+		b.wait(limits.Tick).Heard(slow, b.now)
+	}
+	if !b.out("has not answered") {
+		t.Error("an agent that only sends heartbeats is still in")
+	}
+}
+
+func TestSlackThatALeaderMayHaveMadeEndsWithItsTurn(t *testing.T) {
+	for gap, kept := range map[time.Duration]bool{0: false, 150 * time.Millisecond: true} {
+		b := openedApart(gap)
+		b.round(apart(150 * time.Millisecond))
+		b.Owe(slow, 1, b.now)
+		b.EndTurn(b.now)
+		if b.wait(time.Second); (b.Slack() > 0) != kept || b.NeedsHelp(slow) == kept {
+			t.Errorf("the openings came %v apart, and the next turn has a slack of %v", gap, b.Slack())
+		}
+	}
+}
+
+func TestARegionIsMissingOnlyWhileItIsSilentOwesAReportAndThePoolDoesNotHurry(t *testing.T) {
+	b := opened(4)
+	pass := func(d time.Duration) {
+		for end := b.now + d; b.now < end; b.wait(limits.Tick) {
+			for index := range slow {
+				b.Heard(index, b.now)
+			}
+		}
+	}
+	if pass(3 * time.Second); b.MayBeMissing(slow, b.now) {
+		t.Error("it owes nothing")
+	}
+	b.Owe(slow, 1, b.now)
+	if pass(500 * time.Millisecond); b.MayBeMissing(slow, b.now) {
+		t.Error("its answer is within the allowed delay")
+	}
+	if pass(400 * time.Millisecond); !b.MayBeMissing(slow, b.now) || b.Missing(slow, b.now) {
+		t.Error("a witness must agree before the leader asks")
+	}
+	if pass(200 * time.Millisecond); !b.Missing(slow, b.now) {
+		t.Error("it is silent and late")
+	}
+	if b.hurried = true; b.MayBeMissing(slow, b.now) {
+		t.Error("the pool hurries")
+	}
+	b.hurried = false
+	if b.Heard(slow, b.now); b.MayBeMissing(slow, b.now) {
+		t.Error("it has spoken")
+	}
+}
