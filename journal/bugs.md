@@ -27,7 +27,6 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A large region can have a neighbour on a thin line left out](bug-swollen-brief-leaves-its-reader-out.md)
 - [Intervals are refused while the holder of a gateway is undispatched](bug-undispatched-gateway-holder.md)
 - [A very large region on a thin line is left out](bug-very-large-region-on-a-thin-line.md)
-- [Replicas that all restart can have a large region on a thin line left out](bug-whole-reports-at-once.md)
 
 ## Limits that no design removes
 
@@ -36,6 +35,10 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [If the replicas and a quorum of the agents all go back, they start a second history](bug-most-of-the-pool-goes-back.md)
 - [An interval stays unknown if its quorum is lost between the seal and the confirmations](bug-quorum-lost-between-seal-and-confirmation.md)
 - [After most replicas restart with the agents away, nothing is refused by its deadline](bug-refusal-late-after-most-replicas-restart.md)
+
+## Mended with the timers
+
+- [Replicas that all restart can have a large region on a thin line left out](bug-whole-reports-at-once.md)
 
 ## Mended by committing in one way only
 

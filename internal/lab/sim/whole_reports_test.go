@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -35,10 +34,7 @@ func TestALargeRegionOnAThinLineStaysInWhenFiveReplicasAllRestart(t *testing.T) 
 	if *plainFlag {
 		t.Skip("ADMM rounds have no abridged reports")
 	}
-	if openbug.Expect(t, "region 1 is absent from interval 2") {
-		return
-	}
-	for seed := uint64(37); seed <= 56; seed++ { // about one in three shows it
+	for seed := uint64(37); seed <= 56; seed++ { // about one in three once showed it
 		restartAll(t, 5, 10+int(seed)*7%40, seed)
 	}
 }
@@ -49,9 +45,6 @@ func TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport(t *te
 	t.Parallel()
 	if *plainFlag {
 		t.Skip("ADMM rounds have no abridged reports")
-	}
-	if openbug.Expect(t, "region 1 is absent from interval 2") {
-		return
 	}
 	hog := treachery("hog", pool.ReplicaRole, func(tr traitor) plot {
 		var last pool.Hash

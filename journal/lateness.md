@@ -1,0 +1,3 @@
+# No lateness makes work
+
+To be completed with this change's figures.
