@@ -47,9 +47,10 @@ and 38 drilled with a region cut off. The rounds and the central solve were comp
 - An end that states a vast minimum and maximum. The other end's maximum bounds it, but it then forces that much, and the other end's price can fall to minus the surplus price.
 - An end that lies about its reach. That is its word, like a unit's ramp rate.
 - Links of 10⁷ MW, whose tilt adds up to $0.007/MWh, and ranges of microwatts, whose bids are very steep.
-- An amendment that adds or changes a link while one end is absent. The rules are those of a tie, but no test plays it.
+- An amendment that changes or removes a link while one end is absent. The rules are those of a tie, but only adding one is tested.
 
 ## Tests that changed
 
 `casefile`'s two tests of links looked for the schedule in `ShuntMW`, and now look at the regions' links. The case of two links that overflow one bus's `ShuntMW` went with that mechanism.
 The coordinator's harness and the simulator's referee restate links as loads before their other checks. `TiesAddUp` allows one more rounding, for the links' part.
+`newTradingDay` takes a count of links, which is 0 for the test that it had.

@@ -95,6 +95,9 @@ func printRerun(out io.Writer, r *rerun.Report) {
 	gap("shortage", d.ShortageMW, "MW", "bus")
 	gap("price", d.Price, "$/MWh", "bus")
 	gap("import", d.ImportMW, "MW", "region")
+	if d.LinkMW.Size > 0 {
+		gap("link", d.LinkMW, "MW", "link")
+	}
 	gap("settlement", d.SettlementPerH, "$/h", "region")
 	if len(r.Absent) > 0 {
 		fmt.Fprintf(out, "  absent      %s\n", listSome(r.Absent))

@@ -16,6 +16,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/live"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/rerun"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
@@ -42,13 +43,13 @@ func (d *tradingDay) check(err error) {
 	}
 }
 
-func newTradingDay(t *testing.T) *tradingDay {
+func newTradingDay(t *testing.T, links int) *tradingDay {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	d := &tradingDay{t: t, ctx: ctx, files: t.TempDir()}
 	binary, err := exec.LookPath("tieline") // see TestMain
 	d.check(err)
-	d.day, err = synth.Generate(synth.Options{Buses: 200, Regions: 5, Intervals: 5, Seed: 1, Market: true})
+	d.day, err = synth.Generate(synth.Options{Buses: 200, Regions: 5, Intervals: 5, Seed: 1, Market: true, Links: links})
 	d.check(err)
 	d.Pool = live.New(live.Options{Binary: binary, Dir: t.TempDir(), Regions: d.day.Base(), Replicas: 3, AgentsPerProcess: 1,
 		Settings: pool.Settings{DeadlineMs: 60_000, PatienceMs: 2000, MaxAbsent: 1, Market: d.day.Market}})
@@ -174,7 +175,7 @@ func (d *tradingDay) statement(flags ...string) (s statement.Statement) {
 
 func TestARealPoolIsSettledAndItsDisputesToo(t *testing.T) {
 	t.Parallel()
-	d := newTradingDay(t)
+	d := newTradingDay(t, 0)
 	var outcomes []*client.Outcome
 	var dispatches []string
 	for n := 1; n <= 5; n++ {
@@ -267,4 +268,29 @@ func (d *tradingDay) settlesTheDay(outcomes []*client.Outcome) {
 	}
 	same("a replica", served(pool.Replica(2), "/v1/statement?from=1&to=5&region=2").Regions[0], public)
 	same("the agent", served(pool.Agent(2), "/v1/regions/2/statement?from=1&to=5").Regions[0], a)
+}
+
+func TestAPoolWithLinksIsRerunFromItsExports(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	d := newTradingDay(t, 16)
+	var outcomes []*client.Outcome
+	for n := 1; n <= 3; n++ {
+		if n == 2 {
+			d.Kill(pool.Agent(2))
+		}
+		if n == 3 {
+			d.check(d.Start(pool.Agent(2)))
+			d.check(d.AwaitReady(d.ctx, pool.Agent(2)))
+		}
+		o, _ := d.play(n)
+		outcomes = append(outcomes, o)
+	}
+	endsThere := func(l client.Link) bool { return l.MW != 0 && (l.FromRegion == 2 || l.ToRegion == 2) }
+	if held := outcomes[1]; !slices.Equal(held.Held.Regions, []int{2}) || !slices.ContainsFunc(held.Links, endsThere) {
+		t.Fatalf("no link was held with region 2: %+v", held.Links)
+	}
+	for _, o := range outcomes {
+		t.Log(d.run(d.solve(d.exports(o), d.urls()...)...))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/publish/statement"
 )
@@ -32,7 +33,8 @@ type Difference struct {
 	ShortageMW Gap `json:"shortage_mw"`
 	Price      Gap `json:"price"`
 	ImportMW   Gap `json:"import_mw"`
-	// SettlementPerH follows from the last two, so Same does not go by it.
+	LinkMW     Gap `json:"link_mw,omitzero"`
+	// SettlementPerH follows from those, so Same does not go by it.
 	SettlementPerH Gap `json:"settlement"`
 }
 
@@ -53,9 +55,12 @@ func (s *Solution) FromSaved() (d Difference) {
 		for _, x := range slices.Concat(ours.Exchanges, theirs.Exchanges) {
 			d.ImportMW.note(ours.Exchanges.With(x.Neighbour).ImportMW, theirs.Exchanges.With(x.Neighbour).ImportMW, ours.Region)
 		}
+		for _, l := range theirs.Listing.HVDC {
+			d.LinkMW.note(l.MW, ours.SetPointsMW()[grid.LinkStart(l.Link)], l.Link)
+		}
 		d.SettlementPerH.note(ours.Exchanges.SettlementPerH(), theirs.Exchanges.SettlementPerH(), ours.Region)
 	}
-	d.Same = max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size) <= sameMW && d.Price.Size <= samePrice
+	d.Same = max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size, d.LinkMW.Size) <= sameMW && d.Price.Size <= samePrice
 	return d
 }
 

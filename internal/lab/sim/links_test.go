@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // withLinks has a full link from region 1, where power is cheap, to region 3, with which that has no tie. Another, which is
@@ -60,6 +61,37 @@ func TestAllReplicasTogetherCannotAlterALink(t *testing.T) {
 		s := withLinks(3, Fault{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(scheme)})
 		if play(t, s).Counts[string(machine.Declined)] == 0 {
 			t.Errorf("no agent was shown the dispatch with the %s", scheme)
+		}
+	}
+}
+
+func TestALinkIsAddedByAnAmendmentOfBothEndsWhileOneIsAway(t *testing.T) {
+	s := Calm(1)
+	s.Regions, s.Settings.DeadlineMs, s.Settings.PeriodMs = 4, 20_000, 20_000
+	s.Data = func(interval uint64) []*grid.Region {
+		regions := meshed(4)(interval)
+		if from, to := regions[0], regions[2]; interval >= 4 {
+			l := grid.CaseLink{ID: 1, From: from.Buses[0].ID, To: to.Buses[0].ID, InService: true, MinMW: 1, MaxMW: 1}
+			from.Links, to.Links = []grid.Link{l.Between(1, 3)}, []grid.Link{l.Between(1, 3)}
+		}
+		return regions
+	}
+	p := handPool{newWorld(traced(s)), t}
+	p.unjudged = true
+	for _, n := range p.nodes {
+		p.start(n)
+	}
+	p.reach(1, p.nodes...)
+	p.amend(&pool.Amendment{Reason: "a new link", FirstInterval: 4, Enrol: []*pool.Member{p.enrolment(p.agents[0], 4), p.enrolment(p.agents[2], 4)}})
+	p.reach(2, p.nodes...)
+	p.stop(p.agents[2], true)
+	p.reach(4, p.agents[0])
+	p.start(p.agents[2])
+	p.reach(6, p.nodes...)
+	for interval, inService := range map[uint64]bool{4: false, 6: true} {
+		o := p.outcomeAt(p.replicas[1], interval)
+		if !o.Saved() || len(o.Parts[0].Listing.HVDC) != 1 || o.Parts[0].Listing.HVDC[0].InService != inService {
+			t.Errorf("in interval %d, the link should be in service: %v", interval, inService)
 		}
 	}
 }
