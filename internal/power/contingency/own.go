@@ -17,9 +17,16 @@ type Flows struct {
 }
 
 // Screen returns the worst outages inside the region, for each line that they leave nearly full.
-func (v *Survey) Screen(f Flows) []Finding {
-	return v.screen(f, func(o *lane) bool { return o.screened })
+func (v *Survey) Screen(f Flows) []Finding { return v.screen(f, isScreened, false) }
+
+// breaches is Screen for a check, which has no use for a pair that is within its rating and its line's overload.
+func (v *Survey) breaches(f Flows, counts func(*lane) bool) []Finding {
+	return v.screen(f, counts, true)
 }
+
+func isScreened(o *lane) bool { return o.screened }
+
+func isChecked(o *lane) bool { return o.swing != 0 }
 
 // A screening is the search for each line's worst outages.
 type screening struct {
@@ -31,7 +38,7 @@ type screening struct {
 }
 
 // screen looks at those of the survey's outages that count.
-func (v *Survey) screen(f Flows, counts func(*lane) bool) (found []Finding) {
+func (v *Survey) screen(f Flows, counts func(*lane) bool, onlyOver bool) (found []Finding) {
 	order := v.inside.layout().lines
 	s := &screening{Flows: f, lines: make([]worst, len(v.lines)), sizeMW: make([]float64, len(order)), floorMW: make([]float64, len(order))}
 	for l, line := range v.lines {
@@ -40,6 +47,9 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool) (found []Finding) {
 			continue
 		}
 		s.lines[l] = *newWorst(f.Give, line.id, f.RatesMW[l]).after(f.Search, v.inside.equivalent.Region)
+		if onlyOver {
+			s.lines[l].floorMW = s.lines[l].fullMW
+		}
 		if f.Elsewhere && line.unmoved() {
 			s.lines[l].note(0, 0, f.MW[l])
 		}
@@ -127,12 +137,12 @@ func (v *Survey) NearlyFull(f Flows, n Name) bool { return v.Loading(f, n) >= ne
 // Check sees that every line holds after the loss of any other line of the region, at the flows
 // of unrounded outputs. The tolerance is a multiple of what the seal allows.
 func (v *Survey) Check(f Flows, toleranceFactor float64) error {
-	return checkFindings(v.Screen(f), toleranceFactor*signedMW)
+	return checkFindings(v.breaches(f, isScreened), toleranceFactor*signedMW)
 }
 
 // CheckRounded is Check for the outputs as they are published, and the outages that count as checked.
 func (v *Survey) CheckRounded(f Flows, toleranceFactor float64) error {
-	return checkFindings(v.screen(f, func(o *lane) bool { return o.swing != 0 }), toleranceFactor*RoundedMW)
+	return checkFindings(v.breaches(f, isChecked), toleranceFactor*RoundedMW)
 }
 
 func checkFindings(findings []Finding, toleranceMW float64) error {
@@ -146,7 +156,7 @@ func checkFindings(findings []Finding, toleranceMW float64) error {
 
 // CheckExact is Check for the flows that were scheduled, finely enough to see a relaxation.
 func (v *Survey) CheckExact(f Flows, toleranceFactor float64) error {
-	for _, found := range v.Screen(f) {
+	for _, found := range v.breaches(f, isScreened) {
 		l, _ := v.inside.line(found.Line)
 		toleranceMW := exactToleranceMW(0, f.MW[l], 0)
 		if k, inner := v.inside.line(found.Outage); inner {

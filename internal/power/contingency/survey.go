@@ -110,7 +110,7 @@ func (v *Survey) keepAngles() {
 // It counts the stubs and the ties.
 func (v *Survey) countRest() {
 	s, in := v.skeleton, v.inside
-	piece, _ := sparse.Pieces(s.edges(v.regionIndex), s.buses())
+	piece, _ := sparse.Pieces(v.edgesElsewhere(), s.buses())
 	var ends []sparse.Edge
 	for i := len(v.sheet); i < len(v.branches) && v.owns(i); i++ {
 		terms := v.branches[i].terms
@@ -128,6 +128,14 @@ func (v *Survey) countRest() {
 			v.tieSwings[tie.id] = v.count(&v.rest, v.bridge[len(v.lines)+i], tie.gain != 0, tie.tieFactor, swing)
 		}
 	}
+}
+
+// edgesElsewhere are the skeleton's, less the region's links and the ties that it owns.
+func (v *Survey) edgesElsewhere() []sparse.Edge {
+	s := v.skeleton
+	return slices.DeleteFunc(slices.Clone(s.whole.edges), func(e sparse.Edge) bool {
+		return e.From >= s.start[v.regionIndex] && e.From < s.start[v.regionIndex+1]
+	})
 }
 
 // count adds a contingency that has some largest factor to a count. It returns its swing if it is checked, and otherwise 0.

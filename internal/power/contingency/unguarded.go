@@ -84,7 +84,7 @@ func (x *absurdity) add(part *Survey) {
 			}
 		}
 	}
-	for _, found := range part.Screen(x.signed) {
+	for _, found := range part.breaches(x.signed, isScreened) {
 		if found.BreachMW > RoundedMW {
 			x.over[found.Line] = true
 		}

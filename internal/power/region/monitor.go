@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -25,10 +25,21 @@ const (
 )
 
 func newMonitoredLine(n *interior.Network, l int) *monitoredLine {
-	n, line := n, n.Lines[l]
-	ptdf := sync.OnceValue(func() []float64 { return n.PTDF(l) })
+	line, ptdf := n.Lines[l], n.LaterPTDF(l)
 	limitMW := cmp.Or(line.LimitMW, model.MaxUnitMW) // a sum may need a line that has no rating
 	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: n.Terms(l)}, ptdf}
+}
+
+// ptdfsOf returns those of some lines, and works out the new ones side by side.
+func ptdfsOf(n *interior.Network, monitored []*monitoredLine) [][]float64 {
+	const perBusNs = 10 // on average, since most are known
+	ptdfs := make([][]float64, len(monitored))
+	dense.InRuns(len(monitored), perBusNs*len(n.Buses), func(from, to int) {
+		for i := from; i < to; i++ {
+			ptdfs[i] = monitored[i].ptdf()
+		}
+	})
+	return ptdfs
 }
 
 // inspectLines returns the worst breach of a limit at the angles that a slice scheduled

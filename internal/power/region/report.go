@@ -70,8 +70,7 @@ func weightedShiftFactors(n *interior.Network, slopes []float64, monitored []*mo
 			columns[t.Bus][k] = roots[k] * t.MWPerRad
 		}
 	}
-	for i, w := range monitored {
-		ptdf := w.ptdf()
+	for i, ptdf := range ptdfsOf(n, monitored) {
 		for k, bus := range buses {
 			columns[boundary+i][k] = roots[k] * ptdf[bus]
 		}

@@ -29,7 +29,9 @@ func Wire(n *Network, c grid.Contingencies, sheet model.Lines) *model.Wiring {
 	for _, l := range n.InService {
 		w.Lines = append(w.Lines, model.Unrated(l))
 	}
-	w.Cache().Store(&Studied{network: new(*n), sheet: sheet, measured: len(n.Lines)})
+	network := *n
+	network.ptdfs, network.lastPTDFs = nil, nil
+	w.Cache().Store(&Studied{network: &network, sheet: sheet, measured: len(n.Lines)})
 	return w
 }
 
