@@ -13,10 +13,11 @@ func TestVectorInstructionsGiveTheBitsOfThePlainLoops(t *testing.T) {
 	if !hasVectors {
 		t.Skip("this processor has only the plain loops")
 	}
-	defer func() { hasVectors = true }()
+	long := hasLongVectors
+	defer func() { hasVectors, hasLongVectors = true, long }()
 	for n := range 200 {
 		results := func(vectors bool) []float64 {
-			hasVectors = vectors
+			hasVectors, hasLongVectors = vectors, long && n%2 == 0
 			random := rand.New(rand.NewPCG(1, uint64(n)))
 			list := func(n int) []float64 {
 				v := make([]float64, n+3)[random.IntN(4):][:n] // at any alignment
@@ -28,10 +29,18 @@ func TestVectorInstructionsGiveTheBitsOfThePlainLoops(t *testing.T) {
 			a, sum := list(n), list(n+5) // whose end must be left alone
 			d0, d1, d2, d3 := Dot4(a, list(n), list(n+1), list(n+2), list(n+7))
 			AddScaled(sum, math.Pi, a)
-			return append(sum, Dot(a, list(n+1)), d0, d1, d2, d3)
+			other := list(n + 1)
+			Mix(a, other, math.E, -math.Pi, math.Ln2, math.Sqrt2)
+			stride := StrideFor(n)
+			square, left, right := Matrix{list(stride * stride), stride}, Matrix{list(150 * stride), stride}, Matrix{list(150 * stride), stride}
+			AddUpperProducts(square, left, right, 150, n)
+			x := []Eight{Eight(list(8)), Eight(list(8)), Eight(list(8))}
+			Gather(&x[0], x, []int32{2, 1}, list(2))
+			Scatter(x, []int32{2, 1}, []int32{0, 1}, list(2), &x[0])
+			return append(slices.Concat(sum, other, square.Cells, x[0][:], x[1][:], x[2][:]), Dot(a, list(n+1)), d0, d1, d2, d3)
 		}
-		if got, want := results(true), results(false); !slices.Equal(got, want) {
-			t.Fatalf("lists of %d: got %v, want %v", n, got, want)
+		if !slices.Equal(results(true), results(false)) {
+			t.Fatalf("lists of %d give other bits", n)
 		}
 	}
 }

@@ -84,11 +84,23 @@ func validTerms(terms []Term, e *Equivalent, piece []int) bool {
 // is the transpose of FlowAt.
 func PullOn(pull sparse.Vector, terms []Term, shadow float64) {
 	origin := contingency.LargestTerm(terms)
-	for i, t := range terms {
-		if i != origin {
-			pull.Move(t.Bus, terms[origin].Bus, shadow, t.MWPerRad)
+	if len(terms) == 0 {
+		return
+	}
+	sum := pull.At(terms[origin].Bus)
+	for _, t := range terms {
+		switch {
+		case t.Bus == terms[origin].Bus:
+		case pull.Fine == nil:
+			pull.Coarse[t.Bus] -= float64(shadow * t.MWPerRad)
+			sum.Coarse += float64(shadow * t.MWPerRad)
+		default:
+			amount := sparse.ExactProduct(shadow, t.MWPerRad)
+			pull.Set(t.Bus, pull.At(t.Bus).Minus(amount))
+			sum = sum.Gather(amount)
 		}
 	}
+	pull.Set(terms[origin].Bus, sum.Plus(sparse.Wide{}))
 }
 
 // Lines has the terms of every line that a region's stand-ins may limit, ascending

@@ -23,6 +23,7 @@ type Factor struct {
 	// Edges join the kept nodes. They are ascending, with From < To.
 	Edges []Edge
 
+	nodes    []int32 // 0, 1, 2 and so on, for dense.Scatter
 	removals []removal
 	work     int64
 	fronts   []front   // ascending

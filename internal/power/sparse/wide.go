@@ -28,6 +28,18 @@ func (a Wide) Plus(b Wide) Wide {
 	return exactSum(sum.Coarse, sum.Fine+(a.Fine+b.Fine))
 }
 
+// Gather is Plus within a long sum. It leaves what is lost in the fine part, so the next term need not wait. End the sum with a Plus.
+func (a Wide) Gather(b Wide) Wide {
+	sum := exactSum(a.Coarse, b.Coarse)
+	return Wide{sum.Coarse, a.Fine + (sum.Fine + b.Fine)}
+}
+
+// ExactProduct returns a times b, with nothing lost.
+func ExactProduct(a, b float64) Wide {
+	product := float64(a * b)
+	return Wide{product, math.FMA(a, b, -product)}
+}
+
 // Minus returns a-b.
 func (a Wide) Minus(b Wide) Wide { return a.Plus(Wide{-b.Coarse, -b.Fine}) }
 
@@ -116,8 +128,26 @@ func (v Vector) Drain(edges []Edge, potential Vector) {
 		Drain(v.Coarse, edges, potential.Coarse)
 		return
 	}
+	// What each sum loses is gathered in the fine parts, and given back once at the end. No edge then waits for the last.
+	coarse, fine := v.Coarse, v.Fine
+	if fine == nil {
+		fine = make([]float64, len(coarse))
+	}
 	for _, e := range edges {
-		v.move(e.From, e.To, potential.At(e.From).Minus(potential.At(e.To)).Times(e.Weight))
+		drop := exactSum(potential.Coarse[e.From], -potential.Coarse[e.To])
+		if len(potential.Fine) > 0 {
+			drop.Fine += potential.Fine[e.From] - potential.Fine[e.To]
+		}
+		flow := float64(drop.Coarse * e.Weight)
+		rest := math.FMA(drop.Coarse, e.Weight, -flow) + float64(drop.Fine*e.Weight)
+		from := exactSum(coarse[e.From], -flow)
+		coarse[e.From], fine[e.From] = from.Coarse, fine[e.From]+(from.Fine-rest)
+		to := exactSum(coarse[e.To], flow)
+		coarse[e.To], fine[e.To] = to.Coarse, fine[e.To]+(to.Fine+rest)
+	}
+	for node := range coarse {
+		sum := exactSum(coarse[node], fine[node])
+		coarse[node], fine[node] = sum.Coarse, sum.Fine
 	}
 }
 

@@ -1,6 +1,8 @@
 package clearing
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -13,20 +15,26 @@ import (
 // bind would give the optimum. So each iteration solves for the present pattern, and
 // moves along that direction for as long as it pays (search.go), across however many
 // changes of pattern. The Cholesky factor of the linear system is amended for each bid
-// or row that comes or goes, and is kept for the next round (factor.go).
+// or row that comes or goes (factor.go).
 //
 // Rounding in that factor can only slow the auction down, since flows are measured
 // afresh in each survey. The result is checked like any other update. Most steps are taken between
 // surveys (sprint.go), and on easier markets (soften.go).
 type auction struct {
+	// Its factor is that of the active rows' response to their multipliers: the sum, over the
+	// marginal offers, of slope times column times column', with damping on the diagonal.
+	*workspace
 	problem *market.Problem
 	point   *market.Point
 	factors *ShiftFactors
 	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
 
 	all        []*offer
-	listed     []*offer // the shortlist, which has every marginal offer; see sprint.go
-	movers     []*offer // scratch for search
+	listed     []*offer  // the shortlist, which has every marginal offer; see sprint.go
+	columns    []*column // of the shortlist
+	offered    []float64 // scratch for eachPrice
+	movers     []*offer  // scratch for search
+	bends      []float64 // likewise
 	surveyWork int64
 	radius     float64 // how far a sprint may move prices without a look at the other offers
 
@@ -34,10 +42,8 @@ type auction struct {
 	keys     []int       // by group: see group.go
 	rises    []float64   // scratch for groupRoom
 	isActive []bool      // by the market's row
-	// factor is that of the active rows' response to their multipliers: the sum, over the
-	// marginal offers, of slope times column times column', with damping on the diagonal.
-	factor  cholesky
-	damping float64
+	sorted   []float64   // scratch for byRow
+	damping  float64
 
 	// A row stays out unless it is breached by admitMW, and a breach under noiseMW may be only rounding. Both fall in polish.
 	admitMW, noiseMW float64
@@ -56,16 +62,10 @@ type stride struct {
 	gain                float64
 }
 
-type activeRow struct {
-	dualRow
-	index      int       // among the market's rows
-	group, key int       // or -1
-	factors    []float64 // see ShiftFactors
-}
-
 // eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
 func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price float64)) {
 	net := a.problem.Net(multipliers)
+	a.offered = slices.Grow(a.offered[:0], len(a.offers))[:len(a.offers)]
 	dense.InRuns(len(a.offers), offerNs, func(from, to int) {
 		var x []float64
 		for k := from; k < to; k++ {
@@ -73,11 +73,15 @@ func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price 
 			if k == from || o.input != a.offers[k-1].input {
 				x = model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
 			}
-			if o.link != nil {
-				do(k, o.link.Earns(prices))
-			} else {
-				do(k, dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):]))
+			switch {
+			case o.link != nil:
+				a.offered[k] = o.link.Earns(prices)
+			case o.twin > 0 && k-o.twin >= from:
+				a.offered[k] = a.offered[k-o.twin]
+			default:
+				a.offered[k] = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}
+			do(k, a.offered[k])
 		}
 	})
 }

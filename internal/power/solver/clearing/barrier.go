@@ -393,6 +393,7 @@ func (a *auction) restart(limit int64) bool {
 		o.listed, o.marginal = false, false
 	}
 	a.active, a.listed = nil, nil
+	a.dropColumns()
 	a.addRows(a.startingRows())
 	return true
 }

@@ -7,143 +7,172 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 )
 
-// A cholesky holds the rows of L, where L L' is a matrix that gains and loses
-// one row and column at a time.
-type cholesky [][]float64
+// A cholesky is an upper triangular U, where U'U is a matrix that gains and loses one row and column at
+// a time. Every operation then works along rows. Cells outside the triangle may hold anything.
+type cholesky struct {
+	dense.Matrix
+	size    int
+	scratch []float64 // four rows
+}
 
-// forward solves L y = x in place.
-func (c cholesky) forward(x []float64) {
+// reserve makes room for a matrix of some size.
+func (c *cholesky) reserve(size int) {
+	if size <= c.Stride {
+		return
+	}
+	old, stride := c.Matrix, dense.StrideFor(size+size/4)
+	c.Matrix, c.scratch = dense.Matrix{Cells: make([]float64, stride*stride), Stride: stride}, make([]float64, 4*stride)
+	for i := range c.size {
+		copy(c.Row(i, i, c.size), old.Row(i, i, c.size))
+	}
+}
+
+func (c *cholesky) scratchRow(i int) []float64 { return c.scratch[i*c.Stride : (i+1)*c.Stride] }
+
+func (c *cholesky) pivot(i int) float64 { return c.Cells[i*(c.Stride+1)] }
+
+// blank starts afresh with a matrix of zeros, whose upper half the caller fills before it calls decompose.
+func (c *cholesky) blank(size int) dense.Matrix {
+	c.size = 0
+	c.reserve(size)
+	c.size = size
+	clear(c.Cells[:dense.Padded(size)*c.Stride])
+	return c.Matrix
+}
+
+// decompose replaces that matrix by its factor. It gives each diagonal entry some damping, so no squared pivot can be
+// smaller than that. If one is, rounding has overtaken the damping, and decompose reports false.
+func (c *cholesky) decompose(damping func(diagonal float64) float64) (sound bool) {
+	sound = true
+	sums := dense.Matrix{Cells: c.scratch, Stride: c.Stride}
+	for top := 0; top < c.size; top += dense.TileRows {
+		left := top / dense.CombineWidth * dense.CombineWidth
+		clear(sums.Cells)
+		dense.AddProducts(sums.From(0, left), c.From(0, top), c.From(0, left), top, dense.Padded(c.size)-left)
+		for i := top; i < min(top+dense.TileRows, c.size); i++ {
+			row := c.Row(i, i, c.size)
+			least := damping(row[0])
+			row[0] += least
+			dense.AddScaled(row, -1, sums.Row(i-top, i, c.size))
+			for k := top; k < i; k++ {
+				above := c.Row(k, i, c.size)
+				dense.AddScaled(row, -above[0], above)
+			}
+			sound = sound && row[0] > least/2
+			pivot := math.Sqrt(max(row[0], least/4))
+			for j, inverse := 1, 1/pivot; j < len(row); j++ {
+				row[j] *= inverse
+			}
+			row[0] = pivot
+			clear(c.Row(i, left, i))
+		}
+	}
+	return sound
+}
+
+// forward solves U'y = x in place.
+func (c *cholesky) forward(x []float64) {
 	first := 0 // often only the newest row is away from its bound
-	for first < len(c) && x[first] == 0 {
+	for first < c.size && x[first] == 0 {
 		first++
 	}
-	for i := first; i < len(c); {
-		if len(c)-i < 4 {
-			x[i] = (x[i] - dense.Dot(c[i][first:i], x[first:])) / c[i][i]
-			i++
-			continue
+	sums := c.scratchRow(0)[:dense.Padded(c.size)]
+	clear(sums)
+	for top := first / dense.CombineWidth * dense.CombineWidth; top < c.size; top += dense.CombineWidth {
+		end := min(top+dense.CombineWidth, c.size)
+		for i := top; i < end; i++ {
+			row, later := c.Row(i, i, end), sums[i:end]
+			y := (x[i] - later[0]) / row[0]
+			for j := 1; j < len(row); j++ {
+				later[j] += y * row[j]
+			}
+			x[i] = y
 		}
-		// Four rows at a time take in what is already solved, and then each other.
-		r0, r1, r2, r3, y := c[i], c[i+1], c[i+2], c[i+3], x[i:i+4]
-		d0, d1, d2, d3 := dense.Dot4(x[first:i], r0[first:], r1[first:], r2[first:], r3[first:])
-		y[0] = (y[0] - d0) / r0[i]
-		y[1] = (y[1] - d1 - r1[i]*y[0]) / r1[i+1]
-		y[2] = (y[2] - d2 - r2[i]*y[0] - r2[i+1]*y[1]) / r2[i+2]
-		y[3] = (y[3] - d3 - r3[i]*y[0] - r3[i+1]*y[1] - r3[i+2]*y[2]) / r3[i+3]
-		i += 4
+		if end < c.size {
+			dense.Combine(sums[end:], x[top:end], c.From(top, end).Cells, c.Stride)
+		}
 	}
 }
 
-// solve solves L L' y = x in place.
-func (c cholesky) solve(x []float64) {
+// solve solves U'U y = x in place.
+func (c *cholesky) solve(x []float64) {
 	c.forward(x)
-	for i, row := range slices.Backward(c) {
-		x[i] /= row[i]
-		dense.AddScaled(x, -x[i], row[:i])
+	n, end := c.size, c.size
+	// Four rows at a time take in what is already solved, and then each other.
+	for ; end >= 4; end -= 4 {
+		i := end - 4
+		r0, r1, r2, r3, y := c.Row(i, i, n), c.Row(i+1, i, n), c.Row(i+2, i, n), c.Row(i+3, i, n), x[i:end]
+		d0, d1, d2, d3 := dense.Dot4(x[end:n], r0[4:], r1[4:], r2[4:], r3[4:])
+		y[3] = (y[3] - d3) / r3[3]
+		y[2] = (y[2] - d2 - r2[3]*y[3]) / r2[2]
+		y[1] = (y[1] - d1 - r1[3]*y[3] - r1[2]*y[2]) / r1[1]
+		y[0] = (y[0] - d0 - r0[3]*y[3] - r0[2]*y[2] - r0[1]*y[1]) / r0[0]
+	}
+	for i := end - 1; i >= 0; i-- {
+		x[i] = (x[i] - dense.Dot(c.Row(i, i+1, n), x[i+1:])) / c.pivot(i)
 	}
 }
 
-// grow appends a row of the matrix, which it takes for itself. The squared
-// pivot is known to be at least floor, however rounding falls.
-func (c cholesky) grow(row []float64, floor float64) cholesky {
-	n := len(c)
+// grow appends a row of the matrix, which it uses up. The squared pivot is known to be at least floor, however rounding falls.
+func (c *cholesky) grow(row []float64, floor float64) {
+	n := c.size
+	c.reserve(n + 1)
 	c.forward(row)
 	row[n] = math.Sqrt(max(row[n]-dense.Dot(row[:n], row), floor))
-	return append(c, row)
-}
-
-// shrink removes row and column k. That leaves each later row of L one entry
-// too long, which rotations fold away.
-func (c cholesky) shrink(k int) cholesky {
-	c = slices.Delete(c, k, k+1)
-	cos, sin := make([]float64, len(c)), make([]float64, len(c))
-	for i := k; i < len(c); i += 4 {
-		// In one row each rotation waits for the last, so four rows go side by side.
-		rows, done := c[i:min(i+4, len(c))], k
-		if len(rows) == 4 {
-			rotate4(rows[0][k:], rows[1][k:], rows[2][k:], rows[3][k:], cos[k:i], sin[k:i])
-			done = i
-		}
-		for n, row := range rows {
-			last := i + n
-			for j := done; j < last; j++ {
-				row[j], row[j+1] = cos[j]*row[j]+sin[j]*row[j+1], cos[j]*row[j+1]-sin[j]*row[j]
-			}
-			length := math.Hypot(row[last], row[last+1])
-			cos[last], sin[last] = row[last]/length, row[last+1]/length
-			row[last], c[last] = length, row[:last+1]
-		}
+	for i, x := range row {
+		c.Cells[i*c.Stride+n] = x
 	}
-	return c
+	c.size++
 }
 
-// rotate4 turns entries j and j+1 of four rows by the j-th rotation, for each j in turn.
-func rotate4(r0, r1, r2, r3, cos, sin []float64) {
-	n := len(cos)
-	x0, x1, x2, x3 := r0[0], r1[0], r2[0], r3[0]
-	for j, c := range cos {
-		s, y0, y1, y2, y3 := sin[j], r0[j+1], r1[j+1], r2[j+1], r3[j+1]
-		r0[j], r1[j], r2[j], r3[j] = c*x0+s*y0, c*x1+s*y1, c*x2+s*y2, c*x3+s*y3
-		x0, x1, x2, x3 = c*y0-s*x0, c*y1-s*x1, c*y2-s*x2, c*y3-s*x3
+// shrink removes row and column k. Rotations fold that row of U into those below it.
+func (c *cholesky) shrink(k int) {
+	n, gone := c.size, c.scratchRow(0)
+	copy(gone[k:], c.Row(k, k, n))
+	for i := range k {
+		copy(c.Row(i, k, n), c.Row(i, k+1, n))
 	}
-	r0[n], r1[n], r2[n], r3[n] = x0, x1, x2, x3
+	for i := k + 1; i < n; i++ {
+		row := c.Row(i-1, i-1, n-1)
+		copy(row, c.Row(i, i, n))
+		length := math.Hypot(row[0], gone[i])
+		cos, sin := row[0]/length, gone[i]/length
+		dense.Mix(row[1:], gone[i+1:], cos, sin, -sin, cos)
+		row[0] = length
+	}
+	c.size--
 }
 
-// amend turns the factor of M into that of M + weight v v'. It changes nothing and
-// returns false if rounding leaves that matrix indefinite. The new factor is L times
+// amend turns the factor of M into that of M + weight v v', and uses up v. It changes nothing and
+// returns false if rounding leaves that matrix indefinite. The new factor is U times
 // a triangular matrix that two vectors describe (Gill, Golub, Murray and Saunders, 1974).
-func (c cholesky) amend(v []float64, weight float64) bool {
-	p := slices.Clone(v)
-	c.forward(p)
-	// t[j] is 1/weight plus the squares of p's first j entries. It is summed in the
+func (c *cholesky) amend(v []float64, weight float64) bool {
+	if c.size == 0 {
+		return true
+	}
+	c.forward(v)
+	// t[j] is 1/weight plus the squares of v's first j entries. It is summed in the
 	// order in which nothing cancels.
-	t := make([]float64, len(p)+1)
+	t := c.scratch[c.Stride:][:len(v)+1]
 	if weight > 0 {
 		t[0] = 1 / weight
-		for j, x := range p {
+		for j, x := range v {
 			t[j+1] = t[j] + x*x
 		}
 	} else {
-		t[len(p)] = 1/weight + dense.Dot(p, p)
-		if !(t[len(p)] < 0) {
+		t[len(v)] = 1/weight + dense.Dot(v, v)
+		if !(t[len(v)] < 0) {
 			return false
 		}
-		for j, x := range slices.Backward(p) {
+		for j, x := range slices.Backward(v) {
 			t[j] = t[j+1] - x*x
 		}
 	}
-	scale, share := make([]float64, len(p)), make([]float64, len(p))
-	for j, x := range p {
-		scale[j] = math.Sqrt(t[j+1] / t[j])
-		share[j] = x * scale[j] / t[j+1]
-	}
-	// In one row each entry waits for the last, so four rows go side by side.
-	for i := 0; i < len(c); i += 4 {
-		rows, shared := c[i:min(i+4, len(c))], 0
-		if len(rows) == 4 {
-			shared = i
-		}
-		var sums [4]float64
-		for n, row := range rows {
-			for j := len(row) - 1; j >= shared; j-- {
-				row[j], sums[n] = row[j]*scale[j]+sums[n]*share[j], sums[n]+row[j]*p[j]
-			}
-		}
-		if shared > 0 {
-			amend4(rows, sums, p[:shared], scale, share)
-		}
+	below := c.scratchRow(0)
+	clear(below)
+	for j, x := range slices.Backward(v) {
+		scale := math.Sqrt(t[j+1] / t[j])
+		dense.Mix(c.Row(j, j, c.size), below[j:], scale, x*scale/t[j+1], x, 1)
 	}
 	return true
-}
-
-// amend4 amends the first len(p) entries of four rows, given the sums over the rest.
-func amend4(rows [][]float64, sums [4]float64, p, scale, share []float64) {
-	n := len(p)
-	r0, r1, r2, r3, scale, share := rows[0][:n], rows[1][:n], rows[2][:n], rows[3][:n], scale[:n], share[:n]
-	s0, s1, s2, s3 := sums[0], sums[1], sums[2], sums[3]
-	for j := n - 1; j >= 0; j-- {
-		x0, x1, x2, x3, a, b, c := r0[j], r1[j], r2[j], r3[j], scale[j], share[j], p[j]
-		r0[j], r1[j], r2[j], r3[j] = x0*a+s0*b, x1*a+s1*b, x2*a+s2*b, x3*a+s3*b
-		s0, s1, s2, s3 = s0+x0*c, s1+x1*c, s2+x2*c, s3+x3*c
-	}
 }

@@ -45,14 +45,15 @@ func TestACholeskyFactorSolvesAfterAnyChange(t *testing.T) {
 	for next := 0; next < len(matrix); {
 		if len(rows) > 0 && random.IntN(3) == 0 {
 			k := random.IntN(len(rows))
-			rows, factor = slices.Delete(rows, k, k+1), factor.shrink(k)
+			rows = slices.Delete(rows, k, k+1)
+			factor.shrink(k)
 		} else {
 			rows, next = append(rows, next), next+1
 			var row []float64
 			for _, j := range rows {
 				row = append(row, matrix[next-1][j])
 			}
-			factor = factor.grow(row, 0)
+			factor.grow(row, 0)
 		}
 		want, zeros := make([]float64, len(rows)), random.IntN(len(rows)+1)
 		for i := zeros; i < len(want); i++ {

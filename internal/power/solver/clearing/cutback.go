@@ -143,16 +143,14 @@ func (t *taker) termsOf(f market.Figure) (byMover, byFall []float64, byKey map[i
 		if moves {
 			byMover[n] = -t.movers[n].Rise * t.movers[n].root
 		}
-		for r := range t.rows {
-			byFall[r] = effect(t.problem, &t.offers[f.Index], &t.rows[r])
-		}
+		effects(byFall, t.problem, &t.offers[f.Index], t.rows)
 	case market.RowFlow:
-		row := t.lessKeys([]int{f.Index})[0]
-		byMover, byKey[row.key] = t.scaledEffects(&row), 1
+		rows := t.lessKeys([]int{f.Index})
+		byMover, byKey[rows[0].key] = t.scaledEffects(rows)[0], 1
 	case market.GroupOverload:
 		key := t.keys[f.Index]
-		row := activeRow{index: key, key: noKey, factors: t.factors.of(t.problem, []int{key})[0]}
-		byMover, byKey[key] = t.scaledEffects(&row), -1
+		row := newActiveRow(t.problem, key, nil, t.factors.of(t.problem, []int{key})[0])
+		byMover, byKey[key] = t.scaledEffects([]activeRow{row})[0], -1
 	case market.RowMultiplier:
 		for r, row := range t.rows {
 			switch f.Index {

@@ -91,13 +91,14 @@ func (d *dual) activate(j int, side float64) {
 	for k, i := range d.active {
 		row[k] = d.response[j][i]
 	}
-	d.factor = d.factor.grow(row, damping(d.response[j][j]))
+	d.factor.grow(row, damping(d.response[j][j]))
 }
 
 func (d *dual) deactivate(k int) {
 	d.rows[d.active[k]].active = false
 	d.candidates = append(d.candidates, d.active[k])
-	d.active, d.factor = slices.Delete(d.active, k, k+1), d.factor.shrink(k)
+	d.active = slices.Delete(d.active, k, k+1)
+	d.factor.shrink(k)
 }
 
 // solve moves the multipliers to the optimum for the rows' present flows, or

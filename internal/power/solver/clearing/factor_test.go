@@ -1,6 +1,7 @@
 package clearing
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // A wrong factor would only slow an auction down, so no other test would notice.
-func TestAKeptFactorIsThatOfTheNextMarket(t *testing.T) {
+func TestAnAuctionEndsWithTheFactorOfItsMarginalOffers(t *testing.T) {
 	w, err := synth.Generate(synth.Options{Buses: 2000, Regions: 40, Intervals: 6, Seed: 1})
 	must(t, err)
 	regions, in, factors := make([]region.Region, 40), make([]model.Input, 40), NewShiftFactors()
@@ -40,10 +41,13 @@ func TestAKeptFactorIsThatOfTheNextMarket(t *testing.T) {
 				t.Fatalf("interval %d does not converge", interval)
 			}
 			m := market.On(joined, in, grid.Penalties{})
-			p := Solve(m, warm, factors)
-			if factors.kept != nil {
-				checkFactor(t, factors.kept)
-				auctions++
+			var p *market.Point
+			if m.AnyReport(model.HasBids) {
+				a := runAuction(m, warm, factors)
+				checkFactor(t, a)
+				p, auctions = a.point, auctions+1
+			} else {
+				p = Solve(m, warm, factors)
 			}
 			warm = map[market.RowKey]float64{}
 			for j, multiplier := range p.Multipliers {
@@ -64,15 +68,25 @@ func TestAKeptFactorIsThatOfTheNextMarket(t *testing.T) {
 	}
 }
 
-func checkFactor(t *testing.T, kept *keptFactor) {
+// checkFactor works out the marginal offers' columns afresh.
+func checkFactor(t *testing.T, a *auction) {
 	t.Helper()
-	for i, row := range kept.factor {
+	var marginal []*offer
+	var roots []float64
+	size := 1.0
+	for _, o := range a.all {
+		if o.marginal {
+			marginal, roots, size = append(marginal, o), append(roots, math.Sqrt(o.slope)), size+o.slope
+		}
+	}
+	scaled := effectsOn(a.problem, a.active, marginal, roots)
+	for i := range a.active {
 		for j := range i + 1 {
-			want, size := 0.0, 1.0
-			for _, o := range kept.marginal {
-				want, size = want+o.slope*o.column[i]*o.column[j], size+o.slope
+			got := 0.0
+			for k := range j + 1 {
+				got += a.factor.Row(k, 0, i+1)[i] * a.factor.Row(k, 0, j+1)[j]
 			}
-			if got := dense.Dot(kept.factor[j], row); !dense.Within(1e-3+1e-12*size, got-want) {
+			if want := dense.Dot(scaled[i], scaled[j]); !dense.Within(1e-3+1e-12*size, got-want) {
 				t.Errorf("the response is %v, want %v", got, want)
 			}
 		}

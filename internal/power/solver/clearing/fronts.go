@@ -142,8 +142,6 @@ func zeroCells(n int) *[]float64 {
 	return cells
 }
 
-func padded(n int) int { return (n + dense.CombineWidth - 1) / dense.CombineWidth * dense.CombineWidth }
-
 // eachChild works on a front's children, the large ones side by side.
 func (b *barrier) eachChild(f *front, do func(child *front, apart bool)) {
 	var wg sync.WaitGroup
@@ -168,8 +166,8 @@ func (b *barrier) factor(f *front, place []int32) {
 	})
 	b.layOut(f, place)
 	n := len(f.unknowns)
-	f.stride = (n + 3) / 4 * 4
-	f.cells = zeroCells((n+1)*f.stride + dense.CombineWidth)
+	f.stride = (n + dense.CombineWidth + 3) / 4 * 4 // a row's last tile may start anywhere
+	f.cells = zeroCells((n + dense.TileRows) * f.stride)
 	cells := *f.cells
 	for _, i := range f.regions {
 		b.assemble(i, cells, f.stride, place)
@@ -281,36 +279,48 @@ func (f *front) mate(k int) int {
 	return f.singles + ((k - f.singles) ^ 1)
 }
 
+// eliminate removes a front's first unknowns, four rows at a time.
 func (f *front) eliminate() {
-	n, cells, stride := len(f.unknowns), *f.cells, f.stride
+	n, cells := len(f.unknowns), dense.Matrix{Cells: *f.cells, Stride: f.stride}
 	f.inverse, f.work = slices.Grow(f.inverse[:0], 2*f.ends)[:2*f.ends], int64(4*n*n)
-	scales, inverse, row := make([]float64, f.ends), f.inverse, make([]float64, padded(n))
-	for r := range n {
-		done := min(r, f.mate(r), f.ends)
-		for k := 0; k < done; k++ {
-			if x := cells[k*stride+r]; k < f.singles || k >= f.paired {
-				scales[k] = -x * inverse[2*k]
-			} else {
-				y := cells[(k+1)*stride+r]
-				scales[k], scales[k+1] = -x*inverse[2*k]-y*inverse[2*k+1], -y*inverse[2*k+2]-x*inverse[2*k+1]
-				k++
+	held := zeroCells(f.ends * f.stride)
+	defer cellPool.Put(held)
+	scales, top := dense.Matrix{Cells: *held, Stride: f.stride}, 0 // what each later row takes of each pivot's
+	done := func(r int) int { return min(r, f.mate(r), f.ends) }
+	for ; top < f.ends; top += dense.TileRows {
+		dense.AddProducts(cells.From(top, top), scales.From(0, top), cells.From(0, top), done(top), dense.Padded(n-top))
+		for r := top; r < min(top+dense.TileRows, n); r++ {
+			for k := done(top); k < done(r); k++ {
+				dense.AddScaled(cells.Row(r, r, n), scales.Cells[k*f.stride+r], cells.Row(k, r, n))
+			}
+			if r < f.ends && f.mate(r) <= r {
+				f.invert(r, cells, scales)
 			}
 		}
-		own := cells[r*stride+r : r*stride+n]
-		copy(row, own)
-		clear(row[n-r : padded(n-r)])
-		dense.Combine(row[:padded(n-r)], scales[:done], cells[r:], stride)
-		copy(own, row)
-		f.work += int64(done * (n - r) / 8)
-		if mate := f.mate(r); r < f.ends && mate == r {
-			inverse[2*r], inverse[2*r+1] = 1/max(math.Abs(own[0]), leastPivot), 0
-		} else if mate < r {
-			a, c, d := cells[mate*stride+mate], cells[mate*stride+r], own[0]
-			det := a*d - c*c
-			inverse[2*mate], inverse[2*mate+1], inverse[2*r], inverse[2*r+1] = d/det, -c/det, a/det, -c/det
-		}
 	}
-	f.upper = append(f.upper[:0], cells[:f.ends*stride]...)
+	if top < n && f.ends > 0 {
+		dense.AddUpperProducts(cells.From(top, top), scales.From(0, top), cells.From(0, top), f.ends, n-top)
+	}
+	for r := range n {
+		f.work += int64(done(r) * (n - r) / 8)
+	}
+	f.upper = append(f.upper[:0], cells.Cells[:f.ends*f.stride]...)
+}
+
+// invert finishes the block of pivots that ends at row r.
+func (f *front) invert(r int, cells, scales dense.Matrix) {
+	n, mate, inverse := len(f.unknowns), f.mate(r), f.inverse
+	a, c, d := cells.Cells[mate*f.stride+mate], cells.Cells[mate*f.stride+r], cells.Cells[r*f.stride+r]
+	if mate == r {
+		inverse[2*r], inverse[2*r+1] = 1/max(math.Abs(d), leastPivot), 0
+	} else {
+		det := a*d - c*c
+		inverse[2*mate], inverse[2*mate+1], inverse[2*r], inverse[2*r+1] = d/det, -c/det, a/det, -c/det
+	}
+	for k := mate; k <= r; k++ {
+		dense.AddScaled(scales.Row(k, r+1, n), -inverse[2*k], cells.Row(k, r+1, n))
+		dense.AddScaled(scales.Row(k, r+1, n), -inverse[2*k+1], cells.Row(f.mate(k), r+1, n))
+	}
 }
 
 // reduce and then extend turn the right sides in x, by unknown, into the solution.
@@ -336,8 +346,11 @@ func (b *barrier) reduce(f *front, x []float64) {
 
 func (b *barrier) extend(f *front, x []float64) {
 	y := f.y
-	for k := range f.ends { // most of the work, in the order of memory
-		y[k] -= dense.Dot(y[f.ends:], f.upper[k*f.stride+f.ends:])
+	rest := func(k int) []float64 { return f.upper[min(k, f.ends-1)*f.stride+f.ends:] }
+	for k := 0; k < f.ends; k += 4 { // most of the work, in the order of memory
+		var four [4]float64
+		four[0], four[1], four[2], four[3] = dense.Dot4(y[f.ends:], rest(k), rest(k+1), rest(k+2), rest(k+3))
+		dense.AddScaled(y[k:], -1, four[:min(4, f.ends-k)])
 	}
 	for k := f.ends - 1; k >= 0; k-- {
 		mate := f.mate(k)
@@ -377,15 +390,16 @@ type use struct {
 func (b *barrier) respond(i int) {
 	m, p := b.problem, &b.parts[i]
 	n, lines := p.buses+len(p.limits), m.FirstLine[i+1]-m.FirstLine[i]
-	p.stride = padded(n)
-	p.response = slices.Grow(p.response[:0], n*p.stride)[:n*p.stride]
+	p.stride = dense.Padded(n)
+	p.response = slices.Grow(p.response[:0], p.stride*p.stride)[:p.stride*p.stride]
 	clear(p.response)
-	held := zeroCells(len(p.offers) * (p.stride + 2))
+	held := zeroCells(len(p.offers) * (2*p.stride + 1))
 	defer cellPool.Put(held)
-	slopes, scales, cells := (*held)[:0], (*held)[len(p.offers):], (*held)[2*len(p.offers):]
+	slopes, cells := (*held)[:0], (*held)[len(p.offers):]
+	scaled := dense.Matrix{Cells: cells[len(p.offers)*p.stride:], Stride: p.stride}
 	for k := range p.offers {
 		v := p.offers[k].shiftFactors
-		if len(slopes) > 0 && len(v) > 0 && len(v) == len(p.offers[k-1].shiftFactors) && &v[0] == &p.offers[k-1].shiftFactors[0] {
+		if len(slopes) > 0 && sameList(v, p.offers[k-1].shiftFactors) {
 			slopes[len(slopes)-1] += p.offers[k].slope
 			continue
 		}
@@ -400,14 +414,11 @@ func (b *barrier) respond(i int) {
 			}
 		}
 	}
-	for r := range n {
-		for k, slope := range slopes {
-			scales[k] = slope * cells[k*p.stride+r]
-		}
-		if from := r / dense.CombineWidth * dense.CombineWidth; len(slopes) > 0 {
-			dense.Combine(p.response[r*p.stride+from:(r+1)*p.stride], scales[:len(slopes)], cells[from:], p.stride)
-		}
+	columns := dense.Matrix{Cells: cells, Stride: p.stride}
+	for k, slope := range slopes {
+		dense.AddScaled(scaled.Row(k, 0, n), slope, columns.Row(k, 0, n))
 	}
+	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, scaled, columns, len(slopes), n)
 	for r, index := range p.limits {
 		if l, row := &b.limits[index], p.response[(p.buses+r)*p.stride+p.buses:]; l.home == i {
 			row[r] += b.give(l.pair)

@@ -128,7 +128,8 @@ func (a *auction) rekey(g, key int, riseMW float64) {
 	var rows []int
 	var flowsMW []float64
 	for i := len(a.active) - 1; i >= 0; i-- {
-		if r := a.active[i]; r.group == g {
+		if a.active[i].group == g {
+			r := a.active[i]
 			a.deactivate(i)
 			if r.index != key {
 				rows, flowsMW = append(rows, r.index), append(flowsMW, r.flowMW-riseMW)
@@ -137,20 +138,24 @@ func (a *auction) rekey(g, key int, riseMW float64) {
 	}
 	a.setKey(g, key)
 	a.problem.OverMW(a.point.TakenMW)[g] += riseMW
-	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
-		a.activate(rows[i], 1, factors)
-		a.active[len(a.active)-1].flowMW = flowsMW[i]
+	a.activate(rows, slices.Repeat([]float64{1}, len(rows)))
+	for i, mw := range flowsMW {
+		a.active[len(a.active)-len(rows)+i].flowMW = mw
 	}
 }
 
 // lessKeys returns the shift factors of some rows, each less those of its group's key.
 func (s *ShiftFactors) lessKeys(m *market.Problem, rows, keys []int) [][]float64 {
-	factors := s.of(m, rows)
+	all, keyed := slices.Clone(rows), []int(nil)
 	for i, j := range rows {
 		if g := groupOf(m, j); g >= 0 && keys[g] != noKey {
-			factors[i] = slices.Clone(factors[i])
-			dense.AddScaled(factors[i], -1, s.of(m, keys[g:g+1])[0])
+			all, keyed = append(all, keys[g]), append(keyed, i)
 		}
 	}
-	return factors
+	factors := s.of(m, all)
+	for k, i := range keyed {
+		factors[i] = slices.Clone(factors[i])
+		dense.AddScaled(factors[i], -1, factors[len(rows)+k])
+	}
+	return factors[:len(rows)]
 }

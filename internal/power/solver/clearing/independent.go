@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
@@ -19,27 +18,27 @@ const (
 // and leave the rows before it as they are. If not, some of the rows limit the same thing, and nothing says how they share a
 // shadow price. Or else an offer is as good as at its limit, and nothing says that it sets a price.
 func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftFactors, marginMW float64) bool {
-	var offers []offer
+	var offers []*offer
 	var roomsMW []float64
 	for i := range m.In {
 		for k, mw := range m.Taken(p.TakenMW, i) {
 			if b := m.In[i].Bids().At(k); b.LowMW < mw && mw < b.HighMW {
-				offers, roomsMW = append(offers, offer{input: i, shiftFactors: b.ShiftFactors}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
+				offers, roomsMW = append(offers, &offer{input: i, shiftFactors: b.ShiftFactors}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
 			}
 		}
 	}
 	for k, mw := range m.OfLinks(p.TakenMW) {
 		if b := &m.LinkBids[k]; b.LowMW < mw && mw < b.HighMW {
-			offers, roomsMW = append(offers, offer{link: b}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
+			offers, roomsMW = append(offers, &offer{link: b}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
 		}
 	}
 	// An overload is an offer too. Most move only one row, which then needs nothing else.
-	sharers := map[int]int{}
+	sharers, overloaded := map[int]int{}, []int(nil)
 	for _, j := range rows {
 		if s := m.Rows[j].Sum; s != nil && s.Overload >= 0 {
 			sharers[s.Overload]++
 			if sharers[s.Overload] == 2 {
-				offers, roomsMW = append(offers, offer{input: -1 - s.Overload}), append(roomsMW, min(m.OverloadMW(p, j), mostRoomMW))
+				overloaded = append(overloaded, j)
 			}
 		}
 	}
@@ -47,33 +46,27 @@ func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftF
 		s := m.Rows[j].Sum
 		return (s == nil || sharers[s.Overload] < 2) && m.OverloadMW(p, j) > marginMW
 	})
-	work := int64(len(rows)) * int64(len(rows)) * int64(len(offers))
-	if len(rows) > len(offers) || work > mostSeparatingWork {
+	count := len(offers) + len(overloaded)
+	work := int64(len(rows)) * int64(len(rows)) * int64(count)
+	if len(rows) > count || work > mostSeparatingWork {
 		return false
 	}
 	m.Meter.Add(work, market.BlockedProductNs)
-	m.Meter.Add(int64(len(rows))*int64(len(offers)), offerNs)
+	m.Meter.Add(int64(len(rows))*int64(count), offerNs)
 
-	byBus, movedMW := factors.of(m, rows), make([][]float64, len(rows))
-	dense.InRuns(len(rows), offerNs*len(offers), func(from, to int) {
-		for r := from; r < to; r++ {
-			movedMW[r] = make([]float64, len(offers))
-			for k := range offers {
-				movedMW[r][k] = roomsMW[k] * effect(m, &offers[k], &activeRow{index: rows[r], key: noKey, factors: byBus[r]})
-			}
-		}
-	})
-	// This is the method of Gram and Schmidt. A product of the rows with one another would lose half of their digits.
-	for r, own := range movedMW {
-		square, later := dense.Dot(own, own), movedMW[r+1:]
-		if !(math.Sqrt(square) > marginMW) {
-			return false
-		}
-		dense.InRuns(len(later), 1+len(own)/2, func(from, to int) {
-			for _, other := range later[from:to] {
-				dense.AddScaled(other, -dense.Dot(other, own)/square, own)
-			}
-		})
+	var described []activeRow
+	for r, byBus := range factors.of(m, rows) {
+		described = append(described, newActiveRow(m, rows[r], nil, byBus))
 	}
-	return true
+	movedMW := effectsOn(m, described, offers, roomsMW)
+	for r, row := range described {
+		movedMW[r] = append(movedMW[r], make([]float64, len(overloaded))...)
+		for k, j := range overloaded {
+			if groupOf(m, j) == row.group {
+				movedMW[r][len(offers)+k] = -min(m.OverloadMW(p, j), mostRoomMW)
+			}
+		}
+	}
+	lower := orthonormalise(movedMW, func(float64) float64 { return marginMW })
+	return !slices.ContainsFunc(lower, func(row []float64) bool { return math.IsInf(row[len(row)-1], 1) })
 }

@@ -100,16 +100,14 @@ func (a *auction) admit() bool {
 		return seen[g]
 	})
 	list = list[:max(0, min(len(list), rowsPerAdmission, model.MaxWorkingSet-len(a.active)))]
-	rows := make([]int, len(list))
+	rows, sides := make([]int, len(list)), make([]float64, len(list))
 	for i, c := range list {
-		rows[i] = c.index
+		rows[i], sides[i] = c.index, c.side
 		if g := groupOf(a.problem, c.index); g >= 0 && a.keys[g] == c.index {
 			a.rekey(g, noKey, -a.problem.OverMW(a.point.TakenMW)[g])
 		}
 	}
-	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
-		a.activate(rows[i], list[i].side, factors)
-	}
+	a.activate(rows, sides)
 	return len(list) > 0
 }
 

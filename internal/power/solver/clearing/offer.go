@@ -20,7 +20,8 @@ type offer struct {
 	lift, move float64
 	marginal   bool
 	listed     bool
-	column     []float64 // if listed: each active row's flow for each MW taken
+	twin       int     // 0, or how many places back there is an offer with the same shift factors
+	column     *column // which twins share
 }
 
 func offersOf(m *market.Problem) []offer {
@@ -29,6 +30,9 @@ func offersOf(m *market.Problem) []offer {
 		for k := range in.Bids().Count() {
 			b := in.Bids().At(k)
 			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
+			if b.Twin > 0 && b.Twin <= k && sameList(b.ShiftFactors, in.Bids().At(k-b.Twin).ShiftFactors) {
+				offers[len(offers)-1].twin = b.Twin
+			}
 		}
 	}
 	for k := range m.LinkBids {
@@ -43,11 +47,28 @@ func offersOf(m *market.Problem) []offer {
 	return offers
 }
 
-func (o *offer) takenMW() float64 { return min(max(o.slope*o.lift, o.lowMW), o.highMW) }
+// sameList reports whether two lists are one in memory.
+func sameList(a, b []float64) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }
+
+func (o *offer) takenMW() float64 { return o.takenAt(o.lift) }
+
+func (o *offer) takenAt(lift float64) float64 { return clip(o.slope*lift, o.lowMW, o.highMW) }
+
+// clip is several times faster than min and max, which mind the sign of a zero.
+func clip(x, low, high float64) float64 {
+	if x <= low {
+		return low
+	}
+	if x >= high {
+		return high
+	}
+	return x
+}
 
 func (o *offer) inside() bool { mw := o.slope * o.lift; return mw > o.lowMW && mw < o.highMW }
 
 // gap is how far an offer's price must move before more or less of it is taken.
 func (o *offer) gap() float64 {
-	return max(0, o.lowMW/o.slope-o.lift, o.lift-o.highMW/o.slope)
+	mw := o.slope * o.lift
+	return math.Abs(mw-clip(mw, o.lowMW, o.highMW)) / o.slope
 }

@@ -12,10 +12,10 @@ import (
 // ShiftFactors caches, for rows that were lately in a working set, how the
 // row's value follows each bus's injection. Each costs a sparse solve.
 type ShiftFactors struct {
-	rows   map[market.RowKey]*shiftFactor
-	solves int
-	kept   *keptFactor // by the last auction
-	fronts []*front    // see fronts.go
+	rows      map[market.RowKey]*shiftFactor
+	solves    int
+	workspace workspace
+	fronts    []*front // see fronts.go
 }
 
 type shiftFactor struct {
@@ -35,41 +35,83 @@ const cachedValues = 8 << 20
 func NewShiftFactors() *ShiftFactors { return &ShiftFactors{rows: map[market.RowKey]*shiftFactor{}} }
 
 func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
-	values, terms := make([][]float64, len(rows)), make([][]model.Term, len(rows))
-	wide := m.Stiff
-	dense.InParallel(len(rows), func(k int) {
-		j := rows[k]
-		r := &m.Rows[j]
-		terms[k] = m.TermsOf(j)
-		if f := s.rows[r.Key]; f != nil && f.wide == wide && j >= len(m.Roots) && slices.Equal(f.terms, terms[k]) {
-			values[k] = f.values
-			return
+	values := make([][]float64, len(rows))
+	var missing []int
+	var fresh []*shiftFactor
+	for k, j := range rows {
+		f := s.rows[m.Rows[j].Key]
+		if terms := m.TermsOf(j); f == nil || f.wide != m.Stiff || j < len(m.Roots) || !slices.Equal(f.terms, terms) {
+			f = &shiftFactor{terms: terms, values: make([]float64, len(m.Island)), wide: m.Stiff}
+			s.rows[m.Rows[j].Key] = f
+			missing, fresh = append(missing, j), append(fresh, f)
 		}
-		x := sparse.NewVector(make([]float64, len(m.Island)), wide)
-		// A fresh page of memory that is read before it is written costs two faults, and
-		// the second interrupts every worker. That took longer than the solve.
-		clear(x.Coarse)
-		atRoots := make([]float64, len(m.Roots))
-		if j < len(m.Roots) {
-			atRoots[j] = 1
-		}
-		if r.Sum == nil {
-			model.PullOn(x.From(r.Start), r.Terms, -1)
-		} else {
-			for n, part := range r.Sum.Rows {
-				model.PullOn(x.From(m.Rows[part].Start), m.Rows[part].Terms, -r.Sum.Parts[n].Weight)
+		f.used = s.solves
+		values[k] = f.values
+	}
+	meterSolves(m, len(missing))
+	batch := len(dense.Eight{})
+	if m.Stiff {
+		batch = 1
+	}
+	dense.InRuns((len(missing)+batch-1)/batch, 4*m.Factor.Size()+20*len(m.Island), func(from, to int) {
+		var x []dense.Eight
+		for k := from * batch; k < min(to*batch, len(missing)); k += batch {
+			if end := min(k+batch, len(missing)); m.Stiff {
+				solveWide(m, missing[k], fresh[k].values)
+			} else {
+				x = solveEight(m, missing[k:end], fresh[k:end], x)
 			}
 		}
-		x.Solve(m.Factor, sparse.Plain(atRoots))
-		values[k] = x.Coarse
 	})
-	for k, j := range rows {
-		if f := s.rows[m.Rows[j].Key]; f == nil || &f.values[0] != &values[k][0] {
-			meterSolves(m, 1)
-		}
-		s.rows[m.Rows[j].Key] = &shiftFactor{terms[k], values[k], wide, s.solves}
-	}
 	return values
+}
+
+// pullOf writes the pull of row j into x.
+func pullOf(m *market.Problem, j int, x sparse.Vector) {
+	// A fresh page of memory that is read before it is written costs two faults, and
+	// the second interrupts every worker. That took longer than the solve.
+	clear(x.Coarse)
+	r := &m.Rows[j]
+	if r.Sum == nil {
+		model.PullOn(x.From(r.Start), r.Terms, -1)
+		return
+	}
+	for n, part := range r.Sum.Rows {
+		model.PullOn(x.From(m.Rows[part].Start), m.Rows[part].Terms, -r.Sum.Parts[n].Weight)
+	}
+}
+
+func solveWide(m *market.Problem, j int, values []float64) {
+	x, atRoots := sparse.NewVector(values, true), make([]float64, len(m.Roots))
+	if j < len(m.Roots) {
+		atRoots[j] = 1
+	}
+	pullOf(m, j, x)
+	x.Solve(m.Factor, sparse.Plain(atRoots))
+}
+
+// solveEight finds the values of up to eight rows. It returns its scratch memory.
+func solveEight(m *market.Problem, rows []int, factors []*shiftFactor, scratch []dense.Eight) []dense.Eight {
+	x := slices.Grow(scratch[:0], len(m.Island))[:len(m.Island)]
+	clear(x)
+	for k, j := range rows {
+		pullOf(m, j, sparse.Plain(factors[k].values))
+		for bus, pull := range factors[k].values {
+			if pull != 0 {
+				x[bus][k] = pull
+			}
+		}
+	}
+	m.Factor.SolveEight(x)
+	for k, j := range rows {
+		for bus := range factors[k].values {
+			factors[k].values[bus] = x[bus][k]
+			if m.Island[bus] == j { // the row is that island's balance
+				factors[k].values[bus] = 1
+			}
+		}
+	}
+	return x
 }
 
 // Trim ends a solve, and drops the rows that it did not use if there are many.
@@ -80,6 +122,9 @@ func (s *ShiftFactors) Trim(buses int) {
 				delete(s.rows, key)
 			}
 		}
+	}
+	if s.workspace.size() > cachedValues {
+		s.workspace = workspace{}
 	}
 	s.solves++
 }
@@ -98,12 +143,4 @@ func priceChanges(m *market.Problem, change []float64) sparse.Vector {
 	x, atRoots := m.Pull(change), make([]float64, len(m.Roots))
 	dense.AddScaled(atRoots, -1, change[:len(m.Roots)])
 	return m.Correction(x, sparse.Plain(atRoots))
-}
-
-// A keptFactor is what an auction leaves for the next, which mostly has the same rows
-// and the same marginal offers, even in the next interval.
-type keptFactor struct {
-	factor   cholesky
-	rows     []market.RowKey
-	marginal []offer // only their slopes and columns count
 }

@@ -98,9 +98,10 @@ func (a *auction) predict() {
 		}
 		marginal = append(marginal, o)
 		if k < a.bids() {
-			dense.AddScaled(hint, o.slope*o.lift-a.point.TakenMW[k], o.column)
+			dense.AddScaled(hint, o.slope*o.lift-a.point.TakenMW[k], o.column.effects)
 		}
 	}
+	copy(hint, a.byRow(hint))
 	a.factorOf(marginal)
 	a.factor.solve(hint)
 	for i := range hint {

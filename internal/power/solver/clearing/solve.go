@@ -11,7 +11,7 @@ import (
 // Solve returns a point that clears the market, unless it runs out of work.
 func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
 	if m.AnyReport(model.HasBids) || m.FirstSum() < len(m.Rows) || len(m.LinkBids) > 0 {
-		return metered(m, true, func() *market.Point { return runAuction(m, warm, factors) })
+		return metered(m, true, func() *market.Point { return runAuction(m, warm, factors).point })
 	}
 	return metered(m, false, func() *market.Point { return runActiveSet(m, warm, factors) })
 }
@@ -30,18 +30,17 @@ func metered(m *market.Problem, isAuction bool, try func() *market.Point) *marke
 }
 
 // runAuction clears the market, starting from the multipliers of an earlier one. If it
-// runs out of work, the point that it returns will fail the check.
-func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
+// runs out of work, its point will fail the check.
+func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *auction {
 	m.Fine = m.Stiff
 	a := &auction{problem: m, point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
 	a.damping, a.iterations = leastDamping, iterationsPerOffer*len(a.offers)+leastIterations
 	for k := range a.bids() {
 		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
-	kept := factors.kept
-	if warm == nil {
-		kept = nil
-	}
+	a.workspace = &factors.workspace
+	a.cells = a.cells[:0]
+	giveColumns(a.offers)
 	a.all, a.surveyWork, a.sprintSteps = make([]*offer, len(a.offers)), iterationWork(a.problem, a.offers), a.iterations
 	for k := range a.offers {
 		a.all[k] = &a.offers[k]
@@ -59,7 +58,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 		a.admitMW, a.noiseMW, a.exact = check.AdmitMW, check.ExactMW/10, pass > 0
 		a.measureLifts()
 		if pass == 0 {
-			a.begin(start, kept)
+			a.begin(start)
 			if direct := m.Work + m.DirectWork; direct < limit && !a.iterate(direct, check.ExactMW/20) && a.iterations > 0 {
 				a.soften(limit)
 			}
@@ -81,8 +80,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 			break
 		}
 	}
-	factors.kept = a.keep()
-	return a.point
+	return a
 }
 
 // polish goes on until the flows are right to their last digits, as check.Drift demands. That takes a step or two,

@@ -18,6 +18,7 @@ import (
 type sprint struct {
 	*auction
 	pending []float64 // by the market's row: the change of its multiplier that unlisted offers have not seen
+	bySlot  []float64 // scratch
 	drift   float64   // how far that may have moved prices
 	changed bool      // the pattern has
 }
@@ -56,6 +57,7 @@ func (a *auction) unlist() {
 		o.listed = o.inside() || o.gap() < near
 		return !o.listed
 	})
+	a.dropColumns()
 }
 
 // sprint takes steps until the active rows seem to be at their bounds, or their flows are in
@@ -93,6 +95,7 @@ func (s *sprint) step() bool {
 	s.listedMoves(direction)
 	squares := 0.0
 	for _, o := range s.listed {
+		o.move = o.column.move
 		squares += o.move * o.move
 	}
 	length, blocker := s.search(s.listed, direction, longest)
@@ -115,16 +118,25 @@ func (s *sprint) step() bool {
 	return true
 }
 
-// listedMoves sets the listed offers' moves for a change of the active rows' multipliers.
+// listedMoves sets the columns' moves for a change of the active rows' multipliers.
 func (s *sprint) listedMoves(direction []float64) {
-	at := func(k int) *offer { return s.listed[min(k, len(s.listed)-1)] } // the last fills any that are missing
-	dense.InRuns((len(s.listed)+3)/4, offerNs+len(direction), func(from, to int) {
+	bySlot := s.zerosBySlot()
+	for i := range s.active {
+		bySlot[s.active[i].slot] = -direction[i]
+	}
+	at := func(k int) *column { return s.columns[min(k, len(s.columns)-1)] } // the last fills any that are missing
+	dense.InRuns((len(s.columns)+3)/4, 10+len(direction)/2, func(from, to int) {
 		for k := 4 * from; k < 4*to; k += 4 {
 			a, b, c, d := at(k), at(k+1), at(k+2), at(k+3)
-			da, db, dc, dd := dense.Dot4(direction, a.column, b.column, c.column, d.column)
-			a.move, b.move, c.move, d.move = -da, -db, -dc, -dd
+			a.move, b.move, c.move, d.move = dense.Dot4(bySlot, a.effects, b.effects, c.effects, d.effects)
 		}
 	})
+}
+
+func (s *sprint) zerosBySlot() []float64 {
+	s.bySlot = slices.Grow(s.bySlot[:0], len(s.active))[:len(s.active)]
+	clear(s.bySlot)
+	return s.bySlot
 }
 
 // leap takes a step that is too long to trust to the shortlist.
@@ -174,16 +186,16 @@ func (s *sprint) unlistedMoves(change []float64) []float64 {
 
 // move moves listed offers' prices, and the active rows' flows with what is taken of them.
 func (s *sprint) move(offers []*offer, length float64) {
-	flowsMW := make([]float64, len(s.active))
+	flowsMW := s.zerosBySlot()
 	for _, o := range offers {
 		beforeMW := o.takenMW()
 		o.lift += length * o.move
 		if mw := o.takenMW() - beforeMW; mw != 0 {
-			dense.AddScaled(flowsMW, mw, o.column)
+			dense.AddScaled(flowsMW, mw, o.column.effects)
 			s.problem.Work += int64(len(flowsMW) / 3)
 		}
 	}
-	for i, mw := range flowsMW {
+	for i, mw := range s.byRow(flowsMW) {
 		s.active[i].flowMW += mw
 	}
 }
@@ -204,7 +216,7 @@ func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
 		}
 		beyondMW, moveMW := o.lift*o.slope-edge, move*o.slope
 		if math.Abs(beyondMW) <= nearMoves*math.Abs(moveMW) {
-			if min(max(o.slope*(o.lift+move), o.lowMW), o.highMW) != o.takenMW() {
+			if o.takenAt(o.lift+move) != o.takenMW() {
 				taken = append(taken, o)
 				continue
 			}
