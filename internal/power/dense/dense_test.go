@@ -30,7 +30,7 @@ func TestVectorInstructionsGiveTheBitsOfThePlainLoops(t *testing.T) {
 			d0, d1, d2, d3 := Dot4(a, list(n), list(n+1), list(n+2), list(n+7))
 			AddScaled(sum, math.Pi, a)
 			other := list(n + 1)
-			Mix(a, other, math.E, -math.Pi, math.Ln2, math.Sqrt2)
+			Blend(a, other, math.E, -math.Pi, math.Ln2, math.Sqrt2)
 			stride := StrideFor(n)
 			square, left, right := Matrix{list(stride * stride), stride}, Matrix{list(150 * stride), stride}, Matrix{list(150 * stride), stride}
 			AddUpperProducts(square, left, right, 150, n)

@@ -137,7 +137,7 @@ func (c *cholesky) shrink(k int) {
 		copy(row, c.Row(i, i, n))
 		length := math.Hypot(row[0], gone[i])
 		cos, sin := row[0]/length, gone[i]/length
-		dense.Mix(row[1:], gone[i+1:], cos, sin, -sin, cos)
+		dense.Blend(row[1:], gone[i+1:], cos, sin, -sin, cos)
 		row[0] = length
 	}
 	c.size--
@@ -172,7 +172,7 @@ func (c *cholesky) amend(v []float64, weight float64) bool {
 	clear(below)
 	for j, x := range slices.Backward(v) {
 		scale := math.Sqrt(t[j+1] / t[j])
-		dense.Mix(c.Row(j, j, c.size), below[j:], scale, x*scale/t[j+1], x, 1)
+		dense.Blend(c.Row(j, j, c.size), below[j:], scale, x*scale/t[j+1], x, 1)
 	}
 	return true
 }

@@ -95,7 +95,6 @@ func (s *sprint) step() bool {
 	s.listedMoves(direction)
 	squares := 0.0
 	for _, o := range s.listed {
-		o.move = o.column.move
 		squares += o.move * o.move
 	}
 	length, blocker := s.search(s.listed, direction, longest)
@@ -104,8 +103,13 @@ func (s *sprint) step() bool {
 		size = 0
 	}
 	if s.drift > 0 && s.drift+size > s.radius {
+		listed := len(s.listed)
 		if moved, known := s.catchUp(); moved {
 			return known
+		}
+		if len(s.listed) > listed { // the new ones have the moves of the catching up
+			s.listedMoves(direction)
+			length, blocker = s.search(s.listed, direction, longest)
 		}
 	}
 	if size > s.radius {
@@ -118,7 +122,7 @@ func (s *sprint) step() bool {
 	return true
 }
 
-// listedMoves sets the columns' moves for a change of the active rows' multipliers.
+// listedMoves sets the listed offers' moves for a change of the active rows' multipliers.
 func (s *sprint) listedMoves(direction []float64) {
 	bySlot := s.zerosBySlot()
 	for i := range s.active {
@@ -131,6 +135,9 @@ func (s *sprint) listedMoves(direction []float64) {
 			a.move, b.move, c.move, d.move = dense.Dot4(bySlot, a.effects, b.effects, c.effects, d.effects)
 		}
 	})
+	for _, o := range s.listed {
+		o.move = o.column.move
+	}
 }
 
 func (s *sprint) zerosBySlot() []float64 {
