@@ -3,7 +3,9 @@ package ipm
 import (
 	"cmp"
 	"slices"
+	"sync"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -20,8 +22,9 @@ import (
 type factor struct {
 	order   []int // the node of each column
 	columns []column
-	at      []int32 // scratch: where each row is in the column at hand
-	workNs  int64
+	tree
+	places sync.Pool // of scratch: where each row is in the column at hand
+	workNs int64
 }
 
 type column struct {
@@ -30,6 +33,8 @@ type column struct {
 	entries   []block // what is left of the matrix once the earlier columns are gone
 	shares    []block // minus those times the inverse of the first; but the first share is minus that inverse
 	earlier   []entry // the columns that have a row for this one
+	inLimb    int     // how many of the rows are not the trunk's: see tree.go
+	fromLimbs int     // likewise of the earlier columns, which come first
 	signals   []use
 	fixed     [2]bool // by kind: that unknown does not move
 }
@@ -58,7 +63,8 @@ func (p *Problem) analyse() (*factor, error) {
 	for node := len(p.order); node < len(p.nodes); node++ {
 		p.order = slices.Insert(p.order, 0, node)
 	}
-	f := &factor{order: p.order, columns: make([]column, len(p.nodes)), at: make([]int32, len(p.nodes))}
+	f := &factor{order: p.order, columns: make([]column, len(p.nodes))}
+	f.places.New = func() any { return new(make([]int32, len(f.columns))) }
 	columnOf := make([]int32, len(p.nodes))
 	for j, node := range f.order {
 		columnOf[node], f.columns[j].fixed[price] = int32(j), node >= len(p.parent)
@@ -67,6 +73,7 @@ func (p *Problem) analyse() (*factor, error) {
 		f.columns[columnOf[root]].fixed[angle] = true
 	}
 	f.shape(neighbours, columnOf)
+	f.divide()
 	f.place(p, columnOf)
 	p.workNs += f.workNs
 	return f, nil
@@ -201,31 +208,77 @@ func (f *factor) place(p *Problem, columnOf []int32) {
 
 // factorise works through the columns from the left, at the signals' present weights.
 func (f *factor) factorise(p *Problem) {
-	for j := range f.columns {
-		c := &f.columns[j]
-		for position, row := range c.rows {
-			l := c.laplacian[position]
-			f.at[row] = int32(position)
-			c.entries[position] = block{[4]float64{1: l.Coarse, 2: l.Coarse}, [4]float64{1: l.Fine, 2: l.Fine}}
+	f.sideBySide(len(f.limbs), func(limb int, at []int32) {
+		for _, j := range f.limbs[limb] {
+			f.begin(p, &f.columns[j], at)
+			finish(&f.columns[j], at)
 		}
-		for _, u := range c.signals {
-			s := &p.signals[u.signal]
-			weight := product(s.weight, u.terms[0].times)
-			if s.kind == price {
-				weight = negative(weight)
-			}
-			for _, t := range u.terms {
-				c.entries[f.at[t.node]].addProduct(s.kind, s.kind, weight, t.times)
-			}
+	})
+	f.sideBySide(len(f.trunk), func(k int, at []int32) { f.begin(p, &f.columns[f.trunk[k]], at) })
+	at := f.places.Get().(*[]int32)
+	defer f.places.Put(at)
+	for panel := range slices.Chunk(f.trunk, panelColumns) {
+		f.sideBySide(len(panel), func(k int, at []int32) {
+			c := &f.columns[panel[k]]
+			before, _ := c.fromTrunk(panel[0])
+			c.locate(at)
+			f.subtract(c, before, at)
+		})
+		for _, j := range panel {
+			c := &f.columns[j]
+			_, within := c.fromTrunk(panel[0])
+			c.locate(*at)
+			f.subtract(c, within, *at)
+			finish(c, *at)
 		}
-		for _, e := range c.earlier {
-			k := &f.columns[e.column]
-			addProducts(c.entries, f.at, k.rows[e.position:], k.shares[e.position:], &k.entries[e.position])
-		}
-		clear(c.shares)
-		c.shares[0] = c.negativeInverse()
-		addProducts(c.shares, f.at, c.rows[1:], c.entries[1:], &c.shares[0])
 	}
+}
+
+// sideBySide is dense.InParallel, with scratch for each call.
+func (f *factor) sideBySide(n int, do func(i int, at []int32)) {
+	dense.InParallel(n, func(i int) {
+		at := f.places.Get().(*[]int32)
+		defer f.places.Put(at)
+		do(i, *at)
+	})
+}
+
+func (c *column) locate(at []int32) {
+	for position, row := range c.rows {
+		at[row] = int32(position)
+	}
+}
+
+// begin gives a column the matrix's entries, less what the limbs' columns take from them.
+func (f *factor) begin(p *Problem, c *column, at []int32) {
+	c.locate(at)
+	for position, l := range c.laplacian {
+		c.entries[position] = block{[4]float64{1: l.Coarse, 2: l.Coarse}, [4]float64{1: l.Fine, 2: l.Fine}}
+	}
+	for _, u := range c.signals {
+		s := &p.signals[u.signal]
+		weight := product(s.weight, u.terms[0].times)
+		if s.kind == price {
+			weight = negative(weight)
+		}
+		for _, t := range u.terms {
+			c.entries[at[t.node]].addProduct(s.kind, s.kind, weight, t.times)
+		}
+	}
+	f.subtract(c, c.earlier[:c.fromLimbs], at)
+}
+
+func (f *factor) subtract(c *column, earlier []entry, at []int32) {
+	for _, e := range earlier {
+		k := &f.columns[e.column]
+		addProducts(c.entries, at, k.rows[e.position:], k.shares[e.position:], &k.entries[e.position])
+	}
+}
+
+func finish(c *column, at []int32) {
+	clear(c.shares)
+	c.shares[0] = c.negativeInverse()
+	addProducts(c.shares, at, c.rows[1:], c.entries[1:], &c.shares[0])
 }
 
 // negativeInverse inverts the column's pivot, less any unknown that is fixed.
@@ -248,28 +301,54 @@ func (c *column) negativeInverse() (inverse block) {
 	return inverse
 }
 
-// solve turns what each node's equations lack into the changes of its unknowns.
-func (f *factor) solve(byNode []pair) {
+// solve turns what each node's equations lack, with each signal's total, into the changes of its unknowns.
+func (f *factor) solve(p *Problem, lacks, changes []pair) {
 	v := make([]pair, len(f.order))
-	for j, node := range f.order {
-		v[j] = byNode[node]
-	}
-	for j := range f.columns {
-		c, own := &f.columns[j], v[j]
-		for i := 1; i < len(c.rows); i++ {
-			share, to := &c.shares[i], &v[c.rows[i]]
-			to[0] = addProduct(addProduct(to[0], share.at(0, 0), own[0]), share.at(0, 1), own[1])
-			to[1] = addProduct(addProduct(to[1], share.at(1, 0), own[0]), share.at(1, 1), own[1])
+	gather := func(j int32) {
+		v[j] = lacks[f.order[j]]
+		for _, u := range f.columns[j].signals {
+			s := &p.signals[u.signal]
+			v[j][s.kind] = addProduct(v[j][s.kind], u.terms[0].times, s.total)
 		}
 	}
-	for j := len(f.columns) - 1; j >= 0; j-- {
+	pass := func(j int32, rows int) {
+		c := &f.columns[j]
+		for i := 1; i < rows; i++ {
+			v[c.rows[i]].add(&c.shares[i], &v[j])
+		}
+	}
+	settle := func(j int32) {
 		c, sum := &f.columns[j], pair{}
 		v[j] = pair{negative(v[j][0]), negative(v[j][1])}
 		for i, row := range c.rows {
-			share, from := &c.shares[i], &v[row]
-			sum[0] = addProduct(addProduct(sum[0], share.at(0, 0), from[0]), share.at(1, 0), from[1])
-			sum[1] = addProduct(addProduct(sum[1], share.at(0, 1), from[0]), share.at(1, 1), from[1])
+			sum.addTransposed(&c.shares[i], &v[row])
 		}
-		v[j], byNode[f.order[j]] = sum, sum
+		v[j], changes[f.order[j]] = sum, sum
 	}
+	dense.InParallel(len(f.limbs), func(limb int) {
+		for _, j := range f.limbs[limb] {
+			gather(j)
+		}
+		for _, j := range f.limbs[limb] {
+			pass(j, f.columns[j].inLimb)
+		}
+	})
+	dense.InParallel(len(f.trunk), func(k int) {
+		j := f.trunk[k]
+		gather(j)
+		for _, e := range f.columns[j].earlier[:f.columns[j].fromLimbs] {
+			v[j].add(&f.columns[e.column].shares[e.position], &v[e.column])
+		}
+	})
+	for _, j := range f.trunk {
+		pass(j, len(f.columns[j].rows))
+	}
+	for _, j := range slices.Backward(f.trunk) {
+		settle(j)
+	}
+	dense.InParallel(len(f.limbs), func(limb int) {
+		for _, j := range slices.Backward(f.limbs[limb]) {
+			settle(j)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package ipm
 import (
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -125,5 +126,50 @@ func TestOverloadsBetweenTheSameBusesAddToTheWorkOnlyInProportion(t *testing.T) 
 	}
 	if few, many := work(hubNeighbours+1), work(2*(hubNeighbours+1)); many > 3*few {
 		t.Errorf("twice as many take %d for %d", many, few)
+	}
+}
+
+// mesh is a square of buses with loads, offers and ratings, whose factor has many limbs and several panels.
+func mesh() (p *Problem, offers []Response, loadMW float64) {
+	const side = 45
+	random, injectionsMW := rand.New(rand.NewPCG(2, 0)), make([]float64, side*side)
+	var edges []sparse.Edge
+	for bus := range injectionsMW {
+		injectionsMW[bus] = -10 * random.Float64()
+		loadMW -= injectionsMW[bus]
+		if bus%side > 0 {
+			edges = append(edges, sparse.Edge{From: bus - 1, To: bus, Weight: 100 + 900*random.Float64()})
+		}
+		if bus >= side {
+			edges = append(edges, sparse.Edge{From: bus - side, To: bus, Weight: 100 + 900*random.Float64()})
+		}
+	}
+	p = New(edges, injectionsMW)
+	for bus := 0; bus < side*side; bus += 7 {
+		offers = append(offers, p.AddOffer(bus, 0, 100, 50*random.Float64(), 0.1))
+	}
+	for k := range edges {
+		p.AddRating(edges[k:k+1], -30, 30, 1000)
+	}
+	return p, offers, loadMW
+}
+
+func TestTheNumberOfCoresChangesNoBit(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	var outputsMW [2][]float64
+	for k, cores := range []int{1, 5} {
+		runtime.GOMAXPROCS(cores)
+		p, offers, loadMW := mesh()
+		solve(t, p)
+		if len(p.factor.limbs) < 8 || len(p.factor.trunk) <= 2*panelColumns {
+			t.Fatalf("%d limbs and a trunk of %d show nothing", len(p.factor.limbs), len(p.factor.trunk))
+		}
+		for _, at := range offers {
+			outputsMW[k], loadMW = append(outputsMW[k], p.Value(at)), loadMW-p.Value(at)
+		}
+		near(t, "the unserved load, in GW,", loadMW/1000, 0)
+	}
+	if !slices.Equal(outputsMW[0], outputsMW[1]) {
+		t.Error("the outputs differ")
 	}
 }

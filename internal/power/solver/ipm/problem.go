@@ -59,8 +59,8 @@ type Problem struct {
 // A node has two unknowns. An overload is its node's angle, and that node has no price.
 type node struct {
 	value pair
-	load  pair // what its equations lack when all unknowns are zero
-
+	load  pair   // what its equations lack when all unknowns are zero
+	lines []term // those that have a term for it, with lines in place of nodes
 }
 
 // A line is an edge of the network, with the difference between its ends as a sum over nodes.
@@ -80,6 +80,7 @@ type signal struct {
 	terms     []term
 	responses []response
 	weight    wide // the sum of theirs
+	total     wide // what they add to the equations of the step at hand
 }
 
 // New takes a network, and each bus's injection with every offer at zero. The first bus of each island
@@ -88,8 +89,11 @@ func New(edges []sparse.Edge, injectionsMW []float64) *Problem {
 	p := &Problem{edges: edges, nodes: make([]node, len(injectionsMW)), atBus: map[int]int{}}
 	_, p.roots = sparse.Pieces(edges, len(injectionsMW))
 	p.anchor()
-	for _, e := range edges {
+	for i, e := range edges {
 		p.lines = append(p.lines, line{p.termsOf(Flow{{From: e.From, To: e.To, Weight: 1}}), e.Weight})
+		for _, t := range p.lines[i].terms {
+			p.nodes[t.node].lines = append(p.nodes[t.node].lines, term{int32(i), t.times})
+		}
 	}
 	for bus, mw := range injectionsMW {
 		p.Inject(bus, mw)

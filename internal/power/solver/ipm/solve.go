@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
 )
 
 const (
@@ -119,96 +121,145 @@ func (p *Problem) each(do func(*response)) {
 	}
 }
 
+// runLength is how many signals or lines one core takes at a time. It is fixed, so that sums have one order.
+const runLength = 512
+
+// inRuns returns what do makes of each run of a list. The calls run side by side.
+func inRuns[E, T any](list []E, do func(run []E) T) []T {
+	results := make([]T, (len(list)+runLength-1)/runLength)
+	dense.InParallel(len(results), func(k int) { results[k] = do(list[k*runLength : min((k+1)*runLength, len(list))]) })
+	return results
+}
+
+// A tally is what some responses come to.
+type tally struct {
+	products, count float64 // of room and multiplier; of the responses
+	miss            float64
+	started         bool
+}
+
+// meanProduct is the gap.
+func (t tally) meanProduct() float64 { return t.products / max(2*t.count, 1) }
+
+func (t *tally) add(at place) {
+	products := at.products()
+	t.products, t.count = t.products+products[0]+products[1], t.count+1
+}
+
+// tallied calls do for each signal, side by side.
+func (p *Problem) tallied(do func(*signal, *tally)) (all tally) {
+	for _, t := range inRuns(p.signals, func(run []signal) (t tally) {
+		for i := range run {
+			do(&run[i], &t)
+		}
+		return t
+	}) {
+		all = tally{all.products + t.products, all.count + t.count, max(all.miss, t.miss), all.started || t.started}
+	}
+	return all
+}
+
 // survey measures every response, and starts those that are new. It returns the worst miss, and their number.
 func (p *Problem) survey() (miss, count float64) {
-	total := 0.0
-	for i := range p.signals {
-		s := &p.signals[i]
+	all := p.tallied(func(s *signal, t *tally) {
 		signal := p.sum(s.kind, s.terms)
 		s.weight = wide{}
 		for k := range s.responses {
 			r := &s.responses[k]
 			if r.place == (place{}) {
 				r.start(signal, p.gap)
-				p.unmet = 1
+				t.started = true
 			}
 			r.listen(signal)
 			r.weigh()
 			s.weight = s.weight.Plus(exactly(r.weight))
-			products := r.products()
-			miss, total, count = max(miss, r.miss()), total+products[0]+products[1], count+1
+			t.miss = max(t.miss, r.miss())
+			t.add(r.place)
 		}
+	})
+	if all.started {
+		p.unmet = 1
 	}
-	p.gap = total / max(2*count, 1)
-	return miss, count
+	p.gap = all.meanProduct()
+	return all.miss, all.count
 }
 
 // lacks returns what each node's equations lack, with every response at zero.
 func (p *Problem) lacks() []pair {
-	lacks := make([]pair, len(p.nodes))
-	for i, n := range p.nodes {
-		lacks[i] = pair{negative(n.load[angle]), n.load[price]}
-	}
-	for _, l := range p.lines {
-		pull, flow := product(p.sum(price, l.terms), exactly(-l.weight)), product(p.sum(angle, l.terms), exactly(-l.weight))
-		for _, t := range l.terms {
-			at := &lacks[t.node]
-			at[angle], at[price] = addProduct(at[angle], t.times, pull), addProduct(at[price], t.times, flow)
+	carried, lacks := make([]pair, len(p.lines)), make([]pair, len(p.nodes))
+	dense.InRuns(len(p.lines), termNs, func(from, to int) {
+		for i := from; i < to; i++ {
+			l := &p.lines[i]
+			carried[i] = pair{product(p.sum(price, l.terms), exactly(-l.weight)), product(p.sum(angle, l.terms), exactly(-l.weight))}
 		}
-	}
+	})
+	dense.InRuns(len(p.nodes), termNs, func(from, to int) {
+		for i := from; i < to; i++ {
+			n := &p.nodes[i]
+			at := pair{negative(n.load[angle]), n.load[price]}
+			for _, t := range n.lines {
+				at[angle], at[price] = addProduct(at[angle], t.times, carried[t.node][angle]), addProduct(at[price], t.times, carried[t.node][price])
+			}
+			lacks[i] = at
+		}
+	})
 	return lacks
 }
 
 // direct solves Newton's equations for some targets, and returns the share of that step which can be taken.
 func (p *Problem) direct(lacks []pair, targets func(*response) [2]float64) (length float64) {
-	x := append(p.changes[:0], lacks...)
-	for i := range p.signals {
-		s, total := &p.signals[i], wide{}
+	p.tallied(func(s *signal, _ *tally) {
+		s.total = wide{}
 		for k := range s.responses {
 			r := &s.responses[k]
 			r.aim(targets(r))
-			total = addProduct(total, exactly(r.side), addProduct(r.value, exactly(r.weight), exactly(r.push)))
+			s.total = addProduct(s.total, exactly(r.side), addProduct(r.value, exactly(r.weight), exactly(r.push)))
 		}
 		if s.kind == angle {
-			total = negative(total)
+			s.total = negative(s.total)
 		}
-		for _, t := range s.terms {
-			x[t.node][s.kind] = addProduct(x[t.node][s.kind], t.times, total)
+	})
+	p.changes = slices.Grow(p.changes[:0], len(lacks))[:len(lacks)]
+	p.factor.solve(p, lacks, p.changes)
+	return 1 / slices.Max(inRuns(p.signals, func(run []signal) float64 {
+		excess := 1.0
+		for i := range run {
+			s, change := &run[i], wide{}
+			for _, t := range s.terms {
+				change = addProduct(change, t.times, p.changes[t.node][s.kind])
+			}
+			for k := range s.responses {
+				excess = s.responses[k].follow(change, excess)
+			}
 		}
-	}
-	p.factor.solve(x)
-	p.changes = x
-	excess := 1.0
-	for i := range p.signals {
-		s, change := &p.signals[i], wide{}
-		for _, t := range s.terms {
-			change = addProduct(change, t.times, x[t.node][s.kind])
-		}
-		for k := range s.responses {
-			excess = s.responses[k].follow(change, excess)
-		}
-	}
-	return 1 / excess
+		return excess
+	}))
 }
 
 func (p *Problem) gapAfter(length float64) float64 {
-	total, count := 0.0, 0.0
-	p.each(func(r *response) {
-		products := r.after(length).products()
-		total, count = total+products[0]+products[1], count+2
-	})
-	return total / count
+	return p.tallied(func(s *signal, t *tally) {
+		for k := range s.responses {
+			t.add(s.responses[k].after(length))
+		}
+	}).meanProduct()
 }
 
 func (p *Problem) advance(length float64) {
-	p.gap, p.unmet = p.gapAfter(length), p.unmet*(1-length)
-	p.each(func(r *response) { r.advance(length) })
-	for i := range p.nodes {
-		n := &p.nodes[i]
-		for kind := range n.value {
-			n.value[kind] = addProduct(n.value[kind], exactly(length), p.changes[i][kind])
+	p.unmet *= 1 - length
+	p.gap = p.tallied(func(s *signal, t *tally) {
+		for k := range s.responses {
+			t.add(s.responses[k].after(length))
+			s.responses[k].advance(length)
 		}
-	}
+	}).meanProduct()
+	dense.InRuns(len(p.nodes), termNs/4, func(from, to int) {
+		for i := from; i < to; i++ {
+			n := &p.nodes[i]
+			for kind := range n.value {
+				n.value[kind] = addProduct(n.value[kind], exactly(length), p.changes[i][kind])
+			}
+		}
+	})
 }
 
 // A mark is a point that the method has passed.

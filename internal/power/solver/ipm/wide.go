@@ -60,6 +60,18 @@ func (b *block) addProduct(row, column int, x, y wide) {
 	b.set(row, column, addProduct(b.at(row, column), x, y))
 }
 
+// add adds a block times a pair.
+func (p *pair) add(b *block, x *pair) {
+	p[0] = addProduct(addProduct(p[0], b.at(0, 0), x[0]), b.at(0, 1), x[1])
+	p[1] = addProduct(addProduct(p[1], b.at(1, 0), x[0]), b.at(1, 1), x[1])
+}
+
+// addTransposed is add for the block's transpose.
+func (p *pair) addTransposed(b *block, x *pair) {
+	p[0] = addProduct(addProduct(p[0], b.at(0, 0), x[0]), b.at(1, 0), x[1])
+	p[1] = addProduct(addProduct(p[1], b.at(0, 1), x[0]), b.at(1, 1), x[1])
+}
+
 // addProductsPlainly defines addProducts, which adds left[i] times the transpose of right to sums[at[rows[i]]].
 func addProductsPlainly(sums []block, at, rows []int32, left []block, right *block) {
 	for i := range left {
