@@ -60,10 +60,12 @@ func (s *Solver) checkRound(m *market.Problem, p *market.Point, u *model.Update)
 // A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
 func (s *Solver) checkSchedule(m *market.Problem, u *model.Update) check.Verdict {
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs) // for the copies on which it was examined
-	if s.Contingencies.On() && secureSchedule(m, s.Contingencies, u) != nil {
+	own, err := s.solveCentrally(m)
+	if err != nil || !sameSolve(own, u) {
 		return check.Doubtful
 	}
-	if own, err := s.solveCentrally(m); err != nil || !sameSolve(own, u) {
+	// Its own solve has passed these checks, with less tolerance. They survey every region again, so only other bits need them.
+	if s.Contingencies.On() && !bytes.Equal(wire.Encode(own), wire.Encode(u)) && secureSchedule(m, s.Contingencies, u) != nil {
 		return check.Doubtful
 	}
 	return check.Follows
