@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 )
 
 // readBids finds whose each offer is, and narrows the range of any generator that is
@@ -18,8 +19,12 @@ func (a *attacker) readBids(round int, report *model.Report) {
 	}
 	for _, block := range report.Bids.Aggregates {
 		for _, gen := range a.owners(block, footprints) {
-			// The block is priced at the far edge of a band, whose near edge is half as far.
-			near, band := (block.Price+prices[gen])/2, &a.bands[gen]
+			// The block is priced at the far side of a cell, which is narrower the nearer it is to the price.
+			width, band := interior.WidestBlur, &a.bands[gen]
+			for width > 1.0/16 && math.Abs(block.Price-prices[gen]) < 1.25*width {
+				width /= 4
+			}
+			near := block.Price - math.Copysign(width, block.HighMW+block.LowMW)
 			low, high := min(near, block.Price), max(near, block.Price)
 			if low >= band[1] || high <= band[0] { // the offer has changed, or this is its first band
 				*band = [2]float64{low, high}

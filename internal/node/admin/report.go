@@ -108,7 +108,9 @@ func rulesOf(r *pool.Roster) string {
 	if most := r.Settings.Offers.Cap; most != nil {
 		rules += fmt.Sprintf(", an offer cap of %.10g $/MWh", *most)
 	}
-	if method := r.Settings.Optimiser(); method.Bids {
+	if method := r.Settings.Optimiser(); method.Relative {
+		rules += ", bids within 4% of the price"
+	} else if method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
 	} else {
 		rules += ", plain ADMM"

@@ -20,7 +20,7 @@ type Method struct {
 	// Window is how close to its bus's price an offer must be to be bid before it has
 	// to be, in $/MWh. A wider one saves rounds, and shows more offers.
 	Window float64
-	// Relative narrows the window where prices are low: see WindowAt.
+	// Relative makes the window a share of the price instead, and trades more offers for rounds: see WindowAt, NextPieces and ColdSteps.
 	Relative bool
 	// AnswerBytes is the most that the region's own line can carry in time for one round, or 0
 	// for no limit: see growth.go. Unlike the rest, it is each region's own choice.
@@ -32,14 +32,32 @@ type Method struct {
 const (
 	windowShare     = 0.04
 	narrowestWindow = 0.01 // $/MWh
+	nextPieces      = 2
 )
 
-// WindowAt is the window at a bus that has this price. It is never wider than Window.
+// WindowAt is the window at a bus that has this price.
 func (m Method) WindowAt(price float64) float64 {
 	if m.Relative {
-		return min(max(windowShare*math.Abs(price), narrowestWindow), m.Window)
+		return max(windowShare*math.Abs(price), narrowestWindow)
 	}
 	return m.Window
+}
+
+// NextPieces is how many pieces of a generator's curve are bid on either side of those within the window.
+func (m Method) NextPieces() int {
+	if m.Relative {
+		return nextPieces
+	}
+	return 0
+}
+
+// ColdSteps is how many ADMM rounds a region that knows no prices takes before it bids. Fewer leave the prices further
+// out, and bids then show the offers that those jump over. A pool that has chosen its own window minds that more than the time.
+func (m Method) ColdSteps() int {
+	if m.Relative {
+		return QuickColdSteps
+	}
+	return ColdSteps
 }
 
 // Bids take the place of a report's slopes.
@@ -48,9 +66,9 @@ type Bids struct {
 	// Offers are generators' own, each measured from the output that the report's
 	// base assumes. Within an interval the list only grows.
 	Offers []Bid
-	// Aggregates are sums of the generators that are at a limit, at prices that are worse than any of
-	// their offers. They only keep prices from running away when the offers are too
-	// few, and none is taken in a round that may be the last.
+	// Aggregates are sums of the generators that are at a limit, at prices that are a little worse than
+	// their offers. They steer the prices while the offers are too few,
+	// and none is taken in a round that may be the last.
 	Aggregates []Bid
 }
 

@@ -5,7 +5,7 @@
 //
 // A report has one of two forms:
 //
-//	bids   y = BaseMW + Σ ShiftFactors[j] × TakenMW[j]   bidding.go   1 to 6 rounds
+//	bids   y = BaseMW + Σ ShiftFactors[j] × TakenMW[j]   bidding.go   1 to 4 rounds
 //	ADMM   y = BaseMW + W × x                            report.go    5 to 25 rounds
 //
 // With bids, the region reveals the offers that are at its prices, and leaves its other generators at their limits.

@@ -3,13 +3,14 @@ package region
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/wire"
 )
 
 // fit returns the report that build makes of a state. While that is too much to send, it puts off
-// half of the offers and lines that are new since an earlier state, the least needed first.
+// half of the offers and lines that are new since an earlier state, the least needed first. Offers that are bid only to save a round go before all else.
 // Whatever it puts off is still wanted after the next round, so the region cannot converge without it.
 func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Report) *model.Report {
 	noted := func() *model.Report {
@@ -26,6 +27,7 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 		offers = len(earlier.book.offered)
 	}
 	var newOffers []int
+	needed := 0
 	if s.book != nil {
 		distance := func(i int) float64 {
 			return distanceOf(new(r.Units[i].Bid(s.book.fromMW[i])), prices[r.Units[i].BusIndex])
@@ -33,9 +35,14 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered)}
 		newOffers = s.book.offered[offers:]
 		slices.SortStableFunc(newOffers, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
+		needed = sort.Search(len(newOffers), func(k int) bool { return distance(newOffers[k]) > 0 })
 	}
 	for moreOffers, moreLines := len(newOffers), len(s.monitored)-lines; moreOffers+moreLines > 0; {
-		moreOffers, moreLines = moreOffers/2, moreLines/2
+		if moreOffers > needed {
+			moreOffers = needed
+		} else {
+			moreOffers, moreLines = moreOffers/2, moreLines/2
+		}
 		s.monitored, s.shadows = s.monitored[:lines+moreLines], s.shadows[:min(lines+moreLines, len(s.shadows))]
 		if s.book != nil {
 			s.book.offered = s.book.offered[:offers+moreOffers]
