@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -127,5 +130,38 @@ func TestTheBriefsOfOneDispatchShareAStepsBudget(t *testing.T) {
 	}
 	if over, _ := o.checkBriefs(); over || len(o.briefs) != 2 {
 		t.Errorf("%d of 3 checks are left after one step", len(o.briefs))
+	}
+}
+
+func TestASurveyThatIsNotWhatItNamesIsNotKept(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	bare := b.update()
+	bare.Survey = nil
+	good, _ := b.run.Skeleton().Since(nil)
+	bad := pooltest.Copy(good)
+	bad.Changed[1].Links[0].Weight++
+	if b.signs(bad, &message.Survey{}, bare) || len(b.region.survey.held()) > 0 {
+		t.Fatal("the agent kept a false survey, or signed without the skeleton")
+	}
+	if !b.signs(good, bare) || !slices.Contains(sent[message.AgentStatus](b).Skeletons, good.Skeleton) {
+		t.Errorf("the agent did not sign on the true one, or say that it has that: %v", b.events)
+	}
+}
+
+// The other replicas send an update without its skeleton, once the agent has said that it holds that.
+func TestAReplicaCannotTakeBackASurveyOrFillAnAgentWithThem(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	bare := b.update()
+	bare.Survey = nil
+	good, _ := b.run.Skeleton().Since(nil)
+	b.signs(good)
+	for i := range 20 {
+		other := pooltest.Copy(good).Changed
+		other[1].Links[0].Weight += float64(1 + i)
+		v, _ := message.NewSkeleton(other).Since(b.run.Skeleton())
+		b.signs(v)
+	}
+	if held := len(b.region.survey.held()); held != limits.SurveysKept || !b.signs(bare) {
+		t.Errorf("the agent holds %d skeletons, or does not sign: %v", held, b.events)
 	}
 }

@@ -1,6 +1,7 @@
 package detour
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ var up, down = &message.AgentStatus{ClockMs: 7}, &message.StatusToAgent{Probe: 7
 
 func TestAnOpenDetourCarriesMessagesBothWays(t *testing.T) {
 	replica, agent := joined(t)
-	if m, opened := replica.take(agent.say(up)); opened || *m.(*message.AgentStatus) != *up {
+	if m, opened := replica.take(agent.say(up)); opened || !reflect.DeepEqual(m, up) {
 		t.Errorf("the replica took %v, and the way is new: %t", m, opened)
 	}
 	if m, opened := agent.take(replica.say(down)); opened || *m.(*message.StatusToAgent) != *down {

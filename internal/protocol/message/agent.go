@@ -63,6 +63,8 @@ type AgentStatus struct {
 	Withdraws bool
 	// LacksStarts asks for the FormerParts, without which the agent opens no interval.
 	LacksStarts bool
+	// Skeletons are those that it holds: see Survey.
+	Skeletons []pool.Hash
 }
 
 // A StatusToAgent tells an agent where one replica stands. A replica sends one when it
@@ -151,6 +153,7 @@ func (s *AgentStatus) Code(c *wire.Coder) {
 	wire.Uint(c, &s.Acted)
 	c.Bool(&s.Withdraws)
 	c.Bool(&s.LacksStarts)
+	wire.List(c, &s.Skeletons, limits.SkeletonsHeld)
 }
 
 func (v *StatusToAgent) Code(c *wire.Coder) {

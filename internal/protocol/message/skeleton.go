@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
@@ -16,21 +17,43 @@ type Skeleton struct {
 	Equivalents []model.Equivalent
 
 	digests []pool.Hash
+	bytes   []int // of each equivalent
 	digest  pool.Hash
 }
 
 // NewSkeleton names some equivalents.
-func NewSkeleton(equivalents []model.Equivalent) *Skeleton {
-	s := &Skeleton{Equivalents: equivalents, digests: make([]pool.Hash, len(equivalents))}
+func NewSkeleton(equivalents []model.Equivalent) *Skeleton { return (*Skeleton)(nil).Next(equivalents) }
+
+// Next is NewSkeleton, but hashes only the equivalents that are not in s, which may be nil.
+func (s *Skeleton) Next(equivalents []model.Equivalent) *Skeleton {
+	next := &Skeleton{Equivalents: equivalents, digests: make([]pool.Hash, len(equivalents)), bytes: make([]int, len(equivalents))}
 	for i := range equivalents {
-		s.digests[i] = pool.Digest("skeleton-region", &equivalents[i])
+		e := &equivalents[i]
+		if at, found := s.index(e.Region); found && sameBytes(&s.Equivalents[at], e) {
+			next.digests[i], next.bytes[i] = s.digests[at], s.bytes[at]
+		} else {
+			next.digests[i], next.bytes[i] = pool.Digest("skeleton-region", e), Size(e)
+		}
 	}
-	s.digest = pool.Digest("skeleton", pool.Fields(func(c *wire.Coder) { wire.List(c, &s.digests, pool.MaxAgents) }))
-	return s
+	next.digest = pool.Digest("skeleton", pool.Fields(func(c *wire.Coder) { wire.List(c, &next.digests, pool.MaxAgents) }))
+	return next
 }
+
+// sameBytes reports whether two equivalents are copies of one. Equal figures are not enough, since 0 and -0 have other digests.
+func sameBytes(a, b *model.Equivalent) bool {
+	return a.Region == b.Region && a.Gain == b.Gain &&
+		sameList(a.Buses, b.Buses) && sameList(a.Links, b.Links) && sameList(a.Ties, b.Ties) && sameList(a.Capacitors, b.Capacitors)
+}
+
+func sameList[T any](a, b []T) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
 
 // SkeletonOf returns that of a round's inputs, or nil if the pool has no contingencies.
 func SkeletonOf(r *pool.Roster, inputs []model.Input) *Skeleton {
+	return (*Skeleton)(nil).NextOf(r, inputs)
+}
+
+// NextOf is SkeletonOf, by way of Next.
+func (s *Skeleton) NextOf(r *pool.Roster, inputs []model.Input) *Skeleton {
 	if !r.Settings.Market.Contingencies.On() {
 		return nil
 	}
@@ -42,7 +65,7 @@ func SkeletonOf(r *pool.Roster, inputs []model.Input) *Skeleton {
 			equivalents[i] = *in.Equivalent
 		}
 	}
-	return NewSkeleton(equivalents)
+	return s.Next(equivalents)
 }
 
 // Digest is zero for a nil skeleton.
@@ -60,28 +83,42 @@ func (s *Skeleton) index(region int) (int, bool) {
 	return slices.BinarySearchFunc(s.Equivalents, region, func(e model.Equivalent, id int) int { return e.Region - id })
 }
 
-// Since returns the equivalents that are not in an earlier skeleton, which may be nil.
-func (s *Skeleton) Since(earlier *Skeleton) (changed []model.Equivalent) {
-	if earlier == nil {
-		return s.Equivalents
-	}
-	if earlier.digest == s.digest { // a leader asks this for every agent in every round
-		return nil
-	}
-	for i, e := range s.Equivalents {
-		if at, found := earlier.index(e.Region); !found || earlier.digests[at] != s.digests[i] {
-			changed = append(changed, e)
-		}
-	}
-	return changed
+// shares reports whether s, which may be nil, has the equivalent at an index of another skeleton.
+func (s *Skeleton) shares(other *Skeleton, i int) bool {
+	at, found := s.index(other.Equivalents[i].Region)
+	return found && s.digests[at] == other.digests[i]
 }
 
-// Surveyed returns the skeleton that an update names, given the one that its agent held, which may be nil.
+// A Survey brings an agent a skeleton before any round names it. It proves nothing, and the agent
+// keeps it only in case a round does.
+type Survey struct {
+	Skeleton pool.Hash
+	Base     pool.Hash          // one that the agent holds, or zero
+	Changed  []model.Equivalent // those that are not in the base, in order
+}
+
+// Since returns what takes an earlier skeleton, which may be nil, to this one, and the size of those equivalents.
+func (s *Skeleton) Since(earlier *Skeleton) (v *Survey, bytes int) {
+	v = &Survey{Skeleton: s.digest, Base: earlier.Digest()}
+	for i := 0; v.Base != s.digest && i < len(s.Equivalents); i++ {
+		if !earlier.shares(s, i) {
+			v.Changed, bytes = append(v.Changed, s.Equivalents[i]), bytes+s.bytes[i]
+		}
+	}
+	return v, bytes
+}
+
+// Surveyed returns the skeleton that an update names, given a valid one that its agent held, which may be nil.
 func Surveyed(u *signed.Update, r *pool.Roster, held *Skeleton) (*Skeleton, error) {
-	if u.Skeleton == held.Digest() {
+	return (&Survey{Skeleton: u.Skeleton, Changed: u.Survey}).On(r, held)
+}
+
+// On returns the skeleton that a survey makes of a valid one, which may be nil.
+func (v *Survey) On(r *pool.Roster, held *Skeleton) (*Skeleton, error) {
+	if v.Skeleton == held.Digest() {
 		return held, nil
 	}
-	equivalents, changed := make([]model.Equivalent, len(r.Agents)), u.Survey
+	equivalents, changed := make([]model.Equivalent, len(r.Agents)), v.Changed
 	for i := range equivalents {
 		if at, found := held.index(r.Region(i)); len(changed) > 0 && changed[0].Region == r.Region(i) {
 			equivalents[i], changed = changed[0], changed[1:]
@@ -89,21 +126,33 @@ func Surveyed(u *signed.Update, r *pool.Roster, held *Skeleton) (*Skeleton, erro
 			equivalents[i] = held.Equivalents[at]
 		}
 	}
-	s := NewSkeleton(equivalents)
-	if s.Digest() != u.Skeleton || s.Validate() != nil {
-		return nil, errors.New("the update does not bring the network that it was solved on")
+	s := held.Next(equivalents)
+	if s.Digest() != v.Skeleton || s.validateBeyond(held) != nil {
+		return nil, errors.New("the message does not bring the network that it names")
 	}
 	return s, nil
 }
 
+// Fits reports whether a skeleton is no larger than one frame may be. Surveys that build on one another could add up to more.
+func (s *Skeleton) Fits(r *pool.Roster) bool {
+	_, bytes := s.Since(nil)
+	return bytes <= limits.Ceiling(&r.Extents)
+}
+
 // Validate checks a skeleton from a sender who may be hostile.
-func (s *Skeleton) Validate() error {
+func (s *Skeleton) Validate() error { return s.validateBeyond(nil) }
+
+// validateBeyond passes over the equivalents of a valid skeleton, which may be nil.
+func (s *Skeleton) validateBeyond(valid *Skeleton) error {
 	if len(s.Equivalents) == 0 {
 		return errors.New("a skeleton needs a region")
 	}
 	for i := range s.Equivalents {
 		if i > 0 && s.Equivalents[i].Region <= s.Equivalents[i-1].Region {
 			return errors.New("a skeleton's regions must be in order")
+		}
+		if valid.shares(s, i) {
+			continue
 		}
 		if err := s.Equivalents[i].Validate(); err != nil {
 			return err
@@ -127,4 +176,11 @@ func (s *Skeleton) Code(c *wire.Coder) {
 	if c.Decoding() {
 		*s = *NewSkeleton(s.Equivalents)
 	}
+}
+
+// Code implements wire.Value.
+func (v *Survey) Code(c *wire.Coder) {
+	v.Skeleton.Code(c)
+	v.Base.Code(c)
+	wire.List(c, &v.Changed, pool.MaxAgents)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestAReplicaTakesADetourOnlyWhileItsOwnLinkIsSilent(t *testing.T) {
 		stamp++
 		status := &message.AgentStatus{Echo: stamp}
 		b.send(peer2, b.detour(message.Detour{From: knock.To, To: self3, Via: 2, Stamp: stamp, Echo: knock.Stamp, Frame: message.Encode(status)}))
-		return *b.retransmitter.agentStatus(0) == *status
+		return reflect.DeepEqual(b.retransmitter.agentStatus(0), status)
 	}
 	if !takes() || b.detours.reached.Has(0) {
 		t.Error("it must take the agent's status, and not offer to carry detours to an agent that it reaches only by one")

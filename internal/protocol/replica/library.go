@@ -5,6 +5,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
@@ -20,6 +21,7 @@ type library struct {
 	chain         *history.Chain
 	dispatchStore *history.DispatchStore
 	clock         *timer.Clock
+	link          func(region int) *link
 
 	skeletons rounds.Skeletons
 	surveys   rounds.Surveys
@@ -58,7 +60,7 @@ func (lib *library) stored(lock *signed.Lock) bool {
 
 // skeletonOf returns the digest of a problem's skeleton, and keeps that for the agents.
 func (lib *library) skeletonOf(p rounds.Problem) pool.Hash {
-	skeleton := message.SkeletonOf(lib.it.roster, p.Inputs)
+	skeleton := lib.skeletons.Last().NextOf(lib.it.roster, p.Inputs)
 	if skeleton != nil && lib.skeletons.Find(skeleton.Digest()) == nil {
 		lib.recallSkeleton()
 	}
@@ -67,8 +69,8 @@ func (lib *library) skeletonOf(p rounds.Problem) pool.Hash {
 }
 
 // recallSkeleton keeps the one that the dispatch in force was solved on. The agents hold that, and
-// this replica may have started since.
-func (lib *library) recallSkeleton() {
+// this replica may have started since. It returns that one if it has every region of the roster.
+func (lib *library) recallSkeleton() *message.Skeleton {
 	var equivalents []model.Equivalent
 	for _, agent := range lib.it.roster.Agents {
 		if standIn := lib.savedStandIn(agent.Party.ID); standIn != nil {
@@ -76,13 +78,16 @@ func (lib *library) recallSkeleton() {
 		}
 	}
 	if len(equivalents) > 0 {
-		lib.skeletons.Add(message.NewSkeleton(equivalents))
+		lib.skeletons.Add(lib.skeletons.Last().Next(equivalents))
 	}
+	if len(equivalents) < len(lib.it.roster.Agents) {
+		return nil
+	}
+	return lib.skeletons.Last()
 }
 
 // forAgent is a round as the agent at an index gets it, or nil if there is nothing to send. An update brings
-// whatever of its skeleton the agent did not hold when it sent the report that the update is based on, unless
-// that is much, and an earlier update is still carrying it.
+// whatever of its skeleton the agent lacks, unless that is much, and is on its way already.
 func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
 	m := rd.For(lib.it.roster, index)
 	u, isUpdate := m.(*signed.Update)
@@ -94,11 +99,14 @@ func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
 			lib.skeletonOf(p)
 		}
 	}
-	if skeleton, basedOn := lib.skeletons.Find(u.Skeleton), lib.it.reports.Find(u.BasedOn); skeleton != nil && basedOn != nil {
-		u.Survey = skeleton.Since(lib.skeletons.Find(basedOn.Skeleton))
-		if lib.surveys.OnItsWay(basedOn.Report, u, lib.clock.Running, lib.it.timing.Turn) {
-			u.Survey = nil
-		}
+	skeleton, basedOn := lib.skeletons.Find(u.Skeleton), lib.it.reports.Find(u.BasedOn)
+	if skeleton == nil || basedOn == nil {
+		return u
+	}
+	v, bytes := lib.survey(skeleton, basedOn, &lib.link(basedOn.Region).agentStatus)
+	coming := limits.LargeSurvey(lib.it.roster, bytes) && lib.surveys.OnItsWay(basedOn.Region, u.Skeleton, lib.clock.Running, lib.it.timing.Turn)
+	if v != nil && !coming {
+		u.Survey = v.Changed
 	}
 	return u
 }

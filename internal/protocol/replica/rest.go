@@ -47,7 +47,7 @@ func (r *Replica) repeats(from pool.Party, m message.Message) bool {
 		}
 		last := l.agentStatus
 		last.ClockMs = m.ClockMs
-		return last == *m
+		return reflect.DeepEqual(&last, m)
 	case *message.ReplicaStatus:
 		p := r.peers.find(from)
 		if p == nil {

@@ -2,11 +2,9 @@ package rounds
 
 import (
 	"slices"
-	"time"
 
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // skeletonsKept is enough for an agent that has missed some intervals with switching. One that
@@ -17,6 +15,14 @@ const skeletonsKept = 16
 // need only be sent what has changed since the one that it holds. The zero value is ready.
 type Skeletons struct {
 	recent []*message.Skeleton // the last used last
+	// surveys lead to the skeleton that was last asked about. They go by their bases, of which all the agents have only a few.
+	surveys map[*message.Skeleton]sized
+	to      pool.Hash
+}
+
+type sized struct {
+	survey *message.Survey
+	bytes  int
 }
 
 // Add keeps a skeleton, unless it is nil.
@@ -37,36 +43,36 @@ func (ss *Skeletons) Find(digest pool.Hash) *message.Skeleton {
 	return nil
 }
 
-// manyEquivalents is how many make a survey too large to repeat. A new pool of 400 agents needs 70 MB of
-// them, which takes a replica 6 s at 100 Mbit/s. If every round and every repeat had a copy, the line would never clear.
-const manyEquivalents = 64
-
-// Surveys remembers the large surveys that a replica has sent. The zero value is ready.
-type Surveys struct {
-	sent map[int]survey // by region
+// Last is the skeleton that was last added, or nil.
+func (ss *Skeletons) Last() *message.Skeleton {
+	if len(ss.recent) == 0 {
+		return nil
+	}
+	return ss.recent[len(ss.recent)-1]
 }
 
-type survey struct {
-	skeleton    pool.Hash
-	incarnation uint64
-	at          time.Duration
+// Survey returns the smallest that brings a skeleton to an agent which holds some, and its size. It is nil if that is among them.
+func (ss *Skeletons) Survey(s *message.Skeleton, held ...pool.Hash) (*message.Survey, int) {
+	if slices.Contains(held, s.Digest()) {
+		return nil, 0
+	}
+	if ss.to != s.Digest() {
+		ss.to, ss.surveys = s.Digest(), map[*message.Skeleton]sized{}
+	}
+	best := ss.since(s, nil)
+	for _, digest := range held {
+		if other := ss.since(s, ss.Find(digest)); other.bytes < best.bytes {
+			best = other
+		}
+	}
+	return best.survey, best.bytes
 }
 
-// OnItsWay reports whether an update can go without its survey, because the agent that signed basedOn was
-// sent that less than wait ago, in the same incarnation. If not, it notes that the survey is now being sent.
-func (ss *Surveys) OnItsWay(basedOn *signed.Report, u *signed.Update, now, wait time.Duration) bool {
-	if len(u.Survey) < manyEquivalents {
-		return false
+func (ss *Skeletons) since(s, base *message.Skeleton) sized {
+	v, known := ss.surveys[base]
+	if !known {
+		v.survey, v.bytes = s.Since(base)
+		ss.surveys[base] = v
 	}
-	if last := ss.sent[basedOn.Region]; last.skeleton == u.Skeleton && last.incarnation == basedOn.Incarnation && now-last.at < wait {
-		return true
-	}
-	if ss.sent == nil {
-		ss.sent = map[int]survey{}
-	}
-	ss.sent[basedOn.Region] = survey{u.Skeleton, basedOn.Incarnation, now}
-	return false
+	return v
 }
-
-// Lost is called when an agent has a new link. Whatever was still on the old one will never arrive.
-func (ss *Surveys) Lost(region int) { delete(ss.sent, region) }

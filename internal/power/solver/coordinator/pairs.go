@@ -171,13 +171,7 @@ func (s *Solver) Pairs(in []model.Input, more ...contingency.Name) ([]contingenc
 // foresee screens an update, holds what it finds, and returns those pairs that are new and over. The flows
 // of ties and monitored lines are exact. The rest keep the local part that their region last gave.
 func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency.View) (over []contingency.Name) {
-	wild := 0
-	for _, v := range views {
-		if len(v.LocalMW) < len(v.RatesMW) {
-			wild++
-		}
-	}
-	if 2*wild > len(views) {
+	if mostlyWild(views) {
 		return nil
 	}
 	flow := s.flowAt(u, views)
@@ -194,6 +188,17 @@ func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency
 		}
 	}
 	return over
+}
+
+// mostlyWild reports whether most regions' flows are still too far off to be worth screening.
+func mostlyWild(views []contingency.View) bool {
+	wild := 0
+	for _, v := range views {
+		if len(v.LocalMW) < len(v.RatesMW) {
+			wild++
+		}
+	}
+	return 2*wild > len(views)
 }
 
 // monitoredMW returns the flow that a slice schedules on each line that the report monitors.

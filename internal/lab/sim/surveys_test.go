@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// The skeleton of these ten regions is large for a pool of five replicas. Each agent is sent it once, and by each replica
+// in turn. After that, only one that has lost its disk is, and before the next interval opens.
+func TestALargeSkeletonIsSharedOutAndSentOnlyOnce(t *testing.T) {
+	t.Parallel()
+	after := Moment{Interval: 1, Message: "Decision", Delay: time.Second}
+	s := audited(5, 2,
+		Fault{At: after, Whom: Leader, For: time.Second, What: Crash(Killed, KeptDisk)},
+		Fault{At: after, Whom: Agents(2), For: time.Second, What: Crash(Killed, KeptDisk)},
+		Fault{At: after, Whom: Agents(3), For: time.Second, What: Crash(Killed, EmptyDisk)})
+	s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 16)
+	s.Settings.PeriodMs = 60_000
+	s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 10 * limits.SlowestLinkBytesPerS}
+	saved, open := false, false
+	s.Events = func(_ pool.Party, e machine.Event) {
+		saved = saved || e.Kind == machine.Saved
+		open = open || saved && e.Kind == machine.Opened
+	}
+	sent, again := map[pool.Party]int{}, map[pool.Party]int{}
+	s.Tap = func(from, to pool.Party, frame []byte) {
+		switch m, _ := message.Decode(frame, from.Role, to.Role); m := m.(type) {
+		case *message.Survey:
+			if !saved {
+				sent[from]++
+			} else if again[to]++; open {
+				t.Errorf("%v is sent the skeleton in the second interval", to)
+			}
+		case *signed.Update:
+			if len(m.Survey) > 0 {
+				t.Errorf("an update brings %v the skeleton, in %d bytes", to, len(frame))
+			}
+		}
+	}
+	play(t, s, allSaved, namesNobody)
+	for replica := 1; replica <= 5; replica++ {
+		if n := sent[pool.Replica(replica)]; n != 2 {
+			t.Errorf("replica %d has sent %d skeletons", replica, n)
+		}
+	}
+	if len(again) != 1 || again[pool.Agent(4)] != 1 {
+		t.Errorf("the skeleton is sent again to %v", again)
+	}
+}

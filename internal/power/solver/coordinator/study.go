@@ -1,0 +1,28 @@
+package coordinator
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// Study does ahead of time what a new network would cost the next solves or checks. It changes only caches. It
+// reports false if the inputs answer no round yet whose flows are worth screening, so that there is more to do later.
+func (s *Solver) Study(in []model.Input) (done bool) {
+	s.allow(s.TimeLeft)
+	m, err := s.market(in)
+	if err != nil || !s.screens(in) || resonance(m) != nil {
+		return true
+	}
+	views, err := s.survey(m)
+	if err != nil {
+		return true
+	}
+	u := answered(in)
+	fits := func(slice model.Slice, e *model.Equivalent) bool { return len(slice.Angles) == len(e.Buses) }
+	if u == nil || mostlyWild(views) || !slices.EqualFunc(u.Slices, m.Equivalents, fits) {
+		return false
+	}
+	s.flowAt(u, views).Screen()
+	return true
+}

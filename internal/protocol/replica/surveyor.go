@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/solver/coordinator"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/rounds"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// A surveyor gets the pool ready for a new network, as soon as the regions' reports show what that is. It sends its share of
+// the agents the skeleton (see rounds.Surveys), and has the solver study it. Between intervals it sends that of the dispatch
+// in force to the agents that have missed it. It acts only on what is large: the rest goes with the updates.
+type surveyor struct {
+	self    *member
+	clock   *timer.Clock
+	it      *interval
+	out     *Output
+	peers   *peers
+	worker  *worker
+	absence *absence
+	library *library
+
+	of       *interval            // that the next three are of
+	skeleton *message.Skeleton    // that the agents should hold, or nil
+	networks []*signed.Equivalent // by index: those that it is made of, with nil for the absent
+	studied  uint64               // one more than the last round whose answers the solver has studied
+	ready    pool.Hash            // the skeleton that it needs to study no more
+	tick     timer.Timer
+}
+
+// step comes before the leader's, which issues nothing while interval.surveying is set.
+func (s *surveyor) step() {
+	it := s.it
+	if !it.roster.Settings.Market.Contingencies.On() {
+		return
+	}
+	if s.of != it {
+		if s.networks == nil || s.of.number+1 != it.number || s.of.roster != it.roster {
+			s.skeleton = s.library.recallSkeleton()
+		}
+		s.of, s.networks = it, nil
+	}
+	changed := it.register.Opened() && s.follow()
+	due := s.tick.Due(s.clock.Running, limits.Tick)
+	if s.skeleton == nil || !changed && !due && !it.surveying {
+		return
+	}
+	surveys := &s.library.surveys
+	surveys.Begin(s.skeleton.Digest(), s.stage())
+	for _, region := range surveys.Step(s.lacks(), s.clock.Running, it.timing) {
+		index, _ := it.roster.Index(region)
+		v, _ := s.survey(index)
+		s.out.Post(pool.Agent(region), v)
+	}
+	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried()
+}
+
+// stage tells apart the intervals, and each from the time before its reports are in.
+func (s *surveyor) stage() uint64 {
+	if s.networks == nil {
+		return 0
+	}
+	return s.it.number
+}
+
+// follow takes up the network of the newest reports, and reports whether that has changed.
+func (s *surveyor) follow() bool {
+	it, same := s.it, s.networks != nil
+	network := func(index int) (e *signed.Equivalent, known bool) {
+		if out, _ := it.register.Out(index); out {
+			return nil, true
+		}
+		if rep := it.reports.Newest(index); rep != nil {
+			return rep.Network, true
+		}
+		return nil, false
+	}
+	for index := range it.roster.Agents {
+		e, known := network(index)
+		if !known {
+			return false
+		}
+		same = same && s.networks[index] == e
+	}
+	if same {
+		return false
+	}
+	p, ok := s.problem()
+	if !ok {
+		return false
+	}
+	s.networks = make([]*signed.Equivalent, len(it.roster.Agents))
+	for index := range s.networks {
+		s.networks[index], _ = network(index)
+	}
+	s.skeleton, s.studied = s.library.skeletons.Find(s.library.skeletonOf(p)), 0
+	return true
+}
+
+// problem is the one that this replica would solve now.
+func (s *surveyor) problem() (p rounds.Problem, ok bool) {
+	absent, err := s.absence.regions()
+	if err != nil {
+		return p, false
+	}
+	inputs := s.absence.newestInputs(absent)
+	if inputs == nil {
+		return p, false
+	}
+	p, missing := s.library.problem(inputs)
+	return p, len(missing) == 0
+}
+
+// lacks lists the agents that need a large survey, and can be sent it.
+func (s *surveyor) lacks() (lacks []rounds.Lack) {
+	place, replicas := 0, 1
+	for _, p := range s.peers.all {
+		if s.peers.hears(p) && !p.status.Recovering {
+			replicas++
+			if p.party.ID < s.self.party.ID {
+				place++
+			}
+		}
+	}
+	for index, agent := range s.it.roster.Agents {
+		if v, bytes := s.survey(index); v != nil && limits.LargeSurvey(s.it.roster, bytes) {
+			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: bytes, Rank: rounds.RankOf(place, replicas, index)})
+		}
+	}
+	if s.networks == nil && 2*len(lacks) > len(s.it.roster.Agents) {
+		return nil // it is this replica that is out of date
+	}
+	return lacks
+}
+
+// survey is what the agent at an index needs, or nil. Until the reports are in, it goes only by a status that is up to date.
+func (s *surveyor) survey(index int) (*message.Survey, int) {
+	l, own := s.library.link(s.it.roster.Region(index)), s.self.progress()
+	switch {
+	case !l.connected:
+		return nil, 0
+	case s.networks == nil && (l.agentStatus.Committed != own.Committed || l.agentStatus.Version != own.Version):
+		return nil, 0
+	case s.networks != nil && s.networks[index] == nil:
+		return nil, 0
+	}
+	return s.library.survey(s.skeleton, s.it.reports.Newest(index), &l.agentStatus)
+}
+
+// study lends an idle solver to a large network that is new: once for its factors, and then after each round until it has screened
+// one. A witness would otherwise do all that when the pool is waiting for it. A leader does it in its solves, unless it has to wait.
+func (s *surveyor) study() {
+	it := s.it
+	if s.of != it || s.networks == nil || s.ready == s.skeleton.Digest() || s.worker.busy || s.self.leads() && !it.surveying {
+		return
+	}
+	last := it.roundStore.Certified()
+	if s.studied > it.certified() || s.studied > 0 && (last == nil || !last.Answered.Quorate()) {
+		return
+	}
+	s.studied = it.certified() + 1
+	digest := s.skeleton.Digest()
+	if _, bytes := s.library.skeletons.Survey(s.skeleton); !limits.LargeSurvey(it.roster, bytes) {
+		s.ready = digest
+		return
+	}
+	p, ok := s.problem()
+	if !ok {
+		return
+	}
+	s.worker.runAside(func(solver *coordinator.Solver) func() {
+		ready := solver.Study(p.Inputs)
+		return func() {
+			if ready {
+				s.ready = digest
+			}
+		}
+	}, func() { s.ready = digest })
+}
+
+// survey is what brings a skeleton to an agent with a report, which may be nil, and a status. It is nil if the agent holds that.
+func (lib *library) survey(s *message.Skeleton, rep *rounds.Report, status *message.AgentStatus) (*message.Survey, int) {
+	switch {
+	case rep == nil:
+		return lib.skeletons.Survey(s, status.Skeletons...)
+	case rep.Skeleton == s.Digest():
+		return nil, 0
+	}
+	return lib.skeletons.Survey(s, slices.Concat([]pool.Hash{rep.Skeleton}, status.Skeletons)...)
+}
