@@ -26,5 +26,5 @@ func LargeSurvey(r *pool.Roster, bytes int) bool {
 
 // SurveyPause is how long a replica that has sent its own share of some surveys waits, before it sends another replica's.
 func (t Timing) SurveyPause(bytes int) time.Duration {
-	return min(max(TransferTime(bytes), Retry), t.Patience*2/5)
+	return min(TransferTime(bytes)+Retry, t.Patience*2/5)
 }

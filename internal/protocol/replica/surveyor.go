@@ -118,18 +118,17 @@ func (s *surveyor) problem() (p rounds.Problem, ok bool) {
 
 // lacks lists the agents that need a large survey, and can be sent it.
 func (s *surveyor) lacks() (lacks []rounds.Lack) {
-	place, replicas := 0, 1
-	for _, p := range s.peers.all {
-		if s.peers.hears(p) && !p.status.Recovering {
-			replicas++
-			if p.party.ID < s.self.party.ID {
-				place++
-			}
+	place, up := 0, make([]bool, len(s.it.roster.Replicas))
+	for i, m := range s.it.roster.Replicas {
+		if p := s.peers.find(m.Party); p != nil {
+			up[i] = s.peers.hears(p) && !p.status.Recovering
+		} else {
+			place = i
 		}
 	}
 	for index, agent := range s.it.roster.Agents {
 		if v, bytes := s.survey(index); v != nil && limits.LargeSurvey(s.it.roster, bytes) {
-			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: bytes, Rank: rounds.RankOf(place, replicas, index)})
+			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: bytes, Rank: rounds.RankOf(place, up, index)})
 		}
 	}
 	if s.networks == nil && 2*len(lacks) > len(s.it.roster.Agents) {

@@ -57,7 +57,7 @@ func TestTheReplicasShareOutTheSurveysWhoeverWithholds(t *testing.T) {
 				var lacks []Lack
 				for i := range agents {
 					if !has[i] || i < c.mutes {
-						lacks = append(lacks, Lack{Region: i, Bytes: bytes, Rank: RankOf(r, 3, i)})
+						lacks = append(lacks, Lack{Region: i, Bytes: bytes, Rank: RankOf(r, []bool{true, true, true}, i)})
 					}
 				}
 				replicas[r].Begin(pool.Hash{1}, 1)

@@ -37,9 +37,18 @@ type Lack struct {
 	Rank          int // this replica's place in the agent's order: see RankOf
 }
 
-// RankOf is the place of one of some replicas in the order of the agent at an index. The share of
-// a replica that fails is split evenly among the others.
-func RankOf(replica, replicas, index int) int {
+// RankOf counts the replicas that are up, and come before one of them in the order of the agent at an index.
+// The share of a replica that fails is split evenly among the others, and no other share changes.
+func RankOf(replica int, up []bool, index int) (rank int) {
+	for other, isUp := range up {
+		if isUp && placeOf(other, len(up), index) < placeOf(replica, len(up), index) {
+			rank++
+		}
+	}
+	return rank
+}
+
+func placeOf(replica, replicas, index int) int {
 	after := (replica + replicas - index%replicas) % replicas
 	if after == 0 {
 		return 0
