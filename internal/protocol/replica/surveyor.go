@@ -72,7 +72,7 @@ func (s *surveyor) stage() uint64 {
 func (s *surveyor) follow() bool {
 	it, same := s.it, s.networks != nil
 	network := func(index int) (e *signed.Equivalent, known bool) {
-		if out, _ := it.register.Out(index); out {
+		if s.goesWithout(index) {
 			return nil, true
 		}
 		if rep := it.reports.Newest(index); rep != nil {
@@ -102,10 +102,21 @@ func (s *surveyor) follow() bool {
 	return true
 }
 
+// goesWithout reports whether the next round would leave out the agent at an index: see overlap.go.
+func (s *surveyor) goesWithout(index int) bool {
+	out, _ := s.it.register.Out(index)
+	return out || s.it.register.Missing(index, s.clock.Running)
+}
+
 // problem is the one that this replica would solve now.
 func (s *surveyor) problem() (p rounds.Problem, ok bool) {
-	absent, err := s.absence.regions()
-	if err != nil {
+	var absent []int
+	for index, agent := range s.it.roster.Agents {
+		if s.goesWithout(index) {
+			absent = append(absent, agent.Party.ID)
+		}
+	}
+	if s.absence.check(absent) != nil {
 		return p, false
 	}
 	inputs := s.absence.newestInputs(absent)
