@@ -29,6 +29,8 @@ func TestAnIntervalUnderANoticeIsShownAsRefused(t *testing.T) {
 	s.show(4)
 	b.shows(".check", "Download the refusal")
 	b.shows(".alarm", "no quorum", "intervals 2 to 3", "Acknowledged")
+	b.until(`dispatchEvent(new Event("refresh")) && dispatchEvent(new Event("refresh"))`)
+	b.shows(".alarm", "no quorum") // a later refresh keeps the words
 	b.counts(".alarm", 1)
 }
 

@@ -10,7 +10,7 @@ import { decided, known, pageIntervals } from './watch.js';
 // An alarm is one kind of trouble over one unbroken run of intervals. The book has those `alarms`, the `newest` interval
 // that has been looked at, and the ranges of earlier ones that were `missed` and are still to be looked at.
 let book = { alarms: [], newest: 0, missed: [] };
-let current = new Map(); // the troubles of the newest interval and the proofs, by id
+let current = new Map(); // the words for the newest interval's troubles and the proofs, by id; patch takes apart what it is given, so it gets copies
 
 const shelf = () => `alarms ${known.status.fingerprint} ${ownRegion ?? 'pool'}`;
 
@@ -98,7 +98,7 @@ export function noteAlarms() {
       if (summary) noteNewest(summary, troubles);
       proven.forEach(raise);
     });
-    [notedAsOf, current] = [asOf, new Map([...troubles, ...proven].map((t) => [t.id, t]))];
+    [notedAsOf, current] = [asOf, new Map([...troubles, ...proven].map((t) => [t.id, h('span', t.content)]))];
   }
   if (book.missed.length > 0 && performance.now() >= nextReadMs) readMissed();
 }
@@ -121,7 +121,7 @@ function earlier(a) {
 function row(a) {
   const when = a.first < a.last ? `intervals ${a.first} to ${a.last}` : `interval ${a.last}`;
   const [ended, acknowledged] = [hasEnded(a), isAcknowledged(a)];
-  const content = (!ended && current.get(a.id)?.content) || foreign(a.text);
+  const content = (!ended && current.get(a.id)?.cloneNode(true)) || foreign(a.text);
   return h(`div.alarm.${a.scope}.${a.scope === 'other' ? 'warn' : 'bad'}.${acknowledged || ended ? 'calm' : ''}`,
     h('span.scope', scopes[a.scope]),
     h('p', ended && [tag('plain', 'Ended'), ' '], h('strong', a.title), content, earlier(a)),
