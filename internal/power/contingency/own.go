@@ -124,6 +124,16 @@ func (v *Survey) Loading(f Flows, n Name) float64 {
 	return n.Side() * mw / f.RatesMW[l]
 }
 
+// Fullness is Loading with the line's overload added to its rating, so that every pair which binds has 1.
+func (v *Survey) Fullness(f Flows, n Name) float64 {
+	loading := v.Loading(f, n)
+	if loading == 0 {
+		return 0
+	}
+	l, _ := v.inside.line(n.Line)
+	return loading / (1 + f.OverMW(n.Line)/f.RatesMW[l])
+}
+
 // Skips reports whether a pair is of two of the region's lines, and its outage is none that the region screens for.
 func (v *Survey) Skips(n Name) bool {
 	_, own := v.inside.line(n.Line)
