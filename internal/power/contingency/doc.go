@@ -14,8 +14,8 @@
 // where coupling and self are the flows with the boundary's angles held. Coupling is zero
 // unless both lines are inside one region. So the pairs divide in two:
 //
-//   - A region screens its lines against the loss of its own lines (inside.go), and lists
-//     the nearly full pairs in the [Note] that goes with each report.
+//   - A region screens its lines against the loss of its own lines (own.go), and lists the fullest
+//     pairs in the [Note] that goes with each report. It keeps no table of them: see factors.go.
 //   - The replicas screen every other pair (screener.go), from each region's sheet of [Line]s
 //     and the local flows in its notes.
 //
