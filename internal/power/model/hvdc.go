@@ -328,7 +328,7 @@ func (list LinksMW) Validate() error {
 		}
 		return !dense.Within(MaxMW, l.MW) || !dense.Within(2*MaxMW, l.ReliefMW[:]...) || !validSum(l.CostPerH, StepsPerDollar)
 	}
-	if len(list) > grid.MaxLinks || !Ascending(list, func(l LinkMW) int { return l.Link }) || slices.ContainsFunc(list, insane) {
+	if !Ascending(list, func(l LinkMW) int { return l.Link }) || slices.ContainsFunc(list, insane) {
 		return errors.New("links must be in order, with sane figures, and none if they are out of service")
 	}
 	return nil

@@ -2,6 +2,7 @@ package model
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -40,6 +41,9 @@ func TestMalformedLinksAreNotValid(t *testing.T) {
 	s := Slice{Prices: b.Prices, Angles: b.Angles, HVDC: HVDC{{Link: b.HVDC[0].Link}}, Signals: Signals{SlopeScale: 1}}
 	if s.Validate(&Equivalent{Region: 1, Buses: b.Buses}, 0, 0) == nil {
 		t.Error("a slice need not say what it takes of a link")
+	}
+	if slices.Repeat(b.HeldHVDC, 2).Validate() == nil {
+		t.Error("a link may be listed twice")
 	}
 	if b.HVDC.Validate(1, b.Buses, true) == nil {
 		t.Error("a take-back need not say what it moves on a link")

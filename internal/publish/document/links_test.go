@@ -85,8 +85,13 @@ func TestAReaderRejectsLinksThatDoNotAddUp(t *testing.T) {
 		"with sane figures":            both(func(l *model.LinkMW) { l.CostPerH = 1.0 / 3 }),
 		"not listed alike":             func(parts []dispatch.Part) { parts[2].Listing.HVDC[0].MW++ },
 		"signs reversed":               func(parts []dispatch.Part) { parts[2].Exchanges[0].LinksPerH++ },
-		"none is in service": func(parts []dispatch.Part) {
-			parts[0].Listing.HVDC, parts[2].Listing.HVDC = nil, nil
+		"with region 3 over links": func(parts []dispatch.Part) {
+			idle := model.LinksMW{{Link: 4, Buses: [2]int{1, 3}, Regions: [2]int{1, 3}}}
+			parts[0].Listing.HVDC, parts[2].Listing.HVDC = idle, idle
+			parts[0].Exchanges[1].LinksMW, parts[2].Exchanges[0].LinksMW = 0, 0
+		},
+		"with region 2 over links": func(parts []dispatch.Part) {
+			parts[0].Exchanges[0].LinksMW, parts[1].Exchanges[0].LinksMW = 1, -1
 		},
 	} {
 		p := linkedPool()
@@ -117,4 +122,12 @@ func TestBothEndsMustEnrolALinkAlike(t *testing.T) {
 			pooltest.New(4, 2, enrolLink(change))
 		}()
 	}
+}
+
+func TestALinkToARegionOutsideThePoolIsNeverInService(t *testing.T) {
+	p := pooltest.New(4, 2, enrolLink(func(_ *pool.Member, l *grid.LinkOutline) { l.To, l.ToRegion = 99, 9 }))
+	o := p.SaveAltered(func(parts []dispatch.Part) {
+		parts[0].Listing.HVDC = model.LinksMW{{Link: 4, Buses: [2]int{1, 99}, Regions: [2]int{1, 9}, InService: true}}
+	})
+	pooltest.WantError(t, o.Head.CheckSums(p.Pool.Current(), o.Parts), "not listed alike")
 }

@@ -294,3 +294,26 @@ func TestALinkToAnUndispatchedRegionIsOutOfService(t *testing.T) {
 		}
 	})
 }
+
+// Each of these links follows its price, so only a bound can show that it is wrong.
+func TestNeitherARoundNorItsTakeBackMovesALinkTooFar(t *testing.T) {
+	const c2 = 1e-4 // its price rises by twice this for each MW
+	for _, c := range []struct {
+		takenMW, backMW, price float64
+		right                  bool
+	}{
+		{100, 0, 1, true}, {101, 0, 1, false}, {-1, 0, -1, false},
+		{99.999, 0.0005, 2 * c2 * 99.999, true}, {99.999, 0.002, 2 * c2 * 99.999, false},
+		{50, 9, 2 * c2 * 50, true}, {50, 11, 2 * c2 * 50, false},
+	} {
+		l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100, C2: c2}.Between(1, 1)
+		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, c.price}, Ratings: model.Ratings{HVDC: []grid.Link{l}},
+			HVDC: model.HVDC{{Link: l, TakenMW: []float64{c.takenMW}}}}
+		if c.backMW != 0 {
+			b.HVDC[0].BackMW, b.Back = []float64{c.backMW}, &model.TakeBack{Prices: []float64{0, 2 * c2 * c.backMW}}
+		}
+		if err := check.HVDC(b, nil, grid.Penalties{}, 1); (err == nil) != c.right {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
