@@ -91,3 +91,13 @@ func TestOnlyTheLeaderSaysWhomAWitnessServes(t *testing.T) {
 		t.Errorf("it sent copies to %v", to)
 	}
 }
+
+func TestWitnessChecksInFullADraftOfItsOwnThatHasFailedItsAudit(t *testing.T) {
+	b := ready(t).close()
+	final, own := b.run.Final(), b.witness.own
+	own.passed, own.body.Draft.Boundaries[1].Elsewhere = false, true
+	b.send(leader1, short(final))
+	if b.show(final.Header); b.signed(final) || !b.says(machine.Deposed, "boundary values are not those of its part") {
+		t.Errorf("signed: %t; %v", b.signed(final), b.events)
+	}
+}
