@@ -2,9 +2,11 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -90,4 +92,17 @@ func TestAbuseOfTheSharingOutCostsAMomentAndNoRegion(t *testing.T) {
 	for _, harm := range Shirkers {
 		t.Run(harm.name, func(t *testing.T) { check(t, Fault{At: Moment{Interval: 2}, Whom: Next(1), What: harm}) })
 	}
+}
+
+func TestLiesAboutTheShortHeaderBreakNoPromiseUnderMixedFaults(t *testing.T) {
+	t.Parallel()
+	harms := slices.Concat(Misdirectors, Shirkers, []Harm{ShortLie(true, true), ShortLie(true, false), ShortLie(false, false)})
+	campaign(t, longtest.Choose[uint64](3, 18), func(seed uint64) Scenario {
+		s, harm := Mixed(seed), harms[seed%uint64(len(harms))]
+		s.Faults = append(s.Faults, Fault{At: Moment{Interval: 1, Message: "Round", Round: finalRound}, Whom: Next(int(seed / 9 % 2)), What: harm})
+		if seed%2 == 1 {
+			s = Secured(s)
+		}
+		return s
+	}, nil)
 }

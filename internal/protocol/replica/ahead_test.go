@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -99,5 +100,30 @@ func TestWitnessChecksInFullADraftOfItsOwnThatHasFailedItsAudit(t *testing.T) {
 	b.send(leader1, short(final))
 	if b.show(final.Header); b.signed(final) || !b.says(machine.Deposed, "boundary values are not those of its part") {
 		t.Errorf("signed: %t; %v", b.signed(final), b.events)
+	}
+}
+
+// Two copies of a long brief would share the agent's thin line, and both be late.
+func TestLeaderCannotHaveAWitnessSendALargeCopy(t *testing.T) {
+	b := readyIn(t, pooltest.NewSecure()).close()
+	final := b.run.Final()
+	b.witness.own.briefs[1].Grades = make([]byte, 50_000)
+	b.forget()
+	b.send(leader1, short(final))
+	if to := b.copiesSent(); !slices.Equal(to, []pool.Party{pool.Agent(3)}) {
+		t.Errorf("it sent copies to %v", to)
+	}
+}
+
+func TestLeaderCannotHaveAWitnessDraftFromAnEarlierRoundAgain(t *testing.T) {
+	b := ready(t).close()
+	earlier := b.run.Final()
+	own := b.play().witness.own
+	if own.after != b.run.Last.Header.Round {
+		t.Fatal("the witness has not made the second round's dispatch")
+	}
+	back := b.changed(earlier, func(rd *signed.Round) { rd.Header.Round = own.after + 1 })
+	if b.send(leader1, short(back)); b.witness.own != own || !b.askedFor(back) {
+		t.Errorf("it has begun another draft: %t", b.witness.own != own)
 	}
 }

@@ -98,7 +98,7 @@ func (l *leader) coverForWitnesses() {
 	if h.backAt == 0 && 2*len(roster.Replicas)*(rd.Shown.Count()+len(rd.Auditing)) >= len(roster.Agents) {
 		h.backAt = l.clock.Running
 	}
-	late := h.backAt != 0 && l.clock.Since(h.backAt) >= max(limits.InFlight, h.backAt-rd.Seen)
+	late := h.backAt != 0 && l.clock.Since(h.backAt) >= max(limits.InFlight+l.it.register.Slack(), h.backAt-rd.Seen)
 	for _, p := range l.peers.all {
 		left, pending := h.left[p]
 		if !pending || !late && l.peers.hears(p) {
