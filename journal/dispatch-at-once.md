@@ -12,7 +12,16 @@ No signed byte and no signer's rule has changed.
 400 agents, 40 ms round trips, 20 ms between replicas, 5 ms of jitter and 32 cores. The floor is the wire, and the processor time that one party
 needs in a row. `bench/suite/steps.py` cuts a drill's record into these steps. The times are means of calm intervals of 3.7 rounds.
 
-TABLE
+| step, ms | wire | other floor | measured, besides the wire | what that is |
+| --- | --- | --- | --- | --- |
+| inputs and opening reports | 23 | 5 | 95 | 400 requests, their JSON, and the vault's syncs |
+| the leader's solves, and making the dispatch | | 30 to make it | 469 | about 130 for each solve |
+| the rest of the ordinary rounds | 248 | 12 for each | 93 | the slowest agent's step, and two pairings |
+| the final round | 45 | 25 | 131 | the witnesses' copies, their audits, and two syncs |
+| committing | 45 | 20 | 56 | the hop to the witnesses, and three syncs in a row |
+| reading | | 10 | 64 | |
+
+Those were measured after the first three changes below, and before the rest.
 
 Three rounds need 0.32 s of wire and four need 0.41. With the floors above, a median of 0.65 s leaves about 0.15 s for all the leader's solves.
 
