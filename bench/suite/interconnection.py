@@ -45,7 +45,7 @@ def recut(bench: Bench, workload: Path, regions: int, first: int = 0, **scenario
 
 def grid(bench: Bench, buses: int, regions: int, **scenario: object) -> Path:
     """A new grid with a tight hour, and a switching in every six intervals."""
-    count, scale = 1 + bench.samples(11, 5, 5), 20 if bench.quick else 1
+    count, scale = 1 + bench.samples(11, 5, 7), 20 if bench.quick else 1
     switches = (*MARKET, f"--switchings={count // 6}")
     made: Path = bench.synth(count, regions // scale, buses // scale, switches, **scenario)
     return made
