@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -64,7 +65,9 @@ func TestTheRoundsRunWhileASilentRegionIsWaitedForButNoDispatchGoesOut(t *testin
 				}
 			}
 		}))
-		play(t, s, onlyAbsent(2, 0))
+		if play(t, s, onlyAbsent(2, 0)).Counts[string(machine.Slow)] > 0 {
+			t.Error("the wait is taken for a long solve")
+		}
 		patience := limits.PatienceOf(s.Settings)
 		if firstFinal < patience {
 			t.Errorf("a dispatch without the region is signed after %v, and a lying witness could have it saved", firstFinal)
@@ -80,7 +83,7 @@ func TestARegionThatReturnsAfterTheRoundsHaveGoneAheadIsInTheDispatch(t *testing
 	for _, at := range []string{"", "Update"} {
 		for _, away := range []time.Duration{2550 * time.Millisecond, 2700 * time.Millisecond, 3500 * time.Millisecond, 4500 * time.Millisecond} {
 			s := inRing(3, Fault{At: Moment{Interval: 2, Message: at}, Whom: Agents(0), For: away, What: Cut(Both)})
-			if r := play(t, s, onlyAbsent(2)); r.Counts["disclosed"] > 0 {
+			if r := play(t, s, onlyAbsent(2)); r.Counts[string(machine.Disclosed)] > 0 {
 				t.Errorf("cut off at %q for %v, it has every region disclose its data", at, away)
 			}
 		}

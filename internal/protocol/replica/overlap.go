@@ -2,6 +2,8 @@ package replica
 
 import (
 	"slices"
+
+	"tieline.dev/tieline/internal/power/solver/coordinator"
 )
 
 // While the pool waits for a region that is missing, the leader runs the rounds without it, and makes the dispatch.
@@ -12,7 +14,7 @@ import (
 type overlap struct {
 	missing bool   // some of the regions that it goes without are only missing
 	paused  bool   // its next step must wait for those
-	ready   *draft // that step, if it is a dispatch
+	ready   *draft // that step, if it is a dispatch, which has passed every check
 }
 
 // goesWithout lists the regions that the leader's next round would leave out, and whether any of those is only missing.
@@ -34,10 +36,24 @@ func (l *leader) goesWithout() (absent []int, missing bool, err error) {
 	return all, true, nil
 }
 
-// holdsBack reports whether the result of a job must wait for a missing region, and if so pauses the rounds.
+// holdsBack reports whether a failed solve, or a request for data, must wait for a missing region, and if so pauses the rounds.
 func (l *leader) holdsBack() bool {
 	l.overlap.paused = l.overlap.missing
 	return l.overlap.paused
+}
+
+// prepare completes and audits a dispatch, which then waits for the missing regions.
+func (l *leader) prepare(d *draft) {
+	l.whileLeading(func(solver *coordinator.Solver) func() {
+		err := d.complete(solver)
+		if err == nil {
+			err = d.audit(solver)
+		}
+		if err != nil {
+			return func() { l.dropDraft(err) }
+		}
+		return func() { l.overlap.paused, l.overlap.ready = true, d }
+	})
 }
 
 // resume follows goesWithout. It reports whether the rounds should go on, and issues the dispatch that is ready if its time has come.
@@ -48,7 +64,9 @@ func (l *leader) resume(absent []int, missing bool) bool {
 	}
 	l.overlap = overlap{missing: missing}
 	if was.ready != nil && unchanged {
-		l.issueDraft(was.ready)
+		if rd := l.sendDraft(was.ready); rd != nil {
+			_ = l.drafter.accept(rd, was.ready.closing, was.ready.problem) // if the keys made no group, no agent could seal either
+		}
 		return false
 	}
 	if was.paused {
