@@ -23,6 +23,22 @@ is unsaved at 37 s, and three agents have held it up. With three strikes they ar
 
 That breaks the promise that a region's earlier faults are no reason to leave it out, so the cure is held back. Meanwhile the remedy is an amendment that removes the colluders. A refusal names those that were left out.
 
+**A third attempt: let the patiences overlap.** The argument above counts two answers and an audit for each dispatch, and a patience for each colluder. Neither is forced.
+Ordinary rounds now [go on while a silent region is waited for](lateness.md#work-while-waiting). If seals could too, a colluder that had given its share could not take it back, and all would use their patience at the same time.
+That takes a final header which asks for the seal and cannot be certified, or one lying witness could save the dispatch before the wait was over.
+
+To see what that would give without building it, we cut the patience to 2.1 s, which costs each colluder a second more than the overlap would:
+
+| colluders of forty | patience of 5 s | of 2.1 s |
+| --- | --- | --- |
+| 5 | saved in 52.6 s | |
+| 6 | refused | saved in 44.9 s |
+| 9 | | saved in 54.5 s |
+| 13 | | refused |
+
+So the test of six would pass, and the bug would remain. We did not build it. Fourteen dispatches in a row are forced, and a cure must bring each down to one answer, within about 2 s:
+the replicas work out the parts from the disclosed data, the stand-ins to audit come with the dispatch, nonces are given in advance, and a restart spoils none of that. We know of no reason why that cannot be done, so this is a bug and not a limit.
+
 **Test.** These are expected to fail: `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused` and `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`.
 
 **Cost.** None so far. A refused interval leaves the last dispatch in force, and nothing is lost or wrong.

@@ -14,6 +14,10 @@ Ending the first turn sooner would refuse the intervals of an honest pool whose 
 demands be saved. The successor would have to take over its predecessor's checked work. Such a pool is nine times slower than [the
 sum](../docs/protocol.md#the-sum) allows, and logs `slow`.
 
+We then built that, in part: [a new leader repeats the last closing round](bug-long-jobs-and-a-deserter/close-again.patch) under a new number, which spares a solve. The test passes with it.
+But a leader that falls mute after 10, 13, 16 or 19 s still has the interval refused, which is 4 of the 15 times that we tried. So it only hides the bug, and we did not keep it.
+It is also unfit for a pool that is not slow, since answers that break a pair would make it a round in vain.
+
 **Test.** `TestPoolWhoseJobsTakeSevenSecondsOutlastsADeserterAsItOnceDid`, which is expected to fail.
 
 **Cost.** None yet.

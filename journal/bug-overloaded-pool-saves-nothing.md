@@ -7,7 +7,8 @@ With a fifth of a core, 400 handshakes [all time out together](test-time.md).
 
 **Cause.** The time limits follow from the deadline, and not from the machine. Work that is given up is begun again, so a pool that falls behind does not catch up.
 
-**Fix.** Still open. We tried no change. Handshakes could be taken in order, and `tieline pool` could warn of N-1 in a pool that is too large for it.
+**Fix.** Still open in part. [Lateness no longer makes work](lateness.md), and 400 agents under N-1 save every interval on two cores. A pool whose solves alone take much of the deadline is still refused, and we have not tried the large pools or the handshakes again.
+Handshakes could be taken in order, and `tieline pool` could warn of N-1 in a pool that is too large for it.
 
 **Test.** None of its own, because how a real machine fails under load is not steady. `TestPoolWhoseJobsTakeSevenSecondsOutlastsADeserterAsItOnceDid` shows a refusal
 for slow replicas in the simulator, and is expected to fail.

@@ -10,6 +10,8 @@
 
 - Ending the rounds up to 2.75 s sooner while a large region is absent kept the slow region in. But `TestLongAuditsFitTheDeadlineThoughASecondRegionFailsAsThePoolHurries` then had its interval refused, which is worse than one region being held.
 - Letting a pool hurry before a third of its deadline kept the region in from 53 s on, and at 51 s in two cases of three. A pool would hurry after 12.75 s and not 17 at that deadline, and sooner at 60 s too. Every region discloses its data when the pool hurries, so this was not adopted.
+- [Lending the agent](bug-slow-restart-without-room/loan.patch) whatever the interval has not used of the sum needs no sooner hurry, and keeps the sum true. At 55 s a loan must end by 27.8 s, or a hostile party would no longer fit.
+  The test's agent is killed at 25.4 s and needs until about 32, so it was still left out. At that age and deadline, one of the two promises must give way, unless the rest of the sum gets shorter.
 
 **Test.** `TestSlowRegionThatIsDownForASecondInTheHurryIsInTheDispatchAtAShortDeadline` and `TestSlowRegionThatRestartsInTheHurryStaysInWhileALargeRegionIsAbsent` are expected to fail.
 

@@ -27,6 +27,10 @@ We had guessed that repeated rounds were the bulk. They were a twentieth. The he
 - **A debt starts later by the slack,** and nothing else in the account changes. The prototype added to the allowed delay instead. But a delay that can shrink again would let a leader starve a slow region while the witnesses hold back their help, and then have it charged.
 - **A large pool's agents send fewer statuses:** 400 a second to each replica in all, until each is down to one a second. Pools of up to 160 are as they were.
 - **A vault's writer waits as long as a majority last took,** up to a second, before it asks again or has every agent woken to settle.
+- **A straggler no longer has the leader send every certificate too.** Its status is always old, which the leader took for a witness that was holding certificates back.
+
+A pool that is held to many ADMM rounds needs 3,200 messages a round among 400 agents. With a straggler, a busy machine once sent 5,165, so 38% were needless. On four cores, over 27 rounds and with the
+interval's opening and ending, it was 4,860 before, and is 4,100 to 4,400. The certificates fell from 18,500 to 13,300, of 10,400 that are needed.
 
 | option | why not |
 | --- | --- |
@@ -37,6 +41,7 @@ We had guessed that repeated rounds were the bulk. They were a twentieth. The he
 ## Work while waiting
 
 Ordinary rounds now go without a region that is *missing*, and every replica makes the dispatch meanwhile. The patience and the short wait are as they were. In the simulator, at 40 ms, the first interval of an absence takes 5.28 s, and later ones 1.78.
+With 40 agents and 9,000 buses under N-1, on four cores, it was 5.64 s and then 2.05 to 2.18, and the judge passed each. The opening and the wait are the floor, and what follows is the final and the confirming round.
 
 We first meant to send the dispatch out early too, and hold back only its certificate. That would save two round trips more. But of three replicas the leader's header and one lying witness are a majority, and that witness could have saved it at once.
 
@@ -49,4 +54,5 @@ A region counts as missing only after half the patience, so that a restart or a 
 - As leader, run ordinary rounds without an honest region whose link to one witness is down, and so run down the steps.
 - As an agent, fall silent for 2.5 s and return, to have rounds run at other prices and more offers bid.
 - Have the leader sign the dispatch that it holds back, by a report that arrives as the wait ends.
+- As the witness that certifies, keep the certificate from another agent in each round, since a late agent no longer makes the leader send them.
 - Claim a large report in an interval in which the replicas have started, for up to 15 s.
