@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tieline.dev/tieline/internal/power/dense"
 )
 
 // mesh returns a square grid of nodes with weights over four decades, of which
@@ -55,6 +57,32 @@ func TestPotentialsCarryTheInjectionsAndTheEquivalentAgrees(t *testing.T) {
 			}
 			if !(math.Abs(left) < 1e-6) {
 				t.Fatalf("trial %d: %g is left over at node %d", trial, left, node)
+			}
+		}
+	}
+}
+
+func TestEightSolvesAtOnceAgreeWithOneAtATime(t *testing.T) {
+	const side = 30
+	random := rand.New(rand.NewPCG(1, 1))
+	f, err := Ground(mesh(side, 0, random), side*side)
+	if err != nil {
+		t.Fatal(err)
+	}
+	together, alone := make([]dense.Eight, side*side), make([][]float64, 8)
+	for k := range alone {
+		alone[k] = make([]float64, side*side)
+		for range k {
+			node := random.IntN(side * side)
+			alone[k][node], together[node][k] = 1, 1
+		}
+		f.Solve(alone[k], nil)
+	}
+	f.SolveEight(together)
+	for k := range alone {
+		for node, want := range alone[k] {
+			if got := together[node][k]; !(math.Abs(got-want) < 1e-12) {
+				t.Fatalf("solve %d gives node %d the potential %g, not %g", k, node, got, want)
 			}
 		}
 	}

@@ -5,8 +5,25 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 )
 
-// soften clears some easier markets. An auction that has pairs, or very many bids, turns to it when it has not found
-// its answer within directWork. Nothing else decides that, so no region can switch the stages off by what it bids.
+// approach brings an auction near its answer. One that has pairs, or very many bids, turns to easier markets when some hundreds
+// of steps have not ended it, or sooner if it is swamped. Only work decides that, so no region can switch the stages off by what it bids.
+func (a *auction) approach(limit int64) {
+	m := a.problem
+	ends := func(work int64) bool {
+		return work >= limit-m.Work || a.iterate(m.Work+work, check.ExactMW/20) || a.iterations == 0
+	}
+	if ends(m.DirectWork) {
+		return
+	}
+	if size := float64(len(a.active)) / ordinaryRows; size > 1 && !a.swamped() {
+		if ends(min(int64(float64(m.DirectWork)*(size*size-1)), (limit-m.Work)/4)) {
+			return
+		}
+	}
+	a.soften(limit)
+}
+
+// soften clears some easier markets.
 //
 // A flat offer spans a millionth of a dollar, so a step can make only one of them marginal, and
 // the first to leave the margin ends it. In an easier market an offer also pays for straying from
@@ -20,7 +37,7 @@ func (a *auction) soften(limit int64) {
 	for k := range slopes {
 		slopes[k] = a.offers[k].slope
 	}
-	if !a.problem.Fine && a.swamped() && a.restart(limit) {
+	if a.swamped() && a.restart(limit) {
 		width = restartWidth
 	} else {
 		a.noteTaken()
@@ -45,7 +62,7 @@ func (a *auction) soften(limit int64) {
 // swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.
 func (a *auction) swamped() bool {
 	const farMW, manyActive, manySums = 0.1, 300, 2000
-	if len(a.active) < manyActive && len(a.problem.Rows)-a.problem.FirstSum() < manySums {
+	if a.problem.Fine || len(a.active) < manyActive && len(a.problem.Rows)-a.problem.FirstSum() < manySums {
 		return false
 	}
 	n := 0

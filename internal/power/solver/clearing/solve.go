@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -59,9 +60,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 		a.measureLifts()
 		if pass == 0 {
 			a.begin(start)
-			if direct := m.Work + m.DirectWork; direct < limit && !a.iterate(direct, check.ExactMW/20) && a.iterations > 0 {
-				a.soften(limit)
-			}
+			a.approach(limit)
 		}
 		done := a.iterate(limit, check.ExactMW/20)
 		if p := a.point; !m.Fine {
@@ -76,7 +75,18 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 		for g, mw := range m.OverMW(a.point.TakenMW) {
 			m.OverMW(a.point.TakenMW)[g] = max(mw, 0)
 		}
-		if m.Work >= limit || a.iterations == 0 || max(check.WorstFault(m, a.point).Excess, check.Drift(m, a.point)/10) <= check.IssuedExcess/20.0 {
+		if m.Work >= limit || a.iterations == 0 {
+			break
+		}
+		var fault, drift float64
+		dense.Together(m.PassNs(),
+			func() { fault = check.WorstFault(m, a.point).Excess },
+			func() { drift = check.Drift(m, a.point) })
+		enough := check.IssuedExcess / 20.0
+		if a.exact { // what is left is then rounding, which no later pass mends
+			enough = check.IssuedExcess / 2.0
+		}
+		if fault <= enough && drift <= check.IssuedExcess/2.0 {
 			break
 		}
 	}

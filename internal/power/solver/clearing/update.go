@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -90,6 +91,23 @@ func Update(m *market.Problem, p *market.Point) *model.Update { return NewShiftF
 // Update is the function Update, with a cache.
 func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update {
 	m.Shorten(p) // first, so that the error and the overloads are those of the angles that regions get
+	var u *model.Update
+	var back *market.Point
+	dense.Together(m.PassNs(),
+		func() { u = cut(m, p) },
+		func() {
+			if m.BidsMayClose(p) {
+				back, _ = TakeBack(m, p, s)
+			}
+		})
+	if back == nil { // a closing round of bids then cannot be issued: see check.Measure
+		return u
+	}
+	return AddTakeBack(m, p, back, u)
+}
+
+// cut is Update without the take-back.
+func cut(m *market.Problem, p *market.Point) *model.Update {
 	signals := m.Signals(p, m.MismatchMW(p))
 	u := m.Cut(p, signals)
 	if signals.Closing {
@@ -98,12 +116,6 @@ func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update 
 			if multiplier != 0 {
 				u.FineMultipliers = append(u.FineMultipliers, p.FineMultipliers[j])
 			}
-		}
-	}
-	if signals.Closing && m.AnyReport(model.HasBids) {
-		// Without the take-back the update cannot be issued: see check.Measure.
-		if d, ok := TakeBack(m, p, s); ok {
-			return AddTakeBack(m, p, d, u)
 		}
 	}
 	return u

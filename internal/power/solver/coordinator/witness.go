@@ -47,7 +47,11 @@ func (s *Solver) checkRound(m *market.Problem, p *market.Point, u *model.Update)
 	if !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
 		return check.Doubtful
 	}
-	if check.ExactBorders(m, u, check.FollowsTolerance) != nil || s.choosesItsTakeBack(m, p, u) {
+	var inexact, chosen bool
+	dense.Together(m.PassNs(),
+		func() { inexact = check.ExactBorders(m, u, check.FollowsTolerance) != nil },
+		func() { chosen = s.choosesItsTakeBack(m, p, u) })
+	if inexact || chosen {
 		return check.Doubtful
 	}
 	s.remember(m, p)
