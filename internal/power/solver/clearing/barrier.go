@@ -139,15 +139,19 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 		flowsMW[m.Island[bus]] += mw
 	}
 	m.Factor.Solve(angles, nil)
-	for j := len(m.Roots); j < len(m.Rows); j++ {
-		r, mw := &m.Rows[j], flowsMW[j]
-		for _, t := range r.Terms {
-			mw += t.MWPerRad * angles[r.Start+t.Bus]
+	dense.InRuns(m.FirstSum(), 2*offerNs, func(from, to int) {
+		for j := from; j < to; j++ {
+			r, mw := &m.Rows[j], flowsMW[j]
+			for _, t := range r.Terms {
+				mw += t.MWPerRad * angles[r.Start+t.Bus]
+			}
+			flowsMW[j] = mw
 		}
-		for k := 0; r.Sum != nil && k < len(r.Sum.Rows); k++ {
-			mw += r.Sum.Parts[k].Weight * flowsMW[r.Sum.Rows[k]]
+	})
+	for j := m.FirstSum(); j < len(m.Rows); j++ {
+		for _, part := range m.PartsOf(j) {
+			flowsMW[j] += part.Weight * flowsMW[part.Row]
 		}
-		flowsMW[j] = mw
 	}
 	return flowsMW
 }

@@ -30,7 +30,7 @@ const (
 	lastWidth     = 2e-4
 	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
 
-	ordinaryRows = 115 // with more active rows a step costs so much more that DirectWork is too few of them
+	ordinaryRows = 90 // with more active rows a step costs so much more that DirectWork is too few of them
 
 	ListedNearest   = 1500 // offers; anything from 1,000 to 2,500 is about as fast
 	listedAtOnce    = 1000
