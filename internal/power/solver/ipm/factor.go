@@ -63,17 +63,17 @@ func (p *Problem) analyse() (*factor, error) {
 	for node := len(p.order); node < len(p.nodes); node++ {
 		p.order = slices.Insert(p.order, 0, node)
 	}
-	f := &factor{order: p.order, columns: make([]column, len(p.nodes))}
-	f.places.New = func() any { return new(make([]int32, len(f.columns))) }
-	columnOf := make([]int32, len(p.nodes))
+	f, _ := shape(neighbours, p.order)
+	order, cut := f.divide()
+	f, columnOf := shape(neighbours, order)
+	f.tree = cut
+	f.allocate()
 	for j, node := range f.order {
-		columnOf[node], f.columns[j].fixed[price] = int32(j), node >= len(p.parent)
+		f.columns[j].fixed[price] = node >= len(p.parent)
 	}
 	for _, root := range p.roots {
 		f.columns[columnOf[root]].fixed[angle] = true
 	}
-	f.shape(neighbours, columnOf)
-	f.divide()
 	f.place(p, columnOf)
 	p.workNs += f.workNs
 	return f, nil
@@ -146,8 +146,11 @@ func (p *Problem) neighbours() [][]int32 {
 }
 
 // shape finds each column's rows. A column hands its rows on to the first of them.
-func (f *factor) shape(neighbours [][]int32, columnOf []int32) {
-	size := 0
+func shape(neighbours [][]int32, order []int) (f *factor, columnOf []int32) {
+	f, columnOf = &factor{order: order, columns: make([]column, len(order))}, make([]int32, len(order))
+	for j, node := range order {
+		columnOf[node] = int32(j)
+	}
 	for j := range int32(len(f.columns)) {
 		c := &f.columns[j]
 		c.rows = append(c.rows, j)
@@ -158,13 +161,25 @@ func (f *factor) shape(neighbours [][]int32, columnOf []int32) {
 		}
 		slices.Sort(c.rows)
 		c.rows = slices.Clone(slices.Compact(c.rows))
-		for position, row := range c.rows[1:] {
-			f.columns[row].earlier = append(f.columns[row].earlier, entry{j, int32(1 + position)})
-		}
 		if len(c.rows) > 1 {
 			heir := &f.columns[c.rows[1]]
 			heir.rows = append(heir.rows, c.rows[2:]...)
 		}
+	}
+	return f, columnOf
+}
+
+// allocate makes room for the numbers, and tells each column of the earlier ones that have a row for it.
+func (f *factor) allocate() {
+	f.places.New = func() any { return new(make([]int32, len(f.columns))) }
+	size := 0
+	for j := range int32(len(f.columns)) {
+		c := &f.columns[j]
+		for position, row := range c.rows[1:] {
+			f.columns[row].earlier = append(f.columns[row].earlier, entry{j, int32(1 + position)})
+		}
+		c.inLimb, _ = slices.BinarySearch(c.rows, f.trunk)
+		c.fromLimbs = len(c.before(f.trunk))
 		size += len(c.rows)
 		f.workNs += int64(len(c.rows) * (entryNs + productNs*len(c.rows)/2))
 	}
@@ -208,29 +223,29 @@ func (f *factor) place(p *Problem, columnOf []int32) {
 
 // factorise works through the columns from the left, at the signals' present weights.
 func (f *factor) factorise(p *Problem) {
-	f.sideBySide(len(f.limbs), func(limb int, at []int32) {
-		for _, j := range f.limbs[limb] {
+	f.sideBySide(len(f.limbs), func(k int, at []int32) {
+		for j := f.limbs[k].from; j < f.limbs[k].to; j++ {
 			f.begin(p, &f.columns[j], at)
 			finish(&f.columns[j], at)
 		}
 	})
-	f.sideBySide(len(f.trunk), func(k int, at []int32) { f.begin(p, &f.columns[f.trunk[k]], at) })
+	trunk, first := f.columns[f.trunk:], f.trunk
+	f.sideBySide(len(trunk), func(k int, at []int32) { f.begin(p, &trunk[k], at) })
 	at := f.places.Get().(*[]int32)
 	defer f.places.Put(at)
-	for panel := range slices.Chunk(f.trunk, panelColumns) {
+	for panel := range slices.Chunk(trunk, panelColumns) {
 		f.sideBySide(len(panel), func(k int, at []int32) {
-			c := &f.columns[panel[k]]
-			before, _ := c.fromTrunk(panel[0])
+			c := &panel[k]
 			c.locate(at)
-			f.subtract(c, before, at)
+			f.subtract(c, c.before(first)[c.fromLimbs:], at)
 		})
-		for _, j := range panel {
-			c := &f.columns[j]
-			_, within := c.fromTrunk(panel[0])
+		for k := range panel {
+			c := &panel[k]
 			c.locate(*at)
-			f.subtract(c, within, *at)
+			f.subtract(c, c.earlier[len(c.before(first)):], *at)
 			finish(c, *at)
 		}
+		first += panelColumns
 	}
 }
 
@@ -325,29 +340,32 @@ func (f *factor) solve(p *Problem, lacks, changes []pair) {
 		}
 		v[j], changes[f.order[j]] = sum, sum
 	}
-	dense.InParallel(len(f.limbs), func(limb int) {
-		for _, j := range f.limbs[limb] {
+	end := int32(len(v))
+	dense.InParallel(len(f.limbs), func(k int) {
+		for j := f.limbs[k].from; j < f.limbs[k].to; j++ {
 			gather(j)
 		}
-		for _, j := range f.limbs[limb] {
+		for j := f.limbs[k].from; j < f.limbs[k].to; j++ {
 			pass(j, f.columns[j].inLimb)
 		}
 	})
-	dense.InParallel(len(f.trunk), func(k int) {
-		j := f.trunk[k]
+	dense.InParallel(int(end-f.trunk), func(k int) {
+		j := f.trunk + int32(k)
 		gather(j)
+		sum := v[j]
 		for _, e := range f.columns[j].earlier[:f.columns[j].fromLimbs] {
-			v[j].add(&f.columns[e.column].shares[e.position], &v[e.column])
+			sum.add(&f.columns[e.column].shares[e.position], &v[e.column])
 		}
+		v[j] = sum
 	})
-	for _, j := range f.trunk {
+	for j := f.trunk; j < end; j++ {
 		pass(j, len(f.columns[j].rows))
 	}
-	for _, j := range slices.Backward(f.trunk) {
+	for j := end - 1; j >= f.trunk; j-- {
 		settle(j)
 	}
-	dense.InParallel(len(f.limbs), func(limb int) {
-		for _, j := range slices.Backward(f.limbs[limb]) {
+	dense.InParallel(len(f.limbs), func(k int) {
+		for j := f.limbs[k].to - 1; j >= f.limbs[k].from; j-- {
 			settle(j)
 		}
 	})

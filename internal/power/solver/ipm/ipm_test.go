@@ -161,8 +161,8 @@ func TestTheNumberOfCoresChangesNoBit(t *testing.T) {
 		runtime.GOMAXPROCS(cores)
 		p, offers, loadMW := mesh()
 		solve(t, p)
-		if len(p.factor.limbs) < 8 || len(p.factor.trunk) <= 2*panelColumns {
-			t.Fatalf("%d limbs and a trunk of %d show nothing", len(p.factor.limbs), len(p.factor.trunk))
+		if trunk := len(p.nodes) - int(p.factor.trunk); len(p.factor.limbs) < 8 || trunk <= 2*panelColumns {
+			t.Fatalf("%d limbs and a trunk of %d show nothing", len(p.factor.limbs), trunk)
 		}
 		for _, at := range offers {
 			outputsMW[k], loadMW = append(outputsMW[k], p.Value(at)), loadMW-p.Value(at)

@@ -9,9 +9,12 @@ import (
 // cut into limbs, which are worked on side by side, and the trunk that joins them. The cut follows from the factor's
 // shape alone, and fixes the order of every sum. So the number of cores changes no bit.
 type tree struct {
-	limbs [][]int32 // each has whole subtrees, and is ascending
-	trunk []int32   // ascending
+	limbs []limb
+	trunk int32 // its first column; it has all the rest
 }
+
+// A limb is a run of columns that holds whole subtrees.
+type limb struct{ from, to int32 }
 
 const (
 	wantedLimbs   = 64
@@ -19,8 +22,8 @@ const (
 	panelColumns  = 32     // of the trunk, which take up all before them side by side
 )
 
-// divide cuts the tree.
-func (f *factor) divide() {
+// divide cuts the tree, and returns an order of the nodes that keeps each limb together. That order makes the same fill.
+func (f *factor) divide() (order []int, t tree) {
 	below, total := make([]int, len(f.columns)), 0 // the work of each column's subtree
 	for j, c := range f.columns {
 		work := len(c.rows) * (entryNs/productNs + len(c.rows)/2)
@@ -31,7 +34,7 @@ func (f *factor) divide() {
 	}
 	most := max(total/wantedLimbs, leastLimbWork)
 	inTrunk := func(j int32) bool { return below[j] > most }
-	limbOf, filled := make([]int, len(f.columns)), most
+	limbOf, limbs, filled := make([]int, len(f.columns)), 0, most
 	for j, c := range slices.Backward(f.columns) {
 		switch {
 		case inTrunk(int32(j)):
@@ -39,29 +42,27 @@ func (f *factor) divide() {
 			limbOf[j] = limbOf[c.rows[1]]
 		default:
 			if filled+below[j] > most {
-				f.limbs, filled = append(f.limbs, nil), 0
+				limbs, filled = limbs+1, 0
 			}
-			limbOf[j], filled = len(f.limbs)-1, filled+below[j]
+			limbOf[j], filled = limbs-1, filled+below[j]
 		}
 	}
-	for j := range int32(len(f.columns)) {
-		c := &f.columns[j]
-		if !inTrunk(j) {
-			f.limbs[limbOf[j]], c.fromLimbs = append(f.limbs[limbOf[j]], j), len(c.earlier)
-			for c.inLimb < len(c.rows) && !inTrunk(c.rows[c.inLimb]) {
-				c.inLimb++
-			}
-			continue
+	nodes := make([][]int, limbs+1) // of each limb, and then of the trunk
+	for j, node := range f.order {
+		if inTrunk(int32(j)) {
+			limbOf[j] = limbs
 		}
-		ofLimbs := slices.DeleteFunc(slices.Clone(c.earlier), func(e entry) bool { return inTrunk(e.column) })
-		ofTrunk := slices.DeleteFunc(c.earlier, func(e entry) bool { return !inTrunk(e.column) })
-		f.trunk, c.fromLimbs, c.earlier = append(f.trunk, j), len(ofLimbs), append(ofLimbs, ofTrunk...)
+		nodes[limbOf[j]] = append(nodes[limbOf[j]], node)
 	}
+	for _, list := range nodes[:limbs] {
+		t.limbs = append(t.limbs, limb{t.trunk, t.trunk + int32(len(list))})
+		t.trunk += int32(len(list))
+	}
+	return slices.Concat(nodes...), t
 }
 
-// fromTrunk returns the trunk's columns that have a row for this one: those before some column, and the rest.
-func (c *column) fromTrunk(first int32) (before, rest []entry) {
-	all := c.earlier[c.fromLimbs:]
-	at, _ := slices.BinarySearchFunc(all, first, func(e entry, j int32) int { return cmp.Compare(e.column, j) })
-	return all[:at], all[at:]
+// before returns those of the earlier columns that have a row for this one, and come before some column.
+func (c *column) before(j int32) []entry {
+	at, _ := slices.BinarySearchFunc(c.earlier, j, func(e entry, j int32) int { return cmp.Compare(e.column, j) })
+	return c.earlier[:at]
 }
