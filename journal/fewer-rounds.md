@@ -28,6 +28,20 @@ These are the mean and the most rounds of 25 warm intervals, of which half are i
 A cold start takes three ADMM rounds in place of six, and regions screen their pairs in the answer that turns to bids. No ADMM round then has pairs, which made those dear.
 An answer that is too large for its line now drops the offers that only save rounds before it drops anything that is needed.
 
+On grids that had no part in the design, by `internal/lab/scale -trace`:
+
+| rounds before the final one | cold | warm: mean | those with 2, 3, 4, 5 |
+| --- | --- | --- | --- |
+| seed 901, 400 regions, before | 9 | 3.03 | 4, 20, 5, 0 |
+| now | 6 | 2.62 | 14, 12, 3, 0 |
+| seed 902, 40 regions, before | 9 | 3.14 | 5, 16, 7, 1 |
+| now | 7 | 2.52 | 16, 11, 2, 0 |
+| `activsg25k-400`, before | 10 | 3.00 | 2, 3, 2, 0 |
+| now | 7 | 2.29 | 5, 2, 0, 0 |
+
+Half of those synthetic intervals are in or near the tight hour, and nearly all that take three are. `activsg70k-400` went from 11 rounds cold and 3, 3, 3, 3, 5, 3, 4 warm to 2, 3, 2, 2, 4, 2, 3 warm in the prototype. It takes 8 cold, on a cut with more borders.
+The leader's time in an interval is about what it was: the rounds that went were its cheapest.
+
 ## What lost
 
 The first rows are for 400 regions (seed 71), where the four changes give 2.40 and 3.
@@ -41,6 +55,7 @@ The first rows are for 400 regions (seed 71), where the four changes give 2.40 a
 | an aggregate for each bus and band | 2.32; 3 | With 40 regions, reports are three times as large. |
 | screening at trial outputs for higher and lower prices | no gain | It treated the artefact. |
 | aggregates at the middle of their cells | no gain | Taking one would no longer prove that a unit wants to move. |
+| a window four times as wide after a second round that does not close | 2.59; 4, on seed 901 | It spared two of five fourth rounds, and is one more rule. |
 | two ADMM rounds | cold 5, against 6 | `goc10000-400-congested` took 10, against 7. |
 
 ## What it reveals
