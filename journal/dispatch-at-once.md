@@ -12,22 +12,23 @@ No signed byte and no signer's rule has changed.
 400 agents, 40 ms round trips, 20 ms between replicas, 5 ms of jitter and 32 cores. The floor is the wire, and the processor time that one party
 needs in a row. `bench/suite/steps.py` cuts a drill's record into these steps. The times are means of calm intervals of 3.7 rounds.
 
-| step, ms | wire | other floor | measured, besides the wire | what that is |
-| --- | --- | --- | --- | --- |
-| inputs and opening reports | 23 | 5 | 95 | 400 requests, their JSON, and the vault's syncs |
-| the leader's solves, and making the dispatch | | 30 to make it | 469 | about 130 for each solve |
-| the rest of the ordinary rounds | 248 | 12 for each | 93 | the slowest agent's step, and two pairings |
-| the final round | 45 | 25 | 131 | the witnesses' copies, their audits, and two syncs |
-| committing | 45 | 20 | 56 | the hop to the witnesses, and three syncs in a row |
-| reading | | 10 | 64 | |
-
-Those were measured after the first three changes below, and before the rest.
+| step, ms | wire | other floor, estimated | besides the wire: after the first three changes below | after all | what is left |
+| --- | --- | --- | --- | --- | --- |
+| inputs and opening reports | 23 | 5 | 95 | 97 | 400 requests at once, on the heels of the last decision and its write to the vault |
+| the leader's solves, and making the dispatch | | 30 to make it | 469 | 368 | the solver, which changed too |
+| the rest of the ordinary rounds | 248 | 12 for each | 93 | about 100 | the slowest agent's step, and two pairings |
+| the final round | 45 | 25 | 131 | 142 | the witnesses' copies leave 48 ms after the leader's; a vouch follows the audit, and so draws a second share and a second sync |
+| committing | 45 | 20 | 56 | 49 | the hop to the witnesses, and three syncs in a row |
+| reading | | 10 | 64 | 15 | |
+| a calm interval, with the wire | | | 1,269 | 1,095 | |
 
 Three rounds need 0.32 s of wire and four need 0.41. With the floors above, a median of 0.65 s leaves about 0.15 s for all the leader's solves.
 
 ## What each change gains
 
-Counts and processor time are for a warm interval of three rounds, on six shared cores, from `perf`. Wall times there mean nothing.
+Bytes and processor time are for a warm interval of three rounds, on six shared cores, from `perf`. Wall times there mean nothing.
+
+Each gain in time is what the profile gave that work beforehand.
 
 | change | gain by itself |
 | --- | --- |
@@ -39,13 +40,13 @@ Counts and processor time are for a warm interval of three rounds, on six shared
 | The Go client reads the binary form, and writes the document itself | 52 ms of unpacking and parsing at the client, and 8 of packing at the replica |
 | An agent opens its copy once, where it did so on arrival and again to seal | 105 ms over 400 agents |
 | An idle step of an agent hashes nothing and looks up no roster; it no longer verifies its own notes | about 130 ms over 400 agents |
-| On demand, the opening report leaves 50 ms before the vault's write | a sync leaves each agent's path, and 4,000 messages the replicas' opening |
+| On demand, the opening report leaves 50 ms before the vault's write | a sync leaves each agent's path. With 400 agents on one machine the opening was no shorter |
 
 With a process for each of 100 agents, 11 intervals cost the agents 23.4 s in place of 27.4, and each replica 4.8 in place of 5.2.
 
 ## Where the processor time goes
 
-It was 8.6 s an interval, and no item is large. Of the agents' 4.6 s, the kernel has 1.1 (half is about nine syncs each, and a quarter is TCP),
+It was 8.6 s in a calm interval, and no item is large. Of the agents' 4.6 s, the kernel has 1.1 (half is about nine syncs each, and a quarter is TCP),
 the scheduler 0.4, the allocator 0.5, BLS 0.4, the regions' mathematics and its checks 0.6, and taking inputs and the vault 0.7.
 A replica's 1.3 s is the vault's 0.25, the audit's 0.15, and 0.1 each for Ed25519, reading links and collecting garbage.
 An agent with a process to itself needs 19 ms, of which 4.5 are its four pairings and its four shares, and 3.5 the scheduler's.

@@ -127,3 +127,24 @@ func TestLeaderCannotHaveAWitnessDraftFromAnEarlierRoundAgain(t *testing.T) {
 		t.Errorf("it has begun another draft: %t", b.witness.own != own)
 	}
 }
+
+func TestShortRoundOfAnotherIntervalIsPassedOver(t *testing.T) {
+	b := ready(t).close()
+	later := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Header.Interval++ })
+	b.forget()
+	if b.send(leader1, short(later)); len(b.copiesSent()) > 0 || b.askedFor(later) {
+		t.Errorf("it has acted on that: %v", b.sent)
+	}
+}
+
+func TestWitnessTakesItsOwnDraftForNoHeaderWhoseParentIsUncertified(t *testing.T) {
+	b := ready(t).close()
+	final := b.run.Final()
+	dropped := b.changed(b.run.Last, func(rd *signed.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 })
+	b.show(dropped.Header)
+	lie := b.changed(final, func(rd *signed.Round) { rd.Header.Parent = dropped.Header.Digest() })
+	b.forget()
+	if b.send(leader1, short(lie)); len(b.copiesSent()) > 0 || !b.askedFor(lie) {
+		t.Errorf("asked for the content: %t; sent copies to %v", b.askedFor(lie), b.copiesSent())
+	}
+}
