@@ -1,7 +1,7 @@
 # The central solve at 70,000 buses
 
-**The problem.** Any one agent can force a central solve, by a faked close call or by never settling. On `activsg70k-400` that took 55 s on three busy cores, and a witness then surveyed every region again.
-**It is now about twice as fast there, and still does not fit the sum of the time limits.**
+**The problem.** Any one agent can force a central solve, by a faked close call or by never settling. On `activsg70k-400` its critical path took 37 s of processor time with three cores, and a witness then surveyed every region again.
+**It now takes 21 s there, and still does not fit the sum of the time limits.**
 
 ## Where the time goes
 
@@ -9,7 +9,7 @@ These are seconds of processor time for the cold interval, from `internal/lab/sc
 
 | | seconds | on several cores, before | now |
 | --- | --- | --- | --- |
-| 67 iterations, with 7,662 pairs | 26 | no | yes, but for 2 s of ordering and 2.5 s in the tree's trunk |
+| 67 iterations, with 7,662 pairs | 26 | no | yes, but for about 3 s of ordering and of the tree's trunk |
 | surveying the copies of the regions | 18 to 22 | yes | yes |
 | screening on a fresh skeleton | 8 | yes | yes |
 | the take-back and the checks | 2 | | |
@@ -20,8 +20,8 @@ The meter says 22.5 s, since it does not count the copies' surveys. An iteration
 ## What was built
 
 - **The factor's tree is cut into some 64 limbs and a trunk** (`ipm/tree.go`). Limbs are factorised and solved side by side, and the trunk in panels of 32 columns. The loops over responses run in fixed lengths.
-  The cut follows from the shape alone, so the number of cores changes no bit. On three cores the iterations take 11 s in place of 26, and the whole solve 28 s in place of 55.
-  Our first cut left each limb's columns scattered in memory, and solves took three times their processor time. Ordering them by limb took back a quarter of that.
+  The cut follows from the shape alone, so the number of cores changes no bit. On three cores the iterations take 11 s in place of 26.
+  Our first cut left each limb's columns scattered in memory, and solves took three times their processor time. Ordering them by limb took a third off that.
 - **A witness skips its second survey** if the leader's schedule has the very bytes of its own. Its own has passed the same checks with less tolerance, and it already solves while the leader does.
 
 The cost is the same to the cent as that of the bids.

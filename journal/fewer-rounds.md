@@ -1,4 +1,4 @@
-# Two rounds, and three in a tight hour
+# Two rounds, and three or four in a tight hour
 
 **The problem.** A warm interval of the whole market took three rounds before the final one at the median, and up to five. A cold one took 8 to 11. Each costs about 0.2 s at 9,000 buses.
 
@@ -32,14 +32,14 @@ On grids that had no part in the design, by `internal/lab/scale -trace`:
 
 | rounds before the final one | cold | warm: mean | those with 2, 3, 4, 5 |
 | --- | --- | --- | --- |
-| seed 901, 400 regions, before | 9 | 3.03 | 4, 20, 5, 0 |
-| now | 6 | 2.62 | 14, 12, 3, 0 |
+| seed 901, 400 regions, before | 9 | 3.03 | 5, 18, 6, 0 |
+| now | 6 | 2.62 | 13, 14, 2, 0 |
 | seed 902, 40 regions, before | 9 | 3.14 | 5, 16, 7, 1 |
 | now | 7 | 2.52 | 16, 11, 2, 0 |
 | `activsg25k-400`, before | 10 | 3.00 | 2, 3, 2, 0 |
 | now | 7 | 2.29 | 5, 2, 0, 0 |
 
-Half of those synthetic intervals are in or near the tight hour, and nearly all that take three are. `activsg70k-400` went from 11 rounds cold and 3, 3, 3, 3, 5, 3, 4 warm to 2, 3, 2, 2, 4, 2, 3 warm in the prototype. It takes 8 cold, on a cut with more borders.
+Half of those synthetic intervals are in or near the tight hour, and so are most that take three. On seed 901 the median of all is therefore still three. `activsg70k-400` went from 11 rounds cold and 3, 3, 3, 3, 5, 3, 4 warm to 2, 3, 2, 2, 4, 2, 3 warm in the prototype. It takes 8 cold, on a cut with more borders.
 The leader's time in an interval is about what it was: the rounds that went were its cheapest.
 
 ## What lost
@@ -55,7 +55,7 @@ The first rows are for 400 regions (seed 71), where the four changes give 2.40 a
 | an aggregate for each bus and band | 2.32; 3 | With 40 regions, reports are three times as large. |
 | screening at trial outputs for higher and lower prices | no gain | It treated the artefact. |
 | aggregates at the middle of their cells | no gain | Taking one would no longer prove that a unit wants to move. |
-| a window four times as wide after a second round that does not close | 2.59; 4, on seed 901 | It spared two of five fourth rounds, and is one more rule. |
+| a window four times as wide after a second round that does not close | 2.59; 4, on seed 901 | It spared two of four fourth rounds, and is one more rule. |
 | two ADMM rounds | cold 5, against 6 | `goc10000-400-congested` took 10, against 7. |
 
 ## What it reveals
