@@ -14,13 +14,16 @@ needs in a row. `bench/suite/steps.py` cuts a drill's record into these steps. T
 
 | step, ms | wire | other floor, estimated | besides the wire: after the first three changes below | after all | what is left |
 | --- | --- | --- | --- | --- | --- |
-| inputs and opening reports | 23 | 5 | 95 | 97 | 400 requests at once, on the heels of the last decision and its write to the vault |
+| inputs and opening reports | 23 | 5 | 95 | 97 | mostly the last interval's decision, still on its way: see below |
 | the leader's solves, and making the dispatch | | 30 to make it | 469 | 368 | the solver, which changed too |
 | the rest of the ordinary rounds | 248 | 12 for each | 93 | about 100 | the slowest agent's step, and two pairings |
 | the final round | 45 | 25 | 131 | 142 | the witnesses' copies leave 48 ms after the leader's; a vouch follows the audit, and so draws a second share and a second sync |
 | committing | 45 | 20 | 56 | 49 | the hop to the witnesses, and three syncs in a row |
 | reading | | 10 | 64 | 15 | |
 | a calm interval, with the wire | | | 1,269 | 1,095 | |
+
+A drill opens an interval as soon as its client has read the last, and an agent opens none until it has verified that decision. Among 100 agents
+that came 2 to 75 ms after the opening, and the report left within 7 ms of it. So a quicker read lengthens the next opening. A pool on a clock does not pay this.
 
 Three rounds need 0.32 s of wire and four need 0.41. With the floors above, a median of 0.65 s leaves about 0.15 s for all the leader's solves.
 
@@ -42,6 +45,7 @@ Each gain in time is what the profile gave that work beforehand.
 | An idle step of an agent hashes nothing and looks up no roster; it no longer verifies its own notes | about 130 ms over 400 agents |
 | On demand, the opening report leaves 50 ms before the vault's write | a sync leaves each agent's path. With 400 agents on one machine the opening was no shorter |
 
+The leader now sends 3.5 MB in three rounds: 1.36 of copies, 0.71 of updates, 0.56 to the witnesses, 0.57 to commit and 0.3 for the vault.
 With a process for each of 100 agents, 11 intervals cost the agents 23.4 s in place of 27.4, and each replica 4.8 in place of 5.2.
 
 ## Where the processor time goes
