@@ -17,7 +17,8 @@
 //   - A region screens its lines against the loss of its own lines (own.go), and lists the fullest
 //     pairs in the [Note] that goes with each report. It keeps no table of them: see factors.go.
 //   - The replicas screen every other pair (screener.go), from each region's sheet of [Line]s
-//     and the local flows in its notes.
+//     and the local flows in its notes. They keep a list of the regions that are near to each line
+//     (near.go), which outlasts a switching (switching.go).
 //
 // Nobody has to trust the replicas. At the seal, each region's branches are checked against
 // every outage in the pool, by its agent or by its auditors (brief.go, audit.go). Far outages

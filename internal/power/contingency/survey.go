@@ -96,14 +96,12 @@ func (v *Survey) keepAngles() {
 	for range buses {
 		v.angles = append(v.angles, make([]float64, own))
 	}
-	dense.InRuns(own, s.factor.Size(), func(from, to int) {
-		for bus := from; bus < to; bus++ {
-			column := s.column(buses[bus])
-			for at, other := range buses {
-				v.angles[at][bus] = column[other]
-			}
+	for bus := range own {
+		column := v.x.of[buses[bus]]
+		for at, other := range buses {
+			v.angles[at][bus] = column[other]
 		}
-	})
+	}
 }
 
 // countRest finds the bridges in the graph of the region's own branches, with each piece of all else as one node.

@@ -1,0 +1,129 @@
+package contingency
+
+import (
+	"runtime"
+
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// columns holds the skeleton's columns of the buses that a region's branches reach.
+type columns struct {
+	of  [][]float64  // by bus
+	own dense.Matrix // has those of the region's own buses as its first rows
+}
+
+const lanes = len(dense.Eight{})
+
+func (s *Skeleton) ownColumns(regionIndex int) *columns {
+	from, to := s.start[regionIndex], s.start[regionIndex+1]
+	buses := s.ports[regionIndex][: to-from : to-from]
+	for _, bus := range s.reached(regionIndex) {
+		if bus < from || bus >= to {
+			buses = append(buses, bus)
+		}
+	}
+	return s.columnsOf(buses)
+}
+
+func (s *Skeleton) columnsOf(buses []int) *columns {
+	stride := dense.StrideFor(s.buses())
+	x := &columns{make([][]float64, s.buses()), dense.Matrix{Cells: make([]float64, len(buses)*stride), Stride: stride}}
+	for i, bus := range buses {
+		x.of[bus] = x.own.Row(i, 0, s.buses())
+	}
+	dense.InRuns((len(buses)+lanes-1)/lanes, 2*s.factor.Size(), func(first, end int) {
+		angles := make([]dense.Eight, s.buses())
+		for batch := first; batch < end; batch++ {
+			some := buses[batch*lanes : min((batch+1)*lanes, len(buses))]
+			clear(angles)
+			for lane, bus := range some {
+				angles[bus][lane] = 1
+			}
+			s.factor.SolveEight(angles)
+			for lane, bus := range some {
+				column := x.of[bus]
+				for at := range column {
+					column[at] = angles[at][lane]
+				}
+			}
+		}
+	})
+	return x
+}
+
+// fill sets, at some buses, the share that l carries of 1 MW put in there. x may be nil if l has its own shares.
+func (x *columns) fill(shares []float64, l *branch, buses []int) {
+	if l.shares != nil {
+		for _, bus := range buses {
+			shares[bus] = l.shares[bus]
+		}
+		return
+	}
+	for _, bus := range buses {
+		shares[bus] = 0
+	}
+	run := 0 // a region's own buses are consecutive
+	for run < len(buses) && buses[run] == buses[0]+run {
+		run++
+	}
+	for _, t := range l.terms {
+		column := x.of[t.Bus]
+		if run > 0 {
+			dense.AddScaled(shares[buses[0]:], t.MWPerRad, column[buses[0]:][:run])
+		}
+		for _, bus := range buses[run:] {
+			shares[bus] += float64(t.MWPerRad * column[bus])
+		}
+	}
+}
+
+// linesAtOnce is how many lines a mixer takes.
+const linesAtOnce = 8 * dense.TileRows
+
+// A mixer adds up rows, one for each of a region's buses, as the terms of several lines weigh them. It reads each row once
+// for all those lines, and gives each sum the bits that it would have alone. The zero value is ready.
+type mixer struct{ weights, sums []float64 }
+
+// mix returns the sums of the first few of some branches, which it overwrites at its next call. It leaves
+// the ties to its caller, and lines that have few terms.
+func (m *mixer) mix(s *Skeleton, some []branch, rows dense.Matrix, length int) (sums [][]float64) {
+	const strip = 4 * dense.CombineWidth // of the rows: so much of them stays in the cache
+	const sparseRatio = 8
+	lines, terms := 0, 0
+	for ; lines < len(some) && !some[lines].tie; lines++ {
+		terms += len(some[lines].terms)
+	}
+	first, width := s.start[some[0].regionIndex], dense.Padded(length)
+	buses := s.start[some[0].regionIndex+1] - first
+	if terms == 0 || sparseRatio*terms < lines*buses {
+		return nil
+	}
+	if m.weights == nil {
+		m.weights, m.sums = make([]float64, buses*linesAtOnce), make([]float64, linesAtOnce*dense.StrideFor(length))
+	}
+	clear(m.weights)
+	clear(m.sums)
+	weights, out := dense.Matrix{Cells: m.weights, Stride: linesAtOnce}, dense.Matrix{Cells: m.sums, Stride: dense.StrideFor(length)}
+	for i := range lines {
+		for _, t := range some[i].terms {
+			m.weights[(t.Bus-first)*linesAtOnce+i] += t.MWPerRad
+		}
+		sums = append(sums, out.Row(i, 0, length))
+	}
+	for at := 0; at < width; at += strip {
+		for i := 0; i < lines; i += dense.TileRows {
+			dense.AddProducts(out.From(i, at), weights.From(0, i), rows.From(0, at), buses, min(strip, width-at))
+		}
+	}
+	return sums
+}
+
+// spread calls do for each number below n. The calls may be very unequal, and none may depend on another.
+func spread(n int, do func(i int)) {
+	const tasksEach, most = 4, 16
+	_ = parallel.Each(n, min(n/tasksEach, most, runtime.GOMAXPROCS(0)), func(i int) error {
+		do(i)
+		return nil
+	})
+}

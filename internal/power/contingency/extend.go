@@ -1,0 +1,135 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A doubt is a region that the tails do not rule out for some lines, which go by their places in a list.
+type doubt struct {
+	regionIndex int
+	shared      []sparse.Stretch
+	lines       []int
+}
+
+// extend finds which of some regions are near to some branches of a patch.
+func (c *Screener) extend(p *Patch, lines, regions []int) {
+	if len(lines) == 0 || len(regions) == 0 {
+		return
+	}
+	c.resolve(p, lines, c.doubts(p, lines, regions))
+}
+
+func (c *Screener) doubts(p *Patch, lines, regions []int) (doubts []doubt) {
+	here := c.skeleton.trails[p.regionIndex]()
+	fears, leastMW := make([]float64, here.Length/tailStep+1), math.Inf(1)
+	for _, i := range lines {
+		w := &p.watches[i]
+		leastMW = min(leastMW, w.quietMW)
+		perMW := 1 / w.quietMW
+		for at, tail := range w.tails {
+			if fear := float64(tail) * perMW; fear > fears[at] {
+				fears[at] = fear
+			}
+		}
+	}
+	var shared []sparse.Stretch
+	var doubted []int
+	for _, j := range regions {
+		there, capMW := c.skeleton.trails[j](), float64(c.capsMW[j])
+		shared = here.Shared(there, shared[:0])
+		tail, width := 0, 0.0
+		if len(shared) > 0 {
+			tail, width = shared[0].Here/tailStep, float64(c.widths[j].tails[shared[0].There/tailStep])
+		}
+		if len(there.Of) == 0 || capMW == 0 || (fears[tail]*width+3*noFactor/leastMW)*capMW <= 1 {
+			continue
+		}
+		doubted = doubted[:0]
+		for at, i := range lines {
+			if w := &p.watches[i]; !c.quiet(w, float64(w.tails[tail])*width, j) && w.find(j) == nil {
+				doubted = append(doubted, at)
+			}
+		}
+		if len(doubted) > 0 {
+			doubts = append(doubts, doubt{j, slices.Clone(shared), slices.Clone(doubted)})
+		}
+	}
+	return doubts
+}
+
+// resolve tries a finer bound on each doubt, and then works out the shares.
+func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
+	s := c.skeleton
+	here := s.trails[p.regionIndex]()
+	var block, shares, signed []float64
+	trails, sizes := make([][]float64, len(lines)), make([][]float64, len(lines))
+	for _, d := range doubts {
+		j, there := d.regionIndex, s.trails[d.regionIndex]()
+		doubted := slices.DeleteFunc(d.lines, func(at int) bool {
+			line := &p.branches[lines[at]]
+			if line.shares != nil {
+				return false
+			}
+			if trails[at] == nil {
+				trails[at], sizes[at] = here.Sign(s.trail(line, nil)), make([]float64, here.Length)
+				for k, x := range trails[at] {
+					sizes[at][k] = math.Abs(x)
+				}
+			}
+			return c.quiet(&p.watches[lines[at]], sparse.Product(sizes[at], c.widths[j].entries, d.shared)*(1+1e-5), j)
+		})
+		ports, byBlock := len(there.Of), len(doubted) > len(here.Of)
+		shares = slices.Grow(shares[:0], ports)[:ports]
+		if byBlock {
+			block = slices.Grow(block[:0], ports*len(here.Of))[:ports*len(here.Of)]
+			for k, trail := range here.Of {
+				signed = here.Sign(append(signed[:0], trail...))
+				sparse.Products(block[k*ports:], signed, there.Of, d.shared)
+			}
+		}
+		for _, at := range doubted {
+			switch line := &p.branches[lines[at]]; {
+			case line.shares != nil:
+				for k, bus := range s.ports[j] {
+					shares[k] = line.shares[bus]
+				}
+			case byBlock:
+				clear(shares)
+				for _, t := range line.terms {
+					dense.AddScaled(shares, t.MWPerRad, block[s.port(p.regionIndex, t.Bus)*ports:][:ports])
+				}
+			default:
+				sparse.Products(shares, trails[at], there.Of, d.shared)
+			}
+			c.keepIfNear(&p.watches[lines[at]], j, shares)
+		}
+	}
+}
+
+// keepIfNear takes a branch's shares at the ports of a region that is not yet on its list.
+func (c *Screener) keepIfNear(w *watch, regionIndex int, shares []float64) {
+	if reach := reachAmong(shares); !c.quiet(w, float64(reach), regionIndex) {
+		at := len(w.near)
+		for at > 0 && int(w.near[at-1].index) > regionIndex {
+			at--
+		}
+		w.near = slices.Insert(w.near, at, nearRegion{index: int32(regionIndex), reach: reach, shares: slices.Clone(shares)})
+	}
+}
+
+// reachAmong takes a branch's shares at some ports.
+func reachAmong(shares []float64) float32 {
+	low, high := shares[0], shares[0]
+	for _, share := range shares {
+		if share < low {
+			low = share
+		} else if share > high {
+			high = share
+		}
+	}
+	return reachBetween(low, high)
+}
