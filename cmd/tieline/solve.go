@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/solve"
 	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
 
@@ -52,6 +53,9 @@ or from further files. The exit status is 1 unless the rerun has the saved figur
 			}
 			w, err := loadPricedWorkload(cmd, args[0], opts)
 			if err != nil {
+				return err
+			}
+			if err := grid.SizeOf(w.Base(), w.Market).Check(grid.Size{}); err != nil {
 				return err
 			}
 			if method != "" {

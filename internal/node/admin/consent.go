@@ -57,6 +57,9 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err != nil {
 		return err
 	}
+	if err := pool.SizeOf(next.Agents, next.Settings).Check(pool.SizeOf(p.Newest().Agents, p.Newest().Settings)); err != nil {
+		return err
+	}
 	if waiting := hastened(p, a, now); waiting != nil && !c.Early {
 		return fmt.Errorf("version %d is to wait until interval %d, and this would bring it into force before then: "+
 			"undo it in this amendment and schedule it again, or give a later --first-interval. To go on, add --early",
