@@ -11,4 +11,5 @@ See [the entry](dispatch-at-once.md). None was removed, and no limit or seed cha
 | the drill's `equivocate`, `skew` and `replay` | The attacker asks its core for the whole dispatch, and leaves no victim to a witness. | A witness would send the victim the truth first. |
 | the drill's `tamper` | It strikes the victim's copy whoever sends that. | It may be a witness. |
 | `TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined` | Its large shift of the angles also clears their fine parts. | After a change in the solver those no longer fitted the shifted angles, so the agent declined before it came to the balance. |
+| the client's `rewriting` liars | They answer with the document, though asked for the binary form. | They alter its text. `binary_test.go` alters the binary form. |
 | scripts 01, 05 to 10, 15, 19, 21 and 25 | Written again. | The messages differ. |
