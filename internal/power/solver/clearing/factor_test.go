@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/synth"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -15,15 +16,43 @@ import (
 
 // A wrong factor would only slow an auction down, so no other test would notice.
 func TestAnAuctionEndsWithTheFactorOfItsMarginalOffers(t *testing.T) {
-	w, err := synth.Generate(synth.Options{Buses: 2000, Regions: 40, Intervals: 6, Seed: 1})
+	eachAuction(t, synth.Options{Buses: 2000, Regions: 40, Intervals: 6, Seed: 1}, 0.01, func(a *auction) {
+		a.run()
+		checkFactor(t, a)
+	})
+}
+
+// The next pass would mend a wrong lift, but a large auction may run out of work before that.
+func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
+	shortlisted := false
+	eachAuction(t, synth.Options{Buses: 6000, Regions: 40, Intervals: 1, Seed: 1, Market: true}, 1000, func(a *auction) {
+		a.iterate(a.problem.AuctionBudget, check.AdmitMW)
+		shortlisted = shortlisted || len(a.listed) < len(a.offers)
+		moved := slices.Clone(a.offers)
+		a.measureLifts()
+		for k, o := range moved {
+			if want := a.offers[k].lift; !dense.Within(1e-6, o.lift-want) {
+				t.Fatalf("offer %d has the lift %g, not %g", k, o.lift, want)
+			}
+		}
+		a.run()
+	})
+	if !shortlisted {
+		t.Error("every offer was listed")
+	}
+}
+
+// eachAuction plays a workload, and has run finish each auction.
+func eachAuction(t *testing.T, options synth.Options, window float64, run func(*auction)) {
+	w, err := synth.Generate(options)
 	must(t, err)
 	regions, in, factors := make([]region.Region, 40), make([]model.Input, 40), NewShiftFactors()
 	var joined *market.Network
 	var warm map[market.RowKey]float64
 	auctions := 0
-	for interval := 1; interval <= 6; interval++ {
+	for interval := 1; interval <= options.Intervals; interval++ {
 		for i, data := range w.Regions(interval) {
-			regions[i].Use(model.Method{Bids: true, Window: 0.01})
+			regions[i].Use(model.Method{Bids: true, Window: window})
 			in[i].Region = data.ID
 			in[i].Equivalent, in[i].Report, err = regions[i].Open(data)
 			must(t, err)
@@ -43,8 +72,8 @@ func TestAnAuctionEndsWithTheFactorOfItsMarginalOffers(t *testing.T) {
 			m := market.On(joined, in, grid.Penalties{})
 			var p *market.Point
 			if m.AnyReport(model.HasBids) {
-				a := runAuction(m, warm, factors)
-				checkFactor(t, a)
+				a := newAuction(m, warm, factors)
+				run(a)
 				p, auctions = a.point, auctions+1
 			} else {
 				p = Solve(m, warm, factors)
@@ -63,7 +92,7 @@ func TestAnAuctionEndsWithTheFactorOfItsMarginalOffers(t *testing.T) {
 			regions[i].Keep(round)
 		}
 	}
-	if auctions < 6 {
+	if auctions < options.Intervals {
 		t.Error("too little was tested")
 	}
 }

@@ -12,7 +12,7 @@ import (
 // Solve returns a point that clears the market, unless it runs out of work.
 func Solve(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *market.Point {
 	if m.AnyReport(model.HasBids) || m.FirstSum() < len(m.Rows) || len(m.LinkBids) > 0 {
-		return metered(m, true, func() *market.Point { return runAuction(m, warm, factors).point })
+		return metered(m, true, func() *market.Point { return newAuction(m, warm, factors).run() })
 	}
 	return metered(m, false, func() *market.Point { return runActiveSet(m, warm, factors) })
 }
@@ -30,9 +30,8 @@ func metered(m *market.Problem, isAuction bool, try func() *market.Point) *marke
 	return p
 }
 
-// runAuction clears the market, starting from the multipliers of an earlier one. If it
-// runs out of work, its point will fail the check.
-func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *auction {
+// newAuction starts from the multipliers of an earlier market.
+func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *ShiftFactors) *auction {
 	m.Fine = m.Stiff
 	a := &auction{problem: m, point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
 	a.damping, a.iterations = leastDamping, iterationsPerOffer*len(a.offers)+leastIterations
@@ -51,16 +50,23 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 			a.point.Multipliers[j] = min(max(warm[r.Key], -r.Ceiling), r.Ceiling)
 		}
 	}
+	a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
 	start := a.startingRows()
+	a.measureLifts()
+	a.begin(start)
+	return a
+}
+
+// run clears the market. If it runs out of work, the point that it returns will fail the check.
+func (a *auction) run() *market.Point {
+	m, limit := a.problem, a.problem.AuctionBudget
+	a.approach(limit)
 	// Prices that are moved by differences drift from the multipliers, most of all if they
 	// have been far higher on the way. Each pass starts from prices worked out afresh.
-	limit := m.AuctionBudget
 	for pass := range auctionPasses {
-		a.admitMW, a.noiseMW, a.exact = check.AdmitMW, check.ExactMW/10, pass > 0
-		a.measureLifts()
-		if pass == 0 {
-			a.begin(start)
-			a.approach(limit)
+		if pass > 0 {
+			a.admitMW, a.noiseMW, a.exact = check.AdmitMW, check.ExactMW/10, true
+			a.measureLifts()
 		}
 		done := a.iterate(limit, check.ExactMW/20)
 		if p := a.point; !m.Fine {
@@ -90,7 +96,7 @@ func runAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 			break
 		}
 	}
-	return a
+	return a.point
 }
 
 // polish goes on until the flows are right to their last digits, as check.Drift demands. That takes a step or two,
