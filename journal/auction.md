@@ -28,8 +28,8 @@ intervals 3, 5 and 6. The last two follow outages and changed offers.
 The last row took 2.1 s for interval 6 and the third took 3.2 s, because it lets go of fewer rows. (The first row's failures
 may also have been the overflow described below.)
 
-**Keeping the factor between rounds** is worth less than we expected, since within a round it is kept anyway. It is reused
-when the same rows bind, and offers are recognised by their columns. The leader's milliseconds on one core, for five warm intervals:
+**Keeping the factor between rounds** [is gone](auction-speed.md). It was worth less than we expected, since within a round it is kept anyway. It was reused
+when the same rows bound, and offers were recognised by their columns. The leader's milliseconds on one core, for five warm intervals:
 
 | | a new factor in each round | kept |
 | --- | --- | --- |
