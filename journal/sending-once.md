@@ -76,7 +76,7 @@ allows itself about 12 MB of garbage, which brings it to 48 MB. An amendment sti
 as the figure below shows. The 48 MB, the 1.8 GB and 4,800 bytes for each agent and round (5,200 at 400 agents, a little
 earlier and in fewer rounds) are from drills that were not judged. At a load average over 300, two cold pools of 4,000 had their
 intervals refused, with replicas silent for seconds. On a quiet machine none of three was, and a replica peaked at 1.1 GB
-([performance.md](../docs/performance.md#thin-links-and-large-pools) has later figures).
+([earlier-figures.md](earlier-figures.md#thin-links-and-large-pools) has later figures).
 
 ## What it comes to
 

@@ -66,7 +66,9 @@ def phases(lines: Interval) -> Iterator[tuple[str, Moments]]:
         sent = earliest((f for f in between(lines["Report"], start, end) if f["to"] == leader), "from")
         return trip("agents", sent) + [("leader", end)]
 
-    yield "open", reports(outcome[SENT], starts[0])
+    # Intervals run back to back, so agents may still be verifying the last dispatch. A pool on a clock never waits so.
+    told = [event[DELIVERED] for event in between(lines["saved"], 0, starts[0]) if event["self"].startswith("agent")]
+    yield "open", [("notice", max(told, default=0)), *reports(outcome[SENT], starts[0])]
     for frames, start, end in zip(rounds, starts, starts[1:] + [read], strict=True):
         final = end == read
         certificates = between(lines["Lock" if final else "Certificate"], start, end)
