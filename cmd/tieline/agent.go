@@ -9,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/node"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/launch"
 )
 
 func agentCommand() *cobra.Command {
@@ -75,18 +76,21 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	if err != nil {
 		return err
 	}
-	// An agent has work for one core. Hundreds of these may share a machine.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(dirs)+1))
-	}
 	started := sizeAgentHeap(len(dirs))
-	parties := make([]*folder.Party, len(dirs))
+	parties, buses := make([]*folder.Party, len(dirs)), 0
 	for i, dir := range dirs {
 		parties[i], err = flags.open(dir)
 		if err != nil {
 			return err
 		}
 		parties[i].Config.WaitForInputs = parties[i].Config.WaitForInputs || waitForInputs
+		if region := parties[i].Region; region != nil {
+			buses = max(buses, len(region.Buses))
+		}
+	}
+	// A small region has work for one core, and hundreds of their agents may share a machine.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), len(dirs)+1+launch.ExtraThreads(buses)))
 	}
 	agents, err := node.StartAgents(cmd.Context(), parties, agentConsole(cmd.Context()), log)
 	if err != nil {

@@ -33,6 +33,12 @@ func Groups(regions []int, perProcess int, alone ...int) (groups [][]int) {
 	return groups
 }
 
+// ExtraThreads is how many more threads an agent can use if its region has so many buses.
+func ExtraThreads(buses int) int {
+	const busesEach, most = 2000, 6
+	return min(buses/busesEach, most)
+}
+
 // Plan lists the processes of a whole-pool folder: the replicas, then the
 // agents, as Groups divides them. Logs go to dir/logs.
 func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec {
@@ -57,8 +63,10 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 	groups := Groups(regions, agentsPerProcess, alone...)
 	for _, regions := range groups {
 		var group []*pool.Member
+		buses := 0
 		for _, region := range regions {
-			group = append(group, r.Member(pool.Agent(region)))
+			m := r.Member(pool.Agent(region))
+			group, buses = append(group, m), max(buses, len(m.Territory.Buses))
 		}
 		name := group[0].Party.String()
 		if len(group) > 1 {
@@ -67,7 +75,7 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 		add(name, "agent", group...)
 		specs[len(specs)-1].Crowd = float64(len(groups)) / float64(cores)
 		if os.Getenv("GOMAXPROCS") == "" {
-			specs[len(specs)-1].Env = []string{fmt.Sprint("GOMAXPROCS=", min(threads, len(group)+1))}
+			specs[len(specs)-1].Env = []string{fmt.Sprint("GOMAXPROCS=", min(threads, len(group)+1)+min(ExtraThreads(buses), cores-1))}
 		}
 	}
 	return specs
