@@ -26,6 +26,8 @@ The meter says 22.5 s, since it does not count the copies' surveys. An iteration
 
 The cost is the same to the cent as that of the bids.
 
+On a quiet machine with 32 cores, of which a solve uses eight, the leader took **16.8 s** at 70,000 buses. At 9,000 it took 2.5 s and a witness's own solve 2.2, so we have shown no gain there. Those were single runs, side by side, at `3c6fa600`.
+
 ## What else was weighed, and not built
 
 | | why not |

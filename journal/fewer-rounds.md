@@ -41,6 +41,7 @@ On grids that had no part in the design, by `internal/lab/scale -trace`:
 
 Half of those synthetic intervals are in or near the tight hour, and so are most that take three. On seed 901 the median of all is therefore still three. `activsg70k-400` went from 11 rounds cold and 3, 3, 3, 3, 5, 3, 4 warm to 2, 3, 2, 2, 4, 2, 3 warm in the prototype. It takes 8 cold, on a cut with more borders.
 The leader's time in an interval is about what it was: the rounds that went were its cheapest.
+On real processes the cold interval of `activsg70k-400` had been refused after 13 or 14 rounds. At `3c6fa600`, with others' work too, it is saved in 20.4 s.
 
 ## What lost
 
