@@ -142,6 +142,9 @@ func zeroCells(n int) *[]float64 {
 	return cells
 }
 
+// tiledStride leaves room for a row's last tile, which may start anywhere.
+func tiledStride(n int) int { return (n + dense.CombineWidth + 3) / 4 * 4 }
+
 // eachChild works on a front's children, the large ones side by side.
 func (b *barrier) eachChild(f *front, do func(child *front, apart bool)) {
 	var wg sync.WaitGroup
@@ -166,7 +169,7 @@ func (b *barrier) factor(f *front, place []int32) {
 	})
 	b.layOut(f, place)
 	n := len(f.unknowns)
-	f.stride = (n + dense.CombineWidth + 3) / 4 * 4 // a row's last tile may start anywhere
+	f.stride = tiledStride(n)
 	f.cells = zeroCells((n + dense.TileRows) * f.stride)
 	cells := *f.cells
 	for _, i := range f.regions {
@@ -229,25 +232,31 @@ func (b *barrier) layOut(f *front, place []int32) {
 	if n := len(limits); last {
 		f.passed = limits
 	} else if n > 0 {
-		held := zeroCells(n * n)
-		block := *held
+		stride := tiledStride(n)
+		held := zeroCells(2 * (n + dense.TileRows) * stride)
+		block := dense.Matrix{Cells: *held, Stride: stride}
+		scales := block.From(n+dense.TileRows, 0) // what each later row takes of each that is removed
 		for k, i := range f.regions {
 			p := &b.parts[i]
-			addUpper(block, n, p.response[min(p.buses*(p.stride+1), len(p.response)):], p.stride, places[k])
+			addUpper(block.Cells, stride, p.response[min(p.buses*(p.stride+1), len(p.response)):], p.stride, places[k])
 		}
 		for k, child := range f.children {
-			addUpper(block, n, (*child.cells)[(len(child.unknowns)-len(child.passed))*(child.stride+1):], child.stride, places[len(f.regions)+k])
+			addUpper(block.Cells, stride, (*child.cells)[(len(child.unknowns)-len(child.passed))*(child.stride+1):], child.stride, places[len(f.regions)+k])
 		}
 		for r, p := range limits {
-			if pivot := block[r*n+r]; p.met < b.limits[p.limit].regions || !(pivot > leastAnswer) {
+			top := r - r%dense.TileRows
+			if r == top {
+				dense.AddProducts(block.From(r, r), scales.From(0, r), block.From(0, r), r, dense.Padded(n-r))
+			}
+			row := block.Row(r, r, n)
+			for k := top; k < r; k++ {
+				dense.AddScaled(row, scales.Cells[k*stride+r], block.Row(k, r, n))
+			}
+			if p.met < b.limits[p.limit].regions || !(row[0] > leastAnswer) {
 				f.passed = append(f.passed, p)
 			} else {
 				f.unknowns = append(f.unknowns, first+p.limit)
-				for c := r + 1; c < n; c++ {
-					if x := block[r*n+c]; x != 0 {
-						dense.AddScaled(block[c*n+c:], -x/pivot, block[r*n+c:r*n+n])
-					}
-				}
+				dense.AddScaled(scales.Row(r, r, n), -1/row[0], row)
 			}
 		}
 		cellPool.Put(held)
