@@ -9,4 +9,4 @@ Both runs shared their machine with other work, so they overstate the trouble.
 | Those at `nice 19`, with the pools of 400 agents alone | A pool with a deadline of 4 s had its first interval refused. |
 
 Once the steps that need quiet had been taken out, the gain was about three minutes, by estimate. That is not worth a test that fails now and then, so the stages stay.
-To shorten CI, the simulator's campaigns must get cheaper: the simulator, the sweep, the race detector and the mutants each took over 25 minutes of those runs.
+To shorten CI, the simulator's campaigns must get cheaper: the simulator, the sweep, the race detector and the mutants each took over 25 minutes of the first run.

@@ -25,6 +25,8 @@ func TestAnIntervalUnderANoticeIsShownAsRefused(t *testing.T) {
 	b.follow(".alarm a")
 	b.shows(".check", "Download the notice")
 
+	// The proofs never come, since their arrival has every alarm's words made again.
+	b.until(`window.fetch = ((real) => (url, ...rest) => String(url).includes("proofs") ? new Promise(() => {}) : real(url, ...rest))(fetch), true`)
 	s.pool.Refuse(2, "no quorum")
 	s.show(4)
 	b.shows(".check", "Download the refusal")
