@@ -18,6 +18,7 @@ We counted frames by kind in the drill's network, from one interval's end to the
 | seconds | | 12.2 to 12.3 | 7.6 to 10.4 | 5.6 to 7.1 |
 
 The later columns also have faster dispatches and agents, from other work, so trust their counts more than their seconds.
+On a new seed, all eight intervals were then saved with nobody absent, and the judge passed them: the cold one in 18.2 s, and the others in 4.1 to 9.4.
 
 We had guessed that repeated rounds were the bulk. They were a twentieth. The heartbeats made the work: a slow agent missed one, so its replica opened a detour, and both ends then sent everything twice.
 
@@ -45,7 +46,7 @@ With 40 agents and 9,000 buses under N-1, on four cores, it was 5.64 s and then 
 
 We first meant to send the dispatch out early too, and hold back only its certificate. That would save two round trips more. But of three replicas the leader's header and one lying witness are a majority, and that witness could have saved it at once.
 
-A region counts as missing only after half the patience, so that a restart or a lost link changes nothing.
+A region counts as missing only after half the patience, so that a restart or a lost link changes nothing. We forgot the agent whose own clock rules the interval out, which then cost more than a silent one. A long test showed that, and it is missing too.
 
 ## What a liar might try
 

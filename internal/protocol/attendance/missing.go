@@ -19,7 +19,7 @@ func (r *Register) missing(index int, now, percent time.Duration) bool {
 	if r.hurried || len(a.debts) == 0 {
 		return false
 	}
-	unheard := now-max(a.heardAt, r.deafAt) >= r.timing.Absence()*percent/100
+	gone := now-max(a.heardAt, r.deafAt) >= r.timing.Absence()*percent/100 || a.clockIsWrong
 	late := a.silence >= r.allowedDelayOf(index)*percent/100
-	return a.away || unheard && late
+	return a.stillAway() || gone && late
 }
