@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -52,5 +53,20 @@ func TestALargeSkeletonIsSharedOutAndSentOnlyOnce(t *testing.T) {
 	}
 	if len(again) != 1 || again[pool.Agent(4)] != 1 {
 		t.Errorf("the skeleton is sent again to %v", again)
+	}
+}
+
+// One replica's line would take 9 s for these forty skeletons, which is more than any agent may be late by.
+func TestNoAgentIsLeftOutForTheTimeThatTheReplicasLinesNeedForTheSkeleton(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	needsBids(t)
+	sending := Moment{Interval: 1, Message: "Survey", Delay: 100 * time.Millisecond}
+	for _, faults := range [][]Fault{nil, {{At: sending, Whom: Sender, For: time.Minute, What: gone}}} {
+		s := audited(3, 1, faults...)
+		s.Regions, s.Settings.Market, s.Data = 40, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(40, 20)
+		s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 3 * limits.SlowestLinkBytesPerS}
+		first := play(t, s, allSaved, onlyAbsent(1)).Intervals[1]
+		t.Logf("%v, %d turns, %d bytes", first.Took(), first.Turns, first.Bytes)
 	}
 }

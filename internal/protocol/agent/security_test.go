@@ -7,6 +7,9 @@ import (
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -164,4 +167,23 @@ func TestAReplicaCannotTakeBackASurveyOrFillAnAgentWithThem(t *testing.T) {
 	if held := len(b.region.survey.held()); held != limits.SurveysKept || !b.signs(bare) {
 		t.Errorf("the agent holds %d skeletons, or does not sign: %v", held, b.events)
 	}
+}
+
+// Each survey fits a frame, but one may build on another.
+func TestASkeletonLargerThanAFrameIsNotKept(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	equivalents := slices.Clone(b.run.Skeleton().Equivalents)
+	e := model.Equivalent{Region: equivalents[1].Region}
+	for bus := range 1400 {
+		e.Buses = append(e.Buses, 1+bus)
+		e.Ties = append(e.Ties, grid.Tie{Branch: grid.Branch{ID: 1 + bus, From: 1 + bus, To: 5000}, Neighbour: 99})
+		for to := bus + 1; to < 1400; to++ {
+			e.Links = append(e.Links, sparse.Edge{From: bus, To: to, Weight: 1})
+		}
+	}
+	equivalents[1] = e
+	m, _ := message.NewSkeleton(equivalents).Since(nil)
+	pooltest.WantError(t, b.region.survey.take(b.pool.Current(), 1, m), "too large")
+	m.Skeleton[0]++
+	pooltest.WantError(t, b.region.survey.take(b.pool.Current(), 1, m), "does not bring")
 }
