@@ -187,3 +187,24 @@ func TestASkeletonLargerThanAFrameIsNotKept(t *testing.T) {
 	m.Skeleton[0]++
 	pooltest.WantError(t, b.region.survey.take(b.pool.Current(), 1, m), "does not bring")
 }
+
+func TestOneReplicasSurveysUseUpNeitherAnothersRoomNorThatOfTheNextInterval(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	v, roster, offered := &b.region.survey, b.pool.Current(), 0
+	fill := func(from int) {
+		for range limits.SurveysKept {
+			whole, _ := b.run.Skeleton().Since(nil)
+			other := pooltest.Copy(whole).Changed
+			offered++
+			other[1].Links[0].Weight += float64(offered)
+			m, _ := message.NewSkeleton(other).Since(nil)
+			pooltest.Expect(t, "a survey", v.take(roster, from, m), "")
+		}
+	}
+	fill(1)
+	fill(2)
+	if v.endInterval(&b.out); len(v.held()) != 2 {
+		t.Errorf("an agent that took no part keeps %d skeletons of two replicas", len(v.held()))
+	}
+	fill(1)
+}
