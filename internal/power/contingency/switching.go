@@ -133,7 +133,8 @@ func (c *Screener) inherit(before *Screener) {
 	}
 	changed := make([]bool, len(s.regions)) // its ports are others, so it is taken off every list, and its cap of 0 has it looked at again
 	for j := range changed {
-		if changed[j] = !slices.Equal(s.ports[j], before.skeleton.ports[j]); !changed[j] {
+		changed[j] = !slices.Equal(s.ports[j], before.skeleton.ports[j])
+		if !changed[j] {
 			c.capsMW[j] = before.capsMW[j]
 		}
 	}
