@@ -9,6 +9,8 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -33,6 +35,9 @@ func TestAnExportIsOnlyWhatItsRegionCommittedToAndSignedFor(t *testing.T) {
 		{"not as an agent writes it", func(s *story) {
 			s.spell = func(text string) string { return strings.Replace(text, "{", `{"region":2,`, 1) }
 		}},
+		{"not Tieline's JSON", func(s *story) { s.spell = func(text string) string { return text[1:] } }},
+		{"its region_file: ", func(s *story) { s.region.Gens[0].Bus = 999 }},
+		{"999", func(s *story) { s.region.ID, s.text.Inputs.Loads = 3, []grid.Load{{Bus: 999, MW: 1}} }},
 		{"rests on no bid", func(s *story) { s.text.Interval = 2 }},
 		{"another region's", func(s *story) { s.region.ID = 3 }},
 		{"other equipment", func(s *story) { s.region.Gens[0].Bus = 5 }},
@@ -40,23 +45,62 @@ func TestAnExportIsOnlyWhatItsRegionCommittedToAndSignedFor(t *testing.T) {
 		{"but signed for", func(s *story) { s.part.Outputs.CostPerH++ }},
 	} {
 		p := pooltest.New(4, 3)
-		var export []byte
-		o := p.SaveAltered(func(parts []dispatch.Part) {
-			s := story{p.Regions[0].Clone(), document.BidText{Region: 1, Interval: 1}, strings.Clone, &parts[0], func(*document.Inputs) {}}
-			s.part.Outputs.LoadMW, s.part.Outputs.CostPerH = 30, s.region.Gens[0].CostPerH(s.part.Outputs.Gens[0].MW)
-			c.spoil(&s)
-			file, _ := json.Marshal(s.region)
-			s.text.RegionFile = sha256.Sum256(file)
-			text, _ := json.Marshal(s.text)
-			in := document.Inputs{Kind: document.KindInputs, Text: s.spell(string(text)), RegionFile: file}
-			s.part.Commitment = dispatch.Commit(in.Salt, []byte(in.Text))
-			s.shown(&in)
-			export, _ = json.Marshal(in)
-		})
-		bid, err := document.ParseInputs(export)
-		if err == nil {
-			err = bid.Check(p.Pool, o)
-		}
-		pooltest.Expect(t, c.want, err, c.want)
+		o, export := tell(p, c.spoil)
+		pooltest.Expect(t, c.want, checkExport(p.Pool, o, export), c.want)
 	}
+}
+
+// tell saves a dispatch in which region 1 tells a story, and returns that region's export too.
+func tell(p *pooltest.Pool, spoil func(*story)) (o *signed.Outcome, export []byte) {
+	o = p.SaveAltered(func(parts []dispatch.Part) {
+		s := story{p.Regions[0].Clone(), document.BidText{Region: 1, Interval: 1}, strings.Clone, &parts[0], func(*document.Inputs) {}}
+		s.part.Outputs.LoadMW, s.part.Outputs.CostPerH = 30, s.region.Gens[0].CostPerH(s.part.Outputs.Gens[0].MW)
+		spoil(&s)
+		file, _ := json.Marshal(s.region)
+		s.text.RegionFile = sha256.Sum256(file)
+		text, _ := json.Marshal(s.text)
+		in := document.Inputs{Kind: document.KindInputs, Text: s.spell(string(text)), RegionFile: file}
+		s.part.Commitment = dispatch.Commit(in.Salt, []byte(in.Text))
+		s.shown(&in)
+		export, _ = json.Marshal(in)
+	})
+	return o, export
+}
+
+func checkExport(p *pool.Pool, o *signed.Outcome, export []byte) error {
+	bid, err := document.ParseInputs(export)
+	if err != nil {
+		return err
+	}
+	return bid.Check(p, o)
+}
+
+func TestAnExportThatCouldBeReadInTwoWaysIsRefused(t *testing.T) {
+	p := pooltest.New(4, 3)
+	o, export := tell(p, func(*story) {})
+	for _, text := range []string{string(export) + string(export), strings.Replace(string(export), "{", `{"loads":[],`, 1)} {
+		pooltest.WantError(t, checkExport(p.Pool, o, []byte(text)), "is not as 'tieline export inputs'")
+	}
+}
+
+func TestAnExportIsHeldToTheEquipmentOfItsOwnInterval(t *testing.T) {
+	p := pooltest.New(4, 3)
+	o, export := tell(p, func(*story) {})
+	p.Rotate(pool.Agent(1), func(m *pool.Member) { m.Territory.Shifters = true })
+	amended := p.Pool.Current().Hash
+	for _, c := range []struct {
+		want     string
+		interval uint64
+		roster   pool.Hash
+	}{
+		{"other equipment", 1, amended},
+		{"", 2, amended},     // the region is held on a bid from before its phase shifter
+		{"", 1, pool.Hash{}}, // a roster that the reader lacks
+	} {
+		other, head := *o, *o.Head
+		other.Head, head.Interval, head.Roster = &head, c.interval, c.roster
+		pooltest.Expect(t, c.want, checkExport(p.Pool, &other, export), c.want)
+	}
+	o.Parts = o.Parts[1:]
+	pooltest.WantError(t, checkExport(p.Pool, o, export), "rests on no bid")
 }

@@ -310,8 +310,10 @@ func TestFalseFactorsCannotChangeWhatWasSigned(t *testing.T) {
 	if err := e.Divide(o, f); err != nil || math.Abs(e.Split.Unexplained-e.Split.Limits[0].ShadowPrice) > 0.001 {
 		t.Errorf("a false shift factor leaves %v unexplained: %v", e.Split.Unexplained, err)
 	}
-	f.Limits[0].ShiftFactor = math.MaxFloat64
-	pooltest.WantError(t, e.Divide(o, f), "out of range")
+	for _, wild := range []float64{math.MaxFloat64, math.NaN()} {
+		f.Limits[0].ShiftFactor = wild
+		pooltest.WantError(t, e.Divide(o, f), "out of range")
+	}
 	pooltest.WantError(t, e.Divide(o, &explain.Factors{Limits: f.Limits[1:]}), "not those of the dispatch")
 }
 
