@@ -37,15 +37,17 @@ Seconds of processor time, on a busy machine. Both programs gave the same counts
 | each later one | 0.39 → 0.011 | 0.003 → 0.0002 |
 | MB that it keeps | 3,704 → 76 | 36 → 3 |
 
-The mathematics of a whole interval, in seconds on four busy cores, with all 40 regions in one process. Each figure is the slowest region's.
+The mathematics of a whole interval, in seconds on four cores, with all regions in one process. The first three columns are the slowest region's.
+The cut into 130 has the same large region. The two cuts gave the same cost to the cent in every interval that both played.
 
-| | open | all its steps | seal | the leader | rounds |
+| 40 regions; 130 | open | all its steps | seal | the leader's solves | in all |
 | --- | --- | --- | --- | --- | --- |
-| cold | 0.6 | 5.0 | 0.7 | 24 | 7 |
-| warm | 0.1 | 0.4 to 0.6 | 0.7 to 1.1 | 1.0 to 1.3 | 2 or 3 |
-| a switching elsewhere | 0.1 | 1.4 | 0.7 | 2.5 | 2 |
-| the first of a shortage | 0.4 | 1.5 | 0.4 | 79, in a central solve | 3 |
+| cold | 0.3; 0.2 | 2.5; 2.3 | 0.5; 0.3 | 15; 11 | 19; 14 |
+| warm, the median | 0.08; 0.07 | 0.37; 0.28 | 0.37; 0.38 | 0.8; 0.6 | 1.8; 1.4 |
+| a switching elsewhere | 0.08; 0.05 | 0.7; 0.6 | 0.5; 0.5 | 1.1; 1.0 | 2.6; 2.2 |
+| the first of a shortage, in 130 | 0.2 | 0.8 | 0.4 | 37, in a central solve | 39 |
 
+The next figures are from earlier commits, with a slower leader.
 Alone, keeping the PTDFs took a warm opening from 0.65 s to 0.05, and finding a line's priced pairs by a map halved the seal.
 Listing fewer pairs took the cold start from the central solve to bids.
 With the large region held, the leader took 4.4 s in the first interval and 2.5 s in the next. An auditor took 1.2 s from the stand-in's bytes to its verdict.
