@@ -321,7 +321,10 @@ func (v *Survey) blocks(g *group, rows []int) []*dense.Lanes {
 	for at, row := range rows {
 		if g.bounds[row] == 0 {
 			blocks[at] = &noFactors
-		} else if blocks[at] = g.kept[row]; blocks[at] == nil {
+			continue
+		}
+		blocks[at] = g.kept[row]
+		if blocks[at] == nil {
 			places, lines = append(places, at), append(lines, v.inside.layout().lines[row])
 		}
 	}
