@@ -37,7 +37,7 @@ Each gain in time is what the profile gave that work beforehand.
 | --- | --- |
 | Witnesses make the dispatch while the leader does | their 45 ms of making it overlaps the leader's; 0.8 MB less from the leader |
 | The copies are shared out | the leader sends 1.4 MB of them, where it sent 4.2 |
-| The leader audits after sending | 150 ms of processor time, in about 30 of wall, leaves the path |
+| The leader audits after sending | 150 ms of processor time, in about 30 of wall, leaves the path. [Taken back](review-header.md) |
 | A draft is checked while it is screened | 10 of its 46 ms in a row |
 | A decision leaves out the part that its agent has sealed | 0.3 MB, and one frame serves all |
 | The Go client reads the binary form, and writes the document itself | 52 ms of unpacking and parsing at the client, and 8 of packing at the replica |
@@ -78,5 +78,5 @@ gone. The rest was the restarted replica's detours and vault pages. One copy for
 - **A header for other content.** A witness takes its own draft only if binding that gives the very header. Otherwise it asks for the content, checks that as before, and objects if none comes.
 - **Making witnesses work or send.** A witness drafts each certified round once, in rising order, and a draft serves one header. It sends no large copy. What goes beside the header is unsigned, and can only cost a request.
 - **A witness that sends nothing, or false copies.** Agents check a copy against the header. The leader covers 0.15 s after its own share has answered, and each agent's status draws a copy anyway.
-- **The audit after the signature.** The leader's header counts towards the majority before its audit has run. It makes no seal until that has passed, but a lying witness could. Each present region still audits itself before it seals, and agents audit the absent. So that leaves only what holds if all replicas lie, for a dispatch that an honest leader has made and screened.
+- **The audit after the signature.** The leader's header counts towards the majority before its audit has run. It makes no seal until that has passed, but a lying witness could. Each present region still audits itself before it seals, and agents audit the absent. So that leaves only what holds if all replicas lie, for a dispatch that an honest leader has made and screened. [A second reader](review-header.md) found that one agent could have such headers signed, so the audit comes first again.
 - **A decision without a part.** The agent fills it in from its piece, and checks the result like any other.

@@ -2,12 +2,16 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
@@ -62,5 +66,32 @@ func TestARegionThatFailsItsOwnAuditCannotStopThePool(t *testing.T) {
 			}, from2(1, restating(change)))
 			play(t, s, savedWithAllButRegion2)
 		})
+	}
+}
+
+// A leader's header and one lying witness are a majority, so the header must wait for the leader's audit.
+func TestNoHonestLeaderSignsADispatchThatFailsItsAudit(t *testing.T) {
+	t.Parallel()
+	s := onPlainRing(2, func(_ uint64, c *plainRing) {
+		c.Branches[1].EmergencyMW = 20
+		c.addBranch(3, 4, 1000).EmergencyMW = 20
+	}, from2(1, restating(func(sc *model.Screened, _ uint64) { sc.Pairs = nil })))
+	failed, signedFor := 0, map[pool.Hash]bool{}
+	s.Events = func(_ pool.Party, e machine.Event) {
+		if e.Kind == machine.Trouble && strings.Contains(e.Detail, "has a price, but is not real") {
+			failed++
+		}
+	}
+	s.Tap = func(_, _ pool.Party, frame []byte) {
+		if h, ok := message.PeekHeader(frame); ok && h.Final && h.Interval == 2 {
+			signedFor[h.Update] = true
+		}
+	}
+	r := play(t, s, savedWithAllButRegion2)
+	if failed == 0 && !*plainFlag {
+		t.Error("no dispatch failed its audit")
+	}
+	if len(signedFor) != 1 || r.Intervals[2].Turns > 0 {
+		t.Errorf("%d dispatches were signed, and the leader changed %d times", len(signedFor), r.Intervals[2].Turns)
 	}
 }

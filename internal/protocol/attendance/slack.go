@@ -23,21 +23,30 @@ type spread struct {
 // measure follows each answer that is entered in a set.
 func (r *Register) measure(l *AnswerSet, now time.Duration) {
 	first, last := len(r.agents)/6+1, len(r.agents)/2+1
+	since := max(l.sixthAt, r.calmAt)
 	switch {
+	case l.untimed:
 	case l.count == first:
 		l.sixthAt = now
 	case l.count == last:
-		l.spread = now - l.sixthAt
+		l.spread = now - since
 		r.spread = spread{ended: [2]time.Duration{r.spread.ended[1], l.spread}}
 	case first < l.count && l.count < last:
-		r.spread.running = now - l.sixthAt
+		r.spread.running = now - since
 	}
 }
+
+// Untime keeps a set out of the measure, because it is no step of the present turn.
+func (l *AnswerSet) Untime() { l.untimed = true }
 
 // Slack is how much longer than usual the pool's last answers may take, with nobody at fault.
 func (r *Register) Slack() time.Duration {
 	return r.timing.Slack(max(r.spread.ended[0], r.spread.ended[1], r.spread.running))
 }
+
+// HeartbeatSlack is as much of that as a missed heartbeat is given. The patience for silence does not
+// grow with the slack, so a detour must still be open before a witness gives up on the agent.
+func (r *Register) HeartbeatSlack() time.Duration { return min(r.Slack(), r.timing.Patience/3) }
 
 // EndTurn takes back whatever slack the last leader may have brought about. A pool
 // keeps its slack if it was slow even to open the interval, since no leader has a say in that.
@@ -45,7 +54,7 @@ func (r *Register) EndTurn(now time.Duration) {
 	if r.timing.Slack(r.opening.spread) > 0 {
 		return
 	}
-	r.spread = spread{}
+	r.spread, r.calmAt = spread{}, now
 	for i := range r.agents {
 		for j := range r.agents[i].debts {
 			d := &r.agents[i].debts[j]
@@ -56,5 +65,5 @@ func (r *Register) EndTurn(now time.Duration) {
 
 // Quiet reports whether an agent has missed a heartbeat, so that a request to it would probably be lost.
 func (r *Register) Quiet(index int, now time.Duration) bool {
-	return now-r.agents[index].heardAt > limits.NudgeAfter(len(r.agents))+limits.Heartbeat+r.Slack()
+	return now-r.agents[index].heardAt > limits.NudgeAfter(len(r.agents))+limits.Heartbeat+r.HeartbeatSlack()
 }

@@ -77,6 +77,19 @@ func TestSlackThatALeaderMayHaveMadeEndsWithItsTurn(t *testing.T) {
 	}
 }
 
+func TestAStepThatOutlastsItsTurnMakesNoSlackInTheNext(t *testing.T) {
+	b := openedApart(0)
+	b.round(func(rank int) time.Duration {
+		if rank == 3 {
+			b.wait(2 * time.Second).EndTurn(b.now)
+		}
+		return 0
+	})
+	if b.Slack() > 0 {
+		t.Errorf("the slack is %v", b.Slack())
+	}
+}
+
 func TestARegionIsMissingOnlyWhileItIsSilentOwesAReportAndThePoolDoesNotHurry(t *testing.T) {
 	b := opened(4)
 	pass := func(d time.Duration) {

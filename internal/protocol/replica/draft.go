@@ -124,7 +124,7 @@ func (dr *drafter) hold(d *dispatch.Draft, g *dispatch.Holding, index int, slice
 
 var errInsecure = errors.New("the answers break a pair, and the next update will hold it")
 
-// complete works out the rest of the dispatch, and makes every check on which a proof could rest. A leader may then sign it.
+// complete works out the rest of the dispatch, and makes every check on which a proof could rest.
 func (d *draft) complete(solver *coordinator.Solver) error {
 	content, objects := d.body.Draft, d.problem.Objects
 	var unscreened, unsummed, unchecked error
@@ -152,7 +152,7 @@ func (d *draft) screen(solver *coordinator.Solver) (err error) {
 }
 
 // audit makes the remaining checks that a witness makes of a dispatch which it is sent whole. It must be the solver's next
-// job after complete. The agents' copies need not wait for it, but every signature other than the leader's header does.
+// job after complete. A witness's copies for the agents need not wait for it, but every signature does.
 func (d *draft) audit(solver *coordinator.Solver) error {
 	content, objects := d.body.Draft, d.problem.Objects
 	var unaudited, misshapen error

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"slices"
-
-	"tieline.dev/tieline/internal/power/solver/coordinator"
-)
+import "slices"
 
 // While the pool waits for a region that is missing, the leader runs the rounds without it, and makes the dispatch.
 // It signs nothing that would outlast the region's return: no dispatch, no refusal, and no request for the regions' data.
@@ -36,24 +32,10 @@ func (l *leader) goesWithout() (absent []int, missing bool, err error) {
 	return all, true, nil
 }
 
-// holdsBack reports whether a failed solve, or a request for data, must wait for a missing region, and if so pauses the rounds.
+// holdsBack reports whether a dispatch, a failed solve or a request for data must wait for a missing region, and if so pauses the rounds.
 func (l *leader) holdsBack() bool {
 	l.overlap.paused = l.overlap.missing
 	return l.overlap.paused
-}
-
-// prepare completes and audits a dispatch, which then waits for the missing regions.
-func (l *leader) prepare(d *draft) {
-	l.whileLeading(func(solver *coordinator.Solver) func() {
-		err := d.complete(solver)
-		if err == nil {
-			err = d.audit(solver)
-		}
-		if err != nil {
-			return func() { l.dropDraft(err) }
-		}
-		return func() { l.overlap.paused, l.overlap.ready = true, d }
-	})
 }
 
 // resume follows goesWithout. It reports whether the rounds should go on, and issues the dispatch that is ready if its time has come.
@@ -64,9 +46,7 @@ func (l *leader) resume(absent []int, missing bool) bool {
 	}
 	l.overlap = overlap{missing: missing}
 	if was.ready != nil && unchanged {
-		if rd := l.sendDraft(was.ready); rd != nil {
-			_ = l.drafter.accept(rd, was.ready.closing, was.ready.problem) // if the keys made no group, no agent could seal either
-		}
+		l.issueDraft(was.ready)
 		return false
 	}
 	if was.paused {
