@@ -131,9 +131,9 @@ func (c *Screener) inherit(before *Screener) {
 	if w == nil {
 		return
 	}
-	changed := make([]bool, len(s.regions)) // its ports are others, so it is taken off every list, and its cap of 0 has it looked at again
+	changed := make([]bool, len(s.regions)) // it is taken off every list, and its cap of 0 has it looked at again
 	for j := range changed {
-		changed[j] = !slices.Equal(s.ports[j], before.skeleton.ports[j])
+		changed[j] = !slices.Equal(s.ports[j], before.skeleton.ports[j]) || s.straddles(j)
 		if !changed[j] {
 			c.capsMW[j] = before.capsMW[j]
 		}
@@ -164,6 +164,13 @@ func (c *Screener) inherit(before *Screener) {
 			}
 		}
 	})
+}
+
+// straddles reports whether the ports of the region at an index lie in several pieces. A reach into it then depends
+// on the bus that each piece's angles are measured from. A switching may move that bus, and no sway allows for it.
+func (s *Skeleton) straddles(regionIndex int) bool {
+	ports := s.ports[regionIndex]
+	return slices.ContainsFunc(ports, func(bus int) bool { return s.piece[bus] != s.piece[ports[0]] })
 }
 
 // staleSharesRuleOut reports whether none of a region's outages can take a line's flow over a floor. shares is scratch space.
