@@ -206,3 +206,25 @@ func TestAReplicasAuditAgreesWithTheAgentsAfterASwitching(t *testing.T) {
 		t.Errorf("the verdicts are %v", verdicts)
 	}
 }
+
+// An outage of the highest grade, such as a breaker's or a liar's, makes its region's cap infinite. A line that
+// had no rating then, and that a switching does not move at all, must still be screened once it has one.
+func TestAnInfiniteCapHidesNoLineAfterASwitching(t *testing.T) {
+	q, c, all := newQuilt(1), new(Screener), grid.Contingencies{All: true}
+	links := []sparse.Edge{{From: 0, To: 1, Weight: 100}, {From: 0, To: 2, Weight: 100}, {From: 1, To: 2, Weight: 100}}
+	q.regions = append(q.regions, Equivalent{Region: 1000, Buses: []int{1000, 1001, 1002}, Links: links})
+	if err := c.Use(q.regions, q.views(), all); err != nil {
+		t.Fatal(err)
+	}
+	topsMW := slices.Repeat([]float32{float32(boundMW(math.MaxUint8))}, len(q.regions))
+	c.cover(topsMW, func(*Patch, int) float64 { return math.Inf(1) })
+	q.regions = slices.Clone(q.regions)
+	q.regions[len(q.regions)-1].Links = append(links[:2:2], sparse.Edge{From: 1, To: 2, Weight: 200})
+	if err := c.Use(q.regions, q.views(), all); err != nil {
+		t.Fatal(err)
+	}
+	c.cover(topsMW, func(*Patch, int) float64 { return 1 })
+	if near := c.Patch(0).watches[0].near; len(near) != len(q.regions) {
+		t.Errorf("%d of %d regions are near to a line that any of them could overload", len(near), len(q.regions))
+	}
+}

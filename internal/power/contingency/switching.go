@@ -162,6 +162,9 @@ func (c *Screener) inherit(before *Screener) {
 			if far := slices.IndexFunc(swaying, func(j int) bool { return now.find(j) == nil }); far >= 0 {
 				now.quietMW += drift*w.sway[swaying[far]]*float64(c.capsMW[swaying[far]]) + marginMW
 			}
+			if !within(math.MaxFloat64, now.quietMW) { // a cap may be infinite, and a list with a bound of NaN would never be extended
+				now.near, now.quietMW = nil, math.Inf(1)
+			}
 		}
 	})
 }
