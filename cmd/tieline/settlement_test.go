@@ -101,6 +101,12 @@ func (d *tradingDay) write(name, text string) string {
 
 func (d *tradingDay) agent(region int) string { return folder.Dir(d.Dir, pool.Agent(region)) }
 
+func (d *tradingDay) logged(region int, text string) bool {
+	log, err := os.ReadFile(filepath.Join(d.Dir, "logs", pool.Agent(region).String()+".log"))
+	d.check(err)
+	return strings.Contains(string(log), text)
+}
+
 // play feeds every running agent, and returns the file of the dispatch.
 func (d *tradingDay) play(n int) (*client.Outcome, string) {
 	fed := make(chan error)
@@ -197,6 +203,9 @@ func TestARealPoolIsSettledAndItsDisputesToo(t *testing.T) {
 	if !slices.Equal(outcomes[3].Held.Regions, []int{2}) || outcomes[4].Version != 2 {
 		t.Fatalf("the day went otherwise: %v were held, and it ended in version %d", outcomes[3].Held, outcomes[4].Version)
 	}
+	if !d.logged(2, "region.json is not") || d.logged(1, "region.json is not") {
+		t.Error("only agent 2 should say that it has started on another file")
+	}
 	for _, o := range outcomes {
 		t.Log(d.run(d.solve(d.exports(o), d.urls()...)...))
 	}
@@ -220,17 +229,34 @@ func (d *tradingDay) settlesADispute(o *client.Outcome, dispatches []string) {
 	d.fails("not what region 1 committed to", "verify", "--pool", d.Dir, dispatches[1], altered)
 	d.fails("not what region 1 committed to", d.solve(slices.Concat([]string{altered}, exports[1:], dispatches))...)
 
+	files := slices.Concat(exports, dispatches)
 	bus := slices.MaxFunc(d.day.Regions(2)[0].Buses, func(a, b grid.Bus) int { return int(a.LoadMW - b.LoadMW) })
-	less := d.write("less", fmt.Sprintf(`{"loads": [{"bus": %d, "mw": %v}]}`, bus.ID, bus.LoadMW-12))
-	d.t.Log(d.run(d.solve(slices.Concat(exports, dispatches), "--correct", "1="+less)...))
-	data, err := os.ReadFile(filepath.Join(d.files, "rerun-report.json"))
-	d.check(err)
-	var report rerun.Report
-	d.check(json.Unmarshal(data, &report))
+	report := d.correct(files, fmt.Sprintf(`{"loads": [{"bus": %d, "mw": %v}]}`, bus.ID, bus.LoadMW-12))
 	i := slices.IndexFunc(report.Changes, func(c rerun.Change) bool { return c.Kind == statement.Bus && c.Bus == bus.ID })
 	if c := report.Changes[i]; math.Abs(c.MWh-1) > 0.002 || c.Dollars <= 0 || report.Gains[0].Loads <= 0 {
 		d.t.Errorf("12 MW less for five minutes gives %+v and %+v", c, report.Gains[0])
 	}
+
+	unit := slices.MaxFunc(d.day.Regions(2)[0].Gens, func(a, b grid.Gen) int { return int(a.MaxMW - b.MaxMW) })
+	wrong, none := fmt.Sprintf(`{"telemetry": [{"gen": %d, "mw": 0}]}`, unit.ID), `{"telemetry": []}`
+	kept, undone := d.correct(files, wrong), d.correct(files, wrong, none)
+	if slices.Equal(undone.Gains, kept.Gains) || !slices.Equal(undone.Gains, d.correct(files, none).Gains) {
+		d.t.Errorf("a wrong reading gives %+v, and %+v once it is taken back", kept.Gains, undone.Gains)
+	}
+	d.fails("an empty list of outages", d.solve(files, "--correct", "1="+d.write("none", `{"outages": []}`))...)
+}
+
+// correct reruns an interval with corrections for region 1.
+func (d *tradingDay) correct(files []string, bodies ...string) (report rerun.Report) {
+	var flags []string
+	for i, body := range bodies {
+		flags = append(flags, "--correct", "1="+d.write(fmt.Sprint("correction-", i), body))
+	}
+	d.t.Log(d.run(d.solve(files, flags...)...))
+	data, err := os.ReadFile(filepath.Join(d.files, "rerun-report.json"))
+	d.check(err)
+	d.check(json.Unmarshal(data, &report))
+	return report
 }
 
 func (d *tradingDay) settlesTheDay(outcomes []*client.Outcome) {

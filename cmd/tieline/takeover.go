@@ -16,7 +16,8 @@ func standbyCommand() *cobra.Command {
 		Use:   "standby DIR COPY",
 		Short: "Make a copy of an agent's folder for a backup control centre",
 		Long: `Copy an agent's keys, tokens and settings to a new folder, which only 'tieline takeover'
-can start. Keep it as safe as DIR. Make it again after each rotation, consent and amendment.`,
+can start. Keep it as safe as DIR. Make a new one after each rotation, consent and
+amendment, and each change to region.json or config.json.`,
 		Example: "  tieline standby north /media/safe/north",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

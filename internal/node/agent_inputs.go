@@ -89,6 +89,9 @@ func (n *agentNode) tellInputs(s agent.Status) {
 	if n.machine != nil {
 		n.followAmendments(n.machine.Pool(), true)
 	}
+	if s.Rejoined && n.inputs.HadAnotherFile() { // the vault has only the file's digest
+		n.log.Warn("region.json is not the one that the agent last ran on; if this folder is an old copy, put the newest in its place and restart")
+	}
 	if s.Rejoined && n.inputs.CaughtUp() {
 		n.logFiles(n.spool.Offer())
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -70,17 +71,22 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 	return c, nil
 }
 
-// Corrected returns the case with changes to one region's bid. All else stays, its telemetry too.
+// Corrected returns the case with changes to one region's bid. All else stays, its telemetry too unless that list is empty.
 func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs, error)) (*Case, error) {
 	i, member := c.roster.Index(region)
 	if !member || !c.saved.Head.Covers(region) {
 		return nil, fmt.Errorf("region %d took no part in interval %d, so it has no bid there to correct", region, c.saved.Last())
 	}
 	in, err := changes(c.data[i])
+	if err == nil {
+		err = refuseEmptyLists(in)
+	}
 	if err != nil {
 		return nil, err
 	}
-	in.Telemetry = slices.Concat(c.data[i].Restated().Telemetry, in.Telemetry)
+	if in.Telemetry == nil || len(in.Telemetry) > 0 {
+		in.Telemetry = slices.Concat(c.data[i].Restated().Telemetry, in.Telemetry)
+	}
 	next := *c
 	next.data = slices.Clone(c.data)
 	next.data[i], err = c.data[i].With(in)
@@ -88,6 +94,18 @@ func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs
 		err = next.data[i].CheckPriced()
 	}
 	return &next, err
+}
+
+// refuseEmptyLists is for lists that carry over. At an agent an empty one takes back what was given for the interval,
+// but a bid does not say what that was.
+func refuseEmptyLists(in grid.Inputs) error {
+	in.Telemetry = nil
+	for field, list := range reflect.ValueOf(in).Fields() {
+		if !list.IsNil() && list.Len() == 0 {
+			return fmt.Errorf("an empty list of %s takes nothing back in a correction: give the true figures", strings.ToLower(field.Name))
+		}
+	}
+	return nil
 }
 
 // A Solution is a case's dispatch, which nobody has signed.
