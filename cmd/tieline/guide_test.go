@@ -19,7 +19,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// TestDeploymentGuideWorksAsWritten runs every sh block of the guide in one
+// TestDeploymentGuideWorksAsWritten runs every sh block of the guide, and then of the runbook, in one
 // shell, with real processes. It changes nothing but the port numbers.
 func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	t.Parallel()
@@ -54,13 +54,15 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 }
 
 func guideScript(t *testing.T) string {
-	guide, err := os.ReadFile("../../docs/deployment.md")
-	if err != nil {
-		t.Fatal(err)
-	}
 	script := ""
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(guide, -1) {
-		script += string(block[1])
+	for _, page := range []string{"deployment.md", "runbook.md"} {
+		text, err := os.ReadFile("../../docs/" + page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(text, -1) {
+			script += string(block[1])
+		}
 	}
 	address := regexp.MustCompile(`127\.0\.0\.1:\d+`)
 	written := slices.Compact(slices.Sorted(slices.Values(address.FindAllString(script, -1))))
