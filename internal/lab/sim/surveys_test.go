@@ -70,3 +70,25 @@ func TestNoAgentIsLeftOutForTheTimeThatTheReplicasLinesNeedForTheSkeleton(t *tes
 		t.Logf("%v, %d turns, %d bytes", first.Took(), first.Turns, first.Bytes)
 	}
 }
+
+// The rounds do not wait for one agent. Its skeleton then comes with the update, from two replicas at once, and takes longer than the patience.
+func TestAReplicaCannotHaveARegionLeftOutByWithholdingItsSkeleton(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	needsBids(t)
+	withholder := treachery("withholds one survey", pool.ReplicaRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			if _, survey := p.Message.(*message.Survey); survey && p.To.ID == t.party.ID {
+				return nil
+			}
+			return []packet{p}
+		}
+	})
+	for _, liar := range []int{1, 2} { // the leader, and a witness
+		s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(liar), What: withholder})
+		s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 50)
+		s.Settings.PatienceMs = 2000
+		s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
+		t.Log(play(t, s, allSaved, onlyAbsent(1)).Intervals[1].Took())
+	}
+}

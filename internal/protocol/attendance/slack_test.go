@@ -120,3 +120,19 @@ func TestARegionIsMissingOnlyWhileItIsSilentOwesAReportAndThePoolDoesNotHurry(t 
 		t.Error("it has spoken")
 	}
 }
+
+func TestAnAgentThatSaysItLacksTheSkeletonGainsOnlyTheTimeOfItsCopies(t *testing.T) {
+	for hurried, excused := range map[bool]time.Duration{false: time.Duration(len(twelve.Replicas)) * time.Second, true: 0} {
+		b := openedApart(0)
+		b.Owe(slow, 1, b.now)
+		began := b.now
+		for !b.out("has not answered") && b.now-began < time.Minute {
+			b.hurried = hurried
+			b.ExcuseSurvey(slow, limits.SlowestLinkBytesPerS)
+			b.wait(limits.Tick).Heard(slow, b.now)
+		}
+		if took := b.now - began; (took - timing.Patience - excused).Abs() > 2*limits.Tick {
+			t.Errorf("the pool hurries: %t, and the agent is left out after %v", hurried, took)
+		}
+	}
+}

@@ -52,12 +52,24 @@ func (s *surveyor) step() {
 	}
 	surveys := &s.library.surveys
 	surveys.Begin(s.skeleton.Digest(), s.stage())
-	for _, region := range surveys.Step(s.lacks(), s.clock.Running, it.timing) {
+	lacks := s.lacks()
+	if s.networks != nil { // until then no round needs it
+		s.excuse(lacks)
+	}
+	for _, region := range surveys.Step(lacks, s.clock.Running, it.timing) {
 		index, _ := it.roster.Index(region)
 		v, _ := s.survey(index)
 		s.out.Post(pool.Agent(region), v)
 	}
 	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried()
+}
+
+// excuse stops the clocks of the agents that are still to get the skeleton.
+func (s *surveyor) excuse(lacks []rounds.Lack) {
+	for _, lack := range lacks {
+		index, _ := s.it.roster.Index(lack.Region)
+		s.it.register.ExcuseSurvey(index, lack.Bytes)
+	}
 }
 
 // stage tells apart the intervals, and each from the time before its reports are in.
