@@ -14,11 +14,11 @@ This covers [the dispatch at every replica](dispatch-at-once.md), [slack and mis
 The first cure puts the audit back on the path: about 30 ms among 400 agents, by the earlier profile. It was not measured again.
 We did not play the first through to a saved dispatch, which takes an agent that seals its altered part.
 The fourth lets any agent of a pool with a large skeleton claim to lack it, and so gain up to 15 s until the pool hurries, as a large region already could.
-It is no cure where the copies that share a line need more than that: at 1 Mbit/s, about 1.2 MB of skeleton with three replicas, and 0.6 MB with five. Those two figures are worked out, not played.
+It is no cure where the copies that share a line need more than that: at 1 Mbit/s, about 1 MB of skeleton with three replicas, and 0.6 MB with five. Those two figures are worked out, not played.
 
 ## What held
 
-- **The tests in which replicas lie still reach their checks.** We compared the blocks that the simulator's short tests cover in seven packages of the protocol, before and after these changes.
+- **The tests in which replicas lie still reach their checks.** We compared the blocks that the simulator's short tests cover in seven packages of the protocol, before and after these changes, and matched them by their text.
   Every block of a witness's checks, of `figures` and of `agent` that was reached and is still there is still reached. Eleven others are not. Nine of those turn away a spoilt or repeated message, or one that comes early;
   one convicts a double report by a second way, and one has an audit request wait for the briefs. The `Coup` plots bypass the replicas, and so never send a short header.
 - **The changed tests** of these packages are as strict as before, or follow a promise that changed. `costsOnePatience` has a lower floor, which a direct test of the first dispatch's time makes up for.
