@@ -35,7 +35,8 @@ def inputs_are_committed(run: Record) -> Verdicts:
     """An honest region that takes part commits to its inputs. No two commitments are alike, so they do not show that inputs are."""
     seen = {None}
     for d in {d["digest"]: d for d in run.dispatches}.values():
-        impostors = run.liars(d["interval"], IMPOSTURES)  # these sign results of their own making
+        # Impostors sign results of their own making. Only a drill has any.
+        impostors = run.liars(d["interval"], IMPOSTURES) if run.report else set()
         for r in d["regions"]:
             if r["region"] not in d["absent"] and f"agent-{r['region']}" not in impostors:
                 yield r.get("inputs_commitment") not in seen, f"region {r['region']} has no new commitment in interval {d['interval']}"
