@@ -16,7 +16,7 @@ Only the last was built. So general entries are still not built: links did not n
 **Reliefs.** A link that must carry 50 MW lets its From bus be short of 50 more, or a pool with penalty prices could have no dispatch. That bound follows from both ends' limits.
 If each end used its own, one end could raise its minimum and have every interval refused. So the leader bids those amounts too. A document lists a bus once, so it adds them to the bus's own shortage, and shows the rest apart.
 
-**Curtailing.** Whether a held exchange must give way is now a flow problem among islands. One pass over the links solves it unless help would have to cross two. The links at a curtailed island are then pinned, so that the island's price stays unique.
+**Curtailing.** Whether a held exchange must give way is now a flow problem among islands. One pass over the links was first built, and was wrong: [the review](review-links.md) has what replaced it. The links at a curtailed island are then pinned, so that the island's price stays unique.
 
 **The barrier** holds links where they are, since one would join distant fronts. It only chooses where the auction starts.
 

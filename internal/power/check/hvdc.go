@@ -38,7 +38,7 @@ func HVDCBorder(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Pe
 // checkLinkTerms returns an error that completes the sentence "link N ...".
 func checkLinkTerms(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, p grid.Penalties) error {
 	var signed [2]model.LinkEnd
-	curtailed := false
+	var shares [2]float64
 	for side, end := range ends {
 		if end == nil {
 			continue
@@ -48,12 +48,11 @@ func checkLinkTerms(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, p 
 		if !end.HVDC[index].Equal(*f) {
 			return errors.New("is not the same at its two ends")
 		}
-		curtailed = curtailed || model.ShareAt(end.Curtail, buses[side]) != 0
+		shares[side] = model.ShareAt(end.Curtail, buses[side])
 	}
 	want := model.JoinLink(signed, p)
-	if curtailed && f.MinMW == f.MaxMW { // it is pinned where it helps: see market/curtail.go
-		pinnedMW := min(max(f.MinMW, want.MinMW), want.MaxMW)
-		want.MinMW, want.MaxMW = pinnedMW, pinnedMW
+	if f.MinMW == f.MaxMW || shares[0] != shares[1] { // a link inside one island may be left free
+		want.Pin(shares, f.MinMW)
 	}
 	if !want.SameTerms(f) {
 		return errors.New("has another status, or other limits, than its ends have signed")

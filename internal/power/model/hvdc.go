@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -134,6 +135,19 @@ func (f *LinkFlow) clip(mw float64) float64 { return min(max(mw, f.MinMW), f.Max
 
 // LeastMW is the MW nearest to zero that the link may carry. Its bids are measured from there.
 func (f *LinkFlow) LeastMW() float64 { return f.clip(0) }
+
+// Pin holds the link still if either end is told a share of curtailment. It does all that it can for the needier end.
+// Only between two that are curtailed the same way is it held at mw: see market/help.go.
+func (f *LinkFlow) Pin(shares [2]float64, mw float64) {
+	switch from, to := cmp.Compare(shares[0], 0), cmp.Compare(shares[1], 0); {
+	case from > to:
+		f.MinMW = f.MaxMW
+	case from < to:
+		f.MaxMW = f.MinMW
+	case from != 0:
+		f.MinMW, f.MaxMW = f.clip(mw), f.clip(mw)
+	}
+}
 
 // Bids are those of the pieces of the link's cost, and then of its reliefs. Their shift factors are on its two buses. Each is
 // tilted as an offer is, a piece about zero and a relief like any shortage or surplus, so that the leader has no choice.
@@ -345,6 +359,14 @@ func (list LinksMW) CostPerH(region int) (sum float64) {
 		if l.Regions[0] == region {
 			sum += l.CostPerH
 		}
+	}
+	return sum
+}
+
+// SizeMW is what the links carry in all, whichever way.
+func (list LinksMW) SizeMW() (sum float64) {
+	for _, l := range list {
+		sum += math.Abs(l.MW)
 	}
 	return sum
 }

@@ -1,15 +1,14 @@
 package market
 
 import (
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 )
 
-// curtail finds the share by which each island's held exchanges give way. It uses sums and one
-// quotient, in a fixed order, so that every processor gets the same bits.
+// curtail finds the share by which each island's held exchanges give way. It works
+// in a fixed order, so that every processor gets the same bits.
 func (m *Problem) curtail() {
 	if !model.Curtails(m.Penalties) || m.AnyReport(func(r *model.Report) bool { return len(r.Exports) == 0 && len(r.BaseMW) > 0 }) ||
 		!slices.ContainsFunc(m.In, func(in model.Input) bool { return in.StandIn != nil }) {
@@ -23,21 +22,23 @@ func (m *Problem) curtail() {
 			t.heldExportMW, t.heldImportMW = t.heldExportMW+max(s.LeastMW, 0), t.heldImportMW+max(-s.MostMW, 0)
 		}
 	})
-	helpsMW := m.callOnLinks(islands)
+	help := m.callOnLinks(islands)
 	shares := make([]float64, len(m.Roots))
-	for island, t := range islands {
+	for island := range islands {
 		// The share leaves the island's relaxation unused, so that nothing fits exactly: see model/relaxation.go.
-		switch relaxationMW := m.Rows[island].HighMW; {
-		case m.SurplusPrice > 0 && t.leastMW > relaxationMW && t.heldExportMW > 0:
-			shares[island] = min(t.leastMW/t.heldExportMW, 1)
-		case m.ShortagePrice > 0 && t.mostMW < -relaxationMW && t.heldImportMW > 0:
-			shares[island] = max(t.mostMW/t.heldImportMW, -1)
+		for _, sign := range signs {
+			mayGiveWay := sign > 0 && m.SurplusPrice > 0 || sign < 0 && m.ShortagePrice > 0
+			if t := &islands[island]; shares[island] == 0 && mayGiveWay && t.needMW(sign) > m.Rows[island].HighMW && t.heldMW(sign) > 0 {
+				for _, spent := range help.reach(island, sign) {
+					shares[spent.island] = islands[spent.island].share(sign)
+				}
+			}
 		}
 	}
 	if dense.Within(0, shares...) {
 		return
 	}
-	m.pinLinks(helpsMW, shares)
+	help.pin(shares)
 	m.curtailShares, m.curtailedMW = make([]float64, len(m.Island)), make([]float64, len(m.Island))
 	for bus, island := range m.Island {
 		m.curtailShares[bus] = shares[island]
@@ -52,55 +53,34 @@ func (m *Problem) curtail() {
 // totals are what an island can export in all, and what its held regions do.
 type totals struct{ leastMW, mostMW, heldExportMW, heldImportMW float64 }
 
-// islandsMW is what each MW of a link adds to the island at each of its ends. If those are one, the first has it all.
-func (m *Problem) islandsMW(l *Link) (islands [2]int, perMW [2]float64) {
-	islands = [2]int{m.Island[l.At[0]], m.Island[l.At[1]]}
-	if islands[0] == islands[1] {
-		return islands, [2]float64{-l.Loss1, 0}
+// signs are those of a share: for a held import, and for a held export.
+var signs = [2]float64{-1, 1}
+
+// needMW is how far the island is from a balance, in the direction of a share with this sign. Below 0 it is room to help others.
+func (t *totals) needMW(sign float64) float64 {
+	if sign > 0 {
+		return t.leastMW
 	}
-	return islands, [2]float64{-1, 1 - l.Loss1}
+	return -t.mostMW
 }
 
-// callOnLinks moves each link in turn from its LeastMW, as far as that helps an island which cannot balance, and the
-// island at its other end has room. It updates the totals, and returns where it has left the links.
-func (m *Problem) callOnLinks(all []totals) (helpsMW []float64) {
-	for k := range m.Links {
-		l := &m.Links[k]
-		helpsMW = append(helpsMW, l.LeastMW())
-		if l.MinMW == l.MaxMW {
-			continue
-		}
-		islands, perMW := m.islandsMW(l)
-		fallMW, riseMW, wantedMW := l.MinMW-l.LeastMW(), l.MaxMW-l.LeastMW(), 0.0
-		for side, factor := range perMW {
-			if factor == 0 {
-				continue
-			}
-			// Between these two moves the island can balance. No move may leave it worse off.
-			a, b := -all[islands[side]].leastMW/factor, -all[islands[side]].mostMW/factor
-			fallMW, riseMW = max(fallMW, min(a, b, 0)), min(riseMW, max(a, b, 0))
-			if needMW := min(max(0, min(a, b)), max(a, b)); math.Abs(needMW) > math.Abs(wantedMW) {
-				wantedMW = needMW
-			}
-		}
-		moveMW := min(max(wantedMW, fallMW), riseMW)
-		helpsMW[k] = min(max(helpsMW[k]+moveMW, l.MinMW), l.MaxMW)
-		for side, factor := range perMW {
-			all[islands[side]].leastMW += float64(factor * moveMW)
-			all[islands[side]].mostMW += float64(factor * moveMW)
-		}
+func (t *totals) heldMW(sign float64) float64 {
+	if sign > 0 {
+		return t.heldExportMW
 	}
-	return helpsMW
+	return t.heldImportMW
 }
 
-// pinLinks holds each link that bears on the balance of a curtailed island where it helps.
-func (m *Problem) pinLinks(helpsMW, shares []float64) {
-	for k := range m.Links {
-		l := &m.Links[k]
-		if islands, perMW := m.islandsMW(l); l.InService && perMW[0] != 0 && (shares[islands[0]] != 0 || shares[islands[1]] != 0) {
-			l.MinMW, l.MaxMW = helpsMW[k], helpsMW[k]
-		}
+// spentShare takes nothing from a held exchange. It tells an island that it has given all that it can over links,
+// so that its agents check that.
+const spentShare = 1e-30
+
+// share is that of an island which has no room left.
+func (t *totals) share(sign float64) float64 {
+	if t.heldMW(sign) == 0 {
+		return sign * spentShare
 	}
+	return sign * min(max(t.needMW(sign)/t.heldMW(sign), spentShare), 1)
 }
 
 // SharesOf returns the shares that region i is told, which is none if all are 0.
