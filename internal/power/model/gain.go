@@ -42,7 +42,7 @@ func (g Gains) Radians(ownMW float64) float64 { return g.RadPerMW * (ownMW + Ord
 
 // CheckStandIn reports why a region that has these gains may not leave a stand-in.
 func (g Gains) CheckStandIn(s *StandIn) error {
-	ownMW, heldMW := 0.0, 0.0
+	ownMW, heldMW := s.HVDC.SizeMW(), 0.0
 	for _, mw := range s.InjectionsMW {
 		ownMW += math.Abs(mw)
 	}

@@ -74,7 +74,7 @@ func (o *Oddity) Note(value, ordinary float64, format string, id int) {
 	}
 }
 
-// strangestAmount looks at the region's loads and offers.
+// strangestAmount looks at the region's loads, offers and links.
 func strangestAmount(data *grid.Region, units []interior.Unit) (o Oddity) {
 	note := o.Note
 	totalMW := 0.0
@@ -89,6 +89,9 @@ func strangestAmount(data *grid.Region, units []interior.Unit) (o Oddity) {
 		}
 		note(dense.Largest([]float64{u.MinMW, u.MaxMW}), model.OrdinaryMW, "limit on generator %d", u.ID)
 		note(dense.Largest([]float64{u.Offer(u.MinMW), u.Offer(u.MaxMW)}), ordinaryOffer, "offer for generator %d", u.ID)
+	}
+	for _, l := range data.Links {
+		note(dense.Largest([]float64{l.MinMW, l.MaxMW}), model.OrdinaryMW, "limit on link %d", l.ID)
 	}
 	mw, gen := outbidMW(data, units)
 	note(mw, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)

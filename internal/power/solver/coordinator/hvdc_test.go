@@ -3,8 +3,10 @@ package coordinator
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
@@ -145,6 +147,58 @@ func TestAHeldImportGivesWayOnlyOnceALinkHasDoneItsBest(t *testing.T) {
 	}
 }
 
+// linkedInARow are four regions of one bus each. The first has power at $10. Links lead from it to the second, and on to the third,
+// which has a tie to the fourth. Only that has a load, of 60 MW. With a sign of -1, all power flows the other way.
+func linkedInARow(sign, genMW, firstMW, secondMW float64) []*grid.Region {
+	var data []*grid.Region
+	for id := 1; id <= 4; id++ {
+		data = append(data, &grid.Region{ID: id, Buses: []grid.Bus{{ID: id}}})
+	}
+	data[0].Gens = []grid.Gen{{ID: 1, Bus: 1, InService: true, MinMW: min(0, sign*genMW), MaxMW: max(0, sign*genMW), C1: 10}}
+	data[3].Buses[0].LoadMW = sign * 60
+	tie := grid.Branch{ID: 1, From: 3, To: 4, InService: true, MWPerRad: 1000}
+	data[2].Ties, data[3].Ties = []grid.Tie{{Branch: tie, Neighbour: 4}}, []grid.Tie{{Branch: tie, Neighbour: 3}}
+	for i, mw := range []float64{firstMW, secondMW} {
+		l := grid.CaseLink{ID: i + 1, From: i + 1, To: i + 2, InService: true, MinMW: -mw, MaxMW: mw}.Between(i+1, i+2)
+		data[i].Links, data[i+1].Links = append(data[i].Links, l), append(data[i+1].Links, l)
+	}
+	return priced(data)
+}
+
+func TestAHeldExchangeCallsOnIslandsThatAreTwoLinksAway(t *testing.T) {
+	for _, c := range []struct{ genMW, firstMW, secondMW, wantMW float64 }{{200, 100, 100, 0}, {20, 100, 100, 40}, {200, 30, 100, 30}, {200, 100, 45, 15}} {
+		for _, sign := range []float64{1, -1} {
+			eachWay(t, func(t *testing.T, p *testPool) {
+				p.solve(t, linkedInARow(sign, 200, 100, 100))
+				p.absent = map[int]bool{4: true}
+				iv := p.solve(t, linkedInARow(sign, c.genMW, c.firstMW, c.secondMW))
+				wantNear(t, "the curtailment", curtailedMW(iv, 4), sign*c.wantMW, 1e-5)
+				wantNear(t, "the first link", linkOf(iv).MW, sign*(60-c.wantMW), 1e-5)
+			})
+		}
+	}
+}
+
+// Replicas that all lie solve as if a link were smaller, and say that it is pinned there. That would curtail a held exchange for nothing.
+func TestNoEndTakesALinkThatIsPinnedShortOfWhereItHelps(t *testing.T) {
+	for _, sign := range []float64{1, -1} {
+		for link, limitsMW := range [][2]float64{{30, 100}, {100, 30}} {
+			p := newTestPool()
+			p.solve(t, linkedInARow(sign, 200, 100, 100))
+			p.absent = map[int]bool{4: true}
+			iv := p.solve(t, linkedInARow(sign, 200, limitsMW[0], limitsMW[1]))
+			for i, signed := range linkedInARow(sign, 200, 100, 100)[:3] {
+				iv.boundaries[i+1].Ratings.HVDC = signed.Links
+			}
+			for _, end := range []int{link + 1, link + 2} {
+				if check.HVDC(iv.boundaries[end], iv.boundaries, p.leader.Penalties, 1) == nil {
+					t.Errorf("region %d takes link %d at %v of its 100 MW", end, link+1, sign*30)
+				}
+			}
+		}
+	}
+}
+
 func TestIslandsThatCannotAllBalanceAreProvenSo(t *testing.T) {
 	eachWay(t, func(t *testing.T, p *testPool) {
 		data := linkedIslands(nil)
@@ -254,6 +308,8 @@ seeds:
 		pools := []*testPool{newTestPool(), newTestPool().centrally()}
 		for n := range uint64(2) {
 			var solved []*interval
+			// Both hold the same figures. They may differ by watts on a free link, and a dead bus that is sent watts has another price.
+			pools[1].standIns, pools[1].published = maps.Clone(pools[0].standIns), maps.Clone(pools[0].published)
 			for _, p := range pools {
 				first, data := gridtest.RandomMarket(seed, 0), addRandomLinks(gridtest.RandomMarket(seed, int(n)), seed, n)
 				p.unjudged, p.absent = true, map[int]bool{}
@@ -314,6 +370,36 @@ func TestNeitherARoundNorItsTakeBackMovesALinkTooFar(t *testing.T) {
 		}
 		if err := check.HVDC(b, nil, grid.Penalties{}, 1); (err == nil) != c.right {
 			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
+
+// withVastLinks forces up to 10⁷ MW over links inside a random market's last region, which it returns too.
+func withVastLinks(seed uint64) ([]*grid.Region, *grid.Region) {
+	data, rng := addRandomLinks(gridtest.RandomMarket(seed, 0), seed, 0), rand.New(rand.NewPCG(seed, 5))
+	r := data[len(data)-1]
+	for id := 10; id < 11+rng.IntN(8); id++ {
+		mw := math.Pow(10, 5+2*rng.Float64())
+		l := grid.CaseLink{ID: id, From: r.Buses[rng.IntN(len(r.Buses))].ID, To: r.Buses[rng.IntN(len(r.Buses))].ID, InService: true, MinMW: mw, MaxMW: mw}
+		if l.From != l.To {
+			r.Links = append(r.Links, l.Between(r.ID, r.ID))
+		}
+	}
+	return data, r
+}
+
+func TestVastLinksLeaveOutNoOtherRegionAndCanBeHeld(t *testing.T) {
+	for _, seed := range []uint64{405, 456, 777, 799, 864} {
+		p := newTestPool().centrally()
+		p.unjudged = true
+		data, liar := withVastLinks(seed)
+		_, err := p.play(data)
+		if err == nil {
+			p.absent = map[int]bool{liar.ID: true}
+			_, err = p.play(data)
+		}
+		if err != nil && !strings.Contains(err.Error(), fmt.Sprintf("region %d would be left out", liar.ID)) {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
