@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -23,8 +25,13 @@ func eachLink(rep *signed.Report, change func(*grid.Link)) {
 	rep.Values.Ratings.HVDC = links
 }
 
-func (s Scheme) distortLinks(reports []*signed.Report) {
-	for _, rep := range reports {
+func (s Scheme) distortLinks(m *signed.Objects) {
+	for i := 0; s == FreedLinks && i < len(m.StandIns); i++ {
+		for k := range m.StandIns[i].HVDC {
+			m.StandIns[i].HVDC[k].MW -= 0.25
+		}
+	}
+	for _, rep := range m.Reports {
 		eachLink(rep, func(l *grid.Link) {
 			switch s {
 			case DeratedLinks:
@@ -46,6 +53,25 @@ func (s Scheme) hideTolls(u *model.Update) {
 	}
 }
 
+// misstateLinks changes a draft that has been bound, and binds the change.
+func (s Scheme) misstateLinks(d *dispatch.Draft) {
+	if s != UnlistedLinks && s != ShiftedLinkPayments {
+		return
+	}
+	for i := range d.Parts {
+		p := &d.Parts[i]
+		if s == UnlistedLinks && !d.Head.Covers(p.Region) {
+			p.Listing.HVDC = nil
+		}
+		for k, x := range p.Exchanges {
+			if s == ShiftedLinkPayments && x.LinksPerH != 0 {
+				p.Exchanges[k].LinksPerH = model.RoundedPerH(x.LinksPerH - math.Copysign(1, x.LinksPerH))
+			}
+		}
+	}
+	d.Head.Parts = dispatch.PartsTree(d.Parts).Root()
+}
+
 // cheatingOnLinks is an agent that changes its links in each report from some round on.
 func cheatingOnLinks(name string, from uint64, change func(*grid.Link)) Harm {
 	return misreporting(name, func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
@@ -62,6 +88,20 @@ var LinkCheats = []Harm{
 	cheatingOnLinks("derates its link once it has seen prices", 1, func(l *grid.Link) { l.MaxMW-- }),
 	cheatingOnLinks("trips its link once it has seen prices", 1, func(l *grid.Link) { l.InService = false }),
 	cheatingOnLinks("gives its link another ramp", 1, func(l *grid.Link) { l.Reach = grid.Reach{Bounded: true} }),
+	altering("leaves its link to be held elsewhere", func(res *signed.Result) {
+		res.StandIn.HVDC = slices.Clone(res.StandIn.HVDC)
+		res.StandIn.HVDC[0].MW--
+	}),
+	altering("says that its link is held", func(res *signed.Result) { res.Boundary.HeldHVDC = res.StandIn.HVDC }),
+	altering("publishes less on its link", func(res *signed.Result) {
+		res.Boundary.HVDC = *clone(&res.Boundary.HVDC)
+		res.Boundary.HVDC[0].TakenMW[0]--
+		res.StandIn.HVDC = res.Boundary.HVDC.Published()
+	}),
+	altering("leaves a stand-in with another terminal", func(res *signed.Result) {
+		w := clone(res.StandIn.Wiring)
+		w.Terminals, res.StandIn.Wiring = w.Buses, w
+	}),
 }
 
 // misrouting is a leader that changes what it tells every region of its links.
@@ -86,4 +126,9 @@ var Misrouters = []Harm{
 	misrouting("widens a link's limits", func(f *model.LinkFlow) { f.MaxMW++ }),
 	misrouting("makes up a link's relief", func(f *model.LinkFlow) { f.Reliefs[0] = model.Relief{LowMW: 1, HighMW: 1} }),
 	misrouting("changes a link's losses", func(f *model.LinkFlow) { f.Loss0MW++ }),
+	misrouting("takes back more of a link", func(f *model.LinkFlow) {
+		for k := range f.BackMW {
+			f.BackMW[k] -= 0.01
+		}
+	}),
 }

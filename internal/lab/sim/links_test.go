@@ -57,11 +57,19 @@ func TestAgentThatMisstatesALinkIsLeftOut(t *testing.T) {
 }
 
 func TestAllReplicasTogetherCannotAlterALink(t *testing.T) {
-	for _, scheme := range []Scheme{DeratedLinks, TrippedLinks, TolledLinks} {
+	for _, scheme := range []Scheme{DeratedLinks, TrippedLinks, TolledLinks, FreedLinks, UnlistedLinks, ShiftedLinkPayments} {
 		s := withLinks(3, Fault{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(scheme)})
 		if play(t, s).Counts[string(machine.Declined)] == 0 {
 			t.Errorf("no agent was shown the dispatch with the %s", scheme)
 		}
+	}
+}
+
+// Otherwise the schemes that call regions absent would prove nothing.
+func TestAllReplicasTogetherCanHoldALinkAsItWas(t *testing.T) {
+	s := withLinks(3, Fault{At: Moment{Interval: 2, Message: "Report"}, Whom: Sender, For: 10 * time.Second, What: Coup(FalseAbsence)})
+	if r := play(t, s); r.Counts[juntaSealed] == 0 {
+		t.Error("the agents did not seal a dispatch that is right")
 	}
 }
 
@@ -92,6 +100,44 @@ func TestALinkIsAddedByAnAmendmentOfBothEndsWhileOneIsAway(t *testing.T) {
 		o := p.outcomeAt(p.replicas[1], interval)
 		if !o.Saved() || len(o.Parts[0].Listing.HVDC) != 1 || o.Parts[0].Listing.HVDC[0].InService != inService {
 			t.Errorf("in interval %d, the link should be in service: %v", interval, inService)
+		}
+	}
+}
+
+// Region 3 is away from interval 3 to 5, and its stand-in has the link as it was.
+func TestALinkIsChangedOrRemovedByAnAmendmentWhileOneEndIsAway(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		s := Calm(1)
+		s.Regions, s.Settings.DeadlineMs, s.Settings.PeriodMs = 4, 20_000, 20_000
+		s.Data = func(interval uint64) []*grid.Region {
+			regions := meshed(4)(interval)
+			if from, to := regions[0], regions[2]; interval < 4 || !removed {
+				l := grid.CaseLink{ID: 1, From: from.Buses[0].ID, To: to.Buses[0].ID, InService: true, MinMW: 1, MaxMW: 1, C1: float64(min(interval/4, 1))}
+				from.Links, to.Links = []grid.Link{l.Between(1, 3)}, []grid.Link{l.Between(1, 3)}
+			}
+			return regions
+		}
+		p := handPool{newWorld(traced(s)), t}
+		p.unjudged = true
+		for _, n := range p.nodes {
+			p.start(n)
+		}
+		p.reach(1, p.nodes...)
+		p.amend(&pool.Amendment{Reason: "another link", FirstInterval: 4, Enrol: []*pool.Member{p.enrolment(p.agents[0], 4), p.enrolment(p.agents[2], 4)}})
+		p.reach(2, p.nodes...)
+		p.stop(p.agents[2], true)
+		p.reach(4, p.agents[0])
+		p.start(p.agents[2])
+		p.reach(6, p.nodes...)
+		wantMW := map[uint64]float64{3: 1, 4: 0, 6: 1}
+		if removed {
+			wantMW[6] = 0
+		}
+		for interval, mw := range wantMW {
+			o := p.outcomeAt(p.replicas[1], interval)
+			if !o.Saved() || o.Parts[0].Listing.HVDC.SizeMW() != mw || o.Head.Covers(3) != (interval == 6) {
+				t.Errorf("removed %v: in interval %d, the link should carry %v MW", removed, interval, mw)
+			}
 		}
 	}
 }
