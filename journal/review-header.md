@@ -14,6 +14,7 @@ This covers [the dispatch at every replica](dispatch-at-once.md), [slack and mis
 The first cure puts the audit back on the path: about 30 ms among 400 agents, by the earlier profile. It was not measured again.
 We did not play the first through to a saved dispatch, which takes an agent that seals its altered part.
 The fourth lets any agent of a pool with a large skeleton claim to lack it, and so gain up to 15 s until the pool hurries, as a large region already could.
+Excused time also put off the central solve, though no allowance had paid for it. It no longer does: see `TestExcusedTimeDoesNotCountAsHeldUp`.
 It is no cure where the copies that share a line need more than that: at 1 Mbit/s, about 1 MB of skeleton with three replicas, and 0.6 MB with five. Those two figures are worked out, not played.
 
 ## What held

@@ -136,3 +136,18 @@ func TestAnAgentThatSaysItLacksTheSkeletonGainsOnlyTheTimeOfItsCopies(t *testing
 		}
 	}
 }
+
+// The central solve is put off by that time, which is safe only if an allowance has paid for it.
+func TestExcusedTimeDoesNotCountAsHeldUp(t *testing.T) {
+	b := openedApart(0)
+	b.Owe(slow, 1, b.now)
+	b.wait(timing.AllowedDelay + 4*limits.Tick)
+	before := b.TimeHeldUp()
+	for range 80 {
+		b.ExcuseSurvey(slow, limits.SlowestLinkBytesPerS)
+		b.wait(limits.Tick).Heard(slow, b.now)
+	}
+	if before == 0 || b.TimeHeldUp() != before {
+		t.Errorf("the pool was held up for %v before the excuse, and for %v after it", before, b.TimeHeldUp())
+	}
+}
