@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -147,15 +148,20 @@ func tiledStride(n int) int { return (n + dense.CombineWidth + 3) / 4 * 4 }
 
 // eachChild works on a front's children, the large ones side by side.
 func (b *barrier) eachChild(f *front, do func(child *front, apart bool)) {
-	var wg sync.WaitGroup
-	for k, child := range f.children {
-		if k < len(f.children)-1 && child.below > len(b.problem.In)/50+2 && runtime.GOMAXPROCS(0) > 1 {
-			wg.Go(func() { do(child, true) })
-		} else {
+	var small []*front
+	tasks := []func(){func() {
+		for _, child := range small {
 			do(child, false)
 		}
+	}}
+	for k, child := range f.children {
+		if k < len(f.children)-1 && child.below > len(b.problem.In)/50+2 && runtime.GOMAXPROCS(0) > 1 {
+			tasks = append(tasks, func() { do(child, true) })
+		} else {
+			small = append(small, child)
+		}
 	}
-	wg.Wait()
+	parallel.Do(tasks...)
 }
 
 // factor works through a front and all below it. place is scratch, by unknown.

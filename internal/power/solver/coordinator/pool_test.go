@@ -450,7 +450,7 @@ func (iv *interval) record(o *model.Outputs, b *model.Boundary) {
 				iv.dispatch.InterfaceShadow[s.Group] += side.Published().SignedShadow()
 			}
 			if s.OverMW > 0 {
-				iv.dispatch.InterfaceOverload[s.Group] = s.PassedMW()
+				iv.dispatch.InterfaceOverload[s.Group] = new(s.Published()).PassedMW()
 			}
 		}
 	}

@@ -63,6 +63,51 @@ func TestHeldOutputsThatPinALineAreNotRefused(t *testing.T) {
 	}
 }
 
+// withHardPairs returns a random grid whose emergency ratings are hard, and raised where they could not be kept.
+func withHardPairs(t *testing.T, seed uint64) []*grid.Region {
+	data := secured(gridtest.Random(seed, 6+int(seed%20), 2+int(seed%4)).Regions(), seed, 0, 2000)
+	overMW := newTestPool().solve(t, data).security(data).OverMW
+	for _, r := range data {
+		r.ContingencyPriceCap = 0
+		for i, l := range r.Lines {
+			r.Lines[i].EmergencyMW += 1.01 * overMW[l.ID]
+		}
+		for i, tie := range r.Ties {
+			r.Ties[i].EmergencyMW += 1.01 * overMW[tie.ID]
+		}
+	}
+	return data
+}
+
+// A pair gives way by other watts in each interval, so none of those may be left in the outputs that are held.
+func TestHeldOutputsThatPinAHardPairAreNotRefused(t *testing.T) {
+	t.Parallel()
+	pinned := 0
+	for seed := range longtest.Choose[uint64](20, 100) {
+		p, data := newTestPool(), withHardPairs(t, seed)
+		pinned += len(p.solve(t, data).security(data).Shadow)
+		for turn := range 6 {
+			p.absent, p.leader.Overdue, p.witness.Overdue = map[int]bool{}, turn == 3, turn == 3
+			for i, r := range data {
+				if i != turn%len(data) && (turn%2 == 0 || i%2 == 0) {
+					p.absent[r.ID] = true
+				}
+			}
+			p.before = func(iv *interval) {
+				for i := range iv.in {
+					iv.in[i].Interval = uint64(1 + turn)
+				}
+			}
+			if iv, err := p.play(data); err != nil {
+				t.Fatalf("seed %d, turn %d, round %d: %v", seed, turn, iv.round, err)
+			}
+		}
+	}
+	if pinned < 10 {
+		t.Errorf("only %d pairs were at their limits", pinned)
+	}
+}
+
 func TestARegionMayBecomeAbsentInMidInterval(t *testing.T) {
 	w, p := synthetic(t, 500, 10, 2), newTestPool()
 	p.solve(t, w.Regions(1))
