@@ -22,7 +22,7 @@ import (
 // hard is a market without penalty prices.
 var hard grid.Penalties
 
-// narrow is the default method of a pool.
+// narrow is the method of a pool that has chosen bids within a cent.
 var narrow = model.Method{Bids: true, Window: 0.01}
 
 // admm is the method of a pool that has chosen ADMM rounds.
