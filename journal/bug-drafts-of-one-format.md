@@ -8,7 +8,7 @@
 
 **Fix.** The handshake now names the finished format, and a program that does not offer that name gets only a visit. So the two never exchange a round, and a pool of an earlier build must be stopped to be upgraded. Its ledger still verifies.
 
-We did not keep the draft's rules for old proofs, as we did for format 1, since no release has them. A member that kept a round of such a pool could still show it as a proof against the key that signed it. So [the runbook](../docs/runbook.md#upgrading) has that pool give every party new keys.
+We did not keep the draft's rules for old proofs, as we did for format 1, since no release has them. A member that kept a round of such a pool could still show it as a proof against the key that signed it. So [the runbook](../docs/procedures.md#upgrading) has that pool give every party new keys.
 
 **Test.** `TestAProgramWithADraftOfTheFormatGetsOnlyAVisit`.
 

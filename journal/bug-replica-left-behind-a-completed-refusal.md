@@ -6,7 +6,7 @@
 
 **Cause.** The refusal rests on retired keys, so replica 1 cannot take it from one sender. It cannot be committed again either, since the agents have left that interval and keep no record of it.
 
-**Fix.** Still open. The pool goes on once the liar is [replaced](../docs/runbook.md#replacing-a-dead-replica), since a replica with an empty disk counts as a sender. We weighed two cures, and built neither.
+**Fix.** Still open. The pool goes on once the liar is [replaced](../docs/procedures.md#replacing-a-dead-replica), since a replica with an empty disk counts as a sender. We weighed two cures, and built neither.
 
 - Replica 1 could take a refusal that it is locked on, if a later outcome bears it out. But no outcome names the refusal before it. If replica 2 were the liar, the others might have committed another refusal of the same intervals, and the ledgers would then differ.
 - It could trust each receipt whose own key is still in force, with the sender's and its memory of its own. That is safe, but does not help if the liar's key is among those that changed.

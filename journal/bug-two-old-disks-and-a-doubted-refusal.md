@@ -6,7 +6,7 @@
 
 **Cause.** A refusal that [rests on retired keys](../docs/protocol.md#retired-keys) is taken only from a majority of the replicas. A disk that was emptied or restored counts as a sender, but one that is damaged or silently old does not.
 
-**Fix.** Still open, and nothing has been tried. It takes two faulty replicas of three, which is more than is assumed. [Emptying the old disk](../docs/runbook.md#backup-and-restore) mends both.
+**Fix.** Still open, and nothing has been tried. It takes two faulty replicas of three, which is more than is assumed. [Emptying the old disk](../docs/procedures.md#backup-and-restore) mends both.
 
 **Test.** `TestTwoReplicasOnOldDisksLearnARefusalByRetiredKeysFromTheThird` is expected to fail.
 

@@ -19,6 +19,7 @@ A price's split takes a bus's number, and not its name. Each `pool` command repe
 - **Thirty takeovers, there and back.** The live copy was frozen within 30 ms of an opening, and thawed 0.5 to 0.75 s later, about as the standby claimed. Four desks wrote to both copies throughout.
   None of 1,689 writes that got 204 was lost, nobody was named, and the old copy stopped every time. Intervals 58 to 82 all reran to their saved figures from the last copy's exports.
   Seven intervals were refused near the end, while a compiler had the same four cores, so those show nothing of progress.
+  Thirty more on free cores lost none of 1,964 writes and named nobody. No interval was refused, and the region was held in three.
 - **Files.** Rows outlast a move with no file. On moving back, the older file is not taken, and is named. A standby from before new equipment sits out, and says why.
 - **Reruns** gave the saved figures with a held region, offers bid at a new cap, telemetry, links and an outside network.
 
@@ -41,3 +42,8 @@ Those of [files](changed-tests-files.md), [times](changed-tests-times.md) and [t
 | `TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport` | Stricter: it keeps its old moment. |
 
 This reading changed `TestDeploymentGuideWorksAsWritten`. It runs the same commands, from the pages where they now stand. The PSS/E pool has its own ports, and the restored replica's data is moved aside and not deleted.
+
+## The manual
+
+The deployment guide and the runbook had 40 KB each, and four procedures twice. Each now stands once, in `procedures.md` (30 KB), which leaves them 31 and 18. That saved only 1 KB:
+the copies were short, and said different things. Putting them all in the runbook made that 48 KB.

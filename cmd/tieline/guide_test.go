@@ -19,7 +19,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// TestDeploymentGuideWorksAsWritten runs every sh block of the guide, and then of the runbook, in one
+// TestDeploymentGuideWorksAsWritten runs every sh block of the guide, and then of the procedures, in one
 // shell, with real processes. It changes nothing but the port numbers.
 func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 	t.Parallel()
@@ -55,7 +55,7 @@ func TestDeploymentGuideWorksAsWritten(t *testing.T) {
 
 func guideScript(t *testing.T) string {
 	script := ""
-	for _, page := range []string{"deployment.md", "runbook.md"} {
+	for _, page := range []string{"deployment.md", "procedures.md"} {
 		text, err := os.ReadFile("../../docs/" + page)
 		if err != nil {
 			t.Fatal(err)

@@ -16,7 +16,7 @@ func upgradeCommand() *cobra.Command {
 		Use:   "upgrade DIR [--pool pool.json]",
 		Short: "Convert a stopped party's folder from format 1 or 2",
 		Long: `Convert a party's folder, once the operators have switched the pool to format 3:
-see "Upgrading to format 3" in docs/runbook.md. Ledgers, proofs, keys and inputs are
+see "Upgrading to format 3" in docs/procedures.md. Ledgers, proofs, keys and inputs are
 all kept. It is safe to repeat, and must be repeated if it is cut short.
 
 Given a whole pool's folder from 'tieline pool init', it makes the switch too.`,

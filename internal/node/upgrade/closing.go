@@ -25,7 +25,7 @@ import (
 
 // errUnsettled is the way forward from every stop that leaves the ledger's end in doubt.
 var errUnsettled = errors.New("give the other replicas' ledgers too. If that does not help, the old program must " +
-	`commit one more interval: see "If the switch is declined" in docs/runbook.md`)
+	`commit one more interval: see "If the switch is declined" in docs/procedures.md`)
 
 const maxReasonBytes = 190
 
@@ -110,7 +110,7 @@ func checkLedgers(p *pool.Pool, ledgers []*Summary) error {
 	}
 	if len(given) < roster.Majority() {
 		return fmt.Errorf("the switch closes the old ledger, so give --ledger for each of at least %d replicas: "+
-			`see "Upgrading to format 3" in docs/runbook.md`, roster.Majority())
+			`see "Upgrading to format 3" in docs/procedures.md`, roster.Majority())
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-// Package upgrade takes a stopped pool from format 1 or 2 to format 3, in the steps of docs/runbook.md.
+// Package upgrade takes a stopped pool from format 1 or 2 to format 3, in the steps of docs/procedures.md.
 //
 //  1. Each replica gives a [Summary] of its ledger.
 //  2. Anyone drafts the switch from a majority of those, with [Draft].
@@ -36,7 +36,7 @@ func CheckCurrent(party *folder.Party, filed *pool.Pool, stored map[string][]byt
 
 // ErrOld says what to do about a folder that has not been converted.
 var ErrOld = errors.New(`once the operators have switched the pool, run 'tieline upgrade DIR --pool pool.json' on it. ` +
-	`See "Upgrading to format 3" in docs/runbook.md`)
+	`See "Upgrading to format 3" in docs/procedures.md`)
 
 // isConverted reports whether a store is of a live format. No older program can have stored the switch, and
 // Folder stores it last, in one write with its other changes. So it tells, even in a store that a backup has restored.

@@ -86,7 +86,7 @@ func (w *forkWatch) warn() {
 	if !w.logged {
 		w.logged = true
 		w.out.event(machine.Event{Kind: machine.Trouble, Interval: rival.Last(), Digest: rival.Digest(), Detail: fmt.Sprintf(
-			"history has forked: a dispatch was saved for interval %d, and this ledger has another outcome. The replica has stopped; see 'Backup and restore' in the runbook", rival.Last())})
+			"history has forked: a dispatch was saved for interval %d, and this ledger has another outcome. The replica has stopped; see 'Backup and restore' in docs/procedures.md", rival.Last())})
 	}
 	if w.pace.Due(w.clock.Running, limits.IdleHeartbeat) {
 		w.peers.send(rival)
