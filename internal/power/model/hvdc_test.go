@@ -53,3 +53,12 @@ func TestMalformedLinksAreNotValid(t *testing.T) {
 		t.Error("a report's links need not end at its boundary")
 	}
 }
+
+func TestAStandInsLinksCountInThePowerThatCrossesIt(t *testing.T) {
+	for mw, safe := range map[float64]bool{1e3: true, -1e7: false} {
+		s := &StandIn{Frozen: Frozen{HVDC: LinksMW{{MW: mw}}}}
+		if err := (Gains{RadPerMW: 10}).CheckStandIn(s); (err == nil) != safe {
+			t.Errorf("a link of %g MW gives %v", mw, err)
+		}
+	}
+}
