@@ -43,7 +43,7 @@ and 38 drilled with a region cut off. The rounds and the central solve were comp
 
 ## What a liar might try
 
-- All the replicas, while a held exchange gives way: pin a link short of where it helps. Agents check only that the pin is within its limits.
+- All the replicas, while a held exchange gives way: pin a link short of where it helps. [Agents now check that](review-links.md).
 - An end that states a vast minimum and maximum. The other end's maximum bounds it, but it then forces that much, and the other end's price can fall to minus the surplus price.
 - An end that lies about its reach. That is its word, like a unit's ramp rate.
 - Links of 10⁷ MW, whose tilt adds up to $0.007/MWh, and ranges of microwatts, whose bids are very steep.
