@@ -15,6 +15,7 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [A leader that lied about an N-1 pair by a hair was stopped, but not named](bug-lie-by-a-hair.md)
 - [A region can tune its line so that a neighbour is left out when it next switches](bug-line-tuned-to-a-neighbours-switching.md)
 - [An honest region whose lines cancel exactly is left out](bug-lines-that-cancel-exactly.md)
+- [A line that only the tilt prices leaves watts on a rising offer](promises-after-speed.md#a-few-watts-on-a-rising-offer)
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
 - [On demand, an old folder can confirm inputs for an interval that it has bid](bug-on-demand-bid-forgotten.md)
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
