@@ -1,0 +1,26 @@
+package vault
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAWritersBeatIsHowLongAMajorityTookOverItsLastNote(t *testing.T) {
+	older, note, sent := Stamp{Run: 1, Seq: 1}, Stamp{Run: 1, Seq: 2}, time.Unix(1e9, 0)
+	w := &Writer{cfg: &Config{Replicas: []int{1, 2, 3}, Beat: time.Second}}
+	w.run = run{note: note, offered: offered{note: note}, offeredAt: sent, replicas: map[int]*answers{1: {has: older}, 2: {has: older}, 3: {has: older}}}
+	for _, step := range []struct {
+		replica     int
+		after, beat time.Duration
+	}{
+		{1, 1500 * time.Millisecond, time.Second}, // one is no majority
+		{2, 2 * time.Second, 2 * time.Second},
+		{3, time.Minute, 2 * time.Second}, // the last cannot draw it out
+	} {
+		w.replicas[step.replica].has = note
+		w.count(sent.Add(step.after))
+		if got := w.beat(); got != step.beat {
+			t.Errorf("once %d of 3 replicas have the note, the beat is %v, not %v", step.replica, got, step.beat)
+		}
+	}
+}
