@@ -148,3 +148,30 @@ func TestWitnessTakesItsOwnDraftForNoHeaderWhoseParentIsUncertified(t *testing.T
 		t.Errorf("asked for the content: %t; sent copies to %v", b.askedFor(lie), b.copiesSent())
 	}
 }
+
+// An agent's copy of a header can overtake the leader's frame. After a short round, no frame is to come.
+func TestWitnessAsksAtOnceOnlyForARoundThatCameShortAndOnlyOnce(t *testing.T) {
+	b := ready(t).close()
+	lie := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Header.Parent[0]++ })
+	b.forget()
+	if b.show(lie.Header); b.askedFor(lie) {
+		t.Error("it has asked for content that may be on its way")
+	}
+	if b.send(leader1, short(lie)); !b.askedFor(lie) {
+		t.Error("it has not asked for a round that it cannot make")
+	}
+	b.forget()
+	if b.send(leader1, short(lie)); b.askedFor(lie) {
+		t.Error("it has asked again before an answer could come")
+	}
+}
+
+func TestBusySolverDoesNotHoldUpADispatchThatTheWitnessHasMade(t *testing.T) {
+	b := ready(t).close()
+	final := b.run.Final()
+	b.send(leader1, short(final))
+	b.witness.worker.busy = true
+	if b.show(final.Header); !b.signed(final) {
+		t.Errorf("it has not signed: %v", b.events)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -68,6 +69,28 @@ func TestAProofIsValidOnlyIfItsReceiverCanDecodeIt(t *testing.T) {
 		return
 	}
 	t.Error("every proof could be decoded, so this shows nothing")
+}
+
+// A link allows a proof less memory than the decoder does.
+func TestAProofIsValidOnlyIfALinkWouldTakeIt(t *testing.T) {
+	const buses = 2000
+	p := pooltest.New(4, buses)
+	limit := limits.ProofLimit(p.Pool.Current())
+	filling := limit.Memory / (4 * 8 * buses) // so many bids, in two lists of two reports, take all of it
+	for bids, fits := range map[int]bool{filling / 2: true, filling + 1: false} {
+		proof, list := p.DoubleReport(), slices.Repeat([]model.Bid{{ShiftFactors: make([]float64, buses)}}, bids)
+		for _, rep := range proof.Reports {
+			rep.Values.Bids = &model.Bids{Offers: list, Aggregates: list}
+			rep.Sign(p.Secret(proof.Accused()))
+		}
+		proof = signed.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
+		if cost := wire.Measure(proof); !cost.Decodes() || cost.Within(limit) != fits {
+			t.Fatalf("%d bids cost %+v against a limit of %+v, so this shows nothing", bids, cost, limit)
+		}
+		if err := proof.Verify(p.Pool); (err == nil) != fits || err != nil && !strings.Contains(err.Error(), "could read") {
+			t.Errorf("with %d bids: %v", bids, err)
+		}
+	}
 }
 
 // A stand-in outlives its author, and agents must fetch it whole to audit the region while it is absent.
