@@ -19,6 +19,9 @@ The README's [known issues](../README.md#known-issues) rank those that are open.
 - [If every solve takes 7 s, one hostile leader has the interval refused](bug-long-jobs-and-a-deserter.md)
 - [On demand, an old folder can confirm inputs for an interval that it has bid](bug-on-demand-bid-forgotten.md)
 - [A pool that is short of processors has its intervals refused](bug-overloaded-pool-saves-nothing.md)
+- [A standby or a restored folder bids its old `region.json`](review-pilot.md#found)
+- [Help for a held exchange takes the fewest links, and not the least loss](review-links.md#found)
+- [An agent with thousands of priced lines switches the take-back off](review-take-back.md#found-and-left)
 - [A priced pair lapses if its absent region's outage magnifies over a hundred thousand times](bug-priced-pair-beyond-ten-million.md)
 - [A priced pair with a factor of zero lapsed when its outage's region was absent](bug-priced-pair-with-no-factor.md)
 - [Two hostile leaders in a row can put a refusal off until after the deadline](bug-refusal-late-after-two-leaders.md)

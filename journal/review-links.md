@@ -10,7 +10,7 @@
 | Such links, held, cancelled at a bus, and its rounding failed the central solve with nobody to leave out: 1 of 1,200. | the same, seed 864 | They count in that border's size, and in whether a region can be held safely. |
 
 **What remains.** Help takes the route with the fewest links, not the least loss, and opposed lossy links between two islands are not run to burn a surplus.
-So a curtailment can exceed the least by some losses. Between two islands that are both spent, replicas that all lie may choose the pin.
+So a curtailment can exceed the least by some losses: 20 MW for 10 in `TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast`, whose direct link loses a fifth. Between two islands that are both spent, replicas that all lie may choose the pin.
 That moves curtailment among held regions, and can change losses and congestion there. A lossy link inside a spent island is theirs to pin too.
 
 ## Seed 228
@@ -22,6 +22,9 @@ A leader has the same freedom over a link as over a flat unit: 1 W in the rounds
 I tried pressing one-way pieces against their limit by a sixteenth of the tilt. In 400 markets that cut differences over 4 W from about 75 to 7, but one was still 30 W. It cures no kind, so it is not kept.
 
 The test now gives both solvers the same stand-ins in its second interval. Its seeds and tolerances are as they were, and it passes its 1,000 markets under both methods.
+
+Checked by another reader: accepted. Every comparison is as strict, and is now of one problem. It is narrower in one way: the stand-ins that a central solve makes are no longer held in these markets.
+Their links are still compared in the first interval, and the tests of held links above it still hold each solver's own.
 
 ## What held
 

@@ -44,3 +44,4 @@ The changed tests of [regions](changed-tests-regions.md), [the auction](changed-
   `TestHeldOutputsThatPinALineAreNotRefused` still demands that unchanged loads stay feasible. It has no pairs, whose relaxations change with the interval. `TestHeldOutputsThatPinAHardPairAreNotRefused` now has, and passed 1,000 seeds.
 - `TestABarrierEndsAtThePricesOfTheAuction` is the barrier's first test.
 - **One change of ours, for someone else to check:** the test pool gave the judge an interface's overload from before the take-back, though a dispatch lists the one after. On drawn day 3731046 they are 12 kW apart, and the day failed. It now gives the published one.
+  Checked by another reader: as strict. It is the figure that `Boundary.Listing` publishes, before rounding, and the judge's tolerances are the same.

@@ -8,7 +8,7 @@ nine are right, and `whole-transformer-lost` needs contingencies of several bran
 | what happened | cause | now |
 | --- | --- | --- |
 | A reading of 3,000 MW drove a price to −$1,000. `solve --correct` with `{"telemetry": []}` said that nobody would gain without it. | An agent takes an empty list to undo that interval's. A correction laid it over the bid, which changed nothing. | It takes the readings back. Any other empty list is an error, since a bid does not say what came before. |
-| After an edit of `region.json`, a standby took over and bid 1,980 MW for 2,030, without a word. | The vault has only that file's digest, and the manual did not ask for a new standby after an edit. A restored folder fares the same. | The manual asks for one, and any start on another file than the last run's is logged. **The old figures are still bid.** The cure is to keep the file in the vault, which would also keep every export whole. |
+| After an edit of `region.json`, a standby took over and bid 1,980 MW for 2,030, without a word. | The vault has only that file's digest, and the manual did not ask for a new standby after an edit. A restored folder fares the same. | The manual asks for one, and any start on another file than the last run's is logged. **The old figures are still bid.** The cure is to keep the file in the vault, which would also keep every export whole. `TestAnOldCopyOfAFolderDoesNotBidItsOldRegionFile` shows the bug with a restored folder. |
 | A statement had a link's flow under `exchange`, its losses under `rent`, and a tie 2000000000. | The manual was older than links. | It says so. |
 
 Left as they are: a statement that starts before the pool did is an error, which names the start. `standby` wants a new folder each time. `warnings` in `dispatch` follows a request by up to one poll, though the header is at once.
@@ -42,6 +42,7 @@ Those of [files](changed-tests-files.md), [times](changed-tests-times.md) and [t
 | `TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport` | Stricter: it keeps its old moment. |
 
 This reading changed `TestDeploymentGuideWorksAsWritten`. It runs the same commands, from the pages where they now stand. The PSS/E pool has its own ports, and the restored replica's data is moved aside and not deleted.
+Checked by another reader, who compared the scripts before and after: as strict. No command or check is lost. The procedures now follow the PSS/E pool, where they came before it.
 
 ## The manual
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -176,6 +177,25 @@ func TestAHeldExchangeCallsOnIslandsThatAreTwoLinksAway(t *testing.T) {
 				wantNear(t, "the first link", linkOf(iv).MW, sign*(60-c.wantMW), 1e-5)
 			})
 		}
+	}
+}
+
+// Region 1 has 50 MW for a held import of 60. Two links in a row would bring it all, and a direct one loses a fifth.
+func TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast(t *testing.T) {
+	if openbug.Expect(t, `the curtailment is (20|19\.9999)\S*, want 10`) {
+		return
+	}
+	withShortcut := func(genMW float64) []*grid.Region {
+		data := linkedInARow(1, genMW, 100, 100)
+		l := grid.CaseLink{ID: 3, From: 1, To: 3, InService: true, MaxMW: 100}.Between(1, 3)
+		l.Loss1 = 0.2
+		data[0].Links, data[2].Links = append(data[0].Links, l), append(data[2].Links, l)
+		return data
+	}
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		p.solve(t, withShortcut(200))
+		p.absent = map[int]bool{4: true}
+		wantNear(t, "the curtailment", curtailedMW(p.solve(t, withShortcut(50)), 4), 10, 1e-5)
 	}
 }
 

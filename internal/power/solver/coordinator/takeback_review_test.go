@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -63,6 +64,15 @@ func TestAnAgentWithThousandsOfPricedLinesLeavesTheWattsInButNotInSilence(t *tes
 		t.Error("the update does not show that it keeps the watts")
 	}
 	wantNear(t, "the output behind the tie", iv.dispatch.MW[1], 100, 2e-5)
+}
+
+func TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines(t *testing.T) {
+	longtest.Only(t)
+	if openbug.Expect(t, `the output behind the tie is 100\.0000`) {
+		return
+	}
+	iv := newTestPool().centrally().solve(t, withChainOfJumps(2800, false))
+	wantNear(t, "the output behind the tie", iv.dispatch.MW[1], 100, 1e-7)
 }
 
 // Tie 2 is 50 MW over after the loss of tie 1. The leader's take-back leaves the watts in that figure, and is otherwise honest.
