@@ -64,7 +64,7 @@ These tried out the harness, at `a44d74d0`. Three shorter runs before them also 
 
 ## What failed, and why
 
-Each record was kept, and passes the mended check. Only the last case was played again. Nobody else has yet read these changes to the checks.
+Each record was kept, and passes the mended check. Only the last case was played again. Another reader has checked the last two changes, below the table, but not the first four.
 
 | run | cause | change |
 | --- | --- | --- |
@@ -74,6 +74,10 @@ Each record was kept, and passes the mended check. Only the last case was played
 | 95135 | An undispatched region's agent did not list an overloaded interface, nor say `shared_unknown`. Its ties were open, so it had no share in that. | Such an agent must list none. The API's text now says "held" for "absent". |
 | hazard 95003 | `inputs_are_committed` asked who lied in each interval, which only a drill records. So every hazard and watched pool had failed since the first check's change to it. | It excuses impostors only in a drill. |
 | liars 2171907 | Five agents of eight were cut off until the *next* interval's end. The notice came in time, but a drill opens no interval until the last is committed, which in format 3 takes a quorum. | `workloads.py` ends such outages with their own interval. That touches only seeds beyond the assumptions. The seed then passes: that interval is refused, and the next is saved. |
+
+- **`inputs_are_committed`** is as strict: outside a drill it now excuses nobody.
+- **`workloads.py`** changes no check and no random draw, and leaves alone any seed whose faults keep a quorum. [Without one nothing is committed](../docs/protocol.md#notices), so the old scenario could not end. Accepted.
+  It is narrower, though: drills no longer keep a quorum away for two intervals running.
 
 ## Liars and hazards
 

@@ -23,6 +23,7 @@ It is no cure where the copies that share a line need more than that: at 1 Mbit/
   Every block of a witness's checks, of `figures` and of `agent` that was reached and is still there is still reached. Eleven others are not. Nine of those turn away a spoilt or repeated message, or one that comes early;
   one convicts a double report by a second way, and one has an audit request wait for the briefs. The `Coup` plots bypass the replicas, and so never send a short header.
 - **The changed tests** of these packages are as strict as before, or follow a promise that changed. `costsOnePatience` has a lower floor, which a direct test of the first dispatch's time makes up for.
+  Another reader found that the cures above only add tests, and change none.
 
 ## Only read
 
