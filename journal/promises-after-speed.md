@@ -119,6 +119,8 @@ At `36fe4c91`, after the second readings had mended links, attendance and screen
 | `suspend` | 3 | bids | 2171917 | 4 of 6 | 1 | 11.02 | 196 | held |
 | `takeovers` | 5 | bids | 2171908 | 14 of 14 | 9 | 4.10 | 221 | held |
 
+The same sample with seeds 2207401 to 2207417 then held in all 17 runs, at a load of up to 230. Its code was that of `412d0ac6`, with the mended `workloads.py`.
+
 ## Not run
 
 400 agents under faults, and a liar at 9,000 buses but for the demo's. Upgrades, damaged ledgers, backups, the loss of all disks and most amendments, which the first check ran.
