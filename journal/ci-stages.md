@@ -10,3 +10,8 @@ Both runs shared their machine with other work, so they overstate the trouble.
 
 Once the steps that need quiet had been taken out, the gain was about three minutes, by estimate. That is not worth a test that fails now and then, so the stages stay.
 To shorten CI, the simulator's campaigns must get cheaper: the simulator, the sweep, the race detector and the mutants each took over 25 minutes of the first run.
+
+## A changed test
+
+After each run the simulator has the real client read every ledger through the real API, in memory. The API saw the client's deadline of 30 s, which is on the wall clock. So on a starved machine eight runs failed with a 503, and those that we replayed passed.
+The API no longer sees that deadline there. Every demand on the answers is the same, and a request that hangs still hangs the test.

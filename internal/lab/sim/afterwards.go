@@ -96,7 +96,7 @@ type site struct{ atomic.Pointer[api.Server] }
 
 func (s *site) RoundTrip(req *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
-	req = req.Clone(req.Context())
+	req = req.Clone(context.WithoutCancel(req.Context())) // the client's timeouts are on the wall clock, which a seed does not replay
 	req.RemoteAddr, req.TLS = "127.0.0.1:1", new(tls.ConnectionState)
 	s.Load().ServeHTTP(answer, req)
 	return answer.Result(), nil
