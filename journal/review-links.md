@@ -43,3 +43,8 @@ Only read: ramps across an absence, a link's settlement with an absent end, and 
 - `TiesAddUp` allows 1 W and $0.0001/h more, since the links' part is rounded too. It does so even without links. Exchanges are also worked out again exactly by those who seal.
 - `casefile`'s overflow case went with its mechanism. The two other tests are as strict.
 - `unjudged` skips only the independent optimum. Every region's and witness's check still runs.
+
+## A liar that told the truth
+
+The leader that "takes back more of a link" altered the first round that it led. Under ADMM that round has no take-back, so it changed nothing, and the test failed because nobody was named.
+Each such liar now waits for a round in which its change makes a difference. The test's demands are the same.

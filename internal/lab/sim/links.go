@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"reflect"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -115,6 +116,9 @@ func misrouting(name string, change func(*model.LinkFlow)) Harm {
 			for k := range lie.Update.Slices[i].HVDC {
 				change(&lie.Update.Slices[i].HVDC[k])
 			}
+		}
+		if reflect.DeepEqual(lie.Update, clone(genuine).Update) { // an ADMM round has no take-back to alter
+			return nil
 		}
 		return toAll(f.w.nodes, f.sign(lie))
 	})
