@@ -95,7 +95,7 @@ func TestNoAlarmIsOverwrittenBeforeItIsAcknowledged(t *testing.T) {
 	for i, absent := range [][]int{{4}, {4}, nil, {2}, {3}} {
 		s.pool.Save(absent...)
 		s.show(uint64(i + 1))
-		b.shows("#standing", fmt.Sprint("Interval ", i+1))
+		b.shows("#standing a", fmt.Sprint("Interval ", i+1)) // the link to its dispatch, and not the words that it is overdue
 	}
 	b.shows(".alarm", "Ended", "Region 4", "intervals 1 to 2")
 	b.shows(".alarm:not(.calm)", "Region 3", "Earlier, in interval 4", "Region 2", "intervals 4 to 5")
