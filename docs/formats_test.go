@@ -25,7 +25,7 @@ import (
 )
 
 // -update saves writing the vectors by hand, a gain that was not measured. It is off because the test would then
-// accept any change. Give it only while the newest format is still being written. See journal/format-2.md.
+// accept any change. Give it only while the newest format is still being written. See journal/decisions/format-2.md.
 var update = flag.Bool("update", false, "write the vectors afresh, and the steps in formats.md")
 
 const changed = "A change of format makes old ledgers unverifiable. If it is meant, describe it in formats.md and run: go test ./docs -update"

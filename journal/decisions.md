@@ -27,7 +27,7 @@ witness can check without solving anything, and because a region needs no solver
 **We guessed wrong** that congestion would be the rival's best case, and slow regions its worst. Its coordinator does take only 3 ms on a congested grid where ours
 takes 17, but it needs three more rounds, of 125 ms each. Late messages were its best case.
 
-Entries: [optimiser](optimiser.md), [barrier](barrier.md), [checking-updates](checking-updates.md).
+Entries: [optimiser](decisions/optimiser.md), [barrier](decisions/barrier.md), [checking-updates](decisions/checking-updates.md).
 
 ## 2. Regions bid their marginal offers
 
@@ -49,7 +49,7 @@ Over eight intervals the median grid showed 8% of its offers that were never mar
 **We guessed wrong** that wide bands would hide more. They make prices overshoot. On one grid, bands that grow fourfold showed 21% of such offers, and bands that
 double showed 4%. We also first spread the tilt over an offer's whole range, however large, and 7 of 36,000 awkward intervals then fell back to ADMM.
 
-Entries: [bids](bids.md), [auction](auction.md), [privacy](privacy.md).
+Entries: [bids](decisions/bids.md), [auction](decisions/auction.md), [privacy](decisions/privacy.md).
 
 ## 3. Every limit gives way by a few watts
 
@@ -71,7 +71,7 @@ The amounts follow from a public rule, so the checks that we already had now lea
 **We guessed wrong** that an island's balance could be checked at the bus whose angle is zero. A leader can shift all the angles so that none is. The regions now add up
 their injections along a spanning tree of ties. And our first rule gave some twin circuits the same amount, so that a leader could choose which of the two to price.
 
-Entries: [unique-prices](unique-prices.md), [sums](sums.md), [attack-money](attack-money.md).
+Entries: [unique-prices](decisions/unique-prices.md), [sums](decisions/sums.md), [attack-money](reviews/attack-money.md).
 
 ## 4. Rounds that lead nowhere end in a central solve
 
@@ -94,7 +94,7 @@ the others' hidden offers, with nobody named.† So the documents say plainly th
 
 That solve first played the ordinary rounds on copies of the regions, so one region could make it endless. It is now an interior-point method on the whole network.
 
-Entries: [one-clock](one-clock.md), [central-solve](central-solve.md), [hostile-regions](hostile-regions.md), [bounded-solving](bounded-solving.md), [attack-time](attack-time.md).
+Entries: [one-clock](decisions/one-clock.md), [central-solve](decisions/central-solve.md), [hostile-regions](decisions/hostile-regions.md), [bounded-solving](decisions/bounded-solving.md), [attack-time](reviews/attack-time.md).
 
 ## 5. N-1 is screened by regions and replicas, and checked at the seal
 
@@ -113,7 +113,7 @@ which is 79 MB at 400 agents and would be 8 GB at 4,000. So N-1 is practical up 
 **We guessed wrong** that the reduced network could be sent again until it was acknowledged. On thin links a new pool then sent up to 1.8 GB, and two first intervals of six were refused.
 We also meant to stop a region from flooding the pool with pairs by bounding its flows. But ordinary flows of 1,000 MW cost 31 s too, and the cure was to cut the work that one round may take.
 
-Entries: [pairs](pairs.md), [crowded-auctions](crowded-auctions.md).
+Entries: [pairs](decisions/pairs.md), [crowded-auctions](decisions/crowded-auctions.md).
 
 ## 6. BLS signs the rounds, and MuSig2 the dispatch
 
@@ -134,7 +134,7 @@ agent anyway, so it is sealed with MuSig2, which OpenSSL can check.
 
 **We guessed wrong** that BLS would take nine times the processor time. In the whole system it took 9% more. We also expected the direct design to be hopeless, and had not counted the hop that it saves.
 
-Entries: [attestation](attestation.md), [signatures](signatures.md).
+Entries: [attestation](decisions/attestation.md), [signatures](decisions/signatures.md).
 
 ## 7. A seal binds nobody, and a quorum commits
 
@@ -155,7 +155,7 @@ means "saved": an interval may have several.
 **We guessed wrong** that a voter may lock on any certificate that it sees, and that it does not matter who sends a lock. Either lets one liar spoil each of an honest leader's tries, for ever.
 Each is now a case that [the formal model](../model) must find.
 
-Entries: [settling](settling.md), [turns](turns.md); the design that lost is in [saving](saving.md).
+Entries: [settling](decisions/settling.md), [turns](decisions/turns.md); the design that lost is in [saving](decisions/saving.md).
 
 ## 8. Raft copies history, and decides nothing
 
@@ -174,7 +174,7 @@ log's end, pipelining and resending are a well-kept library's work.
 **We guessed wrong** that the library could be handed a peer's messages. One frame of 8 MB allocated 1 GB and killed a replica, so it now sees none of a peer's bytes. And our benchmark's first
 liar hardly lied, which gave a flattering 6 s where the true figure is 9.
 
-Entries: [mesh](mesh.md), [replication](replication/README.md), [ledger](ledger.md).
+Entries: [mesh](decisions/mesh.md), [replication](decisions/replication/README.md), [ledger](decisions/ledger.md).
 
 ## 9. Only a signer signs, and it never reuses a round number
 
@@ -194,7 +194,7 @@ and the rest of the program can only ask it. A test asks real signers for anythi
 **We guessed wrong** that a uniformly random caller would do for that test. It passed, looked busy, and missed 11 of the 41, since several need a restart that is followed by the very same number.
 Our first ranges also let an old disk and one liar together frame an honest replica.
 
-Entries: [signer](signer.md), [signed](signed.md), [round-numbers](round-numbers.md).
+Entries: [signer](decisions/signer.md), [signed](decisions/signed.md), [round-numbers](decisions/round-numbers.md).
 
 ## 10. An absent region leaves a stand-in, which agents audit at random
 
@@ -215,7 +215,7 @@ million tries at most. No agent checks more than 14 regions, in a pool of any si
 **We guessed wrong** that the stand-ins were the bulk of an audit. They were 1.0 kB of 6.7, and most of the rest showed that figures belong to the digest. We also had every agent draw at least one region, which sent a lone absent
 region of 900 buses to all 400 agents, and took 134 MB.
 
-Entries: [stand-in](stand-in.md), [audits](audits.md), [curtailment](curtailment.md).
+Entries: [stand-in](decisions/stand-in.md), [audits](decisions/audits.md), [curtailment](decisions/curtailment.md).
 
 ## 11. A few time limits, which add up
 
@@ -236,7 +236,7 @@ but a pool of under ten agents needs a deadline of 117 s for the sum to hold.
 **We guessed wrong** that a longer second share would cost nothing, since a liar cannot lengthen its own turn. But it need only lead after a slow honest turn. We also first charged an agent heavily for declining
 a dispatch, and an honest one whose clock leapt for a moment was left out after 0.56 s.
 
-Entries: [time-limits](time-limits.md), [last-call](last-call.md), [attack-time](attack-time.md#a-longer-second-share-was-tried), [attack-rounds](attack-rounds.md).
+Entries: [time-limits](decisions/time-limits.md), [last-call](decisions/last-call.md), [attack-time](reviews/attack-time.md#a-longer-second-share-was-tried), [attack-rounds](reviews/attack-rounds.md).
 
 ## 12. A check must be shown able to fail
 
@@ -256,4 +256,4 @@ At first, two packages' own tests missed the loss of 176 of their 316 conditions
 **We guessed wrong** that random faults would find what matters. 2,800 seeds passed while two well-timed attacks could make honest agents look late, and reading found both. We also once took a failing seed for rounding, and changed
 the referee to allow it. A second reader showed that the product was at fault, and we took the change back.
 
-Entries: [referee](referee.md), [mutants](mutants.md), [simulator](simulator.md), [changed-tests](changed-tests.md).
+Entries: [referee](decisions/referee.md), [mutants](decisions/mutants.md), [simulator](decisions/simulator.md), [changed-tests](reviews/changed-tests.md).

@@ -8,7 +8,7 @@ import (
 )
 
 // BenchmarkEd25519 times the ways to check one signature from each agent, on one
-// core. journal/processor-time.md says why the product does not check in batches.
+// core. journal/decisions/processor-time.md says why the product does not check in batches.
 func BenchmarkEd25519(b *testing.B) {
 	message := make([]byte, 32)
 	var keys []voi.PublicKey

@@ -44,7 +44,7 @@ type tally struct {
 func main() {
 	intervals := flag.Int("intervals", 10, "how many to play, if the workload has so many")
 	// -admm measures the other method, under which the attack guessed 1.5 to 2.2% of the held offers. It is off
-	// because pools bid by default. Give it after a change to ADMM's reports. See journal/privacy.md.
+	// because pools bid by default. Give it after a change to ADMM's reports. See journal/decisions/privacy.md.
 	plain := flag.Bool("admm", false, "play ADMM rounds, with bids only at the end")
 	window := flag.Int("window-cents", 0, "how near its price an offer is bid; 0 is a pool's default")
 	flag.Parse()

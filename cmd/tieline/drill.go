@@ -51,15 +51,15 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 	f.StringVar(&options.Out, "out", "", "the result `folder`")
 	// A record lets check/run hold a drill to the promises. It is off because recording loads the machine, and so
 	// changes the times. Give --record to check a run, --record-quietly to time its frames, and --record-sparsely for
-	// a long one. What the last two save was not measured. See journal/outside-check.md.
+	// a long one. What the last two save was not measured. See journal/reviews/outside-check.md.
 	f.BoolVar(&options.Record, "record", false, "keep what every client and agent sent and got back (see check/README.md)")
 	f.BoolVar(&options.Quiet, "record-quietly", false, "a record for timing: no extra reads, no debug logs, and frames are described after the run")
 	f.BoolVar(&options.Sparse, "record-sparsely", false, "a record for a long run: no frames, no debug logs, and few reads")
 	// --rest gains the cost of an idle pool. It is off because it lengthens the drill by that much. Give it after a
-	// change to heartbeats or polling. See journal/resting.md, which has the figures.
+	// change to heartbeats or polling. See journal/decisions/resting.md, which has the figures.
 	f.DurationVar(&options.Rest, "rest", 0, "after the last interval, leave the pool idle for this long, and report what that costs")
 	// --keep lets the disks be audited afterwards, a gain that was not measured. It is off because it leaves secret
-	// keys in the result. Give it to look into a failure. It has no journal entry of its own; see journal/drill.md.
+	// keys in the result. Give it to look into a failure. It has no journal entry of its own; see journal/decisions/drill.md.
 	f.BoolVar(&options.Keep, "keep", false, "leave the pool's keys and disks in the result folder")
 	addCaseFlags(cmd, &load)
 	return cmd

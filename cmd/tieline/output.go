@@ -17,7 +17,7 @@ type outFile struct {
 func (o *outFile) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.path, "out", "", "the `file` to write")
 	// --force saves removing the old file first, a gain that was not measured. It is off because a slip in the name
-	// would destroy a file. Give it when the same file is meant to be written again. See journal/misread-inputs.md.
+	// would destroy a file. Give it when the same file is meant to be written again. See journal/decisions/misread-inputs.md.
 	f.BoolVar(&o.force, "force", false, "replace that file if it exists")
 }
 

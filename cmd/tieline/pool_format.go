@@ -25,7 +25,7 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 	// --offline lets a stopped pool be amended, and --despite keeps one party from blocking a switch of format.
 	// Neither gain was measured. Both are off because they skip what the replicas would say, so a switch could strand
 	// parties that are not ready. Give the first when no replica runs, and the second when the operators have agreed
-	// to go on without that party. See journal/upgrades.md.
+	// to go on without that party. See journal/decisions/upgrades.md.
 	f.BoolVar(&s.offline, "offline", false, offline)
 	f.StringSliceVar(&s.despite, "despite", nil, "switch the format though this `party` does not say that it is ready; may be repeated")
 	s.remote.addRemote(f)

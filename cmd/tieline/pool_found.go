@@ -110,7 +110,7 @@ that replaces another never does: it learns the history from the others.`,
 	// --found lets a new pool begin, and --rejoin lets a founder that has lost its folder return. There is no gain to
 	// measure. Both are off because the program cannot tell the two cases apart, and a replica that founded twice
 	// could start a second history. Give --found at a founding replica's first confirmation, and --rejoin at any later
-	// one from a copy older than that. See journal/setting-up.md.
+	// one from a copy older than that. See journal/decisions/setting-up.md.
 	f.BoolVar(&found, "found", false, "start the history: for a new pool's replica, which has never run")
 	f.BoolVar(&rejoin, "rejoin", false, "for a founding replica that has run, restored from before it confirmed")
 	report.addFlag(f)
@@ -118,7 +118,7 @@ that replaces another never does: it learns the history from the others.`,
 }
 
 // --allow-small gains a pool of under four regions, for a trial. It is off because one lost key then ends all
-// amendments. There is no gain to measure. See journal/scheduled-amendments.md.
+// amendments. There is no gain to measure. See journal/decisions/scheduled-amendments.md.
 func addSmallFlag(f *pflag.FlagSet, allow *bool) {
 	f.BoolVar(allow, "allow-small", false, "accept a pool of under four regions, which can never be amended once one has lost its keys")
 }

@@ -43,7 +43,7 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
 	// Hard limits gain a pool that never saves a shortage or an overload, which was not measured. They are off because
 	// one mistyped load then has every interval refused. Turn them on if a refusal is wanted in place of a penalty
-	// price, as in a study of feasibility. See journal/penalty-prices.md.
+	// price, as in a study of feasibility. See journal/decisions/penalty-prices.md.
 	f.BoolVar(&m.hardLimits, "hard-limits", false, "have no penalty price but those given here, and refuse an interval that is infeasible; =false sets the default prices")
 }
 

@@ -81,7 +81,7 @@ docs/settlement.md has the rules for refused intervals and absent regions.`,
 	own.add(f)
 	f.IntVar(&region, "region", 0, "only this `region`")
 	f.StringVar(&dir, "folder", "", "read a replica's `folder` or a backup, not the API")
-	// --spreadsheet is as for export, and is off for the same reason. See journal/outside-assumptions.md.
+	// --spreadsheet is as for export, and is off for the same reason. See journal/reviews/outside-assumptions.md.
 	f.BoolVar(&spreadsheet, "spreadsheet", false, "print CSV that Excel opens with every name intact")
 	cmd.MarkFlagsMutuallyExclusive("json", "spreadsheet")
 	cmd.MarkFlagsMutuallyExclusive("region", "agent")

@@ -57,7 +57,7 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	f.SortFlags = false
 	f.StringVar(&out, "out", "", "the `folder` to write")
 	// --force saves removing the old workload first, a gain that was not measured. It is off because a slip in the
-	// name would destroy a workload. Give it to make one afresh. See journal/misread-inputs.md.
+	// name would destroy a workload. Give it to make one afresh. See journal/decisions/misread-inputs.md.
 	f.BoolVar(&force, "force", false, "replace the workload that is in that folder")
 	f.IntVar(&opts.Buses, "buses", synth.DefaultBuses, "how many buses")
 	f.IntVar(&opts.Regions, "regions", synth.DefaultRegions, "how many regions, at most half the buses")
@@ -65,11 +65,11 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	f.IntVar(&opts.Intervals, "intervals", defaults.Intervals, "how many 5-minute intervals; with --market the default is a day")
 	// --market gains a workload that reaches the ramps, N-1 and the penalty prices, which was not measured. It is off
 	// so that a plain workload is feasible in every interval. Give it to rehearse or time the whole market. See
-	// journal/load-bounds.md.
+	// journal/decisions/load-bounds.md.
 	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security and a tight hour")
 	f.IntVar(&opts.Links, "links", 0, "how many HVDC links to add")
 	// --switchings gains intervals whose network is new, which cost the most at scale. It is off so that a seed's
-	// workload stays as it was. Give it to time those intervals. See journal/benchmark-tables.md.
+	// workload stays as it was. Give it to time those intervals. See journal/decisions/benchmark-tables.md.
 	f.IntVar(&opts.Switchings, "switchings", 0, "with --market, take so many branches out in turn")
 	f.Int64Var(&opts.Seed, "seed", defaults.Seed, "which grid of that size")
 	f.IntVar(&opts.Replicas, "replicas", defaults.Replicas, "the scenario's number of replicas")

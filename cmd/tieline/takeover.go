@@ -73,10 +73,10 @@ From then on 'tieline agent DIR' starts it. Never put this command where it runs
 			return flags.await(agents, hangups, log)
 		},
 	}
-	// --exit lets a service manager run the agent afterwards. It is off because the region is out until that does. See journal/standby.md.
+	// --exit lets a service manager run the agent afterwards. It is off because the region is out until that does. See journal/decisions/standby.md.
 	cmd.Flags().BoolVar(&exit, "exit", false, "stop once the move is made, so that a service can start the agent")
 	// --old-copy-is-off gains a move while a replica and too many other agents are lost as well. It is off because
-	// several such moves behind a partition could fork the pool. Give it once the old machine has no power. See journal/standby.md.
+	// several such moves behind a partition could fork the pool. Give it once the old machine has no power. See journal/decisions/standby.md.
 	cmd.Flags().BoolVar(&move.OldCopyIsOff, "old-copy-is-off", false, "you have cut the old machine's power, so count this agent towards the quorum that confirms the move")
 	flags.register(cmd, "the operator API")
 	return cmd

@@ -24,7 +24,7 @@ import (
 )
 
 // The real programs of formats 1 and 2 wrote everything in testdata, and it is never written again.
-// journal/old-formats.md says how.
+// journal/decisions/old-formats.md says how.
 
 func must[T any](value T, err error) T {
 	if err != nil {

@@ -34,7 +34,7 @@ import (
 )
 
 // -v shows which test guards a check, a gain that was not measured. It is off so that the survivors stand out.
-// Give it before removing a test. See journal/mutants.md.
+// Give it before removing a test. See journal/decisions/mutants.md.
 var (
 	jobs    = flag.Int("jobs", runtime.GOMAXPROCS(0), "how many tests to run at once")
 	verbose = flag.Bool("v", false, "also list what was caught, and by which test")

@@ -14,7 +14,7 @@ import (
 //
 // They add the costliest cases and seeds. They are off because leaving them out cut the simulator's processor time
 // from 490 s to 166 s, when that was measured. Turn them on before a change is merged, as CI does. See
-// journal/test-time.md.
+// journal/decisions/test-time.md.
 func Enabled() bool { return os.Getenv("TIELINE_LONG_TESTS") != "" }
 
 // Only skips a test, unless the long tests were asked for.

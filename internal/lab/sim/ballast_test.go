@@ -54,7 +54,7 @@ func burdens(every time.Duration, victims func(*world) []*node, sent func(victim
 }
 
 // -hour tries the bounds for longer, a gain that was not measured. It is off because it takes three minutes. Give
-// it after a change to a bound. See journal/one-way-in.md.
+// it after a change to a bound. See journal/decisions/one-way-in.md.
 var wholeHour = flag.Bool("hour", false, "send the heaviest frames through an hour of Westmark's intervals, which takes three minutes")
 
 // Without -hour this plays two minutes on seven regions.

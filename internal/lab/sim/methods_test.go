@@ -13,7 +13,7 @@ import (
 
 // -admm puts the faults of every test to the other method too. It is off because that took another 499 s of
 // processor time, and the long tests give it by themselves. Give it to replay a failure under ADMM. See
-// journal/both-methods.md.
+// journal/decisions/both-methods.md.
 var plainFlag = flag.Bool("admm", false, "run every pool with ADMM rounds, whatever method its test gives or draws")
 
 // TestMain runs the tests as they are written, in which a pool bids unless it says

@@ -13,7 +13,7 @@ import (
 
 // -update saves writing the scripts' results by hand, a gain that was not measured. It is off because the test
 // would then accept any change. Give it only after a change that is meant to alter them, and read the difference.
-// See journal/scripts.md.
+// See journal/decisions/scripts.md.
 var updateFlag = flag.Bool("update", false, "rewrite the scripts in testdata with what they now show")
 
 func scripts() map[string]string {

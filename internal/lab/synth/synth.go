@@ -35,7 +35,7 @@ type Options struct {
 	//
 	// This and the next two gain workloads that reach those parts of the market, which was not measured. They are off
 	// so that a plain workload is feasible in every interval. Turn on those that a test is about. See
-	// journal/load-bounds.md.
+	// journal/decisions/load-bounds.md.
 	Ramps bool
 	// Secure adds N-1 security, with emergency ratings at which tens of pairs bind.
 	Secure bool

@@ -29,7 +29,7 @@ type Scenario struct {
 	// Otherwise it begins together, since a result's absent regions must have last outputs.
 	//
 	// It lets a drill lose a founder in interval 1, a gain that was not measured. It is off because the judge fails
-	// such a dispatch. Turn it on for workloads that check/run judges. See journal/undispatched.md.
+	// such a dispatch. Turn it on for workloads that check/run judges. See journal/decisions/undispatched.md.
 	Undispatched bool `json:"undispatched,omitempty"`
 	// Method is how the pool finds its dispatch: ADMM, or empty for bids.
 	Method string `json:"method,omitempty"`

@@ -26,7 +26,7 @@ import (
 //	documents/   each outcome and proof, as the API serves it
 
 // -update saves writing the samples by hand, a gain that was not measured. It is off because the test would then
-// accept any change. Give it only while the newest format is still being written. See journal/format-2.md.
+// accept any change. Give it only while the newest format is still being written. See journal/decisions/format-2.md.
 var update = flag.Bool("update", false, "write the samples of the newest format afresh: only while that format is still being written")
 
 const unreadable = "If this format has been released, the program is wrong. If not, run: go test ./internal/node/audit -run Samples -update"

@@ -18,7 +18,7 @@ type Market struct {
 	// all of them, a warm interval of 400 agents took 1.1 s; the gain in security was not measured. They are off in a
 	// new pool because the replicas then see line flows, from which they can work out loads, and keep a matrix of 79
 	// MB at 400 agents, which would be 8 GB at 4,000. Turn them on if the pool must be secure and has up to about a
-	// thousand agents. See journal/pairs.md and journal/decisions.md.
+	// thousand agents. See journal/decisions/pairs.md and journal/decisions.md.
 	Contingencies Contingencies `json:"contingencies,omitzero"`
 	// Interfaces is the public map, ascending by ID. A workload has it in its case.
 	Interfaces []Interface `json:"interfaces,omitempty"`

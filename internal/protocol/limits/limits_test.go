@@ -188,7 +188,7 @@ func TestAPoolThatIsHeldToManyRoundsOrShortOfTimeHurriesNoSoonerForLongAudits(t 
 	}
 }
 
-// Under N-1, Westmark's honest central solve takes 2.4 s, and so does a witness's check of it: see journal/central-solve.md.
+// Under N-1, Westmark's honest central solve takes 2.4 s, and so does a witness's check of it: see journal/decisions/central-solve.md.
 func TestTheSumAllowsForWestmarksCentralSolveUnderContingencies(t *testing.T) {
 	if openbug.Expect(t, `the sum allows a central solve only`) {
 		return

@@ -7,7 +7,7 @@ import (
 
 // The solver has no clock, so that a seed replays it and every replica gives up on the same
 // inputs. It counts its work instead, and states that as the time that one ordinary core would
-// take. The estimate is good to a factor of about two: see journal/bounded-solving.md.
+// take. The estimate is good to a factor of about two: see journal/decisions/bounded-solving.md.
 
 // What each kind of work costs, in nanoseconds.
 const (

@@ -30,7 +30,7 @@ import (
 
 // -choice-absent, -choice-plain and -choice-no-witness widen the survey. They are off so that it measures the
 // usual pool. Give each in turn after a change to a tolerance. Their gain was not measured;
-// journal/unique-prices.md has what the surveys found.
+// journal/decisions/unique-prices.md has what the surveys found.
 var (
 	chosen        = flag.String("choice", "", "measure a leader's choice on these workload folders (a glob), or on the random pools round:A-B, close:A-B or awkward:A-B")
 	surveyRegions = flag.Int("choice-regions", 0, "cut each workload into at most this many regions")

@@ -26,7 +26,7 @@ const (
 	roundBusTime                = time.Millisecond
 )
 
-// How a central solve takes in pairs. These change how long it takes, and never its answer: see journal/central-solve.md.
+// How a central solve takes in pairs. These change how long it takes, and never its answer: see journal/decisions/central-solve.md.
 const (
 	firstScreenedGap = 1e4 // $/h; the flows are too wild before
 	floodedPairs     = 3   // for each branch: see flooder

@@ -21,7 +21,7 @@ import (
 
 // -draws-in-rounds also tries the way from the rounds to the central solve, a gain that was not measured. It is
 // off because the draws are about that solve. Give it after a change to how the rounds give up. See
-// journal/bug-failed-solve-blamed-on-the-oddest.md.
+// journal/bugs/market/failed-solve-blamed-on-the-oddest.md.
 var (
 	firstEdgeDraw = flag.Uint64("first-draw", 0, "the seed of the first draw of a hostile region's figures")
 	edgeDraws     = flag.Uint64("draws", 0, "how many draws are played, in place of those that once failed")

@@ -1,13 +1,0 @@
-# A cascade that outlasts half the time can be blamed on the neighbour whose lines it fills
-
-**How it showed.** Take the pool in which [a cascade was cut short](bug-cascade-cut-short.md), and give its solve too little time. The honest city is left out. More plants, or offers that make each iteration dearer, would have the same effect.
-
-**Found by.** A tester, on real processes.
-
-**Cause.** Each line's first overload is charged to the line's owner, though the outages are all another region's. The solve without the city then succeeds, since a held importer buys nothing from the plants. That shows that the trade is hard to solve, and not whose fault it is.
-
-**Fix.** Still open. We considered charging a pass to the region whose outage it is, and did not build that. A liar could then rate its own lines so that an honest neighbour's outages fill them in turn, and have that neighbour left out. The experiment succeeds without either region, so it cannot tell the two cases apart.
-
-**Test.** `TestACascadeThatOutlastsHalfTheTimeIsNotBlamedOnTheNeighbourWhoseLinesItFills` in `internal/power/coordinator` is expected to fail.
-
-**Cost.** None.

@@ -1,0 +1,44 @@
+# A few agents that collude can have every interval refused
+
+**How it showed.** Six agents of forty each answer a second late, and withhold their share of the seal once the one before has been left out. Every interval is refused, and nobody is named.
+Twelve that only restart once do the same beside an agent and a replica that waste their time, and none of the twelve is ever left out.
+Four were enough with a replica's help, until the pool [stopped waiting past the last moment](patience-past-the-last-moment.md).
+
+**Found by.** The review of 582b9f50.
+
+**Cause.** A seal takes every agent that the dispatch covers, and a colluder behaves well until its turn comes. Each costs 6.2 s: its patience, and the results for a dispatch without it.
+The dispatch cannot cover a region whose agent has not sealed, even if that has disclosed its data, since only the agent checks its own part without relying on the replicas.
+
+No rule can save these intervals at 60 s and also cover every region that is answering on time. Until a colluder withholds, it does in this interval just what an honest agent would. Nor does its past tell them apart,
+since an honest agent whose link broke has left the same record. So such a rule must put forward a dispatch with it, and thirteen force fourteen dispatches, one after another. Each has a result and a share of the seal, and
+a slow region may take a second over each. Those 28 s, with the 1.5 s that the sum allows for each solve and its check, come to 49 s. That is with no patience for anyone, no audit, and no round before the first result.
+Audits add at least 13 s. A cure must therefore leave out, for its past alone, a region that may be honest; or else change what a seal shows.
+
+**Fix.** Still open. We tried the first of those twice. In the second version, an agent that holds up an interval in its hurry, which is then refused, has a strike for a day. All such suspects are left out together if a later interval
+is unsaved at 37 s, and three agents have held it up. With three strikes they are left out whenever the pool hurries. Both tests below then pass, and we attacked it:
+
+- Thirteen colluders had three intervals refused. With a replica's help and a slow region they had six refused, and eleven if every job also took 0.2 s. The intervals after those were saved.
+- Without the rule about three strikes, that last attack never ended: 17 of 17 were refused. The last colluder was never reached, and so got no strike.
+- An honest region whose agent was down for 3 s in the first refused interval was left out of the next, though it was then answering on time. By the rules, one agent could do that to a region with three strikes.
+
+That breaks the promise that a region's earlier faults are no reason to leave it out, so the cure is held back. Meanwhile the remedy is an amendment that removes the colluders. A refusal names those that were left out.
+
+**A third attempt: let the patiences overlap.** The argument above counts two answers and an audit for each dispatch, and a patience for each colluder. Neither is forced.
+Ordinary rounds now [go on while a silent region is waited for](../../decisions/lateness.md#work-while-waiting). If seals could too, a colluder that had given its share could not take it back, and all would use their patience at the same time.
+That takes a final header which asks for the seal and cannot be certified, or one lying witness could save the dispatch before the wait was over.
+
+To see what that would give without building it, we cut the patience to 2.1 s, which costs each colluder a second more than the overlap would:
+
+| colluders of forty | patience of 5 s | of 2.1 s |
+| --- | --- | --- |
+| 5 | saved in 52.6 s | |
+| 6 | refused | saved in 44.9 s |
+| 9 | | saved in 54.5 s |
+| 13 | | refused |
+
+So the test of six would pass, and the bug would remain. We did not build it. Fourteen dispatches in a row are forced, and a cure must bring each down to one answer, within about 2 s:
+the replicas work out the parts from the disclosed data, the stand-ins to audit come with the dispatch, nonces are given in advance, and a restart spoils none of that. We know of no reason why that cannot be done, so this is a bug and not a limit.
+
+**Test.** These are expected to fail: `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused` and `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`.
+
+**Cost.** None so far. A refused interval leaves the last dispatch in force, and nothing is lost or wrong.

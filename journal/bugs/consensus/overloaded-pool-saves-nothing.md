@@ -1,0 +1,16 @@
+# A pool that is short of processors has its intervals refused
+
+**How it showed.** On an overloaded machine 25 of 192 intervals were refused, and [8,000 agents](../../decisions/many-machines.md) saved nothing. Nor do 4,000 [under N-1](../../decisions/pairs.md).
+With a fifth of a core, 400 handshakes [all time out together](../../decisions/test-time.md).
+
+**Found by.** The review of 582b9f50.
+
+**Cause.** The time limits follow from the deadline, and not from the machine. Work that is given up is begun again, so a pool that falls behind does not catch up.
+
+**Fix.** Still open in part. [Lateness no longer makes work](../../decisions/lateness.md), and 400 agents under N-1 save every interval on two cores. A pool whose solves alone take much of the deadline is still refused, and we have not tried the large pools or the handshakes again.
+Handshakes could be taken in order, and `tieline pool` could warn of N-1 in a pool that is too large for it.
+
+**Test.** None of its own, because how a real machine fails under load is not steady. `TestPoolWhoseJobsTakeSevenSecondsOutlastsADeserterAsItOnceDid` shows a refusal
+for slow replicas in the simulator, and is expected to fail.
+
+**Cost.** None yet.

@@ -1,0 +1,17 @@
+# An honest region whose capacitor all but cancels a loop is left out
+
+**How it showed.** Seed 14033879 of the simulator's mixed faults with drawn limits leaves region 7 out of its first interval, though nobody lies.
+
+**Found by.** The review of 582b9f50.
+
+**Cause.** That region's series capacitor magnifies flows over 1,000 times. The rule against resonance goes by that figure alone, so it treats a network that came about by chance like one that was tuned.
+
+**Fix.** Still open. That seed's factor is 6,855, at which the last decimal of one output moves a flow by 0.007 MW. We tried a bound of 10,000, with the central solve [checking what rounding does](loop-that-resonates-inside-a-region.md).
+The seed then passes, and so did 3,417 of 3,443 tuned grids between the two bounds, with no wrong answer. But a network that is saved must stay solvable when a region on the loop falls silent, and its lines and rounded outputs are then beyond that check.
+With one region absent, two tuned grids had a line overloaded in silence and one had its interval refused, where none had before. A wrong answer is worse, so the bound stays.
+
+Within the bound, a region is still left out now and then if its own capacitors magnify its rounding to more than 3 kW on a full line, or tenfold at its boundary. That was 24 of about 6,200 tuned grids with a magnification under 10,000.
+
+**Test.** `TestAnHonestRegionWhoseCapacitorAllButCancelsALoopIsDispatched` is expected to fail.
+
+**Cost.** None yet.

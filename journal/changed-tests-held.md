@@ -1,25 +1,0 @@
-# Tests that went with the old stand-ins
-
-[The new design](held-regions.md) removed these. A second reader listed them.
-
-| test | why, and where its hazard went |
-| --- | --- |
-| `TestAnAbsentRegionCannotLeaveAnOutageThatFloodsThePool` | The rule of 100,000 MW is gone. See `TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList` and `TestWhatAnUnguardedRegionLeavesOverIsListed`. A flood is in `TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded`. |
-| `TestAnAbsentRegionCannotLeaveHundredsOfLinesToBeScreened`, `TestAStandInKeepsEveryOneOfThousandsOfPricedLines` | Every line is now screened: `TestEveryLineOfALargeHeldRegionSurvivesAnOutageElsewhere`. |
-| `TestAWitnessInsistsThatARegionIsToldOfThePricedPairsThatItsOutagesLeaveAlone`, `TestAStandInMustNameExactlyThePairsThatItWasToldItsOutagesLeaveAlone`, `TestTheListOfPairsThatAreLeftAloneIsWrittenOnlyIfThereAreAny`, `TestAVastOutageInAStandInCountsOnlyWhereItHadAPrice`, `TestAStandInMustNameExactlyThePairsThatItsOutagesPriced` | A stand-in names no pairs for its absence. |
-| `TestAWitnessLetsNoPairBeNamedInAPoolWithoutContingencies` | It became `TestAWitnessLetsNoContingencyBeCountedInAPoolWithoutAny`. |
-| `TestAStandInThatGivesALineTwoRatingsStopsNoInterval` | A stand-in has one emergency rating for each line. |
-| `TestReplicasThatAllLieCannotChooseAmongTwinsByHowFarLimitsGiveWay`, and the simulator's `MoreSlack` | Limits give way by the same watts whoever is absent. |
-| `TestARoundHasRoomForAllThePairsOfAnAbsentRegion` | An absent region states no pairs. The screener thins those on its lines as it does any others. No test fills a round with them. |
-| `TestAStandInsGuardsCannotHaveATermForEveryBus` | Terms are no longer sent: `TestAStandInIsNoLargerThanAuditorsAllowFor`. |
-
-A third reader found that every test on the right exists, and compared four old bodies with their replacements. Those for a pool without contingencies and for a stand-in's size are as strict.
-The two on kept lines tested a list that is gone. Their replacement judges every pair, but of 101 lines. Thousands are played only in the tests of floods, which end unguarded.
-
-## What the referee calls feasible
-
-Format 2 let limits give way by 250 W more while a region was held, since the last dispatch's watts could pin a line. So the referee, and the drawn days, demanded a dispatch wherever one existed within 250 W.
-Format 3 takes the watts back and has no such step. `TestRiggedBidsBreakNoPromise` then failed at seed 931: under hard limits, with a region held, a tie would have been 69 W over.
-
-That overload is real. The referee's own solver finds no dispatch within 70 W, and finds one within 5 W if the loads stay as they were. Two had moved, by 2 MW and 2.7 kW.
-So both tests now demand of a pool with a held region what they demand of any other: a dispatch wherever one exists within 5 W. They no longer demand one between 5 and 250 W, which the pool no longer offers.

@@ -1,0 +1,39 @@
+# Neighbours outside the pool
+
+A tie to a non-member counted as open. Yet in RTS-GMLC 16 to 43% of a transfer between two areas flows through the third (a figure from
+the earlier prototype), so a pool of two of them would have loaded its lines wrongly. The cure had to add no kind of party, give no member a new
+hold on the others, and work with N-1. Only the last of these options was built; the others lost on argument.
+
+| option | why not |
+| --- | --- |
+| An agent with no vote | A new kind of party in every quorum, absence and blame rule. And somebody holds its key. |
+| A region that is always absent, with its stand-in in the roster | Its schedule could change only by amendment, or by a new vote in each interval. |
+| One member hosts the whole network | That member could inject at everyone's border, and its absence would freeze the schedule for all. |
+| The outside's buses are dealt out among the members, unreduced | Simple, and the outside's own contingencies come free. But its whole load could be shed at the shortage price: in RTS-GMLC about a third of any shortage would be put on a region that takes no orders. To make that load firm would let one member make an interval infeasible. |
+| A Ward equivalent on the members' own boundary buses | The real ties vanish into it, and with them their ratings and contingencies. |
+| **A Ward equivalent on the far ends of the ties,** each held by a member that is tied to it | Chosen. |
+
+To the protocol, a gateway is a bus of its member and an equivalent branch is a line or a tie. No message changed, and one rule was added: a branch
+numbered from 2,000,000,000 is no contingency, and a report that opens or rates such a tie is invalid. A flag would have needed a place in every
+format and verifier. The number is already in the roster, under both ends' signatures.
+
+A member that lies about its share of the schedule lies about a load at its own bus, and pays that bus's price, as it always could.
+So the agents need not agree on the schedule, and none can stop the pool by disagreeing. An absent member's gateways are held with the rest of it.
+
+## Measured
+
+RTS-GMLC ran on real processes for 24 intervals with area 3 outside, all contingencies on, and a schedule that went from −183 to −731 MW.
+Every interval was saved, the warm ones in 2 or 3 rounds. A separate power flow of the whole grid, with each of the pool's 81 branches lost in turn, found
+the 27 binding pairs within 0.00002 MW of their ratings, and no limit exceeded by more. On 200 random grids with one or two regions outside, the flows are
+those of the whole grid within a watt, before and after each outage. To cut a region from ACTIVSg10k with 14 of its 16 areas outside takes 0.15 s.
+
+We guessed that an export of 0 would do as a default. RTS-GMLC's area 3 cannot reach it in those intervals, nor can ACTIVSg2000's area 1.
+The default is now the nearest export that the units allow.
+
+## What it costs
+
+- The equivalent of *k* gateways has up to *k*(*k* − 1)/2 branches, and makes neighbours of members that were none.
+- A gateway's load can be shed. That is at most the loop flow and the export, and not the outside's whole load.
+- A member that holds a gateway is at the far end of any other member's tie to it, and may open or derate that tie as any far end may.
+- An undispatched member takes its gateways with it, and so the paths through them. We missed that it [takes their loads too](../bugs/network/gateway-leaves.md). Such an interval is now refused.
+- Losses of the outside's own lines are not contingencies.

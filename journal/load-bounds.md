@@ -1,38 +1,0 @@
-# An operator bounds its own loads, and a synthetic day runs short
-
-## The problem
-
-With [penalty prices](penalty-prices.md) an interval has a dispatch whatever the loads, and a new pool has those prices.
-So a mistyped load is no longer refused. It is served as far as that is worth `shortage_price`, which raises real outputs
-and prices for everyone.
-
-## The bounds
-
-Only an operator knows what is plausible in its region. So its own agent turns such loads away, by two figures in its
-`config.json` that nobody else sees: `max_load_mw` for any one bus, and `max_jump_mw` for its change in an interval.
-Nothing of a request that breaks one is taken. The last good inputs stay, and the dispatch calls them stale.
-No rival was built or measured; these are the rules and their reasons.
-
-| rule | why |
-| --- | --- |
-| The jump that is allowed grows by `max_jump_mw` with each interval since inputs were last accepted. | A feed that was down, or whose true step was turned away, catches up by itself. |
-| The first inputs are no jump. | The base case is not a measurement. |
-| A request is checked only for the interval that it names. | Otherwise something given for next week could keep out today's loads. |
-| Files are checked for every interval to come in which they could change a load, and for the next one. | Whatever they say of the past takes effect in the next interval. |
-
-The first rule has a price: a wrong load that is sent again and again gets in at last, unless it is over `max_load_mw`.
-So [the guide](../docs/deployment.md#bounding-your-own-inputs) says to set both. They stop no lie. [Other inputs](misread-inputs.md) now have bounds too.
-
-## `tieline synth --market`
-
-A plain [synthetic workload](synth.md) is feasible in every interval, so it never reaches a penalty price. `--market` adds:
-
-- **Curves.** Each quadratic cost becomes ten uneven steps, priced in whole cents, so that many offers are equal. About a fifth of
-  the curves of units that burn fuel ask 2 to 10 times their cost for the last step.
-- **Ramp rates** by technology. Most units come down faster than they go up, and now and then one is slowed.
-- **Telemetry** for about a tenth of the units in each interval, about 1% off their place in the last interval's merit order.
-  Behind a bottleneck that is not their set point, so there they seem not to have followed it.
-- **A tight hour** from 17:00, or in the middle of a shorter run. Units fail one after another until capacity is 2% under the load,
-  and then come back. So the pool enters scarcity whatever the dispatch, and leaves it.
-
-A test solves such a workload of 12 intervals. It checks every ramp window, and that load goes unserved in the middle but at neither end.

@@ -1,97 +1,0 @@
-# Time limits that add up
-
-## The problem
-
-There were 65 time limits, and they excused one another. A leader kept one witness running trial solves, which stopped that witness's
-watch, and had every interval refused. An agent gave each replica a different opening, stretched an interval to 52 s, and so had an
-honest slow region left out. (Those figures are from the earlier prototype.) Nobody could say why an interval fitted its deadline.
-
-Now there are [fifteen, and a sum](../docs/protocol.md#the-time-limits). All times below are simulated, at a deadline of 60 s and 40 ms round
-trips. `go test ./internal/lab/sim -run NONE -bench . -benchtime 1x` gives the present ones.
-
-| the longest interval | | aim |
-| --- | --- | --- |
-| any hostile agent, under bids | **21.5 s** | 20 s: missed |
-| the same, with a hostile leader whose turn is first, or second | 26.0 s, 25.5 s | 35 s |
-| the same agent, beside an honest region 1 s slow, which stays in | 30.4 s | |
-| any hostile agent, under plain rounds | 44.3 s | |
-| a lie; a killed leader; a silent one | 0.4, 0.5 and 1.4 s | 1.3, 1.3 and 2.2 s |
-| a straggler of 500 ms; a silent region | 1.8 and 5.5 s | 2.3 and 6.3 s |
-| the most rounds, with nobody late or restarted | 12 and the final one | the same |
-
-The benchmark's regions are small. A large one can also claim the time for its lines and reports, until the pool hurries.
-
-## The slack: why 20 s is so tight
-
-An agent that never settles is asked fourteen things: its opening, twelve rounds and the seal. While it answers within the slack it cannot be told
-from an honest slow region. So it gets thirteen slacks, the patience, and about 1.3 s of round trips. With a slack of exactly 1 s that is 19.3 s.
-
-| slack | the agent that uses it all | |
-| --- | --- | --- |
-| 1.25 s, as before | about 22.5 s, by that sum | |
-| 1.1 s | 20.6 s; 22.8 s with five replicas | a second change of leader, at 20 s, began the seal again |
-| **1.05 s** | 19.6 s; 19.9 s | a slow region has 50 ms an answer to spare, and then its allowance |
-
-A change of leader repeats up to two answers, with their slack. That is how two agents in the benchmark pass 20 s, and one that timed
-both changes should reach about 24 s. Letting a new leader close on the last one's round would save that. We did not build it, because it touches the rule for nonces.
-
-With so little to spare, it mattered that a straggler paid for one delay in every round that ran on without it. It may now trail by two slacks while it holds nobody up.
-
-## A leader's share
-
-| option | what happened |
-| --- | --- |
-| a share that stops while there is a good excuse (the earlier prototype) | Whoever can make up the excuse has no limit. |
-| a hard share of the time that is left, down to 2 s | Rejected on paper: a late turn could not hold a slow region's last two answers, and so no leader would finish. |
-| hard, 14 s at first among three replicas, and then 10 s | With five replicas, an interval whose every job takes 3 s was refused. |
-| the same, plus the long solves of the turn before | 3 s passed, and 5 s did not with five replicas. |
-| **hard, 10 s, plus twice those solves** | Jobs of 3, 5 and 6 s are saved in 24, 30 and 36 s. |
-
-**That was a real loss,** [since made good](last-call.md#slow-jobs). With three replicas, jobs of 6 s used to take 24 s, and jobs of 12 s were saved in 48 s. From 7 s on the interval is now refused, since a solve, the draft and
-their two checks must fit one turn. A pool that slow needs a longer deadline.
-
-The earlier prototype had no stall timer, so a leader that only claimed to be at work lasted its whole share. The idle clock now runs at a fifth of its
-speed on a claim that nobody can confirm, which is the same 7.5 s without a second timer. We also kept the rule that any answer counts as progress. Without it, slow answers cost an honest leader its turn.
-
-## Restarts and declines
-
-We first charged each a whole slack, and left 0.3 s of slack for the repeated answers. An honest agent whose clock leapt for a moment then declined three
-times, and was left out after 0.56 s. Now a decline forfeits only the slack that it used, and a restart costs a tenth of the allowance. Neither leaves any slack for the answers that it repeats.
-
-Two openings of one life are a double report. A life was the clock and 16 random bits, so whoever could set an agent's clock back might have framed it.
-It is now 64 random bits, and a separate time puts lives in order. An agent can still show each replica another life. The sum allows for that, as it does for any restart.
-
-## Large regions
-
-The pool hurries ten seconds sooner than it did, and three cold starts on 1 Mbit/s no longer fitted. They had been wasting that time all along.
-
-- Rounds went on while a result waited for its lines, and each new result pushed the lines back. The rounds now wait.
-- Three honest witnesses asked for the lines at once, and each copy took three times as long. They now go to one witness at a time.
-- Two greedy witnesses got a copy of every report. A copy now waits for the leader's, and is withdrawn once a certified round has used the report: 33 s became 15 s.
-
-Withdrawing on every new report was wrong. It took back the only copy of a region that could not reach the leader. So was holding copies back before the first two cures: that took 39 s for 21.
-
-## One back-off
-
-Whatever is large, or can be asked for without end, is repeated on one doubling back-off from `Retry`. We also tried it for the replicas' small votes and
-requests ([the patch](time-limits/back-off.patch)), on 300 seeds of `Mixed` at 60 s:
-
-| | saved, of 747 | regions absent | runs that disclosed | seconds in all |
-| --- | --- | --- | --- | --- |
-| before this entry (`d31574b`) | 630 | 58 | 5 | 1,852 |
-| **small messages every `Retry`** | 628 | 56 | 8 | 1,862 |
-| small messages on the back-off | 629 | 57 | 9 | 1,942 |
-
-It cost 4% more time, to save a few bytes. So those stay at a steady pace.
-
-## The referee
-
-We thought that it had missed the agent with many faces because it excused trouble late in an interval. With that excuse gone it still passed the attack at `2c36cc6`:
-it counted any lasting delay as a fault, which excuses absence. Now a region whose only trouble is a delay of up to a second may never be absent, and the attack fails there with three replicas.
-
-## The seeds that had failed
-
-- 715, 823 and 2107 of `check/run` had a deadline of 20 s. They pass at 52 s and at 60 s.
-- In 723 all replicas restarted as the refusal went out, and forgot why the interval was infeasible. A leader now stores that finding.
-- In `MixedFaults` 806374 two agents' clocks leapt, and they told the replicas that an on-demand interval was 27 s old. They now give its age by their running time.
-- In 724732 the faults ended before an interval that the scenario had made infeasible. The referee, which works out feasibility, now judges such a refusal.
