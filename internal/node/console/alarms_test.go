@@ -6,8 +6,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/model"
@@ -55,7 +53,7 @@ func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
 	s.pool.Save()
 	s.show(3)
 	b.counts(".alarm.other", 0)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.shows(".alarm.own", "Ended", "Overload of 2.00 MW")
 	b.click(".alarm.own" + acknowledge)
 	b.counts(".alarm", 0)
@@ -72,6 +70,33 @@ func TestAnAlarmSaysWhoseItIsAndStaysUntilAcknowledged(t *testing.T) {
 	b.counts(".alarm", 2)
 }
 
+func TestAConsoleThatHasSeenNoOutcomeMissesNoAlarm(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.show(2) // interval 1 is overdue
+	b.open(s.url)
+	b.shows("#source", "Live")
+	s.pool.Save(4)
+	s.pool.Save()
+	s.show(2)
+	b.shows(".alarm", "Ended", "Region 4", "interval 1")
+}
+
+func TestAConsoleThatOpensCutOffHasTheAlarmsOfItsOwnTimeOnly(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.Change(func(s *apitest.State) { s.Alone = true })
+	s.show(3)
+	b.open(s.url)
+	b.shows("#source", "Unconfirmed")
+	for _, absent := range [][]int{{2}, nil, {4}, nil} {
+		s.pool.Save(absent...)
+	}
+	s.show(4)
+	b.shows(".alarm", "Ended", "Region 4", "interval 3")
+	b.until(`JSON.parse(localStorage.getItem('alarms %s pool')).missed.length === 0`, s.pool.Pool.Fingerprint())
+	b.until(`dispatchEvent(new Event('refresh'))`)
+	b.counts(".alarm", 1)
+}
+
 func TestEachProvenLieIsAnAlarmUntilAcknowledged(t *testing.T) {
 	b, s := newBrowser(t), newStage(t)
 	b.open(s.url)
@@ -82,7 +107,7 @@ func TestEachProvenLieIsAnAlarmUntilAcknowledged(t *testing.T) {
 		b.shows(".alarm.pool.bad", "A lie is proven", proof.Accused().String())
 		b.until("document.title.startsWith('(!)')")
 		b.click(".alarm" + acknowledge)
-		b.do(chromedp.Reload())
+		b.reload()
 		b.counts("nav .count", 1)
 		b.counts(".alarm", 0)
 	}
@@ -99,7 +124,7 @@ func TestNoAlarmIsOverwrittenBeforeItIsAcknowledged(t *testing.T) {
 	}
 	b.shows(".alarm", "Ended", "Region 4", "intervals 1 to 2")
 	b.shows(".alarm:not(.calm)", "Region 3", "Earlier, in interval 4", "Region 2", "intervals 4 to 5")
-	b.follow(".alarm:not(.calm)" + acknowledge)
+	b.click(".alarm:not(.calm)" + acknowledge)
 	b.counts(".alarm"+acknowledge, 1)
 
 	// Nor does a small trouble hide the great one just before it.
@@ -121,7 +146,7 @@ func TestCatchingUpKeepsAnAcknowledgementAndTheWholeRunOfRefusals(t *testing.T) 
 	s.pool.SaveScarce()
 	s.show(1)
 	b.open(s.url)
-	b.follow(".alarm" + acknowledge)
+	b.click(".alarm" + acknowledge)
 	s.pool.Refuse(1, "late")
 	s.show(2)
 	b.shows(".alarm", "Interval 2 was refused")
@@ -145,6 +170,6 @@ func TestAlarmsThatWereStoredByIDAreKept(t *testing.T) {
 	b.until(`localStorage.setItem('alarms %s pool', %q) ?? true`, s.pool.Pool.Fingerprint(), book)
 	b.open(s.url)
 	b.shows(".alarm", "Ended", "Region 4")
-	b.follow(".alarm" + acknowledge)
+	b.click(".alarm" + acknowledge)
 	b.counts(".alarm", 0)
 }

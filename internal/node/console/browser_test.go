@@ -5,13 +5,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
-
-	"tieline.dev/tieline/internal/sleep"
 )
 
 // patience only ends a test that would otherwise hang.
@@ -37,9 +34,10 @@ func newBrowser(t *testing.T) *browser {
 func (b *browser) another(more ...chromedp.ExecAllocatorOption) *browser {
 	t := b.T
 	path, _ := exec.LookPath("chromium")
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1600, 1000), chromedp.DisableGPU,
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1600, 1000), chromedp.DisableGPU, chromedp.StartTimeout(patience),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
+	// The browser ends before the test's servers give up their ports, which another test's could take.
+	allocator, stop := chromedp.NewExecAllocator(t.Context(), append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	messages, read := chromedp.Console(ctx), make(chan struct{})
 	go func() {
@@ -56,42 +54,50 @@ func (b *browser) another(more ...chromedp.ExecAllocatorOption) *browser {
 	return &browser{t, ctx}
 }
 
-// do performs one step. Chromium finds an element and then acts on it in separate calls. If the
-// page has been drawn again in between, it refuses with this code, and the step begins again.
-func (b *browser) do(step chromedp.Action[chromedp.Void]) {
-	const elementIsGone = "(-32000)"
+func run[T any](b *browser, step chromedp.Action[T]) T {
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
-	for err := chromedp.Do(ctx, step); err != nil; err = chromedp.Do(ctx, step) {
-		if !strings.HasSuffix(err.Error(), elementIsGone) || !sleep.For(ctx, 20*time.Millisecond) {
-			b.Fatal(err)
-		}
-	}
-}
-
-func (b *browser) open(url string)       { b.Helper(); b.do(chromedp.Navigate(url)) }
-func (b *browser) click(selector string) { b.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
-
-// follow clicks a link of a page that keeps changing. Chromium measures an element and clicks in separate calls, and misses if the page
-// has moved or been drawn again in between. This does both at once, and still clicks only a link that nothing covers.
-func (b *browser) follow(selector string) {
-	b.Helper()
-	b.until(`(() => {
-		const link = document.querySelector(%q);
-		link?.scrollIntoView({ block: 'center', behavior: 'instant' });
-		const box = link?.getClientRects()[0], hit = box && document.elementFromPoint(box.x + box.width / 2, box.y + box.height / 2);
-		return link?.contains(hit ?? null) && hit.dispatchEvent(new MouseEvent('click', { bubbles: true, cancelable: true })) !== undefined;
-	})()`, selector)
-}
-
-func evaluate[T any](b *browser, format string, args ...any) T {
-	b.Helper()
-	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, args...), chromedp.EvalAwaitPromise))
+	value, err := chromedp.Run(ctx, step)
 	if err != nil {
 		b.Fatal(err)
 	}
 	return value
+}
+
+func (b *browser) open(url string) { b.Helper(); run(b, chromedp.Navigate(url)) }
+func (b *browser) reload()         { b.Helper(); run(b, chromedp.Reload()) }
+
+// click waits for an element that is enabled and that nothing covers, clicks its middle, and waits for any page that this leads to.
+// It measures and clicks in one call. chromedp.Click takes several, and misses if the page moves in between.
+func (b *browser) click(selector string) {
+	b.Helper()
+	b.until(`(() => {
+		const element = document.querySelector(%q);
+		element?.scrollIntoView({ block: 'center', behavior: 'instant' });
+		const box = element?.getClientRects()[0];
+		if (!box || element.disabled) return false;
+		const [clientX, clientY] = [box.x + box.width / 2, box.y + box.height / 2];
+		const hit = document.elementFromPoint(clientX, clientY);
+		if (!element.contains(hit)) return false;
+		const hash = hit.closest('a[href^="#"]')?.getAttribute('href') ?? location.hash;
+		const arrived = hash === location.hash || new Promise((resolve) => addEventListener('hashchange', resolve, { once: true }));
+		hit.dispatchEvent(new MouseEvent('click', { bubbles: true, cancelable: true, clientX, clientY }));
+		return arrived;
+	})()`, selector)
+}
+
+// press waits for an element that takes the focus, and types with the browser's own keyboard.
+func (b *browser) press(selector, keys string) {
+	b.Helper()
+	b.until(`document.querySelector(%[1]q)?.focus() ?? document.activeElement.matches(%[1]q)`, selector)
+	run(b, chromedp.KeyEvent(keys))
+}
+
+// evaluate looks once. It is for what cannot change, or must never be so. All else goes through until.
+func evaluate[T any](b *browser, format string, args ...any) T {
+	b.Helper()
+	return run(b, chromedp.Evaluate[T](fmt.Sprintf(format, args...), chromedp.EvalAwaitPromise))
 }
 
 // until waits for a JavaScript expression, or the value that it promises, to become true.

@@ -55,16 +55,16 @@ func TestMyRegionShowsFlowsAndFitsALaptopAndAPhone(t *testing.T) {
 	b.shows("#generators tr", "Generator 1", "97.5030.00Idle: offer above the price")
 	b.shows("#cautions", "Your inputs", "could not have reached")
 
-	b.do(chromedp.EmulateViewport(1280, 800))
+	run(b, chromedp.EmulateViewport(1280, 800))
 	b.until(`innerWidth === 1280 && [...document.querySelectorAll('.scroll')].every((table) => table.scrollWidth <= table.clientWidth)`)
-	b.do(chromedp.EmulateViewport(360, 800))
+	run(b, chromedp.EmulateViewport(360, 800))
 	b.until(`innerWidth === 360 && document.documentElement.scrollWidth <= 360`)
 }
 
 func TestSortingWithTheKeyboardKeepsTheFocus(t *testing.T) {
 	b := openOwnRegion(t)
 	const byLine = `#lines button[data-column="0"]`
-	b.do(chromedp.SendKeys(chromedp.CSS(byLine), "\r"))
+	b.press(byLine, "\r")
 	b.shows("#lines tbody tr:first-child", "Branch 1")
 	b.until(`document.activeElement.matches(%q)`, byLine+`[aria-pressed="true"]`)
 }
@@ -80,16 +80,16 @@ func TestAThingIsFoundAsThePagesNameIt(t *testing.T) {
 			t.Errorf("%q finds %s, and not %s", text, got, want)
 		}
 	}
-	b.follow("a.brand")
+	b.click("a.brand")
 	b.counts(pricedCells, 4)
 	b.search(".map input[type=search]", "Region 4")
 	b.shows(".card", "Region 4")
-	b.follow(".card a")
+	b.click(".card a")
 	b.shows("h1", "Region 4")
-	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "Bus 5\r"))
+	b.press(".title input", "Bus 5\r")
 	b.shows("h1", "Bus 5 in Region 2")
-	b.follow(`nav a[href="#/intervals"]`)
+	b.click(`nav a[href="#/intervals"]`)
 	b.shows("h1", "Intervals")
-	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "2026-01-01 00:14:59 UTC\r"))
+	b.press(".title input", "2026-01-01 00:14:59 UTC\r")
 	b.shows("h1", "Interval 3")
 }

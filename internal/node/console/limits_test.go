@@ -43,7 +43,7 @@ func TestAnAbsentRegionsContingenciesAreShownAsUnchecked(t *testing.T) {
 func TestAPriceHasOneColourAndATimeNamesItsZone(t *testing.T) {
 	b := newBrowser(t)
 	server := httptest.NewServer(Handler())
-	defer server.Close()
+	t.Cleanup(server.Close)
 	b.open(server.URL)
 	if got := evaluate[string](b, `import('/map/scale.js').then((m) => [-20, 38, 3147].map(m.priceClass).join())`); got != "p0,p5,p11" {
 		t.Errorf("the colours are %s", got)
@@ -51,7 +51,7 @@ func TestAPriceHasOneColourAndATimeNamesItsZone(t *testing.T) {
 	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "America/Chicago"}); err != nil {
 		t.Fatal(err)
 	}
-	b.do(chromedp.Reload())
+	b.reload()
 	got := evaluate[string](b, `import('/format.js').then((m) => ['06', '07'].map((hour) => m.moment(Date.parse('2026-11-01T' + hour + ':30Z'))).join())`)
 	if want := "2026-11-01 01:30:00 CDT,2026-11-01 01:30:00 CST"; got != want {
 		t.Errorf("the hour that repeats is shown as %s, not %s", got, want)

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/drill"
 	"tieline.dev/tieline/internal/lab/synth"
@@ -76,9 +74,9 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	b.shows("#standing", "Contingencies", "checked")
 	b.shows("nav .count", "1")
 	b.shows("#alarms", "A lie is proven")
-	b.follow(`nav a[href="#/intervals"]`)
+	b.click(`nav a[href="#/intervals"]`)
 	b.shows("tbody tr", "signed two updates")
-	b.follow("a.incident")
+	b.click("a.incident")
 	b.shows(".strip", "replica-", "Readmitted", "of interval 2")
 	b.shows("#told", "A: one header", "B: the other")
 	b.shows(".contrast tr.differs", "Update")
@@ -100,7 +98,7 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	operator.shows("#headroom .plot .line")
 	operator.shows("#lines tbody tr", "Branch ", "%")
 	line := evaluate[string](operator, `document.querySelector('#lines tbody td').textContent`)
-	operator.do(chromedp.SendKeys(chromedp.CSS(".title input"), line))
+	operator.press(".title input", line)
 	operator.shows("#lines", line, " match")
 	operator.shows("#links", "3 of 3 up")
 	operator.shows("#source", "Verified here", "Live")
@@ -108,13 +106,13 @@ func TestWatchesALivePoolSaveADispatchAndCatchALiar(t *testing.T) {
 	operator.until(`fetch(location.origin + location.pathname + 'v1/region').then((r) => r.json()).then((d) => d.previous_interval > 0 &&
 		Math.abs(d.ties.reduce((mw, t) => mw + (t.in_service ? t.export_mw : 0), 0) - d.totals.net_export_mw) < 0.01)`)
 	operator.until(`fetch(location.origin + location.pathname + 'v1/region').then((r) => r.json()).then((d) => d.lines.every((l) => 'flow_mw' in l))`)
-	operator.do(chromedp.Reload())
-	operator.follow("#buses tbody a")
+	operator.reload()
+	operator.click("#buses tbody a")
 	operator.shows("#why", "Energy", "the replicas’ word")
-	operator.follow(`nav a[href="#/region"]`)
+	operator.click(`nav a[href="#/region"]`)
 	operator.shows("#own", "MW offered")
 
-	b.follow("a.brand")
+	b.click("a.brand")
 	b.shows("#standing", "Fresh")
 	stop()
 	operator.shows("#own", "Unconfirmed", "The agent does not answer", "MW offered")

@@ -8,7 +8,7 @@ import (
 func TestAGeneratorIsShownWithItsOwnKindOfOffer(t *testing.T) {
 	b := newBrowser(t)
 	server := httptest.NewServer(Handler())
-	defer server.Close()
+	t.Cleanup(server.Close)
 	b.open(server.URL)
 	const stepped = `curve: [{mw: 50, price: 20}, {mw: 80, price: 20}, {mw: 80, price: 35}, {mw: 100, price: 45}]`
 	const points = "50.00 MW at $20.00\n80.00 MW at $20.00\n80.00 MW at $35.00\n100.00 MW at $45.00"

@@ -68,7 +68,7 @@ func TestAForkedHistoryIsOnEveryPage(t *testing.T) {
 	b.open(serveMirror(t, p.Pool))
 	b.shows("#banner .bad", "The pool has signed two histories", "Act on nothing here")
 	b.shows("#source", "Unconfirmed")
-	b.follow(`nav a[href="#/history"]`)
+	b.click(`nav a[href="#/history"]`)
 	b.shows("#banner .bad", "two histories")
 }
 

@@ -21,8 +21,8 @@ func TestAnIntervalUnderANoticeIsShownAsRefused(t *testing.T) {
 	s.show(4)
 	b.shows("#standing", "Interval 1Carried over", "Interval 2–3 was refused: too few agents")
 	b.shows("#recent tr", "2–3", "Refused", "not yet in the ledger")
-	b.follow(".alarm" + acknowledge)
-	b.follow(".alarm a")
+	b.click(".alarm" + acknowledge)
+	b.click(".alarm a")
 	b.shows(".check", "Download the notice")
 
 	// The proofs never come, since their arrival has every alarm's words made again.
@@ -71,8 +71,8 @@ func TestTheVerifiedConsoleShowsANoticeAndCountsTheLastReplicaAsUp(t *testing.T)
 	b.open(serveMirror(t, p.Pool))
 	b.shows(".alarm", "Interval 2 was refused: too few agents")
 
-	sites[1].Server.Close()
-	sites[2].Server.Close()
+	sites[1].Stop()
+	sites[2].Stop()
 	sites[3].Change(func(s *apitest.State) { s.Alone = true })
 	b.shows("#replicas", "1 of 3 up, 0 ready, 2 needed")
 	b.shows("#standing", "Interval 1Unconfirmed", "Interval 3 is past its deadline") // this pool began long ago

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/node/api"
@@ -114,14 +112,14 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	sites.Show(p)
 	b.click(`a[href="#/history?region=4&at=2"]`)
 	b.shows("#span", "Reading, pinned", "Interval 2")
-	b.follow("#steps button:last-child")
+	b.click("#steps button:last-child")
 	b.shows("#span", "Interval 15", "12 intervals", "Refused10", "Region absent1", "Incidents0")
 	b.shows(".reading", meanPrice(last.Parts[3]))
 	b.counts(".band.refused, .band.absent", 2*4)
 	b.click(`a[href$="over=day"]`)
 	b.shows("#span", "15 intervals", "Incidents1")
 	b.counts(".plot a.lie", 4)
-	b.do(chromedp.SendKeys(chromedp.CSS(".title input"), "harb\r"))
+	b.press(".title input", "harb\r")
 	b.shows("h1", "Harbour"+hostile+" · bus 4 in Region 4 · North")
 	b.shows(".reading", fmt.Sprintf("%.2f", math.Abs(last.Parts[3].Outputs.Prices[0].LMP)))
 	b.shows(".reading", fmt.Sprintf("%.1f MW", last.Parts[3].Outputs.Gens[0].MW))

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -107,14 +105,14 @@ func TestAnEarlierIntervalOfABusHasAnAddressOfItsOwn(t *testing.T) {
 	b.shows("#span", "12 intervals")
 	b.click(".plot") // in its middle, where the refusal is
 	b.until(`location.hash === '#/history?region=1&bus=2&over=hour&at=13'`)
-	b.do(chromedp.Reload())
+	b.reload()
 	b.shows("#span", "Reading, pinned", "Interval 2–13Refused")
 	b.shows("#why", whyOf(first, 2), "Interface 1")
 	b.counts(".plot .pinned", 3)
 
-	b.follow("#steps button:first-child")
+	b.click("#steps button:first-child")
 	b.shows(`#span a[href="#/intervals/1"]`)
-	b.follow("#steps button:last-child")
+	b.click("#steps button:last-child")
 	b.shows("#why", whyOf(last, 2))
 	if hash := evaluate[string](b, "location.hash"); strings.Contains(hash, "at=") {
 		t.Errorf("the page follows the newest interval, at %s", hash)

@@ -1,7 +1,7 @@
 // Alarms. One is raised by an interval or by a proof, and stays until someone acknowledges
 // it, even if its cause has ended. They are kept in the browser, so each desk acknowledges its own.
 
-import { get, ownRegion } from './api.js';
+import { get, now, ownRegion } from './api.js';
 import { foreign, h, tag } from './dom.js';
 import { count } from './format.js';
 import { troublesIn, lies } from './troubles.js';
@@ -9,6 +9,7 @@ import { decided, known, pageIntervals } from './watch.js';
 
 // An alarm is one kind of trouble over one unbroken run of intervals. The book has those `alarms`, the `newest` interval
 // that has been looked at, and the ranges of earlier ones that were `missed` and are still to be looked at.
+// Until it has looked at any, it has the interval `since` which the desk has been waiting.
 let book = { alarms: [], newest: 0, missed: [] };
 let current = new Map(); // the words for the newest interval's troubles and the proofs, by id; patch takes apart what it is given, so it gets copies
 
@@ -58,10 +59,16 @@ function raise({ content, sizeMW = 0, ...trouble }) {
   book.alarms = [...book.alarms.filter((a) => !touches(a)), joined];
 }
 
+// A page may know no outcome because the pool has none, or because it is cut off. Then the clock says which came before its time.
+function noteNone() {
+  book.since = known.confirmed ? 1 : book.since ?? known.roster.intervalAt(now());
+}
+
 function noteNewest(summary, troubles) {
   if (summary.interval < book.newest) return; // another tab is ahead of this one
-  const from = Math.max(book.newest + 1, summary.first_interval - pageIntervals);
-  if (book.newest > 0 && from < summary.first_interval) book.missed.push([from, summary.first_interval - 1]);
+  const unseen = book.newest > 0 ? book.newest + 1 : book.since ?? summary.first_interval;
+  const from = Math.max(1, unseen, summary.first_interval - pageIntervals);
+  if (from < summary.first_interval) book.missed.push([from, summary.first_interval - 1]);
   book.newest = summary.interval;
   troubles.forEach(raise);
 }
@@ -91,11 +98,12 @@ let notedAsOf = [];
 export function noteAlarms() {
   if (!known.roster) return;
   const summary = decided().at(-1);
-  const asOf = [summary, known.proofs, known.roster];
+  const asOf = [summary, known.proofs, known.roster, known.confirmed];
   if (asOf.some((value, i) => value !== notedAsOf[i])) {
     const [troubles, proven] = [summary ? troublesIn(summary, known.market?.regions ?? []) : [], lies(known.proofs ?? [])];
     change(() => {
       if (summary) noteNewest(summary, troubles);
+      else noteNone();
       proven.forEach(raise);
     });
     [notedAsOf, current] = [asOf, new Map([...troubles, ...proven].map((t) => [t.id, h('span', t.content)]))];

@@ -33,6 +33,7 @@ export class MapPanel {
   #image = svg('svg.chart', { role: 'img', 'aria-label': 'Map of regions by price. Each interval has the same figures as a table.' }, this.#hatch, Object.values(this.#layers));
   #zoom = new Zoom(this.#image, width, height, () => this.#drawMarks());
   #ties = h('input', { type: 'checkbox' });
+  #search = h('input', { type: 'search', placeholder: 'Find a region', 'aria-label': 'Find a region by number or name', size: 13 });
   #card = h('div.card');
   #title = h('span.quiet');
   #notice = h('div.notice');
@@ -42,11 +43,10 @@ export class MapPanel {
   #selected;
 
   constructor() {
-    const find = h('input', { type: 'search', placeholder: 'Find a region', 'aria-label': 'Find a region by number or name', size: 13 });
     const button = (label, text, change) => Object.assign(h('button', { type: 'button', 'aria-label': label }, text), { onclick: () => this.#zoom.by(change) });
     this.element = h('section.panel.map',
       h('div.heading', h('h2', 'Prices by region'), this.#title,
-        h('div.aside', h('label', this.#ties, 'Ties'), find, h('span.buttons', button('Zoom out', '−', 0.5), button('Zoom in', '+', 2)))),
+        h('div.aside', h('label', this.#ties, 'Ties'), this.#search, h('span.buttons', button('Zoom out', '−', 0.5), button('Zoom in', '+', 2)))),
       h('div.stage', this.#image, this.#notice, this.#card), this.#legend);
 
     const regionAt = (event) => Number(event.target.dataset.region) || undefined;
@@ -54,7 +54,7 @@ export class MapPanel {
     this.#image.onpointerleave = () => this.#focus(undefined, this.#selected);
     this.#image.onclick = (event) => this.#zoom.dragged || this.#focus(this.#hovered, regionAt(event) === this.#selected ? undefined : regionAt(event));
     this.#ties.onchange = () => this.#drawMarks();
-    find.oninput = () => this.#find(new Search(find.value));
+    this.#search.oninput = () => this.#find();
     new ResizeObserver(() => this.#drawMarks()).observe(this.#image);
   }
 
@@ -71,6 +71,7 @@ export class MapPanel {
     if (roster !== before.roster || market !== before.market) this.#colour();
     this.#drawTrouble();
     this.#focus(this.#hovered, this.#selected);
+    if (!before.roster && this.#search.value) this.#find(); // it was typed while the map was loading
   }
 
   #cell(region) {
@@ -136,7 +137,8 @@ export class MapPanel {
   }
 
   // A bus leads to its region.
-  #find(search) {
+  #find() {
+    const search = new Search(this.#search.value);
     const { roster } = this.#shown;
     const found = roster && (roster.findRegion(search) ?? (search.kind === 'buses' ? roster.regionOfBus(search.id) : undefined));
     if (found) this.#zoom.centre(this.#cell(found));
