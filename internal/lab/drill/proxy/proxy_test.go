@@ -54,19 +54,23 @@ func newTappedRig(t testing.TB, network workload.Network, tap func(Frame, func(F
 	if err != nil {
 		t.Fatal(err)
 	}
-	ctx, crash := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(t.Context())
 	paused := new(sync.RWMutex)
 	key := func() ed25519.PrivateKey {
 		paused.RLock()
 		defer paused.RUnlock()
 		return keys.replicas[0]
 	}
-	go transport.Serve(ctx, l, transport.NewLobby(64), key, anyKey,
-		func(transport.Key) transport.Limits { return linkLimits }, func(link *transport.Link) {
-			for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
-				link.Send(frame)
-			}
-		})
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		_ = transport.Serve(ctx, l, transport.NewLobby(64), key, anyKey,
+			func(transport.Key) transport.Limits { return linkLimits }, func(link *transport.Link) {
+				for frame, err := link.Receive(); err == nil; frame, err = link.Receive() {
+					link.Send(frame)
+				}
+			})
+	})
+	crash := func() { cancel(); serving.Wait() }
 	p, err := Start(Config{Fronts: ports.Addresses[:1], Backends: ports.Addresses[1:], Network: network, Tap: tap,
 		Agents: 400, WiresFile: filepath.Join(t.TempDir(), "wires")}, keys)
 	if err != nil {
