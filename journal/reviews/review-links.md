@@ -9,9 +9,7 @@
 | An agent that forced up to 10⁷ MW over links inside its region had another left out, in 10 of 2,400 markets. Links were not among the unusual figures. | `TestVastLinksLeaveOutNoOtherRegionAndCanBeHeld` | They are now. In 5 another is still left out, each time for a load that is more unusual, which is the rule. |
 | Such links, held, cancelled at a bus, and its rounding failed the central solve with nobody to leave out: 1 of 1,200. | the same, seed 864 | They count in that border's size, and in whether a region can be held safely. |
 
-**What remains.** Help takes the route with the fewest links, not the least loss, and opposed lossy links between two islands are not run to burn a surplus.
-So a curtailment can exceed the least by some losses: 20 MW for 10 in `TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast`, whose direct link loses a fifth. Between two islands that are both spent, replicas that all lie may choose the pin.
-That moves curtailment among held regions, and can change losses and congestion there. A lossy link inside a spent island is theirs to pin too.
+**Since cured: help took the route with the fewest links,** and so curtailed 20 MW for 10 in `TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast`. See [the least curtailment](../bugs/market/help-by-the-fewest-links.md).
 
 ## Seed 228
 

@@ -37,6 +37,8 @@ func (s Scheme) distortLinks(m *signed.Objects) {
 			switch s {
 			case DeratedLinks:
 				l.MaxMW -= 0.25
+			case FreedLinks:
+				l.InForceMW -= 0.25
 			case TrippedLinks:
 				l.InService = false
 			case TolledLinks:
@@ -89,6 +91,8 @@ var LinkCheats = []Harm{
 	cheatingOnLinks("derates its link once it has seen prices", 1, func(l *grid.Link) { l.MaxMW-- }),
 	cheatingOnLinks("trips its link once it has seen prices", 1, func(l *grid.Link) { l.InService = false }),
 	cheatingOnLinks("gives its link another ramp", 1, func(l *grid.Link) { l.Reach = grid.Reach{Bounded: true} }),
+	cheatingOnLinks("gives its link another MW in force", 1, func(l *grid.Link) { l.InForceMW++ }),
+	cheatingOnLinks("gives its link another date", 1, func(l *grid.Link) { l.Interval++ }),
 	altering("leaves its link to be held elsewhere", func(res *signed.Result) {
 		res.StandIn.HVDC = slices.Clone(res.StandIn.HVDC)
 		res.StandIn.HVDC[0].MW--
@@ -129,6 +133,7 @@ var Misrouters = []Harm{
 	misrouting("moves a link's MW", func(f *model.LinkFlow) { f.TakenMW[0] -= 0.01 }),
 	misrouting("widens a link's limits", func(f *model.LinkFlow) { f.MaxMW++ }),
 	misrouting("makes up a link's relief", func(f *model.LinkFlow) { f.Reliefs[0] = model.Relief{LowMW: 1, HighMW: 1} }),
+	misrouting("makes up a link's help", func(f *model.LinkFlow) { f.HelpMW++ }),
 	misrouting("changes a link's losses", func(f *model.LinkFlow) { f.Loss0MW++ }),
 	misrouting("takes back more of a link", func(f *model.LinkFlow) {
 		for k := range f.BackMW {

@@ -51,11 +51,30 @@ func checkLinkTerms(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, p 
 		shares[side] = model.ShareAt(end.Curtail, buses[side])
 	}
 	want := model.JoinLink(signed, p)
-	if f.MinMW == f.MaxMW || shares[0] != shares[1] { // a link inside one island may be left free
-		want.Pin(shares, f.MinMW)
-	}
+	want.HelpMW = f.HelpMW
 	if !want.SameTerms(f) {
 		return errors.New("has another status, or other limits, than its ends have signed")
+	}
+	return checkLinkHelp(f, shares)
+}
+
+// checkLinkHelp checks a link's part of the proof that a curtailment is the least. checkBounds checks each island's.
+func checkLinkHelp(f *model.LinkFlow, shares [2]float64) error {
+	const sameWorth = 1e-10
+	lowMW, highMW := f.MinMW-f.LeastMW(), f.MaxMW-f.LeastMW()
+	from, to := model.WorthOf(shares[0]), (1-f.Loss1)*model.WorthOf(shares[1])
+	tolerance := sameWorth * max(math.Abs(from), 1)
+	if f.HelpMW < lowMW || f.HelpMW > highMW {
+		return errors.New("is said to help beyond its limits")
+	}
+	if shares == [2]float64{} && f.HelpMW != 0 {
+		return errors.New("is said to help, though no held exchange gives way")
+	}
+	if from-to > tolerance && f.HelpMW < highMW {
+		return errors.New("could lessen a curtailment by carrying more")
+	}
+	if to-from > tolerance && f.HelpMW > lowMW {
+		return errors.New("could lessen a curtailment by carrying less")
 	}
 	return nil
 }

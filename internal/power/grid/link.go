@@ -82,6 +82,10 @@ type Link struct {
 
 	// Reach is where its ramp rate can take it in this interval, limits aside. Only Region.Under sets it.
 	Reach Reach `json:"-"`
+	// InForceMW is what it carries as the interval opens, which Region.Under sets too.
+	InForceMW float64 `json:"-"`
+	// Interval tells which of two absent ends was there last: see Region.DateLinks.
+	Interval uint64 `json:"-"`
 }
 
 // A Reach is a range of MW. The zero value has no bounds.
@@ -124,7 +128,8 @@ func (l LinkOutline) Equal(m LinkOutline) bool {
 // Equal reports whether two links are the same in every figure.
 func (l Link) Equal(m Link) bool {
 	return l.LinkOutline.Equal(m.LinkOutline) && l.InService == m.InService &&
-		l.MinMW == m.MinMW && l.MaxMW == m.MaxMW && l.Ramp == m.Ramp && l.Reach == m.Reach
+		l.MinMW == m.MinMW && l.MaxMW == m.MaxMW && l.Ramp == m.Ramp && l.Reach == m.Reach &&
+		l.InForceMW == m.InForceMW && l.Interval == m.Interval
 }
 
 // Validate checks the figures of l by themselves.
@@ -143,7 +148,7 @@ func (l Link) Validate() error {
 	}
 	figures := CaseLink{ID: l.ID, From: l.From, To: l.To, MinMW: l.MinMW, MaxMW: l.MaxMW,
 		Loss0MW: l.Loss0MW, Loss1: l.Loss1, C2: l.C2, C1: l.C1, C0: l.C0, Curve: l.Curve}
-	return cmp.Or(About("link", l.ID, err), figures.Validate())
+	return cmp.Or(About("link", l.ID, cmp.Or(err, Within("its mw in force", l.InForceMW, MaxMW))), figures.Validate())
 }
 
 // CheckLinks checks the links of a region, given which buses it has. Those need only include the links' ends.
@@ -201,7 +206,14 @@ func (l *Link) reach(rampMinutes float64, inForceMW map[int]float64) {
 	if mw := float64(l.Ramp * rampMinutes); known && mw > 0 {
 		l.Reach = Reach{true, max(startMW-mw, -MaxMW), min(startMW+mw, MaxMW)}
 	}
-	l.Ramp = 0
+	l.Ramp, l.InForceMW = 0, startMW
+}
+
+// DateLinks notes the interval for which the region states its links.
+func (r *Region) DateLinks(interval uint64) {
+	for i := range r.Links {
+		r.Links[i].Interval = interval
+	}
 }
 
 // A LinkSetting replaces whichever it has of one end's status, limits and ramp rate for a link.

@@ -2,6 +2,7 @@ package model
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -48,7 +49,29 @@ func (list Curtailments) Validate() error {
 // validShares reports whether there is no share at all, or one for each of so many buses. A share
 // is positive if held exports are curtailed, and negative if held imports are.
 func validShares(shares []float64, buses int) bool {
-	return len(shares) == 0 || len(shares) == buses && dense.Within(1, shares...) && !dense.Within(0, shares...)
+	return len(shares) == 0 || len(shares) == buses && dense.Within(mostWorth, shares...) && !dense.Within(0, shares...)
+}
+
+// A share also says what a MW is worth in its island, in MW of curtailment: see market/help.go. That is 1 where held
+// exchanges give way in part. An island that only helps over lossy links has less, and is told that much of spentShare,
+// which takes nothing. One whose held exchanges have given way whole may have more, and is told its worth.
+const spentShare, mostWorth = 0x1p-100, 1e100
+
+// ShareFor is the size of the share of an island in which a MW has some worth, and so much of what is held gives way.
+func ShareFor(worth, curtailedMW, heldMW float64) float64 {
+	switch {
+	case worth > 1 && curtailedMW >= heldMW:
+		return min(worth, mostWorth)
+	case curtailedMW > 0:
+		return min(max(curtailedMW/heldMW, spentShare), 1)
+	}
+	return spentShare * min(worth, 1)
+}
+
+// WorthOf is the worth that a share tells, with the share's sign.
+func WorthOf(share float64) float64 {
+	size := math.Abs(share)
+	return math.Copysign(max(min(size/spentShare, 1), size), share)
 }
 
 // ShareAt returns a boundary bus's share, from a list that is empty if all are 0.

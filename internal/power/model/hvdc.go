@@ -25,6 +25,8 @@ type HVDC []LinkFlow
 type LinkFlow struct {
 	grid.Link // its limits are what it may carry in this interval, and it has no ramp rate and no reach
 	Reliefs   [2]Relief
+	// HelpMW is how far from its LeastMW the link is in the proof that a curtailment is the least: see market/help.go.
+	HelpMW float64
 
 	TakenMW []float64 // by bid
 	BackMW  []float64 // what the take-back adds to those, if there is one
@@ -74,27 +76,19 @@ func LinkEndOf(link int, r *Ratings, held LinksMW) (end LinkEnd, index int) {
 // JoinLink reconciles the two ends' accounts of a link, of which at least one is stated. Nothing is taken of it yet.
 //
 // Either end may take it out of service. The tightest limits hold, and win over the tightest ramp rate. If an end is
-// absent, the link stays where that end left it, or as near as the other end allows.
+// absent, the link stays at its MW in force, or as near as the other end allows.
 func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 	from, to := ends[0].Stated, ends[1].Stated
 	f.LinkOutline = cmp.Or(from, to).LinkOutline
 	if from == nil || to == nil || !from.LinkOutline.Equal(to.LinkOutline) {
 		return f
 	}
-	var reaches []grid.Reach
-	for _, end := range ends {
-		switch {
-		case !end.Stated.InService, end.Held != nil && !end.Held.InService:
-			return f
-		case end.Held != nil:
-			reaches = append(reaches, grid.Reach{LowMW: end.Held.MW, HighMW: end.Held.MW})
-		case end.Stated.Reach.Bounded:
-			reaches = append(reaches, end.Stated.Reach)
-		}
+	if !from.InService || !to.InService {
+		return f
 	}
 	f.InService = true
 	f.MinMW, f.MaxMW = tightest(grid.Reach{LowMW: from.MinMW, HighMW: from.MaxMW}, grid.Reach{LowMW: to.MinMW, HighMW: to.MaxMW})
-	if len(reaches) > 0 {
+	if reaches := reachesOf(ends); len(reaches) > 0 {
 		lowMW, highMW := tightest(reaches[0], reaches[len(reaches)-1])
 		f.MinMW, f.MaxMW = f.clip(lowMW), f.clip(highMW)
 	}
@@ -106,6 +100,22 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 		}
 	}
 	return f
+}
+
+// reachesOf lists where each end says that the link can get to, limits aside. With an end absent that is the MW in force,
+// which only the end that was there last can know. Its word gains it nothing, since its limits could force the same MW.
+func reachesOf(ends [2]LinkEnd) (reaches []grid.Reach) {
+	for side, end := range ends {
+		switch far := ends[1-side]; {
+		case end.Held == nil && far.Held != nil:
+			reaches = append(reaches, grid.Reach{LowMW: end.Stated.InForceMW, HighMW: end.Stated.InForceMW})
+		case end.Held == nil && end.Stated.Reach.Bounded:
+			reaches = append(reaches, end.Stated.Reach)
+		case far.Held != nil && end.Stated.Interval >= far.Stated.Interval:
+			reaches = append(reaches, grid.Reach{LowMW: end.Held.MW, HighMW: end.Held.MW})
+		}
+	}
+	return reaches
 }
 
 // tightest returns what two ranges share. If that is nothing, it is the value between them that is nearest to zero, so
@@ -135,19 +145,6 @@ func (f *LinkFlow) clip(mw float64) float64 { return min(max(mw, f.MinMW), f.Max
 
 // LeastMW is the MW nearest to zero that the link may carry. Its bids are measured from there.
 func (f *LinkFlow) LeastMW() float64 { return f.clip(0) }
-
-// Pin holds the link still if either end is told a share of curtailment. It does all that it can for the needier end.
-// Only between two that are curtailed the same way is it held at mw: see market/help.go.
-func (f *LinkFlow) Pin(shares [2]float64, mw float64) {
-	switch from, to := cmp.Compare(shares[0], 0), cmp.Compare(shares[1], 0); {
-	case from > to:
-		f.MinMW = f.MaxMW
-	case from < to:
-		f.MaxMW = f.MinMW
-	case from != 0:
-		f.MinMW, f.MaxMW = f.clip(mw), f.clip(mw)
-	}
-}
 
 // Bids are those of the pieces of the link's cost, and then of its reliefs. Their shift factors are on its two buses. Each is
 // tilted as an offer is, a piece about zero and a relief like any shortage or surplus, so that the leader has no choice.
@@ -245,7 +242,9 @@ func (list HVDC) Published() (published LinksMW) {
 }
 
 // SameTerms reports whether two links are the same but for what is taken of them.
-func (f *LinkFlow) SameTerms(g *LinkFlow) bool { return f.Link.Equal(g.Link) && f.Reliefs == g.Reliefs }
+func (f *LinkFlow) SameTerms(g *LinkFlow) bool {
+	return f.Link.Equal(g.Link) && f.Reliefs == g.Reliefs && f.HelpMW == g.HelpMW
+}
 
 // Equal reports whether two links are the same to the bit.
 func (f LinkFlow) Equal(g LinkFlow) bool {
@@ -274,7 +273,7 @@ func (list HVDC) AddBackMW(buses []int, sumMW []float64) []float64 {
 	return list.add(buses, sumMW, func(f *LinkFlow) [2]float64 { return f.adding([2]float64{}, f.BackMW) })
 }
 
-// Widen adds the links to the spans of a region's pieces, each at its LeastMW and with all its relief.
+// Widen adds the links to the spans of a region's pieces, each at its LeastMW and HelpMW together, and with all its relief.
 func (list HVDC) Widen(e *Equivalent, spans []Span) []Span {
 	if len(list) == 0 {
 		return spans
@@ -282,6 +281,8 @@ func (list HVDC) Widen(e *Equivalent, spans []Span) []Span {
 	bound := func(relief func(Relief) float64) []Span {
 		return e.Exchanges(list.add(e.Buses, make([]float64, len(e.Buses)), func(f *LinkFlow) [2]float64 {
 			mw := f.BaseMW()
+			mw[0] -= f.HelpMW
+			mw[1] += float64((1 - f.Loss1) * f.HelpMW)
 			for side, r := range f.Reliefs {
 				mw[side] += relief(r) - r.clip(0)
 			}
@@ -315,7 +316,7 @@ func (list HVDC) Validate(region int, buses []int, takesBack bool) error {
 		return !dense.Within(2*MaxMW, r.LowMW, r.HighMW, r.Price) || r.LowMW > r.HighMW
 	}
 	for _, f := range list {
-		if slices.ContainsFunc(f.Reliefs[:], insane) || !dense.Within(4*MaxMW, slices.Concat(f.TakenMW, f.BackMW)...) {
+		if slices.ContainsFunc(f.Reliefs[:], insane) || !dense.Within(4*MaxMW, slices.Concat(f.TakenMW, f.BackMW, []float64{f.HelpMW})...) {
 			return fmt.Errorf("a figure of link %d is out of range", f.ID)
 		}
 		bids := len(f.Bids())
@@ -394,16 +395,17 @@ func codeLink(c *wire.Coder, l *grid.Link) {
 	CodeLinkOutline(c, &l.LinkOutline)
 	c.Bool(&l.InService)
 	c.Bool(&l.Reach.Bounded)
-	for _, v := range []*float64{&l.MinMW, &l.MaxMW, &l.Reach.LowMW, &l.Reach.HighMW} {
+	for _, v := range []*float64{&l.MinMW, &l.MaxMW, &l.Reach.LowMW, &l.Reach.HighMW, &l.InForceMW} {
 		codeMostlyZero(c, v)
 	}
+	wire.Uint(c, &l.Interval)
 }
 
 // Code implements wire.Value.
 func (list *HVDC) Code(c *wire.Coder) {
-
 	wire.Each(c, (*[]LinkFlow)(list), grid.MaxLinks, func(c *wire.Coder, f *LinkFlow) {
 		codeLink(c, &f.Link)
+		codeMostlyZero(c, &f.HelpMW)
 		for side := range f.Reliefs {
 			r := &f.Reliefs[side]
 			for _, v := range []*float64{&r.LowMW, &r.HighMW, &r.Price} {

@@ -46,6 +46,7 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	market := roster.Settings.Market
 	market.Interfaces = roster.LimitableBy(r.self.ID) // the replicas would turn down a report that listed another
 	it.data = it.inputs.Under(market, startsMW)
+	it.data.DateLinks(it.number)
 	method := roster.Settings.Optimiser()
 	method.AnswerBytes = limits.AnswerBytes(roster, r.uplinkMbitS)
 	r.optimiser.Use(method)

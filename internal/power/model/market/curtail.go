@@ -22,23 +22,13 @@ func (m *Problem) curtail() {
 			t.heldExportMW, t.heldImportMW = t.heldExportMW+max(s.LeastMW, 0), t.heldImportMW+max(-s.MostMW, 0)
 		}
 	})
-	help := m.callOnLinks(islands)
 	shares := make([]float64, len(m.Roots))
-	for island := range islands {
-		// The share leaves the island's relaxation unused, so that nothing fits exactly: see model/relaxation.go.
-		for _, sign := range signs {
-			mayGiveWay := sign > 0 && m.SurplusPrice > 0 || sign < 0 && m.ShortagePrice > 0
-			if t := &islands[island]; shares[island] == 0 && mayGiveWay && t.needMW(sign) > m.Rows[island].HighMW && t.heldMW(sign) > 0 {
-				for _, spent := range help.reach(island, sign) {
-					shares[spent.island] = islands[spent.island].share(sign)
-				}
-			}
-		}
+	for _, g := range m.linkedGroups() {
+		m.help(g, islands, shares)
 	}
 	if dense.Within(0, shares...) {
 		return
 	}
-	help.pin(shares)
 	m.curtailShares, m.curtailedMW = make([]float64, len(m.Island)), make([]float64, len(m.Island))
 	for bus, island := range m.Island {
 		m.curtailShares[bus] = shares[island]
@@ -69,18 +59,6 @@ func (t *totals) heldMW(sign float64) float64 {
 		return t.heldExportMW
 	}
 	return t.heldImportMW
-}
-
-// spentShare takes nothing from a held exchange. It tells an island that it has given all that it can over links,
-// so that its agents check that.
-const spentShare = 1e-30
-
-// share is that of an island which has no room left.
-func (t *totals) share(sign float64) float64 {
-	if t.heldMW(sign) == 0 {
-		return sign * spentShare
-	}
-	return sign * min(max(t.needMW(sign)/t.heldMW(sign), spentShare), 1)
 }
 
 // SharesOf returns the shares that region i is told, which is none if all are 0.

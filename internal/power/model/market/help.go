@@ -1,125 +1,117 @@
 package market
 
 import (
-	"cmp"
-	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// Before a held exchange gives way, HVDC links bring its island all the help that they can. That is a greatest flow among
-// islands, which is found by shortest paths. If it is not enough, every island that could still reach the needy one has no
-// room left, and every link into that group is at its limit. All of the group is told a share, so agents check both.
+// Before a held exchange gives way, HVDC links bring its island all the help that they can. The least curtailment is a
+// linear program with one row for each island:
+//
+//	minimise the sum of |curtailed|,  where  exports + curtailed + what links inject = 0
+//
+// Only the amounts are kept. The links stay free, so the market chooses among the routes that those amounts allow.
+// The program's flows (LinkFlow.HelpMW) and its duals (model.WorthOf) go to the agents as proof that no less would serve.
 
-// leastHelpMW is the least need or room that counts. It is above rounding, and far below an island's relaxation.
-const leastHelpMW = 1e-8
-
-type help struct {
-	*Problem
-	islands []totals
-	mw      []float64 // by link
-	ends    [][]end   // by island, of the links that can move power to another; the least lossy come first
+// A group is some islands that links can move power between.
+type group struct {
+	islands []int // ascending
+	links   []*Link
 }
 
-type end struct{ link, side int }
-
-// A hop is an island on a path from a needy one.
-type hop struct {
-	island int
-	last   int     // the hop before this one
-	link   int     // which joins the two
-	linkMW float64 // how that moves for each MW of need that is met
-	costMW float64 // the room that each such MW takes here
-}
-
-// callOnLinks meets what needs it can, and updates the totals, which have each link at its LeastMW.
-func (m *Problem) callOnLinks(islands []totals) *help {
-	h := &help{Problem: m, islands: islands, ends: make([][]end, len(islands))}
+// linkedGroups are in the order of their first islands.
+func (m *Problem) linkedGroups() []group {
+	var movable []*Link
+	var edges []sparse.Edge
 	for k := range m.Links {
-		l := &m.Links[k]
-		h.mw = append(h.mw, l.LeastMW())
-		switch at := h.islandsOf(l); {
-		case l.MinMW == l.MaxMW:
-		case at[0] == at[1]: // it can only burn power
-			islands[at[0]].leastMW -= float64(l.Loss1 * (l.MaxMW - l.MinMW))
+		if l := &m.Links[k]; l.MinMW < l.MaxMW {
+			movable = append(movable, l)
+			edges = append(edges, sparse.Edge{From: m.Island[l.At[0]], To: m.Island[l.At[1]], Weight: 1})
+		}
+	}
+	of, first := sparse.Pieces(edges, len(m.Roots))
+	groups := make([]group, len(first))
+	for island, g := range of {
+		groups[g].islands = append(groups[g].islands, island)
+	}
+	for k, l := range movable {
+		g := &groups[of[edges[k].From]]
+		g.links = append(g.links, l)
+	}
+	return groups
+}
+
+// Each island has these columns, in this order. The links' follow the last island's.
+const (
+	exportsColumn = iota
+	importGivesWayColumn
+	exportGivesWayColumn
+	islandColumns
+)
+
+// leastCurtailment solves a group's program. The totals have each link at its LeastMW, which is where it starts.
+func (m *Problem) leastCurtailment(g group, islands []totals) *simplex {
+	firstLink := islandColumns * len(g.islands)
+	s := newSimplex(len(g.islands), firstLink+len(g.links))
+	for k, l := range g.links {
+		s.columns[firstLink+k] = column{low: l.MinMW - l.LeastMW(), high: l.MaxMW - l.LeastMW()}
+		for side, factor := range [2]float64{-1, 1 - l.Loss1} {
+			row, _ := slices.BinarySearch(g.islands, m.Island[l.At[side]])
+			s.rows[row][firstLink+k] += factor
+		}
+	}
+	for row, island := range g.islands {
+		t, first := &islands[island], islandColumns*row
+		shortMW, overMW := max(t.needMW(-1), 0), max(t.needMW(1), 0)
+		s.columns[first+exportsColumn] = column{t.leastMW, t.mostMW, overMW - shortMW}
+		s.columns[first+importGivesWayColumn] = column{0, max(t.heldImportMW, shortMW), shortMW}
+		s.columns[first+exportGivesWayColumn] = column{0, max(t.heldExportMW, overMW), overMW}
+		copy(s.rows[row][first:], []float64{1, 1, -1})
+		copy(s.costs[first:], []float64{0, 1, 1})
+		switch {
+		case shortMW > 0:
+			s.pivot(row, first+importGivesWayColumn)
+		case overMW > 0:
+			s.pivot(row, first+exportGivesWayColumn)
 		default:
-			h.ends[at[0]] = append(h.ends[at[0]], end{k, 0})
-			h.ends[at[1]] = append(h.ends[at[1]], end{k, 1})
+			s.pivot(row, first+exportsColumn)
 		}
 	}
-	for _, ends := range h.ends {
-		slices.SortStableFunc(ends, func(a, b end) int { return cmp.Compare(m.Links[a.link].Loss1, m.Links[b.link].Loss1) })
+	s.minimise()
+	return s
+}
+
+// help sets the shares of a group's islands, and its links' HelpMW.
+func (m *Problem) help(g group, islands []totals, shares []float64) {
+	// A share leaves the island's relaxation unused, so that nothing fits exactly: see model/relaxation.go.
+	givesWay := func(island int, sign, mw float64) bool {
+		priced := sign > 0 && m.SurplusPrice > 0 || sign < 0 && m.ShortagePrice > 0
+		return priced && mw > m.Rows[island].HighMW && islands[island].heldMW(sign) > 0
 	}
-	for _, sign := range signs {
-		for island := range islands {
-			for islands[island].needMW(sign) > leastHelpMW && h.send(h.reach(island, sign), sign) {
+	needy := func(island int) bool {
+		return givesWay(island, -1, islands[island].needMW(-1)) || givesWay(island, 1, islands[island].needMW(1))
+	}
+	if !slices.ContainsFunc(g.islands, needy) {
+		return
+	}
+	s := m.leastCurtailment(g, islands)
+	for k, sign := range signs {
+		curtailedMW := func(row int) float64 { return s.columns[islandColumns*row+importGivesWayColumn+k].value }
+		curtails := false
+		for row, island := range g.islands {
+			curtails = curtails || givesWay(island, sign, curtailedMW(row))
+		}
+		for row, island := range g.islands {
+			if worth := sign * s.costs[islandColumns*row+exportsColumn]; curtails && worth > leastCost {
+				shares[island] = sign * model.ShareFor(worth, curtailedMW(row), islands[island].heldMW(sign))
 			}
 		}
 	}
-	return h
-}
-
-func (h *help) islandsOf(l *Link) [2]int { return [2]int{h.Island[l.At[0]], h.Island[l.At[1]]} }
-
-// roomMW is how far a link can still move in some direction.
-func (h *help) roomMW(link int, direction float64) float64 {
-	if direction > 0 {
-		return h.Links[link].MaxMW - h.mw[link]
-	}
-	return h.mw[link] - h.Links[link].MinMW
-}
-
-// reach lists an island, and then those that links can bring to its help, the nearest first.
-func (h *help) reach(island int, sign float64) []hop {
-	hops, seen := []hop{{island: island, costMW: 1}}, map[int]bool{island: true}
-	for at := 0; at < len(hops); at++ {
-		for _, e := range h.ends[hops[at].island] {
-			l := &h.Links[e.link]
-			addsMW, far := [2]float64{-1, 1 - l.Loss1}, h.islandsOf(l)[1-e.side]
-			linkMW := -sign * hops[at].costMW / addsMW[e.side]
-			if !seen[far] && h.roomMW(e.link, -sign*addsMW[e.side]) > leastHelpMW {
-				seen[far] = true
-				hops = append(hops, hop{far, at, e.link, linkMW, math.Abs(linkMW * addsMW[1-e.side])})
-			}
+	for k, l := range g.links {
+		if c := s.columns[islandColumns*len(g.islands)+k]; shares[m.Island[l.At[0]]] != 0 || shares[m.Island[l.At[1]]] != 0 {
+			l.HelpMW = min(max(c.value, c.low), c.high) + 0
 		}
-	}
-	return hops
-}
-
-// send helps the first of some hops from the nearest that has room, and reports whether it could.
-func (h *help) send(hops []hop, sign float64) bool {
-	giver := slices.IndexFunc(hops, func(p hop) bool { return h.islands[p.island].needMW(sign) < -leastHelpMW })
-	if giver < 0 {
-		return false
-	}
-	needy, giving := &h.islands[hops[0].island], &h.islands[hops[giver].island]
-	metMW := min(needy.needMW(sign), -giving.needMW(sign)/hops[giver].costMW)
-	for at := giver; at > 0; at = hops[at].last {
-		metMW = min(metMW, h.roomMW(hops[at].link, hops[at].linkMW)/math.Abs(hops[at].linkMW))
-	}
-	if !(metMW > 0) { // the path loses all but nothing
-		return false
-	}
-	for at := giver; at > 0; at = hops[at].last {
-		h.mw[hops[at].link] += float64(metMW * hops[at].linkMW)
-	}
-	needy.add(-sign * metMW)
-	giving.add(float64(sign * metMW * hops[giver].costMW))
-	return true
-}
-
-func (t *totals) add(mw float64) { t.leastMW, t.mostMW = t.leastMW+mw, t.mostMW+mw }
-
-// pin holds each link that bears on the balance of an island with a share where it helps.
-func (h *help) pin(shares []float64) {
-	for k := range h.Links {
-		l := &h.Links[k]
-		at, mw := h.islandsOf(l), h.mw[k]
-		if at[0] == at[1] && l.Loss1 == 0 {
-			continue
-		}
-		if at[0] == at[1] && shares[at[0]] > 0 {
-			mw = l.MaxMW
-		}
-		l.Pin([2]float64{shares[at[0]], shares[at[1]]}, mw)
 	}
 }

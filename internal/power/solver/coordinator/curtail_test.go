@@ -93,7 +93,7 @@ func TestALeaderHasNoChoiceInACurtailment(t *testing.T) {
 		"must be ascending":              func(held *model.Boundary, _ *check.Claim) { held.Curtailed[0].Bus = 0 },
 		"values must be":                 func(held *model.Boundary, _ *check.Claim) { held.Curtail = []float64{0, 0} },
 		"must be sane":                   func(held *model.Boundary, _ *check.Claim) { held.Curtail = held.Curtail[1:] },
-		"one for each bus":               func(held *model.Boundary, _ *check.Claim) { held.Curtail = []float64{2, 2} },
+		"one for each bus":               func(held *model.Boundary, _ *check.Claim) { held.Curtail = []float64{2e100, 2e100} },
 		"within one island": func(held *model.Boundary, _ *check.Claim) {
 			held.Curtail[1] = 1
 			held.Curtailed = p.standIns[1].Curtailments(held.Curtail, nil)

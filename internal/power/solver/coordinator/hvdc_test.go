@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -126,11 +125,43 @@ func TestALinkWithAnAbsentEndIsHeldAsFarAsTheOtherAllows(t *testing.T) {
 		eachWay(t, func(t *testing.T, p *testPool) {
 			p.solve(t, priced(linkedIslands(nil)))
 			p.absent = map[int]bool{1: true}
-			iv := p.solve(t, priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW = maxMW })))
+			iv := p.solve(t, priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.InForceMW = maxMW, 100 })))
 			wantNear(t, "the link", linkOf(iv).MW, min(100, maxMW), 0)
 			wantNear(t, "the curtailment", curtailedMW(iv, 1), wantCurtailedMW, 1e-5)
 		})
 	}
+}
+
+func TestALinkWithAnAbsentEndStaysAtItsMWInForce(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *testPool) {
+		inForceMW := map[int]float64{}
+		for n, c := range []struct {
+			absent        map[int]bool
+			maxMW, wantMW float64 // the To end's limit, or 0 if it has the link out
+		}{
+			{nil, 100, 100}, {map[int]bool{1: true}, 40, 40}, {map[int]bool{1: true}, 100, 40}, {map[int]bool{1: true, 2: true}, 100, 40},
+			{nil, 100, 100}, {map[int]bool{1: true}, 0, 0}, {map[int]bool{1: true}, 100, 0},
+		} {
+			data := priced(linkedIslands(func(_, to *grid.Link) { to.MaxMW, to.InService = c.maxMW, c.maxMW > 0 }))
+			for i, r := range data {
+				data[i] = r.Under(grid.Market{Penalties: r.Penalties}, inForceMW)
+				data[i].DateLinks(uint64(n))
+			}
+			p.absent = c.absent
+			l := linkOf(p.solve(t, data))
+			wantNear(t, fmt.Sprint("the link in interval ", n), l.MW, c.wantMW, 0)
+			inForceMW[grid.LinkStart(l.Link)] = l.MW
+		}
+	})
+}
+
+func TestALinkBetweenTwoAbsentEndsStaysWhereTheLaterLeftIt(t *testing.T) {
+	earlier := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 2)
+	later := earlier
+	later.Interval++
+	f := model.JoinLink([2]model.LinkEnd{{Stated: &earlier, Held: &model.LinkMW{MW: 30}}, {Stated: &later, Held: &model.LinkMW{MW: 70}}}, hard)
+	wantNear(t, "its least", f.MinMW, 70, 0)
+	wantNear(t, "its most", f.MaxMW, 70, 0)
 }
 
 func TestAHeldImportGivesWayOnlyOnceALinkHasDoneItsBest(t *testing.T) {
@@ -182,9 +213,6 @@ func TestAHeldExchangeCallsOnIslandsThatAreTwoLinksAway(t *testing.T) {
 
 // Region 1 has 50 MW for a held import of 60. Two links in a row would bring it all, and a direct one loses a fifth.
 func TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast(t *testing.T) {
-	if openbug.Expect(t, `the curtailment is (20|19\.9999)\S*, want 10`) {
-		return
-	}
 	withShortcut := func(genMW float64) []*grid.Region {
 		data := linkedInARow(1, genMW, 100, 100)
 		l := grid.CaseLink{ID: 3, From: 1, To: 3, InService: true, MaxMW: 100}.Between(1, 3)
@@ -196,6 +224,87 @@ func TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast(t *testing.T) {
 		p.solve(t, withShortcut(200))
 		p.absent = map[int]bool{4: true}
 		wantNear(t, "the curtailment", curtailedMW(p.solve(t, withShortcut(50)), 4), 10, 1e-5)
+	}
+}
+
+// Either route brings all of region 1's 50 MW, but one has a cost.
+func TestTheMarketChoosesAmongLinksThatHelpAlike(t *testing.T) {
+	for toll, wantMW := range map[float64]float64{1: 50, -1: 0} {
+		eachWay(t, func(t *testing.T, p *testPool) {
+			var iv *interval
+			for _, genMW := range []float64{200, 50} {
+				data := linkedInARow(1, genMW, 100, 100)
+				l := grid.CaseLink{ID: 3, From: 1, To: 3, InService: true, MaxMW: 50, C1: toll}.Between(1, 3)
+				data[0].Links, data[2].Links = append(data[0].Links, l), append(data[2].Links, l)
+				iv, p.absent = p.solve(t, data), map[int]bool{4: true}
+			}
+			wantNear(t, "the curtailment", curtailedMW(iv, 4), 10, 1e-5)
+			wantNear(t, "the longer route", linkOf(iv).MW, wantMW, 1e-4)
+		})
+	}
+}
+
+// A held export of 60 MW has nowhere to go. Sending 100 MW out, and 90 back, burns 19.
+func TestOpposedLinksBurnAHeldExportBeforeItGivesWay(t *testing.T) {
+	eachWay(t, func(t *testing.T, p *testPool) {
+		var iv *interval
+		for _, genMW := range []float64{200, 0} {
+			data := linkedInARow(-1, genMW, 100, 0)
+			for _, l := range []grid.CaseLink{{ID: 3, From: 2, To: 3}, {ID: 4, From: 3, To: 2}} {
+				l.InService, l.MaxMW, l.Loss1 = true, 100, 0.1
+				data[1].Links, data[2].Links = append(data[1].Links, l.Between(l.From, l.To)), append(data[2].Links, l.Between(l.From, l.To))
+			}
+			iv, p.absent = p.solve(t, data), map[int]bool{4: true}
+		}
+		wantNear(t, "the curtailment", curtailedMW(iv, 4), -41, 1e-5)
+	})
+}
+
+// archipelago is up to five islands with random links. Each has two regions of one bus, and a tie between them.
+// The even ones have a fixed exchange, and in interval 1 the odd ones have lost most of their units' range.
+func archipelago(seed, interval uint64) (data []*grid.Region) {
+	rng := rand.New(rand.NewPCG(seed, 3))
+	tens := func(least, most int) float64 { return float64(10 * (least + rng.IntN(most-least+1))) }
+	islands := 2 + rng.IntN(4)
+	for id := 1; id < 2*islands; id += 2 {
+		tie := grid.Branch{ID: id, From: id, To: id + 1, InService: true, MWPerRad: 1000}
+		unit := grid.Gen{ID: id, Bus: id, InService: true, MinMW: -tens(0, 3), MaxMW: tens(0, 3), C1: tens(1, 5)}
+		if interval == 0 {
+			unit.MinMW, unit.MaxMW = -300, 300
+		}
+		data = append(data, &grid.Region{ID: id, Buses: []grid.Bus{{ID: id, LoadMW: tens(0, 1)}}, Gens: []grid.Gen{unit}, Ties: []grid.Tie{{Branch: tie, Neighbour: id + 1}}},
+			&grid.Region{ID: id + 1, Buses: []grid.Bus{{ID: id + 1, LoadMW: tens(-1, 1) * tens(1, 9) / 10}}, Ties: []grid.Tie{{Branch: tie, Neighbour: id}}})
+	}
+	for id := 1; id <= 8; id++ {
+		l := grid.CaseLink{ID: id, From: 1 + 2*rng.IntN(islands), To: 1 + 2*rng.IntN(islands), InService: true, MaxMW: tens(1, 8), Loss1: tens(0, 2) / 100, C1: tens(0, 1) / 10}
+		if l.Loss1 == 0 {
+			l.MinMW = -tens(0, 4)
+		}
+		if from, to := data[l.From-1], data[l.To-1]; from != to {
+			from.Links, to.Links = append(from.Links, l.Between(l.From, l.To)), append(to.Links, l.Between(l.From, l.To))
+		}
+	}
+	return priced(data)
+}
+
+// Every region checks the proof that the curtailment is the least, and each solver is held to the other's prices.
+func TestRandomIslandsAreCurtailedByTheLeast(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*markets) {
+		var prices []map[int]float64
+		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+			p.unjudged = true
+			p.solve(t, archipelago(seed, 0))
+			p.absent = map[int]bool{2: true, 4: true, 6: true, 8: true, 10: true}
+			iv, err := p.play(archipelago(seed, 1))
+			if err != nil {
+				t.Errorf("seed %d, round %d: %v", seed, iv.round, err)
+			}
+			prices = append(prices, iv.dispatch.LMP)
+		}
+		for bus, price := range prices[0] {
+			wantNear(t, fmt.Sprintf("with seed %d, the price at bus %d", seed, bus), prices[1][bus], price, 1e-3)
+		}
 	}
 }
 
@@ -215,6 +324,17 @@ func TestNoEndTakesALinkThatIsPinnedShortOfWhereItHelps(t *testing.T) {
 					t.Errorf("region %d takes link %d at %v of its 100 MW", end, link+1, sign*30)
 				}
 			}
+		}
+	}
+}
+
+func TestNoEndTakesHelpBeyondALinksLimits(t *testing.T) {
+	l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 1)
+	for helpMW, right := range map[float64]bool{-1: false, 50: true, 101: false} {
+		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, 0}, Curtail: []float64{0.5, 0.25},
+			Ratings: model.Ratings{HVDC: []grid.Link{l}}, HVDC: model.HVDC{{Link: l, HelpMW: helpMW, TakenMW: []float64{0}}}}
+		if err := check.HVDC(b, nil, hard, 1); (err == nil) != right {
+			t.Errorf("%v MW of help gives %v", helpMW, err)
 		}
 	}
 }
@@ -239,6 +359,7 @@ func TestNeitherAWitnessNorAnEndTakesAnAlteredLink(t *testing.T) {
 		"its status":       func(f *model.LinkFlow) { *f = model.LinkFlow{Link: grid.Link{LinkOutline: f.LinkOutline}} },
 		"a relief":         func(f *model.LinkFlow) { f.Reliefs[1] = model.Relief{LowMW: 5, HighMW: 5} },
 		"a relief's price": func(f *model.LinkFlow) { f.Reliefs[0].Price = 1 },
+		"its help":         func(f *model.LinkFlow) { f.HelpMW = 1 },
 		"its losses":       func(f *model.LinkFlow) { f.Loss0MW = 1 },
 	}
 	eachWay(t, func(t *testing.T, p *testPool) {
