@@ -33,11 +33,12 @@ import (
 	"tieline.dev/tieline/internal/parallel"
 )
 
-// -v shows which test guards a check, a gain that was not measured. It is off so that the survivors stand out.
+// -v shows which test guards a check, and which lines harmless.txt no longer needs. It is off so that the survivors
+// stand out, and because a harmless removal runs every test that reaches it.
 // Give it before removing a test. See journal/decisions/mutants.md.
 var (
 	jobs    = flag.Int("jobs", runtime.GOMAXPROCS(0), "how many tests to run at once")
-	verbose = flag.Bool("v", false, "also list what was caught, and by which test")
+	verbose = flag.Bool("v", false, "also try the harmless removals, and list what was caught by which test")
 )
 
 func main() {
@@ -72,7 +73,9 @@ func run(pattern string) error {
 	slices.SortFunc(tests, func(a, b *test) int { return cmp.Compare(a.took, b.took) })
 	mutants := slices.DeleteFunc(p.mutants, func(m *mutant) bool { return !chosen.MatchString(m.name) })
 	_ = parallel.Each(len(mutants), *jobs, func(i int) error {
-		mutants[i].hunt(tests)
+		if mutants[i].excuse == "" || *verbose { // one with an excuse passes whether or not it is caught
+			mutants[i].hunt(tests)
+		}
 		return nil
 	})
 	return report(mutants)
