@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	_ "tieline.dev/tieline/internal/lab/headroom"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -20,9 +21,9 @@ var plainFlag = flag.Bool("admm", false, "run every pool with ADMM rounds, whate
 // otherwise or its seed draws ADMM rounds. The long tests then run once more, with
 // -admm, unless that flag or -seeds has already said what to run.
 func TestMain(m *testing.M) {
-	// A run keeps little and makes much garbage, so collecting less often saves time. The long
-	// tests do without: under the race detector, their largest pools would then take 17 GB.
-	debug.SetGCPercent(longtest.Choose(400, 100))
+	// A run keeps little and makes much garbage, so collecting less often saves time. The limit is for the largest pools.
+	debug.SetGCPercent(400)
+	debug.SetMemoryLimit(6 << 30)
 	flag.Parse()
 	chosen := false
 	flag.Visit(func(f *flag.Flag) { chosen = chosen || f.Name == "admm" || f.Name == "seeds" })

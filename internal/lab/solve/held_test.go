@@ -11,6 +11,7 @@ import (
 
 // Drills cut off regions of synthetic pools and expect the interval to be saved.
 func TestASyntheticPoolCanDoWithoutAnyOneRegion(t *testing.T) {
+	t.Parallel()
 	w := generate(t, synth.Options{Buses: 800, Regions: 16, Intervals: 5, Seed: 1})
 	if refused := holdEachRegion(t, w); refused > 0 {
 		t.Errorf("%d intervals were refused", refused)

@@ -17,6 +17,7 @@ func (*collector) Round(int, int, model.Residuals) {}
 func (c *collector) Interval(_ workload.IntervalReport, d *Dispatch) { *c = append(*c, d) }
 
 func TestASyntheticMarketEntersAndLeavesScarcityWithinItsRamps(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	if err := generate(t, synth.Options{Buses: 400, Regions: 8, Intervals: 12, Seed: 1, Market: true}).Write(dir); err != nil {
 		t.Fatal(err)

@@ -101,6 +101,7 @@ func checkSecure(regions []*grid.Region, out Outcome) error {
 
 // A wrong dispatch fails the test, and so does a seal that an honest region declines. Limits may be hard, so an interval may have no dispatch.
 func TestAwkwardMarketsAreSecureOrRefused(t *testing.T) {
+	t.Parallel()
 	rounds, refused := map[int]int{}, 0
 	for seed := range longtest.Choose[uint64](60, 500) {
 		pool := new(Pool)
@@ -159,6 +160,7 @@ func withBreakers(regions []*grid.Region, seed uint64) []*grid.Region {
 }
 
 func TestTheLossOfABreakerIsGuardedAgainstWhereverItLies(t *testing.T) {
+	t.Parallel()
 	for seed := range longtest.Choose[uint64](45, 300) {
 		regions := gridtest.RandomMarket(seed, 0)
 		regions = withBreakers(rated(regions, randomRatings(regions, seed, 0)), seed)

@@ -46,6 +46,7 @@ func generate(t testing.TB, opts synth.Options) *workload.Workload {
 }
 
 func TestAwkwardGridsAreSolved(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(200) {
 		t.Run("", func(t *testing.T) {
 			regions := gridtest.Random(seed, 8+int(seed%70), 1+int(seed%8)).Regions()
@@ -55,6 +56,7 @@ func TestAwkwardGridsAreSolved(t *testing.T) {
 }
 
 func TestWarmIntervalsAreRightAndTakeFewRounds(t *testing.T) {
+	t.Parallel()
 	w, pool := generate(t, synth.Options{Buses: 1200, Regions: 24, Intervals: 12, Seed: 1}), new(Pool)
 	for n := 1; n <= w.Scenario.Intervals; n++ {
 		out := pool.Interval(t.Context(), w.Regions(n), Options{})
@@ -78,6 +80,7 @@ func TestARefusalDoesNotSpoilTheNextInterval(t *testing.T) {
 }
 
 func TestMinRoundsAreRealAndDoNoHarm(t *testing.T) {
+	t.Parallel()
 	regions, heard := generate(t, synth.Options{Buses: 300, Regions: 6, Seed: 2}).Base(), 0
 	out := new(Pool).Interval(t.Context(), regions, Options{MinRounds: 150, Progress: func(int, model.Residuals) { heard++ }})
 	mustBeOptimal(t, regions, out)

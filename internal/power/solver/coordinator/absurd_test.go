@@ -29,6 +29,7 @@ func addRow(r *grid.Region, from, to int, shiftMW float64) {
 
 // Region 2 has left an absurd stand-in, and now discloses a network that cannot be solved either. So the solve fails with it and without it.
 func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
+	t.Parallel()
 	data := throughFlow(2, 4, 10)
 	for _, r := range data {
 		r.Contingencies.Branches = []int{4, 103, 9001}
@@ -72,6 +73,7 @@ func withBystander(data []*grid.Region) []*grid.Region {
 
 // Region 2 is honest and absent, and signed for under 60 MW on each of its lines.
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
+	t.Parallel()
 	p := newTestPool().centrally()
 	p.solve(t, withBystander(throughFlow(2, 4, 400)))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
@@ -110,6 +112,7 @@ func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
 
 // Region 2 is present this time, and the first suspect. Held and unguarded, it too would let the solve succeed.
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.T) {
+	t.Parallel()
 	p := newTestPool().centrally()
 	p.solve(t, throughFlow(2, 4, 400))
 	p.hostile = map[int]Optimiser{1: p.regions[1]}
@@ -182,6 +185,7 @@ func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
 
 // Nothing fails here. The liar's lines all have next to no emergency rating, and bring two pairs each.
 func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
+	t.Parallel()
 	data := throughFlow(heldPairs/2+100, 4, 200)
 	data[1].Lines[0].MWPerRad, data[1].Lines[1].MWPerRad = 1e5, 2e5
 	for _, r := range data {
@@ -208,6 +212,7 @@ func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
 // Region 1 is honest, and has a capacitor that magnifies nothing. The absent liar is absurd by 200 lines, and floods the solve with
 // the rest only once region 1's load has risen. So to hold region 1 would help too. The liar may magnify an outage of its own.
 func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T) {
+	t.Parallel()
 	allButFull := lineLie{change: func(i int, l *grid.Branch, _ float64) {
 		if l.EmergencyMW = 0.05; i < 200 {
 			l.EmergencyMW = 1e-5
@@ -261,6 +266,7 @@ func stallsLater(t *testing.T, change func(honest *grid.Region)) bool {
 
 // Region 2 is absurd whether or not the liar is held.
 func TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
+	t.Parallel()
 	if stallsLater(t, func(*grid.Region) {}) {
 		t.Error("the honest region is unguarded")
 	}
@@ -268,6 +274,7 @@ func TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded(t *t
 
 // Region 2's capacitor is on a spur, but nobody works out whose magnifies its outage.
 func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *testing.T) {
+	t.Parallel()
 	if openbug.Expect(t, "the honest region is unguarded") {
 		return
 	}
@@ -282,6 +289,7 @@ func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *te
 // The liar saves its capacitor and its row while line 4 carries nothing, so its stand-in is not absurd. Once region 2 moves
 // a phase shifter, the solve fails whether or not the liar is held.
 func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
+	t.Parallel()
 	if openbug.Expect(t, "honest region 2 would be left out") {
 		return
 	}

@@ -10,6 +10,7 @@ import (
 // Promise 10, for a pool that has chosen ADMM rounds. The witness is honest.
 func TestLeaderHasNoChoiceInAPoolOfADMMRounds(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	if usualMethod.Bids {
 		t.Skip("it is about ADMM rounds")
 	}

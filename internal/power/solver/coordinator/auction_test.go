@@ -58,6 +58,7 @@ func TestACrowdedAuctionGivesTheSameBytesOnAnyNumberOfCores(t *testing.T) {
 
 // The work may run out in an easier market, or while a sprint has not looked at most offers.
 func TestACrowdedAuctionStopsAtItsBudgetAndIssuesNothingWrong(t *testing.T) {
+	t.Parallel()
 	p, rounds := crowdedRounds(t)
 	for budget, cleared := int64(1e6), false; !cleared; budget += budget / 4 {
 		leader := NewSolver(p.leader.Penalties)
@@ -79,6 +80,7 @@ func TestACrowdedAuctionStopsAtItsBudgetAndIssuesNothingWrong(t *testing.T) {
 // Small markets end long before the stages begin, so here they begin at once. A cap of $30 overloads
 // many pairs, which the stages park.
 func TestEasierMarketsLeadToTheSameAnswer(t *testing.T) {
+	t.Parallel()
 	overloaded := 0
 	for seed := range uint64(40) {
 		iv := biddingPool(t).solve(t, secured(gridtest.RandomMarket(seed, 0), seed, 0, 30))

@@ -36,6 +36,7 @@ func (iv *interval) allBid() bool {
 }
 
 func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
+	t.Parallel()
 	p, w := biddingPool(t), synthetic(t, 2000, 40, 8)
 	if iv := p.solve(t, w.Regions(1)); iv.round > model.ColdSteps+4 || iv.disclosed() {
 		t.Errorf("the cold interval took %d rounds", iv.round)
@@ -60,6 +61,7 @@ func TestAWarmIntervalTakesAFewRoundsAndShowsFewOffers(t *testing.T) {
 
 // Flat offers in whole steps make many ties, and leave the auction's matrix singular.
 func TestBidsClearOnAwkwardGridsAsOffersChange(t *testing.T) {
+	t.Parallel()
 	for seed := range longtest.Choose(180, 900) {
 		p, random := biddingPool(t), rand.New(rand.NewPCG(uint64(seed), 9))
 		for n := range 5 {
@@ -278,6 +280,7 @@ func TestARestartedRegionBidsAtOnce(t *testing.T) {
 }
 
 func TestARegionThatKnowsNoPricesJoinsThoseThatBid(t *testing.T) {
+	t.Parallel()
 	for seed := range 60 {
 		p, data := biddingPool(t), awkward(seed)
 		p.solve(t, data)
@@ -290,6 +293,7 @@ func TestARegionThatKnowsNoPricesJoinsThoseThatBid(t *testing.T) {
 
 // No slice that a compromised majority could certify makes a region that bids fail a check.
 func TestNoSliceMakesAnHonestBidderFail(t *testing.T) {
+	t.Parallel()
 	for seed := range 10 * *Grids {
 		p, random, data := biddingPool(t), rand.New(rand.NewPCG(uint64(seed), 0)), gridtest.Simulated(seed, 1)
 		p.solve(t, data)

@@ -59,6 +59,7 @@ func joinTies(data []*grid.Region) {
 // The proof comes from the rounds for one half of the seeds, and from a central
 // solve for the other.
 func TestARefusalNamesTheRegionThatChangedAndNoOther(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range spoilings {
 		refused := 0
 		for seed := range 5 * *Grids {

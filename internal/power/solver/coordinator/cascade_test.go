@@ -44,12 +44,14 @@ func rewireAsCascade(r *grid.Region, most int) (plants int) {
 }
 
 func TestPairsThatComeIntoViewOneByOneCannotFailTheCentralSolve(t *testing.T) {
+	t.Parallel()
 	cascadeOnWestmark(t, "honest")
 }
 
 // The region's other generators make each iteration dearer, so that the time runs out before the iterations do.
 func TestACascadeOfPairsWithHugeOffersCannotUseUpTheTime(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	cascadeOnWestmark(t, "offers")
 }
 
@@ -77,6 +79,7 @@ func hideCascade(r *grid.Region, plants int) {
 
 func TestACascadeThatCannotBeForeseenLeavesOutItsRegionInTime(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	liar, worked, err := solveWestmarkCentrally(t, "offers", func(liar *grid.Region) { hideCascade(liar, rewireAsCascade(liar, 120)) })
 	if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != liar || unfit.Figure != "" || worked > 20*time.Second {
 		t.Errorf("with a cascade in region %d, after %v of work: %v", liar, worked, err)
@@ -87,6 +90,7 @@ func TestACascadeThatCannotBeForeseenLeavesOutItsRegionInTime(t *testing.T) {
 // all over would bring so many that it was taken for a flood.
 func TestARegionWhoseEveryLineIsFullIsNotLeftOutOfTheCentralSolve(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	if liar, worked, err := solveWestmarkCentrally(t, "ratings", func(*grid.Region) {}); err != nil {
 		t.Errorf("with region %d's lines full, after %v of work: %v", liar, worked, err)
 	}

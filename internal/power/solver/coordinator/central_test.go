@@ -49,6 +49,7 @@ func TestACentralSolveIsRightInTwoRounds(t *testing.T) {
 // Only time or an attack may cost the regions their privacy: not a straggler, nor
 // a long run of rounds after convergence.
 func TestHonestRegionsAreNotAskedForTheirData(t *testing.T) {
+	t.Parallel()
 	for seed := range 3 * *Grids {
 		p := newTestPool()
 		switch seed % 3 {
@@ -84,6 +85,7 @@ func TestALeaderCannotAskForDataWithoutCause(t *testing.T) {
 // A leader alters one number of a schedule, by anything from a last digit up.
 // Whatever a witness accepts, every region must be able to sign.
 func TestNoScheduleThatWitnessesAcceptIsDeclined(t *testing.T) {
+	t.Parallel()
 	verdicts := map[check.Verdict]int{}
 	for seed := range 2 * *Grids {
 		p, random := overduePool(), rand.New(rand.NewPCG(uint64(seed), 0))

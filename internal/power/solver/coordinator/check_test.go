@@ -51,6 +51,7 @@ var lies = map[string]func(s *model.Slice) bool{
 }
 
 func TestEveryLieContradictsTheReportsInEveryRound(t *testing.T) {
+	t.Parallel()
 	for seed := range 60 {
 		p := newTestPool()
 		p.observe = func(iv *interval, honest *model.Update) {
@@ -81,6 +82,7 @@ func TestEveryLieContradictsTheReportsInEveryRound(t *testing.T) {
 // Another processor rounds differently. Changing the last bits of every number
 // in the reports does as much, and must never turn an honest leader into a liar.
 func TestRoundingNeverCondemnsAnHonestLeader(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 1))
 	blur := func(list []float64) {
 		for i := range list {
@@ -112,6 +114,7 @@ func TestRoundingNeverCondemnsAnHonestLeader(t *testing.T) {
 // A valid report may hold any numbers at all. The solver must then return an
 // update that follows, or an error that names someone.
 func TestHostileReportsNeverGetALeaderBlamed(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(2, 2))
 	wild := func(list []float64, digits float64) {
 		for i := range list {

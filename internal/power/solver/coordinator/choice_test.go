@@ -630,6 +630,7 @@ func TestSurveyOfALeadersChoice(t *testing.T) {
 }
 
 func TestLeaderHasNoChoiceOfPricesInPoolsOfRoundNumbers(t *testing.T) {
+	t.Parallel()
 	if !usualMethod.Bids {
 		t.Skip("it is about bids")
 	}
@@ -645,6 +646,7 @@ func TestLeaderHasNoChoiceOfPricesInPoolsOfRoundNumbers(t *testing.T) {
 }
 
 func TestLeaderHasNoChoiceOfPricesInACloseCall(t *testing.T) {
+	t.Parallel()
 	var s choices
 	for seed := range uint64(40) {
 		s.add(t, closePool(seed), usualMethod)

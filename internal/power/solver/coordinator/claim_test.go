@@ -171,6 +171,7 @@ func (c *closed) floats() (all []*float64) {
 // tight as they may be. Its neighbours must still sign, and the next interval
 // must be feasible without it if nothing else has changed.
 func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
+	t.Parallel()
 	passed := 0
 	for seed := range 120 {
 		data, p, random := awkward(seed), newTestPool(), rand.New(rand.NewPCG(uint64(seed), 1))
@@ -224,6 +225,7 @@ func TestAClaimThatPassesSpoilsNeitherThisDispatchNorTheNext(t *testing.T) {
 // that a region accepts. The region either says that it has not converged, or shows
 // a claim that nobody can hold against it. It then approves whatever witnesses pass.
 func TestNoSliceMakesAnHonestRegionLookGuilty(t *testing.T) {
+	t.Parallel()
 	claims, withdrawn := 0, 0
 	for seed := range 150 {
 		data, p, random := awkward(seed), newTestPool(), rand.New(rand.NewPCG(uint64(seed), 2))

@@ -164,6 +164,7 @@ func playDrawnDay(seed uint64, missing int, tally map[string]int) error {
 
 func TestNoDrawnDayIsRefusedWithEveryPenaltyPrice(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	tally := map[string]int{}
 	for seed := *firstDrawnDay; seed < *firstDrawnDay+*drawnDays; seed++ {
 		if err := playDrawnDay(seed, 0, tally); err != nil {
@@ -175,6 +176,7 @@ func TestNoDrawnDayIsRefusedWithEveryPenaltyPrice(t *testing.T) {
 
 func TestADrawnDayWithHardLimitsIsRefusedOnlyIfInfeasible(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	tally := map[string]int{}
 	for seed := *firstDrawnDay; seed < *firstDrawnDay+*drawnDays; seed++ {
 		missing := []int{8, 8, 4, 12, 1, 2, 3, 15}[seed/30%8]

@@ -67,6 +67,7 @@ func nearlyWholeRateMW(gain float64, units int) float64 {
 }
 
 func TestTheRoundingOfEqualUnitsThatAreMilliwattsFromAWholeWattBreaksNoPair(t *testing.T) {
+	t.Parallel()
 	const gain, units = 431, 4000
 	rateMW := nearlyWholeRateMW(gain, units)
 	data := farms(gain, units, true, 0, rateMW)

@@ -57,6 +57,7 @@ func TestBidsThatNeverConvergeGiveWayToACentralSolve(t *testing.T) {
 }
 
 func TestBidsThatCannotBeClearedGiveWayToACentralSolve(t *testing.T) {
+	t.Parallel()
 	gaveWay := 0
 	for seed := range 40 {
 		p, data, random := biddingPool(t), awkward(5*seed+3), rand.New(rand.NewPCG(uint64(seed), 0))
@@ -99,6 +100,7 @@ func TestADMMRoundsThatDoNotConvergeGiveWayToBids(t *testing.T) {
 // Rounds that only repeat a converged one do not count on the clock.
 // A pool of ADMM rounds starts with those, and ends with bids.
 func TestAPoolOfADMMRoundsCanBeHeldTo200Rounds(t *testing.T) {
+	t.Parallel()
 	p, w := biddingPool(t), synthetic(t, 500, 10, 2)
 	p.method, p.minRounds = admm, 200
 	for n := 1; n <= 2; n++ {

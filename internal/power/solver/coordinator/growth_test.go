@@ -37,6 +37,7 @@ func answers(t *testing.T, answerBytes int, do func(earlier, answer *model.Repor
 }
 
 func TestNoAnswerIsLargerThanTheRegionsLineCarries(t *testing.T) {
+	t.Parallel()
 	sent := func(answerBytes int) (most int) {
 		answers(t, answerBytes, func(earlier, answer *model.Report) {
 			if answer.Disclosure == nil {

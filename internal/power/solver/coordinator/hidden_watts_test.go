@@ -26,6 +26,7 @@ func fitBesideALoop() []*grid.Region {
 
 // The replicas solve as if region 1's load were a little more. If that passed, the price would be $300.
 func TestReplicasThatAllLieCannotHideAnIslandsImbalanceBesideACapacitor(t *testing.T) {
+	t.Parallel()
 	sealed := 0
 	for mw := 1e-10; mw < 1e-4; mw *= 1.2 {
 		tb := &table{method: usualMethod, alone: true, regions: map[int]*region.Region{}, interval: 1}
@@ -110,6 +111,7 @@ func fitBetweenBoundaryBuses() []*grid.Region {
 }
 
 func TestReplicasThatAllLieCannotHideAnIslandsImbalanceInMagnifiedInjections(t *testing.T) {
+	t.Parallel()
 	sealed := sealedLies(t, fitBetweenBoundaryBuses, 1e-9, 1e-4, func(d *model.Disclosure, mw float64) { d.Buses[0].ShuntMW += mw })
 	wantTheCheapPrice(t, sealed, 2)
 }
@@ -144,6 +146,7 @@ func TestReplicasThatAllLieCannotChooseAmongEqualOffersBesideACapacitor(t *testi
 
 // Each of sixteen regions has its load between a line and a capacitor. The replicas add a sixteenth of the island's watts to each.
 func TestReplicasThatAllLieCannotSpreadAnIslandsImbalanceOverManyRegionsWithCapacitors(t *testing.T) {
+	t.Parallel()
 	const regions, hub = 16, 17
 	data := func() []*grid.Region {
 		s := sketch{loadsMW: append(slices.Repeat([]float64{10}, regions), 0, 0), gens: []grid.Gen{{Bus: hub, C1: 35}, {Bus: hub + 1, C1: 300}},

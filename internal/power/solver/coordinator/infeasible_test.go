@@ -64,6 +64,7 @@ func TestAnIslandWithNoGeneratorIsRefused(t *testing.T) {
 // A bisection walks up to the edge of feasibility from both sides. Every step
 // must end in a right answer or in a proof, also with a straggler.
 func TestTheEdgeOfFeasibilityLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
 	for seed := range 40 {
 		p := newTestPool()
 		p.lateness = func(region int, _ uint64) int { return seed % 2 * 3 * (region % 2) }

@@ -20,6 +20,7 @@ import (
 )
 
 func TestRandomInterfacesBindAndGiveWay(t *testing.T) {
+	t.Parallel()
 	seeds, priced, over := longtest.Choose[uint64](60, 600), 0, 0
 	for seed := range seeds {
 		p := newTestPool()
@@ -269,6 +270,7 @@ func TestAHardInterfaceBeyondReachIsProvenAndItsRegionNamed(t *testing.T) {
 
 // The simplex method of gridtest says which of these have a dispatch.
 func TestRandomHardInterfacesAreKeptOrProvenImpossible(t *testing.T) {
+	t.Parallel()
 	seeds, refused := longtest.Choose[uint64](60, 600), uint64(0)
 	for seed := range seeds {
 		p, data := newTestPool(), gridtest.Random(seed, 4+int(seed%20), 1+int(seed%4)).Regions()

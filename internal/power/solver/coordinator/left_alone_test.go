@@ -59,6 +59,7 @@ func (f feeder) solve(t *testing.T, p *testPool, number int, mwPerRad float64, c
 // The feeder is a neighbour's line, a tie, a line of the absent region, or one of a second absent region. The loop
 // closes after an interval of absence, opens and closes again, and gives the outage a small factor or a large one.
 func TestAPricedPairThatGainsAFactorIsKeptWhoeverOwnsItsBranch(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		feeder
 		absent map[int]bool

@@ -110,6 +110,7 @@ func TestALoopThatMagnifiesAHundredTimesIsNotTakenForTwoThatMultiply(t *testing.
 
 // In each of these grids a region's loop is nearer to resonance with its ties open than it is in the pool, or is the very loop that crosses it.
 func TestANetworkIsJudgedByWhatARegionsCapacitorCarriesInThePool(t *testing.T) {
+	t.Parallel()
 	refused := 0
 	for seed := range uint64(4000) {
 		data := tunedGrid(seed, 2e-4, false)

@@ -9,6 +9,7 @@ import (
 
 // A long chain of absences leaves a hard limit that can barely be met. Holding one more region would make room, but it has done nothing wrong.
 func TestARegionIsNotLeftOutBecauseHardLimitsCanBarelyBeMet(t *testing.T) {
+	t.Parallel()
 	p, data := newTestPool(), awkward(54)
 	p.solve(t, data)
 	for turn := range 30 {

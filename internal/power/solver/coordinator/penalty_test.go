@@ -48,6 +48,7 @@ func TestWithPenaltyPricesEveryIntervalHasADispatch(t *testing.T) {
 
 // In these, two absurd inputs meet and drive a hundred million MW through ordinary lines.
 func TestHugeFlowsConverge(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{1335, 9356, 12020, 15133} {
 		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
 			for n := range 4 {

@@ -15,6 +15,7 @@ import (
 // Operators number their own branches, and can search for two pairs whose relaxations are close in one interval. Those must
 // not stay close.
 func TestNoNumberingKeepsTheRelaxationsOfTwinsTogether(t *testing.T) {
+	t.Parallel()
 	const blurMW = 1e-10 // about what a witness can tell apart in a pool of 100 GW
 	relaxationMW := func(line int, interval uint64) float64 {
 		pair := model.Sum{Kind: model.PairSum, Group: line, Parts: []model.Part{{Branch: line, Weight: 1}, {Branch: 1, Weight: 0.5}}}

@@ -12,6 +12,7 @@ import (
 // One region's absurd report drives its own prices as high as they go. That must not
 // hide a lie about the prices of a region that is far from it.
 func TestRunawayPricesHideNoLieElsewhere(t *testing.T) {
+	t.Parallel()
 	tried := 0
 	for seed := range 100 {
 		in := newTestPool().solve(t, awkward(5*seed+4)).in

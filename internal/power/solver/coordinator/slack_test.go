@@ -68,6 +68,7 @@ func unlistedWithSlackMW(t *testing.T, data []*grid.Region, iv, before *interval
 }
 
 func TestAnIslandsLastWattsOverloadNoLineBesideACapacitorIfItsFirstBusTakesThemUp(t *testing.T) {
+	t.Parallel()
 	saved := 0
 	for seed := range longtest.Choose[uint64](1000, 6000) {
 		data := tunedGrid(seed, 1e-5, false)
@@ -179,6 +180,7 @@ func restatedAsPairs(data []*grid.Region) []*grid.Region {
 }
 
 func TestNoTunedGridHasAPairBrokenByItsLastWattsOrAShadowPriceWithTooFewDecimals(t *testing.T) {
+	t.Parallel()
 	saved := 0
 	for seed := range longtest.Choose[uint64](600, 3000) {
 		rated := tunedGrid(seed, 1e-5, false)

@@ -63,6 +63,7 @@ func wantNear(t *testing.T, what string, got, want, tolerance float64) {
 }
 
 func TestAwkwardGridsReachTheOptimumColdAndWarm(t *testing.T) {
+	t.Parallel()
 	for seed := range 300 {
 		p := newTestPool()
 		for _, start := range []string{"cold", "warm"} {
@@ -74,6 +75,7 @@ func TestAwkwardGridsReachTheOptimumColdAndWarm(t *testing.T) {
 }
 
 func TestWarmStartsSaveRoundsAndTheClosingHintCostsNone(t *testing.T) {
+	t.Parallel()
 	w, p := synthetic(t, 1000, 20, 6), newTestPool()
 	cold, warm := p.solve(t, w.Regions(1)).round, uint64(0)
 	for n := 2; n <= 6; n++ {
@@ -119,6 +121,7 @@ func TestOutagesBetweenIntervalsAreNoticed(t *testing.T) {
 }
 
 func TestLateAndLostReportsCostTimeOnly(t *testing.T) {
+	t.Parallel()
 	w, random := synthetic(t, 500, 10, 3), rand.New(rand.NewPCG(1, 1))
 	cases := map[string]func(int, uint64) int{
 		"some late": func(int, uint64) int { return 6 * (random.IntN(20) / 19) },
@@ -167,6 +170,7 @@ func TestRestartsInMidIntervalCostTimeOnly(t *testing.T) {
 }
 
 func TestAConvergedRunStaysConverged(t *testing.T) {
+	t.Parallel()
 	for seed := 3; seed < 60; seed += 7 {
 		p := newTestPool()
 		p.minRounds = region.KeptRounds + 20

@@ -8,6 +8,7 @@ import (
 
 // 500 lines side by side are all within 10% of their emergency ratings, and those that bind are not the same in each interval.
 func TestARegionListsOnlyItsFullestPairsAndMissesNone(t *testing.T) {
+	t.Parallel()
 	const lines = 500
 	p := newTestPool()
 	for _, tightest := range []int{0, lines / 2} {

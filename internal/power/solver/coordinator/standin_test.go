@@ -127,6 +127,7 @@ func TestARegionMayBecomeAbsentInMidInterval(t *testing.T) {
 // An empty stand-in must give what the pool would get without the region: the same
 // cost, or a proof of infeasibility. That holds for a central solve too.
 func TestAnEmptyStandInLeavesItsTiesOpen(t *testing.T) {
+	t.Parallel()
 	saved, refused := 0, 0
 	for seed := range 200 {
 		data, p, without := awkward(seed), newTestPool(), newTestPool()

@@ -171,6 +171,7 @@ func TestAnOverloadedBreakerIsProvenInfeasible(t *testing.T) {
 }
 
 func TestBreakersAreSolvedCentrallyToo(t *testing.T) {
+	t.Parallel()
 	for seed := range 64 {
 		data, twin := withBreakers(seed, 0)
 		p := judgedAs(twin)

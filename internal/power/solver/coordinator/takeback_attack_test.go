@@ -74,6 +74,7 @@ func TestLeaderCannotDecideACloseCallByWayOfTheTakeBackOfItsCentralSolve(t *test
 
 // Equal offers are shared out to a watt by the round. The leader shifts them in the take-back.
 func TestLeaderCannotChooseAmongEqualOffersByWayOfATakeBack(t *testing.T) {
+	t.Parallel()
 	data := row(50000, slices.Repeat([]grid.Gen{{MaxMW: 1000, C1: 20}}, 100)...)
 	tb := newTable(false)
 	honest, err := tb.play(data, nil, ploy{}, NewSolver(hard), NewSolver(hard))

@@ -59,6 +59,7 @@ func TestOneAgentCannotLeaveTheWattsInOthersLimitsByAChainOfJumps(t *testing.T) 
 // With thousands of priced lines the take-back costs too much. The update shows that, and the replicas log it.
 func TestAnAgentWithThousandsOfPricedLinesLeavesTheWattsInButNotInSilence(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	iv := newTestPool().centrally().solve(t, withChainOfJumps(2800, false))
 	if !iv.updates[iv.final-1].KeepsWatts() {
 		t.Error("the update does not show that it keeps the watts")
@@ -68,6 +69,7 @@ func TestAnAgentWithThousandsOfPricedLinesLeavesTheWattsInButNotInSilence(t *tes
 
 func TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines(t *testing.T) {
 	longtest.Only(t)
+	t.Parallel()
 	if openbug.Expect(t, `the output behind the tie is 100\.0000`) {
 		return
 	}

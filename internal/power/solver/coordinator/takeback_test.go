@@ -60,6 +60,7 @@ func onlyAShare(share float64) ploy {
 
 // The replicas move output from one marginal offer to another, or one multiplier, by anything from a nanowatt to a MW.
 func TestReplicasThatAllLieCannotChooseByWayOfATakeBack(t *testing.T) {
+	t.Parallel()
 	var worst gap
 	plays, sealed := 0, 0
 	for seed := range longtest.Choose[uint64](20, 400) {

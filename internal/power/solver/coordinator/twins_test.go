@@ -52,6 +52,7 @@ func twinTies(first, second int, price float64, emergency bool) []*grid.Region {
 
 // At $3,020 the tighter twin is at the cap, and over by less than can be measured. A leader that prices the ratings the other way round has no dispatch of bids.
 func TestTwinsWhoseRelaxationsAreCloseEndInBidsAtTheCentralSolvesPrices(t *testing.T) {
+	t.Parallel()
 	if !usualMethod.Bids {
 		t.Skip("a test of bids")
 	}

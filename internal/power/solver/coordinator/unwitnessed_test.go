@@ -117,6 +117,7 @@ func TestReplicasThatAllLieCannotChooseWhichLimitIsPricedByHoldingAnEmptyRegion(
 // The ratings of this pool undo their relaxations, so its twins fill closer together than an agent can measure. Replicas
 // that all lie then choose which is priced. This holds them to the bound that SECURITY.md gives.
 func TestInACloseCallReplicasThatAllLieChooseOnlyAmongPricesOfTheSameOutputs(t *testing.T) {
+	t.Parallel()
 	s := choices{alone: true}
 	s.add(t, closePool(9380015), usualMethod)
 	var worst gap

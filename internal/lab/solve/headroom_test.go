@@ -1,0 +1,3 @@
+package solve
+
+import _ "tieline.dev/tieline/internal/lab/headroom"

@@ -1,0 +1,3 @@
+package casefile
+
+import _ "tieline.dev/tieline/internal/lab/headroom"

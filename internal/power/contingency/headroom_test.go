@@ -1,0 +1,3 @@
+package contingency
+
+import _ "tieline.dev/tieline/internal/lab/headroom"

@@ -1,0 +1,3 @@
+package coordinator
+
+import _ "tieline.dev/tieline/internal/lab/headroom"

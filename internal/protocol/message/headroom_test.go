@@ -1,0 +1,3 @@
+package message
+
+import _ "tieline.dev/tieline/internal/lab/headroom"

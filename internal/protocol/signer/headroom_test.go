@@ -1,0 +1,3 @@
+package signer
+
+import _ "tieline.dev/tieline/internal/lab/headroom"

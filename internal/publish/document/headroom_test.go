@@ -1,0 +1,3 @@
+package document
+
+import _ "tieline.dev/tieline/internal/lab/headroom"
