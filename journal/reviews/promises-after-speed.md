@@ -99,7 +99,7 @@ All ten hazards held, in 211 intervals, with seeds from 95118 to 95151. `crowds`
 **Cause,** as the figures suggest. Two offers are flat at $20, and a third rises from $20, so the optimum has nothing from the third. But the flat ones' equal shares would overfill a line, which the tilt then prices at $0.000009/MWh.
 That lifts the third's price enough to draw 40 W from it. The take-back leaves those in. It is the same under both methods, and at `2b656cf6`.
 
-**Fix.** Still open, and not tried. It misses P71, but keeps P36 and P37. `TestALineThatOnlyTheTiltPricesLeavesNoWattsOnARisingOffer` shows it.
+**Fix.** [The tilt is now taken out of the prices](../decisions/take-back-for-all.md#the-magnified-tilt). It missed P71, but kept P36 and P37. `TestALineThatOnlyTheTiltPricesLeavesNoWattsOnARisingOffer` shows it.
 
 ## A sample on later code
 

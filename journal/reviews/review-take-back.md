@@ -21,7 +21,7 @@ Both leave only watts, so their harm is [that of replicas that leave the watts i
    For a balance it gains nothing that stating 4.7 W less load would not give. `TestAnAgentThatLeavesAnIslandsWattsInGainsOnlyWhatAFewWattsOfLoadWouldGive`
 4. **An agent with about 2,700 priced lines and as many marginal units** makes the take-back cost over 20 billion multiplications. The interval then ends in a central solve that keeps all its watts, and the replicas log that.
    Solving island by island would not stop it. Nor can that region be passed over, since its units must follow its prices. A sparse factor would cure the radial case only.
-   `TestAnAgentWithThousandsOfPricedLinesLeavesTheWattsInButNotInSilence` holds the bound. No agent should be able to do this, so it is an open bug: `TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines`.
+   It has [since been cured](../decisions/take-back-for-all.md): `TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines`.
 
 ## Tried, and held
 

@@ -199,7 +199,9 @@ func (u *Unit) Offer(mw float64) float64 { return u.C1 + float64(u.Rise*mw) }
 func (u *Unit) Bid(fromMW float64) model.Bid {
 	tilt := max(0, model.TieRise/min(u.MaxMW-u.MinMW, model.NeutralMW)-u.Rise)
 	b := model.Bid{LowMW: u.MinMW - fromMW, HighMW: u.MaxMW - fromMW, Rise: u.Rise + tilt}
-	b.Tilt = float64(tilt*(fromMW-u.Clip(0))) + 0 // which is never a negative zero
-	b.Price = u.Offer(fromMW) + b.Tilt
+	b.Price = u.Offer(fromMW) + (float64(tilt*(fromMW-u.Clip(0))) + 0) // which is never a negative zero
+	if b.Flat() {                                                      // all of its rise counts, so that Bid.TiltAt does not depend on fromMW
+		b.Tilt = float64(b.Rise*(fromMW-u.Clip(0))) + 0
+	}
 	return b
 }

@@ -1,15 +1,16 @@
 package coordinator
 
 import (
-	"cmp"
+	"errors"
 	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
-	"tieline.dev/tieline/internal/power/solver/clearing"
+	"tieline.dev/tieline/internal/power/solver/takeback"
 )
 
 // The equations of a take-back leave open how much is taken back, and how twins share a shadow price. So a witness
@@ -55,74 +56,39 @@ func sameTakeBack(own, u *model.Update, share float64) bool {
 	return apartMW <= share*movedMW
 }
 
-// takeBack returns a schedule with its take-back, or nil if it finds none that every region would accept. Only where
-// capacitors magnify the watts into kilowatts does it need the second try, which minds far more limits.
-func (w *whole) takeBack(disclosed *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
-	for _, nearlyFullMW := range []float64{0.01, 10 * model.MostBackMW} {
-		back := w.withTakeBack(u, multipliers, nearlyFullMW)
-		if back == nil || check.Fits(disclosed, back) && w.complete(disclosed, back) == nil {
-			return back
-		}
-	}
-	return nil
-}
+// A central solve's take-back is found so many times at most.
+const takeBackTries = 5
 
-// withTakeBack restates the optimum as a market of the units that are near the margin and the limits that are nearly
-// full, so that its take-back is an ordinary round's. It returns nil if that takes too much work.
-func (w *whole) withTakeBack(u *model.Update, multipliers map[market.RowKey]float64, nearlyFullMW float64) *model.Update {
-	sums, watched := slices.Clone(w.pairs), map[int]bool{}
-	for _, p := range w.screened {
-		if !w.held[model.LimitOf(p)] {
-			sums = append(sums, model.SumOfPair(p, w.market.ContingencyPriceCap))
-		}
-	}
-	sums = slices.DeleteFunc(sums, func(s model.Sum) bool {
-		flow, highMW := w.limitOf(&s)
-		return multipliers[market.KeyOfSum(&s)] == 0 && w.problem.FlowMW(flow).Minus(highMW).Coarse-w.pairOverloadMW(s.Group) < -nearlyFullMW
-	})
-	slices.SortFunc(sums, func(a, b model.Sum) int { return cmp.Or(a.Group-b.Group, a.Case-b.Case) })
-	for _, s := range sums {
-		for _, part := range s.Parts {
-			watched[part.Branch] = true
-		}
-	}
-	in, units := slices.Clone(w.in), make([][]int, len(w.in))
-	dense.InParallel(len(in), func(i int) {
-		if r := w.regions[i]; r != nil {
-			var lines []int
-			for l, mw := range w.flowsMW(i) {
-				if line := r.Region.Network.Lines[l]; watched[line.ID] || line.LimitMW > 0 && math.Abs(mw) > line.LimitMW-nearlyFullMW {
-					lines = append(lines, line.ID)
-				}
-			}
-			in[i].Report, units[i] = r.Marginal(&u.Slices[i], lines)
-			in[i].Report.Huge, in[i].Report.LargestMultiplier = true, model.MaxMultiplier
-		}
-	})
-	m, err := w.solver.market(in)
+// takeBack returns a schedule with its take-back, or nil if it finds none that every region would accept.
+// If a region would not, the take-back may have overloaded a pair that was far from full, so its flows are screened.
+// A region that fails again, or for another reason, keeps its own watts.
+func (w *whole) takeBack(disclosed *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
+	m, err := w.cleared(multipliers)
 	if err != nil {
 		return nil
 	}
-	m.AddSums(sums)
-	p := answeredPoint(m, u)
-	for i, pricing := range m.Pricing(p) {
-		if !slices.EqualFunc(pricing.Sums, u.Slices[i].Sums, func(a, b model.PricedSum) bool { return a.Sum.Equal(&b.Sum) }) {
+	b := w.back(multipliers)
+	taker, failed := takeback.New(b, b.movers, b.debts), map[int]bool{}
+	for range takeBackTries {
+		taker.Find()
+		back := b.addTo(m, u)
+		if !check.Fits(disclosed, back) {
 			return nil
 		}
-	}
-	d, ok := clearing.TakeBack(m, p, clearing.NewShiftFactors())
-	if !ok {
-		return nil
-	}
-	back := clearing.AddTakeBack(m, p, d, u)
-	for i := range in {
-		if s := &back.Slices[i]; s.Schedule != nil {
-			byBid := s.BackMW
-			s.BackMW = dense.Copy(make([]float64, len(s.Schedule.OutputMW)))
-			for k, unit := range units[i] {
-				s.BackMW[unit] = byBid[k]
-			}
+		err := w.complete(disclosed, back)
+		if err == nil {
+			return back
 		}
+		fault, named := errors.AsType[examine.RegionError](err)
+		i := w.inputOf(fault.Region)
+		changed := b.screen() || b.untilted
+		if named && (failed[i] || !changed) {
+			changed = taker.GiveUp(i) || changed
+		}
+		if !changed {
+			return nil
+		}
+		failed[i] = true
 	}
-	return back
+	return nil
 }

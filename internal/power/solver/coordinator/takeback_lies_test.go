@@ -46,6 +46,11 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 			x.Back.Prices[0] += 4
 			x.BackMW[0], x.BackMW[1] = x.BackMW[0]+20, x.BackMW[1]+20
 		}},
+		{"moves too much", func(x *inside) {
+			x.Back.Untilted = true
+			x.Back.Prices[0] += 0.004
+			x.BackMW[0], x.BackMW[1] = x.BackMW[0]+0.02, x.BackMW[1]+0.02
+		}},
 		{"misstates what it moves on branch 3", func(x *inside) { x.Sums[1].Back.PartsMW[0] /= 2 }},
 		{"misstates what it moves on branch 3", func(x *inside) { x.Sums[1].Back = nil }},
 		{"overloads branch 3", func(x *inside) { // as if the line were full the other way, and had no price
@@ -85,6 +90,7 @@ func TestARegionTurnsDownAFalseTakeBackAtItsBorder(t *testing.T) {
 		{"whether there is a take-back", 1, func(b all) { b[1].Back, b[2].Back = nil, nil }},
 		{"told different things of the take-back", 3, func(b all) { b[3].Back = nil }},
 		{"told different things of the take-back", 3, func(b all) { b[3].Back.TieShadows[0]++ }},
+		{"untilted at only one end", 3, func(b all) { b[3].Back.Untilted = true }},
 		{"towards its true value", 2, func(b all) { b[2].Sums[1].Back.PartsMW[0] *= 2 }},
 		{"towards its true value", 2, func(b all) { b[2].Sums[1].Back.PartsMW[0] *= -1 }},
 		{"at a price that it may have", 2, func(b all) { b[2].Sums[1].Back.Shadow = 1e4 }},
@@ -115,6 +121,8 @@ func TestAFalseTakeBackConvictsItsLeader(t *testing.T) {
 		{"", func([]model.Slice) {}},
 		{"out of balance in the take-back", func(s []model.Slice) { s[2].Back.Angles[0] *= 1.001; s[2].Back.FineAngles[0] = 0 }},
 		{"does not move a bid as its price asks", func(s []model.Slice) { s[1].Back.Prices[0] += 0.01 }},
+		{"does not move a bid as its price asks", func(s []model.Slice) { s[0].Back.Untilted, s[1].Back.Untilted, s[2].Back.Untilted = true, true, true }},
+		{"slices differ", func(s []model.Slice) { s[2].Back.Untilted = true }},
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back = nil }},
 		{"slices differ", func(s []model.Slice) { s[1].Sums[1].Back = nil }},
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back.OverMW = 1e-20 }},

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -56,25 +55,56 @@ func TestOneAgentCannotLeaveTheWattsInOthersLimitsByAChainOfJumps(t *testing.T) 
 	}
 }
 
-// With thousands of priced lines the take-back costs too much. The update shows that, and the replicas log it.
-func TestAnAgentWithThousandsOfPricedLinesLeavesTheWattsInButNotInSilence(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	iv := newTestPool().centrally().solve(t, withChainOfJumps(2800, false))
-	if !iv.updates[iv.final-1].KeepsWatts() {
-		t.Error("the update does not show that it keeps the watts")
-	}
-	wantNear(t, "the output behind the tie", iv.dispatch.MW[1], 100, 2e-5)
-}
-
 func TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines(t *testing.T) {
 	longtest.Only(t)
-	t.Parallel()
-	if openbug.Expect(t, `the output behind the tie is 100\.0000`) {
-		return
+	for _, fed := range []bool{false, true} {
+		iv := newTestPool().centrally().solve(t, withChainOfJumps(2800, fed))
+		wantNear(t, "the output behind the tie", iv.dispatch.MW[1], 100, 1e-7)
 	}
-	iv := newTestPool().centrally().solve(t, withChainOfJumps(2800, false))
+}
+
+// Region 2's first unit meets its limit in the take-back, and its second must do the rest, whatever region 3 has.
+func TestAChainOfJumpsDoesNotKeepAnotherRegionsUnitFromBeingHeld(t *testing.T) {
+	data := withChainOfJumps(40, false)
+	first := data[1].Gens[0]
+	first.C2 = 0.01
+	second := first
+	second.ID, first.MaxMW = 1000, 25-0.45*ratingGiveMW(41)
+	data[1].Gens = []grid.Gen{first, second}
+	wantOutputs(t, data, map[int]float64{1: 100})
+}
+
+// withOwnIsland has an ordinary market in regions 1 and 2, and gives region 3 an island whose buses count from 3.
+func withOwnIsland(loadsMW []float64, gens []grid.Gen, lines ...grid.CaseBranch) []*grid.Region {
+	return sketch{regions: append([]int{1, 2}, slices.Repeat([]int{3}, len(loadsMW))...), loadsMW: append([]float64{0, 150}, loadsMW...),
+		gens:     append([]grid.Gen{{Bus: 1, C1: 20}, {Bus: 2, C1: 30}}, gens...),
+		branches: append([]grid.CaseBranch{sketchedLine(1, 2, 0.1, 100)}, lines...)}.split()
+}
+
+// The line's watts would take the price behind it from $100 past an offer at $115.
+func TestOneAgentCannotLeaveTheWattsInOthersLimitsByASteepOffer(t *testing.T) {
+	data := withOwnIsland([]float64{0, 10 + ratingGiveMW(2) + 5e-5}, []grid.Gen{{Bus: 4, C2: 1e6}, {Bus: 4, C1: 115}, {Bus: 3, C1: 20}},
+		sketchedLine(3, 4, 0.1, 10))
+	data[2].Gens[0].MaxMW = 1e-3
+	iv := newTestPool().centrally().solve(t, data)
 	wantNear(t, "the output behind the tie", iv.dispatch.MW[1], 100, 1e-7)
+}
+
+// Line 3 carries a few millionths of the imports, so its watts would move 4 MW or more to the unit at bus 5. After the loss of
+// line 4, line 5 has room for only 3 of those, and so is far from full.
+func TestOneAgentCannotLeaveTheWattsInOthersLimitsByAPairThatIsFarFromFull(t *testing.T) {
+	const share = 2e-6
+	lines := []grid.CaseBranch{sketchedLine(3, 4, 100*share, 0), sketchedLine(3, 4, 100, 300*share-ratingGiveMW(3)),
+		sketchedLine(5, 4, 0.1, 0), sketchedLine(5, 4, 0.1, 0)}
+	lines[1].EmergencyMW, lines[3].EmergencyMW = 1, 13
+	data := withOwnIsland([]float64{0, 310, 0}, []grid.Gen{{Bus: 3, C1: 20}, {Bus: 5, C1: 20.001}}, lines...)
+	data[2].Gens[1].MinMW, data[2].Gens[1].MaxMW = 5, 15
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{Branches: []int{4}}
+	}
+	iv := newTestPool().centrally().solve(t, data)
+	wantNear(t, "the output behind the tie", iv.dispatch.MW[1], 100, 1e-7)
+	wantNear(t, "the flow after the outage", iv.dispatch.MW[4], 13, 2e-5)
 }
 
 // Tie 2 is 50 MW over after the loss of tie 1. The leader's take-back leaves the watts in that figure, and is otherwise honest.
