@@ -55,6 +55,8 @@ const (
 	runOffPrice = 1e4
 	// rigid is the slope of an imbalance that has no price, and of the unused price of an overload of nothing.
 	rigid = 1e30
+	// Moves of multipliers are rounded to shadowGrain. Those that cancel on a line then do so exactly, as its region demands.
+	shadowGrain = 0x1p-64
 )
 
 func (w *whole) back(multipliers map[market.RowKey]float64) *wholeBack {
@@ -314,7 +316,8 @@ func (b *wholeBack) Sensitivities(f market.Figure) (byPush, byDebt []float64) {
 func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
 	multipliers, oversMW := map[market.RowKey]float64{}, map[market.RowKey]float64{}
 	for _, debt := range b.debts {
-		_, multipliers[b.limits[debt.Index].key] = b.moved(debt.Index)
+		_, multiplier := b.moved(debt.Index)
+		multipliers[b.limits[debt.Index].key] = float64(math.Round(multiplier/shadowGrain)*shadowGrain) + 0
 	}
 	for _, g := range b.groups {
 		if g.overMW > 0 {
