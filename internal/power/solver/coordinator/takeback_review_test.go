@@ -56,6 +56,7 @@ func TestOneAgentCannotLeaveTheWattsInOthersLimitsByAChainOfJumps(t *testing.T) 
 }
 
 func TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t)
 	for _, fed := range []bool{false, true} {
 		iv := newTestPool().centrally().solve(t, withChainOfJumps(2800, fed))
