@@ -203,8 +203,8 @@ func TestARealPoolIsSettledAndItsDisputesToo(t *testing.T) {
 	if !slices.Equal(outcomes[3].Held.Regions, []int{2}) || outcomes[4].Version != 2 {
 		t.Fatalf("the day went otherwise: %v were held, and it ended in version %d", outcomes[3].Held, outcomes[4].Version)
 	}
-	if !d.logged(2, "region.json is not") || d.logged(1, "region.json is not") {
-		t.Error("only agent 2 should say that it has started on another file")
+	if d.logged(2, "was an old copy") {
+		t.Error("agent 2 took an edit for an old copy")
 	}
 	for _, o := range outcomes {
 		t.Log(d.run(d.solve(d.exports(o), d.urls()...)...))

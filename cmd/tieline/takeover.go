@@ -17,7 +17,7 @@ func standbyCommand() *cobra.Command {
 		Short: "Make a copy of an agent's folder for a backup control centre",
 		Long: `Copy an agent's keys, tokens and settings to a new folder, which only 'tieline takeover'
 can start. Keep it as safe as DIR. Make a new one after each rotation, consent and
-amendment, and each change to region.json or config.json.`,
+amendment.`,
 		Example: "  tieline standby north /media/safe/north",
 		Args:    exactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {

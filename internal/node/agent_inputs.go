@@ -29,6 +29,9 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	if err != nil {
 		return err
 	}
+	if err := n.openSetup(); err != nil {
+		return err
+	}
 	n.vaultKey, err = party.VaultKey()
 	if err != nil && p.Closing() != nil {
 		return fmt.Errorf("%w; a folder from before format 3 gets its first from 'tieline upgrade %s'", err, party.Dir)
@@ -89,11 +92,13 @@ func (n *agentNode) tellInputs(s agent.Status) {
 	if n.machine != nil {
 		n.followAmendments(n.machine.Pool(), true)
 	}
-	if s.Rejoined && n.inputs.HadAnotherFile() { // the vault has only the file's digest
-		n.log.Warn("region.json is not the one that the agent last ran on; if this folder is an old copy, put the newest in its place and restart")
-	}
-	if s.Rejoined && n.inputs.CaughtUp() {
-		n.logFiles(n.spool.Offer())
+	if s.Rejoined {
+		n.setup.tried = 0 // a disk that was full may have room by now
+		if err := n.chooseSetup(); err != nil {
+			n.alarm("setup", "the region sits out: "+err.Error())
+		} else if n.inputs.CaughtUp() {
+			n.logFiles(n.spool.Offer())
+		}
 	}
 	n.warnOfInputs() // the next opening may be minutes away
 }

@@ -3,6 +3,7 @@ package folder
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,16 @@ const RegionsDir = "regions"
 type RegionVersion struct {
 	Region *grid.Region
 	Text   []byte
+}
+
+// ParseRegionVersion is for a text that ReadRegion has passed before, such as one from the vault.
+func ParseRegionVersion(text []byte) (*RegionVersion, error) {
+	r := new(grid.Region)
+	if err := json.Unmarshal(text, r); err != nil {
+		return nil, err
+	}
+	grid.DropPlaceholders(r.Gens)
+	return &RegionVersion{r, text}, nil
 }
 
 // Digest is what a commitment knows the version by.
@@ -74,6 +85,11 @@ func (p *Party) AddRegionVersion(path string) error {
 	if err != nil {
 		return err
 	}
+	return p.AddRegionText(text)
+}
+
+// AddRegionText is AddRegionVersion for a file's text.
+func (p *Party) AddRegionText(text []byte) error {
 	return locked(p.Dir, func() error {
 		numbers, err := p.regionNumbers()
 		if err != nil {

@@ -38,6 +38,9 @@ func (p *Party) MakeVaultKey() error {
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if err := p.SaveGeneration(0); err != nil { // so that even the first backup says how old it is
+		return err
+	}
 	var key vault.Key
 	rand.Read(key[:])
 	return writeFile(path, []byte(hex.EncodeToString(key[:])+"\n"), private)

@@ -77,6 +77,7 @@ func (s *Store) prune() bool {
 	s.pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
 	dropOverruled(s.given, by)
 	maps.DeleteFunc(s.bids, func(n uint64, b *bid) bool { return n <= by && n != s.saved.Covered && b != last })
+	s.dropNetworks()
 	return true
 }
 
