@@ -128,7 +128,25 @@ func (d *tradingDay) play(n int) (*client.Outcome, string) {
 	if !o.Saved {
 		d.t.Fatalf("interval %d: %s", n, o.Reason)
 	}
+	d.awaitEverywhere(n, running)
 	return o, d.write(fmt.Sprint("dispatch-", n), string(o.Raw))
+}
+
+// awaitEverywhere waits until each replica and agent has an interval. A client has it as soon as one replica does.
+func (d *tradingDay) awaitEverywhere(n int, running []*grid.Region) {
+	for id := 1; id <= d.Replicas; id++ {
+		_, err := d.Get(d.ctx, pool.Replica(id), fmt.Sprintf("/v1/intervals/%d?wait=60", n))
+		d.check(err)
+	}
+	for _, r := range running {
+		for ; ; time.Sleep(10 * time.Millisecond) {
+			told, err := d.Operator(r.ID).Dispatch(d.ctx)
+			d.check(err)
+			if told.InForce != nil && told.InForce.Interval == uint64(n) {
+				break
+			}
+		}
+	}
 }
 
 func (d *tradingDay) amend(flags ...string) {

@@ -29,3 +29,4 @@ That gap is now mended, and `TestAConsoleThatHasSeenNoOutcomeMissesNoAlarm` hold
 | all that use `Sites.Show` | The sites change at one instant. | An honest site that was read in between was blamed for an old answer. |
 | `TestADeadReplicaIsNotHiddenByItsProxy` | The crash waits until the listener has closed. | A link could close first, and the dial then succeeded. |
 | those in `internal/node` that use `giveAtOnce` | The regions get their inputs together. | One slow write made the last region late, and so absent. |
+| those in `cmd/tieline/settlement_test.go` | `play` waits until every replica and running agent has the interval. | A statement was read from a party that might not have it yet. |
