@@ -12,3 +12,19 @@ func (p *Pool) LoseGateway(region int) {
 	r.Ties = append(r.Ties, grid.Tie{Branch: branch, Neighbour: 99})
 	p.Rotate(pool.Agent(region), func(m *pool.Member) { m.Territory = pool.TerritoryOf(r) })
 }
+
+// SharingAnOutside is a pool of ten regions, and a network outside it. Region 1 holds its gateways 101 and 102, with
+// 30 MW of load between them. Region 2 holds 103, and 104 too, which nothing joins to the rest.
+func SharingAnOutside() *Pool {
+	regions := Regions(10, 2)
+	for i, loads := range [][]grid.Bus{{{ID: 101, LoadMW: 10}, {ID: 102, LoadMW: 20}}, {{ID: 103, LoadMW: -30}, {ID: 104}}} {
+		r := regions[i]
+		r.Buses = append(r.Buses, loads...)
+		r.Lines = append(r.Lines, grid.Branch{ID: 100 + r.ID, From: r.ID, To: loads[0].ID, InService: true, MWPerRad: 800})
+		r.Outside = []grid.Outside{{ID: 11, Gateways: []grid.Gateway{{Bus: loads[0].ID, Share: 0.5}, {Bus: loads[1].ID}}}}
+		shared := grid.Branch{ID: grid.FirstEquivalent + 1, From: 102, To: 103, InService: true, MWPerRad: 100}
+		r.Ties = append(r.Ties, grid.Tie{Branch: shared, Neighbour: 3 - r.ID})
+	}
+	regions[0].Lines = append(regions[0].Lines, grid.Branch{ID: grid.FirstEquivalent, From: 101, To: 102, InService: true, MWPerRad: 100})
+	return NewOn(regions, grid.Market{})
+}

@@ -11,7 +11,7 @@ import (
 func NewOn(regions []*grid.Region, m grid.Market, details ...func(*pool.Member)) *Pool {
 	p := New(len(regions), 2, append(details, func(m *pool.Member) {
 		if !m.Party.IsReplica() {
-			m.Territory = pool.TerritoryOf(regions[m.Party.ID-1])
+			m.Describe(regions[m.Party.ID-1])
 		}
 	})...)
 	p.Regions = regions

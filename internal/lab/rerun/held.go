@@ -9,13 +9,14 @@ import (
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // standInOf makes an absent region's stand-in from its last bid and its held outputs, since no ledger keeps the
 // one that it signed. That also had its boundary's angles, which only say whether it may be left unguarded.
-func standInOf(data *grid.Region, part *dispatch.Part) (*model.StandIn, error) {
+func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part) (*model.StandIn, error) {
 	if part.Covered == 0 {
-		return model.EmptyStandIn(part.Region), nil
+		return roster.UndispatchedStandIn(part.Region), nil
 	}
 	r := region.New()
 	if _, _, err := r.Open(data); err != nil {

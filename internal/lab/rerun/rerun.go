@@ -127,7 +127,7 @@ func (c *Case) Solve(ctx context.Context) (*Solution, error) {
 		if head.Covers(bid.ID) {
 			continue
 		}
-		standIn, err := standInOf(data[i], &c.saved.Parts[i])
+		standIn, err := standInOf(c.roster, data[i], &c.saved.Parts[i])
 		if err != nil {
 			return nil, fmt.Errorf("held region %d: %w", bid.ID, err)
 		}

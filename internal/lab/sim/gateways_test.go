@@ -1,15 +1,16 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"testing"
+	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // besideAnOutside is a ring in which regions 3 and 4 hold the two gateways of an outside network. That exports
-// nothing, and drives 80 MW into the pool at one gateway and out at the other.
+// nothing, and drives 80 MW into the pool at one gateway and out at the other. Like those of format 2, their enrolments lack those loads.
 func besideAnOutside(faults ...Fault) Scenario {
 	s := ring(3, faults...)
 	s.Intervals = 2
@@ -28,7 +29,7 @@ func besideAnOutside(faults ...Fault) Scenario {
 
 func TestThePoolServesNoGatewaysLoadWithoutTheOtherGateways(t *testing.T) {
 	s := besideAnOutside(in(0, 4, Cut(Both)))
-	if err := waitsFor(4)(s, Run(s)); err != nil { // the next test has the referee's complaint about that refusal
+	if err := waitsFor(4)(s, Run(s)); err != nil {
 		t.Error(err)
 	}
 
@@ -36,9 +37,68 @@ func TestThePoolServesNoGatewaysLoadWithoutTheOtherGateways(t *testing.T) {
 	play(t, besideAnOutside(in(2, 4, Cut(Both))), covered(4, 1))
 }
 
-func TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched(t *testing.T) {
-	if openbug.Expect(t, "holds a gateway", "with the faults") {
-		return
+// aroundAnOutside is a ring of ten, and an outside network of five buses with a unit and loads of its own. Region 3 holds one
+// gateway, and region 4 two, to one of which region 7 has a tie. That tie's limit binds, and it counts in an interface.
+func aroundAnOutside(market grid.Market, faults ...Fault) Scenario {
+	s := ring(3, faults...)
+	s.Settings.Market, s.Intervals = market, 3
+	s.Data = func(interval uint64) []*grid.Region {
+		c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
+		join := func(from, to int, limitMW float64) {
+			c.Branches = append(c.Branches, grid.CaseBranch{ID: len(c.Branches) + 1, From: from, To: to, InService: true, ReactancePU: 0.1, LimitMW: limitMW, EmergencyMW: 1.5 * limitMW})
+		}
+		for i := 1; i <= 10; i++ {
+			regionOf[i] = i
+			c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: i, LoadMW: 50 + float64((i+int(interval))%5)}})
+			c.Gens = append(c.Gens, grid.Gen{ID: i, Bus: i, InService: true, MaxMW: 150, C1: 20 + float64(i%7), C2: 0.05})
+			join(i, i%10+1, 200)
+		}
+		for i := 11; i <= 15; i++ {
+			regionOf[i] = 11
+			c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: i, LoadMW: float64(i)}})
+			join(i, 11+i%5, 0)
+		}
+		c.Gens = append(c.Gens, grid.Gen{ID: 11, Bus: 11, InService: true, MaxMW: 150})
+		join(3, 11, 200)
+		join(4, 13, 200)
+		join(4, 14, 200)
+		join(14, 7, 3)
+		for _, f := range market.Interfaces {
+			c.Interfaces = append(c.Interfaces, grid.LimitedInterface{Interface: f, MinMW: -20, MaxMW: 20})
+		}
+		x := must(c.PutOutside(regionOf, []int{11}))
+		return x.Case.Split(x.RegionOf)
 	}
-	play(t, besideAnOutside(in(0, 4, Cut(Both))))
+	return s
+}
+
+// marketsAroundAnOutside have hard limits, penalty prices, and those with N-1 and an interface.
+func marketsAroundAnOutside() []grid.Market {
+	secure := grid.DefaultMarket()
+	secure.Contingencies, secure.Interfaces = grid.Contingencies{All: true}, []grid.Interface{{ID: 1, Branches: []int{4, 6, 19}}}
+	return []grid.Market{{}, grid.DefaultMarket(), secure}
+}
+
+func TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched(t *testing.T) {
+	t.Parallel()
+	for _, market := range marketsAroundAnOutside() {
+		r := play(t, aroundAnOutside(market, in(0, 4, Cut(Both))), covered(4, 0, 0))
+		parts := r.Intervals[3].Outcome.Parts
+		if loopMW := parts[3].Outputs.LoadMW; loopMW < 10 || math.Abs(parts[2].Outputs.LoadMW+loopMW-51) > 1e-5 {
+			t.Errorf("the gateways' loads do not add up: regions 3 and 4 have %g and %g MW", parts[2].Outputs.LoadMW, loopMW)
+		}
+		if len(parts[3].Outputs.Constraints)+len(parts[3].Listing.Sums) == 0 {
+			t.Error("no limit binds on the tie at its gateway")
+		}
+	}
+}
+
+func TestHoldersOfGatewaysJoinOneAfterAnother(t *testing.T) {
+	t.Parallel()
+	for _, market := range marketsAroundAnOutside() {
+		s := aroundAnOutside(market, in(0, 3, Cut(Both)), in(0, 4, Cut(Both)))
+		s.Settings.PeriodMs, s.Intervals = 60_000, 4
+		s.Faults[0].For, s.Faults[1].For = 100*time.Second, 160*time.Second
+		play(t, s, covered(3, 0, 3, 4), covered(4, 0, 0, 4))
+	}
 }

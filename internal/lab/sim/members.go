@@ -44,7 +44,8 @@ func Rebuild(interval uint64) Harm {
 }
 
 func (w *world) enrolment(n *node, interval uint64) *pool.Member {
-	m := pool.Member{Party: n.party, Territory: pool.TerritoryOf(w.market.region(interval, n.party.ID))}
+	m := pool.Member{Party: n.party}
+	m.Describe(w.market.region(interval, n.party.ID))
 	return pool.Enrol(poolName, m, n.keys[len(n.keys)-1])
 }
 

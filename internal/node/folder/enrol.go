@@ -84,7 +84,8 @@ func (p *Party) Restate(pl *pool.Pool, m pool.Member) (*Enrolment, error) {
 // describe fills in what an enrolment says of a region, which is nil for a replica.
 func describe(m *pool.Member, region *grid.Region) error {
 	if region != nil {
-		m.Territory, m.Names, m.OutsideModel = pool.TerritoryOf(region), region.PublicNames(), region.OutsideModel()
+		m.Describe(region)
+		m.Names = region.PublicNames()
 	}
 	return checkPrintable(m)
 }

@@ -1,10 +1,12 @@
 package dispatch_test
 
 import (
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -31,4 +33,33 @@ func TestNoRegionIsHeldAtTheLoadsOfAnOldModelOfTheOutside(t *testing.T) {
 	if holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last, []int{2, 4}); holding.Keeps(2) || !holding.Keeps(4) {
 		t.Error("the stand-in of region 2 should lapse, and no other")
 	}
+}
+
+func TestALeaderHasNoSayInTheGatewaysOfAnUndispatchedRegion(t *testing.T) {
+	p := pooltest.SharingAnOutside()
+	r := p.Pool.Current()
+	due := dispatch.UndispatchedUnder(r, 1)
+	if buses := r.UndispatchedStandIn(2).Wiring.Buses; due.Outputs.LoadMW != 30 || !slices.Equal(buses, []int{103}) {
+		t.Errorf("region 1 keeps %g MW of load, and region 2 the buses %v", due.Outputs.LoadMW, buses)
+	}
+	holding, _ := dispatch.NewHolding(p.Pool, r, nil, []int{1})
+	opens := func(s *model.StandIn, part dispatch.Part) error {
+		held := dispatch.Held{StandIn: s.Frozen}
+		return pooltest.ErrorOf(held.Open(holding, &dispatch.Inclusion{Leaf: part.Leaf()}))
+	}
+	pooltest.WantError(t, opens(model.EmptyStandIn(1), dispatch.Undispatched(1)), "not held as it last signed")
+	pooltest.WantError(t, opens(r.UndispatchedStandIn(1), due), "the boundary values are not the stand-in's") // all else is right
+
+	o := p.NextDispatch(1)
+	checks := func(part dispatch.Part) error {
+		o.Parts[0] = part
+		o.Head.Parts = dispatch.PartsTree(o.Parts).Root()
+		return o.Head.CheckParts(r, o.Parts)
+	}
+	due.Curtailed = model.Curtailments{{Bus: 102, MW: 1}}
+	due.Exchanges = model.Exchanges{{Neighbour: 2, ImportMW: 29}}
+	pooltest.Expect(t, "its gateways trade, and give way", checks(due), "")
+	due.Outputs.LoadMW++
+	pooltest.WantError(t, checks(due), "is undispatched, and yet")
+	pooltest.WantError(t, checks(dispatch.Undispatched(1)), "is undispatched, and yet")
 }

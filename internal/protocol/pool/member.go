@@ -21,6 +21,7 @@ type Member struct {
 	Territory    Territory   `json:"territory,omitzero"`
 	Names        grid.Names  `json:"names,omitzero"`          // of its equipment
 	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
+	Gateways     Gateways    `json:"gateways,omitzero"`
 	Keys         Keys        `json:"keys"`
 	Vault        *VaultStart `json:"vault_from,omitempty"` // nil if the region's vault goes on from its newest entry
 	Signature    Signature   `json:"signature"`
@@ -142,6 +143,9 @@ func (m *Member) Verify(poolName string) error {
 
 func (m *Member) checkShape() error {
 	t := &m.Territory
+	if err := m.checkOwnGateways(); err != nil {
+		return err
+	}
 	if m.Party.IsReplica() {
 		if m.Address == "" || !t.Equal(&Territory{}) || m.OutsideModel != "" {
 			return errors.New("a replica needs an address, and has no territory")
@@ -203,8 +207,8 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	}
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
-	hasVault, hasLinks := m.Vault != nil, len(m.Territory.Links) > 0
-	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks)
+	hasVault, hasLinks, hasGateways := m.Vault != nil, len(m.Territory.Links) > 0, len(m.Gateways.Loads) > 0
+	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways)
 	if hasVault {
 		wire.Ref(c, &m.Vault)
 	}
@@ -213,6 +217,9 @@ func (m *Member) codeSigned(c *wire.Coder) {
 		if len(m.Territory.Links) == 0 {
 			c.Fail("an empty list of links is not left out")
 		}
+	}
+	if hasGateways {
+		m.Gateways.Code(c)
 	}
 	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
 		codeText(c, &m.OutsideModel)

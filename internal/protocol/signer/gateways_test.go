@@ -27,3 +27,30 @@ func TestNobodyConsentsToARosterWithPartOfAnOutsideNetwork(t *testing.T) {
 	p.LoseGateway(5)
 	pooltest.Expect(t, "a pool that lacks a gateway already", review(leaving(p, 0)), "")
 }
+
+func TestNobodyConsentsToGatewaysThatCouldNotStandInForTheirHolder(t *testing.T) {
+	p := pooltest.SharingAnOutside()
+	for _, c := range []struct {
+		want  string
+		alter func(*pool.Gateways)
+	}{
+		{"", func(*pool.Gateways) {}},
+		{"add up to 1000 MW", func(g *pool.Gateways) { g.Loads[0].MW += 1000 }},
+		{"of its gateways have no load", func(g *pool.Gateways) { *g = pool.Gateways{} }},
+		{"must enrol its gateways again", func(g *pool.Gateways) { g.Lines[0].MWPerRad = 0 }},
+		{"and no gateways", func(g *pool.Gateways) { g.Loads = nil }},
+		{"must be its own bus", func(g *pool.Gateways) { g.Loads[1].Bus = 103 }},
+		{"a load that a bus can have", func(g *pool.Gateways) { g.Loads[0].MW = 1e30 }},
+		{"must be its own line", func(g *pool.Gateways) { g.Lines[0].Branch++ }},
+		{"must be its own line", func(g *pool.Gateways) { g.Lines[0].From = 103 }},
+		{"must be its own line", func(g *pool.Gateways) { g.Lines[0].To = 103 }},
+		{"must be its own line", func(g *pool.Gateways) { g.Lines[0].Neighbour = 2 }},
+		{"and an equivalent one", func(g *pool.Gateways) { g.Lines[0].Branch = 101 }},
+	} {
+		a, m := leaving(p, 0), *p.Pool.Current().Member(pool.Agent(1))
+		m.Describe(p.Regions[0])
+		c.alter(&m.Gateways)
+		a.Enrol = append(a.Enrol, pool.Enrol("Example", m, p.Secret(m.Party)))
+		pooltest.Expect(t, c.want, pooltest.ErrorOf(signer.Review(p.Pool, a)), c.want)
+	}
+}

@@ -7,9 +7,29 @@ A hostile holder can do that on purpose at those two times. At any other it is h
 
 **Cause.** The right answer needs the equivalent of the outside network without that member's gateways. That has other loads, shares and branches, and only the operators have the model to cut it from.
 
-**Fix.** Still open. Three cures lost on argument. Sharing the missing load among the other gateways would balance, but with wrong flows on real ties. Leaving the other holders undispatched too would take honest regions out, and count their closed ties as open.
-Keeping the absent member's gateways in the dispatch needs a stand-in for them in the roster, whose schedule nobody signs in each interval: see [the options](../../decisions/outside-networks.md).
+**Fix.** That cause was a wrong guess. The gateways need not go with their holder: they are buses of the outside network, and only the holder's own ties to them must count as open.
+A member now enrols its gateways' loads, and the equivalent branches among them. Every party makes the same stand-in of those, and that takes the place of the empty one. No message changed.
 
-**Test.** `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` is expected to fail.
+| option | why not, or why |
+| --- | --- |
+| Share the missing load among the other gateways. | It balances, with wrong flows on real ties. |
+| Leave the other holders undispatched too. | It takes honest regions out. |
+| Drop the outside network, with all its gateways' loads. | The other holders would have to start the interval over, and those that are held could not. |
+| Enrol the loads at the case's schedule. | That figure is as old as the enrolment. And if all holders were undispatched, their island could not balance. |
+| **Enrol the loads at no export.** | Those add up to zero over the pool, which `assemble` and `consent` can check. An undispatched member schedules nothing, just as it serves no load. |
 
-**Cost.** None so far.
+An undispatched region's part was repeated from the last dispatch. It is now made from the roster each time, so no rule is needed for when it lapses.
+
+**What is left.** An enrolment from format 2 has no such loads. Intervals are still refused while its member is undispatched, until it has enrolled again. The changelog has that step.
+
+**Test.** `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` and `TestHoldersOfGatewaysJoinOneAfterAnother` play hard limits, penalty prices, and N-1 with an interface, and the referee judges each dispatch.
+See too `TestALeaderHasNoSayInTheGatewaysOfAnUndispatchedRegion` and `TestNobodyConsentsToGatewaysThatCouldNotStandInForTheirHolder`. One drill on real processes saved two such intervals, which `tieline verify` passed. `verify.py` passed the one that it was given.
+
+**Cost.** About 10 bytes in an enrolment for each gateway, and 25 for each branch between two of them.
+
+## What a liar might try
+
+- Enrol a large load at one of its gateways and the opposite at another, and stay away. The sum is still zero, and the loop flow is served before any load is. Consenters are told only that the figures have changed.
+- Enrol an equivalent branch that all but cancels a loop. No solve has tried that stand-in, and the region cannot be left out any further.
+- As a member of a pool from format 2, never enrol again. The others can remove it.
+- As replicas that all lie, show a present region's border with just the buses and interfaces of its gateways, so that it passes for undispatched in `keepsToMap`.
