@@ -23,3 +23,15 @@ Format 3 takes the watts back and has no such step. `TestRiggedBidsBreakNoPromis
 
 That overload is real. The referee's own solver finds no dispatch within 70 W, and finds one within 5 W if the loads stay as they were. Two had moved, by 2 MW and 2.7 kW.
 So both tests now demand of a pool with a held region what they demand of any other: a dispatch wherever one exists within 5 W. They no longer demand one between 5 and 250 W, which the pool no longer offers.
+
+## With [magnified outages](../decisions/magnified-outages.md)
+
+No second reader has checked these yet.
+
+| test | change |
+| --- | --- |
+| `TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded`, `TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd` | They demanded that the capacitor's owner is blamed, which an honest owner would be too. On the same data they now demand that nobody is left out or unguarded, and the optimum with all but that outage. |
+| `TestARegionThatMagnifiesPricesBeyondPublishingIsTheOneLeftOut` | Its case "after an outage" became `TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsConcededToo`, with the same demands as those. |
+| `TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut` | Its liar no longer failed the solve. It now does so with no outage, and the demands are the same. |
+| `TestATunedLineCannotHaveANeighbourLeftOutForSwitching` | No design could pass it at exact resonance. `TestARegionWhoseSwitchingLeavesNoPowerFlowIsHeldOnlyWhileThatLasts` holds the pool to the bound. |
+| The simulator's referee | A scenario may name one outage that must be conceded. Only `TestAMagnifiedOutageThatCannotBePricedHasNobodyLeftOut` does. |

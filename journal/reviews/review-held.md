@@ -2,6 +2,8 @@
 
 The reader did not write [this design](../decisions/held-regions.md). Each finding was shown on the real solver, witness and auditors, without processes, and takes one agent's keys.
 
+[A later design](../decisions/magnified-outages.md) replaced the cures of 3, 4 and 5, and closed what this page leaves open of 3 and 6.
+
 ## Found
 
 | | what happened | since |

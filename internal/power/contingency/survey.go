@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -32,6 +33,8 @@ type Survey struct {
 
 	rest      Count           // of the contingencies that are in no group
 	tieSwings map[int]float64 // of those ties that count as checked
+
+	ifExcused func() *Survey // see Excusing
 }
 
 // A span is a run of a survey's groups. One that goes beyond the last has the region's other contingencies too.
@@ -46,13 +49,19 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 	if !s.Has(in.equivalent) {
 		return nil, errors.New("the pool's network does not have this region's equivalent")
 	}
+	v := in.surveyWithin(s, false)
+	v.ifExcused = sync.OnceValue(func() *Survey { return in.surveyWithin(s, true) })
+	return v, nil
+}
+
+func (in *Inside) surveyWithin(s *Skeleton, excused bool) *Survey {
 	regionIndex, _ := s.Index(in.equivalent.Region)
-	v := in.survey(s.Patch(regionIndex, &View{Sheet: in.Sheet}, in.contingencies))
+	v := in.survey(s.Patch(regionIndex, &View{Sheet: in.Sheet, Excused: excused}, in.contingencies))
 	if manyRegions := 1000; len(s.regions) > manyRegions { // trails then serve a small region as well, and thousands of agents fit in one process
 		v.x = nil
 	}
 	v.measured()
-	return v, nil
+	return v
 }
 
 // survey measures no group yet.
@@ -68,13 +77,18 @@ func (in *Inside) survey(p *Patch) *Survey {
 		v.radials = append(v.radials, len(v.lines[l].terms) > 0 && v.lines[l].radial())
 		v.fineLines = v.fineLines || v.lines[l].needsFineParts()
 	}
-	for _, outages := range in.layout().groups {
-		v.groups = append(v.groups, &group{outages: outages})
-	}
+	v.groups = in.newGroups()
 	v.capacitors = p.skeleton.capacitors || slices.ContainsFunc(in.lines, func(l grid.Branch) bool { return l.MWPerRad < 0 })
 	v.keepAngles()
 	v.countRest()
 	return v
+}
+
+func (in *Inside) newGroups() (groups []*group) {
+	for _, outages := range in.layout().groups {
+		groups = append(groups, &group{outages: outages})
+	}
+	return groups
 }
 
 // part returns the survey of a span, which shares all that either measures.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 
 	"tieline.dev/tieline/internal/wire"
 )
@@ -13,12 +12,7 @@ import (
 // Nobody but a region screens its own pairs while it is present. So a liar can leave a network that no solve could
 // secure in time, and an absent region cannot be left out for that. It is left unguarded: for that dispatch its lines
 // have no emergency ratings, and are no contingencies. What is then over is listed, with no price.
-//
-// Only an absurd region may be unguarded. That is judged at the flows which it signed itself. At the flows of
-// the new dispatch, replicas that all lie could make any region absurd by ignoring its pairs.
-
-// No real outage throws absurdMW onto a line, and no real dispatch leaves absurdLines of one region over after its own outages.
-const absurdMW, absurdLines = 5000, 100
+// Only an absurd region may be unguarded: see absurd.go.
 
 // MostBreachMW is the most that a Breach states, so that it can be published. It stands for anything more.
 const MostBreachMW = 9e8
@@ -59,57 +53,6 @@ const leastBreachMW = RoundedMW / 10
 // giveOf is that of pairs which give way only by their lines' overloads.
 func giveOf(overMW func(line int) float64) Give {
 	return Give{OverMW: overMW, RelaxationMW: func(int, int, float64) float64 { return 0 }}
-}
-
-// An absurdity gathers, span by span, what makes an absent region absurd.
-type absurdity struct {
-	signed Flows
-	vast   bool
-	factor float64      // the largest of its outages'
-	over   map[int]bool // by line
-}
-
-func (in *Inside) absurdity(v *View) *absurdity {
-	none := giveOf(func(int) float64 { return 0 })
-	return &absurdity{signed: in.heldFlows(v, v.SignedMW, none, true), over: map[int]bool{}}
-}
-
-func (x *absurdity) add(part *Survey) {
-	for _, g := range part.measured() {
-		for i, lost := range g.lanes {
-			if lost.screened || len(lost.terms) > 0 && lost.gain != 0 {
-				factor := max(1, lost.tieFactor, lost.largest)
-				x.vast = x.vast || !within(absurdMW, x.signed.MW[g.outages[i]]*factor)
-				x.factor = max(x.factor, factor)
-			}
-		}
-	}
-	for _, found := range part.breaches(x.signed, isScreened) {
-		if found.BreachMW > RoundedMW {
-			x.over[found.Line] = true
-		}
-	}
-}
-
-func (x *absurdity) shown() bool { return x.vast || len(x.over) > absurdLines }
-
-// Absurd lists the absent regions that may be left unguarded, and are not yet. It also reports
-// whether each has an outage that throws more than it carried, which takes a capacitor.
-func (c *Screener) Absurd() (regions []int, magnified bool) {
-	const plainFactor = 1.01 // with room for rounding
-	magnified = true
-	for i, p := range c.patches {
-		if p.held == nil {
-			continue
-		}
-		x := p.held.absurdity(&c.views[i])
-		x.add(p.survey)
-		if x.shown() {
-			regions = append(regions, p.region())
-			magnified = magnified && x.factor > plainFactor
-		}
-	}
-	return regions, magnified
 }
 
 // Breaches returns, by region, what is over at a flow that was found with some regions unguarded. The screener
@@ -153,21 +96,19 @@ func (a *Audit) unguardedTasks(toleranceFactor float64) []task {
 	}
 	guarded, in := a.View, a.Inside(a.under)
 	guarded.Unguarded = false
-	patch := sync.OnceValue(func() *Patch { return a.skeleton.patch(a.x, a.regionIndex, &guarded, a.under, nil) })
-	x, give := in.absurdity(&guarded), giveOf(func(line int) float64 { return listedMW[line] })
-	published := in.heldFlows(&guarded, a.publishedMW, give, a.outagesElsewhere())
-	var unlisted error
-	tasks := a.inSpans(patch, func(part *Survey) error {
+	x := in.absurdity(&guarded)
+	tasks := a.inSpans(in.surveyApart, func(part *Survey) error {
 		x.add(part)
-		if unlisted == nil {
-			unlisted = part.CheckRounded(published, toleranceFactor)
-		}
 		return nil
 	})
-	return append(tasks, func() error {
+	tasks = append(tasks, func() error {
 		if !x.shown() {
 			return ordinary
 		}
-		return unlisted
+		return nil
 	})
+	give := giveOf(func(line int) float64 { return listedMW[line] })
+	published := in.heldFlows(&guarded, a.publishedMW, give, a.outagesElsewhere())
+	survey := func() *Survey { return a.skeleton.patch(a.x, a.regionIndex, &guarded, a.under, nil).surveyOf(span{}) }
+	return append(tasks, a.inSpans(survey, func(part *Survey) error { return part.CheckRounded(published, toleranceFactor) })...)
 }

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -32,7 +31,7 @@ func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
 	t.Parallel()
 	data := throughFlow(2, 4, 10)
 	for _, r := range data {
-		r.Contingencies.Branches = []int{4, 103, 9001}
+		r.Contingencies.Branches, r.LinePriceCap = []int{4, 103}, 50_000
 	}
 	p := newTestPool().centrally()
 	p.solve(t, data)
@@ -42,10 +41,7 @@ func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
 	}
 	p.standIns[2], p.hostile = lie, map[int]Optimiser{2: p.regions[2]}
 	r := data[1].Clone()
-	r.Buses = append(r.Buses, grid.Bus{ID: 100})
-	addRow(r, 100, 4, 100)
-	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -998.99},
-		grid.Branch{ID: 9001, From: 4, To: 100, InService: true, MWPerRad: 1000})
+	magnifyPrices(r, 300)
 	iv, err := p.play([]*grid.Region{data[0], r})
 	if err := iv.declined(0, err); err != nil || iv.leftOut[2] == nil || !iv.boundaries[2].Contingencies.Unguarded {
 		t.Errorf("%v, and left out for %v", err, iv.leftOut[2])
@@ -77,13 +73,7 @@ func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T)
 	p := newTestPool().centrally()
 	p.solve(t, withBystander(throughFlow(2, 4, 400)))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
-	iv, err := p.play(withBystander(stalling()))
-	if err := iv.declined(0, err); err != nil {
-		t.Fatal(err)
-	}
-	if iv.boundaries[2].Contingencies.Unguarded || iv.leftOut[1] == nil {
-		t.Errorf("region 2 counts %+v, and region 1 is left out for %v", iv.boundaries[2].Contingencies, iv.leftOut[1])
-	}
+	p.wantAllBut(t, 4, withBystander(stalling()))
 }
 
 // The same liar is absent too, and its stand-in is absurd by a loop of its own.
@@ -110,22 +100,13 @@ func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
 	}
 }
 
-// Region 2 is present this time, and the first suspect. Held and unguarded, it too would let the solve succeed.
+// Region 2 is present this time. Held and unguarded, it too would let the solve succeed.
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.T) {
 	t.Parallel()
 	p := newTestPool().centrally()
 	p.solve(t, throughFlow(2, 4, 400))
 	p.hostile = map[int]Optimiser{1: p.regions[1]}
-	var blamed *Unfit
-	p.before = func(iv *interval) {
-		if m, err := p.leader.market(iv.in); err == nil && m.Disclosed() && blamed == nil {
-			blamed = p.leader.obstacle(m, []suspicion{{input: 1}, {input: 0}})
-		}
-	}
-	iv, err := p.play(stalling())
-	if err := iv.declined(0, err); err != nil || blamed == nil || blamed.Region != 1 {
-		t.Errorf("%v, and the blame is %+v", err, blamed)
-	}
+	p.wantAllBut(t, 4, stalling())
 }
 
 // The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
@@ -164,11 +145,8 @@ func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
 	}
 }
 
-// Auditors know only this dispatch's network, in which region 1 magnifies the loss of line 4 thousands of times.
+// In this dispatch's network, region 1 magnifies the loss of line 4 thousands of times.
 func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
-	if openbug.Expect(t, "the auditors let it be unguarded") {
-		return
-	}
 	p, data := newTestPool().centrally(), throughFlow(2, 4, 400)
 	data[1].Lines[1].EmergencyMW = 0
 	p.solve(t, data)
@@ -180,6 +158,49 @@ func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
 	iv.boundaries[2].Contingencies = contingency.Count{Unguarded: true}
 	if iv.checkOutages(iv.standIns) == nil {
 		t.Error("the auditors let it be unguarded")
+	}
+}
+
+// At the flows that region 2 signed, but in the network that region 1 has since tuned, the loss of line 4 overloads all of its row.
+func TestAuditorsDoNotCountTheLinesThatANeighboursCapacitorOverloads(t *testing.T) {
+	p, data := newTestPool().centrally(), throughFlow(2, 4, 2)
+	data[1].Lines = data[1].Lines[:1]
+	addRow(data[1], 3, 4, 0)
+	p.playUnjudged(t, data)
+	p.absent, data[0].Buses[1].LoadMW = map[int]bool{2: true}, 0
+	data[0].Buses[0].LoadMW, data[0].Lines[0].MWPerRad = 1, -1/0.00299
+	iv := p.playUnjudged(t, data)
+	iv.boundaries[2].Contingencies = contingency.Count{Unguarded: true}
+	wantReason(t, 0, iv.checkOutages(iv.standIns), "its figures are ordinary")
+}
+
+// The row carries 0.4 MW, and twice that once line 9001 is lost. The spurs only make the region larger.
+func TestAuditorsFindARegionAbsurdOnlyIfItsOwnOutagesOverloadEnoughOfItsLines(t *testing.T) {
+	t.Parallel()
+	const ordinary, unlisted = "its figures are ordinary", "over its emergency rating"
+	for i, c := range []struct {
+		over, spurs int
+		want        string
+	}{{100, 0, ordinary}, {101, 0, unlisted}, {101, 1500, ordinary}} {
+		p, data := newTestPool().centrally(), throughFlow(2, 9001, 10)
+		r := data[1]
+		r.Buses = append(r.Buses, grid.Bus{ID: 100, LoadMW: 0.8})
+		addRow(r, 4, 100, 0)
+		r.Lines = append(r.Lines, grid.Branch{ID: 9001, From: 4, To: 100, InService: true, MWPerRad: 1000})
+		for id := 10_000; id < 10_000+c.spurs; id++ {
+			r.Buses = append(r.Buses, grid.Bus{ID: id})
+			r.Lines = append(r.Lines, grid.Branch{ID: id, From: 4, To: id, InService: true, MWPerRad: 1000})
+		}
+		p.playUnjudged(t, data)
+		derated := lineLie{change: func(_ int, l *grid.Branch, _ float64) {
+			if l.ID >= 1000 && l.ID < 1000+c.over {
+				l.EmergencyMW = 0.6
+			}
+		}}
+		p.absent = map[int]bool{2: true}
+		iv := p.playUnjudged(t, data)
+		iv.boundaries[2].Contingencies, iv.in[1].StandIn = contingency.Count{Unguarded: true}, forged(t, p.standIns[2], derated, nil)
+		wantReason(t, i, iv.checkOutages(iv.standIns), c.want)
 	}
 }
 
@@ -272,12 +293,9 @@ func TestACapacitorThatWasSavedEarlierCannotHaveAnHonestRegionLeftUnguarded(t *t
 	}
 }
 
-// Region 2's capacitor is on a spur, but nobody works out whose magnifies its outage.
+// Region 2's capacitor is on a spur.
 func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, "the honest region is unguarded") {
-		return
-	}
 	if stallsLater(t, func(r *grid.Region) {
 		r.Buses = append(r.Buses, grid.Bus{ID: 100})
 		r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -1000})
@@ -290,9 +308,6 @@ func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *te
 // a phase shifter, the solve fails whether or not the liar is held.
 func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, "honest region 2 would be left out") {
-		return
-	}
 	p := newTestPool()
 	p.judge = judgeNothing
 	for _, shiftMW := range []float64{0, 200} {
@@ -305,9 +320,10 @@ func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
 		for i := range liar.Ties {
 			liar.Ties[i].EmergencyMW, honest.Ties[i].EmergencyMW = 1000, 1000
 		}
-		iv, err := p.play(withBystander(data))
-		if err := iv.declined(0, err); err != nil {
-			t.Fatal(err)
+		if shiftMW == 0 {
+			p.playUnjudged(t, withBystander(data))
+		} else {
+			p.wantAllBut(t, 4, withBystander(data))
 		}
 		p.hostile = map[int]Optimiser{1: p.regions[1]}
 	}

@@ -71,7 +71,7 @@ func (w *whole) cascader() *Unfit {
 		if each <= 0 {
 			break
 		}
-		if _, err := w.solver.solveWithout(m, suspicion{input: input}); isAnswer(err) {
+		if isAnswer(w.solver.solveWithout(m, suspicion{input: input})) {
 			return &Unfit{Region: m.In[input].Region}
 		}
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
@@ -17,7 +18,7 @@ func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
 // solveWhole finds the optimum, or a proof that there is none. If it can do neither, it points at a
 // region that stands in the way, if there is one.
 func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
-	c, u, err := s.tryGuarded(m)
+	m, c, u, err := s.tryConceding(m, true)
 	if failure, failed := errors.AsType[*model.Failure](err); failed && c != nil {
 		if unfit := s.obstacle(m, c.suspects(m, failure)); unfit != nil {
 			return nil, unfit
@@ -49,9 +50,7 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 	if err != nil {
 		return nil, err
 	}
-	if c.mayUnguard {
-		c.absurd, c.magnified = c.solver.screener.Absurd()
-	}
+	c.absurd = sync.OnceValue(c.solver.screener.Absurd)
 	if unfit := c.selfCancelling(opening); unfit != nil {
 		return nil, unfit
 	}
@@ -59,6 +58,7 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 	// the miss is too small for it, a second solve leaves the offers' prices out.
 	for _, costs := range []float64{1, 0} {
 		w := c.whole(opening, costs)
+		c.tried = w
 		if mayExperiment {
 			w.cascade.untried = disclosed
 		}
@@ -127,5 +127,11 @@ func (c *copies) survey() (*market.Problem, error) {
 	if _, err := c.solver.survey(m); err != nil {
 		return nil, err
 	}
-	return m, c.each(func(i int, _ *model.Input) error { return c.regions[i].Resurvey(c.solver.Skeleton()) })
+	return m, c.each(func(i int, in *model.Input) error {
+		err := c.regions[i].Resurvey(c.solver.Skeleton())
+		if in.Excused {
+			c.regions[i].Excuse()
+		}
+		return err
+	})
 }

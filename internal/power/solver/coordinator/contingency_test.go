@@ -54,7 +54,7 @@ func (iv *interval) checkOutages(fresh map[int]*model.StandIn) error {
 		return err
 	}
 	for i, in := range iv.in {
-		patch, err := check.PatchWith(standIns[i], iv.leader.Skeleton(), market.Contingencies, standIns[i].View(in.StandIn != nil).Guarded(!boundaries[i].Contingencies.Unguarded))
+		patch, err := check.PatchWith(standIns[i], iv.leader.Skeleton(), market.Contingencies, boundaries[i].Conceding(standIns[i].View(in.StandIn != nil)))
 		if err != nil {
 			return err
 		}
@@ -96,6 +96,7 @@ func (iv *interval) judgeOutages(judged []*grid.Region) error {
 }
 
 func TestRandomMarketsSurviveEachOutage(t *testing.T) {
+	t.Parallel()
 	seeds, priced := longtest.Choose[uint64](40, 400), 0
 	for seed := range seeds {
 		p := newTestPool()
@@ -130,6 +131,7 @@ func TestRandomMarketsSurviveEachOutage(t *testing.T) {
 
 // Half of these pools let their lines give way, so that hard and soft limits bind together.
 func TestRandomHardPairsAreKeptOrProvenImpossible(t *testing.T) {
+	t.Parallel()
 	seeds, refused := longtest.Choose[uint64](60, 600), uint64(0)
 	for seed := range seeds {
 		p, data := newTestPool(), secured(gridtest.Random(seed, 4+int(seed%9), 1+int(seed%4)).Regions(), seed, 0, 0)

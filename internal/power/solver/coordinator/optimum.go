@@ -22,7 +22,7 @@ func (w *whole) solve() error {
 	// pairs is getting somewhere, and to give up on it might have an honest region left out.
 	lastPassAt, floodedAt := 0, meter.Spent+heldWork
 	for w.problem.Iterations()-lastPassAt < maxCentralIterations && !meter.Exhausted() {
-		if w.mayUnguard && len(w.absurd) > 0 && w.flooded(meter.Spent > floodedAt) {
+		if w.mayConcede && w.flooded(meter.Spent > floodedAt) {
 			return errFlooded
 		}
 		if meter.Spent > halfTime {
@@ -255,6 +255,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	w.solver.tellOfOutages(u)
 	for i, r := range w.regions {
 		slice := &u.Slices[i]
+		slice.Excused = w.in[i].Excused
 		if r == nil {
 			continue
 		}

@@ -203,45 +203,26 @@ func TestARatingOfNextToNothingCannotBreakTheCentralSolve(t *testing.T) {
 	newTestPool().centrally().solve(t, data)
 }
 
-// Each case adds a loop to region 2 that leaves its equivalent as it was. A phase shifter overloads the
-// loop's lines, and a capacitor magnifies their shadow prices until some bus's price has too many digits.
+// magnifyPrices adds a loop to region 2 that leaves its equivalent as it was. A phase shifter overloads the loop's row of lines,
+// which together have 1,000 MW a radian. A capacitor magnifies their shadow prices until some bus's price has too many digits.
+func magnifyPrices(r *grid.Region, lines int) {
+	const first = 1000
+	for id := first; id < first+lines; id++ {
+		r.Buses = append(r.Buses, grid.Bus{ID: id})
+		r.Lines = append(r.Lines, grid.Branch{ID: id, From: id, To: id + 1, InService: true, MWPerRad: 1000 * float64(lines), LimitMW: 1})
+	}
+	r.Lines[len(r.Lines)-1].To, r.Lines[len(r.Lines)-1].ShiftMW = 4, 100
+	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: first, InService: true, MWPerRad: -990.05})
+}
+
 func TestARegionThatMagnifiesPricesBeyondPublishingIsTheOneLeftOut(t *testing.T) {
-	line := func(id, from, to int, mwPerRad float64) grid.Branch {
-		return grid.Branch{ID: id, From: from, To: to, InService: true, MWPerRad: mwPerRad}
-	}
-	// row joins bus 4 to bus 100 by lines in series, which together have 1,000 MW a radian.
-	row := func(r *grid.Region, lines int, limitMW, emergencyMW float64) {
-		for i := range lines {
-			l := line(100+i, 100+i, 101+i, 1000*float64(lines))
-			l.LimitMW, l.EmergencyMW = limitMW, emergencyMW
-			r.Buses, r.Lines = append(r.Buses, grid.Bus{ID: 100 + i}), append(r.Lines, l)
-		}
-		r.Lines[len(r.Lines)-1].To, r.Lines[len(r.Lines)-1].ShiftMW = 4, 100
-	}
-	for name, add := range map[string]func(r *grid.Region){
-		"as the network is": func(r *grid.Region) {
-			row(r, 1500, 1, 0)
-			r.Lines = append(r.Lines, line(9000, 4, 100, -990.05))
-		},
-		"after an outage": func(r *grid.Region) {
-			row(r, 600, 0, 1)
-			r.Lines = append(r.Lines, line(9000, 4, 100, -998.99), line(9001, 4, 100, 1000))
-		},
-	} {
-		data, p := underPenalties(ring()), newTestPool()
-		for _, r := range data {
-			if name == "after an outage" {
-				r.Contingencies.Branches = []int{9001}
-			}
-		}
-		p.solve(t, data)
-		data[1] = data[1].Clone()
-		add(data[1])
-		p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
-		p.judge = func(judged []*grid.Region) { judged[1].Contingencies = data[0].Contingencies }
-		if iv, err := p.play(data); err != nil || iv.leftOut[2] == nil {
-			t.Errorf("%s: %v, and left out for %v", name, err, iv.leftOut[2])
-		}
+	data, p := underPenalties(ring()), newTestPool()
+	p.solve(t, data)
+	data[1] = data[1].Clone()
+	magnifyPrices(data[1], 1500)
+	p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
+	if iv, err := p.play(data); err != nil || iv.leftOut[2] == nil {
+		t.Errorf("%v, and left out for %v", err, iv.leftOut[2])
 	}
 }
 

@@ -45,8 +45,6 @@ func (x suspicion) unfit(m *market.Problem) *Unfit {
 	return &Unfit{Region: m.In[x.input].Region}
 }
 
-func (x suspicion) compensated(m *market.Problem) bool { return compensated(m.In[x.input].Equivalent) }
-
 // suspects lists the regions that are present, in the order in which a failed solve is tried without them: those with an
 // unusual figure, those that the failure points at, and then the rest. Where hard limits can barely be met, holding almost any
 // region nearby would help, so the rest are not suspected. That interval is refused, as one that is infeasible would be.
@@ -78,32 +76,8 @@ func (s *Solver) obstacle(m *market.Problem, suspects []suspicion) *Unfit {
 	meter := m.Meter
 	defer func(limit time.Duration) { meter.Limit = limit }(meter.Limit)
 	meter.Limit -= (meter.Limit - meter.Spent) / 2
-	at, unguarded := s.firstObstacle(m, suspects)
-	if at < 0 {
-		return nil
-	}
-	blamed := suspects[at]
-	if unguarded { // another's capacitor may be what makes it absurd
-		others := slices.Delete(slices.Clone(suspects), at, at+1)
-		at, unguarded = s.firstObstacle(m, others)
-		if at >= 0 && (!unguarded || others[at].compensated(m) && !blamed.compensated(m)) {
-			blamed = others[at]
-		}
-	}
-	return blamed.unfit(m)
-}
-
-// firstObstacle returns the place of that region among the suspects, or -1, and whether it had to be unguarded as well as held.
-func (s *Solver) firstObstacle(m *market.Problem, suspects []suspicion) (at int, unguarded bool) {
-	var solved *model.Update
-	solvesWithout := func(count int) bool {
-		u, err := s.solveWithout(m, suspects[:count]...)
-		if isAnswer(err) {
-			solved = u
-		}
-		return isAnswer(err)
-	}
-	meter, fails, solves := m.Meter, 0, 1
+	solvesWithout := func(count int) bool { return isAnswer(s.solveWithout(m, suspects[:count]...)) }
+	fails, solves := 0, 1
 	for !meter.Exhausted() && fails < len(suspects) && !solvesWithout(solves) {
 		fails, solves = solves, min(2*solves, len(suspects))
 	}
@@ -115,35 +89,26 @@ func (s *Solver) firstObstacle(m *market.Problem, suspects []suspicion) (at int,
 		}
 	}
 	if meter.Exhausted() || fails >= len(suspects) {
-		return -1, false
+		return nil
 	}
-	return fails, solved != nil && solved.Slices[suspects[fails].input].Held.Unguarded
+	return suspects[fails].unfit(m)
 }
 
-// solveWithout is the experiment: a central solve while some regions are held. Those may be left unguarded, or
-// a liar that had left an absurd stand-in could never be found out.
-func (s *Solver) solveWithout(m *market.Problem, held ...suspicion) (*model.Update, error) {
+// solveWithout is the experiment: a central solve while some regions are held. It concedes what the real
+// one would, or a liar that had left an absurd stand-in could never be found out.
+func (s *Solver) solveWithout(m *market.Problem, held ...suspicion) error {
 	in := slices.Clone(m.In)
-	var regions []int
 	for _, x := range held {
-		id := in[x.input].Region
-		in[x.input] = model.Input{Region: id, Interval: in[x.input].Interval, StandIn: cmp.Or(in[x.input].Saved, model.EmptyStandIn(id))}
-		regions = append(regions, id)
+		was := in[x.input]
+		in[x.input] = model.Input{Region: was.Region, Interval: was.Interval, Excused: was.Excused, StandIn: cmp.Or(was.Saved, model.EmptyStandIn(was.Region))}
 	}
 	rest, err := market.New(in, m.Penalties)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	rest.Meter = m.Meter
-	c, u, err := s.tryWhole(rest, false, guard{mayUnguard: true})
-	if !c.stalled(err) {
-		return u, err
-	}
-	absurd := slices.DeleteFunc(slices.Clone(c.absurd), func(region int) bool { return !slices.Contains(regions, region) })
-	if u := s.solveUnguarded(rest, c, absurd); u != nil {
-		return u, nil
-	}
-	return nil, err
+	_, _, _, err = s.tryConceding(rest, false)
+	return err
 }
 
 // isAnswer reports whether a solve that ended so gave an answer. A proof of infeasibility is one, and holding others as well could hide it.

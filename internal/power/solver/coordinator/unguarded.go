@@ -1,118 +1,117 @@
 package coordinator
 
 import (
-	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
-	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// A region that is present and stalls the central solve is left out. One that is absent already is left unguarded: see
-// contingency/unguarded.go. That takes two things. The region is absurd, which its auditors see. And the solve has failed,
-// or has taken in heldPairs or worked for heldWork, mostly for such regions, which a witness sees by repeating it.
+// A region that is present and stalls the central solve is left out. Two kinds of stall cannot be blamed so, and the solve concedes
+// some pairs instead. An absurd region is absent already, and is left unguarded: see contingency/unguarded.go. A magnified outage is
+// the doing of every region on its loop, and its owner is excused: see contingency/excused.go. Agents see that the region is absurd,
+// or the outage magnified. A witness sees that the solve failed or was flooded, by repeating it.
 
 // heldWork is by the meter, so that every replica decides alike.
 // Pairs are counted too, since one step on a great many can overrun any time.
 const heldWork, heldPairs = 5 * time.Second, 4000
 
-// triedAlone is how many of several absurd regions are tried as the only one that is unguarded. Each try may take heldWork.
-const triedAlone = 2
-
 // sparePairs is how many that are not over one screening may take in for absent regions' lines.
 const sparePairs = 1000
 
-// A guard is what one try at the central solve knows of absurd regions. The zero value guards them whatever that takes.
+// A guard is what one try at the central solve knows of concessions. The zero value makes none, whatever that takes.
 type guard struct {
-	mayUnguard bool    // the try gives up once they flood it
-	absurd     []int   // which they are, if so
-	magnified  bool    // a capacitor magnifies an outage of each
-	unguarded  []int   // the regions that this try leaves so
-	guarded    *copies // the try that gave up or failed, if there are any
+	mayConcede bool         // the try gives up once it is flooded
+	absurd     func() []int // the regions that it could leave unguarded
+	tried      *whole       // nil if it failed before it came to any pair
+	unguarded  []int        // the regions that it does leave so
+	guarded    *copies      // the try that gave up or failed, if there are any
 }
 
-var errFlooded = errors.New("absent regions' pairs have used up their share of the central solve")
+var errFlooded = errors.New("pairs that can be conceded have used up their share of the central solve")
 
-// flooded reports whether most of the solve's pairs have a branch in an absent region that is absurd.
+// flooded reports whether the solve has too many magnified pairs, or most of its pairs have a branch in an absurd region.
 func (w *whole) flooded(late bool) bool {
-	count := 0
+	floods := func(regions []int) bool {
+		count := 0
+		for _, s := range w.pairs {
+			if slices.ContainsFunc(s.Parts, func(p model.Part) bool { return slices.Contains(regions, p.Region) }) {
+				count++
+			}
+		}
+		return 2*count > len(w.pairs) && (late || count > heldPairs)
+	}
+	if floods(model.AbsentOf(w.in)) && floods(w.absurd()) { // the first spares most solves the survey for the second
+		return true
+	}
+	return len(w.magnified()) > heldPairs
+}
+
+// magnified returns those of the solve's pairs that it might be rid of by excusing more regions.
+func (w *whole) magnified() (pairs []contingency.Pair) {
 	for _, s := range w.pairs {
-		if slices.ContainsFunc(s.Parts, func(p model.Part) bool { return slices.Contains(w.absurd, p.Region) }) {
-			count++
+		p, _ := s.Pair()
+		if math.Abs(p.Factor) > contingency.MostPlainFactor && !w.in[w.inputOf(p.Regions[1])].Excused {
+			pairs = append(pairs, p)
 		}
 	}
-	return 2*count > len(w.pairs) && (late || count > heldPairs)
+	return pairs
 }
 
-// stalled reports whether a try, which may have no copies, has failed or given up while some region is absurd.
+func (c *copies) inputOf(region int) int {
+	i, _ := slices.BinarySearchFunc(c.in, region, func(x model.Input, id int) int { return x.Region - id })
+	return i
+}
+
+// stalled reports whether a try, which may have no copies, has failed or given up in a way that its pairs could explain.
 func (c *copies) stalled(err error) bool {
 	_, failed := errors.AsType[*model.Failure](err)
-	return (failed || err == errFlooded) && c != nil && len(c.absurd) > 0
+	return (failed || err == errFlooded) && c != nil && c.tried != nil
 }
 
-// tryGuarded is tryWhole, but leaves absurd regions unguarded if it must.
-func (s *Solver) tryGuarded(m *market.Problem) (*copies, *model.Update, error) {
-	c, u, err := s.tryWhole(m, true, guard{mayUnguard: true})
-	if !c.stalled(err) {
-		return c, u, err
-	}
-	if unfit := s.magnifier(m, c, err); unfit != nil {
-		return c, nil, unfit
-	}
-	if u := s.solveUnguarded(m, c, c.absurd); u != nil {
-		return c, u, nil
-	}
-	if err == errFlooded {
-		return s.tryWhole(m, true, guard{})
-	}
-	return c, nil, err
-}
-
-// magnifier finds a region that is present, has a capacitor that others feel, and stalls the solve. Such a capacitor can
-// magnify the outages of an honest absent region until that is absurd. So its owner is left out before any region is unguarded.
-// That is only if no absurd region can have made itself so. Its flood may well end when an honest neighbour is held.
-func (s *Solver) magnifier(m *market.Problem, c *copies, stall error) *Unfit {
-	ownCapacitor := func(in model.Input) bool {
-		return slices.Contains(c.absurd, in.Region) && slices.ContainsFunc(in.StandIn.Wiring.Lines, func(l grid.Branch) bool { return l.MWPerRad < 0 })
-	}
-	if !c.magnified || slices.ContainsFunc(m.In, ownCapacitor) {
-		return nil
-	}
-	failure, _ := errors.AsType[*model.Failure](stall)
-	suspects := slices.DeleteFunc(c.suspects(m, cmp.Or(failure, new(model.Failure))), func(x suspicion) bool { return !x.compensated(m) })
-	if len(suspects) == 0 {
-		return nil
-	}
-	if _, err := s.solveWithout(m, suspects...); err != nil {
-		return nil
-	}
-	return s.obstacle(m, suspects)
-}
-
-// solveUnguarded follows a try that has stalled. It returns nil unless the solve succeeds with some of these regions unguarded.
-// An absent liar's capacitor can make an honest region absurd too, so a few are first tried alone.
-func (s *Solver) solveUnguarded(m *market.Problem, guarded *copies, absurd []int) *model.Update {
-	tries := slices.Collect(slices.Chunk(absurd[:min(len(absurd), triedAlone)], 1))
-	if len(absurd) > 1 {
-		tries = append(tries, absurd)
-	}
-	for _, regions := range tries {
+// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fourth.
+func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Problem, *copies, *model.Update, error) {
+	for g := (guard{mayConcede: true}); ; {
+		c, u, err := s.tryWhole(m, mayExperiment, g)
+		if !c.stalled(err) || m.Meter.Exhausted() {
+			return m, c, u, err
+		}
 		in := slices.Clone(m.In)
-		for i := range in {
-			in[i].Unguarded = slices.Contains(regions, in[i].Region)
+		if absurd := c.absurd(); len(absurd) > 0 {
+			g.unguarded, g.guarded = absurd, c
+			for _, region := range absurd {
+				in[c.inputOf(region)].Unguarded = true
+			}
+		} else if !c.tried.excuse(in) {
+			return m, c, u, err
 		}
 		rest := market.On(m.Network, in, m.Penalties)
 		rest.Meter = m.Meter
-		_, u, err := s.tryWhole(rest, false, guard{mayUnguard: true, unguarded: regions, guarded: guarded})
-		if err == nil {
-			return u
-		}
+		m = rest
 	}
-	return nil
+}
+
+// excuse marks more of a stalled solve's inputs, if that could help. First comes the region whose magnified outages weigh most, so
+// that a capacitor elsewhere stays guarded against. Then come all, since a line shows the solve only its worst few outages.
+func (w *whole) excuse(in []model.Input) bool {
+	weights := make([]float64, len(in))
+	for _, p := range w.magnified() {
+		weights[w.inputOf(p.Regions[1])] += math.Abs(p.Factor)
+	}
+	heaviest := slices.Max(weights)
+	if heaviest == 0 {
+		return false
+	}
+	again := slices.ContainsFunc(in, func(x model.Input) bool { return x.Excused })
+	for i := range in {
+		in[i].Excused = again || weights[i] == heaviest
+	}
+	return true
 }
 
 // listBreaches tells each unguarded region what a schedule leaves over for its sake.

@@ -1,0 +1,214 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// magnifying is a ring in which the loss of region 2's line 4 has about this factor, by a capacitor in region 1.
+// The loss of tie 2, which is region 1's, and of tie 3, which is region 2's, are contingencies too.
+func magnifying(factor float64) []*grid.Region {
+	data := throughFlow(2, 4, 400)
+	data[0].Lines[0].MWPerRad = -1 / (0.003 * (1 - 1/(3*factor)))
+	for _, r := range data {
+		r.Contingencies.Branches = []int{2, 3, 4}
+	}
+	return withBystander(data)
+}
+
+// playUnjudged plays an interval in which an outage may be left unchecked.
+func (p *testPool) playUnjudged(t *testing.T, data []*grid.Region) *interval {
+	t.Helper()
+	p.unjudged = true
+	iv, err := p.play(data)
+	if err == nil {
+		err = iv.checkOutages(iv.standIns)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return iv
+}
+
+// concedes demands that nobody is blamed, and reports whether region 2 is excused. If so, the dispatch must count one
+// of its outages as unchecked, and be the optimum with all the others. If not, it must be the optimum with them all.
+func (p *testPool) concedes(t *testing.T, outage int, data []*grid.Region) bool {
+	t.Helper()
+	var judged []*grid.Region
+	p.judge = func(regions []*grid.Region) { judged = regions }
+	iv := p.playUnjudged(t, data)
+	s := iv.security(judged)
+	if len(iv.leftOut) > 0 || len(s.Optional) > 0 || iv.boundaries[1].Excused {
+		t.Fatalf("left out: %v; unguarded lines: %d; region 1 excused: %v", iv.leftOut, len(s.Optional), iv.boundaries[1].Excused)
+	}
+	if iv.boundaries[2].Excused {
+		s.Singular--
+		s.Listed = func(id int) bool { return id != outage && data[0].Contingencies.Has(id) }
+	}
+	if err := gridtest.CheckSecure(judged, iv.dispatch, s); err != nil {
+		t.Error(err)
+	}
+	return iv.boundaries[2].Excused
+}
+
+func (p *testPool) wantAllBut(t *testing.T, outage int, data []*grid.Region) {
+	t.Helper()
+	if !p.concedes(t, outage, data) {
+		t.Error("the solve did not stall, so this shows nothing")
+	}
+}
+
+// A phase shifter forces so small a flow that the row is within its ratings, and so is not absurd.
+func TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded(t *testing.T) {
+	t.Parallel()
+	stalled := false
+	for _, factor := range longtest.Choose([]float64{90_000}, []float64{300, 9000, 90_000}) {
+		t.Run(fmt.Sprint(factor), func(t *testing.T) {
+			p := newTestPool().centrally()
+			for _, absent := range []map[int]bool{nil, {1: true}, {2: true}, {1: true, 2: true}} {
+				data := magnifying(factor)
+				data[0].Buses[1].LoadMW, data[1].Lines[0].ShiftMW = 0.001, 0.1
+				data[0].Lines[0].MWPerRad -= 1000
+				addRow(data[0], 1, 2, 0)
+				p.absent = absent
+				stalled = p.concedes(t, 4, data) || stalled
+			}
+		})
+	}
+	if !stalled {
+		t.Error("no solve stalled")
+	}
+}
+
+// The loop is inside region 2, and leaves its equivalent as it was. Its factor is one at which an outage counts as checked.
+func TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsConcededToo(t *testing.T) {
+	t.Parallel()
+	data := underPenalties(ring())
+	for _, r := range data {
+		r.Contingencies.Branches = []int{9001}
+	}
+	r := data[1]
+	r.Buses = append(r.Buses, grid.Bus{ID: 100})
+	addRow(r, 100, 4, 100)
+	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -998.99},
+		grid.Branch{ID: 9001, From: 4, To: 100, InService: true, MWPerRad: 1000})
+	newTestPool().centrally().wantAllBut(t, 9001, data)
+}
+
+// Nothing fails here, since a factor of 20 leaves every price short enough.
+func TestAMagnifiedOutageThatFloodsTheCentralSolveIsConceded(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	data := throughFlow(2, 9001, 10)
+	r := data[1]
+	magnifyPrices(r, heldPairs+1)
+	for i := 2; i < len(r.Lines); i++ {
+		r.Lines[i].LimitMW, r.Lines[i].EmergencyMW = 0, 1
+	}
+	r.Lines[len(r.Lines)-2].ShiftMW = 1e5
+	twin := r.Lines[len(r.Lines)-1]
+	r.Lines[len(r.Lines)-1].MWPerRad, twin.ID, twin.MWPerRad = -950, 9001, 1000
+	r.Lines = append(r.Lines, twin)
+	iv := newTestPool().centrally().playUnjudged(t, data)
+	if n := iv.boundaries[2].Contingencies; n != (contingency.Count{Singular: 1}) {
+		t.Errorf("region 2 counts %+v", n)
+	}
+}
+
+// The loss of either region's line leaves the ring in resonance, and overloads the row.
+func TestTwoRegionsAreExcusedIfOneIsNotEnough(t *testing.T) {
+	t.Parallel()
+	data := throughFlow(2, 4, 400)
+	r := data[0]
+	addRow(r, 1, 2, 0)
+	r.Buses = slices.Insert(r.Buses, 2, grid.Bus{ID: 100})
+	r.Lines[len(r.Lines)-1].To, r.Lines[0].To = 100, 100
+	for _, id := range []int{9000, 9001} {
+		r.Lines = append(r.Lines, grid.Branch{ID: id, From: 100, To: 2, InService: true, MWPerRad: 1000})
+	}
+	r.Lines[0].MWPerRad = -1/(0.0035*(1-1./27000)) - 1000
+	for _, r := range data {
+		r.Contingencies.Branches = []int{2, 3, 4, 9000}
+	}
+	iv := newTestPool().centrally().playUnjudged(t, data)
+	for _, b := range iv.boundaries {
+		if b.Contingencies != (contingency.Count{Checked: 1, Singular: 1}) {
+			t.Errorf("region %d counts %+v", b.Region, b.Contingencies)
+		}
+	}
+}
+
+// excusedByAll plays an interval in which every replica excuses every region, though nothing has stalled.
+func excusedByAll(t *testing.T, factor float64) *interval {
+	p := newTestPool().centrally()
+	p.before = func(iv *interval) {
+		for i := range iv.in {
+			iv.in[i].Excused = iv.in[i].Report.Disclosure != nil
+		}
+	}
+	data := magnifying(factor)
+	data[0].Lines[0].EmergencyMW = 1
+	return p.playUnjudged(t, data)
+}
+
+func TestReplicasThatAllLieCannotExcuseAPlainOutageNorHideThatOneIsUnchecked(t *testing.T) {
+	for factor, want := range map[float64]contingency.Count{4: {Checked: 2}, 11: {Checked: 1, Singular: 1}} {
+		b := excusedByAll(t, factor).boundaries[2]
+		priced := slices.ContainsFunc(b.Pairs(), func(p contingency.Pair) bool { return p.Outage == 4 })
+		if !b.Excused || b.Contingencies != want || priced != (want.Singular == 0) {
+			t.Errorf("at a factor of %v it counts %+v, with excused %v and priced %v", factor, b.Contingencies, b.Excused, priced)
+		}
+	}
+}
+
+func TestACentralSolveThatExcusesARegionNeedlesslyIsDoubted(t *testing.T) {
+	iv := excusedByAll(t, 50)
+	in := slices.Clone(iv.inputs[iv.final-1])
+	for i := range in {
+		in[i].Excused = false
+	}
+	if SolverUnder(iv.leader.rules()).Check(in, resend(t, iv.updates[iv.final-1])) == check.Follows {
+		t.Error("an honest witness countersigns it")
+	}
+	b := resend(t, iv.boundaries[2])
+	if !b.Repeats(&iv.updates[iv.final-1].Slices[1]) {
+		t.Error("the boundary has lost its mark on the way")
+	}
+	if b.Excused = false; b.Repeats(&iv.updates[iv.final-1].Slices[1]) {
+		t.Error("a region may deny that it was excused")
+	}
+}
+
+func TestOnlyACentralSolveExcusesARegion(t *testing.T) {
+	iv := newTestPool().solve(t, securedRing())
+	u := resend(t, iv.updates[iv.final-1])
+	u.Slices[0].Excused = true
+	if verdict := iv.witness.Check(iv.inputs[iv.final-1], u); verdict != check.Contradicts {
+		t.Errorf("an ordinary round that does so %v", verdict)
+	}
+}
+
+func TestDisprovingAnExcusedOutageConvictsNoLeader(t *testing.T) {
+	iv := excusedByAll(t, 50)
+	var in []model.Input
+	var boundaries []model.Boundary
+	for _, x := range iv.in {
+		in = append(in, model.Input{Region: x.Region, StandIn: iv.standIns[x.Region], Present: true})
+		boundaries = append(boundaries, *iv.boundaries[x.Region])
+	}
+	evidence := iv.leader.Evidence(contingency.Name{Line: 1, Outage: 4})
+	for _, excused := range []bool{true, false} {
+		boundaries[1].Excused = excused
+		if flaw := check.DisproveSecure(in, iv.leader.Contingencies, boundaries, evidence); (flaw == nil) != excused {
+			t.Errorf("with excused %v, the flaw is %v", excused, flaw)
+		}
+	}
+}
