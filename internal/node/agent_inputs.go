@@ -94,13 +94,25 @@ func (n *agentNode) tellInputs(s agent.Status) {
 	}
 	if s.Rejoined {
 		n.setup.tried = 0 // a disk that was full may have room by now
-		if err := n.chooseSetup(); err != nil {
+		if err := n.beginRun(); err != nil {
 			n.alarm("setup", "the region sits out: "+err.Error())
 		} else if n.inputs.CaughtUp() {
 			n.logFiles(n.spool.Offer())
 		}
 	}
 	n.warnOfInputs() // the next opening may be minutes away
+}
+
+// beginRun prepares a store that has just read its vault, and leaves any other alone.
+func (n *agentNode) beginRun() error {
+	found, justRead := n.inputs.FoundSetup()
+	if !justRead {
+		return nil
+	}
+	if n.machine.Pool().Current().Settings.OnDemand() {
+		n.inputs.Contest(n.machine.Doubt())
+	}
+	return n.chooseSetup(found)
 }
 
 // notePassed tells the inputs what the pool has made of them.

@@ -16,7 +16,8 @@ const (
 	scriptPeriod = time.Minute
 	// outputMark stands between a command and what it shows.
 	outputMark = "----"
-	// largeSkeleton is the one command that holds from a script's start, wherever it stands.
+	// These commands hold from a script's start, wherever they stand.
+	runsOnDemand  = "the pool runs on demand"
 	largeSkeleton = "the pool has contingencies, and a large skeleton"
 )
 
@@ -25,7 +26,7 @@ const (
 // The pool then runs on until it has mended, with the referee judging throughout.
 // The seed chooses only keys and nonces. tap, if not nil, is shown every frame.
 func PlayScript(text string, seed uint64, tap func(from, to pool.Party, frame []byte)) (string, *Result) {
-	d := newDirector(seed, strings.Contains(text, largeSkeleton), tap)
+	d := newDirector(seed, text, tap)
 	var played strings.Builder
 	result := d.w.runWith(func() {
 		expected := false // the lines from an outputMark to the next empty one
@@ -35,7 +36,8 @@ func PlayScript(text string, seed uint64, tap func(from, to pool.Party, frame []
 				continue
 			}
 			played.WriteString(line)
-			if command == "" || command[0] == '#' || command == largeSkeleton || d.w.result.Failure != nil {
+			founding := command == largeSkeleton || command == runsOnDemand
+			if command == "" || command[0] == '#' || founding || d.w.result.Failure != nil {
 				continue
 			}
 			shown, err := d.obey(command)
@@ -59,13 +61,16 @@ type director struct {
 	remedies map[pool.Party][]func()
 }
 
-func newDirector(seed uint64, large bool, tap func(from, to pool.Party, frame []byte)) *director {
+func newDirector(seed uint64, text string, tap func(from, to pool.Party, frame []byte)) *director {
 	d := &director{extraMW: map[uint64]float64{}, remedies: map[pool.Party][]func(){}}
 	s := Scenario{
 		Seed: seed, Regions: 4, Replicas: 3, Intervals: 1 << 20, Latency: 20 * time.Millisecond, Unattended: true, Data: d.data,
 		Settings: pool.Settings{DeadlineMs: scriptPeriod.Milliseconds(), PeriodMs: scriptPeriod.Milliseconds(), MaxAbsent: 1},
 	}
-	if large {
+	if strings.Contains(text, runsOnDemand) {
+		s.Settings.PeriodMs = 0
+	}
+	if strings.Contains(text, largeSkeleton) {
 		s.Data, s.Settings.Market.Contingencies.All = ringOfStars(4, 32), true
 	}
 	d.w = newWorld(s)

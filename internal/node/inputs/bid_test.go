@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -93,9 +92,6 @@ func TestAFileThatCameWhileTheAgentWasDownDoesNotChangeItsOpenInterval(t *testin
 
 // With no clock, nothing tells the second run that interval 1 has opened.
 func TestAnOldFolderOnDemandConfirmsNothingForAnIntervalOfWhoseBidNoHonestPartyHasATrace(t *testing.T) {
-	if openbug.Expect(t, "is confirmed, though") {
-		return
-	}
 	f := newFixture(t)
 	f.Clock.NoTimetable.Store(true)
 	f.Expect(f.Put(1, 0, Load(1, 11)), nil)

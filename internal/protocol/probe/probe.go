@@ -121,6 +121,12 @@ func (p *Prober) AskAgents(now time.Duration, replicaSilent bool) bool {
 	return true
 }
 
+// AskAgentsFor has the agents asked for a probe even if that has passed. It returns the number to send them.
+func (p *Prober) AskAgentsFor(number uint64) uint64 {
+	p.agentsAsked = max(p.agentsAsked, number)
+	return p.agentsAsked
+}
+
 // ForAgents is the number that the agents were last asked to echo, or 0.
 func (p *Prober) ForAgents() uint64 { return p.agentsAsked }
 

@@ -7,8 +7,27 @@ Had its lost run got as far as the seal, the dispatch could have been saved with
 
 **Cause.** A pool with a clock [shuts the interval in which an agent starts](old-folder-takes-inputs.md). On demand there is no clock to say that one is open, so an agent took inputs as soon as it had caught up.
 
-**Since format 3** the contest below is gone. The vault shows a new run every confirmed request, and the run repeats the bid that those opened. A request that was bid but never confirmed leaves no trace,
-so [pools on demand are only for the laboratory](../../decisions/inputs-store.md#pools-on-demand). The rest of this entry is of format 2.
+**Cured in format 3.** The vault shows a new run every confirmed request, but one that was bid and never confirmed leaves no trace there. Every earlier cure looked for a trace of *this region's bid*, which a liar can hide.
+The trace that cannot be hidden is of *the interval's rounds*. A seal needs a nonce, only the answer to a certified round has one, and a certificate needs a quorum of the agents, each of which has that round number on its disk.
+
+So a new run asks the replicas for a `Lull`. Each answers once a quorum of the agents have echoed a fresh probe with no round of that interval signed. A majority's answers end the contest, and so does the outcome.
+Until then a request for the interval is stored and bid, but not answered. It gets 503 if another bid is saved.
+
+| option | cost |
+| --- | --- |
+| Open, or seal, only once the request is confirmed | Every interval of every drill waits for the vault: 0.09 s, or 0.7 to 1.4 s with a replica away, by [the earlier simulation](../../decisions/inputs-store.md#pools-on-demand). |
+| Note the bid on the agent's own disk | It would pass the bug's test, and cure nothing on an old disk. |
+| Take the word of all the replicas, without the agents | A witness writes down no round, so one that has restarted would say that there was none. |
+| Always wait for the outcome | [A feed that goes from agent to agent](feeding-one-by-one.md) never opens the interval. |
+| **Wait for the outcome only if the rounds have begun** | The interval is then open already, so no feed holds it up. One message more, which a pool with a clock ignores, and two round trips after a start. No bid waits. |
+
+What it costs: on demand, the first request for the open interval after a start needs a quorum of the agents to be up. An agent that opened the interval and then restarted counts as having signed, since it reserves round numbers ahead.
+If over a third are down or in that state, a feed must go on to the next agent without waiting for its 204.
+
+`TestAnOldFolderOnDemandConfirmsNothingForAnIntervalOfWhoseBidNoHonestPartyHasATrace` passes unchanged, but its fixture plays the pool, and now says whether rounds have begun.
+`TestOnDemandOnlyItsOutcomeConfirmsAnIntervalWhoseRoundsBeganBeforeTheRun` has a whole pool say so. `TestAnOldPoolCarriesOnWithItsHistoryOnceItIsUpgraded` called the store's `Put` once, and now waits for the confirmation as the API does.
+
+## In format 2
 
 **Fix.** Still open in one corner, which is described last. An earlier run can have bid only as far as the first interval that had no outcome when the agent caught up. That interval is **contested** if any of these holds:
 

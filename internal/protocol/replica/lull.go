@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/timer"
+)
+
+// lulls are the agents' questions that a replica has yet to answer: see message.Lull.
+type lulls struct {
+	asked   map[int]question // by region
+	canvass timer.Timer
+}
+
+type question struct {
+	message.Lull
+	probe uint64 // begun when it came
+}
+
+func (c *retransmitter) onLull(region int, m *message.Lull) {
+	if !c.it.roster.Settings.OnDemand() || c.lulls.asked[region].Lull == *m {
+		return
+	}
+	if c.lulls.asked == nil {
+		c.lulls.asked = map[int]question{}
+	}
+	c.lulls.asked[region] = question{*m, c.prober.Start()}
+}
+
+// answerLulls gives up on an interval that has a lock, since its outcome will answer them.
+func (c *retransmitter) answerLulls() {
+	asked := c.lulls.asked
+	maps.DeleteFunc(asked, func(_ int, q question) bool { return q.Interval != c.it.number || c.it.lock != nil })
+	if len(asked) == 0 || !c.self.active() {
+		return
+	}
+	quiet := c.quietSince()
+	for _, region := range slices.Sorted(maps.Keys(asked)) {
+		if q := asked[region]; q.probe <= quiet {
+			c.out.Post(pool.Agent(region), &q.Lull)
+			delete(asked, region)
+		}
+	}
+	if len(asked) > 0 && c.lulls.canvass.Due(c.clock.Running, limits.Heartbeat) {
+		c.canvass()
+	}
+}
+
+// quietSince is the newest probe that a quorum of the agents have echoed with no round of the open interval signed.
+func (c *retransmitter) quietSince() uint64 {
+	var echoes []uint64
+	for index := range c.it.roster.Agents {
+		s := c.agentStatus(index)
+		quiet := s.Committed+1 < c.it.number || s.Committed+1 == c.it.number && s.Signed == 0
+		if quiet && s.Echo <= c.prober.Newest() { // a higher number is from before this replica started
+			echoes = append(echoes, s.Echo)
+		}
+	}
+	slices.Sort(echoes)
+	if spare := len(echoes) - c.it.roster.Quorum(); spare >= 0 {
+		return echoes[spare]
+	}
+	return 0
+}
+
+// canvass asks for the echoes that some question still needs.
+func (c *retransmitter) canvass() {
+	var needed uint64
+	for _, q := range c.lulls.asked {
+		needed = max(needed, q.probe)
+	}
+	status := &message.StatusToAgent{Progress: c.self.progress(), Probe: c.prober.AskAgentsFor(needed)}
+	for _, agent := range c.it.roster.Agents {
+		if l := c.link(agent.Party.ID); l.connected && l.agentStatus.Echo != status.Probe {
+			c.out.Post(agent.Party, status)
+		}
+	}
+}
