@@ -23,7 +23,7 @@ Both are that end's word, fixed for the interval by `check.Answer`. A lie gains 
 
 ## Tests that changed
 
-- `TestALeaderHasNoChoiceInACurtailment` took a share of 2 as out of range. That now tells a worth, so it tries 2×10¹⁰⁰.
+- `TestALeaderHasNoChoiceInACurtailment` and `TestAMalformedSliceIsRejected` took a share of 2 as out of range. That now tells a worth, so they try 2×10¹⁰⁰.
 - `TestALinkWithAnAbsentEndIsHeldAsFarAsTheOtherAllows` now gives the present end the MW in force, as an agent has it. It expects the same figures.
 - `TestHelpForAHeldExchangeTakesTheRouteThatLosesLeast` is no longer expected to fail.
 - The coup `FreedLinks` moved only the stand-in's figure, which no longer moves a link that has a present end. It now moves that end's `InForceMW` too.

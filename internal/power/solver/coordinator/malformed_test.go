@@ -191,7 +191,7 @@ func TestAMalformedSliceIsRejected(t *testing.T) {
 		func(s S) { s.LargestMultiplier = nan },
 		func(s S) { s.SlopeScale = 0 },
 		func(s S) { s.RelaxationMW = 1 },
-		func(s S) { s.Curtail = []float64{2, 2} },
+		func(s S) { s.Curtail = []float64{2e100, 2e100} },
 		func(s S) { s.Islands = make(model.IslandTies, 9) },
 		func(s S) { s.Step = -1 },
 	)
