@@ -97,6 +97,9 @@ type pipe struct {
 // newYard gives each replica so many of the pool's records. One that is given -1 is away.
 // If the pool has more replicas than that, the others hold as many as the first does.
 func newYard(t *testing.T, p *pooltest.Pool, held ...int) *yard {
+	if pooltest.Method() == pool.ADMM && p.Pool.Current().Settings.Method != pool.ADMM {
+		t.Skip("this history was made under bids, and has been played already")
+	}
 	for len(held) < len(p.Pool.Current().Replicas) {
 		held = append(held, held[0])
 	}
