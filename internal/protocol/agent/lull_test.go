@@ -8,6 +8,7 @@ import (
 
 func TestOnlyAMajoritysFreshAnswersEndADoubt(t *testing.T) {
 	b := ready(t)
+	b.send(2, &message.Lull{Interval: 1}) // unasked
 	b.Doubt()
 	b.send(1)
 	asked := sent[message.Lull](b)

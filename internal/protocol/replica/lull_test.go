@@ -23,6 +23,7 @@ func TestALullTakesAQuorumThatHasSinceSignedNoRound(t *testing.T) {
 			if region == 3 {
 				spoil(status)
 			}
+			b.send(pool.Agent(4), &message.Lull{Interval: 1, Nonce: 7}) // a repeat must not void the echoes so far
 			b.send(pool.Agent(region), status)
 		}
 		if answered := sent[message.Lull](b) != nil; answered != (name == "") {
