@@ -1,8 +1,6 @@
 package clearing
 
 import (
-	"slices"
-
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -29,14 +27,14 @@ type auction struct {
 	factors *ShiftFactors
 	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
 
-	all        []*offer
-	listed     []*offer  // the shortlist, which has every marginal offer; see sprint.go
-	columns    []*column // of the shortlist
-	offered    []float64 // scratch for eachPrice
-	movers     []*offer  // scratch for search
-	bends      []float64 // likewise
-	surveyWork int64
-	radius     float64 // how far a sprint may move prices without a look at the other offers
+	all         []*offer
+	listed      []*offer  // the shortlist, which has every marginal offer; see sprint.go
+	columns     []*column // of the shortlist
+	meanFactors int       // how many shift factors an offer has
+	movers      []*offer  // scratch for search
+	bends       []float64 // likewise
+	surveyWork  int64
+	radius      float64 // how far a sprint may move prices without a look at the other offers
 
 	active   []activeRow // in the order of factor
 	keys     []int       // by group: see group.go
@@ -62,26 +60,28 @@ type stride struct {
 	gain                float64
 }
 
-// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
-func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price float64)) {
+// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side. skip may be nil.
+func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
 	net := a.problem.Net(multipliers)
-	a.offered = slices.Grow(a.offered[:0], len(a.offers))[:len(a.offers)]
-	dense.InRuns(len(a.offers), offerNs, func(from, to int) {
+	dense.InRuns(len(a.offers), offerNs+a.meanFactors/2, func(from, to int) {
 		var x []float64
+		input, last, price := -1, -1, 0.0
 		for k := from; k < to; k++ {
 			o := &a.offers[k]
-			if k == from || o.input != a.offers[k-1].input {
-				x = model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
+			if skip != nil && skip(o) {
+				continue
+			}
+			if o.input != input {
+				input, x = o.input, model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
 			}
 			switch {
 			case o.link != nil:
-				a.offered[k] = o.link.Earns(prices)
-			case o.twin > 0 && k-o.twin >= from:
-				a.offered[k] = a.offered[k-o.twin]
-			default:
-				a.offered[k] = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
+				price = o.link.Earns(prices)
+			case last < 0 || !sameList(o.shiftFactors, a.offers[last].shiftFactors):
+				price = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}
-			do(k, a.offered[k])
+			last = k
+			do(k, price)
 		}
 	})
 }
@@ -89,7 +89,7 @@ func (a *auction) eachPrice(prices, multipliers []float64, do func(k int, price 
 func (a *auction) measureLifts() {
 	a.problem.Reprice(a.point)
 	if !a.exact {
-		a.eachPrice(a.point.Prices, a.point.Multipliers, func(k int, price float64) {
+		a.eachPrice(a.point.Prices, a.point.Multipliers, nil, func(k int, price float64) {
 			if o := &a.offers[k]; k < a.bids() {
 				o.lift = price - o.price
 			}

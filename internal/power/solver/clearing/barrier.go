@@ -10,73 +10,80 @@ import (
 // A barrier finds roughly where a market clears, by an interior-point method, and the auction then makes that exact.
 //
 // The auction takes a step for each offer or limit that changes sides, and a step costs the square of the limits that bind. So across an
-// interconnection a large change costs their cube. The barrier's iterations change any number at once, are a few dozen whatever has
+// interconnection a large change costs their cube. The barrier's iterations change any number at once, are about twenty whatever has
 // happened, and each takes time in proportion to the boundary: see fronts.go. It needs no start. Like the auction, it is not trusted.
+//
+// It works only on the limits that are still in doubt (doubt.go), and does not let a few of those stop a step (course.go).
 type barrier struct {
 	*auction // a copy, whose offers have this iteration's slopes
 	fronts   []*front
 	parts    []part
 
-	bids   []bid // by offer
-	limits []limit
-	held   [][2]bool // by the market's row and side
-	overOf []int     // by group: its pair, or 0
-	baseMW []float64 // by the market's row, with nothing taken
+	bids   []bid    // by offer
+	limits []*limit // the islands' balances come first
+	pairs  []*pair  // of both
+	gap    float64  // the mean of their products, in $/h
 
-	// Each bound is a pair of a room in MW and a price, of which one must end at zero. A bid's two come first.
-	mw, price []float64
-	misfit    []float64 // by pair: what its equation is out by
+	held   [][2]bool   // by the market's row and side
+	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
+	overOf []*overload // by group, or nil
+	baseMW []float64   // by the market's row, with nothing taken
 }
 
-// A bid is an offer's own figures.
-type bid struct{ takenMW, price, rise, misfit float64 }
+// A pair is a bound's room and its price, of which one must end at zero.
+type pair struct {
+	mw, price         float64
+	weight            float64 // its product aims at so many times the gap
+	aim               float64 // the change of their product that a course is to make
+	mwMove, priceMove float64 // in the last course
+}
 
-// A limit is one side of a row. The islands' balances come first.
+// give is how many MW the room falls for each $/MWh that the price rises.
+func (p *pair) give() float64 { return p.mw / p.price }
+
+// A bid is an offer's own figures. A misfit, here and below, is what its equation is out by.
+type bid struct {
+	low, high       pair
+	takenMW, moveMW float64
+	rise, misfit    float64
+}
+
+// A limit is one side of a row.
 type limit struct {
+	pair         // its room and its multiplier
+	over         *overload
 	row          int
 	side, highMW float64
 	floor        float64 // its multiplier is this plus its pair's price
-	pair, over   int     // its room and its multiplier; its group's overload and what that leaves of the cap
-	priceCap     float64
+	misfitMW     float64
 	home         int // the part that has its first branch
 	regions      int32
 }
 
+// An overload is a limit's, or its group's. Its pair's price is what the limits leave of the cap.
+type overload struct {
+	pair
+	priceCap, misfit float64
+	limits           int
+}
+
 const (
-	firstGap    = 1e7  // $/h for each pair
-	lastGap     = 1e-3 // at which the auction takes over
-	heldShare   = 0.05 // a limit is taken in once its room is under this share of its rating
-	correctors  = 2    // of Gondzio's kind, in each iteration
-	steepest    = 1e6  // MW for each $/MWh
-	barrierRows = 500  // so many limits must be far off for the barrier to pay: see swamped
+	firstGap, lastGap = 1e6, 0.3 // at the last, the auction takes over
+	steepest          = 1e6      // MW for each $/MWh
+	barrierRows       = 500      // so many limits must be far off for the barrier to pay: see swamped
+
+	fewestIterations, barrierIterations = 12, 40
 )
-
-const fewestIterations, barrierIterations = 16, 100
-
-// give is how many MW a pair's room falls for each $/MWh that its price rises.
-func (b *barrier) give(pair int) float64 { return b.mw[pair] / b.price[pair] }
-
-func (b *barrier) addPair(mw, price float64) int {
-	b.mw, b.price, b.misfit = append(b.mw, mw), append(b.price, price), append(b.misfit, 0)
-	return len(b.mw) - 1
-}
-
-// central returns where, from 0 to size, a pull and a barrier at each end balance.
-func central(size, pull, gap float64) float64 {
-	near := 2 * gap * size / (2*gap + math.Abs(pull)*size + math.Hypot(2*gap, pull*size))
-	if pull > 0 {
-		return size - max(near, size*1e-9)
-	}
-	return near
-}
 
 func newBarrier(a *auction) *barrier {
 	m := a.problem
 	if a.factors.fronts == nil {
 		a.factors.fronts = planFronts(m.Network)
 	}
-	b := &barrier{auction: &auction{problem: m, offers: offersOf(m)}, fronts: a.factors.fronts, parts: make([]part, len(m.In)),
-		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), overOf: make([]int, len(m.Overloads))}
+	own := &auction{problem: m, offers: offersOf(m), meanFactors: a.meanFactors}
+	b := &barrier{auction: own, fronts: a.factors.fronts, parts: make([]part, len(m.In)), gap: firstGap,
+		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), capped: make([]float64, len(m.Rows)),
+		overOf: make([]*overload, len(m.Overloads))}
 	idle := m.NewPoint()
 	copy(m.OfLinks(idle.TakenMW), m.OfLinks(a.point.TakenMW)) // a link would join distant fronts, so it stays where it is
 	m.Flow(idle)
@@ -88,16 +95,11 @@ func newBarrier(a *auction) *barrier {
 			p.first = k - len(p.offers)
 			p.offers = b.offers[p.first : k+1]
 		}
-		o.link = nil // it is in no part, and answers to no price
-		if k < a.bids() {
-			sizeMW := max(o.highMW-o.lowMW, 1e-9)
-			mw := central(sizeMW, a.offers[k].lift-(o.lowMW+sizeMW/2)/o.slope, firstGap)
-			b.addPair(mw, firstGap/mw)
-			b.addPair(sizeMW-mw, firstGap/(sizeMW-mw))
-			b.bids[k].takenMW, b.bids[k].price = o.lowMW+mw, o.price
+		if k < a.bids() && o.link == nil {
+			b.bids[k].centre(o, a.offers[k].lift)
 		}
 	}
-	b.eachPrice(a.point.Prices, a.point.Multipliers, func(k int, price float64) {
+	b.eachPrice(a.point.Prices, a.point.Multipliers, nil, func(k int, price float64) {
 		if k >= a.bids() {
 			b.bids[k].takenMW = price
 		}
@@ -111,17 +113,37 @@ func newBarrier(a *auction) *barrier {
 	for j := range m.Roots {
 		ceiling := m.Rows[j].Ceiling
 		price := ceiling + min(max(a.point.Multipliers[j], -ceiling/2), ceiling/2)
-		b.limits = append(b.limits, limit{row: j, side: 1, floor: -ceiling, priceCap: 2 * ceiling,
-			pair: b.addPair(firstGap/price, price), over: b.addPair(firstGap/(2*ceiling-price), 2*ceiling-price)})
+		over := &overload{pair: b.centred(2*ceiling - price), priceCap: 2 * ceiling, limits: 1}
+		b.limits = append(b.limits, &limit{pair: b.centred(price), over: over, row: j, side: 1, floor: -ceiling})
 	}
 	return b
+}
+
+// centre starts a bid where its lift and a barrier at each end balance. A small bid weighs less, or thousands
+// of loads would stay undecided until the last iterations.
+func (b *bid) centre(o *offer, lift float64) {
+	sizeMW := max(o.highMW-o.lowMW, 1e-9)
+	weight := math.Pow(clip(sizeMW, 0.1, 1000)/25, 0.75)
+	gap, pull := weight*firstGap, lift-b.rise*(o.lowMW+sizeMW/2)
+	mw := 2 * gap * sizeMW / (2*gap + math.Abs(pull)*sizeMW + math.Hypot(2*gap, pull*sizeMW))
+	if pull > 0 {
+		mw = sizeMW - max(mw, sizeMW*1e-9)
+	}
+	b.low = pair{mw: mw, price: gap / mw, weight: weight}
+	b.high = pair{mw: sizeMW - mw, price: gap / (sizeMW - mw), weight: weight}
+	b.takenMW = o.lowMW + mw
+}
+
+// centred returns the pair that has some price, and the gap for its product.
+func (b *barrier) centred(price float64) pair {
+	return pair{mw: b.gap / price, price: price, weight: 1}
 }
 
 // flows returns what some amounts of the offers add to every row.
 func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 	m := b.problem
 	flowsMW, angles := make([]float64, len(m.Rows)), make([]float64, len(m.Island))
-	dense.InRuns(len(b.parts), offerNs*len(b.offers)/len(b.parts)+1, func(from, to int) {
+	dense.InRuns(len(b.parts), (offerNs+b.meanFactors/2)*len(b.offers)/len(b.parts)+1, func(from, to int) {
 		var sum []float64
 		for i := from; i < to; i++ {
 			p := &b.parts[i]
@@ -129,8 +151,9 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 			sum = slices.Grow(sum[:0], n)[:n]
 			clear(sum)
 			for k := range p.offers {
-				v := p.offers[k].shiftFactors
-				dense.AddScaled(sum[n-len(v):], takenMW(p.first+k), v)
+				if v, mw := p.offers[k].shiftFactors, takenMW(p.first+k); mw != 0 {
+					dense.AddScaled(sum[n-len(v):], mw, v)
+				}
 			}
 			copy(m.Lines(flowsMW, i), sum[copy(m.Buses(angles, i), sum):])
 		}
@@ -156,148 +179,38 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 	return flowsMW
 }
 
-// takeIn holds the limits that are nearly full.
-func (b *barrier) takeIn(flowsMW []float64, gap float64, warm []float64) {
-	m := b.problem
-	for j := len(m.Roots); j < len(m.Rows); j++ {
-		r, g := &m.Rows[j], groupOf(b.problem, j)
-		l, side := limit{row: j, side: 1, highMW: r.HighMW, priceCap: r.Ceiling, home: r.Input}, 0
-		if r.Sum == nil && flowsMW[j] < (r.LowMW+r.HighMW)/2 {
-			l.side, l.highMW, side = -1, -r.LowMW, 1
-		}
-		roomMW := l.highMW - l.side*flowsMW[j]
-		if g >= 0 {
-			l.over, l.priceCap = b.overOf[g], min(m.Overloads[g].Price, r.Ceiling)
-			if l.over > 0 {
-				roomMW += b.mw[l.over]
-			}
-		}
-		if b.held[j][side] || math.IsInf(r.HighMW, 1) || r.Sum != nil && len(r.Sum.Rows) == 0 || roomMW > heldShare*math.Abs(l.highMW) && (warm == nil || warm[j] == 0) {
-			continue
-		}
-		b.held[j][side] = true
-		mw := max(math.Abs(roomMW), 2*gap/l.priceCap)
-		if l.over == 0 {
-			l.over = b.addPair(gap/(l.priceCap-gap/mw), l.priceCap-gap/mw)
-		}
-		l.pair = b.addPair(mw, gap/mw)
-		rows := []int{j}
-		if r.Sum != nil {
-			rows = r.Sum.Rows
-		}
-		l.home = m.Rows[rows[0]].Input
-		if g >= 0 {
-			b.overOf[g] = l.over
-		}
-		for k, row := range rows {
-			p, weight := &b.parts[m.Rows[row].Input], l.side
-			if r.Sum != nil {
-				weight = r.Sum.Parts[k].Weight
-			}
-			if n := len(p.limits); n == 0 || int(p.limits[n-1]) != len(b.limits) {
-				p.limits, l.regions = append(p.limits, int32(len(b.limits))), l.regions+1
-			}
-			p.uses = append(p.uses, use{len(p.limits) - 1, row, weight})
-		}
-		b.limits = append(b.limits, l)
-	}
-}
-
-// eachOffersPrice calls do with each offer's price, for some multipliers by limit.
-func (b *barrier) eachOffersPrice(multiplier func(n int, l *limit) float64, do func(k int, price float64)) {
-	byRow := make([]float64, len(b.problem.Rows))
-	for n := range b.limits {
-		byRow[b.limits[n].row] += b.limits[n].side * multiplier(n, &b.limits[n])
-	}
-	b.eachPrice(priceChanges(b.problem, byRow).Coarse, byRow, do)
-}
-
-// A course is a change of every pair and of every bid, and how much of it the rooms and the prices can take.
-type course struct {
-	mw, price, takenMW  []float64
-	mwShare, priceShare float64
-}
-
-// course solves for the step that mends the misfits, and changes each pair's product by so much.
-func (b *barrier) course(change []float64) *course {
-	m, bounded := b.problem, b.auction.bids()
-	c := &course{mw: make([]float64, len(change)), price: make([]float64, len(change)), takenMW: make([]float64, len(b.bids))}
-	for k := range b.bids {
-		pull := -b.bids[k].misfit
-		if k < bounded {
-			pull += change[2*k]/b.mw[2*k] - change[2*k+1]/b.mw[2*k+1]
-		}
-		c.takenMW[k] = b.offers[k].slope * pull
-	}
-	flowsMW, x := b.flows(func(k int) float64 { return c.takenMW[k] }), make([]float64, 2*len(m.Island)+len(b.limits))
-	multipliers := x[2*len(m.Island):]
-	for n, l := range b.limits {
-		mw := b.misfit[l.pair] + l.side*flowsMW[l.row] + change[l.pair]/b.price[l.pair] - (change[l.over]+b.mw[l.over]*b.misfit[l.over])/b.price[l.over]
-		c.price[l.over] = -b.misfit[l.over]
-		if n < len(m.Roots) {
-			x[2*m.Roots[n]] = -mw
-		} else {
-			multipliers[n] = mw
-		}
-	}
-	b.reduce(b.fronts[len(b.fronts)-1], x)
-	b.extend(b.fronts[len(b.fronts)-1], x)
-	for island, root := range m.Roots {
-		multipliers[island] = -x[2*root]
-	}
-	byRow, prices := make([]float64, len(m.Rows)), make([]float64, len(m.Island))
-	for n, l := range b.limits {
-		c.price[l.pair] = multipliers[n]
-		c.price[l.over] -= multipliers[n]
-		byRow[l.row] += l.side * multipliers[n]
-	}
-	for bus := range prices {
-		prices[bus] = x[2*bus]
-	}
-	b.eachPrice(prices, byRow, func(k int, price float64) { c.takenMW[k] += b.offers[k].slope * price })
-	mwFall, priceFall := 1.0, 1.0
-	for pair := range change {
-		if pair < 2*bounded {
-			c.mw[pair] = c.takenMW[pair/2] * float64(1-2*(pair%2))
-			c.price[pair] = (change[pair] - b.price[pair]*c.mw[pair]) / b.mw[pair]
-		} else {
-			c.mw[pair] = (change[pair] - b.mw[pair]*c.price[pair]) / b.price[pair]
-		}
-		if -c.mw[pair] > mwFall*b.mw[pair] {
-			mwFall = -c.mw[pair] / b.mw[pair]
-		}
-		if -c.price[pair] > priceFall*b.price[pair] {
-			priceFall = -c.price[pair] / b.price[pair]
-		}
-	}
-	c.mwShare, c.priceShare = 1/mwFall, 1/priceFall
-	return c
-}
-
-func (b *barrier) product(c *course, pair int, mwShare, priceShare float64) float64 {
-	return (b.mw[pair] + mwShare*c.mw[pair]) * (b.price[pair] + priceShare*c.price[pair])
-}
-
-// measure works out the misfits and the offers' slopes, and returns the worst misfit of a limit.
-func (b *barrier) measure(gap float64, warm []float64) {
-	flowsMW, bounded := b.flows(func(k int) float64 { return b.bids[k].takenMW }), b.auction.bids()
+// measure chooses the limits of an iteration, and works out the misfits and the offers' slopes.
+func (b *barrier) measure(first bool) {
+	flowsMW := b.flows(func(k int) float64 { return b.bids[k].takenMW })
 	dense.AddScaled(flowsMW, 1, b.baseMW)
-	b.takeIn(flowsMW, gap, warm)
+	b.chooseLimits(flowsMW, first)
+
+	byRow, met := dense.Copy(b.capped), map[*overload]bool{}
+	b.pairs = b.pairs[:0]
 	for _, l := range b.limits {
-		b.misfit[l.pair], b.misfit[l.over] = l.side*flowsMW[l.row]+b.mw[l.pair]-b.mw[l.over]-l.highMW, b.price[l.over]-l.priceCap
-	}
-	for _, l := range b.limits {
-		b.misfit[l.over] += b.price[l.pair]
-	}
-	b.eachOffersPrice(func(_ int, l *limit) float64 { return l.floor + b.price[l.pair] }, func(k int, price float64) {
-		own := &b.bids[k]
-		stiffness := own.rise + 1/steepest
-		own.misfit = own.price + own.rise*own.takenMW - price
-		if k < bounded {
-			own.misfit, stiffness = own.misfit-b.price[2*k]+b.price[2*k+1], stiffness+b.price[2*k]/b.mw[2*k]+b.price[2*k+1]/b.mw[2*k+1]
+		if !met[l.over] {
+			met[l.over], b.pairs = true, append(b.pairs, &l.over.pair)
+			l.over.misfit = l.over.price - l.over.priceCap
 		}
-		b.offers[k].slope = 1 / stiffness
+		b.pairs = append(b.pairs, &l.pair)
+		l.over.misfit += l.price
+		l.misfitMW = l.side*flowsMW[l.row] + l.mw - l.over.mw - l.highMW
+		byRow[l.row] += l.side * (l.floor + l.price)
+	}
+	bounded := b.auction.bids()
+	b.eachPrice(priceChanges(b.problem, byRow).Coarse, byRow, (*offer).isLink, func(k int, price float64) {
+		own, o := &b.bids[k], &b.offers[k]
+		stiffness := own.rise + 1/steepest
+		own.misfit = o.price + own.rise*own.takenMW - price
+		if k < bounded {
+			own.misfit += own.high.price - own.low.price
+			stiffness += 1/own.low.give() + 1/own.high.give()
+		}
+		o.slope = 1 / stiffness
 	})
+	for k := range bounded - len(b.problem.LinkBids) {
+		b.pairs = append(b.pairs, &b.bids[k].low, &b.bids[k].high)
+	}
 }
 
 // leastFactorWork is what the next factoring must count, since all of a part's limits meet in one front. A region can
@@ -305,88 +218,54 @@ func (b *barrier) measure(gap float64, warm []float64) {
 func (b *barrier) leastFactorWork() (work int64) {
 	for i := range b.parts {
 		n := int64(len(b.parts[i].limits))
-		work += n * n * n / 48
+		work += n * n * n / (6 * tiledProducts)
 	}
 	return work
 }
 
-// run is Mehrotra's method with Gondzio's correctors. It reports whether the point is worth starting from.
-func (b *barrier) run(warm []float64, limit int64) bool {
-	const edge, longer, spread = 0.995, 0.3, 10
-	m, gap := b.problem, firstGap
-	courseWork := iterationWork(m, b.offers)
-	for iteration := 0; iteration < barrierIterations && m.Work < limit; iteration++ {
-		b.measure(gap, warm)
-		warm, gap = nil, dense.Dot(b.mw, b.price)/float64(len(b.mw))
-		if !(gap > lastGap) {
-			break
-		}
+// run is Mehrotra's method. It reports whether the point is worth starting from.
+func (b *barrier) run(limit int64, endGap float64) bool {
+	m := b.problem
+	passWork := iterationWork(m, b.offers)
+	for iteration := 0; iteration < barrierIterations && m.Work < limit && b.gap > endGap; iteration++ {
+		b.measure(iteration == 0)
 		if fewestIterations*b.leastFactorWork() > limit {
 			return false
 		}
 		dense.InParallel(len(b.parts), b.respond)
-		b.factor(b.fronts[len(b.fronts)-1], make([]int32, 2*len(m.Island)+len(b.limits)))
-		for _, f := range b.fronts {
-			m.Work += f.work
-		}
-		change, after := make([]float64, len(b.mw)), 0.0
-		for pair := range change {
-			change[pair] = -b.mw[pair] * b.price[pair]
-		}
-		c := b.course(change)
-		for pair := range change {
-			after += b.product(c, pair, c.mwShare, c.priceShare) / float64(len(change))
-		}
-		aim := gap * math.Pow(after/gap, 3)
-		for pair := range change {
-			change[pair] += aim - c.mw[pair]*c.price[pair]*min(1, 3*max(c.mwShare, c.priceShare))
-		}
-		c, m.Work = b.course(change), m.Work+3*courseWork
-		for tries := 0; tries < correctors && min(c.mwShare, c.priceShare) < 0.8; tries++ {
-			for pair := range change {
-				product := b.product(c, pair, min(1, c.mwShare+longer), min(1, c.priceShare+longer))
-				change[pair] += max(min(max(product, aim/spread), aim*spread)-product, -aim*spread)
-			}
-			next := b.course(change)
-			m.Work += courseWork
-			if !(next.mwShare+next.priceShare > c.mwShare+c.priceShare) {
-				break
-			}
-			c = next
-		}
-		if !dense.Within(math.MaxFloat64, c.takenMW...) {
+		top := b.fronts[len(b.fronts)-1]
+		b.factor(top, make([]int32, 2*len(m.Island)+len(b.limits)))
+		m.Work += top.work + passWork
+		if !b.step() {
 			break
 		}
-		dense.AddScaled(b.mw, edge*c.mwShare, c.mw)
-		dense.AddScaled(b.price, edge*c.priceShare, c.price)
-		for k, mw := range c.takenMW {
-			b.bids[k].takenMW += edge * c.mwShare * mw
-		}
 	}
-	return gap < 1
+	return b.gap < 100*endGap
 }
 
 // restart moves an auction to where a barrier has ended, and reports whether it could. The offers are then too near
 // their margins for the multipliers to say what is taken of them, so the point says that.
-func (a *auction) restart(limit int64) bool {
-	b := newBarrier(a)
-	if !b.run(a.point.Multipliers, limit) {
+func (a *auction) restart(limit int64, endGap float64) bool {
+	b, p := newBarrier(a), a.point
+	for j := len(a.problem.Roots); j < len(p.Multipliers); j++ {
+		b.capped[j] = p.Multipliers[j] // so that the first iteration holds these
+	}
+	if !b.run(limit, endGap) {
 		return false
 	}
-	p := a.point
-	clear(p.Multipliers)
+	copy(p.Multipliers, b.capped)
 	clear(p.FineMultipliers)
 	for n, l := range b.limits {
-		switch g, price := groupOf(a.problem, l.row), b.price[l.pair]; {
-		case g < 0 && b.mw[l.over] > b.price[l.over]:
+		switch g := groupOf(a.problem, l.row); {
+		case g < 0 && l.over.mw > l.over.price:
 			p.Multipliers[l.row] = l.side * a.problem.Rows[l.row].Ceiling
-		case price > b.mw[l.pair] || n < len(a.problem.Roots):
-			p.Multipliers[l.row] = l.side * (l.floor + min(price, l.priceCap))
+		case l.price > l.mw || n < len(a.problem.Roots):
+			p.Multipliers[l.row] = l.side * (l.floor + min(l.price, l.over.priceCap))
 		}
 	}
 	for g, over := range b.overOf {
-		if over > 0 && b.mw[over] > b.price[over] {
-			a.setKey(g, a.dearest(g))
+		if over != nil && over.mw > over.price {
+			a.fillGroup(g)
 		}
 	}
 	for k := range a.problem.FirstBid[len(a.problem.In)] {
@@ -400,4 +279,14 @@ func (a *auction) restart(limit int64) bool {
 	a.dropColumns()
 	a.addRows(a.startingRows())
 	return true
+}
+
+// fillGroup scales a group's multipliers to its cap.
+func (a *auction) fillGroup(g int) {
+	o := &a.problem.Overloads[g]
+	if total := o.TotalShadow(a.point.Multipliers); total > 0 {
+		for _, j := range o.Rows {
+			a.point.Multipliers[j] *= o.Price / total
+		}
+	}
 }

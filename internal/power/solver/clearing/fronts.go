@@ -18,9 +18,11 @@ import (
 // and the work follows the boundary, not the cube of the limits that bind.
 
 const (
-	// A limit that hardly answers to its multiplier is put off to a later front, where more offers reach it. It would swamp the network's own terms.
-	leastAnswer = 1e-3 // MW for each $/MWh
-	leastPivot  = 1e-9
+	// A limit that no offer nearby answers to would swamp the network's own terms. So each gives by so many MW for each $/MWh.
+	leastGive = 1e-5
+
+	tiledProducts = 16  // of a tiled product count as one multiplication
+	apartWork     = 2e5 // a front and those below it are worth another core
 )
 
 const absorbedShare = 0.3 // a front that removes less than this share of what it passes on is done with its parent's
@@ -30,7 +32,6 @@ type front struct {
 	children      []*front
 	regions       []int
 	removed, rest []int32 // buses
-	below         int     // regions, at any depth
 
 	// Each factoring sets these.
 	unknowns       []int32
@@ -40,7 +41,7 @@ type front struct {
 	stride         int
 	upper, inverse []float64 // the pivots' rows, and for each the diagonal and the other entry of its block's inverse
 	cells          *[]float64
-	work           int64
+	work           int64     // with that of all below it
 	above          []int     // the places of its rest in its parent
 	y              []float64 // by unknown, during a solve
 }
@@ -62,7 +63,7 @@ func (h *mergers) Pop() (x any)      { x, *h = (*h)[len(*h)-1], (*h)[:len(*h)-1]
 func planFronts(n *market.Network) (order []*front) {
 	all, holders := make([]*front, len(n.Equivalents)), make([][]int, len(n.Island))
 	for i := range all {
-		all[i] = &front{regions: []int{i}, below: 1}
+		all[i] = &front{regions: []int{i}}
 		for bus := n.Start[i]; bus < n.Start[i+1]; bus++ {
 			all[i].rest, holders[bus] = append(all[i].rest, int32(bus)), []int{i}
 		}
@@ -107,7 +108,7 @@ func planFronts(n *market.Network) (order []*front) {
 		if a == nil || b == nil {
 			continue
 		}
-		f := &front{rest: slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.rest, b.rest)))), below: a.below + b.below}
+		f := &front{rest: slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.rest, b.rest))))}
 		for _, bus := range f.rest {
 			holders[bus] = append(slices.DeleteFunc(holders[bus], func(i int) bool { return i == next.a || i == next.b }), len(all))
 		}
@@ -155,7 +156,7 @@ func (b *barrier) eachChild(f *front, do func(child *front, apart bool)) {
 		}
 	}}
 	for k, child := range f.children {
-		if k < len(f.children)-1 && child.below > len(b.problem.In)/50+2 && runtime.GOMAXPROCS(0) > 1 {
+		if k < len(f.children)-1 && child.work > apartWork && runtime.GOMAXPROCS(0) > 1 {
 			tasks = append(tasks, func() { do(child, true) })
 		} else {
 			small = append(small, child)
@@ -190,6 +191,12 @@ func (b *barrier) factor(f *front, place []int32) {
 		cellPool.Put(child.cells)
 	}
 	f.eliminate()
+	for _, child := range f.children {
+		f.work += child.work
+	}
+	for _, i := range f.regions {
+		f.work += b.parts[i].work
+	}
 }
 
 // addUpper adds the upper half of one symmetric matrix to that of another, where its rows have some places.
@@ -206,66 +213,35 @@ func addUpper(sum []float64, stride int, cells []float64, width int, places []in
 	}
 }
 
-// layOut chooses the limits that a front removes, by a trial factoring of their own block, and puts its unknowns in order.
+// layOut puts a front's unknowns in order. It removes the limits that it has met in all of their regions.
 func (b *barrier) layOut(f *front, place []int32) {
 	first, last := int32(2*len(b.problem.Island)), f == b.fronts[len(b.fronts)-1]
 	var limits []passing
-	meet := func(p passing) int {
+	meet := func(p passing) {
 		at := int(place[first+p.limit])
 		if at >= len(limits) || limits[at].limit != p.limit {
 			at, limits = len(limits), append(limits, passing{limit: p.limit})
 		}
 		place[first+p.limit] = int32(at)
 		limits[at].met += p.met
-		return at
 	}
-	var places [][]int
 	for _, i := range f.regions {
-		to := make([]int, len(b.parts[i].limits))
-		for k, limit := range b.parts[i].limits {
-			to[k] = meet(passing{limit, 1})
+		for _, limit := range b.parts[i].limits {
+			meet(passing{limit, 1})
 		}
-		places = append(places, to)
 	}
 	for _, child := range f.children {
-		to := make([]int, len(child.passed))
-		for k, p := range child.passed {
-			to[k] = meet(p)
+		for _, p := range child.passed {
+			meet(p)
 		}
-		places = append(places, to)
 	}
 	f.unknowns, f.passed = f.unknowns[:0], f.passed[:0]
-	if n := len(limits); last {
-		f.passed = limits
-	} else if n > 0 {
-		stride := tiledStride(n)
-		held := zeroCells(2 * (n + dense.TileRows) * stride)
-		block := dense.Matrix{Cells: *held, Stride: stride}
-		scales := block.From(n+dense.TileRows, 0) // what each later row takes of each that is removed
-		for k, i := range f.regions {
-			p := &b.parts[i]
-			addUpper(block.Cells, stride, p.response[min(p.buses*(p.stride+1), len(p.response)):], p.stride, places[k])
+	for _, p := range limits {
+		if last || p.met < b.limits[p.limit].regions {
+			f.passed = append(f.passed, p)
+		} else {
+			f.unknowns = append(f.unknowns, first+p.limit)
 		}
-		for k, child := range f.children {
-			addUpper(block.Cells, stride, (*child.cells)[(len(child.unknowns)-len(child.passed))*(child.stride+1):], child.stride, places[len(f.regions)+k])
-		}
-		for r, p := range limits {
-			top := r - r%dense.TileRows
-			if r == top {
-				dense.AddProducts(block.From(r, r), scales.From(0, r), block.From(0, r), r, dense.Padded(n-r))
-			}
-			row := block.Row(r, r, n)
-			for k := top; k < r; k++ {
-				dense.AddScaled(row, scales.Cells[k*stride+r], block.Row(k, r, n))
-			}
-			if p.met < b.limits[p.limit].regions || !(row[0] > leastAnswer) {
-				f.passed = append(f.passed, p)
-			} else {
-				f.unknowns = append(f.unknowns, first+p.limit)
-				dense.AddScaled(scales.Row(r, r, n), -1/row[0], row)
-			}
-		}
-		cellPool.Put(held)
 	}
 	f.singles = len(f.unknowns)
 	for _, buses := range [][]int32{f.removed, f.rest} {
@@ -294,16 +270,17 @@ func (f *front) mate(k int) int {
 	return f.singles + ((k - f.singles) ^ 1)
 }
 
-// eliminate removes a front's first unknowns, four rows at a time.
+// eliminate removes a front's first unknowns, four rows at a time. After each panel of those, all the later rows take it in side by side.
 func (f *front) eliminate() {
+	const panel = 64
 	n, cells := len(f.unknowns), dense.Matrix{Cells: *f.cells, Stride: f.stride}
 	f.inverse, f.work = slices.Grow(f.inverse[:0], 2*f.ends)[:2*f.ends], int64(4*n*n)
 	held := zeroCells(f.ends * f.stride)
 	defer cellPool.Put(held)
-	scales, top := dense.Matrix{Cells: *held, Stride: f.stride}, 0 // what each later row takes of each pivot's
+	scales, taken := dense.Matrix{Cells: *held, Stride: f.stride}, 0 // what each later row takes of each pivot's; the pivots that all have taken
 	done := func(r int) int { return min(r, f.mate(r), f.ends) }
-	for ; top < f.ends; top += dense.TileRows {
-		dense.AddProducts(cells.From(top, top), scales.From(0, top), cells.From(0, top), done(top), dense.Padded(n-top))
+	for top := 0; top < f.ends; {
+		dense.AddProducts(cells.From(top, top), scales.From(taken, top), cells.From(taken, top), done(top)-taken, dense.Padded(n-top))
 		for r := top; r < min(top+dense.TileRows, n); r++ {
 			for k := done(top); k < done(r); k++ {
 				dense.AddScaled(cells.Row(r, r, n), scales.Cells[k*f.stride+r], cells.Row(k, r, n))
@@ -312,12 +289,14 @@ func (f *front) eliminate() {
 				f.invert(r, cells, scales)
 			}
 		}
-	}
-	if top < n && f.ends > 0 {
-		dense.AddUpperProducts(cells.From(top, top), scales.From(0, top), cells.From(0, top), f.ends, n-top)
+		top += dense.TileRows
+		if top < n && (top >= f.ends || top >= taken+panel) {
+			dense.AddUpperProducts(cells.From(top, top), scales.From(taken, top), cells.From(taken, top), done(top)-taken, n-top)
+			taken = done(top)
+		}
 	}
 	for r := range n {
-		f.work += int64(done(r) * (n - r) / 8)
+		f.work += int64(done(r) * (n - r) / tiledProducts)
 	}
 	f.upper = append(f.upper[:0], cells.Cells[:f.ends*f.stride]...)
 }
@@ -327,7 +306,7 @@ func (f *front) invert(r int, cells, scales dense.Matrix) {
 	n, mate, inverse := len(f.unknowns), f.mate(r), f.inverse
 	a, c, d := cells.Cells[mate*f.stride+mate], cells.Cells[mate*f.stride+r], cells.Cells[r*f.stride+r]
 	if mate == r {
-		inverse[2*r], inverse[2*r+1] = 1/max(math.Abs(d), leastPivot), 0
+		inverse[2*r], inverse[2*r+1] = 1/max(math.Abs(d), leastGive), 0
 	} else {
 		det := a*d - c*c
 		inverse[2*mate], inverse[2*mate+1], inverse[2*r], inverse[2*r+1] = d/det, -c/det, a/det, -c/det
@@ -392,6 +371,7 @@ type part struct {
 	limits        []int32
 	uses          []use
 	buses, stride int
+	work          int64
 	response      []float64 // of its buses' supplies and then its limits' flows, to their prices
 }
 
@@ -408,38 +388,42 @@ func (b *barrier) respond(i int) {
 	p.stride = dense.Padded(n)
 	p.response = slices.Grow(p.response[:0], p.stride*p.stride)[:p.stride*p.stride]
 	clear(p.response)
-	held := zeroCells(len(p.offers) * (2*p.stride + 1))
-	defer cellPool.Put(held)
-	slopes, cells := (*held)[:0], (*held)[len(p.offers):]
-	scaled := dense.Matrix{Cells: cells[len(p.offers)*p.stride:], Stride: p.stride}
+	var offers []*offer // one for all that have the same shift factors
+	var slopes []float64
 	for k := range p.offers {
-		v := p.offers[k].shiftFactors
-		if len(slopes) > 0 && sameList(v, p.offers[k-1].shiftFactors) {
-			slopes[len(slopes)-1] += p.offers[k].slope
-			continue
+		if o, last := &p.offers[k], len(offers)-1; last >= 0 && sameList(o.shiftFactors, offers[last].shiftFactors) {
+			slopes[last] += o.slope
+		} else {
+			offers, slopes = append(offers, o), append(slopes, o.slope)
 		}
-		column, skipped := cells[len(slopes)*p.stride:], p.buses+lines-len(v)
-		slopes = append(slopes, p.offers[k].slope)
-		if skipped < p.buses {
-			copy(column[skipped:p.buses], v)
-		}
-		for _, u := range p.uses {
-			if at := p.buses + u.row - m.FirstLine[i] - skipped; u.row >= m.FirstLine[0] && at >= 0 {
-				column[p.buses+u.limit] -= u.weight * v[at]
+	}
+	p.work = int64(len(offers)) * int64(2*len(p.uses)+n*n/2/tiledProducts)
+	columns := dense.Matrix{Stride: dense.StrideFor(n)}
+	held := zeroCells(len(offers) * columns.Stride)
+	defer cellPool.Put(held)
+	columns.Cells = *held
+	dense.InRuns(len(offers), p.buses+2*len(p.uses), func(from, to int) {
+		for k := from; k < to; k++ {
+			v, column, root := offers[k].shiftFactors, columns.Row(k, 0, n), math.Sqrt(slopes[k])
+			skipped := p.buses + lines - len(v)
+			if skipped < p.buses {
+				dense.AddScaled(column[skipped:], root, v[:p.buses-skipped])
+			}
+			firstLine, shift := m.FirstLine[0], p.buses-m.FirstLine[i]-skipped
+			for _, u := range p.uses {
+				if at := u.row + shift; u.row >= firstLine && at >= 0 {
+					column[p.buses+u.limit] -= root * u.weight * v[at]
+				}
 			}
 		}
-	}
-	columns := dense.Matrix{Cells: cells, Stride: p.stride}
-	for k, slope := range slopes {
-		dense.AddScaled(scaled.Row(k, 0, n), slope, columns.Row(k, 0, n))
-	}
-	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, scaled, columns, len(slopes), n)
+	})
+	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, columns, columns, len(offers), n)
 	for r, index := range p.limits {
-		if l, row := &b.limits[index], p.response[(p.buses+r)*p.stride+p.buses:]; l.home == i {
-			row[r] += b.give(l.pair)
-			for c := r; c < len(p.limits); c++ {
+		if l, row := b.limits[index], p.response[(p.buses+r)*p.stride+p.buses:]; l.home == i {
+			row[r] += l.give() + l.over.give() + leastGive
+			for c := r + 1; c < len(p.limits) && l.over.limits > 1; c++ {
 				if b.limits[p.limits[c]].over == l.over {
-					row[c] += b.give(l.over)
+					row[c] += l.over.give()
 				}
 			}
 		}
@@ -480,7 +464,7 @@ func (b *barrier) assemble(i int, cells []float64, stride int, place []int32) {
 	}
 	for bus := m.Start[i]; bus < m.Start[i+1]; bus++ {
 		if island := m.Island[bus]; m.Roots[island] == bus {
-			cells[int(place[2*bus])*(stride+1)] += b.give(b.limits[island].pair) + b.give(b.limits[island].over)
+			cells[int(place[2*bus])*(stride+1)] += b.limits[island].give() + b.limits[island].over.give()
 			cells[int(place[2*bus+1])*(stride+1)] = -1
 		}
 	}

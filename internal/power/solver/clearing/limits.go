@@ -24,7 +24,6 @@ const (
 	// Widths are in $/MWh: see soften. The first is ordinaryWidth where offers lie close together.
 	ordinaryWidth = 1.0
 	widestWidth   = 10.0
-	restartWidth  = 0.1   // the first, after a barrier method has chosen the start
 	widthRatio    = 10.0  // of one stage's width to the next's
 	softMW        = 100.0 // the most of one offer that a width is spread over
 	lastWidth     = 2e-4

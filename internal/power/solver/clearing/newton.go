@@ -116,7 +116,7 @@ func (a *auction) advance() {
 	direction, longest := a.heading()
 	change := a.spread(make([]float64, len(a.problem.Rows)), 1, direction)
 	p, prices := a.point, priceChanges(a.problem, change)
-	a.eachPrice(prices.Coarse, change, func(k int, price float64) { a.offers[k].move = price })
+	a.eachPrice(prices.Coarse, change, nil, func(k int, price float64) { a.offers[k].move = price })
 	length, blocker := a.search(a.all, direction, longest)
 	for k := range a.bids() {
 		a.offers[k].lift += length * a.offers[k].move

@@ -50,6 +50,10 @@ func offersOf(m *market.Problem) []offer {
 // sameList reports whether two lists are one in memory.
 func sameList(a, b []float64) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }
 
+func (o *offer) isLink() bool { return o.link != nil }
+
+func (o *offer) isListed() bool { return o.listed }
+
 func (o *offer) takenMW() float64 { return o.takenAt(o.lift) }
 
 func (o *offer) takenAt(lift float64) float64 { return clip(o.slope*lift, o.lowMW, o.highMW) }
@@ -71,4 +75,11 @@ func (o *offer) inside() bool { mw := o.slope * o.lift; return mw > o.lowMW && m
 func (o *offer) gap() float64 {
 	mw := o.slope * o.lift
 	return math.Abs(mw-clip(mw, o.lowMW, o.highMW)) / o.slope
+}
+
+func meanFactors(offers []offer) (mean int) {
+	for k := range offers {
+		mean += len(offers[k].shiftFactors)
+	}
+	return mean / max(1, len(offers))
 }

@@ -37,8 +37,8 @@ func (a *auction) soften(limit int64) {
 	for k := range slopes {
 		slopes[k] = a.offers[k].slope
 	}
-	if a.swamped() && a.restart(limit) {
-		width = restartWidth
+	if a.swamped() && a.restart(limit, lastGap) {
+		width = ordinaryWidth
 	} else {
 		a.noteTaken()
 	}

@@ -38,6 +38,7 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	for k := range a.bids() {
 		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
+	a.meanFactors = meanFactors(a.offers)
 	a.workspace = &factors.workspace
 	a.cells = a.cells[:0]
 	giveColumns(a.offers)

@@ -183,11 +183,7 @@ func (s *sprint) catchUp() (moved, known bool) {
 func (s *sprint) unlistedMoves(change []float64) []float64 {
 	s.problem.Work += s.surveyWork / 2
 	prices := priceChanges(s.auction.problem, change).Coarse
-	s.eachPrice(prices, change, func(k int, price float64) {
-		if o := &s.offers[k]; !o.listed {
-			o.move = price
-		}
-	})
+	s.eachPrice(prices, change, (*offer).isListed, func(k int, price float64) { s.offers[k].move = price })
 	return prices
 }
 

@@ -97,7 +97,7 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 		if !check.Fits(disclosed, u) {
 			return nil, &model.Failure{Cause: "the central solve's prices or angles are out of range"}
 		}
-		if back := w.takeBack(disclosed, u, multipliers); back != nil {
+		if back := w.takeBack(disclosed, m, u, multipliers); back != nil {
 			return back, nil
 		}
 		err = w.complete(disclosed, u)

@@ -20,10 +20,11 @@ const (
 
 // An ordinary round gets one part in roundParts of the time that is left, and then asks for the central solve. So
 // the leader's try and the witnesses' fit in one turn, however many limits a region has made bind. A very
-// large pool's round gets roundBusTime for each boundary bus, up to one part in largeRoundParts.
+// large pool's round gets roundBusTime for each boundary bus, or roundLineTime for each line, up to one part in largeRoundParts.
 const (
 	roundParts, largeRoundParts = 16, 4
 	roundBusTime                = time.Millisecond
+	roundLineTime               = 100 * time.Microsecond
 )
 
 // How a central solve takes in pairs. These change how long it takes, and never its answer: see journal/decisions/central-solve.md.

@@ -107,5 +107,10 @@ func (s *Solver) allow(work time.Duration) {
 
 // roundTime is how long an ordinary round may work.
 func (s *Solver) roundTime(m *market.Problem) time.Duration {
-	return min(max(s.TimeLeft/roundParts, time.Duration(len(m.Island))*roundBusTime), s.TimeLeft/largeRoundParts)
+	lines := 0
+	for i := range m.In {
+		lines += len(m.In[i].Lines)
+	}
+	bySize := max(time.Duration(len(m.Island))*roundBusTime, time.Duration(lines)*roundLineTime)
+	return min(max(s.TimeLeft/roundParts, bySize), s.TimeLeft/largeRoundParts)
 }

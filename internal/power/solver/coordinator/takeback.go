@@ -62,11 +62,7 @@ const takeBackTries = 5
 // takeBack returns a schedule with its take-back, or nil if it finds none that every region would accept.
 // If a region would not, the take-back may have overloaded a pair that was far from full, so its flows are screened.
 // A region that fails again, or for another reason, keeps its own watts.
-func (w *whole) takeBack(disclosed *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
-	m, err := w.cleared(multipliers)
-	if err != nil {
-		return nil
-	}
+func (w *whole) takeBack(disclosed, m *market.Problem, u *model.Update, multipliers map[market.RowKey]float64) *model.Update {
 	b := w.back(multipliers)
 	taker, failed := takeback.New(b, b.movers, b.debts), map[int]bool{}
 	for range takeBackTries {
