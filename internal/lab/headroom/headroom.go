@@ -2,7 +2,5 @@
 // Go would collect theirs after every 4 MB, and spend up to half of their processor time on that.
 package headroom
 
-// ballast is never touched, so it takes no memory. The collector counts it as kept, and allows as much more garbage.
-var ballast []byte
-
-func init() { ballast = make([]byte, 64<<20) }
+// Ballast is never touched, so it takes no memory. The collector counts it as kept, and allows as much more garbage.
+var Ballast = make([]byte, 64<<20)

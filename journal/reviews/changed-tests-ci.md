@@ -1,0 +1,13 @@
+# Tests changed to shorten CI
+
+None was removed, and no seed, limit, timing or workload changed. [ci-stages](../decisions/ci-stages.md) has the figures.
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| 73 in `coordinator`, 9 in `lab/solve` | `t.Parallel()`. | Those that read a clock, count memory or set `GOMAXPROCS` for their verdict still run alone. |
+| `TestLeaderHasNoChoiceOfPricesAmongTwinCircuits` | Its 50 pools are played side by side, and their counts added up. | The pools shared only those counts. |
+| `TestProofCannotMakeTheLedgerOrTheStoreUnreadable` | It checks that `MaxShiftFactors` zeros decode and one more does not. It used to search for that number. | The report has 8,407,341 bytes, as before. |
+| Those in `replica` on `longHistory` or `mixedHistory` | They are skipped in the pass with ADMM rounds. | Those histories are made once, under bids, so the second pass played the same pools again. No long history was ever tried under ADMM. |
+| The simulator's, in the steps `tests`, `simulator` and `sweep` | They run through `.ci/recall/sim-test`. | Each table is keyed by all of a pure function's arguments. Ten seeds gave the same checksums of their frames. The steps `readme` and `race` use no table. |
+| The hunt's "bounded work" | A remembered signature is charged a fixed cost. | Otherwise a step that checked one signature without end would look cheap. |
+| `scripts/mutants` | The removals in `harmless.txt` are tried only with `-v`. | They passed whether or not they were caught. Only the hint that a line is no longer needed now takes `-v`. |
