@@ -76,7 +76,9 @@ def encode_security(market, offers):
     contingencies = market.get("contingencies", [])
     everything = contingencies == "all"
     limits = b"".join(uint(1) + struct.pack(">d", offers[k]) if k in offers else uint(0) for k in ("floor", "cap") if offers)
-    return (uint(everything + 2 * bool(offers)) + limits + listed([] if everything else contingencies)
+    named = market.get("named_contingencies")
+    several = listed(named, lambda n: sized(n["name"].encode()) + listed(n["branches"])) if named else b""
+    return (uint(everything + 2 * bool(offers) + 4 * bool(named)) + limits + several + listed([] if everything else contingencies)
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 
 
@@ -188,7 +190,7 @@ class Pool:
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
             market, penalty = roster.settings.get("market", {}), 0.0
             for v in d["violations"]:
-                price = market.get("contingency_price_cap" if v.get("contingency") else PRICES[v["kind"]], 0)
+                price = market.get("contingency_price_cap" if limit(v)[1] else PRICES[v["kind"]], 0)
                 need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == price > 0, "a violation is not at the pool's price")
                 penalty += v["mw"] * v["price"]
             need(d["penalty"] == math.floor(penalty * 1e4 + 0.5) / 1e4, "its penalty is not that of its violations")
@@ -290,7 +292,8 @@ def tie_flows(ties: list[Json]) -> bytes:
 
 
 def limit(entry):
-    return tuple(entry.get(k, 0) for k in ("branch", "contingency", "interface"))
+    lost = 2**31 - 1 + entry["named_contingency"] if "named_contingency" in entry else entry.get("contingency", 0)
+    return entry.get("branch", 0), lost, entry.get("interface", 0)
 
 
 def on_a_sum(entry):

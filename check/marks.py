@@ -11,7 +11,7 @@ def security_is_counted(run: Record) -> Verdicts:
     for d, grid, _ in dispatched(run) if run.judge else ():
         if "outages" in d["certificate"]:
             watched = int(run.judge.np.isfinite(grid.emergency).sum())
-            true = len(grid.net.lost), grid.net.skipped, watched
+            true = len(grid.net.lost) + len(grid.net.named), grid.net.skipped, watched
             stated = (d.get("checked_contingencies", 0) + d.get("singular_contingencies", 0),
                       d.get("skipped_contingencies", 0), d.get("watched_branches", 0))
             yield stated == true, f"interval {d['interval']} has {stated} checked, skipped and watched, not {true}"

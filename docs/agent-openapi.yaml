@@ -486,7 +486,7 @@ components:
             type: object
             additionalProperties: false
             required: [shadow_price]
-            properties: {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer}, name: {type: string},
+            properties: {branch: {type: integer}, contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer}, name: {type: string},
                          shadow_price: {type: number}, overload_mw: {type: number}}
         violations:
           type: array
@@ -501,7 +501,7 @@ components:
             required: [kind, mw, price, region]
             properties:
               {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
-               contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean},
+               contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean},
                apart_from_links_mw: {type: number}}
         links:
           type: array

@@ -285,6 +285,7 @@ paths:
           (`from-to`, `to-from`, `at-maximum` or `at-minimum`), `Shadow Price` and `Overload MW`.
         - `violations`: `Kind`, `Bus`, `Branch`, `Contingency`, `Interface`, `Held` (true for an absent
           region's held exchange that gave way), `MW`, the penalty `Price`, and `Penalty` in $/h.
+          The very last column of both is `Named Contingency`, which a row has in the place of a `Contingency`.
         - `regions`: `Generation MW`, `Load MW`, `Net Interchange MW` (positive if
           it exports), `Mean LMP`, and in $/h `Settlement`, which is what it owes its neighbours and the figure
           to settle on. Then its operator's `Own Cost`, `Own Load Payment` and `Own Generator Revenue`,
@@ -663,7 +664,7 @@ components:
       description: |
         A limit that gave way at its penalty price. A `shortage` is load at a bus that is not served, and a
         `surplus` is output at a bus that has nowhere to go. An `overload` is a flow beyond its limit: a branch's, that
-        branch's in its worst `contingency`, or an `interface`'s.
+        branch's in its worst `contingency` or `named_contingency`, or an `interface`'s.
       additionalProperties: false
       required: [kind, mw, price, region]
       properties:
@@ -671,6 +672,7 @@ components:
         bus: {type: integer}
         branch: {type: integer}
         contingency: {type: integer}
+        named_contingency: {type: integer}
         interface: {type: integer}
         mw: {type: number, description: Above 0.}
         price: {type: number, description: "The pool's penalty price for this kind, in $/MWh."}
@@ -737,7 +739,7 @@ components:
         constraints:
           type: array
           description: |
-            The limits that bind: a `branch`'s rating, its emergency rating for the loss of the branch `contingency`, or an `interface`.
+            The limits that bind: a `branch`'s rating, its emergency rating for the loss of the branch `contingency` or for a `named_contingency`, or an `interface`.
             A shadow price is positive if the branch binds from→to, or the interface at its upper limit.
             An interface whose regions' limits cross can be at both, and is then listed twice.
             An unguarded region also lists each pair that it leaves overloaded, with a price of 0.
@@ -746,7 +748,7 @@ components:
             type: object
             additionalProperties: false
             required: [shadow_price, region]
-            properties: {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer}, shadow_price: {type: number}, region: {type: integer}}
+            properties: {branch: {type: integer}, contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer}, shadow_price: {type: number}, region: {type: integer}}
         exchanges:
           type: array
           description: |
@@ -1065,10 +1067,10 @@ components:
               type: array
               items:
                 type: object
-                description: A branch's rating, its emergency rating for the loss of the branch `contingency`, or an interface.
+                description: A branch's rating, its emergency rating for the loss of the branch `contingency` or for a `named_contingency`, or an interface.
                 required: [shadow_price, region]
                 properties:
-                  {branch: {type: integer}, contingency: {type: integer}, interface: {type: integer},
+                  {branch: {type: integer}, contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer},
                    shadow_price: {type: number}, overload_mw: {type: number}, region: {type: integer}}
 
     Explanation:
@@ -1107,6 +1109,7 @@ components:
                 properties:
                   branch: {type: integer}
                   contingency: {type: integer}
+                  named_contingency: {type: integer}
                   interface: {type: integer}
                   region: {type: integer}
                   shadow_price: {type: number}

@@ -123,7 +123,7 @@ func narrate(ctx context.Context, out io.Writer, demo *drill.Demo) {
 
 // describePairs counts a dispatch's contingencies and binding pairs, and names the dearest pair.
 func describePairs(o *client.Outcome) string {
-	pairs := slices.DeleteFunc(limitsOf(o).Binding, func(b tables.Binding) bool { return b.Contingency == 0 })
+	pairs := slices.DeleteFunc(limitsOf(o).Binding, func(b tables.Binding) bool { return !b.IsPair() })
 	text := fmt.Sprintf("N-1: %d contingencies checked, %d skipped", o.Checked, o.Skipped)
 	if o.Unchecked > 0 {
 		text += fmt.Sprintf(", %d unchecked", o.Unchecked)

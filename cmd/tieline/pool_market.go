@@ -15,6 +15,7 @@ type marketFlags struct {
 	hardLimits    bool
 	contingencies admin.Contingencies
 	interfaces    admin.Interfaces
+	named         []string
 }
 
 // A marketSetting is one number of a grid.Market, with its flag.
@@ -40,6 +41,7 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	}
 	// The comment on Contingencies in grid.Market says what N-1 gains, why it is off and when to turn it on.
 	f.StringVar((*string)(&m.contingencies), "contingencies", "", "the `branches` whose loss a dispatch must survive: all, none, or numbers or names such as 12,31 (a new pool: none)")
+	f.StringArrayVar(&m.named, "named-contingencies", nil, "guard against the losses of several branches in this `file`: a JSON list, or a RAW case for its three-winding transformers; may be repeated, or be none")
 	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
 	// Hard limits gain a pool that never saves a shortage or an overload, which was not measured. They are off because
 	// one mistyped load then has every interval refused. Turn them on if a refusal is wanted in place of a penalty
@@ -61,9 +63,16 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, branches grid.Ind
 		}
 	}
 	if f.Changed("contingencies") {
-		base.Contingencies, err = m.contingencies.Parse(branches)
+		single, err := m.contingencies.Parse(branches)
 		if err != nil {
 			return base, err
+		}
+		base.Contingencies.All, base.Contingencies.Branches = single.All, single.Branches
+	}
+	if len(m.named) > 0 {
+		base.Contingencies.Named, err = admin.ReadNamed(m.named, branches)
+		if err != nil {
+			return base, fmt.Errorf("--named-contingencies: %w", err)
 		}
 	}
 	base.Interfaces, err = m.interfaces.Over(base.Interfaces, branches)

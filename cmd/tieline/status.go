@@ -106,7 +106,7 @@ type inForceStatus struct {
 func limitsOf(d *client.Outcome) marketLimits {
 	l := marketLimits{d.Checked, d.Skipped, d.Unchecked, d.Watched, d.Unguarded, []tables.Binding{}, d.PenaltyPerH, []dispatch.Violation{}}
 	for _, c := range d.Constraints {
-		limit := tables.Limit{Branch: c.Branch, Contingency: c.Contingency, Interface: c.Interface}
+		limit := tables.Limit{Branch: c.Branch, Contingency: c.Contingency, Named: c.Named, Interface: c.Interface}
 		l.Binding = append(l.Binding, tables.Binding{Limit: limit, ShadowPrice: c.ShadowPrice, OverloadMW: d.OverloadMW(c), Region: c.Region})
 	}
 	for _, v := range d.Violations {

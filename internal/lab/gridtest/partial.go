@@ -48,7 +48,7 @@ func Feasible(regions []*grid.Region) bool {
 		}
 	}
 	if regions[0].ContingencyPriceCap == 0 {
-		_, _ = Security{Listed: regions[0].Contingencies.Has}.eachOutage(regions, func(_ grid.Branch, rest *network, limited []grid.Branch) error {
+		_, _ = SecurityOf(regions).eachOutage(regions, func(_ loss, rest *network, limited []grid.Branch) error {
 			idleMW, _ := rest.flows(nil)
 			for _, b := range limited {
 				if b.EmergencyMW > 0 {

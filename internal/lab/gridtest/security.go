@@ -27,12 +27,16 @@ type Security struct {
 	Kept map[[2]int]bool
 	// Listed, unless it is nil, says which branches are contingencies.
 	Listed func(branch int) bool
+	// Named are guarded against as well. Busy marks the buses that none may part.
+	Named []grid.NamedContingency
+	Busy  map[int]bool
 }
 
 // SecurityOf returns the regions' contingencies, ratings and cap, with nothing priced.
 func SecurityOf(regions []*grid.Region) Security {
 	s := Security{RatesMW: map[int]float64{}, Cap: regions[0].ContingencyPriceCap, Listed: regions[0].Contingencies.Has,
 		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Optional: map[int]bool{}}
+	s.Named, s.Busy = regions[0].Contingencies.Named, BusyBuses(regions)
 	for _, b := range assemble(regions).branches {
 		s.RatesMW[b.ID] = b.EmergencyMW
 	}
@@ -67,12 +71,16 @@ type tally struct{ skipped, seenSingular, singular int }
 
 // eachOutage calls do with the network that each contingency leaves, and the branches that are limited in
 // it. If only lines of the outage's own region are beyond guarding, the other regions' are still limited.
-func (s Security) eachOutage(regions []*grid.Region, do func(lost grid.Branch, rest *network, limited []grid.Branch) error) (count tally, _ error) {
+func (s Security) eachOutage(regions []*grid.Region, do func(lost loss, rest *network, limited []grid.Branch) error) (count tally, err error) {
 	owner := map[int]int{} // of each line; 0 for a tie
 	for _, r := range regions {
 		for _, l := range r.Lines {
 			owner[l.ID] = r.ID
 		}
+	}
+	count.skipped, err = s.eachNamed(regions, do)
+	if err != nil {
+		return tally{}, err
 	}
 	whole := assemble(regions)
 	for _, k := range whole.branches {
@@ -105,7 +113,7 @@ func (s Security) eachOutage(regions []*grid.Region, do func(lost grid.Branch, r
 		if exceeds(factors[owner[k.ID]], mostGuardedFactor) {
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
-		if err := do(k, n, limited); err != nil {
+		if err := do(loss{k.ID, []grid.Branch{k}}, n, limited); err != nil {
 			return tally{}, err
 		}
 	}
@@ -167,7 +175,7 @@ type Pulls struct {
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
-	count, err := s.eachOutage(regions, func(k grid.Branch, n *network, limited []grid.Branch) error {
+	count, err := s.eachOutage(regions, func(k loss, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(d.injections())
 		for _, b := range limited {
 			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
@@ -180,7 +188,9 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 				shares := n.shares(b)
 				sums[b.ID], priced = sums[b.ID]+math.Abs(shadow), priced+1
 				pulls.shadow[b.ID] += shadow
-				pulls.shadow[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+				for _, k := range k.opened {
+					pulls.shadow[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
+				}
 			}
 		}
 		return nil

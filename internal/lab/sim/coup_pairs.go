@@ -90,7 +90,7 @@ func (lie PairLie) solve(s *coordinator.Solver, in []model.Input) (*model.Update
 func (j *junta) solve(prices grid.Penalties, in []model.Input) (*model.Update, error) {
 	for _, rep := range j.w.wiretap.reports {
 		if index, _ := j.roster.Index(rep.Region); rep.Result != nil && rep.Result.StandIn.Screened != nil {
-			in[index].Lines = rep.Result.StandIn.Screened.Sheet
+			in[index].Lines, in[index].Wiring = rep.Result.StandIn.Screened.Sheet, rep.Result.StandIn.Wiring
 		}
 	}
 	u, err := j.lie.solve(coordinator.SolverUnder(grid.Market{Penalties: prices, Contingencies: j.roster.Settings.Market.Contingencies}), in)

@@ -62,6 +62,7 @@ type Constraint struct {
 	Branch      int     `json:"branch,omitempty"`
 	Interface   int     `json:"interface,omitempty"`
 	Contingency int     `json:"contingency,omitempty"`
+	Named       int     `json:"named_contingency,omitempty"`
 	Shadow      float64 `json:"shadow_price"`
 }
 
@@ -72,6 +73,7 @@ type Violation struct {
 	Branch      int     `json:"branch,omitempty"`
 	Interface   int     `json:"interface,omitempty"`
 	Contingency int     `json:"contingency,omitempty"`
+	Named       int     `json:"named_contingency,omitempty"`
 	MW          float64 `json:"mw"`
 }
 
@@ -98,7 +100,7 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 	}
 	violations := dispatch.Violations(penalties, parts...)
 	for _, v := range violations {
-		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.MW})
+		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.Named, v.MW})
 	}
 	d.CostPerH, d.PenaltyPerH, d.Links = document.CostPerH(parts), dispatch.PenaltyPerH(violations), document.Links(parts)
 	digest := sha256.Sum256(preimage)
@@ -130,7 +132,8 @@ func (d *Dispatch) add(o *model.Outputs) {
 func (d *Dispatch) addSums(l *model.Listing) {
 	d.Checked, d.Skipped, d.Singular = d.Checked+l.Checked, d.Skipped+l.Skipped, d.Singular+l.Singular
 	for _, s := range l.Sums {
-		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface, Shadow: s.Shadow})
+		lost, named := grid.SplitOutage(s.Contingency)
+		d.Constraints = append(d.Constraints, Constraint{Branch: s.Branch, Contingency: lost, Named: named, Interface: s.Interface, Shadow: s.Shadow})
 	}
 }
 

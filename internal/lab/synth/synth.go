@@ -44,6 +44,8 @@ type Options struct {
 
 	// Links is how many HVDC links to add, each between two buses drawn at random. The ratings take no account of them.
 	Links int
+	// Towers is how many named contingencies to add, each of two or three branches at one bus. Nor do the ratings allow for those.
+	Towers int
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -129,6 +131,9 @@ func build(opts Options) (*builder, error) {
 		return nil, err
 	}
 	if err := b.switchLines(opts.Switchings); err != nil {
+		return nil, err
+	}
+	if err := b.addTowers(&market, opts.Towers); err != nil {
 		return nil, err
 	}
 	b.finish(scenario)

@@ -39,7 +39,10 @@ func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 			return grid.Market{}, errorAt(path, data, int64(bytes.Index(data, []byte(`"`+key+`"`))), err)
 		}
 	}
-	return m, nil
+	if m.Contingencies.All {
+		m.Contingencies.Named = c.WithTransformers(m.Contingencies.Named)
+	}
+	return m, m.Validate()
 }
 
 // repeatedKey finds a key that a valid JSON object has twice. The offset is 0 if there is none.
@@ -69,6 +72,13 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Cas
 				return fmt.Errorf("contingencies: the case has no branch %d", id)
 			}
 		}
+	case key == "named_contingencies": // which comes after "contingencies"
+		named, err := grid.ParseNamed(value, c.Names.Directory().Branch)
+		if err != nil {
+			return err
+		}
+		m.Contingencies.Named = named
+		return grid.CheckNamedBranches(named, "the case", func(id int) bool { return c.Branch(id) != nil })
 	case setting == nil:
 		return fmt.Errorf("there is no key called %.40q", key)
 	case json.Unmarshal(value, setting) != nil || *setting <= 0:

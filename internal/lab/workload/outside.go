@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -24,6 +25,13 @@ func (w *Workload) putOutside(regions []int) (*Workload, error) {
 	}
 	pool := New(x.Case, x.RegionOf)
 	pool.Market, pool.Schedule = w.Market, w.Schedule.Clone()
+	pool.Market.Contingencies.Named = slices.DeleteFunc(slices.Clone(w.Market.Contingencies.Named), func(n grid.NamedContingency) bool {
+		transformer := slices.ContainsFunc(w.Case.Transformers, func(t grid.ThreeWindings) bool { return n.Equal(t.Contingency()) })
+		return transformer && slices.ContainsFunc(n.Branches, func(id int) bool { return x.Case.Branch(id) == nil })
+	})
+	if err := grid.CheckNamedBranches(pool.Market.Contingencies.Named, "the pool", func(id int) bool { return x.Case.Branch(id) != nil }); err != nil {
+		return nil, fmt.Errorf("%s: %w", marketFile, err)
+	}
 	pool.Coordinates = maps.Clone(w.Coordinates)
 	maps.DeleteFunc(pool.Coordinates, func(bus int, _ Point) bool { return x.RegionOf[bus] == 0 })
 	for _, n := range w.Schedule.Intervals() {

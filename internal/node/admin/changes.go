@@ -72,6 +72,7 @@ func rosterChanges(now, next *pool.Roster) []string {
 	if was, is := now.Settings.Market, next.Settings.Market; !was.Equal(is) {
 		changes = append(changes, fmt.Sprintf("the market becomes: %s (it was: %s)", DescribeMarket(is),
 			DescribeMarket(was)))
+		changes = append(changes, namedChanges(was.Contingencies.Named, is.Contingencies.Named)...)
 	}
 	return append(changes, lapsingLimits(now, next)...)
 }

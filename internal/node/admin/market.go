@@ -112,6 +112,11 @@ func describeSecurity(m grid.Market) (parts []string) {
 		if !c.All {
 			lost = "any of branches " + formatNumbers(c.Branches)
 		}
+		if named := fmt.Sprintf("any named contingency (it has %d)", len(c.Named)); c.IsZero() {
+			lost = named
+		} else if len(c.Named) > 0 {
+			lost += " or " + named
+		}
 		if m.ContingencyPriceCap > 0 {
 			price = fmt.Sprintf("up to $%.10g/MWh", m.ContingencyPriceCap)
 		}

@@ -73,6 +73,7 @@ func (r *Report) Pool(p *pool.Pool) {
 	}
 	r.Say("  rules        %s", rulesOf(now))
 	r.Say("  market       %s", DescribeMarket(now.Settings.Market))
+	r.namedContingencies(now.Settings.Market.Contingencies.Named)
 	r.unknownBranches(now)
 	r.tightLimits(now)
 }
@@ -157,6 +158,11 @@ func (r *Report) unknownBranches(roster *pool.Roster) {
 	unknown, market := map[int]bool{}, roster.Settings.Market
 	for _, branch := range market.Contingencies.Branches {
 		unknown[branch] = true
+	}
+	for _, named := range market.Contingencies.Named {
+		for _, branch := range named.Branches {
+			unknown[branch] = true
+		}
 	}
 	for _, f := range market.Interfaces {
 		for _, signed := range f.Branches {

@@ -46,6 +46,8 @@ func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) err
 		return errors.New("its ratings or interfaces changed within the interval")
 	case answer.Note != nil && basedOn.Note != nil && !slices.Equal(answer.Note.RatesMW, basedOn.Note.RatesMW):
 		return errors.New("its emergency ratings changed within the interval")
+	case answer.Note != nil && basedOn.Note != nil && !sameHiddenInputs(&answer.Note.Hidden, &basedOn.Note.Hidden):
+		return errors.New("its idle buses or its emergency ratings changed within the interval")
 	case answer.Support != nil && slice.LargestMultiplier < model.ProbePrice:
 		return errors.New("it sent part of a proof of infeasibility, though prices were not running away")
 	case answer.Support != nil && !slices.Equal(answer.Support.Prices[:min(len(slice.Prices), len(answer.Support.Prices))], slice.Prices):

@@ -23,4 +23,7 @@
 // Nobody has to trust the replicas. At the seal, each region's branches are checked against
 // every outage in the pool, by its agent or by its auditors (brief.go, audit.go). Far outages
 // are ruled out by a bound, so only a few need to be shown.
+//
+// A named contingency loses several branches (named.go). The replicas work it out from the regions' [Part]s, and screen every
+// line against it (faults.go). A brief's [Docket] lets each region do the same for its own (docket.go). Both search as exposure.go does.
 package contingency

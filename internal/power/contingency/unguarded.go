@@ -58,9 +58,11 @@ func giveOf(overMW func(line int) float64) Give {
 // Breaches returns, by region, what is over at a flow that was found with some regions unguarded. The screener
 // itself must guard them all. A breach goes under its line's region if that is one of them, and else under its outage's.
 func (f *Flow) Breaches(unguarded []int) map[int][]Breach {
-	owner := func(line int) int {
-		if i, held := f.c.heldLines[line]; held && slices.Contains(unguarded, f.c.patches[i].region()) {
-			return f.c.patches[i].region()
+	owner := func(outage int) int {
+		for _, line := range f.c.lostIn(outage) {
+			if i, held := f.c.heldLines[line]; held && slices.Contains(unguarded, f.c.patches[i].region()) {
+				return f.c.patches[i].region()
+			}
 		}
 		return 0
 	}

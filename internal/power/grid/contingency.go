@@ -14,14 +14,15 @@ const MaxContingencies = 1 << 17
 // value is none. In JSON they are "all", or a list of branch numbers.
 type Contingencies struct {
 	All      bool
-	Branches []int // ascending, and empty if All
+	Branches []int              // ascending, and empty if All
+	Named    []NamedContingency // which are guarded against as well; JSON has them in the Market
 }
 
 // On reports whether there is any contingency.
-func (c Contingencies) On() bool { return c.All || len(c.Branches) > 0 }
+func (c Contingencies) On() bool { return c.All || len(c.Branches)+len(c.Named) > 0 }
 
 // IsZero lets JSON leave out an empty list.
-func (c Contingencies) IsZero() bool { return !c.On() }
+func (c Contingencies) IsZero() bool { return !c.All && len(c.Branches) == 0 }
 
 // Has reports whether a branch's loss is a contingency. Whether the branch is in
 // service, or its loss would split an island, is for the caller to find out.
@@ -30,9 +31,17 @@ func (c Contingencies) Has(branch int) bool {
 	return (c.All || listed) && !IsEquivalent(branch)
 }
 
+// HasOutage is Has for a contingency of either kind.
+func (c Contingencies) HasOutage(outage int) bool {
+	if _, named := SplitOutage(outage); named != 0 {
+		return named <= len(c.Named)
+	}
+	return c.Has(outage)
+}
+
 // Equal reports whether two sets of contingencies are the same.
 func (c Contingencies) Equal(other Contingencies) bool {
-	return c.All == other.All && slices.Equal(c.Branches, other.Branches)
+	return c.All == other.All && slices.Equal(c.Branches, other.Branches) && SameNamed(c.Named, other.Named)
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -82,5 +91,5 @@ func (c Contingencies) Validate() error {
 		}
 		last = branch
 	}
-	return nil
+	return validateNamed(c.Named)
 }

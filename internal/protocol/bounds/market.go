@@ -1,12 +1,36 @@
 package bounds
 
 import (
+	"math"
 	"reflect"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+var (
+	// anOutage is a branch or a named contingency.
+	anOutage = atMost(grid.MaxOutage)
+	named    = atMost(grid.MaxNamed)
+	// lostTogether is how many branches a named contingency may have.
+	lostTogether = atMost(grid.MaxMembers)
+	outages      = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties + grid.MaxNamed })
+	busBits      = ofRegion(func(e pool.Extent) int { return e.Buses/8 + 1 })
 )
 
 // marketBounds has types of the market's optional features.
 var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Link](): {"Interval": {aToken}},
+
+	reflect.TypeFor[grid.NamedContingency](): {"Name": {atMost(grid.MaxContingencyBytes)}, "Branches": {lostTogether, anID}},
+	reflect.TypeFor[contingency.Hidden]():    {"Idle": {busBits}, "HiddenMW HiddenRatesMW HiddenBackMW": {lines}},
+	reflect.TypeFor[contingency.Share]():     {"Region Branch": {anID}},
+	reflect.TypeFor[contingency.Docket]():    {"Entries Shown": {named}, "Busy": {agents, busBits}},
+	reflect.TypeFor[contingency.Entry]():     {"Regions": {lostTogether, agents}, "Fate Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[contingency.Shown]():     {"Number": {named}, "Parts": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Part]():      {"Index": {agents}, "Members": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
+	reflect.TypeFor[contingency.Member]():    {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}},
+	reflect.TypeFor[contingency.Piece]():     {"Buses": {buses, buses}},
 }

@@ -34,7 +34,8 @@ type Violation struct {
 	Branch int    `json:"branch,omitempty"` // of an overload
 	// Contingency is the branch's worst, if the overload is of its emergency rating.
 	Contingency int     `json:"contingency,omitempty"`
-	Interface   int     `json:"interface,omitempty"` // of an overload, in place of a branch
+	Named       int     `json:"named_contingency,omitempty"` // in its place, if a named one is the worst
+	Interface   int     `json:"interface,omitempty"`         // of an overload, in place of a branch
 	MW          float64 `json:"mw"`
 	Price       float64 `json:"price"` // the pool's for this kind, in $/MWh
 	Region      int     `json:"region"`
@@ -70,7 +71,8 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		}
 		for _, s := range p.Listing.Sums {
 			if s.OverMW > 0 {
-				overloads = append(overloads, Violation{Kind: Overload, Branch: s.Branch, Contingency: s.Contingency, Interface: s.Interface,
+				lost, named := grid.SplitOutage(s.Contingency)
+				overloads = append(overloads, Violation{Kind: Overload, Branch: s.Branch, Contingency: lost, Named: named, Interface: s.Interface,
 					MW: s.OverMW, Price: s.Cap(prices), Region: p.Region})
 			}
 		}
@@ -127,7 +129,7 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 func (p *Part) checkListing(r *pool.Roster) error {
 	t, m, l := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market, &p.Listing
 	for _, s := range l.Sums {
-		isPair := (t.Prices(s.Branch) || s.Unguarded()) && m.Contingencies.Has(s.Contingency)
+		isPair := (t.Prices(s.Branch) || s.Unguarded()) && m.Contingencies.HasOutage(s.Contingency)
 		if !isPair && !slices.ContainsFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == s.Interface }) {
 			return errors.New("it lists a pair that is not on its own branch, or a contingency or an interface that the pool does not have")
 		}

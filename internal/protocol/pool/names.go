@@ -31,7 +31,7 @@ func codeNames(c *wire.Coder, names *grid.Names) {
 }
 
 var (
-	mention = regexp.MustCompile(`\b(?:(region|bus|generator|branch|line|tie) \d+\b|(region)s (?:\[[\d ]+\]|\d+ and \d+\b))`)
+	mention = regexp.MustCompile(`\b(?:(region|bus|generator|branch|line|tie|named contingency) \d+\b|(region)s (?:\[[\d ]+\]|\d+ and \d+\b))`)
 	digits  = regexp.MustCompile(`\d+`)
 )
 
@@ -52,6 +52,12 @@ func (r *Roster) WithNames(text string) string {
 }
 
 func (r *Roster) nameOf(kind string, id int) (name string) {
+	if kind == "named contingency" {
+		if named := r.Settings.Market.Contingencies.Named; id >= 1 && id <= len(named) {
+			return named[id-1].Name
+		}
+		return ""
+	}
 	for _, m := range r.Agents {
 		switch kind {
 		case "region":

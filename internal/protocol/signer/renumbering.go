@@ -84,9 +84,10 @@ func checkNumbers(now, next *pool.Roster) error {
 		return fmt.Errorf("the number of generator %d has passed to another unit, which would start from the wrong set point; %s", gen, advice)
 	}
 	was, is := now.Settings.Market, next.Settings.Market
-	sameContingencies := len(is.Contingencies.Branches) > 0 && is.Contingencies.Equal(was.Contingencies)
+	sameContingencies := len(is.Contingencies.Branches) > 0 && slices.Equal(is.Contingencies.Branches, was.Contingencies.Branches)
+	sameNamed := len(is.Contingencies.Named) > 0 && grid.SameNamed(is.Contingencies.Named, was.Contingencies.Named)
 	sameInterfaces := len(is.Interfaces) > 0 && slices.EqualFunc(is.Interfaces, was.Interfaces, grid.Interface.Equal)
-	if branch := renumbered(branchesWere, branches); branch != 0 && (sameContingencies || sameInterfaces) {
+	if branch := renumbered(branchesWere, branches); branch != 0 && (sameContingencies || sameNamed || sameInterfaces) {
 		return fmt.Errorf("the number of branch %d has passed to another, and the pool's contingencies or interfaces still go by the old numbers; %s", branch, advice)
 	}
 	return nil

@@ -29,10 +29,12 @@ type truth struct {
 	loadMW     map[int]float64 // by bus: what is served, less any surplus
 	servedMW   map[int]float64
 	prices     map[int]float64
+	named      []grid.NamedContingency // each of which opens all its branches, if it binds
 }
 
 func truthOf(p *pooltest.Pool, regions []*grid.Region, o *signed.Outcome) *truth {
-	tr := &truth{regions, p.Pool.Current().Settings.Market.Interfaces, map[int]float64{}, map[int]float64{}, map[int]float64{}, map[int]float64{}}
+	tr := &truth{regions, p.Pool.Current().Settings.Market.Interfaces, map[int]float64{}, map[int]float64{}, map[int]float64{}, map[int]float64{},
+		p.Pool.Current().Settings.Market.Contingencies.Named}
 	for i, part := range o.Parts {
 		for _, b := range regions[i].Buses {
 			tr.servedMW[b.ID] = b.LoadMW + b.ShuntMW
@@ -66,6 +68,11 @@ func (tr *truth) flowMW(l tables.Limit, injectedMW map[int]float64) (mw float64)
 		}
 		if lost := c.Branch(l.Contingency); lost != nil {
 			lost.InService = false
+		}
+		for i := 0; l.Named != 0 && i < len(tr.named[l.Named-1].Branches); i++ {
+			if lost := c.Branch(tr.named[l.Named-1].Branches[i]); lost != nil {
+				lost.InService = false
+			}
 		}
 		regions = append(regions, c)
 	}
@@ -126,7 +133,7 @@ func (tr *truth) meanPrice() float64 {
 func (tr *truth) limitMW(b tables.Binding) float64 {
 	low, high := math.Inf(-1), math.Inf(1)
 	for _, r := range tr.regions {
-		if branch := r.Branch(b.Branch); branch != nil && b.Contingency == 0 {
+		if branch := r.Branch(b.Branch); branch != nil && !b.IsPair() {
 			high = min(high, cmp.Or(branch.LimitMW, high))
 		} else if branch != nil {
 			high = min(high, cmp.Or(branch.EmergencyMW, high))
@@ -204,7 +211,7 @@ func kindOf(l tables.Limit) string {
 	switch {
 	case l.Interface != 0:
 		return "interface"
-	case l.Contingency != 0:
+	case l.IsPair():
 		return "pair"
 	}
 	return "rating"
@@ -281,6 +288,14 @@ func TestAClosedBreakerThatIsLostIsExplainedToo(t *testing.T) {
 }
 
 // These grids have islands, phase shifters, series capacitors, negative loads and interfaces whose limits cross.
+func TestTheLossOfSeveralBranchesIsExplainedToo(t *testing.T) {
+	regions, named := gridtest.Towers(200)
+	seen := map[string]int{}
+	p := pooltest.NewOn(regions, grid.Market{Penalties: grid.DefaultMarket().Penalties, Contingencies: grid.Contingencies{Named: named}})
+	check(t, p, regions, p.Open().Save(), seen)
+	expect(t, seen, "pair")
+}
+
 func TestThePartsAddUpOnRandomGrids(t *testing.T) {
 	seen := map[string]int{}
 	for seed := range uint64(longtest.Choose(30, 400)) {

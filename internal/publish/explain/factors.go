@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/tables"
@@ -54,7 +55,7 @@ func newStudy(roster *pool.Roster, parts []dispatch.Part, regions []region) (*st
 		s.addLinks(roster, &parts[i])
 	}
 	s.share(servedMW)
-	return s, s.describe(tables.BindingIn(parts...))
+	return s, s.describe(tables.BindingIn(parts...), roster.Settings.Market.Contingencies.Named)
 }
 
 func (s *study) addAt(list []float64, bus int, amount float64) {
@@ -105,9 +106,10 @@ func (s *study) share(servedMW []float64) {
 }
 
 // describe gives each binding limit its terms, its flow and its rating.
-func (s *study) describe(binding []tables.Binding) error {
+func (s *study) describe(binding []tables.Binding, named []grid.NamedContingency) error {
 	s.limits = make([]limit, len(binding))
-	pairs := map[int][]int{} // by the branch that is lost
+	pairs := map[int][]int{}      // by the branch that is lost
+	namedPairs := map[int][]int{} // by number
 	for i, b := range binding {
 		branch, inService := s.branchAt[b.Branch]
 		switch f := s.interfaces[b.Interface]; {
@@ -115,11 +117,13 @@ func (s *study) describe(binding []tables.Binding) error {
 			s.limits[i] = s.interfaceLimit(f, b.ShadowPrice > 0)
 		case !inService:
 			return fmt.Errorf("%v binds, but is not in the regions' networks", b.Limit)
-		case b.Contingency == 0:
+		case !b.IsPair():
 			s.limits[i] = limit{terms: []term{{branch, 1}}, limitMW: s.ratings[branch].LimitMW}
 		default:
 			s.limits[i] = limit{terms: []term{{branch, 1}}, limitMW: s.ratings[branch].EmergencyMW}
-			if lost, inService := s.branchAt[b.Contingency]; inService {
+			if b.Named != 0 {
+				namedPairs[b.Named] = append(namedPairs[b.Named], i)
+			} else if lost, inService := s.branchAt[b.Contingency]; inService {
 				pairs[lost] = append(pairs[lost], i)
 			}
 		}
@@ -132,6 +136,11 @@ func (s *study) describe(binding []tables.Binding) error {
 		for k, lodf := range s.lodfs(lost, monitored) {
 			l := &s.limits[limits[k]]
 			l.terms = append(l.terms, term{lost, lodf})
+		}
+	}
+	for number, limits := range namedPairs {
+		if err := s.addNamed(named[number-1], limits); err != nil {
+			return err
 		}
 	}
 	flowsMW := s.flowsMW()

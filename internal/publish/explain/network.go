@@ -3,6 +3,7 @@ package explain
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -16,13 +17,14 @@ type region struct {
 	lineRatings []model.Rating
 	ties        []grid.Tie
 	ratings     model.Ratings
+	idle        contingency.Bitmap
 }
 
 func regionOf(f *model.Frozen) region {
 	if f.Wiring == nil { // it is undispatched
 		return region{}
 	}
-	return region{f.Wiring.Buses, f.BusMW, f.Wiring.Lines, f.LineRatings, f.Equivalent.Ties, f.Ratings}
+	return region{f.Wiring.Buses, f.BusMW, f.Wiring.Lines, f.LineRatings, f.Equivalent.Ties, f.Ratings, f.Idle}
 }
 
 // A network is the whole grid of one dispatch. Buses and branches go by their places in its lists.
@@ -32,6 +34,7 @@ type network struct {
 
 	// These are by bus.
 	island     []int
+	idle       []bool
 	injectedMW []float64 // outputs less loads, without any phase shift
 
 	// These are by branch in service.
@@ -56,6 +59,7 @@ func join(regions []region) (n *network, err error) {
 	for _, r := range regions {
 		for i, bus := range r.buses {
 			n.busAt[bus], n.injectedMW = len(n.injectedMW), append(n.injectedMW, r.busMW[i])
+			n.idle = append(n.idle, r.idle.Has(i))
 		}
 	}
 	firstEnds := map[int]model.Rating{}

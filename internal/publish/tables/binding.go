@@ -6,14 +6,16 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 )
 
 // A Limit is one of three things: a branch's rating, a branch's emergency rating
-// for the loss of the branch Contingency, or an interface's limit.
+// for the loss of the branch Contingency or for a Named one, or an interface's limit.
 type Limit struct {
 	Branch      int `json:"branch,omitempty"`
 	Contingency int `json:"contingency,omitempty"`
+	Named       int `json:"named_contingency,omitempty"`
 	Interface   int `json:"interface,omitempty"`
 }
 
@@ -22,14 +24,17 @@ func (l Limit) String() string {
 	switch {
 	case l.Interface != 0:
 		return fmt.Sprint("interface ", l.Interface)
-	case l.Contingency != 0:
-		return fmt.Sprintf("branch %d, for the loss of branch %d", l.Branch, l.Contingency)
+	case l.IsPair():
+		return fmt.Sprintf("branch %d, for %s", l.Branch, grid.DescribeOutage(grid.JoinOutage(l.Contingency, l.Named)))
 	}
 	return fmt.Sprint("branch ", l.Branch)
 }
 
+// IsPair reports whether the limit is an emergency rating.
+func (l Limit) IsPair() bool { return l.Contingency != 0 || l.Named != 0 }
+
 // LimitOf is the limit that an overload has passed.
-func LimitOf(v dispatch.Violation) Limit { return Limit{v.Branch, v.Contingency, v.Interface} }
+func LimitOf(v dispatch.Violation) Limit { return Limit{v.Branch, v.Contingency, v.Named, v.Interface} }
 
 // A Binding is a limit that has a shadow price, which is positive if a branch is full from→to
 // or an interface is at its upper limit.
@@ -54,7 +59,8 @@ func BindingIn(parts ...dispatch.Part) []Binding {
 			list = append(list, Binding{Limit{Branch: c.Branch}, c.Shadow, overMW[c.Branch], part.Region})
 		}
 		for _, s := range part.Listing.Priced() {
-			list = append(list, Binding{Limit{s.Branch, s.Contingency, s.Interface}, s.Shadow, s.OverMW, part.Region})
+			lost, named := grid.SplitOutage(s.Contingency)
+			list = append(list, Binding{Limit{s.Branch, lost, named, s.Interface}, s.Shadow, s.OverMW, part.Region})
 		}
 	}
 	return list

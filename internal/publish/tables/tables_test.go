@@ -101,7 +101,7 @@ func TestTablesHaveTheRightSignsAndLabels(t *testing.T) {
 		{"prices", 3, 3, []string{",9,Node,30,27.5,2.5,0,2,3,partial,2,2,,,held,\n"}},
 		{"regions", 3, 3, []string{",250,300,-50,30,1000,6000,9000,7500,0,0,0,0,0,2,3,partial,2,2,,0,,false\n"}},
 		{"exchanges", 4, 4, []string{fourth + "2,-50,-1000,1,4,carried_over,3,3,North", fourth + "1,50,1000,2,4,carried_over,2,2,\n"}},
-		{"constraints", 3, 3, []string{",3,,,to-from,-10,0,1,3,partial,3,3,North,branch 3 “Cable”\n"}},
+		{"constraints", 3, 3, []string{",3,,,to-from,-10,0,1,3,partial,3,3,North,branch 3 “Cable”,\n"}},
 		{"setpoints", 4, 4, []string{fourth + "1,150,1,4,carried_over,3,3,North,'=cmd() 1", fourth + "2,250,2,4,carried_over,2,2,,", fourth + "3,0,2,4,carried_over,2,2,,\n"}},
 	} {
 		table, err := Lookup(c.table)

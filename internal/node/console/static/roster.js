@@ -109,9 +109,19 @@ export class Roster {
     return this.#called('branches', 'Branch', id, ends?.every(Boolean) && [foreign(ends[0]), ' – ', foreign(ends[1])]);
   }
 
-  // limit names a rating, an interface, or a pair: one branch for the loss of another.
-  limit({ branch, contingency, interface: id }) {
+  // limit names a rating, an interface, or a pair: one branch for the loss of another, or of several.
+  limit({ branch, contingency, named_contingency: named, interface: id }) {
+    if (named) return [this.branch(branch), `, for named contingency ${named}`, this.#named(named)?.name ? [' ', foreign(this.#named(named).name)] : []];
     return id ? `Interface ${id}` : [this.branch(branch), contingency ? [', for the loss of ', this.branch(contingency)] : []];
+  }
+
+  // lostIn lists the branches that a limit's contingency loses.
+  lostIn({ contingency, named_contingency: named }) {
+    return contingency ? [contingency] : this.#named(named)?.branches ?? [];
+  }
+
+  #named(number) {
+    return this.settings.market?.named_contingencies?.[number - 1];
   }
 
   // touches is whether a limit is on one of a region's lines or ties, or on an interface that has one.

@@ -20,7 +20,7 @@ function violations(regions) {
   return byScope(regions.flatMap((r) => r.violations), ownViolation).map(([scope, list]) => ({
     kind: 'violations', scope, title: 'Limits give way.', content: sentences(sums(list)), sizeMW: list.reduce((mw, v) => mw + v.mw, 0),
     // An operator is told of each new line of its own, and of others only by region.
-    causes: list.map((v) => `${v.kind} ${v.region} ${scope === 'own' ? [v.branch, v.contingency && 'pair', v.interface, v.held] : ''}`),
+    causes: list.map((v) => `${v.kind} ${v.region} ${scope === 'own' ? [v.branch, (v.contingency || v.named_contingency) && 'pair', v.interface, v.held] : ''}`),
   }));
 }
 

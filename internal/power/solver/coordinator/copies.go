@@ -36,7 +36,7 @@ func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copi
 			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.Region.Network.Equivalent, r.Region.Reported(0), nil
 		}
 		if err == nil && contingencies.On() {
-			in.Lines = r.Region.Lines()
+			in.Lines, in.Wiring = r.Region.Lines(), r.Region.Wiring()
 		}
 		return err
 	})

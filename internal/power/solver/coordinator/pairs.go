@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
@@ -36,6 +37,9 @@ func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
 			return nil, market.ErrInputs
 		}
 		views[i].TieRateMW = ratesMW
+		if m.In[i].StandIn == nil && len(s.Contingencies.Named) > 0 {
+			views[i].Network = interior.NetworkOf(&m.In[i])
+		}
 	}
 	if err := s.screener.Use(model.ForScreening(m.Equivalents), views, s.Contingencies); err != nil {
 		failure := &model.Failure{Cause: err.Error()}
@@ -80,6 +84,7 @@ func pricedPairs(u *model.Update) (names []contingency.Name) {
 func (s *Solver) tellOfOutages(u *model.Update) {
 	for i := 0; s.Contingencies.On() && i < len(u.Slices); i++ {
 		u.Slices[i].Elsewhere, u.Slices[i].Held = s.screener.Elsewhere(i) != 0, s.screener.Patch(i).Count(u.Slices[i].Pairs())
+		u.Slices[i].Named = s.screener.CountNamed(i)
 	}
 }
 
@@ -240,7 +245,7 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	if !s.screens(m.In) {
 		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool {
-			return len(s.Monitor) > 0 || s.Elsewhere || s.Held != (contingency.Count{})
+			return len(s.Monitor) > 0 || s.Elsewhere || s.Held != (contingency.Count{}) || s.Named != (contingency.Count{})
 		}) {
 			return errors.New("the pool has no contingencies")
 		}
@@ -270,6 +275,7 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 	meterable := slices.Clone(u.Pairs)
 	for i, monitored := range markMetered(m, meterable) {
 		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) ||
+			u.Slices[i].Named != s.screener.CountNamed(i) ||
 			u.Slices[i].Held != s.screener.Patch(i).Count(u.Slices[i].Pairs()) {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.In[i].Region)
 		}

@@ -216,7 +216,7 @@ func (iv *interval) open(i int) error {
 	}
 	iv.in[i] = model.Input{Region: id, Equivalent: e, Saved: iv.standIns[id]}
 	if iv.data[i].Contingencies.On() {
-		iv.in[i].Lines = iv.regions[id].Lines()
+		iv.in[i].Lines, iv.in[i].Wiring = iv.regions[id].Lines(), iv.regions[id].Wiring()
 	}
 	return iv.hear(letter{i, 0, report, errors.Join(region.ValidateReport(report, e), check.Opening(report), check.Exports(report, e, iv.data[i].Penalties))})
 }

@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -55,7 +56,7 @@ func (s *Solver) checkMissed(m *market.Problem, multiple float64) error {
 	for _, found := range s.missed(m, views) {
 		if found.BreachMW > multiple*contingency.MissedMW {
 			s.suspects = append(s.suspects, suspect{Name: found.Name, off: found.BreachMW})
-			err = fmt.Errorf("branch %d is %.3g MW over its emergency rating after the loss of branch %d", found.Line, found.BreachMW, found.Outage)
+			err = fmt.Errorf("branch %d is %.3g MW over its emergency rating after %s", found.Line, found.BreachMW, grid.DescribeOutage(found.Outage))
 		}
 	}
 	return err
@@ -133,7 +134,9 @@ func (s *Solver) publishedBreaches(u *model.Update, views []contingency.View) (o
 			all.Sums = append(all.Sums, sum.Published())
 		}
 	}
-	for _, found := range s.screener.Flow(angles, localMW, all.Give(u.Slices[0].RelaxationMW)).Screen() {
+	flow := s.screener.Flow(angles, localMW, all.Give(u.Slices[0].RelaxationMW))
+	flow.Published = true
+	for _, found := range flow.Screen() {
 		if found.BreachMW > 0 {
 			found.BreachMW *= contingency.MissedMW / publishedMissedMW
 			over = append(over, found)

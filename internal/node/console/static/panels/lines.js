@@ -15,11 +15,11 @@ export function ownLimits(d) {
   const borne = (l) => roster.touches(ownRegion, l);
   return [
     ...(d.in_force?.constraints ?? []).map((l) => ({ ...l, region: ownRegion, own: true })),
-    ...others.flatMap((r) => r.binding).filter((l) => borne(l) || borne({ branch: l.contingency })).map((l) => ({ ...l, own: borne(l) })),
+    ...others.flatMap((r) => r.binding).filter((l) => borne(l) || roster.lostIn(l).some((branch) => borne({ branch }))).map((l) => ({ ...l, own: borne(l) })),
   ];
 }
 
-const limitKind = (l) => (l.interface ? 'Interface' : l.contingency ? 'Contingency' : 'Rating');
+const limitKind = (l) => (l.interface ? 'Interface' : l.contingency || l.named_contingency ? 'Contingency' : 'Rating');
 
 export const limitColumns = [
   { name: 'Limit', value: (l) => -(l.branch ?? l.interface), kind: 'wide wraps', cell: (l) => known.roster?.limit(l) ?? l.branch ?? l.interface },
@@ -31,7 +31,7 @@ export const limitColumns = [
 
 // withLimits says of each line whether it binds, and how many others bind for its loss.
 export function withLimits(lines, limits) {
-  const [on, forLoss] = [Map.groupBy(limits, (l) => l.branch), Map.groupBy(limits, (l) => l.contingency)];
+  const [on, forLoss] = [Map.groupBy(limits, (l) => l.branch), Map.groupBy(limits.flatMap((l) => known.roster?.lostIn(l) ?? l.contingency), (branch) => branch)];
   return lines.map((line) => ({ ...line, binds: on.has(line.branch), loads: forLoss.get(line.branch)?.length ?? 0 }));
 }
 

@@ -18,7 +18,7 @@ function place(v) {
 // linked leads from a bus to why it had its price.
 const linked = (v) => (v.bus ? h('a', { href: `#/history?bus=${v.bus}${v.at ? `&at=${v.at}` : ''}` }, place(v)) : place(v));
 
-const noun = (v) => (v.contingency ? 'Contingency overload' : kinds[v.kind]);
+const noun = (v) => (v.contingency || v.named_contingency ? 'Contingency overload' : kinds[v.kind]);
 const kindOf = (v) => noun(v) + (v.held ? ' of held exchange' : '');
 
 const regionOf = (v) => rosterOf(v)?.title(v.region) ?? `Region ${v.region}`;

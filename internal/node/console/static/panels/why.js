@@ -9,7 +9,7 @@ import { priceMark } from './equipment.js';
 
 /**
  * The first two are as in docs/openapi.yaml. A row is a line of the table, and one that is whole has no bar.
- * @typedef {{branch?: number, contingency?: number, interface?: number, region: number, shadow_price: number,
+ * @typedef {{branch?: number, contingency?: number, named_contingency?: number, interface?: number, region: number, shadow_price: number,
  *   shift_factor: number, price: number, flow_mw: number, limit_mw: number}} Part
  * @typedef {{interval: number, lmp: number, energy: number, loss: number, congestion: number, no_split?: string,
  *   split?: {island: number, unexplained: number, limits: Part[]}}} Explanation
@@ -33,7 +33,7 @@ function limitRow(l, roster) {
   const flowMW = l.interface ? l.flow_mw : side * l.flow_mw;
   const over = (l.interface ? side : 1) * (flowMW - l.limit_mw) > 0.01;
   return {
-    name: [roster.limit({ branch: l.branch, contingency: l.contingency, interface: l.interface }), h('span.quiet', ` · region ${l.region}`), over && [' ', tag('bad', 'Overloaded')]], price: l.price,
+    name: [roster.limit({ branch: l.branch, contingency: l.contingency, named_contingency: l.named_contingency, interface: l.interface }), h('span.quiet', ` · region ${l.region}`), over && [' ', tag('bad', 'Overloaded')]], price: l.price,
     flow: number(flowMW, 1), limit: number(l.limit_mw, 1), shadow: dollars(Math.abs(l.shadow_price)), shift: signed(side * l.shift_factor, 4),
   };
 }

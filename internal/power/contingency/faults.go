@@ -1,0 +1,273 @@
+package contingency
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// The replicas hold every region's network, so they screen every line against the named contingencies. A region
+// adds nothing to the rounds but its idle buses, and the flows that its sheet leaves out.
+
+// faults are a screener's named contingencies.
+type faults struct {
+	namedWith map[int][]int
+	sources   []source // by region
+	holdings  []holding
+	busy      []Bitmap
+	all       []*fault // from number 1; nil for one that has no branch in service
+	counts    []Count  // by region
+}
+
+// A source is what a holding was made from.
+type source struct {
+	patch  *Patch
+	inside *Inside
+	idle   Bitmap
+}
+
+// faultNs is the time that it takes to work out a fault afresh, and to screen for it once.
+const faultNs = 300_000
+
+// useNamed follows Use. It works only if a network, or the idle buses, have changed.
+func (c *Screener) useNamed() {
+	list, n := c.contingencies.Named, &c.named
+	if len(list) == 0 {
+		return
+	}
+	if n.namedWith == nil {
+		regions := len(c.patches)
+		*n = faults{indexNamed(list), make([]source, regions), make([]holding, regions), nil, make([]*fault, len(list)), nil}
+	}
+	changed := make([]bool, len(c.patches))
+	spread(len(c.patches), func(i int) {
+		v := &c.views[i]
+		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle}
+		changed[i] = was.patch != is.patch || was.inside != is.inside || !bytes.Equal(was.idle, is.idle)
+		if changed[i] {
+			n.sources[i], n.holdings[i] = is, is.patch.holdingOf(v, n.namedWith)
+		}
+	})
+	if slices.Contains(changed, true) {
+		c.findFaults()
+	}
+}
+
+func (c *Screener) findFaults() {
+	n := &c.named
+	parts, before := make([][]Part, len(n.all)), slices.Clone(n.all)
+	n.busy, n.counts = nil, make([]Count, len(c.patches))
+	for _, h := range n.holdings {
+		n.busy = append(n.busy, h.busy)
+		for number, part := range h.parts {
+			parts[number-1] = append(parts[number-1], part)
+		}
+	}
+	clear(n.all)
+	c.briefed = nil
+	spread(len(parts), func(i int) {
+		if len(parts[i]) > 0 {
+			n.all[i] = c.skeleton.newFault(i+1, c.contingencies.Named[i], parts[i], n.busy, before[i].tripIfAny())
+		}
+	})
+	for i, f := range n.all {
+		for _, part := range parts[i] {
+			f.countIn(&n.counts[part.Index], part.Index)
+		}
+		if f.tripIfAny() != before[i].tripIfAny() {
+			c.workNs += faultNs
+		}
+	}
+}
+
+func (f *fault) tripIfAny() *trip {
+	if f == nil {
+		return nil
+	}
+	return f.trip
+}
+
+// CountNamed counts the named contingencies that a dispatch lists under the region at an index.
+func (c *Screener) CountNamed(regionIndex int) Count {
+	if c.named.counts == nil {
+		return Count{}
+	}
+	return c.named.counts[regionIndex]
+}
+
+// guardedFault returns nil unless an outage is a named contingency that is guarded against.
+func (c *Screener) guardedFault(outage int) *fault {
+	if _, number := grid.SplitOutage(outage); number > 0 && number <= len(c.named.all) {
+		if f := c.named.all[number-1]; f != nil && f.fate == guarded {
+			return f
+		}
+	}
+	return nil
+}
+
+// lostIn lists the branches that an outage of either kind opens.
+func (c *Screener) lostIn(outage int) (branches []int) {
+	f := c.guardedFault(outage)
+	if f == nil {
+		return []int{outage}
+	}
+	for i := range f.opened {
+		branches = append(branches, f.opened[i].Branch)
+	}
+	return branches
+}
+
+func (c *Screener) describeNamed(n Name) (pair Pair, real bool) {
+	f := c.guardedFault(n.Outage)
+	if f == nil {
+		return pair, false
+	}
+	regions := c.everywhere
+	if at, found := c.places[n.Line]; found {
+		regions = []int{at.regionIndex}
+	}
+	for _, i := range regions {
+		x := c.patches[i].exposedTo(c.named.sources[i].inside)
+		if at, found := x.at[n.Line]; found {
+			pair, real = x.pair(&c.views[i], at, f)
+			pair.Name = n
+			break
+		}
+	}
+	return pair, real
+}
+
+// A namedFlow is what a Flow keeps of one region for the named contingencies.
+type namedFlow struct {
+	*exposure
+	flows []carried // by target
+}
+
+// namedFlows has every region's.
+func (f *Flow) namedFlows() []namedFlow {
+	all := make([]namedFlow, len(f.mw))
+	spread(len(all), func(i int) {
+		v, patchFlows := &f.c.views[i], f.carried(i)
+		x := f.c.patches[i].exposedTo(f.c.named.sources[i].inside)
+		all[i] = namedFlow{x, make([]carried, len(x.targets))}
+		for at, t := range x.targets {
+			flow := x.flow(v, patchFlows, at)
+			if t.index < 0 && f.Published {
+				flow = carried{mw: flow.publishedMW()}
+			}
+			all[i].flows[at] = flow
+		}
+	})
+	for _, known := range f.hidden {
+		if at, found := all[known.regionIndex].at[known.line]; found {
+			all[known.regionIndex].flows[at].mw = known.mw
+		}
+	}
+	return all
+}
+
+// A hiddenFlow is that of a line which the boundary cannot move.
+type hiddenFlow struct {
+	regionIndex, line int
+	mw                float64
+}
+
+// A namedScreening is the named contingencies' share of Flow.Screen. It is nil in a pool that has none.
+type namedScreening struct {
+	*Flow
+	flows []namedFlow
+	roll  *roll // of the guarded faults whose flows are known
+	// floorsMW has, for each branch that a patch owns, the flow below which single outages are worse. The near lists serve only above it.
+	floorsMW [][]float64
+}
+
+// beginNamed has each region's strongest outage, which is NaN if it has none, allow for its parts.
+func (f *Flow) beginNamed(topsMW []float32) *namedScreening {
+	if len(f.c.named.all) == 0 {
+		return nil
+	}
+	s := &namedScreening{Flow: f, flows: f.namedFlows()}
+	var events []*event
+	for _, fault := range f.c.named.all {
+		if fault == nil || fault.fate != guarded {
+			continue
+		}
+		e := fault.at(func(k *lost) float64 { return s.flows[k.branch.regionIndex].on(k.Branch).mw })
+		if !math.IsNaN(e.sizeMW) {
+			events = append(events, e)
+		}
+	}
+	s.roll = newRoll(events, len(topsMW))
+	for j, list := range s.roll.byRegion {
+		s.floorsMW = append(s.floorsMW, slices.Repeat([]float64{math.Inf(1)}, len(f.c.patches[j].watches)))
+		if len(list) > 0 && !(topsMW[j] >= topOf(list[0].strengthMW)) {
+			topsMW[j] = topOf(list[0].strengthMW)
+		}
+	}
+	return s
+}
+
+func (s *namedScreening) setFloor(at place, mw float64) {
+	if s != nil {
+		s.floorsMW[at.regionIndex][at.index] = mw
+	}
+}
+
+// finish returns each region's findings.
+func (s *namedScreening) finish() [][]Finding {
+	if s == nil {
+		return nil
+	}
+	return parallel.Map(len(s.flows), s.screenRegion)
+}
+
+func (n namedFlow) on(branch int) carried { return n.flows[n.at[branch]] }
+
+// screenRegion returns the worst named contingencies for each branch that the region at an index owns.
+func (f *namedScreening) screenRegion(regionIndex int) (found []Finding) {
+	n, floorsMW := f.flows[regionIndex], f.floorsMW[regionIndex]
+	v, worsts, seen := &f.c.views[n.regionIndex], map[int]*worst{}, map[[2]int]bool{}
+	s := search{exposure: n.exposure, flowsMW: make([]float64, len(n.targets)), floorsMW: make([]float64, len(n.targets))}
+	begin := func(at int) (worst, float64) {
+		return f.worstFor(n.Patch, n.targets[at].id, n.ratingMW(v, at), math.Abs(s.flowsMW[at]))
+	}
+	for at, t := range n.targets {
+		s.flowsMW[at], s.floorsMW[at] = n.flows[at].mw, math.Inf(1)
+		if t.index >= 0 && t.index < len(floorsMW) {
+			s.floorsMW[at] = floorsMW[t.index]
+		} else if w, rateMW := begin(at); t.index < 0 && rateMW > 0 {
+			s.floorsMW[at] = w.floorMW
+		}
+	}
+	s.visit = func(at int, e *event) {
+		pair, real := n.pair(v, at, e.fault)
+		if !real || seen[[2]int{at, e.number}] {
+			return
+		}
+		seen[[2]int{at, e.number}] = true
+		if worsts[at] == nil {
+			w, _ := begin(at)
+			w.floorMW, worsts[at] = s.floorsMW[at], &w
+		}
+		worsts[at].note(pair.Outage, pair.Factor, n.afterMW(at, e, s.flowsMW[at]))
+		s.floorsMW[at] = worsts[at].floorMW
+	}
+	s.run(f.roll)
+	for _, at := range slices.Sorted(maps.Keys(worsts)) {
+		found = append(found, worsts[at].findings(n.ratingMW(v, at))...)
+	}
+	return found
+}
+
+// flowMW is that of a real pair.
+func (s *namedScreening) flowMW(pair Pair) (mw float64) {
+	for _, share := range append(pair.Shares, Share{pair.Regions[0], pair.Line, 1}) {
+		i, _ := s.c.skeleton.Index(share.Region)
+		mw += share.Factor * s.flows[i].on(share.Branch).mw
+	}
+	return mw
+}

@@ -1,0 +1,408 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A named contingency opens several branches. Let H[l,k] be what l carries of 1 MW sent along k, and Φ that
+// among the branches that open. Sending (I - Φ)⁻¹ times their flows along them leaves them nothing to carry, so
+//
+//	factor[l,k] = sum over j of H[l,j] * (I - Φ)⁻¹[j,k]
+//
+// Whoever has the skeleton and the regions' Parts works out the same bits.
+
+// A Fate is what a dispatch makes of a named contingency that has a branch in service.
+type Fate = byte
+
+// These are counted as the fields of a Count.
+const (
+	guarded Fate = iota
+	skipped
+	singular
+)
+
+// A named contingency is singular if less than this share of a transfer along one of its branches goes round it, once those
+// before it are open, or if all the ways round weigh less than this. Rounding would then move a flow by more than a kW.
+const leastRoundShare, leastRoundMWPerRad = 1e-10, 1
+
+// A fault is a named contingency in one network.
+type fault struct {
+	number int
+	parts  []Part // ascending by index
+	fate   Fate
+	*trip  // nil if it is skipped
+}
+
+// A trip is the branches that a fault opens. It outlasts any change of idle buses that leaves those the same.
+type trip struct {
+	skeleton *Skeleton
+	opened   []lost
+	gains    [][]float64 // (I - Φ)⁻¹
+	regular  bool
+}
+
+// A lost branch is a member of one of a fault's parts.
+type lost struct {
+	*Member
+	part, at int // its place among the parts, and among that one's members
+	branch   branch
+}
+
+// newFault takes valid parts, and each region's holding's busy buses. before is its trip in an earlier network, or nil.
+func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Part, busy []Bitmap, before *trip) *fault {
+	f := &fault{number: number, parts: parts, fate: skipped}
+	var members []lost
+	for _, id := range named.Branches {
+		for i, part := range parts {
+			if at := slices.IndexFunc(part.Members, func(m Member) bool { return m.Branch == id }); at >= 0 {
+				members = append(members, lost{&part.Members[at], i, at, s.tieOrBlank(part.Index, id)})
+			}
+		}
+	}
+	places, whole := s.graphAround(parts, members, busy).Open()
+	if !whole {
+		return f
+	}
+	var opened []lost
+	for _, at := range places {
+		opened = append(opened, members[at])
+	}
+	f.trip, f.fate = before, guarded
+	if before == nil || before.skeleton != s || !slices.EqualFunc(before.opened, opened, lost.same) {
+		f.trip = s.newTrip(opened)
+	}
+	if !f.regular || f.conceded() {
+		f.fate = singular
+	}
+	return f
+}
+
+// conceded reports whether a regular fault loses a line of an unguarded region, or is magnified and has a part in one that is excused.
+func (f *fault) conceded() bool {
+	if slices.ContainsFunc(f.opened, func(k lost) bool { return f.parts[k.part].Unguarded && !k.branch.tie }) {
+		return true
+	}
+	return slices.ContainsFunc(f.parts, func(part Part) bool { return part.Excused }) && f.exceedsOnATie(MostPlainFactor)
+}
+
+// tieOrBlank returns one of the closed ties that the region at an index owns, or else a branch that has only that index.
+func (s *Skeleton) tieOrBlank(regionIndex, id int) branch {
+	if i, found := slices.BinarySearchFunc(s.ties[regionIndex], id, func(t branch, id int) int { return t.id - id }); found {
+		return s.ties[regionIndex][i]
+	}
+	return branch{regionIndex: regionIndex}
+}
+
+func (k lost) same(other lost) bool {
+	samePlace := k.part == other.part && k.at == other.at && k.branch.regionIndex == other.branch.regionIndex
+	return samePlace && SameSheet([]Line{k.Line}, []Line{other.Line}) && slices.Equal(k.Couplings, other.Couplings)
+}
+
+// A Graph has a fault's members for its edges. Each node is all that stays joined without them.
+type Graph struct {
+	Ends [][2]int
+	Busy []bool // by node
+}
+
+func (s *Skeleton) graphAround(parts []Part, members []lost, busy []Bitmap) (g Graph) {
+	var first []int // of each part's pieces
+	nodeAt, bordering, outside := map[int]int{}, 0, false
+	for _, part := range parts {
+		first = append(first, len(g.Busy))
+		for _, piece := range part.Pieces {
+			g.Busy = append(g.Busy, piece.Busy)
+			if len(piece.Buses) > 0 {
+				bordering++
+				outside = outside || !piece.Busy
+			}
+		}
+	}
+	for _, k := range members {
+		g.Ends = append(g.Ends, [2]int{first[k.part] + k.Ends[0], first[k.part] + k.Ends[1]})
+		outside = outside || k.branch.tie
+	}
+	if bordering <= 1 && !outside { // as for most transformers, nothing beyond the region has a say
+		return g
+	}
+	for i, part := range parts {
+		for k, piece := range part.Pieces {
+			for _, bus := range piece.Buses {
+				nodeAt[s.start[part.Index]+bus] = first[i] + k
+			}
+		}
+	}
+	return s.joinOutside(g, nodeAt, members, busy)
+}
+
+// joinOutside merges a graph's nodes with the rest of the pool. nodeAt has those of some of the skeleton's buses.
+func (s *Skeleton) joinOutside(g Graph, nodeAt map[int]int, members []lost, busy []Bitmap) Graph {
+	pieceOf, firsts := s.ownPieces()
+	inner := len(g.Busy)
+	cut := make([]bool, len(firsts))
+	for bus := range nodeAt {
+		cut[pieceOf[bus]] = true
+	}
+	node := func(bus int) int {
+		if cut[pieceOf[bus]] {
+			return nodeAt[bus]
+		}
+		return inner + pieceOf[bus]
+	}
+	for piece, bus := range firsts {
+		j := s.owner(bus)
+		g.Busy = append(g.Busy, !cut[piece] && busy[j].Has(bus-s.start[j]))
+	}
+	var edges []sparse.Edge
+	for _, ties := range s.ties {
+		for i := range ties {
+			from, to := node(ties[i].terms[0].Bus), node(ties[i].terms[1].Bus)
+			if at := indexOfTie(members, ties[i].id); at >= 0 {
+				g.Ends[at] = [2]int{from, to}
+			} else {
+				edges = append(edges, sparse.Edge{From: from, To: to})
+			}
+		}
+	}
+	merged, kept := sparse.Pieces(edges, len(g.Busy))
+	whole := Graph{Busy: make([]bool, len(kept))}
+	for n, isBusy := range g.Busy {
+		whole.Busy[merged[n]] = whole.Busy[merged[n]] || isBusy
+	}
+	for _, ends := range g.Ends {
+		whole.Ends = append(whole.Ends, [2]int{merged[ends[0]], merged[ends[1]]})
+	}
+	return whole
+}
+
+func indexOfTie(members []lost, id int) int {
+	for i := range members {
+		if members[i].branch.id == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// piecesOfRegions numbers the skeleton's buses by what the regions' own links join, as sparse.Pieces does.
+func (s *Skeleton) piecesOfRegions() (pieceOf, firsts []int) {
+	for i, e := range s.regions {
+		own, first := sparse.Pieces(e.Links, len(e.Buses))
+		for _, piece := range own {
+			pieceOf = append(pieceOf, len(firsts)+piece)
+		}
+		for _, bus := range first {
+			firsts = append(firsts, s.start[i]+bus)
+		}
+	}
+	return pieceOf, firsts
+}
+
+// Open takes the edges in order, and leaves closed any that would cut off only idle buses. It reports false if one would part two that are busy.
+func (g Graph) Open() (opened []int, whole bool) {
+	isOpen := make([]bool, len(g.Ends))
+	isBusy := func(node int) bool { return g.Busy[node] }
+	for i, ends := range g.Ends {
+		isOpen[i] = true
+		switch near := g.reach(ends[0], isOpen); {
+		case slices.Contains(near, ends[1]):
+			opened = append(opened, i)
+		case slices.ContainsFunc(near, isBusy) && slices.ContainsFunc(g.reach(ends[1], isOpen), isBusy):
+			return nil, false
+		default:
+			isOpen[i] = false
+		}
+	}
+	return opened, true
+}
+
+// reach lists the nodes that the closed edges join to one.
+func (g Graph) reach(from int, isOpen []bool) []int {
+	nodes := []int{from}
+	for at := 0; at < len(nodes); at++ {
+		for i, ends := range g.Ends {
+			if side := slices.Index(ends[:], nodes[at]); side >= 0 && !isOpen[i] && !slices.Contains(nodes, ends[1-side]) {
+				nodes = append(nodes, ends[1-side])
+			}
+		}
+	}
+	return nodes
+}
+
+func (s *Skeleton) newTrip(opened []lost) *trip {
+	for i, k := range opened {
+		if !k.branch.tie {
+			opened[i].branch = s.newBranch(k.branch.regionIndex, k.Line)
+		}
+	}
+	t, n := &trip{skeleton: s, opened: opened}, len(opened)
+	if slices.ContainsFunc(opened, func(k lost) bool { return k.branch.spans || !within(maxShare, k.Couplings...) }) {
+		return t
+	}
+	rows := make([][]float64, n) // I - Φ, and then I
+	for i := range opened {
+		l := &opened[i]
+		rows[i] = make([]float64, 2*n)
+		rows[i][i], rows[i][n+i] = 1, 1
+		for j, share := range t.carriedBy(&l.branch) {
+			if k := &opened[j]; k.part == l.part && l.at < len(k.Couplings) {
+				rows[i][j] -= k.Couplings[l.at]
+			}
+			rows[i][j] -= share
+		}
+	}
+	for i, row := range rows { // each pivot is what goes round a branch once those before it are open
+		share := row[i]
+		if !(math.Abs(share) > leastRoundShare && math.Abs(share*opened[i].branch.mwPerRad) > leastRoundMWPerRad*math.Abs(1-share)) {
+			return t
+		}
+		for j := range row {
+			row[j] /= share
+		}
+		for j, other := range rows {
+			if j != i {
+				dense.AddScaled(other, -other[i], row)
+			}
+		}
+	}
+	for _, row := range rows {
+		t.gains = append(t.gains, row[n:])
+	}
+	t.regular = !t.magnified()
+	return t
+}
+
+// carriedBy returns a branch's flow, by way of the skeleton, for 1 MW sent along each that opens. It uses no opening,
+// since only some parties have those.
+func (t *trip) carriedBy(l *branch) []float64 {
+	s, shares := t.skeleton, make([]float64, len(t.opened))
+	var trail []float64
+	for i := range t.opened {
+		switch k := &t.opened[i].branch; {
+		case len(l.terms) == 0 || len(k.terms) == 0:
+		case k.shares != nil: // by reciprocity, which keeps the digits of a share that is next to nothing
+			shares[i] = FlowAt(l.terms, sparse.Plain(k.shares)) / k.mwPerRad
+		case l.shares != nil:
+			shares[i] = FlowAt(k.terms, sparse.Plain(l.shares)) / k.mwPerRad
+		default:
+			if trail == nil {
+				trail = s.signedTrail(l)
+			}
+			shared := s.trails[l.regionIndex]().Shared(s.trails[k.regionIndex](), nil)
+			shares[i] = sparse.Product(trail, s.trail(k, nil), shared) / k.mwPerRad
+		}
+	}
+	return shares
+}
+
+// factorsFrom takes what a branch carries of 1 MW sent along each that opens.
+func (t *trip) factorsFrom(shares, factors []float64) []float64 {
+	for k := range t.opened {
+		factor := 0.0
+		for j, share := range shares {
+			factor += float64(share * t.gains[j][k])
+		}
+		if math.Abs(factor) <= noFactor {
+			factor = 0
+		}
+		factors = append(factors, factor)
+	}
+	return factors
+}
+
+// magnified reports whether the trip leaves a capacitor so nearly cancelling a loop that some tie has a factor over MostFactor.
+func (t *trip) magnified() bool {
+	const usualStrength = 30 // a transformer's is under 10, and it takes a solve for each branch to look at the ties
+	s, strength := t.skeleton, 0.0
+	for j := range t.opened {
+		strength += float64(t.opened[j].branch.leaving() * dense.Largest(t.gains[j]))
+	}
+	if !s.capacitors || strength <= usualStrength {
+		return !within(maxMW, strength)
+	}
+	return t.exceedsOnATie(MostFactor)
+}
+
+// exceedsOnATie reports whether some tie has a factor beyond a bound.
+func (t *trip) exceedsOnATie(bound float64) bool {
+	s := t.skeleton
+	var angles [][]float64
+	for j := range t.opened {
+		angles = append(angles, s.along(&t.opened[j].branch))
+	}
+	shares := make([]float64, len(angles))
+	return slices.ContainsFunc(slices.Concat(s.ties...), func(tie branch) bool {
+		for j := range shares {
+			shares[j] = flowOf(tie.terms, angles[j])
+		}
+		if tie.shares != nil {
+			shares = t.carriedBy(&tie)
+		}
+		return !t.opens(tie.id) && !within(bound, t.factorsFrom(shares, nil)...)
+	})
+}
+
+func (t *trip) opens(branch int) bool {
+	for i := range t.opened {
+		if t.opened[i].Branch == branch {
+			return true
+		}
+	}
+	return false
+}
+
+// partOf returns that of the region at an index, or nil.
+func (f *fault) partOf(regionIndex int) *Part {
+	for i := range f.parts {
+		if f.parts[i].Index == regionIndex {
+			return &f.parts[i]
+		}
+	}
+	return nil
+}
+
+// countIn adds the fault to the count of the region at an index, if that is the first which has a part and is not unguarded.
+func (f *fault) countIn(n *Count, regionIndex int) {
+	first := slices.IndexFunc(f.parts, func(part Part) bool { return !part.Unguarded })
+	if first >= 0 && f.parts[first].Index == regionIndex {
+		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[f.fate]++
+	}
+}
+
+// WithNamed adds a region's count of named contingencies to that of its single ones.
+func (n Count) WithNamed(named Count) Count {
+	if !n.Unguarded {
+		n.Checked, n.Skipped, n.Singular = n.Checked+named.Checked, n.Skipped+named.Skipped, n.Singular+named.Singular
+	}
+	return n
+}
+
+// An event is a guarded fault at some flows.
+type event struct {
+	*fault
+	flowsMW, sentMW []float64 // by branch that opens
+	sizeMW          float64   // of all those flows
+	// The event moves no line by more than strengthMW times its greatest reach into one of the parts' regions.
+	strengthMW float64
+}
+
+func (f *fault) at(flowMW func(k *lost) float64) *event {
+	e := &event{fault: f, flowsMW: make([]float64, len(f.opened)), sentMW: make([]float64, len(f.opened))}
+	for i := range f.opened {
+		e.flowsMW[i] = flowMW(&f.opened[i])
+		e.sizeMW += math.Abs(e.flowsMW[i])
+	}
+	movedMW := make([]float64, len(f.parts))
+	for i := range f.opened {
+		for k, mw := range e.flowsMW {
+			e.sentMW[i] += float64(f.gains[i][k] * mw)
+		}
+		movedMW[f.opened[i].part] += float64(math.Abs(e.sentMW[i]) * f.opened[i].branch.leaving())
+	}
+	e.strengthMW = float64(len(f.parts)) * slices.Max(movedMW)
+	return e
+}

@@ -1,0 +1,228 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A Part is all that others need of one region to work out a named contingency. It follows from the network and
+// the idle buses that the region has signed, so the replicas make it, and the region or its auditors check it.
+type Part struct {
+	Index int // of the region
+	// These are as in its view.
+	Unguarded, Excused bool
+	Members            []Member // its lines in service, and then the closed ties that it owns
+	Pieces             []Piece
+}
+
+// A Member is one of a named contingency's branches. Of a tie it has only the number and the flow.
+type Member struct {
+	Line
+	Ends [2]int // among the part's pieces
+	// Couplings has what each of the part's lines carries of 1 MW sent along this one, while the boundary's angles are held.
+	Couplings      []float64
+	FlowMW, BackMW float64 // only in a brief: see Outage
+}
+
+// A Piece is some of a region's buses that stay joined when all the part's lines are open. One of those ends in it.
+type Piece struct {
+	Buses []int // those at the boundary
+	Busy  bool  // not all its buses are idle
+}
+
+// A Bitmap marks some indices. Those beyond its end are not marked.
+type Bitmap []byte
+
+// Has reports whether an index is marked.
+func (b Bitmap) Has(i int) bool { return i/8 < len(b) && b[i/8]>>(i%8)&1 == 1 }
+
+// BitmapOf marks those of so many indices for which something is true.
+func BitmapOf(count int, is func(i int) bool) Bitmap {
+	b := append(Bitmap(nil), make(Bitmap, (count+7)/8)...)
+	for i := range count {
+		if is(i) {
+			b[i/8] |= 1 << (i % 8)
+		}
+	}
+	return b
+}
+
+// Code implements wire.Value.
+func (b *Bitmap) Code(c *wire.Coder) { c.Bytes((*[]byte)(b)) }
+
+// A cut is the share of a Part that changes only with the region's own network.
+type cut struct {
+	number  int
+	members []Member
+	pieces  []Piece
+	pieceOf []uint8 // by bus, from 1; 0 for a bus that is in none
+}
+
+// allCuts has one for each named contingency that has a line of the region.
+func (in *Inside) allCuts() (cuts []cut) {
+	var lines [][]int
+	for i, named := range in.contingencies.Named {
+		var own []int
+		for _, id := range named.Branches {
+			if l, found := in.line(id); found {
+				own = append(own, l)
+			}
+		}
+		if own != nil {
+			cuts, lines = append(cuts, cut{number: i + 1}), append(lines, own)
+		}
+	}
+	dense.InRuns(len(cuts), 20*len(in.lines), func(from, to int) {
+		for i := from; i < to; i++ {
+			in.cutAt(&cuts[i], lines[i])
+		}
+	})
+	return cuts
+}
+
+func (in *Inside) cutAt(c *cut, lines []int) {
+	edges := slices.Clone(in.paths.Edges())
+	for _, l := range lines {
+		edges[l].To = edges[l].From
+	}
+	piece, _ := sparse.Pieces(edges, in.paths.Nodes())
+	var touched []int
+	for _, l := range lines {
+		m := Member{Line: Line{Branch: in.lines[l].ID, Terms: in.interior.Terms(l), MWPerRad: in.lines[l].MWPerRad}}
+		m.Couplings = in.paths.Carried(l, lines, in.stiff)
+		if !within(maxShare, m.Couplings...) { // a brief could not carry them, and these make the loss singular
+			m.Couplings = slices.Repeat([]float64{2 * maxShare}, len(lines))
+		}
+		e := in.paths.Edges()[l]
+		for side, bus := range [2]int{e.From, e.To} {
+			if !slices.Contains(touched, piece[bus]) {
+				touched = append(touched, piece[bus])
+			}
+			m.Ends[side] = slices.Index(touched, piece[bus])
+		}
+		c.members = append(c.members, m)
+	}
+	c.pieces, c.pieceOf = make([]Piece, len(touched)), make([]uint8, len(piece))
+	for bus := range piece {
+		c.pieceOf[bus] = uint8(1 + slices.Index(touched, piece[bus]))
+	}
+	for at, bus := range in.paths.Factor().Kept {
+		if k := c.pieceOf[bus]; k > 0 {
+			c.pieces[k-1].Buses = append(c.pieces[k-1].Buses, at)
+		}
+	}
+}
+
+// busyBuses lists the region's buses that are not idle.
+func (in *Inside) busyBuses(idle Bitmap) (busy []int) {
+	for bus := range in.paths.Nodes() {
+		if !idle.Has(bus) {
+			busy = append(busy, bus)
+		}
+	}
+	return busy
+}
+
+// A holding is one region's parts, by the number of their named contingency.
+type holding struct {
+	parts map[int]Part
+	busy  Bitmap // marks the boundary buses that its lines join to a bus that is not idle
+}
+
+// holdingOf takes the region's view, and the numbers of the named contingencies that have each branch.
+func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
+	h, in := holding{parts: map[int]Part{}}, v.network(p.under)
+	if in == nil {
+		return h
+	}
+	busy := in.busyBuses(v.Idle)
+	for _, c := range in.cuts() {
+		part := Part{p.regionIndex, v.Unguarded, v.Excused, slices.Clip(c.members), slices.Clone(c.pieces)}
+		for _, bus := range busy {
+			if k := c.pieceOf[bus]; k > 0 {
+				part.Pieces[k-1].Busy = true
+			}
+		}
+		h.parts[c.number] = part
+	}
+	for _, tie := range p.skeleton.ties[p.regionIndex] {
+		for _, number := range namedWith[tie.id] {
+			part := h.parts[number]
+			h.parts[number] = Part{p.regionIndex, v.Unguarded, v.Excused, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces}
+		}
+	}
+	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
+	pieceBusy, kept := make([]bool, len(firsts)), in.paths.Factor().Kept
+	for _, bus := range busy {
+		pieceBusy[piece[bus]] = true
+	}
+	h.busy = BitmapOf(len(kept), func(at int) bool { return pieceBusy[piece[kept[at]]] })
+	return h
+}
+
+// indexNamed lists, by branch, the numbers of the named contingencies that have it.
+func indexNamed(list []grid.NamedContingency) map[int][]int {
+	namedWith := map[int][]int{}
+	for i, named := range list {
+		for _, id := range named.Branches {
+			namedWith[id] = append(namedWith[id], i+1)
+		}
+	}
+	return namedWith
+}
+
+// carrying returns a copy of the part with its members' flows.
+func (part Part) carrying(flowOn func(branch int) carried) Part {
+	part.Members = slices.Clone(part.Members)
+	for i := range part.Members {
+		m := &part.Members[i]
+		flow := flowOn(m.Branch)
+		m.FlowMW, m.BackMW = flow.mw, flow.backMW
+	}
+	return part
+}
+
+// Hidden is what a note adds in a pool with named contingencies, since the replicas screen every line against those.
+type Hidden struct {
+	// Idle marks the buses that have no load, no link in service and no unit that is on.
+	Idle Bitmap
+	// These are like the note's own, for the lines that the boundary's angles cannot move.
+	HiddenMW, HiddenRatesMW, HiddenBackMW []float64
+}
+
+func (h *Hidden) valid() bool {
+	fits := func(list []float64) bool {
+		return (len(list) == 0 || len(list) == len(h.HiddenRatesMW)) && within(maxMW, list...)
+	}
+	return fits(h.HiddenMW) && fits(h.HiddenRatesMW) && fits(h.HiddenBackMW) && !slices.ContainsFunc(h.HiddenRatesMW, math.Signbit)
+}
+
+func (h *Hidden) code(c *wire.Coder) {
+	h.Idle.Code(c)
+	for _, list := range []*[]float64{&h.HiddenMW, &h.HiddenRatesMW, &h.HiddenBackMW} {
+		wire.Each(c, list, MaxLines, (*wire.Coder).Float)
+	}
+}
+
+// Code implements wire.Value.
+func (part *Part) Code(c *wire.Coder) {
+	wire.Uint(c, &part.Index)
+	c.Flags(&part.Unguarded, &part.Excused)
+	wire.Each(c, &part.Members, grid.MaxMembers, func(c *wire.Coder, m *Member) {
+		m.Line.Code(c)
+		wire.Uint(c, &m.Ends[0])
+		wire.Uint(c, &m.Ends[1])
+		wire.Each(c, &m.Couplings, grid.MaxMembers, (*wire.Coder).Float)
+		c.Float(&m.FlowMW)
+		c.Float(&m.BackMW)
+	})
+	wire.Each(c, &part.Pieces, 2*grid.MaxMembers, func(c *wire.Coder, p *Piece) {
+		wire.Each(c, &p.Buses, MaxLines, wire.Uint[int])
+		c.Bool(&p.Busy)
+	})
+}

@@ -1,0 +1,36 @@
+package interior
+
+import (
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// NetworkOf gives the network of a region that is present, as a view has it. It is nil unless the input has a valid wiring.
+func NetworkOf(in *model.Input) func(grid.Contingencies) *contingency.Inside {
+	if in.Wiring == nil {
+		return nil
+	}
+	study, err := Study(in.Wiring, in.Region, in.Equivalent.Ties)
+	if err != nil {
+		return nil
+	}
+	return study.insideUnder
+}
+
+// Idle marks the buses that have no load, no link in service and no unit that is on.
+func Idle(data *grid.Region, n *Network) contingency.Bitmap {
+	busy := map[int]bool{}
+	for _, g := range data.Gens {
+		busy[g.Bus] = busy[g.Bus] || g.InService
+	}
+	for _, l := range data.Links {
+		for _, bus := range l.Buses() {
+			busy[bus] = busy[bus] || l.InService
+		}
+	}
+	return contingency.BitmapOf(len(n.Buses), func(at int) bool {
+		bus := &data.Buses[at]
+		return bus.LoadMW+bus.ShuntMW == 0 && !busy[bus.ID]
+	})
+}
