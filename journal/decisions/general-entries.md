@@ -1,41 +1,34 @@
-# Report entries that are any linear function of units and flows
+# Report entries: limits on things other than flows
 
-**Designed, and not built.** Reserves, links, losses and the loss of a unit each need a limit on something other than flows. The plan was to give format 3 that shape at once.
+Reserves, marginal losses and the loss of a unit each need a limit on a linear function of a region's units. A report's **entries** are those functions: see `model/entry.go`. [Reserves](reserves.md) are the first use.
 
-## Why it is not built yet
-
-An entry is only as good as its check. A monitored line's entry is checked three times: against the region's data by its agent, against the signed network by the witnesses, and against the stand-in by auditors.
-All three know what the entry *means*, from the branch's number. A general entry has a meaning only once something defines it: a reserve zone in `pool.json`, a link, a loss point. None of those exists yet.
+- A report lists each entry's name and its value at the report's base. A bid lists its **effects**: what each of its MW adds to the few entries that it moves.
+- A `Sum` may have an entry as a part, and then adds that entry up over every region that states it. To the auction, the take-back, the witnesses and a proof it is one more row.
+- **An entry is named, and never defined, by its report.** The sums follow from the names and the pool's rules, so nobody can make up a limit on others. The one private kind, a generator's room, holds only that generator.
+- A unit has `Weights`, and answers to its `Worth`: its bus's price, and its weights at the entries' prices. The agent's checks and the central solve use the same weights, from the region's own data.
+- A held region's entries are constants, which shift the row.
 
 | option | verdict |
 | --- | --- |
-| Let a report carry its own weights | A region could make up an entry, and a leader a sum over it, and so move prices with a limit that nobody agreed to. |
-| Add the field, and insist that it is empty | That is a stub. It saves nothing either: reports are free to change until format 3 is released, and no published document holds one outside a proof. |
-| Invent a first use, such as units in an interface | It is a market rule that nobody asked for, and the judge cannot check it. |
-| **Build it with its first real use** | Chosen. |
+| More columns among the shift factors | A generator has up to 20 rooms, so a report would grow with the square of its bids. |
+| Let a report carry its own weights | A region could make up a limit that nobody agreed to, and move prices with it. |
+| **A list of entries, and short lists of effects** | Chosen. A pool that uses none pays a byte for each bid. |
+| Entries in ADMM's slopes too | Not built. Bids end every interval, so ADMM need only come near. Its rounds clear energy alone, and the first round of bids brings the entries in. |
 
-## The design
+## What the next two uses need
 
-A report is a vector *y*: the boundary's injections, and then the local part of each monitored line's flow. A bid's shift factors say how it moves *y*. A `Sum` has `Parts{Region, Branch, Weight}`.
+Neither is built, and their inputs are refused.
 
-1. **An entry has a name, and never a definition.** Replace `Branch` in `Limit`, `Part` and `Meter` by `Entry{Kind, ID}`. The kinds are a flow, a unit's output, the awards that count towards a requirement, an island's share of losses, and a row of a unit's room.
-   One function, `interior.Weights(data, network, entry)`, gives the weights on units and on lines. The roster bounds how many of each kind a region may have.
-2. **Its value is affine in the boundary's angles,** as a line's is. `Terms` are the weighted sum of its lines' terms, and are empty for an entry on units alone. So `Report.At`, the auction and the take-back need no new arithmetic: to them it is one more row.
-3. **A unit's price gains a term.** It answers to its bus's price less the sum of each entry's net shadow price times the unit's weight in it. `check.Inside` and `ExactInside` take that price in place of the bus's. A dispatch lists it where the two differ.
-4. **Who checks what.** The agent works out each entry from its data. Witnesses and auditors work it out from the published outputs and the stand-in's flows, which is possible just if the weights are public.
-   So an entry with private weights, such as a row of room, may only be in a sum of that one region, with a price that moves nobody else's figures.
-5. **A sum's owner is found as an interface's is.** Each region that has a part must be shown the others' meters, and rebuilds the sum from the roster. A sum that the roster does not give is a miscomputation.
-6. **A stand-in holds each entry's value,** since its units cannot move.
+**The loss of a unit** is a pair whose sum has the line's flow, and an entry for the unit's output with the weight `TRIP`. `Sum.Entry` must then return a weight that the sum carries, and `ValidateRanges` must allow that kind its branches.
+The unit needs a `Coupling` without a `Plant`, and `checkResponse`, `exactResponse` and `TakeBackInside` its `Worth`. `checkRevenue` and `checkPayment` become wrong once it is paid its own price. Most of the work is in screening: those who pick up its output are in every region.
 
-## Where the work is
-
-When this was written, 20 files of `internal/power` used `Monitored` and 37 a `Meter`. Most take an entry for a line: they look it up in the network, bound its terms by the equivalent, or sum its rent.
-`CheckPriceRange` and `checkPayment` are the two that are wrong, and not just narrow, once a unit has a price of its own. The central solve builds its rows from disclosed branches, and needs the same `Weights`.
-Dense shift factors for rows of room would grow with the square of the units bid, so those rows need a short encoding of their own.
+**Marginal losses** are a weighted sum of all the flows, so the entry also needs `Terms` on the boundary's angles, as a monitored line has, and every bid has an effect on it.
+`L` is a bid of the leader's, as a link is. But it is taken at every bus, so each region must report a column of shift factors for its shares, and follow the update's `L` in its power flows.
+The sum of the shares, and `L`'s own equation, can be added up along the tree that requirements use. `Prices`, `CheckPriceRange` and `checkPayment` need each line's extra shadow price.
 
 ## What is next, after links
 
-[Links](hvdc-links.md) did not need entries. None of the rest is built, and their inputs are refused: `market.json` by its unknown keys, `mpc.reserves` as a table, and their files by `csvfile.CheckNames`.
+[Links](hvdc-links.md) did not need entries. Inputs that are not built are refused: `market.json` by its unknown keys, and files by `csvfile.CheckNames`.
 
 **The way that links took is the list of places to change.** `git log --grep 'HVDC links'` has the commits, and `hvdc` or `Link` finds each seam: `grid`, `schedule`, `inputs`, the roster and `bounds`, `Ratings`, `Slice`, `Boundary`, `Frozen`, `Listing`,
 the central solve and its `splitFigures`, `rerun`'s stand-in, `explain`, `tables`, both Python verifiers and `check/`. Whatever both ends or all regions share is best bid by the leader, as `LinkBids` are. A shortfall's steps and `L` are of that kind.
@@ -47,5 +40,3 @@ the central solve and its `splitFigures`, `rerun`'s stand-in, `explain`, `tables
   So use the members' `Terms` and `coupling` instead: with Φ what each member carries of 1 MW sent along another, the transfers that open them all are (I - Φ)⁻¹ times their flows.
 - Nearly all contingencies, and every transformer, lie in one region. That region can screen its own lines, and decide which buses are idle. Others then need only one `contingency.Outage`: how the loss comes out at the boundary. That changes with the members' flows, where a single outage's only scales.
 - A contingency across regions needs the idle buses of several. Gather those along the islands' trees, as `Supply` is.
-
-**Reserves** need a unit that moves several entries. In `region`, a vector by bus becomes one by bus and then by entry, and `prices[u.BusIndex]` a short sum. ADMM's `slopes` are by bus too. `Under` narrows a unit's limits and drops its ramp rates, and rows of room need both kept.

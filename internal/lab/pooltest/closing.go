@@ -38,7 +38,7 @@ func (p *Pool) Close() *Closing {
 		c.Topologies = append(c.Topologies, signed.NewTopology(must(network, err), regions[i]))
 		c.Answers.Equivalents = append(c.Answers.Equivalents, c.Topologies[i].Equivalent)
 		c.Answers.Reports = append(c.Answers.Reports, sign(i, 0, values, nil))
-		inputs[i] = model.Input{Region: data.ID, Interval: h.Interval, Equivalent: network, Report: values}
+		inputs[i] = model.Input{Region: data.ID, Interval: h.Interval, Equivalent: network, Report: values, Reserves: p.Pool.Current().Settings.Market.ReserveRules}
 	}
 	for round := uint64(1); slices.ContainsFunc(c.Answers.Reports, func(rep *signed.Report) bool { return rep.Result == nil }); round++ {
 		c.BasedOn, c.Update = slices.Clone(c.Answers.Reports), must(solver.Solve(inputs))

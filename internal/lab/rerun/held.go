@@ -25,7 +25,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part) (*mo
 	n := r.Network
 	f := &model.Frozen{
 		Equivalent: *n.Equivalent, Ratings: interior.Ratings(data, n), BusMW: n.Withdrawals(data),
-		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(), HVDC: part.Listing.HVDC,
+		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(), HVDC: part.Listing.HVDC, Awards: part.Outputs.Awards,
 	}
 	setMW := part.Outputs.SetPointsMW()
 	for _, g := range data.Gens {

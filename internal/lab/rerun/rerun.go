@@ -141,7 +141,7 @@ func (c *Case) Solve(ctx context.Context) (*Solution, error) {
 	for i := range s.Parts {
 		out.Results[i].Outputs = s.Parts[i].Outputs
 	}
-	s.Dispatch = solve.NewDispatch(int(head.Interval), "", settings.Market.Penalties, out.Results, head.Absent...)
+	s.Dispatch = solve.NewDispatch(int(head.Interval), "", settings.Market, out.Results, head.Absent...)
 	return s, nil
 }
 

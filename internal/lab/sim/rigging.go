@@ -93,7 +93,7 @@ func misclearing(name string, doctor func(own *model.Report, all []model.Input),
 			return nil
 		}
 		for _, i := range f.w.rng.Perm(len(objects.Reports)) {
-			inputs := problem(objects)
+			inputs := f.w.problem(objects)
 			for j := range inputs {
 				inputs[j].Report = clone(inputs[j].Report)
 			}

@@ -63,7 +63,7 @@ func TestLeaderThatLiesAboutScarcityIsNamed(t *testing.T) {
 			prices := f.w.penalties()
 			prices.LinePriceCap = price
 			var err error
-			r.Update, err = coordinator.NewSolver(prices).Solve(problem(objects))
+			r.Update, err = coordinator.NewSolver(prices).Solve(f.w.problem(objects))
 			return err == nil
 		})
 	}

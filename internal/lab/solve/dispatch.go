@@ -29,19 +29,21 @@ type Dispatch struct {
 	Constraints []Constraint    `json:"constraints"`
 	Violations  []Violation     `json:"violations,omitempty"`
 	Links       []document.Link `json:"links,omitempty"`
-	Regions     []Region        `json:"regions,omitempty"`
-	Checked     int             `json:"checked_contingencies,omitempty"`
-	Skipped     int             `json:"skipped_contingencies,omitempty"`
-	Singular    int             `json:"singular_contingencies,omitempty"`
-	Watched     int             `json:"watched_branches,omitempty"`
-	Absent      []int           `json:"absent"`
-	Certificate struct{}        `json:"certificate"`
+	document.Reserves
+	Regions     []Region `json:"regions,omitempty"`
+	Checked     int      `json:"checked_contingencies,omitempty"`
+	Skipped     int      `json:"skipped_contingencies,omitempty"`
+	Singular    int      `json:"singular_contingencies,omitempty"`
+	Watched     int      `json:"watched_branches,omitempty"`
+	Absent      []int    `json:"absent"`
+	Certificate struct{} `json:"certificate"`
 }
 
 // A Region has what one owes its neighbours, in $/h.
 type Region struct {
-	Region         int     `json:"region"`
-	SettlementPerH float64 `json:"settlement"`
+	Region                int     `json:"region"`
+	SettlementPerH        float64 `json:"settlement"`
+	ReserveSettlementPerH float64 `json:"reserve_settlement,omitempty"`
 }
 
 // A Generator is what one generator produces.
@@ -66,7 +68,7 @@ type Constraint struct {
 	Shadow      float64 `json:"shadow_price"`
 }
 
-// A Violation is a limit that gave way: a bus's shortage or surplus, or a branch's overload.
+// A Violation is a limit that gave way: a bus's shortage or surplus, a branch's overload, or a requirement's shortfall.
 type Violation struct {
 	Kind        string  `json:"kind"`
 	Bus         int     `json:"bus,omitempty"`
@@ -74,6 +76,8 @@ type Violation struct {
 	Interface   int     `json:"interface,omitempty"`
 	Contingency int     `json:"contingency,omitempty"`
 	Named       int     `json:"named_contingency,omitempty"`
+	Zone        *int    `json:"zone,omitempty"`
+	Product     int     `json:"product,omitempty"`
 	MW          float64 `json:"mw"`
 }
 
@@ -81,7 +85,7 @@ type Violation struct {
 const digestLabel = "tieline/v1/unsigned-dispatch"
 
 // NewDispatch joins the regions' results, of which some may be held, and chains them to the previous digest.
-func NewDispatch(interval int, previous string, penalties grid.Penalties, results []*model.Result, absent ...int) *Dispatch {
+func NewDispatch(interval int, previous string, m grid.Market, results []*model.Result, absent ...int) *Dispatch {
 	d := &Dispatch{Interval: interval, Previous: previous, Generators: []Generator{}, Constraints: []Constraint{}, Absent: append([]int{}, absent...)}
 	boundaries := map[int]*model.Boundary{}
 	for _, r := range results {
@@ -90,17 +94,21 @@ func NewDispatch(interval int, previous string, penalties grid.Penalties, result
 	present := func(region int) bool { return !slices.Contains(absent, region) }
 	preimage := fmt.Appendf(nil, "%s %d %s\n", digestLabel, interval, previous)
 	var parts []dispatch.Part
+	var cleared model.Requirements
 	for _, r := range results {
 		overloads, listing := r.Boundary.Overloads(), r.Boundary.Listing()
 		preimage = wire.Append(wire.Append(wire.Append(preimage, &r.Outputs), &overloads), &listing)
 		d.add(&r.Outputs)
 		d.addSums(&listing)
-		d.Regions = append(d.Regions, Region{r.Boundary.Region, r.Boundary.Exchanges(boundaries, present, penalties).SettlementPerH()})
+		cleared = r.Boundary.Requirements() // which all regions share
+		d.Regions = append(d.Regions, Region{r.Boundary.Region, r.Boundary.Exchanges(boundaries, present, m.Penalties).SettlementPerH(),
+			cleared.SettlementPerH(m.ReserveRules, &r.Outputs)})
 		parts = append(parts, dispatch.Part{Region: r.Boundary.Region, Outputs: r.Outputs, Overloads: overloads, Listing: listing})
 	}
-	violations := dispatch.Violations(penalties, parts...)
+	d.Reserves = document.NewReserves(m.ReserveRules, cleared, parts)
+	violations := append(dispatch.Violations(m.Penalties, parts...), dispatch.Shortfalls(m.ReserveRules, cleared)...)
 	for _, v := range violations {
-		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.Named, v.MW})
+		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.Named, v.Zone, v.Product, v.MW})
 	}
 	d.CostPerH, d.PenaltyPerH, d.Links = document.CostPerH(parts), dispatch.PenaltyPerH(violations), document.Links(parts)
 	digest := sha256.Sum256(preimage)

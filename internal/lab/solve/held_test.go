@@ -25,7 +25,7 @@ func holdEachRegion(t *testing.T, w *workload.Workload) (refused int) {
 		pool, before, mw := new(Pool), w.Regions(n-1), map[int]float64{}
 		saved := pool.Interval(t.Context(), before, Options{})
 		mustBeOptimal(t, before, saved)
-		for _, g := range NewDispatch(n-1, "", grid.Penalties{}, saved.Results).Generators {
+		for _, g := range NewDispatch(n-1, "", grid.Market{}, saved.Results).Generators {
 			mw[g.Gen] = g.MW
 		}
 		for i := range before {

@@ -15,7 +15,7 @@ import (
 var bids = model.Method{Bids: true, Window: 0.01}
 
 func published(p grid.Penalties, out Outcome) (gridtest.Dispatch, gridtest.Security) {
-	d, answer := NewDispatch(1, "", p, out.Results), gridtest.NewDispatch()
+	d, answer := NewDispatch(1, "", grid.Market{Penalties: p}, out.Results), gridtest.NewDispatch()
 	s := gridtest.Security{Cap: p.ContingencyPriceCap, Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Skipped: d.Skipped, Singular: d.Singular}
 	for _, g := range d.Generators {
 		answer.MW[g.Gen] = g.MW

@@ -19,7 +19,7 @@ func mustBeOptimal(t testing.TB, regions []*grid.Region, out Outcome) {
 	if out.Refusal != nil {
 		t.Fatalf("refused after %d rounds: %v", out.Rounds, out.Refusal)
 	}
-	d, answer := NewDispatch(1, "", grid.Penalties{}, out.Results), gridtest.NewDispatch()
+	d, answer := NewDispatch(1, "", grid.Market{}, out.Results), gridtest.NewDispatch()
 	for _, g := range d.Generators {
 		answer.MW[g.Gen] = g.MW
 	}

@@ -17,7 +17,7 @@ const marketFile = "market.json"
 
 // readMarket reads the market.json that goes with a case. Without one, every limit is hard.
 func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
-	m.Interfaces = c.InterfaceMap()
+	m = c.Market()
 	path := filepath.Join(dir, marketFile)
 	if !csvfile.Exists(path) {
 		return m, nil
@@ -79,6 +79,10 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Cas
 		}
 		m.Contingencies.Named = named
 		return grid.CheckNamedBranches(named, "the case", func(id int) bool { return c.Branch(id) != nil })
+	case key == "reserves":
+		if err := setProducts(m, value); err != nil {
+			return fmt.Errorf("reserves: %w", err)
+		}
 	case setting == nil:
 		return fmt.Errorf("there is no key called %.40q", key)
 	case json.Unmarshal(value, setting) != nil || *setting <= 0:
@@ -87,10 +91,22 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Cas
 	return m.Validate()
 }
 
-// writeMarket leaves out the map of interfaces, which a workload has in its case.
+// setProducts keeps the case's own product if it is given none.
+func setProducts(m *grid.Market, value json.RawMessage) error {
+	var products []grid.Product
+	reader := json.NewDecoder(bytes.NewReader(value))
+	reader.DisallowUnknownFields()
+	err := reader.Decode(&products)
+	if len(products) > 0 {
+		m.Products = products
+	}
+	return err
+}
+
+// writeMarket leaves out the maps of interfaces and of zones, which a workload has in its case.
 func writeMarket(dir string, m grid.Market) error {
 	path := filepath.Join(dir, marketFile)
-	m.Interfaces = nil
+	m.Interfaces, m.Zones = nil, nil
 	if m.Equal(grid.Market{}) {
 		return csvfile.RemoveFile(path)
 	}

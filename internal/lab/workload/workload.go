@@ -37,7 +37,7 @@ type Point struct{ X, Y float64 }
 
 // New returns a workload of one interval in which nothing changes.
 func New(c *grid.Case, regionOf map[int]int) *Workload {
-	return &Workload{Case: c, RegionOf: regionOf, Schedule: new(schedule.Schedule), Market: grid.Market{Interfaces: c.InterfaceMap()},
+	return &Workload{Case: c, RegionOf: regionOf, Schedule: new(schedule.Schedule), Market: c.Market(),
 		Scenario: DefaultScenario(1), base: c.Split(regionOf)}
 }
 
@@ -95,6 +95,12 @@ func Load(path string, opts Options) (*Workload, error) {
 	}
 	if w, err = w.putOutside(opts.Outside); err != nil {
 		return nil, err
+	}
+	isMember := func(id int) bool {
+		return slices.ContainsFunc(w.base, func(r *grid.Region) bool { return r.ID == id })
+	}
+	if err := w.Schedule.CheckReserves(w.Market.ReserveRules, isMember); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if err := w.readScenario(path, opts); err != nil {
 		return nil, err

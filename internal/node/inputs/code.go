@@ -83,6 +83,20 @@ func codeLinkSetting(c *wire.Coder, s *grid.LinkSetting) {
 	optional(c, &s.Ramp, c.Float)
 }
 
+func codeReserveSetting(c *wire.Coder, s *grid.ReserveSetting) {
+	wire.Uint(c, &s.Gen)
+	wire.Uint(c, &s.Product)
+	optional(c, &s.MW, c.Float)
+	optional(c, &s.Price, c.Float)
+}
+
+func codeObligationSetting(c *wire.Coder, s *grid.ObligationSetting) {
+	wire.Uint(c, &s.Region)
+	wire.Uint(c, &s.Zone)
+	wire.Uint(c, &s.Product)
+	c.Float(&s.MW)
+}
+
 // optional is wire.Optional for a type that has no Code method.
 func optional[T any](c *wire.Coder, v **T, code func(*T)) {
 	set := *v != nil

@@ -17,10 +17,13 @@ type list struct {
 	name, noun string // as in JSON, and what its entries are about
 	stated     func(*grid.Inputs) bool
 	ids        func(*grid.Inputs) []int
-	copy       func(to, from *grid.Inputs)
-	drop       func(in *grid.Inputs, ids []int)
-	encode     func(*grid.Inputs) []byte
-	decode     func(into *grid.Inputs, encoded []byte) error
+	// So many entries may have one ID, and about tells those apart.
+	perID  int
+	about  func(in *grid.Inputs, entry int) string
+	copy   func(to, from *grid.Inputs)
+	drop   func(in *grid.Inputs, ids []int)
+	encode func(*grid.Inputs) []byte
+	decode func(into *grid.Inputs, encoded []byte) error
 }
 
 const listCount = schedule.FileCount
@@ -57,6 +60,14 @@ var lists = [listCount]list{
 	listOf("links", "link", codeLinkSetting,
 		func(in *grid.Inputs) *[]grid.LinkSetting { return &in.Links },
 		func(s grid.LinkSetting) int { return s.Link }),
+	listOf("reserves", "generator", codeReserveSetting,
+		func(in *grid.Inputs) *[]grid.ReserveSetting { return &in.Reserves },
+		func(s grid.ReserveSetting) int { return s.Gen },
+	).several(grid.MaxProducts, func(in *grid.Inputs, i int) string { return fmt.Sprintf("'s product %d", in.Reserves[i].Product) }),
+	listOf("obligations", "region", codeObligationSetting,
+		func(in *grid.Inputs) *[]grid.ObligationSetting { return &in.Obligations },
+		func(s grid.ObligationSetting) int { return s.Region },
+	).several(grid.MaxRequirements, func(in *grid.Inputs, i int) string { return fmt.Sprintf("'s %v", in.Obligations[i].Requirement) }),
 }
 
 func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int) list {
@@ -65,6 +76,7 @@ func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*gr
 	}
 	return list{
 		name: name, noun: noun,
+		perID: 1, about: func(*grid.Inputs, int) string { return "" },
 		stated: func(in *grid.Inputs) bool { return *field(in) != nil },
 		copy:   func(to, from *grid.Inputs) { *field(to) = *field(from) },
 		drop: func(in *grid.Inputs, ids []int) {
@@ -87,6 +99,11 @@ func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*gr
 	}
 }
 
+func (l list) several(perID int, about func(*grid.Inputs, int) string) list {
+	l.perID, l.about = perID, about
+	return l
+}
+
 func listIndex(name string) (int, error) {
 	var names []string
 	for i, l := range lists {
@@ -106,8 +123,8 @@ func MaxEntries(r *grid.Region, list string) int {
 	}
 	return map[string]int{
 		"bus": len(r.Buses), "generator": len(r.Gens), "branch": len(r.Lines) + len(r.Ties),
-		"interface": len(r.Interfaces), "network": len(r.Outside), "link": len(r.Links),
-	}[lists[i].noun]
+		"interface": len(r.Interfaces), "network": len(r.Outside), "link": len(r.Links), "region": 1,
+	}[lists[i].noun] * lists[i].perID
 }
 
 // statedLists names the lists that are stated.
@@ -150,12 +167,17 @@ func countEntries(in grid.Inputs) (count int) {
 // checkChanges checks all that does not depend on other inputs.
 func checkChanges(base *grid.Region, changes grid.Inputs) error {
 	for _, l := range lists {
-		placeOf := map[int]int{}
+		type subject struct {
+			id    int
+			about string
+		}
+		placeOf := map[subject]int{}
 		for i, id := range l.ids(&changes) {
-			if earlier, twice := placeOf[id]; twice { // nobody can tell which was meant, or if both were
-				return fmt.Errorf("%s[%d] gives %s %d again, after %s[%d]", l.name, i, l.noun, id, l.name, earlier)
+			s := subject{id, l.about(&changes, i)}
+			if earlier, twice := placeOf[s]; twice { // nobody can tell which was meant, or if both were
+				return fmt.Errorf("%s[%d] gives %s %d%s again, after %s[%d]", l.name, i, l.noun, id, s.about, l.name, earlier)
 			}
-			placeOf[id] = i
+			placeOf[s] = i
 		}
 	}
 	// Whether one limit of an interface crosses the other depends on the inputs before it.

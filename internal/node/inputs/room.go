@@ -87,6 +87,8 @@ func (s *Store) prune() bool {
 func dropOverruled(all map[uint64]given, by uint64) {
 	var buses, limits, costs, statuses, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
 	var linkFields [4]idSet
+	var reserveSizes, reservePrices [grid.MaxProducts + 1]idSet
+	var obligations idSet
 	newest, dated := true, false
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if n > by {
@@ -113,6 +115,11 @@ func dropOverruled(all map[uint64]given, by uint64) {
 				setsLow, setsHigh := l.MinMW != nil && lows.add(l.Interface), l.MaxMW != nil && highs.add(l.Interface)
 				return setsLow || setsHigh
 			}),
+			Reserves: latest(g.Reserves, func(s grid.ReserveSetting) bool {
+				setsSize, setsPrice := s.MW != nil && reserveSizes[s.Product].add(s.Gen), s.Price != nil && reservePrices[s.Product].add(s.Gen)
+				return setsSize || setsPrice
+			}),
+			Obligations: latest(g.Obligations, func(s grid.ObligationSetting) bool { return obligations.add(s.ID()) }),
 			Links: latest(g.Links, func(s grid.LinkSetting) (counts bool) {
 				for field, sets := range []bool{s.InService != nil, s.MinMW != nil, s.MaxMW != nil, s.Ramp != nil} {
 					counts = sets && linkFields[field].add(s.Link) || counts

@@ -37,7 +37,7 @@ func TestAStoreThatIsNotCurrentAnswersNothing(t *testing.T) {
 func TestAVaultThatCannotBeDecodedIsNotTakenForAnEmptyOne(t *testing.T) {
 	f := newFixture(t)
 	f.Flush()
-	f.Vault.Write(vault.Change{Key: "api/1/reserves", Value: []byte{0}})
+	f.Vault.Write(vault.Change{Key: "api/1/tides", Value: []byte{0}})
 	if f.StartOn(TwoBuses(), f.Rules) == nil {
 		t.Fatal("the start passes over a list that it does not know")
 	}

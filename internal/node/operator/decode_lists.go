@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"cmp"
+
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -28,6 +30,10 @@ func (d *decoder) list(name string, in *grid.Inputs) {
 		in.Interchange = entries(d, name, limit, []string{"network", "export_mw"}, (*entry).interchange)
 	case "links":
 		in.Links = entries(d, name, limit, []string{"link", "status", "min_mw", "max_mw", "ramp"}, (*entry).linkSetting)
+	case "reserves":
+		in.Reserves = entries(d, name, limit, []string{"gen", "product", "mw", "price"}, (*entry).reserve)
+	case "obligations":
+		in.Obligations = entries(d, name, limit, []string{"region", "zone", "product", "mw"}, (*entry).obligation)
 	default:
 		d.fail("the body has the unknown field %.40q; a list's name is in small letters, such as \"loads\"", name)
 	}
@@ -84,6 +90,17 @@ func (e *entry) interfaceLimit() grid.InterfaceLimit {
 
 func (e *entry) interchange() grid.Interchange {
 	return grid.Interchange{Network: e.whole("network"), ExportMW: e.number("export_mw")}
+}
+
+func (e *entry) reserve() grid.ReserveSetting {
+	e.needs("mw", "price")
+	return grid.ReserveSetting{Gen: e.gen(), Product: e.whole("product"), MW: optional(e, "mw", e.number), Price: optional(e, "price", e.number)}
+}
+
+func (e *entry) obligation() grid.ObligationSetting {
+	s := grid.ObligationSetting{Region: *cmp.Or(optional(e, "region", e.whole), &e.d.region.ID)}
+	s.Zone, s.Product, s.MW = e.whole("zone"), e.whole("product"), e.number("mw")
+	return s
 }
 
 func (e *entry) linkSetting() grid.LinkSetting {

@@ -42,6 +42,9 @@ var neededFields = []string{"baseMVA", "bus", "gen", "branch"}
 
 // isRead reports whether a field, or a part of it, bears on the grid that is read.
 func (p *parser) isRead(field string) bool {
+	if slices.Contains(reserveFields, field) {
+		return !slices.Contains(p.ignored, reserveField)
+	}
 	if field == linkField || field == linkCostField {
 		return !slices.Contains(p.ignored, linkField)
 	}
@@ -89,9 +92,13 @@ func (p *parser) statement(first token) error {
 		return nil
 	case "baseMVA", "bus", "gen", "branch", "gencost", interfaceMapField, interfaceLimitsField:
 		return p.assignment(first, field)
-	case linkField, linkCostField:
+	case linkField, linkCostField, reserveZonesField, reserveReqField, reserveCostField, reserveQtyField:
 		if p.isRead(field) {
 			return p.assignment(first, field)
+		}
+	case reserveField:
+		if p.isRead(field) {
+			return p.withoutReserves(first)
 		}
 	case "bus_name", "gen_name", "branch_name":
 		if p.names[field] != nil { // inputs go by name, so the names that were read must be the last word

@@ -7,7 +7,7 @@ import (
 )
 
 // UnmodelledTables are those that a case may be read without: the ones that must be, and then some that need not.
-var UnmodelledTables = append(slices.Clone(refusedTables), linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection)
+var UnmodelledTables = append(slices.Clone(refusedTables), reserveField, linkField, rawTwoTerminal, rawVSC, rawSubstation, rawCorrection)
 
 // refusedTables are the tables of a case that would change the answer of MATPOWER or
 // PowerModels, but that the DC model has no place for. Both pass over any other table, as we do.
@@ -16,7 +16,7 @@ var refusedTables = []string{
 	"switch", "storage", "Storage", "branch_limit", // PowerModels' and MOST's equipment and limits
 	"buslink",                               // joins a three-phase network to the case
 	"A", "N", "user_constraints", "userfcn", // a user's own constraints, costs and code
-	"reserves", "softlims", // MATPOWER's extensions
+	"softlims", // one of MATPOWER's extensions
 	// These are sections of a PSS/E RAW file.
 	rawMultiTerminal, rawFACTS, rawGNE, rawInduction,
 }

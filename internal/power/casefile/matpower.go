@@ -53,7 +53,7 @@ func ParseCase(file string, data []byte, ignored ...string) (*grid.Case, error) 
 	if err := p.readLinks(b); err != nil {
 		return nil, err
 	}
-	if err := p.readInterfaces(&b.Case); err != nil {
+	if err := cmp.Or(p.readInterfaces(&b.Case), p.readReserves(&b.Case)); err != nil {
 		return nil, err
 	}
 

@@ -36,7 +36,7 @@ func TestBadCostsAndRampRatesNameTheirLine(t *testing.T) {
 		"5: generator 1: the cost's row has 8 values":            caseWith("0", "2 0 0 3 0,02 20 5"),
 		"5: generator 1: the cost's row has 7 values, but its 2": caseWith("0", "2 0 0 2 0,5 0; 2 0 0 2 0 0"),
 		"6: the case has an A table":                             caseWith("0", "2 0 0 0") + "mpc.A = sparse(1, 2, 1);",
-		"6: the case has a reserves table":                       caseWith("0", "2 0 0 0") + "mpc.reserves.req = 150;",
+		"6: reserves.req has 1 values":                           caseWith("0", "2 0 0 0") + "mpc.reserves.req = 150;",
 		"6: the case has a storage table":                        caseWith("0", "2 0 0 0") + "mpc.storage = [1 0 0];",
 		"4: generator 1: a ramp rate is -1":                      caseWith("-1", "2 0 0 0"),
 		"4: generator 1: the ramp rate up is NaN":                caseWith("NaN", "2 0 0 0"),

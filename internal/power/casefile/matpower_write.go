@@ -41,7 +41,7 @@ func Format(c *grid.Case) []byte {
 	if !slices.ContainsFunc(c.Gens, func(g grid.Gen) bool { return g.Unpriced }) { // costs of 0 would make the units free
 		out = appendCosts(out, "gencost", c.Gens)
 	}
-	return appendAllNames(c, appendInterfaces(c, appendLinks(c, out)))
+	return appendAllNames(c, appendInterfaces(c, appendReserves(c, appendLinks(c, out))))
 }
 
 func appendCosts(out []byte, field string, gens []grid.Gen) []byte {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -116,13 +117,21 @@ func blame(m *market.Problem, weights []model.Weight, heaviest float64) string {
 	if len(weights) > namedBranches {
 		list += fmt.Sprintf(" and %d more", len(weights)-namedBranches)
 	}
-	if len(weights) == 1 {
-		return list + " would be overloaded by at least"
+	if slices.ContainsFunc(weights, func(w model.Weight) bool { return w.Kind == model.RequirementSum }) {
+		list += " would be missed"
+	} else {
+		list += " would be overloaded"
 	}
-	return list + " would be overloaded by a total of at least"
+	if len(weights) == 1 {
+		return list + " by at least"
+	}
+	return list + " by a total of at least"
 }
 
 func sumName(w model.Weight) string {
+	if w.Kind == model.RequirementSum {
+		return fmt.Sprintf("the requirement for %v", grid.RequirementOf(w.Branch/grid.MaxShortfallSteps))
+	}
 	if w.Kind == model.InterfaceSum {
 		return fmt.Sprintf("interface %d", w.Branch)
 	}

@@ -17,4 +17,5 @@ type Claim struct {
 	// These are the pool's, and no part of what the region signs.
 	Penalties     grid.Penalties
 	Contingencies grid.Contingencies
+	Reserves      grid.ReserveRules
 }

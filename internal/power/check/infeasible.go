@@ -65,7 +65,7 @@ func WeightsOf(m *market.Problem, multipliers map[market.RowKey]float64) (weight
 // hard reports whether no price lets row j give way.
 func hard(m *market.Problem, j int) bool {
 	if sum := m.Rows[j].Sum; sum != nil {
-		return sum.Cap == 0
+		return sum.Cap == 0 && !m.IsRoom(j) // a region's support keeps its own rooms
 	}
 	return j < len(m.Roots) || m.LinePriceCap == 0
 }
@@ -201,7 +201,7 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 		} else {
 			x, reach := model.Offered(nil, m.Buses(p.Prices, i), m.Lines(net, i)), in.Report.Support
 			dense.AddScaled(x, -1, reach.Prices)
-			if !dense.Within(tolerance*dense.Largest(p.Multipliers), x...) {
+			if within := tolerance * dense.Largest(p.Multipliers); !dense.Within(within, x...) || !echoesRequirements(m, p, reach, within) {
 				return Finding{}
 			}
 			perH, f.spareMW = perH+reach.PerH, f.spareMW+reach.SparePerH/heaviest

@@ -25,6 +25,8 @@ type Format struct {
 	// Header lists the columns in the order in which rows are passed on and written. A file may have any order, and others too.
 	Header string
 	Whole  int // this many leading columns, up to mostWhole, hold whole numbers from 1
+	// FromZero names one of those that may be 0 too.
+	FromZero string
 	// Optional says that the last column is often left out, even by a file with other columns of its own.
 	Optional bool
 	// Sparse says that any of the other columns may be empty or left out, which reads as NaN, and Infinite that

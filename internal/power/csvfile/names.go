@@ -9,7 +9,7 @@ import (
 )
 
 // unbuilt has the files of other markets' inputs that could be mistaken for Tieline's, and what they are for.
-var unbuilt = map[string]string{"reserves.csv": "reserves", "obligations.csv": "reserves", "flows.csv": "losses"}
+var unbuilt = map[string]string{"flows.csv": "losses"}
 
 // CheckNames rejects a file in dir whose name is nearly one of those wanted. A file that
 // may be left out would otherwise go unread, and the answer would be for other inputs.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAFileOfAFeatureThatIsNotBuiltIsRefused(t *testing.T) {
-	for name, feature := range map[string]string{"reserves.csv": "reserves", "Obligations.csv": "reserves", "flows.csv": "losses"} {
+	for name, feature := range map[string]string{"flows.csv": "losses", "Flows.csv": "losses"} {
 		dir := t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
 			t.Fatal(err)

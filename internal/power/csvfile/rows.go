@@ -122,8 +122,12 @@ func (r *rowReader) value(i int, text string, line int) (v float64, err error) {
 	if err != nil || math.IsNaN(v) || math.IsInf(v, 0) && !r.Infinite {
 		return 0, fmt.Errorf("%s is %.40q, but must be a finite number", column, text)
 	}
-	if i < r.Whole && (v < 1 || v > grid.MaxID || v != math.Trunc(v)) {
-		return 0, fmt.Errorf("%s is %.40s, but must be a whole number from 1", column, text)
+	least := 1.0
+	if column == r.FromZero {
+		least = 0
+	}
+	if i < r.Whole && (v < least || v > grid.MaxID || v != math.Trunc(v)) {
+		return 0, fmt.Errorf("%s is %.40s, but must be a whole number from %g", column, text, least)
 	}
 	return v, nil
 }

@@ -20,6 +20,8 @@ type Case struct {
 	Names    Names
 	// Links are ascending by ID.
 	Links []CaseLink
+
+	Reserves CaseReserves
 	// Transformers are those with three windings, ascending by star point.
 	Transformers []ThreeWindings
 	// Remarks tell the case's owner of what was read in a way that they may not expect.
@@ -138,5 +140,6 @@ func (c *Case) Split(regionOf map[int]int) []*Region {
 	}
 	sorted := slices.SortedFunc(maps.Values(regions), func(a, b *Region) int { return a.ID - b.ID })
 	c.dealInterfaces(sorted)
+	c.dealReserves(sorted)
 	return sorted
 }

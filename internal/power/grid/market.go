@@ -22,11 +22,12 @@ type Market struct {
 	Contingencies Contingencies `json:"contingencies,omitzero"`
 	// Interfaces is the public map, ascending by ID. A workload has it in its case.
 	Interfaces []Interface `json:"interfaces,omitempty"`
+	ReserveRules
 }
 
 // Equal reports whether two markets have the same rules.
 func (m Market) Equal(other Market) bool {
-	return m.RampMinutes == other.RampMinutes && m.Penalties == other.Penalties &&
+	return m.RampMinutes == other.RampMinutes && m.Penalties == other.Penalties && m.ReserveRules.Equal(other.ReserveRules) &&
 		m.Contingencies.Equal(other.Contingencies) && slices.EqualFunc(m.Interfaces, other.Interfaces, Interface.Equal)
 }
 
@@ -59,6 +60,7 @@ func (m Market) Validate() error {
 	return cmp.Or(check("ramp_minutes", m.RampMinutes, 24*60), check("shortage_price", m.ShortagePrice, MaxPenalty),
 		check("surplus_price", m.SurplusPrice, MaxPenalty), check("line_price_cap", m.LinePriceCap, MaxPenalty),
 		check("contingency_price_cap", m.ContingencyPriceCap, MaxPenalty),
+		m.ReserveRules.Validate(),
 		m.Contingencies.Validate(), checkInterfaces(m.Interfaces, Interface.Validate))
 }
 
@@ -69,6 +71,7 @@ func (m Market) Validate() error {
 func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next := r.WithInterfaces(m.Interfaces)
 	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
+	next.reserveUnder(m)
 	if !m.Contingencies.On() { // emergency ratings are then of no use, and are never sent
 		for i := range next.Lines {
 			next.Lines[i].EmergencyMW = 0

@@ -43,6 +43,7 @@ func (r *Region) Validate() error {
 		checkList("branch", r.Lines, r.checkLine),
 		checkList("branch", r.Ties, r.checkTie),
 		CheckLinks(r.Links, r.ID, r.hasBus),
+		r.checkReserves(),
 		checkInterfaces(r.Interfaces, r.checkInterface),
 		checkList("outside network", r.Outside, r.checkOutside),
 		r.checkTotal(), Market{Penalties: r.Penalties}.Validate())

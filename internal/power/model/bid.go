@@ -84,8 +84,9 @@ type Bid struct {
 	// Twin is 0, or says how many places back there is an offer at the same bus. The two have
 	// the same shift factors, which are sent once.
 	Twin int
-	// ShiftFactors are what each MW taken adds to each entry of the report's base.
+	// ShiftFactors are what each MW taken adds to each figure of the report's base. A bid that injects nothing has none.
 	ShiftFactors []float64
+	Effects      []Effect // on the report's entries, ascending
 }
 
 // Code implements wire.Value.
@@ -105,6 +106,7 @@ func (b *Bid) Code(c *wire.Coder) {
 	c.Float(&b.Price)
 	c.Float(&b.Rise)
 	codeMostlyZero(c, &b.Tilt)
+	wire.List(c, &b.Effects, MaxEffects)
 	wire.Uint(c, &b.Twin)
 	if b.Twin == 0 {
 		wire.Each(c, &b.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)

@@ -21,7 +21,7 @@ import (
 // The price is the regions' privacy from the replicas, for that interval.
 
 // A Disclosure is all of a region's data for the interval. Its ramp rates and telemetry
-// show only in its generators' limits.
+// show only in its generators' limits, and in the capabilities of those that offer reserve.
 type Disclosure struct{ grid.Region }
 
 // A Schedule is what a central solve adds to a region's slice.
@@ -65,6 +65,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 	})
 	wire.Each(c, &d.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
 	wire.Each(c, &d.Links, grid.MaxLinks, codeLink)
+	d.codeReserves(c)
 }
 
 func codeCurve(c *wire.Coder, curve *grid.Curve) {
@@ -103,6 +104,6 @@ func codeSchedule(c *wire.Coder, schedule **Schedule) {
 // Equal reports whether two disclosures are the same in every figure.
 func (d *Disclosure) Equal(e *Disclosure) bool {
 	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
-		slices.EqualFunc(d.Links, e.Links, grid.Link.Equal) &&
+		slices.EqualFunc(d.Links, e.Links, grid.Link.Equal) && d.sameReserves(e) &&
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
 }

@@ -41,7 +41,7 @@ func (r *Report) Abridged(earlier *Report, round uint64) *Report {
 	short.Monitored = r.Monitored[len(earlier.Monitored):]
 	short.Bids = &Bids{Abridged: &Abridgement{Since: round}, Offers: r.Bids.Offers[known:], Aggregates: r.Bids.Aggregates}
 	for _, b := range r.Bids.Offers[:known] {
-		if b.Twin == 0 {
+		if b.Twin == 0 && len(b.ShiftFactors) > 0 {
 			short.Bids.Abridged.Tails = append(short.Bids.Abridged.Tails, b.ShiftFactors[len(earlier.BaseMW):]...)
 		}
 	}
@@ -65,7 +65,7 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 	whole.Monitored = slices.Concat(earlier.Monitored, r.Monitored)
 	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Aggregates: r.Bids.Aggregates}
 	for k, b := range earlier.Bids.Offers {
-		if b.Twin != 0 {
+		if b.Twin != 0 || len(b.ShiftFactors) == 0 {
 			continue
 		}
 		if len(tails) < added {

@@ -23,6 +23,8 @@ type Ratings struct {
 	Interfaces []grid.LimitedInterface
 	Supplies   Supplies
 	HVDC       []grid.Link // ascending, as the region's end has them
+
+	Obligations []grid.Obligation // ascending by zone and then by product
 }
 
 // A Rating is a branch's limit as the network is, and after the loss of another. 0 means none.
@@ -46,6 +48,7 @@ func RatingOf(b *grid.Branch) Rating { return Rating{b.LimitMW, b.EmergencyMW} }
 func (r *Ratings) Equal(other *Ratings) bool {
 	return slices.Equal(r.Ties, other.Ties) &&
 		slices.Equal(r.Supplies, other.Supplies) &&
+		slices.Equal(r.Obligations, other.Obligations) &&
 		slices.EqualFunc(r.HVDC, other.HVDC, grid.Link.Equal) &&
 		slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
 }
@@ -72,6 +75,9 @@ func (r *Ratings) Validate(ties []grid.Tie) error {
 	}
 	if len(r.Supplies) != 0 && len(r.Supplies) != len(ties) {
 		return errors.New("a region must state the supply at each of its ties, or at none")
+	}
+	if err := validateObligations(r.Obligations); err != nil {
+		return err
 	}
 	for i, t := range ties {
 		if grid.IsEquivalent(t.ID) && (!t.InService || r.Ties[i] != Rating{}) {
@@ -115,6 +121,7 @@ func (r *Ratings) Code(c *wire.Coder) {
 	wire.Each(c, &r.Interfaces, grid.MaxInterfaces, codeLimitedInterface)
 	wire.List(c, (*[]Supply)(&r.Supplies), MaxTies)
 	wire.Each(c, &r.HVDC, grid.MaxLinks, codeLink)
+	codeObligations(c, &r.Obligations)
 }
 
 // LinesMW returns what the region's lines add to each of its interfaces. flowsMW has no tie.

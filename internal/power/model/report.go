@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type Report struct {
 	// W does, and no factor can make W slope downwards.
 	Slopes [][]float64
 	Bids   *Bids // nil in an ADMM report
+	// Entries are what the bids move besides BaseMW: see entry.go. Within an interval the list only grows.
+	Entries []Entry
 	// Huge says that the region has a load or an output that is far beyond any grid's: see stiff.go.
 	Huge      bool
 	Monitored []Limit
@@ -60,6 +63,8 @@ type Support struct {
 	// SparePerH is how much of PerH its generators leave unearned. It only
 	// tells how close the proven miss is to the real one.
 	SparePerH float64
+	// Requirements has the price of each hard requirement for reserve that counts in PerH, with its sum's group for a branch.
+	Requirements []Constraint
 }
 
 // Offered appends to x the prices that a region's model is a function of.
@@ -109,9 +114,11 @@ func Discloses(r *Report) bool { return r.Disclosure != nil }
 // its aggregates. It may have more offers and monitor more lines.
 func (r *Report) Extends(earlier *Report) bool {
 	return startsWith(r.Monitored, earlier.Monitored, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
+		startsWith(r.Entries, earlier.Entries, same) &&
 		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
 			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise &&
-				a.Tilt == b.Tilt && a.Twin == b.Twin &&
+				a.Tilt == b.Tilt && a.Twin == b.Twin && slices.Equal(a.Effects, b.Effects) &&
+				(len(a.ShiftFactors) == 0) == (len(b.ShiftFactors) == 0) &&
 				startsWith(a.ShiftFactors, b.ShiftFactors, same)
 		})
 }
@@ -120,7 +127,7 @@ func startsWith[T any](list, start []T, equal func(T, T) bool) bool {
 	return len(list) >= len(start) && slices.EqualFunc(list[:len(start)], start, equal)
 }
 
-func same(a, b float64) bool { return a == b }
+func same[T comparable](a, b T) bool { return a == b }
 
 // ValidateShape checks a report from a sender who may be hostile, against that sender's equivalent,
 // which must be valid. It does not look inside a disclosure: that takes a copy of the region. So a report
@@ -150,6 +157,9 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 	if r.Support != nil && !r.Support.valid(e, size) {
 		return errors.New("a report's support is out of range, or does not fit its equivalent")
 	}
+	if err := r.validateEntries(); err != nil {
+		return err
+	}
 	if r.Bids != nil {
 		if err := r.ValidateBids(); err != nil {
 			return err
@@ -175,18 +185,22 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 // ValidateBids also bounds the work that a report can cause. Consistent then holds a
 // region to as many bids as it can have units.
 func (r *Report) ValidateBids() error {
-	n := r.Bids.Count()
-	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || n*len(r.BaseMW) > MaxShiftFactors {
+	n, numbers := r.Bids.Count(), 0
+	for k := range n {
+		numbers += len(r.Bids.At(k).ShiftFactors) + len(r.Bids.At(k).Effects)
+	}
+	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || numbers > MaxShiftFactors {
 		return errors.New("a report with bids must be whole, and may have no other model and only so many bids")
 	}
 	for k := range n {
 		b := r.Bids.At(k)
-		if len(b.ShiftFactors) != len(r.BaseMW) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
+		fits := len(b.ShiftFactors) == len(r.BaseMW) || len(b.ShiftFactors) == 0 && len(b.Effects) > 0
+		if !fits || !validEffects(b.Effects, len(r.Entries)) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
 			!dense.Within(MaxPrice, b.Price, b.Rise, b.Tilt) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
 			return errors.New("a bid needs a sane size, shift factors and price, and the price must rise with the amount taken")
 		}
 	}
-	return nil
+	return r.validatePlants()
 }
 
 func (r *Report) validateBlank() error {
@@ -215,6 +229,9 @@ func (r *Report) validExports(e *Equivalent) bool {
 }
 
 func (r *Support) valid(e *Equivalent, size int) bool {
+	if slices.ContainsFunc(r.Requirements, func(c Constraint) bool { return !dense.Within(MaxMultiplier, c.Shadow) }) {
+		return false
+	}
 	return len(r.Prices) >= len(e.Buses) && len(r.Prices) <= size && dense.Within(MaxPrice, r.Prices...) && dense.Within(MaxMoney, r.PerH, r.SparePerH)
 }
 
@@ -223,6 +240,7 @@ func (r *Report) Code(c *wire.Coder) {
 	c.Floats(&r.BaseMW)
 	wire.Each(c, &r.Slopes, MaxBoundaryBuses+MaxMonitored, (*wire.Coder).Floats)
 	wire.Optional(c, &r.Bids)
+	wire.List(c, &r.Entries, MaxReportEntries)
 	c.Bool(&r.Huge)
 	wire.List(c, &r.Monitored, MaxMonitored)
 	r.Ratings.Code(c)
@@ -251,4 +269,5 @@ func (r *Support) Code(c *wire.Coder) {
 	c.Floats(&r.Prices)
 	c.Float(&r.PerH)
 	c.Float(&r.SparePerH)
+	wire.Each(c, &r.Requirements, grid.MaxRequirements, codeConstraint)
 }

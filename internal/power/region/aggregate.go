@@ -27,8 +27,9 @@ type pool struct {
 
 // A member asks for a price that is worse than its offer, and shows no more of that than its cell: see blur.go.
 type member struct {
-	unit  int
-	price float64
+	unit    int
+	price   float64
+	injects float64 // at its bus, for each MW: see awardPools
 }
 
 // pools sorts out the units that a book does not offer.
@@ -37,12 +38,12 @@ func (r *Region) pools(b *book, offered []bool, prices []float64) (pools []pool)
 	var resting [interior.Surplus + 1][]member
 	for i := range r.Units {
 		switch u := &r.Units[i]; {
-		case offered[i]:
+		case offered[i], blocked(u, b, i):
 		case u.Resting(b.fromMW[i]): // its price is public, so it can ask for just a little more
-			resting[u.Kind] = append(resting[u.Kind], member{i, u.C1 + math.Copysign(firstBand, u.C1)})
+			resting[u.Kind] = append(resting[u.Kind], member{i, u.C1 + math.Copysign(firstBand, u.C1), 1})
 		case u.Movable():
 			edge, price := bandOf(u, b.fromMW[i], prices[u.BusIndex])
-			bands[edge] = append(bands[edge], member{i, price})
+			bands[edge] = append(bands[edge], member{i, price, 1})
 		}
 	}
 	for _, edge := range slices.Sorted(maps.Keys(bands)) {
@@ -73,7 +74,7 @@ func bandOf(u *interior.Unit, fromMW, price float64) (edge, farSide float64) {
 // sizeMW is how far a pool's units can move, as far as that counts towards their shares.
 func (r *Region) sizeMW(p pool) (mw float64) {
 	for _, m := range p.members {
-		mw += interior.SpanMW(r.Units[m.unit].Gen)
+		mw += interior.SpanMW(r.Bidders[m.unit].Gen)
 	}
 	return mw
 }
@@ -83,10 +84,10 @@ func (r *Region) sizeMW(p pool) (mw float64) {
 func (r *Region) aggregate(p pool, monitored []*monitoredLine) (b model.Bid) {
 	sizeMW, worst, shares := r.sizeMW(p), math.Inf(-1), make([]float64, len(r.IdleMW))
 	for _, m := range p.members {
-		u := &r.Units[m.unit]
+		u := &r.Bidders[m.unit]
 		spanMW := interior.SpanMW(u.Gen)
 		b.Price += spanMW / sizeMW * m.price
-		shares[u.BusIndex] += spanMW / sizeMW
+		shares[u.BusIndex] += m.injects * spanMW / sizeMW
 		worst = max(worst, p.side*m.price+u.Rise*spanMW)
 	}
 	angles := r.Network.Vector(shares)
@@ -110,7 +111,7 @@ func (r *Region) anglesWithPools(s *state, pools []pool, takenMW []float64) spar
 	for k, p := range pools {
 		share := takenMW[k] / r.sizeMW(p)
 		for _, m := range p.members {
-			injectionsMW[r.Units[m.unit].BusIndex] += share * interior.SpanMW(r.Units[m.unit].Gen)
+			injectionsMW[r.Bidders[m.unit].BusIndex] += m.injects * share * interior.SpanMW(r.Bidders[m.unit].Gen)
 		}
 	}
 	angles := r.Network.Vector(injectionsMW)

@@ -30,9 +30,12 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 	needed := 0
 	if s.book != nil {
 		distance := func(i int) float64 {
+			if r.Bidders[i].Coupling != nil { // a plant's units stay together
+				return 0
+			}
 			return distanceOf(new(r.Units[i].Bid(s.book.fromMW[i])), prices[r.Units[i].BusIndex])
 		}
-		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered)}
+		s.book = &book{s.book.fromMW, slices.Clone(s.book.offered), s.book.paid}
 		newOffers = s.book.offered[offers:]
 		slices.SortStableFunc(newOffers, func(i, j int) int { return cmp.Compare(distance(i), distance(j)) })
 		needed = sort.Search(len(newOffers), func(k int) bool { return distance(newOffers[k]) > 0 })

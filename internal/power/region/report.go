@@ -94,5 +94,6 @@ func (r *Region) support(s *state, prices []float64) *model.Support {
 		support.PerH += best
 		support.SparePerH += best - prices[u.BusIndex]*s.supplies[i].mw
 	}
+	r.supportAwards(support, s, prices)
 	return support
 }

@@ -166,7 +166,7 @@ func wake(u *interior.Unit, s supply, price float64) supply {
 // injectedMW returns what each source injects when the units are at these supplies.
 func injectedMW(units []interior.Unit, supplies []supply) map[interior.Source]float64 {
 	sums := make(map[interior.Source]float64, len(units))
-	for i, u := range units {
+	for i, u := range units[:len(supplies)] {
 		sums[u.Source] += supplies[i].mw + u.OffsetMW
 	}
 	return sums

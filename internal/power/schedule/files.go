@@ -17,12 +17,15 @@ var (
 	ratingsCSV     = csvfile.Format{Name: "ratings.csv", Header: "interval,branch,rate_a,rate_c", Whole: 2, Sparse: true}
 	interfacesCSV  = csvfile.Format{Name: "interfaces.csv", Header: "interval,interface,min_mw,max_mw", Whole: 2, Sparse: true, Infinite: true}
 	linksCSV       = csvfile.Format{Name: "links.csv", Header: "interval,link,status,min_mw,max_mw,ramp", Whole: 2, Sparse: true}
+	reservesCSV    = csvfile.Format{Name: "reserves.csv", Header: "interval,gen,product,mw,price", Whole: 3, Sparse: true}
+	obligationsCSV = csvfile.Format{Name: "obligations.csv", Header: "interval,region,zone,product,mw", Whole: 4, FromZero: "zone"}
 	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
 )
 
 // equipment is what a schedule may mention.
 type equipment struct {
 	owner       string
+	region      int // 0 for a whole case
 	buses, gens map[int]bool
 	branches    map[int]error // why the branch may not be switched in, or nil
 	interfaces  map[int]grid.LimitedInterface
@@ -32,7 +35,7 @@ type equipment struct {
 }
 
 func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, names.Directory()}
+	e := &equipment{owner, 0, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, names.Directory()}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}
@@ -41,6 +44,7 @@ func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInte
 
 func equipmentOf(r *grid.Region) *equipment {
 	e := newEquipment(fmt.Sprintf("region %d", r.ID), &r.Names, r.Interfaces)
+	e.region = r.ID
 	for _, b := range r.Buses {
 		e.buses[b.ID] = true
 	}

@@ -26,6 +26,8 @@ var formats = [...]struct {
 	{interfacesCSV, (*reader).addInterfaceLimit},
 	{interchangeCSV, (*reader).addInterchange},
 	{linksCSV, (*reader).addLinkSetting},
+	{reservesCSV, (*reader).addReserve},
+	{obligationsCSV, (*reader).addObligation},
 }
 
 // FileCount is how many Files there are.

@@ -56,5 +56,7 @@ func (r *reader) Add(interval int, row grid.Inputs) {
 	in.Interfaces = append(in.Interfaces, row.Interfaces...)
 	in.Interchange = append(in.Interchange, row.Interchange...)
 	in.Links = append(in.Links, row.Links...)
+	in.Reserves = append(in.Reserves, row.Reserves...)
+	in.Obligations = append(in.Obligations, row.Obligations...)
 	r.rows[interval] = in
 }

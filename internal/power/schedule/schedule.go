@@ -26,6 +26,7 @@ type Schedule struct {
 
 	interchange timeline[grid.Interchange]
 	links       linkSettings
+	reserves    reserves
 
 	intervals []int // ascending
 }
@@ -40,6 +41,7 @@ type cost struct {
 // interval before. It does not check them.
 func (s *Schedule) Add(interval int, in grid.Inputs) {
 	s.note(interval)
+	s.reserves.add(interval, in)
 	for _, l := range in.Loads {
 		s.loads.add(l.Bus, interval, l)
 	}
@@ -129,6 +131,7 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	for _, o := range r.Outside {
 		in.Interchange = s.interchange.appendInForce(in.Interchange, o.ID, interval)
 	}
+	s.reserves.appendInForce(&in, r, interval)
 	return in
 }
 
@@ -179,6 +182,7 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 	for _, o := range r.Outside {
 		gather(changes, s.interchange[o.ID], func(in *grid.Inputs, x grid.Interchange) { in.Interchange = append(in.Interchange, x) })
 	}
+	s.reserves.gather(changes, r)
 	return changes
 }
 
@@ -204,7 +208,8 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 // Clone returns a schedule that can be added to without changing s.
 func (s *Schedule) Clone() *Schedule {
 	return &Schedule{s.loads.clone(), s.limits.clone(), s.statuses.clone(), s.costs.clone(), s.ramps.clone(),
-		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), linkSettings{s.links.clone()}, s.Intervals()}
+		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), linkSettings{s.links.clone()},
+		s.reserves.clone(), s.Intervals()}
 }
 
 // Without returns a schedule that lacks the rows of one of the Files, which is named without its ".csv". It has the same Intervals.
@@ -235,6 +240,10 @@ func (s *Schedule) Without(list string) *Schedule {
 		rest.interfaces = twoSided[grid.Bound]{}
 	case linksCSV.Name:
 		rest.links = linkSettings{}
+	case reservesCSV.Name:
+		rest.reserves.offers = twoSided[float64]{}
+	case obligationsCSV.Name:
+		rest.reserves.obligations = nil
 	case interchangeCSV.Name:
 		rest.interchange = nil
 	}
@@ -250,6 +259,7 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own.ramps, own.telemetry = only(s.ramps, e.gens, own.note), only(s.telemetry, e.gens, own.note)
 	own.interchange = only(s.interchange, e.outside, own.note)
 	own.links.timeline = only(s.links.timeline, e.links, own.note)
+	own.reserves = s.reserves.only(r, own.note)
 	for side := range 2 {
 		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
 		own.interfaces[side] = only(s.interfaces[side], e.interfaces, own.note)
@@ -267,6 +277,7 @@ func (s *Schedule) Write(dir string) error {
 		telemetryCSV.Write(dir, s.telemetry.rows(func(_ int, t grid.Telemetry) [][]float64 { return [][]float64{{t.MW}} })),
 		interchangeCSV.Write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
 		linksCSV.Write(dir, s.links.rows(linkRow)),
+		s.reserves.write(dir),
 		ratingsCSV.Write(dir, s.ratings.rows()),
 		interfacesCSV.Write(dir, s.interfaces.rows()),
 		outagesCSV.Write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 { return [][]float64{{status(o.InService)}} })))

@@ -42,6 +42,7 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if decision != nil && decision.Part != nil {
 		r.optimiser.Resume(&decision.Part.Outputs)
 		r.optimiser.ResumePairs(decision.Part.Listing.Sums)
+		r.optimiser.ResumeReserves(decision.Dispatch().Head.Requirements)
 	}
 	market := roster.Settings.Market
 	market.Interfaces = roster.LimitableBy(r.self.ID) // the replicas would turn down a report that listed another

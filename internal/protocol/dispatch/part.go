@@ -85,8 +85,14 @@ func (p *Part) Leaf() Leaf {
 		OverloadsDigest(p.Overloads, p.Curtailed, p.Listing), ExchangesDigest(p.Exchanges), p.Boundary, p.StandIn, merkle.Hash{}}
 }
 
+// QuantitiesDigest names what is held of a region's outputs while it is absent.
 func QuantitiesDigest(o *model.Outputs) pool.Hash {
-	return pool.Digest("outputs", pool.Fields(o.CodeQuantities))
+	return pool.Digest("outputs", pool.Fields(func(c *wire.Coder) {
+		o.CodeQuantities(c)
+		if len(o.Awards)+len(o.Obligations) > 0 {
+			o.CodeReserves(c)
+		}
+	}))
 }
 
 func PricesDigest(o *model.Outputs) pool.Hash { return pricesDigest(o, nil) }

@@ -6,8 +6,8 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// UnitsIn counts the pieces of a region's offers, and a shortage and a surplus at each bus.
-func UnitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1) + 2*e.Buses }
+// UnitsIn counts the pieces of a region's offers, its awards, and a shortage and a surplus at each bus.
+func UnitsIn(e pool.Extent) int { return e.Gens*(grid.MaxCurvePoints+1+grid.MaxProducts) + 2*e.Buses }
 
 // MaxRequested is how many digests a GetByDigest may hold, in a pool of so many agents.
 func MaxRequested(agents int) int { return 2*agents + RoundWindow }

@@ -12,7 +12,7 @@ import (
 // Claim is what the optimiser checks of a report that has a result.
 func (rep *Report) Claim(r *pool.Roster) check.Claim {
 	return check.Claim{Report: &rep.Values, Result: &rep.Result.Result, StandIn: &rep.Result.StandIn,
-		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies}
+		Penalties: r.Settings.Market.Penalties, Contingencies: r.Settings.Market.Contingencies, Reserves: r.Settings.Market.ReserveRules}
 }
 
 // Consistent reports what the report's own signed figures contradict. It must

@@ -203,6 +203,11 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if !territory.HasLinks(rep.Values.Ratings.HVDC) {
 		return errors.New("the region's HVDC links are not those of the roster")
 	}
+	for _, entry := range rep.Values.Entries { // a room goes by its generator's number alone
+		if entry.Kind == model.RoomSum && !dispatch.Subset([]int{entry.ID}, territory.Gens) {
+			return errors.New("the report has a room of a generator that is not the region's")
+		}
+	}
 	if (rep.Round == 0) != (rep.Values.Residuals == nil) {
 		return errors.New("an opening report has no residuals, and every other has")
 	}

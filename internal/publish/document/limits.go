@@ -40,6 +40,7 @@ func maxValues(p *pool.Pool) int {
 	if hasHadContingencies(p) {
 		perBranch = perPair*bounds.PairsPerBranch + perOverloadedPair
 	}
+	reservesPerGen, reservesPerRegion := reserveValues(p)
 	count := func(members []*pool.Member) {
 		for _, m := range members {
 			t := &m.Territory
@@ -47,6 +48,7 @@ func maxValues(p *pool.Pool) int {
 			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
 			total += perStatus * len(t.Buses)
 			total += perLink * len(t.Links)
+			total += reservesPerGen*len(t.Gens) + reservesPerRegion
 			total += perBranch * (len(t.Lines) + len(t.Ties))
 		}
 	}
@@ -115,16 +117,19 @@ type (
 	weighed[T, Lists any] struct{}
 
 	documentLists struct {
-		Generators  []weighed[Generator, struct{}]
-		Buses       []weighed[Bus, struct{}]
-		Constraints []weighed[Constraint, struct{}]
-		Regions     []weighed[Region, struct{ Starts []weighed[Start, struct{}] }]
-		Violations  []weighed[dispatch.Violation, struct{}]
-		Exchanges   []weighed[Exchange, struct{ Ties []weighed[Tie, struct{}] }]
-		Links       []weighed[Link, struct{}]
-		Headers     []weighed[Header, struct{}]
-		Reports     []weighed[Report, struct{}]
-		Certificate struct{ Receipts []weighed[Receipt, struct{}] }
+		Generators   []weighed[Generator, struct{}]
+		Buses        []weighed[Bus, struct{}]
+		Constraints  []weighed[Constraint, struct{}]
+		Regions      []weighed[Region, struct{ Starts []weighed[Start, struct{}] }]
+		Violations   []weighed[dispatch.Violation, struct{}]
+		Exchanges    []weighed[Exchange, struct{ Ties []weighed[Tie, struct{}] }]
+		Links        []weighed[Link, struct{}]
+		Reserves     []weighed[Award, struct{}]
+		Obligations  []weighed[Obligation, struct{}]
+		Requirements []weighed[Requirement, struct{}]
+		Headers      []weighed[Header, struct{}]
+		Reports      []weighed[Report, struct{}]
+		Certificate  struct{ Receipts []weighed[Receipt, struct{}] }
 	}
 	amendmentLists struct {
 		Enrol    []weighed[pool.Member, memberLists]

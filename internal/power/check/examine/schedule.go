@@ -26,7 +26,7 @@ func central(m *market.Problem, u *model.Update) Finding {
 	copies, errs := make([]*region.Copy, len(m.In)), make([]error, len(m.In))
 	dense.InParallel(len(m.In), func(i int) {
 		if in := &m.In[i]; in.StandIn == nil {
-			copies[i], errs[i] = region.OpenCopy(in.Report.Disclosure, in.Equivalent, grid.Market{Penalties: m.Penalties})
+			copies[i], errs[i] = region.OpenCopy(in.Report.Disclosure, in.Equivalent, grid.Market{Penalties: m.Penalties, ReserveRules: in.Reserves})
 		}
 	})
 	if errors.Join(errs...) != nil {
@@ -74,7 +74,7 @@ func Schedule(m *market.Problem, copies []*region.Copy, u *model.Update, k check
 		in, own := &m.In[i], boundaries[m.In[i].Region]
 		if s := in.StandIn; s != nil {
 			errs[i] = cmp.Or(check.StandInWithin(s, own, k, boundaries), check.ExactStandIn(s, own, k, boundaries),
-				check.HVDC(own, boundaries, m.Penalties, k))
+				check.HVDC(own, boundaries, m.Penalties, k), check.HeldReserves(s, own, in.Reserves, k))
 			return
 		}
 		err := cmp.Or(copies[i].Region.CheckClaim(claims[i], k), claims[i].CheckBorderWithin(k, boundaries),
@@ -86,5 +86,5 @@ func Schedule(m *market.Problem, copies []*region.Copy, u *model.Update, k check
 	if err := errors.Join(errs...); err != nil {
 		return nil, nil, err
 	}
-	return claims, boundaries, check.ExactInterfaces(boundaries, k, check.EveryInterface)
+	return claims, boundaries, cmp.Or(check.ExactInterfaces(boundaries, k, check.EveryInterface), check.AllTallies(boundaries))
 }

@@ -27,7 +27,13 @@ type Source struct {
 	id   int // the generator's or the bus's
 }
 
+// Product is that of an award.
+func (s Source) Product() int { return int(s.Kind-firstAward) + 1 }
+
 func (s Source) String() string {
+	if s.Kind >= firstAward {
+		return fmt.Sprintf("generator %d's award of product %d", s.id, s.Product())
+	}
 	return fmt.Sprintf([...]string{"generator %d", "the shortage at bus %d", "the surplus at bus %d"}[s.Kind], s.id)
 }
 
@@ -37,6 +43,7 @@ const (
 	Generator kind = iota
 	shortage
 	Surplus
+	firstAward // and one more for each further product: see plant.go
 )
 
 // A Unit has the ID, limits and line of its embedded Gen, and no curve.
@@ -49,6 +56,8 @@ type Unit struct {
 	BusIndex int     // its index in the region
 	Rise     float64 // of its offer, in $/MWh per MW
 	Neutral  float64 // the slope for when nothing is known
+
+	Coupling *Coupling // nil unless the unit is a plant's
 }
 
 // A UnitKey names a unit from one interval to the next.

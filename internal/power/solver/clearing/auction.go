@@ -36,6 +36,8 @@ type auction struct {
 	surveyWork  int64
 	radius      float64 // how far a sprint may move prices without a look at the other offers
 
+	fleet
+
 	active   []activeRow // in the order of factor
 	keys     []int       // by group: see group.go
 	rises    []float64   // scratch for groupRoom
@@ -81,12 +83,14 @@ func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) boo
 				price = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}
 			last = k
-			do(k, price)
+			do(k, price+o.uses.Earns(multipliers))
 		}
 	})
 }
 
 func (a *auction) measureLifts() {
+	a.reportPlants()
+	defer a.unsettle()
 	a.problem.Reprice(a.point)
 	if !a.exact {
 		a.eachPrice(a.point.Prices, a.point.Multipliers, nil, func(k int, price float64) {
@@ -94,6 +98,7 @@ func (a *auction) measureLifts() {
 				o.lift = price - o.price
 			}
 		})
+		a.chargeRooms()
 		return
 	}
 	for k, lift := range a.problem.Lifts(a.point) {

@@ -269,7 +269,9 @@ func (a *auction) restart(limit int64, endGap float64) bool {
 		}
 	}
 	for k := range a.problem.FirstBid[len(a.problem.In)] {
-		p.TakenMW[k] = b.bids[k].takenMW
+		if len(a.offers[k].uses) == 0 {
+			p.TakenMW[k] = b.bids[k].takenMW
+		}
 	}
 	clear(a.isActive)
 	for _, o := range a.listed {

@@ -1,6 +1,7 @@
 package clearing
 
 import (
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -20,9 +21,16 @@ type column struct {
 
 func giveColumns(offers []offer) {
 	columns := make([]column, len(offers))
+	lastAward := map[[2]market.Use]*offer{} // by its first use and its last; thousands have the same few columns
 	for k := range offers {
-		if o := &offers[k]; o.twin > 0 {
-			o.column = offers[k-o.twin].column
+		o := &offers[k]
+		like := &offers[k-o.twin]
+		if len(o.shiftFactors) == 0 && len(o.uses) > 0 {
+			key := [2]market.Use{o.uses[0], o.uses[len(o.uses)-1]}
+			like, lastAward[key] = cmp.Or(lastAward[key], o), o
+		}
+		if like != o && slices.Equal(like.uses, o.uses) {
+			o.column = like.column
 		} else {
 			o.column, columns[k].of = &columns[k], o
 		}
@@ -85,6 +93,9 @@ func effects(mw []float64, m *market.Problem, o *offer, rows []activeRow) {
 	for ; i < len(rows); i++ {
 		mw[i] = dense.Dot(buses, rows[i].factors[first:])
 	}
+	for i := 0; i < len(rows) && len(o.uses) > 0; i++ {
+		mw[i] += o.uses.On(rows[i].index) - o.uses.On(rows[i].key)
+	}
 	for i := range rows {
 		for _, l := range rows[i].locals {
 			if l.input == o.input && l.fromEnd <= len(v) {
@@ -118,6 +129,11 @@ func effectsOn(m *market.Problem, rows []activeRow, offers []*offer, amountsMW [
 
 // enlist gives offers the columns that they keep for as long as they are listed.
 func (a *auction) enlist(offers []*offer) {
+	a.listed = append(a.listed, offers...)
+	a.giveEffects(offers)
+}
+
+func (a *auction) giveEffects(offers []*offer) {
 	if len(offers) == 0 {
 		return
 	}
@@ -132,7 +148,6 @@ func (a *auction) enlist(offers []*offer) {
 			}
 		}
 	}
-	a.listed = append(a.listed, offers...)
 	a.extendColumns(a.columns[old:], 0)
 }
 
@@ -143,6 +158,11 @@ func (a *auction) dropColumns() {
 	}
 	for _, o := range a.listed {
 		o.column.listed = true
+	}
+	for _, p := range a.listedPlants {
+		for _, v := range p.members {
+			v.column.listed = true
+		}
 	}
 	a.columns = slices.DeleteFunc(a.columns, func(c *column) bool { return !c.listed })
 }

@@ -33,7 +33,7 @@ func (b *barrier) chooseLimits(flowsMW []float64, first bool) {
 	isWorst := func(j int) bool { g := groupOf(m, j); return g < 0 || worst[g] == j }
 	b.letGo(isWorst)
 	for j, multiplier := range b.capped {
-		if multiplier == 0 {
+		if multiplier == 0 || m.HasEntry(j) { // an entry keeps its price
 			continue
 		}
 		l := b.newLimit(j, math.Copysign(1, multiplier))

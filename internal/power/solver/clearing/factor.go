@@ -37,6 +37,7 @@ func (a *auction) refactor() { a.factorOf(a.findMarginal(a.listed)) }
 
 // findMarginal lists the offers that are marginal now, and works out their columns.
 func (a *auction) findMarginal(among []*offer) (marginal []*offer) {
+	a.settle()
 	var joining []*offer
 	for _, o := range among {
 		if o.inside() && !o.listed {
@@ -52,9 +53,9 @@ func (a *auction) findMarginal(among []*offer) (marginal []*offer) {
 }
 
 func (a *auction) factorOf(marginal []*offer) {
-	n := len(a.active)
-	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)+n) / 6
 	a.sortSlots()
+	n, marginal := len(a.active), append(marginal, a.renewModes()...)
+	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)+n) / 6
 	scaled := dense.Matrix{Stride: dense.StrideFor(n)}
 	a.scaled = slices.Grow(a.scaled[:0], len(marginal)*scaled.Stride)
 	scaled.Cells = a.scaled[:len(marginal)*scaled.Stride]
@@ -97,22 +98,23 @@ func (a *auction) activate(rows []int, sides []float64) {
 	a.extendColumns(a.columns, old)
 	n := len(a.active)
 	response := dense.Matrix{Cells: make([]float64, len(rows)*n), Stride: n}
+	marginal := a.factoredModes()
+	for _, o := range a.listed {
+		if o.marginal {
+			marginal = append(marginal, o)
+		}
+	}
 	dense.InRuns(len(rows), n*n/4, func(from, to int) {
-		for _, o := range a.listed {
-			for i := from; o.marginal && i < to; i++ {
+		for _, o := range marginal {
+			for i := from; i < to; i++ {
 				if mw := o.column.effects[old+i]; mw != 0 {
 					dense.AddScaled(response.Row(i, 0, n), o.slope*mw, o.column.effects)
 				}
 			}
 		}
 	})
-	marginal := 0
-	for _, o := range a.listed {
-		if o.marginal {
-			marginal++
-		}
-	}
-	a.problem.Work += int64(len(rows) * (n*(n+marginal) + len(a.problem.Island) + 20*len(a.listed)))
+
+	a.problem.Work += int64(len(rows) * (n*(n+len(marginal)) + len(a.problem.Island) + 20*len(a.listed)))
 	for i := range rows {
 		if !a.grow(a.byRow(response.Row(i, 0, n))[:old+i+1]) {
 			a.refactor()
@@ -145,12 +147,14 @@ func (a *auction) amend(among []*offer) bool {
 			marginal++
 		}
 	}
+	offers := len(joining)
+	joining, leaving = a.exchangeModes(joining, leaving)
 	changes := len(joining) + len(leaving)
 	if a.tooMany(changes, marginal) {
 		a.factorOf(a.findMarginal(among))
 		return true
 	}
-	a.enlist(slices.DeleteFunc(slices.Clone(joining), func(o *offer) bool { return o.listed }))
+	a.enlist(slices.DeleteFunc(slices.Clone(joining[:offers]), func(o *offer) bool { return o.listed }))
 	for _, o := range joining {
 		o.marginal = true
 	}

@@ -23,7 +23,8 @@ func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftF
 	for i := range m.In {
 		for k, mw := range m.Taken(p.TakenMW, i) {
 			if b := m.In[i].Bids().At(k); b.LowMW < mw && mw < b.HighMW {
-				offers, roomsMW = append(offers, &offer{input: i, shiftFactors: b.ShiftFactors}), append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
+				offers = append(offers, &offer{input: i, shiftFactors: b.ShiftFactors, uses: m.UsesOf(m.FirstBid[i] + k)})
+				roomsMW = append(roomsMW, min(mw-b.LowMW, b.HighMW-mw, mostRoomMW))
 			}
 		}
 	}
@@ -46,6 +47,10 @@ func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftF
 		s := m.Rows[j].Sum
 		return (s == nil || sharers[s.Overload] < 2) && m.OverloadMW(p, j) > marginMW
 	})
+	// The other rows must leave full rooms as they are, but those may depend on one another.
+	rows, n := roomsFirst(m, rows)
+	rooms, rows := rows[:n], rows[n:]
+
 	count := len(offers) + len(overloaded)
 	work := int64(len(rows)) * int64(len(rows)) * int64(count)
 	if len(rows) > count || work > mostSeparatingWork {
@@ -67,6 +72,6 @@ func Independent(m *market.Problem, p *market.Point, rows []int, factors *ShiftF
 			}
 		}
 	}
-	lower := orthonormalise(movedMW, func(float64) float64 { return marginMW })
+	lower := newSpan(m, rooms, movedMW, offers, roomsMW, func(float64) float64 { return marginMW }).lower
 	return !slices.ContainsFunc(lower, func(row []float64) bool { return math.IsInf(row[len(row)-1], 1) })
 }

@@ -33,6 +33,7 @@ const (
 
 	ListedNearest   = 1500 // offers; anything from 1,000 to 2,500 is about as fast
 	listedAtOnce    = 1000
+	offersPerPlant  = 4    // that a plant counts as among those
 	gapStride       = 7    // every so many offers are sampled to find the nearest
 	nearMoves       = 2    // see moveUnlisted; under 1, it would miss offers that are taken
 	multiplierShare = 0.02 // of a multiplier's move that unlisted offers' prices are presumed to follow

@@ -55,6 +55,7 @@ func (a *auction) survey() {
 	for k := range a.bids() {
 		a.point.TakenMW[k] = a.offers[k].takenMW()
 	}
+	a.reportPlants()
 	a.problem.Flow(a.point)
 	a.measureOverloads()
 }
@@ -77,7 +78,7 @@ func (a *auction) admit() bool {
 	var list []candidate
 	flowsMW := a.problem.FlowsMW(a.point)
 	for j := range a.problem.Rows {
-		if r := &a.problem.Rows[j]; !a.isActive[j] && !math.IsInf(r.HighMW, 1) {
+		if r := &a.problem.Rows[j]; !a.isActive[j] && !a.problem.IsRoom(j) && !math.IsInf(r.HighMW, 1) {
 			row := dualRow{lowMW: r.LowMW, highMW: r.HighMW, flowMW: flowsMW[j], multiplier: a.point.Multipliers[j]}
 			mw, side := row.wish()
 			if g := groupOf(a.problem, j); g >= 0 && a.keys[g] == j {
@@ -117,7 +118,8 @@ func (a *auction) advance() {
 	change := a.spread(make([]float64, len(a.problem.Rows)), 1, direction)
 	p, prices := a.point, priceChanges(a.problem, change)
 	a.eachPrice(prices.Coarse, change, nil, func(k int, price float64) { a.offers[k].move = price })
-	length, blocker := a.search(a.all, direction, longest)
+	length, blocker := a.search(a.all, a.plants, direction, longest)
+	a.movePlants(a.plants, length)
 	for k := range a.bids() {
 		a.offers[k].lift += length * a.offers[k].move
 	}

@@ -12,14 +12,16 @@ type offer struct {
 	input         int
 	shiftFactors  []float64       // without leading zeros
 	link          *market.LinkBid // if it is an HVDC link's, which has no shiftFactors
-	price         float64         // of a bid
-	slope         float64         // MW for each $/MWh
+	uses          market.Uses
+	price         float64 // of a bid
+	slope         float64 // MW for each $/MWh
 	lowMW, highMW float64
 	// lift is its price less its Bid.Price. It is kept as a difference, and moved by
 	// differences, since a flat offer's whole range spans only the last digits of a price.
 	lift, move float64
 	marginal   bool
 	listed     bool
+	inPlant    bool
 	twin       int     // 0, or how many places back there is an offer with the same shift factors
 	column     *column // which twins share
 }
@@ -29,7 +31,7 @@ func offersOf(m *market.Problem) []offer {
 	for i, in := range m.In {
 		for k := range in.Bids().Count() {
 			b := in.Bids().At(k)
-			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
+			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, uses: m.UsesOf(len(offers)), price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
 			if b.Twin > 0 && b.Twin <= k && sameList(b.ShiftFactors, in.Bids().At(k-b.Twin).ShiftFactors) {
 				offers[len(offers)-1].twin = b.Twin
 			}

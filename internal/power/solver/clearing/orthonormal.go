@@ -8,13 +8,12 @@ import (
 
 // orthonormalise is the method of Gram and Schmidt. A product of the rows with one another would lose half of their digits.
 // It turns the rows into a basis, and returns the triangle by which that gives them back. If the earlier rows leave no more
-// of a row than least says of its whole length, it depends on them. It then becomes zero, and its pivot infinite.
-func orthonormalise(rows [][]float64, least func(whole float64) float64) (lower [][]float64) {
+// of a row than its least, it depends on them. It then becomes zero, and its pivot infinite.
+func orthonormalise(rows [][]float64, leasts []float64) (lower [][]float64) {
 	const panel = 32 // finished rows that the later ones take in while they are in the cache
 	lower = make([][]float64, len(rows))
-	for r, row := range rows {
+	for r := range rows {
 		lower[r] = make([]float64, r+1)
-		lower[r][r] = math.Sqrt(dense.Dot(row, row))
 	}
 	// takeOut removes the finished rows from first up to end from those that follow, up to four.
 	takeOut := func(first, end, from, to int) {
@@ -34,7 +33,7 @@ func orthonormalise(rows [][]float64, least func(whole float64) float64) (lower 
 		end := min(top+panel, len(rows))
 		for r := top; r < end; r++ {
 			length := math.Sqrt(dense.Dot(rows[r], rows[r]))
-			if !(length > least(lower[r][r])) {
+			if !(length > leasts[r]) {
 				length = math.Inf(1)
 			}
 			lower[r][r] = length

@@ -14,6 +14,7 @@ import (
 type ShiftFactors struct {
 	rows      map[market.RowKey]*shiftFactor
 	solves    int
+	zeros     []float64 // the values of every row that has no branch
 	workspace workspace
 	fronts    []*front // see fronts.go
 }
@@ -39,6 +40,13 @@ func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 	var missing []int
 	var fresh []*shiftFactor
 	for k, j := range rows {
+		if sum := m.Rows[j].Sum; sum != nil && len(sum.Rows) == 0 {
+			if s.zeros == nil {
+				s.zeros = make([]float64, len(m.Island))
+			}
+			values[k] = s.zeros
+			continue
+		}
 		f := s.rows[m.Rows[j].Key]
 		if terms := m.TermsOf(j); f == nil || f.wide != m.Stiff || j < len(m.Roots) || !slices.Equal(f.terms, terms) {
 			f = &shiftFactor{terms: terms, values: make([]float64, len(m.Island)), wide: m.Stiff}

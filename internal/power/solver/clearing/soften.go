@@ -1,6 +1,8 @@
 package clearing
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
 )
@@ -62,13 +64,13 @@ func (a *auction) soften(limit int64) {
 // swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.
 func (a *auction) swamped() bool {
 	const farMW, manyActive, manySums = 0.1, 300, 2000
-	if a.problem.Fine || len(a.active) < manyActive && len(a.problem.Rows)-a.problem.FirstSum() < manySums {
+	if a.problem.Fine || len(a.active) < manyActive && len(a.problem.Pairs) < manySums {
 		return false
 	}
 	n := 0
 	a.survey()
 	for j, mw := range a.problem.FlowsMW(a.point) {
-		if r := &a.problem.Rows[j]; a.point.Multipliers[j] == 0 && (mw > r.HighMW+farMW || mw < r.LowMW-farMW) {
+		if r := &a.problem.Rows[j]; a.point.Multipliers[j] == 0 && !a.problem.IsRoom(j) && (mw > r.HighMW+farMW || mw < r.LowMW-farMW) {
 			n++
 		}
 	}
@@ -84,6 +86,7 @@ func (a *auction) noteTaken() {
 	for k := range a.bids() {
 		a.point.TakenMW[k] = a.offers[k].takenMW()
 	}
+	a.reportPlants()
 }
 
 // widen makes each bid span at least so many $/MWh, about what is taken of it now. A width
@@ -93,7 +96,10 @@ func (a *auction) noteTaken() {
 // would otherwise be found only at the end, and throw flat offers off the margin.
 func (a *auction) widen(slopes []float64, width float64) {
 	a.problem.Work += a.surveyWork
+	takenMW := slices.Clone(a.point.TakenMW) // which a barrier may have chosen, and not the plants
 	a.measureLifts()
+	copy(a.point.TakenMW, takenMW)
+	defer a.unsettle()
 	for k, slope := range slopes {
 		o := &a.offers[k]
 		o.slope = slope
@@ -109,7 +115,11 @@ func (a *auction) widen(slopes []float64, width float64) {
 func (a *auction) predict() {
 	var marginal []*offer
 	hint := make([]float64, len(a.active))
-	for k, o := range a.all {
+	for _, mode := range a.renewModes() {
+		dense.AddScaled(hint, mode.slope*mode.move, mode.column.effects)
+	}
+	for k := range a.offers {
+		o := &a.offers[k]
 		if !o.marginal {
 			continue
 		}

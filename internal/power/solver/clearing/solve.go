@@ -41,10 +41,13 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	a.meanFactors = meanFactors(a.offers)
 	a.workspace = &factors.workspace
 	a.cells = a.cells[:0]
+	a.gatherPlants()
 	giveColumns(a.offers)
-	a.all, a.surveyWork, a.sprintSteps = make([]*offer, len(a.offers)), iterationWork(a.problem, a.offers), a.iterations
+	a.all, a.surveyWork, a.sprintSteps = make([]*offer, 0, len(a.offers)), iterationWork(a.problem, a.offers), a.iterations
 	for k := range a.offers {
-		a.all[k] = &a.offers[k]
+		if o := &a.offers[k]; !o.inPlant {
+			a.all = append(a.all, o)
+		}
 	}
 	for j := range m.Rows {
 		if r := &m.Rows[j]; !math.IsInf(r.HighMW, 1) {
@@ -115,6 +118,7 @@ func (a *auction) startingRows() []int {
 	var start []int
 	for j, multiplier := range a.point.Multipliers {
 		switch g := groupOf(a.problem, j); {
+		case a.problem.IsRoom(j):
 		case multiplier == 0 || math.Abs(multiplier) == m.Rows[j].Ceiling || g >= 0 && a.keys[g] == j:
 		case len(start) < model.MaxWorkingSet || g >= 0 && a.keys[g] != noKey:
 			start = append(start, j)

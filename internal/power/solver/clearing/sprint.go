@@ -27,8 +27,12 @@ type sprint struct {
 func (a *auction) nearGap() float64 {
 	a.problem.Work += int64(20 * len(a.offers))
 	gaps := make([]float64, 0, len(a.offers)/gapStride+1)
-	for k := 0; k < len(a.offers); k += gapStride {
-		gaps = append(gaps, a.offers[k].gap())
+	for k := 0; k < len(a.all); k += gapStride {
+		gaps = append(gaps, a.all[k].gap())
+	}
+	a.settle()
+	for k := 0; k < len(a.plants)*offersPerPlant; k += gapStride {
+		gaps = append(gaps, a.plants[k/offersPerPlant].gap())
 	}
 	if ListedNearest/gapStride >= len(gaps) {
 		return math.Inf(1)
@@ -47,6 +51,7 @@ func (a *auction) shortlist() {
 		}
 	}
 	a.enlist(joining)
+	a.enlistPlants(plantsWhere(a.plants, func(p *plant) bool { return !p.listed && p.gap() < near }))
 }
 
 // unlist drops the far offers. Only a new stage may do so: an offer that left the list in the
@@ -56,6 +61,13 @@ func (a *auction) unlist() {
 	a.listed = slices.DeleteFunc(a.listed, func(o *offer) bool {
 		o.listed = o.inside() || o.gap() < near
 		return !o.listed
+	})
+	a.listedPlants = slices.DeleteFunc(a.listedPlants, func(p *plant) bool {
+		p.listed = p.hasModes() || p.gap() < near
+		for _, v := range p.members {
+			v.listed = p.listed
+		}
+		return !p.listed
 	})
 	a.dropColumns()
 }
@@ -97,19 +109,24 @@ func (s *sprint) step() bool {
 	for _, o := range s.listed {
 		squares += o.move * o.move
 	}
-	length, blocker := s.search(s.listed, direction, longest)
-	size := length * max(math.Sqrt(squares/float64(len(s.listed)+1)), dense.Largest(direction)*multiplierShare)
-	if len(s.listed) == len(s.offers) {
+	for _, p := range s.listedPlants {
+		for _, v := range p.members[:min(1, len(p.members))] {
+			squares += v.move * v.move
+		}
+	}
+	length, blocker := s.search(s.listed, s.listedPlants, direction, longest)
+	size := length * max(math.Sqrt(squares/float64(s.listedCount()+1)), dense.Largest(direction)*multiplierShare)
+	if s.listedCount() == len(s.all)+len(s.plants) {
 		size = 0
 	}
 	if s.drift > 0 && s.drift+size > s.radius {
-		listed := len(s.listed)
+		listed := s.listedCount()
 		if moved, known := s.catchUp(); moved {
 			return known
 		}
-		if len(s.listed) > listed { // the new ones have the moves of the catching up
+		if s.listedCount() > listed { // the new ones have the moves of the catching up
 			s.listedMoves(direction)
-			length, blocker = s.search(s.listed, direction, longest)
+			length, blocker = s.search(s.listed, s.listedPlants, direction, longest)
 		}
 	}
 	if size > s.radius {
@@ -117,10 +134,13 @@ func (s *sprint) step() bool {
 	}
 	s.spread(s.pending, length, direction)
 	s.drift += size
-	s.move(s.listed, length)
+	s.movePlants(s.listedPlants, length)
+	s.move(s.listed, s.listedPlants, length)
 	s.shift(direction, length, blocker)
 	return true
 }
+
+func (a *auction) listedCount() int { return len(a.listed) + len(a.listedPlants) }
 
 // listedMoves sets the listed offers' moves for a change of the active rows' multipliers.
 func (s *sprint) listedMoves(direction []float64) {
@@ -138,6 +158,12 @@ func (s *sprint) listedMoves(direction []float64) {
 	for _, o := range s.listed {
 		o.move = o.column.move
 	}
+	for _, p := range s.listedPlants {
+		for i := range p.members {
+			o := p.members[i].offer
+			o.move = o.column.move
+		}
+	}
 }
 
 func (s *sprint) zerosBySlot() []float64 {
@@ -150,9 +176,10 @@ func (s *sprint) zerosBySlot() []float64 {
 func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
 	change := s.spread(make([]float64, len(s.problem.Rows)), 1, direction)
 	prices := s.unlistedMoves(change)
-	length, blocker := s.search(s.all, direction, longest)
+	length, blocker := s.search(s.all, s.plants, direction, longest)
 	dense.AddScaled(s.point.Prices, length, prices)
-	s.move(s.listed, length)
+	s.movePlants(s.listedPlants, length)
+	s.move(s.listed, s.listedPlants, length)
 	moved, known := s.moveUnlisted(length)
 	if !moved {
 		s.radius = max(s.radius, min(size, 2*s.radius+size/2))
@@ -187,9 +214,10 @@ func (s *sprint) unlistedMoves(change []float64) []float64 {
 	return prices
 }
 
-// move moves listed offers' prices, and the active rows' flows with what is taken of them.
-func (s *sprint) move(offers []*offer, length float64) {
+// move moves listed offers' prices, and the active rows' flows with what is taken of them, and of some plants that have moved.
+func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
 	flowsMW := s.zerosBySlot()
+	s.countPlants(flowsMW, plants)
 	for _, o := range offers {
 		beforeMW := o.takenMW()
 		o.lift += length * o.move
@@ -227,19 +255,24 @@ func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
 		}
 		o.lift += move
 	}
-	if len(taken) > 0 {
+	plants := plantsWhere(s.plants, func(p *plant) bool { return !p.listed })
+	s.movePlants(plants, length)
+	plants = plantsWhere(plants, (*plant).hasMoved)
+	moved = len(taken)+len(plants) > 0
+	if moved {
 		s.last, s.changed = nil, true
 	}
-	if len(taken) > listedAtOnce {
+	if len(taken)+len(plants) > listedAtOnce {
 		for _, o := range taken {
 			o.lift += length * o.move
 		}
 		return true, false
 	}
 	s.enlist(taken)
-	s.move(taken, length)
+	s.enlistPlants(plants)
+	s.move(taken, plants, length)
 	if len(near) <= listedAtOnce {
 		s.enlist(near)
 	}
-	return len(taken) > 0, true
+	return moved, true
 }

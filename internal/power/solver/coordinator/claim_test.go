@@ -33,7 +33,8 @@ func (p *testPool) close(t *testing.T, data []*grid.Region, i int) (*interval, f
 	r := p.regions[data[i].ID]
 	own, slice := r.Claim(iv.final), &iv.updates[iv.final-1].Slices[i]
 	return iv, func() *closed {
-		c := check.Claim{Report: resend(t, own.Report), Result: resend(t, own.Result), StandIn: reopened(t, own.StandIn), Penalties: data[i].Penalties, Contingencies: data[i].Contingencies}
+		c := check.Claim{Report: resend(t, own.Report), Result: resend(t, own.Result), StandIn: reopened(t, own.StandIn), Penalties: data[i].Penalties,
+			Contingencies: data[i].Contingencies, Reserves: data[i].ReserveRules}
 		return &closed{c, data[i].Outline(), r.Reported(iv.final - 1), slice}
 	}
 }

@@ -64,7 +64,11 @@ func (s *Solver) closeCall(answers []model.Input, u *model.Update, marginMW floa
 	var twins pricedTwins
 	for j := range m.Rows {
 		r, mw := &m.Rows[j], m.FlowMW(p, j)
-		if p.Multipliers[j] != 0 {
+		if m.IsRoom(j) { // no price rests on which of a plant's own limits holds it, but a full one ties its units together
+			if mw >= r.HighMW-marginMW {
+				rows = append(rows, j)
+			}
+		} else if p.Multipliers[j] != 0 {
 			rows, twins = append(rows, j), append(twins, fullRow(m, p, j))
 		} else if mw <= r.LowMW+marginMW || mw >= r.HighMW-marginMW {
 			unpriced = append(unpriced, fullRow(m, p, j))

@@ -31,7 +31,9 @@ func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copi
 	c.solver.meter = m.Meter
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs)
 	return c, c.each(func(i int, in *model.Input) error {
-		r, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, c.solver.rules())
+		rules := c.solver.rules()
+		rules.ReserveRules = in.Reserves
+		r, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, rules)
 		if err == nil {
 			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.Region.Network.Equivalent, r.Region.Reported(0), nil
 		}

@@ -38,6 +38,7 @@ func probe(m *market.Problem, weights []model.Weight) *market.Problem {
 	c, err := openCopies(m)
 	if err != nil || c.each(func(i int, in *model.Input) error {
 		in.Report = c.regions[i].Reopen(weighed[in.Region])
+		in.Report.Slopes = nil // which a proof has no use for, and which would keep the requirements out of the market
 		return region.ValidateReport(in.Report, in.Equivalent)
 	}) != nil {
 		return nil
@@ -51,10 +52,10 @@ func probe(m *market.Problem, weights []model.Weight) *market.Problem {
 	if p == nil {
 		return nil
 	}
-	net := probed.Net(p.Multipliers)
+	net, pricing := probed.Net(p.Multipliers), probed.Pricing(p)
 	for i, r := range c.regions {
 		if r != nil {
-			c.in[i].Report.Support, c.in[i].Report.Exports = r.SupportAt(probed.Buses(p.Prices, i), probed.Lines(net, i))
+			c.in[i].Report.Support, c.in[i].Report.Exports = r.SupportAt(probed.Buses(p.Prices, i), probed.Lines(net, i), pricing[i])
 		}
 	}
 	return probed

@@ -161,6 +161,9 @@ func (w *whole) pairOverloadMW(line int) float64 {
 }
 
 func (w *whole) overloadMW(group market.RowKey) float64 {
+	if b := w.budgets.byKey[group]; b != nil {
+		return w.problem.BoughtMW(b)
+	}
 	if o := w.overloads[group]; o != nil {
 		return w.problem.OverloadMW(o)
 	}
@@ -182,6 +185,9 @@ func (w *whole) multipliers() map[market.RowKey]float64 {
 	}
 	for _, r := range w.ratings {
 		note(r.key, w.problem.Value(r.upper)-w.problem.Value(r.lower))
+	}
+	for key, b := range w.budgets.byKey {
+		note(key, w.problem.Shadow(b))
 	}
 	for key, at := range w.sums {
 		note(key, w.problem.Value(at))
@@ -208,8 +214,8 @@ func (w *whole) cleared(multipliers map[market.RowKey]float64) (*market.Problem,
 			return
 		}
 		var lines []int
-		for k := range r.Region.Units {
-			w.outputsMW[i] = append(w.outputsMW[i], w.outputMW(&r.Region.Units[k], w.outputs[i][k]))
+		for k := range r.Region.Bidders {
+			w.outputsMW[i] = append(w.outputsMW[i], w.outputMW(&r.Region.Bidders[k], w.outputs[i][k]))
 		}
 		for _, line := range r.Region.Network.Lines {
 			if metered[line.ID] || multipliers[market.RowKey{Region: r.Region.Data.ID, Branch: line.ID}] != 0 {

@@ -203,7 +203,7 @@ func (p *testPool) play(data []*grid.Region) (*interval, error) {
 func (iv *interval) open(i int) error {
 	id := iv.data[i].ID
 	if iv.absent[id] {
-		iv.in[i] = model.Input{Region: id, StandIn: iv.standIns[id]}
+		iv.in[i] = model.Input{Region: id, StandIn: iv.standIns[id], Reserves: iv.data[i].ReserveRules}
 		return iv.standIns[id].Validate()
 	}
 	if iv.regions[id] == nil {
@@ -214,7 +214,7 @@ func (iv *interval) open(i int) error {
 	if err != nil {
 		return err
 	}
-	iv.in[i] = model.Input{Region: id, Equivalent: e, Saved: iv.standIns[id]}
+	iv.in[i] = model.Input{Region: id, Equivalent: e, Saved: iv.standIns[id], Reserves: iv.data[i].ReserveRules}
 	if iv.data[i].Contingencies.On() {
 		iv.in[i].Lines, iv.in[i].Wiring = iv.regions[id].Lines(), iv.regions[id].Wiring()
 	}

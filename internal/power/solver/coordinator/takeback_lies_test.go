@@ -59,6 +59,7 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 	} {
 		b := resend(t, iv.boundaries[2])
 		x := inside{Boundary: b, flowsMW: []float64{b.Meter(3).FlowMW, 30}}
+		x.Slice = &u.Slices[1]
 		x.OutputMW, x.Setting.Prices = []float64{120, 60, 0}, []float64{64, 82, 64}
 		x.BackMW = []float64{u.Slices[1].Back.Prices[0] / 0.2, -b.Sums[1].Back.PartsMW[0], 0}
 		c.spoil(&x)

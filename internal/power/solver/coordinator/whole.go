@@ -28,6 +28,7 @@ type whole struct {
 	outputs    [][][]ipm.Response // by region, unit and piece
 	imbalances []ipm.Response     // by island
 	links      []ipm.Response     // by link bid
+	budgets    budgets
 	ratings    []wholeRating
 	sums       map[market.RowKey]ipm.Response
 	overloads  map[market.RowKey]*ipm.Overload // by group
@@ -54,6 +55,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
 		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[model.PairLimit]bool{}, cascade: newCascade(), spacing: spacing{}}
 	w.join()
+	w.addBudgets()
 	for i, r := range c.regions {
 		if r != nil {
 			w.addRegion(i, w.buses[i])
@@ -64,6 +66,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 		switch r := &m.Rows[j]; {
 		case j < len(m.Roots): // an island's relaxation is an offer at no price
 			w.imbalances = append(w.imbalances, w.problem.AddOffer(m.Roots[j], r.LowMW, r.HighMW, 0, 0))
+		case m.HasEntry(j):
 		case r.Sum != nil:
 			w.addSum(r.Sum.Sum)
 		case j < m.FirstLine[0] || c.regions[r.Input] == nil:
@@ -147,8 +150,8 @@ func drivenBy(terms []model.Term, start int) (flow ipm.Flow) {
 
 func (w *whole) addRegion(i int, buses []int) {
 	r := w.regions[i]
-	for k := range r.Region.Units {
-		w.outputs[i] = append(w.outputs[i], w.addUnit(&r.Region.Units[k], buses[r.Region.Units[k].BusIndex]))
+	for k := range r.Region.Bidders {
+		w.outputs[i] = append(w.outputs[i], w.addUnit(&r.Region.Bidders[k], buses[r.Region.Bidders[k].BusIndex]))
 	}
 	for _, line := range r.Region.Network.Lines {
 		flow := ipm.Flow{{From: buses[r.Region.Network.Index(line.From)], To: buses[r.Region.Network.Index(line.To)], Weight: line.MWPerRad}}
@@ -169,7 +172,7 @@ func (w *whole) addUnit(u *interior.Unit, bus int) (pieces []ipm.Response) {
 	add := func(fromMW, lowMW, highMW, rise float64) {
 		if lowMW < highMW {
 			price := bid.Price + float64(bid.Rise*fromMW)
-			at := w.problem.AddOffer(bus, lowMW-fromMW, highMW-fromMW, w.costs*price, w.costs*rise)
+			at := w.addOffer(u, bus, lowMW-fromMW, highMW-fromMW, w.costs*price, w.costs*rise)
 			pieces = append(pieces, at)
 		}
 	}
@@ -179,7 +182,9 @@ func (w *whole) addUnit(u *interior.Unit, bus int) (pieces []ipm.Response) {
 	add(highMW, highMW, u.MaxMW, outerRise)
 	if lowMW == highMW {
 		w.problem.Inject(bus, lowMW)
+		w.problem.Spend(w.budgets.drawsOf(u), lowMW)
 	}
+	w.problem.Spend(w.budgets.drawsOf(u), u.OffsetMW)
 	return pieces
 }
 

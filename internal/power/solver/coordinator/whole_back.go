@@ -65,13 +65,16 @@ func (w *whole) back(multipliers map[market.RowKey]float64) *wholeBack {
 	b.addBalances(multipliers)
 	b.addRatings(multipliers)
 	for _, r := range w.market.Rows[w.market.FirstSum():] {
-		b.addSum(r.Sum.Sum, r.Input, multipliers[r.Key])
+		if !r.Key.Kind.HasEntry() {
+			b.addSum(r.Sum.Sum, r.Input, multipliers[r.Key])
+		}
 	}
 	for k := range w.pairs {
 		s := &w.pairs[k]
 		b.addSum(s, w.inputOf(s.Parts[0].Region), multipliers[market.KeyOfSum(s)])
 	}
 	b.addGroups()
+	b.addBudgets(multipliers)
 	b.watch(w.screened)
 	return b
 }
@@ -86,8 +89,8 @@ func (b *wholeBack) addBids() {
 		b.bids = append(b.bids, wholeBid{bid, b.linear.Add(at), input, unit, takenMW, b.problem.Signal(at)})
 	}
 	for i, r := range b.regions {
-		for k := 0; r != nil && k < len(r.Region.Units); k++ {
-			if u := &r.Region.Units[k]; u.Movable() {
+		for k := 0; r != nil && k < len(r.Region.Bidders); k++ {
+			if u := &r.Region.Bidders[k]; u.Movable() {
 				add(u.Bid(b.outputsMW[i][k]), b.outputs[i][k][0], i, k, 0)
 			}
 		}
@@ -207,6 +210,9 @@ func (b *wholeBack) moved(limit int) (mw, multiplier float64) {
 	if b.isBalance(limit) {
 		return -c.Value, -c.Signal
 	}
+	if b.limits[limit].key.Kind.HasEntry() {
+		return c.Value, c.Signal
+	}
 	return c.Signal, c.Value
 }
 
@@ -214,6 +220,9 @@ func (b *wholeBack) moved(limit int) (mw, multiplier float64) {
 func (b *wholeBack) weights(limit int, mw, multiplier float64) ipm.Change {
 	if b.isBalance(limit) {
 		return ipm.Change{Value: -mw, Signal: -multiplier}
+	}
+	if b.limits[limit].key.Kind.HasEntry() {
+		return ipm.Change{Value: mw, Signal: multiplier}
 	}
 	return ipm.Change{Signal: mw, Value: multiplier}
 }
@@ -254,7 +263,8 @@ func (b *wholeBack) Solve(pushesMW, paidMW []float64, untilted bool) []market.Br
 		bounds.Bid(k, &bid.Bid, bid.takenMW, bid.price, b.changes[bid.lever].Value, b.changes[bid.lever].Signal)
 	}
 	for k, g := range b.groups {
-		bounds.Group(k, g.overMW, g.spare, -b.changes[g.lever].Signal, -b.changes[g.lever].Value)
+		c := g.changeOf(b.changes[g.lever])
+		bounds.Group(k, g.overMW, g.spare, c.Value, c.Signal)
 	}
 	for k := range b.limits {
 		mw, multiplier := b.moved(k)
@@ -282,9 +292,9 @@ func (b *wholeBack) locate(f market.Figure) (input, lever int, weights ipm.Chang
 	case market.BidMargin:
 		return b.bids[f.Index].input, b.bids[f.Index].lever, ipm.Change{Value: -b.bids[f.Index].Rise, Signal: 1}
 	case market.GroupOverload:
-		return b.groups[f.Index].input, b.groups[f.Index].lever, ipm.Change{Signal: -1}
+		return b.groups[f.Index].input, b.groups[f.Index].lever, b.groups[f.Index].changeOf(ipm.Change{Value: 1})
 	case market.GroupShadow:
-		return b.groups[f.Index].input, b.groups[f.Index].lever, ipm.Change{Value: -1}
+		return b.groups[f.Index].input, b.groups[f.Index].lever, b.groups[f.Index].changeOf(ipm.Change{Signal: 1})
 	case market.RowFlow:
 		return b.limits[f.Index].input, b.limits[f.Index].lever, b.weights(f.Index, 1, 0)
 	}
@@ -321,7 +331,7 @@ func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
 	}
 	for _, g := range b.groups {
 		if g.overMW > 0 {
-			oversMW[g.key] = 0 - b.changes[g.lever].Signal
+			oversMW[g.key] = g.changeOf(b.changes[g.lever]).Value
 		}
 	}
 	d := m.NewPoint()
@@ -342,6 +352,8 @@ func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
 	for k, bid := range b.bids[units:] {
 		m.OfLinks(d.TakenMW)[k] = b.changes[bid.lever].Value
 	}
+	moves := b.entryMoves()
+	m.SetEntryMoves(d, moves)
 	m.Reprice(d)
 	back := clearing.AddTakeBack(m, answeredPoint(m, u), d, u)
 	for i := range back.Slices {
@@ -350,5 +362,6 @@ func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
 	for _, bid := range b.bids[:units] {
 		back.Slices[bid.input].BackMW[bid.unit] = b.changes[bid.lever].Value
 	}
+	m.TallyWith(back, moves)
 	return back
 }

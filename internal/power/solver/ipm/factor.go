@@ -69,7 +69,8 @@ func (p *Problem) analyse() (*factor, error) {
 	f.tree = cut
 	f.allocate()
 	for j, node := range f.order {
-		f.columns[j].fixed[price] = node >= len(p.parent)
+		f.columns[j].fixed[angle] = p.nodes[node].isBudget
+		f.columns[j].fixed[price] = node >= len(p.parent) && !p.nodes[node].isBudget
 	}
 	for _, root := range p.roots {
 		f.columns[columnOf[root]].fixed[angle] = true

@@ -41,7 +41,7 @@ type Problem struct {
 	parent  []int // by bus: see anchor
 	roots   []int
 	lines   []line
-	nodes   []node // the buses, and then the overloads
+	nodes   []node // the buses, and then the overloads and the budgets
 	signals []signal
 	atBus   map[int]int // the signal that is a bus's price
 
@@ -61,6 +61,8 @@ type node struct {
 	value pair
 	load  pair   // what its equations lack when all unknowns are zero
 	lines []term // those that have a term for it, with lines in place of nodes
+
+	isBudget bool // it then has no angle
 }
 
 // A line is an edge of the network, with the difference between its ends as a sum over nodes.

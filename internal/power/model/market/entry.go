@@ -1,0 +1,171 @@
+package market
+
+import (
+	"iter"
+	"math"
+
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// A Use is what each MW of an entry, or of a bid, adds to a sum's row without passing through the network: see model/entry.go.
+type Use struct {
+	Row   int
+	PerMW float64
+}
+
+// Uses are those of one entry or one bid.
+type Uses []Use
+
+// Earns is what each MW is worth at some multipliers, by row.
+func (uses Uses) Earns(multipliers []float64) (price float64) {
+	for _, u := range uses {
+		price -= float64(u.PerMW * multipliers[u.Row])
+	}
+	return price
+}
+
+// On is what each MW adds to row j.
+func (uses Uses) On(j int) (perMW float64) {
+	for _, u := range uses {
+		if u.Row == j {
+			perMW += u.PerMW
+		}
+	}
+	return perMW
+}
+
+// Size is that of the terms behind Earns.
+func (uses Uses) Size(multipliers []float64) (size float64) {
+	for _, u := range uses {
+		size += math.Abs(u.PerMW * multipliers[u.Row])
+	}
+	return size
+}
+
+// entries say how the reports' entries enter the rows. They are all empty in a market that has no such row.
+type entries struct {
+	firstRow, endRow int
+	byEntry          [][]Uses // by input
+	byBid            []Uses
+}
+
+// UsesOf returns those of a bid, by its index among all.
+func (m *Problem) UsesOf(bid int) Uses {
+	if bid >= len(m.entries.byBid) {
+		return nil
+	}
+	return m.entries.byBid[bid]
+}
+
+// HasEntry reports whether row j has an entry as a part.
+func (m *Problem) HasEntry(j int) bool { return j >= m.entries.firstRow && j < m.entries.endRow }
+
+// IsRoom reports whether row j is a generator's room. Like a bid's own bounds, that is no limit of the pool's: it has no
+// relaxation, may fit exactly, and proves nothing infeasible.
+func (m *Problem) IsRoom(j int) bool { return m.Rows[j].Key.Kind == model.RoomSum }
+
+// Rooms gives the row of each of an input's rooms, and what its report's base leaves of that.
+func (m *Problem) Rooms(input int) iter.Seq2[int, float64] {
+	return func(yield func(int, float64) bool) {
+		for n, e := range m.In[input].Entries() {
+			if e.Kind == model.RoomSum && !yield(m.entries.byEntry[input][n][0].Row, e.HighMW-e.BaseMW) {
+				return
+			}
+		}
+	}
+}
+
+// addEntries appends the rows that take entries.
+func (m *Problem) addEntries() {
+	x := &m.entries
+	x.firstRow = len(m.Rows)
+	for i := range m.In {
+		for _, e := range m.In[i].Entries() {
+			if e.Kind == model.RoomSum {
+				m.addSum(&sumRow{Sum: e.Room(), told: []int{i}}, i)
+			}
+		}
+	}
+	m.addRequirements()
+	x.endRow = len(m.Rows)
+	if x.firstRow == x.endRow {
+		return
+	}
+
+	byName := make(map[model.EntryName]Uses, x.endRow-x.firstRow)
+	for j := x.firstRow; j < x.endRow; j++ {
+		name, weight := m.Rows[j].Sum.Entry()
+		byName[name] = append(byName[name], Use{j, weight})
+	}
+	x.byEntry = make([][]Uses, len(m.In))
+	for i := range m.In {
+		for _, e := range m.In[i].Entries() {
+			x.byEntry[i] = append(x.byEntry[i], byName[e.EntryName])
+		}
+		for k := range m.In[i].Bids().Count() {
+			var uses Uses
+			for _, effect := range m.In[i].Bids().At(k).Effects {
+				for _, u := range x.byEntry[i][effect.Entry] {
+					uses = append(uses, Use{u.Row, effect.PerMW * u.PerMW})
+				}
+			}
+			x.byBid = append(x.byBid, uses)
+		}
+	}
+}
+
+// supplyEntries works out what the entries, and the stand-ins, add to a point's rows.
+func (m *Problem) supplyEntries(p *Point) {
+	for j := m.entries.firstRow; j < m.entries.endRow; j++ {
+		p.localMW[j] = m.Rows[j].ShiftMW
+	}
+	m.addEntriesMW(p, func(i int) []float64 { return m.In[i].Report.EntriesAt(m.Taken(p.TakenMW, i)) })
+}
+
+// supplyEntriesBack is supplyEntries for a take-back whose rows have nothing yet.
+func (m *Problem) supplyEntriesBack(d *Point) {
+	m.addEntriesMW(d, func(i int) []float64 { return m.In[i].Report.EntryMoves(m.Taken(d.TakenMW, i)) })
+}
+
+// addEntriesMW adds some figure for each entry to the rows that take it.
+func (m *Problem) addEntriesMW(p *Point, figures func(input int) []float64) {
+	for i, byEntry := range m.entries.byEntry {
+		if len(byEntry) == 0 {
+			continue
+		}
+		for e, mw := range figures(i) {
+			for _, u := range byEntry[e] {
+				p.localMW[u.Row] += float64(u.PerMW * mw)
+			}
+		}
+	}
+}
+
+// SetEntryMoves says what a take-back adds to each input's entries, in a market that lacks the bids that move them.
+func (m *Problem) SetEntryMoves(d *Point, movesMW []map[model.EntryName]float64) {
+	m.addEntriesMW(d, func(i int) []float64 { return m.entriesFrom(i, movesMW[i]) })
+}
+
+// entriesFrom puts some figures in the order of an input's entries.
+func (m *Problem) entriesFrom(i int, byName map[model.EntryName]float64) (mw []float64) {
+	for _, e := range m.In[i].Entries() {
+		mw = append(mw, byName[e.EntryName])
+	}
+	return mw
+}
+
+// AddEntrySizesMW adds the sizes of the entries' terms at a point to a list by row.
+func (m *Problem) AddEntrySizesMW(sizesMW []float64, p *Point) {
+	for i, byEntry := range m.entries.byEntry {
+		for e, uses := range byEntry {
+			for _, u := range uses {
+				sizesMW[u.Row] += math.Abs(u.PerMW * m.In[i].Report.Entries[e].BaseMW)
+			}
+		}
+	}
+	for bid, uses := range m.entries.byBid {
+		for _, u := range uses {
+			sizesMW[u.Row] += math.Abs(u.PerMW * p.TakenMW[bid])
+		}
+	}
+}

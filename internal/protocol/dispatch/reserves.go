@@ -1,0 +1,84 @@
+package dispatch
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A dispatch's head has its requirements for reserve, so every agent seals the same prices for them. Each agent sees that
+// they are those which it was told in the last round, and checks its own place in the tree that adds them up: see
+// model/requirement.go. Its auditors do that for an absent region. Any reader can add up the published awards and obligations.
+
+// Shortfall is the kind of Violation that a requirement has.
+const Shortfall = "shortfall"
+
+// below lists the regions that are just below one in that tree. A pool without reserves has none.
+func below(r *pool.Roster, region int) (regions []int) {
+	if len(r.Settings.Market.Products) == 0 {
+		return nil
+	}
+	index, _ := r.Index(region)
+	for _, child := range model.RegionsBelow(index, len(r.Agents)) {
+		regions = append(regions, r.Region(child))
+	}
+	return regions
+}
+
+// ErrRequirements says that a head's requirements are not those of a region's boundary values.
+var ErrRequirements = errors.New("the dispatch does not publish the requirements for reserve as they were cleared")
+
+// CheckReserves makes one region's checks. v must hold the region, with valid boundary values, and its partners.
+func (v Neighbourhood) CheckReserves(r *pool.Roster, head *Head, region int) error {
+	own := &v[region].Boundary
+	if !slices.Equal(head.Requirements, own.Requirements()) {
+		return ErrRequirements
+	}
+	var children []*model.Boundary
+	for _, child := range below(r, region) {
+		children = append(children, &v[child].Boundary)
+	}
+	index, _ := r.Index(region)
+	return check.Tallies(own, index, children)
+}
+
+// checkCovers is the check of the head's requirements that needs only the parts.
+func (h *Head) checkCovers(r *pool.Roster, parts []Part) error {
+	covers, rules := check.Covers{}, r.Settings.Market.ReserveRules
+	for i := range parts {
+		covers.Add(&parts[i].Outputs, rules, !h.Covers(parts[i].Region))
+	}
+	return covers.Check(h.Requirements, rules)
+}
+
+// checkRequirements sees that a head's requirements are sane, and that the pool could have them.
+func (h *Head) checkRequirements(r *pool.Roster) error {
+	if slices.ContainsFunc(h.Requirements, func(c model.Cleared) bool { return !r.Settings.Market.HasRequirement(c.Requirement) }) {
+		return errors.New("the dispatch has a requirement for a product or a zone that the pool does not have")
+	}
+	return h.Requirements.Validate()
+}
+
+// keepsProducts reports whether each number that two lists of products share asks the same of a generator.
+// Otherwise held awards would count as reserve that was never offered.
+func keepsProducts(then, now []grid.Product) bool {
+	shared := min(len(then), len(now))
+	return slices.EqualFunc(then[:shared], now[:shared], func(a, b grid.Product) bool {
+		return a.Direction == b.Direction && a.Minutes == b.Minutes
+	})
+}
+
+// Shortfalls lists those of a checked head's requirements. Each has the mean price of the steps that it takes.
+func Shortfalls(rules grid.ReserveRules, list model.Requirements) (violations []Violation) {
+	for _, c := range list {
+		if c.ShortMW > 0 {
+			price := model.Rounded(rules.Products[c.Product-1].ShortfallPerH(c.ShortMW, c.RequiredMW)/c.ShortMW, model.StepsPerUnit)
+			violations = append(violations, Violation{Kind: Shortfall, Zone: &c.Zone, Product: c.Product, MW: c.ShortMW, Price: price})
+		}
+	}
+	return violations
+}

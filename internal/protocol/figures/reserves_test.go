@@ -1,0 +1,85 @@
+package figures_test
+
+import (
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/figures"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+func reserving() *pooltest.Pool {
+	p := pooltest.New(4, 3)
+	p.AddReserves()
+	p.Open().Save()
+	return p
+}
+
+// Region 4 is no neighbour of region 2, but is below it in the tree.
+func TestWitnessesAndAuditorsCheckTheReservesOfAnAbsentRegion(t *testing.T) {
+	p := reserving()
+	r, last, run := p.Pool.Current(), p.Latest().Head, p.Open(2).Finish()
+	final, request := run.Final(), &dispatch.AuditRequest{Region: 2, Show: dispatch.Surroundings(r, 2)}
+	holding, _ := dispatch.NewHolding(p.Pool, r, last, []int{2})
+	_, answers := run.Inputs()
+	for want, change := range map[string]func(*dispatch.Head, *model.Tally){
+		"":                            func(*dispatch.Head, *model.Tally) {},
+		"as they were cleared":        func(h *dispatch.Head, _ *model.Tally) { h.Requirements[0].Shadow = 7 },
+		"not those that were counted": func(_ *dispatch.Head, t *model.Tally) { t.Own.HeldMW++ },
+		"do not add up":               func(_ *dispatch.Head, t *model.Tally) { t.Below.MW++ },
+	} {
+		reply, opened, d := pooltest.Copy(run.AuditReply(final, request)), dispatch.Neighbourhood{}, pooltest.Copy(final.Draft)
+		pooltest.Expect(t, "the audit reply", opened.Take(r, &d.Head, holding, request, reply), "")
+		change(&d.Head, &opened[2].Boundary.Tallies[0])
+		pooltest.Expect(t, "the audit", opened.CheckHeld(r, &d.Head, holding, 2, reply.Held), want)
+		change(&d.Head, &d.Boundaries[1].Tallies[0])
+		pooltest.Expect(t, "the draft", figures.CheckDraft(d, p.Pool, r, last, []dispatch.Held{*reply.Held}, answers), want)
+	}
+}
+
+func TestAReaderChecksAHeadsRequirements(t *testing.T) {
+	p := reserving()
+	r, o := p.Pool.Current(), p.Latest()
+	for want, change := range map[string]func(*model.Cleared){
+		"that the pool does not have": func(c *model.Cleared) { c.Zone = 1 },
+		"not negative":                func(c *model.Cleared) { c.Shadow = -1 },
+	} {
+		head := pooltest.Copy(o.Head)
+		change(&head.Requirements[0])
+		pooltest.WantError(t, head.Check(r), want)
+	}
+	head := pooltest.Copy(o.Head)
+	head.Requirements[0].MW++
+	pooltest.WantError(t, head.CheckSums(r, o.Parts), "not the sum")
+}
+
+func TestARegionStatesOnlyTheRoomsOfItsOwnGenerators(t *testing.T) {
+	p := reserving()
+	run := p.Open()
+	rep := run.Alter(0, func(rep *signed.Report) {
+		rep.Values.Entries = append(rep.Values.Entries, model.Entry{EntryName: model.EntryName{Kind: model.RoomSum, ID: 2}})
+	})
+	pooltest.WantError(t, rep.Fits(p.Pool.Current(), run.Equivalents[0]), "not the region's")
+}
+
+func TestHeldAwardsLapseOnlyIfTheirProductAsksSomethingElse(t *testing.T) {
+	for i, change := range []func(*grid.Product){
+		func(p *grid.Product) { p.Shortfall = nil },
+		func(p *grid.Product) { p.Direction = grid.Down },
+		func(p *grid.Product) { p.Minutes++ },
+	} {
+		p := reserving()
+		m := p.Pool.Current().Settings.Market
+		m.Products = slices.Clone(m.Products)
+		change(&m.Products[0])
+		p.SetMarket(m)
+		holding, err := dispatch.NewHolding(p.Pool, p.Pool.Current(), p.Latest().Head, []int{2})
+		if err != nil || holding.Keeps(2) != (i == 0) {
+			t.Errorf("change %d is misjudged, or %v", i, err)
+		}
+	}
+}

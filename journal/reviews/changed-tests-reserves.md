@@ -1,0 +1,10 @@
+# Tests changed for reserves
+
+None was removed.
+
+| test | change |
+| --- | --- |
+| `TestAFileOfAFeatureThatIsNotBuiltIsRefused` | `reserves.csv` and `obligations.csv` are now read. It tries `flows.csv`, in both cases of letter. |
+| `TestBadCostsAndRampRatesNameTheirLine` | The same case is still refused at the same line, now because its requirement has no zone. |
+| `TestAVaultThatCannotBeDecodedIsNotTakenForAnEmptyOne` | Its unknown list was called `reserves`, and has another name. |
+| `TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines` | It also gives the check the round's slice, as an agent does. |
