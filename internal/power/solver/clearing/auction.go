@@ -27,18 +27,22 @@ type auction struct {
 	factors *ShiftFactors
 	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
 
-	all         []*offer
-	listed      []*offer  // the shortlist, which has every marginal offer; see sprint.go
-	columns     []*column // of the shortlist
-	meanFactors int       // how many shift factors an offer has
-	movers      []*offer  // scratch for search
-	bends       []float64 // likewise
-	surveyWork  int64
-	radius      float64 // how far a sprint may move prices without a look at the other offers
+	all           []*offer
+	listed        []*offer    // the shortlist, which has every marginal offer; see sprint.go
+	columns       []*column   // of the shortlist
+	meanFactors   int         // how many shift factors an offer has
+	watchedOffers int         // how many of the nearest a sprint begins by watching
+	movers        []*offer    // scratch for search
+	amountsMW     []float64   // scratch for move
+	lists         [][]float64 // likewise
+	bends         []float64   // likewise
+	surveyWork    int64
+	radius        float64 // how far a sprint may move prices without a look at the other offers
 
 	fleet
 
 	active   []activeRow // in the order of factor
+	left     []activeRow // those that a sprint has moved and let go, since it last caught up
 	keys     []int       // by group: see group.go
 	rises    []float64   // scratch for groupRoom
 	isActive []bool      // by the market's row
@@ -49,9 +53,8 @@ type auction struct {
 	admitMW, noiseMW float64
 	exact            bool // lifts are measured with all their digits, which the first pass does without
 
-	last       *stride   // nil unless the pattern is the same as then
-	hint       []float64 // a direction for the next step, or nil; see predict
-	iterations int       // how many more it may take
+	last       *stride // nil unless the pattern is the same as then
+	iterations int     // how many more it may take
 	// A sprint's guesses can undo its progress. Once it has used up its steps, the auction goes on without.
 	sprintSteps int
 }

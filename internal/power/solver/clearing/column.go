@@ -13,13 +13,15 @@ import (
 // A column has what one MW of an offer adds to each active row's flow, while that offer or a twin of it is listed.
 // It goes by slot, and a row that leaves gives its slot to the last, so that no column ever has to close up.
 type column struct {
-	of      *offer
-	effects []float64
-	listed  bool
-	move    float64 // of its offers' prices, in a sprint's step
+	of              *offer
+	twins           *offer // the first of all its offers that are in no plant
+	effects         []float64
+	listed, watched bool
+	move            float64 // of its offers' prices, in a sprint's step
 }
 
-func giveColumns(offers []offer) {
+// giveColumns returns how many there are.
+func giveColumns(offers []offer) (distinct int) {
 	columns := make([]column, len(offers))
 	lastAward := map[[2]market.Use]*offer{} // by its first use and its last; thousands have the same few columns
 	for k := range offers {
@@ -33,8 +35,13 @@ func giveColumns(offers []offer) {
 			o.column = like.column
 		} else {
 			o.column, columns[k].of = &columns[k], o
+			distinct++
+		}
+		if !o.inPlant {
+			o.nextTwin, o.column.twins = o.column.twins, o
 		}
 	}
+	return distinct
 }
 
 // An activeRow is held at a bound, less its group's key if it has one.
@@ -45,6 +52,8 @@ type activeRow struct {
 	slot       int       // in the columns
 	factors    []float64 // see ShiftFactors
 	locals     []local
+	// In a sprint, these are the changes of its multiplier that unlisted offers and the watch have not seen.
+	unlisted, unwatched float64
 }
 
 // A local is a part of a row's flow that does not pass through a region's boundary. It is an offer's shift factor for one of the region's lines.
@@ -83,9 +92,8 @@ func effects(mw []float64, m *market.Problem, o *offer, rows []activeRow) {
 		}
 		return
 	}
-	v := o.shiftFactors
-	buses := v[:max(0, len(v)-(m.FirstLine[o.input+1]-m.FirstLine[o.input]))]
-	first, i := m.Start[o.input+1]-len(buses), 0
+	buses, first := o.atBoundary(m)
+	i := 0
 	for ; i+4 <= len(rows); i += 4 {
 		r := rows[i : i+4]
 		mw[i], mw[i+1], mw[i+2], mw[i+3] = dense.Dot4(buses, r[0].factors[first:], r[1].factors[first:], r[2].factors[first:], r[3].factors[first:])
@@ -93,10 +101,21 @@ func effects(mw []float64, m *market.Problem, o *offer, rows []activeRow) {
 	for ; i < len(rows); i++ {
 		mw[i] = dense.Dot(buses, rows[i].factors[first:])
 	}
-	for i := 0; i < len(rows) && len(o.uses) > 0; i++ {
-		mw[i] += o.uses.On(rows[i].index) - o.uses.On(rows[i].key)
-	}
+	addLocalEffects(mw, o, rows)
+}
+
+// atBoundary returns an offer's shift factors for its region's boundary buses, and the bus of the first.
+func (o *offer) atBoundary(m *market.Problem) (factors []float64, first int) {
+	factors = o.shiftFactors[:max(0, len(o.shiftFactors)-(m.FirstLine[o.input+1]-m.FirstLine[o.input]))]
+	return factors, m.Start[o.input+1] - len(factors)
+}
+
+func addLocalEffects(mw []float64, o *offer, rows []activeRow) {
+	v := o.shiftFactors
 	for i := range rows {
+		if len(o.uses) > 0 {
+			mw[i] += o.uses.On(rows[i].index) - o.uses.On(rows[i].key)
+		}
 		for _, l := range rows[i].locals {
 			if l.input == o.input && l.fromEnd <= len(v) {
 				mw[i] += float64(l.weight * v[len(v)-l.fromEnd])
@@ -105,23 +124,55 @@ func effects(mw []float64, m *market.Problem, o *offer, rows []activeRow) {
 	}
 }
 
-// effectsOn returns, for each of some rows, what some MW of each offer adds to it.
-func effectsOn(m *market.Problem, rows []activeRow, offers []*offer, amountsMW []float64) [][]float64 {
-	const tile = 8 // rows whose shift factors are read side by side
-	byRow := make([][]float64, len(rows))
-	dense.InRuns((len(rows)+tile-1)/tile, 1+2*offerNs*len(offers), func(from, to int) {
-		var mw [tile]float64
+// eachEffect is effects for many offers. It calls do with what the k-th adds to a few rows, from the top one on. The calls run side by side.
+func eachEffect(m *market.Problem, rows []activeRow, count int, offerAt func(k int) *offer, do func(top, k int, mw []float64)) {
+	const tile = len(dense.Eight{})
+	if len(rows) < 3 || count < len(m.Island)/16 { // too few to pay for laying the rows side by side
+		mw := make([]float64, len(rows))
+		for k := 0; k < count && len(rows) > 0; k++ {
+			effects(mw, m, offerAt(k), rows)
+			do(0, k, mw)
+		}
+		return
+	}
+	dense.InRuns((len(rows)+tile-1)/tile, offerNs*count+tile*len(m.Island), func(from, to int) {
+		scratch, hasLocals, mw := eightsByBus(m), make([]bool, len(m.In)), new(dense.Eight)
+		defer eightsPool.Put(scratch)
 		for top := from * tile; top < min(to*tile, len(rows)); top += tile {
-			some := byRow[top:min(top+tile, len(rows))]
-			for i := range some {
-				some[i] = make([]float64, len(offers))
-			}
-			for k, o := range offers {
-				effects(mw[:], m, o, rows[top:top+len(some)])
-				for i := range some {
-					some[i][k] = amountsMW[k] * mw[i]
+			some := rows[top:min(top+tile, len(rows))]
+			clear(hasLocals)
+			for _, r := range some {
+				for _, l := range r.locals {
+					hasLocals[l.input] = true
 				}
 			}
+			dense.Interleave(*scratch, func(i int) []float64 { return some[min(i, len(some)-1)].factors })
+			for k := range count {
+				if o := offerAt(k); o.link != nil {
+					effects(mw[:], m, o, some)
+				} else {
+					buses, first := o.atBoundary(m)
+					*mw = dense.Eight{}
+					dense.Gather(mw, *scratch, m.Factor.Nodes()[first:first+len(buses)], buses)
+					if hasLocals[o.input] || len(o.uses) > 0 {
+						addLocalEffects(mw[:], o, some)
+					}
+				}
+				do(top, k, mw[:len(some)])
+			}
+		}
+	})
+}
+
+// effectsOn returns, for each of some rows, what some MW of each offer adds to it.
+func effectsOn(m *market.Problem, rows []activeRow, offers []*offer, amountsMW []float64) [][]float64 {
+	byRow := make([][]float64, len(rows))
+	for i := range byRow {
+		byRow[i] = make([]float64, len(offers))
+	}
+	eachEffect(m, rows, len(offers), func(k int) *offer { return offers[k] }, func(top, k int, mw []float64) {
+		for i, x := range mw {
+			byRow[top+i][k] = amountsMW[k] * x
 		}
 	})
 	return byRow
@@ -140,7 +191,8 @@ func (a *auction) giveEffects(offers []*offer) {
 	old := len(a.columns)
 	for _, o := range offers {
 		o.listed = true
-		a.problem.Work += int64(len(a.active) * (10 + len(o.shiftFactors)/4))
+		buses, _ := o.atBoundary(a.problem)
+		a.problem.Work += int64(len(a.active) * (10 + len(buses)/4))
 		if c := o.column; !c.listed {
 			c.listed, a.columns = true, append(a.columns, c)
 			if cap(c.effects) < len(a.active) {
@@ -169,21 +221,13 @@ func (a *auction) dropColumns() {
 
 // extendColumns works out some columns for the active rows from the first on.
 func (a *auction) extendColumns(columns []*column, first int) {
-	const tile = 16 // rows whose shift factors are read side by side
 	rows := a.active[first:]
-	dense.InRuns(len(columns), offerNs+8*len(rows), func(from, to int) {
-		var mw [tile]float64
-		for _, c := range columns[from:to] {
-			c.effects = slices.Grow(c.effects[:first], len(rows))[:len(a.active)]
-		}
-		for top := 0; top < len(rows); top += tile {
-			some := rows[top:min(top+tile, len(rows))]
-			for _, c := range columns[from:to] {
-				effects(mw[:], a.problem, c.of, some)
-				for i := range some {
-					c.effects[some[i].slot] = mw[i]
-				}
-			}
+	for _, c := range columns {
+		c.effects = slices.Grow(c.effects[:first], len(rows))[:len(a.active)]
+	}
+	eachEffect(a.problem, rows, len(columns), func(k int) *offer { return columns[k].of }, func(top, k int, mw []float64) {
+		for i, x := range mw {
+			columns[k].effects[rows[top+i].slot] = x
 		}
 	})
 }
@@ -196,6 +240,7 @@ func (a *auction) freeSlot(slot int) {
 			a.active[i].slot = slot
 		}
 	}
+	a.watch.freeSlot(slot)
 	for _, c := range a.columns {
 		c.effects[slot] = c.effects[last]
 		c.effects = c.effects[:last]
@@ -210,6 +255,10 @@ func (a *auction) sortSlots() {
 			moved, slots = append(moved, i), append(slots, r.slot)
 			r.slot = i
 		}
+	}
+	watched := slices.Clone(a.watch.effects)
+	for k, i := range moved {
+		a.watch.effects[i] = watched[slots[k]]
 	}
 	dense.InRuns(len(a.columns), len(moved), func(from, to int) {
 		mw := make([]float64, len(moved))
@@ -236,6 +285,7 @@ func (a *auction) byRow(bySlot []float64) []float64 {
 // A workspace is the memory that one auction leaves to the next. Fresh pages would cost more than the sums on them.
 type workspace struct {
 	factor cholesky
+	watch  watch
 	scaled []float64 // scratch for factorOf
 	cells  []float64 // its length is what this auction's columns have used
 }
@@ -249,4 +299,6 @@ func (w *workspace) newCells(n int) []float64 {
 	return w.cells[used : used+n : used+n]
 }
 
-func (w *workspace) size() int { return cap(w.factor.Cells) + cap(w.scaled) + cap(w.cells) }
+func (w *workspace) size() int {
+	return cap(w.factor.Cells) + cap(w.scaled) + cap(w.cells) + cap(w.watch.effects)*len(w.watch.moved)/2
+}

@@ -10,11 +10,6 @@ import (
 
 // heading returns the direction of the next step, and how long that may be.
 func (a *auction) heading() (direction []float64, longest float64) {
-	hint := a.hint
-	a.hint = nil
-	if hint != nil && dense.Dot(hint, a.breachesMW()) > 0 {
-		return hint, 1
-	}
 	// The first step on a new pattern is at most Newton's. A longer one would overshoot the
 	// breaches that it can mend, and push offers off the margin, time after time.
 	direction, longest = a.direction(), math.Inf(1)

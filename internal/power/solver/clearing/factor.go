@@ -20,11 +20,12 @@ func (a *auction) addRows(rows []int) {
 	for i, factors := range a.factors.lessKeys(a.problem, rows, a.keys) {
 		a.addRow(rows[i], math.Copysign(1, a.point.Multipliers[rows[i]]), factors)
 	}
+	a.extendWatch(0, 0)
 }
 
 func (a *auction) addRow(j int, side float64, factors []float64) {
 	r := &a.problem.Rows[j]
-	a.isActive[j], a.last, a.hint = true, nil, nil
+	a.isActive[j], a.last = true, nil
 	row := newActiveRow(a.problem, j, a.keys, factors)
 	row.dualRow = dualRow{lowMW: r.LowMW, highMW: r.HighMW, ceiling: r.Ceiling, multiplier: a.point.Multipliers[j], side: side}
 	row.flowMW = a.problem.FlowMW(a.point, j)
@@ -96,25 +97,30 @@ func (a *auction) activate(rows []int, sides []float64) {
 		a.addRow(rows[i], sides[i], factors)
 	}
 	a.extendColumns(a.columns, old)
+	a.extendWatch(0, old)
 	n := len(a.active)
 	response := dense.Matrix{Cells: make([]float64, len(rows)*n), Stride: n}
-	marginal := a.factoredModes()
-	for _, o := range a.listed {
+	var slopes []float64
+	var lists [][]float64
+	for _, o := range append(a.factoredModes(), a.listed...) {
 		if o.marginal {
-			marginal = append(marginal, o)
+			slopes, lists = append(slopes, o.slope), append(lists, o.column.effects)
 		}
 	}
-	dense.InRuns(len(rows), n*n/4, func(from, to int) {
-		for _, o := range marginal {
+	marginal := len(slopes)
+	dense.InRuns(len(rows), n*marginal/8, func(from, to int) {
+		var scales [4]float64 // so many columns stay in the cache for all the rows
+		for first := 0; first < marginal; first += len(scales) {
+			some := lists[first:min(first+len(scales), marginal)]
 			for i := from; i < to; i++ {
-				if mw := o.column.effects[old+i]; mw != 0 {
-					dense.AddScaled(response.Row(i, 0, n), o.slope*mw, o.column.effects)
+				for k, list := range some {
+					scales[k] = slopes[first+k] * list[old+i]
 				}
+				dense.AddEachScaled(response.Row(i, 0, n), scales[:len(some)], some)
 			}
 		}
 	})
-
-	a.problem.Work += int64(len(rows) * (n*(n+len(marginal)) + len(a.problem.Island) + 20*len(a.listed)))
+	a.problem.Work += int64(len(rows) * (n*(n+marginal) + len(a.problem.Island) + 20*len(a.listed)))
 	for i := range rows {
 		if !a.grow(a.byRow(response.Row(i, 0, n))[:old+i+1]) {
 			a.refactor()
@@ -124,8 +130,11 @@ func (a *auction) activate(rows []int, sides []float64) {
 }
 
 func (a *auction) deactivate(i int) {
-	a.isActive[a.active[i].index], a.last, a.hint = false, nil, nil
+	a.isActive[a.active[i].index], a.last = false, nil
 	slot := a.active[i].slot
+	if a.active[i].unlisted != 0 {
+		a.left = append(a.left, a.active[i])
+	}
 	a.active = slices.Delete(a.active, i, i+1)
 	a.factor.shrink(i)
 	a.freeSlot(slot)

@@ -26,8 +26,9 @@ func TestAnAuctionEndsWithTheFactorOfItsMarginalOffers(t *testing.T) {
 func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
 	shortlisted := false
 	eachAuction(t, synth.Options{Buses: 6000, Regions: 40, Intervals: 1, Seed: 1, Market: true}, 1000, func(a *auction) {
+		a.watchedOffers = len(a.offers) / 4
 		a.iterate(a.problem.AuctionBudget, check.AdmitMW)
-		shortlisted = shortlisted || len(a.listed) < len(a.offers)
+		shortlisted = shortlisted || slices.ContainsFunc(a.all, func(o *offer) bool { return !o.listed && !o.column.watched })
 		moved := slices.Clone(a.offers)
 		a.measureLifts()
 		for k, o := range moved {

@@ -2,6 +2,7 @@ package clearing
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -190,6 +191,37 @@ func (a *auction) enlistPlants(plants []*plant) {
 		}
 	}
 	a.giveEffects(offers)
+}
+
+// keepPlants takes the others off the shortlist.
+func (a *auction) keepPlants(keep func(*plant) bool) {
+	a.listedPlants = slices.DeleteFunc(a.listedPlants, func(p *plant) bool {
+		p.listed = keep(p)
+		for _, v := range p.members {
+			v.listed = p.listed
+		}
+		return !p.listed
+	})
+	a.dropColumns()
+}
+
+// unlistFarPlants is only for a new stage. One that left the list in the middle of a stage could spoil the same guess again and again.
+func (a *auction) unlistFarPlants() {
+	if len(a.plants) > 0 {
+		near := a.nearGap(nearOffers)
+		a.keepPlants(func(p *plant) bool { return p.hasModes() || p.gap() < near })
+	}
+}
+
+// plantsMove is about how far a step of length 1 moves the price of a listed plant.
+func (a *auction) plantsMove() float64 {
+	squares := 0.0
+	for _, p := range a.listedPlants {
+		for _, v := range p.members[:min(1, len(p.members))] {
+			squares += v.move * v.move
+		}
+	}
+	return math.Sqrt(squares / float64(len(a.listedPlants)+1))
 }
 
 func plantsWhere(plants []*plant, is func(*plant) bool) (some []*plant) {

@@ -27,11 +27,16 @@ const (
 	widthRatio    = 10.0  // of one stage's width to the next's
 	softMW        = 100.0 // the most of one offer that a width is spread over
 	lastWidth     = 2e-4
+	nearOffers    = 1500 // the first width reaches halfway to the furthest of so many; plants that are so near are listed
+	settledSteps  = 8    // a stage that takes no more is the last
 	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
 
 	ordinaryRows = 90 // with more active rows a step costs so much more that DirectWork is too few of them
 
-	ListedNearest   = 1500 // offers; anything from 1,000 to 2,500 is about as fast
+	listedNearest   = 56 // offers, beside the marginal ones
+	WatchedColumns  = 3000
+	unseenShare     = 0.3 // of its margin, by which a watch lets a multiplier move unseen
+	firstBatch      = 8   // see plan
 	listedAtOnce    = 1000
 	offersPerPlant  = 4    // that a plant counts as among those
 	gapStride       = 7    // every so many offers are sampled to find the nearest

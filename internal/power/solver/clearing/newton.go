@@ -40,7 +40,7 @@ func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
 				bestMW = math.Inf(1)
 			}
 		} else {
-			a.advance()
+			a.advance(a.heading())
 		}
 		if len(a.active) < rows {
 			bestMW = math.Inf(1)
@@ -113,8 +113,7 @@ func (a *auction) admit() bool {
 }
 
 // advance takes one step of Newton's method, with an eye on every offer.
-func (a *auction) advance() {
-	direction, longest := a.heading()
+func (a *auction) advance(direction []float64, longest float64) {
 	change := a.spread(make([]float64, len(a.problem.Rows)), 1, direction)
 	p, prices := a.point, priceChanges(a.problem, change)
 	a.eachPrice(prices.Coarse, change, nil, func(k int, price float64) { a.offers[k].move = price })

@@ -24,6 +24,7 @@ type offer struct {
 	inPlant    bool
 	twin       int     // 0, or how many places back there is an offer with the same shift factors
 	column     *column // which twins share
+	nextTwin   *offer  // in that column
 }
 
 func offersOf(m *market.Problem) []offer {
@@ -71,13 +72,19 @@ func clip(x, low, high float64) float64 {
 	return x
 }
 
-func (o *offer) inside() bool { mw := o.slope * o.lift; return mw > o.lowMW && mw < o.highMW }
-
-// gap is how far an offer's price must move before more or less of it is taken.
-func (o *offer) gap() float64 {
+// inside takes one product in place of two comparisons, since no processor can foresee which end an offer is at.
+func (o *offer) inside() bool {
 	mw := o.slope * o.lift
-	return math.Abs(mw-clip(mw, o.lowMW, o.highMW)) / o.slope
+	return (mw-o.lowMW)*(o.highMW-mw) > 0
 }
+
+// moveToMargin is how an offer's price must move before more or less of it is taken.
+func (o *offer) moveToMargin() float64 {
+	mw := o.slope * o.lift
+	return (clip(mw, o.lowMW, o.highMW) - mw) / o.slope
+}
+
+func (o *offer) gap() float64 { return math.Abs(o.moveToMargin()) }
 
 func meanFactors(offers []offer) (mean int) {
 	for k := range offers {

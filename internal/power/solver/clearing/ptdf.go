@@ -2,6 +2,7 @@ package clearing
 
 import (
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
@@ -62,12 +63,13 @@ func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 		batch = 1
 	}
 	dense.InRuns((len(missing)+batch-1)/batch, 4*m.Factor.Size()+20*len(m.Island), func(from, to int) {
-		var x []dense.Eight
+		x := eightsByBus(m)
+		defer eightsPool.Put(x)
 		for k := from * batch; k < min(to*batch, len(missing)); k += batch {
 			if end := min(k+batch, len(missing)); m.Stiff {
 				solveWide(m, missing[k], fresh[k].values)
 			} else {
-				x = solveEight(m, missing[k:end], fresh[k:end], x)
+				solveEight(m, missing[k:end], fresh[k:end], *x)
 			}
 		}
 	})
@@ -98,9 +100,17 @@ func solveWide(m *market.Problem, j int, values []float64) {
 	x.Solve(m.Factor, sparse.Plain(atRoots))
 }
 
-// solveEight finds the values of up to eight rows. It returns its scratch memory.
-func solveEight(m *market.Problem, rows []int, factors []*shiftFactor, scratch []dense.Eight) []dense.Eight {
-	x := slices.Grow(scratch[:0], len(m.Island))[:len(m.Island)]
+var eightsPool = sync.Pool{New: func() any { return new([]dense.Eight) }}
+
+// eightsByBus returns scratch memory from eightsPool.
+func eightsByBus(m *market.Problem) *[]dense.Eight {
+	x := eightsPool.Get().(*[]dense.Eight)
+	*x = slices.Grow((*x)[:0], len(m.Island))[:len(m.Island)]
+	return x
+}
+
+// solveEight finds the values of up to eight rows. x is scratch.
+func solveEight(m *market.Problem, rows []int, factors []*shiftFactor, x []dense.Eight) {
 	clear(x)
 	for k, j := range rows {
 		pullOf(m, j, sparse.Plain(factors[k].values))
@@ -119,7 +129,6 @@ func solveEight(m *market.Problem, rows []int, factors []*shiftFactor, scratch [
 			}
 		}
 	}
-	return x
 }
 
 // Trim ends a solve, and drops the rows that it did not use if there are many.

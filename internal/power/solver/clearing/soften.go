@@ -34,7 +34,7 @@ func (a *auction) approach(limit int64) {
 // That is the proximal point method. Each stage narrows the offers, and the true slopes are back
 // afterwards. So the stages only choose where the true auction starts.
 func (a *auction) soften(limit int64) {
-	width := min(max(a.nearGap()/2, ordinaryWidth), widestWidth)
+	width := min(max(a.nearGap(nearOffers)/2, ordinaryWidth), widestWidth)
 	slopes := make([]float64, a.bids())
 	for k := range slopes {
 		slopes[k] = a.offers[k].slope
@@ -45,20 +45,19 @@ func (a *auction) soften(limit int64) {
 		a.noteTaken()
 	}
 	a.widen(slopes, width)
+	a.factorOf(a.findMarginal(a.all))
 	for width > 0 {
-		a.unlist()
-		a.factorOf(a.findMarginal(a.all))
+		steps := a.sprintSteps
 		a.iterate(limit, check.AdmitMW)
 		width /= widthRatio
-		if width < lastWidth || a.problem.Work >= limit {
+		if width < lastWidth || a.problem.Work >= limit || steps-a.sprintSteps <= settledSteps {
 			width = 0
 		}
 		a.noteTaken()
 		a.widen(slopes, width)
 		a.predict()
+		a.unlistFarPlants()
 	}
-	a.unlist()
-	a.factorOf(a.findMarginal(a.all))
 }
 
 // swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.
@@ -110,7 +109,7 @@ func (a *auction) widen(slopes []float64, width float64) {
 	}
 }
 
-// predict finds the step that would clear a new stage if the last one's marginal offers stayed
+// predict takes the step that would clear a new stage if the last one's marginal offers stayed
 // marginal. Narrowing throws many of them off the margin, and that step brings most of them back.
 func (a *auction) predict() {
 	var marginal []*offer
@@ -135,5 +134,10 @@ func (a *auction) predict() {
 		room, _ := a.active[i].room(hint[i])
 		hint[i] *= min(1, roomShare*room)
 	}
-	a.hint = hint
+	a.survey()
+	a.measureBreach()
+	if dense.Dot(hint, a.breachesMW()) > 0 {
+		a.advance(hint, 1)
+	}
+	a.amend(a.all)
 }

@@ -40,9 +40,9 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	}
 	a.meanFactors = meanFactors(a.offers)
 	a.workspace = &factors.workspace
-	a.cells = a.cells[:0]
+	a.cells, a.watch.columns = a.cells[:0], nil
 	a.gatherPlants()
-	giveColumns(a.offers)
+	a.watchedOffers = WatchedColumns * len(a.offers) / max(1, giveColumns(a.offers))
 	a.all, a.surveyWork, a.sprintSteps = make([]*offer, 0, len(a.offers)), iterationWork(a.problem, a.offers), a.iterations
 	for k := range a.offers {
 		if o := &a.offers[k]; !o.inPlant {

@@ -11,72 +11,70 @@ import (
 // Nearly all of an auction's iterations only exchange one marginal offer for another. That needs
 // no flows but the active rows', and no prices but those of the offers that are nearly marginal.
 // So between two surveys of the whole market the auction sprints: it takes the same steps on a
-// shortlist of offers, from their columns alone, as if every other offer stayed where it is.
+// shortlist of offers, from their columns alone. A watch lists more as their prices come near: see watch.go.
 //
-// A sprint is only a guess. It looks at the other offers' prices as often as that has lately
+// A sprint is only a guess. It looks at the unwatched offers' prices as often as that has lately
 // proved necessary, and the next survey measures every flow through the network.
 type sprint struct {
 	*auction
 	pending []float64 // by the market's row: the change of its multiplier that unlisted offers have not seen
 	bySlot  []float64 // scratch
 	drift   float64   // how far that may have moved prices
+	partial bool      // some offers are neither listed nor watched
 	changed bool      // the pattern has
 }
 
-// nearGap estimates the gap within which the nearest offers lie.
-func (a *auction) nearGap() float64 {
-	a.problem.Work += int64(20 * len(a.offers))
+// nearGap estimates the gap within which so many offers lie, apart from those that are marginal.
+func (a *auction) nearGap(count int) float64 {
+	a.problem.Work += int64(5 * len(a.offers))
 	gaps := make([]float64, 0, len(a.offers)/gapStride+1)
 	for k := 0; k < len(a.all); k += gapStride {
-		gaps = append(gaps, a.all[k].gap())
+		if gap := a.all[k].gap(); gap > 0 {
+			gaps = append(gaps, gap)
+		}
 	}
 	a.settle()
 	for k := 0; k < len(a.plants)*offersPerPlant; k += gapStride {
-		gaps = append(gaps, a.plants[k/offersPerPlant].gap())
+		if gap := a.plants[k/offersPerPlant].gap(); gap > 0 {
+			gaps = append(gaps, gap)
+		}
 	}
-	if ListedNearest/gapStride >= len(gaps) {
-		return math.Inf(1)
-	}
-	slices.Sort(gaps)
-	return gaps[ListedNearest/gapStride]
+	return nthLeast(gaps, count/gapStride, math.Inf(1))
 }
 
-// shortlist adds the offers that are nearest to their prices.
-func (a *auction) shortlist() {
-	var joining []*offer
-	near := a.nearGap()
+// shortlist lists the offers that are nearest to their prices, and watches those that are next. It reports whether that leaves any out.
+// An offer that leaves the list is always watched, or it could spoil the same guess again and again.
+func (a *auction) shortlist() (partial bool) {
+	var joining, watched []*offer
+	near, far := max(a.nearGap(listedNearest), flatRise), a.nearGap(a.watchedOffers)
 	for _, o := range a.all {
-		if !o.listed && o.gap() < near {
+		gap := o.gap()
+		switch {
+		case o.listed && (o.marginal || gap <= 2*near):
+		case gap <= near:
 			joining = append(joining, o)
+		case o.column.watched:
+			o.listed = false
+		case o.listed || gap < far:
+			o.listed, watched = false, append(watched, o)
+		default:
+			partial = true
 		}
 	}
-	a.enlist(joining)
-	a.enlistPlants(plantsWhere(a.plants, func(p *plant) bool { return !p.listed && p.gap() < near }))
-}
-
-// unlist drops the far offers. Only a new stage may do so: an offer that left the list in the
-// middle of one could spoil the same guess again and again.
-func (a *auction) unlist() {
-	near := a.nearGap()
-	a.listed = slices.DeleteFunc(a.listed, func(o *offer) bool {
-		o.listed = o.inside() || o.gap() < near
-		return !o.listed
-	})
-	a.listedPlants = slices.DeleteFunc(a.listedPlants, func(p *plant) bool {
-		p.listed = p.hasModes() || p.gap() < near
-		for _, v := range p.members {
-			v.listed = p.listed
-		}
-		return !p.listed
-	})
+	a.listed = slices.DeleteFunc(a.listed, func(o *offer) bool { return !o.listed })
 	a.dropColumns()
+	a.enlist(joining)
+	a.watchColumns(watched)
+	a.watch.margin = near
+	a.resetWatch()
+	return partial
 }
 
 // sprint takes steps until the active rows seem to be at their bounds, or their flows are in
 // doubt. It reports whether the pattern changed.
 func (a *auction) sprint(limit int64) bool {
 	s := &sprint{auction: a, pending: make([]float64, len(a.problem.Rows))}
-	a.shortlist()
+	s.partial = a.shortlist()
 	for stalls := 0; stalls < sprintStalls && a.problem.Work < limit && a.sprintSteps > 0; {
 		rows := len(a.active)
 		a.sprintSteps--
@@ -104,58 +102,54 @@ func (a *auction) sprint(limit int64) bool {
 func (s *sprint) step() bool {
 	s.problem.Work += int64(len(s.listed)*(len(s.active)/3+60) + 1000)
 	direction, longest := s.heading()
-	s.listedMoves(direction)
-	squares := 0.0
-	for _, o := range s.listed {
-		squares += o.move * o.move
-	}
-	for _, p := range s.listedPlants {
-		for _, v := range p.members[:min(1, len(p.members))] {
-			squares += v.move * v.move
-		}
-	}
-	length, blocker := s.search(s.listed, s.listedPlants, direction, longest)
-	size := length * max(math.Sqrt(squares/float64(s.listedCount()+1)), dense.Largest(direction)*multiplierShare)
-	if s.listedCount() == len(s.all)+len(s.plants) {
+	length, blocker, size := s.plan(direction, longest)
+	size = max(size, length*s.plantsMove(), length*dense.Largest(direction)*multiplierShare)
+	if !s.partial {
 		size = 0
 	}
 	if s.drift > 0 && s.drift+size > s.radius {
-		listed := s.listedCount()
-		if moved, known := s.catchUp(); moved {
+		moved, known := s.catchUp()
+		s.resetWatch()
+		if moved {
 			return known
 		}
-		if s.listedCount() > listed { // the new ones have the moves of the catching up
-			s.listedMoves(direction)
-			length, blocker = s.search(s.listed, s.listedPlants, direction, longest)
-		}
+		length, blocker, _ = s.plan(direction, longest)
 	}
 	if size > s.radius {
 		return s.leap(direction, longest, size)
 	}
 	s.spread(s.pending, length, direction)
 	s.drift += size
+	for i := range s.active {
+		r := &s.active[i]
+		r.unlisted, r.unwatched = r.unlisted+length*direction[i], r.unwatched+length*direction[i]
+	}
+	if w := &s.watch; len(w.seen) > 0 {
+		w.moved, w.after = w.after, w.moved
+		for i, change := range w.seen {
+			s.active[i].unwatched -= change
+		}
+	}
 	s.movePlants(s.listedPlants, length)
 	s.move(s.listed, s.listedPlants, length)
 	s.shift(direction, length, blocker)
 	return true
 }
 
-func (a *auction) listedCount() int { return len(a.listed) + len(a.listedPlants) }
-
-// listedMoves sets the listed offers' moves for a change of the active rows' multipliers.
-func (s *sprint) listedMoves(direction []float64) {
-	bySlot := s.zerosBySlot()
+// listedMoves sets the moves of the listed offers and their columns, from the first of each on, for a change of the active rows' multipliers.
+func (s *sprint) listedMoves(direction []float64, firstOffer, firstColumn int) {
+	bySlot, columns := s.zerosBySlot(), s.columns[firstColumn:]
 	for i := range s.active {
 		bySlot[s.active[i].slot] = -direction[i]
 	}
-	at := func(k int) *column { return s.columns[min(k, len(s.columns)-1)] } // the last fills any that are missing
-	dense.InRuns((len(s.columns)+3)/4, 10+len(direction)/2, func(from, to int) {
+	at := func(k int) *column { return columns[min(k, len(columns)-1)] } // the last fills any that are missing
+	dense.InRuns((len(columns)+3)/4, 10+len(direction)/2, func(from, to int) {
 		for k := 4 * from; k < 4*to; k += 4 {
 			a, b, c, d := at(k), at(k+1), at(k+2), at(k+3)
 			a.move, b.move, c.move, d.move = dense.Dot4(bySlot, a.effects, b.effects, c.effects, d.effects)
 		}
 	})
-	for _, o := range s.listed {
+	for _, o := range s.listed[firstOffer:] {
 		o.move = o.column.move
 	}
 	for _, p := range s.listedPlants {
@@ -185,6 +179,7 @@ func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
 		s.radius = max(s.radius, min(size, 2*s.radius+size/2))
 	}
 	s.shift(direction, length, blocker)
+	s.resetWatch()
 	return known
 }
 
@@ -216,16 +211,22 @@ func (s *sprint) unlistedMoves(change []float64) []float64 {
 
 // move moves listed offers' prices, and the active rows' flows with what is taken of them, and of some plants that have moved.
 func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
-	flowsMW := s.zerosBySlot()
+	flowsMW, amountsMW, lists := s.zerosBySlot(), s.amountsMW[:0], s.lists[:0]
 	s.countPlants(flowsMW, plants)
 	for _, o := range offers {
+		if o.still(length) {
+			o.lift += length * o.move
+			continue
+		}
 		beforeMW := o.takenMW()
 		o.lift += length * o.move
 		if mw := o.takenMW() - beforeMW; mw != 0 {
-			dense.AddScaled(flowsMW, mw, o.column.effects)
-			s.problem.Work += int64(len(flowsMW) / 3)
+			amountsMW, lists = append(amountsMW, mw), append(lists, o.column.effects)
 		}
 	}
+	dense.AddEachScaled(flowsMW, amountsMW, lists)
+	s.amountsMW, s.lists = amountsMW, lists
+	s.problem.Work += int64(len(lists) * len(flowsMW) / 3)
 	for i, mw := range s.byRow(flowsMW) {
 		s.active[i].flowMW += mw
 	}
@@ -251,7 +252,9 @@ func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
 				taken = append(taken, o)
 				continue
 			}
-			near = append(near, o)
+			if !o.column.watched {
+				near = append(near, o)
+			}
 		}
 		o.lift += move
 	}
@@ -272,7 +275,7 @@ func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
 	s.enlistPlants(plants)
 	s.move(taken, plants, length)
 	if len(near) <= listedAtOnce {
-		s.enlist(near)
+		s.watchColumns(near)
 	}
 	return moved, true
 }

@@ -35,7 +35,7 @@ func crowdedRounds(t *testing.T) (*testPool, [][]model.Input) {
 			t.Fatalf("interval %d gave up its bids", n)
 		}
 	}
-	if m, _ := p.leader.market(iv.inputs[0]); m.FirstBid[len(m.In)] < 2*clearing.ListedNearest {
+	if m, _ := p.leader.market(iv.inputs[0]); m.FirstBid[len(m.In)] < clearing.WatchedColumns {
 		t.Fatalf("%d bids are too few for this test", m.FirstBid[len(m.In)])
 	}
 	return p, iv.inputs

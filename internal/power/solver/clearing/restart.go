@@ -1,0 +1,103 @@
+package clearing
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// restart moves an auction to where a barrier has ended, and reports whether it could. The offers are then too near
+// their margins for the multipliers to say what is taken of them, so the point says that.
+func (a *auction) restart(limit int64, endGap float64) bool {
+	b, p := newBarrier(a), a.point
+	for j := len(a.problem.Roots); j < len(p.Multipliers); j++ {
+		b.capped[j] = p.Multipliers[j] // so that the first iteration holds these
+	}
+	if !b.run(limit, endGap) {
+		return false
+	}
+	copy(p.Multipliers, b.capped)
+	clear(p.FineMultipliers)
+	for n, l := range b.limits {
+		switch g := groupOf(a.problem, l.row); {
+		case g < 0 && l.over.mw > l.over.price:
+			p.Multipliers[l.row] = l.side * a.problem.Rows[l.row].Ceiling
+		case l.price > l.mw || n < len(a.problem.Roots):
+			p.Multipliers[l.row] = l.side * (l.floor + min(l.price, l.over.priceCap))
+		}
+	}
+	for g, over := range b.overOf {
+		if over != nil && over.mw > over.price {
+			a.fillGroup(g)
+		}
+	}
+	b.partTwins(p.Multipliers)
+	for k := range a.problem.FirstBid[len(a.problem.In)] {
+		if len(a.offers[k].uses) == 0 {
+			p.TakenMW[k] = b.bids[k].takenMW
+		}
+	}
+	clear(a.isActive)
+	for _, o := range a.listed {
+		o.listed, o.marginal = false, false
+	}
+	for _, c := range a.watch.columns {
+		c.watched = false
+	}
+	a.active, a.listed, a.watch.columns = nil, nil, nil
+	a.keepPlants(func(*plant) bool { return false })
+	a.addRows(a.startingRows())
+	return true
+}
+
+// fillGroup scales a group's multipliers to its cap.
+func (a *auction) fillGroup(g int) {
+	o := &a.problem.Overloads[g]
+	if total := o.TotalShadow(a.point.Multipliers); total > 0 {
+		for _, j := range o.Rows {
+			a.point.Multipliers[j] *= o.Price / total
+		}
+	}
+}
+
+// partTwins finds the priced limits that bound one flow, and gives their multipliers to the tightest. A barrier
+// shares those out evenly, and the auction would take a step for each.
+func (b *barrier) partTwins(multipliers []float64) {
+	const sameShare = 1e-9
+	type twin struct {
+		row                   int
+		side, probeMW, overMW float64
+	}
+	m := b.problem
+	probedMW := b.flows(func(k int) float64 { return math.Sin(float64(k)) }) // any amounts that have no pattern
+	flowsMW := b.flows(func(k int) float64 { return b.bids[k].takenMW })
+	var priced []twin
+	for j := len(m.Roots); j < len(m.Rows); j++ {
+		if multipliers[j] != 0 && !m.HasEntry(j) {
+			l := b.newLimit(j, math.Copysign(1, multipliers[j]))
+			priced = append(priced, twin{j, l.side, l.side * probedMW[j], l.side*(flowsMW[j]+b.baseMW[j]) - l.highMW})
+		}
+	}
+	slices.SortFunc(priced, func(x, y twin) int { return cmp.Or(cmp.Compare(x.probeMW, y.probeMW), x.row-y.row) })
+	for len(priced) > 0 {
+		n, total := 1, 0.0
+		for n < len(priced) && priced[n].probeMW-priced[0].probeMW < sameShare*math.Abs(priced[0].probeMW) {
+			n++
+		}
+		twins := priced[:n]
+		priced = priced[n:]
+		slices.SortStableFunc(twins, func(x, y twin) int { return cmp.Compare(y.overMW, x.overMW) })
+		for _, t := range twins {
+			total, multipliers[t.row] = total+math.Abs(multipliers[t.row]), 0
+		}
+		for _, t := range twins {
+			price := min(total, m.Rows[t.row].Ceiling)
+			if g := groupOf(m, t.row); g >= 0 {
+				price = clip(m.Overloads[g].Price-m.Overloads[g].TotalShadow(multipliers), 0, price)
+			}
+			if price > sameShare {
+				total, multipliers[t.row] = total-price, t.side*price
+			}
+		}
+	}
+}
