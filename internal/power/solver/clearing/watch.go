@@ -1,6 +1,7 @@
 package clearing
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -107,12 +108,12 @@ func (s *sprint) plan(direction []float64, longest float64) (length float64, blo
 		return length, blocker, 0
 	}
 	looked := length
-	for batch := firstBatch; ; batch *= 4 {
+	for batch := firstBatch; ; batch = min(4*batch, firstBatch*len(s.offers)) {
 		share := length / looked
 		due, shares, squares := w.due(float32(share))
 		s.problem.Work += int64(2 * len(w.columns))
 		offers, columns := len(s.listed), len(s.columns)
-		if len(due) == 0 || !s.listDue(due, shares, nthLeast(slices.Clone(shares), batch, math.Inf(1))) {
+		if len(due) == 0 || !s.listDue(due, shares, batch) {
 			for i := range w.seen {
 				w.seen[i] *= share
 			}
@@ -151,14 +152,14 @@ func (w *watch) due(share float32) (columns []int, shares []float64, squares flo
 	n, sum := len(w.columns), float32(0)
 	moved, fall, rise, after := w.moved[:n], w.fall[:n], w.rise[:n], w.after[:n]
 	for k, step := range w.step[:n] {
-		x := moved[k] + share*step
+		x := moved[k] + float32(share*step)
 		after[k] = x
 		if x > rise[k] || x < fall[k] {
 			columns = append(columns, k)
 		}
 	}
 	for k := 0; k < n; k += gapStride {
-		sum += w.step[k] * w.step[k]
+		sum += float32(w.step[k] * w.step[k])
 	}
 	for _, k := range columns {
 		shares = append(shares, float64((min(max(after[k], fall[k]), rise[k])-moved[k])/w.step[k]))
@@ -166,18 +167,19 @@ func (w *watch) due(share float32) (columns []int, shares []float64, squares flo
 	return columns, shares, gapStride * float64(sum)
 }
 
-// listDue lists the next offer of each column that is due by some share of the step, and reports whether there was any.
-func (s *sprint) listDue(columns []int, shares []float64, share float64) bool {
-	w := &s.watch
+// listDue lists the next offers of the batch of columns that are due first, and reports whether there were any.
+// A larger batch also takes more of each, since one column may have thousands.
+func (s *sprint) listDue(columns []int, shares []float64, batch int) bool {
+	w, share := &s.watch, nthLeast(slices.Clone(shares), batch, math.Inf(1))
 	var joining []*offer
 	for n, k := range columns {
 		if shares[n] > share {
 			continue
 		}
-		if o := w.columns[k].next(w.after[k] > w.rise[k]); o != nil {
+		for _, o := range w.columns[k].next(w.after[k] > w.rise[k], batch/firstBatch) {
 			o.listed, joining = true, append(joining, o)
-			w.measure(k)
 		}
+		w.measure(k)
 	}
 	s.enlist(joining)
 	changes, byLeft := s.zerosBySlot(), make([]float64, len(s.left))
@@ -194,12 +196,13 @@ func (s *sprint) listDue(columns []int, shares []float64, share float64) bool {
 	return len(joining) > 0
 }
 
-// next returns the unlisted offer that the column's price meets first as it rises or falls, or nil.
-func (c *column) next(rises bool) (first *offer) {
+// next returns up to so many unlisted offers, which the column's price meets first as it rises or falls.
+func (c *column) next(rises bool, most int) (offers []*offer) {
 	for o := c.twins; o != nil; o = o.nextTwin {
-		if !o.listed && o.moveToMargin() > 0 == rises && (first == nil || o.gap() < first.gap()) {
-			first = o
+		if !o.listed && o.moveToMargin() > 0 == rises {
+			offers = append(offers, o)
 		}
 	}
-	return first
+	slices.SortStableFunc(offers, func(a, b *offer) int { return cmp.Compare(a.gap(), b.gap()) })
+	return offers[:min(most, len(offers))]
 }
