@@ -1,10 +1,6 @@
-# Tests changed with [the auction's speed](../decisions/auction-speed.md)
+# Tests changed with the auction
 
-- `TestAKeptFactorIsThatOfTheNextMarket` is now `TestAnAuctionEndsWithTheFactorOfItsMarginalOffers`, since no factor is kept. It has the same workload and tolerance, and works the columns out afresh.
-- `TestACholeskyFactorSolvesAfterAnyChange` only follows the methods, which now change the factor in place.
-- `TestVectorInstructionsGiveTheBitsOfThePlainLoops` covers the new loops too, and no longer prints the lists.
+Nobody but their author has checked these yet.
 
-## The sparse take-back
-
-`TestAnAgentWithThousandsOfPricedLinesLeavesTheWattsInButNotInSilence` is removed. It demanded that 2,800 priced lines leave the watts in, and they no longer do.
-`TestOneAgentCannotLeaveTheWattsInOthersLimitsByThousandsOfPricedLines` has the same pool, and one in which the lines are fed. Nobody else has checked this yet.
+- `TestSprintsMoveEveryOfferWithItsPrice` now watches a quarter of the offers, and demands that some offer is neither listed nor watched. It used to demand one that is not listed.
+- `crowdedRounds` demands at least `WatchedColumns` bids. It used to demand twice the shortlist, which is now far shorter.

@@ -35,6 +35,9 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	m.Fine = m.Stiff
 	a := &auction{problem: m, point: m.NewPoint(), factors: factors, isActive: make([]bool, len(m.Rows)), offers: offersOf(m)}
 	a.damping, a.iterations = leastDamping, iterationsPerOffer*len(a.offers)+leastIterations
+	if !m.Wary {
+		a.iterations *= 2
+	}
 	for k := range a.bids() {
 		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
