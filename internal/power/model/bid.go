@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"math"
 
 	"tieline.dev/tieline/internal/wire"
@@ -25,6 +26,8 @@ type Method struct {
 	// AnswerBytes is the most that the region's own line can carry in time for one round, or 0
 	// for no limit: see growth.go. Unlike the rest, it is each region's own choice.
 	AnswerBytes int
+	// ReportMemory is the most that a whole report may take at a receiver, which limits that too, or 0.
+	ReportMemory int
 }
 
 // Prices move from round to round by a share of their height, and so a relative window is a share too. Near
@@ -63,6 +66,7 @@ func (m Method) ColdSteps() int {
 // Bids take the place of a report's slopes.
 type Bids struct {
 	Abridged *Abridgement // nil in a valid report
+	Placing  *Placing     // nil if the shift factors are written out
 	// Offers are generators' own, each measured from the output that the report's
 	// base assumes. Within an interval the list only grows.
 	Offers []Bid
@@ -91,16 +95,35 @@ type Bid struct {
 
 // Code implements wire.Value.
 func (b *Bids) Code(c *wire.Coder) {
-	wire.Optional(c, &b.Abridged)
-	wire.List(c, &b.Offers, MaxBids)
+	abridged, placed := b.Abridged != nil, b.Placing != nil
+	c.Flags(&abridged, &placed)
+	if abridged {
+		wire.Ref(c, &b.Abridged)
+	}
+	codeOffer := func(c *wire.Coder, b *Bid) { b.Code(c) }
+	if placed {
+		wire.Ref(c, &b.Placing)
+		codeOffer = codeBareBid
+	}
+	wire.Each(c, &b.Offers, MaxBids, codeOffer)
 	wire.List(c, &b.Aggregates, MaxBids)
-	if c.Decoding() && b.Abridged == nil && !b.joinTwins() {
-		c.Fail("an offer's twin is missing, or the twins are too many")
+	if c.Decoding() && !abridged && !placed && !b.joinTwins() {
+		c.Fail("%w", errTwins)
 	}
 }
 
+var errTwins = errors.New("an offer's twin is missing, or the twins are too many")
+
 // Code implements wire.Value.
 func (b *Bid) Code(c *wire.Coder) {
+	codeBareBid(c, b)
+	if b.Twin == 0 {
+		wire.Each(c, &b.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)
+	}
+}
+
+// codeBareBid leaves out the shift factors.
+func codeBareBid(c *wire.Coder, b *Bid) {
 	codeMostlyZero(c, &b.LowMW)
 	codeMostlyZero(c, &b.HighMW)
 	c.Float(&b.Price)
@@ -108,9 +131,6 @@ func (b *Bid) Code(c *wire.Coder) {
 	codeMostlyZero(c, &b.Tilt)
 	wire.List(c, &b.Effects, MaxEffects)
 	wire.Uint(c, &b.Twin)
-	if b.Twin == 0 {
-		wire.Each(c, &b.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)
-	}
 }
 
 // Count returns the number of offers and aggregates. b may be nil.

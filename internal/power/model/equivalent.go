@@ -47,12 +47,14 @@ const gainMark, capacitorsMark = 1 << 63, 1<<63 + 1
 func (e *Equivalent) Code(c *wire.Coder) {
 	e.codeRegion(c)
 	wire.Each(c, &e.Buses, MaxBoundaryBuses, wire.Uint[int])
-	wire.Each(c, &e.Links, MaxLinks, func(c *wire.Coder, l *sparse.Edge) {
-		wire.Uint(c, &l.From)
-		wire.Uint(c, &l.To)
-		c.Float(&l.Weight)
-	})
+	wire.Each(c, &e.Links, MaxLinks, codeEdge)
 	wire.Each(c, &e.Ties, MaxTies, codeTie)
+}
+
+func codeEdge(c *wire.Coder, e *sparse.Edge) {
+	wire.Uint(c, &e.From)
+	wire.Uint(c, &e.To)
+	c.Float(&e.Weight)
 }
 
 // codeRegion codes the region's number, after its gain if it has one, and before its capacitors.

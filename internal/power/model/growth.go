@@ -10,6 +10,7 @@ import (
 // region want to bid everything. So that nobody can make a report too large to arrive in time:
 //
 //   - the offers at one bus share one list of shift factors (Bid.Twin);
+//   - a report that would have many gives the region's mesh in their place (Placing);
 //   - a report can travel without what it repeats of an earlier one (Report.Abridged);
 //   - an answer appends no more than the region's line can carry (Region.fit). The rest waits
 //     for the next round, and in the end for the central solve, which asks only for the region's data.
@@ -34,12 +35,16 @@ func (r *Report) Abridged(earlier *Report, round uint64) *Report {
 		short.Disclosure, short.Bids = nil, &Bids{Abridged: &Abridgement{Since: round}}
 		return &short
 	}
-	if r.Bids == nil || earlier.Bids == nil || !r.Extends(earlier) {
+	if r.Bids == nil || earlier.Bids == nil || !r.Placing().extends(earlier.Placing()) || !r.Extends(earlier) {
 		return r
 	}
 	short, known := *r, len(earlier.Bids.Offers)
 	short.Monitored = r.Monitored[len(earlier.Monitored):]
 	short.Bids = &Bids{Abridged: &Abridgement{Since: round}, Offers: r.Bids.Offers[known:], Aggregates: r.Bids.Aggregates}
+	if p := r.Placing(); p != nil {
+		short.Bids.Placing = p.after(earlier.Placing())
+		return &short
+	}
 	for _, b := range r.Bids.Offers[:known] {
 		if b.Twin == 0 && len(b.ShiftFactors) > 0 {
 			short.Bids.Abridged.Tails = append(short.Bids.Abridged.Tails, b.ShiftFactors[len(earlier.BaseMW):]...)
@@ -64,6 +69,16 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 	whole, tails := *r, r.Bids.Abridged.Tails
 	whole.Monitored = slices.Concat(earlier.Monitored, r.Monitored)
 	whole.Bids = &Bids{Offers: slices.Concat(earlier.Bids.Offers, r.Bids.Offers), Aggregates: r.Bids.Aggregates}
+	if more, p := r.Placing(), earlier.Placing(); more != nil {
+		if p != nil && more.Mesh != nil || len(tails) > 0 {
+			return nil, errMisfit
+		}
+		if p == nil {
+			p = &Placing{Mesh: more.Mesh}
+		}
+		whole.Bids.Placing = &Placing{p.Mesh, slices.Concat(p.Buses, more.Buses), slices.Concat(p.Lines, more.Lines)}
+		return &whole, whole.place(len(p.Lines))
+	}
 	for k, b := range earlier.Bids.Offers {
 		if b.Twin != 0 || len(b.ShiftFactors) == 0 {
 			continue

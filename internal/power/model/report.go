@@ -119,12 +119,17 @@ func (r *Report) Extends(earlier *Report) bool {
 			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise &&
 				a.Tilt == b.Tilt && a.Twin == b.Twin && slices.Equal(a.Effects, b.Effects) &&
 				(len(a.ShiftFactors) == 0) == (len(b.ShiftFactors) == 0) &&
-				startsWith(a.ShiftFactors, b.ShiftFactors, same)
+				(sharesStart(a.ShiftFactors, b.ShiftFactors) || startsWith(a.ShiftFactors, b.ShiftFactors, same))
 		})
 }
 
 func startsWith[T any](list, start []T, equal func(T, T) bool) bool {
 	return len(list) >= len(start) && slices.EqualFunc(list[:len(start)], start, equal)
+}
+
+// sharesStart reports whether one list is the start of another in memory.
+func sharesStart(list, start []float64) bool {
+	return len(start) > 0 && len(list) >= len(start) && &list[0] == &start[0]
 }
 
 func same[T comparable](a, b T) bool { return a == b }
@@ -242,7 +247,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Optional(c, &r.Bids)
 	wire.List(c, &r.Entries, MaxReportEntries)
 	c.Bool(&r.Huge)
-	wire.List(c, &r.Monitored, MaxMonitored)
+	r.codeMonitored(c)
 	r.Ratings.Code(c)
 	wire.Uint(c, &r.Movable)
 	c.Float(&r.SlopeScale)

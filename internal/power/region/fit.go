@@ -64,10 +64,9 @@ func (r *Region) oversized(report *model.Report, earlier *state) bool {
 	if most == 0 {
 		return false
 	}
-	// A receiver also limits what a frame takes in memory, where a zero is as large as any number.
 	whole := wire.Measure(report)
 	switch {
-	case !whole.Within(wire.Cost{Bytes: model.WholeAnswers * most, Memory: 2 * model.WholeAnswers * most}):
+	case !whole.Within(wire.Cost{Bytes: model.WholeAnswers * most, Memory: cmp.Or(r.method.ReportMemory, whole.Memory)}):
 		return true
 	case whole.Bytes <= most || earlier.report == nil:
 		return whole.Bytes > most

@@ -7,7 +7,6 @@ import (
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -25,21 +24,16 @@ const (
 )
 
 func newMonitoredLine(n *interior.Network, l int) *monitoredLine {
-	line, ptdf := n.Lines[l], n.LaterPTDF(l)
+	line := n.Lines[l]
 	limitMW := cmp.Or(line.LimitMW, model.MaxUnitMW) // a sum may need a line that has no rating
-	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: n.Terms(l)}, ptdf}
+	return &monitoredLine{l, model.Limit{Branch: line.ID, LowMW: -limitMW, HighMW: limitMW, Terms: n.Terms(l)}}
 }
 
-// ptdfsOf returns those of some lines, and works out the new ones side by side.
-func ptdfsOf(n *interior.Network, monitored []*monitoredLine) [][]float64 {
-	const perBusNs = 10 // on average, since most are known
-	ptdfs := make([][]float64, len(monitored))
-	dense.InRuns(len(monitored), perBusNs*len(n.Buses), func(from, to int) {
-		for i := from; i < to; i++ {
-			ptdfs[i] = monitored[i].ptdf()
-		}
-	})
-	return ptdfs
+func linesOf(monitored []*monitoredLine) (lines []int) {
+	for _, w := range monitored {
+		lines = append(lines, w.line)
+	}
+	return lines
 }
 
 // inspectLines returns the worst breach of a limit at the angles that a slice scheduled

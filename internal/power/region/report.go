@@ -65,14 +65,9 @@ func weightedShiftFactors(n *interior.Network, slopes []float64, monitored []*mo
 	for j := range columns {
 		columns[j] = cells[j*len(buses):][:len(buses)]
 	}
-	for k, bus := range buses {
-		for _, t := range n.SharesOf(bus) {
-			columns[t.Bus][k] = roots[k] * t.MWPerRad
-		}
-	}
-	for i, ptdf := range ptdfsOf(n, monitored) {
-		for k, bus := range buses {
-			columns[boundary+i][k] = roots[k] * ptdf[bus]
+	for k, factors := range n.ShiftFactors(buses, linesOf(monitored)) {
+		for j, factor := range factors {
+			columns[j][k] = roots[k] * factor
 		}
 	}
 	return columns

@@ -25,6 +25,7 @@ type Paths struct {
 	slot, slots []int32 // by node, and for each entry of the factor
 	height      int
 	scratch     sync.Pool
+	eights      sync.Pool // scratch for Potentials
 }
 
 // Paths takes the edges of the network that was factored.
@@ -70,6 +71,7 @@ func (f *Factor) Paths(edges []Edge) *Paths {
 		p.lowest[i] = p.firstRemoved(int32(e.From), int32(e.To))
 	}
 	p.scratch.New = func() any { return &walk{place: make([]int32, n)} }
+	p.eights.New = func() any { return new(make([]wideEight, n+1)) }
 	return p
 }
 
@@ -117,16 +119,33 @@ func (p *Paths) begin(lists ...[]int) *walk {
 	w.reached = w.reached[:0]
 	for _, edges := range lists {
 		for _, edge := range edges {
-			for k := p.lowest[edge]; k >= 0 && w.place[k] == 0; k = p.parent[k] {
-				w.place[k], w.reached = 1, append(w.reached, k)
-			}
+			p.climb(w, p.lowest[edge])
 		}
 	}
+	w.number()
+	return w
+}
+
+// climb adds the path of a removal to a walk, which must then be numbered.
+func (p *Paths) climb(w *walk, k int32) {
+	for ; k >= 0 && w.place[k] == 0; k = p.parent[k] {
+		w.place[k], w.reached = 1, append(w.reached, k)
+	}
+}
+
+func (w *walk) number() {
 	slices.Sort(w.reached)
 	for i, k := range w.reached {
 		w.place[k] = int32(i + 1)
 	}
-	return w
+}
+
+// zeros returns a vector by node, which the caller must leave as it was.
+func (w *walk) zeros(nodes int) Vector {
+	if w.x.Coarse == nil {
+		w.x = NewVector(make([]float64, nodes), true)
+	}
+	return w.x
 }
 
 func (p *Paths) end(w *walk) {
@@ -156,10 +175,7 @@ func (p *Paths) restrict(w *walk) *Factor {
 func (p *Paths) solve(along int, amount float64, edges []int, wide bool) (reduced, flows []float64) {
 	w := p.begin([]int{along}, edges)
 	defer p.end(w)
-	if w.x.Coarse == nil {
-		w.x = NewVector(make([]float64, p.Nodes()), true)
-	}
-	part, x := p.restrict(w), w.x
+	part, x := p.restrict(w), w.zeros(p.Nodes())
 	if !wide {
 		x.Fine = nil
 	}

@@ -45,6 +45,11 @@ func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
 	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
 }
 
+// ReportMemory is the most that an agent lets a report take once it is decoded. That too leaves room for a result.
+func ReportMemory(r *pool.Roster, region int) int {
+	return MemoryPerByte * OwnCeiling(&r.Extents, region) * 3 / 4
+}
+
 // LinesBytes is about the most that a region's Lines can take. Each line has at most
 // one term for each end of a tie.
 func LinesBytes(r *pool.Roster, region int) int {

@@ -21,11 +21,11 @@ const FaintMWPerRad = 1e-9
 // between boundary buses that lines do join. Those lines still carry power round their loop,
 // driven by the angles on both sides, and a line's terms must lie in one piece.
 func (n *Network) rejoin(links []sparse.Edge) []sparse.Edge {
-	joined, _ := sparse.Pieces(n.edges, len(n.Buses))
-	_, firsts := sparse.Pieces(links, len(n.factor.Kept))
+	joined, _ := sparse.Pieces(n.Edges, len(n.Buses))
+	_, firsts := sparse.Pieces(links, len(n.Factor().Kept))
 	anchors := map[int]int{} // the first boundary bus of each piece that lines join
 	for _, bus := range firsts {
-		piece := joined[n.factor.Kept[bus]]
+		piece := joined[n.Factor().Kept[bus]]
 		if anchor, ok := anchors[piece]; ok {
 			links = append(links, sparse.Edge{From: anchor, To: bus, Weight: FaintMWPerRad})
 		} else {
@@ -39,16 +39,16 @@ func (n *Network) rejoin(links []sparse.Edge) []sparse.Edge {
 // FromFirstBuses returns what each line carries of 1 MW put in at the lowest-numbered bus of its piece, while the boundary's angles
 // are held. It returns nil if the region has no series capacitor, since no line then carries more than that MW.
 func (n *Network) FromFirstBuses() (shares []float64) {
-	if !slices.ContainsFunc(n.edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
+	if !slices.ContainsFunc(n.Edges, func(e sparse.Edge) bool { return e.Weight < 0 }) {
 		return nil
 	}
 	x := n.Vector(make([]float64, len(n.Buses)))
-	_, firsts := sparse.Pieces(n.edges, len(n.Buses))
+	_, firsts := sparse.Pieces(n.Edges, len(n.Buses))
 	for _, bus := range firsts {
 		x.Coarse[bus] = 1
 	}
 	n.Spread(x, sparse.Vector{})
-	for _, e := range n.edges {
+	for _, e := range n.Edges {
 		shares = append(shares, e.Weight*x.Between(e.From, e.To))
 	}
 	return shares
@@ -60,7 +60,7 @@ func (n *Network) FromFirstBuses() (shares []float64) {
 func (n *Network) withoutStranded() []grid.Branch {
 	e := n.Equivalent
 	piece, first := e.Pieces()
-	if _, joined := sparse.Pieces(n.edges, len(n.Buses)); len(joined) == len(first) {
+	if _, joined := sparse.Pieces(n.Edges, len(n.Buses)); len(joined) == len(first) {
 		return n.Lines
 	}
 	tied := make([]bool, len(first))

@@ -30,7 +30,6 @@ func Wire(n *Network, c grid.Contingencies, sheet model.Lines) *model.Wiring {
 		w.Lines = append(w.Lines, model.Unrated(l))
 	}
 	network := *n
-	network.ptdfs, network.lastPTDFs = nil, nil
 	w.Cache().Store(&Studied{network: &network, sheet: sheet, measured: len(n.Lines)})
 	return w
 }
@@ -125,12 +124,12 @@ func (s *Studied) Step(budget *contingency.Budget) (whole bool) {
 // productsFor is about how many a line's entry in the sheet takes.
 func (n *Network) productsFor(l int) int {
 	const perEntry, withFineParts, forABreaker = 2, 10, 200
-	products := perEntry * (n.Paths().Entries(l) + len(n.factor.Kept))
-	if n.stiff || math.Abs(n.Lines[l].MWPerRad) > heavyMWPerRad {
+	products := perEntry * (n.Paths().Entries(l) + len(n.Factor().Kept))
+	if n.stiff || math.Abs(n.Lines[l].MWPerRad) > model.HeavyMWPerRad {
 		products *= withFineParts
 	}
 	if sparse.Stiff(n.Lines[l].MWPerRad) {
-		products += forABreaker * (n.factor.Size() + len(n.Lines))
+		products += forABreaker * (n.Factor().Size() + len(n.Lines))
 	}
 	return products
 }

@@ -58,7 +58,7 @@ func TestAnAbridgedReportIsRestoredToTheBit(t *testing.T) {
 		t.Skip("only bids are abridged")
 	}
 	twins, tails := false, false
-	answers(t, 0, func(earlier, answer *model.Report) {
+	restore := func(earlier, answer *model.Report) {
 		if answer.Disclosure != nil { // the surge leaves a shortage to share, and so ends in a central solve
 			return
 		}
@@ -87,10 +87,22 @@ func TestAnAbridgedReportIsRestoredToTheBit(t *testing.T) {
 				t.Errorf("it is restored with %s", name)
 			}
 		}
+	}
+	answers(t, 0, func(earlier, answer *model.Report) {
+		restore(earlier, answer)
+		restore(writtenOut(earlier), writtenOut(answer))
 	})
 	if !twins || !tails {
 		t.Error("nothing was left out, so nothing was tested")
 	}
+}
+
+// writtenOut returns a report that sends its shift factors, however many they are.
+func writtenOut(r *model.Report) *model.Report {
+	if r = new(*r); r.Bids != nil {
+		r.Bids = &model.Bids{Offers: r.Bids.Offers, Aggregates: r.Bids.Aggregates}
+	}
+	return r
 }
 
 func TestAFewBytesOfTwinsCannotStandForAVastReport(t *testing.T) {
