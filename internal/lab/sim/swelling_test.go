@@ -66,7 +66,7 @@ func TestAbridgedReportsOutliveTheReplicasThatCouldRestoreThem(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: 30}, Whom: Replicas(1, 2, 3), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
-	s, abridged := withLargeRegion(3, 2, from2(5, phantomLoad), restart), 0
+	s, abridged := withTangledRegion(3, 2, from2(5, phantomLoad), restart), 0
 	s.Tap = func(from, _ pool.Party, frame []byte) {
 		m, _ := message.Decode(frame, from.Role, pool.ReplicaRole)
 		if rep, ok := m.(*signed.Report); ok && rep.Abridged() {
