@@ -15,7 +15,7 @@ func send[T any, P wire.Pointer[T]](l *link, v P) (P, error) {
 	data, received := wire.Encode(v), P(new(T))
 	l.messages.Add(1)
 	l.bytes.Add(int64(len(data)))
-	if err := wire.Decode(data, received); err != nil {
+	if err := wire.DecodeOwn(data, received); err != nil {
 		return nil, fmt.Errorf("a message could not be decoded: %w", err)
 	}
 	return received, nil

@@ -93,7 +93,7 @@ func loadFile(stored map[string][]byte, name string, p *pool.Pool) (*file, error
 
 func read(data []byte, p *pool.Pool) (*signed.Proof, error) {
 	proof := new(signed.Proof)
-	if err := wire.Decode(data, proof); err != nil {
+	if err := wire.DecodeOwn(data, proof); err != nil {
 		return nil, err
 	}
 	return proof, proof.VerifySigned(p) // the replica believed an old one when it stored it
@@ -103,7 +103,7 @@ func read(data []byte, p *pool.Pool) (*signed.Proof, error) {
 func Stored(stored map[string][]byte) map[pool.Hash]*signed.Proof {
 	proofs := map[pool.Hash]*signed.Proof{}
 	for name, data := range stored {
-		if proof := new(signed.Proof); strings.HasPrefix(name, proofPrefix) && wire.Decode(data, proof) == nil {
+		if proof := new(signed.Proof); strings.HasPrefix(name, proofPrefix) && wire.DecodeOwn(data, proof) == nil {
 			proofs[proof.Digest()] = proof
 		}
 	}

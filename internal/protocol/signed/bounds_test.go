@@ -84,7 +84,7 @@ func TestAProofIsValidOnlyIfALinkWouldTakeIt(t *testing.T) {
 			rep.Sign(p.Secret(proof.Accused()))
 		}
 		proof = signed.ProveDoubleReport(proof.Reports[0], proof.Reports[1])
-		if cost := wire.Measure(proof); !cost.Decodes() || cost.Within(limit) != fits {
+		if cost := wire.Measure(proof); cost.Within(limit) != fits {
 			t.Fatalf("%d bids cost %+v against a limit of %+v, so this shows nothing", bids, cost, limit)
 		}
 		if err := proof.Verify(p.Pool); (err == nil) != fits || err != nil && !strings.Contains(err.Error(), "could read") {
