@@ -16,7 +16,7 @@ import (
 // withTangledRegion is withLargeRegion, but for an idle tangle of lines that hangs from one of that region's buses. No report may
 // hold such a mesh, so the region writes out its shift factors. Once prices jump, a whole report is then as long as one can be.
 func withTangledRegion(replicas int, intervals uint64, faults ...Fault) Scenario {
-	const first, buses, linesEach = 100_000, 300, 4
+	const first, buses, linesEach = 100_000, 450, 5
 	s := withLargeRegion(replicas, intervals, faults...)
 	plain := s.Data
 	s.Data = func(interval uint64) []*grid.Region {
