@@ -36,7 +36,6 @@ func lattice(t testing.TB, side int) *Mesh {
 func placed(t testing.TB, m *Mesh, offers, lines int) *Report {
 	random := rand.New(rand.NewPCG(3, 4))
 	p := &Placing{m, random.Perm(m.Nodes)[:offers], random.Perm(len(m.Edges))[:lines]}
-	p.Buses[1] = m.Nowhere()
 	r := &Report{BaseMW: make([]float64, len(m.Factor().Kept)+lines), Bids: &Bids{Placing: p, Offers: slices.Repeat([]Bid{{HighMW: 1, Rise: 1}}, offers)}}
 	for _, l := range p.Lines {
 		r.Monitored = append(r.Monitored, Limit{Branch: l + 1, LowMW: -1, HighMW: 1})
@@ -99,6 +98,14 @@ func TestAPlacedReportGrowsWithItsOffersPlusItsLinesAndArrivesToTheBit(t *testin
 		if !got.Extends(next) || !next.Extends(got) || !got.Extends(first) || !bytes.Equal(wire.Encode(got), wire.Encode(next)) || got.ValidateBids() != nil {
 			t.Error("it arrives as something else")
 		}
+	}
+}
+
+func TestAnOfferThatInjectsNothingArrivesWithNoShiftFactors(t *testing.T) {
+	r := placed(t, lattice(t, 12), 20, 20)
+	r.Placing().Buses[1] = r.Placing().Mesh.Nowhere()
+	if offers := received(t, r).Bids.Offers; len(offers[1].ShiftFactors) > 0 || len(offers[2].ShiftFactors) != len(r.BaseMW) {
+		t.Errorf("it has %d, and the next offer %d", len(offers[1].ShiftFactors), len(offers[2].ShiftFactors))
 	}
 }
 
