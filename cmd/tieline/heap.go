@@ -17,7 +17,13 @@ const (
 	leastGarbagePercent = 25
 	// sharesOfGarbage is that bound for a small process: 32 MiB at forty regions.
 	sharesOfGarbage = 4
+	// A share grows with the square of the largest region, and what honest parties keep does not.
+	mostGarbageBytes = 256 << 20
 )
+
+func garbageBytes(r *pool.Roster) int {
+	return min(sharesOfGarbage*limits.PeerShare(r), mostGarbageBytes)
+}
 
 // A garbage is how much a process may build up between collections.
 type garbage struct{ mostPercent, mostBytes int }
@@ -46,7 +52,7 @@ func sizeAgentHeap(agents int) (started func(*pool.Roster)) {
 		debug.SetGCPercent(startPercent)
 	}
 	return func(r *pool.Roster) {
-		garbage{mostPercent, max(agents*bytesPerAgent, sharesOfGarbage*limits.PeerShare(r))}.allow()
+		garbage{mostPercent, max(agents*bytesPerAgent, garbageBytes(r))}.allow()
 	}
 }
 
@@ -55,5 +61,5 @@ func sizeAgentHeap(agents int) (started func(*pool.Roster)) {
 func sizeReplicaHeap(r *pool.Roster) {
 	const bytesPerAgent = 300_000
 	agents := len(r.Agents)
-	garbage{min(max(600_000/agents, 100), 300), max(agents*bytesPerAgent, sharesOfGarbage*limits.PeerShare(r))}.allow()
+	garbage{min(max(600_000/agents, 100), 300), max(agents*bytesPerAgent, garbageBytes(r))}.allow()
 }
