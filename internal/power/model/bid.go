@@ -200,5 +200,5 @@ func (b *Bids) joinTwins() bool {
 		o.ShiftFactors = b.Offers[k-o.Twin].ShiftFactors
 		numbers += len(o.ShiftFactors)
 	}
-	return numbers <= MaxShiftFactors
+	return numbers <= b.Placing.mostFactors()
 }

@@ -63,7 +63,7 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 	}
 	errMisfit := errors.New("an abridged report does not fit the report that it adds to")
 	added := len(r.Monitored)
-	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > MaxShiftFactors {
+	if earlier.Bids == nil || (len(earlier.Bids.Offers)+len(r.Bids.Offers))*(len(earlier.BaseMW)+added) > r.Placing().mostFactors() {
 		return nil, errMisfit
 	}
 	whole, tails := *r, r.Bids.Abridged.Tails

@@ -31,16 +31,40 @@ func (m *Mesh) slight() bool {
 		m.Nodes*len(m.factor.Kept) <= MaxShiftFactors
 }
 
-// Pays reports whether a report would be shorter for the placing, by enough to be worth its receivers' time.
-// That stays so as offers and lines are added. A mesh cannot be sent a part at a time, so it must leave room in an answer: see Method.
+// Travels reports whether a report may hold the mesh. That cannot be sent a part at a time, so it must leave room in an answer: see Method.
+func (m *Mesh) Travels(answerBytes int) bool {
+	return (answerBytes == 0 || m.bytes() <= answerBytes/2) && m.slight() && m.wellFormed()
+}
+
+func (m *Mesh) bytes() int {
+	const bytesPerEdge = 12
+	return bytesPerEdge * len(m.Edges)
+}
+
+// Pays reports whether a report needs the placing, or would be shorter for it by enough to be worth its receivers' time.
+// That stays so as offers and lines are added.
 func (p *Placing) Pays(answerBytes int) bool {
-	const bytesPerNumber, bytesPerEdge, leastSavedBytes = 8, 12, 4 << 10
-	boundary, meshBytes := len(p.Mesh.factor.Kept), bytesPerEdge*len(p.Mesh.Edges)
-	if answerBytes > 0 && meshBytes > answerBytes/2 {
-		return false
-	}
+	const bytesPerNumber, leastSavedBytes = 8, 4 << 10
+	boundary := len(p.Mesh.factor.Kept)
 	numbers := p.distinctBuses()*(boundary+len(p.Lines)) + len(p.Lines)*boundary
-	return bytesPerNumber*numbers >= meshBytes+leastSavedBytes && p.Mesh.slight() && p.Mesh.wellFormed()
+	shorter := bytesPerNumber*numbers >= p.Mesh.bytes()+leastSavedBytes
+	return (shorter || len(p.Lines) > MaxMonitored) && p.Mesh.Travels(answerBytes)
+}
+
+// mostLines is how many a report may monitor. p may be nil.
+func (p *Placing) mostLines() int {
+	if p == nil {
+		return MaxMonitored
+	}
+	return MaxPlacedLines
+}
+
+// mostFactors is how many a report's bids may have in all. p may be nil.
+func (p *Placing) mostFactors() int {
+	if p == nil {
+		return MaxShiftFactors
+	}
+	return maxPlacedFactors
 }
 
 func (p *Placing) distinctBuses() int {
@@ -86,7 +110,7 @@ func (r *Report) checkPlacing() error {
 		return errors.New("each of a report's offers needs a bus in its mesh")
 	case len(p.Lines) != len(r.Monitored) || !within(p.Lines, len(p.Mesh.Edges)):
 		return errors.New("each of a report's monitored lines needs an edge in its mesh")
-	case len(p.Lines) > min(len(p.Mesh.Edges), MaxMonitored) || len(p.Buses)*len(r.BaseMW) > MaxShiftFactors:
+	case len(p.Lines) > min(len(p.Mesh.Edges), MaxPlacedLines) || len(p.Buses)*len(r.BaseMW) > maxPlacedFactors:
 		return errors.New("a report places too many offers and lines")
 	}
 	return nil
@@ -125,7 +149,7 @@ func (r *Report) codeMonitored(c *wire.Coder) {
 		wire.List(c, &r.Monitored, MaxMonitored)
 		return
 	}
-	wire.Each(c, &r.Monitored, MaxMonitored, func(c *wire.Coder, l *Limit) { l.codeBounds(c) })
+	wire.Each(c, &r.Monitored, MaxPlacedLines, func(c *wire.Coder, l *Limit) { l.codeBounds(c) })
 	if r.Abridgement() == nil && c.Spend(r.placedBytes()) && c.Decoding() {
 		if err := r.place(0); err != nil {
 			c.Fail("%w", err)
@@ -137,7 +161,7 @@ func (r *Report) codeMonitored(c *wire.Coder) {
 func (p *Placing) Code(c *wire.Coder) {
 	wire.Optional(c, &p.Mesh)
 	wire.Each(c, &p.Buses, MaxBids, wire.Uint[int])
-	wire.Each(c, &p.Lines, MaxMonitored, wire.Uint[int])
+	wire.Each(c, &p.Lines, MaxPlacedLines, wire.Uint[int])
 }
 
 // Code implements wire.Value. It factors a mesh that it decodes.

@@ -139,7 +139,7 @@ func same[T comparable](a, b T) bool { return a == b }
 // from another party goes through region.ValidateReport, which does both.
 func (r *Report) ValidateShape(e *Equivalent) error {
 	size := len(e.Buses) + len(r.Monitored)
-	if len(r.Monitored) > MaxMonitored || len(r.BaseMW) != size || !dense.Within(MaxBaseMW, r.BaseMW...) {
+	if len(r.Monitored) > r.Placing().mostLines() || len(r.BaseMW) != size || !dense.Within(MaxBaseMW, r.BaseMW...) {
 		return errors.New("a report needs one sane base value for each boundary bus and monitored line")
 	}
 	longest := size
@@ -194,7 +194,7 @@ func (r *Report) ValidateBids() error {
 	for k := range n {
 		numbers += len(r.Bids.At(k).ShiftFactors) + len(r.Bids.At(k).Effects)
 	}
-	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || numbers > MaxShiftFactors {
+	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || numbers > r.Placing().mostFactors() {
 		return errors.New("a report with bids must be whole, and may have no other model and only so many bids")
 	}
 	for k := range n {

@@ -18,6 +18,9 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 		report.Note = s.note
 		return report
 	}
+	if len(s.monitored) > model.MaxMonitored && (s.book == nil || !r.Network.Travels(r.method.AnswerBytes)) {
+		s.monitorOnly(max(model.MaxMonitored, len(r.pinned)))
+	}
 	report := noted()
 	if !r.oversized(report, earlier) {
 		return report
@@ -46,7 +49,7 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 		} else {
 			moreOffers, moreLines = moreOffers/2, moreLines/2
 		}
-		s.monitored, s.shadows = s.monitored[:lines+moreLines], s.shadows[:min(lines+moreLines, len(s.shadows))]
+		s.monitorOnly(lines + moreLines)
 		if s.book != nil {
 			s.book.offered = s.book.offered[:offers+moreOffers]
 		}

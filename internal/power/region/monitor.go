@@ -66,8 +66,8 @@ func (r *Region) keepMonitoring(from *state, shadows, loading []float64) (monito
 	newest := r.states[len(r.states)-1].monitored
 	for _, w := range newest {
 		switch l := w.line; {
-		case isPinned(r.pinned, l), shadows[l] != 0, len(monitored) == model.MaxMonitored:
-		case len(newest) == model.MaxMonitored && loading[l] < 1:
+		case isPinned(r.pinned, l), shadows[l] != 0, len(monitored) >= model.MaxMonitored:
+		case len(newest) >= model.MaxMonitored && loading[l] < 1:
 		case len(newest) > manyMonitored && loading[l] < releaseLoading && !r.released[l]:
 			r.released[l] = true
 		default:
@@ -90,7 +90,7 @@ func startMonitoring(n *interior.Network, monitored []*monitoredLine, loading []
 		}
 	}
 	slices.SortStableFunc(loaded, func(a, b int) int { return cmp.Compare(loading[b], loading[a]) })
-	room := min(max(newLinesAtLeast, len(n.Buses)/20), model.MaxMonitored-len(monitored))
+	room := min(max(newLinesAtLeast, len(n.Buses)/20), model.MaxPlacedLines-len(monitored))
 	for _, l := range loaded[:min(room, len(loaded))] {
 		monitored = append(monitored, newMonitoredLine(n, l))
 	}
@@ -126,7 +126,7 @@ func alsoMonitor(n *interior.Network, monitored []*monitoredLine, branches []int
 	for _, w := range monitored {
 		known[w.line] = true
 	}
-	most = min(len(monitored)+most, model.MaxMonitored)
+	most = min(len(monitored)+most, model.MaxPlacedLines)
 	for _, id := range branches {
 		if l, ok := n.Line(id); ok && !known[l] && len(monitored) < most {
 			known[l], monitored = true, append(monitored, newMonitoredLine(n, l))
@@ -142,7 +142,7 @@ func joinMonitored(first, second []*monitoredLine) []*monitoredLine {
 		known[w.line] = true
 	}
 	for _, w := range second {
-		if !known[w.line] && len(joined) < model.MaxMonitored {
+		if !known[w.line] && len(joined) < model.MaxPlacedLines {
 			joined = append(joined, w)
 		}
 	}
