@@ -32,8 +32,13 @@ func (l *Limit) RatingMW() float64 { return (l.HighMW - l.LowMW) / 2 }
 
 // SameLimit reports whether two limits are the same to the bit.
 func SameLimit(a, b Limit) bool {
-	return a.Branch == b.Branch && a.LowMW == b.LowMW && a.HighMW == b.HighMW && slices.Equal(a.Terms, b.Terms)
+	return a.Branch == b.Branch && a.LowMW == b.LowMW && a.HighMW == b.HighMW && SameTerms(a.Terms, b.Terms)
 }
+
+// SameTerms reports whether two lists are equal. Most that are compared are one list in memory.
+func SameTerms(a, b []Term) bool { return oneList(a, b) || slices.Equal(a, b) }
+
+func oneList[T any](a, b []T) bool { return len(a) == len(b) && sharesStart(a, b) }
 
 // Code implements wire.Value.
 func (l *Limit) Code(c *wire.Coder) {

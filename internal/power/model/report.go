@@ -128,7 +128,7 @@ func startsWith[T any](list, start []T, equal func(T, T) bool) bool {
 }
 
 // sharesStart reports whether one list is the start of another in memory.
-func sharesStart(list, start []float64) bool {
+func sharesStart[T any](list, start []T) bool {
 	return len(start) > 0 && len(list) >= len(start) && &list[0] == &start[0]
 }
 

@@ -21,6 +21,9 @@ type Studied struct {
 	maker    *contingency.SheetMaker // nil without contingencies, and once the sheet is whole
 	inside   *contingency.Inside     // only once the region has been absent
 	relisted relisted
+
+	validated sync.Once
+	sound     model.Lines // see SoundSheet
 }
 
 // Wire returns the wiring of a region's own network, whose sheet it has made already.
@@ -94,6 +97,17 @@ func (s *Studied) Gives(e *model.Equivalent) bool {
 func (s *Studied) Sheet() model.Lines {
 	s.Step(new(contingency.Budget(math.MaxInt)))
 	return s.sheet
+}
+
+// SoundSheet returns the sheet if that is valid for screening whatever the region's ties weigh, and otherwise nil.
+func (s *Studied) SoundSheet() model.Lines {
+	s.validated.Do(func() {
+		sheet, e := s.Sheet(), s.network.Equivalent
+		if sheet.Validate() == nil && sheet.ValidateSheet(&model.Equivalent{Buses: e.Buses, Links: e.Links}) == nil {
+			s.sound = sheet
+		}
+	})
+	return s.sound
 }
 
 // Step makes as much of the sheet as a budget pays for, and reports whether it is whole. Each line takes a solve along
