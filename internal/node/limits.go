@@ -28,6 +28,8 @@ const (
 	// for, and its nudges, which are slow. Thousands may share a machine.
 	agentTick     = 50 * time.Millisecond
 	idleAgentTick = 250 * time.Millisecond
+	// The vault syncs in the step after an answer. By then the other agents of the process have sent theirs.
+	afterAnswer = 10 * time.Millisecond
 
 	rebuildPause = time.Second
 	// A replica that disagrees about keys is visited this often, for at most this long.

@@ -17,6 +17,7 @@ import (
 	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/node/rights"
 	"tieline.dev/tieline/internal/node/transport"
+	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -32,6 +33,7 @@ type Replica struct {
 	*group
 	*host
 	ledger  *ledger.Ledger
+	vaults  *volumes.Files // they outlast a machine, whose last job may still be writing
 	metrics *replicaMetrics
 	lobby   *transport.Lobby
 	port    *gate.Port
@@ -108,6 +110,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if err != nil {
 		return fmt.Errorf("%s: %w", party.DataDir(), err)
 	}
+	r.vaults = volumes.Open(r.data)
 	r.committed, r.metrics = r.ledger.Last(), newReplicaMetrics(r)
 	if err := r.build(r.now()); err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)

@@ -22,7 +22,7 @@ type pending struct {
 
 // notePending is for an interval that has just opened.
 func (s *Store) notePending(interval uint64) {
-	if b := &s.book; max(b.confirmed, b.before) < b.made {
+	if b := &s.book; b.writing() {
 		b.pending = b.made
 		s.archive.putPending(pending{interval, s.vault.Head.Stamp})
 	}

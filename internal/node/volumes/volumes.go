@@ -1,17 +1,23 @@
-// Package volumes keeps the entries of vaults in a party's data folder, and nothing of them in memory.
+// Package volumes keeps the entries of vaults in a party's data folder.
 //
 // Each [vault.Volume] is one file, called vault-REGION-RUN-FIRST. It begins with a slot for each of its places, which
 // holds the offset and the length of a record, as two big-endian numbers of 8 bytes. A record is an entry and its
 // CRC-32C. Records are only ever appended, in any order. One that is torn or damaged reads as missing, and harms no
 // other, so there is nothing to recover after a crash.
+//
+// All regions write at once, and a sync for each would occupy a replica's disk while the rounds need it. So such writes
+// share one sync of the file vault-log. Its records are read from memory, until it is full and they move to their volumes.
 package volumes
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
@@ -34,9 +40,13 @@ type Files struct {
 
 	writing  sync.Mutex
 	unlisted bool // a file has been made since the folder was last synced
+	logged   int  // how many bytes the log has; logBytes if nothing may be added to it
+
+	mu     sync.Mutex
+	recent map[vault.Place][]byte // what the log has. To change it takes both locks.
 }
 
-// Open returns the volumes in a folder. It keeps no file open between calls.
+// Open returns the volumes in a folder. It keeps no file open between calls. Only one at a time may write to a folder.
 func Open(folder disk.FS) *Files { return &Files{folder: folder, AtOnce: 32} }
 
 func name(v vault.Volume) string { return fmt.Sprintf(nameFormat, v.Region, v.Run, v.Seq) }
@@ -46,6 +56,11 @@ func slotOffset(p vault.Place) int64 { return int64(p.Seq%vault.VolumeEntries) *
 // List implements vault.Files. A killed process may have left records that are not yet on the disk, and the party
 // is about to say that it has them. So each file is synced.
 func (f *Files) List() (map[vault.Volume]int64, error) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	if err := f.recall(); err != nil { // first, since a running party may move the records to their volumes meanwhile
+		return nil, err
+	}
 	names, err := f.folder.List()
 	if err != nil {
 		return nil, err
@@ -57,7 +72,7 @@ func (f *Files) List() (map[vault.Volume]int64, error) {
 			volumes = append(volumes, v)
 		}
 	}
-	if len(volumes) == 0 {
+	if len(volumes)+len(f.recent) == 0 {
 		return nil, nil
 	}
 	sizes := make([]int64, len(volumes))
@@ -69,7 +84,43 @@ func (f *Files) List() (map[vault.Volume]int64, error) {
 	for i, v := range volumes {
 		all[v] = sizes[i]
 	}
+	for p, data := range f.recent {
+		all[p.Volume()] = max(all[p.Volume()], vault.VolumeOverheadBytes) + int64(len(data)) + vault.RecordOverheadBytes
+	}
 	return all, errors.Join(err, f.folder.SyncDir())
+}
+
+// recall reads the log, once. Its end may be torn, so the next write empties it.
+func (f *Files) recall() error {
+	if f.recent != nil {
+		return nil
+	}
+	records, used, err := readLog(f.folder)
+	if err != nil {
+		return err
+	}
+	if used {
+		f.logged = logBytes
+	}
+	f.remember(records)
+	return nil
+}
+
+func (f *Files) remember(records []vault.Record) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.recent == nil {
+		f.recent = map[vault.Place][]byte{}
+	}
+	for _, r := range records {
+		f.recent[r.Place] = r.Data
+	}
+}
+
+func (f *Files) forget(which func(vault.Place) bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.recent, func(p vault.Place, _ []byte) bool { return which(p) })
 }
 
 func (f *Files) syncedSize(v vault.Volume) (sizeBytes int64, err error) {
@@ -88,12 +139,28 @@ func (f *Files) syncedSize(v vault.Volume) (sizeBytes int64, err error) {
 
 // Read implements vault.Files.
 func (f *Files) Read(p vault.Place) []byte {
+	if data := f.readRecent(p); data != nil {
+		return data
+	}
 	file, err := f.folder.Open(name(p.Volume()))
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
 	return read(file, p)
+}
+
+func (f *Files) readRecent(p vault.Place) []byte {
+	f.mu.Lock()
+	data, recalled := f.recent[p], f.recent != nil
+	f.mu.Unlock()
+	if recalled {
+		return data
+	}
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	_ = f.recall() // what cannot be read is missing
+	return f.recent[p]
 }
 
 func read(file disk.File, p vault.Place) []byte {
@@ -116,6 +183,47 @@ func read(file disk.File, p vault.Place) []byte {
 func (f *Files) Write(records []vault.Record) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
+	if err := f.recall(); err != nil {
+		return err
+	}
+	several := slices.ContainsFunc(records, func(r vault.Record) bool { return r.Region != records[0].Region })
+	if len(records) == 0 || !several && f.logged == 0 {
+		return f.writeVolumes(records)
+	}
+	encoded := encodeLog(records)
+	if f.logged+len(encoded) > logBytes {
+		return f.emptyLog(records)
+	}
+	if err := appendLog(f.folder, encoded, f.logged); err != nil {
+		f.logged = logBytes // after a failed sync, another can report success without writing
+		return err
+	}
+	f.logged += len(encoded)
+	f.remember(records)
+	return nil
+}
+
+// emptyLog writes the log's records to their volumes, and then some more.
+func (f *Files) emptyLog(more []vault.Record) error {
+	var records []vault.Record
+	inOrder := func(p, q vault.Place) int { return cmp.Or(cmp.Compare(p.Region, q.Region), p.Compare(q.Stamp)) }
+	for _, p := range slices.SortedFunc(maps.Keys(f.recent), inOrder) {
+		records = append(records, vault.Record{Place: p, Data: f.recent[p]})
+	}
+	f.logged = logBytes
+	if err := f.writeVolumes(append(records, more...)); err != nil {
+		return err
+	}
+	// From here on the log may be gone. To write its records a second time would put their only copies at risk.
+	f.forget(func(vault.Place) bool { return true })
+	if err := appendLog(f.folder, nil, 0); err != nil {
+		return err
+	}
+	f.logged = 0
+	return nil
+}
+
+func (f *Files) writeVolumes(records []vault.Record) error {
 	var volumes []vault.Volume
 	byVolume := map[vault.Volume][]vault.Record{}
 	for _, r := range records {
@@ -171,6 +279,9 @@ func add(file disk.File, records []vault.Record) error {
 
 // Remove implements vault.Files.
 func (f *Files) Remove(v vault.Volume) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.forget(func(p vault.Place) bool { return p.Volume() == v })
 	if err := f.folder.Remove(name(v)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -100,3 +100,74 @@ func TestVolumesTakeWhatTheQuotaCountsAndGiveItBack(t *testing.T) {
 		}
 	}
 }
+
+// atOnce is a write by each of three regions, of so many bytes each.
+func atOnce(seq uint64, sizeBytes int) (records []vault.Record) {
+	for region := 1; region <= 3; region++ {
+		r := record(region, seq)
+		r.Data = bytes.Repeat(r.Data[:2], sizeBytes/2)
+		records = append(records, r)
+	}
+	return records
+}
+
+func TestFailuresAndRestartsInARowLoseNothingOfTheLog(t *testing.T) {
+	for seed := range uint64(600) {
+		folder, random := disktest.New(), rand.New(rand.NewPCG(seed, 1))
+		f := Open(folder)
+		var kept []vault.Record
+		for range 12 {
+			next := atOnce(uint64(len(kept)), 200)
+			f.AtOnce = 1
+			folder.FailAfter(random.IntN(1<<random.IntN(8)) - 1)
+			if f.Write(next) == nil {
+				kept = append(kept, next...)
+			}
+			folder.FailAfter(-1)
+			switch random.IntN(4) {
+			case 0:
+				folder.PowerLoss(random)
+				f = Open(folder)
+			case 1:
+				f = Open(folder)
+			}
+			if lacking(t, f, kept...) > 0 {
+				t.Fatalf("seed %d loses a record", seed)
+			}
+		}
+	}
+}
+
+func TestTheLogIsBoundedAndABackupHasAllOfIt(t *testing.T) {
+	folder, backup := disktest.New(), disktest.New()
+	f := Open(folder)
+	var all []vault.Record
+	const fitting = logBytes / vault.MaxBoxBytes / 3
+	for seq := range uint64(fitting + 2) {
+		next := atOnce(seq, vault.MaxBoxBytes)
+		write(t, f, next...)
+		all = append(all, next...)
+		if names, _ := folder.List(); seq < fitting && len(names) != 1 {
+			t.Fatalf("writes that fit the log went to %v", names)
+		}
+	}
+	if logged, _, err := readLog(folder); len(logged) != 3 || len(f.recent) != 3 || err != nil {
+		t.Errorf("%d records are in the log, and %d in memory: %v", len(logged), len(f.recent), err)
+	}
+	if copied, err := Copy(folder, backup); copied != len(all) || err != nil || lacking(t, Open(backup), all...) > 0 {
+		t.Errorf("%d of %d records are copied: %v", copied, len(all), err)
+	}
+}
+
+func TestADamagedLogIsNeverMisreadAndCanBeMended(t *testing.T) {
+	whole, records := disktest.New(), atOnce(1, 40)
+	write(t, Open(whole), records...)
+	for seed := range uint64(500) {
+		folder := whole.Clone()
+		folder.FlipBit(rand.New(rand.NewPCG(seed, 1)))
+		lost := lacking(t, Open(folder), records...)
+		if copied, err := Copy(whole, folder); copied != lost || err != nil || lacking(t, Open(folder), records...) > 0 {
+			t.Fatalf("seed %d: %d records are lost, and %d copied: %v", seed, lost, copied, err)
+		}
+	}
+}

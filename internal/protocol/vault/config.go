@@ -75,11 +75,15 @@ func NewConfig(p *pool.Pool, self pool.Party, beat time.Duration, sign func(Sign
 		}
 		return all
 	}
-	cfg.Verify = func(party pool.Party, era uint64, digest pool.Hash, s pool.Signature) bool {
+	cfg.Verify = verifier(p)
+	return cfg
+}
+
+func verifier(p *pool.Pool) func(pool.Party, uint64, pool.Hash, pool.Signature) bool {
+	return func(party pool.Party, era uint64, digest pool.Hash, s pool.Signature) bool {
 		eras := p.Eras(party)
 		return era < uint64(len(eras)) && eras[era].Keys.Message.Verify(digest, s)
 	}
-	return cfg
 }
 
 func ids(members []*pool.Member) (list []int) {

@@ -17,7 +17,7 @@ type Files interface {
 	Read(Place) []byte
 	// Write is durable once it has returned nil.
 	Write([]Record) error
-	// Remove drops a volume, if it is there. A power loss may bring it back.
+	// Remove drops a volume, if it is there. A restart may bring some of it back.
 	Remove(Volume) error
 }
 

@@ -1,0 +1,83 @@
+package volumes
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/protocol/vault"
+	"tieline.dev/tieline/internal/wire"
+)
+
+const (
+	logName = "vault-log"
+	// logBytes is the size at which the log is emptied into the volumes. That is about every twenty intervals at 9,000 buses.
+	logBytes    = 8 << 20
+	lengthBytes = 4
+)
+
+// A logged is a record in the log. It comes after its length, and ends with its CRC-32C.
+type logged vault.Record
+
+// Code implements wire.Value.
+func (r *logged) Code(c *wire.Coder) {
+	wire.Uint(c, &r.Region)
+	r.Stamp.Code(c)
+	c.Bytes(&r.Data)
+}
+
+func encodeLog(records []vault.Record) (encoded []byte) {
+	for i := range records {
+		record := disk.AppendChecksum(wire.Encode((*logged)(&records[i])))
+		encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(record))), record...)
+	}
+	return encoded
+}
+
+// readLog returns the log's intact records, which are then durable, and whether it has any bytes at all.
+func readLog(folder disk.FS) (records []vault.Record, used bool, err error) {
+	file, err := folder.Open(logName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	defer file.Close()
+	sizeBytes, err := file.Size()
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return nil, false, err
+	}
+	rest := make([]byte, min(sizeBytes, logBytes))
+	n, _ := file.ReadAt(rest, 0) // an unreadable sector is damage like any other
+	for rest = rest[:n]; len(rest) > lengthBytes; {
+		end := lengthBytes + min(int64(binary.BigEndian.Uint32(rest)), int64(len(rest)-lengthBytes))
+		record := rest[lengthBytes:end]
+		var r logged
+		if disk.ChecksumHolds(record) && wire.DecodeOwn(record[:len(record)-vault.RecordOverheadBytes], &r) == nil {
+			records = append(records, vault.Record(r))
+		}
+		rest = rest[end:]
+	}
+	return records, sizeBytes > 0, nil
+}
+
+// appendLog durably writes some encoded records after so many bytes. After none, it begins the log afresh.
+func appendLog(folder disk.FS, encoded []byte, afterBytes int) error {
+	open := folder.Open
+	if afterBytes == 0 {
+		open = folder.Create
+	}
+	file, err := open(logName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := file.WriteAt(encoded, int64(afterBytes)); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil || afterBytes > 0 {
+		return err
+	}
+	return folder.SyncDir()
+}
