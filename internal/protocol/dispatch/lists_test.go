@@ -75,7 +75,7 @@ func TestListsThatAreNotTheDispatchsAreNotTaken(t *testing.T) {
 func TestAPieceIsStoredWithoutTheOtherRegionsLists(t *testing.T) {
 	p, run := strained()
 	r := p.Pool.Current()
-	piece := &message.Piece{Final: *message.FinalsOf(run.Final(), r)(1), StandIn: run.Reports[1].Result.StandIn.Frozen}
+	piece := message.NewPiece(message.FinalsOf(run.Final(), r)(1), run.Reports[1].Result.StandIn.Frozen)
 	var stored message.Piece
 	pooltest.Expect(t, "its encoding", wire.Decode(wire.Encode(piece), &stored), "")
 	if _, _, err := stored.Open(r, 2); err != nil || stored.Final.Inclusions[0].Overloads != nil {

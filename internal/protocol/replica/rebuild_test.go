@@ -17,7 +17,7 @@ func TestAPieceIsNotTakenUntilTheHeldRegionsStandInsAreAtHand(t *testing.T) {
 	digest := final.Draft.Head.Digest()
 	sendPieces := func() {
 		for _, index := range []int{0, 1, 3} {
-			piece := &message.Piece{Final: *message.FinalsOf(final, b.it.roster)(index), StandIn: b.run.Reports[index].Result.StandIn.Frozen}
+			piece := message.NewPiece(message.FinalsOf(final, b.it.roster)(index), b.run.Reports[index].Result.StandIn.Frozen)
 			pooltest.Expect(t, "a piece", b.rebuilder.onPiece(index+1, piece), "")
 		}
 	}
