@@ -17,6 +17,8 @@ const (
 	// badFramePause follows a frame that fails its checks, so that forgeries
 	// cannot be sent as fast as they can be checked.
 	badFramePause = 20 * time.Millisecond
+	// prepareWait is how long a link waits for a core on which to check a report. All regions' reports come at once.
+	prepareWait = 25 * time.Millisecond
 	// linger lets a party whose key was retired receive the amendment that says so.
 	linger      = 100 * time.Millisecond
 	idleTimeout = 5 * time.Second

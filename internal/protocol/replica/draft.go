@@ -105,6 +105,7 @@ func (dr *drafter) begin(closing *rounds.Round) (*draft, error) {
 	if len(missing) > 0 {
 		return nil, errors.New("a stand-in of its round has not been found")
 	}
+	dr.library.expect(p)
 	return &draft{
 		closing: closing, body: body, problem: p,
 		pool: dr.self.pool(), roster: it.roster, closed: closing.Body, last: dr.chain.Head(), held: dr.absence.allHeld(absent),
@@ -155,16 +156,17 @@ func (d *draft) screen(solver *coordinator.Solver) (err error) {
 // job after complete. A witness's copies for the agents need not wait for it, but every signature does.
 func (d *draft) audit(solver *coordinator.Solver) error {
 	content, objects := d.body.Draft, d.problem.Objects
-	var unaudited, misshapen error
+	var unaudited, unbounded, misshapen error
 	parallel.Do(
 		func() {
 			unaudited = figures.Audit(content, d.roster, solver, d.briefs, objects, check.FollowsTolerance)
 		},
+		func() { unbounded = bounds.Check(d.pool, content) },
 		func() {
-			misshapen = cmp.Or(checkShape(d.pool, d.roster, content), figures.CheckResults(d.body, objects, d.closed))
+			misshapen = cmp.Or(content.VerifyShape(d.roster), figures.CheckResults(d.body, objects, d.closed))
 		},
 	)
-	return cmp.Or(misshapen, unaudited)
+	return cmp.Or(unbounded, misshapen, unaudited)
 }
 
 // checkShape holds a dispatch that has crossed no link to all that one is held to on arrival.

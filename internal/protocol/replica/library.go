@@ -25,6 +25,9 @@ type library struct {
 
 	skeletons rounds.Skeletons
 	surveys   rounds.Surveys
+
+	expected   []*signed.Report // see expect
+	expectedIn uint64           // the last interval in which there were any
 }
 
 // problem looks up some inputs that this replica holds, with the updates that their reports answer.
@@ -50,6 +53,22 @@ func (lib *library) store(body *signed.Round, p rounds.Problem) {
 	for _, rep := range p.Objects.Reports {
 		lib.dispatchStore.PutResult(rep)
 	}
+}
+
+// expect takes the answers of which a dispatch is being made. Their stand-ins are most of what a replica must store before it
+// signs for that, so its next step stores them, beside the job. That comes once in an interval, or a leader could fill the disk.
+func (lib *library) expect(p rounds.Problem) {
+	if lib.expectedIn != lib.it.number {
+		lib.expected, lib.expectedIn = p.Objects.Reports, lib.it.number
+	}
+}
+
+func (lib *library) storeExpected(out *Output) {
+	for _, rep := range lib.expected {
+		lib.dispatchStore.PutResult(rep)
+		lib.dispatchStore.StoreStandIns([]dispatch.Part{rep.Part()}, &out.Output)
+	}
+	lib.expected = nil
 }
 
 // stored reports whether the dispatch store holds an outcome's content and stand-ins.

@@ -1,14 +1,14 @@
 package coordinator
 
 import (
-	"cmp"
+	"runtime"
 	"slices"
 
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -21,11 +21,11 @@ func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int
 		in[i] = model.Input{Region: s.Equivalent.Region, Interval: interval, StandIn: s, Present: !slices.Contains(absent, s.Equivalent.Region),
 			Unguarded: boundaries[i].Contingencies.Unguarded, Excused: boundaries[i].Excused}
 	}
-	m, err := s.market(in)
+	n, err := s.networkOf(in)
 	if err != nil {
 		return nil, nil, err
 	}
-	views, err := s.survey(m)
+	views, err := s.survey(&market.Problem{Network: n, In: in, Meter: s.gauge()}) // which needs no rows
 	if err != nil {
 		return nil, nil, err
 	}
@@ -46,17 +46,17 @@ func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int
 // Audit checks each region of a dispatch against every outage, with the very code that its agent or its auditors will
 // run, and k times their tolerances. It takes what the last call to Briefs took and returned.
 func (s *Solver) Audit(standIns []*model.StandIn, absent []int, boundaries []model.Boundary, briefs []*contingency.Brief, k check.ToleranceFactor) error {
-	all, errs := map[int]*model.Boundary{}, make([]error, len(briefs))
+	all := map[int]*model.Boundary{}
 	for i := range boundaries {
 		all[boundaries[i].Region] = &boundaries[i]
 	}
-	dense.InParallel(len(briefs), func(i int) {
+	const regionsEach = 2
+	return parallel.Each(len(briefs), min(len(briefs)/regionsEach, runtime.GOMAXPROCS(0)), func(i int) error {
 		b := &boundaries[i]
 		audit, err := check.OpenBrief(s.screener.Patch(i), standIns[i], b, all, slices.Contains(absent, b.Region), briefs[i])
-		if err == nil {
-			err = audit.Check(k)
+		if err != nil {
+			return err
 		}
-		errs[i] = err
+		return audit.Check(k)
 	})
-	return cmp.Or(errs...)
 }

@@ -26,25 +26,36 @@ const (
 // endsInCloseCall reports whether a market's inputs are answers that would end the interval, but for a close call.
 func (s *Solver) endsInCloseCall(m *market.Problem, marginMW float64) bool {
 	u := closedOn(m)
-	return u != nil && !u.Slices[0].Disclose && !m.Early() && s.closeCall(m.In, u, marginMW)
-}
-
-// closeCall takes the answers to an update, as closedOn gives it. It reports whether a limit that has no price is within a margin of
-// being full, or those that have one depend on one another. What it finds does not depend on the pairs that any replica holds.
-func (s *Solver) closeCall(answers []model.Input, u *model.Update, marginMW float64) bool {
-	m, err := s.market(answers)
-	if err != nil || m.Factorise() != nil {
+	if u == nil || u.Slices[0].Disclose || m.Early() {
 		return false
 	}
-	sums, priced := pricedLimits(u)
-	var unpriced []fullLimit
-	if s.screens(answers) {
+	m, err := s.market(m.In) // closeCall adds to it
+	if err != nil {
+		return false
+	}
+	var screened []contingency.Finding
+	if s.screens(m.In) {
 		views, err := s.survey(m)
 		if err != nil {
 			return false
 		}
+		screened = s.flowAt(u, views).Screen()
+	}
+	return s.closeCall(m, u, screened, marginMW)
+}
+
+// closeCall takes the market of the answers to an update, as closedOn gives it, and what its screening has just found. It reports
+// whether a limit that has no price is within a margin of being full, or those that have one depend on one another.
+// What it finds does not depend on the pairs that any replica holds.
+func (s *Solver) closeCall(m *market.Problem, u *model.Update, screened []contingency.Finding, marginMW float64) bool {
+	if m.Factorise() != nil {
+		return false
+	}
+	sums, priced := pricedLimits(u)
+	var unpriced []fullLimit
+	if s.screens(m.In) {
 		var full []contingency.Name
-		for _, found := range s.flowAt(u, views).Screen() {
+		for _, found := range screened {
 			if math.Abs(found.BreachMW) <= marginMW {
 				full = append(full, found.Name)
 			}

@@ -35,31 +35,34 @@ func (s *Solver) secure(in []model.Input, multiple, callMW float64) error {
 	if u.Slices[0].Disclose { // a central solve finds its own pairs, and decides its own close calls
 		return nil
 	}
-	if err := s.checkMissed(m, multiple); err != nil {
+	screened, err := s.checkMissed(m, u, multiple)
+	if err != nil {
 		return err
 	}
-	if s.closeCall(in, u, callMW) {
+	if s.closeCall(m, u, screened, callMW) {
 		return errors.New("two limits fill so nearly together that only a central solve can say which has the price")
 	}
 	return nil
 }
 
 // checkMissed sees that no pair is over by a multiple of what is allowed to one that the round did not have.
-func (s *Solver) checkMissed(m *market.Problem, multiple float64) error {
+// It also returns all that it has found at the update's own flows.
+func (s *Solver) checkMissed(m *market.Problem, u *model.Update, multiple float64) (screened []contingency.Finding, err error) {
 	if !s.Contingencies.On() {
-		return nil
+		return nil, nil
 	}
 	views, err := s.survey(m)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, found := range s.missed(m, views) {
+	screened = s.flowAt(u, views).Screen()
+	for _, found := range s.missedAmong(screened, u, views) {
 		if found.BreachMW > multiple*contingency.MissedMW {
 			s.suspects = append(s.suspects, suspect{Name: found.Name, off: found.BreachMW})
 			err = fmt.Errorf("branch %d is %.3g MW over its emergency rating after %s", found.Line, found.BreachMW, grid.DescribeOutage(found.Outage))
 		}
 	}
-	return err
+	return screened, err
 }
 
 // flowAt is the flow at an update's angles, with the local flows of some views.
@@ -107,7 +110,12 @@ func (s *Solver) missed(m *market.Problem, views []contingency.View) (missed []c
 	if u == nil {
 		return nil
 	}
-	for _, found := range slices.Concat(s.flowAt(u, views).Screen(), s.publishedBreaches(u, views)) {
+	return s.missedAmong(s.flowAt(u, views).Screen(), u, views)
+}
+
+// missedAmong is missed, given what the screening of that round's update has found.
+func (s *Solver) missedAmong(screened []contingency.Finding, u *model.Update, views []contingency.View) (missed []contingency.Finding) {
+	for _, found := range slices.Concat(screened, s.publishedBreaches(u, views)) {
 		at, listed := slices.BinarySearchFunc(u.Pairs, found.Name, contingency.Pair.Compare)
 		s.screener.Hold(found.Name, false)
 		if found.BreachMW > contingency.MissedMW/2 && !(listed && u.Pairs[at].Metered) {

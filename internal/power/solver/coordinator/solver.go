@@ -68,7 +68,8 @@ func (s *Solver) rules() grid.Market {
 	return grid.Market{Penalties: s.Penalties, Contingencies: s.Contingencies}
 }
 
-func (s *Solver) market(in []model.Input) (*market.Problem, error) {
+// networkOf checks some inputs, and returns their network.
+func (s *Solver) networkOf(in []model.Input) (*market.Network, error) {
 	if err := market.CheckInputs(in); err != nil {
 		return nil, err
 	}
@@ -79,7 +80,15 @@ func (s *Solver) market(in []model.Input) (*market.Problem, error) {
 		}
 		s.network, s.factors = n, clearing.NewShiftFactors()
 	}
-	m := market.On(s.network, in, s.Penalties)
+	return s.network, nil
+}
+
+func (s *Solver) market(in []model.Input) (*market.Problem, error) {
+	n, err := s.networkOf(in)
+	if err != nil {
+		return nil, err
+	}
+	m := market.On(n, in, s.Penalties)
 	m.Meter = s.gauge()
 	m.Meter.Add(numbers(m), market.ReportNumberNs)
 	return m, nil
