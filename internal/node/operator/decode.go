@@ -2,11 +2,14 @@ package operator
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -21,7 +24,7 @@ const maxTokenBytes = 16 << 10
 
 // A decoder reads one body. After the first error it reads nothing more.
 type decoder struct {
-	json   *json.Decoder
+	json   *jsontext.Decoder
 	body   *io.LimitedReader
 	region *grid.Region
 	names  *grid.Directory
@@ -30,11 +33,10 @@ type decoder struct {
 
 func decodeInputs(body io.Reader, region *grid.Region, names *grid.Directory) (in grid.Inputs, err error) {
 	d := &decoder{body: &io.LimitedReader{R: body}, region: region, names: names}
-	d.json = json.NewDecoder(d.body)
-	d.json.UseNumber()
+	d.json = jsontext.NewDecoder(d.body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)) // object names a duplicate
 	d.object("the body", func(list string) { d.list(list, &in) })
 	if d.err == nil {
-		if _, err := d.json.Token(); err != io.EOF || d.body.N == 0 {
+		if _, err := d.json.ReadToken(); err != io.EOF || d.body.N == 0 {
 			d.fail("the body must be one JSON object")
 		}
 	}
@@ -56,19 +58,29 @@ func (d *decoder) token() json.Token {
 		return nil
 	}
 	d.body.N = maxTokenBytes
-	t, err := d.json.Token()
+	t, err := d.json.ReadToken()
 	switch {
 	case err != nil && d.body.N == 0:
 		d.fail("a name or a number is over %d bytes long", maxTokenBytes)
-	case err == io.EOF:
+	case err == io.EOF || errors.Is(err, io.ErrUnexpectedEOF):
 		d.fail("the body ends before its JSON object does")
 	case err != nil:
 		d.fail("%w", err)
-	case t == nil: // writers put that for an empty list or for NaN, and it would read as "no change"
+	case t.Kind() == 'n': // writers put that for an empty list or for NaN, and it would read as "no change"
 		d.fail("no value may be null; write [] for an empty list, and leave out what is not to change")
 	}
 	d.body.N = maxTokenBytes
-	return t
+	switch kind := t.Kind(); kind {
+	case '"':
+		return t.String()
+	case '0':
+		return json.Number(t.String())
+	case 't', 'f':
+		return t.Bool()
+	case '{', '}', '[', ']':
+		return json.Delim(kind)
+	}
+	return nil
 }
 
 // object calls field for each name in an object, to read its value.
@@ -93,7 +105,7 @@ func entries[T any](d *decoder, what string, limit int, fields []string, convert
 		d.fail("%s must be a list", what)
 	}
 	all := []T{}
-	for d.err == nil && d.json.More() {
+	for d.err == nil && d.json.PeekKind() != ']' {
 		e := &entry{d: d, what: fmt.Sprintf("%s[%d]", what, len(all)), values: map[string]any{}}
 		d.object(e.what, func(name string) { e.read(name, fields) })
 		all = append(all, convert(e))
