@@ -45,7 +45,8 @@ func readLog(folder disk.FS) (records []vault.Record, used bool, err error) {
 	}
 	defer file.Close()
 	sizeBytes, err := file.Size()
-	if err = errors.Join(err, file.Sync()); err != nil {
+	err = errors.Join(err, file.Sync())
+	if err != nil {
 		return nil, false, err
 	}
 	rest := make([]byte, min(sizeBytes, logBytes))

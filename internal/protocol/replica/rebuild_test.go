@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,5 +29,20 @@ func TestAPieceIsNotTakenUntilTheHeldRegionsStandInsAreAtHand(t *testing.T) {
 	sendPieces()
 	if store.Dispatch(digest) == nil {
 		t.Error("the dispatch is not rebuilt")
+	}
+}
+
+// An absent region may have only one neighbour, whose piece is taken only once.
+func TestAPieceNeedsItsOwnRegionAndItsAbsentNeighbours(t *testing.T) {
+	b := readyWithout(t, 3).wait(5 * time.Second).close()
+	copyOf := message.FinalsOf(b.run.Final(), b.it.roster)
+	for _, region := range []int{2, 3} {
+		piece := message.NewPiece(copyOf(1), b.run.Reports[1].Result.StandIn.Frozen)
+		if kept := len(piece.Final.Inclusions); kept != 2 {
+			t.Fatalf("a piece has %d regions' figures", kept)
+		}
+		piece.Final.Inclusions = slices.DeleteFunc(piece.Final.Inclusions, func(o dispatch.Inclusion) bool { return o.Leaf.Region == region })
+		_, _, err := piece.Open(b.it.roster, 2)
+		pooltest.Expect(t, "a short piece", err, "is not shown")
 	}
 }

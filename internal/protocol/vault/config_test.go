@@ -6,8 +6,11 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
+	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/volumes"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/vault"
 	"tieline.dev/tieline/internal/wire"
@@ -102,6 +105,26 @@ func TestThePoolSetsThePeriodAndTheQuota(t *testing.T) {
 	for _, settings.Vault = range []pool.VaultSettings{{Days: -1}, {Days: 1e6}, {QuotaMiB: 1}, {QuotaMiB: 1e9}} {
 		if _, err := amend(p, pool.Amendment{Settings: &settings}); err == nil {
 			t.Errorf("%+v is taken", settings.Vault)
+		}
+	}
+}
+
+func TestANoteThatALinkHasCheckedVouchesForNoOther(t *testing.T) {
+	p, agent := pooltest.New(4, 2), pool.Agent(1)
+	genuine, forged := vault.Note{Region: 1, Stamp: vault.Stamp{Run: 1, Seq: 1}}, vault.Note{Region: 1, Stamp: vault.Stamp{Run: 1, Seq: 2}}
+	genuine.Signature = p.Secret(agent).Sign(vault.Digest(p.Pool.Fingerprint(), genuine))
+	forged.Signature = genuine.Signature
+	for _, tip := range []vault.Note{genuine, forged} {
+		keeper, err := vault.NewKeeper(new(vault.NewConfig(p.Pool, pool.Replica(1), 0, func(vault.Signed) (s pool.Signature) { return s })),
+			1, volumes.Open(disktest.New()), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		offer := &vault.Offer{Notes: []vault.Note{genuine, forged}, Tip: vault.Ref{Stamp: tip.Stamp}}
+		offer.Prepare(p.Pool)
+		keeper.Receive(time.Now(), agent, offer)
+		if out, _ := keeper.Step(time.Now()); vault.StoredHead(p.Pool, 1, out.Store).Stamp != genuine.Stamp {
+			t.Errorf("with a tip of %v, the genuine note is not the one stored", tip.Stamp)
 		}
 	}
 }

@@ -1,0 +1,46 @@
+package agent
+
+import (
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+// A counted is a book of so many requests, which change nothing.
+type counted struct{ made uint64 }
+
+func (*counted) Restore(map[string][]byte)             {}
+func (*counted) Confirm(uint64)                        {}
+func (c *counted) Unwritten() ([]vault.Change, uint64) { return nil, c.made }
+
+// offers steps the agent once, and reports whether it has written to its vault.
+func (b *bench) offers() bool {
+	return slices.ContainsFunc(b.Step(b.now).Send, func(e message.Envelope) bool {
+		offer, is := e.Message.(*vault.Offer)
+		return is && len(offer.Entries) > 0
+	})
+}
+
+func TestAWriteNeitherDelaysAnAnswerNorWaitsLongForOne(t *testing.T) {
+	b, book := ready(t), &counted{made: 1}
+	b.cfg.Book = book
+	b.now = b.p.Pool.Current().Settings.Opening(2)
+	b.Receive(b.now, 1, decision(b.run.Save(), 0))
+	if b.offers() || b.Status().Open != 2 {
+		t.Fatal("the opening report waits for the vault's sync")
+	}
+	if !b.offers() {
+		t.Fatal("the round trip after an answer is not used")
+	}
+	book.made++
+	if b.offers() {
+		t.Error("the agent syncs while a round may be arriving")
+	}
+	b.now = b.now.Add(limits.InFlight)
+	if !b.offers() {
+		t.Error("a silent leader holds up a write")
+	}
+}
