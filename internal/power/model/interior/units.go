@@ -160,6 +160,9 @@ func (u *Unit) Start(injectedMW float64) float64 {
 	return mw
 }
 
+// IsPenalty reports whether the unit is a shortage or a surplus.
+func (u *Unit) IsPenalty() bool { return u.Kind == shortage || u.Kind == Surplus }
+
 // Resting reports whether the unit is a shortage or a surplus of nothing.
 func (u *Unit) Resting(mw float64) bool { return u.Kind != Generator && mw == -u.OffsetMW }
 
