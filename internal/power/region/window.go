@@ -9,7 +9,7 @@ import (
 )
 
 // This file says which offers a region bids before it has to. That changes how many rounds an interval
-// takes, and what the replicas see, but never the answer: see journal/decisions/fewer-rounds.md.
+// takes, and what the replicas see, but never the answer: see journal/decisions/bid-again.md.
 
 const (
 	// A shortage's price is public, and its size is in the region's stand-in. So its window is wide: this share of that price.
