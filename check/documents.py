@@ -77,7 +77,7 @@ def encode_security(market, offers):
     everything = contingencies == "all"
     limits = b"".join(uint(1) + struct.pack(">d", offers[k]) if k in offers else uint(0) for k in ("floor", "cap") if offers)
     named = market.get("named_contingencies")
-    several = listed(named, lambda n: sized(n["name"].encode()) + listed(n["branches"])) if named else b""
+    several = listed(named, lambda n: sized(n["name"].encode()) + listed(n.get("branches", [])) + listed(n.get("gens", []))) if named else b""
     return (uint(everything + 2 * bool(offers) + 4 * bool(named)) + limits + several + listed([] if everything else contingencies)
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 
@@ -174,7 +174,8 @@ class Pool:
         need(self.rosters[c["voters"]].version >= roster.version, "it is confirmed under an older roster")
         if d["kind"] == "refusal":
             return self.refusal(d)
-        outages = raw(c["outages"]) if roster.settings.get("market", {}).get("contingencies") else b""
+        market = roster.settings.get("market", {})
+        outages = raw(c["outages"]) if market.get("contingencies") or market.get("named_contingencies") else b""
         need(d["digest"] == digest("dispatch", raw(c["roster"]), uint(d["interval"], d["opened_ms"]), raw(d["previous"]),
                                    raw(c["rounds"]), listed(d["absent"]), raw(c["parts"]), outages), "its head does not give its digest")
         need(len(d["absent"]) <= min(roster.settings["max_absent"], len(roster.regions) - roster.quorum), "too many are absent")
@@ -188,7 +189,7 @@ class Pool:
             need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in (*COUNTS, "watched_branches")), "its counts are not the regions' sums")
             need(d.get("unguarded", False) == any(r.get("unguarded") for r in d["regions"]), "it misstates whether a region is unguarded")
             need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
-            market, penalty = roster.settings.get("market", {}), 0.0
+            penalty = 0.0
             for v in d["violations"]:
                 price = market.get("contingency_price_cap" if limit(v)[1] else PRICES[v["kind"]], 0)
                 need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == price > 0, "a violation is not at the pool's price")
@@ -354,11 +355,12 @@ def leaf(d, r, roster):
          f"region {region}'s violations are not its own")
     exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
                  + sparse(x.get("links_import_mw", 0)) + sparse(x.get("links_payment", 0)) for x in d["exchanges"] if x["region"] == region]
+    own_prices = [g for g in d["generators"] if g["region"] == region and "lmp" in g]
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
-                      series(r.get("starts", []), "gen", "mw", exact=True)),
+                      series(r.get("starts", []), "gen", "mw", exact=True), series(own_prices, "gen", "lmp", True) if own_prices else b""),
                digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r), link_flows(d, region)),
                digest("exchanges", uint(len(exchanges)), *exchanges))
     return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), raw(r.get("inputs_commitment", NONE)),

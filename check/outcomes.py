@@ -34,6 +34,7 @@ def figures_agree(run):
                                 for v in d["violations"] if v["kind"] != "overload"] for d in run.dispatches}
     for d in run.dispatches:
         mw, lmp = outputs[d["digest"]], {b["bus"]: b["lmp"] for b in d["buses"]}
+        own_lmp = {g["gen"]: g["lmp"] for g in d["generators"] if "lmp" in g}
         surplus = sum(mw.values()) + sum(short for *_, short in unbalanced[d["digest"]]) - sum(r["load_mw"] for r in d["regions"])
         members = run.pool.rosters[d["certificate"]["roster"]].members
         for link in (link for link in d.get("links", []) if link["in_service"]):
@@ -44,7 +45,7 @@ def figures_agree(run):
             land = run.pool.rosters[d["certificate"]["roster"]].members[f"agent-{r['region']}"]["territory"]
             gens, where = land.get("generators", []), f"region {r['region']} in interval {d['interval']}"
             if r["covered"]:
-                revenue = sum(mw[gen] * lmp[bus] for gen, bus in zip(gens, land.get("generator_buses", [])))
+                revenue = sum(mw[gen] * own_lmp.get(gen, lmp[bus]) for gen, bus in zip(gens, land.get("generator_buses", [])))
                 yield abs(revenue - r["generator_revenue"]) <= 0.01 + 1e-12 * abs(revenue), f"{where} earns {revenue}, but publishes {r['generator_revenue']}"
             if r["covered"] == 0:
                 held = any(gen in outputs.get(d["previous"], {}) for gen in gens)

@@ -466,7 +466,8 @@ components:
         load_mw: {type: number}
         generators:
           type: array
-          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, name: {type: string}, mw: {type: number}}}
+          items: {type: object, additionalProperties: false, required: [gen, mw], properties: {gen: {type: integer}, name: {type: string}, mw: {type: number},
+                  lmp: {type: number, description: "Its own price, if a named contingency loses it."}}}
         buses:
           type: array
           items:

@@ -36,3 +36,23 @@ func TestEveryReaderTakesANamedContingencyOnlyAsItWasSealed(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryReaderTakesAUnitsOwnPriceOnlyAsItWasSealed(t *testing.T) {
+	need(t, "python3")
+	regions, named := gridtest.Stations(200)
+	p := pooltest.NewOn(regions, grid.Market{Penalties: grid.DefaultMarket().Penalties, Contingencies: grid.Contingencies{Named: named}})
+	genuine, dir := must(document.WriteOutcome(p.Pool, p.Open().Save())), t.TempDir()
+	poolPath, path := filepath.Join(dir, "pool.json"), filepath.Join(dir, "dispatch.json")
+	write(poolPath, p.Pool.Marshal())
+	price := regexp.MustCompile(`("gen":13,[^}]*),"lmp":[^}]*`)
+	for i, stated := range []string{`$0`, `$1`, `$1,"lmp":99`} {
+		data := price.ReplaceAll(genuine, []byte(stated))
+		if _, err := document.ReadOutcome(p.Pool, data); (err == nil) != (i == 0) {
+			t.Errorf("with %s: %v", stated, err)
+		}
+		write(path, data)
+		if out, err := exec.Command("python3", "-B", "../examples/python/verify.py", poolPath, p.Pool.Fingerprint().String(), path).CombinedOutput(); (err == nil) != (i == 0) {
+			t.Errorf("with %s: %v: %s", stated, err, out)
+		}
+	}
+}

@@ -722,7 +722,7 @@ components:
             type: object
             additionalProperties: false
             required: [gen, mw, region]
-            properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}}
+            properties: {gen: {type: integer}, mw: {type: number}, region: {type: integer}, lmp: {type: number, description: "Its own price, if a named contingency loses it."}}
         buses:
           type: array
           description: An undispatched region has none, and before format 3 nor had a held one. A price away from a region's ties is its operator's own figure.

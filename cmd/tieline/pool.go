@@ -91,7 +91,7 @@ func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
 }
 
 // over returns base with the flags that were given.
-func (s *settingsFlags) over(base pool.Settings, branches grid.Index) (_ pool.Settings, err error) {
+func (s *settingsFlags) over(base pool.Settings, names *grid.Directory) (_ pool.Settings, err error) {
 	if s.flags.Changed("deadline") {
 		base.DeadlineMs = s.deadline.Milliseconds()
 	}
@@ -126,7 +126,7 @@ func (s *settingsFlags) over(base pool.Settings, branches grid.Index) (_ pool.Se
 	if s.flags.Changed("offer-floor") {
 		base.Offers.Floor = s.offers.Floor
 	}
-	base.Market, err = s.market.over(s.flags, base.Market, branches)
+	base.Market, err = s.market.over(s.flags, base.Market, names)
 	return base, err
 }
 
@@ -139,7 +139,7 @@ func methodNamed(name string) string {
 }
 
 // founding returns a new pool's settings. The flags change the market that is given.
-func (s *settingsFlags) founding(start time.Time, market grid.Market, branches grid.Index) (settings pool.Settings, err error) {
+func (s *settingsFlags) founding(start time.Time, market grid.Market, names *grid.Directory) (settings pool.Settings, err error) {
 	if s.start != "" {
 		start, err = time.Parse(time.RFC3339, s.start)
 		if err != nil {
@@ -150,7 +150,7 @@ func (s *settingsFlags) founding(start time.Time, market grid.Market, branches g
 		return settings, errors.New("--period, --deadline, --max-absent, --quorum and --patience must not be negative, nor --start before 1970")
 	}
 	// The default deadline depends on the members, so it is left to folder.Assemble.
-	return s.over(pool.Settings{StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), MaxAbsent: pool.MaxAgents, Market: market}, branches)
+	return s.over(pool.Settings{StartMs: start.UnixMilli(), PeriodMs: s.period.Milliseconds(), MaxAbsent: pool.MaxAgents, Market: market}, names)
 }
 
 // A poolReport is what a pool command has to say, to a person or to a script.

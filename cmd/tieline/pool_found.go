@@ -35,8 +35,8 @@ for --hard-limits.`,
 				return err
 			}
 			start := time.Now().Truncate(settings.period).Add(settings.period)
-			p, err := admin.Assemble(&report.Report, args, out, small, func(branches grid.Index) (pool.Settings, error) {
-				return settings.founding(start, grid.DefaultMarket(), branches)
+			p, err := admin.Assemble(&report.Report, args, out, small, func(names *grid.Directory) (pool.Settings, error) {
+				return settings.founding(start, grid.DefaultMarket(), names)
 			})
 			if err != nil {
 				return err

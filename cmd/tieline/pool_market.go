@@ -41,7 +41,7 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	}
 	// The comment on Contingencies in grid.Market says what N-1 gains, why it is off and when to turn it on.
 	f.StringVar((*string)(&m.contingencies), "contingencies", "", "the `branches` whose loss a dispatch must survive: all, none, or numbers or names such as 12,31 (a new pool: none)")
-	f.StringArrayVar(&m.named, "named-contingencies", nil, "guard against the losses of several branches in this `file`: a JSON list, or a RAW case for its three-winding transformers; may be repeated, or be none")
+	f.StringArrayVar(&m.named, "named-contingencies", nil, "guard against the losses of several branches or of generators in this `file`: a JSON list, or a RAW case for its three-winding transformers; may be repeated, or be none")
 	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
 	// Hard limits gain a pool that never saves a shortage or an overload, which was not measured. They are off because
 	// one mistyped load then has every interval refused. Turn them on if a refusal is wanted in place of a penalty
@@ -50,7 +50,7 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 }
 
 // over returns base with the flags that were given.
-func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, branches grid.Index) (_ grid.Market, err error) {
+func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, names *grid.Directory) (_ grid.Market, err error) {
 	if m.hardLimits {
 		base.Penalties = grid.Penalties{}
 	} else if f.Changed("hard-limits") {
@@ -63,18 +63,18 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, branches grid.Ind
 		}
 	}
 	if f.Changed("contingencies") {
-		single, err := m.contingencies.Parse(branches)
+		single, err := m.contingencies.Parse(names.Branch)
 		if err != nil {
 			return base, err
 		}
 		base.Contingencies.All, base.Contingencies.Branches = single.All, single.Branches
 	}
 	if len(m.named) > 0 {
-		base.Contingencies.Named, err = admin.ReadNamed(m.named, branches)
+		base.Contingencies.Named, err = admin.ReadNamed(m.named, names)
 		if err != nil {
 			return base, fmt.Errorf("--named-contingencies: %w", err)
 		}
 	}
-	base.Interfaces, err = m.interfaces.Over(base.Interfaces, branches)
+	base.Interfaces, err = m.interfaces.Over(base.Interfaces, names.Branch)
 	return base, err
 }

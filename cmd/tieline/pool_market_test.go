@@ -27,7 +27,7 @@ func TestANewPoolHasPenaltyPricesUnlessItAsksForHardLimits(t *testing.T) {
 		if err := set.Parse(strings.Fields(args)); err != nil {
 			t.Fatal(err)
 		}
-		if s, err := flags.founding(time.Now(), marketFor("", new(workload.Workload)), grid.Index{}); err != nil || admin.DescribeMarket(s.Market) != want {
+		if s, err := flags.founding(time.Now(), marketFor("", new(workload.Workload)), new(grid.Directory)); err != nil || admin.DescribeMarket(s.Market) != want {
 			t.Errorf("%q gives %s, and %v", args, admin.DescribeMarket(s.Market), err)
 		}
 	}

@@ -69,6 +69,7 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security and a tight hour")
 	f.IntVar(&opts.Links, "links", 0, "how many HVDC links to add")
 	f.IntVar(&opts.Towers, "named-contingencies", 0, "how many contingencies of two or three branches to add")
+	f.IntVar(&opts.LostUnits, "lost-units", 0, "how many of the largest generators to guard against the loss of")
 	// --switchings gains intervals whose network is new, which cost the most at scale. It is off so that a seed's
 	// workload stays as it was. Give it to time those intervals. See journal/decisions/benchmark-tables.md.
 	f.IntVar(&opts.Switchings, "switchings", 0, "with --market, take so many branches out in turn")

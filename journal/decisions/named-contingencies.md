@@ -50,7 +50,3 @@ It then takes the rounding of a free link's row for a condition that makes them 
 - A region and all the replicas together can give it a false part, and so hide a neighbour's overload, as they can with a single outage.
 - A capacitor that magnifies a named contingency on lines inside one region only. Only the ties decide that it is unchecked, even if the region is excused.
 - A line with no room at all has its region shown every contingency, as it is every single outage.
-
-## Tests that changed
-
-`TestTablesHaveTheRightSignsAndLabels` expects the new last column, which is empty. The references in `gridtest` and in `explain`'s tests gained named contingencies.

@@ -31,8 +31,8 @@ func penaltyUnits(r *grid.Region) (units []grid.Gen) {
 	takesMW, givesMW := map[int]float64{}, map[int]float64{}
 	for _, g := range r.Gens {
 		low, high := limits(g)
-		takesMW[g.Bus] += max(-high, 0)
-		givesMW[g.Bus] += max(low, 0)
+		takesMW[r.RealBus(&g)] += max(-high, 0)
+		givesMW[r.RealBus(&g)] += max(low, 0)
 	}
 	for _, b := range r.Buses {
 		loadMW := b.LoadMW + b.ShuntMW
@@ -124,6 +124,7 @@ func (d Dispatch) CheckGivenWay(regions []*grid.Region, givenMW map[int]float64)
 func InMarket(r *grid.Region, m grid.Market, inForceMW map[int]float64) *grid.Region {
 	narrowed := r.Clone()
 	narrowed.Penalties = m.Penalties
+	AddLeads(narrowed, m.Contingencies)
 	for i, g := range r.Gens {
 		startMW, hasStart := inForceMW[g.ID]
 		if g.TelemetryMW != nil {

@@ -7,25 +7,27 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// A loss is a contingency of either kind, with the branches that it opens.
+// A loss is a contingency of either kind, with the branches that it opens and the units that it loses.
 type loss struct {
 	ID     int
 	opened []grid.Branch
+	trips  map[int][]pickup // by unit
 }
 
 // eachNamed is eachOutage for the named contingencies. It returns how many are skipped.
 func (s Security) eachNamed(regions []*grid.Region, do func(lost loss, rest *network, limited []grid.Branch) error) (skipped int, _ error) {
 	for i, named := range s.Named {
-		opened, rest := s.open(regions, named.Branches)
-		if rest == nil {
+		trips, picked := tripsOf(regions, named.Gens)
+		opened, rest := s.open(regions, named)
+		if rest == nil || !picked {
 			skipped++
 			continue
 		}
-		inService := len(opened) > 0 || slices.ContainsFunc(rest.branches, func(b grid.Branch) bool { return slices.Contains(named.Branches, b.ID) })
+		inService := len(opened)+len(trips) > 0 || slices.ContainsFunc(rest.branches, func(b grid.Branch) bool { return slices.Contains(named.Branches, b.ID) })
 		if !inService {
 			continue
 		}
-		if err := do(loss{grid.NamedOutage(i + 1), opened}, rest, rest.branches); err != nil {
+		if err := do(loss{grid.NamedOutage(i + 1), opened, trips}, rest, rest.branches); err != nil {
 			return 0, err
 		}
 	}
@@ -33,9 +35,9 @@ func (s Security) eachNamed(regions []*grid.Region, do func(lost loss, rest *net
 }
 
 // open takes out some branches one by one. The network is nil if that would part two busy buses.
-func (s Security) open(regions []*grid.Region, branches []int) (opened []grid.Branch, rest *network) {
+func (s Security) open(regions []*grid.Region, named grid.NamedContingency) (opened []grid.Branch, rest *network) {
 	rest = assemble(regions)
-	for _, id := range branches {
+	for _, id := range named.Branches {
 		at := slices.IndexFunc(rest.branches, func(b grid.Branch) bool { return b.ID == id })
 		if at < 0 {
 			continue
@@ -43,7 +45,9 @@ func (s Security) open(regions []*grid.Region, branches []int) (opened []grid.Br
 		k, n := rest.branches[at], assemble(without(regions, id))
 		island := func(bus int) int { return n.island[n.index[bus]] }
 		busy := func(end int) bool {
-			return slices.ContainsFunc(n.buses, func(b grid.Bus) bool { return s.Busy[b.ID] && island(b.ID) == island(end) })
+			return slices.ContainsFunc(n.buses, func(b grid.Bus) bool {
+				return s.Busy[b.ID] && !slices.Contains(named.Gens, grid.GenOfLead(b.ID)) && island(b.ID) == island(end)
+			})
 		}
 		if island(k.From) == island(k.To) {
 			opened, regions, rest = append(opened, k), without(regions, id), n
@@ -60,7 +64,7 @@ func BusyBuses(regions []*grid.Region) map[int]bool {
 	for _, r := range regions {
 		for _, b := range r.Buses {
 			busy[b.ID] = b.LoadMW+b.ShuntMW != 0 ||
-				slices.ContainsFunc(r.Gens, func(g grid.Gen) bool { return g.InService && g.Bus == b.ID }) ||
+				slices.ContainsFunc(r.Gens, func(g grid.Gen) bool { return g.InService && g.Bus == b.ID && g.ID > 0 }) || // a held shortage is no unit
 				slices.ContainsFunc(r.Links, func(l grid.Link) bool { return l.InService && (l.From == b.ID || l.To == b.ID) })
 		}
 	}

@@ -113,7 +113,7 @@ func (s Security) eachOutage(regions []*grid.Region, do func(lost loss, rest *ne
 		if exceeds(factors[owner[k.ID]], mostGuardedFactor) {
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
-		if err := do(loss{k.ID, []grid.Branch{k}}, n, limited); err != nil {
+		if err := do(loss{k.ID, []grid.Branch{k}, nil}, n, limited); err != nil {
 			return tally{}, err
 		}
 	}
@@ -176,7 +176,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
 	count, err := s.eachOutage(regions, func(k loss, n *network, limited []grid.Branch) error {
-		flowMW, _ := n.flows(d.injections())
+		flowMW, _ := n.flows(k.pickedUp(d.injections()))
 		for _, b := range limited {
 			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
 				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
@@ -188,6 +188,11 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 				shares := n.shares(b)
 				sums[b.ID], priced = sums[b.ID]+math.Abs(shadow), priced+1
 				pulls.shadow[b.ID] += shadow
+				for gen, pickups := range k.trips {
+					for _, p := range pickups {
+						pulls.shadow[grid.Lead(gen)] += shadow * p.share * shares[n.index[p.bus]]
+					}
+				}
 				for _, k := range k.opened {
 					pulls.shadow[k.ID] += shadow * (shares[n.index[k.From]] - shares[n.index[k.To]])
 				}

@@ -27,6 +27,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part) (*mo
 		Equivalent: *n.Equivalent, Ratings: interior.Ratings(data, n), BusMW: n.Withdrawals(data),
 		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(), HVDC: part.Listing.HVDC, Awards: part.Outputs.Awards,
 	}
+	f.Idle, f.Capacities = interior.Idle(data, n), interior.Capacities(data, n)
 	setMW := part.Outputs.SetPointsMW()
 	for _, g := range data.Gens {
 		f.BusMW[n.Index(g.Bus)] += setMW[g.ID]

@@ -48,8 +48,9 @@ type Region struct {
 
 // A Generator is what one generator produces.
 type Generator struct {
-	Gen int     `json:"gen"`
-	MW  float64 `json:"mw"`
+	Gen int      `json:"gen"`
+	MW  float64  `json:"mw"`
+	LMP *float64 `json:"lmp,omitempty"`
 }
 
 // A Bus is the price at one bus, in $/MWh.
@@ -124,7 +125,7 @@ func NewDispatch(interval int, previous string, m grid.Market, results []*model.
 func (d *Dispatch) add(o *model.Outputs) {
 	d.LoadMW += o.LoadMW
 	for _, g := range o.Gens {
-		d.Generators = append(d.Generators, Generator(g))
+		d.Generators = append(d.Generators, Generator{g.Gen, g.MW, o.OwnPrice(g.Gen)})
 	}
 	part := dispatch.Part{Outputs: *o}
 	for _, p := range o.Prices {

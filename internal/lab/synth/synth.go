@@ -46,6 +46,8 @@ type Options struct {
 	Links int
 	// Towers is how many named contingencies to add, each of two or three branches at one bus. Nor do the ratings allow for those.
 	Towers int
+	// LostUnits is how many more to add, each of which loses one of the largest generators.
+	LostUnits int
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -133,7 +135,7 @@ func build(opts Options) (*builder, error) {
 	if err := b.switchLines(opts.Switchings); err != nil {
 		return nil, err
 	}
-	if err := b.addTowers(&market, opts.Towers); err != nil {
+	if err := errors.Join(b.addTowers(&market, opts.Towers), b.addLostUnits(&market, opts.LostUnits)); err != nil {
 		return nil, err
 	}
 	b.finish(scenario)

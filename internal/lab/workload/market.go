@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -73,12 +74,13 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Cas
 			}
 		}
 	case key == "named_contingencies": // which comes after "contingencies"
-		named, err := grid.ParseNamed(value, c.Names.Directory().Branch)
+		named, err := grid.ParseNamed(value, c.Names.Directory())
 		if err != nil {
 			return err
 		}
 		m.Contingencies.Named = named
-		return grid.CheckNamedBranches(named, "the case", func(id int) bool { return c.Branch(id) != nil })
+		return cmp.Or(grid.CheckNamedBranches(named, "the case", func(id int) bool { return c.Branch(id) != nil }),
+			grid.CheckNamedGens(named, "the case", c.Gens))
 	case key == "reserves":
 		if err := setProducts(m, value); err != nil {
 			return fmt.Errorf("reserves: %w", err)

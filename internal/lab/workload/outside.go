@@ -32,6 +32,9 @@ func (w *Workload) putOutside(regions []int) (*Workload, error) {
 	if err := grid.CheckNamedBranches(pool.Market.Contingencies.Named, "the pool", func(id int) bool { return x.Case.Branch(id) != nil }); err != nil {
 		return nil, fmt.Errorf("%s: %w", marketFile, err)
 	}
+	if err := grid.CheckNamedGens(pool.Market.Contingencies.Named, "the pool", x.Case.Gens); err != nil {
+		return nil, fmt.Errorf("%s: %w", marketFile, err)
+	}
 	pool.Coordinates = maps.Clone(w.Coordinates)
 	maps.DeleteFunc(pool.Coordinates, func(bus int, _ Point) bool { return x.RegionOf[bus] == 0 })
 	for _, n := range w.Schedule.Intervals() {

@@ -13,7 +13,7 @@ import (
 
 // Assemble writes a new pool.json from some enrolments. settings is given the names of their branches.
 func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
-	settings func(grid.Index) (pool.Settings, error)) (*pool.Pool, error) {
+	settings func(*grid.Directory) (pool.Settings, error)) (*pool.Pool, error) {
 	if _, err := os.Stat(out); err == nil {
 		return nil, fmt.Errorf("%s exists, and assembling makes a different pool each time: name a new file", out)
 	}
@@ -21,7 +21,7 @@ func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
 	if err != nil {
 		return nil, err
 	}
-	s, err := settings(BranchNames(members...))
+	s, err := settings(EquipmentNames(members...))
 	if err != nil {
 		return nil, err
 	}

@@ -78,17 +78,17 @@ func parseBranches(text string, names grid.Index) (branches []int, err error) {
 	return branches, nil
 }
 
-// BranchNames indexes the names in some enrolments. Of two for one party, the later counts.
-func BranchNames(members ...*pool.Member) grid.Index {
+// EquipmentNames indexes the names in some enrolments. Of two for one party, the later counts.
+func EquipmentNames(members ...*pool.Member) *grid.Directory {
 	var all grid.Names
 	seen := map[pool.Party]bool{}
 	for _, m := range slices.Backward(members) {
 		if !seen[m.Party] {
-			all.Branches = append(all.Branches, m.Names.Branches...)
+			all.Branches, all.Gens = append(all.Branches, m.Names.Branches...), append(all.Gens, m.Names.Gens...)
 		}
 		seen[m.Party] = true
 	}
-	return all.Directory().Branch
+	return all.Directory()
 }
 
 func formatNumbers(numbers []int) string {

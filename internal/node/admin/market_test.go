@@ -12,7 +12,7 @@ func TestFlagsTakeBranchesByTheirNewestNames(t *testing.T) {
 	called := func(region int, names ...grid.Name) *pool.Member {
 		return &pool.Member{Party: pool.Agent(region), Names: grid.Names{Branches: names}}
 	}
-	names := BranchNames(called(1, grid.Name{ID: 7, Name: "Old"}), called(2, grid.Name{ID: 9, Name: "Coast (1-2-1)"}), called(1, grid.Name{ID: 7, Name: "New"}))
+	names := EquipmentNames(called(1, grid.Name{ID: 7, Name: "Old"}), called(2, grid.Name{ID: 9, Name: "Coast (1-2-1)"}), called(1, grid.Name{ID: 7, Name: "New"})).Branch
 	if got, err := parseBranches("new, -1-2-1,-4", names); err != nil || !slices.Equal(got, []int{7, -9, -4}) {
 		t.Errorf("got %v, %v", got, err)
 	}

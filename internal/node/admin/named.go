@@ -9,10 +9,11 @@ import (
 
 	"tieline.dev/tieline/internal/power/casefile"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // ReadNamed reads the files of --named-contingencies, in order.
-func ReadNamed(paths []string, branches grid.Index) (list []grid.NamedContingency, err error) {
+func ReadNamed(paths []string, names *grid.Directory) (list []grid.NamedContingency, err error) {
 	if slices.Equal(paths, []string{"none"}) {
 		return nil, nil
 	}
@@ -32,7 +33,7 @@ func ReadNamed(paths []string, branches grid.Index) (list []grid.NamedContingenc
 			list = c.WithTransformers(list)
 			continue
 		}
-		more, err := grid.ParseNamed(text, branches)
+		more, err := grid.ParseNamed(text, names)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -46,7 +47,14 @@ func describeNamed(list []grid.NamedContingency, i int) string {
 	if i >= len(list) {
 		return "nothing"
 	}
-	return fmt.Sprintf("%q, the loss of branches %s", list[i].Name, formatNumbers(list[i].Branches))
+	var lost []string
+	if len(list[i].Branches) > 0 {
+		lost = append(lost, "branches "+formatNumbers(list[i].Branches))
+	}
+	if len(list[i].Gens) > 0 {
+		lost = append(lost, "generators "+formatNumbers(list[i].Gens))
+	}
+	return fmt.Sprintf("%q, the loss of %s", list[i].Name, strings.Join(lost, " and "))
 }
 
 // namedChanges has a line for each named contingency that differs. There may be thousands, so DescribeMarket only counts them.
@@ -62,5 +70,16 @@ func namedChanges(was, is []grid.NamedContingency) (changes []string) {
 func (r *Report) namedContingencies(list []grid.NamedContingency) {
 	for i := range list {
 		r.Say("  named %-6d %s", i+1, describeNamed(list, i))
+	}
+}
+
+// unknownGens is unknownBranches for the generators that may be lost.
+func (r *Report) unknownGens(roster *pool.Roster) {
+	unknown := roster.Settings.Market.Contingencies.LostGens()
+	for _, m := range roster.Agents {
+		unknown = slices.DeleteFunc(unknown, func(gen int) bool { return slices.Contains(m.Territory.Gens, gen) })
+	}
+	if len(unknown) > 0 {
+		r.Say("Warning: no member has these generators of the named contingencies, so they count for nothing: %s.", ListSome(unknown))
 	}
 }

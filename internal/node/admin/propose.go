@@ -22,7 +22,7 @@ type Proposal struct {
 	Format        int
 	FirstInterval string // a number or a time, or empty for the next
 	// Settings is given the present ones, and the names of the pool's branches.
-	Settings func(pool.Settings, grid.Index) (pool.Settings, error)
+	Settings func(pool.Settings, *grid.Directory) (pool.Settings, error)
 	Checks
 }
 
@@ -65,7 +65,7 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	settings, err := o.Settings(now.Settings, BranchNames(slices.Concat(now.Agents, a.Enrol)...))
+	settings, err := o.Settings(now.Settings, EquipmentNames(slices.Concat(now.Agents, a.Enrol)...))
 	if err != nil {
 		return nil, err
 	}

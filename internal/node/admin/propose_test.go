@@ -19,8 +19,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func withDeadline(ms int64) func(pool.Settings, grid.Index) (pool.Settings, error) {
-	return func(s pool.Settings, _ grid.Index) (pool.Settings, error) {
+func withDeadline(ms int64) func(pool.Settings, *grid.Directory) (pool.Settings, error) {
+	return func(s pool.Settings, _ *grid.Directory) (pool.Settings, error) {
 		s.DeadlineMs = ms
 		return s, nil
 	}

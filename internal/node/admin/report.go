@@ -181,6 +181,7 @@ func (r *Report) unknownBranches(roster *pool.Roster) {
 		r.Say("Warning: no member has these branches of the contingencies or interfaces, so they count for "+
 			"nothing: %s.", ListSome(slices.Sorted(maps.Keys(unknown))))
 	}
+	r.unknownGens(roster)
 }
 
 func memberTitle(m *pool.Member) string {

@@ -3,10 +3,13 @@ package check
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // checkHidden is CheckScreened for what a note adds in a pool with named contingencies.
@@ -15,7 +18,7 @@ func (c Claim) checkHidden(k ToleranceFactor) error {
 	if note == nil || len(c.Contingencies.Named) == 0 || c.StandIn.Screened == nil {
 		return nil
 	}
-	v, signed := c.StandIn.View(false), contingency.Hidden{Idle: c.StandIn.Idle}
+	v, signed := c.StandIn.View(false), contingency.Hidden{Idle: c.StandIn.Idle, Capacities: c.StandIn.Capacities}
 	for i := range c.StandIn.LineLimits {
 		g, at := &c.StandIn.LineLimits[i], len(signed.HiddenRatesMW)
 		if len(g.Terms) > 0 {
@@ -30,12 +33,51 @@ func (c Claim) checkHidden(k ToleranceFactor) error {
 		signed.HiddenRatesMW = append(signed.HiddenRatesMW, v.LineRateMW(g.Branch))
 	}
 	if !sameHiddenInputs(&note.Hidden, &signed) {
-		return errors.New("its stand-in has other emergency ratings or idle buses than its note")
+		return errors.New("its stand-in has other emergency ratings, capacities or idle buses than its note")
+	}
+	return nil
+}
+
+// checkLeads sees that each generator that may be lost is lost with the output that is published for it.
+// It could otherwise be paid for an output that no pair allows for.
+func (c Claim) checkLeads(o *grid.Outline, k ToleranceFactor) error {
+	s := c.StandIn
+	for i, g := range c.Result.Outputs.Gens {
+		if !grid.IsLead(o.GenBuses[i]) || s.Wiring == nil {
+			continue
+		}
+		at, found := slices.BinarySearch(s.Wiring.Buses, o.GenBuses[i])
+		if !found || !dense.Within(k*model.LastDecimal, s.BusMW[at]-g.MW) {
+			return fmt.Errorf("its stand-in does not give generator %d the output that it publishes", g.Gen)
+		}
+		if g.MW != 0 && s.Idle.Has(at) {
+			return fmt.Errorf("generator %d runs, and yet its stand-in says that it is off", g.Gen)
+		}
+	}
+	return nil
+}
+
+// checkOwnPrices sees that each is its bus's price, less the net shadow price that the pairs give its lead.
+func (c Claim) checkOwnPrices(k ToleranceFactor) error {
+	out := &c.Result.Outputs
+	if len(out.OwnPrices) == 0 || c.StandIn.Wiring == nil {
+		return nil
+	}
+	b := c.Result.Boundary.Published()
+	for _, l := range c.StandIn.Wiring.Lines {
+		if !grid.IsLead(l.ID) || out.Borrows(l.To) {
+			continue
+		}
+		own, _ := out.Price(l.From)
+		lmp, _ := out.Price(l.To)
+		if !dense.Within(k*(2*model.LastDecimal+relativeError*math.Abs(lmp)), lmp-b.Shadow(l.ID)-own) {
+			return fmt.Errorf("generator %d's own price does not follow from its bus's", grid.GenOfLead(l.ID))
+		}
 	}
 	return nil
 }
 
 // sameHiddenInputs compares what cannot change within an interval.
 func sameHiddenInputs(a, b *contingency.Hidden) bool {
-	return slices.Equal(a.Idle, b.Idle) && slices.Equal(a.HiddenRatesMW, b.HiddenRatesMW)
+	return slices.Equal(a.Idle, b.Idle) && slices.Equal(a.Capacities, b.Capacities) && slices.Equal(a.HiddenRatesMW, b.HiddenRatesMW)
 }

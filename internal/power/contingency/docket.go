@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/power/grid"
@@ -15,17 +16,18 @@ import (
 // A Docket is a brief's account of the named contingencies. The dispatch commits to all of it but Shown. A region is shown each
 // contingency in which it has a part, and vouches for that part and for the entry. So the others can rule out most by their entries alone.
 type Docket struct {
-	Entries []Entry  // one for each
-	Busy    []Bitmap // by region: see holding
-	Root    merkle.Hash
-	Shown   []Shown // ascending
+	Entries      []Entry     // one for each
+	Busy         []Bitmap    // by region: see holding
+	CapacitiesMW [][]float64 // likewise, if the pool may lose a unit
+	Root         merkle.Hash
+	Shown        []Shown // ascending
 }
 
 // An Entry is zero for a contingency that has no branch in service.
 type Entry struct {
 	Regions []int // the indices of its parts
 	Fate    Fate
-	Grade   Grade // of its strength; 0 unless it is guarded against
+	Grade   Grade // of its strength; 0 unless it is guarded against and loses no unit
 }
 
 // A Shown contingency has its parts with their flows.
@@ -55,7 +57,7 @@ func (f *fault) entry(parts []Part) Entry {
 	for _, part := range parts {
 		e.Regions = append(e.Regions, part.Index)
 	}
-	if f.fate == guarded {
+	if f.fate == guarded && len(f.units) == 0 {
 		scheduled, published := f.events(parts)
 		power := min(max(scheduled.strengthMW, published.strengthMW, boundMW(1)), maxMW)
 		for steps := 1; steps < gradesPerDoubling; steps *= 2 {
@@ -77,7 +79,7 @@ func (f *Flow) docket() *Docket {
 	if len(n.all) == 0 {
 		return nil
 	}
-	d := &Docket{Entries: make([]Entry, len(n.all)), Busy: n.busy, Shown: make([]Shown, len(n.all))}
+	d := &Docket{Entries: make([]Entry, len(n.all)), Busy: n.busy, CapacitiesMW: n.capacitiesMW, Shown: make([]Shown, len(n.all))}
 	flows, leaves := f.namedFlows(), make([]merkle.Hash, len(n.all))
 	spread(len(n.all), func(i int) {
 		shown := &d.Shown[i]
@@ -106,15 +108,15 @@ func (d *Docket) raise(topsMW []float32) {
 	}
 }
 
-// needed lists the contingencies that the region at an index must be shown, ascending. feared is as Patch.fears gives it.
-func (d *Docket) needed(regionIndex int, feared []float64, priced []Priced) (numbers []int) {
+// needed lists the contingencies that a patch's region must be shown, ascending. feared is as Patch.fears gives it.
+func (d *Docket) needed(to *Patch, feared []float64, priced []Priced) (numbers []int) {
 	isPriced, away := map[int]bool{}, false
 	for _, p := range priced {
 		isPriced[p.Outage] = true
 	}
 	for i, e := range d.Entries {
-		home := slices.Contains(e.Regions, regionIndex)
-		firstAway := !home && !away && e.Grade > 0 // which holds the lines that nothing moves to their emergency ratings
+		home := slices.Contains(e.Regions, to.regionIndex) || len(e.Regions) > 0 && len(to.under.Named[i].Gens) > 0 // a lost unit is felt everywhere
+		firstAway := !home && !away && e.Grade > 0                                                                  // which holds the lines that nothing moves to their emergency ratings
 		away = away || firstAway
 		harmful := slices.ContainsFunc(e.Regions, func(j int) bool { return !harmless(e.Grade, feared[j]) })
 		if home || firstAway || harmful || isPriced[grid.NamedOutage(i+1)] {
@@ -125,12 +127,12 @@ func (d *Docket) needed(regionIndex int, feared []float64, priced []Priced) (num
 }
 
 // excerpt takes from a whole docket, which may be nil, what a region needs.
-func (d *Docket) excerpt(regionIndex int, feared []float64, priced []Priced) *Docket {
+func (d *Docket) excerpt(to *Patch, feared []float64, priced []Priced) *Docket {
 	if d == nil {
 		return nil
 	}
-	some := &Docket{Entries: d.Entries, Busy: d.Busy, Root: d.Root}
-	for _, number := range d.needed(regionIndex, feared, priced) {
+	some := &Docket{Entries: d.Entries, Busy: d.Busy, CapacitiesMW: d.CapacitiesMW, Root: d.Root}
+	for _, number := range d.needed(to, feared, priced) {
 		some.Shown = append(some.Shown, d.Shown[number-1])
 	}
 	return some
@@ -157,6 +159,9 @@ func (a *Audit) openDocket(d *Docket, feared []float64) error {
 	if d == nil || len(d.Entries) != count || len(d.Busy) != regions || slices.ContainsFunc(d.Entries, foreign) {
 		return errors.New("the named contingencies are not those of the pool")
 	}
+	if a.under.LosesGens() && len(d.CapacitiesMW) != regions || !a.under.LosesGens() && len(d.CapacitiesMW) > 0 {
+		return errors.New("the capacities that pick up a lost unit are not those of the pool")
+	}
 	isShown := map[int]bool{}
 	for _, s := range d.Shown {
 		if s.Number < 1 || s.Number > count || isShown[s.Number] {
@@ -167,7 +172,7 @@ func (a *Audit) openDocket(d *Docket, feared []float64) error {
 		}
 		isShown[s.Number] = true
 	}
-	for _, number := range d.needed(a.regionIndex, feared, a.Priced) {
+	for _, number := range d.needed(a.Patch, feared, a.Priced) {
 		if !isShown[number] {
 			return fmt.Errorf("named contingency %d matters here, but is not shown", number)
 		}
@@ -181,6 +186,7 @@ type namedAudit struct {
 	exposure *exposure
 	own      holding // less the parts that have been shown
 	counted  Count
+	fleet    func() *fleet
 	events   map[int][2]*event // scheduled and published, by number
 }
 
@@ -198,7 +204,7 @@ func (a *Audit) namedTasks(do visit) []task {
 }
 
 func (n *namedAudit) begin() error {
-	n.exposure = n.exposedTo(n.network(n.under))
+	n.exposure = n.exposedTo(n.network(n.under), n.Capacities)
 	if n.screener != nil {
 		n.own = n.holdingOf(&n.View, n.screener.named.namedWith)
 	} else {
@@ -207,6 +213,11 @@ func (n *namedAudit) begin() error {
 	if !bytes.Equal(n.brief.Docket.Busy[n.regionIndex], n.own.busy) {
 		return errors.New("the region's idle buses are misstated")
 	}
+	stated := n.brief.Docket.CapacitiesMW
+	if len(stated) > 0 && !slices.Equal(stated[n.regionIndex], n.own.capacitiesMW) {
+		return errors.New("the region's capacities are misstated")
+	}
+	n.fleet = sync.OnceValue(func() *fleet { return n.skeleton.newFleet(stated) })
 	return nil
 }
 
@@ -250,18 +261,18 @@ func (n *namedAudit) faultOf(s Shown) (*fault, error) {
 	if known := n.exposure.effects[s.Number]; known != nil {
 		before = known.trip
 	}
-	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, before)
+	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet(), before)
 	if f.trip != nil && f.trip != before {
-		*n.budget -= Budget(len(f.opened))
+		*n.budget -= Budget(len(f.members))
 	}
 	return f, nil
 }
 
 // fitsParts reports whether some parts, from a sender who may be hostile, could be those of a named contingency.
 func (s *Skeleton) fitsParts(named grid.NamedContingency, parts []Part) bool {
-	left, last := slices.Clone(named.Branches), -1
+	left, last := named.Members(), -1
 	for _, part := range parts {
-		if part.Index <= last || part.Index >= len(s.regions) || !s.fitsPart(part) {
+		if part.Index <= last || part.Index >= len(s.regions) || !s.fitsPart(part, len(named.Gens) > 0) {
 			return false
 		}
 		last = part.Index
@@ -277,18 +288,21 @@ func (s *Skeleton) fitsParts(named grid.NamedContingency, parts []Part) bool {
 }
 
 // fitsPart sees that all of a part's indices are in range.
-func (s *Skeleton) fitsPart(part Part) bool {
+func (s *Skeleton) fitsPart(part Part, withGens bool) bool {
 	foreign := func(bus int) bool { return bus >= len(s.regions[part.Index].Buses) }
 	for _, piece := range part.Pieces {
 		if slices.ContainsFunc(piece.Buses, foreign) {
 			return false
 		}
 	}
-	for _, m := range part.Members {
+	for at, m := range part.Members {
 		if s.tieOrBlank(part.Index, m.Branch).tie {
 			continue
 		}
 		if max(m.Ends[0], m.Ends[1]) >= len(part.Pieces) || slices.ContainsFunc(m.Terms, func(t Term) bool { return foreign(t.Bus) }) {
+			return false
+		}
+		if withGens && (at >= len(part.Pickups) || foreign(part.Pickups[at].Anchor)) {
 			return false
 		}
 	}
@@ -379,6 +393,7 @@ func (d *Docket) CodeCommitted(c *wire.Coder) {
 		wire.Uint(c, &e.Grade)
 	})
 	wire.List(c, &d.Busy, maxRegions)
+	wire.Each(c, &d.CapacitiesMW, maxRegions, (*wire.Coder).Floats)
 	c.Fixed(d.Root[:])
 }
 

@@ -17,6 +17,10 @@ type exposure struct {
 	targets []target    // its lines, and then the patch's ties
 	at      map[int]int // by ID
 	effects map[int]*effect
+
+	capacities   Capacities // the region's own
+	fleet        *fleet     // the last that was asked about
+	fleetFlowsMW []float64
 }
 
 // A target is a branch of the patch, or else one of the lines that the boundary cannot move.
@@ -33,16 +37,19 @@ type effect struct {
 	swept bool
 	moved []int32
 	rough []float32
+	// A trip that loses units has these in their place, in every region: see columnsOf.
+	columns [][]float64
 }
 
 const smallFactor = 1e-3
 
 // exposedTo returns the patch's exposure, which lasts as long as its region's network does. That is nil if the region is undispatched.
-func (p *Patch) exposedTo(in *Inside) *exposure {
+func (p *Patch) exposedTo(in *Inside, own Capacities) *exposure {
 	if p.exposure != nil && p.exposure.inside == in {
+		p.exposure.capacities = own
 		return p.exposure
 	}
-	x, hidden := &exposure{Patch: p, inside: in, at: map[int]int{}, effects: map[int]*effect{}}, 0
+	x, hidden := &exposure{Patch: p, inside: in, at: map[int]int{}, effects: map[int]*effect{}, capacities: own}, 0
 	for l := 0; in != nil && l < len(in.lines); l++ {
 		if i, moves := p.line(in.lines[l].ID); moves {
 			x.targets = append(x.targets, target{in.lines[l].ID, i, -1})
@@ -105,8 +112,15 @@ func (x *exposure) effectOf(f *fault) *effect {
 	return e
 }
 
-// factors returns a target's, for each branch that a guarded fault opens.
+// factors returns a target's, for each member of a guarded fault.
 func (x *exposure) factors(at int, f *fault) []float64 {
+	if len(f.units) > 0 {
+		return x.withUnits(at, f, x.openedFactors(at, f))
+	}
+	return x.openedFactors(at, f)
+}
+
+func (x *exposure) openedFactors(at int, f *fault) []float64 {
 	e, t := x.effectOf(f), x.targets[at]
 	if factors, known := e.factors[at]; known {
 		return factors
@@ -138,7 +152,7 @@ func (x *exposure) pair(v *View, at int, f *fault) (p Pair, real bool) {
 	}
 	factors := x.factors(at, f)
 	for i, factor := range factors {
-		if k := &f.opened[i].branch; factor != 0 {
+		if k := &f.members[i].branch; factor != 0 {
 			p.Regions[1] = s.regions[k.regionIndex].Region
 			p.Shares = append(p.Shares, Share{p.Regions[1], k.id, factor})
 		}
@@ -155,11 +169,13 @@ func (x *exposure) afterMW(at int, e *event, flowMW float64) float64 {
 	return flowMW
 }
 
-// sweepAll finds the lines that each of some faults moves, if the region has a part in it. It returns how many products that took.
+// sweepAll finds the lines that each of some faults moves, if the region has a part in it or it loses a unit.
+// It returns how many products that took.
 func (x *exposure) sweepAll(events []*event) int {
 	var fresh []*effect
 	for _, e := range events {
-		if e.partOf(x.regionIndex) != nil && !x.effectOf(e.fault).swept {
+		felt := e.partOf(x.regionIndex) != nil || len(e.units) > 0 && x.inside != nil
+		if felt && !x.effectOf(e.fault).swept {
 			fresh = append(fresh, x.effectOf(e.fault))
 		}
 	}
@@ -177,6 +193,11 @@ func (x *exposure) sweepAll(events []*event) int {
 
 // sweep solves the region's network for 1 MW sent along each branch that opens.
 func (x *exposure) sweep(e *effect) {
+	e.swept = true
+	if len(e.leads) > 0 {
+		x.columnsOf(e)
+		return
+	}
 	s, in := x.skeleton, x.inside
 	angles := make([]sparse.Vector, len(e.opened))
 	for i := range e.opened {
@@ -210,7 +231,6 @@ func (x *exposure) sweep(e *effect) {
 			e.rough = append(e.rough, float32(factor))
 		}
 	}
-	e.swept = true
 }
 
 // A search visits each pair of a target and an event that may take its flow above its floor, and some others.
@@ -224,13 +244,19 @@ func (s *search) roomMW(at int) float64 { return s.floorsMW[at] - math.Abs(s.flo
 
 // A roll is some events, as a search takes them.
 type roll struct {
-	all      []*event   // ascending
+	ofUnits  []*event   // those that lose one
+	all      []*event   // the others, ascending
 	byRegion [][]*event // those with a part in each, the strongest first
 }
 
 func newRoll(events []*event, regions int) *roll {
-	r := &roll{events, make([][]*event, regions)}
+	r := &roll{byRegion: make([][]*event, regions)}
 	for _, e := range events {
+		if len(e.units) > 0 {
+			r.ofUnits = append(r.ofUnits, e)
+			continue
+		}
+		r.all = append(r.all, e)
 		for _, part := range e.parts {
 			r.byRegion[part.Index] = append(r.byRegion[part.Index], e)
 		}
@@ -242,6 +268,10 @@ func newRoll(events []*event, regions int) *roll {
 }
 
 func (s *search) run(r *roll) {
+	s.sweepAll(r.ofUnits)
+	for _, e := range r.ofUnits {
+		s.everywhere(e)
+	}
 	if len(r.all) == 0 {
 		return
 	}

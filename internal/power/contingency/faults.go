@@ -15,25 +15,29 @@ import (
 
 // faults are a screener's named contingencies.
 type faults struct {
-	namedWith map[int][]int
-	sources   []source // by region
-	holdings  []holding
-	busy      []Bitmap
-	all       []*fault // from number 1; nil for one that has no branch in service
-	counts    []Count  // by region
+	namedWith    map[int][]int
+	sources      []source // by region
+	holdings     []holding
+	busy         []Bitmap
+	capacitiesMW [][]float64 // nil unless the pool may lose a unit
+	all          []*fault    // from number 1; nil for one that has no branch in service
+	counts       []Count     // by region
 }
 
 // A source is what a holding was made from.
 type source struct {
-	patch  *Patch
-	inside *Inside
-	idle   Bitmap
+	patch      *Patch
+	inside     *Inside
+	idle       Bitmap
+	capacities Capacities
 }
+
+func (s source) exposure() *exposure { return s.patch.exposedTo(s.inside, s.capacities) }
 
 // faultNs is the time that it takes to work out a fault afresh, and to screen for it once.
 const faultNs = 300_000
 
-// useNamed follows Use. It works only if a network, or the idle buses, have changed.
+// useNamed follows Use. It works only if a network, the idle buses or the capacities have changed.
 func (c *Screener) useNamed() {
 	list, n := c.contingencies.Named, &c.named
 	if len(list) == 0 {
@@ -41,13 +45,14 @@ func (c *Screener) useNamed() {
 	}
 	if n.namedWith == nil {
 		regions := len(c.patches)
-		*n = faults{indexNamed(list), make([]source, regions), make([]holding, regions), nil, make([]*fault, len(list)), nil}
+		*n = faults{namedWith: indexNamed(list), sources: make([]source, regions), holdings: make([]holding, regions), all: make([]*fault, len(list))}
 	}
 	changed := make([]bool, len(c.patches))
 	spread(len(c.patches), func(i int) {
 		v := &c.views[i]
-		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle}
-		changed[i] = was.patch != is.patch || was.inside != is.inside || !bytes.Equal(was.idle, is.idle)
+		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle, v.Capacities}
+		sameInputs := bytes.Equal(was.idle, is.idle) && slices.Equal(was.capacities, is.capacities)
+		changed[i] = was.patch != is.patch || was.inside != is.inside || !sameInputs
 		if changed[i] {
 			n.sources[i], n.holdings[i] = is, is.patch.holdingOf(v, n.namedWith)
 		}
@@ -60,18 +65,23 @@ func (c *Screener) useNamed() {
 func (c *Screener) findFaults() {
 	n := &c.named
 	parts, before := make([][]Part, len(n.all)), slices.Clone(n.all)
-	n.busy, n.counts = nil, make([]Count, len(c.patches))
+	n.busy, n.capacitiesMW, n.counts = nil, nil, make([]Count, len(c.patches))
+	losesGens := c.contingencies.LosesGens()
 	for _, h := range n.holdings {
 		n.busy = append(n.busy, h.busy)
+		if losesGens {
+			n.capacitiesMW = append(n.capacitiesMW, h.capacitiesMW)
+		}
 		for number, part := range h.parts {
 			parts[number-1] = append(parts[number-1], part)
 		}
 	}
 	clear(n.all)
 	c.briefed = nil
+	fleet := c.skeleton.newFleet(n.capacitiesMW)
 	spread(len(parts), func(i int) {
 		if len(parts[i]) > 0 {
-			n.all[i] = c.skeleton.newFault(i+1, c.contingencies.Named[i], parts[i], n.busy, before[i].tripIfAny())
+			n.all[i] = c.skeleton.newFault(i+1, c.contingencies.Named[i], parts[i], n.busy, fleet, before[i].tripIfAny())
 		}
 	})
 	for i, f := range n.all {
@@ -131,7 +141,7 @@ func (c *Screener) describeNamed(n Name) (pair Pair, real bool) {
 		regions = []int{at.regionIndex}
 	}
 	for _, i := range regions {
-		x := c.patches[i].exposedTo(c.named.sources[i].inside)
+		x := c.named.sources[i].exposure()
 		if at, found := x.at[n.Line]; found {
 			pair, real = x.pair(&c.views[i], at, f)
 			pair.Name = n
@@ -152,7 +162,7 @@ func (f *Flow) namedFlows() []namedFlow {
 	all := make([]namedFlow, len(f.mw))
 	spread(len(all), func(i int) {
 		v, patchFlows := &f.c.views[i], f.carried(i)
-		x := f.c.patches[i].exposedTo(f.c.named.sources[i].inside)
+		x := f.c.named.sources[i].exposure()
 		all[i] = namedFlow{x, make([]carried, len(x.targets))}
 		for at, t := range x.targets {
 			flow := x.flow(v, patchFlows, at)

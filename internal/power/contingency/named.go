@@ -36,14 +36,21 @@ type fault struct {
 	parts  []Part // ascending by index
 	fate   Fate
 	*trip  // nil if it is skipped
+	fleet  *fleet
+	units  []lostUnit // by lead
 }
 
-// A trip is the branches that a fault opens. It outlasts any change of idle buses that leaves those the same.
+// A trip is the branches that a fault opens, and the leads of the units that it loses. It outlasts any change of
+// idle buses or capacities that leaves those the same.
 type trip struct {
-	skeleton *Skeleton
-	opened   []lost
-	gains    [][]float64 // (I - Φ)⁻¹
-	regular  bool
+	skeleton      *Skeleton
+	members       []lost
+	opened, leads []lost      // the members are these, in that order
+	gains         [][]float64 // (I - Φ)⁻¹
+	regular       bool
+	// Only one that has leads has these: see pickup.go.
+	fromLeads [][]float64     // H, by branch that opens
+	inflows   func() []inflow // by member
 }
 
 // A lost branch is a member of one of a fault's parts.
@@ -53,19 +60,26 @@ type lost struct {
 	branch   branch
 }
 
-// newFault takes valid parts, and each region's holding's busy buses. before is its trip in an earlier network, or nil.
-func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Part, busy []Bitmap, before *trip) *fault {
-	f := &fault{number: number, parts: parts, fate: skipped}
-	var members []lost
-	for _, id := range named.Branches {
+// newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. before is its trip in an earlier network, or nil.
+func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Part, busy []Bitmap, all *fleet, before *trip) *fault {
+	f := &fault{number: number, parts: parts, fate: skipped, fleet: all}
+	var members, leads []lost
+	for _, id := range named.Members() {
 		for i, part := range parts {
-			if at := slices.IndexFunc(part.Members, func(m Member) bool { return m.Branch == id }); at >= 0 {
-				members = append(members, lost{&part.Members[at], i, at, s.tieOrBlank(part.Index, id)})
+			at := slices.IndexFunc(part.Members, func(m Member) bool { return m.Branch == id && part.inService(m) })
+			if at < 0 {
+				continue
+			}
+			k := lost{&part.Members[at], i, at, s.tieOrBlank(part.Index, id)}
+			if grid.IsLead(id) {
+				leads = append(leads, k)
+			} else {
+				members = append(members, k)
 			}
 		}
 	}
 	places, whole := s.graphAround(parts, members, busy).Open()
-	if !whole {
+	if !whole || !f.loseUnits(s, leads) {
 		return f
 	}
 	var opened []lost
@@ -73,12 +87,15 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 		opened = append(opened, members[at])
 	}
 	f.trip, f.fate = before, guarded
-	if before == nil || before.skeleton != s || !slices.EqualFunc(before.opened, opened, lost.same) {
-		f.trip = s.newTrip(opened)
+	members = append(opened, leads...)
+	if before == nil || before.skeleton != s || !slices.EqualFunc(before.members, members, lost.same) {
+		f.trip = s.newTrip(members, len(opened))
 	}
 	if !f.regular || f.conceded() {
 		f.fate = singular
+		return f
 	}
+	f.moveOpened()
 	return f
 }
 
@@ -233,14 +250,16 @@ func (g Graph) reach(from int, isOpen []bool) []int {
 	return nodes
 }
 
-func (s *Skeleton) newTrip(opened []lost) *trip {
-	for i, k := range opened {
+// newTrip takes n branches that open, and then some leads.
+func (s *Skeleton) newTrip(members []lost, n int) *trip {
+	for i, k := range members {
 		if !k.branch.tie {
-			opened[i].branch = s.newBranch(k.branch.regionIndex, k.Line)
+			members[i].branch = s.newBranch(k.branch.regionIndex, k.Line)
 		}
 	}
-	t, n := &trip{skeleton: s, opened: opened}, len(opened)
-	if slices.ContainsFunc(opened, func(k lost) bool { return k.branch.spans || !within(maxShare, k.Couplings...) }) {
+	opened := members[:n]
+	t := &trip{skeleton: s, members: members, opened: opened, leads: members[n:]}
+	if slices.ContainsFunc(members, func(k lost) bool { return k.branch.spans || !within(maxShare, k.Couplings...) }) {
 		return t
 	}
 	rows := make([][]float64, n) // I - Φ, and then I
@@ -273,6 +292,9 @@ func (s *Skeleton) newTrip(opened []lost) *trip {
 		t.gains = append(t.gains, row[n:])
 	}
 	t.regular = !t.magnified()
+	if len(t.leads) > 0 {
+		t.measureLeads()
+	}
 	return t
 }
 
@@ -384,21 +406,22 @@ func (n Count) WithNamed(named Count) Count {
 // An event is a guarded fault at some flows.
 type event struct {
 	*fault
-	flowsMW, sentMW []float64 // by branch that opens
-	sizeMW          float64   // of all those flows
-	// The event moves no line by more than strengthMW times its greatest reach into one of the parts' regions.
+	flowsMW []float64 // by member
+	sentMW  []float64 // by branch that opens, for those branches' flows alone
+	sizeMW  float64   // of all the flows
+	// Unless it loses a unit, the event moves no line by more than strengthMW times its greatest reach into one of the parts' regions.
 	strengthMW float64
 }
 
 func (f *fault) at(flowMW func(k *lost) float64) *event {
-	e := &event{fault: f, flowsMW: make([]float64, len(f.opened)), sentMW: make([]float64, len(f.opened))}
-	for i := range f.opened {
-		e.flowsMW[i] = flowMW(&f.opened[i])
+	e := &event{fault: f, flowsMW: make([]float64, len(f.members)), sentMW: make([]float64, len(f.opened))}
+	for i := range f.members {
+		e.flowsMW[i] = flowMW(&f.members[i])
 		e.sizeMW += math.Abs(e.flowsMW[i])
 	}
 	movedMW := make([]float64, len(f.parts))
 	for i := range f.opened {
-		for k, mw := range e.flowsMW {
+		for k, mw := range e.flowsMW[:len(f.opened)] {
 			e.sentMW[i] += float64(f.gains[i][k] * mw)
 		}
 		movedMW[f.opened[i].part] += float64(math.Abs(e.sentMW[i]) * f.opened[i].branch.leaving())

@@ -16,11 +16,12 @@ type Part struct {
 	Index int // of the region
 	// These are as in its view.
 	Unguarded, Excused bool
-	Members            []Member // its lines in service, and then the closed ties that it owns
+	Members            []Member // its lines in service, its leads, and then the closed ties that it owns
 	Pieces             []Piece
+	Pickups            []Pickup // by line and lead, if the contingency has generators
 }
 
-// A Member is one of a named contingency's branches. Of a tie it has only the number and the flow.
+// A Member is one of a named contingency's branches, or the lead of one of its units. Of a tie it has only the number and the flow.
 type Member struct {
 	Line
 	Ends [2]int // among the part's pieces
@@ -68,7 +69,7 @@ func (in *Inside) allCuts() (cuts []cut) {
 	var lines [][]int
 	for i, named := range in.contingencies.Named {
 		var own []int
-		for _, id := range named.Branches {
+		for _, id := range named.Members() {
 			if l, found := in.line(id); found {
 				own = append(own, l)
 			}
@@ -93,8 +94,7 @@ func (in *Inside) cutAt(c *cut, lines []int) {
 	piece, _ := sparse.Pieces(edges, in.paths.Nodes())
 	var touched []int
 	for _, l := range lines {
-		m := Member{Line: Line{Branch: in.lines[l].ID, Terms: in.interior.Terms(l), MWPerRad: in.lines[l].MWPerRad}}
-		m.Couplings = in.paths.Carried(l, lines, in.stiff)
+		m := in.member(l, lines)
 		if !within(maxShare, m.Couplings...) { // a brief could not carry them, and these make the loss singular
 			m.Couplings = slices.Repeat([]float64{2 * maxShare}, len(lines))
 		}
@@ -118,6 +118,19 @@ func (in *Inside) cutAt(c *cut, lines []int) {
 	}
 }
 
+func (in *Inside) member(l int, lines []int) Member {
+	line := &in.lines[l]
+	if grid.IsLead(line.ID) {
+		return in.leadMember(line.ID, lines)
+	}
+	return Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}, Couplings: in.paths.Carried(l, lines, in.stiff)}
+}
+
+// inService reports whether one of the part's members is not the lead of a unit that is off.
+func (part *Part) inService(m Member) bool {
+	return !grid.IsLead(m.Branch) || part.Pieces[m.Ends[0]].Busy
+}
+
 // busyBuses lists the region's buses that are not idle.
 func (in *Inside) busyBuses(idle Bitmap) (busy []int) {
 	for bus := range in.paths.Nodes() {
@@ -132,6 +145,8 @@ func (in *Inside) busyBuses(idle Bitmap) (busy []int) {
 type holding struct {
 	parts map[int]Part
 	busy  Bitmap // marks the boundary buses that its lines join to a bus that is not idle
+	// capacitiesMW has its units' as they come out at the boundary, in a pool that may lose one.
+	capacitiesMW []float64
 }
 
 // holdingOf takes the region's view, and the numbers of the named contingencies that have each branch.
@@ -141,19 +156,28 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 		return h
 	}
 	busy := in.busyBuses(v.Idle)
+	var pickup sparse.Vector
+	if p.under.LosesGens() {
+		pickup, h.capacitiesMW = in.inject(v.Capacities, nil)
+	}
 	for _, c := range in.cuts() {
-		part := Part{p.regionIndex, v.Unguarded, v.Excused, slices.Clip(c.members), slices.Clone(c.pieces)}
+		part := Part{p.regionIndex, v.Unguarded, v.Excused, slices.Clip(c.members), slices.Clone(c.pieces), nil}
 		for _, bus := range busy {
 			if k := c.pieceOf[bus]; k > 0 {
 				part.Pieces[k-1].Busy = true
 			}
 		}
-		h.parts[c.number] = part
+		if len(p.under.Named[c.number-1].Gens) > 0 {
+			part.Pickups = in.pickups(c.members, pickup)
+		}
+		if slices.ContainsFunc(part.Members, part.inService) {
+			h.parts[c.number] = part
+		}
 	}
 	for _, tie := range p.skeleton.ties[p.regionIndex] {
 		for _, number := range namedWith[tie.id] {
 			part := h.parts[number]
-			h.parts[number] = Part{p.regionIndex, v.Unguarded, v.Excused, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces}
+			h.parts[number] = Part{p.regionIndex, v.Unguarded, v.Excused, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, part.Pickups}
 		}
 	}
 	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
@@ -191,6 +215,8 @@ func (part Part) carrying(flowOn func(branch int) carried) Part {
 type Hidden struct {
 	// Idle marks the buses that have no load, no link in service and no unit that is on.
 	Idle Bitmap
+	// Capacities are empty unless the pool may lose a unit.
+	Capacities Capacities
 	// These are like the note's own, for the lines that the boundary's angles cannot move.
 	HiddenMW, HiddenRatesMW, HiddenBackMW []float64
 }
@@ -199,11 +225,15 @@ func (h *Hidden) valid() bool {
 	fits := func(list []float64) bool {
 		return (len(list) == 0 || len(list) == len(h.HiddenRatesMW)) && within(maxMW, list...)
 	}
+	if !h.Capacities.Valid() {
+		return false
+	}
 	return fits(h.HiddenMW) && fits(h.HiddenRatesMW) && fits(h.HiddenBackMW) && !slices.ContainsFunc(h.HiddenRatesMW, math.Signbit)
 }
 
 func (h *Hidden) code(c *wire.Coder) {
 	h.Idle.Code(c)
+	h.Capacities.Code(c)
 	for _, list := range []*[]float64{&h.HiddenMW, &h.HiddenRatesMW, &h.HiddenBackMW} {
 		wire.Each(c, list, MaxLines, (*wire.Coder).Float)
 	}
@@ -224,5 +254,9 @@ func (part *Part) Code(c *wire.Coder) {
 	wire.Each(c, &part.Pieces, 2*grid.MaxMembers, func(c *wire.Coder, p *Piece) {
 		wire.Each(c, &p.Buses, MaxLines, wire.Uint[int])
 		c.Bool(&p.Busy)
+	})
+	wire.Each(c, &part.Pickups, grid.MaxMembers, func(c *wire.Coder, p *Pickup) {
+		wire.Uint(c, &p.Anchor)
+		c.Float(&p.MW)
 	})
 }

@@ -28,7 +28,7 @@ func (c Contingencies) IsZero() bool { return !c.All && len(c.Branches) == 0 }
 // service, or its loss would split an island, is for the caller to find out.
 func (c Contingencies) Has(branch int) bool {
 	_, listed := slices.BinarySearch(c.Branches, branch)
-	return (c.All || listed) && !IsEquivalent(branch)
+	return (c.All || listed) && !IsEquivalent(branch) && !IsLead(branch)
 }
 
 // HasOutage is Has for a contingency of either kind.

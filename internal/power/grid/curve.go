@@ -91,6 +91,6 @@ func (g *Gen) CostPerH(mw float64) float64 {
 func (g Gen) Equal(h Gen) bool {
 	return g.ID == h.ID && g.Bus == h.Bus && g.InService == h.InService && g.MinMW == h.MinMW && g.MaxMW == h.MaxMW &&
 		g.C2 == h.C2 && g.C1 == h.C1 && g.C0 == h.C0 && slices.Equal(g.Curve, h.Curve) &&
-		g.RampUp == h.RampUp && g.RampDown == h.RampDown &&
+		g.RampUp == h.RampUp && g.RampDown == h.RampDown && g.CapacityMW == h.CapacityMW &&
 		(g.TelemetryMW == h.TelemetryMW || g.TelemetryMW != nil && h.TelemetryMW != nil && *g.TelemetryMW == *h.TelemetryMW)
 }

@@ -72,6 +72,7 @@ func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next := r.WithInterfaces(m.Interfaces)
 	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
 	next.reserveUnder(m)
+	next.addLeads()
 	if !m.Contingencies.On() { // emergency ratings are then of no use, and are never sent
 		for i := range next.Lines {
 			next.Lines[i].EmergencyMW = 0

@@ -2,6 +2,7 @@ package grid
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,17 +12,20 @@ import (
 	"unicode/utf8"
 )
 
-// These bound a pool's named contingencies, the branches of one, and its name.
+// These bound a pool's named contingencies, the branches and generators of one, and its name.
 const (
 	MaxNamed            = 1 << 14
 	MaxMembers          = 32
 	MaxContingencyBytes = 128
+	// MaxWithGens bounds the members of all those that lose a generator. A replica keeps a number for each of them and each branch of the pool.
+	MaxWithGens = 1024
 )
 
-// A NamedContingency loses all its branches at once. They open in the order of the list: see docs/model.md.
+// A NamedContingency loses all its branches and generators at once. The branches open in the order of the list: see docs/model.md.
 type NamedContingency struct {
 	Name     string `json:"name"`
-	Branches []int  `json:"branches"`
+	Branches []int  `json:"branches,omitempty"`
+	Gens     []int  `json:"gens,omitempty"`
 }
 
 // NamedOutage is what stands for a named contingency wherever a lost branch's number would. They are numbered from 1.
@@ -57,9 +61,9 @@ func DescribeOutage(outage int) string {
 // IsNamed reports whether an outage is a named contingency.
 func IsNamed(outage int) bool { return outage > MaxID }
 
-// Equal reports whether two have one name, and the same branches in the same order.
+// Equal reports whether two have one name, and the same members in the same order.
 func (n NamedContingency) Equal(other NamedContingency) bool {
-	return n.Name == other.Name && slices.Equal(n.Branches, other.Branches)
+	return n.Name == other.Name && slices.Equal(n.Branches, other.Branches) && slices.Equal(n.Gens, other.Gens)
 }
 
 // SameNamed compares two lists. Every round does so for each region, and they are nearly always the very same.
@@ -72,11 +76,16 @@ func (n NamedContingency) validate() error {
 	if len(n.Name) > MaxContingencyBytes || !utf8.ValidString(n.Name) || strings.ContainsFunc(n.Name, unprintable) {
 		return fmt.Errorf("its name must be printable text of at most %d bytes", MaxContingencyBytes)
 	}
-	if len(n.Branches) == 0 || len(n.Branches) > MaxMembers {
-		return fmt.Errorf("it must have 1 to %d branches", MaxMembers)
+	if members := len(n.Branches) + len(n.Gens); members == 0 || members > MaxMembers {
+		return fmt.Errorf("it must have 1 to %d branches and generators", MaxMembers)
+	}
+	for i, gen := range n.Gens {
+		if gen < 1 || gen > MaxID || slices.Contains(n.Gens[:i], gen) {
+			return fmt.Errorf("generator %d is listed twice, or is out of range", gen)
+		}
 	}
 	for i, branch := range n.Branches {
-		if branch < 1 || IsEquivalent(branch) {
+		if branch < 1 || branch >= FirstEquivalent {
 			return fmt.Errorf("%d is not the number of a real branch", branch)
 		}
 		if slices.Contains(n.Branches[:i], branch) {
@@ -90,10 +99,17 @@ func validateNamed(list []NamedContingency) error {
 	if len(list) > MaxNamed {
 		return fmt.Errorf("a pool may have at most %d named contingencies", MaxNamed)
 	}
+	withGens := 0
 	for i, n := range list {
 		if err := n.validate(); err != nil {
 			return fmt.Errorf("named contingency %d: %w", i+1, err)
 		}
+		if len(n.Gens) > 0 {
+			withGens += len(n.Branches) + len(n.Gens)
+		}
+	}
+	if withGens > MaxWithGens {
+		return fmt.Errorf("the named contingencies that lose a generator may have at most %d branches and generators in all", MaxWithGens)
 	}
 	return nil
 }
@@ -110,8 +126,20 @@ func CheckNamedBranches(list []NamedContingency, owner string, has func(branch i
 	return nil
 }
 
-// ParseNamed reads the named_contingencies of a market.json, in which a branch may go by its name. One that is listed twice counts once.
-func ParseNamed(text []byte, branches Index) (list []NamedContingency, err error) {
+// CheckNamedGens is CheckNamedBranches for their generators.
+func CheckNamedGens(list []NamedContingency, owner string, gens []Gen) error {
+	for i, n := range list {
+		for _, id := range n.Gens {
+			if find(gens, id) == nil {
+				return fmt.Errorf("named contingency %d: %s has no generator %d", i+1, owner, id)
+			}
+		}
+	}
+	return nil
+}
+
+// ParseNamed reads the named_contingencies of a market.json, in which a member may go by its name. One that is listed twice counts once.
+func ParseNamed(text []byte, names *Directory) (list []NamedContingency, err error) {
 	var stated []struct {
 		Name           string
 		Branches, Gens []Reference
@@ -120,22 +148,27 @@ func ParseNamed(text []byte, branches Index) (list []NamedContingency, err error
 		return nil, fmt.Errorf(`named_contingencies must be a list of entries like {"name": "tower 7", "branches": [12, 13]}: %w`, err)
 	}
 	for i, s := range stated {
-		if len(s.Gens) > 0 {
-			return nil, fmt.Errorf("named contingency %d has gens, but the loss of a unit is not modelled", i+1)
+		branches, branchErr := resolveOnce(names.Branch, s.Branches)
+		gens, genErr := resolveOnce(names.Gen, s.Gens)
+		if err := cmp.Or(branchErr, genErr); err != nil {
+			return nil, fmt.Errorf("named contingency %d: %w", i+1, err)
 		}
-		n := NamedContingency{Name: s.Name}
-		for _, branch := range s.Branches {
-			id, err := branches.Resolve(branch)
-			if err != nil {
-				return nil, fmt.Errorf("named contingency %d: %w", i+1, err)
-			}
-			if !slices.Contains(n.Branches, id) {
-				n.Branches = append(n.Branches, id)
-			}
-		}
-		list = append(list, n)
+		list = append(list, NamedContingency{s.Name, branches, gens})
 	}
 	return list, validateNamed(list)
+}
+
+func resolveOnce(index Index, stated []Reference) (ids []int, _ error) {
+	for _, reference := range stated {
+		id, err := index.Resolve(reference)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
 }
 
 func unmarshalStrictly(text []byte, v any) error {
@@ -166,7 +199,9 @@ func (c *Case) WithTransformers(list []NamedContingency) []NamedContingency {
 }
 
 // Contingency is the loss of the whole transformer.
-func (t ThreeWindings) Contingency() NamedContingency { return NamedContingency{t.Name, t.Branches} }
+func (t ThreeWindings) Contingency() NamedContingency {
+	return NamedContingency{Name: t.Name, Branches: t.Branches}
+}
 
 // plainMarket has a Market's fields and none of its methods.
 type plainMarket Market

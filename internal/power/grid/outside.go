@@ -28,7 +28,7 @@ import (
 const FirstEquivalent = 2_000_000_000
 
 // IsEquivalent reports whether a branch stands for an outside network.
-func IsEquivalent(branch int) bool { return branch >= FirstEquivalent }
+func IsEquivalent(branch int) bool { return branch >= FirstEquivalent && !IsLead(branch) }
 
 // ErrEquivalent says that an equivalent branch was rated or switched out.
 var ErrEquivalent = errors.New("it stands for an outside network, so it is always in service and has no rating")

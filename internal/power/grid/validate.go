@@ -46,7 +46,7 @@ func (r *Region) Validate() error {
 		r.checkReserves(),
 		checkInterfaces(r.Interfaces, r.checkInterface),
 		checkList("outside network", r.Outside, r.checkOutside),
-		r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
+		r.checkLeads(), r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
 	if err != nil {
 		return fmt.Errorf("region %d: %w", r.ID, err)
 	}
@@ -80,7 +80,7 @@ func find[T numbered](list []T, id int) *T {
 func checkList[T numbered](kind string, list []T, check func(T) error) error {
 	last := 0
 	for _, e := range list {
-		if e.number() <= last || e.number() > MaxID {
+		if e.number() <= last || e.number() > MaxID && !mayBeLead(e) {
 			return fmt.Errorf("%s %d: numbers must rise, from 1 to at most %d", kind, e.number(), MaxID)
 		}
 		last = e.number()
@@ -89,6 +89,14 @@ func checkList[T numbered](kind string, list []T, check func(T) error) error {
 		}
 	}
 	return nil
+}
+
+func mayBeLead[T numbered](e T) bool {
+	switch any(e).(type) {
+	case Bus, Branch:
+		return IsLead(e.number())
+	}
+	return false
 }
 
 func (r *Region) hasBus(id int) bool { return find(r.Buses, id) != nil }
@@ -126,7 +134,7 @@ func (b Bus) Validate() error {
 
 // Validate checks the figures of g by themselves.
 func (g Gen) Validate() error {
-	err := cmp.Or(Within("pmin", g.MinMW, MaxMW), Within("pmax", g.MaxMW, MaxMW),
+	err := cmp.Or(Within("pmin", g.MinMW, MaxMW), Within("pmax", g.MaxMW, MaxMW), checkRating("the capacity", g.CapacityMW),
 		Within("c2", g.C2, maxC2), Within("c1", g.C1, maxC1), Within("c0", g.C0, maxC0),
 		Within("the ramp rate up", g.RampUp, MaxMW), Within("the ramp rate down", g.RampDown, MaxMW), g.Curve.Validate())
 	if err == nil && g.TelemetryMW != nil {

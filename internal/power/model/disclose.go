@@ -46,7 +46,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 		wire.Uint(c, &g.ID)
 		wire.Uint(c, &g.Bus)
 		c.Bool(&g.InService)
-		for _, v := range []*float64{&g.MinMW, &g.MaxMW, &g.C2, &g.C1, &g.C0} {
+		for _, v := range []*float64{&g.MinMW, &g.MaxMW, &g.C2, &g.C1, &g.C0, &g.CapacityMW} {
 			codeMostlyZero(c, v)
 		}
 		codeCurve(c, &g.Curve)

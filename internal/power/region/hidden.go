@@ -24,7 +24,7 @@ func (sc *screening) studyNamed(data *grid.Region) {
 	for i, l := range sc.inside.Exposed {
 		moved[l] = len(sc.inside.Sheet[i].Terms) > 0
 	}
-	sc.hidden.Idle = sc.idle
+	sc.hidden.Idle, sc.hidden.Capacities = sc.idle, interior.Capacities(data, sc.network)
 	for l, rateMW := range sc.ratesMW {
 		if !moved[l] {
 			sc.hiddenLines, sc.hidden.HiddenRatesMW = append(sc.hiddenLines, l), append(sc.hidden.HiddenRatesMW, rateMW)
@@ -50,5 +50,6 @@ func (c Copy) showsNamedAlike(signed *model.StandIn) bool {
 	return slices.Equal(signed.Wiring.Buses, own.Buses) &&
 		slices.Equal(signed.Wiring.Lines, own.Lines) &&
 		slices.EqualFunc(own.Lines, signed.LineRatings, sameRating) &&
-		slices.Equal(signed.Idle, r.screening.idle)
+		slices.Equal(signed.Idle, r.screening.idle) &&
+		slices.Equal(signed.Capacities, r.screening.hidden.Capacities)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -14,6 +15,8 @@ var (
 	// anOutage is a branch or a named contingency.
 	anOutage = atMost(grid.MaxOutage)
 	named    = atMost(grid.MaxNamed)
+	// anIDOrLead names a bus or a line of a region that has its leads.
+	anIDOrLead = atMost(grid.MaxLead)
 	// lostTogether is how many branches a named contingency may have.
 	lostTogether = atMost(grid.MaxMembers)
 	outages      = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties + grid.MaxNamed })
@@ -24,13 +27,16 @@ var (
 var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Link](): {"Interval": {aToken}},
 
-	reflect.TypeFor[grid.NamedContingency](): {"Name": {atMost(grid.MaxContingencyBytes)}, "Branches": {lostTogether, anID}},
-	reflect.TypeFor[contingency.Hidden]():    {"Idle": {busBits}, "HiddenMW HiddenRatesMW HiddenBackMW": {lines}},
-	reflect.TypeFor[contingency.Share]():     {"Region Branch": {anID}},
-	reflect.TypeFor[contingency.Docket]():    {"Entries Shown": {named}, "Busy": {agents, busBits}},
+	reflect.TypeFor[grid.NamedContingency](): {"Name": {atMost(grid.MaxContingencyBytes)}, "Branches Gens": {lostTogether, anID}},
+	reflect.TypeFor[contingency.Hidden]():    {"Idle": {busBits}, "Capacities": {buses}, "HiddenMW HiddenRatesMW HiddenBackMW": {lines}},
+	reflect.TypeFor[contingency.Share]():     {"Region": {anID}, "Branch": {anIDOrLead}},
+	reflect.TypeFor[contingency.Capacity]():  {"Bus": {buses}},
+	reflect.TypeFor[contingency.Pickup]():    {"Anchor": {buses}},
+	reflect.TypeFor[model.OwnPrice]():        {"Gen": {anID}},
+	reflect.TypeFor[contingency.Docket]():    {"Entries Shown": {named}, "Busy": {agents, busBits}, "CapacitiesMW": {agents, buses}},
 	reflect.TypeFor[contingency.Entry]():     {"Regions": {lostTogether, agents}, "Fate Grade": {atMost(math.MaxUint8)}},
 	reflect.TypeFor[contingency.Shown]():     {"Number": {named}, "Parts": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[contingency.Part]():      {"Index": {agents}, "Members": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
+	reflect.TypeFor[contingency.Part]():      {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
 	reflect.TypeFor[contingency.Member]():    {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}},
 	reflect.TypeFor[contingency.Piece]():     {"Buses": {buses, buses}},
 }

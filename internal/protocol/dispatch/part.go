@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/past"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -52,6 +53,14 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 		!slices.EqualFunc(out.Prices, t.Buses, func(o model.Price, bus int) bool { return o.Bus == bus }) ||
 		slices.ContainsFunc(out.Constraints, func(c model.Constraint) bool { return !t.Prices(c.Branch) }) {
 		return fmt.Errorf("region %d does not list exactly its own generators, buses and branches", p.Region)
+	}
+	return p.checkOwnPrices(r)
+}
+
+// checkOwnPrices takes a part that has prices.
+func (p *Part) checkOwnPrices(r *pool.Roster) error {
+	if !slices.EqualFunc(p.Outputs.OwnPrices, r.Leads(p.Region), func(o model.OwnPrice, l grid.Branch) bool { return grid.Lead(o.Gen) == l.ID }) {
+		return fmt.Errorf("region %d does not give a price of their own to just those generators that may be lost", p.Region)
 	}
 	return nil
 }
@@ -102,6 +111,9 @@ func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
 	return pool.Digest("prices", pool.Fields(func(c *wire.Coder) {
 		o.CodePrices(c)
 		starts.Code(c)
+		if len(o.OwnPrices) > 0 {
+			o.CodeOwnPrices(c)
+		}
 	}))
 }
 

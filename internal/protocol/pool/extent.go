@@ -30,7 +30,7 @@ func (x Extents) including(r *Roster) Extents {
 	maps.Copy(byRegion, x.byRegion)
 	var total Extent
 	for _, m := range r.Agents {
-		t := &m.Territory
+		t := r.Modelled(m.Party.ID)
 		e := Extent{len(t.Buses), len(t.Gens), len(t.Lines), len(t.Ties) + 2*len(t.Links)}
 		byRegion[m.Party.ID] = byRegion[m.Party.ID].widened(e)
 		x.Widest = x.Widest.widened(e)

@@ -29,7 +29,7 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if err := check.Exports(&rep.Values, &e.Network, r.Settings.Market.Penalties); err != nil {
 		return err
 	}
-	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	territory := r.Modelled(rep.Region)
 	if err := check.Report(&rep.Values, &e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (rep *Report) checkClaim(r *pool.Roster) error {
 	if !e.Describes(&res.Boundary, &res.StandIn) {
 		return errors.New("the result is for another network than the report")
 	}
-	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	territory := r.Modelled(rep.Region)
 	if !dispatch.OwnLines(territory, res.Priced) {
 		return errors.New("it lists a tie, or another region's branch, among its own binding lines")
 	}

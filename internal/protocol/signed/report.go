@@ -195,7 +195,7 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.Verify(); err != nil {
 		return err
 	}
-	territory := &r.Member(pool.Agent(rep.Region)).Territory
+	territory := r.Modelled(rep.Region)
 	if e.Digest() != rep.Equivalent || e.Network.Region != rep.Region || !territory.HasTies(e.Network.Ties) ||
 		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
 		return errors.New("the region's ties or buses are not those of the roster")

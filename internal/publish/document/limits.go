@@ -46,7 +46,7 @@ func maxValues(p *pool.Pool) int {
 			t := &m.Territory
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
 			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
-			total += perStatus * len(t.Buses)
+			total += perStatus*len(t.Buses) + len(t.Gens) // each of which may have a price of its own
 			total += perLink * len(t.Links)
 			total += reservesPerGen*len(t.Gens) + reservesPerRegion
 			total += perBranch * (len(t.Lines) + len(t.Ties))

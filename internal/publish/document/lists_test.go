@@ -25,7 +25,7 @@ func FuzzListsAreWrittenAsEncodingJSONDoes(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, steps int64, id int) {
 		x := float64(steps%1e15) / 1e6
-		d := &Dispatch{Generators: []Generator{{id, x, 1}, {2, 0, id}}, Constraints: []Constraint{}}
+		d := &Dispatch{Generators: []Generator{{id, x, 1, nil}, {2, 0, id, &x}}, Constraints: []Constraint{}}
 		for _, status := range []dispatch.PriceStatus{{}, {Status: dispatch.HeldPrice}, {Status: dispatch.DeadPrice, PricedAs: id}} {
 			d.Buses = append(d.Buses, Bus{id, x, 3, status})
 		}

@@ -76,7 +76,7 @@ func (tr *truth) flowMW(l tables.Limit, injectedMW map[int]float64) (mw float64)
 		}
 		regions = append(regions, c)
 	}
-	flowsMW := gridtest.Flows(regions, tr.outputsMW)
+	flowsMW := gridtest.Flows(regions, tr.outputsAfter(l))
 	for _, f := range tr.interfaces {
 		for _, signed := range f.Branches {
 			if f.ID == l.Interface {
@@ -85,6 +85,27 @@ func (tr *truth) flowMW(l tables.Limit, injectedMW map[int]float64) (mw float64)
 		}
 	}
 	return mw + flowsMW[l.Branch]
+}
+
+// outputsAfter takes a grid that is one island, if a unit is lost.
+func (tr *truth) outputsAfter(l tables.Limit) map[int]float64 {
+	if l.Named == 0 {
+		return tr.outputsMW
+	}
+	mw, lostMW, survivingMW := map[int]float64{}, 0.0, 0.0
+	for _, r := range tr.regions {
+		for _, g := range r.Gens {
+			if slices.Contains(tr.named[l.Named-1].Gens, g.ID) {
+				lostMW += tr.outputsMW[g.ID]
+			} else {
+				mw[g.ID], survivingMW = g.MaxMW, survivingMW+g.MaxMW
+			}
+		}
+	}
+	for gen, maxMW := range mw {
+		mw[gen] = tr.outputsMW[gen] + lostMW*maxMW/survivingMW
+	}
+	return mw
 }
 
 func (tr *truth) islandOf(bus int) map[int]bool {
@@ -287,7 +308,6 @@ func TestAClosedBreakerThatIsLostIsExplainedToo(t *testing.T) {
 	}
 }
 
-// These grids have islands, phase shifters, series capacitors, negative loads and interfaces whose limits cross.
 func TestTheLossOfSeveralBranchesIsExplainedToo(t *testing.T) {
 	regions, named := gridtest.Towers(200)
 	seen := map[string]int{}
@@ -296,6 +316,15 @@ func TestTheLossOfSeveralBranchesIsExplainedToo(t *testing.T) {
 	expect(t, seen, "pair")
 }
 
+func TestTheLossOfAUnitIsExplainedToo(t *testing.T) {
+	regions, named := gridtest.Stations(200)
+	seen := map[string]int{}
+	p := pooltest.NewOn(regions, grid.Market{Penalties: grid.DefaultMarket().Penalties, Contingencies: grid.Contingencies{Named: named}})
+	check(t, p, regions, p.Open().Save(), seen)
+	expect(t, seen, "pair")
+}
+
+// These grids have islands, phase shifters, series capacitors, negative loads and interfaces whose limits cross.
 func TestThePartsAddUpOnRandomGrids(t *testing.T) {
 	seen := map[string]int{}
 	for seed := range uint64(longtest.Choose(30, 400)) {

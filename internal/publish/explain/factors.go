@@ -46,7 +46,7 @@ func newStudy(roster *pool.Roster, parts []dispatch.Part, regions []region) (*st
 	s := &study{network: n, energy: tables.Sum(parts...).MeanLMP, prices: make([]float64, len(n.injectedMW))}
 	servedMW := s.servedMW(roster, parts)
 	for i := range parts {
-		for _, p := range parts[i].Outputs.Prices {
+		for _, p := range parts[i].Outputs.AllPrices() {
 			s.addAt(s.prices, p.Bus, p.LMP)
 		}
 		for _, c := range parts[i].Curtailed {
@@ -71,7 +71,7 @@ func (s *study) servedMW(roster *pool.Roster, parts []dispatch.Part) []float64 {
 		servedMW[at] = -mw
 	}
 	for i := range parts {
-		t, out := &roster.Agents[i].Territory, &parts[i].Outputs
+		t, out := roster.Modelled(parts[i].Region), &parts[i].Outputs
 		for _, g := range out.Gens {
 			if k, own := slices.BinarySearch(t.Gens, g.Gen); own {
 				s.addAt(servedMW, t.GenBuses[k], g.MW)

@@ -18,13 +18,14 @@ type region struct {
 	ties        []grid.Tie
 	ratings     model.Ratings
 	idle        contingency.Bitmap
+	capacities  contingency.Capacities
 }
 
 func regionOf(f *model.Frozen) region {
 	if f.Wiring == nil { // it is undispatched
 		return region{}
 	}
-	return region{f.Wiring.Buses, f.BusMW, f.Wiring.Lines, f.LineRatings, f.Equivalent.Ties, f.Ratings, f.Idle}
+	return region{f.Wiring.Buses, f.BusMW, f.Wiring.Lines, f.LineRatings, f.Equivalent.Ties, f.Ratings, f.Idle, f.Capacities}
 }
 
 // A network is the whole grid of one dispatch. Buses and branches go by their places in its lists.
@@ -35,6 +36,7 @@ type network struct {
 	// These are by bus.
 	island     []int
 	idle       []bool
+	capacityMW []float64
 	injectedMW []float64 // outputs less loads, without any phase shift
 
 	// These are by branch in service.
@@ -61,6 +63,7 @@ func join(regions []region) (n *network, err error) {
 			n.busAt[bus], n.injectedMW = len(n.injectedMW), append(n.injectedMW, r.busMW[i])
 			n.idle = append(n.idle, r.idle.Has(i))
 		}
+		n.capacityMW = append(n.capacityMW, r.capacities.ByBus(len(r.buses))...)
 	}
 	firstEnds := map[int]model.Rating{}
 	for _, r := range regions {

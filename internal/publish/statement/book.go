@@ -181,7 +181,7 @@ func (r *sums) addUnits(e Entry) {
 			i, own = slices.BinarySearch(gens, g.Gen)
 		}
 		if own {
-			r.units[i].add(g.MW, r.prices[r.unitBuses[i]])
+			r.units[i].add(g.MW, *cmp.Or(e.Part.Outputs.OwnPrice(g.Gen), &r.prices[r.unitBuses[i]]))
 		} else {
 			r.of(Item{Kind: Unit, Gen: g.Gen}).add(g.MW, e.Substitute)
 		}
@@ -206,6 +206,9 @@ func (r *sums) addLoads(e Entry) {
 	}
 	r.account.Itemised++
 	for _, bus := range e.Buses {
+		if grid.IsLead(bus.ID) {
+			continue
+		}
 		s := r.of(Item{Kind: Bus, Bus: bus.ID})
 		s.itemised = true
 		s.add(-(bus.LoadMW + bus.ShuntMW), r.price(e, bus.ID))

@@ -1,6 +1,9 @@
 package interior
 
 import (
+	"maps"
+	"slices"
+
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -33,4 +36,18 @@ func Idle(data *grid.Region, n *Network) contingency.Bitmap {
 		bus := &data.Buses[at]
 		return bus.LoadMW+bus.ShuntMW == 0 && !busy[bus.ID]
 	})
+}
+
+// Capacities are empty unless the pool may lose a unit.
+func Capacities(data *grid.Region, n *Network) (list contingency.Capacities) {
+	byBus := map[int]float64{}
+	for _, g := range data.Gens {
+		if g.CapacityMW > 0 {
+			byBus[n.Index(g.Bus)] += g.CapacityMW
+		}
+	}
+	for _, bus := range slices.Sorted(maps.Keys(byBus)) {
+		list = append(list, contingency.Capacity{Bus: bus, MW: min(byBus[bus], contingency.MaxCapacityMW)})
+	}
+	return list
 }

@@ -97,7 +97,7 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	var nearest []int
 	for at, piece := range g.piece {
 		switch {
-		case live[piece]:
+		case live[piece], grid.IsLead(g.buses[at]):
 		case priced[piece]:
 			dead = append(dead, model.DeadBus{Bus: g.buses[at]})
 		default:

@@ -72,8 +72,8 @@ func Units(data *grid.Region, n *Network) (units []Unit) {
 	takesMW, givesMW := make([]float64, len(data.Buses)), make([]float64, len(data.Buses))
 	for _, g := range data.Gens {
 		if g.InService {
-			bus := n.Index(g.Bus)
-			units = appendGenerator(units, g, bus)
+			units = appendGenerator(units, g, n.Index(g.Bus))
+			bus := n.Index(data.RealBus(&g))
 			takesMW[bus], givesMW[bus] = takesMW[bus]+max(-g.MaxMW, 0), givesMW[bus]+max(g.MinMW, 0)
 		}
 	}

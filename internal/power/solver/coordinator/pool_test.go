@@ -402,7 +402,7 @@ func (iv *interval) sign(in model.Input, data *grid.Region) error {
 		if err != nil {
 			return err
 		}
-		for _, p := range priced.Prices {
+		for _, p := range priced.AllPrices() {
 			iv.dispatch.LMP[p.Bus] = p.LMP
 		}
 		for _, c := range slices.Concat(own.Constraints(), priced.Constraints) {
@@ -415,7 +415,7 @@ func (iv *interval) sign(in model.Input, data *grid.Region) error {
 	}
 	result := iv.results[in.Region]
 	iv.record(&result.Outputs, &result.Boundary)
-	for _, p := range result.Outputs.Prices {
+	for _, p := range result.Outputs.AllPrices() {
 		iv.dispatch.LMP[p.Bus] = p.LMP
 	}
 	for _, c := range result.Outputs.Constraints {

@@ -1,0 +1,359 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A lost unit's output is the flow on its lead: see grid.Lead. The surviving units of its island pick that up, in proportion
+// to their capacities. Let U[l] be the flow on l if every unit of the island put in its capacity, and H[l,h] that for 1 MW from
+// unit h. Both are taken out at one bus, and it does not matter which. For each MW of a lost unit g, the whole network moves l by
+//
+//	T[l,g] = (U[l] - sum over the island's lost h of capacity[h] * H[l,h]) / surviving capacity - H[l,g]
+//
+// and the branches k that open add factor[l,k] * T[k,g]. H lasts as long as the network, and U takes one solve for all the contingencies.
+
+// A Capacity is the sum of max(pmax, 0) over the units that are on at one of a region's buses, which goes by its index.
+type Capacity struct {
+	Bus int
+	MW  float64
+}
+
+// Capacities are ascending, and leave out the buses that have none.
+type Capacities []Capacity
+
+// MaxCapacityMW bounds that of one bus.
+const MaxCapacityMW = 100 * grid.MaxMW
+
+// An island has nothing to pick up a unit with if less than this share of its capacity survives. That much may be rounding.
+const leastSurviving = 1e-10
+
+// Valid checks those of a sender who may be hostile.
+func (list Capacities) Valid() bool {
+	for i, c := range list {
+		if !(c.MW > 0 && c.MW <= MaxCapacityMW) || i > 0 && c.Bus <= list[i-1].Bus {
+			return false
+		}
+	}
+	return true
+}
+
+// ByBus lays them out for a region of so many buses.
+func (list Capacities) ByBus(buses int) []float64 {
+	mw := make([]float64, buses)
+	for _, at := range list {
+		if at.Bus < buses { // only a liar names another
+			mw[at.Bus] = at.MW
+		}
+	}
+	return mw
+}
+
+// Code implements wire.Value.
+func (list *Capacities) Code(c *wire.Coder) {
+	wire.Each(c, (*[]Capacity)(list), MaxLines, func(c *wire.Coder, at *Capacity) {
+		wire.Uint(c, &at.Bus)
+		c.Float(&at.MW)
+	})
+}
+
+// A Pickup is what a contingency that loses a unit needs of one of its lines or leads.
+type Pickup struct {
+	Anchor int     // a boundary bus of its island
+	MW     float64 // its flow if the region's units put in their capacities, while the boundary's angles are held
+}
+
+// inject returns the region's angles if some buses put in so much, and what comes out at the boundary. held may be nil.
+func (in *Inside) inject(injections Capacities, held []float64) (angles sparse.Vector, boundaryMW []float64) {
+	angles = sparse.NewVector(injections.ByBus(in.paths.Nodes()), in.stiff)
+	return angles, angles.Solve(in.paths.Factor(), sparse.Plain(held)).Coarse
+}
+
+func (in *Inside) flowMW(l int, angles sparse.Vector) float64 {
+	e := in.paths.Edges()[l]
+	return float64(e.Weight * angles.Between(e.From, e.To))
+}
+
+// sending is 1 MW sent along a line, or put in at the far end of a lead. It is nil for a branch that in, which may be nil, does not have.
+func (in *Inside) sending(branch int) []Capacity {
+	if in == nil {
+		return nil
+	}
+	l, own := in.line(branch)
+	if !own {
+		return nil
+	}
+	e := in.paths.Edges()[l]
+	if grid.IsLead(branch) {
+		return []Capacity{{e.From, 1}}
+	}
+	return []Capacity{{e.From, 1}, {e.To, -1}}
+}
+
+// leadMember describes 1 MW that is put in at the far end of a lead, as another member does 1 MW that is sent along it.
+func (in *Inside) leadMember(lead int, lines []int) Member {
+	angles, boundaryMW := in.inject(in.sending(lead), nil)
+	m := Member{Line: Line{Branch: lead, MWPerRad: 1}}
+	for bus, mw := range boundaryMW {
+		if mw != 0 {
+			m.Terms = append(m.Terms, Term{bus, mw})
+		}
+	}
+	for _, l := range lines {
+		m.Couplings = append(m.Couplings, in.flowMW(l, angles))
+	}
+	return m
+}
+
+// allAnchors gives each line a boundary bus to which the region's lines join it.
+func (in *Inside) allAnchors() (anchors []int) {
+	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
+	byPiece := make([]int, len(firsts))
+	for at, bus := range slices.Backward(in.paths.Factor().Kept) {
+		byPiece[piece[bus]] = at
+	}
+	for _, e := range in.paths.Edges() {
+		anchors = append(anchors, byPiece[piece[e.From]])
+	}
+	return anchors
+}
+
+// pickups has one for each of some members. angles are those that the region's capacities cause.
+func (in *Inside) pickups(members []Member, angles sparse.Vector) (list []Pickup) {
+	for _, m := range members {
+		l, _ := in.line(m.Branch)
+		list = append(list, Pickup{in.anchors()[l], in.flowMW(l, angles)})
+	}
+	return list
+}
+
+// An inflow is what is put in at each of the skeleton's buses, with the angles that follow.
+type inflow struct{ mw, angles []float64 }
+
+func (s *Skeleton) inflowOf(mw []float64) inflow {
+	angles := slices.Clone(mw)
+	s.factor.Solve(angles, nil)
+	return inflow{mw, angles}
+}
+
+// sent is the inflow of 1 MW that is sent along a branch.
+func (s *Skeleton) sent(k *branch) inflow {
+	mw := make([]float64, s.buses())
+	for _, t := range k.terms {
+		mw[t.Bus] += t.MWPerRad / k.mwPerRad
+	}
+	return s.inflowOf(mw)
+}
+
+// drivenMW is a branch's flow by way of the skeleton.
+func (x inflow) drivenMW(l *branch) float64 {
+	if l.shares != nil {
+		return dense.Dot(l.shares, x.mw)
+	}
+	return FlowAt(l.terms, sparse.Plain(x.angles))
+}
+
+// A fleet is all the pool's capacities, as they come out at the regions' boundaries.
+type fleet struct {
+	inflow
+	islandMW map[int]float64 // by piece of the skeleton
+}
+
+// newFleet takes each region's holding's. It is nil in a pool that loses no unit.
+func (s *Skeleton) newFleet(capacitiesMW [][]float64) *fleet {
+	if len(capacitiesMW) == 0 {
+		return nil
+	}
+	mw, islandMW := make([]float64, s.buses()), map[int]float64{}
+	for i, own := range capacitiesMW {
+		copy(mw[s.start[i]:s.start[i+1]], own)
+	}
+	for bus := range mw {
+		islandMW[s.piece[bus]] += mw[bus]
+	}
+	return &fleet{s.inflowOf(mw), islandMW}
+}
+
+// measureLeads completes a trip that has some.
+func (t *trip) measureLeads() {
+	t.inflows = sync.OnceValue(func() (all []inflow) {
+		for i := range t.members {
+			all = append(all, t.skeleton.sent(&t.members[i].branch))
+		}
+		return all
+	})
+	for i := range t.opened {
+		k, shares := &t.opened[i], make([]float64, len(t.leads))
+		for h, lead := range t.leads {
+			shares[h] = t.inflows()[len(t.opened)+h].drivenMW(&k.branch)
+			if lead.part == k.part {
+				shares[h] += entryOr(lead.Couplings, k.at, 0)
+			}
+		}
+		t.fromLeads = append(t.fromLeads, shares)
+	}
+}
+
+// A lostUnit is what the capacities make of one of a trip's leads.
+type lostUnit struct {
+	island                  int
+	capacityMW, survivingMW float64
+	onOpened                []float64 // T, for each branch that opens
+}
+
+// pickupOf returns the island of one of the fault's members, and its flow for the whole fleet.
+func (f *fault) pickupOf(s *Skeleton, k *lost) (island int, mw float64) {
+	if k.branch.tie {
+		return s.piece[k.branch.terms[0].Bus], f.fleet.drivenMW(&k.branch)
+	}
+	own := f.parts[k.part].Pickups[k.at]
+	island = s.piece[s.start[k.branch.regionIndex]+own.Anchor]
+	if grid.IsLead(k.Branch) {
+		return island, own.MW
+	}
+	return island, own.MW + f.fleet.drivenMW(&k.branch)
+}
+
+// loseUnits reports false if one of the units has nothing left in its island to pick it up.
+func (f *fault) loseUnits(s *Skeleton, leads []lost) bool {
+	lostMW := map[int]float64{}
+	for i := range leads {
+		island, mw := f.pickupOf(s, &leads[i])
+		f.units = append(f.units, lostUnit{island: island, capacityMW: mw})
+		lostMW[island] += mw
+	}
+	for i := range f.units {
+		u, totalMW := &f.units[i], f.fleet.islandMW[f.units[i].island]
+		u.survivingMW = totalMW - lostMW[u.island]
+		if !(u.survivingMW > leastSurviving*max(totalMW, 1)) {
+			return false
+		}
+	}
+	return true
+}
+
+// moveOpened follows loseUnits, once the fault has a regular trip.
+func (f *fault) moveOpened() {
+	for k := range f.fromLeads {
+		island, fleetMW := f.pickupOf(f.skeleton, &f.opened[k])
+		for g := range f.units {
+			f.units[g].onOpened = append(f.units[g].onOpened, f.moved(g, island, fleetMW, f.fromLeads[k]))
+		}
+	}
+}
+
+// moved is T for one of the fault's units, and a branch that has this island, U and H.
+func (f *fault) moved(g, island int, fleetMW float64, fromLeads []float64) float64 {
+	if island != f.units[g].island {
+		return 0
+	}
+	for h, u := range f.units {
+		fleetMW -= float64(u.capacityMW * fromLeads[h]) // which is 0 for a unit in another island
+	}
+	return fleetMW/f.units[g].survivingMW - fromLeads[g]
+}
+
+// flowsOf returns every target's for an inflow, of which some buses of this region put in so much.
+func (x *exposure) flowsOf(all inflow, own []Capacity) []float64 {
+	var angles, local sparse.Vector
+	if start := x.skeleton.start[x.regionIndex:]; x.inside != nil {
+		angles, _ = x.inside.inject(own, all.angles[start[0]:start[1]])
+	}
+	mw := make([]float64, len(x.targets))
+	for at, t := range x.targets {
+		switch {
+		case x.isTie(at):
+			mw[at] = all.drivenMW(&x.branches[t.index])
+		case t.index >= 0 && x.branches[t.index].shares != nil: // the angles at the boundary have too few digits for it
+			if local.Coarse == nil {
+				local, _ = x.inside.inject(own, nil)
+			}
+			mw[at] = x.inside.flowMW(at, local) + all.drivenMW(&x.branches[t.index])
+		default:
+			mw[at] = x.inside.flowMW(at, angles)
+		}
+	}
+	return mw
+}
+
+// fleetMW is U, by target.
+func (x *exposure) fleetMW(f *fleet) []float64 {
+	if x.fleet != f {
+		x.fleet, x.fleetFlowsMW = f, x.flowsOf(f.inflow, x.capacities)
+	}
+	return x.fleetFlowsMW
+}
+
+// columnsOf is H, by target, for each member of a trip that loses units.
+func (x *exposure) columnsOf(e *effect) [][]float64 {
+	for i := len(e.columns); i < len(e.members); i++ {
+		e.columns = append(e.columns, x.flowsOf(e.inflows()[i], x.inside.sending(e.members[i].Branch)))
+	}
+	return e.columns
+}
+
+func (x *exposure) islandOf(at int) int {
+	s := x.skeleton
+	if x.isTie(at) {
+		return s.piece[x.branches[x.targets[at].index].terms[0].Bus]
+	}
+	return s.piece[s.start[x.regionIndex]+x.inside.anchors()[at]]
+}
+
+// withUnits follows a target's factors for the branches that a guarded fault opens with those for the units that it loses.
+func (x *exposure) withUnits(at int, f *fault, opened []float64) []float64 {
+	var fromLeads []float64
+	for _, column := range x.columnsOf(x.effectOf(f))[len(f.opened):] {
+		fromLeads = append(fromLeads, column[at])
+	}
+	factors := slices.Clip(opened)
+	for g, u := range f.units {
+		factor := f.moved(g, x.islandOf(at), x.fleetMW(f.fleet)[at], fromLeads)
+		for k, moved := range u.onOpened {
+			factor += float64(opened[k] * moved)
+		}
+		if math.Abs(factor) <= noFactor {
+			factor = 0
+		}
+		factors = append(factors, factor)
+	}
+	return factors
+}
+
+// everywhere searches all the targets for an event that loses units. Their pickup moves a whole island, so no bound would rule out much.
+func (s *search) everywhere(e *event) {
+	// Each island's survivors rise by one share of their capacities. The fleet has the lost units rise with them, so they give that back.
+	risen, sentMW := map[int]float64{}, append(slices.Clone(e.sentMW), make([]float64, len(e.units))...)
+	lostMW := e.flowsMW[len(e.opened):]
+	for g, u := range e.units {
+		risen[u.island] += lostMW[g] / u.survivingMW
+	}
+	for g, u := range e.units {
+		sentMW[len(e.opened)+g] = -lostMW[g] - float64(risen[u.island]*u.capacityMW)
+		for k := range e.opened {
+			sentMW[k] += float64(lostMW[g] * dense.Dot(e.gains[k], u.onOpened))
+		}
+	}
+	afterMW, fleetMW := slices.Clone(s.flowsMW), s.fleetMW(e.fleet)
+	for i, column := range s.columnsOf(s.effectOf(e.fault)) {
+		dense.AddScaled(afterMW, sentMW[i], column)
+	}
+	island, share, doubtMW := -1, 0.0, smallFactor*e.sizeMW+signedMW
+	for at, mw := range afterMW {
+		if math.IsInf(s.floorsMW[at], 1) {
+			continue
+		}
+		if own := s.islandOf(at); own != island {
+			island, share = own, risen[own]
+		}
+		if !(math.Abs(mw+share*fleetMW[at])+doubtMW <= s.floorsMW[at]) {
+			s.visit(at, e)
+		}
+	}
+}
