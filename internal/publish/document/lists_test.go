@@ -45,7 +45,7 @@ func FuzzListsAreWrittenAsEncodingJSONDoes(f *testing.F) {
 
 func readsBack[T comparable](s *scanner, l layout[T], want []T) bool {
 	got, err := readPieces(s.list(l.open), l.read)
-	return err == nil && !s.failed && slices.Equal(got, want)
+	return err == nil && !s.failed && reflect.DeepEqual(got, want)
 }
 
 func TestAListInPiecesLosesNothingAtTheSeams(t *testing.T) {
