@@ -1,0 +1,104 @@
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// A solver's loops take tens of microseconds, and follow one another closely. To wake a core takes as long as one of them, and
+// a goroutine that has waited comes back on another core, without its cache. So the helpers of such loops stay awake for
+// a moment after each, the caller never waits for one that has not begun, and each gets the same part of every loop.
+
+// MostHands is how many goroutines may work on one loop of Share.
+const MostHands = 8
+
+// These count looks at a word in the cache, of about a third of a nanosecond each.
+const (
+	helperLooks = 600_000 // for another loop, before a helper ends
+	callerLooks = 600_000 // for the helpers' last turns, before the caller sleeps
+)
+
+type cacheLine [64]byte
+
+// A post is nil if it has no helper, waiting if that has no work, and otherwise the loop that it works on.
+var (
+	posts [2 * MostHands]struct {
+		atomic.Pointer[loop]
+		_ cacheLine
+	}
+	waiting = new(loop)
+)
+
+type loop struct {
+	do       func(i int)
+	n, hands int
+	taken    [MostHands]struct { // of each hand's own turns
+		atomic.Int64
+		_ cacheLine
+	}
+	done    atomic.Int64
+	running sync.Mutex // until all are done
+	failure
+}
+
+// Share calls do for 0 to n-1, on up to so many hands, and waits for every call. If one panics, so does the caller.
+func Share(n, hands int, do func(i int)) {
+	cores := runtime.GOMAXPROCS(0)
+	hands = min(n, hands, cores, MostHands)
+	if hands <= 1 {
+		for i := range n {
+			do(i)
+		}
+		return
+	}
+	l := &loop{do: do, n: n, hands: hands}
+	l.running.Lock()
+	for k := 0; k < min(cores-1, len(posts)) && hands > 1; k++ {
+		if posts[k].CompareAndSwap(waiting, l) {
+			hands--
+		} else if posts[k].CompareAndSwap(nil, l) {
+			hands--
+			go help(k)
+		}
+	}
+	l.work(0)
+	for looks := 0; looks < callerLooks && l.done.Load() < int64(n); looks++ {
+	}
+	l.running.Lock()
+	for k := range posts { // a helper that has not yet woken may serve the next loop
+		if posts[k].Load() == l {
+			posts[k].CompareAndSwap(l, waiting)
+		}
+	}
+	l.raise()
+}
+
+func help(k int) {
+	post := &posts[k]
+	for looks := 0; looks < helperLooks || !post.CompareAndSwap(waiting, nil); looks++ {
+		if l := post.Load(); l != waiting {
+			l.work(k + 1)
+			post.CompareAndSwap(l, waiting)
+			looks = 0
+		}
+	}
+}
+
+// work takes a hand's own turns, and then those that the others have left.
+func (l *loop) work(own int) {
+	done := int64(0)
+	for other := range l.hands {
+		hand := (own + other) % l.hands
+		first, count := hand*l.n/l.hands, int64((hand+1)*l.n/l.hands-hand*l.n/l.hands)
+		for taken := &l.taken[hand]; taken.Load() < count; {
+			if turn := taken.Add(1) - 1; turn < count {
+				l.guard(l.do, first+int(turn))
+				done++
+			}
+		}
+	}
+	if done > 0 && l.done.Add(done) == int64(l.n) {
+		l.running.Unlock()
+	}
+}
