@@ -43,10 +43,11 @@ type loop struct {
 }
 
 // Share calls do for 0 to n-1, on up to so many hands, and waits for every call. If one panics, so does the caller.
-func Share(n, hands int, do func(i int)) {
+// A loop that is short wakes no helper, and takes only those that are awake.
+func Share(n, hands int, short bool, do func(i int)) {
 	cores := runtime.GOMAXPROCS(0)
 	hands = min(n, hands, cores, MostHands)
-	if hands <= 1 {
+	if hands <= 1 || short && posts[0].Load() == nil {
 		for i := range n {
 			do(i)
 		}
@@ -57,7 +58,7 @@ func Share(n, hands int, do func(i int)) {
 	for k := 0; k < min(cores-1, len(posts)) && hands > 1; k++ {
 		if posts[k].CompareAndSwap(waiting, l) {
 			hands--
-		} else if posts[k].CompareAndSwap(nil, l) {
+		} else if !short && posts[k].CompareAndSwap(nil, l) {
 			hands--
 			go help(k)
 		}

@@ -60,7 +60,8 @@ func TestSumsOfManyListsHaveTheBitsOfPlainLoops(t *testing.T) {
 			}
 		}
 		AddEachScaled(got, scales, lists)
-		CombineRoughly(gotRoughly, roughScales, roughLists)
+		CombineRoughly(gotRoughly[:n/3], roughScales, roughLists, 0)
+		CombineRoughly(gotRoughly, roughScales, roughLists, n/3)
 		for i := range n {
 			if got[i] != want[i] || gotRoughly[i] != wantRoughly[i] {
 				t.Fatalf("entry %d of %d is %v and %v, want %v and %v", i, n, got[i], gotRoughly[i], want[i], wantRoughly[i])

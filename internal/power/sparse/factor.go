@@ -111,6 +111,3 @@ func (f *Factor) Order() []int {
 	}
 	return append(order, f.Kept...)
 }
-
-// Nodes lists 0, 1, 2 and so on, for dense.Gather.
-func (f *Factor) Nodes() []int32 { return f.nodes }

@@ -44,7 +44,7 @@ type auction struct {
 	active   []activeRow // in the order of factor
 	left     []activeRow // those that a sprint has moved and let go, since it last caught up
 	keys     []int       // by group: see group.go
-	rises    []float64   // scratch for groupRoom
+	sums     []groupSum  // scratch for groupRoom
 	isActive []bool      // by the market's row
 	sorted   []float64   // scratch for byRow
 	damping  float64

@@ -49,6 +49,7 @@ type activeRow struct {
 	dualRow
 	index      int       // among the market's rows
 	group, key int       // or -1
+	priceCap   float64   // of its group
 	slot       int       // in the columns
 	factors    []float64 // see ShiftFactors
 	locals     []local
@@ -124,60 +125,6 @@ func addLocalEffects(mw []float64, o *offer, rows []activeRow) {
 	}
 }
 
-// eachEffect is effects for many offers. It calls do with what the k-th adds to a few rows, from the top one on. The calls run side by side.
-func eachEffect(m *market.Problem, rows []activeRow, count int, offerAt func(k int) *offer, do func(top, k int, mw []float64)) {
-	const tile = len(dense.Eight{})
-	if len(rows) < 3 || count < len(m.Island)/16 { // too few to pay for laying the rows side by side
-		mw := make([]float64, len(rows))
-		for k := 0; k < count && len(rows) > 0; k++ {
-			effects(mw, m, offerAt(k), rows)
-			do(0, k, mw)
-		}
-		return
-	}
-	dense.InRuns((len(rows)+tile-1)/tile, offerNs*count+tile*len(m.Island), func(from, to int) {
-		scratch, hasLocals, mw := eightsByBus(m), make([]bool, len(m.In)), new(dense.Eight)
-		defer eightsPool.Put(scratch)
-		for top := from * tile; top < min(to*tile, len(rows)); top += tile {
-			some := rows[top:min(top+tile, len(rows))]
-			clear(hasLocals)
-			for _, r := range some {
-				for _, l := range r.locals {
-					hasLocals[l.input] = true
-				}
-			}
-			dense.Interleave(*scratch, func(i int) []float64 { return some[min(i, len(some)-1)].factors })
-			for k := range count {
-				if o := offerAt(k); o.link != nil {
-					effects(mw[:], m, o, some)
-				} else {
-					buses, first := o.atBoundary(m)
-					*mw = dense.Eight{}
-					dense.Gather(mw, *scratch, m.Factor.Nodes()[first:first+len(buses)], buses)
-					if hasLocals[o.input] || len(o.uses) > 0 {
-						addLocalEffects(mw[:], o, some)
-					}
-				}
-				do(top, k, mw[:len(some)])
-			}
-		}
-	})
-}
-
-// effectsOn returns, for each of some rows, what some MW of each offer adds to it.
-func effectsOn(m *market.Problem, rows []activeRow, offers []*offer, amountsMW []float64) [][]float64 {
-	byRow := make([][]float64, len(rows))
-	for i := range byRow {
-		byRow[i] = make([]float64, len(offers))
-	}
-	eachEffect(m, rows, len(offers), func(k int) *offer { return offers[k] }, func(top, k int, mw []float64) {
-		for i, x := range mw {
-			byRow[top+i][k] = amountsMW[k] * x
-		}
-	})
-	return byRow
-}
-
 // enlist gives offers the columns that they keep for as long as they are listed.
 func (a *auction) enlist(offers []*offer) {
 	a.listed = append(a.listed, offers...)
@@ -225,7 +172,7 @@ func (a *auction) extendColumns(columns []*column, first int) {
 	for _, c := range columns {
 		c.effects = slices.Grow(c.effects[:first], len(rows))[:len(a.active)]
 	}
-	eachEffect(a.problem, rows, len(columns), func(k int) *offer { return columns[k].of }, func(top, k int, mw []float64) {
+	eachEffect(a.problem, rows, offersOfColumns(columns), func(top, k int, mw []float64) {
 		for i, x := range mw {
 			columns[k].effects[rows[top+i].slot] = x
 		}

@@ -29,6 +29,9 @@ func (a *auction) addRow(j int, side float64, factors []float64) {
 	row := newActiveRow(a.problem, j, a.keys, factors)
 	row.dualRow = dualRow{lowMW: r.LowMW, highMW: r.HighMW, ceiling: r.Ceiling, multiplier: a.point.Multipliers[j], side: side}
 	row.flowMW = a.problem.FlowMW(a.point, j)
+	if row.group >= 0 {
+		row.priceCap = a.problem.Overloads[row.group].Price
+	}
 	row.slot = len(a.active)
 	a.active = append(a.active, row)
 }
@@ -144,22 +147,22 @@ func (a *auction) deactivate(i int) {
 // amend brings the factor in line with the offers that are marginal now, and reports
 // whether any had changed.
 func (a *auction) amend(among []*offer) bool {
-	var joining, leaving []*offer
-	marginal := 0
-	for _, o := range among {
-		switch inside := o.inside(); {
-		case inside && !o.marginal:
-			joining = append(joining, o)
-		case !inside && o.marginal:
-			leaving = append(leaving, o)
-		case o.marginal:
-			marginal++
+	joining, leaving := sift(among, func(run []*offer) (joining, leaving []*offer) {
+		for _, o := range run {
+			switch {
+			case o.inside() == o.marginal:
+			case o.marginal:
+				leaving = append(leaving, o)
+			default:
+				joining = append(joining, o)
+			}
 		}
-	}
+		return joining, leaving
+	})
 	offers := len(joining)
 	joining, leaving = a.exchangeModes(joining, leaving)
 	changes := len(joining) + len(leaving)
-	if a.tooMany(changes, marginal) {
+	if a.tooMany(changes) {
 		a.factorOf(a.findMarginal(among))
 		return true
 	}
@@ -177,8 +180,15 @@ func (a *auction) amend(among []*offer) bool {
 }
 
 // tooMany reports whether so many amendments would take longer than a new factor.
-func (a *auction) tooMany(changes, marginal int) bool {
-	return changes > (marginal+len(a.active))/15+10
+func (a *auction) tooMany(changes int) bool {
+	const few = 10
+	marginal := 0
+	for k := 0; changes > few && k < len(a.listed); k++ {
+		if a.listed[k].marginal {
+			marginal++
+		}
+	}
+	return changes > (marginal+len(a.active))/15+few
 }
 
 // exchange amends the factor, and reports whether rounding let it. Offers that join go

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
 )
@@ -162,7 +161,7 @@ func (b *barrier) eachChild(f *front, do func(child *front, apart bool)) {
 			small = append(small, child)
 		}
 	}
-	parallel.Do(tasks...)
+	dense.Together(apartWork, tasks...)
 }
 
 // factor works through a front and all below it. place is scratch, by unknown.

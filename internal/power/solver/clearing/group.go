@@ -15,6 +15,11 @@ import (
 
 const noKey = -1
 
+const capRounding = 1e-9 // a share of a cap that is well over the rounding of any sum
+
+// A groupSum is over a group's active rows.
+type groupSum struct{ rise, shadow float64 }
+
 // groupOf returns the group of row j, or -1.
 func groupOf(m *market.Problem, j int) int {
 	if s := m.Rows[j].Sum; s != nil {
@@ -25,16 +30,15 @@ func groupOf(m *market.Problem, j int) int {
 
 // findKeys gives one to each group that a warm start leaves at its cap.
 func (a *auction) findKeys() {
-	const rounding = 1e-9
 	m, p := a.problem, a.point
-	a.keys, a.rises = slices.Repeat([]int{noKey}, len(m.Overloads)), make([]float64, len(m.Overloads))
+	a.keys, a.sums = slices.Repeat([]int{noKey}, len(m.Overloads)), make([]groupSum, len(m.Overloads))
 	for g, o := range m.Overloads {
-		if total := o.TotalShadow(p.Multipliers); total > o.Price*(1+rounding) { // the cap has been lowered
+		if total := o.TotalShadow(p.Multipliers); total > o.Price*(1+capRounding) { // the cap has been lowered
 			for _, j := range o.Rows {
 				p.Multipliers[j] *= o.Price / total
 			}
 		}
-		if o.TotalShadow(p.Multipliers) >= o.Price*(1-rounding) {
+		if o.TotalShadow(p.Multipliers) >= o.Price*(1-capRounding) {
 			a.setKey(g, a.dearest(g))
 		}
 	}
@@ -85,7 +89,8 @@ func (a *auction) groupRoom(direction []float64) (length float64, blocker int) {
 	length, blocker = math.Inf(1), -1
 	for i := range a.active {
 		if g := a.active[i].group; g >= 0 {
-			a.rises[g] += direction[i]
+			a.sums[g].rise += direction[i]
+			a.sums[g].shadow += a.active[i].multiplier
 		}
 	}
 	for i := range a.active {
@@ -93,18 +98,18 @@ func (a *auction) groupRoom(direction []float64) (length float64, blocker int) {
 		if r.group < 0 {
 			continue
 		}
-		if rise := a.rises[r.group]; rise > 0 {
-			spare := 0.0
+		if rise := a.sums[r.group].rise; rise > 0 {
+			spare := r.priceCap - a.sums[r.group].shadow
 			if r.key != noKey {
 				spare = a.point.Multipliers[r.key]
-			} else {
+			} else if r.priceCap >= r.ceiling || spare-capRounding*r.priceCap < length*rise { // it may be the first
 				spare = a.problem.Spare(a.point, r.group).Coarse
 			}
 			if room := max(spare, 0) / rise; room < length {
 				length, blocker = room, i
 			}
 		}
-		a.rises[r.group] = 0
+		a.sums[r.group] = groupSum{}
 	}
 	return length, blocker
 }

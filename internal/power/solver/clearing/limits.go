@@ -52,6 +52,9 @@ const (
 // offerNs is about how long it takes to fetch an offer and work out one figure for it.
 const offerNs = 25
 
+// glanceNs is that for a figure which needs no shift factor.
+const glanceNs, siftedAlone = 5, 8000
+
 // MaxCentralWork bounds the multiplications of a whole central solve.
 const MaxCentralWork = 2 * market.MaxDualWork
 
@@ -65,3 +68,6 @@ const (
 const (
 	maxRefinement = 12 // passes in a row that admit nothing
 )
+
+// columnNs is about how long it takes to read a column of so many rows.
+func columnNs(rows int) int { return 3 + rows/8 }

@@ -52,10 +52,7 @@ func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
 // survey measures what is taken of every offer, and finds the angles through the network.
 func (a *auction) survey() {
 	a.problem.Work += a.surveyWork + int64(len(a.active)*len(a.active))
-	for k := range a.bids() {
-		a.point.TakenMW[k] = a.offers[k].takenMW()
-	}
-	a.reportPlants()
+	a.noteTaken()
 	a.problem.Flow(a.point)
 	a.measureOverloads()
 }

@@ -3,17 +3,20 @@ package clearing
 import (
 	"math"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // An offer is a bid, or one row of the slopes of a region that does not bid, which
 // is a bid without ends.
 type offer struct {
-	input         int
-	shiftFactors  []float64       // without leading zeros
-	link          *market.LinkBid // if it is an HVDC link's, which has no shiftFactors
-	uses          market.Uses
-	price         float64 // of a bid
+	input        int
+	shiftFactors []float64       // without leading zeros
+	link         *market.LinkBid // if it is an HVDC link's, which has no shiftFactors
+	uses         market.Uses
+	price        float64 // of a bid
+	twin         int     // 0, or how many places back there is an offer with the same shift factors
+	// Most passes over the offers need only the rest.
 	slope         float64 // MW for each $/MWh
 	lowMW, highMW float64
 	// lift is its price less its Bid.Price. It is kept as a difference, and moved by
@@ -22,7 +25,6 @@ type offer struct {
 	marginal   bool
 	listed     bool
 	inPlant    bool
-	twin       int     // 0, or how many places back there is an offer with the same shift factors
 	column     *column // which twins share
 	nextTwin   *offer  // in that column
 }
@@ -91,4 +93,18 @@ func meanFactors(offers []offer) (mean int) {
 		mean += len(offers[k].shiftFactors)
 	}
 	return mean / max(1, len(offers))
+}
+
+// sift has pick sort runs of some offers into two lists, side by side, and joins those.
+func sift(offers []*offer, pick func(run []*offer) (first, second []*offer)) (first, second []*offer) {
+	if len(offers) < siftedAlone {
+		return pick(offers)
+	}
+	for _, lists := range dense.MapRuns(len(offers), glanceNs, func(from, to int) (lists [2][]*offer) {
+		lists[0], lists[1] = pick(offers[from:to])
+		return lists
+	}) {
+		first, second = append(first, lists[0]...), append(second, lists[1]...)
+	}
+	return first, second
 }

@@ -82,9 +82,11 @@ func (a *auction) swamped() bool {
 }
 
 func (a *auction) noteTaken() {
-	for k := range a.bids() {
-		a.point.TakenMW[k] = a.offers[k].takenMW()
-	}
+	dense.InRuns(a.bids(), glanceNs/2, func(from, to int) {
+		for k := from; k < to; k++ {
+			a.point.TakenMW[k] = a.offers[k].takenMW()
+		}
+	})
 	a.reportPlants()
 }
 

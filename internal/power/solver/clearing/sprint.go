@@ -3,6 +3,7 @@ package clearing
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
@@ -45,29 +46,36 @@ func (a *auction) nearGap(count int) float64 {
 // shortlist lists the offers that are nearest to their prices, and watches those that are next. It reports whether that leaves any out.
 // An offer that leaves the list is always watched, or it could spoil the same guess again and again.
 func (a *auction) shortlist() (partial bool) {
-	var joining, watched []*offer
+	var leftOut atomic.Bool
 	near, far := max(a.nearGap(listedNearest), flatRise), a.nearGap(a.watchedOffers)
-	for _, o := range a.all {
-		gap := o.gap()
-		switch {
-		case o.listed && (o.marginal || gap <= 2*near):
-		case gap <= near:
-			joining = append(joining, o)
-		case o.column.watched:
-			o.listed = false
-		case o.listed || gap < far:
-			o.listed, watched = false, append(watched, o)
-		default:
-			partial = true
+	joining, watched := sift(a.all, func(run []*offer) (joining, watched []*offer) {
+		for _, o := range run {
+			gap := o.gap()
+			switch {
+			case o.listed && (o.marginal || gap <= 2*near):
+			case gap <= near:
+				joining = append(joining, o)
+			case o.column.watched:
+				o.listed = false
+			case o.listed || gap < far:
+				o.listed, watched = false, append(watched, o)
+			case !leftOut.Load():
+				leftOut.Store(true)
+			}
 		}
-	}
+		return joining, watched
+	})
 	a.listed = slices.DeleteFunc(a.listed, func(o *offer) bool { return !o.listed })
 	a.dropColumns()
 	a.enlist(joining)
 	a.watchColumns(watched)
 	a.watch.margin = near
 	a.resetWatch()
-	return partial
+	if len(a.plants) > 0 { // which are never watched
+		near := a.nearGap(nearOffers)
+		a.enlistPlants(plantsWhere(a.plants, func(p *plant) bool { return !p.listed && p.gap() < near }))
+	}
+	return leftOut.Load() || len(a.listedPlants) < len(a.plants)
 }
 
 // sprint takes steps until the active rows seem to be at their bounds, or their flows are in
@@ -143,7 +151,7 @@ func (s *sprint) listedMoves(direction []float64, firstOffer, firstColumn int) {
 		bySlot[s.active[i].slot] = -direction[i]
 	}
 	at := func(k int) *column { return columns[min(k, len(columns)-1)] } // the last fills any that are missing
-	dense.InRuns((len(columns)+3)/4, 10+len(direction)/2, func(from, to int) {
+	dense.InRuns((len(columns)+3)/4, 4*columnNs(len(direction)), func(from, to int) {
 		for k := 4 * from; k < 4*to; k += 4 {
 			a, b, c, d := at(k), at(k+1), at(k+2), at(k+3)
 			a.move, b.move, c.move, d.move = dense.Dot4(bySlot, a.effects, b.effects, c.effects, d.effects)
@@ -224,7 +232,13 @@ func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
 			amountsMW, lists = append(amountsMW, mw), append(lists, o.column.effects)
 		}
 	}
-	dense.AddEachScaled(flowsMW, amountsMW, lists)
+	for _, sum := range dense.MapRuns(len(lists), columnNs(len(flowsMW)), func(from, to int) []float64 {
+		sum := make([]float64, len(flowsMW))
+		dense.AddEachScaled(sum, amountsMW[from:to], lists[from:to])
+		return sum
+	}) {
+		dense.AddScaled(flowsMW, 1, sum)
+	}
 	s.amountsMW, s.lists = amountsMW, lists
 	s.problem.Work += int64(len(lists) * len(flowsMW) / 3)
 	for i, mw := range s.byRow(flowsMW) {
@@ -236,28 +250,30 @@ func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
 // shortlist, and so do those that a few more such moves would reach. If too many are taken,
 // the network finds their flows sooner than their columns would.
 func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
-	var taken, near []*offer
-	for _, o := range s.all {
-		if o.listed {
-			continue
-		}
-		// An unlisted offer is at an end, so it is enough to look at the nearer one.
-		move, edge := length*o.move, o.lowMW
-		if o.lift*o.slope > edge {
-			edge = o.highMW
-		}
-		beyondMW, moveMW := o.lift*o.slope-edge, move*o.slope
-		if math.Abs(beyondMW) <= nearMoves*math.Abs(moveMW) {
-			if o.takenAt(o.lift+move) != o.takenMW() {
-				taken = append(taken, o)
+	taken, near := sift(s.all, func(run []*offer) (taken, near []*offer) {
+		for _, o := range run {
+			if o.listed {
 				continue
 			}
-			if !o.column.watched {
-				near = append(near, o)
+			// An unlisted offer is at an end, so it is enough to look at the nearer one.
+			move, edge := length*o.move, o.lowMW
+			if o.lift*o.slope > edge {
+				edge = o.highMW
 			}
+			beyondMW, moveMW := o.lift*o.slope-edge, move*o.slope
+			if math.Abs(beyondMW) <= nearMoves*math.Abs(moveMW) {
+				if o.takenAt(o.lift+move) != o.takenMW() {
+					taken = append(taken, o)
+					continue
+				}
+				if !o.column.watched {
+					near = append(near, o)
+				}
+			}
+			o.lift += move
 		}
-		o.lift += move
-	}
+		return taken, near
+	})
 	plants := plantsWhere(s.plants, func(p *plant) bool { return !p.listed })
 	s.movePlants(plants, length)
 	plants = plantsWhere(plants, (*plant).hasMoved)

@@ -41,14 +41,16 @@ func (a *auction) watchColumns(offers []*offer) {
 func (a *auction) extendWatch(firstColumn, firstRow int) {
 	w, rows := &a.watch, a.active[firstRow:]
 	w.effects = slices.Grow(w.effects, max(0, len(a.active)-len(w.effects)))[:len(a.active)]
-	for _, r := range rows {
-		w.effects[r.slot] = w.padded(w.effects[r.slot])
+	lists := make([][]float32, len(rows))
+	for i := range rows {
+		w.effects[rows[i].slot] = w.padded(w.effects[rows[i].slot])
+		lists[i] = w.effects[rows[i].slot][firstColumn:]
 	}
 	columns := w.columns[firstColumn:]
 	a.problem.Work += int64(len(rows) * len(columns) * 5)
-	eachEffect(a.problem, rows, len(columns), func(k int) *offer { return columns[k].of }, func(top, k int, mw []float64) {
+	eachEffect(a.problem, rows, offersOfColumns(columns), func(top, k int, mw []float64) {
 		for i, x := range mw {
-			w.effects[rows[top+i].slot][firstColumn+k] = float32(x + noiseEffect - noiseEffect)
+			lists[top+i][k] = float32(x + noiseEffect - noiseEffect)
 		}
 	})
 }
@@ -74,9 +76,11 @@ func (a *auction) resetWatch() {
 	w := &a.watch
 	w.moved, w.fall, w.rise, w.step, w.after = w.padded(w.moved), w.padded(w.fall), w.padded(w.rise), w.padded(w.step), w.padded(w.after)
 	clear(w.moved)
-	for k := range w.columns {
-		w.measure(k)
-	}
+	dense.InRuns(len(w.columns), glanceNs, func(from, to int) {
+		for k := from; k < to; k++ {
+			w.measure(k)
+		}
+	})
 	for i := range a.active {
 		a.active[i].unlisted, a.active[i].unwatched = 0, 0
 	}
@@ -143,7 +147,9 @@ func (s *sprint) look(direction []float64, length float64) bool {
 		return false
 	}
 	s.problem.Work += int64(len(w.scales) * len(w.columns) / 6)
-	dense.CombineRoughly(w.step, w.scales, w.lists)
+	dense.InRuns(len(w.step)/dense.RoughWidth, 4*len(w.scales), func(from, to int) {
+		dense.CombineRoughly(w.step[:to*dense.RoughWidth], w.scales, w.lists, from*dense.RoughWidth)
+	})
 	return true
 }
 
