@@ -44,11 +44,13 @@ func (g *graph) removeTwins(star []arc, f *Factor) {
 		if !(math.Abs(pivot) > soundPivot*size) { // it and the rest go back to the queue
 			break
 		}
+		f.makeRoom(len(weights[i]))
 		for k, weight := range weights[i] {
 			f.to, f.share = append(f.to, nodes[i+1+k]), append(f.share, weight/pivot)
 			dense.AddScaled(weights[i+1+k], weight/pivot, weights[i][k+1:])
 		}
 		f.removals = append(f.removals, removal{node, int32(len(f.to)), 1 / pivot})
+		g.release(g.arcs[node])
 		g.arcs[node], g.removed[node], g.rank[node] = nil, true, 0
 		g.work += int64(len(weights[i]) * len(weights[i]) / 2)
 	}
