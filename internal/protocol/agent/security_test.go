@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -136,13 +139,55 @@ func TestTheBriefsOfOneDispatchShareAStepsBudget(t *testing.T) {
 	}
 }
 
+// switched returns a skeleton in which one link of the first region is so much stronger.
+func switched(s *message.Skeleton, by int) *message.Skeleton {
+	equivalents := slices.Clone(s.Equivalents)
+	equivalents[0].Links = slices.Clone(equivalents[0].Links)
+	equivalents[0].Links[0].Weight += float64(by)
+	return message.NewSkeleton(equivalents)
+}
+
+func TestASwitchingWritesLittleAndOutlastsARestart(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	equivalents := slices.Clone(b.run.Skeleton().Equivalents)
+	equivalents[0].Ties = equivalents[0].Ties[:1] // so that it is under a quarter of the whole
+	first := message.NewSkeleton(equivalents)
+	var v survey
+	disk := map[string][]byte{}
+	for i, s := range []*message.Skeleton{first, switched(first, 1), switched(first, 2), first} {
+		var out machine.Output
+		v.use(s)
+		v.endInterval(&out)
+		maps.Copy(disk, out.Store)
+		if whole := out.Store[skeletonKey] != nil; whole != (i == 0) {
+			t.Errorf("skeleton %d is written whole: %t", i, whole)
+		}
+		if loadSurvey(disk, b.pool.Current(), nil).skeleton.Digest() != s.Digest() {
+			t.Errorf("skeleton %d is not read back", i)
+		}
+	}
+}
+
+func TestAFalseSurveyDoesNotReachTheOtherAgentsOfAProcess(t *testing.T) {
+	b := readySecure(t, pooltest.NewSecure())
+	shelf, roster := new(message.Shelf), b.pool.Current()
+	one, other := survey{shelf: shelf}, survey{shelf: shelf}
+	good, bad := b.run.Skeleton().Since(nil), switched(b.run.Skeleton(), 1).Since(nil)
+	bad.Skeleton = good.Skeleton
+	pooltest.WantError(t, one.take(roster, 1, bad), "does not bring")
+	pooltest.Expect(t, "the true one", errors.Join(other.take(roster, 1, good), one.take(roster, 2, good)), "")
+	if factors := one.use(one.find(good.Skeleton)); factors == nil || factors != other.use(other.find(good.Skeleton)) {
+		t.Error("each agent has factors of its own")
+	}
+}
+
 func TestASurveyThatIsNotWhatItNamesIsNotKept(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure())
 	bare := b.update()
 	bare.Survey = nil
-	good, _ := b.run.Skeleton().Since(nil)
-	bad := pooltest.Copy(good)
-	bad.Changed[1].Links[0].Weight++
+	good := b.run.Skeleton().Since(nil)
+	bad := switched(b.run.Skeleton(), 1).Since(nil)
+	bad.Skeleton = good.Skeleton
 	if b.signs(bad, &message.Survey{}, bare) || len(b.region.survey.held()) > 0 {
 		t.Fatal("the agent kept a false survey, or signed without the skeleton")
 	}
@@ -156,13 +201,10 @@ func TestAReplicaCannotTakeBackASurveyOrFillAnAgentWithThem(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure())
 	bare := b.update()
 	bare.Survey = nil
-	good, _ := b.run.Skeleton().Since(nil)
+	good := b.run.Skeleton().Since(nil)
 	b.signs(good)
 	for i := range 20 {
-		other := pooltest.Copy(good).Changed
-		other[1].Links[0].Weight += float64(1 + i)
-		v, _ := message.NewSkeleton(other).Since(b.run.Skeleton())
-		b.signs(v)
+		b.signs(switched(b.run.Skeleton(), 1+i).Since(b.run.Skeleton()))
 	}
 	if held := len(b.region.survey.held()); held != limits.SurveysKept || !b.signs(bare) {
 		t.Errorf("the agent holds %d skeletons, or does not sign: %v", held, b.events)
@@ -182,7 +224,10 @@ func TestASkeletonLargerThanAFrameIsNotKept(t *testing.T) {
 		}
 	}
 	equivalents[1] = e
-	m, _ := message.NewSkeleton(equivalents).Since(nil)
+	large := message.NewSkeleton(equivalents)
+	pooltest.WantError(t, b.region.survey.take(b.pool.Current(), 1, large.Since(nil)), "its bound is")
+	b.region.survey.skeleton = large
+	m := switched(large, 1).Since(large)
 	pooltest.WantError(t, b.region.survey.take(b.pool.Current(), 1, m), "too large")
 	m.Skeleton[0]++
 	pooltest.WantError(t, b.region.survey.take(b.pool.Current(), 1, m), "does not bring")
@@ -193,11 +238,8 @@ func TestOneReplicasSurveysUseUpNeitherAnothersRoomNorThatOfTheNextInterval(t *t
 	v, roster, offered := &b.region.survey, b.pool.Current(), 0
 	fill := func(from int) {
 		for range limits.SurveysKept {
-			whole, _ := b.run.Skeleton().Since(nil)
-			other := pooltest.Copy(whole).Changed
 			offered++
-			other[1].Links[0].Weight += float64(offered)
-			m, _ := message.NewSkeleton(other).Since(nil)
+			m := switched(b.run.Skeleton(), offered).Since(nil)
 			pooltest.Expect(t, "a survey", v.take(roster, from, m), "")
 		}
 	}

@@ -3,9 +3,11 @@ package message
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -19,6 +21,7 @@ type Skeleton struct {
 	digests []pool.Hash
 	bytes   []int // of each equivalent
 	digest  pool.Hash
+	factor  func() (*contingency.Skeleton, error)
 }
 
 // NewSkeleton names some equivalents.
@@ -36,7 +39,7 @@ func (s *Skeleton) Next(equivalents []model.Equivalent) *Skeleton {
 		}
 	}
 	next.digest = pool.Digest("skeleton", pool.Fields(func(c *wire.Coder) { wire.List(c, &next.digests, pool.MaxAgents) }))
-	return next
+	return next.Unfactored()
 }
 
 // sameBytes reports whether two equivalents are copies of one. Equal figures are not enough, since 0 and -0 have other digests.
@@ -93,50 +96,80 @@ func (s *Skeleton) shares(other *Skeleton, i int) bool {
 // keeps it only in case a round does.
 type Survey struct {
 	Skeleton pool.Hash
-	Base     pool.Hash          // one that the agent holds, or zero
-	Changed  []model.Equivalent // those that are not in the base, in order
+	Base     pool.Hash // one that the agent holds, or zero
+	Packed   []byte    // the equivalents that are not in the base: see model.CodePacked
 }
 
-// Since returns what takes an earlier skeleton, which may be nil, to this one, and the size of those equivalents.
-func (s *Skeleton) Since(earlier *Skeleton) (v *Survey, bytes int) {
-	v = &Survey{Skeleton: s.digest, Base: earlier.Digest()}
-	for i := 0; v.Base != s.digest && i < len(s.Equivalents); i++ {
+// Beyond returns the equivalents that are not in an earlier skeleton, which may be nil, and their size in an update.
+func (s *Skeleton) Beyond(earlier *Skeleton) (changed []model.Equivalent, bytes int) {
+	for i := 0; earlier.Digest() != s.digest && i < len(s.Equivalents); i++ {
 		if !earlier.shares(s, i) {
-			v.Changed, bytes = append(v.Changed, s.Equivalents[i]), bytes+s.bytes[i]
+			changed, bytes = append(changed, s.Equivalents[i]), bytes+s.bytes[i]
 		}
 	}
-	return v, bytes
+	return changed, bytes
 }
+
+// Bytes is the size of all the equivalents in an update.
+func (s *Skeleton) Bytes() (sum int) {
+	for _, bytes := range s.bytes {
+		sum += bytes
+	}
+	return sum
+}
+
+// Since returns what takes an earlier skeleton, which may be nil, to this one.
+func (s *Skeleton) Since(earlier *Skeleton) *Survey {
+	changed, _ := s.Beyond(earlier)
+	return &Survey{Skeleton: s.digest, Base: earlier.Digest(), Packed: wire.Encode((*packed)(&changed))}
+}
+
+type packed []model.Equivalent
+
+func (p *packed) Code(c *wire.Coder) { model.CodePacked(c, (*[]model.Equivalent)(p), pool.MaxAgents) }
 
 // Surveyed returns the skeleton that an update names, given a valid one that its agent held, which may be nil.
 func Surveyed(u *signed.Update, r *pool.Roster, held *Skeleton) (*Skeleton, error) {
-	return (&Survey{Skeleton: u.Skeleton, Changed: u.Survey}).On(r, held)
+	return held.with(u.Survey, r, u.Skeleton)
 }
 
 // On returns the skeleton that a survey makes of a valid one, which may be nil.
 func (v *Survey) On(r *pool.Roster, held *Skeleton) (*Skeleton, error) {
-	if v.Skeleton == held.Digest() {
-		return held, nil
+	var changed packed
+	if err := wire.Decode(v.Packed, &changed); err != nil {
+		return nil, err
 	}
-	equivalents, changed := make([]model.Equivalent, len(r.Agents)), v.Changed
-	for i := range equivalents {
-		if at, found := held.index(r.Region(i)); len(changed) > 0 && changed[0].Region == r.Region(i) {
-			equivalents[i], changed = changed[0], changed[1:]
-		} else if found {
-			equivalents[i] = held.Equivalents[at]
+	for i := range changed {
+		if err := bounds.CheckUnder(nil, r, &changed[i]); err != nil {
+			return nil, err
 		}
 	}
-	s := held.Next(equivalents)
-	if s.Digest() != v.Skeleton || s.validateBeyond(held) != nil {
+	return held.with(changed, r, v.Skeleton)
+}
+
+// with returns s, which may be nil, with some of its equivalents changed, if that is valid and has a digest.
+func (s *Skeleton) with(changed []model.Equivalent, r *pool.Roster, digest pool.Hash) (*Skeleton, error) {
+	if digest == s.Digest() {
+		return s, nil
+	}
+	equivalents := make([]model.Equivalent, len(r.Agents))
+	for i := range equivalents {
+		if at, found := s.index(r.Region(i)); len(changed) > 0 && changed[0].Region == r.Region(i) {
+			equivalents[i], changed = changed[0], changed[1:]
+		} else if found {
+			equivalents[i] = s.Equivalents[at]
+		}
+	}
+	next := s.Next(equivalents)
+	if next.Digest() != digest || next.validateBeyond(s) != nil {
 		return nil, errors.New("the message does not bring the network that it names")
 	}
-	return s, nil
+	return next, nil
 }
 
 // Fits reports whether a skeleton is no larger than one frame may be. Surveys that build on one another could add up to more.
 func (s *Skeleton) Fits(r *pool.Roster) bool {
-	_, bytes := s.Since(nil)
-	return bytes <= limits.Ceiling(&r.Extents)
+	return s.Bytes() <= limits.Ceiling(&r.Extents)
 }
 
 // Validate checks a skeleton from a sender who may be hostile.
@@ -161,18 +194,24 @@ func (s *Skeleton) validateBeyond(valid *Skeleton) error {
 	return nil
 }
 
-// Factor makes a valid skeleton ready for use.
-func (s *Skeleton) Factor() (*contingency.Skeleton, error) {
-	equivalents := make([]*model.Equivalent, len(s.Equivalents))
-	for i := range equivalents {
-		equivalents[i] = &s.Equivalents[i]
-	}
-	return model.NewSkeleton(equivalents)
+// Factor makes a valid skeleton ready for use, and remembers the result.
+func (s *Skeleton) Factor() (*contingency.Skeleton, error) { return s.factor() }
+
+// Unfactored returns a copy that does not keep those factors in memory.
+func (s Skeleton) Unfactored() *Skeleton {
+	s.factor = sync.OnceValues(func() (*contingency.Skeleton, error) {
+		equivalents := make([]*model.Equivalent, len(s.Equivalents))
+		for i := range equivalents {
+			equivalents[i] = &s.Equivalents[i]
+		}
+		return model.NewSkeleton(equivalents)
+	})
+	return &s
 }
 
 // Code implements wire.Value, for an agent's disk.
 func (s *Skeleton) Code(c *wire.Coder) {
-	wire.List(c, &s.Equivalents, pool.MaxAgents)
+	(*packed)(&s.Equivalents).Code(c)
 	if c.Decoding() {
 		*s = *NewSkeleton(s.Equivalents)
 	}
@@ -182,5 +221,5 @@ func (s *Skeleton) Code(c *wire.Coder) {
 func (v *Survey) Code(c *wire.Coder) {
 	v.Skeleton.Code(c)
 	v.Base.Code(c)
-	wire.List(c, &v.Changed, pool.MaxAgents)
+	c.Bytes(&v.Packed)
 }

@@ -122,10 +122,12 @@ func (lib *library) forAgent(rd *rounds.Round, index int) message.Message {
 	if skeleton == nil || basedOn == nil {
 		return u
 	}
-	v, bytes := lib.survey(skeleton, basedOn, &lib.link(basedOn.Region).agentStatus)
-	coming := limits.LargeSurvey(lib.it.roster, bytes) && lib.surveys.OnItsWay(basedOn.Region, u.Skeleton, lib.clock.Running, lib.it.timing.Turn)
-	if v != nil && !coming {
-		u.Survey = v.Changed
+	c := lib.change(skeleton, basedOn, &lib.link(basedOn.Region).agentStatus)
+	if c == nil {
+		return u
+	}
+	if !limits.LargeSurvey(lib.it.roster, c.Bytes) || !lib.surveys.OnItsWay(basedOn.Region, u.Skeleton, lib.clock.Running, lib.it.timing.Turn) {
+		u.Survey = c.Equivalents
 	}
 	return u
 }

@@ -58,8 +58,7 @@ func (s *surveyor) step() {
 	}
 	for _, region := range surveys.Step(lacks, s.clock.Running, it.timing) {
 		index, _ := it.roster.Index(region)
-		v, _ := s.survey(index)
-		s.out.Post(pool.Agent(region), v)
+		s.out.Post(pool.Agent(region), s.change(index).Survey())
 	}
 	it.surveying = s.networks != nil && surveys.Awaited() && !it.register.Hurried()
 }
@@ -68,7 +67,7 @@ func (s *surveyor) step() {
 func (s *surveyor) excuse(lacks []rounds.Lack) {
 	for _, lack := range lacks {
 		index, _ := s.it.roster.Index(lack.Region)
-		s.it.register.ExcuseSurvey(index, lack.Bytes)
+		s.it.register.ExcuseSurvey(index, s.change(index).Bytes)
 	}
 }
 
@@ -150,8 +149,8 @@ func (s *surveyor) lacks() (lacks []rounds.Lack) {
 		}
 	}
 	for index, agent := range s.it.roster.Agents {
-		if v, bytes := s.survey(index); v != nil && limits.LargeSurvey(s.it.roster, bytes) {
-			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: bytes, Rank: rounds.RankOf(place, up, index)})
+		if c := s.change(index); c != nil && limits.LargeSurvey(s.it.roster, c.Bytes) {
+			lacks = append(lacks, rounds.Lack{Region: agent.Party.ID, Bytes: len(c.Survey().Packed), Rank: rounds.RankOf(place, up, index)})
 		}
 	}
 	if s.networks == nil && 2*len(lacks) > len(s.it.roster.Agents) {
@@ -160,18 +159,18 @@ func (s *surveyor) lacks() (lacks []rounds.Lack) {
 	return lacks
 }
 
-// survey is what the agent at an index needs, or nil. Until the reports are in, it goes only by a status that is up to date.
-func (s *surveyor) survey(index int) (*message.Survey, int) {
+// change is what the agent at an index needs, or nil. Until the reports are in, it goes only by a status that is up to date.
+func (s *surveyor) change(index int) *rounds.Change {
 	l, own := s.library.link(s.it.roster.Region(index)), s.self.progress()
 	switch {
 	case !l.connected:
-		return nil, 0
+		return nil
 	case s.networks == nil && (l.agentStatus.Committed != own.Committed || l.agentStatus.Version != own.Version):
-		return nil, 0
+		return nil
 	case s.networks != nil && s.networks[index] == nil:
-		return nil, 0
+		return nil
 	}
-	return s.library.survey(s.skeleton, s.it.reports.Newest(index), &l.agentStatus)
+	return s.library.change(s.skeleton, s.it.reports.Newest(index), &l.agentStatus)
 }
 
 // study lends an idle solver to a large network that is new: once for its factors, and then after each round until it has screened
@@ -187,7 +186,7 @@ func (s *surveyor) study() {
 	}
 	s.studied = it.certified() + 1
 	digest := s.skeleton.Digest()
-	if _, bytes := s.library.skeletons.Survey(s.skeleton); !limits.LargeSurvey(it.roster, bytes) {
+	if !limits.LargeSurvey(it.roster, s.skeleton.Bytes()) {
 		s.ready = digest
 		return
 	}
@@ -205,13 +204,13 @@ func (s *surveyor) study() {
 	}, func() { s.ready = digest })
 }
 
-// survey is what brings a skeleton to an agent with a report, which may be nil, and a status. It is nil if the agent holds that.
-func (lib *library) survey(s *message.Skeleton, rep *rounds.Report, status *message.AgentStatus) (*message.Survey, int) {
+// change is what brings a skeleton to an agent with a report, which may be nil, and a status. It is nil if the agent holds that.
+func (lib *library) change(s *message.Skeleton, rep *rounds.Report, status *message.AgentStatus) *rounds.Change {
 	switch {
 	case rep == nil:
-		return lib.skeletons.Survey(s, status.Skeletons...)
+		return lib.skeletons.Change(s, status.Skeletons...)
 	case rep.Skeleton == s.Digest():
-		return nil, 0
+		return nil
 	}
-	return lib.skeletons.Survey(s, slices.Concat([]pool.Hash{rep.Skeleton}, status.Skeletons)...)
+	return lib.skeletons.Change(s, slices.Concat([]pool.Hash{rep.Skeleton}, status.Skeletons)...)
 }

@@ -2,7 +2,9 @@ package rounds
 
 import (
 	"slices"
+	"sync"
 
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -15,14 +17,16 @@ const skeletonsKept = 16
 // need only be sent what has changed since the one that it holds. The zero value is ready.
 type Skeletons struct {
 	recent []*message.Skeleton // the last used last
-	// surveys lead to the skeleton that was last asked about. They go by their bases, of which all the agents have only a few.
-	surveys map[*message.Skeleton]sized
+	// changes lead to the skeleton that was last asked about. They go by their bases, of which all the agents have only a few.
+	changes map[*message.Skeleton]*Change
 	to      pool.Hash
 }
 
-type sized struct {
-	survey *message.Survey
-	bytes  int
+// A Change takes one skeleton to another.
+type Change struct {
+	Equivalents []model.Equivalent
+	Bytes       int                    // of those, in an update
+	Survey      func() *message.Survey // has them in fewer
 }
 
 // Add keeps a skeleton, unless it is nil.
@@ -51,28 +55,27 @@ func (ss *Skeletons) Last() *message.Skeleton {
 	return ss.recent[len(ss.recent)-1]
 }
 
-// Survey returns the smallest that brings a skeleton to an agent which holds some, and its size. It is nil if that is among them.
-func (ss *Skeletons) Survey(s *message.Skeleton, held ...pool.Hash) (*message.Survey, int) {
+// Change returns the smallest that brings a skeleton to an agent which holds some. It is nil if that is among them.
+func (ss *Skeletons) Change(s *message.Skeleton, held ...pool.Hash) *Change {
 	if slices.Contains(held, s.Digest()) {
-		return nil, 0
+		return nil
 	}
 	if ss.to != s.Digest() {
-		ss.to, ss.surveys = s.Digest(), map[*message.Skeleton]sized{}
+		ss.to, ss.changes = s.Digest(), map[*message.Skeleton]*Change{}
 	}
 	best := ss.since(s, nil)
 	for _, digest := range held {
-		if other := ss.since(s, ss.Find(digest)); other.bytes < best.bytes {
+		if other := ss.since(s, ss.Find(digest)); other.Bytes < best.Bytes {
 			best = other
 		}
 	}
-	return best.survey, best.bytes
+	return best
 }
 
-func (ss *Skeletons) since(s, base *message.Skeleton) sized {
-	v, known := ss.surveys[base]
-	if !known {
-		v.survey, v.bytes = s.Since(base)
-		ss.surveys[base] = v
+func (ss *Skeletons) since(s, base *message.Skeleton) *Change {
+	if ss.changes[base] == nil {
+		equivalents, bytes := s.Beyond(base)
+		ss.changes[base] = &Change{equivalents, bytes, sync.OnceValue(func() *message.Survey { return s.Since(base) })}
 	}
-	return v
+	return ss.changes[base]
 }
