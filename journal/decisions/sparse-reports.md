@@ -26,5 +26,6 @@ A small report, or one whose mesh would not cross the agent's line in time, writ
 - **Send a false one.** The factors are then validated as if they had been sent, and no more is believed of them. A region could always misstate those.
 - **Send a dense one.** Factoring stops at 200 updates for each edge, and the factor may have 8 entries for each. Each node must have cost an edge.
 - **Make a few bytes stand for much memory.** The decoder charges it all before it is taken, against the sender's own limit. The work is in proportion, and is done on that sender's link, or else once a round.
+  At first each monitored line's path through the factor went uncharged, so a chain of 8,000 lines stood for about 400 MB.
 - **Make a proof that nobody accepts.** We missed this at first. A proof was valid only if its memory was within 64 MiB plus three times its bytes, which two reports with a mesh can pass.
   So could an honest region's in a shortage, and a leader's miscomputation would then have had no proof. Only the roster's limit now counts.

@@ -118,8 +118,13 @@ func (r *Report) checkPlacing() error {
 
 // placedBytes is about the memory that place takes.
 func (r *Report) placedBytes() int {
-	const bytesPerFactor, bytesPerTerm = 8, 16
-	return bytesPerFactor*r.Placing().distinctBuses()*len(r.BaseMW) + bytesPerTerm*len(r.Monitored)*max(len(r.BaseMW)-len(r.Monitored), 0)
+	const bytesPerFactor, bytesPerTerm, bytesPerStep = 8, 16, 12
+	p, lines := r.Placing(), len(r.Monitored)
+	if p.Mesh == nil || p.Mesh.factor == nil {
+		return 0
+	}
+	eachLine := bytesPerTerm*len(p.Mesh.factor.Kept) + bytesPerStep*p.Mesh.Paths().Height()
+	return bytesPerFactor*p.distinctBuses()*len(r.BaseMW) + lines*eachLine
 }
 
 // place gives a report the shift factors and terms that its placing stands for, but for the terms of so many lines.

@@ -167,3 +167,34 @@ func TestAPlacingIsChargedTheMemoryThatItStandsFor(t *testing.T) {
 		t.Errorf("with too little room: %v", err)
 	}
 }
+
+// Each line of a chain has a long path to the boundary, though the report has hardly any shift factors.
+func TestAChainIsChargedThePathsOfItsLines(t *testing.T) {
+	const lines = 1000
+	edges, keep := make([]sparse.Edge, lines), append(make([]bool, lines), true)
+	for l := range edges {
+		edges[l] = sparse.Edge{From: l, To: l + 1, Weight: 1}
+	}
+	m, err := NewMesh(edges, keep, sparse.MaxWork)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cost := wire.Measure(placed(t, m, 1, lines)); cost.Memory < 12*lines*lines/2 {
+		t.Errorf("it is measured at %d bytes of memory", cost.Memory)
+	}
+}
+
+func TestOnlyAReportWithAMeshMayMonitorThousandsOfLines(t *testing.T) {
+	m := lattice(t, 40)
+	r, e := placed(t, m, 3, MaxMonitored+1), &Equivalent{Buses: m.Keep}
+	for bus := range len(e.Buses) - 1 {
+		e.Links = append(e.Links, sparse.Edge{From: bus, To: bus + 1, Weight: 1e9})
+	}
+	r.SlopeScale, r.Movable = 1, 3
+	if err := received(t, r).ValidateShape(e); err != nil {
+		t.Error(err)
+	}
+	if r.Bids.Placing = nil; r.ValidateShape(e) == nil {
+		t.Error("it is valid without its mesh")
+	}
+}

@@ -94,6 +94,9 @@ func (p *Paths) Factor() *Factor { return p.factor }
 // Nodes counts those of the network.
 func (p *Paths) Nodes() int { return len(p.slot) }
 
+// Height is the length of the longest path.
+func (p *Paths) Height() int { return p.height }
+
 // Rank orders the edges so that those which share most of their paths come together.
 func (p *Paths) Rank(edge int) int {
 	if p.lowest[edge] < 0 {
