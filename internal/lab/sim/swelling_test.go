@@ -120,10 +120,22 @@ func TestAgentsOnThinLinesNeedNotBeToldTheirRate(t *testing.T) {
 	}
 }
 
-// withLongBriefs is a pool in which the first region has all the contingencies, with 590 bytes of its sheet for each. Each could
+// withLongBriefs is withLongSheet, where the first region changes a reactance in each interval. So what its reader holds is of no use.
+func withLongBriefs(replicas, circuits int, faults ...Fault) Scenario {
+	s := withLongSheet(replicas, circuits, faults...)
+	steady := s.Data
+	s.Data = func(interval uint64) []*grid.Region {
+		data := steady(interval)
+		data[0].Lines[0].MWPerRad += float64(interval) / 1000
+		return data
+	}
+	return s
+}
+
+// withLongSheet is a pool in which the first region has all the contingencies, with 590 bytes of its sheet for each. Each could
 // matter to the second region, whose tie is full, so that region's brief holds the whole sheet. Any region that large could
 // bring this about for a tie of its choice.
-func withLongBriefs(replicas, circuits int, faults ...Fault) Scenario {
+func withLongSheet(replicas, circuits int, faults ...Fault) Scenario {
 	const ports, inner, outer = 62, 1000, 2000
 	c, regionOf := grid.Case{BaseMVA: 100}, map[int]int{}
 	bus := func(id, region int, loadMW float64) {

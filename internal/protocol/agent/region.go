@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
@@ -26,6 +27,7 @@ type ownRegion struct {
 	under     grid.Contingencies // that the topology was described under
 	topology  signed.Topology
 	survey    survey
+	reader    contingency.Reader
 	outlier   string // the figure that the operator was last warned of
 	unkept    string // likewise, the limits on interfaces
 }

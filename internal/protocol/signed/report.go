@@ -66,6 +66,8 @@ type Result struct {
 
 	Inputs, HeadroomMW uint64    // see dispatch.Part
 	Commitment         pool.Hash // likewise
+	// Known is what the agent's brief need not repeat.
+	Known []contingency.Known
 	// Endorsement signs the region's leaf of the dispatch by itself, so that
 	// the leaf can be checked without the report, even by a restarted agent.
 	Endorsement pool.Signature
@@ -268,6 +270,7 @@ func (res *Result) Code(c *wire.Coder) {
 	wire.Uint(c, &res.Inputs)
 	wire.Uint(c, &res.HeadroomMW)
 	res.Commitment.Code(c)
+	wire.List(c, &res.Known, contingency.MaxKnownRegions)
 	res.Endorsement.Code(c)
 	c.Fixed(res.Nonce[:])
 }

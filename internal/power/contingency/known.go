@@ -1,0 +1,186 @@
+package contingency
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"maps"
+	"slices"
+
+	"tieline.dev/tieline/internal/crypto/merkle"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Nearly all of a brief is its lines' terms, which change only with their regions' networks. So a reader keeps those
+// of its last brief, and says so with its next result. The replicas then send such a line as they do a tie: by its number alone.
+//
+// A reader names what it holds by the hash of those very lines. So it cannot be made to claim a line that it has only
+// been shown falsely, and a replica needs no record of what anyone has sent.
+
+const (
+	// MaxKnownBytes bounds what other regions can add to a reader's result in that way. A line takes one or two.
+	MaxKnownBytes   = 4 << 10
+	MaxKnownRegions = MaxKnownBytes / sha256.Size
+	// leastKnownTerms is how many of one region's are worth a hash.
+	leastKnownTerms = 64
+)
+
+// Known names the lines that a reader holds of the region at an index.
+type Known struct {
+	Index  int
+	Gaps   []byte // varints: each line's number, less that of the one before
+	Digest merkle.Hash
+}
+
+// A Reader is one region's agent, from brief to brief. The zero value is ready.
+type Reader struct{ last *Brief }
+
+// A Memory is what a reader held when it made one result. It is never modified.
+type Memory struct {
+	Known []Known
+
+	reader *Reader
+	lines  map[[2]int]*Outage // by its region's index, and its number
+}
+
+// Recall returns what the reader holds now.
+func (r *Reader) Recall() *Memory {
+	m, room := &Memory{reader: r, lines: map[[2]int]*Outage{}}, MaxKnownBytes
+	if r.last == nil {
+		return m
+	}
+	for _, e := range r.last.Excerpts {
+		lines := linesWorthKeeping(e)
+		if len(lines) == 0 || room < 2*sha256.Size {
+			continue
+		}
+		room -= sha256.Size
+		known, digest, before := Known{Index: e.Index}, newLinesDigest(), 0
+		for _, id := range slices.Sorted(maps.Keys(lines)) {
+			gaps := binary.AppendUvarint(known.Gaps, uint64(id-before))
+			if len(gaps) > room {
+				break
+			}
+			held := &Outage{Line: lines[id].Line, begun: lines[id].begin()}
+			digest.add(held.begun)
+			known.Gaps, before, m.lines[[2]int{e.Index, id}] = gaps, id, held
+		}
+		known.Digest = digest.sum()
+		m.Known, room = append(m.Known, known), room-len(known.Gaps)
+	}
+	return m
+}
+
+// linesWorthKeeping returns those of an excerpt that have terms, by number, unless all those are few.
+func linesWorthKeeping(e Excerpt) map[int]*Outage {
+	lines, terms := map[int]*Outage{}, 0
+	for i := range e.Outages {
+		if o := &e.Outages[i]; len(o.Terms) > 0 {
+			lines[o.Branch], terms = o, terms+len(o.Terms)
+		}
+	}
+	if terms < leastKnownTerms {
+		return nil
+	}
+	return lines
+}
+
+// A linesDigest is the hash of some lines' hashes.
+type linesDigest struct {
+	all  hash.Hash
+	line []byte // scratch
+}
+
+func newLinesDigest() *linesDigest { return &linesDigest{all: sha256.New()} }
+
+func (d *linesDigest) add(begun hash.Hash) {
+	d.line = begun.Sum(d.line[:0])
+	d.all.Write(d.line)
+}
+
+func (d *linesDigest) sum() merkle.Hash { return merkle.Hash(d.all.Sum(nil)) }
+
+// Restore returns a brief, which may be nil, with the lines that it leaves out. Opening it then shows whether those were the right ones.
+func (m *Memory) Restore(b *Brief) *Brief {
+	if b == nil {
+		return nil
+	}
+	whole, unused := *b, maps.Clone(m.lines) // each serves once, or a few bytes could stand for a vast brief
+	whole.Excerpts = slices.Clone(b.Excerpts)
+	for i, e := range b.Excerpts {
+		if !e.Abridged {
+			continue
+		}
+		e.Outages, e.Abridged = slices.Clone(e.Outages), false
+		for k := range e.Outages {
+			o := &e.Outages[k]
+			if key := [2]int{e.Index, o.Branch}; unused[key] != nil {
+				o.Line, o.begun = unused[key].Line, unused[key].begun
+				delete(unused, key)
+			}
+		}
+		whole.Excerpts[i] = e
+	}
+	return &whole
+}
+
+// Opened gives the reader a restored brief to hold from now on.
+func (m *Memory) Opened(b *Brief) { m.reader.last = b }
+
+// Abridge gives a brief that a replica has just made the form in which it is sent, to a reader who says that it holds some lines.
+func (b *Brief) Abridge(known []Known) {
+	if len(known) == 0 {
+		return
+	}
+	short := *b
+	short.Excerpts = slices.Clone(b.Excerpts)
+	for i, e := range b.Excerpts {
+		at := slices.IndexFunc(known, func(k Known) bool { return k.Index == e.Index })
+		if at < 0 {
+			continue
+		}
+		held, ok := b.patches[e.Index].linesNamed(known[at])
+		if !ok {
+			continue
+		}
+		e.Outages, e.Abridged = slices.Clone(e.Outages), true
+		for k := range e.Outages {
+			if _, found := slices.BinarySearch(held, e.Outages[k].Branch); found {
+				e.Outages[k].Line = Line{Branch: e.Outages[k].Branch}
+			}
+		}
+		short.Excerpts[i] = e
+	}
+	b.abridged = &short
+}
+
+// linesNamed returns the numbers of the lines that a reader holds, and reports whether it has all of those as the sheet does.
+func (p *Patch) linesNamed(k Known) (ids []int, ok bool) {
+	digest, id := newLinesDigest(), 0
+	for gaps := k.Gaps; len(gaps) > 0; {
+		gap, size := binary.Uvarint(gaps)
+		id += int(gap)
+		i, found := p.line(id)
+		if !found || gap == 0 { // as it is if the varint is broken
+			return nil, false
+		}
+		digest.add(p.begun()[i])
+		ids, gaps = append(ids, id), gaps[size:]
+	}
+	return ids, digest.sum() == k.Digest
+}
+
+// AsSent returns a brief, which may be nil, as Abridge has left it.
+func (b *Brief) AsSent() *Brief {
+	if b == nil || b.abridged == nil {
+		return b
+	}
+	return b.abridged
+}
+
+// Code implements wire.Value.
+func (k *Known) Code(c *wire.Coder) {
+	wire.Uint(c, &k.Index)
+	c.Bytes(&k.Gaps)
+	c.Fixed(k.Digest[:])
+}

@@ -1,0 +1,101 @@
+package contingency
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"tieline.dev/tieline/internal/wire"
+)
+
+// briefOf shows the first so many of one region's lines, and a tie. Their terms depend on the version of its network.
+func briefOf(lines, shown int, version float64) *Brief {
+	p, e := &Patch{branches: make([]branch, lines)}, Excerpt{Outages: []Outage{{Line: Line{Branch: 1}}}}
+	for i := range lines {
+		l := Line{Branch: 3 * (i + 1), MWPerRad: 1}
+		for bus := range 20 {
+			l.Terms = append(l.Terms, Term{bus, version + float64(i*bus)})
+		}
+		p.sheet = append(p.sheet, l)
+	}
+	for _, l := range slices.Backward(p.sheet[:shown]) {
+		e.Outages = append(e.Outages, Outage{Line: l, FlowMW: float64(shown)})
+	}
+	p.begun = sync.OnceValue(p.beginHashes)
+	return &Brief{Excerpts: []Excerpt{e}, patches: []*Patch{p}}
+}
+
+// read sends a brief to a reader, and returns the share of its bytes that travel.
+func read(t *testing.T, r *Reader, b *Brief) float64 {
+	t.Helper()
+	m, arrived := r.Recall(), new(Brief)
+	b.Abridge(m.Known)
+	sent := wire.Encode(b.AsSent())
+	if err := wire.Decode(sent, arrived); err != nil {
+		t.Fatal(err)
+	}
+	restored, noReplica := m.Restore(arrived), (*Screener)(nil)
+	if !bytes.Equal(wire.Encode(restored), wire.Encode(b)) || noReplica.hashOf(restored.Excerpts[0]) != noReplica.hashOf(b.Excerpts[0]) {
+		t.Fatal("the brief is restored as another")
+	}
+	m.Opened(restored)
+	return float64(len(sent)) / float64(wire.Measure(b).Bytes)
+}
+
+func TestABriefRepeatsOnlyTheLinesThatItsReaderLacks(t *testing.T) {
+	r := new(Reader)
+	for i, c := range []struct {
+		shown                int
+		version, least, most float64
+	}{{100, 1, 1, 1}, {90, 1, 0, 0.12}, {180, 1, 0.5, 0.6}, {180, 2, 1, 1}, {180, 2, 0, 0.12}} {
+		if share := read(t, r, briefOf(200, c.shown, c.version)); share < c.least || share > c.most {
+			t.Errorf("%.2f of brief %d travels", share, i)
+		}
+	}
+}
+
+// A leader can have a reader open a brief of its own making.
+func TestAFalseBriefSpoilsNoLaterOne(t *testing.T) {
+	for name, spoil := range map[string]func(o []Outage){
+		"a false term":          func(o []Outage) { o[1].Terms[0].MWPerRad++ },
+		"a line for a tie":      func(o []Outage) { o[1].Branch = 1 },
+		"a line that is not":    func(o []Outage) { o[1].Branch = 0 },
+		"two lines of a number": func(o []Outage) { o[2].Branch = o[1].Branch },
+	} {
+		r, lie := new(Reader), briefOf(100, 100, 1)
+		spoil(lie.Excerpts[0].Outages)
+		r.Recall().Opened(lie)
+		if read(t, r, briefOf(100, 100, 1)) != 1 {
+			t.Errorf("after %s, the next is abridged", name)
+		}
+	}
+}
+
+func TestNoBriefCanSwellItsReadersResult(t *testing.T) {
+	r, many := new(Reader), new(Brief)
+	read(t, r, briefOf(2*MaxKnownBytes, 2*MaxKnownBytes, 1))
+	if share := read(t, r, briefOf(2*MaxKnownBytes, 2*MaxKnownBytes, 1)); share > 0.6 || len(r.Recall().Known[0].Gaps) > MaxKnownBytes {
+		t.Errorf("%.2f of a long brief travels, or its reader names too much of it", share)
+	}
+	for index := range 2 * MaxKnownRegions {
+		many.Excerpts = append(many.Excerpts, Excerpt{Index: index, Outages: briefOf(4, 4, 1).Excerpts[0].Outages})
+	}
+	if r.Recall().Opened(many); len(r.Recall().Known) > MaxKnownRegions {
+		t.Error("it names too many regions")
+	}
+}
+
+func TestAKnownLineServesOnce(t *testing.T) {
+	r, b := new(Reader), briefOf(10, 10, 1)
+	read(t, r, b)
+	repeated := &Brief{Excerpts: []Excerpt{{Abridged: true, Outages: slices.Repeat([]Outage{{Line: Line{Branch: 3}}}, 2)}}}
+	if o := r.Recall().Restore(repeated).Excerpts[0].Outages; len(o[0].Terms) == 0 || len(o[1].Terms) > 0 {
+		t.Error("a few bytes can stand for a vast brief")
+	}
+	for _, gaps := range [][]byte{{3, 0}, {3, 0x80}, append([]byte{3}, bytes.Repeat([]byte{0xff}, 11)...)} {
+		if ids, _ := b.patches[0].linesNamed(Known{Gaps: gaps}); ids != nil {
+			t.Errorf("%v names lines %v", gaps, ids)
+		}
+	}
+}
