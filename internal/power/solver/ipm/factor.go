@@ -23,6 +23,8 @@ type factor struct {
 	order   []int // the node of each column
 	columns []column
 	tree
+	sweep
+	terms  []term    // the signals', with columns in place of nodes
 	places sync.Pool // of scratch: where each row is in the column at hand
 	workNs int64
 }
@@ -33,40 +35,47 @@ type column struct {
 	entries   []block // what is left of the matrix once the earlier columns are gone
 	shares    []block // minus those times the inverse of the first; but the first share is minus that inverse
 	earlier   []entry // the columns that have a row for this one
-	inLimb    int     // how many of the rows are not the trunk's: see tree.go
-	fromLimbs int     // likewise of the earlier columns, which come first
+	fromLimbs int     // how many of those, which come first, are not the trunk's: see tree.go
 	signals   []use
 	fixed     [2]bool // by kind: that unknown does not move
 }
 
 type entry struct{ column, position int32 }
 
-// A use is a signal's terms from one column on, with columns in place of nodes.
+// A use is a signal's term for one column.
 type use struct {
-	signal int
-	terms  []term
+	signal, kind int32
+	times        wide
+	from, to     int32 // its terms for later columns, among the factor's
 }
 
 const (
-	fewSignals    = 100 // after no more new ones, the old order of elimination is still good
-	hubNeighbours = 400 // such as the ends of an outage that is the worst for hundreds of lines
+	// The old order of elimination is tried while the signals have grown by one part in fewSignals at most.
+	// It is kept while the factor's work has grown by one part in littleWork at most.
+	fewSignals, littleWork = 16, 4
+	hubNeighbours          = 400 // such as the ends of an outage that is the worst for hundreds of lines
 )
 
 // analyse finds the shape of the factor.
 func (p *Problem) analyse() (*factor, error) {
 	neighbours := p.neighbours()
-	if p.order == nil || len(p.signals) > p.ordered+fewSignals {
+	var rows [][]int32
+	if p.order != nil && len(p.signals) <= p.ordered+p.ordered/fewSignals {
+		var added []int
+		for node := len(p.order); node < len(p.nodes); node++ {
+			added = append(added, node)
+		}
+		p.order = append(added, p.order...)
+		rows = shape(neighbours, p.order)
+	}
+	if rows == nil || workOf(rows...) > p.orderedNs+p.orderedNs/littleWork {
 		if err := p.reorder(neighbours); err != nil {
 			return nil, err
 		}
+		rows = shape(neighbours, p.order)
+		p.orderedNs = workOf(rows...)
 	}
-	for node := len(p.order); node < len(p.nodes); node++ {
-		p.order = slices.Insert(p.order, 0, node)
-	}
-	f, _ := shape(neighbours, p.order)
-	order, cut := f.divide()
-	f, columnOf := shape(neighbours, order)
-	f.tree = cut
+	f, columnOf := divided(rows, p.order)
 	f.allocate()
 	for j, node := range f.order {
 		f.columns[j].fixed[angle] = p.nodes[node].isBudget
@@ -121,22 +130,25 @@ func (p *Problem) reorder(neighbours [][]int32) error {
 
 // neighbours lists, for each node, the nodes that share a line or a signal with it.
 func (p *Problem) neighbours() [][]int32 {
-	shared := make([][][]term, len(p.nodes))
-	share := func(terms []term) {
-		for _, t := range terms {
-			shared[t.node] = append(shared[t.node], terms)
-		}
-	}
+	all := make([][]term, 0, len(p.lines)+len(p.signals))
 	for _, l := range p.lines {
-		share(l.terms)
+		all = append(all, l.terms)
 	}
 	for i := range p.signals {
-		share(p.signals[i].terms)
+		all = append(all, p.signals[i].terms)
 	}
+	shared, _ := bucketed(len(p.nodes), func(put func(int32, int32)) {
+		for i, terms := range all {
+			for _, t := range terms {
+				put(t.node, int32(i))
+			}
+		}
+	})
 	neighbours, seenBy := make([][]int32, len(p.nodes)), slices.Repeat([]int{-1}, len(p.nodes))
 	for node, lists := range shared {
-		for _, terms := range lists {
-			for _, t := range terms {
+		neighbours[node] = make([]int32, 0, len(lists))
+		for _, i := range lists {
+			for _, t := range all[i] {
 				if seenBy[t.node] != node {
 					seenBy[t.node], neighbours[node] = node, append(neighbours[node], t.node)
 				}
@@ -146,45 +158,89 @@ func (p *Problem) neighbours() [][]int32 {
 	return neighbours
 }
 
-// shape finds each column's rows. A column hands its rows on to the first of them.
-func shape(neighbours [][]int32, order []int) (f *factor, columnOf []int32) {
-	f, columnOf = &factor{order: order, columns: make([]column, len(order))}, make([]int32, len(order))
-	for j, node := range order {
-		columnOf[node] = int32(j)
+// bucketed sorts what each puts, which it must do twice alike, into n lists. Those lie end to end in all.
+func bucketed[T any](n int, each func(put func(int32, T))) (lists [][]T, all []T) {
+	ends := make([]int32, n+1)
+	each(func(at int32, _ T) { ends[at+1]++ })
+	for at := range n {
+		ends[at+1] += ends[at]
 	}
-	for j := range int32(len(f.columns)) {
-		c := &f.columns[j]
-		c.rows = append(c.rows, j)
-		for _, node := range neighbours[f.order[j]] {
-			if columnOf[node] > j {
-				c.rows = append(c.rows, columnOf[node])
+	lists, all = make([][]T, n), make([]T, ends[n])
+	for at := range lists {
+		lists[at] = all[ends[at]:ends[at+1]]
+	}
+	each(func(at int32, x T) {
+		all[ends[at]] = x
+		ends[at]++
+	})
+	return lists, all
+}
+
+func inverse(order []int) []int32 {
+	placeOf := make([]int32, len(order))
+	for j, x := range order {
+		placeOf[x] = int32(j)
+	}
+	return placeOf
+}
+
+// shape finds each column's rows. A column hands its rows on to the first of them.
+func shape(neighbours [][]int32, order []int) [][]int32 {
+	rows, columnOf := make([][]int32, len(order)), inverse(order)
+	seenBy, lastChild, sibling := slices.Repeat([]int32{-1}, len(order)), slices.Repeat([]int32{-1}, len(order)), make([]int32, len(order))
+	var list []int32
+	for j := range int32(len(order)) {
+		list = append(list[:0], j)
+		add := func(row int32) {
+			if row > j && seenBy[row] != j {
+				seenBy[row], list = j, append(list, row)
 			}
 		}
-		slices.Sort(c.rows)
-		c.rows = slices.Clone(slices.Compact(c.rows))
-		if len(c.rows) > 1 {
-			heir := &f.columns[c.rows[1]]
-			heir.rows = append(heir.rows, c.rows[2:]...)
+		for _, node := range neighbours[order[j]] {
+			add(columnOf[node])
+		}
+		for child := lastChild[j]; child >= 0; child = sibling[child] {
+			for _, row := range rows[child] {
+				add(row)
+			}
+		}
+		slices.Sort(list)
+		rows[j] = slices.Clone(list)
+		if len(list) > 1 {
+			sibling[j], lastChild[list[1]] = lastChild[list[1]], j
 		}
 	}
-	return f, columnOf
+	return rows
+}
+
+// workOf is what columns with these rows cost an iteration, in nanoseconds.
+func workOf(columns ...[]int32) (ns int64) {
+	for _, rows := range columns {
+		ns += int64(len(rows) * (entryNs + productNs*len(rows)/2))
+	}
+	return ns
 }
 
 // allocate makes room for the numbers, and tells each column of the earlier ones that have a row for it.
 func (f *factor) allocate() {
 	f.places.New = func() any { return new(make([]int32, len(f.columns))) }
-	size := 0
-	for j := range int32(len(f.columns)) {
-		c := &f.columns[j]
-		for position, row := range c.rows[1:] {
-			f.columns[row].earlier = append(f.columns[row].earlier, entry{j, int32(1 + position)})
+	earlier, _ := bucketed(len(f.columns), func(put func(int32, entry)) {
+		for j := range f.columns {
+			for position, row := range f.columns[j].rows[1:] {
+				put(row, entry{int32(j), int32(1 + position)})
+			}
 		}
-		c.inLimb, _ = slices.BinarySearch(c.rows, f.trunk)
+	})
+	for j := range f.columns {
+		c := &f.columns[j]
+		c.earlier = earlier[j]
 		c.fromLimbs = len(c.before(f.trunk))
-		size += len(c.rows)
-		f.workNs += int64(len(c.rows) * (entryNs + productNs*len(c.rows)/2))
+		f.workNs += workOf(c.rows)
 	}
+	f.drain()
+	size := len(f.rows)
 	laplacian, entries, shares := make([]wide, size), make([]block, size), make([]block, size)
+	f.shares = shares
 	for j := range f.columns {
 		c := &f.columns[j]
 		n := len(c.rows)
@@ -196,7 +252,8 @@ func (f *factor) allocate() {
 // place enters the lines and the signals in the columns.
 func (f *factor) place(p *Problem, columnOf []int32) {
 	byColumn := func(terms []term) []term {
-		terms = slices.Clone(terms)
+		f.terms = append(f.terms, terms...)
+		terms = f.terms[len(f.terms)-len(terms):]
 		for i := range terms {
 			terms[i].node = columnOf[terms[i].node]
 		}
@@ -205,6 +262,7 @@ func (f *factor) place(p *Problem, columnOf []int32) {
 	}
 	for _, l := range p.lines {
 		terms := byColumn(l.terms)
+		f.terms = f.terms[:0]
 		for i, t := range terms {
 			c := &f.columns[t.node]
 			for _, u := range terms[i:] {
@@ -213,12 +271,23 @@ func (f *factor) place(p *Problem, columnOf []int32) {
 			}
 		}
 	}
+	f.terms = slices.Grow(f.terms, 3*len(p.signals))
 	for signal := range p.signals {
 		terms := byColumn(p.signals[signal].terms)
-		for i, t := range terms {
-			f.columns[t.node].signals = append(f.columns[t.node].signals, use{signal, terms[i:]})
-		}
 		f.workNs += int64(len(terms) * (termNs + addendNs*len(terms)/2))
+	}
+	uses, all := bucketed(len(f.columns), func(put func(int32, use)) {
+		at := int32(0)
+		for i := range p.signals {
+			s := &p.signals[i]
+			for end := at + int32(len(s.terms)); at < end; at++ {
+				put(f.terms[at].node, use{int32(i), int32(s.kind), f.terms[at].times, at + 1, end})
+			}
+		}
+	})
+	f.uses = all
+	for j := range f.columns {
+		f.columns[j].signals, f.spans[j+1].use = uses[j], f.spans[j].use+int32(len(uses[j]))
 	}
 }
 
@@ -272,13 +341,13 @@ func (f *factor) begin(p *Problem, c *column, at []int32) {
 		c.entries[position] = block{[4]float64{1: l.Coarse, 2: l.Coarse}, [4]float64{1: l.Fine, 2: l.Fine}}
 	}
 	for _, u := range c.signals {
-		s := &p.signals[u.signal]
-		weight := product(s.weight, u.terms[0].times)
-		if s.kind == price {
+		kind, weight := int(u.kind), product(p.weights[u.signal], u.times)
+		if kind == price {
 			weight = negative(weight)
 		}
-		for _, t := range u.terms {
-			c.entries[at[t.node]].addProduct(s.kind, s.kind, weight, t.times)
+		c.entries[0].addProduct(kind, kind, weight, u.times)
+		for _, t := range f.terms[u.from:u.to] {
+			c.entries[at[t.node]].addProduct(kind, kind, weight, t.times)
 		}
 	}
 	f.subtract(c, c.earlier[:c.fromLimbs], at)
@@ -315,59 +384,4 @@ func (c *column) negativeInverse() (inverse block) {
 		inverse.set(price, angle, across)
 	}
 	return inverse
-}
-
-// solve turns what each node's equations lack, with each signal's total, into the changes of its unknowns.
-func (f *factor) solve(p *Problem, lacks, changes []pair) {
-	v := make([]pair, len(f.order))
-	gather := func(j int32) {
-		v[j] = lacks[f.order[j]]
-		for _, u := range f.columns[j].signals {
-			s := &p.signals[u.signal]
-			v[j][s.kind] = addProduct(v[j][s.kind], u.terms[0].times, s.total)
-		}
-	}
-	pass := func(j int32, rows int) {
-		c := &f.columns[j]
-		for i := 1; i < rows; i++ {
-			v[c.rows[i]].add(&c.shares[i], &v[j])
-		}
-	}
-	settle := func(j int32) {
-		c, sum := &f.columns[j], pair{}
-		v[j] = pair{negative(v[j][0]), negative(v[j][1])}
-		for i, row := range c.rows {
-			sum.addTransposed(&c.shares[i], &v[row])
-		}
-		v[j], changes[f.order[j]] = sum, sum
-	}
-	end := int32(len(v))
-	dense.InParallel(len(f.limbs), func(k int) {
-		for j := f.limbs[k].from; j < f.limbs[k].to; j++ {
-			gather(j)
-		}
-		for j := f.limbs[k].from; j < f.limbs[k].to; j++ {
-			pass(j, f.columns[j].inLimb)
-		}
-	})
-	dense.InParallel(int(end-f.trunk), func(k int) {
-		j := f.trunk + int32(k)
-		gather(j)
-		sum := v[j]
-		for _, e := range f.columns[j].earlier[:f.columns[j].fromLimbs] {
-			sum.add(&f.columns[e.column].shares[e.position], &v[e.column])
-		}
-		v[j] = sum
-	})
-	for j := f.trunk; j < end; j++ {
-		pass(j, len(f.columns[j].rows))
-	}
-	for j := end - 1; j >= f.trunk; j-- {
-		settle(j)
-	}
-	dense.InParallel(len(f.limbs), func(k int) {
-		for j := f.limbs[k].to - 1; j >= f.limbs[k].from; j-- {
-			settle(j)
-		}
-	})
 }

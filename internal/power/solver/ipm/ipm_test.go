@@ -95,8 +95,13 @@ func TestEveryProcessorGetsTheSameBits(t *testing.T) {
 	fast, plain := slices.Clone(blocks[:20]), slices.Clone(blocks[:20])
 	addProducts(fast, at, rows, blocks[20:40], &blocks[40])
 	addProductsPlainly(plain, at, rows, blocks[20:40], &blocks[40])
+	right := &pair{blocks[40].at(0, 0), blocks[40].at(1, 1)}
+	addScattered(fast, rows, blocks[20:40], right)
+	addScatteredPlainly(plain, rows, blocks[20:40], right)
+	addGathered(&fast[0], rows, blocks[20:40], blocks)
+	addGatheredPlainly(&plain[0], rows, blocks[20:40], blocks)
 	if !slices.Equal(fast, plain) {
-		t.Error("the vector loop differs from the plain one")
+		t.Error("a vector loop differs from the plain one")
 	}
 }
 

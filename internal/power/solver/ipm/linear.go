@@ -58,12 +58,10 @@ func (l *Linear) SetSlope(lever int, slope float64) { l.levers[lever].slope = sl
 // Factorise must come before Solve.
 func (l *Linear) Factorise() {
 	p := &l.change
-	for i := range p.signals {
-		p.signals[i].weight, p.signals[i].total = wide{}, wide{}
-	}
+	p.weights = make([]wide, len(p.signals))
 	for _, v := range l.levers {
 		if v.slope != 0 {
-			p.signals[v.signal].weight = p.signals[v.signal].weight.Plus(exactly(v.slope))
+			p.weights[v.signal] = p.weights[v.signal].Plus(exactly(v.slope))
 		}
 	}
 	p.factor.factorise(p)
@@ -90,7 +88,7 @@ func (l *Linear) Solve(pushes []Change) []Change {
 				lacks[t.node][v.kind] = addProduct(lacks[t.node][v.kind], t.times, total)
 			}
 		}
-		p.factor.solve(p, lacks, steps)
+		p.factor.solve(lacks, nil, steps)
 		for i := range p.nodes {
 			n := &p.nodes[i]
 			n.value = pair{n.value[angle].Plus(steps[i][angle]), n.value[price].Plus(steps[i][price])}
@@ -141,7 +139,7 @@ func (l *Linear) FlowMW(flow Flow) float64 { return l.change.FlowMW(flow).Coarse
 
 // SolveNs is about how long a solve takes on one core.
 func (l *Linear) SolveNs() int64 {
-	const solvedEntryNs = 30
+	const solvedEntryNs = 15
 	entries := 0
 	for j := range l.change.factor.columns {
 		entries += len(l.change.factor.columns[j].rows)

@@ -48,9 +48,12 @@ type Problem struct {
 	factor     *factor // nil once a signal has been added
 	order      []int   // of the nodes' elimination
 	ordered    int     // how many signals there were when that was chosen
+	orderedNs  int64   // and the work of its factor
 	gap        float64 // the mean product of a bound's distance and its multiplier
 	unmet      float64 // the share of the first point's errors that the steps have left
 	changes    []pair  // by node, in the step at hand
+	weights    []wide  // by signal, the sum of its responses'
+	totals     []wide  // likewise, of what they add to the equations of that step
 	marks      []mark
 	iterations int
 	workNs     int64
@@ -81,8 +84,7 @@ type signal struct {
 	kind      int // angle or price
 	terms     []term
 	responses []response
-	weight    wide // the sum of theirs
-	total     wide // what they add to the equations of the step at hand
+	value     wide // the sum of theirs, each times its side
 }
 
 // New takes a network, and each bus's injection with every offer at zero. The first bus of each island

@@ -25,10 +25,10 @@ const (
 
 // What each kind of work costs in one iteration, in nanoseconds.
 const (
-	responseNs = 550
-	termNs     = 80
-	entryNs    = 200 // of the factor
-	productNs  = 7   // of two blocks
+	responseNs = 200
+	termNs     = 40
+	entryNs    = 100 // of the factor
+	productNs  = 6   // of two blocks
 	orderingNs = 4   // for each step of sparse.Factor.Work
 	addendNs   = 7   // of a signal's matrix
 )
@@ -42,10 +42,12 @@ func (p *Problem) Gap() float64 { return p.gap }
 // Step takes one iteration, unless the optimum has been reached, and reports whether it has.
 func (p *Problem) Step() (done bool, err error) {
 	if p.factor == nil {
+		p.pack()
 		p.factor, err = p.analyse()
 		if err != nil {
 			return false, err
 		}
+		p.weights, p.totals, p.changes = make([]wide, len(p.signals)), make([]wide, len(p.signals)), make([]pair, len(p.nodes))
 	}
 	if p.iterations == 0 {
 		p.gap = p.firstGap()
@@ -121,13 +123,31 @@ func (p *Problem) each(do func(*response)) {
 	}
 }
 
+// pack lays the responses of the signals that are new end to end, and their terms too. An iteration passes over them a dozen times.
+func (p *Problem) pack() {
+	inRuns(p.signals[len(p.weights):], func(_ int, run []signal) bool {
+		responseCount, termCount := 0, 0
+		for _, s := range run {
+			responseCount, termCount = responseCount+len(s.responses), termCount+len(s.terms)
+		}
+		responses, terms := make([]response, 0, responseCount), make([]term, 0, termCount)
+		for i := range run {
+			s := &run[i]
+			s.responses, s.terms = append(responses, s.responses...), append(terms, s.terms...)
+			responses, terms = s.responses[len(s.responses):], s.terms[len(s.terms):]
+			s.responses, s.terms = slices.Clip(s.responses), slices.Clip(s.terms)
+		}
+		return true
+	})
+}
+
 // runLength is how many signals or lines one core takes at a time. It is fixed, so that sums have one order.
 const runLength = 512
 
-// inRuns returns what do makes of each run of a list. The calls run side by side.
-func inRuns[E, T any](list []E, do func(run []E) T) []T {
+// inRuns returns what do makes of each run of a list, which begins at some index. The calls run side by side.
+func inRuns[E, T any](list []E, do func(first int, run []E) T) []T {
 	results := make([]T, (len(list)+runLength-1)/runLength)
-	dense.InParallel(len(results), func(k int) { results[k] = do(list[k*runLength : min((k+1)*runLength, len(list))]) })
+	dense.InParallel(len(results), func(k int) { results[k] = do(k*runLength, list[k*runLength:min((k+1)*runLength, len(list))]) })
 	return results
 }
 
@@ -146,11 +166,11 @@ func (t *tally) add(at place) {
 	t.products, t.count = t.products+products[0]+products[1], t.count+1
 }
 
-// tallied calls do for each signal, side by side.
-func (p *Problem) tallied(do func(*signal, *tally)) (all tally) {
-	for _, t := range inRuns(p.signals, func(run []signal) (t tally) {
+// tallied calls do for each signal, with its index, side by side.
+func (p *Problem) tallied(do func(int, *signal, *tally)) (all tally) {
+	for _, t := range inRuns(p.signals, func(first int, run []signal) (t tally) {
 		for i := range run {
-			do(&run[i], &t)
+			do(first+i, &run[i], &t)
 		}
 		return t
 	}) {
@@ -161,9 +181,9 @@ func (p *Problem) tallied(do func(*signal, *tally)) (all tally) {
 
 // survey measures every response, and starts those that are new. It returns the worst miss, and their number.
 func (p *Problem) survey() (miss, count float64) {
-	all := p.tallied(func(s *signal, t *tally) {
+	all := p.tallied(func(i int, s *signal, t *tally) {
 		signal := p.sum(s.kind, s.terms)
-		s.weight = wide{}
+		p.weights[i], s.value = wide{}, wide{}
 		for k := range s.responses {
 			r := &s.responses[k]
 			if r.place == (place{}) {
@@ -172,7 +192,8 @@ func (p *Problem) survey() (miss, count float64) {
 			}
 			r.listen(signal)
 			r.weigh()
-			s.weight = s.weight.Plus(exactly(r.weight))
+			p.weights[i] = p.weights[i].Plus(exactly(r.weight))
+			s.value = s.value.Plus(wide{Coarse: float64(r.side * r.value.Coarse), Fine: float64(r.side * r.value.Fine)})
 			t.miss = max(t.miss, r.miss())
 			t.add(r.place)
 		}
@@ -208,20 +229,20 @@ func (p *Problem) lacks() []pair {
 
 // direct solves Newton's equations for some targets, and returns the share of that step which can be taken.
 func (p *Problem) direct(lacks []pair, targets func(*response) [2]float64) (length float64) {
-	p.tallied(func(s *signal, _ *tally) {
-		s.total = wide{}
+	p.tallied(func(i int, s *signal, _ *tally) {
+		total := s.value
 		for k := range s.responses {
 			r := &s.responses[k]
 			r.aim(targets(r))
-			s.total = addProduct(s.total, exactly(r.side), addProduct(r.value, exactly(r.weight), exactly(r.push)))
+			total = addProduct(total, exactly(r.side*r.weight), exactly(r.push))
 		}
 		if s.kind == angle {
-			s.total = negative(s.total)
+			total = negative(total)
 		}
+		p.totals[i] = total
 	})
-	p.changes = slices.Grow(p.changes[:0], len(lacks))[:len(lacks)]
-	p.factor.solve(p, lacks, p.changes)
-	return 1 / slices.Max(inRuns(p.signals, func(run []signal) float64 {
+	p.factor.solve(lacks, p.totals, p.changes)
+	return 1 / slices.Max(inRuns(p.signals, func(_ int, run []signal) float64 {
 		excess := 1.0
 		for i := range run {
 			s, change := &run[i], wide{}
@@ -237,7 +258,7 @@ func (p *Problem) direct(lacks []pair, targets func(*response) [2]float64) (leng
 }
 
 func (p *Problem) gapAfter(length float64) float64 {
-	return p.tallied(func(s *signal, t *tally) {
+	return p.tallied(func(_ int, s *signal, t *tally) {
 		for k := range s.responses {
 			t.add(s.responses[k].after(length))
 		}
@@ -246,7 +267,7 @@ func (p *Problem) gapAfter(length float64) float64 {
 
 func (p *Problem) advance(length float64) {
 	p.unmet *= 1 - length
-	p.gap = p.tallied(func(s *signal, t *tally) {
+	p.gap = p.tallied(func(_ int, s *signal, t *tally) {
 		for k := range s.responses {
 			t.add(s.responses[k].after(length))
 			s.responses[k].advance(length)

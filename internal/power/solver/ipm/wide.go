@@ -60,16 +60,29 @@ func (b *block) addProduct(row, column int, x, y wide) {
 	b.set(row, column, addProduct(b.at(row, column), x, y))
 }
 
-// add adds a block times a pair.
-func (p *pair) add(b *block, x *pair) {
-	p[0] = addProduct(addProduct(p[0], b.at(0, 0), x[0]), b.at(0, 1), x[1])
-	p[1] = addProduct(addProduct(p[1], b.at(1, 0), x[0]), b.at(1, 1), x[1])
+// fillRows puts one number into both entries of each row.
+func (b *block) fillRows(first, second wide) {
+	b.coarse[0], b.coarse[1], b.coarse[2], b.coarse[3] = first.Coarse, first.Coarse, second.Coarse, second.Coarse
+	b.fine[0], b.fine[1], b.fine[2], b.fine[3] = first.Fine, first.Fine, second.Fine, second.Fine
 }
 
-// addTransposed is add for the block's transpose.
-func (p *pair) addTransposed(b *block, x *pair) {
-	p[0] = addProduct(addProduct(p[0], b.at(0, 0), x[0]), b.at(1, 0), x[1])
-	p[1] = addProduct(addProduct(p[1], b.at(0, 1), x[0]), b.at(1, 1), x[1])
+// addScatteredPlainly defines addScattered, which adds each column of left[i], times its number in a pair, to sums[rows[i]].
+func addScatteredPlainly(sums []block, rows []int32, left []block, right *pair) {
+	for i := range left {
+		for k := range 4 {
+			sums[rows[i]].addProduct(k/2, k%2, left[i].at(k/2, k%2), right[k%2])
+		}
+	}
+}
+
+// addGatheredPlainly defines addGathered, which adds each left[i] times right[rows[i]] to a sum, entry by entry.
+// It goes backwards, as its caller does through the factor.
+func addGatheredPlainly(sum *block, rows []int32, left, right []block) {
+	for i := len(left) - 1; i >= 0; i-- {
+		for k := range 4 {
+			sum.addProduct(k/2, k%2, left[i].at(k/2, k%2), right[rows[i]].at(k/2, k%2))
+		}
+	}
 }
 
 // addProductsPlainly defines addProducts, which adds left[i] times the transpose of right to sums[at[rows[i]]].

@@ -15,5 +15,27 @@ func addProducts(sums []block, at, rows []int32, left []block, right *block) {
 	}
 }
 
+func addScattered(sums []block, rows []int32, left []block, right *pair) {
+	if hasVectors {
+		vectorAddScattered(sums, rows[:len(left)], left, right)
+	} else {
+		addScatteredPlainly(sums, rows, left, right)
+	}
+}
+
+func addGathered(sum *block, rows []int32, left, right []block) {
+	if hasVectors {
+		vectorAddGathered(sum, rows[:len(left)], left, right)
+	} else {
+		addGatheredPlainly(sum, rows, left, right)
+	}
+}
+
+//go:noescape
+func vectorAddScattered(sums []block, rows []int32, left []block, right *pair)
+
+//go:noescape
+func vectorAddGathered(sum *block, rows []int32, left, right []block)
+
 //go:noescape
 func vectorAddProducts(sums []block, at, rows []int32, left []block, right *block)

@@ -6,3 +6,11 @@ package ipm
 func addProducts(sums []block, at, rows []int32, left []block, right *block) {
 	addProductsPlainly(sums, at, rows, left, right)
 }
+
+func addScattered(sums []block, rows []int32, left []block, right *pair) {
+	addScatteredPlainly(sums, rows, left, right)
+}
+
+func addGathered(sum *block, rows []int32, left, right []block) {
+	addGatheredPlainly(sum, rows, left, right)
+}
