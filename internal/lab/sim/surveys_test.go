@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -71,24 +72,41 @@ func TestNoAgentIsLeftOutForTheTimeThatTheReplicasLinesNeedForTheSkeleton(t *tes
 	}
 }
 
+var surveyWithholder = treachery("withholds one survey", pool.ReplicaRole, func(t traitor) plot {
+	return func(p packet) []packet {
+		if _, survey := p.Message.(*message.Survey); survey && p.To.ID == t.party.ID {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
 // The rounds do not wait for one agent. Its skeleton then comes with the update, from two replicas at once, and takes longer than the patience.
 func TestAReplicaCannotHaveARegionLeftOutByWithholdingItsSkeleton(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	needsBids(t)
-	withholder := treachery("withholds one survey", pool.ReplicaRole, func(t traitor) plot {
-		return func(p packet) []packet {
-			if _, survey := p.Message.(*message.Survey); survey && p.To.ID == t.party.ID {
-				return nil
-			}
-			return []packet{p}
-		}
-	})
 	for _, liar := range []int{1, 2} { // the leader, and a witness
-		s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(liar), What: withholder})
+		s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(liar), What: surveyWithholder})
 		s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 50)
 		s.Settings.PatienceMs = 2000
 		s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
 		t.Log(play(t, s, allSaved, onlyAbsent(1)).Intervals[1].Took())
 	}
+}
+
+// One copy of this skeleton crosses the line well within the time for it. The other two replicas' copies, side by side, do not.
+// At the usual deadline that takes about 1 MB, which is costly to simulate.
+func TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	needsBids(t)
+	if openbug.Expect(t, `left out`) {
+		return
+	}
+	s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(2), What: surveyWithholder})
+	s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 90)
+	s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
+	s.Settings.DeadlineMs = 20_000
+	play(t, s, allSaved)
 }
