@@ -160,3 +160,29 @@ func TestALeaderCannotGoBackToARegionsEarlierReport(t *testing.T) {
 	b.answer(first).play()
 	b.objects(b.changed(b.run.Round(), func(rd *signed.Round) { rd.Inputs, rd.Update = first.Inputs, first.Update }), "region 1")
 }
+
+func TestAWitnessSparesItsCheckOnlyIfANewLeaderBeginsWithTheVeryUpdateThatItPassed(t *testing.T) {
+	for name, c := range map[string]struct {
+		turn           uint64
+		change         func(*bench, *signed.Round)
+		checks, passes bool
+	}{
+		"taken over":    {2, func(*bench, *signed.Round) {}, false, true},
+		"the same turn": {1, func(*bench, *signed.Round) {}, true, true},
+		"other slices":  {2, func(_ *bench, rd *signed.Round) { rd.Update.Slices[0].Prices[0]++ }, true, false},
+		"other inputs":  {2, func(b *bench, rd *signed.Round) { rd.Inputs = b.run.Round().Inputs }, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := ready(t).play()
+			again := b.changed(b.run.Last, func(rd *signed.Round) {
+				rd.Header.Turn, rd.Header.Leader, rd.Header.Round = c.turn, int(c.turn), 2
+				c.change(b, rd)
+			})
+			b.send(peer2, b.statusOfPeer(c.turn))
+			jobs := b.worker.jobs
+			if passes := b.countersigns(again); passes != c.passes || b.worker.jobs > jobs != c.checks {
+				t.Errorf("signed: %t, after %d jobs; %v", passes, b.worker.jobs-jobs, b.events)
+			}
+		})
+	}
+}

@@ -7,10 +7,9 @@ With a fifth of a core, 400 handshakes [all time out together](../../decisions/t
 
 **Cause.** The time limits follow from the deadline, and not from the machine. Work that is given up is begun again, so a pool that falls behind does not catch up.
 
-**Fix.** Still open in part. [Lateness no longer makes work](../../decisions/lateness.md), and 400 agents under N-1 save every interval on two cores. A pool whose solves alone take much of the deadline is still refused, and we have not tried the large pools or the handshakes again.
+**Fix.** Still open in part. [Lateness no longer makes work](../../decisions/lateness.md), and 400 agents under N-1 save every interval on two cores. A pool whose solves alone take much of the deadline is [still refused](long-jobs-and-a-deserter.md). We have not tried the large pools or the handshakes again.
 Handshakes could be taken in order, and `tieline pool` could warn of N-1 in a pool that is too large for it.
 
-**Test.** None of its own, because how a real machine fails under load is not steady. `TestPoolWhoseJobsTakeSevenSecondsOutlastsADeserterAsItOnceDid` shows a refusal
-for slow replicas in the simulator, and is expected to fail.
+**Test.** None of its own, because how a real machine fails under load is not steady. `TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo` plays slow replicas in the simulator.
 
 **Cost.** None yet.
