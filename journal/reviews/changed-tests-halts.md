@@ -6,3 +6,10 @@ Nobody but their author has checked these yet.
 | --- | --- | --- |
 | `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` | It is no longer expected to fail, and its grid is cut by `PutOutside`. | Its old grid had equivalent ties and no gateways, which no command makes. `TestThePoolServesNoGatewaysLoadWithoutTheOtherGateways` keeps that grid, as a pool whose enrolments are from format 2. |
 | The referee's `checkHeld` | An undispatched holder's part may have its gateways, and is judged with them. | That is the cure. |
+| The five tests of the slow restart, the late refusal, the deserter and the colluders | They are no longer expected to fail. | See their entries. |
+| `TestRefusalIsCommittedByTheDeadlineThoughTwoLeadersInARowHoldItUp` | It works out when the refusal is due for five replicas. | That is now 2.2 s sooner, and the liars would never have struck. |
+| `TestRefusalNamesTheRegionThatThePoolCannotDoWithout` | It does the same. | Its fault must still strike as the refusal falls due. |
+| `TestTimeoutsDoubleWithEachTurnAndStartShortAgainForTheRefusal` | The second leader has no longer to refuse than the first. | That is the cure. |
+| `TestAPoolWithQuickJobsHurriesNoSoonerThanAThirdOfItsDeadline` | **Looser,** and renamed: a pool may hurry as much sooner as its sum needs. | The time to rejoin comes from the rounds. |
+| `TestAnAgentThatHasJustStartedHasItsTimeAfreshOnceAndNotInTheHurry` | The agent must be out after 7.35 s, where it was 6. Its time afresh would be 8. | Its small pool had no time to rejoin. |
+| The test of `tieline pool`'s warning | The shortest deadline is 48 s. | It was 55. |

@@ -52,7 +52,7 @@ func Endgame(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 4)), Calm(seed)}
 	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 1, 10_000
 	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 40*time.Millisecond)
-	giveUp, steps := limits.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp, 10*(d.Latency+d.Jitter)
+	giveUp, steps := d.giveUp(), 10*(d.Latency+d.Jitter)
 	within := func(span time.Duration) time.Duration { return time.Duration(d.Int64N(int64(span))) }
 	d.Settings.BeginTogether = true // so the pool cannot go on without any region
 	for _, agent := range d.Perm(d.Regions)[:pick(d.Rand, 1, 1, 2, 2, 3, 4)] {
@@ -149,7 +149,7 @@ func Exodus(seed uint64) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 6)), Calm(seed)}
 	d.Regions, d.Replicas, d.Intervals, d.Settings.DeadlineMs = 4, pick(d.Rand, 3, 3, 5), 3, pick[int64](d.Rand, 10_000, 20_000)
 	d.Latency, d.Jitter = d.span(time.Millisecond, 40*time.Millisecond), d.span(time.Millisecond, 20*time.Millisecond)
-	giveUp := limits.TimingOf(&pool.Roster{Settings: d.Settings}).GiveUp
+	giveUp := d.giveUp()
 	d.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(d.Perm(d.Regions)[:2+d.IntN(3)]...), What: pick(d.Rand, Crash(Killed, KeptDisk), Cut(Both), Pause)}}
 	if d.IntN(4) > 0 {
 		d.Faults = append(d.Faults, Fault{At: Moment{Interval: 2, Age: pick(d.Rand, 0, d.span(giveUp/2, giveUp))}, Whom: pick(d.Rand, Leader, Witness), What: Star})
@@ -255,4 +255,9 @@ func (d *drawer) fault() Fault {
 			Shuffle(way, d.span(10*time.Millisecond, 2*time.Second)), Pause, Pause, Reset, FlippedBit, FullDisk, NewKeys,
 			ClockJump(pick[time.Duration](d.Rand, -1, 1)*d.span(50*time.Millisecond, 30*time.Second))),
 	}
+}
+
+// giveUp is the age at which the scenario's pool refuses an interval.
+func (s Scenario) giveUp() time.Duration {
+	return limits.TimingOf(&pool.Roster{Settings: s.Settings, Replicas: make([]*pool.Member, s.Replicas)}).GiveUp
 }

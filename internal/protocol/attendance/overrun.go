@@ -13,10 +13,14 @@ import (
 // hinder notes that an agent has held the interval up: it has started over, or has been left out, or has given one answer
 // later than any replica could have made it. Those that never came are all waited for together, so they do not count.
 func (r *Register) hinder(a *agent) {
-	if a.incarnations > 0 && !a.hindered {
-		a.hindered = true
+	if a.incarnations == 0 {
+		return
+	}
+	if !a.hindered {
 		r.hindering++
 	}
+	a.hindered = true
+	a.hinderedLate = a.hinderedLate || r.age >= r.timing.Cutoff()
 }
 
 // overrun reports whether more agents have held the interval up than the sum holds.

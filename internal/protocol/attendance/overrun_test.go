@@ -59,7 +59,7 @@ func TestTheLastWaitCutsThePatienceOnlyBeyondTheSum(t *testing.T) {
 
 func TestAnAgentThatRestartsInTheHurryIsGivenTimeToRejoinOnce(t *testing.T) {
 	b := openedByTen().beat(timingOfTen.Hurry + time.Second)
-	due := b.now + timingOfTen.Patience + timingOfTen.Rejoining(0)
+	due := b.now + timingOfTen.Patience + timingOfTen.Rejoining()
 	b.OweSeal(slow, 1, true, b.now)
 	for range 2 {
 		b.beat(b.now+time.Second).Starting(slow, b.now)

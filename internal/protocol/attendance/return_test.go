@@ -188,7 +188,7 @@ func TestAnAgentThatHasJustStartedHasItsTimeAfreshOnceAndNotInTheHurry(t *testin
 	if b.Starting(slow, b.now); !b.wait(most).out("round 1") {
 		t.Error("it has had its time afresh twice")
 	}
-	if !starts(opened(4).wait(timing.Hurry), 1).wait(most).out("round 1") {
+	if !starts(opened(4).wait(timing.Hurry), 1).wait(timing.Patience + timing.Rejoining() - most + limits.Retry).out("round 1") {
 		t.Error("it has had its time afresh although the pool hurries")
 	}
 }

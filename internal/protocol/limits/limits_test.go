@@ -29,7 +29,7 @@ type term struct {
 }
 
 // theSum works out that table from the limits, without Timing.Reserve.
-func theSum(t limits.Timing) []term { return theSumWith(t, limits.LongGrace, t.Rejoining(0)) }
+func theSum(t limits.Timing) []term { return theSumWith(t, limits.LongGrace, t.Rejoining()) }
 
 // theSumWith is that table if an audit's stand-ins take so long to travel, and an agent that restarts is given so long to rejoin.
 func theSumWith(t limits.Timing, travel, rejoining time.Duration) []term {
@@ -150,10 +150,14 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 
 // A central solve shows the replicas everything, and is slower than a few rounds. A pool whose jobs are
 // quick must not turn to it early, however short its deadline.
-func TestAPoolWithQuickJobsHurriesNoSoonerThanAThirdOfItsDeadline(t *testing.T) {
+func TestAPoolWithQuickJobsHurriesNoSoonerThanAThirdOfItsDeadlineOrThanTheSumNeeds(t *testing.T) {
 	for _, deadline := range []time.Duration{3 * time.Second, 10 * time.Second, 20 * time.Second, 30 * time.Second, time.Minute} {
 		timing := limits.TimingOf(rosterWith(deadline, 0, 3))
-		if hurry := timing.HurryWith(deadline / 100); hurry < deadline/3 {
+		soonest := deadline / 3
+		if terms := theSum(timing); addsUp(timing) {
+			soonest = min(soonest, timing.GiveUp-limits.Margin-sumOf(terms[1:len(terms)-1]).agent)
+		}
+		if hurry := timing.HurryWith(deadline / 100); hurry < soonest {
 			t.Errorf("with a deadline of %v it hurries after %v", deadline, hurry)
 		}
 	}
@@ -163,7 +167,7 @@ func TestAPoolHurriesSoonEnoughForTheAuditsOfAnAbsentRegion(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		for bytes := 0; bytes < 2_000_000; bytes += 10_000 {
 			timing := limits.TimingOf(rosterWith(time.Minute, 0, replicas))
-			rejoining := timing.Rejoining(bytes)
+			rejoining := timing.Rejoining()
 			timing.Hurry = timing.HurryToAudit(bytes)
 			terms := theSumWith(timing, min(max(limits.TransferTime(bytes), limits.LongGrace), timing.LongestAudit()), rejoining)
 			total := terms[len(terms)-1]

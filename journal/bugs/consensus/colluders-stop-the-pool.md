@@ -14,7 +14,7 @@ since an honest agent whose link broke has left the same record. So such a rule 
 a slow region may take a second over each. Those 28 s, with the 1.5 s that the sum allows for each solve and its check, come to 49 s. That is with no patience for anyone, no audit, and no round before the first result.
 Audits add at least 13 s. A cure must therefore leave out, for its past alone, a region that may be honest; or else change what a seal shows.
 
-**Fix.** Still open. We tried the first of those twice. In the second version, an agent that holds up an interval in its hurry, which is then refused, has a strike for a day. All such suspects are left out together if a later interval
+**The first two attempts.** We tried the first of those twice. In the second version, an agent that holds up an interval in its hurry, which is then refused, has a strike for a day. All such suspects are left out together if a later interval
 is unsaved at 37 s, and three agents have held it up. With three strikes they are left out whenever the pool hurries. Both tests below then pass, and we attacked it:
 
 - Thirteen colluders had three intervals refused. With a replica's help and a slow region they had six refused, and eleven if every job also took 0.2 s. The intervals after those were saved.
@@ -39,6 +39,34 @@ To see what that would give without building it, we cut the patience to 2.1 s, w
 So the test of six would pass, and the bug would remain. We did not build it. Fourteen dispatches in a row are forced, and a cure must bring each down to one answer, within about 2 s:
 the replicas work out the parts from the disclosed data, the stand-ins to audit come with the dispatch, nonces are given in advance, and a restart spoils none of that. We know of no reason why that cannot be done, so this is a bug and not a limit.
 
-**Test.** These are expected to fail: `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused` and `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`.
+**A fourth attempt, which we kept.** The dispatches in a row grow with the pool. Among 400 agents there are 134, and a slow region takes a second over each. So no design covers every punctual region and saves every interval.
+And a refusal covers no region at all. We therefore took up the second attempt again, and narrowed what it costs an honest region.
 
-**Cost.** None so far. A refused interval leaves the last dispatch in force, and nothing is lost or wrong.
+- The **cutoff** is the last age from which a dispatch is sure if no agent holds it up, though every faulty replica leads once more. That is 36.85 s, or 24.65 with five replicas.
+- Only an agent that holds up a refused interval *after* the cutoff gets a strike. An earlier fault is not held against anyone.
+- With one strike, it is left out at the cutoff of an interval that three agents have held up. With two, it is left out at the cutoff of any. Strikes lapse a day after the last.
+
+If the cutoff is right, each refusal gives a strike to an agent with fewer than two. So the refusals end, after at most two for each colluder. Replicas whose accounts differ may need more.
+Six of nineteen played against that, always spending those who were known first. They had every faulty replica's help, and there was a slow region, and one that restarted in each interval.
+They had 2 intervals refused in seven runs of eight, and 3 in the other. We played two runs on to 30 intervals, and no more were refused. No honest region was left out.
+
+| option | why not |
+| --- | --- |
+| Remember only time: an agent with a strike has no allowance. | That leaves no punctual region out. But by arithmetic each colluder still costs 4.4 s with a slow region, so about ten are enough, or six with a replica. |
+| Hurry at once after such a refusal, so that passing the cutoff proves an overrun. | For a day, large regions would lose the time for their lines, though they had never failed. |
+| Seal a dispatch without the suspects first, and keep it back until the end. | It would cost an honest region nothing. But it needs a final round that cannot be certified, which is a change to the signer. |
+
+**Still open.** Colluders can have a few intervals refused each day, or after most replicas have restarted, since strikes are kept in memory.
+
+**Test.** `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused`, `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`, `TestColludersRunOutOfRefusals` and `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort`.
+`TestAgentsWellUnderAThirdCannotHaveAnyIntervalRefused` is expected to fail.
+
+**Cost.** An honest agent that fails after the cutoff of a refused interval can be left out, for a day, of intervals that last until their cutoff. Some of those might have been saved with it. SECURITY.md says so.
+
+## What a liar might try
+
+- Use time after the cutoff that is no hindrance: a long audit, a large brief, slack, or the rounds of a pool that is held to many.
+- Be late at the leader only, or at the witnesses only, so that no majority has the same strikes.
+- Have one solve fail after the cutoff. The leader then recalls every region, and drops no suspect for the rest of that interval.
+- Have more agents hold up the end than `max_absent`, if that is set low. That counts as an outage, and nobody gets a strike.
+- As a replica, or with a neighbour's brief, make an honest agent tardy in two refused intervals.

@@ -1,0 +1,93 @@
+package attendance
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+)
+
+// Agents that collude can use up any deadline, since each looks honest until its turn comes: see overrun.go. Only the past
+// tells them apart. So an agent that holds up a refused interval after its cutoff gets a strike, and a later interval that
+// is still unsaved at its cutoff goes on without that agent. Every further refusal then costs the colluders a strike, and they have few.
+//
+// An honest agent that fails just then gets a strike too. So one strike counts only in an interval that has overrun the sum.
+
+// A record is what the register remembers of an agent from interval to interval.
+type record struct {
+	strikes  int
+	struckAt time.Duration
+}
+
+// strike is called once the interval's time is up.
+func (r *Register) strike(now time.Duration) {
+	var due []*agent
+	for i := range r.agents {
+		if a := &r.agents[i]; a.hinderedLate {
+			due = append(due, a)
+		}
+	}
+	if len(due) > r.roster.MaxAbsent() { // that is an outage, and no dispatch could leave them all out
+		return
+	}
+	for _, a := range due {
+		a.record = record{a.record.standing(now) + 1, now}
+	}
+}
+
+// standing counts the strikes that have not lapsed.
+func (c record) standing(now time.Duration) int {
+	if now-c.struckAt > limits.StrikeLife {
+		return 0
+	}
+	return c.strikes
+}
+
+// suspects lists the agents that the interval would go without after its cutoff, the last to get a strike first.
+func (r *Register) suspects() (indices []int) {
+	for i := range r.agents {
+		if strikes := r.agents[i].record.standing(r.tickedAt); strikes > 1 || strikes == 1 && r.overrun() {
+			indices = append(indices, i)
+		}
+	}
+	slices.SortStableFunc(indices, func(i, j int) int {
+		return cmp.Compare(r.agents[j].record.struckAt, r.agents[i].record.struckAt)
+	})
+	return indices
+}
+
+// dropSuspects leaves out as many of them as the pool can do without, beside the regions that are out anyway.
+// A witness agrees a little sooner, and to all of them.
+func (r *Register) dropSuspects() {
+	if r.age < r.timing.Cutoff()-r.timing.ClockError() {
+		return
+	}
+	room := r.roster.MaxAbsent()
+	for i := range r.agents {
+		if r.agents[i].out {
+			room--
+		}
+	}
+	for _, index := range r.suspects() {
+		a := &r.agents[index]
+		a.mayBeOut = true
+		if a.out {
+			continue
+		}
+		r.setDropped(index, room > 0 && r.age >= r.timing.Cutoff() && !r.recalled)
+		room--
+	}
+}
+
+func (r *Register) setDropped(index int, dropped bool) {
+	a := &r.agents[index]
+	if a.dropped == dropped {
+		return
+	}
+	a.dropped, a.reason = dropped, ""
+	if dropped {
+		a.reason = "time is short, and it has lately held up an interval until that was refused"
+	}
+	r.changes = append(r.changes, Change{r.roster.Region(index), dropped, a.reason})
+}
