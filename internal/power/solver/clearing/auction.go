@@ -39,6 +39,8 @@ type auction struct {
 	surveyWork    int64
 	radius        float64 // how far a sprint may move prices without a look at the other offers
 
+	placings []*placing // by input
+
 	fleet
 
 	active   []activeRow // in the order of factor
@@ -65,9 +67,14 @@ type stride struct {
 	gain                float64
 }
 
-// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side. skip may be nil.
+// eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
+// skip is nil if the prices must be rounded as a witness's are.
 func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
 	net := a.problem.Net(multipliers)
+	inMesh := make([][]float64, len(a.placings))
+	if skip != nil {
+		inMesh = a.meshPrices(prices, net)
+	}
 	dense.InRuns(len(a.offers), offerNs+a.meanFactors/2, func(from, to int) {
 		var x []float64
 		input, last, price := -1, -1, 0.0
@@ -82,6 +89,8 @@ func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) boo
 			switch {
 			case o.link != nil:
 				price = o.link.Earns(prices)
+			case inMesh[input] != nil && k-a.problem.FirstBid[input] < a.placings[input].placed():
+				price = inMesh[input][a.placings[input].Buses[k-a.problem.FirstBid[input]]]
 			case last < 0 || !sameList(o.shiftFactors, a.offers[last].shiftFactors):
 				price = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}

@@ -80,7 +80,7 @@ func newBarrier(a *auction) *barrier {
 	if a.factors.fronts == nil {
 		a.factors.fronts = planFronts(m.Network)
 	}
-	own := &auction{problem: m, offers: offersOf(m), meanFactors: a.meanFactors}
+	own := &auction{problem: m, offers: offersOf(m), meanFactors: a.meanFactors, placings: a.placings}
 	b := &barrier{auction: own, fronts: a.factors.fronts, parts: make([]part, len(m.In)), gap: firstGap,
 		bids: make([]bid, len(a.offers)), held: make([][2]bool, len(m.Rows)), capped: make([]float64, len(m.Rows)),
 		overOf: make([]*overload, len(m.Overloads))}
@@ -150,7 +150,11 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 			n := p.buses + m.FirstLine[i+1] - m.FirstLine[i]
 			sum = slices.Grow(sum[:0], n)[:n]
 			clear(sum)
-			for k := range p.offers {
+			placed := b.placings[i].placed()
+			if placed > 0 {
+				b.placings[i].supply(sum, func(k int) float64 { return takenMW(p.first + k) })
+			}
+			for k := placed; k < len(p.offers); k++ {
 				if v, mw := p.offers[k].shiftFactors, takenMW(p.first+k); mw != 0 {
 					dense.AddScaled(sum[n-len(v):], mw, v)
 				}

@@ -65,23 +65,25 @@ func (a *auction) setKey(g, key int) {
 func (a *auction) measureOverloads() {
 	overMW := a.problem.OverMW(a.point.TakenMW)
 	clear(overMW)
-	for g, key := range a.keys {
-		if key != noKey {
-			overMW[g] = a.problem.FlowMW(a.point, key) - a.problem.Rows[key].HighMW
+	dense.InRuns(len(a.keys), sumNs/3, func(from, to int) {
+		for g := from; g < to; g++ {
+			if key := a.keys[g]; key != noKey {
+				overMW[g] = a.problem.FlowMW(a.point, key) - a.problem.Rows[key].HighMW
+			}
 		}
-	}
+	})
 }
 
-// spread adds a step of the active rows' multipliers to a list by row.
-func (a *auction) spread(change []float64, length float64, direction []float64) []float64 {
-	for i := range a.active {
-		r := &a.active[i]
-		change[r.index] += length * direction[i]
-		if r.key != noKey {
-			change[r.key] -= length * direction[i]
+// spread returns the changes of some rows' multipliers, and of their keys', by the market's row.
+func (a *auction) spread(rows []activeRow, changes []float64) []float64 {
+	byRow := make([]float64, len(a.problem.Rows))
+	for i, change := range changes {
+		byRow[rows[i].index] += change
+		if key := rows[i].key; key != noKey {
+			byRow[key] -= change
 		}
 	}
-	return change
+	return byRow
 }
 
 // groupRoom returns the length of step at which a group first uses up its cap, or its key's share of that, and an active row of that group.

@@ -52,6 +52,9 @@ const (
 // offerNs is about how long it takes to fetch an offer and work out one figure for it.
 const offerNs = 25
 
+// sumNs is that for the flow of a sum.
+const sumNs = 150
+
 // glanceNs is that for a figure which needs no shift factor.
 const glanceNs, siftedAlone = 5, 8000
 

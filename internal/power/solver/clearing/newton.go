@@ -59,10 +59,11 @@ func (a *auction) survey() {
 
 // measureBreach reads the active rows' flows from the angles, and returns the worst breach.
 func (a *auction) measureBreach() float64 {
-	for i := range a.active {
-		r := &a.active[i]
-		r.flowMW = a.problem.FlowMW(a.point, r.index)
-	}
+	dense.InRuns(len(a.active), sumNs, func(from, to int) {
+		for i := from; i < to; i++ {
+			a.active[i].flowMW = a.problem.FlowMW(a.point, a.active[i].index)
+		}
+	})
 	return dense.Largest(a.breachesMW())
 }
 
@@ -111,7 +112,7 @@ func (a *auction) admit() bool {
 
 // advance takes one step of Newton's method, with an eye on every offer.
 func (a *auction) advance(direction []float64, longest float64) {
-	change := a.spread(make([]float64, len(a.problem.Rows)), 1, direction)
+	change := a.spread(a.active, direction)
 	p, prices := a.point, priceChanges(a.problem, change)
 	a.eachPrice(prices.Coarse, change, nil, func(k int, price float64) { a.offers[k].move = price })
 	length, blocker := a.search(a.all, a.plants, direction, longest)

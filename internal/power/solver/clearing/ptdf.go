@@ -157,7 +157,7 @@ func meterSolves(m *market.Problem, count int) {
 
 // priceChanges returns how a change of the multipliers moves each bus's price.
 func priceChanges(m *market.Problem, change []float64) sparse.Vector {
-	x, atRoots := m.Pull(change), make([]float64, len(m.Roots))
+	x, atRoots := m.AddPull(sparse.NewVector(make([]float64, len(m.Island)), m.Stiff), change), make([]float64, len(m.Roots))
 	dense.AddScaled(atRoots, -1, change[:len(m.Roots)])
 	return m.Correction(x, sparse.Plain(atRoots))
 }

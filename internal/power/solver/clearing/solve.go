@@ -41,7 +41,7 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	for k := range a.bids() {
 		a.damping = max(a.damping, dampingShare*a.offers[k].slope)
 	}
-	a.meanFactors = meanFactors(a.offers)
+	a.meanFactors, a.placings = meanFactors(a.offers), placingsOf(m)
 	a.workspace = &factors.workspace
 	a.cells, a.watch.columns = a.cells[:0], nil
 	a.gatherPlants()

@@ -18,7 +18,6 @@ import (
 // proved necessary, and the next survey measures every flow through the network.
 type sprint struct {
 	*auction
-	pending []float64 // by the market's row: the change of its multiplier that unlisted offers have not seen
 	bySlot  []float64 // scratch
 	drift   float64   // how far that may have moved prices
 	partial bool      // some offers are neither listed nor watched
@@ -81,7 +80,7 @@ func (a *auction) shortlist() (partial bool) {
 // sprint takes steps until the active rows seem to be at their bounds, or their flows are in
 // doubt. It reports whether the pattern changed.
 func (a *auction) sprint(limit int64) bool {
-	s := &sprint{auction: a, pending: make([]float64, len(a.problem.Rows))}
+	s := &sprint{auction: a}
 	s.partial = a.shortlist()
 	for stalls := 0; stalls < sprintStalls && a.problem.Work < limit && a.sprintSteps > 0; {
 		rows := len(a.active)
@@ -126,7 +125,6 @@ func (s *sprint) step() bool {
 	if size > s.radius {
 		return s.leap(direction, longest, size)
 	}
-	s.spread(s.pending, length, direction)
 	s.drift += size
 	for i := range s.active {
 		r := &s.active[i]
@@ -176,8 +174,7 @@ func (s *sprint) zerosBySlot() []float64 {
 
 // leap takes a step that is too long to trust to the shortlist.
 func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
-	change := s.spread(make([]float64, len(s.problem.Rows)), 1, direction)
-	prices := s.unlistedMoves(change)
+	prices := s.unlistedMoves(s.active, direction)
 	length, blocker := s.search(s.all, s.plants, direction, longest)
 	dense.AddScaled(s.point.Prices, length, prices)
 	s.movePlants(s.listedPlants, length)
@@ -194,26 +191,35 @@ func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
 // catchUp brings the unlisted offers up to date. It reports whether any should have moved, and
 // whether the active rows' flows are still known.
 func (s *sprint) catchUp() (moved, known bool) {
-	if dense.Largest(s.pending) == 0 {
+	rows := slices.Concat(s.active, s.left)
+	changes := make([]float64, len(rows))
+	for i := range rows {
+		changes[i] = rows[i].unlisted
+	}
+	if dense.Largest(changes) == 0 {
 		return false, true
 	}
-	dense.AddScaled(s.point.Prices, 1, s.unlistedMoves(s.pending))
+	dense.AddScaled(s.point.Prices, 1, s.unlistedMoves(rows, changes))
 	moved, known = s.moveUnlisted(1)
 	if moved {
 		s.radius = s.drift * radiusShrink
 	} else {
 		s.radius = max(s.radius, 2*s.drift)
 	}
-	clear(s.pending)
+	for i := range s.active {
+		s.active[i].unlisted = 0
+	}
+	s.left = s.left[:0]
 	s.drift = 0
 	return moved, known
 }
 
-// unlistedMoves sets the unlisted offers' moves for a change of the multipliers, and returns the buses'.
-func (s *sprint) unlistedMoves(change []float64) []float64 {
+// unlistedMoves sets the unlisted offers' moves for a change of some rows' multipliers, and returns the buses'.
+func (s *sprint) unlistedMoves(rows []activeRow, changes []float64) []float64 {
 	s.problem.Work += s.surveyWork / 2
-	prices := priceChanges(s.auction.problem, change).Coarse
-	s.eachPrice(prices, change, (*offer).isListed, func(k int, price float64) { s.offers[k].move = price })
+	byRow := s.spread(rows, changes)
+	prices := priceChanges(s.problem, byRow).Coarse
+	s.eachPrice(prices, byRow, (*offer).isListed, func(k int, price float64) { s.offers[k].move = price })
 	return prices
 }
 

@@ -82,9 +82,8 @@ func (a *auction) resetWatch() {
 		}
 	})
 	for i := range a.active {
-		a.active[i].unlisted, a.active[i].unwatched = 0, 0
+		a.active[i].unwatched = 0
 	}
-	a.left = a.left[:0]
 	a.problem.Work += int64(20 * len(w.columns))
 }
 
