@@ -32,6 +32,7 @@ Each takes its inputs from these files in its inputs folder:
   ratings.csv     interval,branch,rate_a,rate_c     empty stays, and 0 is no limit
   interfaces.csv  interval,interface,min_mw,max_mw  empty stays, and ±Inf is no limit
   interchange.csv interval,network,export_mw        of a network outside the pool
+  flows.csv       interval,branch,mw                about which losses are worked out
 
 Write each under another name and rename it, so that half a file is never read.
 An interval may be given by its opening time, such as 2030-03-01T06:00:00-05:00.

@@ -49,6 +49,8 @@ a replica's addresses or a region's outline, and no load or offer.`,
 	f.Float64Var(&o.Bounds.MaxBeyondUnitMW, "max-beyond-unit-mw", 0, "or in which a unit's limits or telemetry are further outside its range in the region's file")
 	f.Float64Var(&o.Bounds.MaxCapacityJumpMW, "max-capacity-jump-mw", 0, "or in which the sum of pmax, or of pmin, moves by more in one interval")
 	f.Float64Var(&o.Bounds.MaxOfferPrice, "max-offer-price", 0, "or with a larger price, either way, in $/MWh")
+	f.Float64Var(&o.Bounds.MaxObligationMW, "max-obligation-mw", 0, "or with a larger obligation for reserve")
+	f.Float64Var(&o.Bounds.MaxFlowMW, "max-flow-mw", 0, "or with a larger flow for a branch's losses")
 	f.Float64Var(&o.Bounds.MaxReratingPercent, "max-rerating-percent", 0, "or with a rating that is further from that in the region's file")
 	f.Float64Var(&o.Bounds.MaxInterfaceChangeMW, "max-interface-change-mw", 0, "or with an interface's limit that is further from that in the region's file")
 	addDetails(f, &o.Details)

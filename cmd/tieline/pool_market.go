@@ -31,6 +31,7 @@ func marketSettings(m *grid.Market) []marketSetting {
 		{"surplus-price", "the `price` in $/MWh of output that has nowhere to go; 0 allows none", &m.SurplusPrice},
 		{"line-price-cap", "the `price` in $/MWh at which a line is overloaded; 0 never lets it be", &m.LinePriceCap},
 		{"contingency-price-cap", "the `price` in $/MWh at which a line may be overloaded after a contingency; 0 never lets it be", &m.ContingencyPriceCap},
+		{"loss-price-cap", "count losses, at a `price` of up to so many $/MWh, such as 10000; 0 leaves them out", &m.LossPriceCap},
 	}
 }
 
@@ -51,11 +52,13 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 
 // over returns base with the flags that were given.
 func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, names *grid.Directory) (_ grid.Market, err error) {
+	lossPriceCap := base.LossPriceCap // which is no limit
 	if m.hardLimits {
 		base.Penalties = grid.Penalties{}
 	} else if f.Changed("hard-limits") {
 		base.Penalties = grid.DefaultMarket().Penalties
 	}
+	base.LossPriceCap = lossPriceCap
 	given := marketSettings(&m.given)
 	for i, s := range marketSettings(&base) {
 		if f.Changed(s.flag) {

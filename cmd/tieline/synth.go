@@ -67,6 +67,7 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	// so that a plain workload is feasible in every interval. Give it to rehearse or time the whole market. See
 	// journal/decisions/load-bounds.md.
 	f.BoolVar(&opts.Market, "market", false, "add offer curves, ramp rates, telemetry, penalty prices, N-1 security and a tight hour")
+	f.BoolVar(&opts.Losses, "losses", false, "add resistances, and the flows about which losses are worked out")
 	f.IntVar(&opts.Links, "links", 0, "how many HVDC links to add")
 	f.IntVar(&opts.Towers, "named-contingencies", 0, "how many contingencies of two or three branches to add")
 	f.IntVar(&opts.LostUnits, "lost-units", 0, "how many of the largest generators to guard against the loss of")

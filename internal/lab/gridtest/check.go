@@ -27,12 +27,13 @@ type Dispatch struct {
 	Overload          map[int]float64 // in MW, by branch
 	// These are by interface. A shadow price is positive at the upper limit.
 	InterfaceShadow, InterfaceOverload map[int]float64
+	Pulls                              map[int]float64 // what losses add to each branch's shadow price
 }
 
 // NewDispatch returns an empty dispatch to fill in.
 func NewDispatch() Dispatch {
 	type figures = map[int]float64
-	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}}
+	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}}
 }
 
 // Hold is Dispatch.Hold for outputs with no shortage or surplus.
@@ -136,7 +137,7 @@ func (n *network) feasible(d Dispatch) (flowMW map[int]float64, _ error) {
 // pricesFollowShadows checks that, within an island, prices differ only by
 // what one more MW at each bus would do to the priced lines.
 func (n *network) pricesFollowShadows(d Dispatch) error {
-	congestion, _ := n.drive(make([]float64, len(n.buses)), func(b grid.Branch) float64 { return -d.Shadow[b.ID] - n.interfacePull(d, b.ID) })
+	congestion, _ := n.drive(make([]float64, len(n.buses)), func(b grid.Branch) float64 { return -d.Shadow[b.ID] - d.Pulls[b.ID] - n.interfacePull(d, b.ID) })
 	priced := map[int]bool{} // with nothing to dispatch, an island has no price
 	for _, g := range n.gens {
 		if low, high := limits(g); low < high {

@@ -137,9 +137,9 @@ func CheckPulledInPart(regions []*grid.Region, d Dispatch, unpriced, unseen map[
 		effects = append(effects, n.shares(b))
 	}
 	for _, b := range n.branches {
-		if pulls.shadow[b.ID] != 0 {
+		if pull := pulls.shadow[b.ID] + d.Pulls[b.ID]; pull != 0 {
 			for i, share := range n.shares(b) {
-				known[i] -= share * pulls.shadow[b.ID]
+				known[i] -= share * pull
 			}
 		}
 	}

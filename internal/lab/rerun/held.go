@@ -38,6 +38,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part) (*mo
 	for _, v := range part.Outputs.Surpluses {
 		f.BusMW[n.Index(v.Bus)] -= v.MW
 	}
+	n.Losses().TakeInAll(f.BusMW, part.Outputs.LossMW)
 	f.InjectionsMW = n.Spread(n.Vector(slices.Clone(f.BusMW)), sparse.Vector{})
 	for _, l := range f.Wiring.Lines {
 		f.LineRatings = append(f.LineRatings, model.RatingOf(data.Branch(l.ID)))

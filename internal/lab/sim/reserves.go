@@ -38,7 +38,8 @@ const (
 
 // misstatesEntries reports whether a scheme's lie is in those. A central solve has none, and so would tell no lie.
 func (s Scheme) misstatesEntries() bool {
-	return slices.Contains([]Scheme{PhantomAwards, UntalliedAwards, OwnedAwards, NarrowedRooms, WidenedRooms}, s)
+	return slices.Contains([]Scheme{PhantomAwards, UntalliedAwards, OwnedAwards, NarrowedRooms, WidenedRooms,
+		PhantomLosses, UntoldLosses, UnsummedLosses, HeavierWeight, SteeperTies, SkewedMean, UnsummedMean}, s)
 }
 
 // reserveLieMW is the size of those lies.
@@ -165,10 +166,10 @@ var EntryCheats = []Harm{
 	}),
 }
 
-// miscounting is a leader that changes every slice of a round.
+// miscounting is a leader that changes every slice of a round that may be the last.
 func miscounting(name string, change func(*model.Slice)) Harm {
 	return forgery(name, func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
-		if genuine.Draft != nil || !genuine.Update.Slices[0].Closing {
+		if genuine.Draft != nil || genuine.Update.Slices[0].Back == nil {
 			return nil
 		}
 		lie := clone(genuine)

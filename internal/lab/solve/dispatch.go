@@ -29,6 +29,7 @@ type Dispatch struct {
 	Constraints []Constraint    `json:"constraints"`
 	Violations  []Violation     `json:"violations,omitempty"`
 	Links       []document.Link `json:"links,omitempty"`
+	Losses      []document.Lost `json:"losses,omitempty"`
 	document.Reserves
 	Regions     []Region `json:"regions,omitempty"`
 	Checked     int      `json:"checked_contingencies,omitempty"`
@@ -55,8 +56,10 @@ type Generator struct {
 
 // A Bus is the price at one bus, in $/MWh.
 type Bus struct {
-	Bus int     `json:"bus"`
-	LMP float64 `json:"lmp"`
+	Bus    int     `json:"bus"`
+	LMP    float64 `json:"lmp"`
+	Energy float64 `json:"energy,omitempty"`
+	Loss   float64 `json:"loss,omitempty"`
 	dispatch.PriceStatus
 }
 
@@ -106,7 +109,7 @@ func NewDispatch(interval int, previous string, m grid.Market, results []*model.
 			cleared.SettlementPerH(m.ReserveRules, &r.Outputs)})
 		parts = append(parts, dispatch.Part{Region: r.Boundary.Region, Outputs: r.Outputs, Overloads: overloads, Listing: listing})
 	}
-	d.Reserves = document.NewReserves(m.ReserveRules, cleared, parts)
+	d.Reserves, d.Losses = document.NewReserves(m.ReserveRules, cleared, parts), document.Losses(parts)
 	violations := append(dispatch.Violations(m.Penalties, parts...), dispatch.Shortfalls(m.ReserveRules, cleared)...)
 	for _, v := range violations {
 		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.Named, v.Zone, v.Product, v.MW})
@@ -129,7 +132,8 @@ func (d *Dispatch) add(o *model.Outputs) {
 	}
 	part := dispatch.Part{Outputs: *o}
 	for _, p := range o.Prices {
-		d.Buses = append(d.Buses, Bus{p.Bus, p.LMP, part.StatusOf(p.Bus, part.Covered)})
+		parts, _ := o.PartsAt(p.Bus)
+		d.Buses = append(d.Buses, Bus{p.Bus, p.LMP, parts.Energy, parts.Loss, part.StatusOf(p.Bus, part.Covered)})
 	}
 	d.Watched += o.Watched
 	for _, c := range o.Constraints {

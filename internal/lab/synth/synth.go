@@ -48,6 +48,8 @@ type Options struct {
 	Towers int
 	// LostUnits is how many more to add, each of which loses one of the largest generators.
 	LostUnits int
+	// Losses adds resistances, and a point for each branch in each interval.
+	Losses bool
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -137,6 +139,11 @@ func build(opts Options) (*builder, error) {
 	}
 	if err := errors.Join(b.addTowers(&market, opts.Towers), b.addLostUnits(&market, opts.LostUnits)); err != nil {
 		return nil, err
+	}
+	if opts.Losses {
+		if err := b.addLosses(&market); err != nil {
+			return nil, err
+		}
 	}
 	b.finish(scenario)
 	b.workload.Market = market

@@ -62,7 +62,7 @@ func repeatedKey(object []byte) (key json.Token, offset int64) {
 
 func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Case) error {
 	setting := map[string]*float64{"ramp_minutes": &m.RampMinutes, "shortage_price": &m.ShortagePrice, "surplus_price": &m.SurplusPrice,
-		"line_price_cap": &m.LinePriceCap, "contingency_price_cap": &m.ContingencyPriceCap}[key]
+		"line_price_cap": &m.LinePriceCap, "contingency_price_cap": &m.ContingencyPriceCap, "loss_price_cap": &m.LossPriceCap}[key]
 	switch {
 	case key == "contingencies":
 		if err := m.Contingencies.UnmarshalNamed(value, c.Names.Directory().Branch); err != nil {

@@ -148,5 +148,8 @@ func describePrices(m grid.Market) string {
 			parts = append(parts, "no "+what+" allowed")
 		}
 	}
+	if m.LossPriceCap > 0 {
+		parts = append(parts, fmt.Sprintf("losses up to $%.10g/MWh", m.LossPriceCap))
+	}
 	return strings.Join(parts, ", ")
 }

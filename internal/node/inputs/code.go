@@ -97,6 +97,11 @@ func codeObligationSetting(c *wire.Coder, s *grid.ObligationSetting) {
 	c.Float(&s.MW)
 }
 
+func codeFlow(c *wire.Coder, f *grid.Flow) {
+	wire.Uint(c, &f.Branch)
+	c.Float(&f.MW)
+}
+
 // optional is wire.Optional for a type that has no Code method.
 func optional[T any](c *wire.Coder, v **T, code func(*T)) {
 	set := *v != nil

@@ -68,6 +68,9 @@ var lists = [listCount]list{
 		func(in *grid.Inputs) *[]grid.ObligationSetting { return &in.Obligations },
 		func(s grid.ObligationSetting) int { return s.Region },
 	).several(grid.MaxRequirements, func(in *grid.Inputs, i int) string { return fmt.Sprintf("'s %v", in.Obligations[i].Requirement) }),
+	listOf("flows", "branch", codeFlow,
+		func(in *grid.Inputs) *[]grid.Flow { return &in.Flows },
+		func(f grid.Flow) int { return f.Branch }),
 }
 
 func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int) list {

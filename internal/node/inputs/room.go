@@ -88,7 +88,7 @@ func dropOverruled(all map[uint64]given, by uint64) {
 	var buses, limits, costs, statuses, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
 	var linkFields [4]idSet
 	var reserveSizes, reservePrices [grid.MaxProducts + 1]idSet
-	var obligations idSet
+	var obligations, points idSet
 	newest, dated := true, false
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
 		if n > by {
@@ -120,6 +120,7 @@ func dropOverruled(all map[uint64]given, by uint64) {
 				return setsSize || setsPrice
 			}),
 			Obligations: latest(g.Obligations, func(s grid.ObligationSetting) bool { return obligations.add(s.ID()) }),
+			Flows:       latest(g.Flows, func(f grid.Flow) bool { return points.add(f.Branch) }),
 			Links: latest(g.Links, func(s grid.LinkSetting) (counts bool) {
 				for field, sets := range []bool{s.InService != nil, s.MinMW != nil, s.MaxMW != nil, s.Ramp != nil} {
 					counts = sets && linkFields[field].add(s.Link) || counts

@@ -34,6 +34,8 @@ func (d *decoder) list(name string, in *grid.Inputs) {
 		in.Reserves = entries(d, name, limit, []string{"gen", "product", "mw", "price"}, (*entry).reserve)
 	case "obligations":
 		in.Obligations = entries(d, name, limit, []string{"region", "zone", "product", "mw"}, (*entry).obligation)
+	case "flows":
+		in.Flows = entries(d, name, limit, []string{"branch", "mw"}, (*entry).flow)
 	default:
 		d.fail("the body has the unknown field %.40q; a list's name is in small letters, such as \"loads\"", name)
 	}
@@ -102,6 +104,8 @@ func (e *entry) obligation() grid.ObligationSetting {
 	s.Zone, s.Product, s.MW = e.whole("zone"), e.whole("product"), e.number("mw")
 	return s
 }
+
+func (e *entry) flow() grid.Flow { return grid.Flow{Branch: e.branch(), MW: e.number("mw")} }
 
 func (e *entry) linkSetting() grid.LinkSetting {
 	e.needs("status", "min_mw", "max_mw", "ramp")

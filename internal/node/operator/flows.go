@@ -39,6 +39,8 @@ func LineFlowsMW(data *grid.Region, decided *message.Decision, f *message.Final)
 	for _, v := range part.Outputs.Surpluses {
 		injectionsMW[n.Index(v.Bus)] -= v.MW
 	}
+	n.Rerate(data)
+	n.Losses().Take(injectionsMW, own.Losses.Published(), model.PieceLosses.TakenMW)
 	angles, flowsMW := n.Vector(injectionsMW), map[int]float64{}
 	n.Spread(angles, own.Published().WideAngles())
 	for l, mw := range n.FlowsMW(angles) {

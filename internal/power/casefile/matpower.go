@@ -10,8 +10,10 @@ import (
 
 // Columns of MATPOWER's tables, counted from 0.
 const (
-	busID, busType, busPD, busGS, busArea                = 0, 1, 2, 4, 6
-	genBus, genStatus, genPMax, genPMin, genRampAGC      = 0, 7, 8, 9, 16
+	busID, busType, busPD, busGS, busArea           = 0, 1, 2, 4, 6
+	genBus, genStatus, genPMax, genPMin, genRampAGC = 0, 7, 8, 9, 16
+	brR                                             = 2
+
 	brFrom, brTo, brX, brRateA, brTap, brShift, brStatus = 0, 1, 3, 5, 8, 9, 10
 	brRateB, brRateC, brAngleMin, brAngleMax             = 6, 7, 11, 12
 	costModel, costCount, costFirst                      = 0, 3, 4
@@ -144,13 +146,14 @@ func (c *caseBuilder) addGen(v []float64) error {
 func (c *caseBuilder) addBranch(v []float64) error {
 	id := len(c.Branches) + 1
 	err := cmp.Or(c.checkBus(v[brFrom]), c.checkBus(v[brTo]), grid.Within("the status", v[brStatus], grid.MaxID),
+		grid.Within("the resistance", v[brR], math.MaxFloat32),
 		grid.Within("the reactance", v[brX], math.MaxFloat32), grid.Within("the tap ratio", v[brTap], math.MaxFloat32),
 		grid.Within("the phase shift", v[brShift], 360))
 	if err != nil {
 		return grid.About("branch", id, err)
 	}
 	row := grid.CaseBranch{ID: id, From: int(v[brFrom]), To: int(v[brTo]), InService: v[brStatus] > 0,
-		ReactancePU: v[brX], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA],
+		ReactancePU: v[brX], ResistancePU: v[brR], Tap: v[brTap], ShiftDeg: v[brShift], LimitMW: v[brRateA],
 		EmergencyMW: firstRating(v[brRateC], v[brRateB], v[brRateA])}
 	if row.LimitMW > grid.MaxMW {
 		row.LimitMW = 0

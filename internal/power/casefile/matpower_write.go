@@ -36,7 +36,7 @@ func Format(c *grid.Case) []byte {
 		if b.EmergencyMW == 0 && b.LimitMW > 0 {
 			b.EmergencyMW = 10 * grid.MaxMW // no limit, where 0 would be read as RATE_A
 		}
-		return []float64{float64(b.From), float64(b.To), 0, b.ReactancePU, 0, b.LimitMW, 0, b.EmergencyMW, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
+		return []float64{float64(b.From), float64(b.To), b.ResistancePU, b.ReactancePU, 0, b.LimitMW, 0, b.EmergencyMW, b.Tap, b.ShiftDeg, status(b.InService), b.AngleMinDeg, b.AngleMaxDeg}
 	})
 	if !slices.ContainsFunc(c.Gens, func(g grid.Gen) bool { return g.Unpriced }) { // costs of 0 would make the units free
 		out = appendCosts(out, "gencost", c.Gens)

@@ -270,6 +270,7 @@ func (p *rawParser) addLine(r rawRecord) {
 		name = r.text(p.branchName)
 	}
 	b := grid.CaseBranch{From: from.ID, To: to.ID, ReactancePU: r.number(4, "X", required), InService: r.inService(shunts + 4)}
+	b.ResistancePU = r.number(3, "R", 0)
 	thing := p.addBranch(r, p.rated(b, r, p.branchRating), r.id(2), name)
 	if !b.InService || from.Isolated || to.Isolated {
 		return

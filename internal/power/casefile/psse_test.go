@@ -84,7 +84,7 @@ func TestEveryVersionOfRawGivesTheSameGrid(t *testing.T) {
 			c.Names.Gens.Of(c.Gens[1].ID) != "North (1-GT)" {
 			t.Errorf("version %d has the generators %+v", version, c.Gens)
 		}
-		if b := branchCalled(t, c, "1-2-1"); b != (grid.Branch{ID: b.ID, From: 1, To: 2, InService: true, MWPerRad: 1000, LimitMW: 100, EmergencyMW: 120}) ||
+		if b := branchCalled(t, c, "1-2-1"); b != (grid.Branch{ID: b.ID, From: 1, To: 2, InService: true, MWPerRad: 1000, LimitMW: 100, EmergencyMW: 120, Resistance: 1e-4}) ||
 			branchCalled(t, c, "2-1-2").InService {
 			t.Errorf("version %d has the branches %+v", version, c.Branches)
 		}

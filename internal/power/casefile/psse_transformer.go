@@ -46,7 +46,8 @@ func (p *rawParser) addTransformer(t rawTransformer) {
 	// The impedance lies between two ideal transformers, so the flow is divided by both ratios.
 	b, correction := p.winding(t, 0)
 	b.To, b.InService = p.bus(t.head, 1).ID, t.head.inService(xfStatus)
-	b.ReactancePU, b.Tap = imag(p.impedance(t, 0)*correction), b.Tap*p.ratio(t, 1)
+	impedance := p.impedance(t, 0) * correction
+	b.ResistancePU, b.ReactancePU, b.Tap = real(impedance), imag(impedance), b.Tap*p.ratio(t, 1)
 	p.addBranch(t.head, b, t.head.id(xfCircuit), t.head.text(xfName))
 }
 
@@ -77,7 +78,8 @@ func (p *rawParser) addThreeWindings(t rawTransformer) {
 	star := &starPoint{name: keyedName(name, key), first: p.bus(t.head, 0)}
 	status, aloneOut := t.head.whole(xfStatus, "the status", 1, 0, 4), [3]int{4, 2, 3}
 	for w, b := range windings {
-		b.ReactancePU = imag((between[w] + between[(w+2)%3] - between[(w+1)%3]) / 2 * correction[w])
+		impedance := (between[w] + between[(w+2)%3] - between[(w+1)%3]) / 2 * correction[w]
+		b.ResistancePU, b.ReactancePU = real(impedance), imag(impedance)
 		b.InService = status != 0 && status != aloneOut[w]
 		p.branches = append(p.branches, rawItem[grid.CaseBranch]{value: b, line: t.head.line, bus: b.From, identity: identity, thing: thing,
 			name: keyedName(name, fmt.Sprintf("%s/%d", key, w+1)), star: star})

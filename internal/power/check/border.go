@@ -44,18 +44,22 @@ func TallyInside(b *model.Boundary, e *model.Equivalent, injectionsMW []float64,
 		t.dearest[bus] = t.dearest[first[piece[bus]]]
 	}
 	for _, l := range priced {
-		shadow := b.Shadow(l.Branch)
-		model.PullOn(t.Pull, l.Terms, shadow)
-		t.peak = max(t.peak, math.Abs(shadow))
-		if t.Pull.Fine == nil { // the terms bring their own rounding, however large a region makes them
-			for _, term := range l.Terms {
-				t.stiffness[term.Bus] += math.Abs(term.MWPerRad) / 100
-			}
-		}
+		t.addLine(l.Terms, b.Shadow(l.Branch))
 	}
 	sparse.Plain(t.surplusMW).Drain(e.Links, b.WideAngles())
 	t.Pull.Drain(e.Links, b.WidePrices())
 	return t
+}
+
+// addLine adds the pull of a line, or of a tangent, that has some terms.
+func (t *tally) addLine(terms []model.Term, shadow float64) {
+	model.PullOn(t.Pull, terms, shadow)
+	t.peak = max(t.peak, math.Abs(shadow))
+	if t.Pull.Fine == nil { // the terms bring their own rounding, however large a region makes them
+		for _, term := range terms {
+			t.stiffness[term.Bus] += math.Abs(term.MWPerRad) / 100
+		}
+	}
 }
 
 // A tieFlow is a closed tie as both its ends have it, with its flow from→to and the size of the terms behind that.
@@ -66,6 +70,7 @@ type tieFlow struct {
 
 // addTies completes a tally, and has each closed tie checked.
 func (t *tally) addTies(b *model.Boundary, neighbours map[int]*model.Boundary, check func(tieFlow) error) error {
+	t.addLosses(b, closedTies(b, neighbours), energyPrice)
 	for i := range b.Ties {
 		tie, far, farBus, err := b.AcrossTie(i, neighbours)
 		if err != nil {

@@ -65,7 +65,7 @@ func WeightsOf(m *market.Problem, multipliers map[market.RowKey]float64) (weight
 // hard reports whether no price lets row j give way.
 func hard(m *market.Problem, j int) bool {
 	if sum := m.Rows[j].Sum; sum != nil {
-		return sum.Cap == 0 && !m.IsRoom(j) // a region's support keeps its own rooms
+		return sum.Cap == 0 && sum.Kind != model.LossSum && !m.IsRoom(j) // a region's support keeps its own rooms
 	}
 	return j < len(m.Roots) || m.LinePriceCap == 0
 }
@@ -88,6 +88,10 @@ func unbalancedIsland(m *market.Problem) (worst Finding) {
 			surplusMW[island] -= m.MostEarned(l, pricedAt(m, island, -1).Prices)
 			shortMW[island] -= m.MostEarned(l, pricedAt(m, island, 1).Prices)
 		}
+	}
+	for _, x := range m.Lossy { // those give way
+		surplusMW[x.Island] -= model.MaxUnitMW
+		shortMW[x.Island] -= model.MaxUnitMW
 	}
 	at := -1
 	for island := range m.Roots {
@@ -174,7 +178,7 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 	switch largest := dense.Largest(p.Multipliers); {
 	case heaviest > 0 && heaviest >= 1e-3*largest:
 		words = blame(m, weights, heaviest)
-	case largest > 0 && len(m.LinkBids) > 0: // each island could balance, but not all at once
+	case largest > 0 && len(m.HVDCBids()) > 0: // each island could balance, but not all at once
 		heaviest, words = largest, "the islands that links join would be out of balance by a total of at least"
 	default:
 		return Finding{}
@@ -194,6 +198,9 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 		f.needMW[m.In[m.Rows[j].Input].Region] -= allowedPerH(j, j+1) / heaviest
 	}
 	net := m.Net(p.Multipliers)
+	for _, b := range m.LinkBids[len(m.HVDCBids()):] { // the losses can be anything
+		f.MissMW -= math.Abs(b.Earns(p.Prices, net, p.Multipliers)) * b.HighMW / heaviest
+	}
 	for i, in := range m.In {
 		perH := allowedPerH(m.FirstLine[i], m.FirstLine[i+1])
 		if in.StandIn != nil {

@@ -8,9 +8,6 @@ import (
 	"strings"
 )
 
-// unbuilt has the files of other markets' inputs that could be mistaken for Tieline's, and what they are for.
-var unbuilt = map[string]string{"flows.csv": "losses"}
-
 // CheckNames rejects a file in dir whose name is nearly one of those wanted. A file that
 // may be left out would otherwise go unread, and the answer would be for other inputs.
 // Files with quite different names are none of our business.
@@ -25,9 +22,6 @@ func CheckNames(dir string, wanted []string) error {
 			continue
 		}
 		name := strings.ToLower(strings.TrimSpace(e.Name()))
-		if feature, known := unbuilt[name]; known {
-			return fmt.Errorf("%s would not be read, since %s are not modelled: move it away", filepath.Join(dir, e.Name()), feature)
-		}
 		for _, right := range wanted {
 			if isMisspelt(name, right) || !listed[right] && hasOtherEnding(name, right) {
 				return fmt.Errorf("%s would not be read: name it %s, or move it away", filepath.Join(dir, e.Name()), right)

@@ -20,6 +20,10 @@ type InputBounds struct {
 	// These are how far a limit that the region's file gives may be moved. Lifting it is further.
 	MaxReratingPercent   float64 `json:"max_rerating_percent,omitempty"`
 	MaxInterfaceChangeMW float64 `json:"max_interface_change_mw,omitempty"`
+
+	// These bound any one obligation for reserve, and the point of any one branch's losses either way.
+	MaxObligationMW float64 `json:"max_obligation_mw,omitempty"`
+	MaxFlowMW       float64 `json:"max_flow_mw,omitempty"`
 }
 
 // Validate rejects a bound that is negative, or not a number.
@@ -31,6 +35,7 @@ func (b InputBounds) Validate() error {
 		{"max_load_mw", b.MaxLoadMW}, {"max_jump_mw", b.MaxJumpMW}, {"max_beyond_unit_mw", b.MaxBeyondUnitMW},
 		{"max_capacity_jump_mw", b.MaxCapacityJumpMW}, {"max_offer_price", b.MaxOfferPrice},
 		{"max_rerating_percent", b.MaxReratingPercent}, {"max_interface_change_mw", b.MaxInterfaceChangeMW},
+		{"max_obligation_mw", b.MaxObligationMW}, {"max_flow_mw", b.MaxFlowMW},
 	} {
 		if !(bound.value >= 0 && bound.value <= MaxLoadMW) {
 			return fmt.Errorf("%s must be from 0, for no bound, to %g", bound.name, MaxLoadMW)

@@ -56,6 +56,7 @@ type CaseBranch struct {
 	ID, From, To int
 	InService    bool
 	ReactancePU  float64
+	ResistancePU float64 // it counts only for losses, and not at all if it is negative
 	Tap          float64 // 0 means 1
 	ShiftDeg     float64
 	LimitMW      float64 // 0 means no limit
@@ -90,7 +91,7 @@ const BreakerMWPerRad = 1e18
 // Branch restates b in MW and radians.
 func (b CaseBranch) Branch(baseMVA float64) Branch {
 	out := Branch{ID: b.ID, From: b.From, To: b.To, InService: b.InService, MWPerRad: BreakerMWPerRad,
-		LimitMW: b.LimitMW, EmergencyMW: b.EmergencyMW}
+		LimitMW: b.LimitMW, EmergencyMW: b.EmergencyMW, Resistance: max(b.ResistancePU, 0) / baseMVA}
 	if x := b.ReactancePU * cmp.Or(b.Tap, 1); math.Abs(x) > baseMVA/BreakerMWPerRad {
 		out.MWPerRad = min(max(baseMVA/x, -BreakerMWPerRad), BreakerMWPerRad)
 	}

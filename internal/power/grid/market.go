@@ -44,6 +44,8 @@ type Penalties struct {
 	LinePriceCap  float64 `json:"line_price_cap,omitempty"` // for flow beyond a branch's limit
 	// ContingencyPriceCap is for flow beyond an emergency rating after an outage.
 	ContingencyPriceCap float64 `json:"contingency_price_cap,omitempty"`
+	// LossPriceCap is for an island's losses that are not the sum of their tangents. A pool has losses only if it has this.
+	LossPriceCap float64 `json:"loss_price_cap,omitempty"`
 }
 
 // MaxPenalty bounds a penalty price, as it does an offer.
@@ -60,6 +62,7 @@ func (m Market) Validate() error {
 	return cmp.Or(check("ramp_minutes", m.RampMinutes, 24*60), check("shortage_price", m.ShortagePrice, MaxPenalty),
 		check("surplus_price", m.SurplusPrice, MaxPenalty), check("line_price_cap", m.LinePriceCap, MaxPenalty),
 		check("contingency_price_cap", m.ContingencyPriceCap, MaxPenalty),
+		check("loss_price_cap", m.LossPriceCap, MaxPenalty), m.checkLossPriceCap(),
 		m.ReserveRules.Validate(),
 		m.Contingencies.Validate(), checkInterfaces(m.Interfaces, Interface.Validate))
 }
@@ -73,13 +76,9 @@ func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
 	next.reserveUnder(m)
 	next.addLeads()
+	next.lossesUnder(m)
 	if !m.Contingencies.On() { // emergency ratings are then of no use, and are never sent
-		for i := range next.Lines {
-			next.Lines[i].EmergencyMW = 0
-		}
-		for i := range next.Ties {
-			next.Ties[i].EmergencyMW = 0
-		}
+		next.eachBranch(func(b *Branch) { b.EmergencyMW = 0 })
 	}
 	for i := range next.Links {
 		next.Links[i].reach(m.RampMinutes, inForceMW)

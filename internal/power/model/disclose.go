@@ -54,6 +54,10 @@ func (d *Disclosure) Code(c *wire.Coder) {
 	codeRatings := func(b *grid.Branch) {
 		codeRating(c, &b.LimitMW)
 		codeRating(c, &b.EmergencyMW)
+		codeMostlyZero(c, &b.PointMW)
+		if b.PointMW != 0 {
+			c.Float(&b.Resistance)
+		}
 	}
 	wire.Each(c, &d.Lines, MaxEntries, func(c *wire.Coder, b *grid.Branch) {
 		codeBranch(c, b)

@@ -162,9 +162,9 @@ func validBranch(b *grid.Branch) bool {
 		(!b.InService || math.Abs(b.MWPerRad) >= 1/MaxMWPerRad && dense.Within(MaxMWPerRad, b.ShiftMW))
 }
 
-// Unrated returns a branch without its ratings, as an equivalent has it.
+// Unrated returns a branch without its ratings and its losses, as an equivalent has it.
 func Unrated(b grid.Branch) grid.Branch {
-	b.LimitMW, b.EmergencyMW = 0, 0
+	b.LimitMW, b.EmergencyMW, b.Resistance, b.PointMW = 0, 0, 0, 0
 	return b
 }
 

@@ -25,6 +25,7 @@ type Ratings struct {
 	HVDC       []grid.Link // ascending, as the region's end has them
 
 	Obligations []grid.Obligation // ascending by zone and then by product
+	Tangents    Tangents
 }
 
 // A Rating is a branch's limit as the network is, and after the loss of another. 0 means none.
@@ -49,6 +50,7 @@ func (r *Ratings) Equal(other *Ratings) bool {
 	return slices.Equal(r.Ties, other.Ties) &&
 		slices.Equal(r.Supplies, other.Supplies) &&
 		slices.Equal(r.Obligations, other.Obligations) &&
+		r.Tangents.equal(&other.Tangents) &&
 		slices.EqualFunc(r.HVDC, other.HVDC, grid.Link.Equal) &&
 		slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
 }
@@ -97,7 +99,7 @@ func (r *Ratings) Validate(ties []grid.Tie) error {
 
 // validateWith also sees that the flow of every line in an interface follows from one of the limits.
 func (r *Ratings) validateWith(e *Equivalent, limits []Limit) error {
-	if err := cmp.Or(r.Validate(e.Ties), validateLinks(r.HVDC, e.Region, e.Buses)); err != nil || len(r.Interfaces) == 0 {
+	if err := cmp.Or(r.Validate(e.Ties), validateLinks(r.HVDC, e.Region, e.Buses), r.Tangents.validate(e)); err != nil || len(r.Interfaces) == 0 {
 		return err
 	}
 	described := make(map[int]bool, len(limits))
@@ -122,6 +124,7 @@ func (r *Ratings) Code(c *wire.Coder) {
 	wire.List(c, (*[]Supply)(&r.Supplies), MaxTies)
 	wire.Each(c, &r.HVDC, grid.MaxLinks, codeLink)
 	codeObligations(c, &r.Obligations)
+	r.Tangents.Code(c)
 }
 
 // LinesMW returns what the region's lines add to each of its interfaces. flowsMW has no tie.

@@ -24,6 +24,7 @@ type Report struct {
 	Bids   *Bids // nil in an ADMM report
 	// Entries are what the bids move besides BaseMW: see entry.go. Within an interval the list only grows.
 	Entries []Entry
+	Intakes []Intake // one for each of the tangents in Ratings, but none in a disclosure
 	// Huge says that the region has a load or an output that is far beyond any grid's: see stiff.go.
 	Huge      bool
 	Monitored []Limit
@@ -114,7 +115,7 @@ func Discloses(r *Report) bool { return r.Disclosure != nil }
 // its aggregates. It may have more offers and monitor more lines.
 func (r *Report) Extends(earlier *Report) bool {
 	return startsWith(r.Monitored, earlier.Monitored, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
-		startsWith(r.Entries, earlier.Entries, same) &&
+		startsWith(r.Entries, earlier.Entries, same) && r.keepsIntakes(earlier) &&
 		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
 			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise &&
 				a.Tilt == b.Tilt && a.Twin == b.Twin && slices.Equal(a.Effects, b.Effects) &&
@@ -184,7 +185,10 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 	if len(slices.Compact(branches)) < len(r.Monitored) {
 		return errors.New("a report may monitor each line only once")
 	}
-	return errors.Join(ValidateLimits(r.Monitored, e), r.Ratings.validateWith(e, r.Monitored))
+	if err := errors.Join(ValidateLimits(r.Monitored, e), r.Ratings.validateWith(e, r.Monitored)); err != nil {
+		return err
+	}
+	return r.validateIntakes(e)
 }
 
 // ValidateBids also bounds the work that a report can cause. Consistent then holds a
@@ -200,7 +204,7 @@ func (r *Report) ValidateBids() error {
 	for k := range n {
 		b := r.Bids.At(k)
 		fits := len(b.ShiftFactors) == len(r.BaseMW) || len(b.ShiftFactors) == 0 && len(b.Effects) > 0
-		if !fits || !validEffects(b.Effects, len(r.Entries)) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
+		if !fits || !validEffects(b.Effects, r.Entries) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
 			!dense.Within(MaxPrice, b.Price, b.Rise, b.Tilt) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
 			return errors.New("a bid needs a sane size, shift factors and price, and the price must rise with the amount taken")
 		}
@@ -209,7 +213,7 @@ func (r *Report) ValidateBids() error {
 }
 
 func (r *Report) validateBlank() error {
-	if !dense.Within(0, r.BaseMW...) || len(r.Slopes)+len(r.Monitored) > 0 || r.Support != nil || r.Note != nil {
+	if !dense.Within(0, r.BaseMW...) || len(r.Slopes)+len(r.Monitored)+len(r.Intakes) > 0 || r.Support != nil || r.Note != nil {
 		return errors.New("a report that discloses its data must leave its model blank")
 	}
 	return nil
@@ -246,6 +250,7 @@ func (r *Report) Code(c *wire.Coder) {
 	wire.Each(c, &r.Slopes, MaxBoundaryBuses+MaxMonitored, (*wire.Coder).Floats)
 	wire.Optional(c, &r.Bids)
 	wire.List(c, &r.Entries, MaxReportEntries)
+	wire.List(c, &r.Intakes, MaxBoundaryBuses)
 	c.Bool(&r.Huge)
 	r.codeMonitored(c)
 	r.Ratings.Code(c)

@@ -90,6 +90,7 @@ func (r *Region) aggregate(p pool, monitored []*monitoredLine) (b model.Bid) {
 		shares[u.BusIndex] += m.injects * spanMW / sizeMW
 		worst = max(worst, p.side*m.price+u.Rise*spanMW)
 	}
+	b.Effects = r.Network.Losses().Effects(shares)
 	angles := r.Network.Vector(shares)
 	b.ShiftFactors = r.Network.Spread(angles, sparse.Vector{})
 	for _, w := range monitored {
@@ -114,7 +115,7 @@ func (r *Region) anglesWithPools(s *state, pools []pool, takenMW []float64) spar
 			injectionsMW[r.Bidders[m.unit].BusIndex] += m.injects * share * interior.SpanMW(r.Bidders[m.unit].Gen)
 		}
 	}
-	angles := r.Network.Vector(injectionsMW)
+	angles := r.lessLosses(r.Network.Vector(injectionsMW), s.slice)
 	r.Network.Spread(angles, s.slice.WideAngles())
 	return angles
 }

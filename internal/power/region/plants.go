@@ -78,11 +78,12 @@ type entryList struct {
 	report *model.Report
 	fromMW []float64
 	index  map[model.EntryName]int
+	losses *interior.Losses
 }
 
-// newEntryList begins with every requirement that the region's awards could count toward.
+// newEntryList follows the report's losses with every requirement that the region's awards could count toward.
 func (r *Region) newEntryList(report *model.Report, fromMW []float64) *entryList {
-	l := &entryList{report, fromMW, map[model.EntryName]int{}}
+	l, first := &entryList{report, fromMW, map[model.EntryName]int{}, r.Network.Losses()}, len(report.Entries)
 	if len(r.plants) == 0 {
 		return l
 	}
@@ -91,7 +92,7 @@ func (r *Region) newEntryList(report *model.Report, fromMW []float64) *entryList
 			report.Entries = append(report.Entries, model.Entry{EntryName: name, BaseMW: mw})
 		}
 	}
-	slices.SortFunc(report.Entries, func(a, b model.Entry) int { return a.ID - b.ID })
+	slices.SortFunc(report.Entries[first:], func(a, b model.Entry) int { return a.ID - b.ID })
 	for at, e := range report.Entries {
 		l.index[e.EntryName] = at
 	}
@@ -111,8 +112,11 @@ func (l *entryList) addRooms(p *interior.Plant) {
 
 // effectsOf returns those of a unit's bid.
 func (l *entryList) effectsOf(u *interior.Unit) (effects []model.Effect) {
+	if e := l.losses.Effect(u.BusIndex); e.PerMW != 0 && u.Injects() != 0 {
+		effects = append(effects, e)
+	}
 	if u.Coupling == nil {
-		return nil
+		return effects
 	}
 	l.addRooms(u.Coupling.Plant)
 	for _, w := range u.Coupling.Weights {

@@ -40,6 +40,7 @@ func (r *Region) base(injections sparse.Vector, monitored []*monitoredLine, slop
 		report.BaseMW = append(report.BaseMW, r.Network.FlowMW(w.line, injections))
 		report.Monitored = append(report.Monitored, w.limit)
 	}
+	r.stateLosses(report, injections, monitored)
 	for i := range r.Units {
 		if r.Units[i].Movable() && r.Units[i].Kind == interior.Generator {
 			report.Movable++

@@ -19,6 +19,7 @@ var (
 	linksCSV       = csvfile.Format{Name: "links.csv", Header: "interval,link,status,min_mw,max_mw,ramp", Whole: 2, Sparse: true}
 	reservesCSV    = csvfile.Format{Name: "reserves.csv", Header: "interval,gen,product,mw,price", Whole: 3, Sparse: true}
 	obligationsCSV = csvfile.Format{Name: "obligations.csv", Header: "interval,region,zone,product,mw", Whole: 4, FromZero: "zone"}
+	flowsCSV       = csvfile.Format{Name: "flows.csv", Header: "interval,branch,mw", Whole: 2}
 	interchangeCSV = csvfile.Format{Name: "interchange.csv", Header: "interval,network,export_mw", Whole: 2}
 )
 

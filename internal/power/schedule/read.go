@@ -28,6 +28,7 @@ var formats = [...]struct {
 	{linksCSV, (*reader).addLinkSetting},
 	{reservesCSV, (*reader).addReserve},
 	{obligationsCSV, (*reader).addObligation},
+	{flowsCSV, (*reader).addFlow},
 }
 
 // FileCount is how many Files there are.
@@ -201,6 +202,15 @@ func (r *reader) addInterfaceLimit(row []float64) error {
 	}
 	r.Add(int(row[0]), grid.Inputs{Interfaces: []grid.InterfaceLimit{l}})
 	return l.Validate()
+}
+
+func (r *reader) addFlow(row []float64) error {
+	f := grid.Flow{Branch: int(row[1]), MW: row[2]}
+	if _, known := r.branches[f.Branch]; !known {
+		return fmt.Errorf("%s has no branch %d", r.owner, f.Branch)
+	}
+	r.Add(int(row[0]), grid.Inputs{Flows: []grid.Flow{f}})
+	return f.Validate()
 }
 
 func (r *reader) addInterchange(row []float64) error {

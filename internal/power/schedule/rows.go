@@ -58,5 +58,6 @@ func (r *reader) Add(interval int, row grid.Inputs) {
 	in.Links = append(in.Links, row.Links...)
 	in.Reserves = append(in.Reserves, row.Reserves...)
 	in.Obligations = append(in.Obligations, row.Obligations...)
+	in.Flows = append(in.Flows, row.Flows...)
 	r.rows[interval] = in
 }

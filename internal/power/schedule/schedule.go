@@ -27,6 +27,7 @@ type Schedule struct {
 	interchange timeline[grid.Interchange]
 	links       linkSettings
 	reserves    reserves
+	flows       timeline[grid.Flow]
 
 	intervals []int // ascending
 }
@@ -67,6 +68,9 @@ func (s *Schedule) Add(interval int, in grid.Inputs) {
 	}
 	for _, o := range in.Outages {
 		s.outages.add(o.Branch, interval, o)
+	}
+	for _, f := range in.Flows {
+		s.flows.add(f.Branch, interval, f)
 	}
 	for _, r := range in.Ratings {
 		s.ratings.add(r.Branch, interval, r.RateA, r.RateC)
@@ -110,6 +114,7 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 	}
 	addBranch := func(id int) {
 		in.Outages = s.outages.appendInForce(in.Outages, id, interval)
+		in.Flows = s.flows.appendInForce(in.Flows, id, interval)
 		if rateA, rateC := s.ratings.inForce(id, interval); rateA != nil || rateC != nil {
 			in.Ratings = append(in.Ratings, grid.Rating{Branch: id, RateA: rateA, RateC: rateC})
 		}
@@ -161,6 +166,7 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 	}
 	addBranch := func(id int) {
 		gather(changes, s.outages[id], func(in *grid.Inputs, o grid.Outage) { in.Outages = append(in.Outages, o) })
+		gather(changes, s.flows[id], func(in *grid.Inputs, f grid.Flow) { in.Flows = append(in.Flows, f) })
 		s.ratings.gather(changes, id, func(in *grid.Inputs, rateA, rateC *float64) {
 			in.Ratings = append(in.Ratings, grid.Rating{Branch: id, RateA: rateA, RateC: rateC})
 		})
@@ -209,7 +215,7 @@ func (s *Schedule) Intervals() []int { return slices.Clone(s.intervals) }
 func (s *Schedule) Clone() *Schedule {
 	return &Schedule{s.loads.clone(), s.limits.clone(), s.statuses.clone(), s.costs.clone(), s.ramps.clone(),
 		s.telemetry.clone(), s.outages.clone(), s.ratings.clone(), s.interfaces.clone(), s.interchange.clone(), linkSettings{s.links.clone()},
-		s.reserves.clone(), s.Intervals()}
+		s.reserves.clone(), s.flows.clone(), s.Intervals()}
 }
 
 // Without returns a schedule that lacks the rows of one of the Files, which is named without its ".csv". It has the same Intervals.
@@ -240,6 +246,8 @@ func (s *Schedule) Without(list string) *Schedule {
 		rest.interfaces = twoSided[grid.Bound]{}
 	case linksCSV.Name:
 		rest.links = linkSettings{}
+	case flowsCSV.Name:
+		rest.flows = nil
 	case reservesCSV.Name:
 		rest.reserves.offers = twoSided[float64]{}
 	case obligationsCSV.Name:
@@ -260,6 +268,7 @@ func (s *Schedule) Only(r *grid.Region) *Schedule {
 	own.interchange = only(s.interchange, e.outside, own.note)
 	own.links.timeline = only(s.links.timeline, e.links, own.note)
 	own.reserves = s.reserves.only(r, own.note)
+	own.flows = only(s.flows, e.branches, own.note)
 	for side := range 2 {
 		own.ratings[side] = only(s.ratings[side], e.branches, own.note)
 		own.interfaces[side] = only(s.interfaces[side], e.interfaces, own.note)
@@ -278,6 +287,7 @@ func (s *Schedule) Write(dir string) error {
 		interchangeCSV.Write(dir, s.interchange.rows(func(_ int, x grid.Interchange) [][]float64 { return [][]float64{{x.ExportMW}} })),
 		linksCSV.Write(dir, s.links.rows(linkRow)),
 		s.reserves.write(dir),
+		flowsCSV.Write(dir, s.flows.rows(func(_ int, f grid.Flow) [][]float64 { return [][]float64{{f.MW}} })),
 		ratingsCSV.Write(dir, s.ratings.rows()),
 		interfacesCSV.Write(dir, s.interfaces.rows()),
 		outagesCSV.Write(dir, s.outages.rows(func(_ int, o grid.Outage) [][]float64 { return [][]float64{{status(o.InService)}} })))

@@ -98,8 +98,11 @@ func (p *Part) Leaf() Leaf {
 func QuantitiesDigest(o *model.Outputs) pool.Hash {
 	return pool.Digest("outputs", pool.Fields(func(c *wire.Coder) {
 		o.CodeQuantities(c)
-		if len(o.Awards)+len(o.Obligations) > 0 {
+		if len(o.Awards)+len(o.Obligations) > 0 || o.LossMW != 0 {
 			o.CodeReserves(c)
+		}
+		if o.LossMW != 0 {
+			o.CodeLossMW(c)
 		}
 	}))
 }
@@ -111,8 +114,11 @@ func pricesDigest(o *model.Outputs, starts model.Starts) pool.Hash {
 	return pool.Digest("prices", pool.Fields(func(c *wire.Coder) {
 		o.CodePrices(c)
 		starts.Code(c)
-		if len(o.OwnPrices) > 0 {
+		if len(o.OwnPrices)+len(o.Parts) > 0 {
 			o.CodeOwnPrices(c)
+		}
+		if len(o.Parts) > 0 {
+			o.CodeParts(c)
 		}
 	}))
 }
@@ -215,6 +221,9 @@ func OverloadsDigest(list model.Overloads, curtailed model.Curtailments, listing
 	return pool.Digest("overloads", pool.Fields(func(c *wire.Coder) {
 		list.Code(c)
 		curtailed.Code(c)
-		listing.Code(c)
+		listing.CodeLimits(c)
+		if len(listing.Lost) > 0 {
+			listing.Lost.Code(c)
+		}
 	}))
 }

@@ -52,7 +52,7 @@ type Violation struct {
 // Violations lists those of some parts by kind, then by bus or branch with the interfaces last, and then in the
 // parts' order. prices are those of the dispatch's roster. The list is never nil.
 func Violations(prices grid.Penalties, parts ...Part) []Violation {
-	var shortages, surpluses, overloads []Violation
+	var shortages, surpluses, overloads, gaps []Violation
 	for i := range parts {
 		p := &parts[i]
 		for _, v := range p.Outputs.Shortages {
@@ -73,6 +73,11 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		for _, v := range p.Overloads {
 			overloads = append(overloads, Violation{Kind: Overload, Branch: v.Branch, MW: v.MW, Price: prices.LinePriceCap, Region: p.Region})
 		}
+		for _, x := range p.Listing.Lost {
+			if x.GapMW > 0 {
+				gaps = append(gaps, Violation{Kind: Losses, Bus: x.Bus, MW: x.GapMW, Price: prices.LossPriceCap, Region: p.Region})
+			}
+		}
 		for _, s := range p.Listing.Sums {
 			if s.OverMW > 0 {
 				lost, named := grid.SplitOutage(s.Contingency)
@@ -82,7 +87,7 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		}
 	}
 	all := []Violation{}
-	for _, list := range [][]Violation{shortages, surpluses, overloads} {
+	for _, list := range [][]Violation{shortages, surpluses, overloads, gaps} {
 		slices.SortStableFunc(list, func(a, b Violation) int { return cmp.Or(a.Bus-b.Bus, a.Interface-b.Interface, a.Branch-b.Branch) })
 		all = append(all, list...)
 	}

@@ -20,8 +20,8 @@ func TestReservesSurviveTheWireButNeedFormat3(t *testing.T) {
 		t.Errorf("they come back as %+v, or %v", again.Market, err)
 	}
 	for format, want := range map[int]string{2: "no room", 3: "<nil>"} {
-		if r.Format = format; !strings.Contains(fmt.Sprint(r.checkReserves()), want) {
-			t.Errorf("format %d gives %v", format, r.checkReserves())
+		if r.Format = format; !strings.Contains(fmt.Sprint(r.checkMarket()), want) {
+			t.Errorf("format %d gives %v", format, r.checkMarket())
 		}
 	}
 }

@@ -40,13 +40,14 @@ func maxValues(p *pool.Pool) int {
 	if hasHadContingencies(p) {
 		perBranch = perPair*bounds.PairsPerBranch + perOverloadedPair
 	}
+	lossesPerBus := lossValues(p)
 	reservesPerGen, reservesPerRegion := reserveValues(p)
 	count := func(members []*pool.Member) {
 		for _, m := range members {
 			t := &m.Territory
 			total += perRegion + perEntry*(len(t.Buses)+len(t.Gens)+len(t.Lines)+len(t.Ties))
 			total += perViolation*(2*len(t.Buses)+len(t.Lines)+len(t.Ties)) + perExchange*len(t.Ties)
-			total += perStatus*len(t.Buses) + len(t.Gens) // each of which may have a price of its own
+			total += (perStatus+lossesPerBus)*len(t.Buses) + len(t.Gens) // each of which may have a price of its own
 			total += perLink * len(t.Links)
 			total += reservesPerGen*len(t.Gens) + reservesPerRegion
 			total += perBranch * (len(t.Lines) + len(t.Ties))
@@ -124,6 +125,7 @@ type (
 		Violations   []weighed[dispatch.Violation, struct{}]
 		Exchanges    []weighed[Exchange, struct{ Ties []weighed[Tie, struct{}] }]
 		Links        []weighed[Link, struct{}]
+		Losses       []weighed[Lost, struct{}]
 		Reserves     []weighed[Award, struct{}]
 		Obligations  []weighed[Obligation, struct{}]
 		Requirements []weighed[Requirement, struct{}]

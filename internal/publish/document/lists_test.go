@@ -27,7 +27,7 @@ func FuzzListsAreWrittenAsEncodingJSONDoes(f *testing.F) {
 		x := float64(steps%1e15) / 1e6
 		d := &Dispatch{Generators: []Generator{{id, x, 1, nil}, {2, 0, id, &x}}, Constraints: []Constraint{}}
 		for _, status := range []dispatch.PriceStatus{{}, {Status: dispatch.HeldPrice}, {Status: dispatch.DeadPrice, PricedAs: id}} {
-			d.Buses = append(d.Buses, Bus{id, x, 3, status})
+			d.Buses = append(d.Buses, Bus{id, x, 3, 0, 0, status}, Bus{id, 1, 3, x, 0, status}, Bus{id, 1, 3, 2, x, status})
 		}
 		if id%2 == 0 {
 			d.Constraints = []Constraint{{Branch: id, ShadowPrice: x, Region: 4}}

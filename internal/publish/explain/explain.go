@@ -16,6 +16,7 @@ import (
 	"errors"
 	"math"
 
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
@@ -40,6 +41,7 @@ type Explanation struct {
 // A Split divides a price's congestion. Its island, its limits' prices and what is unexplained add up to that.
 type Split struct {
 	// Island is how much dearer than the pool the bus's island is, which is 0 while the grid is in one piece.
+	// With losses, energy is a mean by their shares, and this is the congestion from there to the loads.
 	Island float64 `json:"island"`
 	Limits []Part  `json:"limits"` // every binding limit, in the order of the dispatch
 	// Unexplained is rounding, unless a region has published prices that do not follow from its own network.
@@ -77,8 +79,7 @@ func Price(o *signed.Outcome, bus int) (*Explanation, error) {
 		part := &o.Parts[i]
 		if lmp, found := part.Outputs.Price(bus); found {
 			e := &Explanation{Interval: o.Head.Interval, Bus: bus, Region: part.Region, LMP: lmp, PriceStatus: part.StatusOf(bus, o.Head.Interval)}
-			e.Energy = tables.Sum(o.Parts...).MeanLMP
-			e.Congestion = round(lmp-e.Energy-e.Loss, perUnit)
+			e.Energy, e.Congestion, e.Loss = tables.Split(&part.Outputs, model.Price{Bus: bus, LMP: lmp}, tables.Sum(o.Parts...).MeanLMP)
 			return e, nil
 		}
 	}

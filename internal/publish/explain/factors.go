@@ -18,10 +18,11 @@ import (
 type study struct {
 	*network
 	energy float64
+	lossy  bool
 	limits []limit
 
 	// These are by bus.
-	prices []float64
+	prices []float64 // without their loss parts
 	// shares say where a MW that is put in is taken out. They add up to 1 in each island, and
 	// weigh its prices as the pool's energy does. So the limits' parts add up to the congestion.
 	shares []float64
@@ -47,7 +48,9 @@ func newStudy(roster *pool.Roster, parts []dispatch.Part, regions []region) (*st
 	servedMW := s.servedMW(roster, parts)
 	for i := range parts {
 		for _, p := range parts[i].Outputs.AllPrices() {
-			s.addAt(s.prices, p.Bus, p.LMP)
+			split, lossy := parts[i].Outputs.PartsAt(p.Bus)
+			s.addAt(s.prices, p.Bus, p.LMP-split.Loss)
+			s.lossy = s.lossy || lossy
 		}
 		for _, c := range parts[i].Curtailed {
 			s.addAt(s.injectedMW, c.Bus, c.MW)
@@ -95,7 +98,7 @@ func (s *study) share(servedMW []float64) {
 		islandBuses[s.island[at]]++
 		totalMW, paymentPerH = totalMW+mw, paymentPerH+float64(mw*s.prices[at])
 	}
-	byLoad := math.Abs(paymentPerH/totalMW-s.energy) <= roundingPrice
+	byLoad := s.lossy || math.Abs(paymentPerH/totalMW-s.energy) <= roundingPrice
 	for at, island := range s.island {
 		if byLoad && islandMW[island] >= leastMW {
 			s.shares = append(s.shares, servedMW[at]/islandMW[island])
@@ -187,7 +190,7 @@ func (s *study) factors(e *Explanation) (*Factors, error) {
 	}
 	injectionsMW[bus]++
 	angles := s.angles(injectionsMW)
-	f := &Factors{Island: round(islandPrice-s.energy, perUnit)}
+	f := &Factors{Island: round(islandPrice-e.Energy, perUnit)}
 	for _, l := range s.limits {
 		shift := l.sum(func(branch int) float64 { return s.drivenMW(branch, angles) })
 		f.Limits = append(f.Limits, Factor{round(shift, perFactor), round(l.flowMW, perUnit), l.limitMW})

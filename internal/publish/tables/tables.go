@@ -6,6 +6,7 @@
 package tables
 
 import (
+	"cmp"
 	"math"
 
 	"tieline.dev/tieline/internal/power/model"
@@ -43,8 +44,9 @@ func StateAfter(o *signed.Outcome) State {
 // Totals sum up one region, or the whole pool.
 type Totals struct {
 	GenerationMW float64 `json:"generation_mw"`
-	LoadMW       float64 `json:"load_mw"`       // served or not
-	NetExportMW  float64 `json:"net_export_mw"` // with what HVDC links lose
+	LoadMW       float64 `json:"load_mw"`           // served or not
+	NetExportMW  float64 `json:"net_export_mw"`     // with what HVDC links lose
+	LossMW       float64 `json:"loss_mw,omitempty"` // that the buses take
 	// HeadroomMW is by the regions' own word. An absent one has none, since no dispatch can call on it.
 	// Only SumUnder gives it.
 	HeadroomMW float64 `json:"headroom_mw"`
@@ -74,12 +76,22 @@ func Sum(parts ...dispatch.Part) Totals {
 	for i := range parts {
 		t.add(&parts[i])
 	}
-	t.NetExportMW = t.GenerationMW - t.SurplusMW - (t.LoadMW - t.ShortageMW)
-	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.ShortageMW, &t.SurplusMW, &t.OverloadMW} {
+	t.NetExportMW = t.GenerationMW - t.SurplusMW - (t.LoadMW - t.ShortageMW) - t.LossMW
+	for _, v := range []*float64{&t.GenerationMW, &t.LoadMW, &t.NetExportMW, &t.ShortageMW, &t.SurplusMW, &t.OverloadMW, &t.LossMW} {
 		*v = round(*v, 1e6)
 	}
 	t.CostPerH, t.SettlementPerH = model.RoundedPerH(t.CostPerH), model.RoundedPerH(t.SettlementPerH)
 	return t
+}
+
+// Split divides a bus's price into its parts. Where the dispatch gives none, the energy is the pool's mean price.
+func Split(out *model.Outputs, p model.Price, meanLMP float64) (energy, congestion, loss float64) {
+	dead, _ := out.DeadBus(p.Bus)
+	parts, given := out.PartsAt(cmp.Or(dead.PricedAs, p.Bus))
+	if !given {
+		parts.Energy = meanLMP
+	}
+	return parts.Energy, round(p.LMP-parts.Energy-parts.Loss, 1e6), parts.Loss
 }
 
 func sumPrices(parts []dispatch.Part) *Prices {
@@ -117,6 +129,7 @@ func sumPrices(parts []dispatch.Part) *Prices {
 
 func (t *Totals) add(part *dispatch.Part) {
 	out := &part.Outputs
+	t.LossMW += out.LossMW
 	for _, g := range out.Gens {
 		t.GenerationMW += g.MW
 	}

@@ -58,7 +58,7 @@ func (s Status) closed(tie int) bool { return s.Boundary.Islands.At(tie) != mode
 // Dead lists the buses of each piece in which no power is made or taken, and which no tie joins to a fed island.
 //
 // A dead bus borrows the price of the nearest live bus, unless the market gives its piece a price. It does if
-// the island has a shortage or a surplus, or one of the buses in offered, where a generator could have run.
+// the island has losses, a shortage or a surplus, or one of the buses in offered, where a generator could have run.
 // So a borrowed price moves no money, and leaves every output a best response.
 func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	f := s.StandIn.Frozen
@@ -91,6 +91,9 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 			priced[piece] = priced[piece] || l.InService
 		}
 	}
+	for piece := range s.lossy(g) {
+		priced[piece] = true
+	}
 	for _, bus := range offered {
 		priced[g.pieceOf(bus)] = true
 	}
@@ -110,6 +113,36 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	return dead
 }
 
+// lossy returns what is published of each piece whose island has losses.
+func (s Status) lossy(g *graph) map[int]model.PieceLosses {
+	byPiece, told := map[int]model.PieceLosses{}, s.Boundary.Losses.Published()
+	for i := 0; told != nil && i < len(s.Boundary.Buses); i++ {
+		if p := told.At(i); p.WeightMW > 0 {
+			byPiece[g.pieceOf(s.Boundary.Buses[i])] = p
+		}
+	}
+	return byPiece
+}
+
+// StatesEnergy reports whether the outputs give the parts of just those prices whose islands have a price of energy, and give that price.
+func (s Status) StatesEnergy() bool {
+	parts := s.Outputs.Parts
+	if s.Boundary.Losses == nil || s.StandIn.Wiring == nil {
+		return len(parts) == 0
+	}
+	g := newGraph(s.StandIn.Wiring)
+	lossy := s.lossy(g)
+	for at, piece := range g.piece {
+		if energy := model.Rounded(lossy[piece].Price, model.StepsPerUnit); energy != 0 && !grid.IsLead(g.buses[at]) {
+			if len(parts) == 0 || parts[0].Bus != g.buses[at] || parts[0].Energy != energy {
+				return false
+			}
+			parts = parts[1:]
+		}
+	}
+	return len(parts) == 0
+}
+
 // HidesSupply reports whether the region makes power in a piece that it has not called fed.
 func (s Status) HidesSupply() bool {
 	stated := s.Boundary.Ratings.Supplies
@@ -121,6 +154,9 @@ func (s Status) HidesSupply() bool {
 		if mw-g.shiftMW[at] >= leastLiveMW {
 			makes[g.piece[at]] = true
 		}
+	}
+	for piece, told := range s.lossy(g) { // losses below zero are no source
+		makes[piece] = makes[piece] && told.TakenMW() >= 0
 	}
 	for i, supply := range stated {
 		at, _ := model.OwnEnd(g.buses, &s.Boundary.Ties[i])

@@ -22,6 +22,9 @@ func (m *Problem) curtail() {
 			t.heldExportMW, t.heldImportMW = t.heldExportMW+max(s.LeastMW, 0), t.heldImportMW+max(-s.MostMW, 0)
 		}
 	})
+	for _, x := range m.Lossy { // its losses give way, so it can always balance
+		islands[x.Island].leastMW, islands[x.Island].mostMW = -model.MaxUnitMW, model.MaxUnitMW
+	}
 	shares := make([]float64, len(m.Roots))
 	for _, g := range m.linkedGroups() {
 		m.help(g, islands, shares)
@@ -117,5 +120,5 @@ func (m *Problem) InjectionsMW(i int, s *model.Slice) []float64 {
 	case s.Schedule != nil:
 		return s.Schedule.InjectionsMW
 	}
-	return m.In[i].Report.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)[:len(s.Prices)]
+	return m.In[i].Report.Scheduled(s)[:len(s.Prices)]
 }

@@ -3,7 +3,9 @@ package market
 import (
 	"iter"
 	"math"
+	"slices"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 )
 
@@ -32,6 +34,11 @@ func (uses Uses) On(j int) (perMW float64) {
 		}
 	}
 	return perMW
+}
+
+// find looks for row j among uses that are ascending.
+func (uses Uses) find(j int) (at int, found bool) {
+	return slices.BinarySearchFunc(uses, j, func(u Use, j int) int { return u.Row - j })
 }
 
 // Size is that of the terms behind Earns.
@@ -87,6 +94,7 @@ func (m *Problem) addEntries() {
 		}
 	}
 	m.addRequirements()
+	m.addLossRows()
 	x.endRow = len(m.Rows)
 	if x.firstRow == x.endRow {
 		return
@@ -97,20 +105,40 @@ func (m *Problem) addEntries() {
 		name, weight := m.Rows[j].Sum.Entry()
 		byName[name] = append(byName[name], Use{j, weight})
 	}
-	x.byEntry = make([][]Uses, len(m.In))
+	x.byEntry, x.byBid = make([][]Uses, len(m.In)), make([]Uses, m.FirstBid[len(m.In)])
 	for i := range m.In {
-		for _, e := range m.In[i].Entries() {
-			x.byEntry[i] = append(x.byEntry[i], byName[e.EntryName])
-		}
-		for k := range m.In[i].Bids().Count() {
-			var uses Uses
-			for _, effect := range m.In[i].Bids().At(k).Effects {
-				for _, u := range x.byEntry[i][effect.Entry] {
-					uses = append(uses, Use{u.Row, effect.PerMW * u.PerMW})
+		for n, e := range m.In[i].Entries() {
+			uses := byName[e.EntryName]
+			if e.Kind == model.LossSum { // which goes by its piece's island
+				if at, lossy := m.LossyAt(m.Start[i] + m.tangents(i).Pieces[n].Bus); lossy {
+					uses = Uses{{m.Lossy[at].Row, 1}}
 				}
 			}
-			x.byBid = append(x.byBid, uses)
+			for _, u := range uses {
+				m.drive(u, i, m.In[i].Report.EntryTerms(n))
+			}
+			x.byEntry[i] = append(x.byEntry[i], uses)
 		}
+	}
+	dense.InRuns(len(m.In), m.PassNs()/len(m.In), func(from, to int) {
+		for i := from; i < to; i++ {
+			m.listUses(i)
+		}
+	})
+}
+
+// listUses works out those of each of an input's bids. They lie side by side.
+func (m *Problem) listUses(i int) {
+	bids := m.In[i].Bids()
+	all := make(Uses, 0, bids.Count())
+	for k := range bids.Count() {
+		first := len(all)
+		for _, effect := range bids.At(k).Effects {
+			for _, u := range m.entries.byEntry[i][effect.Entry] {
+				all = append(all, Use{u.Row, effect.PerMW * u.PerMW})
+			}
+		}
+		m.entries.byBid[m.FirstBid[i]+k] = slices.Clip(all[first:])
 	}
 }
 

@@ -1,6 +1,7 @@
 package market
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -17,16 +18,43 @@ type Link struct {
 	first, end int
 }
 
-// A LinkBid is a bid whose two shift factors are on two of the market's buses.
+// A LinkBid is one that the leader makes, since it links buses of any regions. It is an HVDC link's, or an island's losses.
 type LinkBid struct {
 	model.Bid
-	At    [2]int
-	Input int // at its link's From end
+	At    []int // the bus of each shift factor
+	Input int   // at its link's From end, or its island's root
+	// Lines are what it adds to the local flows of monitored lines, ascending, and Sums to the rows that take entries.
+	Lines, Sums Uses
 }
 
-// Earns is what each MW of the bid is worth at some prices, or adds to a row that has those factors, by bus.
-func (b *LinkBid) Earns(byBus []float64) float64 {
-	return float64(b.ShiftFactors[0]*byBus[b.At[0]]) + float64(b.ShiftFactors[1]*byBus[b.At[1]])
+// AtBuses is what each MW of the bid is worth at some prices, or adds to a row that has those factors, by bus.
+func (b *LinkBid) AtBuses(byBus []float64) (sum float64) {
+	for k, bus := range b.At {
+		sum += float64(b.ShiftFactors[k] * byBus[bus])
+	}
+	return sum
+}
+
+// OnLine is what each MW of the bid adds to the local flow of the line in row j.
+func (b *LinkBid) OnLine(j int) float64 {
+	if at, found := b.Lines.find(j); found {
+		return b.Lines[at].PerMW
+	}
+	return 0
+}
+
+// Earns is the bid's price, given the buses' prices, the branches' net shadow prices and the rows' multipliers.
+func (b *LinkBid) Earns(prices, net, multipliers []float64) float64 {
+	return b.AtBuses(prices) + b.Lines.Earns(net) + b.Sums.Earns(multipliers)
+}
+
+// Size is that of the terms behind Earns.
+func (b *LinkBid) Size(prices, net, multipliers []float64) float64 {
+	size := b.Lines.Size(net) + b.Sums.Size(multipliers)
+	for k, bus := range b.At {
+		size += math.Abs(b.ShiftFactors[k] * prices[bus])
+	}
+	return size
 }
 
 // BidCount counts the regions' bids and the links', which follow those in a list by bid.
@@ -70,7 +98,7 @@ func (m *Problem) bidLinks() {
 		l := &m.Links[k]
 		l.first = len(m.LinkBids)
 		for _, b := range l.Bids() {
-			m.LinkBids = append(m.LinkBids, LinkBid{b, l.At, l.Ends[0].Input})
+			m.LinkBids = append(m.LinkBids, LinkBid{Bid: b, At: l.At[:], Input: l.Ends[0].Input})
 		}
 		l.end = len(m.LinkBids)
 	}
@@ -89,7 +117,7 @@ func (m *Problem) AddLinksMW(sumMW, takenMW []float64) {
 }
 
 func (m *Problem) addLinkBidsMW(sumMW, takenMW []float64) {
-	for k, mw := range m.OfLinks(takenMW) {
+	for k, mw := range m.OfLinks(takenMW)[:len(m.HVDCBids())] {
 		for side, factor := range m.LinkBids[k].ShiftFactors {
 			sumMW[m.LinkBids[k].At[side]] += float64(factor * mw)
 		}
@@ -105,7 +133,7 @@ func (m *Problem) MostEarned(l *Link, prices []float64) (perH float64) {
 		perH += prices[l.At[side]] * mw
 	}
 	for _, b := range m.LinkBids[l.first:l.end] {
-		perH += max(b.Earns(prices)*b.LowMW, b.Earns(prices)*b.HighMW)
+		perH += max(b.AtBuses(prices)*b.LowMW, b.AtBuses(prices)*b.HighMW)
 	}
 	return perH
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -27,6 +28,7 @@ type Network struct {
 
 	magnification *Magnification
 	probed        []sparse.Vector // see probes
+	pieces        func() *pieces
 }
 
 // A Tie is one that is in service, as both its ends describe it.
@@ -60,6 +62,7 @@ func NewNetwork(in []model.Input) (*Network, error) {
 	}
 	n.Stiffness = model.StiffnessOf(n.Edges, len(n.ShiftMW))
 	n.Island, n.Roots = sparse.Pieces(n.Edges, len(n.ShiftMW))
+	n.pieces = sync.OnceValue(n.numberPieces)
 	return n, nil
 }
 

@@ -106,16 +106,17 @@ func (m *Problem) takenBack(u *model.Update) func(input int) []float64 {
 
 // TallyWith is Tally for a central solve's take-back: see SetEntryMoves.
 func (m *Problem) TallyWith(u *model.Update, movesMW []map[model.EntryName]float64) {
-	for i, list := range m.tallies(u, func(i int) []float64 { return m.entriesFrom(i, movesMW[i]) }) {
-		u.Slices[i].Tallies = list
-	}
+	m.tally(u, func(i int) []float64 { return m.entriesFrom(i, movesMW[i]) })
 }
 
-// Tally gives an update its tallies.
-func (m *Problem) Tally(u *model.Update) {
-	for i, list := range m.tallies(u, m.takenBack(u)) {
+// Tally gives an update that has its islands' trees the tallies of its requirements and its losses.
+func (m *Problem) Tally(u *model.Update) { m.tally(u, m.takenBack(u)) }
+
+func (m *Problem) tally(u *model.Update, backMW func(input int) []float64) {
+	for i, list := range m.tallies(u, backMW) {
 		u.Slices[i].Tallies = list
 	}
+	m.tallyLosses(u, backMW)
 }
 
 // TellsTallies reports whether an ordinary update that fits has just those.

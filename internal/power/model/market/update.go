@@ -17,7 +17,10 @@ func (m *Problem) Cut(p *Point, signals model.Signals) *model.Update {
 	for i, links := range m.HVDC(p, nil) {
 		u.Slices[i].HVDC = links
 	}
-	m.Tally(u)
+	m.TellLosses(u, p, nil)
+	if signals.Closing {
+		m.tellLossParts(u)
+	}
 	for k := range m.Ties {
 		for _, end := range m.Ties[k].Ends {
 			u.Slices[end.Input].TieShadows[end.Index] = net[len(m.Roots)+k]

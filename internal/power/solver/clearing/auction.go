@@ -88,7 +88,7 @@ func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) boo
 			}
 			switch {
 			case o.link != nil:
-				price = o.link.Earns(prices)
+				price = o.link.Earns(prices, net, multipliers)
 			case inMesh[input] != nil && k-a.problem.FirstBid[input] < a.placings[input].placed():
 				price = inMesh[input][a.placings[input].Buses[k-a.problem.FirstBid[input]]]
 			case last < 0 || !sameList(o.shiftFactors, a.offers[last].shiftFactors):

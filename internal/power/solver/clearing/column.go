@@ -89,7 +89,10 @@ func (r *activeRow) addLocals(m *market.Problem, j int, weight float64) {
 func effects(mw []float64, m *market.Problem, o *offer, rows []activeRow) {
 	if o.link != nil {
 		for i := range rows {
-			mw[i] = o.link.Earns(rows[i].factors)
+			mw[i] = o.link.AtBuses(rows[i].factors) + o.link.Sums.On(rows[i].index)
+			for _, l := range rows[i].locals {
+				mw[i] += float64(l.weight * o.link.OnLine(m.FirstLine[l.input+1]-l.fromEnd))
+			}
 		}
 		return
 	}

@@ -12,7 +12,7 @@ import (
 type offer struct {
 	input        int
 	shiftFactors []float64       // without leading zeros
-	link         *market.LinkBid // if it is an HVDC link's, which has no shiftFactors
+	link         *market.LinkBid // if it is the leader's, which has no shiftFactors
 	uses         market.Uses
 	price        float64 // of a bid
 	twin         int     // 0, or how many places back there is an offer with the same shift factors

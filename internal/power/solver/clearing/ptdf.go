@@ -41,7 +41,7 @@ func (s *ShiftFactors) of(m *market.Problem, rows []int) [][]float64 {
 	var missing []int
 	var fresh []*shiftFactor
 	for k, j := range rows {
-		if sum := m.Rows[j].Sum; sum != nil && len(sum.Rows) == 0 {
+		if sum := m.Rows[j].Sum; sum != nil && len(sum.Rows)+len(sum.Driven) == 0 {
 			if s.zeros == nil {
 				s.zeros = make([]float64, len(m.Island))
 			}
@@ -86,6 +86,7 @@ func pullOf(m *market.Problem, j int, x sparse.Vector) {
 		model.PullOn(x.From(r.Start), r.Terms, -1)
 		return
 	}
+	r.Sum.PullOn(x, -1)
 	for n, part := range r.Sum.Rows {
 		model.PullOn(x.From(m.Rows[part].Start), m.Rows[part].Terms, -r.Sum.Parts[n].Weight)
 	}

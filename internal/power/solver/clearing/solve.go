@@ -58,10 +58,31 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 		}
 	}
 	a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
+	a.startLosses()
 	start := a.startingRows()
 	a.measureLifts()
 	a.begin(start)
 	return a
+}
+
+// startLosses gives energy the price at which each island's losses are its weight. Their bid is so flat that
+// the price of an earlier market would make them millions of MW.
+func (a *auction) startLosses() {
+	m, p := a.problem, a.point
+	if len(m.Lossy) == 0 {
+		return
+	}
+	m.Reprice(p)
+	net := m.Net(p.Multipliers)
+	for n, x := range m.Lossy {
+		o, row := &a.offers[a.bids()-len(m.Lossy)+n], newActiveRow(m, x.Row, nil, a.factors.of(m, []int{x.Row})[0])
+		var perMW [1]float64
+		effects(perMW[:], m, o, []activeRow{row})
+		if perMW[0] < 0 {
+			ceiling, lift := m.Rows[x.Row].Ceiling, o.link.Earns(p.Prices, net, p.Multipliers)
+			p.Multipliers[x.Row] = clip(p.Multipliers[x.Row]+(lift-x.WeightMW/o.slope)/perMW[0], -ceiling, ceiling)
+		}
+	}
 }
 
 // run clears the market. If it runs out of work, the point that it returns will fail the check.

@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
-// SumIslands gives an update its islands' trees, which it finds breadth first. It adds up the injections that the
+// SumIslands gives an update its islands' trees, which it finds breadth first, and its tallies. It adds up the injections that the
 // update schedules at the boundaries, except for the regions, by index, for which it is given others that have the same sums.
 func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) {
 	type vertex struct {
@@ -83,6 +83,7 @@ func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) 
 			u.Slices[end.Input].Islands[end.Index] = placed[k]
 		}
 	}
+	m.Tally(u)
 }
 
 // Update is what the regions are told of a point.

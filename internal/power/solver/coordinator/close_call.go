@@ -142,6 +142,7 @@ func answeredPoint(m *market.Problem, u *model.Update) *market.Point {
 		}
 	}
 	m.ReadLinks(u, p, nil)
+	m.ReadLosses(u, p, nil)
 	m.Supply(p)
 	return p
 }

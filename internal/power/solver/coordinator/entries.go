@@ -48,7 +48,7 @@ func (w *whole) addBudgets() {
 		}
 	}
 	for j, r := range w.market.Rows {
-		if w.market.HasEntry(j) && (r.Sum.Cap == 0 || w.costs > 0) {
+		if w.market.HasEntry(j) && r.Key.Kind != model.LossSum && (r.Sum.Cap == 0 || w.costs > 0) {
 			all = append(all, budget{sum: r.Sum.Sum, input: r.Input, heldMW: r.ShiftMW})
 		}
 	}
@@ -130,16 +130,17 @@ func (g *wholeGroup) changeOf(c ipm.Change) ipm.Change {
 // entryMoves returns what the last Solve adds to each input's entries.
 func (b *wholeBack) entryMoves() []map[model.EntryName]float64 {
 	moves := make([]map[model.EntryName]float64, len(b.regions))
-	for _, bid := range b.bids[:len(b.bids)-len(b.market.LinkBids)] {
-		c := b.regions[bid.input].Region.Bidders[bid.unit].Coupling
-		if c == nil {
-			continue
-		}
+	for _, bid := range b.bids[:len(b.bids)-len(b.links)] {
+		r, mw := b.regions[bid.input].Region, b.changes[bid.lever].Value
+		u := &r.Bidders[bid.unit]
 		if moves[bid.input] == nil {
 			moves[bid.input] = map[model.EntryName]float64{}
 		}
-		for _, w := range c.Weights {
-			moves[bid.input][w.Entry] += float64(w.PerMW * b.changes[bid.lever].Value)
+		if e := r.Network.Losses().Effect(u.BusIndex); e.PerMW != 0 {
+			moves[bid.input][model.LossEntry(e.Entry)] += float64(e.PerMW * u.Injects() * mw)
+		}
+		for i := 0; u.Coupling != nil && i < len(u.Coupling.Weights); i++ {
+			moves[bid.input][u.Coupling.Weights[i].Entry] += float64(u.Coupling.Weights[i].PerMW * mw)
 		}
 	}
 	return moves

@@ -247,6 +247,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	for k, at := range w.links {
 		m.OfLinks(p.TakenMW)[k] = min(max(w.problem.Value(at), m.LinkBids[k].LowMW), m.LinkBids[k].HighMW)
 	}
+	w.readLosses(m, p)
 	if !tethered {
 		m.Reprice(p)
 	} else if err := w.tetherPrices(m, p); err != nil {
@@ -288,7 +289,7 @@ func (w *whole) unmagnifiedMW(u *model.Update) map[int][]float64 {
 		if r == nil {
 			continue
 		}
-		busMW, sizeMW := r.BusMW(w.outputsMW[i]), 0.0
+		busMW, sizeMW := r.Region.Network.Losses().Take(r.BusMW(w.outputsMW[i]), u.Slices[i].Losses, model.PieceLosses.TakenMW), 0.0
 		for _, mw := range busMW {
 			sizeMW += math.Abs(mw)
 		}

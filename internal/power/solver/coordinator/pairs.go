@@ -208,7 +208,7 @@ func mostlyWild(views []contingency.View) bool {
 
 // monitoredMW returns the flow that a slice schedules on each line that the report monitors.
 func monitoredMW(r *model.Report, s *model.Slice) []float64 {
-	mw := r.At(model.Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil)[len(s.Prices):]
+	mw := r.Scheduled(s)[len(s.Prices):]
 	for i, l := range r.Monitored {
 		mw[i] += contingency.FlowAt(l.Terms, s.WideAngles())
 	}

@@ -32,7 +32,7 @@ func fullSum(m *market.Problem, s *model.Sum, shadow float64) fullLimit {
 func fullRow(m *market.Problem, p *market.Point, j int) fullLimit {
 	r, shadow := &m.Rows[j], math.Abs(p.Multipliers[j])
 	switch {
-	case j < len(m.Roots):
+	case j < len(m.Roots), r.Key.Kind == model.LossSum:
 		return fullLimit{ratingMW: math.NaN()} // a balance has no twin
 	case r.Sum != nil:
 		return fullSum(m, r.Sum.Sum, shadow)

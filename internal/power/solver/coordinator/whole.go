@@ -28,6 +28,7 @@ type whole struct {
 	outputs    [][][]ipm.Response // by region, unit and piece
 	imbalances []ipm.Response     // by island
 	links      []ipm.Response     // by link bid
+	losses     []*ipm.Losses
 	budgets    budgets
 	ratings    []wholeRating
 	sums       map[market.RowKey]ipm.Response
@@ -62,6 +63,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 		}
 	}
 	w.addLinks()
+	w.addLosses()
 	for j := range m.Rows {
 		switch r := &m.Rows[j]; {
 		case j < len(m.Roots): // an island's relaxation is an offer at no price
@@ -91,8 +93,8 @@ func (w *whole) addLinks() {
 			w.problem.Inject(bus, mw)
 		}
 	}
-	for _, b := range m.LinkBids {
-		w.links = append(w.links, w.problem.AddTransfer(b.At, b.ShiftFactors, b.LowMW, b.HighMW, w.costs*b.Price, w.costs*b.Rise))
+	for _, b := range m.HVDCBids() {
+		w.links = append(w.links, w.problem.AddTransfer([2]int(b.At), b.ShiftFactors, b.LowMW, b.HighMW, w.costs*b.Price, w.costs*b.Rise))
 		for _, bus := range b.At {
 			rangesMW[m.Island[bus]] += b.HighMW - b.LowMW
 		}

@@ -75,6 +75,7 @@ func (w *whole) back(multipliers map[market.RowKey]float64) *wholeBack {
 	}
 	b.addGroups()
 	b.addBudgets(multipliers)
+	b.addLosses()
 	b.watch(w.screened)
 	return b
 }
@@ -95,7 +96,7 @@ func (b *wholeBack) addBids() {
 			}
 		}
 	}
-	for k, l := range b.market.LinkBids {
+	for k, l := range b.market.HVDCBids() {
 		add(l.Bid, b.links[k], l.Input, k, min(max(b.problem.Value(b.links[k]), l.LowMW), l.HighMW))
 	}
 	for k := range b.bids {
@@ -348,10 +349,11 @@ func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
 			m.SetMovedMW(d, j, b.linear.FlowMW(b.branches[r.Key.Branch].driven))
 		}
 	}
-	units := len(b.bids) - len(m.LinkBids)
+	units := len(b.bids) - len(b.links)
 	for k, bid := range b.bids[units:] {
 		m.OfLinks(d.TakenMW)[k] = b.changes[bid.lever].Value
 	}
+	b.readLosses(m, d)
 	moves := b.entryMoves()
 	m.SetEntryMoves(d, moves)
 	m.Reprice(d)

@@ -110,7 +110,7 @@ func splitFigures(u *model.Update) (names []byte, shadows []float64) {
 		s := &bare.Slices[i]
 		s.Prices, s.Angles, s.FinePrices, s.FineAngles, s.TieShadows, s.LineShadows, s.Schedule = nil, nil, nil, nil, nil, nil, nil
 		s.Back, s.BackMW, s.HVDC = nil, nil, slices.Clone(s.HVDC)
-		s.Tallies = withoutAwards(s.Tallies)
+		s.Tallies, s.Losses = withoutAwards(s.Tallies), nil // the outputs and the prices leave the losses no choice
 		for k := range s.HVDC {
 			s.HVDC[k].TakenMW, s.HVDC[k].BackMW = nil, nil
 		}

@@ -37,6 +37,7 @@ type column struct {
 	earlier   []entry // the columns that have a row for this one
 	fromLimbs int     // how many of those, which come first, are not the trunk's: see tree.go
 	signals   []use
+	constants []constant
 	fixed     [2]bool // by kind: that unknown does not move
 }
 
@@ -85,6 +86,7 @@ func (p *Problem) analyse() (*factor, error) {
 		f.columns[columnOf[root]].fixed[angle] = true
 	}
 	f.place(p, columnOf)
+	f.placeLosses(p, columnOf)
 	p.workNs += f.workNs
 	return f, nil
 }
@@ -96,6 +98,9 @@ func (p *Problem) reorder(neighbours [][]int32) error {
 	edges, keep, isRoot := slices.Clone(p.edges), make([]bool, len(p.nodes)), make([]bool, len(p.nodes))
 	for node, list := range neighbours {
 		keep[node] = len(list) > hubNeighbours
+	}
+	for _, x := range p.losses {
+		keep[x.node] = true
 	}
 	for node, list := range neighbours {
 		for _, other := range list {
@@ -154,6 +159,11 @@ func (p *Problem) neighbours() [][]int32 {
 				}
 			}
 		}
+	}
+	for _, x := range p.losses {
+		x.links(func(a, b int32, _ wide) {
+			neighbours[a], neighbours[b] = append(neighbours[a], b), append(neighbours[b], a)
+		})
 	}
 	return neighbours
 }
@@ -339,6 +349,9 @@ func (f *factor) begin(p *Problem, c *column, at []int32) {
 	c.locate(at)
 	for position, l := range c.laplacian {
 		c.entries[position] = block{[4]float64{1: l.Coarse, 2: l.Coarse}, [4]float64{1: l.Fine, 2: l.Fine}}
+	}
+	for _, x := range c.constants {
+		c.entries[at[x.row]].addProduct(x.rowKind, x.columnKind, x.value, exactly(1))
 	}
 	for _, u := range c.signals {
 		kind, weight := int(u.kind), product(p.weights[u.signal], u.times)

@@ -25,7 +25,7 @@ type lever struct {
 
 // Linearise begins with no levers. The problem must have reached its optimum.
 func (p *Problem) Linearise() *Linear {
-	l := &Linear{change: Problem{parent: p.parent, lines: p.lines, nodes: slices.Clone(p.nodes), signals: slices.Clone(p.signals), factor: p.factor}}
+	l := &Linear{change: Problem{parent: p.parent, lines: p.lines, losses: p.losses, nodes: slices.Clone(p.nodes), signals: slices.Clone(p.signals), factor: p.factor}}
 	for i := range l.change.nodes {
 		l.change.nodes[i].value, l.change.nodes[i].load = pair{}, pair{}
 	}

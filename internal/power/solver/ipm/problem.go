@@ -41,8 +41,9 @@ type Problem struct {
 	parent  []int // by bus: see anchor
 	roots   []int
 	lines   []line
-	nodes   []node // the buses, and then the overloads and the budgets
+	nodes   []node // the buses, and then the overloads, the budgets and the losses
 	signals []signal
+	losses  []*Losses
 	atBus   map[int]int // the signal that is a bus's price
 
 	factor     *factor // nil once a signal has been added

@@ -224,6 +224,7 @@ func (p *Problem) lacks() []pair {
 			lacks[i] = at
 		}
 	})
+	p.subtractLosses(lacks)
 	return lacks
 }
 

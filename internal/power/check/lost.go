@@ -1,0 +1,111 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
+
+// These check what is published of losses.
+
+// checkLosses sees that a claim publishes the losses that it was told. The loss parts of its inside prices are its word, as those prices are.
+func (c Claim) checkLosses(k ToleranceFactor) error {
+	b, out := &c.Result.Boundary, &c.Result.Outputs
+	if b.Losses.PriceCap() != c.Penalties.LossPriceCap {
+		return errors.New("its result is for another cap on the price of losses than the pool's")
+	}
+	if err := checkWeights(b, b.Ratings.Tangents.Pieces); err != nil {
+		return err
+	}
+	told := b.Losses.Published()
+	if out.LossMW != model.Rounded(told.TakenMW(), model.StepsPerUnit) {
+		return errors.New("it publishes other losses than its share")
+	}
+	if !(interior.Status{StandIn: c.StandIn, Boundary: b, Outputs: out}).StatesEnergy() {
+		return errors.New("the energy parts of its prices are not those of their islands")
+	}
+	for i := 0; told != nil && i < len(b.Buses); i++ {
+		if parts, _ := out.PartsAt(b.Buses[i]); !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
+			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", b.Buses[i])
+		}
+	}
+	return nil
+}
+
+// lossPart is that of one of a region's prices. A borrowed price has its lender's, and a generator's own has its bus's.
+func lossPart(out *model.Outputs, o *grid.Outline, bus int) float64 {
+	if len(out.Parts) == 0 {
+		return 0
+	}
+	if grid.IsLead(bus) {
+		if at := slices.IndexFunc(out.Gens, func(g model.Output) bool { return g.Gen == grid.GenOfLead(bus) }); at >= 0 {
+			bus = o.GenBuses[at]
+		}
+	} else if dead, _ := out.DeadBus(bus); dead.PricedAs != 0 {
+		bus = dead.PricedAs
+	}
+	parts, _ := out.PartsAt(bus)
+	return parts.Loss
+}
+
+// lossRentPerH is what losses add to the payment of a region's loads, for some revenue and exports. b is as published.
+// Its own lines' tangents earn the price of energy, as a binding line does its shadow price, and no load pays for the MW that are lost.
+func lossRentPerH(b *model.Boundary) (perH, sizePerH float64) {
+	for _, t := range b.Ratings.Tangents.Pieces {
+		p := b.Losses.At(t.Bus)
+		rentPerH, worthPerH := p.Energy()*(p.Own.MW+t.WeightMW-contingency.FlowAt(t.Terms, b.WideAngles())), p.Own.Price*p.TakenMW()
+		perH, sizePerH = perH+rentPerH-worthPerH, sizePerH+math.Abs(rentPerH)+math.Abs(worthPerH)
+	}
+	return perH, sizePerH
+}
+
+// A LossAccount adds up the published losses of a whole pool. Its zero value is empty.
+type LossAccount struct {
+	islands  model.AllLost
+	energies map[float64]bool
+	takenMW  float64
+	regions  int
+}
+
+// Add counts one region. What an absent one's buses last took is now a part of their load.
+func (a *LossAccount) Add(o *model.Outputs, listed model.AllLost, held bool) {
+	a.islands = append(a.islands, listed...)
+	if !held {
+		a.takenMW, a.regions = a.takenMW+o.LossMW, a.regions+1
+	}
+	for i, p := range o.Parts {
+		if a.energies == nil {
+			a.energies = map[float64]bool{}
+		}
+		if i == 0 || p.Energy != o.Parts[i-1].Energy {
+			a.energies[p.Energy] = true
+		}
+	}
+}
+
+// Check sees that the regions take just what the islands lose, and that each price of energy is an island's and keeps to the cap.
+func (a *LossAccount) Check(p grid.Penalties) error {
+	lostMW := 0.0
+	for _, x := range a.islands {
+		spare := p.LossPriceCap - math.Abs(x.Price)
+		if p.LossPriceCap == 0 || spare < -model.SignedPrice || x.GapMW > 0 && spare > model.SignedPrice {
+			return fmt.Errorf("the losses at bus %d are priced beyond the pool's cap, or give way under it", x.Bus)
+		}
+		lostMW += x.MW
+		delete(a.energies, x.Price)
+	}
+	if len(a.energies) > 0 {
+		return errors.New("the energy part of a bus's price is not that of any island")
+	}
+	if !dense.Within(model.LastDecimal*float64(a.regions+len(a.islands))+1e-9*math.Abs(lostMW), lostMW-a.takenMW) {
+		return fmt.Errorf("the islands lose %.6f MW, but the regions take %.6f MW", lostMW, a.takenMW)
+	}
+	return nil
+}

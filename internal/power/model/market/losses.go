@@ -1,0 +1,178 @@
+package market
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A Lossy island has losses: see model/tangent.go. They are a bid of the leader's, and a row holds that to the sum of the
+// tangents. The row's two bounds are equal, and its multiplier is the price of energy. It has no relaxation, since the bid is
+// always marginal and so leaves that price no choice.
+type Lossy struct {
+	Island, Row int
+	WeightMW    float64
+}
+
+// LossBids returns the part of a list by bid that has the losses, in the order of Lossy.
+func (m *Problem) LossBids(list []float64) []float64 {
+	return list[m.BidCount()-len(m.Lossy) : m.BidCount()]
+}
+
+// HVDCBids are the LinkBids that come before those.
+func (m *Problem) HVDCBids() []LinkBid { return m.LinkBids[:len(m.LinkBids)-len(m.Lossy)] }
+
+// LossyAt returns the index in Lossy of a bus's island, if that has losses.
+func (m *Problem) LossyAt(bus int) (int, bool) {
+	return slices.BinarySearchFunc(m.Lossy, m.Island[bus], func(x Lossy, island int) int { return x.Island - island })
+}
+
+// tangents returns those of an input that count. An absent region's do not, and a disclosure has no model of its own.
+func (m *Problem) tangents(i int) model.Tangents {
+	if r := m.In[i].Report; r != nil && len(r.Intakes) > 0 {
+		return r.Ratings.Tangents
+	}
+	return model.Tangents{}
+}
+
+// tieSlope is that of one end of a tie, if that counts.
+func (m *Problem) tieSlope(end listedAt) float64 {
+	t := m.tangents(end.Input)
+	if len(t.Pieces) == 0 || m.pieceWeightsMW[m.pieceAt(end)] == 0 {
+		return 0
+	}
+	return t.TieSlopes[end.Index]
+}
+
+// TieSlope is what each MW on the k-th tie adds to its island's losses.
+func (m *Problem) TieSlope(k int) float64 {
+	return m.tieSlope(m.Ties[k].Ends[0]) + m.tieSlope(m.Ties[k].Ends[1])
+}
+
+// busAt returns the market's bus at one end of a tie.
+func (m *Problem) busAt(end listedAt) int {
+	e := m.Equivalents[end.Input]
+	at, _ := model.OwnEnd(e.Buses, &e.Ties[end.Index])
+	return m.Start[end.Input] + at
+}
+
+func (m *Problem) pieceAt(end listedAt) int { return m.pieces().of[m.busAt(end)] }
+
+// addLossRows finds the islands that have losses, and appends their rows. addEntries adds the tangents of the regions' own lines.
+func (m *Problem) addLossRows() {
+	if m.LossPriceCap == 0 {
+		return
+	}
+	weightsMW, pieces := make([]float64, len(m.Roots)), m.pieces()
+	m.pieceWeightsMW = make([]float64, pieces.start[len(m.In)])
+	for i := range m.In {
+		for _, t := range m.tangents(i).Pieces {
+			weightsMW[m.Island[m.Start[i]+t.Bus]] += t.WeightMW
+			m.pieceWeightsMW[pieces.of[m.Start[i]+t.Bus]] = t.WeightMW
+		}
+	}
+	for island, root := range m.Roots {
+		if weightsMW[island] > model.LeastLossMW {
+			m.Lossy = append(m.Lossy, Lossy{island, len(m.Rows), weightsMW[island]})
+			m.addSum(&sumRow{Sum: &model.Sum{Kind: model.LossSum, Group: m.BusID(root)}}, m.Owner(root))
+			r := &m.Rows[len(m.Rows)-1]
+			r.LowMW, r.Ceiling = r.HighMW, min(m.ceiling, m.LossPriceCap)
+		}
+	}
+	for k := range m.Ties {
+		t := &m.Ties[k]
+		n, lossy := m.LossyAt(t.Terms[0].Bus)
+		if slope := m.TieSlope(k); lossy && slope != 0 {
+			r := &m.Rows[m.Lossy[n].Row]
+			r.ShiftMW += float64(slope * t.ShiftMW)
+			r.Sum.Driven = append(r.Sum.Driven, sparse.Edge{From: t.Terms[0].Bus, To: t.Terms[1].Bus, Weight: slope * t.MWPerRad})
+		}
+	}
+}
+
+// drive adds the terms of one of an input's entries to a row that takes it.
+func (m *Problem) drive(u Use, input int, terms []model.Term) {
+	s, start, origin := m.Rows[u.Row].Sum, m.Start[input], contingency.LargestTerm(terms)
+	for n, t := range terms {
+		if n != origin {
+			s.Driven = append(s.Driven, sparse.Edge{From: start + t.Bus, To: start + terms[origin].Bus, Weight: u.PerMW * t.MWPerRad})
+		}
+	}
+}
+
+// drivenMW is what a point's angles add to the sum, apart from its branches. Thousands of terms may all but cancel.
+func (s *sumRow) drivenMW(p *Point) float64 {
+	var sum sparse.Wide
+	for _, e := range s.Driven {
+		sum = sum.Gather(sparse.Wide{Coarse: float64(e.Weight * p.WideAngles().Between(e.From, e.To))})
+	}
+	return sum.Coarse + sum.Fine
+}
+
+// PullOn is the transpose of drivenMW: see model.PullOn.
+func (s *sumRow) PullOn(pull sparse.Vector, shadow float64) {
+	for i := 0; i < len(s.Driven) && shadow != 0; i++ {
+		pull.Move(s.Driven[i].From, s.Driven[i].To, s.Driven[i].Weight, shadow)
+	}
+}
+
+// bidLosses follows bidLinks.
+func (m *Problem) bidLosses() {
+	first := len(m.LinkBids)
+	for _, x := range m.Lossy {
+		m.LinkBids = append(m.LinkBids, LinkBid{Bid: model.LossBid(), Input: m.Rows[x.Row].Input, Sums: Uses{{x.Row, -1}}})
+	}
+	for i := 0; i < len(m.In) && len(m.Lossy) > 0; i++ {
+		for k, t := range m.tangents(i).Pieces {
+			if n, lossy := m.LossyAt(m.Start[i] + t.Bus); lossy {
+				m.addIntake(&m.LinkBids[first+n], i, &m.In[i].Report.Intakes[k], t.WeightMW/m.Lossy[n].WeightMW)
+			}
+		}
+	}
+}
+
+// addIntake adds a share of one of an input's to a bid for losses.
+func (m *Problem) addIntake(b *LinkBid, i int, intake *model.Intake, share float64) {
+	buses := m.Start[i+1] - m.Start[i]
+	for n, factor := range intake.ShiftFactors {
+		switch {
+		case factor == 0:
+		case n < buses:
+			b.At, b.ShiftFactors = append(b.At, m.Start[i]+n), append(b.ShiftFactors, share*factor)
+		default:
+			at, known := b.Lines.find(m.FirstLine[i] + n - buses)
+			if !known {
+				b.Lines = slices.Insert(b.Lines, at, Use{Row: m.FirstLine[i] + n - buses})
+			}
+			b.Lines[at].PerMW += float64(share * factor)
+		}
+	}
+	b.Sums[0].PerMW += float64(share * intake.OnEntry)
+}
+
+// supplyLosses adds what a point takes of the losses to its supplies and its rows.
+func (m *Problem) supplyLosses(p *Point) {
+	for n, mw := range m.LossBids(p.TakenMW) {
+		b := &m.LinkBids[len(m.HVDCBids())+n]
+		for k, bus := range b.At {
+			p.supplyMW[bus] += float64(b.ShiftFactors[k] * mw)
+		}
+		for _, uses := range []Uses{b.Lines, b.Sums} {
+			for _, u := range uses {
+				p.localMW[u.Row] += float64(u.PerMW * mw)
+			}
+		}
+	}
+}
+
+// LossSizesMW returns what supplyLosses adds, by bus and by row.
+func (m *Problem) LossSizesMW(p *Point) (buses, rows []float64) {
+	if len(m.Lossy) == 0 {
+		return nil, nil
+	}
+	alone := &Point{TakenMW: p.TakenMW, supplyMW: make([]float64, len(m.Island)), localMW: make([]float64, len(m.Rows))}
+	m.supplyLosses(alone)
+	return alone.supplyMW, alone.localMW
+}

@@ -1,0 +1,161 @@
+package model
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An island's losses are one more load, which its buses share by their weights: see docs/model.md. They are a sum of
+// tangents to all its branches' flows. This file has what a region states of that sum, and losses.go what it is told.
+//
+// The part of one piece of a region is an entry of the kind LossSum. Like a monitored line's flow, it is what the region's
+// own injections cause, and Terms on the boundary's angles. The leader bids for the losses, and holds them to the sum.
+
+// A Tangent is that of a piece of a region which has losses.
+type Tangent struct {
+	Bus      int     // the piece's first, as an index into the equivalent's
+	WeightMW float64 // what the ends of its lines and ties lose at their points
+	Terms    []Term  // of its lines
+}
+
+// Tangents are a part of a region's Ratings. They are empty if it has no losses.
+type Tangents struct {
+	Pieces    []Tangent // ascending
+	TieSlopes []float64 // the grid.Branch.LossSlope of the region's end of each tie
+}
+
+// An Intake is what each MW of a piece's losses adds to its report's base, and to its own entry.
+type Intake struct {
+	ShiftFactors []float64
+	OnEntry      float64
+}
+
+// maxLossEffect bounds what one MW adds to a piece's losses.
+const maxLossEffect = 1e3
+
+// LossEntry names the entry of a region's k-th tangent. It is the k-th of each report's entries.
+func LossEntry(k int) EntryName { return EntryName{Kind: LossSum, ID: k + 1} }
+
+// EntryTerms returns what the boundary's angles add to one of a valid report's entries.
+func (r *Report) EntryTerms(entry int) []Term {
+	if pieces := r.Ratings.Tangents.Pieces; entry < len(pieces) {
+		return pieces[entry].Terms
+	}
+	return nil
+}
+
+// Scheduled returns what a slice that fits makes of each figure of the report's base.
+func (r *Report) Scheduled(s *Slice) []float64 {
+	return r.addIntakes(r.At(Offered(nil, s.Prices, s.LineShadows), s.TakenMW, nil), s.Losses, PieceLosses.TakenMW)
+}
+
+// TakenBack returns what the slice's take-back adds to those.
+func (r *Report) TakenBack(s *Slice) []float64 {
+	return r.addIntakes(r.Moves(s.BackMW), s.Losses, PieceLosses.TakenBackMW)
+}
+
+func (r *Report) addIntakes(mw []float64, told *Losses, amountMW func(PieceLosses) float64) []float64 {
+	for k, intake := range r.Intakes {
+		dense.AddScaled(mw, amountMW(told.At(r.Ratings.Tangents.Pieces[k].Bus)), intake.ShiftFactors)
+	}
+	return mw
+}
+
+// keepsIntakes reports whether r has an earlier report's, on the lines which that monitored.
+func (r *Report) keepsIntakes(earlier *Report) bool {
+	return slices.EqualFunc(r.Intakes, earlier.Intakes, func(a, b Intake) bool {
+		return a.OnEntry == b.OnEntry && startsWith(a.ShiftFactors, b.ShiftFactors, same)
+	})
+}
+
+func (t *Tangents) equal(other *Tangents) bool {
+	return slices.Equal(t.TieSlopes, other.TieSlopes) && slices.EqualFunc(t.Pieces, other.Pieces, func(a, b Tangent) bool {
+		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms)
+	})
+}
+
+var errTangents = errors.New("each piece that has losses needs a sane weight and terms of its own, and each tie a sane slope")
+
+// validateRanges checks the tangents of a region with so many boundary buses and ties, from a sender who may be hostile.
+func (t *Tangents) validateRanges(buses, ties int) error {
+	if len(t.TieSlopes) != ties*min(len(t.Pieces), 1) || !dense.Within(grid.MaxLossSlope, t.TieSlopes...) {
+		return errTangents
+	}
+	last := -1
+	for _, p := range t.Pieces {
+		if p.Bus <= last || p.Bus >= buses || !(p.WeightMW > 0 && p.WeightMW <= MaxMW) {
+			return errTangents
+		}
+		if slices.ContainsFunc(p.Terms, func(x Term) bool { return uint(x.Bus) >= uint(buses) }) {
+			return errTangents
+		}
+		last = p.Bus
+	}
+	return nil
+}
+
+// validate also holds each tangent to one piece of the equivalent.
+func (t *Tangents) validate(e *Equivalent) error {
+	if err := t.validateRanges(len(e.Buses), len(e.Ties)); err != nil || len(t.Pieces) == 0 {
+		return err
+	}
+	piece, first := e.Pieces()
+	for _, p := range t.Pieces {
+		astray := len(p.Terms) > 0 && piece[p.Terms[0].Bus] != piece[p.Bus]
+		if first[piece[p.Bus]] != p.Bus || astray || !validTerms(p.Terms, e, piece) {
+			return errTangents
+		}
+	}
+	return nil
+}
+
+// validateIntakes takes a report whose ratings and entries are valid. Each MW of losses must leave its own piece, and
+// no other. So an island that has losses can always balance.
+func (r *Report) validateIntakes(e *Equivalent) error {
+	tangents := r.Ratings.Tangents.Pieces
+	if len(r.Intakes) != len(tangents) || len(r.Entries) < len(tangents) {
+		return errors.New("a report needs an intake and an entry for each piece that has losses")
+	}
+	for k, entry := range r.Entries {
+		if (entry.Kind == LossSum || k < len(tangents)) && (k >= len(tangents) || entry.EntryName != LossEntry(k)) {
+			return errors.New("a report's entries must begin with those of its losses")
+		}
+	}
+	if len(tangents) == 0 {
+		return nil
+	}
+	piece, _ := e.Pieces()
+	for k, intake := range r.Intakes {
+		if len(intake.ShiftFactors) != len(r.BaseMW) || !dense.Within(MaxSlope, intake.ShiftFactors...) || !dense.Within(maxLossEffect, intake.OnEntry) {
+			return errors.New("an intake needs a sane shift factor for each boundary bus and monitored line")
+		}
+		sum, astray := 0.0, false
+		for bus, factor := range intake.ShiftFactors[:len(piece)] {
+			sum, astray = sum+factor, astray || factor != 0 && piece[bus] != piece[tangents[k].Bus]
+		}
+		if astray || !dense.Within(1e-6, sum+1) {
+			return errors.New("each MW of a piece's losses must be taken from that piece")
+		}
+	}
+	return nil
+}
+
+// Code implements wire.Value.
+func (t *Tangents) Code(c *wire.Coder) {
+	wire.Each(c, &t.Pieces, MaxBoundaryBuses, func(c *wire.Coder, p *Tangent) {
+		wire.Uint(c, &p.Bus)
+		c.Float(&p.WeightMW)
+		wire.Each(c, &p.Terms, MaxBoundaryBuses, codeTerm)
+	})
+	wire.Each(c, &t.TieSlopes, MaxTies, codeMostlyZero)
+}
+
+// Code implements wire.Value.
+func (x *Intake) Code(c *wire.Coder) {
+	wire.Each(c, &x.ShiftFactors, MaxBoundaryBuses+MaxMonitored, codeMostlyZero)
+	codeMostlyZero(c, &x.OnEntry)
+}
