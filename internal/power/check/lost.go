@@ -40,15 +40,17 @@ func (c Claim) checkLosses(k ToleranceFactor) error {
 }
 
 // lossPart is that of one of a region's prices. A borrowed price has its lender's, and a generator's own has its bus's.
-func lossPart(out *model.Outputs, o *grid.Outline, bus int) float64 {
+func (c Claim) lossPart(bus int) float64 {
+	out := &c.Result.Outputs
 	if len(out.Parts) == 0 {
 		return 0
 	}
-	if grid.IsLead(bus) {
-		if at := slices.IndexFunc(out.Gens, func(g model.Output) bool { return g.Gen == grid.GenOfLead(bus) }); at >= 0 {
-			bus = o.GenBuses[at]
+	if w := c.StandIn.Wiring; grid.IsLead(bus) && w != nil {
+		if at := slices.IndexFunc(w.Lines, func(l grid.Branch) bool { return l.ID == bus }); at >= 0 {
+			bus = w.Lines[at].To
 		}
-	} else if dead, _ := out.DeadBus(bus); dead.PricedAs != 0 {
+	}
+	if dead, _ := out.DeadBus(bus); dead.PricedAs != 0 {
 		bus = dead.PricedAs
 	}
 	parts, _ := out.PartsAt(bus)
