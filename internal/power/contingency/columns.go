@@ -28,12 +28,15 @@ func (s *Skeleton) ownColumns(regionIndex int) *columns {
 
 func (s *Skeleton) columnsOf(buses []int) *columns {
 	stride := dense.StrideFor(s.buses())
-	x := &columns{make([][]float64, s.buses()), dense.Matrix{Cells: make([]float64, len(buses)*stride), Stride: stride}}
+	x := s.columns.Get().(*columns)
+	x.of, x.own = zeroed(x.of, s.buses()), dense.Matrix{Cells: zeroed(x.own.Cells, len(buses)*stride), Stride: stride}
 	for i, bus := range buses {
 		x.of[bus] = x.own.Row(i, 0, s.buses())
 	}
 	dense.InRuns((len(buses)+lanes-1)/lanes, 2*s.factor.Size(), func(first, end int) {
-		angles := make([]dense.Eight, s.buses())
+		kept := s.eights.Get().(*[]dense.Eight)
+		defer s.eights.Put(kept)
+		angles := *kept
 		for batch := first; batch < end; batch++ {
 			some := buses[batch*lanes : min((batch+1)*lanes, len(buses))]
 			clear(angles)
@@ -50,6 +53,15 @@ func (s *Skeleton) columnsOf(buses []int) *columns {
 		}
 	})
 	return x
+}
+
+// zeroed returns n zeros, in the memory of a list if that has room.
+func zeroed[T any](list []T, n int) []T {
+	if cap(list) < n {
+		return make([]T, n)
+	}
+	clear(list[:n])
+	return list[:n]
 }
 
 // fill sets, at some buses, the share that l carries of 1 MW put in there. x may be nil if l has its own shares.
@@ -99,11 +111,8 @@ func (m *mixer) mix(s *Skeleton, some []branch, rows dense.Matrix, length int) (
 	if terms == 0 || sparseRatio*terms < lines*buses {
 		return nil
 	}
-	if m.weights == nil {
-		m.weights, m.sums = make([]float64, buses*linesAtOnce), make([]float64, linesAtOnce*dense.StrideFor(length))
-	}
-	clear(m.weights)
-	clear(m.sums)
+	tiles := (lines + dense.TileRows - 1) / dense.TileRows
+	m.weights, m.sums = zeroed(m.weights, buses*linesAtOnce), zeroed(m.sums, tiles*dense.TileRows*dense.StrideFor(length))
 	weights, out := dense.Matrix{Cells: m.weights, Stride: linesAtOnce}, dense.Matrix{Cells: m.sums, Stride: dense.StrideFor(length)}
 	for i := range lines {
 		for _, t := range some[i].terms {

@@ -3,6 +3,7 @@ package contingency
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -61,12 +62,20 @@ func (c *Screener) doubts(p *Patch, lines, regions []int) (doubts []doubt) {
 	return doubts
 }
 
+// trailCells has the memory for the trails of one call of resolve. A screening would otherwise leave a gigabyte of those as garbage.
+var trailCells = sync.Pool{New: func() any { return new([]float64) }}
+
 // resolve tries a finer bound on each doubt, and then works out the shares.
 func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 	s := c.skeleton
 	here := s.trails[p.regionIndex]()
 	var block, shares, signed []float64
 	trails, sizes := make([][]float64, len(lines)), make([][]float64, len(lines))
+	width := here.Matrix().Stride
+	kept := trailCells.Get().(*[]float64)
+	defer trailCells.Put(kept)
+	*kept = slices.Grow((*kept)[:0], 2*len(lines)*width)
+	free := (*kept)[:cap(*kept)]
 	for _, d := range doubts {
 		j, there := d.regionIndex, s.trails[d.regionIndex]()
 		doubted := slices.DeleteFunc(d.lines, func(at int) bool {
@@ -75,7 +84,8 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 				return false
 			}
 			if trails[at] == nil {
-				trails[at], sizes[at] = here.Sign(s.trail(line, nil)), make([]float64, here.Length)
+				trails[at], sizes[at] = here.Sign(s.trail(line, free[:0:width])), free[width:][:here.Length]
+				free = free[2*width:]
 				for k, x := range trails[at] {
 					sizes[at][k] = math.Abs(x)
 				}

@@ -55,9 +55,12 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 }
 
 func (in *Inside) surveyWithin(s *Skeleton, excused bool) *Survey {
+	s.surveying <- struct{}{}
+	defer func() { <-s.surveying }()
 	regionIndex, _ := s.Index(in.equivalent.Region)
 	v := in.survey(s.Patch(regionIndex, &View{Sheet: in.Sheet, Excused: excused}, in.contingencies))
 	if manyRegions := 1000; len(s.regions) > manyRegions { // trails then serve a small region as well, and thousands of agents fit in one process
+		s.columns.Put(v.x)
 		v.x = nil
 	}
 	v.measured()
