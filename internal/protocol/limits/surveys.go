@@ -24,7 +24,11 @@ func LargeSurvey(r *pool.Roster, bytes int) bool {
 	return Large(r, bytes) || bytes*len(r.Agents) > surveysWithRoundBytes
 }
 
-// SurveyPause is how long a replica that has sent its own share of some surveys waits, before it sends another replica's.
-func (t Timing) SurveyPause(bytes int) time.Duration {
+// SurveyPause is how long a replica waits, once it has served the agents that have it at some rank, before it serves those that have it
+// at the next. Unless two replicas are faulty, a third copy could only take the line from one that is on its way, so it waits for that.
+func (t Timing) SurveyPause(bytes, rank int) time.Duration {
+	if rank > 0 {
+		return min(TransferTime(bytes)+Retry, t.LinesWait()/2)
+	}
 	return min(TransferTime(bytes)+Retry, t.Patience*2/5)
 }

@@ -22,6 +22,7 @@ type Skeleton struct {
 	bytes   []int // of each equivalent
 	digest  pool.Hash
 	factor  func() (*contingency.Skeleton, error)
+	stored  func() []byte
 }
 
 // NewSkeleton names some equivalents.
@@ -39,6 +40,7 @@ func (s *Skeleton) Next(equivalents []model.Equivalent) *Skeleton {
 		}
 	}
 	next.digest = pool.Digest("skeleton", pool.Fields(func(c *wire.Coder) { wire.List(c, &next.digests, pool.MaxAgents) }))
+	next.stored = sync.OnceValue(func() []byte { return wire.Encode((*packed)(&equivalents)) })
 	return next.Unfactored()
 }
 
@@ -211,10 +213,12 @@ func (s Skeleton) Unfactored() *Skeleton {
 
 // Code implements wire.Value, for an agent's disk.
 func (s *Skeleton) Code(c *wire.Coder) {
-	(*packed)(&s.Equivalents).Code(c)
-	if c.Decoding() {
-		*s = *NewSkeleton(s.Equivalents)
+	if !c.Decoding() {
+		c.Fixed(s.stored())
+		return
 	}
+	(*packed)(&s.Equivalents).Code(c)
+	*s = *NewSkeleton(s.Equivalents)
 }
 
 // Code implements wire.Value.

@@ -113,8 +113,9 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 // AskAgents reports whether to send the newest number to the agents now. It
 // does not wait for the replicas if one of them is known to be silent. However
 // many clients read, the agents are asked only a few times a second.
-func (p *Prober) AskAgents(now time.Duration, replicaSilent bool) bool {
-	if p.passed == p.newest || !replicaSilent && now-p.waitingSince < limits.InFlight || !p.askAgents.Due(now, limits.Retry) {
+func (p *Prober) AskAgents(now time.Duration, agents int, replicaSilent bool) bool {
+	early := !replicaSilent && now-p.waitingSince < limits.Paced(limits.InFlight, agents)
+	if p.passed == p.newest || early || !p.askAgents.Due(now, limits.Paced(limits.Retry, agents)) {
 		return false
 	}
 	p.agentsAsked, p.news = p.newest, true

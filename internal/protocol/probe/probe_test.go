@@ -61,7 +61,7 @@ func TestAMajorityNeedsAQuorumOfAgentsAndTheReverse(t *testing.T) {
 		want             bool
 	}{{1, 0, false}, {1, 2, false}, {0, 3, false}, {1, 3, true}} {
 		p := New(1)
-		p.AskAgents(0, true)
+		p.AskAgents(0, 40, true)
 		hear(p, p.Newest(), here, peers[:c.replicas]...)
 		if hear(p, p.Newest(), here, quorum[:c.agents]...); passes(p, here) != c.want {
 			t.Errorf("with %d peers and %d agents, want %t", c.replicas, c.agents, c.want)
@@ -71,7 +71,7 @@ func TestAMajorityNeedsAQuorumOfAgentsAndTheReverse(t *testing.T) {
 
 func TestAQuorumOfAgentsAdmitsAnAgentButAnswersNoRead(t *testing.T) {
 	p := New(1)
-	p.AskAgents(0, true)
+	p.AskAgents(0, 40, true)
 	if hear(p, p.Newest(), here, quorum[:2]...); passes(p, here) || p.Admits(p.Newest()) {
 		t.Fatal("less than a quorum was enough")
 	}
@@ -87,10 +87,10 @@ func TestALiarThatClaimsToBeAheadOnlyCostsAMoment(t *testing.T) {
 	p := New(1)
 	hear(p, p.Newest(), here, peers[0])
 	hear(p, p.Newest(), ahead, peers[1], pool.Agent(4))
-	if passes(p, here) || p.AskAgents(0, false) || !p.AskAgents(limits.InFlight, false) || !p.Awaits(quorum[0]) {
+	if passes(p, here) || p.AskAgents(0, 40, false) || !p.AskAgents(limits.InFlight, 40, false) || !p.Awaits(quorum[0]) {
 		t.Fatal("the agents must be asked once the peers have had time to answer")
 	}
-	if hear(p, p.ForAgents(), here, quorum...); !passes(p, here) || p.AskAgents(time.Hour, true) {
+	if hear(p, p.ForAgents(), here, quorum...); !passes(p, here) || p.AskAgents(time.Hour, 40, true) {
 		t.Error("the probe did not end")
 	}
 }
@@ -98,12 +98,26 @@ func TestALiarThatClaimsToBeAheadOnlyCostsAMoment(t *testing.T) {
 func TestAFloodOfReadsDoesNotFloodTheAgents(t *testing.T) {
 	p, asked := New(1), 0
 	for now := time.Duration(0); now < time.Second; now += time.Millisecond {
-		if p.Start(); p.AskAgents(now, true) {
+		if p.Start(); p.AskAgents(now, 40, true) {
 			asked++
 		}
 	}
 	if want := int(time.Second / limits.Retry); asked != want {
 		t.Errorf("they were asked %d times, want %d", asked, want)
+	}
+}
+
+func TestALargerPoolIsNotSentMoreProbesInASecond(t *testing.T) {
+	for _, agents := range []int{500, 1000, 4000} {
+		p, sent := New(1), 0
+		for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+			if p.Start(); p.AskAgents(now, agents, true) {
+				sent += agents
+			}
+		}
+		if sent != 20_000 {
+			t.Errorf("%d agents were sent %d in ten seconds", agents, sent)
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func (c *retransmitter) answerLulls() {
 			delete(asked, region)
 		}
 	}
-	if len(asked) > 0 && c.lulls.canvass.Due(c.clock.Running, limits.Heartbeat) {
+	if len(asked) > 0 && c.lulls.canvass.Due(c.clock.Running, limits.Paced(limits.Heartbeat, len(c.it.roster.Agents))) {
 		c.canvass()
 	}
 }

@@ -25,9 +25,10 @@ type surveyor struct {
 	absence *absence
 	library *library
 
-	of       *interval            // that the next three are of
+	of       *interval            // that the next four are of
 	skeleton *message.Skeleton    // that the agents should hold, or nil
 	networks []*signed.Equivalent // by index: those that it is made of, with nil for the absent
+	awaited  int                  // the index of an agent whose report was missing at the last look
 	studied  uint64               // one more than the last round whose answers the solver has studied
 	ready    pool.Hash            // the skeleton that it needs to study no more
 	tick     timer.Timer
@@ -43,11 +44,11 @@ func (s *surveyor) step() {
 		if s.networks == nil || s.of.number+1 != it.number || s.of.roster != it.roster {
 			s.skeleton = s.library.recallSkeleton()
 		}
-		s.of, s.networks = it, nil
+		s.of, s.networks, s.awaited = it, nil, 0
 	}
-	changed := it.register.Opened() && s.follow()
 	due := s.tick.Due(s.clock.Running, limits.Tick)
-	if s.skeleton == nil || !changed && !due && !it.surveying {
+	changed := it.register.Opened() && (due || s.networks == nil) && s.follow()
+	if s.skeleton == nil || !changed && !due {
 		return
 	}
 	surveys := &s.library.surveys
@@ -91,9 +92,13 @@ func (s *surveyor) follow() bool {
 		}
 		return nil, false
 	}
+	if _, known := network(s.awaited); !known {
+		return false
+	}
 	for index := range it.roster.Agents {
 		e, known := network(index)
 		if !known {
+			s.awaited = index
 			return false
 		}
 		same = same && s.networks[index] == e
