@@ -20,7 +20,8 @@ func CodePacked(c *wire.Coder, list *[]Equivalent, most int) {
 		width := max(len(e.Buses), 1)
 		wire.Each(c, &e.Links, MaxLinks, func(c *wire.Coder, l *sparse.Edge) {
 			cell := l.From*width + l.To
-			if link.code(c, &cell); c.Decoding() {
+			link.code(c, &cell)
+			if c.Decoding() {
 				l.From, l.To = cell/width, cell%width
 			}
 			c.Float(&l.Weight)
@@ -41,7 +42,8 @@ type ascent int
 func (last *ascent) code(c *wire.Coder, n *int) {
 	gap := *n - int(*last)
 	wire.Uint(c, &gap)
-	if *last += ascent(gap); c.Decoding() {
+	*last += ascent(gap)
+	if c.Decoding() {
 		*n = int(*last)
 	}
 }
@@ -56,7 +58,8 @@ func (e *Equivalent) codeTwin(c *wire.Coder, t *grid.Tie, earlier []Equivalent) 
 			back, place = len(earlier)-far, at
 		}
 	}
-	if wire.Uint(c, &back); back == 0 {
+	wire.Uint(c, &back)
+	if back == 0 {
 		return false
 	}
 	wire.Uint(c, &place)
@@ -77,7 +80,8 @@ func (e *Equivalent) codeNewTie(c *wire.Coder, t *grid.Tie) {
 	if isFrom {
 		own, far = far, own
 	}
-	if wire.Uint(c, &at); at < 0 || at >= len(e.Buses) {
+	wire.Uint(c, &at)
+	if at < 0 || at >= len(e.Buses) {
 		c.Fail("a tie ends at no boundary bus")
 	} else if c.Decoding() {
 		*own = e.Buses[at]
