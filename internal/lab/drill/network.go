@@ -20,8 +20,12 @@ import (
 // spareFiles are the open files that a proxy's process leaves for other uses.
 const spareFiles = 512
 
+// agentsPerProxy bounds those whose links one process carries. The replicas' links to each other would
+// wait for its threads behind thousands of others, as they do on no real network, and a leader would seem silent.
+const agentsPerProxy = 500
+
 // startNetwork starts the drill's own proxy, which has the tap, and relays for
-// the agents whose links would not fit among one process's open files.
+// the agents whose links would be too many for one process.
 func (c *cluster) startNetwork(config proxy.Config) (err error) {
 	if c.proxy, err = proxy.Start(config, c.linkKeys()); err != nil {
 		return err
@@ -35,7 +39,12 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 
 	// Attackers need the tap, so the agents that they deal with come first.
 	waiting := slices.SortedStableFunc(slices.Values(agents), func(p, q *process) int { return cmp.Compare(c.attacked(q), c.attacked(p)) })
-	waiting = waiting[fitting(waiting, room):]
+	firstSpared := slices.IndexFunc(waiting, func(p *process) bool { return c.attacked(p) == 0 })
+	own := fitting(waiting, room)
+	if firstSpared >= 0 {
+		own = min(own, max(firstSpared, fitting(waiting, agentsPerProxy)))
+	}
+	waiting = waiting[own:]
 	if len(waiting) > 0 && c.attacked(waiting[0]) > 0 {
 		return errors.New("the limit on open files leaves some agents out of the attackers' reach: raise it with ulimit -n")
 	}
@@ -44,7 +53,7 @@ func (c *cluster) startNetwork(config proxy.Config) (err error) {
 		c.tapped -= len(p.parties)
 	}
 	for len(waiting) > 0 {
-		n := max(1, fitting(waiting, budget/perAgent))
+		n := max(1, fitting(waiting, min(budget/perAgent, agentsPerProxy)))
 		if err := c.startRelay(config, waiting[:n]); err != nil {
 			return err
 		}
