@@ -63,7 +63,8 @@ func (e *Equivalent) codeTwin(c *wire.Coder, t *grid.Tie, earlier []Equivalent) 
 		return false
 	}
 	wire.Uint(c, &place)
-	if far = len(earlier) - back; far < 0 || place >= len(earlier[far].Ties) {
+	far = len(earlier) - back
+	if far < 0 || place >= len(earlier[far].Ties) {
 		c.Fail("a tie is the twin of none")
 	} else if c.Decoding() {
 		*t = grid.Tie{Branch: earlier[far].Ties[place].Branch, Neighbour: earlier[far].Region}

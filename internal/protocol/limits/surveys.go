@@ -28,7 +28,7 @@ func LargeSurvey(r *pool.Roster, bytes int) bool {
 // at the next. Unless two replicas are faulty, a third copy could only take the line from one that is on its way, so it waits for that.
 func (t Timing) SurveyPause(bytes, rank int) time.Duration {
 	if rank > 0 {
-		return min(TransferTime(bytes)+Retry, t.LinesWait()/2)
+		return min(TransferTime(bytes)+Retry, t.Turn*3/4)
 	}
 	return min(TransferTime(bytes)+Retry, t.Patience*2/5)
 }
