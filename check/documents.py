@@ -68,8 +68,32 @@ def encode_settings(s):
     vault = [s["vault"].get(k, 0) for k in ("days", "quota_mib") if "vault" in s]
     market = (s.get("market", {}).get(k, 0) for k in ("ramp_minutes", *PRICES.values(), "contingency_price_cap"))
     return (uint(*(s.get(k, 0) for k in numbers), s.get("begin_together", False) + 2 * bool(vault), *vault)
-            + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0))
+            + sized(s.get("method", "").encode()) + uint(s.get("window_cents", 0)) + encode_reserves(s.get("market", {}))
             + struct.pack(">5d", *market) + encode_security(s.get("market", {}), s.get("offers")))
+
+
+def encode_reserves(market: Json) -> bytes:
+    def product(p: Json) -> bytes:
+        return (sized(p.get("name", "").encode()) + sized(p["direction"].encode()) + doubles(p.get("minutes", 0))
+                + listed(p.get("counts_toward", [])) + listed(p.get("shortfall", []), lambda step: doubles(*step)))
+
+    products, zones = market.get("reserves", []), market.get("reserve_zones", [])
+    return doubles(-1) + listed(products, product) + listed(zones, listed) if products or zones else b""
+
+
+def encode_requirement(q: Json) -> bytes:
+    return uint(q["zone"], q["product"]) + doubles(*(q[k] for k in ("required_mw", "mw", "held_mw", "short_mw", "shadow_price")))
+
+
+def encode_awards(d: Json, region: int) -> bytes:
+    awards, owed = ([e for e in d.get(name, []) if e["region"] == region] for name in ("reserves", "obligations"))
+    return (listed(awards, lambda a: uint(a["gen"], a["product"]) + amount(a["mw"]))
+            + listed(owed, lambda o: uint(o["zone"], o["product"]) + doubles(o["mw"]))) if awards or owed else b""
+
+
+def regional(d: Json) -> Json:
+    """A dispatch without its shortfalls, which are no region's."""
+    return {**d, "violations": [v for v in d["violations"] if v["kind"] != "shortfall"]}
 
 
 def encode_security(market, offers):
@@ -176,6 +200,8 @@ class Pool:
             return self.refusal(d)
         market = roster.settings.get("market", {})
         outages = raw(c["outages"]) if market.get("contingencies") or market.get("named_contingencies") else b""
+        if "requirements" in d:
+            outages = (outages or raw(NONE)) + listed(d["requirements"], encode_requirement)
         need(d["digest"] == digest("dispatch", raw(c["roster"]), uint(d["interval"], d["opened_ms"]), raw(d["previous"]),
                                    raw(c["rounds"]), listed(d["absent"]), raw(c["parts"]), outages), "its head does not give its digest")
         need(len(d["absent"]) <= min(roster.settings["max_absent"], len(roster.regions) - roster.quorum), "too many are absent")
@@ -188,11 +214,14 @@ class Pool:
             need(abs(float(d["cost"]) - sum(costs)) <= 5e-5 + 1e-12 * sum(map(abs, costs)), "its cost is not the regions' sum")
             need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in (*COUNTS, "watched_branches")), "its counts are not the regions' sums")
             need(d.get("unguarded", False) == any(r.get("unguarded") for r in d["regions"]), "it misstates whether a region is unguarded")
-            need(merkle_root([leaf(d, r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
-            penalty = 0.0
-            for v in d["violations"]:
+            need(merkle_root([leaf(regional(d), r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
+            for v in regional(d)["violations"]:
                 price = market.get("contingency_price_cap" if limit(v)[1] else PRICES[v["kind"]], 0)
                 need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == price > 0, "a violation is not at the pool's price")
+            short = [(q["zone"], q["product"], q["short_mw"]) for q in d.get("requirements", []) if q["short_mw"]]
+            need(short == [(v["zone"], v["product"], v["mw"]) for v in d["violations"] if v["kind"] == "shortfall"], "its shortfalls are not its requirements'")
+            penalty = 0.0
+            for v in d["violations"]:
                 penalty += v["mw"] * v["price"]
             need(d["penalty"] == math.floor(penalty * 1e4 + 0.5) / 1e4, "its penalty is not that of its violations")
 
@@ -357,7 +386,7 @@ def leaf(d, r, roster):
                  + sparse(x.get("links_import_mw", 0)) + sparse(x.get("links_payment", 0)) for x in d["exchanges"] if x["region"] == region]
     own_prices = [g for g in d["generators"] if g["region"] == region and "lmp" in g]
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
-                      signed_int(steps(r["load_mw"], 6)), doubles(r["cost"])),
+                      signed_int(steps(r["load_mw"], 6)), doubles(r["cost"]), encode_awards(d, region)),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
                       series(r.get("starts", []), "gen", "mw", exact=True), series(own_prices, "gen", "lmp", True) if own_prices else b""),

@@ -31,7 +31,7 @@ def figures_agree(run):
     """
     outputs = {d["digest"]: {g["gen"]: g["mw"] for g in d["generators"]} for d in run.dispatches}
     unbalanced = {d["digest"]: [(v["region"], v["bus"], v.get("held"), v["mw"] if v["kind"] == "shortage" else -v["mw"])
-                                for v in d["violations"] if v["kind"] != "overload"] for d in run.dispatches}
+                                for v in d["violations"] if v["kind"] in ("shortage", "surplus")] for d in run.dispatches}
     for d in run.dispatches:
         mw, lmp = outputs[d["digest"]], {b["bus"]: b["lmp"] for b in d["buses"]}
         own_lmp = {g["gen"]: g["lmp"] for g in d["generators"] if "lmp" in g}

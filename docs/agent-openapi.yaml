@@ -136,7 +136,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
-        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links]}}
+        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links, reserves, obligations]}}
       responses: *deleted
 
   /v1/regions/{region}/dispatch:
@@ -380,6 +380,23 @@ components:
             required: [link]
             minProperties: 2
             properties: {link: {type: integer}, status: {oneOf: [{type: boolean}, {type: integer, enum: [0, 1]}]}, min_mw: {type: number}, max_mw: {type: number}, ramp: {type: number, minimum: 0}}
+        reserves:
+          type: array
+          description: A generator offers up to `mw` of a product, at a `price` in $/MWh. What is left out stays, and both are 0 at first.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, product]
+            minProperties: 3
+            properties: {gen: {$ref: "#/components/schemas/Reference"}, product: {type: integer}, mw: {type: number, minimum: 0}, price: {type: number, minimum: 0}}
+        obligations:
+          type: array
+          description: The region's part of a zone's requirement for a product. Zone 0 is the whole pool.
+          items:
+            type: object
+            additionalProperties: false
+            required: [zone, product, mw]
+            properties: {region: {type: integer}, zone: {type: integer}, product: {type: integer}, mw: {type: number, minimum: 0}}
         interchange:
           type: array
           description: The scheduled net export of each network outside the pool of which the region holds a gateway. Every such member gives the whole figure, and its agent takes its own gateways' shares.
@@ -504,6 +521,10 @@ components:
               {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
                contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean},
                apart_from_links_mw: {type: number}}
+        reserves: {type: array, items: {type: object}, description: "Its generators' awards, as in a dispatch of openapi.yaml, like the next two."}
+        obligations: {type: array, items: {type: object}}
+        requirements: {type: array, items: {type: object}, description: Those of the whole pool.}
+        reserve_settlement: {type: number, description: "What it owes for reserve in $/h, apart from `settlement`."}
         links:
           type: array
           description: The set points of the HVDC links that end in the region, as in a dispatch of openapi.yaml.

@@ -279,7 +279,11 @@ paths:
         - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
           `Energy` (the `mean_lmp` of the pool, which is weighted by load), `Congestion` (`LMP` less
           `Energy`) and `Loss` (0).
-        - `setpoints`: `Generator` and `MW`.
+        - `setpoints`: `Generator` and `MW`. The very last column, `Generator LMP`, is the own price of one that may be lost.
+        - `reserves`: `Generator`, `Product`, `MW` and `Price`.
+        - `obligations`: `Zone`, `Product` and `MW`.
+        - `requirements`: `Zone`, `Product`, `Required MW`, `Awarded MW`, `Held MW`, `Short MW` and `Shadow Price`.
+          These rows have no `Region`, and nor has a shortfall among the violations.
         - `links`: `Link`, `From Bus`, `To Bus`, `To Region`, `In Service`, `MW` and `Cost`, under the region of the From bus.
         - `constraints`: `Branch`, `Contingency` (the branch for whose loss it binds) or else `Interface`, `Direction`
           (`from-to`, `to-from`, `at-maximum` or `at-minimum`), `Shadow Price` and `Overload MW`.
@@ -298,9 +302,9 @@ paths:
         would take for a formula has `'` before it.
 
         Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
-        `Branches Watched` and `Inputs Commitment`, which are empty before format 3, and `Unguarded`.
+        `Branches Watched` and `Inputs Commitment`, which are empty before format 3, `Unguarded` and `Reserve Settlement`.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links]}}
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
@@ -571,6 +575,8 @@ components:
                     bus: {type: integer}
                     neighbour: {type: integer}
                     branch: {type: integer}
+                    zone: {type: integer}
+                    product: {type: integer}
                     name: {type: string}
                     mwh: {type: number, description: Positive if it brings power.}
                     dollars: {type: number, description: Positive if it is paid.}
@@ -665,20 +671,32 @@ components:
         A limit that gave way at its penalty price. A `shortage` is load at a bus that is not served, and a
         `surplus` is output at a bus that has nowhere to go. An `overload` is a flow beyond its limit: a branch's, that
         branch's in its worst `contingency` or `named_contingency`, or an `interface`'s.
+        A `shortfall` is reserve that a `zone` lacks of a `product`. It has no region, and the mean price of its steps.
       additionalProperties: false
-      required: [kind, mw, price, region]
+      required: [kind, mw, price]
       properties:
-        kind: {type: string, enum: [shortage, surplus, overload]}
+        kind: {type: string, enum: [shortage, surplus, overload, shortfall]}
         bus: {type: integer}
         branch: {type: integer}
         contingency: {type: integer}
         named_contingency: {type: integer}
         interface: {type: integer}
+        zone: {type: integer}
+        product: {type: integer}
         mw: {type: number, description: Above 0.}
         price: {type: number, description: "The pool's penalty price for this kind, in $/MWh."}
         region: {type: integer, description: "For a tie, the region of its `from` bus."}
         held: {type: boolean, description: "Present, and true, if this is the part of an absent region's held exchange that its island could not balance."}
         apart_from_links_mw: {type: number, description: "The rest of a shortage or a surplus, if a part of it is a link's relief."}
+    Requirements:
+      type: array
+      description: For reserve. Zone 0 is the whole pool. `mw` is the awards that count, of which absent regions hold `held_mw`.
+      items:
+        type: object
+        additionalProperties: false
+        required: [zone, product, required_mw, mw, held_mw, short_mw, shadow_price]
+        properties: {zone: {type: integer}, product: {type: integer}, required_mw: {type: number}, mw: {type: number},
+                     held_mw: {type: number}, short_mw: {type: number}, shadow_price: {type: number}}
     Link:
       type: object
       description: An HVDC link's set point. Its `from` bus gives `mw`, and its `to` bus gets that less the losses which `pool.json` has.
@@ -711,6 +729,22 @@ components:
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        requirements: {$ref: "#/components/schemas/Requirements"}
+        reserves:
+          type: array
+          description: The awards, and what each earns in $/MWh.
+          items:
+            type: object
+            additionalProperties: false
+            required: [gen, product, mw, price, region]
+            properties: {gen: {type: integer}, product: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}}
+        obligations:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [region, zone, product, mw]
+            properties: {region: {type: integer}, zone: {type: integer}, product: {type: integer}, mw: {type: number}}
         checked_contingencies: {type: integer, description: "How many outages the dispatch survives. Left out if 0, like the next three."}
         skipped_contingencies: {type: integer, description: "How many are in service, but would split an island."}
         singular_contingencies: {type: integer, description: "How many are unchecked because they would leave the network as good as singular."}
@@ -786,6 +820,7 @@ components:
               inputs_commitment: {type: string, pattern: "^[0-9a-f]{64}$", description: "A salted hash of all that it bid, which its operator can open in a dispute."}
               headroom_mw: {type: integer, description: "What its generators offered beyond their set points when it was last covered, by its own word; 0 if it keeps that private."}
               settlement: {type: number, description: "The figure to settle on: the sum of its exchanges' payments. Positive if it owes."}
+              reserve_settlement: {type: number, description: "What it owes for reserve as well, in a pool that has products."}
               cost: {type: number, description: "The operator's own figure."}
               load_mw: {type: number}
               load_payment: {type: number, description: "The operator's own figure. Left out if the region has no prices."}
@@ -1021,6 +1056,7 @@ components:
         outdated: {$ref: "#/components/schemas/Outdated"}
         totals: {$ref: "#/components/schemas/Totals"}
         penalty: {type: number, description: "The dispatch's, in $/h; 0 in a refusal."}
+        requirements: {$ref: "#/components/schemas/Requirements"}
         rounds: {type: integer}
         elapsed_ms: {type: integer}
         proofs: {type: array, items: {$ref: "#/components/schemas/ProofNote"}}

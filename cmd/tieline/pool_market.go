@@ -9,13 +9,14 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// marketFlags are the flags for the ramp time, the penalty prices, the contingencies and the interfaces.
+// marketFlags are the flags for the ramp time, the penalty prices, the contingencies, the interfaces and the reserves.
 type marketFlags struct {
 	given         grid.Market
 	hardLimits    bool
 	contingencies admin.Contingencies
 	interfaces    admin.Interfaces
 	named         []string
+	reserves      string
 }
 
 // A marketSetting is one number of a grid.Market, with its flag.
@@ -44,6 +45,7 @@ func (m *marketFlags) add(f *pflag.FlagSet) {
 	f.StringVar((*string)(&m.contingencies), "contingencies", "", "the `branches` whose loss a dispatch must survive: all, none, or numbers or names such as 12,31 (a new pool: none)")
 	f.StringArrayVar(&m.named, "named-contingencies", nil, "guard against the losses of several branches or of generators in this `file`: a JSON list, or a RAW case for its three-winding transformers; may be repeated, or be none")
 	f.StringArrayVar((*[]string)(&m.interfaces), "interface", nil, "put a signed sum of flows on the map, as `N=branches` such as 5=12,-14, or take it off with 5=none; its regions give its limits")
+	f.StringVar(&m.reserves, "reserves", "", "clear the reserve products and zones in this JSON `file`, or none")
 	// Hard limits gain a pool that never saves a shortage or an overload, which was not measured. They are off because
 	// one mistyped load then has every interval refused. Turn them on if a refusal is wanted in place of a penalty
 	// price, as in a study of feasibility. See journal/decisions/penalty-prices.md.
@@ -76,6 +78,12 @@ func (m *marketFlags) over(f *pflag.FlagSet, base grid.Market, names *grid.Direc
 		base.Contingencies.Named, err = admin.ReadNamed(m.named, names)
 		if err != nil {
 			return base, fmt.Errorf("--named-contingencies: %w", err)
+		}
+	}
+	if f.Changed("reserves") {
+		base.ReserveRules, err = admin.ReadReserves(m.reserves, names.Gen)
+		if err != nil {
+			return base, fmt.Errorf("--reserves: %w", err)
 		}
 	}
 	base.Interfaces, err = m.interfaces.Over(base.Interfaces, names.Branch)

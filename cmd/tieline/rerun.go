@@ -98,6 +98,10 @@ func printRerun(out io.Writer, r *rerun.Report) {
 	if d.LinkMW.Size > 0 {
 		gap("link", d.LinkMW, "MW", "link")
 	}
+	if d.AwardMW.Size+d.UnitPrice.Size > 0 {
+		gap("award", d.AwardMW, "MW", "generator")
+		gap("unit price", d.UnitPrice, "$/MWh", "generator")
+	}
 	gap("settlement", d.SettlementPerH, "$/h", "region")
 	if len(r.Absent) > 0 {
 		fmt.Fprintf(out, "  absent      %s\n", listSome(r.Absent))

@@ -43,13 +43,14 @@ func (d *tradingDay) check(err error) {
 	}
 }
 
-func newTradingDay(t *testing.T, links int) *tradingDay {
+func newTradingDay(t *testing.T, extras synth.Options) *tradingDay {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	d := &tradingDay{t: t, ctx: ctx, files: t.TempDir()}
 	binary, err := exec.LookPath("tieline") // see TestMain
 	d.check(err)
-	d.day, err = synth.Generate(synth.Options{Buses: 200, Regions: 5, Intervals: 5, Seed: 1, Market: true, Links: links})
+	extras.Buses, extras.Regions, extras.Intervals, extras.Seed, extras.Market = 200, 5, 5, 1, true
+	d.day, err = synth.Generate(extras)
 	d.check(err)
 	d.Pool = live.New(live.Options{Binary: binary, Dir: t.TempDir(), Regions: d.day.Base(), Replicas: 3, AgentsPerProcess: 1,
 		Settings: pool.Settings{DeadlineMs: 60_000, PatienceMs: 2000, MaxAbsent: 1, Market: d.day.Market}})
@@ -199,7 +200,7 @@ func (d *tradingDay) statement(flags ...string) (s statement.Statement) {
 
 func TestARealPoolIsSettledAndItsDisputesToo(t *testing.T) {
 	t.Parallel()
-	d := newTradingDay(t, 0)
+	d := newTradingDay(t, synth.Options{})
 	var outcomes []*client.Outcome
 	var dispatches []string
 	for n := 1; n <= 5; n++ {
@@ -317,7 +318,7 @@ func (d *tradingDay) settlesTheDay(outcomes []*client.Outcome) {
 func TestAPoolWithLinksIsRerunFromItsExports(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	d := newTradingDay(t, 16)
+	d := newTradingDay(t, synth.Options{Links: 16})
 	var outcomes []*client.Outcome
 	for n := 1; n <= 3; n++ {
 		if n == 2 {

@@ -70,6 +70,7 @@ load goes unserved, and then come back. A shorter run has that tight hour in its
 	f.BoolVar(&opts.Losses, "losses", false, "add resistances, and the flows about which losses are worked out")
 	f.IntVar(&opts.Links, "links", 0, "how many HVDC links to add")
 	f.IntVar(&opts.Towers, "named-contingencies", 0, "how many contingencies of two or three branches to add")
+	f.BoolVar(&opts.Reserves, "reserves", false, "add regulation and spinning reserve")
 	f.IntVar(&opts.LostUnits, "lost-units", 0, "how many of the largest generators to guard against the loss of")
 	// --switchings gains intervals whose network is new, which cost the most at scale. It is off so that a seed's
 	// workload stays as it was. Give it to time those intervals. See journal/decisions/benchmark-tables.md.

@@ -1,6 +1,7 @@
 package pooltest
 
 import (
+	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -14,4 +15,13 @@ func (p *Pool) AddReserves() *pool.Amendment {
 	m := p.Pool.Current().Settings.Market
 	m.Products = []grid.Product{{Name: "spinning", Direction: grid.Up, Minutes: 10, Shortfall: []grid.ShortfallStep{{Share: 1, Price: 850}}}}
 	return p.SetMarket(m)
+}
+
+// ShortOfReserve is a pool of four regions in which the first asks for 50 MW. So its dispatches are 20 MW short.
+func ShortOfReserve() *Pool {
+	regions, _ := gridtest.Towers(200)
+	p := NewOn(regions, grid.Market{Penalties: grid.DefaultMarket().Penalties})
+	p.AddReserves()
+	p.Regions[0].Obligations[0].MW = 50
+	return p
 }

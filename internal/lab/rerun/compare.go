@@ -34,6 +34,9 @@ type Difference struct {
 	Price      Gap `json:"price"`
 	ImportMW   Gap `json:"import_mw"`
 	LinkMW     Gap `json:"link_mw,omitzero"`
+	AwardMW    Gap `json:"award_mw,omitzero"`
+	// UnitPrice is of a unit's own price, or that of one of its awards.
+	UnitPrice Gap `json:"unit_price,omitzero"`
 	// SettlementPerH follows from those, so Same does not go by it.
 	SettlementPerH Gap `json:"settlement"`
 }
@@ -58,10 +61,24 @@ func (s *Solution) FromSaved() (d Difference) {
 		for _, l := range theirs.Listing.HVDC {
 			d.LinkMW.note(l.MW, ours.SetPointsMW()[grid.LinkStart(l.Link)], l.Link)
 		}
+		s.compareUnits(&d, ours, theirs)
 		d.SettlementPerH.note(ours.Exchanges.SettlementPerH(), theirs.Exchanges.SettlementPerH(), ours.Region)
 	}
-	d.Same = max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size, d.LinkMW.Size) <= sameMW && d.Price.Size <= samePrice
+	mostMW := max(d.OutputMW.Size, d.ShortageMW.Size, d.ImportMW.Size, d.LinkMW.Size, d.AwardMW.Size)
+	d.Same = mostMW <= sameMW && max(d.Price.Size, d.UnitPrice.Size) <= samePrice
 	return d
+}
+
+func (s *Solution) compareUnits(d *Difference, ours, theirs *dispatch.Part) {
+	for _, p := range theirs.Outputs.OwnPrices {
+		lmp, _ := ours.Outputs.Price(grid.Lead(p.Gen))
+		d.UnitPrice.note(p.LMP, lmp, p.Gen)
+	}
+	rules, cleared, risenMW := s.roster.Settings.Market.ReserveRules, s.Dispatch.Cleared(), awardChanges(theirs, ours)
+	for _, a := range slices.Concat(ours.Outputs.Awards, theirs.Outputs.Awards) {
+		d.AwardMW.note(risenMW[[2]int{a.Gen, a.Product}], 0, a.Gen)
+		d.UnitPrice.note(cleared.PriceOf(rules, a), s.saved.Head.Requirements.PriceOf(rules, a), a.Gen)
+	}
 }
 
 func shortagesMW(part *dispatch.Part) map[int]float64 {
@@ -117,7 +134,8 @@ func Changes(before, after *Solution) (changes []Change, gains []Gain) {
 		costs, gain := costChanges(before, after, i), Gain{Region: region.ID}
 		for _, item := range slices.SortedFunc(maps.Keys(lines), statement.Item.Compare) {
 			c := lines[item]
-			c.MWh, c.Dollars, c.Cost = math.Round(c.MWh*1000)/1000+0, cents(c.Dollars), cents(costs[item.Gen]*hours)
+			c.MWh, c.Dollars = math.Round(c.MWh*1000)/1000+0, cents(c.Dollars)
+			c.Cost = cents(costs[[2]int{item.Gen, item.Product}] * hours)
 			if c.MWh != 0 || c.Dollars != 0 || c.Cost != 0 {
 				changes = append(changes, c)
 				gain.add(c)
@@ -130,8 +148,8 @@ func Changes(before, after *Solution) (changes []Change, gains []Gain) {
 
 func (g *Gain) add(c Change) {
 	switch c.Kind {
-	case statement.Tie, statement.Exchange: // that is the neighbour's money
-	case statement.Unit:
+	case statement.Tie, statement.Exchange, statement.Reserve: // that is other regions' money
+	case statement.Unit, statement.Award:
 		g.Units = cents(g.Units + c.Gain())
 	case statement.Rent, statement.Surplus:
 		g.Rent = cents(g.Rent + c.Gain())
@@ -141,19 +159,35 @@ func (g *Gain) add(c Change) {
 	g.Total = cents(g.Units + g.Loads + g.Rent)
 }
 
-// costChanges has, by unit, the rise in $/h in the costs of the region at an index.
-func costChanges(before, after *Solution, i int) map[int]float64 {
+// costChanges has, by unit and then by product or 0 for energy, the rise in $/h in the costs of the region at an index.
+func costChanges(before, after *Solution, i int) map[[2]int]float64 {
 	wasMW, isMW := before.Parts[i].Outputs.SetPointsMW(), after.Parts[i].Outputs.SetPointsMW()
-	perH := map[int]float64{}
+	perH := map[[2]int]float64{}
 	for k, g := range after.data[i].Gens {
 		if g.InService {
-			perH[g.ID] += g.CostPerH(isMW[g.ID])
+			perH[[2]int{g.ID}] += g.CostPerH(isMW[g.ID])
 		}
 		if before.data[i].Gens[k].InService {
-			perH[g.ID] -= g.CostPerH(wasMW[g.ID])
+			perH[[2]int{g.ID}] -= g.CostPerH(wasMW[g.ID])
 		}
 	}
+	risenMW := awardChanges(&before.Parts[i], &after.Parts[i])
+	for _, o := range after.data[i].Reserves {
+		perH[[2]int{o.Gen, o.Product}] = o.Price * risenMW[[2]int{o.Gen, o.Product}]
+	}
 	return perH
+}
+
+// awardChanges has the rise in MW, by unit and product.
+func awardChanges(before, after *dispatch.Part) map[[2]int]float64 {
+	mw := map[[2]int]float64{}
+	for _, a := range after.Outputs.Awards {
+		mw[[2]int{a.Gen, a.Product}] += a.MW
+	}
+	for _, a := range before.Outputs.Awards {
+		mw[[2]int{a.Gen, a.Product}] -= a.MW
+	}
+	return mw
 }
 
 func (s *Solution) accounts(hours float64) []statement.Account {
@@ -161,7 +195,7 @@ func (s *Solution) accounts(hours float64) []statement.Account {
 	listed := statement.ListedIn(s.Parts)
 	for i := range s.Parts {
 		part := &s.Parts[i]
-		book.Add(statement.Entry{Roster: s.roster, Part: part, Listed: listed, Buses: s.data[i].Buses,
+		book.Add(statement.Entry{Roster: s.roster, Part: part, Listed: listed, Buses: s.data[i].Buses, Requirements: s.Dispatch.Cleared(),
 			Substitute: statement.Substitute(s.roster, s.Parts, part.Region)})
 	}
 	accounts, _ := book.Close(hours)

@@ -50,6 +50,8 @@ type Options struct {
 	LostUnits int
 	// Losses adds resistances, and a point for each branch in each interval.
 	Losses bool
+	// Reserves adds regulation either way and spinning reserve.
+	Reserves bool
 
 	// These go into the scenario, and change nothing else. Zero is the default.
 	Replicas         int
@@ -144,6 +146,9 @@ func build(opts Options) (*builder, error) {
 		if err := b.addLosses(&market); err != nil {
 			return nil, err
 		}
+	}
+	if opts.Reserves {
+		b.addReserves(&market)
 	}
 	b.finish(scenario)
 	b.workload.Market = market

@@ -130,7 +130,7 @@ func describeSecurity(m grid.Market) (parts []string) {
 
 // DescribeMarket puts all of a market's rules on one line.
 func DescribeMarket(m grid.Market) string {
-	return strings.Join(append([]string{describePrices(m)}, describeSecurity(m)...), "; ")
+	return strings.Join(slices.Concat([]string{describePrices(m)}, describeSecurity(m), describeReserves(m.ReserveRules)), "; ")
 }
 
 func describePrices(m grid.Market) string {

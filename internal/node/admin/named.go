@@ -73,13 +73,16 @@ func (r *Report) namedContingencies(list []grid.NamedContingency) {
 	}
 }
 
-// unknownGens is unknownBranches for the generators that may be lost.
+// unknownGens is unknownBranches for the generators that may be lost, and those of the zones.
 func (r *Report) unknownGens(roster *pool.Roster) {
-	unknown := roster.Settings.Market.Contingencies.LostGens()
+	market := roster.Settings.Market
+	unknown := append(slices.Concat(market.Zones...), market.Contingencies.LostGens()...)
+	slices.Sort(unknown)
 	for _, m := range roster.Agents {
 		unknown = slices.DeleteFunc(unknown, func(gen int) bool { return slices.Contains(m.Territory.Gens, gen) })
 	}
 	if len(unknown) > 0 {
-		r.Say("Warning: no member has these generators of the named contingencies, so they count for nothing: %s.", ListSome(unknown))
+		r.Say("Warning: no member has these generators of the contingencies or zones, so they count for nothing: %s.",
+			ListSome(slices.Compact(unknown)))
 	}
 }

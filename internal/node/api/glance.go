@@ -68,6 +68,7 @@ func excerptBytes(e *document.Excerpt) int {
 	if p := e.Part; p != nil {
 		out := &p.Outputs
 		bytes += perEntry * (len(out.Prices) + len(out.Gens) + len(out.Shortages) + len(out.Surpluses) + len(out.Dead) + 2*len(p.Listing.Sums))
+		bytes += perEntry * (len(out.Awards) + len(out.Obligations))
 	}
 	return bytes
 }

@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
@@ -30,6 +31,8 @@ type summary struct {
 	Rounds      uint64           `json:"rounds"`
 	ElapsedMs   int64            `json:"elapsed_ms"`
 	Proofs      []proofNote      `json:"proofs"`
+
+	Requirements []document.Requirement `json:"requirements,omitempty"`
 }
 
 func (s *Server) summarise(r *machine.Record) summary {
@@ -49,7 +52,8 @@ func (s *Server) summarise(r *machine.Record) summary {
 		roster, _ := o.Roster(s.replica.Pool()) // it was verified under that
 		sum.Status, sum.OpenedMs, sum.Totals = "saved", o.Head.OpenedMs, new(tables.SumUnder(roster, o.Head.Absent, o.Parts...))
 		sum.Absent, sum.Outdated = append(sum.Absent, o.Head.Absent...), new(tables.OutdatedIn(o))
-		sum.PenaltyPerH = dispatch.PenaltyPerH(dispatch.Violations(o.Penalties(s.replica.Pool()), o.Parts...))
+		sum.PenaltyPerH = dispatch.PenaltyPerH(o.Violations(s.replica.Pool()))
+		sum.Requirements = document.Requirements(o.Head.Requirements)
 	} else {
 		sum.Reason = roster.WithNames(o.Refusal.Reason)
 	}

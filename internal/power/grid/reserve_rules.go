@@ -3,6 +3,7 @@ package grid
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -119,6 +120,38 @@ func checkProductNumber(product int) error {
 
 // HasProduct reports whether the pool has a product with this number.
 func (r ReserveRules) HasProduct(product int) bool { return product >= 1 && product <= len(r.Products) }
+
+// ProductName is empty for a product that the pool lacks.
+func (r ReserveRules) ProductName(product int) string {
+	if !r.HasProduct(product) {
+		return ""
+	}
+	return r.Products[product-1].Name
+}
+
+// ParseReserveRules reads them as pool.json has them, except that a zone may list its generators by name, and in any order.
+func ParseReserveRules(text []byte, gens Index) (r ReserveRules, err error) {
+	var stated struct {
+		Products []Product     `json:"reserves"`
+		Zones    [][]Reference `json:"reserve_zones"`
+	}
+	if err := unmarshalStrictly(text, &stated); err != nil {
+		return r, fmt.Errorf(`it must be like {"reserves": [{"direction": "up"}], "reserve_zones": [[1, 2]]}: %w`, err)
+	}
+	if len(stated.Products) == 0 {
+		return r, errors.New("it lists no product under reserves")
+	}
+	r.Products = stated.Products
+	for i, references := range stated.Zones {
+		zone, err := resolveOnce(gens, references)
+		if err != nil {
+			return r, About("reserve zone", i+1, err)
+		}
+		slices.Sort(zone)
+		r.Zones = append(r.Zones, zone)
+	}
+	return r, r.Validate()
+}
 
 // HasRequirement reports whether the pool has a requirement's zone and product.
 func (r ReserveRules) HasRequirement(q Requirement) bool {

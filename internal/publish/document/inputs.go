@@ -127,6 +127,13 @@ func (b *Bid) checkSums(part *dispatch.Part) error {
 			costPerH, sizePerH = costPerH+cost, sizePerH+math.Abs(cost)
 		}
 	}
+	for _, a := range part.Outputs.Awards {
+		at, offered := slices.BinarySearchFunc(b.Data.Reserves, grid.ReserveOffer{Gen: a.Gen, Product: a.Product}, grid.ReserveOffer.Compare)
+		if offered {
+			cost := a.MW * b.Data.Reserves[at].Price
+			costPerH, sizePerH = costPerH+cost, sizePerH+cost
+		}
+	}
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
 	if out := &part.Outputs; differs(loadMW, out.LoadMW, sizeMW) || differs(costPerH, out.CostPerH, sizePerH) {
 		return fmt.Errorf("region %d committed to it, with %.3f MW of load at a cost of $%.2f/h, but signed for %.3f MW at $%.2f/h",

@@ -49,10 +49,24 @@ func NewReserves(rules grid.ReserveRules, cleared model.Requirements, parts []di
 		}
 	}
 	slices.SortStableFunc(r.Awards, func(a, b Award) int { return a.Gen - b.Gen })
-	for _, c := range cleared {
-		r.Requirements = append(r.Requirements, Requirement(c))
-	}
+	r.Requirements = Requirements(cleared)
 	return r
+}
+
+// Requirements lays out those of a dispatch's head.
+func Requirements(cleared model.Requirements) (list []Requirement) {
+	for _, c := range cleared {
+		list = append(list, Requirement(c))
+	}
+	return list
+}
+
+// Cleared is the inverse of Requirements.
+func (r *Reserves) Cleared() (list model.Requirements) {
+	for _, q := range r.Requirements {
+		list = append(list, model.Cleared(q))
+	}
+	return list
 }
 
 // listIn is the inverse of NewReserves.
@@ -67,9 +81,7 @@ func (r *Reserves) listIn(head *dispatch.Head, parts map[int]*dispatch.Part) {
 			p.Outputs.Obligations = append(p.Outputs.Obligations, o.Obligation)
 		}
 	}
-	for _, q := range r.Requirements {
-		head.Requirements = append(head.Requirements, model.Cleared(q))
-	}
+	head.Requirements = r.Cleared()
 }
 
 // reserveValues is how many values reserves can add to a document: for each generator, and for each region.

@@ -18,6 +18,8 @@ type Entry struct {
 	Roster *pool.Roster // that dispatch's
 	Part   *dispatch.Part
 	Held   bool
+	// Requirements are the dispatch's, for reserve.
+	Requirements model.Requirements
 	// Listed has the exchanges of its neighbours of lower numbers, which list the ties.
 	Listed map[int]model.Exchanges
 	// Substitute is the price of any bus that the part gives none.
@@ -120,6 +122,27 @@ func (b *Book) Add(e Entry) {
 		r.of(Item{Kind: Curtailed, Bus: v.Bus}).add(v.MW, r.price(e, v.Bus))
 	}
 	r.addExchanges(e)
+	r.addReserves(e)
+}
+
+// addReserves adds nothing to the line of that kind, so Close leaves it just what balances the awards and the obligations.
+func (r *sums) addReserves(e Entry) {
+	rules, out := e.Roster.Settings.Market.ReserveRules, &e.Part.Outputs
+	for _, a := range out.Awards {
+		s := r.of(Item{Kind: Award, Gen: a.Gen, Product: a.Product})
+		s.name = r.member.Names.Gens.Of(a.Gen)
+		s.perH += float64(a.MW * e.Requirements.PriceOf(rules, a))
+	}
+	for _, o := range out.Obligations {
+		if q := e.Requirements.Find(o.Requirement); q.RequiredMW > 0 {
+			s := r.of(Item{Kind: Obligation, Zone: o.Zone, Product: o.Product})
+			s.name = rules.ProductName(o.Product)
+			s.perH -= float64(q.Shadow * (q.MW * o.MW / q.RequiredMW))
+		}
+	}
+	if len(out.Awards)+len(out.Obligations) > 0 {
+		r.of(Item{Kind: Reserve})
+	}
 }
 
 // addExchanges gives each whole exchange to its line of that kind. Close takes out what the ties' lines have.

@@ -74,7 +74,7 @@ func (b *Book) Close(hours float64) ([]Account, []Total) {
 }
 
 // partOf has the kinds that break a signed total down. The line of that total keeps the rest, so no rounding changes it.
-var partOf = map[Kind]Kind{Bus: Load, Tie: Exchange}
+var partOf = map[Kind]Kind{Bus: Load, Tie: Exchange, Award: Reserve, Obligation: Reserve}
 
 func (r *sums) close(hours float64, all tally) Account {
 	r.of(Item{Kind: Rent})
@@ -115,5 +115,5 @@ func (a Item) Compare(b Item) int {
 	if a.Kind != b.Kind {
 		return slices.Index(kinds, a.Kind) - slices.Index(kinds, b.Kind)
 	}
-	return cmp.Or(a.Gen-b.Gen, a.Bus-b.Bus, a.Neighbour-b.Neighbour, a.Branch-b.Branch)
+	return cmp.Or(a.Gen-b.Gen, a.Bus-b.Bus, a.Neighbour-b.Neighbour, a.Branch-b.Branch, a.Zone-b.Zone, a.Product-b.Product)
 }

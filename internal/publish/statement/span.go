@@ -224,7 +224,7 @@ func (r reader) entries(ctx context.Context, v view) (entries []Entry, err error
 	whole := v.Outcome
 	for i := range v.parts {
 		part := &v.parts[i]
-		e := Entry{Roster: roster, Part: part, Listed: v.listed, Held: part.Covered < interval}
+		e := Entry{Roster: roster, Part: part, Listed: v.listed, Held: part.Covered < interval, Requirements: v.Head.Requirements}
 		if lacksPrices(roster, part) && len(whole.Parts) == 0 {
 			whole, err = r.Outcome(ctx, interval)
 			if err == nil {

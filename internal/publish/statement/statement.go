@@ -75,6 +75,8 @@ type Item struct {
 	Bus       int  `json:"bus,omitempty"`
 	Neighbour int  `json:"neighbour,omitempty"`
 	Branch    int  `json:"branch,omitempty"`
+	Zone      int  `json:"zone,omitempty"`
+	Product   int  `json:"product,omitempty"`
 }
 
 // A Kind is a kind of line. A new one needs a place in kinds, and an entry in Book.Add.
@@ -89,8 +91,12 @@ const (
 	Curtailed Kind = "curtailed" // how far a held region's exchange gave way at a bus
 	Tie       Kind = "tie"       // the import over one branch, and what the neighbour is owed for it
 	Exchange  Kind = "exchange"  // the same with a neighbour, as far as no line of a tie has it
-	Rent      Kind = "rent"      // what the region is left with, which balances its lines
+	// Reserve brings no power, so these three have only dollars.
+	Award      Kind = "award"      // what a unit earns for one product
+	Obligation Kind = "obligation" // what the region pays for its part of a requirement
+	Reserve    Kind = "reserve"    // what the other regions are owed, which balances those
+	Rent       Kind = "rent"       // what the region is left with, which balances its lines
 )
 
 // kinds is the order of the lines.
-var kinds = []Kind{Unit, Bus, Load, Shortage, Surplus, Curtailed, Tie, Exchange, Rent}
+var kinds = []Kind{Unit, Bus, Load, Shortage, Surplus, Curtailed, Tie, Exchange, Award, Obligation, Reserve, Rent}

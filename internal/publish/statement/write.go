@@ -10,7 +10,7 @@ import (
 // Columns are the headings of a statement as a table. That has no row of totals, so its columns can be summed.
 func (*Statement) Columns() []string {
 	return []string{"Region", "Kind", "Generator", "Bus", "Neighbour", "Branch", "MWh", "Dollars", "Mean Price", "Intervals Substituted",
-		"Intervals Dead", "Name", "Region Name", "From Interval", "To Interval", "Start", "End"}
+		"Intervals Dead", "Name", "Region Name", "From Interval", "To Interval", "Start", "End", "Zone", "Product"}
 }
 
 // Write writes each line as a row under those headings.
@@ -19,7 +19,8 @@ func (s *Statement) Write(w io.Writer, format tables.Format) error {
 	for _, a := range s.Regions {
 		for _, l := range a.Lines {
 			err := out.Row([]any{a.Region, l.Kind, cell(l.Gen), cell(l.Bus), cell(l.Neighbour), cell(l.Branch), l.MWh, l.Dollars, l.MeanPrice,
-				cell(l.Substituted), cell(l.Dead), tables.Name(l.Name), tables.Name(a.Name), s.From, s.To, s.Start, s.End})
+				cell(l.Substituted), cell(l.Dead), tables.Name(l.Name), tables.Name(a.Name), s.From, s.To, s.Start, s.End,
+				cell(l.Zone), cell(l.Product)})
 			if err != nil {
 				return err
 			}

@@ -91,6 +91,8 @@ func Place(v dispatch.Violation) string {
 	switch {
 	case v.Held:
 		return fmt.Sprintf("the held exchange of region %d, at bus %d", v.Region, v.Bus)
+	case v.Zone != nil:
+		return grid.Requirement{Zone: *v.Zone, Product: v.Product}.String()
 	case v.Kind == dispatch.Overload:
 		return LimitOf(v).String()
 	}

@@ -7,6 +7,7 @@ import { ownRegion } from './api.js';
 import { foreign } from './dom.js';
 import { count, span } from './format.js';
 import { deed } from './panels/ledger.js';
+import { shortfall } from './panels/reserves.js';
 import { sentences, sums } from './panels/violations.js';
 import { known } from './watch.js';
 
@@ -22,6 +23,14 @@ function violations(regions) {
     // An operator is told of each new line of its own, and of others only by region.
     causes: list.map((v) => `${v.kind} ${v.region} ${scope === 'own' ? [v.branch, (v.contingency || v.named_contingency) && 'pair', v.interface, v.held] : ''}`),
   }));
+}
+
+function shortfalls(summary) {
+  const short = (summary.requirements ?? []).filter((q) => q.short_mw > 0).sort((a, b) => b.short_mw - a.short_mw);
+  return short.length === 0 ? [] : [{
+    kind: 'reserve', scope: 'pool', title: 'Reserve is short.', causes: short.map((q) => `${q.zone} ${q.product}`),
+    content: short.slice(0, 3).map((q) => shortfall({ ...q, roster: known.roster?.of({ summary }) })),
+  }];
 }
 
 // flagged finds the regions for which a dispatch sets a flag, which is also the trouble's kind.
@@ -47,7 +56,7 @@ const refusals = (summary) => (summary.status !== 'refused' ? [] : [{
 }]);
 
 // troublesIn finds those of an interval, given the regions of the dispatch in force after it.
-export const troublesIn = (summary, regions) => [...violations(regions), ...absences(regions), ...staleInputs(regions), ...refusals(summary)]
+export const troublesIn = (summary, regions) => [...violations(regions), ...shortfalls(summary), ...absences(regions), ...staleInputs(regions), ...refusals(summary)]
   .map(({ kind, ...t }) => ({ ...t, id: `${t.scope} ${kind}`, first: summary.first_interval, last: summary.interval, href: `#/intervals/${summary.interval}` }));
 
 // lies are everyone's concern. A proof against the operator's own key is graver still: it has been barred.

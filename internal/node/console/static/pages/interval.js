@@ -6,6 +6,7 @@ import { count, dollars, moment, number, scarcities, seconds, signed, span, stal
 import { MapPanel } from '../map/panel.js';
 import { regionList } from '../panels/health.js';
 import { bindingColumns, bindingIn, bindingLines, check, downloads, incidentLink, outcomeTag } from '../panels/ledger.js';
+import { requirementColumns } from '../panels/reserves.js';
 import { sortable } from '../panels/sortable.js';
 import { explanation, figure, marketFigures, unsigned } from '../panels/standing.js';
 import { violationColumns, violationsIn } from '../panels/violations.js';
@@ -61,6 +62,8 @@ export function interval(main, n) {
   const drawBinding = sortable(binding, bindingColumns, { by: 2, most: 10 });
   const violations = h('section.panel.across', { id: 'violations' });
   const drawViolations = sortable(violations, violationColumns, { by: 3, most: 8 });
+  const reserves = h('section.panel.across', { id: 'requirements' });
+  const drawReserves = sortable(reserves, requirementColumns, { by: 5, most: 8 });
   let drawn = {};
   main.className = 'columns';
   main.append(title, strip);
@@ -76,7 +79,7 @@ export function interval(main, n) {
     if (!value) return patch(strip, error ? empty(`This interval cannot be shown: ${error.message}.`) : loading());
     if (drawn.value === value && drawn.roster === known.roster && drawn.proofs === known.proofs) return;
     const violated = violationsIn(value.market);
-    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, regions);
+    if (!drawn.value) main.append(map.element, h('div.stack', about, verify), ...(violated.length > 0 ? [violations] : []), binding, reserves, regions);
     drawn = { value, roster: known.roster, proofs: known.proofs };
 
     const { summary: s, market } = value;
@@ -88,6 +91,9 @@ export function interval(main, n) {
     patch(about, record(s));
     patch(verify, heading('Check it yourself'), check(`v1/intervals/${n}`, `interval-${n}.json`, `Download the ${s.status === 'saved' ? 'dispatch' : s.pending ? 'notice' : 'refusal'}`));
     drawViolations(heading('Violations', `${number(violated.length)} · penalty ${dollars(market?.summary.penalty ?? 0, 0)}/h`), violated);
+    const required = market?.summary.requirements ?? [];
+    reserves.hidden = required.length === 0;
+    drawReserves(heading('Reserves', 'an award earns the prices of all that it counts toward'), required.map((q) => ({ ...q, roster })));
     const limits = bindingIn(market);
     if (limits.length > 0) drawBinding(heading('Binding limits', number(limits.length)), limits);
     else patch(binding, bindingLines(market));

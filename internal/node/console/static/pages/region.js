@@ -8,6 +8,7 @@ import { inputs, links, payments } from '../panels/agent.js';
 import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
 import { headroom, headroomTrend } from '../panels/headroom.js';
 import { limitColumns, lineColumns, linkColumns, matching, outageColumns, outages, ownLimits, withLimits } from '../panels/lines.js';
+import { awardColumns } from '../panels/reserves.js';
 import { sortable } from '../panels/sortable.js';
 import { figure, unit } from '../panels/standing.js';
 import { violationColumns } from '../panels/violations.js';
@@ -57,7 +58,7 @@ export function region(main) {
   const find = h('input', { type: 'search', placeholder: 'Find a line, bus or generator', 'aria-label': 'Find equipment by number or name', size: 30 });
   const title = h('div.title', name, h('span.quiet', 'No other page shows these loads and offers'), find);
   const stacks = {
-    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'hvdc', 'ties', 'lines'],
+    'div.stack.across': ['cautions', 'violations', 'limits', 'generators', 'awards', 'hvdc', 'ties', 'lines'],
     'div.stack.left': ['buses', 'outages', 'links'],
     'div.stack.right': ['headroom', 'inputs', 'payments'],
   };
@@ -67,6 +68,7 @@ export function region(main) {
     violations: sortable(boxes.violations, violationColumns.filter((c) => c.name !== 'Region'), { by: 2, most: 5 }),
     limits: sortable(boxes.limits, limitColumns, { by: 4, most: 6 }),
     lines: sortable(boxes.lines, lineColumns, { by: 4, most: 8 }),
+    awards: sortable(boxes.awards, awardColumns, { by: 2, most: 6 }),
     hvdc: sortable(boxes.hvdc, linkColumns, { by: 3, most: 6 }),
     outages: sortable(boxes.outages, outageColumns, { by: 2, most: 6 }),
     generators: sortable(boxes.generators, generatorColumns, { by: 2, most: 10 }),
@@ -88,7 +90,8 @@ export function region(main) {
     const since = d.previous_interval > 0 && `changes are since interval ${d.previous_interval}`;
     const limits = ownLimits(d);
     const generators = d.generators.map((g) => ({ ...g, held: d.in_force?.absent, bid_lost: d.bid_lost }));
-    const rows = { ...d, generators, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
+    const awards = d.in_force?.reserves?.map((a) => ({ ...a, roster: known.roster })) ?? [];
+    const rows = { ...d, generators, awards, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
     const draw = (id, label, none, aside) => {
       const found = matching(find.value, rows[id]);
       if (found.length > 0) tables[id](heading(label, found.length < rows[id].length ? `${number(found.length)} of ${number(rows[id].length)} match` : aside), found);
@@ -97,6 +100,9 @@ export function region(main) {
     const violated = d.in_force?.violations ?? [];
     boxes.violations.hidden = violated.length === 0;
     tables.violations(heading('Violations', 'the set points take these for granted, and only you can act on them'), violated);
+    const owed = d.in_force?.reserve_settlement ?? 0;
+    boxes.awards.hidden = !d.in_force?.requirements;
+    draw('awards', 'Reserve awards', 'None of your units has an award.', `for reserve the region ${owed < 0 ? 'is owed' : 'owes'} ${dollars(Math.abs(owed))}/h`);
     boxes.hvdc.hidden = !d.in_force?.links;
     tables.hvdc(heading('HVDC links', 'a set point is what the first bus gives'), d.in_force?.links ?? []);
     const [checked, skipped, unchecked] = ['checked', 'skipped', 'unchecked'].map((kind) => d.totals?.[`${kind}_contingencies`] ?? 0);

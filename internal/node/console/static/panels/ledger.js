@@ -77,7 +77,7 @@ export function bindingLines(market, most) {
   ];
 }
 
-const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding limits', violations: 'Violations', regions: 'Regions', exchanges: 'Exchanges', links: 'Links' };
+const tables = { prices: 'Prices', setpoints: 'Set points', constraints: 'Binding limits', violations: 'Violations', regions: 'Regions', exchanges: 'Exchanges', links: 'Links', reserves: 'Reserves' };
 
 export const downloads = (from, to) => h('span.downloads', 'CSV', Object.entries(tables).map(([name, title]) =>
   h('a.button', { href: `v1/market/${name}?from=${from}&to=${to}&view=spreadsheet`, download: '' }, title)));
