@@ -13,3 +13,6 @@ See [the entry](../decisions/dispatch-at-once.md). None was removed, and no limi
 | `TestADispatchThatIsWrongAtTheAgentsBorderIsDeclined` | Its large shift of the angles also clears their fine parts. | After a change in the solver those no longer fitted the shifted angles, so the agent declined before it came to the balance. |
 | the client's `rewriting` liars | They answer with the document, though asked for the binary form. | They alter its text. `binary_test.go` alters the binary form. |
 | scripts 01, 05 to 10, 15, 19, 21 and 25 | Written again. | The messages differ. |
+| `TestLeaderCannotHaveAWitnessSendALargeCopy` | It clears the copies' sizes after it has swollen a brief. | The audit's job now measures them. |
+| the tests that make a `Piece` | They call `NewPiece`. | That trims it, where the encoding did. |
+| the node's `fillableFile` | It fails `WriteSyncedAt` too. | The store now writes with that. |

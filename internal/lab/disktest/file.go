@@ -146,6 +146,27 @@ func (f *file) Sync() error {
 	})
 }
 
+// WriteSyncedAt leaves at risk the newest edits that only overwrote bytes before offset.
+func (f *file) WriteSyncedAt(b []byte, offset int64) error {
+	if _, err := f.WriteAt(b, offset); err != nil || len(b) == 0 {
+		return err
+	}
+	return f.change(func() error {
+		earlier := f.node.unsynced[:len(f.node.unsynced)-1]
+		from := len(earlier)
+		for ; from > 0 && earlier[from-1].overwritesBefore(int(offset)); from-- {
+			earlier[from-1].oldSize = len(f.node.data)
+		}
+		f.node.unsynced = earlier[from:]
+		f.disk.syncs++
+		return nil
+	})
+}
+
+func (e edit) overwritesBefore(offset int) bool {
+	return !e.truncate && e.offset+len(e.data) <= min(offset, e.oldSize)
+}
+
 func (f *file) Size() (int64, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()

@@ -34,4 +34,14 @@ type File interface {
 	Size() (int64, error)
 	Truncate(sizeBytes int64) error
 	Sync() error
+	// WriteSyncedAt is WriteAndSync, but need make only this write durable.
+	WriteSyncedAt(b []byte, offset int64) error
+}
+
+// WriteAndSync calls WriteAt and then Sync.
+func WriteAndSync(f File, b []byte, offset int64) error {
+	if _, err := f.WriteAt(b, offset); err != nil {
+		return err
+	}
+	return f.Sync()
 }

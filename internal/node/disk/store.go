@@ -164,7 +164,7 @@ func (s *Store) append(batch []byte) error {
 		return err
 	}
 	defer f.Close()
-	if err := writeSynced(f, batch, s.fileBytes); err != nil {
+	if err := f.WriteSyncedAt(batch, s.fileBytes); err != nil {
 		_ = f.Truncate(s.fileBytes) // gives the room back; safety does not rest on it
 		return err
 	}
@@ -187,7 +187,7 @@ func (s *Store) rewrite(values map[string][]byte) error {
 		return err
 	}
 	defer f.Close()
-	if err := writeSynced(f, batch, markBytes); err != nil {
+	if err := f.WriteSyncedAt(batch, markBytes); err != nil {
 		_ = s.fs.Remove(newStoreName) // gives the room back; it is never read
 		return err
 	}
@@ -196,13 +196,6 @@ func (s *Store) rewrite(values map[string][]byte) error {
 	}
 	s.fileBytes, s.peakBytes = markBytes+int64(len(batch)), stateBytes(values)
 	return s.fs.SyncDir()
-}
-
-func writeSynced(f File, b []byte, offset int64) error {
-	if _, err := f.WriteAt(b, offset); err != nil {
-		return err
-	}
-	return f.Sync()
 }
 
 func apply(values map[string][]byte, changes []Change) {

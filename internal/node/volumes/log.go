@@ -12,7 +12,7 @@ import (
 
 const (
 	logName = "vault-log"
-	// logBytes is the size at which the log is emptied into the volumes. That is about every twenty intervals at 9,000 buses.
+	// logBytes is the size at which the log is emptied into the volumes. That is about once an hour at 9,000 buses.
 	logBytes    = 8 << 20
 	lengthBytes = 4
 )

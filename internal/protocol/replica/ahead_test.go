@@ -108,6 +108,7 @@ func TestLeaderCannotHaveAWitnessSendALargeCopy(t *testing.T) {
 	b := readyIn(t, pooltest.NewSecure()).close()
 	final := b.run.Final()
 	b.witness.own.briefs[1].Grades = make([]byte, 50_000)
+	b.witness.own.copyBytes = nil // they were measured before that
 	b.forget()
 	b.send(leader1, short(final))
 	if to := b.copiesSent(); !slices.Equal(to, []pool.Party{pool.Agent(3)}) {

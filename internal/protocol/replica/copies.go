@@ -46,7 +46,6 @@ func (l *leader) handOutCopies(rd *rounds.Round) {
 // shareOut leaves each small copy to whoever has the fewest bytes to send so far, and returns the leader's own.
 func (l *leader) shareOut(rd *rounds.Round, helpers []*peer) (own []int) {
 	roster := l.it.roster
-	rd.MeasureCopies(roster)
 	ownBytes, helperBytes := 0, make([]int, len(helpers))
 	var small []int
 	for index := range roster.Agents {
@@ -119,7 +118,6 @@ func (w *witness) sendCopies(rd *rounds.Round) {
 		return
 	}
 	w.copied = rd
-	rd.MeasureCopies(w.it.roster)
 	for index := range w.it.roster.Agents {
 		if rd.Short.Agents.Has(index) && !rd.HasReached(index) && !isLargeCopy(w.it.roster, rd, index) {
 			w.library.post(rd, index, w.out)

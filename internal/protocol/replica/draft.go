@@ -50,6 +50,8 @@ type draft struct {
 	// complete adds these.
 	briefs     []*contingency.Brief
 	inclusions *dispatch.Inclusions
+
+	copyBytes []int // audit adds these, so that the loop need not stop to measure them
 }
 
 // hasResults reports whether every region of a certified update has answered it with a good result.
@@ -161,6 +163,7 @@ func (d *draft) audit(solver *coordinator.Solver) error {
 		func() {
 			unaudited = figures.Audit(content, d.roster, solver, d.briefs, objects, check.FollowsTolerance)
 		},
+		func() { d.copyBytes = rounds.CopyBytes(d.roster, d.body, d.inclusions, d.briefs) },
 		func() { unbounded = bounds.Check(d.pool, content) },
 		func() {
 			misshapen = cmp.Or(content.VerifyShape(d.roster), figures.CheckResults(d.body, objects, d.closed))

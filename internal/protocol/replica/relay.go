@@ -20,16 +20,23 @@ type shortfall struct {
 	lack  message.GetAnswers
 	after time.Duration // it asks only from then on
 	again timer.Backoff
+	look  timer.Timer
 }
 
 // The last answers are few if at most one agent in so many still owes one. Over lossy links they
 // trickle in as TCP repairs each, and a peer can pass them on sooner, for a few bytes.
 const fewAnswers = 24
 
+// agentsPerMs bounds how often a replica goes through all the agents for that. It may make a step for each answer.
+const agentsPerMs = 200
+
 // ask asks the peers for the answers that the replica lacks, once a quorum has answered
 // and the rest are few or have stopped coming in.
 func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack message.GetAnswers, lacks func(index int) bool) {
 	roster := it.roster
+	if !f.look.Due(now, time.Duration(len(roster.Agents)/agentsPerMs)*time.Millisecond) {
+		return
+	}
 	for index, agent := range roster.Agents {
 		if out, _ := it.register.Out(index); !out && lacks(index) {
 			lack.Regions = append(lack.Regions, agent.Party.ID)
@@ -40,7 +47,7 @@ func (f *shortfall) ask(it *interval, now time.Duration, peers *peers, lack mess
 	}
 	few := len(roster.Agents) / fewAnswers
 	if lack.Round != f.lack.Round || lack.Header != f.lack.Header || max(len(lack.Regions), few) != max(len(f.lack.Regions), few) {
-		*f = shortfall{lack: lack, after: now + limits.ShortGrace}
+		*f = shortfall{lack: lack, after: now + limits.ShortGrace, look: f.look}
 	}
 	if len(lack.Regions) > 0 && (len(lack.Regions) <= few || now >= f.after) && f.again.Due(now, limits.Tick) {
 		peers.send(&lack)

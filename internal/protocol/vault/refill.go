@@ -15,9 +15,9 @@ type refiller struct {
 	settler  *settler
 	gossiper *gossiper
 
-	next     int     // the desk whose turn it is
-	fetching []*desk // those that have just asked for a page
-	scrubbed pace
+	next             int     // the desk whose turn it is
+	fetching         []*desk // those that have just asked for a page
+	turned, scrubbed pace
 	// awaited has the entries that a new disk must still get, with their past. It is nil until the disk has the notes.
 	// Those are fixed then, or an agent that kept signing notes of nothing could keep the replica from being ready.
 	awaited map[*desk]Ref
@@ -27,6 +27,8 @@ const (
 	// desksPerStep take their turns in each step, and each reads at most readsPerTurn entries.
 	desksPerStep = 16
 	readsPerTurn = 8
+	// turnsPerBeat bounds those steps. A replica that is being sent a round's answers makes thousands in a second.
+	turnsPerBeat = 50
 	// maxFetching bounds the pages that are on their way to a replica from one peer.
 	maxFetching = 8
 	// scrubEvery is how often all the files are read again, so that damage is found while others have good copies.
@@ -43,7 +45,11 @@ func (r *refiller) step(now time.Time) {
 	for _, d := range slices.Clone(r.fetching) {
 		r.visit(now, d, stepReads/maxFetching)
 	}
-	for range min(desksPerStep, len(r.desks.all)) {
+	turns := 0
+	if r.turned.due(now, r.cfg.Beat/turnsPerBeat) {
+		turns = min(desksPerStep, len(r.desks.all))
+	}
+	for range turns {
 		r.next = (r.next + 1) % len(r.desks.all)
 		d := r.desks.all[r.next]
 		r.visit(now, d, readsPerTurn)
