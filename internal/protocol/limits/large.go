@@ -39,9 +39,12 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 // that is not known. It is what crosses the line within the allowed delay, so other regions can never
 // make the agent late by giving it more to say. However fast the line, a whole report of three
 // answers' worth leaves room in its frame for a result.
-func AnswerBytes(r *pool.Roster, uplinkMbitS float64) int {
-	const bytesPerMbit = 125_000
-	bytes := cmp.Or(uplinkMbitS, SlowestLinkMbitS) * bytesPerMbit * TimingOf(r).AllowedDelay.Seconds()
+//
+// A result takes about 60 bytes for each of a region's lines. So a large region that has not said must have more than the slowest link.
+func AnswerBytes(r *pool.Roster, region int, uplinkMbitS float64) int {
+	const bytesPerMbit, linesPerMbitS = 125_000, 2500
+	assumedMbitS := max(SlowestLinkMbitS, float64(r.Extents.Of(region).Lines)/linesPerMbitS)
+	bytes := cmp.Or(uplinkMbitS, assumedMbitS) * bytesPerMbit * TimingOf(r).AllowedDelay.Seconds()
 	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
 }
 
