@@ -133,6 +133,15 @@ func codeBareBid(c *wire.Coder, b *Bid) {
 	wire.Uint(c, &b.Twin)
 }
 
+// TooMany reports whether no report could hold the bids. b may be nil.
+func (b *Bids) TooMany() bool {
+	numbers := 0
+	for k := range b.Count() {
+		numbers += len(b.At(k).ShiftFactors) + len(b.At(k).Effects)
+	}
+	return b != nil && (b.Count() > MaxBids || numbers > b.Placing.mostFactors())
+}
+
 // Count returns the number of offers and aggregates. b may be nil.
 func (b *Bids) Count() int {
 	if b == nil {

@@ -194,22 +194,31 @@ func (r *Report) ValidateShape(e *Equivalent) error {
 // ValidateBids also bounds the work that a report can cause. Consistent then holds a
 // region to as many bids as it can have units.
 func (r *Report) ValidateBids() error {
-	n, numbers := r.Bids.Count(), 0
-	for k := range n {
-		numbers += len(r.Bids.At(k).ShiftFactors) + len(r.Bids.At(k).Effects)
-	}
-	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || n > MaxBids || numbers > r.Placing().mostFactors() {
+	if len(r.Slopes) > 0 || r.Disclosure != nil || r.Bids.Abridged != nil || r.Bids.TooMany() {
 		return errors.New("a report with bids must be whole, and may have no other model and only so many bids")
 	}
-	for k := range n {
+	sane := r.saneFactors()
+	for k := range r.Bids.Count() {
 		b := r.Bids.At(k)
 		fits := len(b.ShiftFactors) == len(r.BaseMW) || len(b.ShiftFactors) == 0 && len(b.Effects) > 0
-		if !fits || !validEffects(b.Effects, r.Entries) || !dense.Within(MaxSlope, b.ShiftFactors...) || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
+		if !fits || !validEffects(b.Effects, r.Entries) || !sane[k] || !dense.Within(MaxUnitMW, b.LowMW, b.HighMW) ||
 			!dense.Within(MaxPrice, b.Price, b.Rise, b.Tilt) || b.LowMW > 0 || b.HighMW < 0 || b.Rise*min(b.HighMW-b.LowMW, NeutralMW) < TieRise/2 {
 			return errors.New("a bid needs a sane size, shift factors and price, and the price must rise with the amount taken")
 		}
 	}
 	return r.validatePlants()
+}
+
+// saneFactors reports that of each bid. A large region has millions, of which twins share most.
+func (r *Report) saneFactors() []bool {
+	sane := make([]bool, r.Bids.Count())
+	dense.InRuns(len(sane), len(r.BaseMW)/4, func(from, to int) {
+		for k := from; k < to; k++ {
+			factors := r.Bids.At(k).ShiftFactors
+			sane[k] = k > 0 && oneList(factors, r.Bids.At(k-1).ShiftFactors) || dense.Within(MaxSlope, factors...)
+		}
+	})
+	return sane
 }
 
 func (r *Report) validateBlank() error {

@@ -64,8 +64,8 @@ func (r *Region) fit(s, earlier *state, prices []float64, build func() *model.Re
 // oversized reports whether a report is too much to send after that of an earlier state.
 func (r *Region) oversized(report *model.Report, earlier *state) bool {
 	most := r.method.AnswerBytes
-	if most == 0 {
-		return false
+	if tooMany := report.Bids.TooMany(); tooMany || most == 0 {
+		return tooMany
 	}
 	whole := wire.Measure(report)
 	switch {
