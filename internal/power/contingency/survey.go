@@ -178,9 +178,9 @@ func (v *Survey) swing(k *branch, own []int) float64 {
 	if shares == nil {
 		shares = make([]float64, len(v.angles))
 		if k.tie {
-			shares = s.along(k)
-			for bus := range shares {
-				shares[bus] *= k.mwPerRad
+			shares = make([]float64, s.buses())
+			for _, t := range k.terms {
+				dense.AddScaled(shares, t.MWPerRad, v.x.of[t.Bus])
 			}
 		} else {
 			v.fillShares(shares, k)
@@ -191,8 +191,12 @@ func (v *Survey) swing(k *branch, own []int) float64 {
 		boundary = shares[s.start[v.regionIndex]:]
 	}
 	// A branch's shares are the prices that a shadow price of -1 on it would make.
-	shares = slices.Concat(shares, []float64{0}, v.inside.interior.Prices(boundary[:len(v.inside.equivalent.Buses)], own, []float64{-1}))
-	return max(1, slices.Max(shares)-slices.Min(shares))
+	inner := v.inside.interior.Prices(boundary[:len(v.inside.equivalent.Buses)], own, []float64{-1})
+	low, high := slices.Min(inner), slices.Max(inner)
+	if len(shares) > 0 {
+		low, high = min(low, slices.Min(shares)), max(high, slices.Max(shares))
+	}
+	return max(1, max(high, 0)-min(low, 0))
 }
 
 // fillShares sets what one of the region's lines carries of 1 MW put in at each of the first buses in v.angles.
