@@ -39,7 +39,7 @@ func SameLimit(a, b Limit) bool {
 // SameTerms reports whether two lists are equal. Most that are compared are one list in memory.
 func SameTerms(a, b []Term) bool { return oneList(a, b) || slices.Equal(a, b) }
 
-func oneList[T any](a, b []T) bool { return len(a) == len(b) && sharesStart(a, b) }
+func oneList[T any](a, b []T) bool { return len(a) == len(b) && len(a) > 0 && &a[0] == &b[0] }
 
 // Code implements wire.Value.
 func (l *Limit) Code(c *wire.Coder) {

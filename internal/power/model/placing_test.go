@@ -101,6 +101,21 @@ func TestAPlacedReportGrowsWithItsOffersPlusItsLinesAndArrivesToTheBit(t *testin
 	}
 }
 
+func TestAReportThatMovesAnOfferOrChangesItsMeshExtendsNoEarlierOne(t *testing.T) {
+	for name, spoil := range map[string]func(p *Placing){
+		"another bus":  func(p *Placing) { p.Buses[0] = p.Buses[1] },
+		"another mesh": func(p *Placing) { p.Mesh.Edges[0].From++ }, // which moves the spur, and changes no line's terms
+	} {
+		earlier := placed(t, lattice(t, 12), 20, 20)
+		earlier.Placing().Buses[0] = earlier.Placing().Mesh.Nodes - 1
+		r := received(t, earlier)
+		spoil(r.Placing())
+		if received(t, r).Extends(received(t, earlier)) {
+			t.Errorf("it passes with %s", name)
+		}
+	}
+}
+
 func TestAnOfferThatInjectsNothingArrivesWithNoShiftFactors(t *testing.T) {
 	r := placed(t, lattice(t, 12), 20, 20)
 	r.Placing().Buses[1] = r.Placing().Mesh.Nowhere()

@@ -114,23 +114,19 @@ func Discloses(r *Report) bool { return r.Disclosure != nil }
 // Extends reports whether r says all that an earlier report with bids did, apart from
 // its aggregates. It may have more offers and monitor more lines.
 func (r *Report) Extends(earlier *Report) bool {
+	samePlaces := earlier.Placing() != nil && r.Placing().extends(earlier.Placing()) // and so the same shift factors
 	return startsWith(r.Monitored, earlier.Monitored, SameLimit) && startsWith(r.BaseMW, earlier.BaseMW, same) &&
 		startsWith(r.Entries, earlier.Entries, same) && r.keepsIntakes(earlier) &&
 		startsWith(r.Bids.Offers, earlier.Bids.Offers, func(a, b Bid) bool {
 			return a.LowMW == b.LowMW && a.HighMW == b.HighMW && a.Price == b.Price && a.Rise == b.Rise &&
 				a.Tilt == b.Tilt && a.Twin == b.Twin && slices.Equal(a.Effects, b.Effects) &&
 				(len(a.ShiftFactors) == 0) == (len(b.ShiftFactors) == 0) &&
-				(sharesStart(a.ShiftFactors, b.ShiftFactors) || startsWith(a.ShiftFactors, b.ShiftFactors, same))
+				(samePlaces || startsWith(a.ShiftFactors, b.ShiftFactors, same))
 		})
 }
 
 func startsWith[T any](list, start []T, equal func(T, T) bool) bool {
 	return len(list) >= len(start) && slices.EqualFunc(list[:len(start)], start, equal)
-}
-
-// sharesStart reports whether one list is the start of another in memory.
-func sharesStart[T any](list, start []T) bool {
-	return len(start) > 0 && len(list) >= len(start) && &list[0] == &start[0]
 }
 
 func same[T comparable](a, b T) bool { return a == b }
