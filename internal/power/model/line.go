@@ -67,7 +67,7 @@ func ValidateLimits(limits []Limit, e *Equivalent) error {
 	piece, _ := sparse.Pieces(e.Links, len(e.Buses))
 	for _, l := range limits {
 		_, isTie := FindTie(e.Ties, l.Branch)
-		ok := !isTie && l.Branch > 0 && l.Branch <= grid.MaxLead && l.LowMW < l.HighMW && dense.Within(2*MaxMWPerRad, l.LowMW, l.HighMW)
+		ok := !isTie && l.Branch > 0 && (l.Branch <= MaxID || grid.IsLead(l.Branch)) && l.LowMW < l.HighMW && dense.Within(2*MaxMWPerRad, l.LowMW, l.HighMW)
 		if !ok || !validTerms(l.Terms, e, piece) {
 			return fmt.Errorf("line %d must be no tie, and needs sane bounds, and ascending terms that cancel within one piece", l.Branch)
 		}
