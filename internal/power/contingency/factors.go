@@ -27,7 +27,8 @@ type layout struct {
 	rows     []int // by line, or -1 for a stub
 	breakers []int // the stiff ones among those lines
 	groups   [][]int
-	group    []int // by line, or -1 for one that is in none
+	group    []int        // by line, or -1 for one that is in none
+	tour     *sparse.Tour // of all the lines
 }
 
 func (in *Inside) layOut() *layout {
@@ -38,6 +39,7 @@ func (in *Inside) layOut() *layout {
 		}
 	}
 	slices.SortStableFunc(t.lines, func(a, b int) int { return in.paths.Rank(a) - in.paths.Rank(b) })
+	t.tour = in.paths.Tour(t.lines).Packed()
 	var outages []int
 	for row, l := range t.lines {
 		t.rows[l] = row
@@ -222,7 +224,7 @@ func (v *Survey) outerAngles(g *group, buses int) []dense.Lanes {
 	return angles
 }
 
-// sweep works out the blocks of some lines, and shows each with its place in that list and its largest size. It returns the largest
+// sweep works out the blocks of some lines in the order of their rows, and shows each with its place in that list and its largest size. It returns the largest
 // size in each lane. extreme may be nil, or else is shown the angles at the ends of the group's own lines and of capacitors.
 func (v *Survey) sweep(g *group, outer []dense.Lanes, lines []int, take func(at int, factors *dense.Lanes, size float64), extreme func(*dense.Lanes)) (sizes dense.Lanes) {
 	var gains, factors, unused dense.Lanes
@@ -233,7 +235,11 @@ func (v *Survey) sweep(g *group, outer []dense.Lanes, lines []int, take func(at 
 	}
 	fine, edges, t := v.fineBlocks(g, lines), v.inside.paths.Edges(), v.inside.layout()
 	number := t.group[g.outages[0]]
-	v.inside.paths.Sweep(g.outages, outer[:len(v.inside.equivalent.Buses)], lines, func(at int, from, to *dense.Lanes) {
+	tour := t.tour
+	if len(lines) < len(t.lines) {
+		tour = v.inside.paths.Tour(lines)
+	}
+	tour.Sweep(g.outages, outer[:len(v.inside.equivalent.Buses)], func(at int, from, to *dense.Lanes) {
 		l := lines[at]
 		weight, member := edges[l].Weight, t.group[l] == number
 		if extreme != nil && (member || weight < 0) {

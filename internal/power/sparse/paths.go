@@ -113,7 +113,6 @@ type walk struct {
 	x       Vector // all zero between solves
 
 	arrived, potentials []dense.Lanes
-	path, climbed       []int32
 }
 
 // begin finds the removals on the paths of some edges.
@@ -213,64 +212,4 @@ func (p *Paths) Entries(edge int) (count int) {
 		count += len(to)
 	}
 	return count
-}
-
-// Sweep sends a unit between the ends of each of some edges, one to a lane, while the kept nodes are held at some potentials.
-// It shows each of some other edges, by its place in that list, the potentials at its ends. Those have the same bits whatever
-// else is in the list. It is quickest if the list is in order of Rank, and then works within the nearest cache.
-func (p *Paths) Sweep(along []int, held []dense.Lanes, edges []int, show func(i int, from, to *dense.Lanes)) {
-	w := p.begin(along)
-	defer p.end(w)
-	p.reduceLanes(w, along)
-	w.potentials = slices.Grow(w.potentials[:0], len(held)+p.height)[:len(held)+p.height]
-	copy(w.potentials, held)
-	w.path = w.path[:0]
-	for i, edge := range edges {
-		p.descend(w, p.lowest[edge])
-		show(i, &w.potentials[p.slot[p.edges[edge].From]], &w.potentials[p.slot[p.edges[edge].To]])
-	}
-}
-
-// reduceLanes works out what arrives at each removal that the walk has reached.
-func (p *Paths) reduceLanes(w *walk, along []int) {
-	var kept dense.Lanes // which nothing reads
-	w.arrived = slices.Grow(w.arrived[:0], len(w.reached))[:len(w.reached)]
-	clear(w.arrived)
-	at := func(node int) *dense.Lanes {
-		if k := p.removal[node]; k >= 0 {
-			return &w.arrived[w.place[k]-1]
-		}
-		return &kept
-	}
-	for lane, edge := range along {
-		at(p.edges[edge].From)[lane]++
-		at(p.edges[edge].To)[lane]--
-	}
-	for i, k := range w.reached {
-		to, share := p.factor.star(int(k))
-		for j, node := range to {
-			if p.removal[node] >= 0 {
-				dense.AddScaled(at(int(node))[:], share[j], w.arrived[i][:])
-			}
-		}
-	}
-}
-
-// descend gives the walk the potentials on the path of a removal. It keeps what that shares with the last path.
-func (p *Paths) descend(w *walk, k int32) {
-	climbed := w.climbed[:0]
-	for ; k >= 0 && (int(p.depth[k]) >= len(w.path) || w.path[p.depth[k]] != k); k = p.parent[k] {
-		climbed = append(climbed, k)
-	}
-	for _, k := range slices.Backward(climbed) {
-		r := p.factor.removals[k]
-		_, share := p.factor.star(int(k))
-		potential := &w.potentials[p.slot[r.node]]
-		dense.Mix(potential, w.potentials, p.slots[int(r.end)-len(share):r.end], share)
-		if at := w.place[k]; at > 0 {
-			dense.AddScaled(potential[:], r.inverse, w.arrived[at-1][:])
-		}
-		w.path = append(w.path[:p.depth[k]], k)
-	}
-	w.climbed = climbed
 }

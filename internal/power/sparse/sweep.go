@@ -1,0 +1,100 @@
+package sparse
+
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
+
+// A Tour is the order in which a Sweep visits the removals above some edges.
+type Tour struct {
+	paths  *Paths
+	stops  []stop // by edge
+	visits []visit
+	slots  []int32 // of the visits' neighbours
+	shares []float64
+}
+
+// A stop is where the potentials at an edge's ends are held, after so many visits in all.
+type stop struct{ visits, from, to int32 }
+
+// A visit works out one removal's potential, from a range of the slots and shares.
+type visit struct{ removal, slot, from, to int32 }
+
+// Tour is shortest if the edges are in order of Rank, since each keeps what its path shares with the last.
+func (p *Paths) Tour(edges []int) *Tour {
+	t := &Tour{paths: p, stops: make([]stop, len(edges))}
+	var path, climbed []int32
+	for i, edge := range edges {
+		climbed = climbed[:0]
+		for k := p.lowest[edge]; k >= 0 && (int(p.depth[k]) >= len(path) || path[p.depth[k]] != k); k = p.parent[k] {
+			climbed = append(climbed, k)
+		}
+		for _, k := range slices.Backward(climbed) {
+			r := p.factor.removals[k]
+			_, share := p.factor.star(int(k))
+			t.visits = append(t.visits, visit{k, p.slot[r.node], r.end - int32(len(share)), r.end})
+			path = append(path[:p.depth[k]], k)
+		}
+		t.stops[i] = stop{int32(len(t.visits)), p.slot[p.edges[edge].From], p.slot[p.edges[edge].To]}
+	}
+	t.slots, t.shares = p.slots, p.factor.share
+	return t
+}
+
+// Packed returns a tour that has its own copy of the factor, in its own order. That pays if it is made many times.
+func (t Tour) Packed() *Tour {
+	slots, shares := t.slots, t.shares
+	t.visits, t.slots, t.shares = slices.Clone(t.visits), nil, nil
+	for i, v := range t.visits {
+		t.visits[i].from, t.visits[i].to = int32(len(t.slots)), int32(len(t.slots))+v.to-v.from
+		t.slots, t.shares = append(t.slots, slots[v.from:v.to]...), append(t.shares, shares[v.from:v.to]...)
+	}
+	return &t
+}
+
+// Sweep sends a unit between the ends of each of some edges, one to a lane, while the kept nodes are held at some potentials. It shows
+// each of the tour's edges, by its place among those, the potentials at its ends. Those have the same bits whatever else is in the tour.
+func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
+	p, w := t.paths, t.paths.begin(along)
+	defer p.end(w)
+	p.reduceLanes(w, along)
+	w.potentials = slices.Grow(w.potentials[:0], len(held)+p.height)[:len(held)+p.height]
+	x, visited := w.potentials, int32(0)
+	copy(x, held)
+	for i, s := range t.stops {
+		for _, v := range t.visits[visited:s.visits] {
+			dense.Mix(&x[v.slot], x, t.slots[v.from:v.to], t.shares[v.from:v.to])
+			if at := w.place[v.removal]; at > 0 {
+				dense.AddScaled(x[v.slot][:], p.factor.removals[v.removal].inverse, w.arrived[at-1][:])
+			}
+		}
+		visited = s.visits
+		show(i, &x[s.from], &x[s.to])
+	}
+}
+
+// reduceLanes works out what arrives at each removal that the walk has reached.
+func (p *Paths) reduceLanes(w *walk, along []int) {
+	var kept dense.Lanes // which nothing reads
+	w.arrived = slices.Grow(w.arrived[:0], len(w.reached))[:len(w.reached)]
+	clear(w.arrived)
+	at := func(node int) *dense.Lanes {
+		if k := p.removal[node]; k >= 0 {
+			return &w.arrived[w.place[k]-1]
+		}
+		return &kept
+	}
+	for lane, edge := range along {
+		at(p.edges[edge].From)[lane]++
+		at(p.edges[edge].To)[lane]--
+	}
+	for i, k := range w.reached {
+		to, share := p.factor.star(int(k))
+		for j, node := range to {
+			if p.removal[node] >= 0 {
+				dense.AddScaled(at(int(node))[:], share[j], w.arrived[i][:])
+			}
+		}
+	}
+}
