@@ -54,3 +54,20 @@ func TestNobodyConsentsToGatewaysThatCouldNotStandInForTheirHolder(t *testing.T)
 		pooltest.Expect(t, c.want, pooltest.ErrorOf(signer.Review(p.Pool, a)), c.want)
 	}
 }
+
+func TestAnOlderEnrolmentWithoutItsGatewaysBlocksNobodyElse(t *testing.T) {
+	r := pooltest.SharingAnOutside().Pool.Current()
+	older := r.Member(pool.Agent(1))
+	older.Gateways = pool.Gateways{}
+	pooltest.Expect(t, "a replica with that region's number", r.CheckNewGateways([]*pool.Member{r.Member(pool.Replica(1))}), "")
+	pooltest.WantError(t, r.CheckNewGateways([]*pool.Member{older}), "must enrol its gateways again")
+	r.Format = 2
+	pooltest.Expect(t, "a format that enrols no gateways", r.CheckNewGateways([]*pool.Member{older}), "")
+
+	// Region 2 has no equivalent tie, so only its model shows that it holds the rest of the loads.
+	r = pooltest.New(4, 2).Pool.Current()
+	r.Member(pool.Agent(1)).Gateways.Loads = []grid.Load{{Bus: 1, MW: 30}}
+	pooltest.WantError(t, r.CheckEquivalent(), "add up to 30 MW")
+	r.Member(pool.Agent(2)).OutsideModel = "older"
+	pooltest.Expect(t, "a sum that is not known yet", r.CheckEquivalent(), "")
+}
