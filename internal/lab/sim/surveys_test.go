@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -101,9 +100,6 @@ func TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton(t *test
 	longtest.Only(t)
 	t.Parallel()
 	needsBids(t)
-	if openbug.Expect(t, `left out`) {
-		return
-	}
 	s := audited(3, 1, Fault{At: Moment{Interval: 1, Message: "Report"}, Whom: Replicas(2), What: surveyWithholder})
 	s.Regions, s.Settings.Market, s.Data = 10, grid.Market{Contingencies: grid.Contingencies{All: true}}, ringOfStars(10, 90)
 	s.Bandwidth = Bandwidth{Agent: limits.SlowestLinkBytesPerS, Replica: 100 * limits.SlowestLinkBytesPerS}
