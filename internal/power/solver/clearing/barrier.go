@@ -21,8 +21,10 @@ type barrier struct {
 
 	bids   []bid    // by offer
 	limits []*limit // the islands' balances come first
-	pairs  []*pair  // of both
+	pairs  []*pair  // of both, the bids' first
 	gap    float64  // the mean of their products, in $/h
+
+	wasCrowded bool // see ends
 
 	held   [][2]bool   // by the market's row and side
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
@@ -68,11 +70,14 @@ type overload struct {
 }
 
 const (
-	firstGap, lastGap = 1e6, 0.3 // at the last, the auction takes over
-	steepest          = 1e6      // MW for each $/MWh
-	barrierRows       = 500      // so many limits must be far off for the barrier to pay: see swamped
+	firstGap    = 1e4
+	lastGap     = 0.3   // at which the auction takes over
+	leastGap    = 1e-6  // see ends
+	widthPerGap = 300.0 // of the auction's first stage
+	steepest    = 1e6   // MW for each $/MWh
+	barrierRows = 500   // so many limits must be far off for the barrier to pay: see swamped
 
-	fewestIterations, barrierIterations = 12, 40
+	fewestIterations, barrierIterations = 12, 70
 )
 
 func newBarrier(a *auction) *barrier {
@@ -97,6 +102,7 @@ func newBarrier(a *auction) *barrier {
 		}
 		if k < a.bids() && o.link == nil {
 			b.bids[k].centre(o, a.offers[k].lift)
+			b.pairs = append(b.pairs, &b.bids[k].low, &b.bids[k].high)
 		}
 	}
 	b.eachPrice(a.point.Prices, a.point.Multipliers, nil, func(k int, price float64) {
@@ -190,7 +196,7 @@ func (b *barrier) measure(first bool) {
 	b.chooseLimits(flowsMW, first)
 
 	byRow, met := dense.Copy(b.capped), map[*overload]bool{}
-	b.pairs = b.pairs[:0]
+	b.pairs = b.pairs[:2*b.problem.FirstBid[len(b.parts)]]
 	for _, l := range b.limits {
 		if !met[l.over] {
 			met[l.over], b.pairs = true, append(b.pairs, &l.over.pair)
@@ -212,9 +218,6 @@ func (b *barrier) measure(first bool) {
 		}
 		o.slope = 1 / stiffness
 	})
-	for k := range bounded - len(b.problem.LinkBids) {
-		b.pairs = append(b.pairs, &b.bids[k].low, &b.bids[k].high)
-	}
 }
 
 // leastFactorWork is what the next factoring must count, since all of a part's limits meet in one front. A region can
@@ -231,7 +234,7 @@ func (b *barrier) leastFactorWork() (work int64) {
 func (b *barrier) run(limit int64, endGap float64) bool {
 	m := b.problem
 	passWork := iterationWork(m, b.offers)
-	for iteration := 0; iteration < barrierIterations && m.Work < limit && b.gap > endGap; iteration++ {
+	for iteration := 0; iteration < barrierIterations && m.Work < limit && !b.ends(endGap); iteration++ {
 		b.measure(iteration == 0)
 		if fewestIterations*b.leastFactorWork() > limit {
 			return false
@@ -245,4 +248,21 @@ func (b *barrier) run(limit int64, endGap float64) bool {
 		}
 	}
 	return b.gap < 100*endGap
+}
+
+// ends reports whether it is time for the auction. If thousands of bids are still undecided then, as when loads share
+// a shortage, the barrier goes on until they are about as few as the limits.
+func (b *barrier) ends(endGap float64) bool {
+	const decidedShare = 0.1 // of its size, from an end
+	if b.gap > endGap {
+		return false
+	}
+	undecided := 0
+	for k := range b.bids {
+		if own := &b.bids[k]; own.low.mw > decidedShare*own.high.mw && own.high.mw > decidedShare*own.low.mw {
+			undecided++
+		}
+	}
+	b.wasCrowded = b.wasCrowded || undecided > crowdedOffers
+	return !b.wasCrowded || b.gap <= leastGap || undecided <= 2*len(b.limits)
 }

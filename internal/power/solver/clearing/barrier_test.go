@@ -36,7 +36,7 @@ func TestABarrierEndsAtThePricesOfTheAuction(t *testing.T) {
 		want := Solve(m, nil, NewShiftFactors())
 		m.Work = 0
 		restarted := newAuction(m, nil, NewShiftFactors())
-		if !restarted.restart(m.AuctionBudget, 1e-3) {
+		if _, ok := restarted.restart(m.AuctionBudget, 1e-3); !ok {
 			t.Fatal("the barrier gives up")
 		}
 		m.Reprice(restarted.point)

@@ -3,6 +3,8 @@ package clearing
 import (
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
 )
 
 // A step usually ends where the first room or price would reach zero. In a grid that is some corner which has just been taken in,
@@ -16,36 +18,64 @@ const (
 	edge                     = 0.85 // of the way to zero, for the first pair that is not passed
 )
 
+// sumPairs adds up what do returns for runs of the pairs, side by side.
+func (b *barrier) sumPairs(do func(run []*pair) float64) (sum float64) {
+	for _, x := range dense.MapRuns(len(b.pairs), glanceNs, func(from, to int) float64 { return do(b.pairs[from:to]) }) {
+		sum += x
+	}
+	return sum
+}
+
+// eachBid calls do for each but the links', side by side.
+func (b *barrier) eachBid(do func(own *bid, o *offer, bounded bool)) {
+	bounded := b.auction.bids()
+	dense.InRuns(len(b.bids), 2*glanceNs, func(from, to int) {
+		for k := from; k < to; k++ {
+			if o := &b.offers[k]; !o.isLink() {
+				do(&b.bids[k], o, k < bounded)
+			}
+		}
+	})
+}
+
 // step takes one of Mehrotra's, and reports false if rounding has ruined it.
 func (b *barrier) step() bool {
-	for _, p := range b.pairs {
-		p.aim = -p.mw * p.price
-	}
-	mwShare, priceShare := b.course()
-	before, after := 0.0, 0.0
-	for _, p := range b.pairs {
-		p.mwMove, p.priceMove = max(p.mwMove, -p.mw/mwShare), max(p.priceMove, -p.price/priceShare)
-		before, after = before+p.mw*p.price/p.weight, after+(p.mw+mwShare*p.mwMove)*(p.price+priceShare*p.priceMove)/p.weight
-	}
+	before := b.sumPairs(func(run []*pair) (sum float64) {
+		for _, p := range run {
+			p.aim = -p.mw * p.price
+			sum -= p.aim / p.weight
+		}
+		return sum
+	})
+	mwShare, priceShare, _ := b.course()
+	after := b.sumPairs(func(run []*pair) (sum float64) {
+		for _, p := range run {
+			p.mwMove, p.priceMove = max(p.mwMove, -p.mw/mwShare), max(p.priceMove, -p.price/priceShare)
+			sum += (p.mw + mwShare*p.mwMove) * (p.price + priceShare*p.priceMove) / p.weight
+		}
+		return sum
+	})
 	gap, weight := before/float64(len(b.pairs))*min(1, math.Pow(after/before, 3)), min(1, 3*max(mwShare, priceShare))
-	for _, p := range b.pairs {
-		p.aim += gap*p.weight - weight*p.mwMove*p.priceMove
-	}
-	mwShare, priceShare = b.course()
-	if slices.ContainsFunc(b.pairs, func(p *pair) bool { return !(math.Abs(p.mwMove*p.priceMove) <= math.MaxFloat64) }) {
+	dense.InRuns(len(b.pairs), glanceNs, func(from, to int) {
+		for _, p := range b.pairs[from:to] {
+			p.aim += gap*p.weight - weight*p.mwMove*p.priceMove
+		}
+	})
+	mwShare, priceShare, sound := b.course()
+	if !sound {
 		return false
 	}
-	after = 0
-	for _, p := range b.pairs {
-		p.mw, p.price = moved(p.mw, mwShare*p.mwMove), moved(p.price, priceShare*p.priceMove)
-		after += p.mw * p.price / p.weight
-	}
-	b.gap = after / float64(len(b.pairs))
-	for k := range b.bids {
-		own, o := &b.bids[k], &b.offers[k]
-		if k >= b.auction.bids() || o.isLink() {
+	b.gap = b.sumPairs(func(run []*pair) (sum float64) {
+		for _, p := range run {
+			p.mw, p.price = moved(p.mw, mwShare*p.mwMove), moved(p.price, priceShare*p.priceMove)
+			sum += p.mw * p.price / p.weight
+		}
+		return sum
+	}) / float64(len(b.pairs))
+	b.eachBid(func(own *bid, o *offer, bounded bool) {
+		if !bounded {
 			own.takenMW += edge * mwShare * own.moveMW
-			continue
+			return
 		}
 		sizeMW, fallen, risen := max(o.highMW-o.lowMW, 1e-9), &own.low, &own.high
 		if own.moveMW > 0 {
@@ -53,7 +83,7 @@ func (b *barrier) step() bool {
 		}
 		risen.mw = max(sizeMW-fallen.mw, sizeMW*1e-15)
 		own.takenMW = o.lowMW + own.low.mw
-	}
+	})
 	return true
 }
 
@@ -65,16 +95,16 @@ func moved(x, move float64) float64 {
 }
 
 // course solves for the moves that mend the misfits, and change each pair's product by its aim.
-// It returns how much of those the rooms and the prices can take.
-func (b *barrier) course() (mwShare, priceShare float64) {
+// It returns how much of those the rooms and the prices can take, and whether all are numbers.
+func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 	m, bounded := b.problem, b.auction.bids()
-	for k := range b.bids {
-		if own, o := &b.bids[k], &b.offers[k]; k >= bounded {
-			own.moveMW = -o.slope * own.misfit
-		} else if !o.isLink() {
+	b.eachBid(func(own *bid, o *offer, bounded bool) {
+		if bounded {
 			own.moveMW = o.slope * (own.low.aim/own.low.mw - own.high.aim/own.high.mw - own.misfit)
+		} else {
+			own.moveMW = -o.slope * own.misfit
 		}
-	}
+	})
 	flowsMW, x := b.flows(func(k int) float64 { return b.bids[k].moveMW }), make([]float64, 2*len(m.Island)+len(b.limits))
 	multipliers := x[2*len(m.Island):]
 	for n, l := range b.limits {
@@ -113,20 +143,55 @@ func (b *barrier) course() (mwShare, priceShare float64) {
 			own.high.followRoom(-own.moveMW)
 		}
 	})
-	var mwShares, priceShares []float64
-	for _, p := range b.pairs {
-		if -p.mwMove > p.mw {
-			mwShares = append(mwShares, -p.mw/p.mwMove)
+	return b.shares()
+}
+
+func (b *barrier) shares() (mwShare, priceShare float64, sound bool) {
+	type tally struct {
+		mw, price blockers
+		size      float64
+	}
+	var all tally
+	for _, t := range dense.MapRuns(len(b.pairs), glanceNs, func(from, to int) *tally {
+		t := new(tally)
+		for _, p := range b.pairs[from:to] {
+			t.mw.note(p.mw, p.mwMove)
+			t.price.note(p.price, p.priceMove)
+			t.size += math.Abs(p.mwMove * p.priceMove)
 		}
-		if -p.priceMove > p.price {
-			priceShares = append(priceShares, -p.price/p.priceMove)
+		return t
+	}) {
+		all.size += t.size
+		for k := range all.mw {
+			all.mw[k], all.price[k] = all.mw[k]+t.mw[k], all.price[k]+t.price[k]
 		}
 	}
 	passed := int(passedShare * float64(len(b.pairs)))
 	if b.gap < carefulGap {
 		passed = int(carefulShare * float64(len(b.pairs)))
 	}
-	return nthLeast(mwShares, passed, 1), nthLeast(priceShares, passed, 1)
+	return all.mw.share(passed), all.price.share(passed), all.size <= math.MaxFloat64
+}
+
+// blockers counts the figures that a move takes past zero, by the leading bits of how many times over it does.
+type blockers [1024]int32
+
+const droppedBits = 47 // which leaves 32 classes for each power of two
+
+func (b *blockers) note(x, move float64) {
+	if -move > x {
+		b[min((math.Float64bits(-move/x)-math.Float64bits(1))>>droppedBits, uint64(len(b)-1))]++
+	}
+}
+
+// share is about how much of the move takes no more than so many past zero.
+func (b *blockers) share(passed int) float64 {
+	for class, count := range slices.Backward(b[:]) {
+		if passed -= int(count); passed < 0 {
+			return 1 / math.Float64frombits(math.Float64bits(1)+uint64(class+1)<<droppedBits)
+		}
+	}
+	return 1
 }
 
 func (p *pair) followPrice() { p.mwMove = (p.aim - p.mw*p.priceMove) / p.price }

@@ -182,13 +182,16 @@ func (a *auction) amend(among []*offer) bool {
 // tooMany reports whether so many amendments would take longer than a new factor.
 func (a *auction) tooMany(changes int) bool {
 	const few = 10
-	marginal := 0
-	for k := 0; changes > few && k < len(a.listed); k++ {
-		if a.listed[k].marginal {
-			marginal++
+	return changes > few && changes > (a.countMarginal()+len(a.active))/15+few
+}
+
+func (a *auction) countMarginal() (n int) {
+	for _, o := range a.listed {
+		if o.marginal {
+			n++
 		}
 	}
-	return changes > (marginal+len(a.active))/15+few
+	return n
 }
 
 // exchange amends the factor, and reports whether rounding let it. Offers that join go

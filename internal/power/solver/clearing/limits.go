@@ -26,10 +26,13 @@ const (
 	widestWidth   = 10.0
 	widthRatio    = 10.0  // of one stage's width to the next's
 	softMW        = 100.0 // the most of one offer that a width is spread over
-	lastWidth     = 2e-4
+	narrowWidth   = 2e-4
 	nearOffers    = 1500 // the first width reaches halfway to the furthest of so many; plants that are so near are listed
 	settledSteps  = 8    // a stage that takes no more is the last
 	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
+
+	crowdedOffers  = 3000 // see crowded
+	surveysPerLook = 20   // the work between two looks at that
 
 	ordinaryRows = 90 // with more active rows a step costs so much more that DirectWork is too few of them
 

@@ -8,13 +8,13 @@ import (
 
 // restart moves an auction to where a barrier has ended, and reports whether it could. The offers are then too near
 // their margins for the multipliers to say what is taken of them, so the point says that.
-func (a *auction) restart(limit int64, endGap float64) bool {
+func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
 	b, p := newBarrier(a), a.point
 	for j := len(a.problem.Roots); j < len(p.Multipliers); j++ {
 		b.capped[j] = p.Multipliers[j] // so that the first iteration holds these
 	}
 	if !b.run(limit, endGap) {
-		return false
+		return 0, false
 	}
 	copy(p.Multipliers, b.capped)
 	clear(p.FineMultipliers)
@@ -47,7 +47,7 @@ func (a *auction) restart(limit int64, endGap float64) bool {
 	a.active, a.listed, a.watch.columns = nil, nil, nil
 	a.keepPlants(func(*plant) bool { return false })
 	a.addRows(a.startingRows())
-	return true
+	return b.gap, true
 }
 
 // fillGroup scales a group's multipliers to its cap.

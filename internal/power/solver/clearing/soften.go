@@ -34,30 +34,67 @@ func (a *auction) approach(limit int64) {
 // That is the proximal point method. Each stage narrows the offers, and the true slopes are back
 // afterwards. So the stages only choose where the true auction starts.
 func (a *auction) soften(limit int64) {
-	width := min(max(a.nearGap(nearOffers)/2, ordinaryWidth), widestWidth)
 	slopes := make([]float64, a.bids())
 	for k := range slopes {
 		slopes[k] = a.offers[k].slope
 	}
-	if a.swamped() && a.restart(limit, lastGap) {
-		width = ordinaryWidth
-	} else {
-		a.noteTaken()
-	}
-	a.widen(slopes, width)
-	a.factorOf(a.findMarginal(a.all))
-	for width > 0 {
-		steps := a.sprintSteps
-		a.iterate(limit, check.AdmitMW)
+	steps := a.sprintSteps
+	for width := a.firstStage(slopes, limit); ; a.iterate(limit, check.AdmitMW) {
 		width /= widthRatio
-		if width < lastWidth || a.problem.Work >= limit || steps-a.sprintSteps <= settledSteps {
+		if width < a.lastWidth() || a.problem.Work >= limit || steps-a.sprintSteps <= settledSteps {
 			width = 0
 		}
 		a.noteTaken()
 		a.widen(slopes, width)
 		a.predict()
 		a.unlistFarPlants()
+		if steps = a.sprintSteps; width == 0 {
+			return
+		}
 	}
+}
+
+// lastWidth is narrower while far more offers are marginal than will be in the end.
+func (a *auction) lastWidth() float64 {
+	if a.countMarginal() > 2*len(a.active) {
+		return narrowWidth / widthRatio
+	}
+	return narrowWidth
+}
+
+// firstStage clears the easiest market, and returns its width. It turns to a barrier if that would be sooner.
+func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
+	begin := func() {
+		a.widen(slopes, width)
+		a.factorOf(a.findMarginal(a.all))
+	}
+	width = clip(a.nearGap(nearOffers)/2, ordinaryWidth, widestWidth)
+	a.noteTaken()
+	if !a.swamped() {
+		for begin(); !a.crowded(); {
+			until := limit
+			if len(a.offers) > crowdedOffers {
+				until = min(limit, a.problem.Work+max(a.problem.DirectWork, surveysPerLook*a.surveyWork))
+			}
+			if a.iterate(until, check.AdmitMW) || a.problem.Work >= limit || a.iterations == 0 {
+				return width
+			}
+		}
+		a.noteTaken()
+	}
+	if gap, ok := a.restart(limit, lastGap); ok {
+		width = min(ordinaryWidth, widthPerGap*gap)
+	}
+	begin()
+	a.iterate(limit, check.AdmitMW)
+	return width
+}
+
+// crowded reports whether so many offers are marginal that a step costs about as much as a barrier's iteration.
+func (a *auction) crowded() bool {
+	const perOffer = 12
+	n := a.countMarginal()
+	return !a.problem.Fine && n > crowdedOffers && n*len(a.active) > perOffer*len(a.offers)
 }
 
 // swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.
