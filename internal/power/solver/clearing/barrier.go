@@ -24,8 +24,6 @@ type barrier struct {
 	pairs  []*pair  // of both, the bids' first
 	gap    float64  // the mean of their products, in $/h
 
-	wasCrowded bool // see ends
-
 	held   [][2]bool   // by the market's row and side
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
 	overOf []*overload // by group, or nil
@@ -70,7 +68,7 @@ type overload struct {
 }
 
 const (
-	firstGap    = 1e4
+	firstGap    = 1e6
 	lastGap     = 0.3   // at which the auction takes over
 	leastGap    = 1e-6  // see ends
 	widthPerGap = 300.0 // of the auction's first stage
@@ -263,6 +261,5 @@ func (b *barrier) ends(endGap float64) bool {
 			undecided++
 		}
 	}
-	b.wasCrowded = b.wasCrowded || undecided > crowdedOffers
-	return !b.wasCrowded || b.gap <= leastGap || undecided <= 2*len(b.limits)
+	return b.gap <= leastGap || undecided <= 2*len(b.limits)
 }

@@ -197,23 +197,3 @@ func (b *blockers) share(passed int) float64 {
 func (p *pair) followPrice() { p.mwMove = (p.aim - p.mw*p.priceMove) / p.price }
 
 func (p *pair) followRoom(mw float64) { p.mwMove, p.priceMove = mw, (p.aim-p.price*mw)/p.mw }
-
-// nthLeast returns what would be list[n] if the list were sorted, or otherwise if it has none. It uses up the list.
-func nthLeast(list []float64, n int, otherwise float64) float64 {
-	if n >= len(list) {
-		return otherwise
-	}
-	least, bound := list[:0], math.Inf(1)
-	for _, x := range list {
-		if x > bound {
-			continue
-		}
-		least = append(least, x)
-		if len(least) > 2*n+1 {
-			slices.Sort(least)
-			least, bound = least[:n+1], least[n]
-		}
-	}
-	slices.Sort(least)
-	return least[n]
-}

@@ -134,6 +134,7 @@ func (a *auction) activate(rows []int, sides []float64) {
 
 func (a *auction) deactivate(i int) {
 	a.isActive[a.active[i].index], a.last = false, nil
+	a.factors.release(a.problem, a.active[i].index)
 	slot := a.active[i].slot
 	if a.active[i].unlisted != 0 {
 		a.left = append(a.left, a.active[i])

@@ -208,7 +208,7 @@ func (a *auction) keepPlants(keep func(*plant) bool) {
 // unlistFarPlants is only for a new stage. One that left the list in the middle of a stage could spoil the same guess again and again.
 func (a *auction) unlistFarPlants() {
 	if len(a.plants) > 0 {
-		near := a.nearGap(nearOffers)
+		near := a.sampleGaps()(nearOffers)
 		a.keepPlants(func(p *plant) bool { return p.hasModes() || p.gap() < near })
 	}
 }

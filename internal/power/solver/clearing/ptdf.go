@@ -132,6 +132,13 @@ func solveEight(m *market.Problem, rows []int, factors []*shiftFactor, x []dense
 	}
 }
 
+// release drops the values of a row that has left the working set, if the cache is far over its bound.
+func (s *ShiftFactors) release(m *market.Problem, j int) {
+	if len(s.rows)*len(m.Island) > 2*cachedValues {
+		delete(s.rows, m.Rows[j].Key)
+	}
+}
+
 // Trim ends a solve, and drops the rows that it did not use if there are many.
 func (s *ShiftFactors) Trim(buses int) {
 	if len(s.rows)*(buses+100) > cachedValues {

@@ -68,9 +68,9 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 		a.widen(slopes, width)
 		a.factorOf(a.findMarginal(a.all))
 	}
-	width = clip(a.nearGap(nearOffers)/2, ordinaryWidth, widestWidth)
+	width = clip(a.sampleGaps()(nearOffers)/2, ordinaryWidth, widestWidth)
 	a.noteTaken()
-	if !a.swamped() {
+	if !a.crowded() && !a.swamped() {
 		for begin(); !a.crowded(); {
 			until := limit
 			if len(a.offers) > crowdedOffers {
@@ -90,11 +90,11 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	return width
 }
 
-// crowded reports whether so many offers are marginal that a step costs about as much as a barrier's iteration.
+// crowded reports whether so many offers are about marginal that a step in an easier market costs as much as a barrier's iteration.
 func (a *auction) crowded() bool {
-	const perOffer = 12
-	n := a.countMarginal()
-	return !a.problem.Fine && n > crowdedOffers && n*len(a.active) > perOffer*len(a.offers)
+	const perOffer = 28
+	most := max(crowdedOffers, perOffer*len(a.offers)/max(1, len(a.active))) - a.countMarginal()
+	return !a.problem.Fine && len(a.plants) == 0 && (most < 0 || a.sampleGaps()(most) < ordinaryWidth/2)
 }
 
 // swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.

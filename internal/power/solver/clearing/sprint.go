@@ -24,8 +24,8 @@ type sprint struct {
 	changed bool      // the pattern has
 }
 
-// nearGap estimates the gap within which so many offers lie, apart from those that are marginal.
-func (a *auction) nearGap(count int) float64 {
+// sampleGaps returns a function that estimates the gap within which so many offers lie, apart from those that are marginal.
+func (a *auction) sampleGaps() func(count int) float64 {
 	a.problem.Work += int64(5 * len(a.offers))
 	gaps := make([]float64, 0, len(a.offers)/gapStride+1)
 	for k := 0; k < len(a.all); k += gapStride {
@@ -39,14 +39,38 @@ func (a *auction) nearGap(count int) float64 {
 			gaps = append(gaps, gap)
 		}
 	}
-	return nthLeast(gaps, count/gapStride, math.Inf(1))
+	return func(count int) float64 { return nthLeast(gaps, count/gapStride) }
+}
+
+// nthLeast returns what would be list[n] if the list were sorted, or infinity if it has none. It reorders the list. This is Hoare's method.
+func nthLeast(list []float64, n int) float64 {
+	if n >= len(list) {
+		return math.Inf(1)
+	}
+	for guesses := 0; guesses < luckyGuesses && len(list) > 8; guesses++ {
+		pivot, below := list[len(list)/2], 0
+		for k, x := range list {
+			list[k], list[below] = list[below], x
+			if x < pivot {
+				below++
+			}
+		}
+		if n < below {
+			list = list[:below]
+		} else {
+			list, n = list[below:], n-below
+		}
+	}
+	slices.Sort(list)
+	return list[n]
 }
 
 // shortlist lists the offers that are nearest to their prices, and watches those that are next. It reports whether that leaves any out.
 // An offer that leaves the list is always watched, or it could spoil the same guess again and again.
 func (a *auction) shortlist() (partial bool) {
 	var leftOut atomic.Bool
-	near, far := max(a.nearGap(listedNearest), flatRise), a.nearGap(a.watchedOffers)
+	nthGap := a.sampleGaps()
+	near, far := max(nthGap(listedNearest), flatRise), nthGap(a.watchedOffers)
 	joining, watched := sift(a.all, func(run []*offer) (joining, watched []*offer) {
 		for _, o := range run {
 			gap := o.gap()
@@ -71,7 +95,7 @@ func (a *auction) shortlist() (partial bool) {
 	a.watch.margin = near
 	a.resetWatch()
 	if len(a.plants) > 0 { // which are never watched
-		near := a.nearGap(nearOffers)
+		near := nthGap(nearOffers)
 		a.enlistPlants(plantsWhere(a.plants, func(p *plant) bool { return !p.listed && p.gap() < near }))
 	}
 	return leftOut.Load() || len(a.listedPlants) < len(a.plants)

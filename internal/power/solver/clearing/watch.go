@@ -175,7 +175,7 @@ func (w *watch) due(share float32) (columns []int, shares []float64, squares flo
 // listDue lists the next offers of the batch of columns that are due first, and reports whether there were any.
 // A larger batch also takes more of each, since one column may have thousands.
 func (s *sprint) listDue(columns []int, shares []float64, batch int) bool {
-	w, share := &s.watch, nthLeast(slices.Clone(shares), batch, math.Inf(1))
+	w, share := &s.watch, nthLeast(slices.Clone(shares), batch)
 	var joining []*offer
 	for n, k := range columns {
 		if shares[n] > share {
