@@ -47,7 +47,10 @@ func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
 func eachAuction(t *testing.T, options synth.Options, window float64, run func(*auction)) {
 	w, err := synth.Generate(options)
 	must(t, err)
-	regions, in, factors := make([]region.Region, 40), make([]model.Input, 40), NewShiftFactors()
+	regions, in, factors := make([]*region.Region, 40), make([]model.Input, 40), NewShiftFactors()
+	for i := range regions {
+		regions[i] = region.New()
+	}
 	var joined *market.Network
 	var warm map[market.RowKey]float64
 	auctions := 0
