@@ -297,6 +297,21 @@ func TestARegionThatWasOnceNearlyTooLateIsNotGivenUpOnLater(t *testing.T) {
 	}
 }
 
+func TestANewLeaderUpholdsAnAbsenceOnlyInTheHurryAndIfItHadAgreed(t *testing.T) {
+	b := opened(3).wait(timing.Patience * 9 / 10)
+	b.Reported(slow, 0, true, b.now)
+	if b.Uphold(slow, b.now); b.out("") {
+		t.Fatal("the region has lost its second chance before the pool hurries")
+	}
+	if b.beat(timing.Hurry+time.Second).Uphold(slow, b.now); !b.out("the last leader") {
+		t.Error("the region is back, because the leader has changed")
+	}
+	b = opened(4).beat(timing.Hurry + time.Second)
+	if b.Uphold(slow, b.now); b.out("") {
+		t.Error("a region that was never late is left out")
+	}
+}
+
 func TestAReplicaIsAheadOfTheOthersOnlyWhileTheLastAnswerIsBarelyLate(t *testing.T) {
 	b := opened(4)
 	b.answer(1, timing.Patience-50*time.Millisecond)

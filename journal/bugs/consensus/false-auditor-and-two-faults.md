@@ -12,6 +12,9 @@ once as an audit's, and again among the copies that a replica could withhold. Th
 **Fix.** Still open in part. The first copy now counts once. The interval is then saved if the second region is cut off after 8, 13, 18, 22, 32 or 41 s, but not after 27 s. The time for a withheld copy still
 runs against the share. We did not stop that clock, because a hostile leader could then lengthen its own turn by withholding copies from honest auditors.
 
+The case of 36 s later failed too, after unrelated changes had moved its timing. Two replicas had left the hostile agent out, and the third had only agreed. When that one came to lead, the agent owed nothing, so it was taken back and spoiled another dispatch.
+Once the pool hurries, a new leader now keeps out a region that the last certified central solve went without.
+
 **Test.** `TestLongAuditsFitTheDeadlineThoughASecondRegionFailsAsThePoolHurries` now passes. `TestLongAuditsFitTheDeadlineThoughASecondRegionFailsAfterTheFirstDispatch` is expected to fail.
 
 **Cost.** An auditor no longer has time for one copy more than faulty replicas can make it need.
