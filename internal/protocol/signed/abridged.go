@@ -27,6 +27,9 @@ func (rep *Report) Abridged() bool { return rep.Values.Abridgement() != nil }
 // Restored makes an abridged report whole, given the one that it adds to, and holds it to the
 // bounds and the size that it would have had to keep if it had been sent whole.
 func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Report, error) {
+	if done := rep.restored; done.whole != nil && done.from == (origin{p, r, earlier}) {
+		return done.whole, nil
+	}
 	values, err := rep.Values.Restored(&earlier.Values)
 	if err != nil {
 		return nil, err
@@ -35,10 +38,34 @@ func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Rep
 	return whole, cmp.Or(bounds.Check(p, whole), CheckRelayed(r, whole))
 }
 
+// A restoration is a report that Restored has made, and what from.
+type restoration struct {
+	whole *Report
+	from  origin
+}
+
+type origin struct {
+	pool    *pool.Pool
+	roster  *pool.Roster
+	earlier *Report
+}
+
+// PrepareAbridged is Restored and then Prepare, with the report that this one is expected to add to. It too remembers only success.
+func (rep *Report) PrepareAbridged(p *pool.Pool, t Topology, earlier *Report) {
+	if rep.Values.Abridgement().Since != earlier.Round {
+		return
+	}
+	if whole, err := rep.Restored(p, p.Current(), earlier); err == nil {
+		whole.Prepare(p, t)
+		rep.restored = restoration{whole, origin{p, p.Current(), earlier}}
+	}
+}
+
 // WithValues returns a copy of the report with its values abridged or restored.
 func (rep *Report) WithValues(values *model.Report) *Report {
 	other := *rep
 	other.Values, other.verified, other.bounded, other.prepared = *values, pool.Hash{}, nil, preparation{}
+	other.restored = restoration{}
 	if mark := values.Abridgement(); mark != nil {
 		mark.Whole = rep.Digest()
 	}

@@ -48,6 +48,7 @@ type Report struct {
 	verified pool.Hash
 	cost     wire.Cost    // of what was verified
 	bounded  *pool.Roster // the one under which it passed CheckBounds
+	restored restoration  // see PrepareAbridged
 	prepared preparation  // see Prepare
 	// Whole sets these.
 	topology      Topology
