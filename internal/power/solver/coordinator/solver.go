@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -41,6 +43,8 @@ type Solver struct {
 	// They start the next solve, and may turn out to prove infeasibility.
 	last      map[market.RowKey]float64
 	schedules *schedules
+
+	abandoned atomic.Bool
 }
 
 // NewSolver returns a solver with empty caches.
@@ -56,6 +60,13 @@ func SolverUnder(m grid.Market) *Solver {
 func (s *Solver) Trial(m grid.Market) *Solver {
 	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: s.schedules}
 }
+
+// ErrAbandoned ends the solve of a solver that has been abandoned.
+var ErrAbandoned = errors.New("the solve is no longer wanted")
+
+// Abandon ends a trial's solve of an ordinary round before its next clearing or screening. Any goroutine may call it.
+// A central solve goes on, since its result is shared.
+func (s *Solver) Abandon() { s.abandoned.Store(true) }
 
 // suspect notes a pair that a check has found wrong. Those that are further off come first.
 type suspect struct {
