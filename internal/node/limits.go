@@ -23,9 +23,9 @@ const (
 	linger      = 100 * time.Millisecond
 	idleTimeout = 5 * time.Second
 
-	// A loop steps after maxBatchTime of input, even if more is waiting.
-	maxBatchTime = 5 * time.Millisecond
-	replicaTick  = 10 * time.Millisecond
+	// A loop steps after so much input, even if more is waiting: see batchTime.
+	leastBatchTime, mostBatchTime = 5 * time.Millisecond, limits.Heartbeat
+	replicaTick                   = 10 * time.Millisecond
 	// Between intervals an agent's only timers are the opening, which it wakes
 	// for, and its nudges, which are slow. Thousands may share a machine.
 	agentTick     = 50 * time.Millisecond
