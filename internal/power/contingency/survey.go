@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -125,7 +126,7 @@ func (v *Survey) keepAngles() {
 // It counts the stubs and the ties.
 func (v *Survey) countRest() {
 	s, in := v.skeleton, v.inside
-	piece, _ := sparse.Pieces(v.edgesElsewhere(), s.buses())
+	piece, _ := sparse.PiecesOf(s.buses(), v.edgesElsewhere()...)
 	var ends []sparse.Edge
 	for i := len(v.sheet); i < len(v.branches) && v.owns(i); i++ {
 		terms := v.branches[i].terms
@@ -146,11 +147,12 @@ func (v *Survey) countRest() {
 }
 
 // edgesElsewhere are the skeleton's, less the region's links and the ties that it owns.
-func (v *Survey) edgesElsewhere() []sparse.Edge {
-	s := v.skeleton
-	return slices.DeleteFunc(slices.Clone(s.whole.edges), func(e sparse.Edge) bool {
-		return e.From >= s.start[v.regionIndex] && e.From < s.start[v.regionIndex+1]
-	})
+func (v *Survey) edgesElsewhere() [][]sparse.Edge {
+	edges := v.skeleton.whole.edges
+	firstOf := func(regionIndex int) int {
+		return sort.Search(len(edges), func(i int) bool { return edges[i].From >= v.skeleton.start[regionIndex] })
+	}
+	return [][]sparse.Edge{edges[:firstOf(v.regionIndex)], edges[firstOf(v.regionIndex+1):]}
 }
 
 // count adds a contingency that has some largest factor to a count. It returns its swing if it is checked, and otherwise 0.
