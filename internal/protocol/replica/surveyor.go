@@ -54,6 +54,9 @@ func (s *surveyor) step() {
 	surveys := &s.library.surveys
 	surveys.Begin(s.skeleton.Digest(), s.stage())
 	lacks := s.lacks()
+	if len(lacks) == 0 {
+		s.tick.Set(s.clock.Running + limits.Paced(limits.Tick, len(it.roster.Agents)))
+	}
 	if s.networks != nil { // until then no round needs it
 		s.excuse(lacks)
 	}

@@ -19,7 +19,7 @@ type Surveys struct {
 	interval uint64
 	sent     map[int]sending // by region, while it may be on its way
 
-	others  map[int]bool  // the regions whose large surveys it leaves, for now, to other replicas
+	putOff  map[int]bool  // the regions whose surveys wait for the window, or are left for now to other replicas
 	rank    int           // the furthest place in an agent's order for which this replica acts
 	busyAt  time.Duration // when it last sent one, or one of those arrived
 	lacking int           // how many agents did at the last step
@@ -80,17 +80,17 @@ func (ss *Surveys) Step(lacks []Lack, now time.Duration, t limits.Timing) (due [
 	ss.over = ss.over || len(lacks) == 0 || now-ss.movedAt > wait
 	flying, flyingBytes := ss.settle(lacks, now, t)
 	waiting, largest := false, 0
-	ss.others = map[int]bool{}
+	ss.putOff = map[int]bool{}
 	for _, l := range lacks {
 		largest = max(largest, l.Bytes)
 		if l.Rank > ss.rank && limits.TransferTime(l.Bytes) > t.AllowedDelay {
-			ss.others[l.Region] = true
+			ss.putOff[l.Region] = true
 		}
 		if ss.sent[l.Region].skeleton == ss.skeleton || l.Rank > ss.rank {
 			continue
 		}
 		if flyingBytes >= limits.SurveyWindowBytes {
-			waiting = true
+			waiting, ss.putOff[l.Region] = true, true
 			continue
 		}
 		due, flyingBytes = append(due, l.Region), flyingBytes+l.Bytes
@@ -128,9 +128,9 @@ func (ss *Surveys) settle(lacks []Lack, now time.Duration, t limits.Timing) (fly
 func (ss *Surveys) Awaited() bool { return ss.lacking > 0 && !ss.over }
 
 // OnItsWay reports whether an update can go without its large survey, because the agent was sent that less
-// than wait ago, or is being sent it by another replica. If not, it notes that the survey is now being sent.
+// than wait ago, or Step has put it off. If not, it notes that the survey is now being sent.
 func (ss *Surveys) OnItsWay(region int, skeleton pool.Hash, now, wait time.Duration) bool {
-	if ss.others[region] && ss.skeleton == skeleton {
+	if ss.putOff[region] && ss.skeleton == skeleton {
 		return true
 	}
 	if last := ss.sent[region]; last.skeleton == skeleton && now-last.at < wait {
