@@ -118,6 +118,9 @@ func (b *Book) Add(e Entry) {
 	for _, v := range e.Part.Outputs.Surpluses {
 		r.of(Item{Kind: Surplus, Bus: v.Bus}).add(-v.MW, r.price(e, v.Bus))
 	}
+	if mw := e.Part.Outputs.LossMW; mw != 0 {
+		r.of(Item{Kind: Losses}).mw -= mw
+	}
 	for _, v := range e.Part.Curtailed {
 		r.of(Item{Kind: Curtailed, Bus: v.Bus}).add(v.MW, r.price(e, v.Bus))
 	}

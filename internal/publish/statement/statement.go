@@ -88,6 +88,7 @@ const (
 	Load      Kind = "load"      // the region's load that no line of a bus has
 	Shortage  Kind = "shortage"  // gives back to a bus what it was charged for load that was not served
 	Surplus   Kind = "surplus"   // output that had nowhere to go
+	Losses    Kind = "losses"    // what the region's buses took of those; the prices have paid for them, so this has no dollars
 	Curtailed Kind = "curtailed" // how far a held region's exchange gave way at a bus
 	Tie       Kind = "tie"       // the import over one branch, and what the neighbour is owed for it
 	Exchange  Kind = "exchange"  // the same with a neighbour, as far as no line of a tie has it
@@ -99,4 +100,4 @@ const (
 )
 
 // kinds is the order of the lines.
-var kinds = []Kind{Unit, Bus, Load, Shortage, Surplus, Curtailed, Tie, Exchange, Award, Obligation, Reserve, Rent}
+var kinds = []Kind{Unit, Bus, Load, Shortage, Surplus, Losses, Curtailed, Tie, Exchange, Award, Obligation, Reserve, Rent}

@@ -339,6 +339,22 @@ func TestNoEndTakesHelpBeyondALinksLimits(t *testing.T) {
 	}
 }
 
+func TestNoEndTakesHelpThatStopsShortOfALimitWhileOnlyOneIslandIsCurtailed(t *testing.T) {
+	l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 1)
+	for _, shares := range [][]float64{{0.5, 0}, {0, 0.5}} {
+		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, 0}, Curtail: shares,
+			Ratings: model.Ratings{HVDC: []grid.Link{l}}, HVDC: model.HVDC{{Link: l, HelpMW: 50, TakenMW: []float64{0}}}}
+		wantAbout(t, "could lessen a curtailment", check.HVDC(b, nil, hard, 1))
+	}
+}
+
+func TestALinkIsNotTakenBackInARoundThatHasNoTakeBack(t *testing.T) {
+	l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100, C2: 0.5}.Between(1, 1)
+	b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, 50}, Ratings: model.Ratings{HVDC: []grid.Link{l}},
+		HVDC: model.HVDC{{Link: l, TakenMW: []float64{50}, BackMW: []float64{1}}}}
+	wantAbout(t, "after the take-back", check.HVDC(b, nil, hard, 1))
+}
+
 func TestIslandsThatCannotAllBalanceAreProvenSo(t *testing.T) {
 	eachWay(t, func(t *testing.T, p *testPool) {
 		data := linkedIslands(nil)

@@ -15,6 +15,7 @@ export const signs = {
   shortage: (x, y, r) => `M${x - r} ${y - 0.8 * r}H${x + r}L${x} ${y + r}Z`,
   surplus: (x, y, r) => `M${x - r} ${y + 0.8 * r}H${x + r}L${x} ${y - r}Z`,
   overload: diamond,
+  losses: (x, y, r) => `M${x - 0.7 * r} ${y - 0.7 * r}h${1.4 * r}v${1.4 * r}h${-1.4 * r}Z`,
 };
 
 export class Marks {

@@ -16,7 +16,7 @@ const crowd = 120; // with more regions than this, fewer are labelled
 
 const key = (text, ...marks) => h('span.key', svg('svg', { viewBox: '0 0 20 12', width: 20, height: 12 }, marks), text);
 
-const violationKeys = (kinds) => Object.entries({ shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' })
+const violationKeys = (kinds) => Object.entries({ shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload', losses: 'Loss mismatch' })
   .filter(([kind]) => kinds.has(kind)).map(([kind, text]) => key(text, svg('path.violated', { d: signs[kind](10, 6, 5.5) })));
 
 const keys = () => [

@@ -45,7 +45,8 @@ function strip(d, answers) {
   return [
     standing,
     figure('Generation', [number(t.generation_mw), unit('MW')], `of ${number(capacityMW)} MW offered${t.surplus_mw > 0 ? `; ${megawatts(t.surplus_mw)} MW is surplus` : ''}`),
-    figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served` : change('load_mw', 1)),
+    figure('Load', [number(t.load_mw), unit('MW')], t.shortage_mw > 0 ? `${megawatts(t.shortage_mw)} MW not served`
+      : [t.loss_mw && `and ${number(t.loss_mw, 1)} MW of losses`, change('load_mw', 1)].filter(Boolean).join('; ')),
     figure('Net export', [signed(t.net_export_mw), unit('MW')], change('net_export_mw', 1)),
     spare ? figure('Your headroom', [number(spare.mw), unit('MW')], headroomTrend(d.headroom)) : figure('Your headroom', '–'),
     priced(t) ? figure('Mean price', [dollars(t.mean_lmp), unit('/MWh')], `${d.in_force.absent ? 'while held; ' : ''}buses ${dollars(t.min_lmp)} to ${dollars(t.max_lmp)}`)

@@ -4,7 +4,7 @@ import { h, heading, table, tag } from '../dom.js';
 import { count, dollars, megawatts } from '../format.js';
 import { known } from '../watch.js';
 
-const kinds = { shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload' };
+const kinds = { shortage: 'Shortage', surplus: 'Surplus', overload: 'Overload', losses: 'Loss mismatch' };
 
 export const violationsIn = (market) => (market?.regions ?? []).flatMap((r) => r.violations).map((v) => ({ ...v, roster: known.roster?.of(market), at: market.summary.interval }));
 
@@ -12,7 +12,7 @@ const rosterOf = (v) => v.roster ?? known.roster;
 
 function place(v) {
   if (v.kind === 'overload') return rosterOf(v)?.limit(v) ?? (v.interface ? `Interface ${v.interface}` : `Branch ${v.branch}`);
-  return [v.held ? 'Held exchange, at ' : '', rosterOf(v)?.bus(v.bus) ?? `Bus ${v.bus}`];
+  return [v.held && 'Held exchange, at ', v.kind === 'losses' && 'Island of ', rosterOf(v)?.bus(v.bus) ?? `Bus ${v.bus}`];
 }
 
 // linked leads from a bus to why it had its price.
@@ -53,7 +53,7 @@ export const regionFacts = (violations) =>
 // worstViolations lists the regions that are worst off.
 export function worstViolations(market, most) {
   const all = sums(violationsIn(market));
-  const several = (s) => (s.kind === 'overload' ? `${s.places} limits` : `${s.held ? 'Held exchange, at ' : ''}${s.places} buses`);
+  const several = (s) => (s.kind === 'overload' ? `${s.places} limits` : `${s.held ? 'Held exchange, at ' : ''}${s.places} ${s.kind === 'losses' ? 'islands' : 'buses'}`);
   return [
     heading(h('a', { href: `#/intervals/${market.summary.interval}` }, 'Violations'), all.length > most && `the largest ${most} of ${all.length} · `, `penalty ${dollars(market.summary.penalty, 0)}/h`),
     table([

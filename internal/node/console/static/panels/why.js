@@ -51,7 +51,7 @@ function rows(e, roster, most) {
   /** @param {unknown} name @param {number} price */
   const unless0 = (name, price) => Math.abs(price) >= halfCent && { name, price };
   return [
-    { name: named('Energy', 'the pool’s mean price, weighted by load'), price: e.energy, whole: true },
+    { name: named('Energy', e.loss === 0 ? 'the pool’s mean price, weighted by load' : 'its island’s mean price, weighted by losses'), price: e.energy, whole: true },
     unless0('Losses', e.loss),
     !e.split && { name: named('Congestion', 'all binding limits together'), price: e.congestion },
     unless0(named('Its island', 'the grid is in pieces, and each has its own level'), island),
