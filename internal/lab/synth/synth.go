@@ -117,6 +117,11 @@ func build(opts Options) (*builder, error) {
 		market = grid.DefaultMarket()
 		b.addRampRates()
 	}
+	if opts.Losses {
+		if err := b.addLosses(&market); err != nil {
+			return nil, err
+		}
+	}
 	if opts.Market {
 		b.varyRampRates()
 		b.addTightHour()
@@ -141,11 +146,6 @@ func build(opts Options) (*builder, error) {
 	}
 	if err := errors.Join(b.addTowers(&market, opts.Towers), b.addLostUnits(&market, opts.LostUnits)); err != nil {
 		return nil, err
-	}
-	if opts.Losses {
-		if err := b.addLosses(&market); err != nil {
-			return nil, err
-		}
 	}
 	if opts.Reserves {
 		b.addReserves(&market)
