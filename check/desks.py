@@ -13,7 +13,7 @@ from documents import digest, raw
 from record import Record, Verdicts, check
 
 STEP_MW = 0.01
-UNUSED = dict.fromkeys(("curves", "ramps", "outages", "ratings", "interfaces", "interchange", "links", "reserves", "obligations"), [])
+UNUSED = dict.fromkeys(("curves", "ramps", "outages", "ratings", "interfaces", "interchange", "links", "reserves", "obligations", "flows"), [])
 UNSURE = 0, 503  # a request with no answer, or this one, may or may not have been stored
 
 

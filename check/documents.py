@@ -85,10 +85,23 @@ def encode_requirement(q: Json) -> bytes:
     return uint(q["zone"], q["product"]) + doubles(*(q[k] for k in ("required_mw", "mw", "held_mw", "short_mw", "shadow_price")))
 
 
-def encode_awards(d: Json, region: int) -> bytes:
-    awards, owed = ([e for e in d.get(name, []) if e["region"] == region] for name in ("reserves", "obligations"))
+def encode_awards_and_losses(d: Json, r: Json) -> bytes:
+    taken = signed_int(steps(r["loss_mw"], 6)) if r.get("loss_mw") else b""
+    awards, owed = ([e for e in d.get(name, []) if e["region"] == r["region"]] for name in ("reserves", "obligations"))
     return (listed(awards, lambda a: uint(a["gen"], a["product"]) + amount(a["mw"]))
-            + listed(owed, lambda o: uint(o["zone"], o["product"]) + doubles(o["mw"]))) if awards or owed else b""
+            + listed(owed, lambda o: uint(o["zone"], o["product"]) + doubles(o["mw"])) + taken) if awards or owed or taken else b""
+
+
+def encode_price_parts(d: Json, region: int) -> bytes:
+    rows = [(b["bus"], steps(b.get("energy", 0), 6), steps(b.get("loss", 0), 6)) for b in d["buses"] if b["region"] == region and {"energy", "loss"} & b.keys()]
+    moves = [[now - before for now, before in zip(row, last)] for row, last in zip(rows, [(0, 0, 0), *rows])]
+    return listed(moves, lambda move: uint(move[0]) + signed_int(move[1]) + signed_int(move[2])) if rows else b""
+
+
+def encode_lost(d: Json, region: int) -> bytes:
+    gaps = {v["bus"]: v["mw"] for v in d["violations"] if v["kind"] == "losses"}
+    own = [x for x in d.get("losses", []) if x["region"] == region]
+    return listed(own, lambda x: uint(x["bus"]) + b"".join(signed_int(steps(y, 6)) for y in (x["mw"], x["price"], gaps.get(x["bus"], 0)))) if own else b""
 
 
 def regional(d: Json) -> Json:
@@ -102,7 +115,9 @@ def encode_security(market, offers):
     limits = b"".join(uint(1) + struct.pack(">d", offers[k]) if k in offers else uint(0) for k in ("floor", "cap") if offers)
     named = market.get("named_contingencies")
     several = listed(named, lambda n: sized(n["name"].encode()) + listed(n.get("branches", [])) + listed(n.get("gens", []))) if named else b""
-    return (uint(everything + 2 * bool(offers) + 4 * bool(named)) + limits + several + listed([] if everything else contingencies)
+    loss_cap = doubles(market["loss_price_cap"]) if market.get("loss_price_cap") else b""
+    return (uint(everything + 2 * bool(offers) + 4 * bool(named) + 8 * bool(loss_cap)) + loss_cap + limits + several
+            + listed([] if everything else contingencies)
             + listed(market.get("interfaces", []), lambda f: uint(f["interface"]) + listed(f["branches"], signed_int)))
 
 
@@ -216,7 +231,7 @@ class Pool:
             need(d.get("unguarded", False) == any(r.get("unguarded") for r in d["regions"]), "it misstates whether a region is unguarded")
             need(merkle_root([leaf(regional(d), r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
             for v in regional(d)["violations"]:
-                price = market.get("contingency_price_cap" if limit(v)[1] else PRICES[v["kind"]], 0)
+                price = market.get("contingency_price_cap" if limit(v)[1] else {**PRICES, "losses": "loss_price_cap"}[v["kind"]], 0)
                 need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == price > 0, "a violation is not at the pool's price")
             short = [(q["zone"], q["product"], q["short_mw"]) for q in d.get("requirements", []) if q["short_mw"]]
             need(short == [(v["zone"], v["product"], v["mw"]) for v in d["violations"] if v["kind"] == "shortfall"], "its shortfalls are not its requirements'")
@@ -384,13 +399,13 @@ def leaf(d, r, roster):
          f"region {region}'s violations are not its own")
     exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
                  + sparse(x.get("links_import_mw", 0)) + sparse(x.get("links_payment", 0)) for x in d["exchanges"] if x["region"] == region]
-    own_prices = [g for g in d["generators"] if g["region"] == region and "lmp" in g]
+    own_prices, parts = [g for g in d["generators"] if g["region"] == region and "lmp" in g], encode_price_parts(d, region)
     digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
-                      signed_int(steps(r["load_mw"], 6)), doubles(r["cost"]), encode_awards(d, region)),
+                      signed_int(steps(r["load_mw"], 6)), doubles(r["cost"]), encode_awards_and_losses(d, r)),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),
-                      series(r.get("starts", []), "gen", "mw", exact=True), series(own_prices, "gen", "lmp", True) if own_prices else b""),
-               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r), link_flows(d, region)),
+                      series(r.get("starts", []), "gen", "mw", exact=True), series(own_prices, "gen", "lmp", True) if own_prices or parts else b"", parts),
+               digest("overloads", series(over, "branch", "mw"), series(held, "bus", "mw"), listing(d, r), link_flows(d, region), encode_lost(d, region)),
                digest("exchanges", uint(len(exchanges)), *exchanges))
     return raw(digest("leaf", uint(region, r["covered"], r["inputs"], r["headroom_mw"]), raw(r.get("inputs_commitment", NONE)),
                       *map(raw, digests), raw(r["boundary"]), raw(r["stand_in"])))

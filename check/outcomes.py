@@ -35,7 +35,8 @@ def figures_agree(run):
     for d in run.dispatches:
         mw, lmp = outputs[d["digest"]], {b["bus"]: b["lmp"] for b in d["buses"]}
         own_lmp = {g["gen"]: g["lmp"] for g in d["generators"] if "lmp" in g}
-        surplus = sum(mw.values()) + sum(short for *_, short in unbalanced[d["digest"]]) - sum(r["load_mw"] for r in d["regions"])
+        surplus = sum(mw.values()) + sum(short for *_, short in unbalanced[d["digest"]])
+        surplus -= sum(r["load_mw"] + r.get("loss_mw", 0) for r in d["regions"])
         members = run.pool.rosters[d["certificate"]["roster"]].members
         for link in (link for link in d.get("links", []) if link["in_service"]):
             enrolled = next(k for k in members[f"agent-{link['from_region']}"]["territory"]["links"] if k["link"] == link["link"])

@@ -136,7 +136,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/region"}
         - {$ref: "#/components/parameters/interval"}
-        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links, reserves, obligations]}}
+        - {name: list, in: path, required: true, schema: {type: string, enum: [loads, offers, curves, ramps, telemetry, outages, ratings, interfaces, interchange, links, reserves, obligations, flows]}}
       responses: *deleted
 
   /v1/regions/{region}/dispatch:
@@ -397,6 +397,14 @@ components:
             additionalProperties: false
             required: [zone, product, mw]
             properties: {region: {type: integer}, zone: {type: integer}, product: {type: integer}, mw: {type: number, minimum: 0}}
+        flows:
+          type: array
+          description: The point about which a line's losses, or those of this end of a tie, are worked out. Move it about a fifth of the way to the newest flow in each interval.
+          items:
+            type: object
+            additionalProperties: false
+            required: [branch, mw]
+            properties: {branch: {$ref: "#/components/schemas/Reference"}, mw: {type: number}}
         interchange:
           type: array
           description: The scheduled net export of each network outside the pool of which the region holds a gateway. Every such member gives the whole figure, and its agent takes its own gateways' shares.
@@ -495,6 +503,8 @@ components:
               bus: {type: integer}
               name: {type: string}
               lmp: {type: number}
+              energy: {type: number, description: "With `loss`, as in a dispatch of openapi.yaml."}
+              loss: {type: number}
               status: {type: string, enum: [held, dead], description: Left out for an ordinary price.}
               priced_as: {type: integer, description: "The nearest live bus, if a dead one is given its price."}
         constraints:
@@ -518,13 +528,14 @@ components:
             additionalProperties: false
             required: [kind, mw, price, region]
             properties:
-              {kind: {type: string, enum: [shortage, surplus, overload]}, bus: {type: integer}, branch: {type: integer},
+              {kind: {type: string, enum: [shortage, surplus, overload, losses]}, bus: {type: integer}, branch: {type: integer},
                contingency: {type: integer}, named_contingency: {type: integer}, interface: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}, held: {type: boolean},
                apart_from_links_mw: {type: number}}
         reserves: {type: array, items: {type: object}, description: "Its generators' awards, as in a dispatch of openapi.yaml, like the next two."}
         obligations: {type: array, items: {type: object}}
         requirements: {type: array, items: {type: object}, description: Those of the whole pool.}
         reserve_settlement: {type: number, description: "What it owes for reserve in $/h, apart from `settlement`."}
+        loss_mw: {type: number, description: What its buses take of the losses.}
         links:
           type: array
           description: The set points of the HVDC links that end in the region, as in a dispatch of openapi.yaml.
@@ -617,7 +628,7 @@ components:
             properties:
               {branch: {type: integer}, from: {type: integer}, to: {type: integer}, in_service: {type: boolean},
                mw_per_rad: {type: number}, shift_mw: {type: number}, limit_mw: {type: number}, emergency_mw: {type: number},
-               flow_mw: {$ref: "#/components/schemas/Flow"}}
+               resistance: {type: number}, point_mw: {type: number}, flow_mw: {$ref: "#/components/schemas/Flow"}}
         headroom:
           type: array
           description: What the region's generators offered beyond their set points, in each of the last 48 dispatches that covered it since the agent started.

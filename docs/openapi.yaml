@@ -277,8 +277,8 @@ paths:
         Between them:
 
         - `prices`: `Market`, `Location` (the bus), `Location Type`, `LMP`,
-          `Energy` (the `mean_lmp` of the pool, which is weighted by load), `Congestion` (`LMP` less
-          `Energy`) and `Loss` (0).
+          and its parts `Energy`, `Congestion` and `Loss`. Where the dispatch has no parts, `Energy` is the pool's `mean_lmp`, and `Loss` is 0.
+        - `losses`: the `Bus` that names an island, its `MW` and its price of `Energy`.
         - `setpoints`: `Generator` and `MW`. The very last column, `Generator LMP`, is the own price of one that may be lost.
         - `reserves`: `Generator`, `Product`, `MW` and `Price`.
         - `obligations`: `Zone`, `Product` and `MW`.
@@ -304,7 +304,7 @@ paths:
         Last, `prices` has `Price Status` (`computed`, `held` or `dead`) and `Priced As`, and `regions` has
         `Branches Watched` and `Inputs Commitment`, which are empty before format 3, `Unguarded` and `Reserve Settlement`.
       parameters:
-        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements]}}
+        - {name: table, in: path, required: true, schema: {type: string, enum: [prices, setpoints, constraints, violations, regions, exchanges, links, reserves, obligations, requirements, losses]}}
         - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/to"}
         - {name: view, in: query, schema: {type: string, enum: [spreadsheet]}, description: 'For Excel and the like: the file begins with a byte-order mark, and each name is written as `="NAME"`.'}
@@ -672,10 +672,11 @@ components:
         `surplus` is output at a bus that has nowhere to go. An `overload` is a flow beyond its limit: a branch's, that
         branch's in its worst `contingency` or `named_contingency`, or an `interface`'s.
         A `shortfall` is reserve that a `zone` lacks of a `product`. It has no region, and the mean price of its steps.
+        With `losses`, those of the island of `bus` are `mw` from the sum of their tangents.
       additionalProperties: false
       required: [kind, mw, price]
       properties:
-        kind: {type: string, enum: [shortage, surplus, overload, shortfall]}
+        kind: {type: string, enum: [shortage, surplus, overload, losses, shortfall]}
         bus: {type: integer}
         branch: {type: integer}
         contingency: {type: integer}
@@ -730,6 +731,14 @@ components:
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
         requirements: {$ref: "#/components/schemas/Requirements"}
+        losses:
+          type: array
+          description: What each island loses, apart from its absent regions, and its price of energy. One of its buses names it.
+          items:
+            type: object
+            additionalProperties: false
+            required: [bus, mw, price, region]
+            properties: {bus: {type: integer}, mw: {type: number}, price: {type: number}, region: {type: integer}}
         reserves:
           type: array
           description: The awards, and what each earns in $/MWh.
@@ -768,6 +777,8 @@ components:
               bus: {type: integer}
               lmp: {type: number}
               region: {type: integer}
+              energy: {type: number, description: "A part of `lmp`, if the bus's island has losses. Left out if 0, like the next."}
+              loss: {type: number, description: Another part. The rest is congestion.}
               status: {$ref: "#/components/schemas/PriceStatus"}
               priced_as: {$ref: "#/components/schemas/PricedAs"}
         constraints:
@@ -823,6 +834,7 @@ components:
               reserve_settlement: {type: number, description: "What it owes for reserve as well, in a pool that has products."}
               cost: {type: number, description: "The operator's own figure."}
               load_mw: {type: number}
+              loss_mw: {type: number, description: "What its buses take of the losses, or last took if it is absent. It is not in `load_mw`."}
               load_payment: {type: number, description: "The operator's own figure. Left out if the region has no prices."}
               generator_revenue: {type: number, description: "Likewise."}
               boundary: {$ref: "#/components/schemas/Hash"}
@@ -1069,6 +1081,7 @@ components:
         generation_mw: {type: number}
         load_mw: {type: number, description: Served or not.}
         net_export_mw: {type: number}
+        loss_mw: {type: number}
         settlement: {type: number, description: "What is owed to other regions, in $/h: the figure to settle on."}
         cost: {type: number}
         load_payment: {type: number}

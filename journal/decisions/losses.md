@@ -1,0 +1,40 @@
+# Marginal losses
+
+[The model](../../docs/model.md#losses) is one equation for each island, over every flow in it. No agent sees more than its own part.
+
+**A region states a tangent for each of its pieces:** a weight, an [entry](general-entries.md) with terms, and the slope of its end of each tie. It also states an **intake**, the shift factors of its buses' shares.
+**The leader bids for the losses** as it does for a link, with a tilt of 1.3e-9 $/MWh a MW so that it has no choice. That is one more bid and one more row for each island.
+**The sums go along the island's tree,** which the agents already check. So do the mean price and the mean loss part, which fix `energy` and the level of the loss parts.
+
+| option | verdict |
+| --- | --- |
+| The entry as a made-up monitored line | Its shift factors are not those of any edge, so a report could no longer be placed in its mesh. |
+| A bid for each piece's share, with rows to keep them in proportion | 400 regions would add 400 rows that always bind, where about 80 limits do now. |
+| The requirements' binary tree | A region can be in several islands, so every agent would carry a sum for each island in the pool. |
+| In the central solve, an offer and a limit | Both touch every bus, which fills the factor. One node at the end of the order costs a row. |
+
+The barrier holds the losses where they are, as it does a link, and the auction then moves them. ADMM's slopes have no effects on entries, so its rounds price only the losses of the boundary's angles, and the bids that end each interval add the rest.
+
+A rerun shares a held region's losses by its weights. That is not exact if the region was in several islands with losses.
+
+## Who checks each signed field
+
+| field | signed by | checked by | liar in `sim/losses.go` |
+| --- | --- | --- | --- |
+| weights, terms and tie slopes | agent | replicas: their ranges, and alike in every report and the result | `LossCheats` |
+| intakes | agent | replicas: each takes 1 MW from its own piece, and never changes | `LossCheats`, `TangentCheats` |
+| its entry and effects | agent | nobody. False ones cannot be run, and force a central solve | `TangentCheats` |
+| `loss_mw`, and the parts of its prices | agent | replicas: as it was told, and at the boundary. Readers: their sum | `LossCheats` |
+| the cap, and an island's weight, losses and price | leader | witnesses: the market. Neighbours: alike. The root's agent: the equations | `Mislosers`, `UnsummedLosses`, `UnsummedMean`, `LoweredLossCap` |
+| a piece's own tally | leader | witnesses: bit for bit. Its agent: its own flows and prices | `PhantomLosses`, `HeavierWeight`, `SkewedMean` |
+| its sum below | leader | witnesses. Each agent: its addition | `UntoldLosses`, `SteeperTies` |
+| the boundary's loss parts | leader | witnesses. Each agent: its buses' equations | `BentParts`, `ShiftedParts` |
+| the published `losses` | all | witnesses, and the root's agent | `UnlistedLosses` |
+| a held region's losses and parts | all | witnesses and auditors | `ChangedHeldLosses`, `ChangedHeldParts` |
+
+The referee judges each sealed dispatch by `gridtest.Losses`, which shares no code with those checks.
+
+## What a liar might try
+
+- Resistances are private, so nobody compares the two ends of a tie. An agent may state any slope up to 10, and so any losses up to the price cap. The others' buses take most of them. Enrolling each tie's resistance would not stop it, since its own lines serve as well.
+- The loss parts inside a region are its word, as its inside prices are. The bound on those prices is now on each less its loss part, so it no longer limits a liar. Neither figure enters a settlement between regions.

@@ -1,0 +1,8 @@
+# Tests that losses changed
+
+| test | change | why |
+| --- | --- | --- |
+| `csvfile`: `TestAFileOfAFeatureThatIsNotBuiltIsRefused` | removed | `flows.csv` was the last such file. |
+| `casefile`: the RAW case's expected branches | have resistances | They are now read. |
+| `operator`: the fuzz of input lists | also draws `flows` | |
+| `sim`: `miscounting` | lies only in a round that has a take-back | Under ADMM the earlier rounds have no tallies, and it panicked. |
