@@ -111,7 +111,7 @@ func ParseToRepeat(data []byte, limit int, v any) error {
 
 // The entries of many lists are too large for a count of values to be enough, and
 // no roster bounds an amendment at all. So a first pass, which keeps nothing, sees that each
-// entry of each list is at least half as long in JSON as in memory. The keys and
+// entry of each list is at least half as long in JSON as in memory, or has room for its required fields. The keys and
 // signatures of a genuine one make it so.
 type (
 	// A weighed stands for a T in that pass. Lists are the lists inside it.
@@ -152,7 +152,9 @@ type (
 
 func (*weighed[T, Lists]) UnmarshalJSON(data []byte) error {
 	if 2*uintptr(len(data)) < reflect.TypeFor[T]().Size() {
-		return errors.New("an entry of a list is too short to be complete")
+		if shortest, err := json.Marshal(new(T)); err != nil || len(data) < len(shortest) {
+			return errors.New("an entry of a list is too short to be complete")
+		}
 	}
 	return json.Unmarshal(data, new(Lists))
 }
