@@ -52,7 +52,7 @@ func theSumWith(t limits.Timing, travel, rejoining time.Duration) []term {
 	terms = append(terms,
 		term{name: "time to rejoin", agent: rejoining + returning, leader: returning},
 		term{name: fmt.Sprintf("%d changes of leader", changes), agent: changes * limits.RoundTime, leader: changes * limits.RoundTime},
-		term{name: "eight central solves or checks", agent: 8 * t.LongestJob(), leader: 8 * t.LongestJob()})
+		term{name: "four central solves", agent: 4 * t.LongestSolve(), leader: 4 * t.LongestSolve()})
 	return append(terms, sumOf(terms))
 }
 
@@ -125,10 +125,12 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%g s", float64(d.Milliseconds())/1000) }
 	small := *roster
 	small.Agents = roster.Agents[:9]
+	large := withBuses(70_000)
 	want := []string{
+		"**" + seconds(limits.TimingOf(large).LongestSolve()) + "** at 70,000", "a deadline of **" + seconds(limits.ShortestDeadline(large)) + "**",
 		"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**", "needs **" + seconds(limits.ShortestDeadline(&small)) + "**",
 		"rounds end at **" + seconds(timing.HurryToAudit(largestStandIn)) + "**",
-		"**" + seconds(timing.LongestJob()) + "** each", "**last call**, " + seconds(timing.LastCall()),
+		"**" + seconds(timing.LongestSolve()) + "** each", "**last call**, " + seconds(timing.LastCall()),
 	}
 	for name, limit := range map[string]time.Duration{
 		"GiveUp": timing.GiveUp, "Hurry": timing.Hurry, "Turn": timing.Turn, "Patience": timing.Patience, "AllowedDelay": timing.AllowedDelay,
@@ -192,14 +194,36 @@ func TestAPoolThatIsHeldToManyRoundsOrShortOfTimeHurriesNoSoonerForLongAudits(t 
 	}
 }
 
-// Under N-1, Westmark's honest central solve takes 2.4 s, and so does a witness's check of it: see journal/decisions/central-solve.md.
-func TestTheSumAllowsForWestmarksCentralSolveUnderContingencies(t *testing.T) {
-	if openbug.Expect(t, `the sum allows a central solve only`) {
+// withBuses is a pool with contingencies and the usual deadline.
+func withBuses(buses int) *pool.Roster {
+	roster := rosterWith(time.Minute, 0, 3)
+	roster.Settings.Market.Contingencies.All, roster.Extents.Total.Buses = true, buses
+	return roster
+}
+
+// A test in lab/solve holds the solves themselves to LongestSolve.
+func TestALargePoolsDefaultDeadlineHasRoomForItsCentralSolves(t *testing.T) {
+	for _, buses := range []int{9000, 25_000, 70_000, 100_000} {
+		roster := withBuses(buses)
+		if fits := limits.TimingOf(roster).Fits(); fits != (buses == 9000) {
+			t.Errorf("%d buses fit a minute: %t", buses, fits)
+		}
+		roster.Settings.PeriodMs = (5 * time.Minute).Milliseconds()
+		roster.Settings.DeadlineMs = limits.DefaultDeadline(roster).Milliseconds()
+		if timing := limits.TimingOf(roster); !addsUp(timing) {
+			t.Errorf("with %d buses the limits do not add up to %v", buses, timing.Deadline)
+		}
+	}
+}
+
+// An agent's briefs may take it one patience in an interval: see attendance.Register.Briefed.
+func TestTheSumAllowsForLongBriefs(t *testing.T) {
+	if openbug.Expect(t, `the sum leaves briefs only`) {
 		return
 	}
-	roster := rosterWith(time.Minute, 0, 3)
-	roster.Settings.Market.Contingencies.All, roster.Extents.Total.Buses = true, 9000
-	if timing := limits.TimingOf(roster); !timing.Fits() || timing.LongestJob() < 2400*time.Millisecond {
-		t.Error("the sum allows a central solve only", timing.LongestJob())
+	timing := limits.TimingOf(withBuses(9000))
+	terms := theSum(timing)
+	if left := timing.GiveUp - terms[len(terms)-1].agent; left < timing.Patience {
+		t.Error("the sum leaves briefs only", left)
 	}
 }

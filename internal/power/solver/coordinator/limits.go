@@ -37,6 +37,8 @@ const (
 	cascadePasses, longCascadePasses = 8, 12
 	// They are screened again once the gap has fallen so many times, after new pairs and after none.
 	busyFall, quietFall = 20, 1e4
+	// Or after so many iterations. In a shortage that fall can take fifty, and a pair that is found then undoes them all.
+	unscreenedSteps = 8
 	// The method goes back to a gap of so many times what the worst new pair's overload costs, or all of theirs.
 	worstRewound, totalRewound = 0.1, 1e-4
 )

@@ -16,7 +16,7 @@ import (
 // solve steps to the optimum. With contingencies it screens the flows on the way,
 // so that most pairs are taken in while the method has room for them.
 func (w *whole) solve() error {
-	meter, screenAt := w.market.Meter, firstScreenedGap
+	meter, screenAt, screenBy := w.market.Meter, firstScreenedGap, math.MaxInt
 	halfTime := meter.Spent + (meter.Limit-meter.Spent)/2
 	// Until half time, the iterations are counted from the last pass. A solve that still takes in
 	// pairs is getting somewhere, and to give up on it might have an honest region left out.
@@ -39,12 +39,13 @@ func (w *whole) solve() error {
 		if err != nil {
 			return &model.Failure{Cause: err.Error()}
 		}
-		if w.solver.Contingencies.On() && (done || w.problem.Gap() < screenAt) {
+		if w.solver.Contingencies.On() && (done || w.problem.Gap() < screenAt || w.problem.Iterations() >= screenBy) {
 			found, err := w.screen()
 			if err != nil {
 				return err
 			}
 			screenAt, w.screened = w.problem.Gap()/quietFall, slices.Clone(found)
+			screenBy = w.problem.Iterations() + unscreenedSteps
 			if w.takeIn(found) {
 				done, screenAt = false, w.problem.Gap()/busyFall
 				if meter.Spent <= halfTime {
@@ -96,7 +97,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	}
 	found := screener.Describe(names)
 	m.Meter.Add(int64(len(found)), market.FoundPairNs)
-	m.Meter.Add(w.ownPairs(), 2*market.MultiplicationNs)
+	m.Meter.Add(w.ownPairs()/int64(len(dense.Lanes{})), 2*market.MultiplicationNs) // a bound for each block
 	return found, nil
 }
 

@@ -16,6 +16,8 @@ const (
 	// The equations hold once the steps have left so small a share of what they first lacked.
 	leastUnmet = 1e-18
 
+	// However short the predictor's step, the corrector aims at this share of the gap. Or it would creep through a shortage.
+	mostLeft = 0.3
 	// A step stops short of the nearest bound by a share between these.
 	widestBerth, leastBerth = 5e-3, 1e-4
 	// A step that is shorter than longStep gets up to so many more correctors.
@@ -68,9 +70,9 @@ func (p *Problem) Step() (done bool, err error) {
 	// The predictor aims straight at the optimum. How far it gets says how much the corrector may ask for.
 	predicted := p.direct(lacks, func(*response) [2]float64 { return [2]float64{} })
 	left := p.gapAfter(predicted) / p.gap
-	target := float64(p.gap * min(max(left*left*left, 1e-6), 1))
+	target := float64(p.gap * min(max(left*left*left, 1e-6), mostLeft))
 	length := p.direct(lacks, func(r *response) [2]float64 {
-		return [2]float64{target - float64(r.move*r.pulls[0]*predicted), target + float64(r.move*r.pulls[1]*predicted)}
+		return [2]float64{target - float64(r.move*r.pulls[0]), target + float64(r.move*r.pulls[1])}
 	})
 	length = p.lengthen(lacks, length, target)
 	p.advance(length * (1 - min(max(left, leastBerth), widestBerth)))

@@ -1,0 +1,22 @@
+package limits
+
+import (
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// LongestSolve (1.5 s) is what the sum allows each central solve with its check. It is longer beyond 9,000 buses.
+func (t Timing) LongestSolve() time.Duration { return max(t.Deadline/10/Dispatches, t.solve) }
+
+// solveTime is how long a central solve of a real grid takes with its check, on a replica with four cores. A witness makes
+// its own solve while the leader does, so the check adds little. See journal/decisions/central-solve-at-scale.md.
+func solveTime(settings pool.Settings, r *pool.Roster) time.Duration {
+	// A larger grid also has a denser factor, and takes more iterations.
+	const perBus, perPairOfBuses = 155 * time.Microsecond, time.Nanosecond
+	buses := time.Duration(r.Extents.Total.Buses)
+	if !settings.Market.Contingencies.On() {
+		return buses * perBus
+	}
+	return buses * (perBus + buses*perPairOfBuses)
+}
