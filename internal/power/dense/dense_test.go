@@ -45,26 +45,22 @@ func TestVectorInstructionsGiveTheBitsOfThePlainLoops(t *testing.T) {
 	}
 }
 
-func TestSumsOfManyListsHaveTheBitsOfPlainLoops(t *testing.T) {
+func TestRoughSumsHaveTheBitsOfPlainLoops(t *testing.T) {
 	for _, n := range []int{0, 3, 13, RoughWidth, 3 * RoughWidth} {
-		got, want := make([]float64, n), make([]float64, n)
-		gotRoughly, wantRoughly := make([]float32, n), make([]float32, n)
-		scales, roughScales := make([]float64, 11), make([]float32, 11)
-		lists, roughLists := make([][]float64, 11), make([][]float32, 11)
+		got, want := make([]float32, n), make([]float32, n)
+		scales, lists := make([]float32, 11), make([][]float32, 11)
 		for k := range scales {
-			scales[k], roughScales[k] = 1/float64(k+3), 1/float32(k+3)
+			scales[k] = 1 / float32(k+3)
 			for i := range n {
-				lists[k], roughLists[k] = append(lists[k], float64(i-k)/7), append(roughLists[k], float32(i-k)/7)
-				want[i] += float64(scales[k] * lists[k][i])
-				wantRoughly[i] += float32(roughScales[k] * roughLists[k][i])
+				lists[k] = append(lists[k], float32(i-k)/7)
+				want[i] += float32(scales[k] * lists[k][i])
 			}
 		}
-		AddEachScaled(got, scales, lists)
-		CombineRoughly(gotRoughly[:n/3], roughScales, roughLists, 0)
-		CombineRoughly(gotRoughly, roughScales, roughLists, n/3)
+		CombineRoughly(got[:n/3], scales, lists, 0)
+		CombineRoughly(got, scales, lists, n/3)
 		for i := range n {
-			if got[i] != want[i] || gotRoughly[i] != wantRoughly[i] {
-				t.Fatalf("entry %d of %d is %v and %v, want %v and %v", i, n, got[i], gotRoughly[i], want[i], wantRoughly[i])
+			if got[i] != want[i] {
+				t.Fatalf("entry %d of %d is %v, want %v", i, n, got[i], want[i])
 			}
 		}
 	}

@@ -28,14 +28,12 @@ type auction struct {
 	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
 
 	all           []*offer
-	listed        []*offer    // the shortlist, which has every marginal offer; see sprint.go
-	columns       []*column   // of the shortlist
-	meanFactors   int         // how many shift factors an offer has
-	watchedOffers int         // how many of the nearest a sprint begins by watching
-	movers        []*offer    // scratch for search
-	amountsMW     []float64   // scratch for move
-	lists         [][]float64 // likewise
-	bends         []float64   // likewise
+	listed        []*offer  // the shortlist, which has every marginal offer; see sprint.go
+	columns       []*column // of the shortlist
+	meanFactors   int       // how many shift factors an offer has
+	watchedOffers int       // how many of the nearest a sprint begins by watching
+	movers        []*offer  // scratch for search
+	bends         []float64 // likewise
 	surveyWork    int64
 	radius        float64 // how far a sprint may move prices without a look at the other offers
 

@@ -68,12 +68,12 @@ type overload struct {
 }
 
 const (
-	firstGap    = 1e6
-	lastGap     = 0.3   // at which the auction takes over
-	leastGap    = 1e-6  // see ends
-	widthPerGap = 300.0 // of the auction's first stage
-	steepest    = 1e6   // MW for each $/MWh
-	barrierRows = 500   // so many limits must be far off for the barrier to pay: see swamped
+	firstGap                  = 1e6
+	lastGap                   = 0.3       // at which the auction takes over
+	stallingGap, stalledShare = 1e-3, 0.8 // see ends
+	widthPerGap               = 300.0     // of the auction's first stage
+	steepest                  = 1e6       // MW for each $/MWh
+	barrierRows               = 500       // so many limits must be far off for the barrier to pay: see swamped
 
 	fewestIterations, barrierIterations = 12, 70
 )
@@ -232,7 +232,9 @@ func (b *barrier) leastFactorWork() (work int64) {
 func (b *barrier) run(limit int64, endGap float64) bool {
 	m := b.problem
 	passWork := iterationWork(m, b.offers)
-	for iteration := 0; iteration < barrierIterations && m.Work < limit && !b.ends(endGap); iteration++ {
+	before := b.gap
+	for iteration := 0; iteration < barrierIterations && m.Work < limit && !b.ends(endGap, before); iteration++ {
+		before = b.gap
 		b.measure(iteration == 0)
 		if fewestIterations*b.leastFactorWork() > limit {
 			return false
@@ -249,8 +251,8 @@ func (b *barrier) run(limit int64, endGap float64) bool {
 }
 
 // ends reports whether it is time for the auction. If thousands of bids are still undecided then, as when loads share
-// a shortage, the barrier goes on until they are about as few as the limits.
-func (b *barrier) ends(endGap float64) bool {
+// a shortage, the barrier goes on until they are about as few as the limits, or until rounding stalls it.
+func (b *barrier) ends(endGap, before float64) bool {
 	const decidedShare = 0.1 // of its size, from an end
 	if b.gap > endGap {
 		return false
@@ -261,5 +263,5 @@ func (b *barrier) ends(endGap float64) bool {
 			undecided++
 		}
 	}
-	return b.gap <= leastGap || undecided <= 2*len(b.limits)
+	return b.gap <= stallingGap && b.gap > stalledShare*before || undecided <= 2*len(b.limits)
 }

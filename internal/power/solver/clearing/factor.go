@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -59,7 +60,7 @@ func (a *auction) findMarginal(among []*offer) (marginal []*offer) {
 func (a *auction) factorOf(marginal []*offer) {
 	a.sortSlots()
 	n, marginal := len(a.active), append(marginal, a.renewModes()...)
-	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)+n) / 6
+	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)/4+n) / 6
 	scaled := dense.Matrix{Stride: dense.StrideFor(n)}
 	a.scaled = slices.Grow(a.scaled[:0], len(marginal)*scaled.Stride)
 	scaled.Cells = a.scaled[:len(marginal)*scaled.Stride]
@@ -102,7 +103,6 @@ func (a *auction) activate(rows []int, sides []float64) {
 	a.extendColumns(a.columns, old)
 	a.extendWatch(0, old)
 	n := len(a.active)
-	response := dense.Matrix{Cells: make([]float64, len(rows)*n), Stride: n}
 	var slopes []float64
 	var lists [][]float64
 	for _, o := range append(a.factoredModes(), a.listed...) {
@@ -111,25 +111,44 @@ func (a *auction) activate(rows []int, sides []float64) {
 		}
 	}
 	marginal := len(slopes)
-	dense.InRuns(len(rows), n*marginal/8, func(from, to int) {
-		var scales [4]float64 // so many columns stay in the cache for all the rows
-		for first := 0; first < marginal; first += len(scales) {
-			some := lists[first:min(first+len(scales), marginal)]
-			for i := from; i < to; i++ {
-				for k, list := range some {
-					scales[k] = slopes[first+k] * list[old+i]
-				}
-				dense.AddEachScaled(response.Row(i, 0, n), scales[:len(some)], some)
-			}
-		}
-	})
-	a.problem.Work += int64(len(rows) * (n*(n+marginal) + len(a.problem.Island) + 20*len(a.listed)))
+	response := lastResponses(lists, slopes, old, n)
+	a.problem.Work += int64(len(rows) * (n*(n+marginal/4) + len(a.problem.Island) + 20*len(a.listed)))
 	for i := range rows {
 		if !a.grow(a.byRow(response.Row(i, 0, n))[:old+i+1]) {
 			a.refactor()
 			return
 		}
 	}
+}
+
+// lastResponses returns the rows of the response from one on, by slot, given the marginal offers' columns and slopes.
+func lastResponses(columns [][]float64, slopes []float64, first, n int) dense.Matrix {
+	const depth = 64
+	height, width := dense.Padded(n-first), dense.Padded(n)
+	parts := min(1+len(columns)/depth, 2*parallel.MostHands)
+	sums := dense.MapRuns(parts, len(columns)/parts*n*(4+n-first)/20, func(from, to int) dense.Matrix {
+		cells := zeroCells(depth * (height + width))
+		defer cellPool.Put(cells)
+		both := dense.Matrix{Cells: *cells, Stride: height + width} // the scaled end of a column, and then all of it
+		sum := dense.Matrix{Cells: make([]float64, (n-first+dense.TileRows-1)*width), Stride: width}
+		for top, end := from*len(columns)/parts, to*len(columns)/parts; top < end; top += depth {
+			count := min(depth, end-top)
+			for k, column := range columns[top : top+count] {
+				copy(both.Row(k, height, height+n), column)
+				for i, mw := range column[first:n] {
+					both.Cells[k*both.Stride+i] = slopes[top+k] * mw
+				}
+			}
+			for i := 0; i < n-first; i += dense.TileRows {
+				dense.AddProducts(sum.From(i, 0), both.From(0, i), both.From(0, height), count, width)
+			}
+		}
+		return sum
+	})
+	for _, sum := range sums[1:] {
+		dense.AddScaled(sums[0].Cells, 1, sum.Cells)
+	}
+	return sums[0]
 }
 
 func (a *auction) deactivate(i int) {

@@ -36,7 +36,8 @@ const (
 
 	ordinaryRows = 90 // with more active rows a step costs so much more that DirectWork is too few of them
 
-	listedNearest   = 56 // offers, beside the marginal ones
+	listedNearest   = 56   // offers, beside the marginal ones
+	listedFlat      = 1500 // or up to so many that are within flatRise
 	WatchedColumns  = 3000
 	unseenShare     = 0.3 // of its margin, by which a watch lets a multiplier move unseen
 	firstBatch      = 8   // see plan

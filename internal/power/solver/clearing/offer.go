@@ -75,8 +75,10 @@ func clip(x, low, high float64) float64 {
 }
 
 // inside takes one product in place of two comparisons, since no processor can foresee which end an offer is at.
-func (o *offer) inside() bool {
-	mw := o.slope * o.lift
+func (o *offer) inside() bool { return o.insideAt(o.lift) }
+
+func (o *offer) insideAt(lift float64) bool {
+	mw := o.slope * lift
 	return (mw-o.lowMW)*(o.highMW-mw) > 0
 }
 

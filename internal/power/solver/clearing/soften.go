@@ -70,15 +70,9 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	}
 	width = clip(a.sampleGaps()(nearOffers)/2, ordinaryWidth, widestWidth)
 	a.noteTaken()
-	if !a.crowded() && !a.swamped() {
-		for begin(); !a.crowded(); {
-			until := limit
-			if len(a.offers) > crowdedOffers {
-				until = min(limit, a.problem.Work+max(a.problem.DirectWork, surveysPerLook*a.surveyWork))
-			}
-			if a.iterate(until, check.AdmitMW) || a.problem.Work >= limit || a.iterations == 0 {
-				return width
-			}
+	if !a.swamped() {
+		if begin(); !a.growsCrowded(limit) {
+			return width
 		}
 		a.noteTaken()
 	}
@@ -88,6 +82,22 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	begin()
 	a.iterate(limit, check.AdmitMW)
 	return width
+}
+
+// growsCrowded clears a stage, unless it finds on the way that the stage is crowded.
+func (a *auction) growsCrowded(limit int64) bool {
+	for m := a.problem; ; {
+		until := limit
+		if len(a.offers) > crowdedOffers {
+			until = min(limit, m.Work+max(m.DirectWork, surveysPerLook*a.surveyWork))
+		}
+		if a.iterate(until, check.AdmitMW) || m.Work >= limit || a.iterations == 0 {
+			return false
+		}
+		if a.crowded() {
+			return true
+		}
+	}
 }
 
 // crowded reports whether so many offers are about marginal that a step in an easier market costs as much as a barrier's iteration.

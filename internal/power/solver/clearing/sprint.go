@@ -70,7 +70,7 @@ func nthLeast(list []float64, n int) float64 {
 func (a *auction) shortlist() (partial bool) {
 	var leftOut atomic.Bool
 	nthGap := a.sampleGaps()
-	near, far := max(nthGap(listedNearest), flatRise), nthGap(a.watchedOffers)
+	near, far := max(nthGap(listedNearest), min(flatRise, nthGap(listedFlat))), nthGap(a.watchedOffers)
 	joining, watched := sift(a.all, func(run []*offer) (joining, watched []*offer) {
 		for _, o := range run {
 			gap := o.gap()
@@ -249,28 +249,31 @@ func (s *sprint) unlistedMoves(rows []activeRow, changes []float64) []float64 {
 
 // move moves listed offers' prices, and the active rows' flows with what is taken of them, and of some plants that have moved.
 func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
-	flowsMW, amountsMW, lists := s.zerosBySlot(), s.amountsMW[:0], s.lists[:0]
+	type change struct {
+		flowsMW []float64
+		offers  int
+	}
+	flowsMW := s.zerosBySlot()
 	s.countPlants(flowsMW, plants)
-	for _, o := range offers {
-		if o.still(length) {
+	for _, c := range dense.MapRuns(len(offers), columnNs(len(flowsMW)), func(from, to int) change {
+		c := change{flowsMW: make([]float64, len(flowsMW))}
+		for _, o := range offers[from:to] {
+			if o.still(length) {
+				o.lift += length * o.move
+				continue
+			}
+			beforeMW := o.takenMW()
 			o.lift += length * o.move
-			continue
+			if mw := o.takenMW() - beforeMW; mw != 0 {
+				dense.AddScaled(c.flowsMW, mw, o.column.effects)
+				c.offers++
+			}
 		}
-		beforeMW := o.takenMW()
-		o.lift += length * o.move
-		if mw := o.takenMW() - beforeMW; mw != 0 {
-			amountsMW, lists = append(amountsMW, mw), append(lists, o.column.effects)
-		}
-	}
-	for _, sum := range dense.MapRuns(len(lists), columnNs(len(flowsMW)), func(from, to int) []float64 {
-		sum := make([]float64, len(flowsMW))
-		dense.AddEachScaled(sum, amountsMW[from:to], lists[from:to])
-		return sum
+		return c
 	}) {
-		dense.AddScaled(flowsMW, 1, sum)
+		dense.AddScaled(flowsMW, 1, c.flowsMW)
+		s.problem.Work += int64(c.offers * len(flowsMW) / 3)
 	}
-	s.amountsMW, s.lists = amountsMW, lists
-	s.problem.Work += int64(len(lists) * len(flowsMW) / 3)
 	for i, mw := range s.byRow(flowsMW) {
 		s.active[i].flowMW += mw
 	}
