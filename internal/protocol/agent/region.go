@@ -51,7 +51,8 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	it.data = it.inputs.Under(market, startsMW)
 	it.data.DateLinks(it.number)
 	method := roster.Settings.Optimiser()
-	method.AnswerBytes = limits.AnswerBytes(roster, r.self.ID, r.uplinkMbitS)
+	it.answerBytes = limits.AnswerBytes(roster, r.self.ID, r.uplinkMbitS)
+	method.AnswerBytes = it.answerBytes
 	method.ReportMemory = limits.ReportMemory(roster, r.self.ID)
 	r.optimiser.Use(method)
 	r.warnOfUnkept(roster.UnkeptLimits(it.inputs))

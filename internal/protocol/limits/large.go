@@ -48,6 +48,13 @@ func AnswerBytes(r *pool.Roster, region int, uplinkMbitS float64) int {
 	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
 }
 
+// WholePause is how long a replica must wait for a second whole copy of a report, given the agent's AnswerBytes.
+// One that asks again and again then takes at most a third of the agent's line, and ever less as the pause doubles.
+func (t Timing) WholePause(bytes, answerBytes int) time.Duration {
+	const shares = 3
+	return t.AllowedDelay * time.Duration(1+shares*bytes/max(answerBytes, 1))
+}
+
 // ReportMemory is the most that an agent lets a report take once it is decoded. That too leaves room for a result.
 func ReportMemory(r *pool.Roster, region int) int {
 	return MemoryPerByte * OwnCeiling(&r.Extents, region) * 3 / 4
