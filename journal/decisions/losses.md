@@ -3,7 +3,7 @@
 [The model](../../docs/model.md#losses) is one equation for each island, over every flow in it. No agent sees more than its own part.
 
 **A region states a tangent for each of its pieces:** a weight, an [entry](general-entries.md) with terms, and the slope of its end of each tie. It also states an **intake**, the shift factors of its buses' shares.
-**The leader bids for the losses** as it does for a link, with a tilt of 1.3e-9 $/MWh a MW so that it has no choice. That is one more bid and one more row for each island.
+**The leader bids for the losses** as it does for a link, with a tilt of 1.3e-9 $/MWh a MW so that it has no choice. That passes a cent only if an absurd load makes them 10⁷ MW. That is one more bid and one more row for each island.
 **The sums go along the island's tree,** which the agents already check. So do the mean price and the mean loss part, which fix `energy` and the level of the loss parts.
 
 | option | verdict |

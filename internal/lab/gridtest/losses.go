@@ -3,6 +3,7 @@ package gridtest
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -75,6 +76,9 @@ func (x Losses) Remove(regions []*grid.Region, d Dispatch) error {
 		share(byIsland[n.island[n.index[l.Bus]]], l.MW)
 	}
 	for _, r := range regions {
+		// A bus's share does not add to what it may shed or dump.
+		r.Gens = slices.Concat(r.Gens, penaltyUnits(r))
+		r.ShortagePrice, r.SurplusPrice = 0, 0
 		for i := range r.Buses {
 			r.Buses[i].ShuntMW += takenMW[r.Buses[i].ID]
 		}
@@ -114,7 +118,8 @@ func (x Losses) checkIsland(n *network, l IslandLoss, ends []end, flowMW map[int
 		meanPrice, priced = meanPrice+lmp*e.weightMW/weightMW(ends), priced && known
 		meanPart += parts[n.index[e.bus]] * e.weightMW / weightMW(ends)
 	}
-	if priced && exceeds(math.Abs(meanPrice-l.Price), TolerancePrice) {
+	const mwPerDollar = 7.5e8 // their tilt, which only an absurd load shows
+	if priced && exceeds(math.Abs(meanPrice+l.MW/mwPerDollar-l.Price), TolerancePrice) {
 		return fmt.Errorf("its energy has the price %g, but its buses' mean is %g", l.Price, meanPrice)
 	}
 	for i, bus := range n.buses {
@@ -124,4 +129,19 @@ func (x Losses) checkIsland(n *network, l IslandLoss, ends []end, flowMW map[int
 		}
 	}
 	return nil
+}
+
+// RandomPoints adds losses to a RandomMarket. The two ends of a tie have different points, and none is near its flow.
+func RandomPoints(seed uint64, interval int, regions []*grid.Region) {
+	random := rand.New(rand.NewPCG(3*seed+uint64(interval), 0))
+	draw := func(b *grid.Branch) { b.Resistance, b.PointMW = 3e-4*random.Float64(), 40*random.NormFloat64() }
+	for _, r := range regions {
+		for i := range r.Lines {
+			draw(&r.Lines[i])
+		}
+		for i := range r.Ties {
+			draw(&r.Ties[i].Branch)
+		}
+		r.LossPriceCap = 2*r.ShortagePrice + 1000
+	}
 }

@@ -63,7 +63,20 @@ func judgeReserves(own []*grid.Region, m grid.Market, inForceMW map[int]float64,
 			return d, x, err
 		}
 	}
-	return d, x, cmp.Or(x.CheckRequirements(), gridtest.CheckOptimal(charged, d))
+	return d, x, cmp.Or(x.CheckRequirements(), lossesOf(m, out).Remove(charged, d), gridtest.CheckOptimal(charged, d))
+}
+
+func lossesOf(m grid.Market, out Outcome) gridtest.Losses {
+	x := gridtest.Losses{Cap: m.LossPriceCap, Parts: map[int]float64{}}
+	for _, res := range out.Results {
+		for _, island := range res.Boundary.Lost() {
+			x.Islands = append(x.Islands, gridtest.IslandLoss(island))
+		}
+		for _, p := range res.Outputs.Parts {
+			x.Parts[p.Bus] = p.Loss
+		}
+	}
+	return x
 }
 
 func farthestMW[K comparable](a, b map[K]float64) (mw float64) {
@@ -74,7 +87,11 @@ func farthestMW[K comparable](a, b map[K]float64) (mw float64) {
 }
 
 // Offers tie all over these markets, so agreement on the MW shows that no way of solving leaves the leader a choice.
-func TestEveryWayOfSolvingGivesTheSameOptimalReserves(t *testing.T) {
+func TestEveryWayOfSolvingGivesTheSameOptimalReserves(t *testing.T) { compareWays(t, false) }
+
+func TestEveryWayOfSolvingGivesTheSameOptimalLosses(t *testing.T) { compareWays(t, true) }
+
+func compareWays(t *testing.T, lossy bool) {
 	t.Parallel()
 	ways := []Options{{Method: model.Method{Bids: true, Window: 0.04, Relative: true}}, {}, {lead: func(s *coordinator.Solver, in []model.Input) (*model.Update, error) {
 		s.Overdue = true
@@ -87,6 +104,10 @@ func TestEveryWayOfSolvingGivesTheSameOptimalReserves(t *testing.T) {
 			for interval := range 3 {
 				own := gridtest.RandomMarket(seed, interval)
 				m := gridtest.RandomReserves(seed, interval, own)
+				if lossy {
+					gridtest.RandomPoints(seed, interval, own)
+					m.LossPriceCap = own[0].LossPriceCap
+				}
 				var data []*grid.Region
 				for _, r := range own {
 					data = append(data, r.Under(m, inForceMW))

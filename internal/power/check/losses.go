@@ -196,7 +196,7 @@ func checkPieceLosses(b *model.Boundary, n node, p model.PieceLosses, sum lossSu
 		!dense.Within(k*(SummedMW+summedShare*sum.sizeMW), told.MW-sum.MW, told.BackMW-sum.BackMW),
 		!dense.Within(k*(summedPrice+summedShare*sum.sizePrice), told.Price-sum.Price, told.BackPrice-sum.BackPrice, told.Part-sum.Part):
 		return errors.New("do not add up to what its island was told")
-	case b.Back == nil && (p.BackMW != 0 || p.BackPrice != 0 || p.Own.BackMW != 0 || p.Own.BackPrice != 0):
+	case b.Back == nil && !dense.Within(0, p.BackMW, p.BackPrice, p.Own.BackMW, p.Own.BackPrice):
 		return errors.New("are taken back, though nothing else is")
 	case p.WeightMW > 0 && model.ShareAt(b.Curtail, n.bus) != 0:
 		return errors.New("could give way, and yet a held exchange does")

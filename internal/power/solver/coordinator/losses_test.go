@@ -3,9 +3,12 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"
@@ -18,6 +21,10 @@ func lossy(change func(*grid.Region)) []*grid.Region {
 	data := sketch{regions: []int{1, 1, 2, 3}, loadsMW: []float64{0, 0, 0, 150},
 		gens:     []grid.Gen{{Bus: 1, C1: 10}, {Bus: 4, C1: 50}},
 		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 100), sketchedLine(2, 3, 0.1, 0), sketchedLine(3, 4, 0.1, 0)}}.split()
+	return withLosses(data, change)
+}
+
+func withLosses(data []*grid.Region, change func(*grid.Region)) []*grid.Region {
 	for _, r := range data {
 		r.Penalties = grid.DefaultMarket().Penalties
 		r.LossPriceCap = 10000
@@ -61,6 +68,27 @@ func TestLossesAreSharedPricedAndHeld(t *testing.T) {
 	}
 }
 
+// The pool makes every agent's checks, and a witness's.
+func TestRandomRegionsAreHeldInALossyPool(t *testing.T) {
+	for seed := range uint64(longtest.Choose(12, 600)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := reservingPool()
+			if seed%4 == 0 {
+				p = p.centrally()
+			}
+			for interval := range 3 {
+				data := gridtest.RandomMarket(seed, interval)
+				gridtest.RandomPoints(seed, interval, data)
+				p.solve(t, data)
+				if len(data) > 1 {
+					p.absent = map[int]bool{data[(int(seed)+interval)/2%len(data)].ID: true}
+				}
+			}
+		})
+	}
+}
+
 func TestLossesGiveWayInAnIslandThatIsDark(t *testing.T) {
 	for _, p := range []*testPool{reservingPool(), reservingPool().centrally()} {
 		var lost model.AllLost
@@ -95,6 +123,10 @@ func TestEachFalseFigureOfAClaimsLossesIsCaught(t *testing.T) {
 func TestARegionTurnsDownLossesThatAreNotItsOwn(t *testing.T) {
 	iv := reservingPool().centrally().solve(t, lossy(nil))
 	r := iv.regions[1]
+	eachFails(t, iv.results[1], func(res *model.Result) error {
+		_, _, err := check.Inside(r.Network, iv.data[0], res, 1)
+		return err
+	}, func(res *model.Result) { res.Outputs.Parts[0].Loss += 1e-5 }, func(res *model.Result) { res.Outputs.LossMW += 1e-6 })
 	for i, c := range []struct {
 		want string
 		lie  model.LossTally
@@ -134,6 +166,27 @@ func TestMalformedLossesAreTurnedDown(t *testing.T) {
 		func(r R) { r.Intakes[0].ShiftFactors[0] /= 2 },
 		func(r R) { r.Intakes[0].OnEntry = nan },
 	)
+	eachFails(t, in[1].Report, func(r R) error { return r.ValidateShape(in[1].Equivalent) }, // which has no offers
+		func(r R) { r.Entries = nil },
+		func(r R) {
+			r.Bids, r.Entries = nil, append(r.Entries, reservingPool().solve(t, reserving(nil)).in[0].Report.Entries[0])
+		},
+		func(r R) { r.Entries = append(r.Entries, model.Entry{EntryName: model.LossEntry(1)}) },
+	)
+	if later := resend(t, in[0].Report); !later.Extends(in[0].Report) {
+		t.Error("a report does not extend itself")
+	} else if later.Intakes[0].OnEntry++; later.Extends(in[0].Report) {
+		t.Error("a report may change its intake")
+	}
+	type B = *model.Boundary
+	eachFails(t, iv.boundaries[1], B.ValidateBorder,
+		func(b B) { b.Ratings.Tangents.Pieces[0].Terms = []model.Term{{Bus: 1, MWPerRad: 1}} },
+		func(b B) { b.Losses.Parts, b.Losses.FineParts = nil, nil },
+	)
+	eachFails(t, &u.Slices[0], func(s *model.Slice) error {
+		return s.Validate(in[0].Equivalent, len(in[0].Report.Monitored), in[0].Report.Bids.Count())
+	}, func(s *model.Slice) { s.Losses.Cap = 0 })
+	eachFails(t, &iv.results[1].Outputs, (*model.Outputs).Validate, func(o *model.Outputs) { o.Parts[0].Energy = 0 })
 	type L = *model.Losses
 	eachFails(t, iv.boundaries[1].Losses, func(l L) error { return l.Validate(1, true) },
 		func(l L) { l.PieceOf = nil },
@@ -149,10 +202,31 @@ func TestMalformedLossesAreTurnedDown(t *testing.T) {
 	if lie.Slices[1].Losses.Pieces[0].Below.MW++; examine.Disprove(in, iv.data[0].Penalties, lie) == nil {
 		t.Error("a false tally is no proof")
 	}
+	if b := iv.boundaries[2]; !b.Repeats(&u.Slices[1]) || b.Repeats(&lie.Slices[1]) {
+		t.Error("boundary values must repeat the tally")
+	}
 	p.absent = map[int]bool{2: true}
 	held := p.solve(t, lossy(nil)).boundaries
 	eachFails(t, held[2], func(b *model.Boundary) error { return check.StandIn(p.standIns[2], b, held) },
 		func(b *model.Boundary) { b.Losses.Pieces[0].Own.MW++ })
+}
+
+func TestLossesStayInTheirOwnPiece(t *testing.T) {
+	// Region 1's pieces are buses 1 and 2, and buses 3 and 4.
+	data := sketch{regions: []int{1, 1, 1, 1, 2}, loadsMW: []float64{5, 5, 5, 5, 0}, gens: []grid.Gen{{Bus: 5, C1: 10}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0), sketchedLine(3, 4, 0.1, 0),
+			sketchedLine(5, 1, 0.1, 0), sketchedLine(5, 2, 0.1, 0), sketchedLine(5, 3, 0.1, 0), sketchedLine(5, 4, 0.1, 0)}}.split()
+	iv := reservingPool().solve(t, withLosses(data, nil))
+	in, claim := iv.inputs[0][0], iv.regions[1].Claim(iv.final)
+	claim.Result = resend(t, claim.Result)
+	slices.Reverse(claim.Result.Boundary.Losses.PieceOf)
+	wantVerdict(t, 0, claim.ExactBorder(1, iv.boundaries), "for the pieces")
+	type R = *model.Report
+	eachFails(t, in.Report, func(r R) error { return r.ValidateShape(in.Equivalent) },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Bus = 1 },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Terms = r.Ratings.Tangents.Pieces[1].Terms },
+		func(r R) { r.Intakes[0] = r.Intakes[1] },
+	)
 }
 
 func TestLossesMustAddUpAlongTheIslandsTree(t *testing.T) {
@@ -177,6 +251,11 @@ func TestLossesMustAddUpAlongTheIslandsTree(t *testing.T) {
 			}
 		}
 	}
+	takeBackPrice := func(price float64) func(all) {
+		return every(func(p P) {
+			p.BackPrice, p.Own.BackPrice, p.Below.BackPrice = price, price, price*p.Below.WeightMW/p.WeightMW
+		})
+	}
 	for i, lie := range []struct {
 		want   string
 		change func(*grid.Region)
@@ -189,6 +268,7 @@ func TestLossesMustAddUpAlongTheIslandsTree(t *testing.T) {
 		{"do not add up", nil, every(func(p P) { p.Below.WeightMW *= 1.001 })},
 		{"do not add up", nil, every(func(p P) { p.Own.MW += 1e-3 })},
 		{"do not add up", nil, every(func(p P) { p.Own.Price += 1e-3 })},
+		{"do not add up", nil, atRoot(model.LossTally{WeightMW: 1e-9})},
 		{"are left out", withoutPoints, func(told all) {
 			for region, b := range reservingPool().solve(t, lossy(nil)).boundaries {
 				p, genuine := &told[region].Losses.Pieces[0], b.Losses.Pieces[0]
@@ -203,6 +283,16 @@ func TestLossesMustAddUpAlongTheIslandsTree(t *testing.T) {
 		{"the mean", nil, atRoot(model.LossTally{BackPrice: 1e-3})},
 		{"from the sum", nil, atRoot(model.LossTally{MW: 1e-3, BackMW: -1e-3})},
 		{"from the sum", withoutLoad, atRoot(model.LossTally{MW: 4})},
+		{"a held exchange does", nil, func(b all) { b[1].Curtail, b[2].Curtail, b[3].Curtail = []float64{1}, []float64{1}, []float64{1} }},
+		{"beyond their cap", withoutLoad, takeBackPrice(-1e-3)},
+		{"give way under it", withoutLoad, takeBackPrice(1e-3)},
+		{"nothing else is", nil, func(told all) {
+			takeBackPrice(1e-3)(told)
+			for _, b := range told {
+				p := &b.Losses.Pieces[0]
+				b.Back, p.BackMW, p.Own.BackMW, p.Below.BackMW = nil, 0, 0, 0
+			}
+		}},
 		{"has a loss part", withoutPoints, func(b all) { b[1].Losses.Parts[0], b[2].Losses.Parts[0], b[3].Losses.Parts[0] = 1, 1, 1 }},
 		{"does not follow from its neighbours'", nil, func(b all) { b[3].Losses.Parts[0] += 1e-6 }},
 	} {
