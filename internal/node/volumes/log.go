@@ -1,9 +1,10 @@
 package volumes
 
 import (
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"io/fs"
+	"strings"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/protocol/vault"
@@ -14,10 +15,18 @@ const (
 	logName = "vault-log"
 	// logBytes is the size at which the log is emptied into the volumes. That is about once an hour at 9,000 buses.
 	logBytes    = 8 << 20
-	lengthBytes = 4
+	sectorBytes = 4096
 )
 
-// A logged is a record in the log. It comes after its length, and ends with its CRC-32C.
+// Records are framed as in SLIP (RFC 1055), and not by their lengths. So damage to one hides none of those after it.
+const frameEnd = "\xc0"
+
+var (
+	escape   = strings.NewReplacer(frameEnd, "\xdb\xdc", "\xdb", "\xdb\xdd")
+	unescape = strings.NewReplacer("\xdb\xdc", frameEnd, "\xdb\xdd", "\xdb")
+)
+
+// A logged is a record in the log. It ends with its CRC-32C.
 type logged vault.Record
 
 // Code implements wire.Value.
@@ -30,7 +39,7 @@ func (r *logged) Code(c *wire.Coder) {
 func encodeLog(records []vault.Record) (encoded []byte) {
 	for i := range records {
 		record := disk.AppendChecksum(wire.Encode((*logged)(&records[i])))
-		encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(record))), record...)
+		encoded = append(encoded, frameEnd+escape.Replace(string(record))+frameEnd...)
 	}
 	return encoded
 }
@@ -49,16 +58,16 @@ func readLog(folder disk.FS) (records []vault.Record, used bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
-	rest := make([]byte, min(sizeBytes, logBytes))
-	n, _ := file.ReadAt(rest, 0) // an unreadable sector is damage like any other
-	for rest = rest[:n]; len(rest) > lengthBytes; {
-		end := lengthBytes + min(int64(binary.BigEndian.Uint32(rest)), int64(len(rest)-lengthBytes))
-		record := rest[lengthBytes:end]
+	all := make([]byte, min(sizeBytes, logBytes))
+	for at := 0; at < len(all); at += sectorBytes {
+		_, _ = file.ReadAt(all[at:min(at+sectorBytes, len(all))], int64(at)) // an unreadable sector is damage like any other
+	}
+	for frame := range bytes.SplitSeq(all, []byte(frameEnd)) {
+		record := []byte(unescape.Replace(string(frame)))
 		var r logged
 		if disk.ChecksumHolds(record) && wire.DecodeOwn(record[:len(record)-vault.RecordOverheadBytes], &r) == nil {
 			records = append(records, vault.Record(r))
 		}
-		rest = rest[end:]
 	}
 	return records, sizeBytes > 0, nil
 }

@@ -117,10 +117,12 @@ func (f *Files) remember(records []vault.Record) {
 	}
 }
 
-func (f *Files) forget(which func(vault.Place) bool) {
+func (f *Files) forget(v vault.Volume) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	maps.DeleteFunc(f.recent, func(p vault.Place, _ []byte) bool { return which(p) })
+	for p := vault.Place(v); p.Volume() == v; p.Seq++ {
+		delete(f.recent, p)
+	}
 }
 
 func (f *Files) syncedSize(v vault.Volume) (sizeBytes int64, err error) {
@@ -214,8 +216,6 @@ func (f *Files) emptyLog(more []vault.Record) error {
 	if err := f.writeVolumes(append(records, more...)); err != nil {
 		return err
 	}
-	// From here on the log may be gone. To write its records a second time would put their only copies at risk.
-	f.forget(func(vault.Place) bool { return true })
 	if err := appendLog(f.folder, nil, 0); err != nil {
 		return err
 	}
@@ -244,7 +244,11 @@ func (f *Files) writeVolumes(records []vault.Record) error {
 			return err
 		}
 		defer file.Close()
-		return add(file, byVolume[volumes[i]])
+		if err := add(file, byVolume[volumes[i]]); err != nil {
+			return err
+		}
+		f.forget(volumes[i]) // so that a later try takes no more room, and puts no only copy at risk
+		return nil
 	})
 	if err == nil && f.unlisted {
 		err = f.folder.SyncDir()
@@ -281,7 +285,7 @@ func add(file disk.File, records []vault.Record) error {
 func (f *Files) Remove(v vault.Volume) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
-	f.forget(func(p vault.Place) bool { return p.Volume() == v })
+	f.forget(v)
 	if err := f.folder.Remove(name(v)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

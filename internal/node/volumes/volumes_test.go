@@ -171,3 +171,40 @@ func TestADamagedLogIsNeverMisreadAndCanBeMended(t *testing.T) {
 		}
 	}
 }
+
+// The party tries again in every beat. Were each try to write the whole log anew, it would use up any room that is freed.
+func TestALogIsEmptiedOnceThereIsRoomForOneCopyOfIt(t *testing.T) {
+	const sizeBytes = 100_000
+	folder, records, next := disktest.New(), atOnce(1, sizeBytes), atOnce(2, 2)
+	write(t, Open(folder), records...)
+	f, fullBytes := Open(folder), folder.UsedBytes()
+	f.AtOnce = 1
+	var err error
+	for freed := range int64(len(records)) {
+		folder.SetCapacity(fullBytes + (freed+1)*sizeBytes*11/10)
+		err = f.Write(next)
+	}
+	folder.PowerLoss(rand.New(rand.NewPCG(1, 1)))
+	if lost := lacking(t, Open(folder), append(records, next...)...); err != nil || lost > 0 {
+		t.Errorf("%d records are missing: %v", lost, err)
+	}
+}
+
+func TestDamageToTheLogCostsOnlyTheRecordThatItHits(t *testing.T) {
+	whole := disktest.New()
+	f := Open(whole)
+	var records []vault.Record
+	for seq := range uint64(10) {
+		next := atOnce(seq, 40)
+		next[0].Data = append(encodeLog(records[:seq]), "\xdb\xdc"...) // an agent chooses its entries' bytes
+		write(t, f, next...)
+		records = append(records, next...)
+	}
+	for seed := range uint64(500) {
+		folder := whole.Clone()
+		folder.FlipBit(rand.New(rand.NewPCG(seed, 1)))
+		if lost := lacking(t, Open(folder), records...); lost > 1 {
+			t.Fatalf("seed %d: one bit costs %d of %d records", seed, lost, len(records))
+		}
+	}
+}
