@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,6 +78,21 @@ func (p *Party) regionNumbers() (numbers []int, err error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
+}
+
+// UseNextRegion is UseRegion for a file that is to be enrolled. An agent turns to that only once its own
+// no longer fits the roster, so it would never bid one that has other figures for the same equipment.
+func (p *Party) UseNextRegion(path string) error {
+	own := RegionVersion{Region: p.Region}
+	if err := p.UseRegion(path); err != nil {
+		return err
+	}
+	var next pool.Member
+	if next.Describe(p.Region); own.Fits(&next) && !reflect.DeepEqual(own.Region, p.Region) {
+		return fmt.Errorf("%s has the same equipment as the agent's own file, so no amendment would bring its figures into force: "+
+			"put it in place of %s when they are to hold, and restart the agent", path, p.Path(RegionFile))
+	}
+	return nil
 }
 
 // AddRegionVersion copies a file into RegionsDir as the newest version, unless it is that already.
