@@ -20,7 +20,8 @@ Leads are numbered from 2³², because a RAW file's generators use nine digits, 
 | --- | --- |
 | Each region states how its capacity comes out at its boundary and on each of its lines | As many numbers as its buses, from which the replicas could work out the same, and nobody could check that they fit its network. |
 | A solve of the skeleton for each unit in each interval | Capacities change with the wind, so every agent would make them all at every seal. |
-| **Capacities by bus, and one solve for the whole fleet** | Chosen. Each unit's own column lasts as long as the network. |
+| Every region is shown all the capacities at the boundaries, and makes one solve for the whole fleet | Built first, in a8269ffb. Exact to the bit, but it sends each agent a number for every bus of the skeleton in every interval. |
+| **The replicas make that solve, and each region checks that its own buses balance** | Chosen. An agent is shown its own angles and its neighbours'. Replicas that all lie gain a part in 10⁹ of the capacity at each bus. Each unit's own column lasts as long as the network. |
 
 Every branch is screened against every such contingency, and every region is shown them all. So their members are bounded at 1,024, which is 0.7 GB in a replica of 88,000 branches.
 
@@ -34,7 +35,7 @@ Every branch is screened against every such contingency, and every region is sho
 | the unit's output, and whether it is on | Replicas: the stand-in has the published output (`Claim.checkLeads`). | `TestARegionGivesOneAccountOfAUnitThatMayBeLost` |
 | `OwnPrices` | Its agent (`Inside`), or its auditors. Replicas: the bus's price less the lead's shadow price. Readers: just those units have one, and the revenue. | `LostUnitCheats` |
 | a lead's share in a pair | Witnesses, to the bit, and the line's region or its auditors | `Misnamers`, `NamedLies` |
-| `Docket.CapacitiesMW`, `Part.Pickups` | Each region its own, to the bit | `LostUnitLies`, `TestNoRegionTakesAFalseDocketOfLostUnits` |
+| `Docket.Fleet`, `Part.Pickups` | Each region the balance of its buses (`checkFleet`), which at an island's ground gives the total. Its pickups to the bit. | `LostUnitLies`, `TestNoRegionTakesAFalseDocketOfLostUnits` |
 
 ## What a liar might try
 

@@ -29,7 +29,7 @@ var LostUnitCheats = []Harm{
 // LostUnitLies are those of all the replicas together, in a pool whose first named contingency loses a unit.
 var LostUnitLies = []PairLie{
 	hidingFirstNamed(" that says that nothing could pick it up", func(d *contingency.Docket) {
-		d.CapacitiesMW = make([][]float64, len(d.CapacitiesMW))
+		d.Fleet.IslandsMW = make([]float64, len(d.Fleet.IslandsMW))
 	}),
 	hidingFirstNamed(" that gives the unit all the capacity", func(d *contingency.Docket) { d.Shown[0].Parts[0].Pickups[0].MW = 1e6 }),
 }

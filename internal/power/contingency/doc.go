@@ -26,5 +26,5 @@
 //
 // A named contingency loses several branches (named.go). The replicas work it out from the regions' [Part]s, and screen every
 // line against it (faults.go). A brief's [Docket] lets each region do the same for its own (docket.go). Both search as exposure.go does.
-// One may lose units too (pickup.go).
+// One may lose units too (pickup.go, fleet.go).
 package contingency

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/power/grid"
@@ -16,11 +15,11 @@ import (
 // A Docket is a brief's account of the named contingencies. The dispatch commits to all of it but Shown. A region is shown each
 // contingency in which it has a part, and vouches for that part and for the entry. So the others can rule out most by their entries alone.
 type Docket struct {
-	Entries      []Entry     // one for each
-	Busy         []Bitmap    // by region: see holding
-	CapacitiesMW [][]float64 // likewise, if the pool may lose a unit
-	Root         merkle.Hash
-	Shown        []Shown // ascending
+	Entries []Entry  // one for each
+	Busy    []Bitmap // by region: see holding
+	Fleet   *Fleet   // nil unless the pool may lose a unit
+	Root    merkle.Hash
+	Shown   []Shown // ascending
 }
 
 // An Entry is zero for a contingency that has no branch in service.
@@ -79,7 +78,7 @@ func (f *Flow) docket() *Docket {
 	if len(n.all) == 0 {
 		return nil
 	}
-	d := &Docket{Entries: make([]Entry, len(n.all)), Busy: n.busy, CapacitiesMW: n.capacitiesMW, Shown: make([]Shown, len(n.all))}
+	d := &Docket{Entries: make([]Entry, len(n.all)), Busy: n.busy, Fleet: n.fleet, Shown: make([]Shown, len(n.all))}
 	flows, leaves := f.namedFlows(), make([]merkle.Hash, len(n.all))
 	spread(len(n.all), func(i int) {
 		shown := &d.Shown[i]
@@ -131,7 +130,7 @@ func (d *Docket) excerpt(to *Patch, feared []float64, priced []Priced) *Docket {
 	if d == nil {
 		return nil
 	}
-	some := &Docket{Entries: d.Entries, Busy: d.Busy, CapacitiesMW: d.CapacitiesMW, Root: d.Root}
+	some := &Docket{Entries: d.Entries, Busy: d.Busy, Fleet: d.Fleet.excerpt(to), Root: d.Root}
 	for _, number := range d.needed(to, feared, priced) {
 		some.Shown = append(some.Shown, d.Shown[number-1])
 	}
@@ -159,8 +158,8 @@ func (a *Audit) openDocket(d *Docket, feared []float64) error {
 	if d == nil || len(d.Entries) != count || len(d.Busy) != regions || slices.ContainsFunc(d.Entries, foreign) {
 		return errors.New("the named contingencies are not those of the pool")
 	}
-	if a.under.LosesGens() && len(d.CapacitiesMW) != regions || !a.under.LosesGens() && len(d.CapacitiesMW) > 0 {
-		return errors.New("the capacities that pick up a lost unit are not those of the pool")
+	if err := a.openFleet(d.Fleet); err != nil {
+		return err
 	}
 	isShown := map[int]bool{}
 	for _, s := range d.Shown {
@@ -186,7 +185,7 @@ type namedAudit struct {
 	exposure *exposure
 	own      holding // less the parts that have been shown
 	counted  Count
-	fleet    func() *fleet
+	fleet    *fleet
 	events   map[int][2]*event // scheduled and published, by number
 }
 
@@ -213,12 +212,11 @@ func (n *namedAudit) begin() error {
 	if !bytes.Equal(n.brief.Docket.Busy[n.regionIndex], n.own.busy) {
 		return errors.New("the region's idle buses are misstated")
 	}
-	stated := n.brief.Docket.CapacitiesMW
-	if len(stated) > 0 && !slices.Equal(stated[n.regionIndex], n.own.capacitiesMW) {
-		return errors.New("the region's capacities are misstated")
+	n.fleet = n.skeleton.fleetOf(n.brief.Docket.Fleet)
+	if n.fleet == nil {
+		return nil
 	}
-	n.fleet = sync.OnceValue(func() *fleet { return n.skeleton.newFleet(stated) })
-	return nil
+	return n.checkFleet(n.fleet, n.own.capacitiesMW)
 }
 
 func (n *namedAudit) flowAt(at int) carried { return n.exposure.flow(&n.View, n.flows, at) }
@@ -233,7 +231,8 @@ func (n *namedAudit) take(s Shown) error {
 		return fmt.Errorf("named contingency %d is wrongly skipped, guarded against or graded", s.Number)
 	}
 	if at := slices.IndexFunc(s.Parts, func(part Part) bool { return part.Index == n.regionIndex }); at >= 0 {
-		own := n.own.parts[s.Number].carrying(func(id int) carried { return n.flowAt(n.exposure.at[id]) })
+		own := n.exposure.pickingUp(n.own.parts[s.Number], s.Number, n.fleet)
+		own = own.carrying(func(id int) carried { return n.flowAt(n.exposure.at[id]) })
 		if !bytes.Equal(wire.Encode(&own), wire.Encode(&s.Parts[at])) {
 			return fmt.Errorf("the region's part of named contingency %d is misstated", s.Number)
 		}
@@ -261,7 +260,7 @@ func (n *namedAudit) faultOf(s Shown) (*fault, error) {
 	if known := n.exposure.effects[s.Number]; known != nil {
 		before = known.trip
 	}
-	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet(), before)
+	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet, before)
 	if f.trip != nil && f.trip != before {
 		*n.budget -= Budget(len(f.members))
 	}
@@ -295,18 +294,15 @@ func (s *Skeleton) fitsPart(part Part, withGens bool) bool {
 			return false
 		}
 	}
-	for at, m := range part.Members {
+	for _, m := range part.Members {
 		if s.tieOrBlank(part.Index, m.Branch).tie {
 			continue
 		}
 		if max(m.Ends[0], m.Ends[1]) >= len(part.Pieces) || slices.ContainsFunc(m.Terms, func(t Term) bool { return foreign(t.Bus) }) {
 			return false
 		}
-		if withGens && (at >= len(part.Pickups) || foreign(part.Pickups[at].Anchor)) {
-			return false
-		}
 	}
-	return len(part.Members) > 0
+	return len(part.Members) > 0 && (!withGens || len(part.Pickups) == len(part.Members))
 }
 
 func (n *namedAudit) checkCount() error {
@@ -393,7 +389,14 @@ func (d *Docket) CodeCommitted(c *wire.Coder) {
 		wire.Uint(c, &e.Grade)
 	})
 	wire.List(c, &d.Busy, maxRegions)
-	wire.Each(c, &d.CapacitiesMW, maxRegions, (*wire.Coder).Floats)
+	hasFleet := d.Fleet != nil
+	c.Bool(&hasFleet)
+	if hasFleet && c.Decoding() {
+		d.Fleet = new(Fleet)
+	}
+	if hasFleet {
+		d.Fleet.codeCommitted(c)
+	}
 	c.Fixed(d.Root[:])
 }
 
@@ -401,6 +404,9 @@ func (d *Docket) CodeCommitted(c *wire.Coder) {
 func (d *Docket) Code(c *wire.Coder) {
 	const longestPath = 14 // for grid.MaxNamed
 	d.CodeCommitted(c)
+	if d.Fleet != nil {
+		d.Fleet.codeShown(c)
+	}
 	var before []merkle.Hash
 	wire.Each(c, &d.Shown, grid.MaxNamed, func(c *wire.Coder, s *Shown) {
 		wire.Uint(c, &s.Number)

@@ -15,13 +15,13 @@ import (
 
 // faults are a screener's named contingencies.
 type faults struct {
-	namedWith    map[int][]int
-	sources      []source // by region
-	holdings     []holding
-	busy         []Bitmap
-	capacitiesMW [][]float64 // nil unless the pool may lose a unit
-	all          []*fault    // from number 1; nil for one that has no branch in service
-	counts       []Count     // by region
+	namedWith map[int][]int
+	sources   []source // by region
+	holdings  []holding
+	busy      []Bitmap
+	fleet     *Fleet   // nil unless the pool may lose a unit
+	all       []*fault // from number 1; nil for one that has no branch in service
+	counts    []Count  // by region
 }
 
 // A source is what a holding was made from.
@@ -65,20 +65,19 @@ func (c *Screener) useNamed() {
 func (c *Screener) findFaults() {
 	n := &c.named
 	parts, before := make([][]Part, len(n.all)), slices.Clone(n.all)
-	n.busy, n.capacitiesMW, n.counts = nil, nil, make([]Count, len(c.patches))
-	losesGens := c.contingencies.LosesGens()
-	for _, h := range n.holdings {
+	n.busy, n.counts = nil, make([]Count, len(c.patches))
+	if c.contingencies.LosesGens() {
+		n.fleet = c.skeleton.solveFleet(n.holdings)
+	}
+	fleet := c.skeleton.fleetOf(n.fleet)
+	for i, h := range n.holdings {
 		n.busy = append(n.busy, h.busy)
-		if losesGens {
-			n.capacitiesMW = append(n.capacitiesMW, h.capacitiesMW)
-		}
 		for number, part := range h.parts {
-			parts[number-1] = append(parts[number-1], part)
+			parts[number-1] = append(parts[number-1], n.sources[i].exposure().pickingUp(part, number, fleet))
 		}
 	}
 	clear(n.all)
 	c.briefed = nil
-	fleet := c.skeleton.newFleet(n.capacitiesMW)
 	spread(len(parts), func(i int) {
 		if len(parts[i]) > 0 {
 			n.all[i] = c.skeleton.newFault(i+1, c.contingencies.Named[i], parts[i], n.busy, fleet, before[i].tripIfAny())

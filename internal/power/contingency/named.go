@@ -79,7 +79,7 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 		}
 	}
 	places, whole := s.graphAround(parts, members, busy).Open()
-	if !whole || !f.loseUnits(s, leads) {
+	if !whole || !f.loseUnits(leads) {
 		return f
 	}
 	var opened []lost

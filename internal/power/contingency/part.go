@@ -18,7 +18,7 @@ type Part struct {
 	Unguarded, Excused bool
 	Members            []Member // its lines in service, its leads, and then the closed ties that it owns
 	Pieces             []Piece
-	Pickups            []Pickup // by line and lead, if the contingency has generators
+	Pickups            []Pickup // by member, if the contingency has generators
 }
 
 // A Member is one of a named contingency's branches, or the lead of one of its units. Of a tie it has only the number and the flow.
@@ -156,9 +156,8 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 		return h
 	}
 	busy := in.busyBuses(v.Idle)
-	var pickup sparse.Vector
 	if p.under.LosesGens() {
-		pickup, h.capacitiesMW = in.inject(v.Capacities, nil)
+		_, h.capacitiesMW = in.inject(v.Capacities, nil)
 	}
 	for _, c := range in.cuts() {
 		part := Part{p.regionIndex, v.Unguarded, v.Excused, slices.Clip(c.members), slices.Clone(c.pieces), nil}
@@ -167,9 +166,6 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 				part.Pieces[k-1].Busy = true
 			}
 		}
-		if len(p.under.Named[c.number-1].Gens) > 0 {
-			part.Pickups = in.pickups(c.members, pickup)
-		}
 		if slices.ContainsFunc(part.Members, part.inService) {
 			h.parts[c.number] = part
 		}
@@ -177,7 +173,7 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 	for _, tie := range p.skeleton.ties[p.regionIndex] {
 		for _, number := range namedWith[tie.id] {
 			part := h.parts[number]
-			h.parts[number] = Part{p.regionIndex, v.Unguarded, v.Excused, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, part.Pickups}
+			h.parts[number] = Part{p.regionIndex, v.Unguarded, v.Excused, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, nil}
 		}
 	}
 	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
@@ -256,7 +252,7 @@ func (part *Part) Code(c *wire.Coder) {
 		c.Bool(&p.Busy)
 	})
 	wire.Each(c, &part.Pickups, grid.MaxMembers, func(c *wire.Coder, p *Pickup) {
-		wire.Uint(c, &p.Anchor)
+		wire.Uint(c, &p.Island)
 		c.Float(&p.MW)
 	})
 }

@@ -17,7 +17,7 @@ import (
 //
 //	T[l,g] = (U[l] - sum over the island's lost h of capacity[h] * H[l,h]) / surviving capacity - H[l,g]
 //
-// and the branches k that open add factor[l,k] * T[k,g]. H lasts as long as the network, and U takes one solve for all the contingencies.
+// and the branches k that open add factor[l,k] * T[k,g]. H lasts as long as the network, and U is the same for all the contingencies: see fleet.go.
 
 // A Capacity is the sum of max(pmax, 0) over the units that are on at one of a region's buses, which goes by its index.
 type Capacity struct {
@@ -63,10 +63,10 @@ func (list *Capacities) Code(c *wire.Coder) {
 	})
 }
 
-// A Pickup is what a contingency that loses a unit needs of one of its lines or leads.
+// A Pickup is what a contingency that loses a unit needs of one of its members.
 type Pickup struct {
-	Anchor int     // a boundary bus of its island
-	MW     float64 // its flow if the region's units put in their capacities, while the boundary's angles are held
+	Island int     // among the skeleton's pieces
+	MW     float64 // U, which for a lead is its unit's capacity
 }
 
 // inject returns the region's angles if some buses put in so much, and what comes out at the boundary. held may be nil.
@@ -124,23 +124,20 @@ func (in *Inside) allAnchors() (anchors []int) {
 	return anchors
 }
 
-// pickups has one for each of some members. angles are those that the region's capacities cause.
-func (in *Inside) pickups(members []Member, angles sparse.Vector) (list []Pickup) {
-	for _, m := range members {
-		l, _ := in.line(m.Branch)
-		list = append(list, Pickup{in.anchors()[l], in.flowMW(l, angles)})
+// pickingUp returns a copy of one of the region's parts, with its pickups if its contingency has generators.
+func (x *exposure) pickingUp(part Part, number int, f *fleet) Part {
+	if len(x.under.Named[number-1].Gens) == 0 {
+		return part
 	}
-	return list
+	for _, m := range part.Members {
+		at := x.at[m.Branch]
+		part.Pickups = append(part.Pickups, Pickup{x.islandOf(at), x.fleetMW(f)[at]})
+	}
+	return part
 }
 
 // An inflow is what is put in at each of the skeleton's buses, with the angles that follow.
 type inflow struct{ mw, angles []float64 }
-
-func (s *Skeleton) inflowOf(mw []float64) inflow {
-	angles := slices.Clone(mw)
-	s.factor.Solve(angles, nil)
-	return inflow{mw, angles}
-}
 
 // sent is the inflow of 1 MW that is sent along a branch.
 func (s *Skeleton) sent(k *branch) inflow {
@@ -148,7 +145,26 @@ func (s *Skeleton) sent(k *branch) inflow {
 	for _, t := range k.terms {
 		mw[t.Bus] += t.MWPerRad / k.mwPerRad
 	}
-	return s.inflowOf(mw)
+	angles := slices.Clone(mw)
+	s.factor.Solve(angles, nil)
+	return inflow{mw, angles}
+}
+
+// A knownInflow is that of the last branch of some number that a skeleton was asked about.
+type knownInflow struct {
+	branch
+	inflow func() inflow
+}
+
+// sentOnce is sent, for all the agents of a process. Each is shown the same units.
+func (s *Skeleton) sentOnce(k *branch) inflow {
+	fresh := &knownInflow{*k, sync.OnceValue(func() inflow { return s.sent(k) })}
+	last, _ := s.inflows.LoadOrStore(k.id, fresh)
+	if known := last.(*knownInflow); known.mwPerRad == k.mwPerRad && slices.Equal(known.terms, k.terms) {
+		return known.inflow()
+	}
+	s.inflows.Store(k.id, fresh)
+	return fresh.inflow()
 }
 
 // drivenMW is a branch's flow by way of the skeleton.
@@ -159,32 +175,11 @@ func (x inflow) drivenMW(l *branch) float64 {
 	return FlowAt(l.terms, sparse.Plain(x.angles))
 }
 
-// A fleet is all the pool's capacities, as they come out at the regions' boundaries.
-type fleet struct {
-	inflow
-	islandMW map[int]float64 // by piece of the skeleton
-}
-
-// newFleet takes each region's holding's. It is nil in a pool that loses no unit.
-func (s *Skeleton) newFleet(capacitiesMW [][]float64) *fleet {
-	if len(capacitiesMW) == 0 {
-		return nil
-	}
-	mw, islandMW := make([]float64, s.buses()), map[int]float64{}
-	for i, own := range capacitiesMW {
-		copy(mw[s.start[i]:s.start[i+1]], own)
-	}
-	for bus := range mw {
-		islandMW[s.piece[bus]] += mw[bus]
-	}
-	return &fleet{s.inflowOf(mw), islandMW}
-}
-
 // measureLeads completes a trip that has some.
 func (t *trip) measureLeads() {
 	t.inflows = sync.OnceValue(func() (all []inflow) {
 		for i := range t.members {
-			all = append(all, t.skeleton.sent(&t.members[i].branch))
+			all = append(all, t.skeleton.sentOnce(&t.members[i].branch))
 		}
 		return all
 	})
@@ -207,29 +202,18 @@ type lostUnit struct {
 	onOpened                []float64 // T, for each branch that opens
 }
 
-// pickupOf returns the island of one of the fault's members, and its flow for the whole fleet.
-func (f *fault) pickupOf(s *Skeleton, k *lost) (island int, mw float64) {
-	if k.branch.tie {
-		return s.piece[k.branch.terms[0].Bus], f.fleet.drivenMW(&k.branch)
-	}
-	own := f.parts[k.part].Pickups[k.at]
-	island = s.piece[s.start[k.branch.regionIndex]+own.Anchor]
-	if grid.IsLead(k.Branch) {
-		return island, own.MW
-	}
-	return island, own.MW + f.fleet.drivenMW(&k.branch)
-}
+func (f *fault) pickupOf(k *lost) Pickup { return f.parts[k.part].Pickups[k.at] }
 
 // loseUnits reports false if one of the units has nothing left in its island to pick it up.
-func (f *fault) loseUnits(s *Skeleton, leads []lost) bool {
+func (f *fault) loseUnits(leads []lost) bool {
 	lostMW := map[int]float64{}
 	for i := range leads {
-		island, mw := f.pickupOf(s, &leads[i])
-		f.units = append(f.units, lostUnit{island: island, capacityMW: mw})
-		lostMW[island] += mw
+		own := f.pickupOf(&leads[i])
+		f.units = append(f.units, lostUnit{island: own.Island, capacityMW: own.MW})
+		lostMW[own.Island] += own.MW
 	}
 	for i := range f.units {
-		u, totalMW := &f.units[i], f.fleet.islandMW[f.units[i].island]
+		u, totalMW := &f.units[i], entryOr(f.fleet.islandsMW, f.units[i].island, 0)
 		u.survivingMW = totalMW - lostMW[u.island]
 		if !(u.survivingMW > leastSurviving*max(totalMW, 1)) {
 			return false
@@ -241,9 +225,9 @@ func (f *fault) loseUnits(s *Skeleton, leads []lost) bool {
 // moveOpened follows loseUnits, once the fault has a regular trip.
 func (f *fault) moveOpened() {
 	for k := range f.fromLeads {
-		island, fleetMW := f.pickupOf(f.skeleton, &f.opened[k])
+		own := f.pickupOf(&f.opened[k])
 		for g := range f.units {
-			f.units[g].onOpened = append(f.units[g].onOpened, f.moved(g, island, fleetMW, f.fromLeads[k]))
+			f.units[g].onOpened = append(f.units[g].onOpened, f.moved(g, own.Island, own.MW, f.fromLeads[k]))
 		}
 	}
 }
@@ -259,22 +243,22 @@ func (f *fault) moved(g, island int, fleetMW float64, fromLeads []float64) float
 	return fleetMW/f.units[g].survivingMW - fromLeads[g]
 }
 
-// flowsOf returns every target's for an inflow, of which some buses of this region put in so much.
-func (x *exposure) flowsOf(all inflow, own []Capacity) []float64 {
+// flowsOf returns every target's, given what the region's buses put in, its boundary's angles, and what the skeleton drives through a branch.
+func (x *exposure) flowsOf(own Capacities, boundary []float64, drivenMW func(*branch) float64) []float64 {
 	var angles, local sparse.Vector
-	if start := x.skeleton.start[x.regionIndex:]; x.inside != nil {
-		angles, _ = x.inside.inject(own, all.angles[start[0]:start[1]])
+	if x.inside != nil {
+		angles, _ = x.inside.inject(own, boundary)
 	}
 	mw := make([]float64, len(x.targets))
 	for at, t := range x.targets {
 		switch {
 		case x.isTie(at):
-			mw[at] = all.drivenMW(&x.branches[t.index])
+			mw[at] = drivenMW(&x.branches[t.index])
 		case t.index >= 0 && x.branches[t.index].shares != nil: // the angles at the boundary have too few digits for it
 			if local.Coarse == nil {
 				local, _ = x.inside.inject(own, nil)
 			}
-			mw[at] = x.inside.flowMW(at, local) + all.drivenMW(&x.branches[t.index])
+			mw[at] = x.inside.flowMW(at, local) + drivenMW(&x.branches[t.index])
 		default:
 			mw[at] = x.inside.flowMW(at, angles)
 		}
@@ -282,18 +266,11 @@ func (x *exposure) flowsOf(all inflow, own []Capacity) []float64 {
 	return mw
 }
 
-// fleetMW is U, by target.
-func (x *exposure) fleetMW(f *fleet) []float64 {
-	if x.fleet != f {
-		x.fleet, x.fleetFlowsMW = f, x.flowsOf(f.inflow, x.capacities)
-	}
-	return x.fleetFlowsMW
-}
-
 // columnsOf is H, by target, for each member of a trip that loses units.
 func (x *exposure) columnsOf(e *effect) [][]float64 {
 	for i := len(e.columns); i < len(e.members); i++ {
-		e.columns = append(e.columns, x.flowsOf(e.inflows()[i], x.inside.sending(e.members[i].Branch)))
+		sent, start := e.inflows()[i], x.skeleton.start[x.regionIndex:]
+		e.columns = append(e.columns, x.flowsOf(x.inside.sending(e.members[i].Branch), sent.angles[start[0]:start[1]], sent.drivenMW))
 	}
 	return e.columns
 }

@@ -20,6 +20,7 @@ var (
 	// lostTogether is how many branches a named contingency may have.
 	lostTogether = atMost(grid.MaxMembers)
 	outages      = ofRegion(func(e pool.Extent) int { return e.Lines + e.Ties + grid.MaxNamed })
+	islands      = ofPool(func(x *pool.Extents) int { return x.Total.Buses })
 	busBits      = ofRegion(func(e pool.Extent) int { return e.Buses/8 + 1 })
 )
 
@@ -27,16 +28,18 @@ var (
 var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[grid.Link](): {"Interval": {aToken}},
 
-	reflect.TypeFor[grid.NamedContingency](): {"Name": {atMost(grid.MaxContingencyBytes)}, "Branches Gens": {lostTogether, anID}},
-	reflect.TypeFor[contingency.Hidden]():    {"Idle": {busBits}, "Capacities": {buses}, "HiddenMW HiddenRatesMW HiddenBackMW": {lines}},
-	reflect.TypeFor[contingency.Share]():     {"Region": {anID}, "Branch": {anIDOrLead}},
-	reflect.TypeFor[contingency.Capacity]():  {"Bus": {buses}},
-	reflect.TypeFor[contingency.Pickup]():    {"Anchor": {buses}},
-	reflect.TypeFor[model.OwnPrice]():        {"Gen": {anID}},
-	reflect.TypeFor[contingency.Docket]():    {"Entries Shown": {named}, "Busy": {agents, busBits}, "CapacitiesMW": {agents, buses}},
-	reflect.TypeFor[contingency.Entry]():     {"Regions": {lostTogether, agents}, "Fate Grade": {atMost(math.MaxUint8)}},
-	reflect.TypeFor[contingency.Shown]():     {"Number": {named}, "Parts": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
-	reflect.TypeFor[contingency.Part]():      {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
-	reflect.TypeFor[contingency.Member]():    {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}},
-	reflect.TypeFor[contingency.Piece]():     {"Buses": {buses, buses}},
+	reflect.TypeFor[grid.NamedContingency]():   {"Name": {atMost(grid.MaxContingencyBytes)}, "Branches Gens": {lostTogether, anID}},
+	reflect.TypeFor[contingency.Hidden]():      {"Idle": {busBits}, "Capacities": {buses}, "HiddenMW HiddenRatesMW HiddenBackMW": {lines}},
+	reflect.TypeFor[contingency.Share]():       {"Region": {anID}, "Branch": {anIDOrLead}},
+	reflect.TypeFor[contingency.Capacity]():    {"Bus": {buses}},
+	reflect.TypeFor[contingency.Pickup]():      {"Island": {islands}},
+	reflect.TypeFor[model.OwnPrice]():          {"Gen": {anID}},
+	reflect.TypeFor[contingency.Docket]():      {"Entries Shown": {named}, "Busy": {agents, busBits}},
+	reflect.TypeFor[contingency.Fleet]():       {"IslandsMW": {islands}, "Shown": {agents}},
+	reflect.TypeFor[contingency.FleetAngles](): {"Index": {agents}, "Coarse Fine": {buses}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Entry]():       {"Regions": {lostTogether, agents}, "Fate Grade": {atMost(math.MaxUint8)}},
+	reflect.TypeFor[contingency.Shown]():       {"Number": {named}, "Parts": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
+	reflect.TypeFor[contingency.Part]():        {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
+	reflect.TypeFor[contingency.Member]():      {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}},
+	reflect.TypeFor[contingency.Piece]():       {"Buses": {buses, buses}},
 }

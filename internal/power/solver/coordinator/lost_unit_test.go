@@ -7,14 +7,17 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/crypto/merkle"
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func losing(data []*grid.Region, named []grid.NamedContingency) []*grid.Region {
@@ -93,6 +96,22 @@ func wantAbout(t *testing.T, want string, err error) {
 	}
 }
 
+// inFleet changes a docket's, and gives it the root and the paths of what it then shows.
+func inFleet(change func(*contingency.Fleet)) func(*contingency.Docket, *model.Boundary) {
+	return func(d *contingency.Docket, _ *model.Boundary) {
+		change(d.Fleet)
+		leaves := make([]merkle.Hash, len(d.Busy))
+		for _, a := range d.Fleet.Shown {
+			leaves[a.Index] = merkle.Leaf(wire.Encode(&a))
+		}
+		tree := merkle.New(leaves)
+		d.Fleet.Root = tree.Root()
+		for i, a := range d.Fleet.Shown {
+			d.Fleet.Shown[i].Path = tree.Path(a.Index)
+		}
+	}
+}
+
 func TestNoRegionTakesAFalseDocketOfLostUnits(t *testing.T) {
 	p := newTestPool()
 	iv := p.solve(t, stations())
@@ -107,28 +126,45 @@ func TestNoRegionTakesAFalseDocketOfLostUnits(t *testing.T) {
 	}
 	type D = *contingency.Docket
 	type B = *model.Boundary
+	audit := func(index int, change func(D, B)) error {
+		brief, own := resend(t, briefs[index]), iv.boundaries[index+1]
+		change(brief.Docket, own)
+		recommit(brief.Docket, len(p.leader.Contingencies.Named))
+		patch, _ := check.PatchOf(standIns[index], p.leader.Skeleton(), p.leader.Contingencies, false)
+		a, err := check.OpenBrief(patch, standIns[index], own, iv.boundaries, false, brief)
+		if err != nil {
+			return err
+		}
+		return a.Check(1)
+	}
+	for _, lie := range []docketLie{ // which only the region that has the island's ground can see
+		{"capacities are misstated", func(d D, _ B) { d.Fleet.IslandsMW[0] += 0.001 }},
+		{"island's ground", inFleet(func(f *contingency.Fleet) {
+			for _, a := range f.Shown {
+				dense.AddScaled(a.Coarse, 1, []float64{1, 1})
+			}
+		})},
+	} {
+		wantAbout(t, lie.want, errors.Join(audit(0, lie.change), audit(1, lie.change), audit(2, lie.change), audit(3, lie.change)))
+	}
 	for _, lie := range []docketLie{
 		{"", func(D, B) {}},
 		{"1 matters here", func(d D, _ B) { d.Shown = d.Shown[1:] }},
-		{"capacities that pick up", func(d D, _ B) { d.CapacitiesMW = nil }},
-		{"capacities that pick up", func(d D, _ B) { d.CapacitiesMW = append(d.CapacitiesMW, nil) }},
-		{"capacities are misstated", func(d D, _ B) { d.CapacitiesMW[0][0]++ }},
+		{"capacities that pick up", func(d D, _ B) { d.Fleet = nil }},
+		{"as the dispatch has them", func(d D, _ B) { d.Fleet.Shown[1].Coarse[0]++ }},
+		{"as the dispatch has them", inFleet(func(f *contingency.Fleet) { f.Shown[1].Fine = []float64{0} })},
+		{"not that of the pool's network", func(d D, _ B) { d.Fleet.Shown = d.Fleet.Shown[:1] }},
+		{"capacities are misstated", func(d D, _ B) { d.Fleet.IslandsMW = nil }},
+		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] += 1e-7 })},
+		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] = 1e300 })},
 		{"2 is misstated", func(d D, _ B) { d.Shown[1].Parts[0].Pickups[0].MW++ }},
 		{"2 is misstated", func(d D, _ B) { d.Shown[1].Parts[0].Members[0].FlowMW-- }},
 		{"wrongly skipped", func(d D, _ B) { d.Shown[0].Parts[0].Pickups[0].MW = 1e6 }},
 		{"not described", func(d D, _ B) { d.Shown[0].Parts[0].Pickups = nil }},
-		{"not described", func(d D, _ B) { d.Shown[0].Parts[0].Pickups[0].Anchor = 2 }},
+		{"wrongly skipped", func(d D, _ B) { d.Shown[0].Parts[0].Pickups[0].Island = 2 }},
 		{"over its emergency rating", func(d D, _ B) { d.Shown[0].Parts[0].Members[0].FlowMW += 5000 }},
 	} {
-		brief, own := resend(t, briefs[0]), iv.boundaries[1]
-		lie.change(brief.Docket, own)
-		recommit(brief.Docket, len(p.leader.Contingencies.Named))
-		patch, _ := check.PatchOf(standIns[0], p.leader.Skeleton(), p.leader.Contingencies, false)
-		a, err := check.OpenBrief(patch, standIns[0], own, iv.boundaries, false, brief)
-		if err == nil {
-			err = a.Check(1)
-		}
-		wantAbout(t, lie.want, err)
+		wantAbout(t, lie.want, audit(0, lie.change))
 	}
 }
 
