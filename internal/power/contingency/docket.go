@@ -205,10 +205,11 @@ func (a *Audit) namedTasks(do visit) []task {
 func (n *namedAudit) begin() error {
 	n.exposure = n.exposedTo(n.network(n.under), n.Capacities)
 	if n.screener != nil {
-		n.own = n.holdingOf(&n.View, n.screener.named.namedWith)
-	} else {
-		n.own = n.holdingOf(&n.View, indexNamed(n.under.Named))
+		n.exposure.namedWith = n.screener.named.namedWith
+	} else if n.exposure.namedWith == nil {
+		n.exposure.namedWith = indexNamed(n.under.Named)
 	}
+	n.own = n.holdingOf(&n.View, n.exposure.namedWith)
 	if !bytes.Equal(n.brief.Docket.Busy[n.regionIndex], n.own.busy) {
 		return errors.New("the region's idle buses are misstated")
 	}
@@ -242,7 +243,6 @@ func (n *namedAudit) take(s Shown) error {
 	if f.fate == guarded {
 		scheduled, published := f.events(s.Parts)
 		n.events[s.Number] = [2]*event{scheduled, published}
-		n.exposure.effectOf(f) // which keeps the trip for the next audit
 		n.budget.Spend(n.exposure.sweepAll([]*event{scheduled}))
 	}
 	return nil
@@ -256,12 +256,10 @@ func (n *namedAudit) faultOf(s Shown) (*fault, error) {
 	if !n.skeleton.fitsParts(named, s.Parts) {
 		return nil, fmt.Errorf("named contingency %d is not described in the pool's network", s.Number)
 	}
-	var before *trip
-	if known := n.exposure.effects[s.Number]; known != nil {
-		before = known.trip
-	}
-	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet, before)
-	if f.trip != nil && f.trip != before {
+	last := n.exposure.audited[s.Number]
+	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet, last)
+	n.exposure.audited[s.Number] = f
+	if f.trip != nil && f.trip != last.tripIfAny() {
 		*n.budget -= Budget(len(f.members))
 	}
 	return f, nil

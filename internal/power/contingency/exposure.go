@@ -17,10 +17,14 @@ type exposure struct {
 	targets []target    // its lines, and then the patch's ties
 	at      map[int]int // by ID
 	effects map[int]*effect
+	// An agent keeps these from one audit to the next.
+	audited   map[int]*fault
+	namedWith map[int][]int
 
 	capacities   Capacities // the region's own
 	fleet        *fleet     // the last that was asked about
 	fleetFlowsMW []float64
+	islands      []int // by target, once there is a fleet
 }
 
 // A target is a branch of the patch, or else one of the lines that the boundary cannot move.
@@ -49,7 +53,7 @@ func (p *Patch) exposedTo(in *Inside, own Capacities) *exposure {
 		p.exposure.capacities = own
 		return p.exposure
 	}
-	x, hidden := &exposure{Patch: p, inside: in, at: map[int]int{}, effects: map[int]*effect{}, capacities: own}, 0
+	x, hidden := &exposure{Patch: p, inside: in, at: map[int]int{}, effects: map[int]*effect{}, audited: map[int]*fault{}, capacities: own}, 0
 	for l := 0; in != nil && l < len(in.lines); l++ {
 		if i, moves := p.line(in.lines[l].ID); moves {
 			x.targets = append(x.targets, target{in.lines[l].ID, i, -1})
@@ -247,6 +251,7 @@ type roll struct {
 	ofUnits  []*event   // those that lose one
 	all      []*event   // the others, ascending
 	byRegion [][]*event // those with a part in each, the strongest first
+	regions  []int      // that have any
 }
 
 func newRoll(events []*event, regions int) *roll {
@@ -261,7 +266,11 @@ func newRoll(events []*event, regions int) *roll {
 			r.byRegion[part.Index] = append(r.byRegion[part.Index], e)
 		}
 	}
-	for _, list := range r.byRegion {
+	for j, list := range r.byRegion {
+		if len(list) == 0 {
+			continue
+		}
+		r.regions = append(r.regions, j)
 		slices.SortFunc(list, func(a, b *event) int { return cmp.Or(cmp.Compare(b.strengthMW, a.strengthMW), a.number-b.number) })
 	}
 	return r
@@ -269,8 +278,9 @@ func newRoll(events []*event, regions int) *roll {
 
 func (s *search) run(r *roll) {
 	s.sweepAll(r.ofUnits)
+	afterMW := make([]float64, len(s.targets))
 	for _, e := range r.ofUnits {
-		s.everywhere(e)
+		s.everywhere(e, afterMW)
 	}
 	if len(r.all) == 0 {
 		return
@@ -283,9 +293,7 @@ func (s *search) run(r *roll) {
 		switch {
 		case math.IsInf(s.floorsMW[at], 1):
 		case t.index >= 0 && !s.branches[t.index].unmoved():
-			for j, reach := range s.reaches(t.index) {
-				s.fromAfar(at, j, float64(reach), r.byRegion[j], shares)
-			}
+			s.fromAllAfar(at, r, shares)
 		case s.roomMW(at) >= 0:
 		case s.isTie(at): // nothing moves it, so the first stands for all
 			s.visit(at, r.all[0])
@@ -320,6 +328,22 @@ func (s *search) atHome(events []*event) {
 			if _, seen := slices.BinarySearch(s.effectOf(e.fault).moved, int32(at)); !seen && s.roomMW(at) < smallFactor*e.sizeMW {
 				s.visit(at, e)
 			}
+		}
+	}
+}
+
+// fromAllAfar takes the shorter list: an agent is shown the events of few regions, and few are near to one of a replica's branches.
+func (s *search) fromAllAfar(at int, r *roll, shares []float64) {
+	i := s.targets[at].index
+	if s.reach != nil {
+		for _, j := range r.regions {
+			s.fromAfar(at, j, float64(s.reach[i][j]), r.byRegion[j], shares)
+		}
+		return
+	}
+	for _, n := range s.watchOf(i).near {
+		if events := r.byRegion[n.index]; len(events) > 0 {
+			s.fromAfar(at, int(n.index), float64(n.reach), events, shares)
 		}
 	}
 }

@@ -108,6 +108,9 @@ func (x *exposure) fleetMW(f *fleet) []float64 {
 	if x.fleet == f {
 		return x.fleetFlowsMW
 	}
+	for at := len(x.islands); at < len(x.targets); at++ {
+		x.islands = append(x.islands, x.islandOf(at))
+	}
 	_ = f.withAngles(x.Patch, func(angles sparse.Vector) {
 		drivenMW := func(l *branch) float64 { return FlowAt(l.terms, angles) }
 		x.fleet, x.fleetFlowsMW = f, x.flowsOf(x.capacities, f.angles[x.region()].Coarse, drivenMW)

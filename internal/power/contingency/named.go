@@ -38,6 +38,9 @@ type fault struct {
 	*trip  // nil if it is skipped
 	fleet  *fleet
 	units  []lostUnit // by lead
+
+	busy  []Bitmap
+	graph Graph
 }
 
 // A trip is the branches that a fault opens, and the leads of the units that it loses. It outlasts any change of
@@ -60,9 +63,9 @@ type lost struct {
 	branch   branch
 }
 
-// newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. before is its trip in an earlier network, or nil.
-func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Part, busy []Bitmap, all *fleet, before *trip) *fault {
-	f := &fault{number: number, parts: parts, fate: skipped, fleet: all}
+// newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. last is the same contingency as it was before, or nil.
+func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Part, busy []Bitmap, all *fleet, last *fault) *fault {
+	f := &fault{number: number, parts: parts, fate: skipped, fleet: all, busy: busy}
 	var members, leads []lost
 	for _, id := range named.Members() {
 		for i, part := range parts {
@@ -78,7 +81,12 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 			}
 		}
 	}
-	places, whole := s.graphAround(parts, members, busy).Open()
+	if f.hasGraphOf(last) {
+		f.graph = last.graph
+	} else if len(members) > 0 {
+		f.graph = s.graphAround(parts, members, busy)
+	}
+	places, whole := f.graph.Open()
 	if !whole || !f.loseUnits(leads) {
 		return f
 	}
@@ -86,6 +94,7 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 	for _, at := range places {
 		opened = append(opened, members[at])
 	}
+	before := last.tripIfAny()
 	f.trip, f.fate = before, guarded
 	members = append(opened, leads...)
 	if before == nil || before.skeleton != s || !slices.EqualFunc(before.members, members, lost.same) {
@@ -97,6 +106,16 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 	}
 	f.moveOpened()
 	return f
+}
+
+// hasGraphOf takes a fault on the same skeleton, or nil. To find a graph afresh may take a pass over the whole skeleton.
+func (f *fault) hasGraphOf(last *fault) bool {
+	sameEnds := func(a, b Member) bool { return a.Branch == b.Branch && a.Ends == b.Ends }
+	samePiece := func(a, b Piece) bool { return a.Busy == b.Busy && slices.Equal(a.Buses, b.Buses) }
+	samePart := func(a, b Part) bool {
+		return a.Index == b.Index && slices.EqualFunc(a.Members, b.Members, sameEnds) && slices.EqualFunc(a.Pieces, b.Pieces, samePiece)
+	}
+	return last != nil && slices.EqualFunc(f.parts, last.parts, samePart) && slices.EqualFunc(f.busy, last.busy, slices.Equal)
 }
 
 // conceded reports whether a regular fault loses a line of an unguarded region, or is magnified and has a part in one that is excused.

@@ -304,7 +304,8 @@ func (x *exposure) withUnits(at int, f *fault, opened []float64) []float64 {
 }
 
 // everywhere searches all the targets for an event that loses units. Their pickup moves a whole island, so no bound would rule out much.
-func (s *search) everywhere(e *event) {
+// afterMW is scratch space.
+func (s *search) everywhere(e *event, afterMW []float64) {
 	// Each island's survivors rise by one share of their capacities. The fleet has the lost units rise with them, so they give that back.
 	risen, sentMW := map[int]float64{}, append(slices.Clone(e.sentMW), make([]float64, len(e.units))...)
 	lostMW := e.flowsMW[len(e.opened):]
@@ -317,7 +318,8 @@ func (s *search) everywhere(e *event) {
 			sentMW[k] += float64(lostMW[g] * dense.Dot(e.gains[k], u.onOpened))
 		}
 	}
-	afterMW, fleetMW := slices.Clone(s.flowsMW), s.fleetMW(e.fleet)
+	copy(afterMW, s.flowsMW)
+	fleetMW := s.fleetMW(e.fleet)
 	for i, column := range s.columnsOf(s.effectOf(e.fault)) {
 		dense.AddScaled(afterMW, sentMW[i], column)
 	}
@@ -326,7 +328,7 @@ func (s *search) everywhere(e *event) {
 		if math.IsInf(s.floorsMW[at], 1) {
 			continue
 		}
-		if own := s.islandOf(at); own != island {
+		if own := s.islands[at]; own != island {
 			island, share = own, risen[own]
 		}
 		if !(math.Abs(mw+share*fleetMW[at])+doubtMW <= s.floorsMW[at]) {
