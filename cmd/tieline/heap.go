@@ -14,7 +14,7 @@ import (
 // would collect several times an interval, so it asks for a high proportion. But that would also
 // multiply whatever a hostile member makes it keep. So the garbage has a bound in bytes as well.
 const (
-	leastGarbagePercent = 25
+	leastGarbagePercent = 15
 	// sharesOfGarbage is that bound for a small process: 32 MiB at forty regions.
 	sharesOfGarbage = 4
 	// A share grows with the square of the largest region, and what honest parties keep does not.

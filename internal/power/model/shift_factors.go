@@ -36,12 +36,15 @@ func (m *Mesh) ShiftFactors(buses, lines []int) [][]float64 {
 		}
 		if rows[bus] == nil {
 			row := t.rows[bus]
-			if row == nil {
-				row = make([]float64, boundary, width+len(lines)/8)
+			if row == nil || cap(row) < width {
+				row = append(make([]float64, 0, width+len(lines)/8), row...)
+			}
+			if t.rows[bus] == nil {
+				row = row[:boundary]
 				m.shares().addTo(row, 1, bus)
 			}
 			if known := len(row) - boundary; known < len(lines) {
-				short[known], row = append(short[known], bus), slices.Grow(row, width-len(row))[:width]
+				short[known], row = append(short[known], bus), row[:width]
 			}
 			rows[bus] = row
 		}
