@@ -93,7 +93,7 @@ func TestAKnownLineServesOnce(t *testing.T) {
 	if o := r.Recall().Restore(repeated).Excerpts[0].Outages; len(o[0].Terms) == 0 || len(o[1].Terms) > 0 {
 		t.Error("a few bytes can stand for a vast brief")
 	}
-	for _, gaps := range [][]byte{{3, 0}, {3, 0x80}, append([]byte{3}, bytes.Repeat([]byte{0xff}, 11)...)} {
+	for _, gaps := range [][]byte{{3, 1}, {3, 0}, {3, 0x80}, append([]byte{3}, bytes.Repeat([]byte{0xff}, 11)...)} {
 		if ids, _ := b.patches[0].linesNamed(Known{Gaps: gaps}); ids != nil {
 			t.Errorf("%v names lines %v", gaps, ids)
 		}

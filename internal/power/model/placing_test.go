@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/sparse"
@@ -211,5 +212,40 @@ func TestOnlyAReportWithAMeshMayMonitorThousandsOfLines(t *testing.T) {
 	}
 	if r.Bids.Placing = nil; r.ValidateShape(e) == nil {
 		t.Error("it is valid without its mesh")
+	}
+}
+
+func TestAMeshWithTooManyEntriesOrSharesOrUpdatesIsNotSlight(t *testing.T) {
+	entries, shares, tangle := lattice(t, 12), lattice(t, 12), &Mesh{Nodes: 700, Keep: []int{0}}
+	entries.Edges = entries.Edges[:entries.factor.Size()/meshEntriesPerEdge-1]
+	shares.Nodes = MaxShiftFactors
+	random := rand.New(rand.NewPCG(7, 8))
+	for node := range 8 * (tangle.Nodes - 1) {
+		tangle.Edges = append(tangle.Edges, sparse.Edge{From: node/8 + 1, To: (node/8 + 2 + random.IntN(tangle.Nodes-1)) % tangle.Nodes, Weight: 1})
+	}
+	if entries.slight() || shares.slight() || tangle.factorise() {
+		t.Error("one passes")
+	}
+}
+
+// An abridged report is placed before its memory is measured.
+func TestAPlacingOfTooManyLinesOrOffersIsNotWorkedOut(t *testing.T) {
+	m := lattice(t, 12)
+	for _, c := range []struct{ offers, lines int }{{1, len(m.Edges) + 1}, {maxPlacedFactors / len(m.Edges), len(m.Edges)}} {
+		r := &Report{BaseMW: make([]float64, len(m.Keep)+c.lines), Monitored: make([]Limit, c.lines)}
+		r.Bids = &Bids{Offers: make([]Bid, c.offers), Placing: &Placing{m, make([]int, c.offers), make([]int, c.lines)}}
+		if err := r.checkPlacing(); err == nil || !strings.Contains(err.Error(), "too many") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+// Goroutines share a report, and several may measure or send it.
+func TestEncodingAPlacedReportWritesNothingToIt(t *testing.T) {
+	r := placed(t, lattice(t, 12), 20, 20)
+	r.Bids.Offers[0].ShiftFactors = nil
+	wire.Encode(r)
+	if r.Bids.Offers[0].ShiftFactors != nil {
+		t.Error("it has been placed again")
 	}
 }

@@ -38,3 +38,21 @@ func TestANetworkOfManyBreakersIsStudiedInStepsToTheSameSheet(t *testing.T) {
 		t.Errorf("%d steps give a sheet of %d lines, or another than one step does", steps, len(sheet))
 	}
 }
+
+func TestOnlyAValidSheetIsSparedLaterChecks(t *testing.T) {
+	for fault, spoil := range map[string]func(model.Lines){
+		"":            func(model.Lines) {},
+		"no order":    func(sheet model.Lines) { sheet[0], sheet[1] = sheet[1], sheet[0] },
+		"a wild self": func(sheet model.Lines) { sheet[0].Self = 1e9 },
+	} {
+		w, ties := breakers(2)
+		s, err := Study(w, 1, ties)
+		if err != nil {
+			t.Fatal(err)
+		}
+		spoil(s.Sheet())
+		if sound := s.SoundSheet() != nil; sound != (fault == "") {
+			t.Errorf("with the fault %q, it is sound: %v", fault, sound)
+		}
+	}
+}
