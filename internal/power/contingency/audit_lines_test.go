@@ -38,3 +38,16 @@ func TestALineIsHeldToItsRatingAfterTheLossOfAnOwnTieOrALineElsewhere(t *testing
 		t.Errorf("%d overloads were tried for an own tie, and %d for an outage elsewhere", tried[true], tried[false])
 	}
 }
+
+func TestATieThatEndsInTheRegionIsHeldToItsRatingAfterTheLossOfAnOwnLine(t *testing.T) {
+	const tie, place = 12, 3 // it closes the ring, and follows the region's two lines and its own tie
+	s := sealed(t)()
+	audit := s.open(t)
+	audit.NarrowTo(s.Sheet[0].Branch)
+	audit.Empty(place)
+	audit.Pairs = nil
+	audit.TieRateMW = func(id int) float64 { return map[int]float64{tie: math.Abs(audit.OwnOutage().FlowMW) - 0.01}[id] }
+	if err := audit.Check(1); err == nil || !strings.Contains(err.Error(), "branch 12 is 0.0099") {
+		t.Errorf("got %v", err)
+	}
+}

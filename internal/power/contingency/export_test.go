@@ -45,3 +45,6 @@ func (a *Audit) NarrowTo(outage int) {
 
 // Empty takes all flow off a line of the sheet.
 func (a *Audit) Empty(line int) { a.flows[line] = carried{} }
+
+// OwnOutage is the first of the region's own.
+func (a *Audit) OwnOutage() Outage { return a.own.outages[0] }
