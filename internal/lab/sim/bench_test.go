@@ -27,13 +27,17 @@ type timeWaster struct {
 	returns  bool // it falls silent before its third answer, until it has just been left out
 }
 
-func (a timeWaster) harm() Harm {
+func (a timeWaster) harm() Harm { return a.altering(func(*signed.Report) {}) }
+
+// altering is its harm, if it also changes each report in some other way.
+func (a timeWaster) altering(alter func(*signed.Report)) Harm {
 	return treachery("wastes time", pool.AgentRole, func(t traitor) plot {
 		timing := limits.TimingOf(t.w.pool.Current())
 		im := attack.NewImpostor(t.party, t.w.loot(), func(rep *signed.Report, _ *signed.Equivalent) {
 			if v := &rep.Values; v.Residuals != nil && v.Disclosure == nil {
 				rep.Result, v.Residuals.MismatchMW = nil, v.Residuals.MismatchMW+1
 			}
+			alter(rep)
 		})
 		delay := timing.AllowedDelay - t.w.Latency
 		if a.prompt {

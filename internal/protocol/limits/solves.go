@@ -9,6 +9,9 @@ import (
 // LongestSolve (1.5 s) is what the sum allows each central solve with its check. It is longer beyond 9,000 buses.
 func (t Timing) LongestSolve() time.Duration { return max(t.Deadline/10/Dispatches, t.solve) }
 
+// ShortForSolves reports whether the limits do not add up, in a pool whose solves take more than their tenth of the deadline.
+func (t Timing) ShortForSolves() bool { return t.LongestSolve() == t.solve && !t.Fits() }
+
 // solveTime is how long a central solve of a real grid takes with its check, on a replica with four cores. A witness makes
 // its own solve while the leader does, so the check adds little. See journal/decisions/central-solve-at-scale.md.
 func solveTime(settings pool.Settings, r *pool.Roster) time.Duration {
