@@ -102,27 +102,29 @@ type Survey struct {
 	Packed   []byte    // the equivalents that are not in the base: see model.CodePacked
 }
 
-// Beyond returns the equivalents that are not in an earlier skeleton, which may be nil, and their size in an update.
-func (s *Skeleton) Beyond(earlier *Skeleton) (changed []model.Equivalent, bytes int) {
-	for i := 0; earlier.Digest() != s.digest && i < len(s.Equivalents); i++ {
+// Beyond returns the equivalents that are not in an earlier skeleton, which may be nil.
+func (s *Skeleton) Beyond(earlier *Skeleton) (changed []model.Equivalent) {
+	for i := range s.Equivalents {
 		if !earlier.shares(s, i) {
-			changed, bytes = append(changed, s.Equivalents[i]), bytes+s.bytes[i]
+			changed = append(changed, s.Equivalents[i])
 		}
 	}
-	return changed, bytes
+	return changed
 }
 
-// Bytes is the size of all the equivalents in an update.
-func (s *Skeleton) Bytes() (sum int) {
-	for _, bytes := range s.bytes {
-		sum += bytes
+// BytesBeyond is the size of those in an update.
+func (s *Skeleton) BytesBeyond(earlier *Skeleton) (sum int) {
+	for i, bytes := range s.bytes {
+		if !earlier.shares(s, i) {
+			sum += bytes
+		}
 	}
 	return sum
 }
 
 // Since returns what takes an earlier skeleton, which may be nil, to this one.
 func (s *Skeleton) Since(earlier *Skeleton) *Survey {
-	changed, _ := s.Beyond(earlier)
+	changed := s.Beyond(earlier)
 	return &Survey{Skeleton: s.digest, Base: earlier.Digest(), Packed: wire.Encode((*packed)(&changed))}
 }
 
@@ -171,7 +173,7 @@ func (s *Skeleton) with(changed []model.Equivalent, r *pool.Roster, digest pool.
 
 // Fits reports whether a skeleton is no larger than one frame may be. Surveys that build on one another could add up to more.
 func (s *Skeleton) Fits(r *pool.Roster) bool {
-	return s.Bytes() <= limits.Ceiling(&r.Extents)
+	return s.BytesBeyond(nil) <= limits.Ceiling(&r.Extents)
 }
 
 // Validate checks a skeleton from a sender who may be hostile.

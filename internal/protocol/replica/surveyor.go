@@ -194,7 +194,7 @@ func (s *surveyor) study() {
 	}
 	s.studied = it.certified() + 1
 	digest := s.skeleton.Digest()
-	if !limits.LargeSurvey(it.roster, s.skeleton.Bytes()) {
+	if !limits.LargeSurvey(it.roster, s.skeleton.BytesBeyond(nil)) {
 		s.ready = digest
 		return
 	}

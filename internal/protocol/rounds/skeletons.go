@@ -74,8 +74,7 @@ func (ss *Skeletons) Change(s *message.Skeleton, held ...pool.Hash) *Change {
 
 func (ss *Skeletons) since(s, base *message.Skeleton) *Change {
 	if ss.changes[base] == nil {
-		equivalents, bytes := s.Beyond(base)
-		ss.changes[base] = &Change{equivalents, bytes, sync.OnceValue(func() *message.Survey { return s.Since(base) })}
+		ss.changes[base] = &Change{s.Beyond(base), s.BytesBeyond(base), sync.OnceValue(func() *message.Survey { return s.Since(base) })}
 	}
 	return ss.changes[base]
 }
