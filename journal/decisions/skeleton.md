@@ -13,7 +13,7 @@ in their status what they hold. The leader issues no round, and its turn's clock
 A replica that has nothing left to send waits for up to 2 s, and then sends what another should have. Small changes still go with the update.
 
 The floor is the bytes over three lines: 8 s at 70,000 buses. A model of those lines ends the wait within 8.5 s with no copy sent twice, and within 14.5 s if one replica withholds.
-In the simulator, forty agents whose skeletons need 9 s of one replica's line had their first interval saved in 6.6 s, and in 8.5 s when a sender died. No pool of 70,000 buses was run on thin lines.
+In the simulator, forty agents whose skeletons need 9 s of one replica's line had their first interval saved in 6.6 s, and in 8.5 s when a sender died.
 
 | not built | why |
 | --- | --- |
@@ -25,6 +25,24 @@ In the simulator, forty agents whose skeletons need 9 s of one replica's line ha
 **Wrong guesses.** The wait first ended when two agents were left, and the leader then sent those two a second copy. They now get a grace.
 Shares were first dealt among the replicas that are up, so a restart of one moved everybody's. **Open:** a replica's line under about 27 Mbit/s takes longer than the patience
 for one window, so the wait ends early and the leader sends the rest. Time spent waiting still counts towards the hurry at 20 s.
+
+## Packing it
+
+A survey now gives each number by its distance from the last, and each tie once. That is 0.49 MB at 70,000 buses in place of 0.75, and 0.92 MB at 80,000 buses in 4,000 regions.
+Only ties and numbers shrink, so a skeleton of a few large regions gains a tenth. The disk has one whole skeleton and the changes since, where every switching used to write the whole.
+
+With real processes on 32 quiet cores, agents on 10 Mbit/s and replicas on 100, one run each:
+
+| | cold | warm | bytes, and their time on a replica's line |
+| --- | --- | --- | --- |
+| ACTIVSg70k, intervals 1 to 4 | 19.3 s; round 1 is certified at 7.1 | 4.3, 4.5, and 5.5 with a switching | 195 MB of surveys: 5.2 s. Each warm interval: 1.1 s in, and 0.6 out |
+| 9,000 buses, one grid twice | 3.5 s | calm 1.06 to 1.25; short 1.57 to 2.11; medians 1.38 and 1.47 | a calm interval: 0.34 s in, and 0.2 out |
+
+The cold interval at 70,000 buses ends only just before the pool would hurry, and its shortage was not played. At 9,000 buses the limit of 1.1 s is missed. Round trips take 0.3 s and the bytes 0.55,
+so it needs smaller reports, which are 7.6 of a calm interval's 19 MB. No second design was built for that.
+
+**Not built: pieces that an agent asks for.** Each replica would send the pieces' digests, and the agent would ask all of them for different pieces. No byte would cross its line twice.
+Today a thin line can carry two copies at once, so that would double the size that is safe, for three more kinds of message. Pieces without digests gain nothing, since false ones cost a liar no more than silence.
 
 ## A switching
 
@@ -45,6 +63,10 @@ A witness studies a large new network as soon as it has the reports, and screens
 **The factor is not updated.** Its order of elimination depends on the weights wherever capacitors nearly cancel. To refactor only the switched region's path, that order must
 follow from the pattern alone, with today's method as a fallback. Its 6.5 million updates would take about 3 ms on dense fronts, against 45. That is 0.5 s on 32 cores
 that 400 agents share, and 40 ms on their own machines. It was not built.
+
+Two cheaper changes were. The elimination spent over half of its time on new memory, and now uses its lists again, with the same bits. And the agents of one process share one factor, as they share one roster.
+At 80,000 buses the agents' factors took 85 s of processor time on four busy cores, and now take 3.8 s on 32 quiet ones: ten times less by sharing, and the rest by the lists or the machine.
+That is about 0.1 s of an interval of 5 s, which is all that an update could save them. Sharing gains nothing where each agent has its own machine, and each still gets its own copy over its own line.
 
 **What lost:** giving a nearly full line its shares everywhere by one lane of eight solves ([the patch](skeleton/solves.patch)). A cold first screening at 70,000 buses took 4,200 to 4,700 in place of 2,300,
 and 2,600 with the best threshold. The finer bound spares more products than we had counted on.

@@ -80,7 +80,7 @@ var surveyWithholder = treachery("withholds one survey", pool.ReplicaRole, func(
 	}
 })
 
-// The rounds do not wait for one agent. Its skeleton then comes with the update, from two replicas at once, and takes longer than the patience.
+// The rounds do not wait for one agent. Its skeleton then comes from another replica, and takes longer than the patience.
 func TestAReplicaCannotHaveARegionLeftOutByWithholdingItsSkeleton(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -94,7 +94,7 @@ func TestAReplicaCannotHaveARegionLeftOutByWithholdingItsSkeleton(t *testing.T) 
 	}
 }
 
-// One copy of this skeleton crosses the line well within the time for it. The other two replicas' copies, side by side, do not.
+// One copy of this skeleton crosses the line well within the time for it. The other two replicas' copies, side by side, would not.
 // At the usual deadline that takes about 1 MB, which is costly to simulate.
 func TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton(t *testing.T) {
 	longtest.Only(t)

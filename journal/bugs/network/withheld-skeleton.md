@@ -7,9 +7,9 @@ At 60 s the time for a skeleton is three times as long, so it takes about 1 MB. 
 
 **Cause.** A skeleton is one message. No replica can tell whether another's copy is on its way, and the agent has nothing until one copy is whole.
 
-**Fix.** Still open. Copies that went one after another would take as long, since the liar's turn must be waited out. The cure is to send it in pieces that the agent asks for, with a list of their digests.
-That would at most double the size that is safe, and a liar that floods the agent's line takes half of it anyway.
+**Fix.** A third replica waits until the second's copy could have crossed the slowest line. No update brings a skeleton that its sender is leaving to another replica. And a skeleton is packed, which takes that of 70,000 buses to 0.49 MB.
+A replica that floods the agent's line still takes its share of it. Pieces that the agent asks for would not stop that either: see [the skeleton](../../decisions/skeleton.md#packing-it).
 
-**Test.** `TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton` is expected to fail.
+**Test.** `TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton`. It was also played once with 1 MB and a deadline of 60 s, and the interval was saved with every region in 21.6 s.
 
-**Cost.** None so far.
+**Cost.** An agent that two replicas fail waits up to 5.5 s longer for the third.
