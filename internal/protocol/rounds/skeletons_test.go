@@ -82,3 +82,19 @@ func TestTheReplicasShareOutTheSurveysWhoeverWithholds(t *testing.T) {
 		}
 	}
 }
+
+// Once a pool of 4,000 hurried, its leader encoded the whole skeleton into a thousand updates.
+func TestNoUpdateBringsASkeletonThatWaitsForTheWindowOrForAnotherReplica(t *testing.T) {
+	var ss Surveys
+	timing, skeleton := limits.Timing{Patience: 5 * time.Second, AllowedDelay: time.Second, Turn: 10 * time.Second}, pool.Hash{1}
+	ss.Begin(skeleton, 1)
+	lacks := []Lack{{1, limits.SurveyWindowBytes, 0}, {2, 1000, 0}, {3, 1 << 20, 1}, {4, 1000, 1}}
+	if due := ss.Step(lacks, 0, timing); len(due) != 1 {
+		t.Fatalf("regions %v are sent it", due)
+	}
+	for region, leftOut := range map[int]bool{2: true, 3: true, 4: false} { // a second copy of a small one does no harm
+		if ss.OnItsWay(region, skeleton, 0, timing.Turn) != leftOut || ss.OnItsWay(region, pool.Hash{2}, 0, timing.Turn) {
+			t.Errorf("region %d's update goes without the wrong skeleton", region)
+		}
+	}
+}
