@@ -8,7 +8,11 @@ import (
 
 // Study does ahead of time what a new network would cost the next solves or checks. It changes only caches. It
 // reports false if the inputs answer no round yet whose flows are worth screening, so that there is more to do later.
-func (s *Solver) Study(in []model.Input) (done bool) {
+func (s *Solver) Study(in []model.Input) (done bool) { return s.StudyFlows(in, answered(in)) }
+
+// StudyFlows is Study for the flows of an update, which may be nil. A leader screens its own update as it solves,
+// and so has little left to work out when the answers come. This gives a witness the same start.
+func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
 	s.allow(s.TimeLeft)
 	m, err := s.market(in)
 	if err != nil || !s.screens(in) || resonance(m) != nil {
@@ -18,7 +22,6 @@ func (s *Solver) Study(in []model.Input) (done bool) {
 	if err != nil {
 		return true
 	}
-	u := answered(in)
 	fits := func(slice model.Slice, e *model.Equivalent) bool { return len(slice.Angles) == len(e.Buses) }
 	if u == nil || mostlyWild(views) || !slices.EqualFunc(u.Slices, m.Equivalents, fits) {
 		return false
