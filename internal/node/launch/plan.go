@@ -39,6 +39,17 @@ func ExtraThreads(buses int) int {
 	return min(buses/busesEach, most)
 }
 
+// replicaThreads is about a replica's part of the machine, since all of them work at the same moments. Only
+// the long jobs of a large grid repay waking more.
+func replicaThreads(r *pool.Roster) int {
+	const least, busesEach = 8, 4000
+	buses := 0
+	for _, m := range r.Agents {
+		buses += len(m.Territory.Buses)
+	}
+	return min(max(cores/len(r.Replicas)+buses/busesEach, least), cores)
+}
+
 // Plan lists the processes of a whole-pool folder: the replicas, then the
 // agents, as Groups divides them. Logs go to dir/logs.
 func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec {
@@ -52,6 +63,9 @@ func Plan(dir string, r *pool.Roster, agentsPerProcess int, alone ...int) []Spec
 	}
 	for _, m := range r.Replicas {
 		add(m.Party.String(), "coordinator", m)
+		if os.Getenv("GOMAXPROCS") == "" {
+			specs[len(specs)-1].Env = []string{fmt.Sprint("GOMAXPROCS=", replicaThreads(r))}
+		}
 	}
 	// Each process would take itself for alone on the machine, and its idle
 	// threads would spin on cores that the others need.
