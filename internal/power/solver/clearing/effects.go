@@ -2,10 +2,13 @@ package clearing
 
 import (
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
 )
+
+var tilePool = sync.Pool{New: func() any { return new([]float64) }}
 
 const (
 	tileRows              = 64
@@ -19,8 +22,8 @@ func eachEffect(m *market.Problem, rows []activeRow, offers []*offer, do func(to
 	}
 	eachNs := 2*offerNs + len(rows)*(2+len(m.Island)/len(m.In)/8)
 	dense.MapRuns(len(offers), eachNs, func(from, to int) (none struct{}) {
-		t := tile{cells: cellPool.Get().(*[]float64), mw: make([]float64, tileRows)}
-		defer cellPool.Put(t.cells)
+		t := tile{cells: tilePool.Get().(*[]float64), mw: make([]float64, tileRows)}
+		defer tilePool.Put(t.cells)
 		for end := from; from < to; from = end {
 			for end++; end < min(to, from+mostBatch) && offers[end].input == offers[from].input; {
 				end++

@@ -128,7 +128,7 @@ func lastResponses(columns [][]float64, slopes []float64, first, n int) dense.Ma
 	parts := min(1+len(columns)/depth, 2*parallel.MostHands)
 	sums := dense.MapRuns(parts, len(columns)/parts*n*(4+n-first)/20, func(from, to int) dense.Matrix {
 		cells := zeroCells(depth * (height + width))
-		defer cellPool.Put(cells)
+		defer freeCells(cells)
 		both := dense.Matrix{Cells: *cells, Stride: height + width} // the scaled end of a column, and then all of it
 		sum := dense.Matrix{Cells: make([]float64, (n-first+dense.TileRows-1)*width), Stride: width}
 		for top, end := from*len(columns)/parts, to*len(columns)/parts; top < end; top += depth {

@@ -3,6 +3,7 @@ package clearing
 import (
 	"container/heap"
 	"math"
+	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -134,13 +135,29 @@ func planFronts(n *market.Network) (order []*front) {
 	return order
 }
 
-var cellPool = sync.Pool{New: func() any { return new([]float64) }}
+// cellPools has one for each capacity, in steps of up to a quarter. In a single pool every list would grow to the largest front's.
+var cellPools [4 * bits.UintSize]sync.Pool
+
+func cellPool(n int) (pool *sync.Pool, capacity int) {
+	shift := max(bits.Len(uint(n))-3, 0)
+	steps := (n + 1<<shift - 1) >> shift
+	return &cellPools[4*shift+steps], steps << shift
+}
 
 func zeroCells(n int) *[]float64 {
-	cells := cellPool.Get().(*[]float64)
-	*cells = slices.Grow((*cells)[:0], n)[:n]
+	pool, capacity := cellPool(n)
+	cells, reused := pool.Get().(*[]float64)
+	if !reused {
+		return new(make([]float64, n, capacity))
+	}
+	*cells = (*cells)[:n]
 	clear(*cells)
 	return cells
+}
+
+func freeCells(cells *[]float64) {
+	pool, _ := cellPool(cap(*cells))
+	pool.Put(cells)
 }
 
 // tiledStride leaves room for a row's last tile, which may start anywhere.
@@ -187,7 +204,7 @@ func (b *barrier) factor(f *front, place []int32) {
 			child.above = append(child.above, int(place[unknown]))
 		}
 		addUpper(cells, f.stride, (*child.cells)[child.ends*(child.stride+1):], child.stride, child.above)
-		cellPool.Put(child.cells)
+		freeCells(child.cells)
 	}
 	f.eliminate()
 	for _, child := range f.children {
@@ -275,7 +292,7 @@ func (f *front) eliminate() {
 	n, cells := len(f.unknowns), dense.Matrix{Cells: *f.cells, Stride: f.stride}
 	f.inverse, f.work = slices.Grow(f.inverse[:0], 2*f.ends)[:2*f.ends], int64(4*n*n)
 	held := zeroCells(f.ends * f.stride)
-	defer cellPool.Put(held)
+	defer freeCells(held)
 	scales, taken := dense.Matrix{Cells: *held, Stride: f.stride}, 0 // what each later row takes of each pivot's; the pivots that all have taken
 	done := func(r int) int { return min(r, f.mate(r), f.ends) }
 	for top := 0; top < f.ends; {
@@ -399,7 +416,7 @@ func (b *barrier) respond(i int) {
 	p.work = int64(len(offers)) * int64(2*len(p.uses)+n*n/2/tiledProducts)
 	columns := dense.Matrix{Stride: dense.StrideFor(n)}
 	held := zeroCells(len(offers) * columns.Stride)
-	defer cellPool.Put(held)
+	defer freeCells(held)
 	columns.Cells = *held
 	dense.InRuns(len(offers), p.buses+2*len(p.uses), func(from, to int) {
 		for k := from; k < to; k++ {
