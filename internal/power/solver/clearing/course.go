@@ -187,7 +187,8 @@ func (b *blockers) note(x, move float64) {
 // share is about how much of the move takes no more than so many past zero.
 func (b *blockers) share(passed int) float64 {
 	for class, count := range slices.Backward(b[:]) {
-		if passed -= int(count); passed < 0 {
+		passed -= int(count)
+		if passed < 0 {
 			return 1 / math.Float64frombits(math.Float64bits(1)+uint64(class+1)<<droppedBits)
 		}
 	}

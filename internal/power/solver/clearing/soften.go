@@ -48,7 +48,8 @@ func (a *auction) soften(limit int64) {
 		a.widen(slopes, width)
 		a.predict()
 		a.unlistFarPlants()
-		if steps = a.sprintSteps; width == 0 {
+		steps = a.sprintSteps
+		if width == 0 {
 			return
 		}
 	}
@@ -71,7 +72,8 @@ func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	width = clip(a.sampleGaps()(nearOffers)/2, ordinaryWidth, widestWidth)
 	a.noteTaken()
 	if !a.swamped() {
-		if begin(); !a.growsCrowded(limit) {
+		begin()
+		if !a.growsCrowded(limit) {
 			return width
 		}
 		a.noteTaken()
