@@ -24,6 +24,8 @@ type barrier struct {
 	pairs  []*pair  // of both, the bids' first
 	gap    float64  // the mean of their products, in $/h
 
+	leastNearMW float64 // see nearMW
+
 	held   [][2]bool   // by the market's row and side
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
 	overOf []*overload // by group, or nil
@@ -70,7 +72,7 @@ type overload struct {
 const (
 	firstGap                  = 1e6
 	lastGap                   = 0.3       // at which the auction takes over
-	stallingGap, stalledShare = 1e-3, 0.8 // see ends
+	stallingGap, stalledShare = 1e-2, 0.9 // see ends
 	widthPerGap               = 300.0     // of the auction's first stage
 	steepest                  = 1e6       // MW for each $/MWh
 	barrierRows               = 500       // so many limits must be far off for the barrier to pay: see swamped

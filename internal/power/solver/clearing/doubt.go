@@ -9,13 +9,15 @@ import (
 // is plain: those that have room, and those that are well over. Each comes back if that changes.
 
 const (
-	heldShare   = 0.05 // of its rating: a flow that is further from its bound is never in doubt
-	steadyShare = 0.1  // a room or an overload that moves by less than this has all but stopped
+	heldShare = 0.05 // of its rating: a flow that is further from its bound is never in doubt
+	// Where thousands of equal loads are marginal, flows still move by MW at the smallest gaps, and would keep meeting limits unawares.
+	crowdedNearMW = 10.0
+	steadyShare   = 0.1 // a room or an overload that moves by less than this has all but stopped
 )
 
 // nearMW is how near to a bound a flow must be for its limit to be in doubt.
 func (b *barrier) nearMW(highMW float64) float64 {
-	return min(heldShare*math.Abs(highMW), math.Sqrt(b.gap))
+	return min(heldShare*math.Abs(highMW), max(b.leastNearMW, math.Sqrt(b.gap)))
 }
 
 // chooseLimits holds those that are in doubt. The first flows are too far out of balance to show any.
