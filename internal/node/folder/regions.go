@@ -88,7 +88,8 @@ func (p *Party) UseNextRegion(path string) error {
 		return err
 	}
 	var next pool.Member
-	if next.Describe(p.Region); own.Fits(&next) && !reflect.DeepEqual(own.Region, p.Region) {
+	next.Describe(p.Region)
+	if own.Fits(&next) && !reflect.DeepEqual(own.Region, p.Region) {
 		return fmt.Errorf("%s has the same equipment as the agent's own file, so no amendment would bring its figures into force: "+
 			"put it in place of %s when they are to hold, and restart the agent", path, p.Path(RegionFile))
 	}
