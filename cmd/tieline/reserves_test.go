@@ -66,3 +66,19 @@ func TestReservesAndLostUnitsAreReadSettledAndRerunInARealPool(t *testing.T) {
 		d.run(d.solve(d.exports(o), d.urls()...)...)
 	}
 }
+
+func TestARunningPoolTakesAndDropsALostUnitByAmendment(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	d := newTradingDay(t, synth.Options{})
+	for i, file := range []string{"", d.write("unit.json", `[{"name": "first unit", "gens": [1]}]`), "", "none"} {
+		if file != "" {
+			d.files = t.TempDir()
+			d.amend("--named-contingencies", file, "--first-interval", fmt.Sprint(i+1))
+		}
+		o, _ := d.play(i + 1)
+		if priced := o.Generators[0].LMP != nil; priced != (i == 1 || i == 2) || len(o.Absent) > 0 {
+			t.Errorf("in interval %d, the unit has its own price: %v, and %v are absent", i+1, priced, o.Absent)
+		}
+	}
+}

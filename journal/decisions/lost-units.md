@@ -42,3 +42,18 @@ Every branch is screened against every such contingency, and every region is sho
 - A false `pmax` moves the pickup of every unit in its island, and so others' prices. One of 10⁹ MW takes nearly all of it.
 - A region that calls a bus busy can have the loss of a unit with its transformer skipped. The dispatch counts that.
 - A weak link that parts the skeleton makes the loss of a unit beside it unchecked, and the units beyond it pick up nothing.
+
+## What was measured
+
+The judge passed all of 2,000 random pools of 5 to 10 buses with every part of the market on, in `solve`. In 1,095 of them some unit's price was not its bus's.
+That was with the first pickup. With the second, it passed 120 with breakers or capacitors.
+
+These are processor seconds for nine intervals of `synth --market --seed 7 --regions 400` in `solve`. Each is one run on three cores of a crowded machine, where the same run varied by a tenth.
+
+| | none | 100 named contingencies and 20 lost units | those, 10 links, reserves and losses |
+| --- | --- | --- | --- |
+| the first pickup | 9.8 | | 20.6 |
+| the second | 10.2 | 15.1 | 21.5 |
+| and each contingency's graph kept, and only regions with events searched | 8.8 | 11.2 | 20.0 |
+
+So the second pickup saves bytes, and no time that shows. The whole market takes twice the processor time of none, against a target of 1.4 times the wall time. The largest part is the auction with [reserves](reserves.md).
