@@ -259,8 +259,8 @@ func (n *namedAudit) faultOf(s Shown) (*fault, error) {
 	last := n.exposure.audited[s.Number]
 	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet, last)
 	n.exposure.audited[s.Number] = f
-	if f.trip != nil && f.trip != last.tripIfAny() {
-		*n.budget -= Budget(len(f.members))
+	if f.trip != last.tripIfAny() {
+		*n.budget -= Budget(len(named.Members()))
 	}
 	return f, nil
 }

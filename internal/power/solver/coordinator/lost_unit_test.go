@@ -89,6 +89,16 @@ func TestAUnitThatMayBeLostIsPaidLessThanItsBusBehindAFullTie(t *testing.T) {
 	wantNear(t, "the revenue", out.GenRevenuePerH, 80*30+60*50, 1e-2)
 }
 
+func TestAUnitThatMayBeLostCanBeOffAtADeadBus(t *testing.T) {
+	c := grid.Case{BaseMVA: 100, Buses: []grid.CaseBus{{Bus: grid.Bus{ID: 1, LoadMW: 50}}, {Bus: grid.Bus{ID: 2}}},
+		Branches: []grid.CaseBranch{{ID: 1, From: 1, To: 2, ReactancePU: 0.1}},
+		Gens:     []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 300, C1: 10}, {ID: 2, Bus: 2, MaxMW: 80}}}
+	out := newTestPool().solve(t, priced(losing(c.Split(map[int]int{1: 1, 2: 1}), []grid.NamedContingency{{Gens: []int{2}}}))).published[1]
+	if !out.Borrows(2) || len(out.Dead) != 1 {
+		t.Errorf("the dead buses are %v", out.Dead)
+	}
+}
+
 func wantAbout(t *testing.T, want string, err error) {
 	t.Helper()
 	if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
@@ -175,6 +185,11 @@ func TestARegionGivesOneAccountOfAUnitThatMayBeLost(t *testing.T) {
 		"":                         func(check.Claim) {},
 		"capacities":               func(c check.Claim) { c.Report.Note.Capacities[0].MW++ },
 		"output that it publishes": func(c check.Claim) { c.StandIn.BusMW[4] -= 1e-5 },
+		"does not suit":            func(c check.Claim) { c.StandIn.Wiring, c.StandIn.Screened = nil, nil },
+		"give generator 13": func(c check.Claim) {
+			c.StandIn.Wiring = resend(t, c.StandIn.Wiring)
+			c.StandIn.Wiring.Buses[4]++
+		},
 		"says that it is off": func(c check.Claim) {
 			c.Report.Note.Idle[0] |= 1 << 4
 			c.StandIn.Idle = c.Report.Note.Idle

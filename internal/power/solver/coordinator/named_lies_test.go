@@ -62,6 +62,7 @@ func docketLies() []docketLie {
 		{"not described", func(d D, _ B) { foreign(d).Members[0].Terms[1].Bus = 2 }},
 		{"not described", func(d D, _ B) { foreign(d).Pieces[0].Buses = []int{2} }},
 		{"which is not guarded against", func(_ D, own B) { renamePriced(own, 1, 4) }},
+		{"branch 99 has a price", func(_ D, own B) { renumberLine(own, 7, 99) }},
 		{"not real or not reached", func(_ D, own B) { renamePriced(own, 1, 2) }},
 	}
 }
@@ -72,6 +73,16 @@ func renamePriced(b *model.Boundary, from, to int) {
 			b.Sums[i].Case = side * grid.NamedOutage(to)
 		}
 	}
+}
+
+func renumberLine(b *model.Boundary, from, to int) {
+	for i, s := range b.Sums {
+		if s.Group == from {
+			b.Sums[i].Group, s.Parts[0].Branch = to, to
+		}
+	}
+	b.Meters, b.Binding = append(b.Meters, model.Meter{Branch: to}), append(b.Binding, model.Constraint{Branch: to, Shadow: b.Shadow(from)})
+	b.Binding = slices.DeleteFunc(b.Binding, func(c model.Constraint) bool { return c.Branch == from })
 }
 
 // recommit gives a docket the root and the paths of what it shows, as replicas that all lie could.

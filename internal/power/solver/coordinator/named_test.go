@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -88,5 +90,19 @@ func TestANamedContingencyThatLeavesNoPowerFlowIsCountedAsUnchecked(t *testing.T
 			t.Errorf("with a capacitor of %v, the count is %+v", capacitorPU, got)
 		}
 		wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, 100-40*float64(want.Checked), 1e-5)
+	}
+}
+
+func TestASingleOutageAndANamedContingencyCanBindInOneRegion(t *testing.T) {
+	data := towers()
+	for _, r := range data {
+		r.Contingencies.All = true
+	}
+	data[0].Branch(1).EmergencyMW = 30
+	priced := check.PricedPairs(newTestPool().solve(t, data).boundaries[1])
+	for _, named := range []bool{false, true} {
+		if !slices.ContainsFunc(priced, func(p contingency.Priced) bool { return grid.IsNamed(p.Outage) == named }) {
+			t.Errorf("the priced pairs are all of one kind: %v", priced)
+		}
 	}
 }
