@@ -16,9 +16,9 @@ type fleet struct {
 
 	unsettled bool // the plants are not yet at their offers' lifts
 
-	trial     plant   // scratch for a search
-	firsts    []first // likewise
-	stretches []offer // likewise
+	trial     plant    // scratch for a search
+	firsts    []*plant // likewise
+	stretches []offer  // likewise
 }
 
 // memberWork counts the multiplications that it takes to move a plant's member.
@@ -121,25 +121,44 @@ func (a *auction) settle() {
 
 // movePlants moves some plants' prices by so many times their offers' moves.
 func (a *auction) movePlants(plants []*plant, length float64) {
+	a.followEach(plants, func(p *plant) int { return p.follow(length, nil) })
+}
+
+// moveSearched is movePlants for those of the last search. Most stay on the stretch that it found.
+func (a *auction) moveSearched(plants []*plant, length float64) {
+	a.followEach(plants, func(p *plant) int {
+		if p.reach <= length {
+			return p.follow(length, nil)
+		}
+		p.slide(length)
+		return 0
+	})
+}
+
+func (a *auction) followEach(plants []*plant, follow func(*plant) (events int)) {
+	eachPlant(plants, func(p *plant) { p.events, p.reach = follow(p), 0 })
 	for _, p := range plants {
-		events := p.follow(length, nil)
-		a.problem.Work += p.work(events)
-		if events > 0 && !p.changed {
+		a.problem.Work += p.work(p.events)
+		if p.events > 0 && !p.changed {
 			p.changed, a.changedPlants = true, append(a.changedPlants, p)
 		}
 	}
+}
+
+// eachPlant's calls run side by side.
+func eachPlant(plants []*plant, do func(*plant)) {
+	const plantNs = 250
+	dense.InRuns(len(plants), plantNs, func(from, to int) {
+		for _, p := range plants[from:to] {
+			do(p)
+		}
+	})
 }
 
 // work is that of following the plant through so many events.
 func (p *plant) work(events int) int64 {
 	size := len(p.modes)/(len(p.members)+1) + len(p.rooms)
 	return int64((1+2*events)*memberWork*len(p.members) + len(p.modes) + events*size*size*len(p.members))
-}
-
-// A first is where a plant's present stretch ends.
-type first struct {
-	plant  *plant
-	length float64
 }
 
 // searchPlants gives a search an offer for each stretch that its step could reach. Each uses up the gain just as its plant does there.
@@ -153,23 +172,25 @@ func (a *auction) searchPlants(plants []*plant, longest float64, add func(*offer
 			add(&a.stretches[len(a.stretches)-1])
 		}
 	}
+	eachPlant(plants, func(p *plant) {
+		p.response = p.aim()
+		p.reach, _ = p.next(noEvent)
+	})
 	for _, p := range plants {
-		response := p.aim()
-		length, _ := p.next(noEvent)
 		a.problem.Work += p.work(0)
-		addStretch(0, length, response)
-		if length < longest {
-			a.firsts = append(a.firsts, first{p, length})
+		addStretch(0, p.reach, p.response)
+		if p.reach < longest {
+			a.firsts = append(a.firsts, p)
 		}
 	}
-	slices.SortStableFunc(a.firsts, func(x, y first) int { return cmp.Compare(x.length, y.length) })
-	for n, f := range a.firsts {
-		if isPowerOfTwo := n&(n-1) == 0; isPowerOfTwo && f.length > 0 && !pays(f.length) {
-			return f.length
+	slices.SortStableFunc(a.firsts, func(x, y *plant) int { return cmp.Compare(x.reach, y.reach) })
+	for n, p := range a.firsts {
+		if isPowerOfTwo := n&(n-1) == 0; isPowerOfTwo && p.reach > 0 && !pays(p.reach) {
+			return p.reach
 		}
-		f.plant.copyTo(&a.trial)
+		p.copyTo(&a.trial)
 		present := true
-		a.problem.Work += f.plant.work(a.trial.follow(longest, func(start, length, response float64) {
+		a.problem.Work += p.work(a.trial.follow(longest, func(start, length, response float64) {
 			if !present {
 				addStretch(start, length, response)
 			}

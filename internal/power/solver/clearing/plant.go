@@ -22,6 +22,9 @@ type plant struct {
 	tableau []float64
 	modes   modes
 
+	response, reach float64 // of its present stretch, from a search until its next move
+	events          int     // in its last move
+
 	factored modes // those that the auction's factor has
 	listed   bool
 	changed  bool // it is among the auction's changedPlants

@@ -160,7 +160,7 @@ func (s *sprint) step() bool {
 			s.active[i].unwatched -= change
 		}
 	}
-	s.movePlants(s.listedPlants, length)
+	s.moveSearched(s.listedPlants, length)
 	s.move(s.listed, s.listedPlants, length)
 	s.shift(direction, length, blocker)
 	return true
@@ -201,7 +201,7 @@ func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
 	prices := s.unlistedMoves(s.active, direction)
 	length, blocker := s.search(s.all, s.plants, direction, longest)
 	dense.AddScaled(s.point.Prices, length, prices)
-	s.movePlants(s.listedPlants, length)
+	s.moveSearched(s.listedPlants, length)
 	s.move(s.listed, s.listedPlants, length)
 	moved, known := s.moveUnlisted(length)
 	if !moved {
