@@ -74,7 +74,7 @@ Only the first was built.
 
 - **The first interval of a shortage falls to the central solve.** One auction on the large region's bids takes more than its budget of 1.2 × 10¹⁰ products. With four times that budget, and the patch above, it ended in bids at the same cost, in 55 s.
 - Reports were still dense, until [a later decision](sparse-reports.md).
-- **Briefs are still dense,** at up to 0.5 MB here, and [the open bug](../bugs/network/swollen-brief-leaves-its-reader-out.md) stands. A cure for the whole kind is to let the smaller side travel.
+- **A brief is still dense** [the first time](known-lines.md), at up to 0.5 MB here, and [the open bug](../bugs/network/swollen-brief-leaves-its-reader-out.md) stands. A cure for the whole kind is to let the smaller side travel.
   A reader whose lines are fewer than the outages that it would be shown commits to those lines, with their flows, ratings and prices, and the large region checks its outages against them.
   That region can misstate its outages already, so no more is trusted. But every replica must then choose the same direction, to the bit, and their near lists depend on what each has screened before.
 - **Thousands of breakers that are contingencies** still cost a whole solve with fine parts each.

@@ -8,6 +8,8 @@
 
 **Fix.** Still open. We considered charging a pass to the region whose outage it is, and did not build that. A liar could then rate its own lines so that an honest neighbour's outages fill them in turn, and have that neighbour left out. The experiment succeeds without either region, so it cannot tell the two cases apart.
 
+One cure would blame neither. It would leave out the pairs between the two regions, and count those outages as unchecked. Either region can already drop those pairs by misstating its own figures. That changes the dispatch and every audit, and has not been built.
+
 **Test.** `TestACascadeThatOutlastsHalfTheTimeIsNotBlamedOnTheNeighbourWhoseLinesItFills` in `internal/power/coordinator` is expected to fail.
 
 **Cost.** None.
