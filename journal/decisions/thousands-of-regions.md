@@ -18,7 +18,7 @@ Each was found by counting messages by kind, and profiling every process, at 1,0
 ## Where it stands
 
 Seconds on 32 quiet cores, with real processes and 40 ms round trips, under a profiler. Each run is a new grid with one cold interval and five warm ones, with a tight hour and a switching. All were saved.
-The judge did not finish with these runs in the time that it was given.
+The last row's answers were judged right by their KKT conditions, and the others were not judged.
 
 | | cold | warm | median | a replica, GB |
 | --- | --- | --- | --- | --- |
@@ -28,6 +28,7 @@ The judge did not finish with these runs in the time that it was given.
 | another, once the barrier took crowded auctions | 9.0 | 2.6, 4.9, 12.1, 5.4, 2.7 | 4.9 | 2.2 |
 | 4,000 regions: the limits | 40 | 12 | 5 | 2 |
 | with a deadline of 120 s | 41.0 | 9.8, 15.1, 23.4, 11.9, 7.6 | 11.9 | 3.9 |
+| another grid, with no profiler | 42.4 | 12.8, 15.0, 13.2, 9.2, 9.2 | 12.8 | 3.1 |
 
 The auction and the replica's handling of reports changed at the same time, so the gain at 400 regions is not all from this work. What is left there is the auction in a shortage:
 13 of the leader's 14 s in one process on four cores. A calm interval's mathematics takes 1.0 s on those.

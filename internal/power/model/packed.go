@@ -52,7 +52,7 @@ func (last *ascent) code(c *wire.Coder, n *int) {
 func (e *Equivalent) codeTwin(c *wire.Coder, t *grid.Tie, earlier []Equivalent) bool {
 	back, place := 0, 0
 	far, listed := slices.BinarySearchFunc(earlier, t.Neighbour, func(e Equivalent, id int) int { return e.Region - id })
-	if listed && !c.Decoding() {
+	if listed {
 		at, found := FindTie(earlier[far].Ties, t.ID)
 		if found && earlier[far].Ties[at] == (grid.Tie{Branch: t.Branch, Neighbour: e.Region}) {
 			back, place = len(earlier)-far, at

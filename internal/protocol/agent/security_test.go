@@ -188,7 +188,8 @@ func TestASurveyThatIsNotWhatItNamesIsNotKept(t *testing.T) {
 	good := b.run.Skeleton().Since(nil)
 	bad := switched(b.run.Skeleton(), 1).Since(nil)
 	bad.Skeleton = good.Skeleton
-	if b.signs(bad, &message.Survey{}, bare) || len(b.region.survey.held()) > 0 {
+	padded, empty := &message.Survey{Skeleton: good.Skeleton, Packed: append(good.Packed, 0)}, &message.Survey{Packed: []byte{0}}
+	if b.signs(bad, padded, empty, &message.Survey{}, bare) || len(b.region.survey.held()) > 0 {
 		t.Fatal("the agent kept a false survey, or signed without the skeleton")
 	}
 	if !b.signs(good, bare) || !slices.Contains(sent[message.AgentStatus](b).Skeletons, good.Skeleton) {
