@@ -1,0 +1,73 @@
+# The critical path outside the solver
+
+**The problem.** With 400 agents on 9,000 buses, a calm interval of three rounds took 0.82 s. The wire was 0.32 of that, and the leader's solves 0.09.
+The limit for the median is 0.65 s, and for processor time 5 s.
+
+**The choice.** No trip and no signature is gone. Work that nobody waits for has left the loops, the disk and the moments at which the rounds need those.
+Such an interval now takes 0.69 s, and one of two rounds 0.54. **The limits for the median of a day with shortages, for processor time and for signatures are still missed.**
+
+Times are from a quiet virtual machine with 32 cores and one disk, at 40 ms. They are medians of five to eight intervals, not judged. Runs of one build differed by about 0.03 s.
+The solver and the bids changed meanwhile too.
+
+## The trace
+
+A step ends with its last agent. The proxy's own work, some 3 ms for each trip, is in these figures. The floors are estimates, from each step's processor time on 32 cores.
+
+| three rounds, ms | before | now | floor | what is left |
+| --- | --- | --- | --- | --- |
+| the wire: 13 trips, and 3 between replicas | 330 | 330 | 330 | |
+| inputs and opening reports | 55 | 35 | 25 | 400 requests and openings, behind the last decision |
+| from the last report to the leader's job, three times | 30 | 16 | 8 | 1,200 results are checked at once |
+| two solves | 86 | 75 | | |
+| updates, shares and certificates, twice | 56 | 37 | 15 | the proxy, and two pairings in a row |
+| the agents' answers, twice | 39 | 35 | 20 | |
+| making the dispatch, and its audit | 56 | 43 | 15 | see below |
+| signing and storing it | 21 | 7 | 3 | |
+| until the last copy has left | 37 | 26 | 8 | a witness's sync, and 4 MB through the proxy |
+| sealing | 21 | 21 | 18 | |
+| receipts | 13 | 11 | 8 | two syncs and a pairing |
+| confirming, and the ledger | 26 | 22 | 7 | 400 syncs on one disk; 7 with syncs switched off |
+| reading | 43 | 23 | 10 | |
+
+With the vault's writes and every sync switched off, the program that we began with took 0.67 s. So a pool whose parties have their own disks should do better than these figures.
+
+## What each change gains
+
+| change | gain by itself |
+| --- | --- |
+| The vault writes once in an interval, just after an answer. A replica syncs one log, and its links check the notes. | About 70 of the 90 ms that the vault cost, and 1.7 s of the kernel's time. 400 writes at once take 0.15 s, not 0.22. |
+| A dispatch's flows are screened twice, not three times, and its briefs lay out no market. | 11 ms |
+| Its stand-ins are stored while it is made, and the copies measured during its audit. | 14 ms at the leader, and 10 at a witness |
+| A witness screens an update while the agents answer it. | In a shortage its vouch leaves 28 ms after the header, not 40 to 58. |
+| A piece has no neighbour that is present, and the store syncs only what it wrote. | About 6 ms of the confirming round. Sealing showed no gain. |
+| Abridged and relayed reports are checked by the links, side by side. | With 40 agents on six cores, 12 ms at the leader. |
+| A witness's trial ends once the leader's round has passed. | Not timed. Trials took 2 s of one core in each interval of ACTIVSg25k on six cores, besides their helpers'. |
+| On one machine a replica has 12 threads, not 32. | 0.3 s of processor time, and perhaps 20 ms |
+| Inputs are read with `jsontext`. | 75 ms of processor time |
+
+[The vault's entry](vault.md) turned down one log for all regions, for its index and its old segments. This one has neither, since it is emptied into the volumes at 8 MB.
+That interval pays for 400 syncs, as every interval did twice.
+
+## What is still missed
+
+**Processor time** was 10.3 s in a calm interval, and is 8.9, with twice the opening bids. On six cores the same work takes 6 to 8 s, so some of it is waking threads and contending for the disk.
+The kernel has 2.4 s, for 19,000 messages and six syncs for each agent. Signatures take about 1 s, and the three replicas' dispatches 0.6. Nothing else is over 0.3.
+Half would take fewer parties checking each thing, which is the product.
+
+**A round's signatures** take 19 to 20 ms, against 5. Two pairings with their sums are 3.2, and signing 1.8. The 400 reports take 32 ms on one core, and yet 13 to 15 on 32.
+So the floor is 6 ms. We had put the rest down to waking idle cores. But with all of them kept awake it was 13, and no lock is contended. We have not found the cause, which may be why the audit takes 16 ms too.
+[Batches and expanded keys](processor-time.md) were built before, and save a third at most. In a drill the reports are spread out, and the leader starts 3 to 11 ms after the last.
+
+**Trips.** Each of the 13 serves a promise. An agent may not answer before the certificate, and it confirms only after the receipts, which notices need.
+
+## What lost
+
+| option | result |
+| --- | --- |
+| [The opening report leaves before the last outcome is synced](critical-path/opening-first.patch). | The opening took 34 ms against 35. Leaving that write out altogether had seemed to gain 40, which was mostly noise. |
+| Screening on the solver's waking helpers, `parallel.Share`. | Within the noise, for up to 0.4 s more of processor time. |
+| A replica collects its garbage after each outcome. | 40 ms slower, with four times the page faults. |
+| A replica hardly ever collects. | Up to 0.35 s slower, since fresh pages are costly in a virtual machine. |
+| Agents collect four times as often. | A fifth of the page faults, and the same time. |
+| Two threads for ten agents, not four. | Less processor time, but the opening took 65 ms. |
+| Files made in advance, and `fdatasync`. | 400 syncs take 14 to 17 ms, against 13 to 15 for appending with no mark to write. |
