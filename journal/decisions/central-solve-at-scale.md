@@ -49,11 +49,12 @@ We played the sum's worst case in the simulator, on 9,000 buses with the limits 
 | 60 s | the hostile agent | 10.5 s; 7 s | saved at 53 s; 43 s |
 | 60 s | all three | 7 s | refused |
 
-That showed three things, which were changed afterwards.
+That and the long tests showed four things, which were changed afterwards.
 
 - **We had guessed wrong that a witness always solves beside the leader.** After a failed dispatch it did not, and the solve took twice as long. It now tries whenever the disclosed inputs change.
 - The real grid's rounds take some 8 s longer, so at 60 s one agent would still have been enough. **A large pool whose limits do not add up now takes a region's data once,** and leaves it out if it starts over with other data. One agent can then force two solves.
 - A leader waited for the answers to a schedule that had a region which was since left out. It now goes on at once.
+- A leader that left a region out handed over at once, so a replica that was 20 ms behind never left it out, and later waited for it again. The leader now stays for 0.1 s.
 
 ## What else was weighed, and not built
 

@@ -322,7 +322,10 @@ func TestAReplicaIsAheadOfTheOthersOnlyWhileTheLastAnswerIsBarelyLate(t *testing
 	if b.wait(limits.LongGrace); b.AheadOfOthers(b.now) {
 		t.Error("the leader still waits for the others")
 	}
-	if b = opened(3).wait(timing.Patience + 50*time.Millisecond); !b.out("") || b.AheadOfOthers(b.now) {
+	if b = opened(3).wait(timing.Patience + 50*time.Millisecond); !b.out("") || !b.AheadOfOthers(b.now) {
+		t.Error("the leader would hand over a moment before the others leave the region out too")
+	}
+	if b.wait(limits.RoundTime); b.AheadOfOthers(b.now) {
 		t.Error("the leader waits for the others, though the answer is long overdue")
 	}
 }
