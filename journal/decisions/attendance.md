@@ -50,3 +50,24 @@ reading the code and writing the attack.
 
 Each replica keeps its register in memory. A witness that restarts has forgotten why a region is out, so the turn may end, and the
 region be asked again. An agent on a line so thin that only its heartbeats get through costs the full patience in every interval.
+
+## The details, in format 3
+
+- has sent nothing at all for the patience. Time before the opening does not count. One that the last interval left out, and that has been silent since, is waited for only 1.5 s. One whose own clock says that the interval is not open counts as silent;
+
+Lateness counts from the moment at which a quorum had answered, so a slow network or a long optimisation makes nobody late. An agent works on one round at a time, so the clock of a later round starts only when it has answered the earlier. Starting over does not refill an allowance.
+A region that was silent is taken back once, and one that says it has just restarted has its time afresh, once. After 19.45 s the pool **hurries**: rounds that have led nowhere are ended with a central solve, and agents get no more second chances. One that restarts then has only a little more time, to rejoin.
+
+There is a **last wait** at 49.55 s, after which no dispatch could be made without a region. If three agents have held the interval up by then, which is more than [the sum](../../docs/protocol.md#the-sum) holds, the pool
+waits for no answer that is 0.8 s beyond its allowed delay. An agent holds an interval up if it starts over, is left out after it has taken part, or gives one answer 0.64 s beyond its allowed delay.
+
+Each replica keeps its own account, and a round that leaves a region out needs a majority's signatures. A witness counts lateness only for rounds that it holds, and
+sends them to the late agent itself. So a leader cannot have an honest region left out by starving it or by ignoring it. If a witness hears nothing of an agent, its own link may be at fault.
+So until the pool hurries it lets one turn pass rather than side with the leader against another witness. [`attendance`](../../internal/protocol/attendance) has the exact rules.
+
+**The pool works while it waits.** A region that owes a report is **missing** once it has been silent for half the patience, or since the last interval left it out. Until the pool hurries, ordinary rounds go without it,
+and each replica makes the dispatch. But none signs that, or a request for the regions' data, before the wait is over. If the region speaks in time, it is in the next round.
+
+**A slow pool makes no more work.** Each replica times each step of the present turn from the answers of a sixth of the agents to those of half. Four times what that takes beyond 0.1 s is the **slack**, up to the patience.
+An agent's clock starts that much later, and graces, repeats and a witness's own solve wait that much longer. So do detours, up to a third of the patience. A leader that makes slack uses up its own share, and the slack ends with its turn, unless the pool was slow even to open the interval.
+There is none in a pool of under ten agents, or with the rounds that [the sum](../../docs/protocol.md#the-sum) assumes.

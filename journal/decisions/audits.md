@@ -115,3 +115,8 @@ Certificates have a bit for each agent, and paths a hash for each doubling. A he
 bitmap of their numbers without its zero bytes: at most a byte for four regions if they are numbered
 consecutively, and a few bytes for each absent one if they are far apart. A `Handover` has a signature for each replica.
 An amendment has one from over two thirds of the agents, so it does grow with the pool, as the roster that it changes does.
+
+## The details, in format 3
+
+It draws them at random once the dispatch has arrived, so the digest is fixed before anyone knows who will check what. Any replica can send it the stand-in and the boundary values, which it checks against that digest and the one before.
+It keeps the stand-in until the interval ends. A later request names the digest of that, and the reply then leaves it out.

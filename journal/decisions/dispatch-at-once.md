@@ -80,3 +80,10 @@ gone. The rest was the restarted replica's detours and vault pages. One copy for
 - **A witness that sends nothing, or false copies.** Agents check a copy against the header. The leader covers 0.15 s after its own share has answered, and each agent's status draws a copy anyway.
 - **The audit after the signature.** The leader's header counts towards the majority before its audit has run. It makes no seal until that has passed, but a lying witness could. Each present region still audits itself before it seals, and agents audit the absent. So that leaves only what holds if all replicas lie, for a dispatch that an honest leader has made and screened. [A second reader](../reviews/review-header.md) found that one agent could have such headers signed, so the audit comes first again.
 - **A decision without a part.** The agent fills it in from its piece, and checks the result like any other.
+
+## The details, in format 3
+
+**The final round.** In a round that may be the last, each agent's report also holds its outputs and prices, its signature on them (an **endorsement**), and a fresh MuSig2
+nonce. Every replica puts those parts together as the dispatch, at the same time. The leader sends the witnesses only its header, and a witness whose own dispatch has another digest asks for the leader's.
+The leader shares out the agents' copies, all but the [large](../../docs/protocol.md#large-reports), among the replicas that keep up. It sends a witness's share itself if that is 0.15 s behind its own. An agent gives its share of the seal only before the deadline, and only if its own part is feasible and optimal, given its
+own data and its neighbours' boundary values under the same digest. The replicas check every border more strictly, so an honest agent need not decline what they have passed.

@@ -102,3 +102,13 @@ With both changes and with bids, one drill of each size on a busy 32-core machin
 
 The 1.24 has no room to spare. The larger pool's interval had two dispatches, and so twice the bytes in all. And with so few rounds the
 figure mostly measures what is sent once: the `Final` and the exhibit, whose Merkle paths grow with the pool.
+
+## The details, in format 3
+
+An agent's link may carry only 1 Mbit/s, so [what is large crosses it once](../../internal/protocol/limits/large.go). A report of over 19 kB, or 9 kB with five replicas, goes only to the leader, which passes it on.
+The agent tells every replica its size, and a witness that is kept waiting asks for its own copy. The agent is not charged for that time, so replicas that pass nothing on cannot make it late.
+A size counts only if the region's enrolled equipment explains it, and earns no time once the pool hurries.
+
+A region's description of its lines is sent once for each topology, and gets up to 15 s in an interval. Replicas that have all restarted get their whole copies of a large report one at a time, within the same 15 s.
+How much a region has to say depends on prices, which others move. So that nobody can [swell its report](swelling.md) until it is late, a large answer leaves out what it
+repeats, and adds no more than the link carries within the allowed delay. Where it is shorter, a report gives the region's [mesh](../../internal/power/model/placing.go) of lines, and the replicas work out its shift factors.

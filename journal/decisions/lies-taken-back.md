@@ -22,3 +22,8 @@ barred or declines in mid-round.
 A leader can sign the next round's header whenever it likes. So "in the same round" means this: the proof is out before any later round is
 certified, since an agent shows headers in the order in which it got them. And a leader that shows a skewed round to the agents but never to
 a witness cannot be convicted, because nobody else holds the inputs. That round is not certified, and the leader loses its turn.
+
+## The details, in format 3
+
+An agent shows only eight unsigned headers of a replica each second, or a flood would fill its line. That hides no lie, because it always shows two of those beyond the certified round.
+A witness that sees so many other headers shows the true one to each agent that has not answered, and waits 0.3 s before it signs. An agent that holds the lie then sends the proof.

@@ -37,3 +37,15 @@ both ends in one process. One run each.
 
 Strangers can still spend a replica's processor on handshakes, and a flood from more addresses than
 the lobby has places (4,096) competes with members on equal terms. Only a firewall stops those.
+
+## The details, in format 3
+
+A replica that has missed an agent's heartbeat asks a peer that still hears it to be their **carrier**. Both ends then send each message [that way too](../../internal/protocol/detour/detour.go), so one broken
+link, or one broken line between two sites, costs no region its place. Each end signs what goes by a detour, and echoes the other's running time. So a carrier can only lose a message,
+or delay or repeat it for up to 4 s. The leader is the carrier only if there is no other, since it takes the leader to leave a region out.
+
+A carrier passes on 1 Mbit/s for each sender and receiver, behind its own messages. An agent queues those apart, so that a liar's cannot hold up the carrier's. It sends only its own small messages that way, since the replicas pass each other
+certificates, proofs and large reports anyway. [Script 20](../../internal/lab/sim/testdata/20-detour.txt) shows a detour opening.
+
+Two replicas take a detour to each other only while neither hears the other or a quorum of the agents. Every replica is then needed, to rejoin and to give notice. The one with the lower number
+tries each carrier in turn. Only statuses go that way, of up to 64 kB.

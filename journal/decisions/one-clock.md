@@ -56,3 +56,30 @@ two one agent could draw the other's bids at once. Rounds that repeat a settled 
   both. On seven markets the others then showed 68 to 100% of their held offers and 10 to 100% of their buses' loads, with no fallback and nobody named.
 - That one clock would remove a timer. The hurry must stay, since twelve slow answers need not fit a short deadline.
 - That wider windows would save rounds cheaply. One of $1 saves 0.6 of 3.4 rounds, and shows 14% of the held offers in place of 10.5%.
+
+## The details, in format 3
+
+[The market page](../../docs/model.md#the-decomposition) has the mathematics. A report describes its region's supply in one of three ways. A count of **steps** takes an interval down this table, and never back.
+
+| | the region sends | at steps | rounds |
+| --- | --- | --- | --- |
+| **ADMM rounds** | one straight-line model of all its supply, from offers that are blurred unless the price is near them | up to 50 | 5 to 25 |
+| **bids** | the offers that are near their bus's price or that want to move, and sums of the rest | 51 to 60 | 1 to 4 |
+| **a central solve** | all its data | 61; or at once if the market cannot be cleared, if converged bids end in a close call, or [time is short](../../docs/protocol.md#who-is-left-out) | 2 |
+
+The count starts at 50, or at 47 from a cold start, when the regions know no prices (44 if the pool has a fixed window). If the pool's `method` is `admm` it starts at 0.
+It jumps to 50 once the ADMM rounds have all but converged, so none of those is ever the last.
+It moves on only when all regions have answered the present step and some answer cannot end the interval, so neither a straggler nor a leader can run it down.
+Within an interval a region may only add offers and lines, and one that contradicts its own bids is left out.
+
+A witness countersigns a request for the central solve only if it would have asked too, or if every region has converged in a round of bids that could not be the last.
+It also does if a pair with an LODF over 10 has a price, since whether such a market can be cleared exactly is [a matter of luck](../bugs/inputs/honest-request-doubted.md).
+
+Before a dispatch, each replica searches the answers for a **close call**: a limit of any kind that has no price and is as good as full, whether or not the round had it, or priced limits that
+the marginal offers cannot move apart. Twins whose prices are in the order of their relaxations do not count. The leader asks for the central solve if it finds one within 2.4 mW. A witness refuses the dispatch within 2 mW, and grants the request within 2.8 mW. Neither verdict names anybody.
+
+**Solving is bounded.** The solver counts its work, and stops when that comes to the time that is left. An ordinary round gets a sixteenth of that time, or up to a quarter in a
+very large pool, and then asks for the central solve. That is an [interior-point method](central-solve.md) on the whole network, which takes 20 to 100 sparse factorisations however many limits
+bind. A region is left out for it by each replica on the strength of its own try: if its own lines are meshed far beyond any real grid's; if the solve fails with that region present, and gives an answer with it held;
+if the solve has used half the time, its lines have brought new N-1 pairs at a dozen screenings, and a solve with it held is quick; or if the solve has used half the time, and most of its N-1 pairs are on that region's branches, over three for each,
+of which over two are for its own outages.

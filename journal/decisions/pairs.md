@@ -134,3 +134,27 @@ A second series drilled `synth --market --seed 12` for four intervals, with ever
 At 4,000 agents, with regions of the same size it would take 8 GB, and a new pool's skeletons 7 GB of traffic. So **N-1 is practical up to about a thousand
 agents** as it stands. Beyond that a replica should keep only the columns that its bounds cannot rule out, and update them for a switching.
 An agent's own tables grow with the square of its lines.
+
+## The details, in format 3
+
+**The skeleton** goes with an update if little of it is new to the agent. Otherwise each replica sends its share of the agents a `Survey` as soon as it has the opening reports, and after a pause those that still lack one. A third replica waits until the second's copy could have crossed the slowest line.
+Agents say in their status which skeletons they hold, and keep the one in use on disk. While more than two lack it, the leader waits and its turn's clock stands. That ends when none has got it for the patience, or the pool hurries.
+The clock of an agent that lacks it stands, within [the 15 s for its lines](../../docs/protocol.md#large-reports). One that has missed the skeleton is sent it between intervals.
+
+**In the rounds,** a region screens its own lines against one another, and the replicas screen all other pairs from sheets and notes. A pair joins the market at 80% of its rating, and is carried to the next interval. A region lists only its 200 fullest that are not yet over.
+A witness works out each such pair again, screens the answers, and runs every region's audit before it countersigns a dispatch. A leader that invents, misstates or breaks a pair is [named](../../docs/formats.md#proofs).
+
+**At the seal,** the dispatch's digest commits to the skeleton, and to each region's own list of its outages, the strongest first.
+A brief shows an agent the start of the others' lists, as far as a bound says that they could matter. The agent seals only if
+its branches hold after all of those, and each priced pair on them is real and at its limit. It checks that to a milliwatt, and so do the auditors of an absent region.
+So a stand-in must give its lines the very flows that were scheduled, and a central solve states those. A held line's flow is summed with fine parts, and an auction whose plain sums differ from that gives way to the central solve. Regions that share a priced pair or an interface check that they were told the same price.
+An agent sees only the border of another region that is present, with a hash for all that it has priced, and a Merkle path for the pairs that the two share.
+It is also shown the overloads and the `Listing` that such a region publishes, and seals only if those have their shared ties and interfaces as they are.
+Both ends of a tie hold it to its emergency rating. A priced pair must name a tie under the region of its From end, and a contingency that some member has.
+An agent ignores a false skeleton or brief and takes a witness's copy, so a leader cannot make it late with either.
+It checks a brief before any witness has vouched for the dispatch. So it does that in short steps, between which it answers others, and stops when the turn ends.
+
+An **absent region** is checked in the same way, from its stand-in. The replicas screen its lines against one another as it would have, and its auditors repeat that in steps.
+A liar could leave a network that no solve can secure in time, and cannot be left out for it. So an [absurd](../../docs/model.md#absent-regions) region is left unguarded if the central solve fails, or has taken in 4,000 pairs or worked for 5 s, mostly for such regions.
+A capacitor can make a neighbour absurd. So if each absurd region has a magnified outage and no capacitor of its own, the solve is first tried without the present regions whose equivalents show one, and one of those is left out if that helps.
+Witnesses repeat all this. Auditors see only that the region is absurd, and that it lists what its own outages overload of its own lines.

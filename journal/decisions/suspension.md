@@ -59,3 +59,7 @@ We first dated a leap from the first reading at which the system's clock was ahe
 
 The report of this fault said that `tieline status` called a dispatch of three minutes "0s ago", and we took that for the same bug. It was another: the rig ran that command on a clock that was behind the pool's, and a negative age was shown as 0.
 `status` now takes the later of its own clock and a majority of the replicas', and says `OVERDUE` when the next interval is past its deadline.
+
+## The details, in format 3
+
+A party that started on a clock that was behind takes its correction for a leap too. So a replica follows one as far as a quorum of the agents' clocks have come, if those have been ahead of its own since it started. An agent follows one as far as a majority of the replicas' have, unless an outcome has borne out its own since it started.

@@ -95,3 +95,16 @@ it counted any lasting delay as a fault, which excuses absence. Now a region who
 - In 723 all replicas restarted as the refusal went out, and forgot why the interval was infeasible. A leader now stores that finding.
 - In `MixedFaults` 806374 two agents' clocks leapt, and they told the replicas that an on-demand interval was 27 s old. They now give its age by their running time.
 - In 724732 the faults ended before an interval that the scenario had made infeasible. The referee, which works out feasibility, now judges such a refusal.
+
+## The details, in format 3
+
+So the dispatch is sealed with a second to spare before a refusal would be due, and 5.5 s more remain to save it. A leader puts off the central solve by the time
+that agents have spent of their allowances, two at most. That changes nothing here, since an allowance is spent only once.
+
+A large region's stand-in is given as long as it needs at 1 Mbit/s, up to 11 s for the three audits, and a hostile agent can use all of that. So once a large region
+is left out, the rounds are ended sooner by what its audits would take, which follows from the lines and ties that it enrolled. Without its largest region Westmark's rounds end at **13.987 s**,
+and it takes a region of over 5,700 lines to end them before 11.5 s. A pool that is held to many rounds does not do this. Every region keeps its second chances
+until the pool hurries. If a hostile agent uses those, or the large region fails late, the time is [not all made up](../bugs/consensus/long-audits-not-in-the-sum.md).
+
+A central solve shows the replicas every region's data, so the rounds otherwise get 2 s more than one leader's share. The sum therefore holds only from
+a deadline of **48 s** on, or 51 s with five replicas, with the usual patience. Below that the pool hurries at a third of its deadline. A pool of under ten agents may have no quorum without the slow region. An answer can then take three

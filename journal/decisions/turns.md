@@ -62,3 +62,20 @@ data. Those are worse than a refusal, so we took that part back and kept the oth
 
 A change of leader takes one round trip to the agents more than it did, because the new leader first hears from
 enough voters. A liar that stays just within its share keeps the lead, and can make every interval take nearly 15 s.
+
+## The details, in format 3
+
+The limits other than the share double with each turn that ends in the interval, up to the patience, so a pool that is merely slow soon has long
+enough ones. The time to refuse doubles only once more leaders have failed than may be faulty.
+A new leader that has itself made a dispatch of the last round's answers repeats that round, and no witness checks it twice.
+A new leader that has only just seen a round of the last one first gives the agents a grace to show it, so a lie that arrives as its turn ends is also named before the next round. If that leader has hung up, the grace ends once every agent is in the new turn.
+A new pool has no leader until a quorum of agents has connected.
+
+If the leader says that it is at work on a long solve, a witness runs the same solve, and the leader is not keeping it waiting meanwhile.
+Nor is it while an agent is late. The leader in turn allows a witness's check twice as long as its own solve took.
+
+A dispatch must be made from the answers to a round of its own turn, so a turn that ended between the two would waste both. After the **last call**, 5.4 s into its share,
+a leader therefore begins no update if the pool is about to hurry. It finishes the one under way, or else hands over, and its successor does not wait again for a region that a majority have given up on.
+If it has just left a region out for an answer that is barely late, it first waits up to 0.3 s, until that answer is late at its successor too.
+The share's clock stands only for what each replica measures itself and no leader can repeat: two agents' allowances in an interval,
+after the last call the solves and checks of one update and its dispatch, and once in a turn [the bytes of a long audit](floods.md#long-audits). So no leader gets more than its share, four jobs and one audit.
