@@ -103,3 +103,25 @@ This was [built later](../bugs/market/unwitnessed-twins.md). The last two rows a
 - A region's answer to a central solve has the very bits of its copy's sheet.
 
 At first we did not risk a way for one agent to have another left out, for the sake of a case in which most replicas are compromised.
+
+## The details, in format 3
+
+- **A leader's choice is small, but not nil.** [Every limit gives way by a few watts](../../docs/model.md#what-optimal-means), so that prices are unique, and those watts are then taken back.
+  A leader can still use what is allowed for rounding. A witness holds all the bids of a round together to 1 W, and works the take-back out again. In a central solve, which it repeats, it allows 0.1 MW in all: $500 an hour at $5,000.
+  An interval ends there if [two limits fill so nearly together](../bugs/market/two-full-limits.md) that a witness could not tell which should have the price.
+  - **With no honest witness,** agents still hold lines, ties and N-1 pairs to a milliwatt, an interface to a few tenths of a watt, an island to 1.5 W, and each of some equal offers to a two-thousandth of its range.
+    That holds in a central solve too, and while a region is absent, as surely as [its audit](../../SECURITY.md#absent-regions) does. The allowances grow with the last digits of a region's own figures.
+    [Two choices](../../SECURITY.md#what-no-check-of-figures-can-do) are left to replicas that all lie.
+
+A price jumps as load passes a limit, and every check has a tolerance. So where the data lie within that tolerance of a jump, either side passes.
+The watts by which limits give way move the jumps off the round figures, but nothing can remove them. Both of these take replicas that **all** lie, and either price is right for loads that differ by a few watts.
+Any one operator could flip the same prices, unseen, by stating 20 W more load. The tests are in `internal/power/solver/coordinator`.
+
+| the replicas can | why nothing cures it | the bound | test |
+| --- | --- | --- | --- |
+| Choose which of two limits is priced, if those fill within a milliwatt of each other once they have given way. | Each agent sees only its own limit, which is full as far as it can measure. A finer measure only narrows the window. | No output moves by 0.01 MW. Prices can move by the whole jump: at the default penalties, $7,000 an hour for each MW on that limit, or $6,000 for each MW of an island's load. That is $5,429 an hour in the test's pool, which was built for it. | `TestInACloseCallReplicasThatAllLieChooseOnlyAmongPricesOfTheSameOutputs` |
+| Leave the watts in. A unit without telemetry then ramps from them, so load that next moves by just its ramp limit lies on a jump. | An honest take-back stops short too, at a jump in another region. An agent cannot see that region's offers, and one hostile agent could state such a jump for the replicas to show. | An island stays 4.7 W out of balance and a priced limit 20 W over, as any reader can see. No flow passes its limit by 0.01 MW, at the [slack bus](../../docs/model.md#the-problem) that the pool uses. The next price can be off by the whole jump, which is $547,800 an hour on the test's 110 MW, and by nothing if that ramp has 10 W to spare. | `TestReplicasThatAllLieGainByLeavingTheWattsInOnlyIfTheNextRampFitsExactly` |
+
+One agent can leave watts in too, within the same bound, if it foresees a flow or an output to 5 W and puts a limit there. Only the limits that push against that one keep theirs.
+No rule can spare the others. The true limits then cannot all be met at the published prices, so some limit must keep watts. The same signed inputs arise whether one agent tuned its rating or another its load, so whichever limit a rule picks may be an honest one.
+`TestAnAgentThatLeavesAnIslandsWattsInGainsOnlyWhatAFewWattsOfLoadWouldGive` shows that it gains what misstating its load by 5 W would.

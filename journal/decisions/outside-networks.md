@@ -37,3 +37,10 @@ The default is now the nearest export that the units allow.
 - A member that holds a gateway is at the far end of any other member's tie to it, and may open or derate that tie as any far end may.
 - An undispatched member takes its gateways with it, and so the paths through them. We missed that it [takes their loads too](../bugs/network/gateway-leaves.md). Such an interval is now refused.
 - Losses of the outside's own lines are not contingencies.
+
+## The details, in format 3
+
+- **Equivalent branches,** numbered from 2,000,000,000, join the gateways. They are always in service, have no rating and are no contingencies.
+  Both ends enrol each, so the members need the same model of the outside network, and `pool assemble` names a tie on which they differ. Each enrolment also has a digest of the loads and shares of all the gateways, so
+  no roster has two members whose models differ in the outside's loads or units. A region's file from before format 2 has no such digest: cut it again.
+  An agent takes no part while its file has another digest than its enrolment, and does not start on a file whose gateways were edited by hand.

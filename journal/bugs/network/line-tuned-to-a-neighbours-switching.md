@@ -15,3 +15,10 @@ in its first, honest interval, and every pool whose border runs between a capaci
 **Test.** `TestARegionWhoseSwitchingLeavesNoPowerFlowIsHeldOnlyWhileThatLasts` in `internal/lab/sim`.
 
 **Cost.** None yet.
+
+## The details, in format 3
+
+- **Why nothing cures it.** At exact resonance there is no power flow, so some region must be held at its last network. The tuner's has the tuned line, which leaves the neighbour's.
+  And both sign the same messages as if the first change were honest and the second tuned. To rule it out beforehand would [refuse pools that are dispatched rightly today](line-tuned-to-a-neighbours-switching.md).
+- **The bound in dollars.** The interval is saved and shows the region as absent, so its flows are those of the network before the switching. The region is back once either of the two changes its line.
+  Until then each MW that it would have moved costs at most the gap between the shortage and surplus prices, $6,000 an hour by default, plus the cap on any overload that this leaves. See `TestARegionWhoseSwitchingLeavesNoPowerFlowIsHeldOnlyWhileThatLasts`.

@@ -39,3 +39,10 @@ The rounding of such a pair's shadow price [has its own page](../reading/shadow-
 **Test.** In `internal/power/coordinator`, `TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted` and `TestAPairWithAFactorOfThousandsLeavesNoRegionOut`. `TestAnOutageWithAFactorOfTensOfThousandsIsGuardedAgainst` now passes, and `TestAnOutageTooNearResonanceIsCountedAsUncheckedAndOnlyItsOwnPairsAreLeftOut` pins the rest.
 
 **Cost.** It is a rule of the format. A region that tunes a loop can make an overload a hundred times as large as at first. A leader who breaks a pair whose outage has a factor above 500 on a tie is stopped by the witnesses, but no proof names it.
+
+## The details, in format 3
+
+- **Some bound must stay.** At exact resonance there is no flow to limit or to list. Near it, a pair at its cap makes bus prices of the cap times the factor. From about 200,000 the last bit of one reactance moves those by a cent,
+  and they outgrow a dispatch's digits. [Higher bounds](outage-beside-a-capacitor-not-guarded.md) guard most such grids, but leave honest regions out in others.
+- **The bound in dollars.** The dispatch is the optimum without that outage's pairs, so its cost and penalty together are never higher. It omits at most `contingency_price_cap`, or $2,000 an hour, for each MW by which a branch would be over.
+  Those MW have no bound. Guarding would cost $16,000 an hour in the pool of `TestAnOutageTooNearResonanceIsCountedAsUncheckedAndOnlyItsOwnPairsAreLeftOut`.
