@@ -13,6 +13,7 @@ import (
 // is still unsaved at its cutoff goes on without that agent. Every further refusal then costs the colluders a strike, and they have few.
 //
 // An honest agent that fails just then gets a strike too. So one strike counts only in an interval that has overrun the sum.
+// Nor may one party have another left out. So two count only once two agents have held the interval up, or the suspect itself.
 
 // A record is what the register remembers of an agent from interval to interval.
 type record struct {
@@ -47,7 +48,9 @@ func (c record) standing(now time.Duration) int {
 // suspects lists the agents that the interval would go without after its cutoff, the last to get a strike first.
 func (r *Register) suspects() (indices []int) {
 	for i := range r.agents {
-		if strikes := r.agents[i].record.standing(r.tickedAt); strikes > 1 || strikes == 1 && r.overrun() {
+		a := &r.agents[i]
+		strikes, heldUp := a.record.standing(r.tickedAt), a.hindered || r.hindering >= limits.PartiesInTheSum
+		if strikes > 1 && heldUp || strikes == 1 && r.overrun() {
 			indices = append(indices, i)
 		}
 	}
@@ -71,7 +74,7 @@ func (r *Register) dropSuspects() {
 	}
 	for _, index := range r.suspects() {
 		a := &r.agents[index]
-		a.mayBeOut = true
+		a.suspected = true
 		if a.out {
 			continue
 		}

@@ -66,9 +66,11 @@ func TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort(t *testing.T) {
 	}{
 		{"one strike, and an overrun", new(season).refuse(0, 1).overrun(), []int{0, 1}},
 		{"one strike, and what the sum holds", new(season).refuse(0).next(time.Minute).restart(8, 9), nil},
-		{"two strikes", new(season).refuse(0).refuse(0, 1).next(time.Minute), []int{0}},
+		{"two strikes", new(season).refuse(0).refuse(0, 1).next(time.Minute).restart(8, 9), []int{0}},
+		{"two strikes, and it fails again", new(season).refuse(0, 1).refuse(0, 1).next(time.Minute).restart(0), []int{0}},
+		{"two strikes, and one other party", new(season).refuse(0).refuse(0).next(time.Minute).restart(9), nil},
 		{"a day later", new(season).refuse(0).refuse(0).next(limits.StrikeLife).overrun(), nil},
-		{"being left out is no strike", new(season).refuse(0).overrun().until(cutoff).until(giveUp).next(time.Minute), nil},
+		{"being left out is no strike", new(season).refuse(0).overrun().until(cutoff).until(giveUp).next(time.Minute).restart(8, 9), nil},
 		{"it failed before the cutoff", new(season).next(0).until(cutoff - time.Second).restart(0).until(giveUp).overrun(), nil},
 		{"the interval was saved", new(season).next(0).until(cutoff).restart(0).until(giveUp - time.Second).overrun(), nil},
 		{"an outage", new(season).refuse(0, 1, 2, 3).overrun(), nil},
@@ -94,5 +96,30 @@ func TestASuspectIsTakenBackIfThePoolCannotDoWithoutIt(t *testing.T) {
 	s.Recall(s.now)
 	if out := s.until(timingOfTen.LastWait()).leftOut(); !slices.Equal(out, []int{5}) {
 		t.Errorf("there is no dispatch without the suspects, and %v are left out", out)
+	}
+}
+
+func TestAChangeOfLeaderGivesNobodyAStrike(t *testing.T) {
+	early := new(season).next(0)
+	early.OweSeal(0, 1, true, early.now)
+	early.until(timingOfTen.Patience*9/10).OweSeal(0, 0, false, early.now)
+	for name, s := range map[string]*season{"punctual, with a strike": new(season).refuse(0).overrun(), "late before the cutoff": early} {
+		before := s.agents[0].record
+		if s.until(timingOfTen.Cutoff()).Uphold(0, s.now); !slices.Equal(s.leftOut(), []int{0}) {
+			t.Errorf("%s: %v are left out", name, s.leftOut())
+		}
+		if s.until(timingOfTen.GiveUp).agents[0].record != before {
+			t.Errorf("%s: it gets a strike", name)
+		}
+	}
+}
+
+func TestASuspectStillMakesRoomUnderTheNextLeader(t *testing.T) {
+	s := new(season).refuse(0).refuse(1, 2).overrun().until(timingOfTen.Cutoff())
+	for _, i := range s.leftOut() {
+		s.Uphold(i, s.now)
+	}
+	if s.Fault(5, "it lied", s.now); !slices.Equal(s.leftOut(), []int{1, 2, 5}) {
+		t.Errorf("three may be absent, and %v are left out", s.leftOut())
 	}
 }
