@@ -44,7 +44,7 @@ And a refusal covers no region at all. We therefore took up the second attempt a
 
 - The **cutoff** is the last age from which a dispatch is sure if no agent holds it up, though every faulty replica leads once more. That is 36.85 s, or 24.65 with five replicas.
 - Only an agent that holds up a refused interval *after* the cutoff gets a strike. An earlier fault is not held against anyone.
-- With one strike, it is left out at the cutoff of an interval that three agents have held up. With two, it is left out at the cutoff of any. Strikes lapse a day after the last.
+- With one strike, it is left out at the cutoff of an interval that three agents have held up. With two, it was left out at the cutoff of any, which [cost too much](strikes-of-an-honest-region.md). Strikes lapse a day after the last.
 
 If the cutoff is right, each refusal gives a strike to an agent with fewer than two. So the refusals end, after at most two for each colluder. Replicas whose accounts differ may need more.
 Six of nineteen played against that, always spending those who were known first. They had every faulty replica's help, and there was a slow region, and one that restarted in each interval.
