@@ -11,3 +11,5 @@ None was removed, and no seed, limit, timing or workload changed. [ci-stages](..
 | The simulator's, in the steps `tests`, `simulator` and `sweep` | They run through `.ci/recall/sim-test`. | Each table is keyed by all of a pure function's arguments. Ten seeds gave the same checksums of their frames. The steps `readme` and `race` use no table. |
 | The hunt's "bounded work" | A remembered signature is charged a fixed cost. | Otherwise a step that checked one signature without end would look cheap. |
 | `scripts/mutants` | The removals in `harmless.txt` are tried only with `-v`. | They passed whether or not they were caught. Only the hint that a line is no longer needed now takes `-v`. |
+
+**Checked by someone else,** from the diffs. All are as strict, and so is `scripts/check-upgrade` after dd35020d, which changes only its ports and what a failure prints.

@@ -30,3 +30,5 @@ That gap is now mended, and `TestAConsoleThatHasSeenNoOutcomeMissesNoAlarm` hold
 | `TestADeadReplicaIsNotHiddenByItsProxy` | The crash waits until the listener has closed. | A link could close first, and the dial then succeeded. |
 | those in `internal/node` that use `giveAtOnce` | The regions get their inputs together. | One slow write made the last region late, and so absent. |
 | those in `cmd/tieline/settlement_test.go` | `play` waits until every replica and running agent has the interval. | A statement was read from a party that might not have it yet. |
+
+**Checked by someone else,** from the diffs of this last table. No assertion is lost. But no test now uses a real pointer, so a fault in hovering, or a page that is drawn again between a press and its release, would go unseen.

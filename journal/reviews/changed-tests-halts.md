@@ -1,7 +1,5 @@
 # Tests that changed while halts were cured
 
-Nobody but their author has checked these yet.
-
 | test | change | why |
 | --- | --- | --- |
 | `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` | It is no longer expected to fail, and its grid is cut by `PutOutside`. | Its old grid had equivalent ties and no gateways, which no command makes. `TestThePoolServesNoGatewaysLoadWithoutTheOtherGateways` keeps that grid, as a pool whose enrolments are from format 2. |
@@ -13,3 +11,13 @@ Nobody but their author has checked these yet.
 | `TestAPoolWithQuickJobsHurriesNoSoonerThanAThirdOfItsDeadline` | **Looser,** and renamed: a pool may hurry as much sooner as its sum needs. | The time to rejoin comes from the rounds. |
 | `TestAnAgentThatHasJustStartedHasItsTimeAfreshOnceAndNotInTheHurry` | The agent must be out after 7.35 s, where it was 6. Its time afresh would be 8. | Its small pool had no time to rejoin. |
 | The test of `tieline pool`'s warning | The shortest deadline is 48 s. | It was 55. |
+
+**Checked by someone else,** from the diffs. The fault tests are as strict, and the two whose timing moved still strike as the refusal falls due. Two unit tests are looser, each by just what its cure takes, and neither holds a promise.
+The trade is that regions disclose their data 0.55 s sooner at 60 s (2.75 s with five replicas), and that an agent which says it has restarted has 2.1 s more even where the sum has no room.
+Five replicas also lose a dispatch that comes between 52.3 and 54.5 s: we saw one that aab13d31 saved in 52.54 s refused.
+
+The reviewer then changed this, which nobody else has checked:
+
+| test | change | why |
+| --- | --- | --- |
+| `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | In two cases two other agents now hold the interval up. Two cases are new. | [Two strikes alone](../bugs/consensus/strikes-of-an-honest-region.md) no longer leave a region out. |
