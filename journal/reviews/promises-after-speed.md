@@ -125,3 +125,10 @@ The same sample with seeds 2207401 to 2207417 then held in all 17 runs, at a loa
 
 400 agents under faults, and a liar at 9,000 buses but for the demo's. Upgrades, damaged ledgers, backups, the loss of all disks and most amendments, which the first check ran.
 A takeover from a machine that has only gone silent, or with an old copy that returns. Offers that are clamped, a link that goes out of service, TLS, and a browser.
+
+## The details, in format 3
+
+**The last check was of `5fe30563`, after the speed work. It found no lost input or dispatch, no second outcome, and no answer beyond P36 and P37.** It had 24 pools under faults, with 3 or 5 replicas, both methods,
+HVDC links and up to 9,000 buses, in 375 intervals. Six more had a liar in every interval, and eleven met hazards such as wrong clocks and crowds. Three of those 41 runs failed by faults of the checker, and their records pass now.
+**P71 was broken:** in 2 of 10,000 small intervals, outputs were 120 W from round. That is cured. [The record](promises-after-speed.md) has each run, a sample on later code, and what was not run.
+P7, P34, P35, P62 and P78 rest on [the check before](promises-format-3.md). That also showed that, just after the step to format 3, an agent says `shared_unknown` of the last old dispatch.
