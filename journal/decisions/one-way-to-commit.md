@@ -66,3 +66,18 @@ A window of 45 lines does the same work, and a dependency has gone.
 but the trace had none. An agent on 1 Mbit/s fell a little behind, and four witnesses each sent it every update and certificate: 25 of each a second.
 The leader's copies then came later than the next certificate, and the agent never caught up. At 4f5ed9e8 the same run peaks at 22 a second, and just recovers.
 The witnesses' copies are now paced to half of the slowest line, and that run's 150 rounds take 50 s.
+
+## The details, in format 3
+
+In each of these, two runs look alike to those who must act, and the act that is right in one is wrong in the other. Each test is in `internal/lab/sim`, and pins what the pool does.
+While an interval is unknown the last saved dispatch stays in force, as after a refusal. So a late verdict moves no price and no payment: its cost is that of the refusal, known later.
+
+| when | why nothing cures it | the bound | test |
+| --- | --- | --- | --- |
+| A quorum is lost after a replica has given a receipt for a dispatch. | A liar may have used that receipt to gather the confirmations, and hide them. Moving the receipt only moves the window. | The interval and later ones are unknown until a quorum is back. The window is one round trip, or up to 2 s more if the agents fall silent with their links open while the seal waits for a straggler. | `TestAQuorumThatFallsSilentBetweenSealingAndConfirmingPutsTheVerdictOffOnlyUntilItIsBack` |
+| Most replicas restart while no quorum is up. | It looks like a start on old disks after a dispatch was saved, in which a notice would be false. | No new notice, and no word on what is newest, until a quorum is back. | `TestReplicasThatRestartWhileTheAgentsAreAwayPutTheVerdictOffOnlyUntilThoseAreBack` |
+| The clocks of most replicas and a quorum of the agents leap ahead together, and stay so for a tenth of the leap. Or every replica's does, while no quorum is up. | It looks like a [suspension](suspension.md) of those machines, after which the pool must refuse the lost intervals to go on. The few right clocks cannot be given a veto, since liars would use it. | Intervals are refused ahead of their time, as far as the leap reaches. That is at most ten times as long as the clocks were wrong, and each party raises an alarm at once. Give the sites separate sources of time. | `TestALeapOfEveryClockThatOutlastsItsProbationUsesUpOnlyItsOwnLength` |
+| The replicas and a quorum of the agents all go back to old disks, and the other agents are away. | They hold the same bytes as after a power cut. To wait for more than a quorum would let the faulty stop the pool. | They refuse the intervals since those disks, and start a second history, so all payments of those intervals are in dispute. They stop when any other agent shows them a dispatch of the first. | `TestReplicasAndAQuorumOfAgentsThatAllGoBackActAsAfterAPowerCut`, `TestReplicasStopServingASecondHistoryOnceAnAgentShowsTheFirst` |
+| Every replica that stored a locked dispatch is away or has lost its disk, and an agent that sealed it has lost or withholds its part. | That dispatch may have been saved and read, so nothing else may be. And only a digest is left of that part. More copies only raise the number of faults. | Nothing is contradicted. The pool waits until a copy is back, or else the members [found a successor](../../docs/procedures.md#founding-a-successor). | `TestThoseWhoRemainCannotTellWhetherALostDispatchWasSaved`, `TestAnIntervalWhoseOnlyWholeCopyIsAwayIsSavedOnceThatIsBack` |
+| A thief has a majority of the replicas' retired keys, and a quorum of the agents has yet to hear of the amendment. | To those agents it is a majority of the replicas, in a pool that was never amended. | It can do what [replicas that all lie](../../SECURITY.md#what-holds) can, such as make a notice false, or withhold a saved dispatch and so stop the pool. It cannot give an interval two outcomes. | `TestAThiefOfRetiredKeysNeitherForksNorStopsThePool`, `TestANoticeThatAThiefHasMadeFalseIsWithdrawnAndThePoolGoesOn` |
+| Over a third of the agents each run two live copies, on either side of a partition, and a replica lies. | Each side has a quorum, and cannot tell the other side from one that is off. | An interval can have two saved dispatches. So no standby starts by itself, and [`takeover`](../../docs/vault.md#one-live-copy) gives neither side of a partition a quorum. The old machine should still be turned off. | `TestSecondCopiesOfOverAThirdOfTheAgentsCanSaveASecondDispatch` |

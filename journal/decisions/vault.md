@@ -97,3 +97,9 @@ That holds for one. Writes that all the replicas confirmed leave no marks. Now n
 
 It also found that a liar who sent one entry at a time kept a region out for over 20 s, that a liar's "I lack it" counted towards a new disk's being ready in a pool of five, and that forged gossip cost 800 checks.
 Writing tests for `scripts/mutants` found one more: a stolen key could fill the quota of the region's *next* key.
+
+## The details, in format 3
+
+1. The agent sends the entry to every replica. In an open interval it syncs only just after an answer, or once the next round is 0.15 s in coming. A replica answers once its disk has that, and every earlier entry that is still in force or planned.
+
+Entries are in the files `data/vault-*`, and a party holds only each file's size in memory. A replica also holds `vault-log`, its last 8 MB. A replica gets at most 16 kB/s from an agent, beyond what is in force and what is newly written. An agent gets at most 4 MB/s from each replica, beyond its first 16 MB.
