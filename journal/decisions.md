@@ -159,6 +159,8 @@ Entries: [settling](decisions/settling.md), [turns](decisions/turns.md); the des
 
 ## 8. Raft copies history, and decides nothing
 
+*Format 3 [dropped Raft](decisions/one-way-to-commit.md), which only paced the copying. Every peer still feeds every other.*
+
 We wanted to run on an existing engine wherever one could serve, and Raft is the usual one for replicated servers. But Raft trusts its peers. In our test, one liar had honest replicas commit two dispatches
 at one index. So the most that it can do here is to copy outcomes that signatures have already committed, to a replica that has missed them.
 

@@ -32,6 +32,9 @@ Each takes its inputs from these files in its inputs folder:
   ratings.csv     interval,branch,rate_a,rate_c     empty stays, and 0 is no limit
   interfaces.csv  interval,interface,min_mw,max_mw  empty stays, and ±Inf is no limit
   interchange.csv interval,network,export_mw        of a network outside the pool
+  links.csv       interval,link,status,min_mw,max_mw,ramp
+  reserves.csv    interval,gen,product,mw,price     an offer of reserve
+  obligations.csv interval,region,zone,product,mw   zone 0 is the whole pool
   flows.csv       interval,branch,mw                about which losses are worked out
 
 Write each under another name and rename it, so that half a file is never read.

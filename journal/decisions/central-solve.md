@@ -15,7 +15,7 @@ solve was slow. That could be an honest region. And an absent region, whose stan
 | A stand-in that lapses | It needs a new kind of evidence, and lets the absent region's lines overload. |
 | **An interior-point method on the whole network** | A central solve has everyone's data, so it need not go through dense equivalents. A limit touches two buses, and a pair four. |
 
-Only the last was built. [`ipm`](../../internal/power/ipm/problem.go) states the equations. Three things make it exact enough for unique prices, with no second method to polish:
+Only the last was built. [`ipm`](../../internal/power/solver/ipm/problem.go) states the equations. Three things make it exact enough for unique prices, with no second method to polish:
 
 - **Numbers of 32 digits.** Twin limits are a tenth of a watt apart, and equal offers two millionths of a dollar. The method runs on until every output and shadow price is within 10⁻¹² of
   its bound or its price. The last ten digits cost about three iterations. A block of four such numbers fits two vector registers.

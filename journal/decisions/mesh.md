@@ -83,8 +83,3 @@ we would be choosing sources again.
   showed the referee the step's messages. It now shows first what was signed first. The mesh had only shifted the random draws.
 - **A start did not take its turn from the ledger.** A replica that fetched an outcome moved to that outcome's turn, with no signatures to show
   for it. Peers that had the same ledger but no stored turn stayed behind it, and so held back. Every start now does the same as a fetch.
-
-## The details, in format 3
-
-A replica that has missed outcomes is sent them by all its peers at once, so none that lies or stalls can hold it up. Each peer keeps two batches in flight, and begins again from the replica's status if one is lost.
-The replica verifies every outcome before it stores that. Each peer has [a budget](../../internal/protocol/history/sending.go) of bytes and work. A damaged record in the middle of a ledger is fetched by itself, and so are proofs.

@@ -81,3 +81,6 @@ While an interval is unknown the last saved dispatch stays in force, as after a 
 | Every replica that stored a locked dispatch is away or has lost its disk, and an agent that sealed it has lost or withholds its part. | That dispatch may have been saved and read, so nothing else may be. And only a digest is left of that part. More copies only raise the number of faults. | Nothing is contradicted. The pool waits until a copy is back, or else the members [found a successor](../../docs/procedures.md#founding-a-successor). | `TestThoseWhoRemainCannotTellWhetherALostDispatchWasSaved`, `TestAnIntervalWhoseOnlyWholeCopyIsAwayIsSavedOnceThatIsBack` |
 | A thief has a majority of the replicas' retired keys, and a quorum of the agents has yet to hear of the amendment. | To those agents it is a majority of the replicas, in a pool that was never amended. | It can do what [replicas that all lie](../../SECURITY.md#what-holds) can, such as make a notice false, or withhold a saved dispatch and so stop the pool. It cannot give an interval two outcomes. | `TestAThiefOfRetiredKeysNeitherForksNorStopsThePool`, `TestANoticeThatAThiefHasMadeFalseIsWithdrawnAndThePoolGoesOn` |
 | Over a third of the agents each run two live copies, on either side of a partition, and a replica lies. | Each side has a quorum, and cannot tell the other side from one that is off. | An interval can have two saved dispatches. So no standby starts by itself, and [`takeover`](../../docs/vault.md#one-live-copy) gives neither side of a partition a quorum. The old machine should still be turned off. | `TestSecondCopiesOfOverAThirdOfTheAgentsCanSaveASecondDispatch` |
+
+A replica that has missed outcomes is sent them by all its peers at once, so none that lies or stalls can hold it up. Each peer keeps two batches in flight, and begins again from the replica's status if one is lost.
+The replica verifies every outcome before it stores that. Each peer has [a budget](../../internal/protocol/history/sending.go) of bytes and work. A damaged record in the middle of a ledger is fetched by itself, and so are proofs.
