@@ -79,6 +79,9 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 		whole.Bids.Placing = &Placing{p.Mesh, slices.Concat(p.Buses, more.Buses), slices.Concat(p.Lines, more.Lines)}
 		return &whole, whole.place(len(p.Lines))
 	}
+	if earlier.Placing() != nil { // or a few bytes could have all that its mesh stands for written out
+		return nil, errMisfit
+	}
 	for k, b := range earlier.Bids.Offers {
 		if b.Twin != 0 || len(b.ShiftFactors) == 0 {
 			continue

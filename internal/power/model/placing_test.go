@@ -173,6 +173,15 @@ func TestAnAbridgedPlacingMustFitTheEarlierOne(t *testing.T) {
 	}
 }
 
+func TestAnAbridgedReportCannotDropItsMesh(t *testing.T) {
+	earlier := placed(t, lattice(t, 40), 1500, 2000)
+	short := earlier.Abridged(earlier, 1)
+	short.Bids.Placing, short.BaseMW = nil, nil
+	if whole, err := received(t, short).Restored(earlier); err == nil {
+		t.Errorf("%d bytes are restored as %d, after a report of %d", len(wire.Encode(short)), len(wire.Encode(whole)), len(wire.Encode(earlier)))
+	}
+}
+
 func TestAPlacingIsChargedTheMemoryThatItStandsFor(t *testing.T) {
 	r := placed(t, lattice(t, 20), 400, 500)
 	cost, data := wire.Measure(r), wire.Encode(r)
