@@ -175,3 +175,20 @@ func (r *Roster) CheckNewGateways(enrolled []*Member) error {
 	}
 	return nil
 }
+
+// CheckChangedGateways sees that a member enrols other gateways than it had before only together with its GatewayPartners.
+// Those figures all follow from one model, and their sum shows little: a false load can cancel at a bus that no stand-in has.
+func (r *Roster) CheckChangedGateways(before *Roster, enrolled []*Member) error {
+	for _, m := range enrolled {
+		old := before.Member(m.Party)
+		if old == nil || len(old.Gateways.Loads) == 0 || old.Gateways.Equal(&m.Gateways) {
+			continue
+		}
+		for _, partner := range r.GatewayPartners(m.Party.ID) {
+			if !slices.ContainsFunc(enrolled, func(m *Member) bool { return m.Party == Agent(partner) }) {
+				return fmt.Errorf("%s changes its gateways, and region %d does not enrol: all who hold one must cut their regions again, and enrol together", m.Party, partner)
+			}
+		}
+	}
+	return nil
+}

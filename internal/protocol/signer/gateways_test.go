@@ -71,3 +71,35 @@ func TestAnOlderEnrolmentWithoutItsGatewaysBlocksNobodyElse(t *testing.T) {
 	r.Member(pool.Agent(2)).OutsideModel = "older"
 	pooltest.Expect(t, "a sum that is not known yet", r.CheckEquivalent(), "")
 }
+
+// Each leaves the sum of the enrolled loads at 0. The first two leave the pool a load that is nowhere, once their holder is undispatched.
+func TestNobodyConsentsToGatewaysThatOneHolderHasChangedAlone(t *testing.T) {
+	p := pooltest.SharingAnOutside()
+	enrol := func(region int, alter func(*pool.Gateways)) *pool.Member {
+		m := *p.Pool.Current().Member(pool.Agent(region))
+		m.Describe(p.Regions[region-1])
+		alter(&m.Gateways)
+		return pool.Enrol("Example", m, p.Secret(m.Party))
+	}
+	review := func(members ...*pool.Member) error {
+		a := leaving(p, 0)
+		a.Enrol = append(a.Enrol, members...)
+		return pooltest.ErrorOf(signer.Review(p.Pool, a))
+	}
+	loop := func(g *pool.Gateways) { g.Loads[0].MW, g.Loads[1].MW = g.Loads[0].MW+500, g.Loads[1].MW-500 }
+	for name, alter := range map[string]func(*pool.Gateways){
+		"a load that cancels at a bus which is no gateway": func(g *pool.Gateways) {
+			g.Loads = []grid.Load{{Bus: 1, MW: -500}, {Bus: 101, MW: 510}, g.Loads[1]}
+		},
+		"a gateway that is cut off": func(g *pool.Gateways) { g.Lines = nil },
+		"a loop flow":               loop,
+		"another branch":            func(g *pool.Gateways) { g.Lines[0].MWPerRad = -99 },
+	} {
+		pooltest.Expect(t, name, review(enrol(1, alter)), "region 2 does not enrol")
+	}
+	pooltest.Expect(t, "both enrol", review(enrol(1, loop), enrol(2, func(*pool.Gateways) {})), "")
+
+	first := enrol(1, loop)
+	p.Pool.Current().Member(first.Party).Gateways = pool.Gateways{}
+	pooltest.Expect(t, "it had enrolled none", review(first), "")
+}
