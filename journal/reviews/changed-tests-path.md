@@ -16,3 +16,5 @@ See [the entry](../decisions/dispatch-at-once.md). None was removed, and no limi
 | `TestLeaderCannotHaveAWitnessSendALargeCopy` | It clears the copies' sizes after it has swollen a brief. | The audit's job now measures them. |
 | the tests that make a `Piece` | They call `NewPiece`. | That trims it, where the encoding did. |
 | the node's `fillableFile` | It fails `WriteSyncedAt` too. | The store now writes with that. |
+
+**Someone else checked the last three rows,** which are mechanical.

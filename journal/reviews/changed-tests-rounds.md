@@ -7,3 +7,6 @@
 | `theSum` in `limits_test.go` | Eight jobs of 0.75 s became four solves of 1.5 s. A replica now logs `slow` after 1.5 s. |
 | every test that goes by the solver's meter | An iteration of a central solve counts about half as long, as it now takes, and a screening of a region's own pairs an eighth. |
 | `TestAReplicaIsAheadOfTheOthersOnlyWhileTheLastAnswerIsBarelyLate` | It demanded that a leader hand over at once after a long overdue answer. That made `TestAgentsWellUnderAThirdAndOneReplicaCannotHaveAnIntervalRefused` fail, which is unchanged. It now demands a wait, of 0.1 s at most. |
+
+**Checked by someone else,** from this table and the diffs in `limits` and `attendance`. The sum is the same 6 s. The reversed assertion still bounds the wait, and no fault test changed for it.
+The Westmark test is **not as strict**: it allowed for a solve and then its check, and now assumes that they overlap, by a meter that was halved meanwhile. It shows the bug cured only as far as that meter is true, which we did not measure.
