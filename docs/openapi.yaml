@@ -1146,7 +1146,7 @@ components:
             shift factor, flow and rating. `tieline console` gives a split only if a majority of replicas agree on those.
           required: [island, limits, unexplained]
           properties:
-            island: {type: number, description: "How much dearer than the pool the bus's island is, if the grid is in pieces."}
+            island: {type: number, description: "How much dearer than the pool the bus's island is, if the grid is in pieces. With losses, the mean congestion at its loads."}
             unexplained: {type: number, description: "Rounding, unless a region's prices do not follow from its own network."}
             limits:
               type: array

@@ -122,3 +122,17 @@ func TestAnEarlierIntervalOfABusHasAnAddressOfItsOwn(t *testing.T) {
 	b.open(page + "&at=x")
 	b.shows("#span", "There is no interval x")
 }
+
+func TestAWholeGridWithLossesIsNotSaidToBeInPieces(t *testing.T) {
+	b := newBrowser(t)
+	p, sites := congestedSites(t, replicaAPI)
+	p.AddLosses()
+	o := p.Open().Save()
+	sites.Show(p)
+	b.open(serveMirror(t, p.Pool) + "/#/history?bus=2")
+	b.shows("#why", whyOf(o, 2), "weighted by losses", "Losses", "Congestion at the loads")
+	if text := evaluate[string](b, `document.querySelector('#why').textContent`); strings.Contains(text, "in pieces") || strings.Contains(text, "Unexplained") {
+		t.Errorf("the split is: %s", text)
+	}
+	b.addsUp()
+}

@@ -54,7 +54,8 @@ function rows(e, roster, most) {
     { name: named('Energy', e.loss === 0 ? 'the pool’s mean price, weighted by load' : 'its island’s mean price, weighted by losses'), price: e.energy, whole: true },
     unless0('Losses', e.loss),
     !e.split && { name: named('Congestion', 'all binding limits together'), price: e.congestion },
-    unless0(named('Its island', 'the grid is in pieces, and each has its own level'), island),
+    unless0(e.loss === 0 ? named('Its island', 'the grid is in pieces, and each has its own level')
+      : named('Congestion at the loads', 'their mean in its island, from which each limit’s part counts'), island),
     ...shown.map((l) => limitRow(l, roster)),
     limits.length > shown.length && {
       name: [count(limits.length - shown.length, `${shown.length > 0 ? 'other ' : ''}binding limit`), ' ',
