@@ -15,6 +15,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/rerun"
 	"tieline.dev/tieline/internal/node/audit"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/statement"
@@ -45,7 +46,7 @@ func (r *rerunFlags) checkUnused() error {
 	return nil
 }
 
-func (r *rerunFlags) run(cmd *cobra.Command, files []string, out string) error {
+func (r *rerunFlags) run(cmd *cobra.Command, files []string, out string, printer *solvePrinter) error {
 	p, err := r.readPool()
 	if err != nil {
 		return err
@@ -63,7 +64,14 @@ func (r *rerunFlags) run(cmd *cobra.Command, files []string, out string) error {
 		return err
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), "Every export is what its region committed to. Solving.")
-	report, err := rerun.Run(cmd.Context(), c, r.corrections)
+	report, err := rerun.Run(cmd.Context(), c, r.corrections, func(corrected bool, round int, left model.Residuals) {
+		what := "as bid"
+		if corrected {
+			what = "corrected"
+		}
+		printer.roundOf(what, round, left)
+	})
+	printer.clearRound()
 	if err != nil {
 		return err
 	}

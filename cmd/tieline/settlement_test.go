@@ -263,6 +263,10 @@ func (d *tradingDay) settlesADispute(o *client.Outcome, dispatches []string) {
 		d.t.Errorf("a wrong reading gives %+v, and %+v once it is taken back", kept.Gains, undone.Gains)
 	}
 	d.fails("an empty list of outages", d.solve(files, "--correct", "1="+d.write("none", `{"outages": []}`))...)
+	out := d.run(d.solve(files, "--verbose", "--correct", "1="+d.write("wrong", wrong))...)
+	if !strings.Contains(out, "as bid  round 1 ") || !strings.Contains(out, "corrected  round 1 ") {
+		d.t.Errorf("a rerun does not show the rounds of both its solves:\n%s", out)
+	}
 }
 
 // correct reruns an interval with corrections for region 1.

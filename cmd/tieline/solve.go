@@ -45,8 +45,9 @@ or from further files. The exit status is 1 unless the rerun has the saved figur
 			if out == "" {
 				return errors.New("say where to write the result, with --out DIR")
 			}
+			p := &solvePrinter{out: cmd.OutOrStdout(), verbose: verbose, live: isTerminal(cmd.OutOrStdout())}
 			if cmd.Flags().Changed("pool") {
-				return again.run(cmd, args, out)
+				return again.run(cmd, args, out, p)
 			}
 			if err := cmp.Or(exactArgs(1)(cmd, args), again.checkUnused()); err != nil {
 				return err
@@ -64,7 +65,6 @@ or from further files. The exit status is 1 unless the rerun has the saved figur
 					return fmt.Errorf("--method takes bids or admm, but not %q", method)
 				}
 			}
-			p := &solvePrinter{out: cmd.OutOrStdout(), verbose: verbose, live: isTerminal(cmd.OutOrStdout())}
 			describeWorkload(p.out, args[0], w)
 			fmt.Fprintln(p.out, "\ninterval  status   rounds  seconds     load MW       cost $/h      prices $/MWh  binding")
 			if err := solve.Run(cmd.Context(), w, out, p); err != nil {
@@ -95,8 +95,12 @@ type solvePrinter struct {
 }
 
 func (p *solvePrinter) Round(interval, round int, r model.Residuals) {
-	line := fmt.Sprintf("%8d  round %-3d mismatch %.1e MW, overload %.1e MW, price gap %.1e",
-		interval, round, r.MismatchMW, r.OverloadMW, r.Price)
+	p.roundOf(fmt.Sprint(interval), round, r)
+}
+
+func (p *solvePrinter) roundOf(what string, round int, r model.Residuals) {
+	line := fmt.Sprintf("%8s  round %-3d mismatch %.1e MW, overload %.1e MW, price gap %.1e",
+		what, round, r.MismatchMW, r.OverloadMW, r.Price)
 	if p.verbose {
 		fmt.Fprintln(p.out, line)
 	} else if p.live {
@@ -104,11 +108,15 @@ func (p *solvePrinter) Round(interval, round int, r model.Residuals) {
 	}
 }
 
-func (p *solvePrinter) Interval(r workload.IntervalReport, d *solve.Dispatch) {
-	p.seconds, p.slowest, p.mostRounds = p.seconds+r.Seconds, max(p.slowest, r.Seconds), max(p.mostRounds, r.Rounds)
+func (p *solvePrinter) clearRound() {
 	if p.live {
 		fmt.Fprint(p.out, clearLine)
 	}
+}
+
+func (p *solvePrinter) Interval(r workload.IntervalReport, d *solve.Dispatch) {
+	p.seconds, p.slowest, p.mostRounds = p.seconds+r.Seconds, max(p.slowest, r.Seconds), max(p.mostRounds, r.Rounds)
+	p.clearRound()
 	fmt.Fprintf(p.out, "%8d  %-7s  %6d  %7.3f  ", r.Interval, r.Status, r.Rounds, r.Seconds)
 	if d == nil {
 		p.refused++

@@ -13,6 +13,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/operator"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
@@ -122,14 +123,17 @@ type Report struct {
 	rerun, corrected *Solution
 }
 
+// A Progress is told of each round, and whether that is with the corrections.
+type Progress func(corrected bool, round int, r model.Residuals)
+
 // Run solves a case as it was bid and, if there are corrections, again with those.
-func Run(ctx context.Context, c *Case, corrections []string) (*Report, error) {
+func Run(ctx context.Context, c *Case, corrections []string, progress Progress) (*Report, error) {
 	corrected, err := c.CorrectedBy(corrections)
 	if err != nil {
 		return nil, err
 	}
 	r := &Report{Interval: c.saved.Last(), Digest: c.saved.Digest(), Absent: append([]int{}, c.saved.Head.Absent...)}
-	r.rerun, err = c.Solve(ctx)
+	r.rerun, err = c.Solve(ctx, func(round int, left model.Residuals) { progress(false, round, left) })
 	if err != nil {
 		return nil, fmt.Errorf("as it was bid, %w", err)
 	}
@@ -137,7 +141,7 @@ func Run(ctx context.Context, c *Case, corrections []string) (*Report, error) {
 	if len(corrections) == 0 {
 		return r, nil
 	}
-	r.corrected, err = corrected.Solve(ctx)
+	r.corrected, err = corrected.Solve(ctx, func(round int, left model.Residuals) { progress(true, round, left) })
 	if err != nil {
 		return nil, fmt.Errorf("with the corrections, %w", err)
 	}

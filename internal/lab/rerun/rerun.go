@@ -115,10 +115,10 @@ type Solution struct {
 	Dispatch *solve.Dispatch
 }
 
-// Solve runs the pool's own optimiser, from a cold start.
-func (c *Case) Solve(ctx context.Context) (*Solution, error) {
+// Solve runs the pool's own optimiser, from a cold start. It tells progress of each round.
+func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Residuals)) (*Solution, error) {
 	head, settings := c.saved.Head, c.roster.Settings
-	opts := solve.Options{Method: settings.Optimiser(), Interval: head.Interval, Absent: map[int]*model.StandIn{}}
+	opts := solve.Options{Method: settings.Optimiser(), Interval: head.Interval, Absent: map[int]*model.StandIn{}, Progress: progress}
 	data := make([]*grid.Region, len(c.data))
 	for i, bid := range c.data {
 		market := settings.Market
