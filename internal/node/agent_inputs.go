@@ -48,7 +48,7 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	if err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
 	}
-	n.inputs.UseHistory(vault.Archive{Files: volumes.Open(n.data), Key: n.vaultKey, Region: n.self.ID}, n.data)
+	n.inputs.UseHistory(&vault.Reader{Archive: vault.Archive{Files: volumes.Open(n.data), Key: n.vaultKey, Region: n.self.ID}}, n.data)
 	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
 		return err
 	}

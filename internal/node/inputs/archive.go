@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -24,7 +25,7 @@ import (
 // A History reads the writes of a vault. A vault.Archive is one.
 type History interface {
 	Back(head vault.Ref) iter.Seq2[vault.Write, error]
-	At(write vault.Ref) (map[string][]byte, error)
+	At(write vault.Ref) (map[string][]byte, error) // the map is the caller's own
 }
 
 // An archive finds an interval in a history. Its index is only a cache, so it is never synced, and may have holes.
@@ -68,7 +69,7 @@ func (s *Store) Index() {
 	s.mu.Unlock()
 }
 
-// whole returns the contents as they were before an interval was pruned.
+// whole returns the contents as they were before an interval was pruned. They may lack what only other intervals need.
 func (a *archive) whole(status vault.Status, interval uint64) (contents, error) {
 	var values map[string][]byte
 	write, _, err := a.scan(cmp.Or(a.nearest(interval), status.Head), interval)
@@ -78,11 +79,30 @@ func (a *archive) whole(status vault.Status, interval uint64) (contents, error) 
 	if err != nil {
 		return contents{}, lacking(status, err)
 	}
+	narrowToBid(values, interval)
 	c, err := contentsOf(values)
 	if err == nil && write == status.Head && c.lastBid().interval < interval {
 		return contents{}, fmt.Errorf("%w: those of that interval are still on their way to the replicas", ErrUnsure)
 	}
 	return c, err
+}
+
+// narrowToBid drops other intervals' lists from a map that has an interval's bid, since a day of plans takes
+// far longer to decode than that. What stays is where listNear looks.
+func narrowToBid(values map[string][]byte, interval uint64) {
+	var m mark
+	if encoded := values[keyOf(bidPrefix, interval)]; encoded == nil || wire.DecodeOwn(encoded, &m) != nil || m.Lost {
+		return
+	}
+	maps.DeleteFunc(values, func(key string, _ []byte) bool {
+		switch prefix, n, _ := splitKey(key); prefix {
+		case bidPrefix:
+			return n != interval
+		case givenPrefix, filedPrefix:
+			return n != interval && n != m.Dated
+		}
+		return false
+	})
 }
 
 // withFilesThen returns the contents with the files as they were when an interval passed. The region made no bid

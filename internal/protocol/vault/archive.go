@@ -118,10 +118,15 @@ func (a Archive) read(last Ref) (w Write, before Ref, err error) {
 }
 
 // Back yields the writes from head back to the first, or until it has yielded an error.
-func (a Archive) Back(head Ref) iter.Seq2[Write, error] {
+func (a Archive) Back(head Ref) iter.Seq2[Write, error] { return readWrite(a.read).back(head) }
+
+// A readWrite does as Archive.read does.
+type readWrite func(last Ref) (w Write, before Ref, err error)
+
+func (read readWrite) back(head Ref) iter.Seq2[Write, error] {
 	return func(yield func(Write, error) bool) {
 		for at := head; !at.IsZero(); {
-			w, before, err := a.read(at)
+			w, before, err := read(at)
 			if !yield(w, err) {
 				return
 			}
@@ -131,17 +136,21 @@ func (a Archive) Back(head Ref) iter.Seq2[Write, error] {
 }
 
 // At returns the map as it was after a write.
-func (a Archive) At(head Ref) (map[string][]byte, error) {
-	b, err := a.book(head)
+func (a Archive) At(head Ref) (map[string][]byte, error) { return a.mapAt(head, a.read) }
+
+func (a Archive) mapAt(head Ref, read readWrite) (map[string][]byte, error) {
+	b, err := a.bookFrom(head, read)
 	if err != nil {
 		return nil, err
 	}
 	return b.all(), nil
 }
 
-func (a Archive) book(head Ref) (*book, error) {
+func (a Archive) book(head Ref) (*book, error) { return a.bookFrom(head, a.read) }
+
+func (a Archive) bookFrom(head Ref, read readWrite) (*book, error) {
 	var writes []Write
-	for w, err := range a.Back(head) {
+	for w, err := range read.back(head) {
 		if err != nil {
 			return nil, err
 		}
