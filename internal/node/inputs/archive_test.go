@@ -173,3 +173,16 @@ func TestAnIntervalThatTheDiskLacksIsNotAnsweredWithTheBaseCase(t *testing.T) {
 		f.Expect(err, want)
 	}
 }
+
+func TestAnOldIntervalWhoseBidWasLostStillHasWhatCameBefore(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.Put(1, 0, LineOut), nil)
+	f.Dispatch(1)
+	for n := uint64(2); n < 40; n++ {
+		f.SaveAnotherBid(n)
+	}
+	read, err := f.Read(20)
+	if err != nil || !read.BidLost || !reflect.DeepEqual(read.InForce.Outages, LineOut.Outages) {
+		t.Fatalf("it reads back as %+v: %v", read, err)
+	}
+}
