@@ -32,7 +32,7 @@ and works out the rest from the signed dispatch. What the factors do not account
 The price of this choice is that a split lasts a day at most, and not past a restart of two replicas of three.
 
 The reference is the served load of the bus's island, so that the energy is that of the table of prices. A slack bus would have needed no loads, but
-would have given users two figures called energy. With losses the reference becomes the losses' shares: change `study.share`, and fill in `Loss`.
+would have given users two figures called energy. With losses [the two differ](operators-tasks.md#smaller-gaps).
 
 ## Figures
 

@@ -50,4 +50,4 @@ Every summary, and every point of a series, decoded a whole record, and a series
 | The pool's statement over the API for each day, once outcomes come in binary and not as documents | 3.2 s | 0.66 s |
 
 The first two are then near the gate's own limit on requests. A month of 9,000 buses from a folder takes 3.6 ms of processor time an interval, and over the API 3.8.
-What is left: the first reader of a region's day still has every record decoded and hashed, 0.2 s at 9,000 buses and 2.3 s at 70,000. An index of each record's parts would cure that. An agent reads each past bid from its vault in about 5 ms.
+What is left: the first reader of a region's day still has every record decoded and hashed, 0.2 s at 9,000 buses and 2.3 s at 70,000. An index of each record's parts would cure that. An agent read each past bid from its vault in about 5 ms, and [more with a day of plans](operators-tasks.md).
