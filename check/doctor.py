@@ -4,11 +4,15 @@ import json
 import random
 import subprocess
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from types import ModuleType
 
+import judging
 import limits
 import markets
+import products
 import tally
 import workloads
 from documents import NONE, Json, confirmation
@@ -43,6 +47,17 @@ def sound_market(tieline, folder, judge):
     write_rows(workload / "ratings.csv", "interval,branch,rate_a,rate_c", [[1, branch, "", mw] for branch, mw in rate_a.items()])
     limits.add_interfaces(rng, workload, market, rate_a, ends, [], 4)
     (workload / "scenario.json").write_text(json.dumps({"intervals": 4, "faults": [limits.blackout(rng, workload, ends, [DARK], 4)]}))
+    subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
+    return lambda: Record(folder / "result", workload, tieline, judge)
+
+
+def sound_products(tieline: Path, folder: Path, judge: ModuleType | None) -> Callable[[], Record]:
+    """A pool with reserves, losses, links and units that may be lost, in which one region is absent from interval 2."""
+    workload, cut = folder / "workload", {"kind": "cut", "agents": [DARK], "interval": 2}
+    subprocess.run([tieline, "synth", "--force", "--out", workload, "--buses", "300", "--regions", "8", "--intervals", "2"], check=True, stdout=subprocess.DEVNULL)
+    (workload / "market.json").write_text(json.dumps(markets.USUAL_PRICES))
+    products.add(products.FIRST_SEED, workload, 8, 2)
+    (workload / "scenario.json").write_text(json.dumps({"intervals": 2, "faults": [cut]}))
     subprocess.run([tieline, "drill", workload, "--out", folder / "result", "--record"], check=True, stdout=subprocess.DEVNULL)
     return lambda: Record(folder / "result", workload, tieline, judge)
 
@@ -208,6 +223,15 @@ def nudge(entry, key, by):
     entry[key] = round(entry.get(key, 0) + by, 6)
 
 
+def nudged(name: str, key: str, by: float) -> Callable[[Record], None]:
+    """Changes the first such figure in one of the first dispatch's lists."""
+    return on_disk(lambda run: nudge(having(run.dispatches[0][name], key), key, by))
+
+
+def held_row(run: Record, name: str) -> Json:
+    return next(row for row in run.dispatches[1][name] if row["region"] == DARK)
+
+
 def agreed_on(key, by):
     """Two neighbours list the same false figure, and settle on it, so the books still balance."""
     def forge(run):
@@ -340,6 +364,28 @@ MARKET_FORGERIES = [
     ("right_answer", "a contingency overload hidden", on_disk(lambda r: having(r.dispatches[0]["violations"], "contingency").update(mw=0))),
 ]
 
+PRODUCT_FORGERIES = [
+    ("genuine", "an award changed", nudged("reserves", "mw", 1)),
+    ("genuine", "an obligation changed", nudged("obligations", "mw", 1)),
+    ("genuine", "a requirement's price changed", nudged("requirements", "shadow_price", 1)),
+    ("genuine", "a unit's own price changed", nudged("generators", "lmp", 1)),
+    ("genuine", "a price's part for losses changed", nudged("buses", "loss", 1)),
+    ("genuine", "an island's losses changed", nudged("losses", "mw", 1)),
+    ("genuine", "a region's losses changed", nudged("regions", "loss_mw", 1)),
+    ("genuine", "another named contingency blamed", nudged("constraints", "named_contingency", 1)),
+    ("figures_agree", "a unit not paid its own price", lambda r: [g.pop("lmp", 0) for g in r.dispatches[0]["generators"]]),
+    ("books_balance", "reserve that nobody pays for", nudged("regions", "reserve_settlement", -10)),
+    ("reserves_add_up", "reserve that nobody holds", nudged("requirements", "mw", 1)),
+    ("reserves_add_up", "an award overpaid", nudged("reserves", "price", 0.01)),
+    ("losses_add_up", "losses that nobody takes", nudged("losses", "mw", 0.1)),
+    ("awards_and_losses_are_held", "a held award moved", lambda r: nudge(held_row(r, "reserves"), "mw", 0.001)),
+    ("awards_and_losses_are_held", "held losses moved", lambda r: nudge(held_row(r, "regions"), "loss_mw", 0.001)),
+    ("faults_move_no_money", "an award moved", nudged("reserves", "mw", 0.02)),
+    ("right_answer", "a unit's own price is wrong", nudged("generators", "lmp", 0.05)),
+    ("right_answer", "a price's part for losses is wrong", nudged("buses", "loss", 0.05)),
+    ("right_answer", "a requirement's price is wrong", nudged("requirements", "shadow_price", 0.05)),
+]
+
 NOTICE_FORGERIES = [
     ("notices_are_true", "a notice by a majority only", lambda r: notice(r)["certificate"]["signatures"].pop()),
     ("notices_are_true", "a notice's signature altered", lambda r: flip(notice(r)["certificate"]["signatures"][0], "signature")),
@@ -349,26 +395,36 @@ NOTICE_FORGERIES = [
     ("keeps_going", "a notice long without its refusal", lambda r: nudge(find(r, type="outcome", interval=2), "time_us", 11_000_000)),
     ("drill_is_faithful", "refused in time, with no notice to show", lambda r: drop(r, type="notice")),
 ]
+RECORDS = (sound_notice, NOTICE_FORGERIES), (sound_record, FORGERIES), (sound_market, MARKET_FORGERIES), (sound_products, PRODUCT_FORGERIES)
 NEED_THE_JUDGE = ("right_answer", "settlement_follows_flows", "held_exchange_gives_way_last", "headroom_is_true",
                   "security_is_counted", "dead_buses_are_marked")
 
 
-def main(tieline, folder, judge, strict):
-    """Returns whether the sound records passed and every forgery was caught."""
-    checks, passed = {function.__name__: function for function, _, _ in CHECKS}, True
-    for play, forgeries in ((sound_record, STRICT_FORGERIES * strict + FORGERIES), (sound_market, MARKET_FORGERIES), (sound_notice, NOTICE_FORGERIES)):
-        load = play(tieline, folder / play.__name__, judge)
-        counts, complaints = tally.examine(load())
-        print("\n".join([f"the sound record: {tally.summary(counts)}"] + complaints))
-        passed &= not tally.broken(counts)
-        sound = {path: path.read_bytes() for path in load().folder.glob("dispatches/*")}
-        for name, story, forge in forgeries:
-            if judge or name not in NEED_THE_JUDGE:
-                run = load()
-                forge(run)
-                complaint = next((complaint for holds, complaint in checks[name](run) if not holds), None)
-                print(f"{story}: " + (f"caught by {name}: {complaint[:90]}" if complaint else f"MISSED by {name}"))
-                passed &= complaint is not None
-                for path, content in sound.items():
-                    path.write_bytes(content)
+def try_forgeries(tieline: Path, folder: Path, judge_path: Path | None, strict: bool, index: int) -> tuple[bool, list[str]]:
+    """Plays one of RECORDS. Returns whether it passed and its forgeries were caught, and what to print."""
+    checks, judge = {function.__name__: function for function, _, _ in CHECKS}, judge_path and judging.load_judge(judge_path)
+    play, forgeries = RECORDS[index]
+    load = play(tieline, folder / play.__name__, judge)
+    counts, complaints = tally.examine(load())
+    passed, lines = not tally.broken(counts), [f"the sound record: {tally.summary(counts)}"] + complaints
+    sound = {path: path.read_bytes() for path in load().folder.glob("dispatches/*")}
+    for name, story, forge in STRICT_FORGERIES * (strict and play is sound_record) + forgeries:
+        if judge or name not in NEED_THE_JUDGE:
+            run = load()
+            forge(run)
+            complaint = next((complaint for holds, complaint in checks[name](run) if not holds), None)
+            lines.append(f"{story}: " + (f"caught by {name}: {complaint[:90]}" if complaint else f"MISSED by {name}"))
+            passed &= complaint is not None
+            for path, content in sound.items():
+                path.write_bytes(content)
+    return passed, lines
+
+
+def main(tieline: Path, folder: Path, judge_path: Path | None, strict: bool) -> bool:
+    """Returns whether the sound records passed and every forgery was caught. One record mostly waits, so it plays beside the rest."""
+    passed = True
+    with ProcessPoolExecutor(2) as pool:
+        for caught, lines in pool.map(partial(try_forgeries, tieline, folder, judge_path, strict), range(len(RECORDS))):
+            print("\n".join(lines), flush=True)
+            passed &= caught
     return passed

@@ -2,6 +2,7 @@
 
 Each hazard is given a running pool, its desks and a source of chance.
 """
+import json
 import multiprocessing
 import random
 import resource
@@ -117,6 +118,30 @@ def empty_disks(pool: LivePool, desks: list[Desks], rng: random.Random) -> None:
             for written in (pool.home / party / name for party in parties for name in ("data", "inputs")):
                 shutil.rmtree(written, ignore_errors=True)
             pool.start(*parties)
+
+
+@hazard
+def old_region_file(pool: LivePool, desks: list[Desks], rng: random.Random) -> None:
+    """An operator changes a load in region.json and restarts. After the next 204, or an interval later, the folder goes back to before that."""
+    for i, n in enumerate(strikes(pool, 2)):
+        victim = rng.choice([d for d in desks if d.other_loads_mw])
+        pool.wait_for(n, -pool.period_s / 2)
+        with pool.fault("restart", [victim.agent]):
+            pool.kill(victim.agent)
+            pool.copy(victim.agent)
+            path = pool.home / victim.agent / "region.json"
+            region = json.loads(path.read_text())
+            region["buses"][-1]["load_mw"] += 1
+            victim.other_loads_mw += 1
+            path.write_text(json.dumps(region))
+            pool.start(victim.agent)
+            while victim.fix_unit(pool.coming()) != 204:
+                if pool.coming() > n + 2:
+                    raise TimeoutError(f"{victim.agent} confirms nothing after the edit")
+                time.sleep(0.05)
+        if i % 2:
+            pool.wait_for(n + 1, -pool.period_s / 2)
+        go_back(pool, victim.agent)
 
 
 def all_replicas_go_back(pool, unheard_s):

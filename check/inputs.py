@@ -10,6 +10,8 @@ from workloads import IMPOSTURES
 
 SAME_MW = 0.01
 SAME_PRICE = 0.001  # in $/MWh
+SPARSE_FIGURES = (("reserves", ("gen", "product"), "mw", SAME_MW), ("requirements", ("zone", "product"), "shadow_price", SAME_PRICE),
+                  ("links", ("link",), "mw", SAME_MW), ("losses", ("bus",), "mw", SAME_MW))  # what is not listed is 0
 
 
 @check("regions and dispatches", needs="report")
@@ -82,3 +84,8 @@ def same_figures(d, calm):
         due = {entry[key]: entry[field] for entry in calm[name]}
         for entry in d[name]:
             yield abs(entry[field] - due[entry[key]]) <= tolerance, f"in interval {d['interval']}, {key} {entry[key]} has {field} {entry[field]}, but {due[entry[key]]} with no faults"
+    for name, keys, field, tolerance in SPARSE_FIGURES:
+        got, due = ({tuple(e[k] for k in keys): e.get(field, 0) for e in x.get(name, [])} for x in (d, calm))
+        for key in got.keys() | due.keys():
+            a, b = got.get(key, 0), due.get(key, 0)
+            yield abs(a - b) <= tolerance, f"in interval {d['interval']}, {key} of the {name} has {field} {a}, but {b} with no faults"

@@ -3,6 +3,7 @@ from collections import Counter
 
 from record import CHECKS
 
+FEATURES = "contingencies", "interfaces", "named_contingencies", "reserves", "loss_price_cap"
 SLOW_S = 10  # pointed out, but no failure: the machine may be crowded
 
 
@@ -20,7 +21,7 @@ def examine(run):
     counts["replicas", len(run.pool.founding.replicas)] = 1
     settings = run.pool.founding.settings
     counts["method", settings.get("method") or "bids"] = 1
-    counts.update(("with", k) for k in ("contingencies", "interfaces") if settings.get("market", {}).get(k))
+    counts.update(("with", k) for k in FEATURES if settings.get("market", {}).get(k))
     counts["with", "a wall clock"] = int(settings["period_ms"] > 0)
     for f in {f["started"]["number"]: f for f in run.faults}.values():
         counts["fault", f["kind"] + (f" with an {f['disk']} disk" if f.get("disk") in ("old", "empty") else "")] += 1
