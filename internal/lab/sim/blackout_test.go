@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -29,5 +30,31 @@ func TestRegionThatGoesDarkStopsNobody(t *testing.T) {
 		if part := play(t, s, namesNobody).Intervals[4].Outcome.Parts[dark-1]; len(part.Curtailed) != 1 {
 			t.Errorf("the dark region's part is %+v", part)
 		}
+	}
+}
+
+// The region has no output to be held at, so once its ties trip, nothing is made or taken in it.
+func TestAHeldBusThatGoesDarkIsMarkedDead(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `are marked dead`) {
+		return
+	}
+	const dark = 2
+	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Agents(dark - 1), What: gone})
+	s.Settings.Market.Penalties = everyPenalty
+	s.Data = func(interval uint64) []*grid.Region {
+		regions := meshed(s.Regions)(interval)
+		for _, r := range regions {
+			for i := range r.Gens {
+				r.Gens[i].InService = r.ID != dark
+			}
+			for i := range r.Ties {
+				r.Ties[i].InService = interval == 1 || r.ID != dark && r.Ties[i].Neighbour != dark
+			}
+		}
+		return regions
+	}
+	if out := play(t, s, namesNobody).Intervals[2].Outcome.Parts[dark-1].Outputs; len(out.Dead) != len(out.Prices) {
+		t.Errorf("%d of its %d buses are marked dead", len(out.Dead), len(out.Prices))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -105,4 +106,29 @@ func TestAllReplicasTogetherCanHoldLossesAsTheyWere(t *testing.T) {
 	if r := play(t, lossCoup(FalseAbsence, 0)); r.Counts[juntaSealed] == 0 {
 		t.Error("the agents did not seal a dispatch that is right")
 	}
+}
+
+func TestATieToAnUndispatchedRegionLosesNothing(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `but its tangents add up to`) {
+		return
+	}
+	s := withLosses(Fault{At: Moment{Interval: 1}, Whom: Agents(3), For: time.Minute, What: Crash(Killed, KeptDisk)})
+	s.Intervals = 1
+	play(t, s, onlyAbsent(1, 3))
+}
+
+func TestATieThatOnlyItsFarEndHasOpenedLosesNothing(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `but its tangents add up to`) {
+		return
+	}
+	s := withLosses()
+	closed := s.Data
+	s.Intervals, s.Data = 1, func(interval uint64) []*grid.Region {
+		regions := closed(interval)
+		regions[3].Ties[1].InService = false
+		return regions
+	}
+	play(t, s, allSaved)
 }
