@@ -29,7 +29,7 @@ def inputs_are_used(run):
                 yield r["inputs"] == n, f"{where} bids the inputs of interval {r['inputs']}"
             elif r["region"] in d["absent"] and r["covered"]:
                 before = parts[d["previous"]][r["region"]]
-                yield all(r[k] == before[k] for k in ("inputs", "inputs_commitment", "headroom_mw")), f"{where} is absent, but what it said has changed"
+                yield all(r.get(k) == before.get(k) for k in ("inputs", "inputs_commitment", "headroom_mw")), f"{where} is absent, but what it said has changed"
 
 
 @check("regions and dispatches", needs="reads")
