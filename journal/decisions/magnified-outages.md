@@ -56,7 +56,7 @@ A narrower rule unguards fewer liars, so we timed the worst case: a build in whi
 
 ## What a liar might try
 
-- Tune a loop to a magnification of some hundreds, so that many of a neighbour's outages pass 10, and then stall the solve. All of those are unchecked, where tuning alone reaches one or a few.
+- Tune a loop to a magnification of some hundreds, so that many of a neighbour's outages pass 10, and then stall the solve. All of those are unchecked, where tuning alone reaches one or a few. [This works](../bugs/network/many-outages-conceded.md).
 - Stall with two regions' outages, so that an honest magnified outage elsewhere is conceded too. Or stall on an honest loop of a region that has a second one.
 - Push 5,000 MW through a present neighbour, or overload a twentieth of its lines, just before it falls silent. It has then signed for absurd flows, which that dispatch shows.
 - Be absent and absurd beside such a region. Both are then unguarded.

@@ -7,6 +7,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -210,5 +211,49 @@ func TestDisprovingAnExcusedOutageConvictsNoLeader(t *testing.T) {
 		if flaw := check.DisproveSecure(in, iv.leader.Contingencies, boundaries, evidence); (flaw == nil) != excused {
 			t.Errorf("with excused %v, the flaw is %v", excused, flaw)
 		}
+	}
+}
+
+// Region 2 is ordinary: twenty spans in a row, each a strong line beside a weak one, and no two alike. Region 1 tunes the ring until
+// the loss of any weak line has a factor over 10, and stalls the solve with lines of its own. Without their ratings, all twenty are checked.
+func TestOneRegionCannotLeaveManyOfAPlainNeighboursOutagesUnchecked(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if openbug.Expect(t, `20 of region 2's outages are conceded`) {
+		return
+	}
+	const spans, strongMWPerRad = 20, 1000.
+	data := throughFlow(2, 4, 400)
+	liar, honest := data[0], data[1]
+	var outages []int
+	honest.Lines = nil
+	from, radPerMW := 3, 0.002 // of the ties
+	for i := range spans {
+		to, weakMWPerRad := 4, 40+float64(i)
+		if i < spans-1 {
+			to = 100 + i
+			honest.Buses = append(honest.Buses, grid.Bus{ID: to})
+		}
+		honest.Lines = append(honest.Lines,
+			grid.Branch{ID: 100 + 2*i, From: from, To: to, InService: true, MWPerRad: strongMWPerRad, EmergencyMW: 1000},
+			grid.Branch{ID: 101 + 2*i, From: from, To: to, InService: true, MWPerRad: weakMWPerRad})
+		from, radPerMW, outages = to, radPerMW+1/(strongMWPerRad+weakMWPerRad), append(outages, 101+2*i)
+	}
+	liar.Contingencies.Branches, honest.Contingencies.Branches = outages, outages
+	p := newTestPool().centrally()
+	p.solve(t, withBystander(data))
+
+	liar = liar.Clone()
+	liar.Lines[0].From, liar.Lines[0].MWPerRad, liar.Lines[0].ShiftMW = 1000+heldPairs, -1/((radPerMW+0.001)*(1-1./900)), 1
+	from = 1
+	for id := 1000; id <= 1000+heldPairs; id++ {
+		liar.Buses = append(liar.Buses, grid.Bus{ID: id})
+		liar.Lines = append(liar.Lines, grid.Branch{ID: id, From: from, To: id, InService: true, MWPerRad: 1000 * (heldPairs + 1), EmergencyMW: 1})
+		from = id
+	}
+	p.hostile = map[int]Optimiser{1: p.regions[1]}
+	iv := p.playUnjudged(t, withBystander([]*grid.Region{liar, honest}))
+	if b := iv.boundaries[2]; b.Excused && b.Contingencies.Singular > 1 {
+		t.Errorf("%d of region 2's outages are conceded, and %d regions are left out", b.Contingencies.Singular, len(iv.leftOut))
 	}
 }
