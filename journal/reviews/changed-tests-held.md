@@ -26,7 +26,10 @@ So both tests now demand of a pool with a held region what they demand of any ot
 
 ## With [magnified outages](../decisions/magnified-outages.md)
 
-No second reader has checked these yet.
+A second reader compared the old and new bodies. **Three of the five rows are not as strict, because the promise changed.**
+The first two used to demand that the liar is left out, and so that the outage stays guarded against. They now accept that it is conceded, which [a liar can widen](../bugs/network/many-outages-conceded.md). They do judge all other pairs.
+The fourth now demands what the old test forbade, and also near resonance, though its argument is for exact resonance. The third and fifth are as strict.
+`TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut` changed too, and is stricter.
 
 | test | change |
 | --- | --- |

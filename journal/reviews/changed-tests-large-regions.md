@@ -8,3 +8,5 @@
 | Those that use `withLongBriefs` | Its large region now changes a reactance in each interval. | Otherwise the second interval's brief would be short, and they would show nothing. |
 | `TestRegionThatSwellsABriefAndDeclines…`, `…AndIsDown…` | No longer expected to fail. They keep the old grid, now `withLongSheet`. | A new open test has the grid that changes. |
 | `Audit.Narrow`, a helper of `audit_test.go` | It narrows the measured outages too. | An audit now uses those. |
+
+A second reader found those six as strict as before: no assertion on the pool, seed or fault changed. `…AndIsDown…` also passed when it was played once on the grid that changes.

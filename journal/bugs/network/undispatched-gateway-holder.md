@@ -29,6 +29,8 @@ See too `TestALeaderHasNoSayInTheGatewaysOfAnUndispatchedRegion` and `TestNobody
 
 ## What a liar might try
 
+The first two [now need](../../reviews/attack-cures-and-speed.md#found) a first enrolment of its gateways, or an amendment in which its partners enrol too.
+
 - Enrol a large load at one of its gateways and the opposite at another, and stay away. The sum is still zero, and the loop flow is served before any load is. Consenters are told only that the figures have changed.
 - Enrol an equivalent branch that all but cancels a loop. No solve has tried that stand-in, and the region cannot be left out any further.
 - As a member of a pool from format 2, never enrol again. The others can remove it.
