@@ -1,0 +1,31 @@
+# An attack on reserves, losses and lost units
+
+This was a short reading of the checks by someone who wrote none of them, with two attacks. Both worked, so expect more. It does not stand for a whole audit.
+
+## Found
+
+1. **A loss part hides any inside price. Open.** An agent adds $100,000 to the price at its generator's bus, and as much to that price's loss part. The dispatch is saved, with $63.6 million an hour for its units.
+   `CheckPriceRange` bounds each price less its loss part, and only the boundary's parts are checked. Exchanges use no inside price, but statements do. SECURITY.md already says so.
+   The cure is for replicas to work the inside parts out, for which they would need each line's slope. `TestALossPartCannotHideAnAbsurdInsidePrice`
+2. **`max_offer_price` let any price of reserve through. Mended.** An agent whose bound was $1,000 took $12,000 in place of $12. `TestAMistypedPriceOfReserveIsTurnedAway`
+   The pool's own cap on offers still does not apply to reserve.
+
+## Tried, and held
+
+Nothing else was run.
+
+## Only read
+
+These showed no fault: the tallies of reserves and losses, a reader's sums of both, a unit's own price and lead, the range of `grid.IsLead`, and the entry of awards in a statement.
+
+These are suspected, and have no test:
+
+- `checkFleet` allows rounding in proportion to angles that the replicas choose. The ground and each bus's balance seem to pin those, but no weak link was tried.
+- A stand-in outlasts an amendment that renumbers the zones, or swaps two products of one direction and time (`keepsProducts`). Its held obligations would then be charged under the new meaning.
+- An award is bounded only by `2*MaxMW` in what is published, and no reader can compare it with its unit's size. Unlike an inside price, it enters a settlement between regions.
+- `LossAccount.Check` takes any island's price of energy for any bus. Only the replicas match the two.
+
+## Not examined
+
+No attack was made as a leader or as all the replicas, and no pool of processes was started.
+The dockets of named contingencies, HVDC links, a false `pmax`, the central solve, equal answers and features in combination were not examined.
