@@ -10,3 +10,5 @@
 | `Audit.Narrow`, a helper of `audit_test.go` | It narrows the measured outages too. | An audit now uses those. |
 
 A second reader found those six as strict as before: no assertion on the pool, seed or fault changed. `…AndIsDown…` also passed when it was played once on the grid that changes.
+
+A second reader has given [a verdict](promises-new-market.md#changed-tests).

@@ -4,9 +4,11 @@
 - `detour_test.go` and `replica/detours_test.go` compare statuses with `reflect.DeepEqual`, since a status now holds a list.
 - `harmless.txt` excuses four shortcuts, whose removal only costs time: three in `Audit.eachOutage`, and one in `Skeleton.validateBeyond`.
 
-## With packed surveys, not yet checked by anyone else
+## With packed surveys
 
 - `agent.TestASkeletonLargerThanAFrameIsNotKept`: a survey's equivalents are now held to their bounds as they are unpacked, so the oversized one fails there. The test then builds on it, to reach the check of the whole size.
 - Three tests beside it spoil a link of the first region before packing, where they spoiled one of the second in the message.
 - `sim.TestAReplicaCannotHaveARegionLeftOutByWithholdingAVeryLargeSkeleton` is no longer expected to fail. Its pool is the same, but packing makes its skeleton about a tenth smaller.
 - `bench/run crowd` has a deadline of 120 s in place of 60. Its limits are the same.
+
+A second reader has given [a verdict](promises-new-market.md#changed-tests).
