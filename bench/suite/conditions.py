@@ -70,7 +70,10 @@ def check_with_prices(w: Any, n: int, dispatch: Any, absent: set[int], past: Any
     if "flows" in in_hand and not absent:
         grid, p, loading = in_hand["flows"]
         everywhere = np.ones(len(w.bus), bool)  # at a held and guarded bus, a price need only be a valid dual
+        consequences = judge.consequences
+        judge.consequences = lambda *args: consequences(*args[:-1], set())  # awards and payments have nobody held
         judge.check_prices(grid, None, p, loading, dispatch, row["failures"].append, everywhere, True)
+        judge.consequences = consequences
 
 
 def main() -> None:
