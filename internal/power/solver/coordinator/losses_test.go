@@ -332,3 +332,13 @@ func TestAReaderChecksThePublishedLosses(t *testing.T) {
 		wantVerdict(t, i, a.Check(grid.Penalties{LossPriceCap: c.priceCap}), c.want)
 	}
 }
+
+func TestOutputsWithLossesAgreeOnlyInEveryPartOfAPrice(t *testing.T) {
+	genuine := model.PriceParts{Bus: 1, Energy: 30, Loss: 2}
+	want := model.Outputs{Parts: []model.PriceParts{genuine}}
+	for _, parts := range []model.PriceParts{genuine, {Bus: 2, Energy: 30, Loss: 2}, {Bus: 1, Energy: 31, Loss: 2}, {Bus: 1, Energy: 30, Loss: 3}} {
+		if agree := check.OutputsAgree(&model.Outputs{Parts: []model.PriceParts{parts}}, want, new(model.Boundary)); agree != (parts == genuine) {
+			t.Errorf("%v agrees with %v: %v", parts, genuine, agree)
+		}
+	}
+}

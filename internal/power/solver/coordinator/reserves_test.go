@@ -66,12 +66,19 @@ func TestAHardRequirementThatCannotBeMetIsRefusedWithProof(t *testing.T) {
 		if !strings.Contains(proof.Error(), "the requirement for product 1 in zone 0") {
 			t.Errorf("the reason is %v", proof)
 		}
-		if s := iv.in[0].Report.Support; s != nil {
-			genuine := s.Requirements[0]
-			for _, echo := range []model.Constraint{{Branch: genuine.Branch + 1, Shadow: genuine.Shadow}, {Branch: genuine.Branch, Shadow: genuine.Shadow / 2}} {
-				if s.Requirements[0] = echo; NewSolver(iv.data[0].Penalties).CheckInfeasible(iv.in, proof) {
-					t.Errorf("the proof stands on a support for %v", echo)
-				}
+		m, err := NewSolver(iv.data[0].Penalties).market(iv.in)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m.Disclosed() {
+			m = probe(m, proof.Weights)
+		}
+		s := m.In[0].Report.Support
+		genuine := s.Requirements[0]
+		for _, echo := range []model.Constraint{genuine, {Branch: genuine.Branch + 1, Shadow: genuine.Shadow}, {Branch: genuine.Branch, Shadow: genuine.Shadow / 2}} {
+			s.Requirements[0] = echo
+			if stands := check.Farkas(m, proof.Weights, 10*check.EchoError).Proves(proof); stands != (echo == genuine) {
+				t.Errorf("on a support for %v, where the weights give %v, the proof stands: %v", echo, genuine, stands)
 			}
 		}
 	}
@@ -140,6 +147,7 @@ func TestReservesMustAddUpAlongTheTree(t *testing.T) {
 		{"", func(all) {}},
 		{"different things", func(b all) { b[3].Tallies[0].Whole.HeldMW++ }},
 		{"different things", func(b all) { b[3].Sums = nil }},
+		{"different things", func(b all) { b[3].Tallies[2].Product++ }},
 		{"do not add up", func(b all) { b[2].Tallies[0].Own.MW++ }},
 		{"do not add up", func(b all) {
 			for _, own := range b {
@@ -162,6 +170,15 @@ func TestReservesMustAddUpAlongTheTree(t *testing.T) {
 	lie := resend(t, u)
 	if lie.Slices[1].Tallies[0].Below.MW++; examine.Disprove(in, iv.data[0].Penalties, lie) == nil {
 		t.Error("a false tally is no proof")
+	}
+}
+
+func TestReservesMustAddUpInACentralSolve(t *testing.T) {
+	iv := reservingPool().centrally().solve(t, reserving(nil))
+	lie := resend(t, iv.updates[iv.final-1])
+	lie.Slices[1].Tallies[0].Below.MW++
+	if flaw := examine.Disprove(iv.inputs[iv.final-1], iv.data[0].Penalties, lie); flaw == nil || !strings.Contains(flaw.What, "do not add up") {
+		t.Errorf("the flaw of a false tally is %v", flaw)
 	}
 }
 
@@ -231,4 +248,32 @@ func TestARegionTurnsDownReservesThatAreNotExact(t *testing.T) {
 		c.spoil(&s)
 		wantVerdict(t, i, cmp.Or(check.ExactInside(r.Network, r.Bidders, r.IdleMW, s, 1), check.TakeBackInside(r.Network, r.Bidders, s, iv.boundaries[1], nil, 1)), c.want)
 	}
+}
+
+// With rising offers, the take-back moves both an award and the price at its bus.
+func TestATakeBackMovesReservesByTheirOwnPricesAndNotTheirBuses(t *testing.T) {
+	iv := reservingPool().centrally().solve(t, reserving(func(data []*grid.Region, _ *grid.ReserveRules) {
+		data[0].Gens[0].C2, data[1].Gens[0].C2 = 0.2, 0.01
+		data[1].Reserves[0].MW = 100
+	}))
+	r, slice := iv.regions[1], &iv.updates[iv.final-1].Slices[0]
+	if award := len(r.Units); len(slice.BackMW) == 0 || slice.BackMW[award] == 0 {
+		t.Fatalf("the take-back %v does not move the award", slice.BackMW)
+	}
+	s := check.Setting{Slice: slice, OutputMW: slice.Schedule.OutputMW, BackMW: slice.BackMW, Prices: slice.Prices}
+	if err := check.TakeBackInside(r.Network, r.Bidders, s, iv.boundaries[1], nil, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFixedOutputDoesNotExcuseItsReservesFromTheirPrice(t *testing.T) {
+	iv := reservingPool().centrally().solve(t, reserving(nil))
+	r, genuine := iv.regions[1], &iv.updates[iv.final-1].Slices[0]
+	units := slices.Clone(r.Bidders)
+	units[0].MinMW, units[0].MaxMW = genuine.Schedule.OutputMW[0], genuine.Schedule.OutputMW[0]
+	slice := resend(t, genuine)
+	s := check.Setting{Slice: slice, OutputMW: slice.Schedule.OutputMW, Prices: slice.Prices, InjectionsMW: slice.Schedule.InjectionsMW, Magnified: []float64{1}}
+	wantVerdict(t, 0, check.ExactInside(r.Network, units, r.IdleMW, s, 1), "")
+	slice.Sums[slices.IndexFunc(slice.Sums, func(s model.PricedSum) bool { return s.Kind == model.RequirementSum })].Shadow = 1 // the offer is $2
+	wantVerdict(t, 1, check.ExactInside(r.Network, units, r.IdleMW, s, 1), "not its best response")
 }
