@@ -142,15 +142,15 @@ func (v *Survey) measure(g *group) {
 		}
 		g.bounds, g.kept = make([]bound, len(v.inside.layout().lines)), map[int]*dense.Lanes{}
 		low, high := v.bound(g)
-		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > mostFactor(v.excused) }) {
+		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > mostFactor(v.excused && v.flooded) }) {
 			for i := range g.lanes {
-				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= mostFactor(v.excused)
+				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= mostFactor(v.excused && v.flooded)
 			}
 			low, high = v.bound(g)
 		}
 		for i, k := range g.outages {
 			o := &g.lanes[i]
-			o.swing = v.count(&g.counted, v.bridge[k], o.screened, max(o.tieFactor, o.largest), func() float64 {
+			o.swing = v.count(&g.counted, v.bridge[k], o.screened && !o.conceded, max(o.tieFactor, o.largest), func() float64 {
 				if o.fine {
 					return v.swing(o.branch, []int{k})
 				}
@@ -166,7 +166,7 @@ func (v *Survey) newLane(k int) lane {
 		lost = &branch{id: lost.id, mwPerRad: lost.mwPerRad, self: in.coupling(k, k)}
 		lost.measure(0, in.loses(k))
 	}
-	o := lane{branch: lost, screened: lost.gain != 0 && in.loses(k)}
+	o := lane{branch: lost, screened: lost.gain != 0 && in.loses(k) && !(v.flooded && lost.conceded)}
 	switch {
 	case lost.needsFineParts():
 		o.fine = true

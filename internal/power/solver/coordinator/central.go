@@ -130,7 +130,7 @@ func (c *copies) survey() (*market.Problem, error) {
 	return m, c.each(func(i int, in *model.Input) error {
 		err := c.regions[i].Resurvey(c.solver.Skeleton())
 		if in.Excused {
-			c.regions[i].Excuse()
+			c.regions[i].Excuse(in.Flooded)
 		}
 		return err
 	})

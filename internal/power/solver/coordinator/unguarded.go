@@ -56,11 +56,17 @@ func (w *whole) flooded(late bool) bool {
 func (w *whole) magnified() (pairs []contingency.Pair) {
 	for _, s := range w.pairs {
 		p, _ := s.Pair()
-		if math.Abs(p.Factor) > contingency.MostPlainFactor && !w.in[w.inputOf(p.Regions[1])].Excused {
+		if math.Abs(p.Factor) > contingency.MostPlainFactor && !(w.in[w.inputOf(p.Regions[1])].Excused && w.floods(p)) {
 			pairs = append(pairs, p)
 		}
 	}
 	return pairs
+}
+
+// floods reports whether every region that has a pair's monitored branch is marked as flooded.
+func (w *whole) floods(p contingency.Pair) bool {
+	i := w.inputOf(p.Regions[0])
+	return w.in[i].Flooded && w.solver.screener.Floods(p.Line)
 }
 
 func (c *copies) inputOf(region int) int {
@@ -74,7 +80,7 @@ func (c *copies) stalled(err error) bool {
 	return (failed || err == errFlooded) && c != nil && c.tried != nil
 }
 
-// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fourth.
+// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fifth.
 func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Problem, *copies, *model.Update, error) {
 	for g := (guard{mayConcede: true}); ; {
 		c, u, err := s.tryWhole(m, mayExperiment, g)
@@ -96,20 +102,30 @@ func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Pr
 	}
 }
 
-// excuse marks more of a stalled solve's inputs, if that could help. First comes the region whose magnified outages weigh most, so
-// that a capacitor elsewhere stays guarded against. Then come all, since a line shows the solve only its worst few outages.
+// excuse marks more of a stalled solve's inputs, if that could help. First the region whose branches bear most of the magnified pairs is
+// flooded, and the owners of those outages are excused. Then all are excused, since a line shows the solve only its worst few outages.
+// Only then are all flooded, so no ratings of the first region's lines can bring that about.
 func (w *whole) excuse(in []model.Input) bool {
-	weights := make([]float64, len(in))
-	for _, p := range w.magnified() {
-		weights[w.inputOf(p.Regions[1])] += math.Abs(p.Factor)
-	}
-	heaviest := slices.Max(weights)
-	if heaviest == 0 {
+	pairs, weights := w.magnified(), make([]float64, len(in))
+	if len(pairs) == 0 {
 		return false
 	}
-	again := slices.ContainsFunc(in, func(x model.Input) bool { return x.Excused })
+	for _, p := range pairs {
+		weights[w.inputOf(p.Regions[0])] += math.Abs(p.Factor)
+	}
+	if !slices.ContainsFunc(in, func(x model.Input) bool { return x.Flooded }) {
+		heaviest := &in[slices.Index(weights, slices.Max(weights))]
+		heaviest.Flooded = true
+		for _, p := range pairs {
+			if p.Regions[0] == heaviest.Region {
+				in[w.inputOf(p.Regions[1])].Excused = true
+			}
+		}
+		return true
+	}
+	everywhere := !slices.ContainsFunc(pairs, w.floods)
 	for i := range in {
-		in[i].Excused = again || weights[i] == heaviest
+		in[i].Excused, in[i].Flooded = true, in[i].Flooded || everywhere
 	}
 	return true
 }
