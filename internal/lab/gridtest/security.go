@@ -27,6 +27,8 @@ type Security struct {
 	Kept map[[2]int]bool
 	// Listed, unless it is nil, says which branches are contingencies.
 	Listed func(branch int) bool
+	// Conceded marks outages that are not counted. Their pairs on Flooded branches need not hold, and may have no price.
+	Conceded, Flooded map[int]bool
 	// Named are guarded against as well. Busy marks the buses that none may part.
 	Named []grid.NamedContingency
 	Busy  map[int]bool
@@ -101,10 +103,10 @@ func (s Security) eachOutage(regions []*grid.Region, do func(lost loss, rest *ne
 			}
 		}
 		seenSwing, swing := whole.swings(k, regions)
-		if exceeds(seenSwing*max(factors[0], factors[owner[k.ID]], priced), mostFactor) {
+		if !s.Conceded[k.ID] && exceeds(seenSwing*max(factors[0], factors[owner[k.ID]], priced), mostFactor) {
 			count.seenSingular++
 		}
-		if exceeds(swing*largest, mostFactor) {
+		if !s.Conceded[k.ID] && exceeds(swing*largest, mostFactor) {
 			count.singular++
 		}
 		if exceeds(factors[0], mostGuardedFactor) {
@@ -178,6 +180,9 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	count, err := s.eachOutage(regions, func(k loss, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(k.pickedUp(d.injections()))
 		for _, b := range limited {
+			if s.Conceded[k.ID] && s.Flooded[b.ID] {
+				continue
+			}
 			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
 				worstMW[b.ID] = max(worstMW[b.ID], math.Abs(flowMW[b.ID]))
 			}

@@ -355,7 +355,7 @@ func (n *namedAudit) eachPair(do visit) (err error) {
 // visitPair restates the lost branches as one flow, which moves the line as far at the pair's Factor as they all do.
 func (n *namedAudit) visitPair(at int, events [2]*event, do visit) error {
 	x, scheduled, published := n.exposure, events[0], events[1]
-	pair, real := x.pair(&n.View, at, scheduled.fault)
+	pair, real := x.pair(&n.View, at, scheduled.fault, n.floodedAt)
 	if !real {
 		return nil
 	}

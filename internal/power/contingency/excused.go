@@ -25,12 +25,16 @@ func (s *Skeleton) floods(line *branch, flooded func(regionIndex int) bool) bool
 }
 
 // Floods reports whether a branch of a flooded region is not held to conceded outages.
-func (c *Screener) Floods(id int) bool {
+func (c *Screener) Floods(id int, flooded func(regionIndex int) bool) bool {
 	at, found := c.places[id]
-	return !found || c.skeleton.floods(c.branch(at), c.flooded)
+	return !found || c.skeleton.floods(c.branch(at), flooded)
 }
 
 func (c *Screener) flooded(regionIndex int) bool { return c.patches[regionIndex].flooded }
+
+func (a *Audit) floodedAt(regionIndex int) bool {
+	return a.IsFlooded(a.skeleton.regions[regionIndex].Region)
+}
 
 // waives reports whether a pair is let go.
 func (c *Screener) waives(line, lost *branch) bool {
@@ -38,7 +42,7 @@ func (c *Screener) waives(line, lost *branch) bool {
 }
 
 func (a *Audit) waives(line *branch, lost *shown) bool {
-	return lost.conceded && a.skeleton.floods(line, func(i int) bool { return a.IsFlooded(a.skeleton.regions[i].Region) })
+	return lost.conceded && a.skeleton.floods(line, a.floodedAt)
 }
 
 // concededBranches returns the indices of the patch's outages that are conceded, in order.

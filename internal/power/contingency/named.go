@@ -32,12 +32,13 @@ const leastRoundShare, leastRoundMWPerRad = 1e-10, 1
 
 // A fault is a named contingency in one network.
 type fault struct {
-	number int
-	parts  []Part // ascending by index
-	fate   Fate
-	*trip  // nil if it is skipped
-	fleet  *fleet
-	units  []lostUnit // by lead
+	number   int
+	parts    []Part // ascending by index
+	fate     Fate
+	conceded bool // it is guarded, but not on flooded branches, and so counts as singular
+	*trip         // nil if it is skipped
+	fleet    *fleet
+	units    []lostUnit // by lead
 
 	busy  []Bitmap
 	graph Graph
@@ -100,10 +101,11 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 	if before == nil || before.skeleton != s || !slices.EqualFunc(before.members, members, lost.same) {
 		f.trip = s.newTrip(members, len(opened))
 	}
-	if !f.regular || f.conceded() {
+	if !f.regular || f.opensUnguarded() {
 		f.fate = singular
 		return f
 	}
+	f.conceded = slices.ContainsFunc(parts, func(part Part) bool { return part.Excused }) && f.exceedsOnATie(MostPlainFactor)
 	f.moveOpened()
 	return f
 }
@@ -118,12 +120,9 @@ func (f *fault) hasGraphOf(last *fault) bool {
 	return last != nil && slices.EqualFunc(f.parts, last.parts, samePart) && slices.EqualFunc(f.busy, last.busy, slices.Equal)
 }
 
-// conceded reports whether a regular fault loses a line of an unguarded region, or is magnified and has a part in one that is excused.
-func (f *fault) conceded() bool {
-	if slices.ContainsFunc(f.opened, func(k lost) bool { return f.parts[k.part].Unguarded && !k.branch.tie }) {
-		return true
-	}
-	return slices.ContainsFunc(f.parts, func(part Part) bool { return part.Excused }) && f.exceedsOnATie(MostPlainFactor)
+// opensUnguarded reports whether a regular fault loses a line of an unguarded region.
+func (f *fault) opensUnguarded() bool {
+	return slices.ContainsFunc(f.opened, func(k lost) bool { return f.parts[k.part].Unguarded && !k.branch.tie })
 }
 
 // tieOrBlank returns one of the closed ties that the region at an index owns, or else a branch that has only that index.
@@ -409,8 +408,12 @@ func (f *fault) partOf(regionIndex int) *Part {
 // countIn adds the fault to the count of the region at an index, if that is the first which has a part and is not unguarded.
 func (f *fault) countIn(n *Count, regionIndex int) {
 	first := slices.IndexFunc(f.parts, func(part Part) bool { return !part.Unguarded })
+	fate := f.fate
+	if f.conceded {
+		fate = singular
+	}
 	if first >= 0 && f.parts[first].Index == regionIndex {
-		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[f.fate]++
+		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[fate]++
 	}
 }
 

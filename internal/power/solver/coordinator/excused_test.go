@@ -40,7 +40,7 @@ func (p *testPool) playUnjudged(t *testing.T, data []*grid.Region) *interval {
 }
 
 // concedes demands that nobody is blamed, and reports whether region 2 is excused. If so, the dispatch must count one
-// of its outages as unchecked, and be the optimum with all the others. If not, it must be the optimum with them all.
+// of its outages as unchecked, and be the optimum with all but its pairs on flooded branches. If not, it must be the optimum with them all.
 func (p *testPool) concedes(t *testing.T, outage int, data []*grid.Region) bool {
 	t.Helper()
 	var judged []*grid.Region
@@ -52,12 +52,30 @@ func (p *testPool) concedes(t *testing.T, outage int, data []*grid.Region) bool 
 	}
 	if iv.boundaries[2].Excused {
 		s.Singular--
-		s.Listed = func(id int) bool { return id != outage && data[0].Contingencies.Has(id) }
+		s.Conceded, s.Flooded = map[int]bool{outage: true}, iv.floodedBranches(judged)
 	}
 	if err := gridtest.CheckSecure(judged, iv.dispatch, s); err != nil {
 		t.Error(err)
 	}
 	return iv.boundaries[2].Excused
+}
+
+// floodedBranches marks those that only flooded regions have.
+func (iv *interval) floodedBranches(regions []*grid.Region) map[int]bool {
+	flooded, ends := map[int]bool{}, map[int]int{}
+	for _, r := range regions {
+		if !iv.boundaries[r.ID].Flooded {
+			continue
+		}
+		for _, l := range r.Lines {
+			flooded[l.ID] = true
+		}
+		for _, tie := range r.Ties {
+			ends[tie.ID]++
+			flooded[tie.ID] = ends[tie.ID] == 2
+		}
+	}
+	return flooded
 }
 
 func (p *testPool) wantAllBut(t *testing.T, outage int, data []*grid.Region) {
@@ -147,16 +165,28 @@ func TestTwoRegionsAreExcusedIfOneIsNotEnough(t *testing.T) {
 	}
 }
 
-// excusedByAll plays an interval in which every replica excuses every region, though nothing has stalled.
-func excusedByAll(t *testing.T, factor float64) *interval {
+// excusedByAll plays an interval in which every replica excuses and floods every region, though nothing has stalled.
+func excusedByAll(t *testing.T, factor float64) *interval { return excusedOn(t, magnifying(factor), 1) }
+
+// excusedOn does so with a rating of 1 MW on line 1, or else on a tie.
+func excusedOn(t *testing.T, data []*grid.Region, branch int) *interval {
 	p := newTestPool().centrally()
 	p.before = func(iv *interval) {
 		for i := range iv.in {
 			iv.in[i].Excused = iv.in[i].Report.Disclosure != nil
+			iv.in[i].Flooded = iv.in[i].Excused
 		}
 	}
-	data := magnifying(factor)
-	data[0].Lines[0].EmergencyMW = 1
+	if branch == 1 {
+		data[0].Lines[0].EmergencyMW = 1
+	}
+	for _, r := range data {
+		for i := range r.Ties {
+			if r.Ties[i].ID == branch {
+				r.Ties[i].EmergencyMW = 1
+			}
+		}
+	}
 	return p.playUnjudged(t, data)
 }
 
@@ -174,7 +204,7 @@ func TestACentralSolveThatExcusesARegionNeedlesslyIsDoubted(t *testing.T) {
 	iv := excusedByAll(t, 50)
 	in := slices.Clone(iv.inputs[iv.final-1])
 	for i := range in {
-		in[i].Excused = false
+		in[i].Excused, in[i].Flooded = false, false
 	}
 	if SolverUnder(iv.leader.rules()).Check(in, resend(t, iv.updates[iv.final-1])) == check.Follows {
 		t.Error("an honest witness countersigns it")
@@ -186,14 +216,19 @@ func TestACentralSolveThatExcusesARegionNeedlesslyIsDoubted(t *testing.T) {
 	if b.Excused = false; b.Repeats(&iv.updates[iv.final-1].Slices[1]) {
 		t.Error("a region may deny that it was excused")
 	}
+	if b.Excused, b.Flooded = true, false; b.Repeats(&iv.updates[iv.final-1].Slices[1]) {
+		t.Error("a region may deny that it was flooded")
+	}
 }
 
 func TestOnlyACentralSolveExcusesARegion(t *testing.T) {
 	iv := newTestPool().solve(t, securedRing())
 	u := resend(t, iv.updates[iv.final-1])
-	u.Slices[0].Excused = true
-	if verdict := iv.witness.Check(iv.inputs[iv.final-1], u); verdict != check.Contradicts {
-		t.Errorf("an ordinary round that does so %v", verdict)
+	for _, excused := range []bool{true, false} {
+		u.Slices[0].Excused, u.Slices[0].Flooded = excused, !excused
+		if verdict := iv.witness.Check(iv.inputs[iv.final-1], u); verdict != check.Contradicts {
+			t.Errorf("an ordinary round that does so %v", verdict)
+		}
 	}
 }
 
@@ -206,22 +241,54 @@ func TestDisprovingAnExcusedOutageConvictsNoLeader(t *testing.T) {
 		boundaries = append(boundaries, *iv.boundaries[x.Region])
 	}
 	evidence := iv.leader.Evidence(contingency.Name{Line: 1, Outage: 4})
-	for _, excused := range []bool{true, false} {
-		boundaries[1].Excused = excused
-		if flaw := check.DisproveSecure(in, iv.leader.Contingencies, boundaries, evidence); (flaw == nil) != excused {
-			t.Errorf("with excused %v, the flaw is %v", excused, flaw)
+	for _, marks := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		excused, flooded := marks[0], marks[1]
+		boundaries[1].Excused, boundaries[0].Flooded = excused, flooded
+		if flaw := check.DisproveSecure(in, iv.leader.Contingencies, boundaries, evidence); (flaw == nil) != (excused && flooded) {
+			t.Errorf("with excused %v and flooded %v, the flaw is %v", excused, flooded, flaw)
 		}
 	}
 }
 
-// Region 2 is ordinary: twenty spans in a row, each a strong line beside a weak one, and no two alike. Region 1 tunes the ring until
-// the loss of any weak line has a factor over 10, and stalls the solve with lines of its own. Without their ratings, all twenty are checked.
-func TestOneRegionCannotLeaveManyOfAPlainNeighboursOutagesUnchecked(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	if openbug.Expect(t, `20 of region 2's outages are conceded`) {
-		return
+// Each branch is over after the loss of line 4, whether that is listed or named. Tie 2 joins regions 1 and 2.
+func TestAuditorsHoldABranchToAConcededOutageUnlessAllItsRegionsAreFlooded(t *testing.T) {
+	for i, c := range []struct{ branch, spared int }{{1, 1}, {2, 1}, {2, 2}} {
+		named := magnifying(50)
+		for _, r := range named {
+			r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{{Name: "four", Branches: []int{4}}}}
+		}
+		for _, data := range [][]*grid.Region{magnifying(50), named} {
+			iv := excusedOn(t, data, c.branch)
+			if n := iv.boundaries[2].Listing().Count; n.Singular != 1 {
+				t.Errorf("region 2 counts %+v", n)
+			}
+			iv.boundaries[c.spared].Flooded = false
+			wantReason(t, i, iv.checkOutages(iv.standIns), fmt.Sprintf("branch %d is", c.branch))
+		}
 	}
+}
+
+func TestABriefCannotConcedeAnOutageThatItsRegionCountsAsChecked(t *testing.T) {
+	iv := excusedByAll(t, 50)
+	var standIns []*model.StandIn
+	var boundaries []model.Boundary
+	for _, in := range iv.in {
+		standIns, boundaries = append(standIns, iv.standIns[in.Region]), append(boundaries, *iv.boundaries[in.Region])
+	}
+	_, briefs, err := iv.leader.Briefs(0, standIns, nil, boundaries, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	unexcused, err := check.PatchOf(standIns[1], iv.leader.Skeleton(), iv.leader.Contingencies, false)
+	if err == nil {
+		_, err = check.OpenBrief(unexcused, standIns[1], &boundaries[1], iv.boundaries, false, briefs[1])
+	}
+	wantReason(t, 0, err, "whether the loss of branch 4 is conceded")
+}
+
+// besideATunedRow judges an interval in which region 2 is ordinary: twenty spans in a row, each a strong line beside a weak one, and no two alike. Region 1
+// tunes the ring until the loss of any weak line has a factor over 10, and stalls the solve with lines of its own. Without their ratings, all twenty are checked.
+func besideATunedRow(t *testing.T, absent map[int]bool) {
 	const spans, strongMWPerRad = 20, 1000.
 	data := throughFlow(2, 4, 400)
 	liar, honest := data[0], data[1]
@@ -252,8 +319,43 @@ func TestOneRegionCannotLeaveManyOfAPlainNeighboursOutagesUnchecked(t *testing.T
 		from = id
 	}
 	p.hostile = map[int]Optimiser{1: p.regions[1]}
+	var judged []*grid.Region
+	p.absent, p.judge = absent, func(regions []*grid.Region) { judged = regions }
 	iv := p.playUnjudged(t, withBystander([]*grid.Region{liar, honest}))
-	if b := iv.boundaries[2]; b.Excused && b.Contingencies.Singular > 1 {
-		t.Errorf("%d of region 2's outages are conceded, and %d regions are left out", b.Contingencies.Singular, len(iv.leftOut))
+	if b := iv.boundaries[2]; len(iv.leftOut) > 0 || b.Flooded || !iv.boundaries[1].Flooded || len(b.Pairs()) == 0 {
+		t.Fatalf("left out: %v; flooded: %v and %v; priced pairs: %d", iv.leftOut, iv.boundaries[1].Flooded, b.Flooded, len(b.Pairs()))
+	}
+
+	// The judge's work is the cube of the buses, so it is given the row as the one line that it amounts to.
+	s, short := iv.security(judged), judged[0].Clone()
+	short.Buses = append(short.Buses[:2], grid.Bus{ID: from})
+	short.Lines = append(short.Lines[:1], grid.Branch{ID: from, From: 1, To: from, InService: true, MWPerRad: 1000})
+	s.Singular, s.Conceded, s.Flooded = s.Singular-spans, map[int]bool{}, map[int]bool{from: true}
+	for _, id := range outages {
+		s.Conceded[id] = true
+	}
+	if err := gridtest.CheckSecure([]*grid.Region{short, judged[1], judged[2]}, iv.dispatch, s); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	besideATunedRow(t, nil)
+	besideATunedRow(t, map[int]bool{2: true})
+}
+
+// Region 2 has no capacitor, but a row of lines on the ring. Region 1 magnifies the loss of line 4 until that row's prices cannot be published.
+func TestOneRegionCannotHaveAPlainNeighboursLinesFlooded(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `region 2's lines are not held`) {
+		return
+	}
+	data := throughFlow(2, 4, 400)
+	data[1].Lines = data[1].Lines[:1]
+	addRow(data[1], 3, 4, 0)
+	if iv := newTestPool().centrally().playUnjudged(t, resonating(data)); iv.boundaries[2].Flooded {
+		t.Error("region 2's lines are not held to any conceded outage, and nothing lists what is over")
 	}
 }

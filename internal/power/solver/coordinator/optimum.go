@@ -263,7 +263,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	w.solver.tellOfOutages(u)
 	for i, r := range w.regions {
 		slice := &u.Slices[i]
-		slice.Excused = w.in[i].Excused
+		slice.Excused, slice.Flooded = w.in[i].Excused, w.in[i].Flooded
 		if r == nil {
 			continue
 		}

@@ -52,7 +52,7 @@ func (w *whole) flooded(late bool) bool {
 	return len(w.magnified()) > heldPairs
 }
 
-// magnified returns those of the solve's pairs that it might be rid of by excusing more regions.
+// magnified returns those of the solve's pairs that it might be rid of by excusing or flooding more regions.
 func (w *whole) magnified() (pairs []contingency.Pair) {
 	for _, s := range w.pairs {
 		p, _ := s.Pair()
@@ -65,8 +65,8 @@ func (w *whole) magnified() (pairs []contingency.Pair) {
 
 // floods reports whether every region that has a pair's monitored branch is marked as flooded.
 func (w *whole) floods(p contingency.Pair) bool {
-	i := w.inputOf(p.Regions[0])
-	return w.in[i].Flooded && w.solver.screener.Floods(p.Line)
+	flooded := func(i int) bool { return w.in[i].Flooded }
+	return flooded(w.inputOf(p.Regions[0])) && w.solver.screener.Floods(p.Line, flooded)
 }
 
 func (c *copies) inputOf(region int) int {
@@ -102,32 +102,42 @@ func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Pr
 	}
 }
 
-// excuse marks more of a stalled solve's inputs, if that could help. First the region whose branches bear most of the magnified pairs is
-// flooded, and the owners of those outages are excused. Then all are excused, since a line shows the solve only its worst few outages.
-// Only then are all flooded, so no ratings of the first region's lines can bring that about.
+// excuse marks more of a stalled solve's inputs, if that could help. First the region that bears the brunt is flooded, and the owners
+// of the outages that move its branches are excused. If it then has more such pairs, all are excused, since a line shows the solve
+// only its worst few outages. Only if it has none are all flooded.
 func (w *whole) excuse(in []model.Input) bool {
-	pairs, weights := w.magnified(), make([]float64, len(in))
+	pairs := w.magnified()
 	if len(pairs) == 0 {
 		return false
 	}
-	for _, p := range pairs {
-		weights[w.inputOf(p.Regions[0])] += math.Abs(p.Factor)
-	}
 	if !slices.ContainsFunc(in, func(x model.Input) bool { return x.Flooded }) {
-		heaviest := &in[slices.Index(weights, slices.Max(weights))]
-		heaviest.Flooded = true
+		first := &in[w.brunt(pairs)]
+		first.Flooded = true
 		for _, p := range pairs {
-			if p.Regions[0] == heaviest.Region {
+			if p.Regions[0] == first.Region {
 				in[w.inputOf(p.Regions[1])].Excused = true
 			}
 		}
 		return true
 	}
-	everywhere := !slices.ContainsFunc(pairs, w.floods)
+	hasMore := slices.ContainsFunc(pairs, w.floods)
 	for i := range in {
-		in[i].Excused, in[i].Flooded = true, in[i].Flooded || everywhere
+		in[i].Excused, in[i].Flooded = in[i].Excused || hasMore, in[i].Flooded || !hasMore
 	}
 	return true
+}
+
+// brunt returns the input on whose branches some magnified pairs weigh most: by number if they are too many, and else by factor.
+func (w *whole) brunt(pairs []contingency.Pair) int {
+	weights := make([]float64, len(w.in))
+	for _, p := range pairs {
+		weight := math.Abs(p.Factor)
+		if len(pairs) > heldPairs {
+			weight = 1
+		}
+		weights[w.inputOf(p.Regions[0])] += weight
+	}
+	return slices.Index(weights, slices.Max(weights))
 }
 
 // listBreaches tells each unguarded region what a schedule leaves over for its sake.
