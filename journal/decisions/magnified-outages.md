@@ -14,7 +14,15 @@ The first keeps a neighbour from making a region absurd. By itself it would let 
 Gone are the rule that tried owners of capacitors first, the second search for a culprit, and the tries of absurd regions one by one. The search for a culprit now keeps what was conceded before it.
 
 **The price.** Replicas that all lie can concede such an outage needlessly, though not unseen. A liar that stalls the solve this way is no longer left out.
-A solve with magnified pairs that fails for another reason is tried up to three times before anyone is blamed, or four beside an absurd region.
+A solve with magnified pairs that fails for another reason is tried up to four times before anyone is blamed, or five beside an absurd region.
+
+## Only where the flood is
+
+At first a conceded outage lost its pairs on every line. [One region could so unguard a neighbour](../bugs/network/many-outages-conceded.md), with ratings of its own.
+Now a pair is let go only if its outage's region is excused and its branch's region is flooded. A tie needs both its ends flooded. Named contingencies follow the same rule.
+
+Each entry in a region's list of outages says whether it is conceded. That region checks the mark, and counts the outage as unchecked. So no pair is let go unseen, and no verifier needs a new rule.
+A mark on the monitored side alone would be less code, but an outage's owner cannot see its factors on another region's lines, and so could not count it.
 
 ## What lost
 
@@ -56,9 +64,9 @@ A narrower rule unguards fewer liars, so we timed the worst case: a build in whi
 
 ## What a liar might try
 
-- Tune a loop to a magnification of some hundreds, so that many of a neighbour's outages pass 10, and then stall the solve. All of those are unchecked, where tuning alone reaches one or a few. [This works](../bugs/network/many-outages-conceded.md).
+- Tune a loop to a magnification of some hundreds, so that many of a neighbour's outages pass 10, and then stall the solve. All of those are unchecked, where tuning alone reaches one or a few. [Its lines stay guarded](../bugs/network/many-outages-conceded.md) unless it is flooded too.
 - Stall with two regions' outages, so that an honest magnified outage elsewhere is conceded too. Or stall on an honest loop of a region that has a second one.
 - Push 5,000 MW through a present neighbour, or overload a twentieth of its lines, just before it falls silent. It has then signed for absurd flows, which that dispatch shows.
 - Be absent and absurd beside such a region. Both are then unguarded.
-- Put a factor at 10 to the last digit, so that processors disagree. Agents allow either grade there, as at 100,000, but not either count.
+- Put a factor at 10 to the last digit, so that processors disagree. Agents allow either mark there, as they do either grade at 100,000, but not either count.
 - Leave a stand-in of far more than 6,290 lines that is just short of absurd, and floods only once the flows move.

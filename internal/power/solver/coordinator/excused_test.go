@@ -268,7 +268,7 @@ func TestAuditorsHoldABranchToAConcededOutageUnlessAllItsRegionsAreFlooded(t *te
 	}
 }
 
-func TestABriefCannotConcedeAnOutageThatItsRegionCountsAsChecked(t *testing.T) {
+func TestAuditorsRefuseToConcedeAnOutageThatItsRegionCountsAsChecked(t *testing.T) {
 	iv := excusedByAll(t, 50)
 	var standIns []*model.StandIn
 	var boundaries []model.Boundary
