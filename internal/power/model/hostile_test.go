@@ -107,6 +107,7 @@ func TestAStandInWithHostileAnglesIsInvalid(t *testing.T) {
 	eachIsInvalid(t, sane, (*StandIn).Validate, map[string]func(*StandIn){
 		"no angle":     func(s *StandIn) { s.Angles = nil },
 		"a wild angle": func(s *StandIn) { s.Angles[0] = wild },
+		"a wild award": func(s *StandIn) { s.Awards = Awards{{1, 1, wild}} },
 	})
 }
 
@@ -122,6 +123,9 @@ func TestBoundaryValuesAreForOneEquivalentAndOneTakeBack(t *testing.T) {
 	if s.Back = zeroBack(); b.Repeats(s) {
 		t.Error("they repeat a slice without its take-back")
 	}
+	if s.Back, s.Tallies = nil, make(Tallies, 1); b.Repeats(s) {
+		t.Error("they repeat a slice without its tallies")
+	}
 }
 
 // The error says who is at fault, so a later complaint about the same tie must not replace the first.
@@ -132,4 +136,11 @@ func TestEndsThatDescribeATieDifferentlyAreBlamedForThat(t *testing.T) {
 	if _, _, _, err := near.AcrossTie(0, map[int]*Boundary{2: far}); err == nil || !strings.Contains(err.Error(), "describe tie 5 differently") {
 		t.Errorf("the error is %v", err)
 	}
+}
+
+func TestMalformedOwnPricesAreRejected(t *testing.T) {
+	eachIsRejected(t, func() *Outputs { return &Outputs{OwnPrices: []OwnPrice{{1, 20}, {2, 30}}} }, (*Outputs).Validate,
+		func(o *Outputs) { o.OwnPrices[1].Gen = 1 },
+		func(o *Outputs) { o.OwnPrices[1].LMP += 1e-8 },
+	)
 }

@@ -100,6 +100,7 @@ func TestMalformedAwardsAndObligationsAreRejected(t *testing.T) {
 	eachIsRejected(t, func() Awards { return fresh().Awards }, Awards.Validate,
 		func(a Awards) { a[1].Product = 1 },
 		func(a Awards) { a[0].Gen = 0 },
+		func(a Awards) { a[0].Gen = 2 },
 		func(a Awards) { a[1].Gen = MaxID + 1 },
 		func(a Awards) { a[0].Product = 0 },
 		func(a Awards) { a[1].Product = grid.MaxProducts + 1 },
@@ -143,5 +144,20 @@ func TestARegionPaysForItsShareOfTheAwardsAndIsPaidForItsOwn(t *testing.T) {
 	}
 	if got := cleared.SettlementPerH(rules, own); got != 300*60-304*10-307*30 {
 		t.Errorf("it owes %v", got)
+	}
+}
+
+func TestABidWithoutShiftFactorsGainsNoneWhenAReportIsRestored(t *testing.T) {
+	later := withEntries()
+	later.Monitored, later.BaseMW = []Limit{{Branch: 5}}, []float64{0, 0}
+	later.Bids.Offers[0].ShiftFactors = []float64{1, 0.5}
+	whole, err := later.Abridged(withEntries(), 1).Restored(withEntries())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for k, b := range whole.Bids.Offers {
+		if want := later.Bids.Offers[k].ShiftFactors; !slices.Equal(b.ShiftFactors, want) {
+			t.Errorf("bid %d has the shift factors %v, not %v", k, b.ShiftFactors, want)
+		}
 	}
 }

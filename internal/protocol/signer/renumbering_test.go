@@ -75,6 +75,9 @@ func TestNobodyConsentsToNewNumbersForBranchesThatTheMarketGoesBy(t *testing.T) 
 	for name, list := range map[string]func(branch int) grid.Market{
 		"contingencies": func(b int) grid.Market { return grid.Market{Contingencies: grid.Contingencies{Branches: []int{b}}} },
 		"an interface":  func(b int) grid.Market { return grid.Market{Interfaces: []grid.Interface{{ID: 1, Branches: []int{b}}}} },
+		"a named contingency": func(b int) grid.Market {
+			return grid.Market{Contingencies: grid.Contingencies{Named: []grid.NamedContingency{{Name: "tower", Branches: []int{b}}}}}
+		},
 	} {
 		p := pooltest.New(4, 3, names("A", "B"))
 		review := func(a *pool.Amendment) error { _, err := signer.Review(p.Pool, a); return err }
