@@ -21,3 +21,4 @@ The reviewer then changed this, which nobody else has checked:
 | test | change | why |
 | --- | --- | --- |
 | `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | In two cases two other agents now hold the interval up. Two cases are new. | [Two strikes alone](../bugs/consensus/strikes-of-an-honest-region.md) no longer leave a region out. |
+| `TestALeaderCannotGoOnIgnoringARegionsReports` | It watches the third leader for 12 s, where it was 6 s. | It stopped before an objection to the third leader fell due, so it passed without the bound on objections. The first two still have 6 s. |
