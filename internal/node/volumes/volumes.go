@@ -39,7 +39,7 @@ type Files struct {
 	AtOnce int
 
 	writing  sync.Mutex
-	unlisted bool // a file has been made since the folder was last synced
+	unlisted bool // a file may have been made since the folder was last synced
 	logged   int  // how many bytes the log has; logBytes if nothing may be added to it
 
 	mu     sync.Mutex
@@ -87,7 +87,13 @@ func (f *Files) List() (map[vault.Volume]int64, error) {
 	for p, data := range f.recent {
 		all[p.Volume()] = max(all[p.Volume()], vault.VolumeOverheadBytes) + int64(len(data)) + vault.RecordOverheadBytes
 	}
-	return all, errors.Join(err, f.folder.SyncDir())
+	return all, errors.Join(err, f.syncDir())
+}
+
+func (f *Files) syncDir() error {
+	err := f.folder.SyncDir()
+	f.unlisted = f.unlisted && err != nil
+	return err
 }
 
 // recall reads the log, once. Its end may be torn, so the next write empties it.
@@ -102,6 +108,7 @@ func (f *Files) recall() error {
 	if used {
 		f.logged = logBytes
 	}
+	f.unlisted = len(records) > 0 // a process may have been killed as it made their volumes
 	f.remember(records)
 	return nil
 }
@@ -251,8 +258,7 @@ func (f *Files) writeVolumes(records []vault.Record) error {
 		return nil
 	})
 	if err == nil && f.unlisted {
-		err = f.folder.SyncDir()
-		f.unlisted = err != nil
+		err = f.syncDir()
 	}
 	return err
 }
