@@ -16,7 +16,7 @@
 The trade is that regions disclose their data 0.55 s sooner at 60 s (2.75 s with five replicas), and that an agent which says it has restarted has 2.1 s more even where the sum has no room.
 Five replicas also lose a dispatch that comes between 52.3 and 54.5 s: we saw one that aab13d31 saved in 52.54 s refused.
 
-The reviewer then changed this, which nobody else has checked:
+The reviewer then changed this, and [another has checked it](review-late-changes.md):
 
 | test | change | why |
 | --- | --- | --- |
