@@ -1,4 +1,5 @@
 """What a dispatch says of its own security, and of its dead buses, held to the judge's model."""
+from judging import SHUNT, posed
 from money import dispatched
 from record import Record, Verdicts, check
 
@@ -24,7 +25,11 @@ def dead_buses_are_marked(run: Record) -> Verdicts:
     """
     for d, grid, mw in dispatched(run) if run.judge else ():
         w, island = grid.w, grid.net.island
-        live = set(island[abs(grid.injection(mw)) >= LEAST_LIVE_MW])
+        given = w.bus[:, SHUNT] - posed(w, d)[0].bus[:, SHUNT]
+        held, live = grid.injection(mw) - given, set()
+        for sign in 1, -1:  # what is made, and what is taken: a held exchange may have given way by all of it
+            left = run.judge.np.bincount(island, (sign * held).clip(min=0) + (sign * given).clip(max=0))
+            live |= set(island[(sign * held >= LEAST_LIVE_MW) & (left[island] >= LEAST_LIVE_MW)])
         live |= set(island[w.at[abs(mw[:len(w.gen)]) >= LEAST_LIVE_MW]])
         shared = set(island[w.fr[grid.net.on & (w.region[w.fr] != w.region[w.to])]])
         live |= shared & set(island[w.at[(grid.pmin != 0) | (grid.pmax != 0)]])

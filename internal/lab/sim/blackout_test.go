@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -36,9 +35,6 @@ func TestRegionThatGoesDarkStopsNobody(t *testing.T) {
 // The region has no output to be held at, so once its ties trip, nothing is made or taken in it.
 func TestAHeldBusThatGoesDarkIsMarkedDead(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `are marked dead`) {
-		return
-	}
 	const dark = 2
 	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: Agents(dark - 1), What: gone})
 	s.Settings.Market.Penalties = everyPenalty

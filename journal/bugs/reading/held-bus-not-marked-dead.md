@@ -6,6 +6,7 @@
 
 **Cause.** A piece is live by the injections of its stand-in, from before its exchange gave way. Held losses give nearly every bus one.
 
-**Fix.** Still open. `interior.Status.Dead` should count what gave way.
+**Fix.** `interior.Status.Dead` takes what gave way from what the piece makes, or takes, in all. It cannot go bus by bus, since an exchange gives way at the boundary.
+Such a piece keeps its own price, at which that amount is settled.
 
-**Test.** `TestAHeldBusThatGoesDarkIsMarkedDead`, in `internal/lab/sim`, is expected to fail.
+**Test.** `TestAHeldBusThatGoesDarkIsMarkedDead`, in `internal/lab/sim`.

@@ -70,10 +70,10 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 			live[g.piece[at]], priced[g.piece[at]] = supply == model.Fed, supply == model.Unfed
 		}
 	}
-	for at, mw := range f.BusMW {
-		if math.Abs(mw-g.shiftMW[at]) >= leastLiveMW {
-			live[g.piece[at]] = true
-		}
+	s.markInjecting(g, 1, live)
+	s.markInjecting(g, -1, live)
+	for _, v := range s.Boundary.Curtailed { // it is published as a shortage or a surplus
+		priced[g.pieceOf(v.Bus)] = true
 	}
 	for i, gen := range s.Outputs.Gens { // a generator that serves only its own bus injects nothing
 		piece := g.pieceOf(s.GenBuses[i])
@@ -111,6 +111,27 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 		}
 	}
 	return dead
+}
+
+// markInjecting marks each piece in which a bus makes power, or with a sign of -1 takes it, unless all of that has given way.
+func (s Status) markInjecting(g *graph, sign float64, live map[int]bool) {
+	leftMW, injects := map[int]float64{}, make([]bool, len(g.buses)) // by piece
+	for _, v := range s.Boundary.Curtailed {
+		leftMW[g.pieceOf(v.Bus)] += min(sign*v.MW, 0)
+	}
+	for at, mw := range s.StandIn.BusMW {
+		mw = float64(sign * (mw - g.shiftMW[at]))
+		if mw > 0 {
+			piece := g.piece[at]
+			leftMW[piece] += mw
+			injects[piece] = injects[piece] || mw >= leastLiveMW
+		}
+	}
+	for piece, does := range injects {
+		if does && leftMW[piece] >= leastLiveMW {
+			live[piece] = true
+		}
+	}
 }
 
 // lossy returns what is published of each piece whose island has losses.
