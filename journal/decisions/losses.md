@@ -2,7 +2,7 @@
 
 [The model](../../docs/model.md#losses) is one equation for each island, over every flow in it. No agent sees more than its own part.
 
-**A region states a tangent for each of its pieces:** a weight, an [entry](general-entries.md) with terms, and the slope of its end of each tie. It also states an **intake**, the shift factors of its buses' shares.
+**A region states a tangent for each of its pieces:** a weight, an [entry](general-entries.md) with terms, and the slope and weight of its end of each tie. It also states an **intake**, the shift factors of its buses' shares.
 **The leader bids for the losses** as it does for a link, with a tilt of 1.3e-9 $/MWh a MW so that it has no choice. That passes a cent only if an absurd load makes them 10⁷ MW. That is one more bid and one more row for each island.
 **The sums go along the island's tree,** which the agents already check. So do the mean price and the mean loss part, which fix `energy` and the level of the loss parts.
 
@@ -28,6 +28,7 @@ A rerun shares a held region's losses by its weights. That is not exact if the r
 | its entry and effects | agent | nobody. False ones cannot be run, and force a central solve | `TangentCheats` |
 | `loss_mw`, and the parts of its prices | agent | replicas: as it was told, and at the boundary. Readers: their sum | `LossCheats` |
 | the cap, and an island's weight, losses and price | leader | witnesses: the market. Neighbours: alike. The root's agent: the equations | `Mislosers`, `UnsummedLosses`, `UnsummedMean`, `LoweredLossCap` |
+| a region's open ties | leader | witnesses: the network. Its agent: their places in the islands | `Mislosers`, `CountedOpenTie`, `DroppedClosedTie` |
 | a piece's own tally | leader | witnesses: bit for bit. Its agent: its own flows and prices | `PhantomLosses`, `HeavierWeight`, `SkewedMean` |
 | its sum below | leader | witnesses. Each agent: its addition | `UntoldLosses`, `SteeperTies` |
 | the boundary's loss parts | leader | witnesses. Each agent: its buses' equations | `BentParts`, `ShiftedParts` |

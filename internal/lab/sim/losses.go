@@ -21,6 +21,9 @@ const (
 	HeavierWeight  Scheme = "heavier weight"
 	SteeperTies    Scheme = "steeper ties"
 	LoweredLossCap Scheme = "lowered loss cap"
+	// CountedOpenTie weighs all a region's ties, and tells it that none is open. DroppedClosedTie leaves out the first, and calls that open.
+	CountedOpenTie   Scheme = "counted open tie"
+	DroppedClosedTie Scheme = "dropped closed tie"
 	// SkewedMean solves as if a region's buses had another mean price, and UnsummedMean hides that as UnsummedLosses does.
 	SkewedMean   Scheme = "skewed mean"
 	UnsummedMean Scheme = "unsummed mean"
@@ -41,11 +44,17 @@ const lossLieMW, lossLieShare = 1e-3, 1e-6
 // distortLosses takes objects that it may change.
 func (j *junta) distortLosses(m *signed.Objects) {
 	r := &m.Reports[j.reserveVictim()%len(m.Reports)].Values
-	switch j.scheme {
+	switch pieces := r.Ratings.Tangents.Pieces; j.scheme {
+	case CountedOpenTie: // as if the ties were lines
+		r.Intakes[0] = r.WholeIntake(0, nil)
+		r.Entries[0].BaseMW -= pieces[0].TiesMW(nil)
+		pieces[0].WeightMW, pieces[0].Ties = pieces[0].WholeMW(nil), nil
+	case DroppedClosedTie:
+		pieces[0].Ties = pieces[0].Ties[1:]
 	case PhantomLosses, UntoldLosses, UnsummedLosses:
 		r.Entries[0].BaseMW += lossLieMW
 	case HeavierWeight:
-		r.Ratings.Tangents.Pieces[0].WeightMW += lossLieMW
+		pieces[0].WeightMW += lossLieMW
 	case SteeperTies:
 		r.Ratings.Tangents.TieSlopes[0] += lossLieShare
 	case SkewedMean, UnsummedMean:
@@ -55,6 +64,12 @@ func (j *junta) distortLosses(m *signed.Objects) {
 
 // retallyLosses hides a distortion from the regions that could see it most easily.
 func (j *junta) retallyLosses(u *model.Update, inputs []model.Input) {
+	switch j.scheme {
+	case CountedOpenTie:
+		u.Slices[j.reserveVictim()].Losses.Open = nil
+	case DroppedClosedTie:
+		u.Slices[j.reserveVictim()].Losses.Open = model.OpenTies{0}
+	}
 	if u.Slices[0].Losses == nil || u.Slices[0].Back == nil {
 		return
 	}
@@ -149,6 +164,10 @@ var LossCheats = []Harm{
 	rewording("has no intake", func(_ uint64, r *model.Report) { r.Intakes = nil }),
 	rewording("misnames the entry of its losses", func(_ uint64, r *model.Report) { r.Entries[0].ID++ }),
 	rewording("has a negative weight", func(_ uint64, r *model.Report) { r.Ratings.Tangents.Pieces[0].WeightMW = -1 }),
+	rewording("puts a tie's weight at no bus", func(_ uint64, r *model.Report) { r.Ratings.Tangents.Pieces[0].Ties[0].Bus += 2 }),
+	rewording("changes a tie's weight once it has seen prices", func(round uint64, r *model.Report) {
+		r.Ratings.Tangents.Pieces[0].Ties[0].MW += float64(round)
+	}),
 	rewording("has an absurd slope on a tie", func(_ uint64, r *model.Report) { r.Ratings.Tangents.TieSlopes[0] = 1e6 }),
 	rewording("has losses that follow where angles are measured from", func(_ uint64, r *model.Report) {
 		r.Ratings.Tangents.Pieces[0].Terms = []model.Term{{MWPerRad: 1}}
@@ -191,6 +210,7 @@ var Mislosers = []Harm{
 	miscounting("leaves out the losses", func(s *model.Slice) { s.Losses = nil }),
 	miscounting("adds a piece", func(s *model.Slice) { s.Losses.Pieces = append(s.Losses.Pieces, model.PieceLosses{}) }),
 	miscounting("names another island", func(s *model.Slice) { s.Losses.Pieces[0].Bus++ }),
+	miscounting("calls a tie open", func(s *model.Slice) { s.Losses.Open = model.OpenTies{0} }),
 	mislosing("raises the cap", func(l *model.Losses) *float64 { return &l.Cap }, 1),
 	mislosing("raises the weight", func(l *model.Losses) *float64 { return &l.Pieces[0].WeightMW }, lossLieMW),
 	mislosing("raises the losses", func(l *model.Losses) *float64 { return &l.Pieces[0].MW }, lossLieMW),

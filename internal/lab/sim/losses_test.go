@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -110,25 +109,33 @@ func TestAllReplicasTogetherCanHoldLossesAsTheyWere(t *testing.T) {
 
 func TestATieToAnUndispatchedRegionLosesNothing(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `but its tangents add up to`) {
-		return
-	}
 	s := withLosses(Fault{At: Moment{Interval: 1}, Whom: Agents(3), For: time.Minute, What: Crash(Killed, KeptDisk)})
 	s.Intervals = 1
 	play(t, s, onlyAbsent(1, 3))
 }
 
-func TestATieThatOnlyItsFarEndHasOpenedLosesNothing(t *testing.T) {
-	t.Parallel()
-	if openbug.Expect(t, `but its tangents add up to`) {
-		return
-	}
-	s := withLosses()
+// withOpenedTie has the last region alone open its tie to the first.
+func withOpenedTie(s Scenario) Scenario {
 	closed := s.Data
-	s.Intervals, s.Data = 1, func(interval uint64) []*grid.Region {
+	s.Data = func(interval uint64) []*grid.Region {
 		regions := closed(interval)
 		regions[3].Ties[1].InService = false
 		return regions
 	}
+	return s
+}
+
+func TestATieThatOnlyItsFarEndHasOpenedLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := withOpenedTie(withLosses())
+	s.Intervals = 1
 	play(t, s, allSaved)
+}
+
+func TestAllReplicasTogetherCannotChooseWhichTiesHaveLosses(t *testing.T) {
+	for _, s := range []Scenario{withOpenedTie(lossCoup(CountedOpenTie, 0)), lossCoup(DroppedClosedTie, 0)} {
+		if r := play(t, s); r.Counts[juntaSealed] > 0 || r.Counts[juntaClosed] == 0 {
+			t.Errorf("%s: the agents sealed the lie, or were never shown it", s.Faults[0].What.name)
+		}
+	}
 }

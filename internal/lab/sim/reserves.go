@@ -39,7 +39,8 @@ const (
 // misstatesEntries reports whether a scheme's lie is in those. A central solve has none, and so would tell no lie.
 func (s Scheme) misstatesEntries() bool {
 	return slices.Contains([]Scheme{PhantomAwards, UntalliedAwards, OwnedAwards, NarrowedRooms, WidenedRooms,
-		PhantomLosses, UntoldLosses, UnsummedLosses, HeavierWeight, SteeperTies, SkewedMean, UnsummedMean}, s)
+		PhantomLosses, UntoldLosses, UnsummedLosses, HeavierWeight, SteeperTies, SkewedMean, UnsummedMean,
+		CountedOpenTie, DroppedClosedTie}, s)
 }
 
 // reserveLieMW is the size of those lies.

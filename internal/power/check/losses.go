@@ -26,7 +26,7 @@ func checkWeights(b *model.Boundary, tangents []model.Tangent) error {
 	}
 	rest := slices.Clone(b.Losses.Pieces)
 	for _, t := range tangents {
-		if b.Losses.At(t.Bus).Own.WeightMW != t.WeightMW {
+		if b.Losses.At(t.Bus).Own.WeightMW != t.WholeMW(b.Losses.Open) {
 			return fmt.Errorf("bus %d does not take its share of the losses", b.Buses[t.Bus])
 		}
 		rest[b.Losses.PieceOf[t.Bus]].Own = model.LossTally{}
@@ -51,10 +51,10 @@ func exactOwnLosses(n *interior.Network, told *model.Losses, flowsMW, prices []f
 	}
 	sumsMW, sizesMW := x.LinesMW(func(l int) float64 { return flowsMW[l] })
 	parts := x.Charge(n.Prices(told.WideParts().Coarse, nil, nil), told, model.PieceLosses.UnitEnergy)
-	meanPrices, meanParts := x.Means(prices), x.Means(parts)
+	meanPrices, meanParts := x.Means(prices, told), x.Means(parts, told)
 	for i, t := range x.Tangents().Pieces {
 		own := told.At(t.Bus).Own
-		if !dense.Within(room.k*exactToleranceMW(summingRoom*room.magnification*sizesMW[i]), own.MW+t.WeightMW-sumsMW[i]) {
+		if !dense.Within(room.k*exactToleranceMW(summingRoom*room.magnification*sizesMW[i]), own.MW+t.WholeMW(told.OpenTies())-sumsMW[i]) {
 			return fmt.Errorf("its flows at bus %d do not lose what its island was told", n.Equivalent.Buses[t.Bus])
 		}
 		if !dense.Within(room.k*meanRoom*room.price, own.Price-meanPrices[i], own.Part-meanParts[i]) {
@@ -68,7 +68,7 @@ func exactOwnLosses(n *interior.Network, told *model.Losses, flowsMW, prices []f
 func takeBackOwnLosses(n *interior.Network, told *model.Losses, angles sparse.Vector, prices []float64, k ToleranceFactor) error {
 	x := n.Losses()
 	sumsMW, _ := x.LinesMW(func(l int) float64 { return n.DrivenMW(l, angles) })
-	for i, mean := range x.Means(prices) {
+	for i, mean := range x.Means(prices, told) {
 		own := told.At(x.Tangents().Pieces[i].Bus).Own
 		if !dense.Within(k*exactMW, own.BackMW-sumsMW[i]) || !dense.Within(k*exactPrice, own.BackPrice-mean) {
 			return errors.New("the take-back misstates what it adds to the region's losses, or to its mean price")
@@ -101,6 +101,16 @@ func closedTies(b *model.Boundary, neighbours map[int]*model.Boundary) (ties []c
 	return ties
 }
 
+// unplacedTies lists those that have no place in an island. Border sees that they are just the open ones.
+func unplacedTies(b *model.Boundary) (open model.OpenTies) {
+	for i := range b.Ties {
+		if b.Islands.At(i) == (model.IslandTie{}) {
+			open = append(open, i)
+		}
+	}
+	return open
+}
+
 // addLosses adds the pull of a region's tangents and its ties', at some price of each island's.
 func (t *tally) addLosses(b *model.Boundary, ties []closedTie, price func(model.IslandLosses) float64) {
 	for _, tangent := range b.Ratings.Tangents.Pieces {
@@ -131,6 +141,9 @@ func exactLosses(b *model.Boundary, e *model.Equivalent, neighbours map[int]*mod
 	piece, nodes := NodesOf(b.Islands, e, nil)
 	if !slices.Equal(b.Losses.PieceOf, piece) || len(b.Losses.Pieces) != len(nodes) {
 		return errors.New("the losses are not told for the pieces of its equivalent")
+	}
+	if !slices.Equal(b.Losses.Open, unplacedTies(b)) {
+		return errors.New("the losses count a tie that is open, or leave out one that is closed")
 	}
 	ties := closedTies(b, neighbours)
 	sums, err := sumLosses(b, ties)

@@ -62,7 +62,7 @@ func (c Claim) lossPart(bus int) float64 {
 func lossRentPerH(b *model.Boundary) (perH, sizePerH float64) {
 	for _, t := range b.Ratings.Tangents.Pieces {
 		p := b.Losses.At(t.Bus)
-		rentPerH, worthPerH := p.Energy()*(p.Own.MW+t.WeightMW-contingency.FlowAt(t.Terms, b.WideAngles())), p.Own.Price*p.TakenMW()
+		rentPerH, worthPerH := p.Energy()*(p.Own.MW+t.WholeMW(b.Losses.OpenTies())-contingency.FlowAt(t.Terms, b.WideAngles())), p.Own.Price*p.TakenMW()
 		perH, sizePerH = perH+rentPerH-worthPerH, sizePerH+math.Abs(rentPerH)+math.Abs(worthPerH)
 	}
 	return perH, sizePerH

@@ -76,14 +76,14 @@ func (r *Region) eachBranch(do func(*Branch)) {
 // lossesUnder clears each resistance and point that the market has no use for, so that it is never sent.
 func (r *Region) lossesUnder(m Market) {
 	r.eachBranch(func(b *Branch) {
-		if m.LossPriceCap == 0 || b.LossWeightMW() < leastWeightMW {
+		if m.LossPriceCap == 0 || b.LossWeightMW() < LeastWeightMW {
 			b.Resistance, b.PointMW = 0, 0
 		}
 	})
 }
 
-// leastWeightMW keeps every share of the losses a normal number.
-const leastWeightMW = 1e-15
+// LeastWeightMW keeps every share of the losses a normal number.
+const LeastWeightMW = 1e-15
 
 // checkLossPriceCap sees that made-up power cannot hide a shortage.
 func (p Penalties) checkLossPriceCap() error {

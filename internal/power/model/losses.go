@@ -98,6 +98,7 @@ type Losses struct {
 	Cap     float64       // the pool's LossPriceCap
 	PieceOf []int         // by boundary bus, so that a neighbour needs no equivalent
 	Pieces  []PieceLosses // one for each of the equivalent's
+	Open    OpenTies
 	// Parts has the loss part of each boundary bus's price, for each $/MWh of energy. It is empty unless the round may be the last.
 	Parts, FineParts []float64
 }
@@ -108,6 +109,14 @@ func (l *Losses) At(bus int) PieceLosses {
 		return PieceLosses{}
 	}
 	return l.Pieces[l.PieceOf[bus]]
+}
+
+// OpenTies are those that lose nothing.
+func (l *Losses) OpenTies() OpenTies {
+	if l == nil {
+		return nil
+	}
+	return l.Open
 }
 
 // WideParts returns the parts with their fine digits.
@@ -157,7 +166,7 @@ func (l *Losses) Equal(other *Losses) bool {
 		return l == other
 	}
 	return l.Cap == other.Cap && slices.Equal(l.PieceOf, other.PieceOf) && slices.Equal(l.Pieces, other.Pieces) &&
-		slices.Equal(l.Parts, other.Parts) && slices.Equal(l.FineParts, other.FineParts)
+		slices.Equal(l.Open, other.Open) && slices.Equal(l.Parts, other.Parts) && slices.Equal(l.FineParts, other.FineParts)
 }
 
 // TieSlope is that of the region's end of its i-th tie, which is at a boundary bus. It is 0 unless that end counts.
@@ -212,6 +221,7 @@ func (l *Losses) Code(c *wire.Coder) {
 			codeMostlyZero(c, x)
 		}
 	})
+	wire.Each(c, (*[]int)(&l.Open), MaxTies, wire.Uint[int])
 	c.Floats(&l.Parts)
 	codeFine(c, &l.FineParts, l.Parts)
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"errors"
+	"iter"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -14,13 +15,48 @@ import (
 //
 // The part of one piece of a region is an entry of the kind LossSum. Like a monitored line's flow, it is what the region's
 // own injections cause, and Terms on the boundary's angles. The leader bids for the losses, and holds them to the sum.
+//
+// A region speaks before it knows which ties their far ends have closed. So its weights, entries and intakes are those of its
+// lines alone. It weighs each tie apart, and is then told which are open.
 
 // A Tangent is that of a piece of a region which has losses.
 type Tangent struct {
-	Bus      int     // the piece's first, as an index into the equivalent's
-	WeightMW float64 // what the ends of its lines and ties lose at their points
-	Terms    []Term  // of its lines
+	Bus      int         // the piece's first, as an index into the equivalent's
+	WeightMW float64     // what its lines lose at their points
+	Terms    []Term      // of its lines
+	Ties     []TieWeight // ascending
 }
+
+// A TieWeight is what a region's end of a tie loses at its point, if the tie is closed.
+type TieWeight struct {
+	Tie, Bus int // as indices into the equivalent's
+	MW       float64
+}
+
+// OpenTies are those of a region's that are open at either end, as ascending indices.
+type OpenTies []int
+
+// Closed yields the piece's ties that count.
+func (t *Tangent) Closed(open OpenTies) iter.Seq[TieWeight] {
+	return func(yield func(TieWeight) bool) {
+		for _, w := range t.Ties {
+			if _, isOpen := slices.BinarySearch(open, w.Tie); !isOpen && !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// TiesMW is the weight of those.
+func (t *Tangent) TiesMW(open OpenTies) (mw float64) {
+	for w := range t.Closed(open) {
+		mw += w.MW
+	}
+	return mw
+}
+
+// WholeMW is the weight of the piece's lines and closed ties. A piece that has none takes no part in the losses.
+func (t *Tangent) WholeMW(open OpenTies) float64 { return t.WeightMW + t.TiesMW(open) }
 
 // Tangents are a part of a region's Ratings. They are empty if it has no losses.
 type Tangents struct {
@@ -28,7 +64,7 @@ type Tangents struct {
 	TieSlopes []float64 // the grid.Branch.LossSlope of the region's end of each tie
 }
 
-// An Intake is what each MW of a piece's losses adds to its report's base, and to its own entry.
+// An Intake is what each MW of losses that a piece's lines take adds to its report's base, and to its own entry.
 type Intake struct {
 	ShiftFactors []float64
 	OnEntry      float64
@@ -59,10 +95,25 @@ func (r *Report) TakenBack(s *Slice) []float64 {
 }
 
 func (r *Report) addIntakes(mw []float64, told *Losses, amountMW func(PieceLosses) float64) []float64 {
-	for k, intake := range r.Intakes {
-		dense.AddScaled(mw, amountMW(told.At(r.Ratings.Tangents.Pieces[k].Bus)), intake.ShiftFactors)
+	for k := range r.Intakes {
+		dense.AddScaled(mw, amountMW(told.At(r.Ratings.Tangents.Pieces[k].Bus)), r.WholeIntake(k, told.OpenTies()).ShiftFactors)
 	}
 	return mw
+}
+
+// WholeIntake is that of the k-th tangent's lines and closed ties together.
+// A tie's share leaves at a boundary bus, so it adds nothing to any line or entry.
+func (r *Report) WholeIntake(k int, open OpenTies) Intake {
+	t, lines := &r.Ratings.Tangents.Pieces[k], &r.Intakes[k]
+	whole, wholeMW := Intake{ShiftFactors: make([]float64, len(lines.ShiftFactors))}, t.WholeMW(open)
+	if t.WeightMW > 0 {
+		dense.AddScaled(whole.ShiftFactors, t.WeightMW/wholeMW, lines.ShiftFactors)
+		whole.OnEntry = float64(t.WeightMW / wholeMW * lines.OnEntry)
+	}
+	for w := range t.Closed(open) {
+		whole.ShiftFactors[w.Bus] -= w.MW / wholeMW
+	}
+	return whole
 }
 
 // keepsIntakes reports whether r has an earlier report's, on the lines which that monitored.
@@ -74,11 +125,11 @@ func (r *Report) keepsIntakes(earlier *Report) bool {
 
 func (t *Tangents) equal(other *Tangents) bool {
 	return slices.Equal(t.TieSlopes, other.TieSlopes) && slices.EqualFunc(t.Pieces, other.Pieces, func(a, b Tangent) bool {
-		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms)
+		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms) && slices.Equal(a.Ties, b.Ties)
 	})
 }
 
-var errTangents = errors.New("each piece that has losses needs a sane weight and terms of its own, and each tie a sane slope")
+var errTangents = errors.New("each piece that has losses needs sane weights, and terms and ties of its own, and each tie a sane slope")
 
 // validateRanges checks the tangents of a region with so many boundary buses and ties, from a sender who may be hostile.
 func (t *Tangents) validateRanges(buses, ties int) error {
@@ -87,7 +138,7 @@ func (t *Tangents) validateRanges(buses, ties int) error {
 	}
 	last := -1
 	for _, p := range t.Pieces {
-		if p.Bus <= last || p.Bus >= buses || !(p.WeightMW > 0 && p.WeightMW <= MaxMW) {
+		if p.Bus <= last || p.Bus >= buses || !p.weighed() {
 			return errTangents
 		}
 		if slices.ContainsFunc(p.Terms, func(x Term) bool { return uint(x.Bus) >= uint(buses) }) {
@@ -96,6 +147,15 @@ func (t *Tangents) validateRanges(buses, ties int) error {
 		last = p.Bus
 	}
 	return nil
+}
+
+// weighed reports whether the piece has some weight, and each is sane. None is so small that its share could round to nothing.
+func (t *Tangent) weighed() bool {
+	sane := func(mw float64) bool { return mw >= grid.LeastWeightMW && mw <= MaxMW }
+	if slices.ContainsFunc(t.Ties, func(w TieWeight) bool { return !sane(w.MW) }) {
+		return false
+	}
+	return sane(t.WholeMW(nil)) && (t.WeightMW == 0 || sane(t.WeightMW))
 }
 
 // validate also holds each tangent to one piece of the equivalent.
@@ -108,6 +168,16 @@ func (t *Tangents) validate(e *Equivalent) error {
 		astray := len(p.Terms) > 0 && piece[p.Terms[0].Bus] != piece[p.Bus]
 		if first[piece[p.Bus]] != p.Bus || astray || !validTerms(p.Terms, e, piece) {
 			return errTangents
+		}
+		last := -1
+		for _, w := range p.Ties {
+			if w.Tie <= last || w.Tie >= len(e.Ties) {
+				return errTangents
+			}
+			if at, _ := OwnEnd(e.Buses, &e.Ties[w.Tie]); w.Bus != at || piece[at] != piece[p.Bus] {
+				return errTangents
+			}
+			last = w.Tie
 		}
 	}
 	return nil
@@ -137,7 +207,7 @@ func (r *Report) validateIntakes(e *Equivalent) error {
 		for bus, factor := range intake.ShiftFactors[:len(piece)] {
 			sum, astray = sum+factor, astray || factor != 0 && piece[bus] != piece[tangents[k].Bus]
 		}
-		if astray || !dense.Within(1e-6, sum+1) {
+		if astray || tangents[k].WeightMW > 0 && !dense.Within(1e-6, sum+1) {
 			return errors.New("each MW of a piece's losses must be taken from that piece")
 		}
 	}
@@ -150,6 +220,11 @@ func (t *Tangents) Code(c *wire.Coder) {
 		wire.Uint(c, &p.Bus)
 		c.Float(&p.WeightMW)
 		wire.Each(c, &p.Terms, MaxBoundaryBuses, codeTerm)
+		wire.Each(c, &p.Ties, MaxTies, func(c *wire.Coder, w *TieWeight) {
+			wire.Uint(c, &w.Tie)
+			wire.Uint(c, &w.Bus)
+			c.Float(&w.MW)
+		})
 	})
 	wire.Each(c, &t.TieSlopes, MaxTies, codeMostlyZero)
 }

@@ -110,7 +110,7 @@ func (m *Problem) addEntries() {
 		for n, e := range m.In[i].Entries() {
 			uses := byName[e.EntryName]
 			if e.Kind == model.LossSum { // which goes by its piece's island
-				if at, lossy := m.LossyAt(m.Start[i] + m.tangents(i).Pieces[n].Bus); lossy {
+				if at, share := m.LossShare(i, m.tangents(i).Pieces[n]); share > 0 {
 					uses = Uses{{m.Lossy[at].Row, 1}}
 				}
 			}

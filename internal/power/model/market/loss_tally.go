@@ -13,14 +13,23 @@ import (
 
 // pieces numbers those of all the equivalents.
 type pieces struct {
-	of    []int   // by bus
-	own   [][]int // by input and bus, as its equivalent numbers them
-	start []int   // of each input's, and one past the last
+	of    []int            // by bus
+	own   [][]int          // by input and bus, as its equivalent numbers them
+	start []int            // of each input's, and one past the last
+	open  []model.OpenTies // by input: the ties that join no pieces
 }
 
 func (n *Network) numberPieces() *pieces {
-	all := &pieces{start: []int{0}}
+	all, closed := &pieces{start: []int{0}, open: make([]model.OpenTies, len(n.Equivalents))}, make(map[listedAt]bool, 2*len(n.Ties))
+	for k := range n.Ties {
+		closed[n.Ties[k].Ends[0]], closed[n.Ties[k].Ends[1]] = true, true
+	}
 	for i, e := range n.Equivalents {
+		for tie := range e.Ties {
+			if !closed[listedAt{i, tie}] {
+				all.open[i] = append(all.open[i], tie)
+			}
+		}
 		piece, first := e.Pieces()
 		for _, k := range piece {
 			all.of = append(all.of, all.start[i]+k)
@@ -49,7 +58,7 @@ func (m *Problem) Losses(p, back *Point) []*model.Losses {
 		list[k].IslandLosses, list[k].Own.WeightMW = islands[m.Island[bus]], m.pieceWeightsMW[k]
 	}
 	for i := range all {
-		all[i] = &model.Losses{Cap: m.LossPriceCap, PieceOf: pieces.own[i]}
+		all[i] = &model.Losses{Cap: m.LossPriceCap, PieceOf: pieces.own[i], Open: pieces.open[i]}
 		if from, to := pieces.start[i], pieces.start[i+1]; from < to {
 			all[i].Pieces = list[from:to:to]
 		}
@@ -183,11 +192,14 @@ func tallyOwn(r *model.Report, s *model.Slice, backMW []float64) {
 	buses, mw := len(s.Prices), r.EntriesAt(s.TakenMW)
 	shadows, backShadows := netShadows(r, &s.Pricing)
 	for k, t := range r.Ratings.Tangents.Pieces {
-		p, intake := &s.Losses.Pieces[s.Losses.PieceOf[t.Bus]], &r.Intakes[k]
+		p, intake := &s.Losses.Pieces[s.Losses.PieceOf[t.Bus]], r.WholeIntake(k, s.Losses.Open)
+		if p.Own.WeightMW == 0 {
+			continue
+		}
 		mean := func(prices, shadows []float64, energy float64) float64 {
 			return dense.Dot(shadows, intake.ShiftFactors[buses:]) - dense.Dot(prices, intake.ShiftFactors) + float64(intake.OnEntry*energy)
 		}
-		p.Own.MW = mw[k] + contingency.FlowAt(t.Terms, s.WideAngles()) + float64(intake.OnEntry*p.TakenMW())
+		p.Own.MW = mw[k] - t.TiesMW(s.Losses.Open) + contingency.FlowAt(t.Terms, s.WideAngles()) + float64(intake.OnEntry*p.TakenMW())
 		p.Own.Price, p.Own.Part = mean(s.Prices, shadows, p.Energy()), mean(s.Losses.Parts, nil, p.UnitEnergy())
 		if s.Back != nil {
 			p.Own.BackMW = backMW[k] + contingency.FlowAt(t.Terms, s.Back.WideAngles()) + float64(intake.OnEntry*p.TakenBackMW())

@@ -37,6 +37,19 @@ func (m *Problem) tangents(i int) model.Tangents {
 	return model.Tangents{}
 }
 
+// OpenTies are those of an input that the network does not have.
+func (m *Problem) OpenTies(i int) model.OpenTies { return m.pieces().open[i] }
+
+// LossShare returns the index in Lossy of the island in which one of an input's tangents counts, and the piece's share of that.
+// The share is 0 if it counts in none.
+func (m *Problem) LossShare(i int, t model.Tangent) (n int, share float64) {
+	n, lossy := m.LossyAt(m.Start[i] + t.Bus)
+	if !lossy {
+		return 0, 0
+	}
+	return n, t.WholeMW(m.OpenTies(i)) / m.Lossy[n].WeightMW
+}
+
 // tieSlope is that of one end of a tie, if that counts.
 func (m *Problem) tieSlope(end listedAt) float64 {
 	t := m.tangents(end.Input)
@@ -65,12 +78,14 @@ func (m *Problem) addLossRows() {
 	if m.LossPriceCap == 0 {
 		return
 	}
-	weightsMW, pieces := make([]float64, len(m.Roots)), m.pieces()
+	weightsMW, tiesMW, pieces := make([]float64, len(m.Roots)), make([]float64, len(m.Roots)), m.pieces()
 	m.pieceWeightsMW = make([]float64, pieces.start[len(m.In)])
 	for i := range m.In {
 		for _, t := range m.tangents(i).Pieces {
-			weightsMW[m.Island[m.Start[i]+t.Bus]] += t.WeightMW
-			m.pieceWeightsMW[pieces.of[m.Start[i]+t.Bus]] = t.WeightMW
+			bus, mw := m.Start[i]+t.Bus, t.WholeMW(m.OpenTies(i))
+			m.pieceWeightsMW[pieces.of[bus]] = mw
+			weightsMW[m.Island[bus]] += mw
+			tiesMW[m.Island[bus]] += t.TiesMW(m.OpenTies(i))
 		}
 	}
 	for island, root := range m.Roots {
@@ -79,6 +94,7 @@ func (m *Problem) addLossRows() {
 			m.addSum(&sumRow{Sum: &model.Sum{Kind: model.LossSum, Group: m.BusID(root)}}, m.Owner(root))
 			r := &m.Rows[len(m.Rows)-1]
 			r.LowMW, r.Ceiling = r.HighMW, min(m.ceiling, m.LossPriceCap)
+			r.ShiftMW -= tiesMW[island]
 		}
 	}
 	for k := range m.Ties {
@@ -126,15 +142,15 @@ func (m *Problem) bidLosses() {
 	}
 	for i := 0; i < len(m.In) && len(m.Lossy) > 0; i++ {
 		for k, t := range m.tangents(i).Pieces {
-			if n, lossy := m.LossyAt(m.Start[i] + t.Bus); lossy {
-				m.addIntake(&m.LinkBids[first+n], i, &m.In[i].Report.Intakes[k], t.WeightMW/m.Lossy[n].WeightMW)
+			if n, share := m.LossShare(i, t); share > 0 {
+				m.addIntake(&m.LinkBids[first+n], i, m.In[i].Report.WholeIntake(k, m.OpenTies(i)), share)
 			}
 		}
 	}
 }
 
 // addIntake adds a share of one of an input's to a bid for losses.
-func (m *Problem) addIntake(b *LinkBid, i int, intake *model.Intake, share float64) {
+func (m *Problem) addIntake(b *LinkBid, i int, intake model.Intake, share float64) {
 	buses := m.Start[i+1] - m.Start[i]
 	for n, factor := range intake.ShiftFactors {
 		switch {

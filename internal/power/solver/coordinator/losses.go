@@ -43,14 +43,14 @@ func (w *whole) gatherLosses(all []wholeLosses, i int) {
 	islands, shares := make([]*wholeLosses, len(tangents)), make([]float64, len(tangents))
 	for k, t := range tangents {
 		islands[k] = new(wholeLosses) // for one that loses too little to count
-		if at, lossy := m.LossyAt(m.Start[i] + t.Bus); lossy {
-			islands[k], shares[k] = &all[at], t.WeightMW/m.Lossy[at].WeightMW
+		if at, share := m.LossShare(i, t); share > 0 {
+			islands[k], shares[k] = &all[at], share
 		}
-		islands[k].fixedMW = islands[k].fixedMW.Minus(sparse.Wide{Coarse: t.WeightMW})
+		islands[k].fixedMW = islands[k].fixedMW.Minus(sparse.Wide{Coarse: t.WholeMW(m.OpenTies(i))})
 	}
-	for at, bus := range w.buses[i] {
-		if k, share := n.Losses().Share(at); share > 0 {
-			islands[k].shares = append(islands[k].shares, ipm.Share{Bus: bus, Share: shares[k] * share})
+	for at, share := range n.Losses().Shares(m.OpenTies(i)) {
+		if k := n.Losses().TangentOf(at); share > 0 {
+			islands[k].shares = append(islands[k].shares, ipm.Share{Bus: w.buses[i][at], Share: shares[k] * share})
 		}
 	}
 	for l, line := range n.Lines {

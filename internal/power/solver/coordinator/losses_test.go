@@ -89,6 +89,33 @@ func TestRandomRegionsAreHeldInALossyPool(t *testing.T) {
 	}
 }
 
+// Many of these ties split an island, or leave a piece with no weight.
+func TestLossesAreAlikeWhetherOneEndOpensATieOrBothDo(t *testing.T) {
+	for seed := range uint64(longtest.Choose(24, 400)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			solve := func(p *testPool, bothEnds bool) map[int]*model.Result {
+				data := gridtest.RandomMarket(seed, 0)
+				gridtest.RandomPoints(seed, 0, data)
+				for _, r := range data {
+					for i, tie := range r.Ties {
+						if tie.ID%3 == 0 && (bothEnds || r.ID < tie.Neighbour == (tie.ID%2 == 0)) {
+							r.Ties[i].InService = false
+						}
+					}
+				}
+				return p.solve(t, data).results
+			}
+			want := solve(reservingPool(), true)
+			for _, p := range []*testPool{reservingPool(), reservingPool().centrally()} {
+				for region, got := range solve(p, false) {
+					wantNear(t, fmt.Sprint("the losses of region ", region), got.Outputs.LossMW, want[region].Outputs.LossMW, 1e-3)
+				}
+			}
+		})
+	}
+}
+
 func TestLossesGiveWayInAnIslandThatIsDark(t *testing.T) {
 	for _, p := range []*testPool{reservingPool(), reservingPool().centrally()} {
 		var lost model.AllLost
@@ -156,7 +183,12 @@ func TestMalformedLossesAreTurnedDown(t *testing.T) {
 		func(r R) { r.Ratings.Tangents.TieSlopes[0] = 11 },
 		func(r R) { r.Ratings.Tangents.Pieces[0].Bus = -1 },
 		func(r R) { r.Ratings.Tangents.Pieces[0].Bus = 1 },
-		func(r R) { r.Ratings.Tangents.Pieces[0].WeightMW = 0 },
+		func(r R) { r.Ratings.Tangents.Pieces[0].WeightMW, r.Ratings.Tangents.Pieces[0].Ties = 0, nil },
+		func(r R) { r.Ratings.Tangents.Pieces[0].WeightMW = 1e-300 },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Ties[0].MW = 0 },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Ties[0].Tie-- },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Ties[0].Tie++ },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Ties[0].Bus++ },
 		func(r R) { r.Ratings.Tangents.Pieces[0].WeightMW = 1e300 },
 		func(r R) { r.Ratings.Tangents.Pieces[0].Terms = []model.Term{{MWPerRad: 1}} },
 		func(r R) { r.Intakes = nil },
@@ -225,6 +257,7 @@ func TestLossesStayInTheirOwnPiece(t *testing.T) {
 	eachFails(t, in.Report, func(r R) error { return r.ValidateShape(in.Equivalent) },
 		func(r R) { r.Ratings.Tangents.Pieces[0].Bus = 1 },
 		func(r R) { r.Ratings.Tangents.Pieces[0].Terms = r.Ratings.Tangents.Pieces[1].Terms },
+		func(r R) { r.Ratings.Tangents.Pieces[0].Ties = r.Ratings.Tangents.Pieces[1].Ties },
 		func(r R) { r.Intakes[0] = r.Intakes[1] },
 	)
 }
@@ -264,6 +297,8 @@ func TestLossesMustAddUpAlongTheIslandsTree(t *testing.T) {
 		{"", nil, func(all) {}},
 		{"different caps", nil, func(b all) { b[3].Losses.Cap++ }},
 		{"for the pieces", nil, func(b all) { b[1].Losses.Pieces = append(b[1].Losses.Pieces, model.PieceLosses{}) }},
+		{"one that is closed", nil, func(b all) { b[1].Losses.Open = model.OpenTies{0} }},
+		{"a tie that is open", func(r *grid.Region) { r.Ties[0].InService = r.ID != 3 }, func(b all) { b[2].Losses.Open = nil }},
 		{"different things", nil, func(b all) { b[2].Losses.Pieces[0].Bus += 10 }},
 		{"do not add up", nil, every(func(p P) { p.Below.WeightMW *= 1.001 })},
 		{"do not add up", nil, every(func(p P) { p.Own.MW += 1e-3 })},
