@@ -23,10 +23,10 @@ A rerun shares a held region's losses by its weights. That is not exact if the r
 
 | field | signed by | checked by | liar in `sim/losses.go` |
 | --- | --- | --- | --- |
-| weights, terms and tie slopes | agent | replicas: their ranges, and alike in every report and the result | `LossCheats` |
+| weights, terms, factors and tie slopes | agent | replicas: their ranges, and alike in every report and the result | `LossCheats` |
 | intakes | agent | replicas: each takes 1 MW from its own piece, and never changes | `LossCheats`, `TangentCheats` |
 | its entry and effects | agent | nobody. False ones cannot be run, and force a central solve | `TangentCheats` |
-| `loss_mw`, and the parts of its prices | agent | replicas: as it was told, and at the boundary. Readers: their sum | `LossCheats` |
+| `loss_mw`, and the parts of its prices | agent | replicas: as it was told at the boundary, and within its factors inside. Readers: their sum, and each island's energy along the ties | `LossCheats` |
 | the cap, and an island's weight, losses and price | leader | witnesses: the market. Neighbours: alike. The root's agent: the equations | `Mislosers`, `UnsummedLosses`, `UnsummedMean`, `LoweredLossCap` |
 | a region's open ties | leader | witnesses: the network. Its agent: their places in the islands | `Mislosers`, `CountedOpenTie`, `DroppedClosedTie` |
 | a piece's own tally | leader | witnesses: bit for bit. Its agent: its own flows and prices | `PhantomLosses`, `HeavierWeight`, `SkewedMean` |
@@ -40,4 +40,16 @@ The referee judges each sealed dispatch by `gridtest.Losses`, which shares no co
 ## What a liar might try
 
 - Resistances are private, so nobody compares the two ends of a tie. An agent may state any slope up to 10, and so any losses up to the price cap. The others' buses take most of them. Enrolling each tie's resistance would not stop it, since its own lines serve as well.
-- The loss parts inside a region are its word, as its inside prices are. The bound on those prices is now on each less its loss part, so it no longer limits a liar. Neither figure enters a settlement between regions.
+
+## The loss parts inside a region
+
+The bound on inside prices is on each less its loss part, so a free part [hid any price](../reviews/attack-market.md#found). For each $/MWh of energy, a part is a mean of its boundary's, less its bus's factor.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Each tangent has its least and greatest factor, from the opening report on | 16 bytes a tangent, and no solve | Kept. It replaced the pass that checked `energy`. |
+| Each line's slope is signed, and replicas work the parts out | by our count 0.7 MB an interval at 70,000 buses, and a solve for each region | Not built. Some slopes give any parts that differ by under 20 across each line, so a liar who plans ahead passes this too. |
+| The parts, times the buses' injections, must give the region's losses | a pass | Not built. A second false part, at a load, makes the sum right. |
+
+So an agent that has seen the prices can move an inside one only within its true range. One that opens with false factors is believed up to what valid points could give, which is 20 for each inside bus: in a large region, any price.
+That is the limit on false resistances, above. Only enrolling every line's resistance, and bounding its point, would lift it. A series capacitor voids the range, as it does without losses.

@@ -4,11 +4,11 @@ This was a short reading of the checks by someone who wrote none of them, with t
 
 ## Found
 
-1. **A loss part hides any inside price. Open.** An agent adds $100,000 to the price at its generator's bus, and as much to that price's loss part. The dispatch is saved, with $63.6 million an hour for its units.
-   `CheckPriceRange` bounds each price less its loss part, and only the boundary's parts are checked. Exchanges use no inside price, but statements do. SECURITY.md already says so.
-   The cure is for replicas to work the inside parts out, for which they would need each line's slope. `TestALossPartCannotHideAnAbsurdInsidePrice`
+1. **A loss part hid any inside price. Mended.** An agent adds $100,000 to the price at its generator's bus, and as much to that price's loss part. The dispatch is saved, with $63.6 million an hour for its units.
+   `CheckPriceRange` bounds each price less its loss part, and only the boundary's parts were checked. Exchanges use no inside price, but statements do.
+   Each part is now [held to the factors that its region opened with](../decisions/losses.md#the-loss-parts-inside-a-region). `TestALossPartCannotHideAnAbsurdInsidePrice`
 2. **`max_offer_price` let any price of reserve through. Mended.** An agent whose bound was $1,000 took $12,000 in place of $12. `TestAMistypedPriceOfReserveIsTurnedAway`
-   The pool's own cap on offers still does not apply to reserve.
+   The pool's own cap on offers did not apply to reserve either. `TestAPriceOfReserveKeepsToThePoolsCap`
 
 ## Tried, and held
 

@@ -4,15 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 func TestALossPartCannotHideAnAbsurdInsidePrice(t *testing.T) {
-	if openbug.Expect(t, `a price of \S+ is saved`) {
-		return
-	}
 	const raise = 100000
 	liar := altering("calls a false price a loss", func(res *signed.Result) {
 		out := &res.Outputs
@@ -22,7 +18,7 @@ func TestALossPartCannotHideAnAbsurdInsidePrice(t *testing.T) {
 		out.GenRevenuePerH = model.RoundedPerH(out.GenRevenuePerH + raise*out.Gens[0].MW)
 		out.LoadPaymentPerH = model.RoundedPerH(out.LoadPaymentPerH + raise*out.Gens[0].MW)
 	})
-	o := play(t, withLosses(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: liar})).Intervals[2].Outcome
+	o := play(t, withLosses(Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: liar}), onlyAbsent(2, 0), namesTheLiars).Intervals[2].Outcome
 	if out := &o.Parts[0].Outputs; out.Prices[1].LMP > raise {
 		t.Errorf("a price of %v is saved, and the region's units earn %v $/h", out.Prices[1].LMP, out.GenRevenuePerH)
 	}

@@ -15,8 +15,8 @@ import (
 
 // These check what is published of losses.
 
-// checkLosses sees that a claim publishes the losses that it was told. The loss parts of its inside prices are its word, as those prices are.
-func (c Claim) checkLosses(k ToleranceFactor) error {
+// checkLosses sees that a claim publishes the losses that it was told.
+func (c Claim) checkLosses(o *grid.Outline, k ToleranceFactor) error {
 	b, out := &c.Result.Boundary, &c.Result.Outputs
 	if b.Losses.PriceCap() != c.Penalties.LossPriceCap {
 		return errors.New("its result is for another cap on the price of losses than the pool's")
@@ -28,12 +28,28 @@ func (c Claim) checkLosses(k ToleranceFactor) error {
 	if out.LossMW != model.Rounded(told.TakenMW(), model.StepsPerUnit) {
 		return errors.New("it publishes other losses than its share")
 	}
-	if !(interior.Status{StandIn: c.StandIn, Boundary: b, Outputs: out}).StatesEnergy() {
-		return errors.New("the energy parts of its prices are not those of their islands")
-	}
 	for i := 0; told != nil && i < len(b.Buses); i++ {
 		if parts, _ := out.PartsAt(b.Buses[i]); !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
 			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", b.Buses[i])
+		}
+	}
+	return c.checkParts(o, k)
+}
+
+// checkParts sees that each price has its island's energy, and bounds its loss part. CheckPriceRange bounds the rest of it.
+func (c Claim) checkParts(o *grid.Outline, k ToleranceFactor) error {
+	parts, allowed := c.Result.Outputs.Parts, interior.AllowParts(c.StandIn, &c.Result.Boundary)
+	if !slices.EqualFunc(parts, allowed, func(p model.PriceParts, a interior.AllowedParts) bool { return p.Bus == a.Bus && p.Energy == a.Energy }) {
+		return errors.New("the energy parts of its prices are not those of their islands")
+	}
+	if o.Capacitors {
+		return nil
+	}
+	for i, a := range allowed {
+		room := k * (2*model.LastDecimal + 1e-6*max(-a.LowLoss, a.HighLoss))
+		if loss := parts[i].Loss; loss < a.LowLoss-room || loss > a.HighLoss+room {
+			return fmt.Errorf("the loss part of its price at bus %d is %g $/MWh, but its boundary's parts and its factors allow only %g to %g",
+				a.Bus, loss, a.LowLoss, a.HighLoss)
 		}
 	}
 	return nil
@@ -46,7 +62,7 @@ func (c Claim) lossPart(bus int) float64 {
 		return 0
 	}
 	if w := c.StandIn.Wiring; grid.IsLead(bus) && w != nil {
-		if at := slices.IndexFunc(w.Lines, func(l grid.Branch) bool { return l.ID == bus }); at >= 0 {
+		if at, found := slices.BinarySearchFunc(w.Lines, bus, func(l grid.Branch, id int) int { return l.ID - id }); found {
 			bus = w.Lines[at].To
 		}
 	}

@@ -25,6 +25,8 @@ type Tangent struct {
 	WeightMW float64     // what its lines lose at their points
 	Terms    []Term      // of its lines
 	Ties     []TieWeight // ascending
+	// A bus's factor is what each MW that it injects adds to the entry. These are the least and the most in the piece.
+	LowFactor, HighFactor float64
 }
 
 // A TieWeight is what a region's end of a tie loses at its point, if the tie is closed.
@@ -125,11 +127,12 @@ func (r *Report) keepsIntakes(earlier *Report) bool {
 
 func (t *Tangents) equal(other *Tangents) bool {
 	return slices.Equal(t.TieSlopes, other.TieSlopes) && slices.EqualFunc(t.Pieces, other.Pieces, func(a, b Tangent) bool {
-		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms) && slices.Equal(a.Ties, b.Ties)
+		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms) && slices.Equal(a.Ties, b.Ties) &&
+			a.LowFactor == b.LowFactor && a.HighFactor == b.HighFactor
 	})
 }
 
-var errTangents = errors.New("each piece that has losses needs sane weights, and terms and ties of its own, and each tie a sane slope")
+var errTangents = errors.New("each piece that has losses needs sane weights and factors, and terms and ties of its own, and each tie a sane slope")
 
 // validateRanges checks the tangents of a region with so many boundary buses and ties, from a sender who may be hostile.
 func (t *Tangents) validateRanges(buses, ties int) error {
@@ -142,6 +145,9 @@ func (t *Tangents) validateRanges(buses, ties int) error {
 			return errTangents
 		}
 		if slices.ContainsFunc(p.Terms, func(x Term) bool { return uint(x.Bus) >= uint(buses) }) {
+			return errTangents
+		}
+		if p.LowFactor > 0 || p.HighFactor < 0 || !dense.Within(MaxSlope, p.LowFactor, p.HighFactor) { // a boundary bus's is 0
 			return errTangents
 		}
 		last = p.Bus
@@ -225,6 +231,8 @@ func (t *Tangents) Code(c *wire.Coder) {
 			wire.Uint(c, &w.Bus)
 			c.Float(&w.MW)
 		})
+		c.Float(&p.LowFactor)
+		c.Float(&p.HighFactor)
 	})
 	wire.Each(c, &t.TieSlopes, MaxTies, codeMostlyZero)
 }

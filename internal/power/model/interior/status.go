@@ -145,25 +145,6 @@ func (s Status) lossy(g *graph) map[int]model.PieceLosses {
 	return byPiece
 }
 
-// StatesEnergy reports whether the outputs give the parts of just those prices whose islands have a price of energy, and give that price.
-func (s Status) StatesEnergy() bool {
-	parts := s.Outputs.Parts
-	if s.Boundary.Losses == nil || s.StandIn.Wiring == nil {
-		return len(parts) == 0
-	}
-	g := newGraph(s.StandIn.Wiring)
-	lossy := s.lossy(g)
-	for at, piece := range g.piece {
-		if energy := model.Rounded(lossy[piece].Price, model.StepsPerUnit); energy != 0 && !grid.IsLead(g.buses[at]) {
-			if len(parts) == 0 || parts[0].Bus != g.buses[at] || parts[0].Energy != energy {
-				return false
-			}
-			parts = parts[1:]
-		}
-	}
-	return len(parts) == 0
-}
-
 // HidesSupply reports whether the region makes power in a piece that it has not called fed.
 func (s Status) HidesSupply() bool {
 	stated := s.Boundary.Ratings.Supplies
