@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,7 +35,7 @@ func (s *Store) noteOfferLimits() bool {
 	return changed
 }
 
-// withinLimits returns inputs with a curve in place of each cost that would break the limits.
+// withinLimits returns inputs with a curve in place of each cost that would break the limits, and with no reserve above the cap.
 func withinLimits(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) grid.Inputs {
 	if limits.IsZero() {
 		return in
@@ -50,7 +51,37 @@ func withinLimits(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) grid.
 		in.Curves = append(in.Curves, grid.OfferCurve{Gen: gen, Points: points})
 	}
 	slices.SortFunc(in.Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
+	in.Reserves = cappedReserves(in.Reserves, dearReserves(r, in, limits), limits.ReserveCap())
 	return in
+}
+
+// dearReserves lists the offers of reserve that some inputs leave above the cap.
+func dearReserves(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) []grid.ReserveOffer {
+	data, err := (&grid.Region{Gens: r.Gens, Reserves: r.Reserves}).WithUnchecked(grid.Inputs{Offers: in.Offers, Reserves: in.Reserves})
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(data.Reserves, func(o grid.ReserveOffer) bool {
+		return o.MW == 0 || !data.Gen(o.Gen).InService || limits.CheckReserve(o) == nil
+	})
+}
+
+// cappedReserves returns settings, which are in order, with a price for each of some offers.
+func cappedReserves(settings []grid.ReserveSetting, dear []grid.ReserveOffer, price float64) []grid.ReserveSetting {
+	settings = slices.Clone(settings)
+	for _, o := range dear {
+		at, found := slices.BinarySearchFunc(settings, o, func(s grid.ReserveSetting, o grid.ReserveOffer) int { return asked(s).Compare(o) })
+		if !found {
+			settings = slices.Insert(settings, at, grid.ReserveSetting{Gen: o.Gen, Product: o.Product})
+		}
+		settings[at].Price = &price
+	}
+	return settings
+}
+
+// asked is an offer that has only a setting's price, or 0 if that gives none.
+func asked(s grid.ReserveSetting) grid.ReserveOffer {
+	return grid.ReserveOffer{Gen: s.Gen, Product: s.Product, Price: *cmp.Or(s.Price, new(0.0))}
 }
 
 // offered returns some generators with their offers, or nil if those are not valid.
@@ -66,6 +97,11 @@ func offered(gens []grid.Gen, in grid.Inputs) []grid.Gen {
 // turned away for its unit's price. all gives each unit's range, over which a polynomial is judged.
 func (s *Store) checkCosts(all *schedule.Schedule, interval uint64, stated grid.Inputs) error {
 	terms := s.outlook.At(interval)
+	for _, setting := range stated.Reserves {
+		if err := terms.Offers.CheckReserve(asked(setting)); err != nil {
+			return fmt.Errorf("%w: in interval %d %w", ErrBeyondOfferLimits, interval, err)
+		}
+	}
 	costs := map[int]grid.Inputs{}
 	for _, o := range stated.Offers {
 		if o.Polynomial != nil {
@@ -92,7 +128,7 @@ func (s *Store) checkCosts(all *schedule.Schedule, interval uint64, stated grid.
 
 // checkPutCosts passes a request for an interval that has opened, since that can only be a repeat.
 func (s *Store) checkPutCosts(interval uint64, changes grid.Inputs, next map[uint64]given) error {
-	if s.outlook.At(interval).Offers.IsZero() || interval <= s.opened || len(changes.Offers)+len(changes.Curves) == 0 {
+	if s.outlook.At(interval).Offers.IsZero() || interval <= s.opened || len(changes.Offers)+len(changes.Curves)+len(changes.Reserves) == 0 {
 		return nil
 	}
 	return s.checkCosts(merge(s.files(), next, interval), interval, changes)
@@ -115,7 +151,7 @@ func (s *Store) checkFiledCosts(next *contents) error {
 	return nil
 }
 
-// newCosts has those of an interval's offers and curves that give another cost than before.
+// newCosts has those of an interval's offers, curves and reserves that give another cost than before.
 func newCosts(was, is grid.Inputs) (changed grid.Inputs) {
 	polynomials, curves := map[int]*grid.Polynomial{}, map[int]grid.Curve{}
 	for _, o := range was.Offers {
@@ -130,5 +166,10 @@ func newCosts(was, is grid.Inputs) (changed grid.Inputs) {
 	changed.Curves = slices.DeleteFunc(slices.Clone(is.Curves), func(c grid.OfferCurve) bool {
 		return slices.Equal(curves[c.Gen], c.Points)
 	})
+	prices := map[grid.ReserveOffer]bool{}
+	for _, s := range was.Reserves {
+		prices[asked(s)] = true
+	}
+	changed.Reserves = slices.DeleteFunc(slices.Clone(is.Reserves), func(s grid.ReserveSetting) bool { return prices[asked(s)] })
 	return changed
 }

@@ -2,6 +2,7 @@ package inputs_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -147,6 +148,35 @@ func TestAnOfferFromBeforeTheCapIsBidAtTheCap(t *testing.T) {
 	f.ExpectProblem("")
 	expectCost(3, 7000)
 	f.expectWarning("")
+}
+
+func TestAPriceOfReserveKeepsToThePoolsCap(t *testing.T) {
+	f := newFixture(t)
+	const rows = "interval,gen,product,mw,price\n1,1,2,10,500\n"
+	region := f.Region().Clone()
+	region.Reserves = []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 10, Price: 400}}
+	f.Expect(f.StartOn(region, inputs.Rules{}), nil)
+	expectPrices := func(interval uint64, want ...float64) {
+		t.Helper()
+		f.Dispatch(interval)
+		if got := f.Used(interval).Reserves; !slices.EqualFunc(got, want, func(o grid.ReserveOffer, price float64) bool { return o.Price == price }) {
+			t.Fatalf("in interval %d the offers are %v, want the prices %v", interval, got, want)
+		}
+	}
+	asking := func(price float64) grid.Inputs {
+		return grid.Inputs{Reserves: []grid.ReserveSetting{{Gen: 1, Product: 3, MW: new(10.0), Price: &price}}}
+	}
+	f.Expect(f.WriteFile("reserves.csv", rows), nil)
+	f.Amend(inputs.Outlook{Present: f.limited(0, 5, 100)})
+	f.expectWarning("generator 1 asks 400 $/MWh for reserve product 1, but the pool's offer cap is 100, so it is bid at that limit")
+	f.Expect(f.Put(1, 0, asking(100.01)), inputs.ErrBeyondOfferLimits)
+	f.Expect(f.Put(1, 0, asking(100)), nil)
+	f.Expect(f.Put(1, 0, asking(0)), nil)
+	f.Expect(f.WriteFile("reserves.csv", rows+"2,1,2,,101\n"), inputs.ErrBeyondOfferLimits)
+	f.Expect(f.WriteFile("reserves.csv", rows+"2,1,2,5,\n"), nil)
+	expectPrices(1, 100, 100, 0)
+	f.Amend(inputs.Outlook{Present: TermsOf(f.Region(), 0)})
+	expectPrices(2, 400, 500, 0)
 }
 
 func TestTelemetryThatAUnitCouldNotHaveReachedIsFlaggedBeforeItIsBid(t *testing.T) {

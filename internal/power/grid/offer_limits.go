@@ -50,6 +50,17 @@ func (l OfferLimits) Check(g *Gen) error {
 	return nil
 }
 
+// ReserveCap is the most that reserve may be offered at. That is never offered below 0, and the floor does not apply to it.
+func (l OfferLimits) ReserveCap() float64 { return max(l.high(), 0) }
+
+// CheckReserve is Check for an offer of reserve.
+func (l OfferLimits) CheckReserve(o ReserveOffer) error {
+	if o.Price > l.ReserveCap() {
+		return fmt.Errorf("generator %d asks %.10g $/MWh for reserve product %d, but the pool's offer cap is %.10g", o.Gen, o.Price, o.Product, l.high())
+	}
+	return nil
+}
+
 // pointAt is the polynomial's price at some output. The conversion keeps its bits the same on every processor.
 func (g *Gen) pointAt(mw float64) Point { return Point{mw, g.C1 + float64(2*g.C2*mw)} }
 
