@@ -54,6 +54,38 @@ func (c Claim) checkLeads(o *grid.Outline, k ToleranceFactor) error {
 			return fmt.Errorf("generator %d runs, and yet its stand-in says that it is off", g.Gen)
 		}
 	}
+	return c.checkCapacities(o, k)
+}
+
+// checkCapacities holds those to the rest of a claim, since they decide how much of any region's lost unit this one picks up.
+func (c Claim) checkCapacities(o *grid.Outline, k ToleranceFactor) error {
+	s, out := c.StandIn, &c.Result.Outputs
+	if s.Wiring == nil || !c.Contingencies.LosesGens() {
+		return nil
+	}
+	upMW := map[int]float64{} // by generator
+	for _, a := range out.Awards {
+		if c.Reserves.HasProduct(a.Product) && c.Reserves.Products[a.Product-1].Direction == grid.Up {
+			upMW[a.Gen] += a.MW
+		}
+	}
+	leastMW, mostMW := map[int]float64{}, map[int]float64{} // by the index of a bus
+	for i, g := range out.Gens {
+		if at, found := slices.BinarySearch(s.Wiring.Buses, o.GenBuses[i]); found {
+			leastMW[at] += max(0, g.MW+upMW[g.Gen]-k*2*model.LastDecimal)
+			mostMW[at] += grid.MaxMW
+		}
+	}
+	for _, x := range s.Capacities {
+		if x.MW > mostMW[x.Bus] || s.Idle.Has(x.Bus) {
+			return errors.New("it states a capacity at an idle bus, or more than the enrolled units could have")
+		}
+	}
+	for at, mw := range s.Capacities.ByBus(len(s.Wiring.Buses)) {
+		if mw < min(leastMW[at], contingency.MaxCapacityMW) {
+			return fmt.Errorf("bus %d has more output and upward reserve than its capacity", s.Wiring.Buses[at])
+		}
+	}
 	return nil
 }
 

@@ -101,7 +101,10 @@ func statesAwards(list model.Tallies, units []interior.Unit, byUnitMW []float64,
 // size is that of the terms behind those.
 func takeBackPlants(units []interior.Unit, s Setting, prices []float64, size float64, k ToleranceFactor) error {
 	before, back := s.Slice.EntryPrices(), s.Slice.BackEntryPrices()
-	for _, price := range back {
+	for name, price := range back {
+		if name.Kind == model.RoomSum { // nothing pins its price, so that may widen the tolerance only by watts
+			price = min(math.Abs(price), 1)
+		}
 		size = max(size, math.Abs(price))
 	}
 	paid, backPaid, movedMW := before.Paid(), back.Paid(), interior.EntryMoves(units, s.BackMW)

@@ -21,7 +21,8 @@ type Fleet struct {
 	Shown     []FleetAngles // of the region and its neighbours
 }
 
-// FleetAngles are those at the boundary of the region at an index. They have fine parts only if the skeleton has a stiff edge.
+// FleetAngles are those at the boundary of the region at an index. They always have fine parts, so that
+// checkFleet need allow nothing for their size: a weak tie can make that as large as it likes.
 type FleetAngles struct {
 	Index        int
 	Coarse, Fine []float64
@@ -36,8 +37,7 @@ type fleet struct {
 
 // solveFleet takes each region's holding.
 func (s *Skeleton) solveFleet(holdings []holding) *Fleet {
-	stiff := slices.ContainsFunc(s.edges(-1), func(e sparse.Edge) bool { return sparse.Stiff(e.Weight) })
-	x, f := sparse.NewVector(make([]float64, s.buses()), stiff), &Fleet{IslandsMW: make([]float64, len(s.factor.Kept))}
+	x, f := sparse.NewVector(make([]float64, s.buses()), true), &Fleet{IslandsMW: make([]float64, len(s.factor.Kept))}
 	for i, h := range holdings {
 		copy(x.Coarse[s.start[i]:s.start[i+1]], h.capacitiesMW)
 	}
@@ -47,10 +47,7 @@ func (s *Skeleton) solveFleet(holdings []holding) *Fleet {
 	x.Solve(s.factor, sparse.Vector{})
 	var leaves []merkle.Hash
 	for i := range holdings {
-		own := FleetAngles{Index: i, Coarse: x.Coarse[s.start[i]:s.start[i+1]]}
-		if stiff {
-			own.Fine = x.Fine[s.start[i]:s.start[i+1]]
-		}
+		own := FleetAngles{Index: i, Coarse: x.Coarse[s.start[i]:s.start[i+1]], Fine: x.Fine[s.start[i]:s.start[i+1]]}
 		f.Shown, leaves = append(f.Shown, own), append(leaves, own.leaf())
 	}
 	tree := merkle.New(leaves)
@@ -62,6 +59,11 @@ func (s *Skeleton) solveFleet(holdings []holding) *Fleet {
 }
 
 func (a *FleetAngles) leaf() merkle.Hash { return merkle.Leaf(wire.Encode(a)) }
+
+// wide reports whether each fine part has only the digits that its coarse part has no room for.
+func (a *FleetAngles) wide() bool {
+	return slices.EqualFunc(a.Coarse, a.Fine, func(coarse, fine float64) bool { return coarse+fine == coarse })
+}
 
 // excerpt takes from a whole one, which may be nil, what a patch's region needs.
 func (f *Fleet) excerpt(to *Patch) *Fleet {
@@ -127,7 +129,7 @@ func (a *Audit) openFleet(f *Fleet) error {
 		return nil
 	}
 	for _, s := range f.Shown {
-		if len(s.Fine) > 0 && len(s.Fine) != len(s.Coarse) || !merkle.Verify(f.Root, s.leaf(), s.Index, len(a.skeleton.regions), s.Path) {
+		if !s.wide() || !merkle.Verify(f.Root, s.leaf(), s.Index, len(a.skeleton.regions), s.Path) {
 			return errors.New("the angles that the capacities cause are not shown as the dispatch has them")
 		}
 	}
@@ -136,21 +138,17 @@ func (a *Audit) openFleet(f *Fleet) error {
 
 // checkFleet sees that the region's boundary buses balance in a fleet's power flow, given its capacities as they come out there.
 func (p *Patch) checkFleet(f *fleet, capacitiesMW []float64) error {
-	const ofFlows, ofAngles = 1e-9, 1e-13 // what rounding may leave
+	const ofFlows = 1e-9 // what rounding may leave
 	s, start, own := p.skeleton, p.skeleton.start[p.regionIndex], p.skeleton.regions[p.regionIndex]
 	leftMW, allowedMW := make([]float64, len(own.Buses)), make([]float64, len(own.Buses))
 	copy(leftMW, capacitiesMW)
 	err := f.withAngles(p, func(angles sparse.Vector) {
 		for _, e := range p.edgesAtBoundary() {
 			mw := e.Weight * angles.Between(e.From, e.To)
-			doubtMW := ofFlows * math.Abs(mw)
-			if !sparse.Stiff(e.Weight) {
-				doubtMW += ofAngles * math.Abs(e.Weight*angles.Coarse[e.From])
-			}
 			for side, at := range [2]int{e.From - start, e.To - start} {
 				if at >= 0 && at < len(leftMW) {
 					leftMW[at] += float64(2*side-1) * mw
-					allowedMW[at] += doubtMW
+					allowedMW[at] += ofFlows * math.Abs(mw)
 				}
 			}
 		}
@@ -162,7 +160,7 @@ func (p *Patch) checkFleet(f *fleet, capacitiesMW []float64) error {
 		islandMW := entryOr(f.islandsMW, s.piece[start+at], math.NaN())
 		if _, grounded := slices.BinarySearch(s.factor.Kept, start+at); grounded {
 			mw -= islandMW
-			if f.angles[own.Region].Coarse[at] != 0 { // or else all the angles could be so large that rounding hid anything
+			if f.angles[own.Region].Coarse[at] != 0 { // or else all the angles could be too large for their coarse parts to give a flow
 				return errors.New("the angles that the capacities cause are not measured from their island's ground")
 			}
 		}

@@ -19,7 +19,7 @@ func (m *Problem) addRequirements() {
 	m.heldAwardsMW = make([]map[grid.Requirement]float64, len(m.In))
 	for i, in := range m.In {
 		for _, o := range in.Ratings().Obligations {
-			if rules.HasRequirement(o.Requirement) { // a stand-in may be from before an amendment
+			if rules.HasRequirement(o.Requirement) { // only a liar states another
 				m.requirements = append(m.requirements, o.Requirement)
 			}
 		}

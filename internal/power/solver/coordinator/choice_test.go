@@ -171,6 +171,7 @@ func (tb *table) play(data []*grid.Region, absent map[int]bool, p ploy, leader, 
 	g := &game{table: tb, leader: leader, witness: witness, data: data, in: make([]model.Input, len(data))}
 	leader.Penalties, witness.Penalties = data[0].Penalties, data[0].Penalties
 	for i, d := range data {
+		g.in[i].Reserves = d.ReserveRules
 		if g.in[i].Region, g.in[i].Interval = d.ID, tb.interval; absent[d.ID] {
 			g.in[i].StandIn = tb.standIns[d.ID]
 			continue

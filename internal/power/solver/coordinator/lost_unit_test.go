@@ -165,7 +165,7 @@ func TestNoRegionTakesAFalseDocketOfLostUnits(t *testing.T) {
 		{"as the dispatch has them", inFleet(func(f *contingency.Fleet) { f.Shown[1].Fine = []float64{0} })},
 		{"not that of the pool's network", func(d D, _ B) { d.Fleet.Shown = d.Fleet.Shown[:1] }},
 		{"capacities are misstated", func(d D, _ B) { d.Fleet.IslandsMW = nil }},
-		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] += 1e-7 })},
+		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] += 1e-7; clear(f.Shown[1].Fine) })},
 		{"capacities are misstated", inFleet(func(f *contingency.Fleet) { f.Shown[1].Coarse[1] = 1e300 })},
 		{"2 is misstated", func(d D, _ B) { d.Shown[1].Parts[0].Pickups[0].MW++ }},
 		{"2 is misstated", func(d D, _ B) { d.Shown[1].Parts[0].Members[0].FlowMW-- }},
