@@ -63,13 +63,35 @@ func (h *Head) checkRequirements(r *pool.Roster) error {
 	return h.Requirements.Validate()
 }
 
-// keepsProducts reports whether each number that two lists of products share asks the same of a generator.
-// Otherwise held awards would count as reserve that was never offered.
+// Held awards and obligations go by the numbers of products and zones, and their region cannot restate them. So a stand-in
+// lapses unless each number keeps its meaning. One that is dropped has not, since a later amendment could give it another.
+
+// keepsProducts allows new products at the end, and any change of the demand curves.
 func keepsProducts(then, now []grid.Product) bool {
-	shared := min(len(then), len(now))
-	return slices.EqualFunc(then[:shared], now[:shared], func(a, b grid.Product) bool {
-		return a.Direction == b.Direction && a.Minutes == b.Minutes
+	towardOld := func(p grid.Product) (products []int) {
+		for other := 1; other <= len(then); other++ {
+			if slices.Contains(p.CountsToward, other) {
+				products = append(products, other)
+			}
+		}
+		return products
+	}
+	return len(now) >= len(then) && slices.EqualFunc(then, now[:len(then)], func(a, b grid.Product) bool {
+		return a.Name == b.Name && a.Direction == b.Direction && a.Minutes == b.Minutes && slices.Equal(towardOld(a), towardOld(b))
 	})
+}
+
+// keepsZones allows new zones at the end, and a zone to gain or lose a generator that joins or leaves the pool.
+func keepsZones(then, now *pool.Roster) bool {
+	inBoth := func(gen int) bool {
+		has := func(m *pool.Member) bool { return genBus(&m.Territory, gen) != 0 }
+		return slices.ContainsFunc(then.Agents, has) && slices.ContainsFunc(now.Agents, has)
+	}
+	leaves := func(from, to []int) bool {
+		return slices.ContainsFunc(from, func(gen int) bool { return !Subset([]int{gen}, to) && inBoth(gen) })
+	}
+	was, is := then.Settings.Market.Zones, now.Settings.Market.Zones
+	return len(is) >= len(was) && slices.EqualFunc(was, is[:len(was)], func(a, b []int) bool { return !leaves(a, b) && !leaves(b, a) })
 }
 
 // Shortfalls lists those of a checked head's requirements. Each has the mean price of the steps that it takes.

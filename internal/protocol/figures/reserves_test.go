@@ -83,3 +83,38 @@ func TestHeldAwardsLapseOnlyIfTheirProductAsksSomethingElse(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
+	type R = *grid.ReserveRules
+	for name, c := range map[string]struct {
+		keeps  bool
+		change func(R)
+	}{
+		"swapped zones":         {false, func(r R) { slices.Reverse(r.Zones) }},
+		"a wider zone in front": {false, func(r R) { r.Zones = [][]int{{1, 2}, {2}, {1}} }},
+		"a dropped zone":        {false, func(r R) { r.Zones = r.Zones[:1] }},
+		"swapped products":      {false, func(r R) { slices.Reverse(r.Products) }},
+		"a dropped product":     {false, func(r R) { r.Products = r.Products[:1] }},
+		"newly nested products": {false, func(r R) { r.Products[1].CountsToward = []int{1} }},
+		"a new zone at the end": {true, func(r R) { r.Zones = append(r.Zones, []int{1, 2}) }},
+		"a new product to serve": {true, func(r R) {
+			r.Products = append(r.Products, grid.Product{Direction: grid.Up})
+			r.Products[0].CountsToward = []int{3}
+		}},
+	} {
+		p := reserving()
+		amend := func(change func(R)) {
+			m := p.Pool.Current().Settings.Market
+			m.Products, m.Zones = []grid.Product{{Name: "spinning", Direction: grid.Up}, {Name: "standing", Direction: grid.Up}}, [][]int{{1}, {2}}
+			change(&m.ReserveRules)
+			p.SetMarket(m)
+		}
+		amend(func(R) {})
+		last := p.Open().Save()
+		amend(c.change)
+		holding, err := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{2})
+		if err != nil || holding.Keeps(2) != c.keeps {
+			t.Errorf("after %s, whether the region is held should be %v (%v)", name, c.keeps, err)
+		}
+	}
+}
