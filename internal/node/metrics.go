@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
@@ -68,11 +69,20 @@ func (s scrape) port(name string, figures []gate.Figure) {
 	}
 }
 
+const violationHelp = "A region's violations in the dispatch in force, with their price in $/MWh, or a zone's shortfall of reserve."
+
 // scarcity writes the violations of the dispatch in force.
 func (s scrape) scarcity(sums []tables.Scarcity) {
 	for _, v := range sums {
-		s.gauge("violation_mw", "A region's shortages, surpluses or overloads in the dispatch in force, with their price in $/MWh.", v.MW,
+		s.gauge("violation_mw", violationHelp, v.MW,
 			"region", strconv.Itoa(v.Region), "kind", v.Kind, "price", strconv.FormatFloat(v.Price, 'f', -1, 64))
+	}
+}
+
+// shortfalls writes those of reserve, which are no region's. They have no price, since a label that moved with the MW would end each alert.
+func (s scrape) shortfalls(list model.Requirements) {
+	for _, q := range list {
+		s.gauge("violation_mw", violationHelp, q.ShortMW, "kind", dispatch.Shortfall, "zone", strconv.Itoa(q.Zone), "product", strconv.Itoa(q.Product))
 	}
 }
 
@@ -121,6 +131,7 @@ func (h *host) collect(out chan<- prometheus.Metric, committed uint64, notice *s
 		s.gauge("dispatch_interval", "The interval of the dispatch in force.", float64(inForce.Interval))
 		s.gauge("dispatch_age_seconds", "The time since the dispatch in force opened.", time.Since(time.UnixMilli(inForce.OpenedMs)).Seconds())
 		s.gauge("dispatch_absent_regions", "Regions that the dispatch in force does not cover.", float64(len(inForce.Absent)))
+		s.shortfalls(inForce.Requirements)
 	}
 	return s
 }

@@ -60,7 +60,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	if v.InForce != 0 && (inForce.head == nil || inForce.head.Interval != v.InForce) {
 		if record, err := r.Record(v.InForce); err == nil {
 			o := &record.Outcome
-			inForce = &inForceMetrics{o.Head, tables.OutdatedIn(o), tables.ScarcityOf(o.Violations(r.Pool()))}
+			inForce = &inForceMetrics{o.Head, tables.OutdatedIn(o), tables.ScarcityOf(dispatch.Violations(o.Penalties(r.Pool()), o.Parts...))}
 			r.metrics.inForce.Store(inForce)
 		}
 	}
