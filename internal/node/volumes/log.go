@@ -60,7 +60,7 @@ func readLog(folder disk.FS) (records []vault.Record, used bool, err error) {
 	}
 	all := make([]byte, min(sizeBytes, logBytes))
 	for at := 0; at < len(all); at += sectorBytes {
-		_, _ = file.ReadAt(all[at:min(at+sectorBytes, len(all))], int64(at)) // an unreadable sector is damage like any other
+		readSector(file, all[at:min(at+sectorBytes, len(all))], int64(at))
 	}
 	for frame := range bytes.SplitSeq(all, []byte(frameEnd)) {
 		record := []byte(unescape.Replace(string(frame)))
@@ -70,6 +70,16 @@ func readLog(folder disk.FS) (records []vault.Record, used bool, err error) {
 		}
 	}
 	return records, sizeBytes > 0, nil
+}
+
+// readSector tries more than once, since the next write empties the log. What it still cannot read is damage like any other.
+func readSector(file disk.File, sector []byte, offset int64) {
+	const tries = 3
+	for range tries {
+		if n, _ := file.ReadAt(sector, offset); n == len(sector) {
+			return
+		}
+	}
 }
 
 // appendLog durably writes some encoded records after so many bytes. After none, it begins the log afresh.
