@@ -82,7 +82,8 @@ func (p *Party) regionNumbers() (numbers []int, err error) {
 
 // UseNextRegion is UseRegion for a file that is to be enrolled. An agent turns to that only once its own
 // no longer fits the roster, so it would never bid one that has other figures for the same equipment.
-func (p *Party) UseNextRegion(path string) error {
+// And it takes the newest file that fits, so this one would displace any that an earlier amendment enrols.
+func (p *Party) UseNextRegion(path string, in *pool.Pool) error {
 	own := RegionVersion{Region: p.Region}
 	if err := p.UseRegion(path); err != nil {
 		return err
@@ -93,7 +94,30 @@ func (p *Party) UseNextRegion(path string) error {
 		return fmt.Errorf("%s has the same equipment as the agent's own file, so no amendment would bring its figures into force: "+
 			"put it in place of %s when they are to hold, and restart the agent", path, p.Path(RegionFile))
 	}
+	if given := (RegionVersion{Region: p.Region}); !given.comesAfter(&own, p.Config.Party, in) {
+		return nil
+	}
+	versions, _ := p.RegionVersions() // the agent too passes over any that cannot be read
+	at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(&next) })
+	if at >= 0 && !reflect.DeepEqual(versions[at].Region, p.Region) {
+		return fmt.Errorf("an amendment already enrols the equipment of %s, so its figures would hold from that amendment on: "+
+			"if they should, put it in %s under the next number, and restart the agent; if not, put it in place of %s when they are to hold",
+			path, p.Path(RegionsDir), p.Path(RegionFile))
+	}
 	return nil
+}
+
+// comesAfter reports whether a roster has the version's equipment for a party, since the last that had another's.
+func (v *RegionVersion) comesAfter(earlier *RegionVersion, party pool.Party, in *pool.Pool) bool {
+	for _, m := range slices.Backward(in.Enrolments(party)) {
+		if earlier.Fits(m) {
+			return false
+		}
+		if v.Fits(m) {
+			return true
+		}
+	}
+	return false
 }
 
 // AddRegionVersion copies a file into RegionsDir as the newest version, unless it is that already.
