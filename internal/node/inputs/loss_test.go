@@ -46,6 +46,23 @@ func TestARegionWhoseVaultIsOlderThanItsLastSavedPartSitsOut(t *testing.T) {
 	f.ExpectLoads(3, false, 12, 20)
 }
 
+// A feed that was written before those lists existed could otherwise never bring its region back.
+func TestNoListIsAwaitedThatThePoolsMarketDoesNotRead(t *testing.T) {
+	f := newFixture(t)
+	f.Rules.Feeds = []string{"reserves", "obligations", "flows"}
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.Dispatch(1)
+	f.LoseUnwritten()
+	f.Restart()
+	f.ExpectAwaited("loads")
+	var reserves, losses grid.Market
+	reserves.Products, losses.LossPriceCap = make([]grid.Product, 1), 6000
+	f.Amend(inputs.Outlook{Present: TermsOf(f.Region(), 0), Markets: []grid.Market{reserves}})
+	f.ExpectAwaited("loads", "reserves", "obligations")
+	f.Amend(inputs.Outlook{Present: TermsOf(f.Region(), 0), Markets: []grid.Market{{}, losses}})
+	f.ExpectAwaited("loads", "flows")
+}
+
 func TestAnEmptyVaultIsNotFilledFromTheFilesThatAStartFinds(t *testing.T) {
 	f := newFixture(t)
 	f.Rules.Feeds = []string{"loads"}
