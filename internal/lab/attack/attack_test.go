@@ -171,6 +171,22 @@ func TestAnOldReportDoesNotMakeAnImpostorOpenTwice(t *testing.T) {
 	}
 }
 
+// The leader leaves the skeleton out if the core has said that it holds that. An impostor that answered
+// all the same would sign a malformed report, and be left out before its lie was due.
+func TestAnImpostorAnswersNoUpdateWhoseSkeletonItLacks(t *testing.T) {
+	p, agent := pooltest.New(4, 3), pool.Agent(1)
+	im := NewImpostor(agent, Loot{
+		Pool: func() *pool.Pool { return p.Pool }, Keys: func(party pool.Party) pool.Keyring { return pool.Keyring{p.Secret(party)} },
+		Data: func(uint64, int) *grid.Region { return p.Regions[0] }, InForce: func(int) *model.Outputs { return nil }, Random: rand.Reader,
+	}, func(*signed.Report, *signed.Equivalent) {})
+	h := signed.Header{Roster: p.Pool.Current().Hash, Interval: 1, Round: 1}
+	im.Intercept(Packet{agent, leader, &signed.Report{Roster: h.Roster, Interval: 1, Region: agent.ID}})
+	im.Intercept(Packet{leader, agent, &signed.Update{Header: h, Skeleton: pool.Hash{1}}})
+	if sent := im.Intercept(Packet{leader, agent, &signed.Certificate{Header: h}}); len(sent) != 1 {
+		t.Errorf("it sends %d messages", len(sent)-1)
+	}
+}
+
 // A replica that has just restarted opens detours to the agents that have yet to dial it.
 func TestACoreSendsNothingPastItsAttackerByADetour(t *testing.T) {
 	r := newRig(t, workload.Fault{Kind: workload.Churn, Round: 1, Agents: []int{victim.ID}})
