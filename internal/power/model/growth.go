@@ -2,7 +2,10 @@ package model
 
 import (
 	"errors"
+	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/wire"
 )
 
 // A report with bids has a number for each pair of an offer and a monitored line. How many of
@@ -56,6 +59,11 @@ func (r *Report) Abridged(earlier *Report, round uint64) *Report {
 // Restored undoes Abridged, for a report from a sender who may be hostile. earlier must be valid.
 // The result has yet to be validated.
 func (r *Report) Restored(earlier *Report) (*Report, error) {
+	return r.RestoredWithin(earlier, math.MaxInt)
+}
+
+// RestoredWithin is Restored, but works out no placing that would take more than so many bytes of memory.
+func (r *Report) RestoredWithin(earlier *Report, memory int) (*Report, error) {
 	if earlier.Disclosure != nil {
 		whole := *r
 		whole.Disclosure, whole.Bids = earlier.Disclosure, nil
@@ -77,6 +85,9 @@ func (r *Report) Restored(earlier *Report) (*Report, error) {
 			p = &Placing{Mesh: more.Mesh}
 		}
 		whole.Bids.Placing = &Placing{p.Mesh, slices.Concat(p.Buses, more.Buses), slices.Concat(p.Lines, more.Lines)}
+		if whole.placedBytes() > memory {
+			return nil, wire.ErrNoRoom
+		}
 		return &whole, whole.place(len(p.Lines))
 	}
 	if earlier.Placing() != nil { // or a few bytes could have all that its mesh stands for written out

@@ -237,7 +237,19 @@ func TestAMeshWithTooManyEntriesOrSharesOrUpdatesIsNotSlight(t *testing.T) {
 	}
 }
 
-// An abridged report is placed before its memory is measured.
+func TestAnAbridgedReportIsNotWorkedOutBeyondItsMemory(t *testing.T) {
+	m := lattice(t, 20)
+	earlier, later := placed(t, m, 400, 0), placed(t, m, 400, 500)
+	short, memory := *later, wire.Measure(later).Memory
+	short.Bids = &Bids{Abridged: &Abridgement{Since: 1}, Placing: later.Placing().after(earlier.Placing())}
+	if _, err := short.RestoredWithin(earlier, memory); err != nil {
+		t.Errorf("with the room that it takes whole: %v", err)
+	}
+	if _, err := short.RestoredWithin(earlier, memory/2); !errors.Is(err, wire.ErrNoRoom) {
+		t.Errorf("with half of that: %v", err)
+	}
+}
+
 func TestAPlacingOfTooManyLinesOrOffersIsNotWorkedOut(t *testing.T) {
 	m := lattice(t, 12)
 	for _, c := range []struct{ offers, lines int }{{1, len(m.Edges) + 1}, {maxPlacedFactors / len(m.Edges), len(m.Edges)}} {

@@ -30,7 +30,7 @@ func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Rep
 	if done := rep.restored; done.whole != nil && done.from == (origin{p, r, earlier}) {
 		return done.whole, nil
 	}
-	values, err := rep.Values.Restored(&earlier.Values)
+	values, err := rep.Values.RestoredWithin(&earlier.Values, limits.MemoryPerByte*limits.OwnCeiling(&r.Extents, rep.Region))
 	if err != nil {
 		return nil, err
 	}
