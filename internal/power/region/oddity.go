@@ -19,10 +19,11 @@ const (
 	ordinaryOffer     = 1e5 // $/MWh, anywhere in a generator's range
 	ordinaryOutbidMW  = 1e4 // see outbidMW
 	LeastMWPerRad     = 1e-1
-	mostNegative      = 1e8 // MW a radian; a closed breaker is far stiffer, but positive
-	ordinaryLoopGain  = 100 // MW of flow for each MW injected; over 1 only near series capacitors
-	ordinaryPriceGain = 100 // see priceGain
-	ordinaryRadians   = 1e6 // by model.Gains.Radians; far larger angles hide the flow on a closed breaker
+	mostNegative      = 1e8  // MW a radian; a closed breaker is far stiffer, but positive
+	ordinaryLoopGain  = 100  // MW of flow for each MW injected; over 1 only near series capacitors
+	ordinaryPriceGain = 100  // see priceGain
+	ordinaryLossSlope = 0.25 // of one end of a branch, which then loses half of each further MW
+	ordinaryRadians   = 1e6  // by model.Gains.Radians; far larger angles hide the flow on a closed breaker
 )
 
 // Outlier names the figure for which the region could be left out of the interval that is
@@ -74,7 +75,7 @@ func (o *Oddity) Note(value, ordinary float64, format string, id int) {
 	}
 }
 
-// strangestAmount looks at the region's loads, offers and links.
+// strangestAmount looks at the region's loads, offers, links and losses.
 func strangestAmount(data *grid.Region, units []interior.Unit) (o Oddity) {
 	note := o.Note
 	totalMW := 0.0
@@ -92,6 +93,12 @@ func strangestAmount(data *grid.Region, units []interior.Unit) (o Oddity) {
 	}
 	for _, l := range data.Links {
 		note(dense.Largest([]float64{l.MinMW, l.MaxMW}), model.OrdinaryMW, "limit on link %d", l.ID)
+	}
+	for i := range data.Lines {
+		note(data.Lines[i].LossSlope(), ordinaryLossSlope, "loss on branch %d", data.Lines[i].ID)
+	}
+	for i := range data.Ties {
+		note(data.Ties[i].LossSlope(), ordinaryLossSlope, "loss on branch %d", data.Ties[i].ID)
 	}
 	mw, gen := outbidMW(data, units)
 	note(mw, ordinaryOutbidMW, "offer for generator %d, which outbids the penalty prices,", gen)

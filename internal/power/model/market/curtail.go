@@ -22,8 +22,10 @@ func (m *Problem) curtail() {
 			t.heldExportMW, t.heldImportMW = t.heldExportMW+max(s.LeastMW, 0), t.heldImportMW+max(-s.MostMW, 0)
 		}
 	})
-	for _, x := range m.Lossy { // its losses give way, so it can always balance
-		islands[x.Island].leastMW, islands[x.Island].mostMW = -model.MaxUnitMW, model.MaxUnitMW
+	for island, weightMW := range m.lossWeightsMW() {
+		if weightMW > 0 { // its losses give way, so it can always balance
+			islands[island].leastMW, islands[island].mostMW = -model.MaxUnitMW, model.MaxUnitMW
+		}
 	}
 	shares := make([]float64, len(m.Roots))
 	for _, g := range m.linkedGroups() {

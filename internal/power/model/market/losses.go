@@ -73,23 +73,45 @@ func (m *Problem) busAt(end listedAt) int {
 
 func (m *Problem) pieceAt(end listedAt) int { return m.pieces().of[m.busAt(end)] }
 
+// lossWeightsMW has the weight of each island that has losses, and 0 for the others. A disclosure's tangents count too: its market
+// has no rows for losses, and yet must curtail just as the central solve's does.
+func (m *Problem) lossWeightsMW() []float64 {
+	weightsMW := make([]float64, len(m.Roots))
+	for i, in := range m.In {
+		if in.Report == nil || m.LossPriceCap == 0 {
+			continue
+		}
+		for _, t := range in.Report.Ratings.Tangents.Pieces {
+			weightsMW[m.Island[m.Start[i]+t.Bus]] += t.WholeMW(m.OpenTies(i))
+		}
+	}
+	for island, mw := range weightsMW {
+		if mw <= model.LeastLossMW {
+			weightsMW[island] = 0
+		}
+	}
+	return weightsMW
+}
+
 // addLossRows finds the islands that have losses, and appends their rows. addEntries adds the tangents of the regions' own lines.
 func (m *Problem) addLossRows() {
 	if m.LossPriceCap == 0 {
 		return
 	}
-	weightsMW, tiesMW, pieces := make([]float64, len(m.Roots)), make([]float64, len(m.Roots)), m.pieces()
+	weightsMW, tiesMW, pieces := m.lossWeightsMW(), make([]float64, len(m.Roots)), m.pieces()
 	m.pieceWeightsMW = make([]float64, pieces.start[len(m.In)])
+	if m.AnyReport(model.Discloses) {
+		return
+	}
 	for i := range m.In {
 		for _, t := range m.tangents(i).Pieces {
-			bus, mw := m.Start[i]+t.Bus, t.WholeMW(m.OpenTies(i))
-			m.pieceWeightsMW[pieces.of[bus]] = mw
-			weightsMW[m.Island[bus]] += mw
+			bus := m.Start[i] + t.Bus
+			m.pieceWeightsMW[pieces.of[bus]] = t.WholeMW(m.OpenTies(i))
 			tiesMW[m.Island[bus]] += t.TiesMW(m.OpenTies(i))
 		}
 	}
 	for island, root := range m.Roots {
-		if weightsMW[island] > model.LeastLossMW {
+		if weightsMW[island] > 0 {
 			m.Lossy = append(m.Lossy, Lossy{island, len(m.Rows), weightsMW[island]})
 			m.addSum(&sumRow{Sum: &model.Sum{Kind: model.LossSum, Group: m.BusID(root)}}, m.Owner(root))
 			r := &m.Rows[len(m.Rows)-1]
