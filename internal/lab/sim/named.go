@@ -37,6 +37,16 @@ var NamedCheats = []Harm{
 	misnoting("tells the replicas of other flows", 0, func(h *contingency.Hidden) { addToEach(h.HiddenMW, -0.01) }),
 	misnoting("tells the replicas of another take-back", 0, func(h *contingency.Hidden) { addToEach(h.HiddenBackMW, -0.01) }),
 	altering("leaves a stand-in with no idle bus", func(res *signed.Result) { res.StandIn.Idle = nil }),
+	misreporting("calls all its buses idle", func(_ *impostor, rep *signed.Report, _ *signed.Equivalent) {
+		all := contingency.Bitmap{0xff}
+		if rep.Values.Note != nil {
+			rep.Values.Note = clone(rep.Values.Note)
+			rep.Values.Note.Idle = all
+		}
+		if rep.Result != nil {
+			rep.Result.StandIn.Idle = all
+		}
+	}),
 	altering("miscounts its named contingencies", func(res *signed.Result) { res.Boundary.Named.Skipped++ }),
 }
 
