@@ -120,7 +120,7 @@ func (d Dispatch) CheckGivenWay(regions []*grid.Region, givenMW map[int]float64)
 }
 
 // InMarket returns r with the market's penalties, and with each generator's limits
-// narrowed to its ramp window. inForceMW has the outputs of the dispatch in force.
+// narrowed to its ramp window. A link's window is its Reach. inForceMW has the set points of the dispatch in force.
 func InMarket(r *grid.Region, m grid.Market, inForceMW map[int]float64) *grid.Region {
 	narrowed := r.Clone()
 	narrowed.Penalties = m.Penalties
@@ -139,6 +139,11 @@ func InMarket(r *grid.Region, m grid.Market, inForceMW map[int]float64) *grid.Re
 		}
 		if g.RampUp > 0 {
 			narrowed.Gens[i].MaxMW = own.nearest(startMW + g.RampUp*m.RampMinutes)
+		}
+	}
+	for i, l := range r.Links {
+		if startMW, hasStart := inForceMW[grid.LinkStart(l.ID)]; hasStart && l.Ramp*m.RampMinutes > 0 {
+			narrowed.Links[i].Reach = grid.Reach{Bounded: true, LowMW: startMW - l.Ramp*m.RampMinutes, HighMW: startMW + l.Ramp*m.RampMinutes}
 		}
 	}
 	return narrowed

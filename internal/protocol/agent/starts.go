@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/message"
 )
 
-// A generator ramps from its set point in the dispatch in force, whoever owned it then. If an amendment has
+// A generator or a link ramps from its set point in the dispatch in force, whoever owned it then. If an amendment has
 // since moved it to this region, that set point is in another region's part. The agent asks every replica for that
 // part, and bids nothing until it has it. The rosters say which parts it needs, and the dispatch's head
 // what is in them, so a replica can only withhold one. They are not stored, since they can be asked for again.
@@ -45,12 +45,15 @@ func (a *Agent) onFormerPart(m *message.FormerPart) error {
 	return nil
 }
 
-// startsMW has the set points in force, by generator. It may have other regions' too.
+// startsMW has the set points in force, as Part.SetPointsMW does. It may have other regions' too.
 func (a *Agent) startsMW() (map[int]float64, error) {
 	if a.lacksStarts() {
 		return nil, errLacksStarts
 	}
 	mw := map[int]float64{}
+	if a.inForce() != nil {
+		mw = a.pool.Current().Member(a.self).Territory.LinksAtRest()
+	}
 	for _, part := range a.inbox.former {
 		maps.Copy(mw, part.SetPointsMW())
 	}

@@ -2,19 +2,19 @@ package pool
 
 import "slices"
 
-// FormerOwners lists, in order, the other regions that had some of a region's generators under an earlier roster.
-// A dispatch of that roster has those generators' set points in their parts. Without ramp limits nobody needs them, and it lists none.
+// FormerOwners lists, in order, the other regions that had some of a region's generators or links under an earlier roster.
+// A dispatch of that roster has their set points in those regions' parts. Without ramp limits nobody needs them, and it lists none.
 func (r *Roster) FormerOwners(then *Roster, region int) (owners []int) {
 	m := r.Member(Agent(region))
 	if m == nil || then.Hash == r.Hash || r.Settings.Market.RampMinutes == 0 {
 		return nil
 	}
-	gained := slices.Clone(m.Territory.Gens)
+	gens, links := slices.Clone(m.Territory.Gens), slices.Clone(m.Territory.Links)
 	if old := then.Member(m.Party); old != nil {
-		gained = slices.DeleteFunc(gained, old.Territory.hasGen)
+		gens, links = slices.DeleteFunc(gens, old.Territory.hasGen), slices.DeleteFunc(links, old.Territory.hasNumberOf)
 	}
 	for _, other := range then.Agents {
-		if slices.ContainsFunc(gained, other.Territory.hasGen) {
+		if slices.ContainsFunc(gens, other.Territory.hasGen) || slices.ContainsFunc(links, other.Territory.hasNumberOf) {
 			owners = append(owners, other.Party.ID)
 		}
 	}

@@ -28,6 +28,17 @@ func (t *Territory) Link(id int) *grid.LinkOutline {
 	return nil
 }
 
+func (t *Territory) hasNumberOf(l grid.LinkOutline) bool { return t.Link(l.ID) != nil }
+
+// LinksAtRest has a set point of 0 for each of the territory's links. A link that the dispatch in force does not list was out.
+func (t *Territory) LinksAtRest() map[int]float64 {
+	mw := map[int]float64{}
+	for _, l := range t.Links {
+		mw[grid.LinkStart(l.ID)] = 0
+	}
+	return mw
+}
+
 // HasLink reports whether the territory has just this link.
 func (t *Territory) HasLink(l grid.LinkOutline) bool { return slices.ContainsFunc(t.Links, l.Equal) }
 

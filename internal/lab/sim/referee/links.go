@@ -64,11 +64,15 @@ func checkLink(l model.LinkMW, ends []grid.Link, lmp map[int]float64) error {
 		return nil
 	}
 	margin := (1-from.Loss1)*lmp[from.To] - lmp[from.From] - from.C1
-	ramps := from.Reach.Bounded || to.Reach.Bounded
+	for _, end := range ends {
+		if r := end.Reach; r.Bounded {
+			lowMW, highMW = min(max(r.LowMW, lowMW), highMW), min(max(r.HighMW, lowMW), highMW)
+		}
+	}
 	switch {
 	case l.MW < lowMW || l.MW > highMW:
-		return fmt.Errorf("carries %g MW, which is beyond its limits", l.MW)
-	case !ramps && (margin > 0.01 && l.MW < highMW-gridtest.ToleranceMW || margin < -0.01 && l.MW > lowMW+gridtest.ToleranceMW):
+		return fmt.Errorf("carries %g MW, which is beyond its limits or its ramp window", l.MW)
+	case margin > 0.01 && l.MW < highMW-gridtest.ToleranceMW || margin < -0.01 && l.MW > lowMW+gridtest.ToleranceMW:
 		return fmt.Errorf("carries %g MW, though one more would earn $%.2f", l.MW, margin)
 	}
 	return nil
