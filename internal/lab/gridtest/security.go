@@ -27,8 +27,9 @@ type Security struct {
 	Kept map[[2]int]bool
 	// Listed, unless it is nil, says which branches are contingencies.
 	Listed func(branch int) bool
-	// Conceded marks outages that are not counted. Their pairs on Flooded branches need not hold, and may have no price.
-	Conceded, Flooded map[int]bool
+	// Flooded marks the branches whose pairs may have no price if their factors are over 10. UnpricedMW must list the worst of each.
+	Flooded    map[int]bool
+	UnpricedMW map[[2]int]float64
 	// Named are guarded against as well. Busy marks the buses that none may part.
 	Named []grid.NamedContingency
 	Busy  map[int]bool
@@ -37,7 +38,7 @@ type Security struct {
 // SecurityOf returns the regions' contingencies, ratings and cap, with nothing priced.
 func SecurityOf(regions []*grid.Region) Security {
 	s := Security{RatesMW: map[int]float64{}, Cap: regions[0].ContingencyPriceCap, Listed: regions[0].Contingencies.Has,
-		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, Optional: map[int]bool{}}
+		Shadow: map[[2]int]float64{}, OverMW: map[int]float64{}, UnpricedMW: map[[2]int]float64{}, Optional: map[int]bool{}}
 	s.Named, s.Busy = regions[0].Contingencies.Named, BusyBuses(regions)
 	for _, b := range assemble(regions).branches {
 		s.RatesMW[b.ID] = b.EmergencyMW
@@ -103,10 +104,10 @@ func (s Security) eachOutage(regions []*grid.Region, do func(lost loss, rest *ne
 			}
 		}
 		seenSwing, swing := whole.swings(k, regions)
-		if !s.Conceded[k.ID] && exceeds(seenSwing*max(factors[0], factors[owner[k.ID]], priced), mostFactor) {
+		if exceeds(seenSwing*max(factors[0], factors[owner[k.ID]], priced), mostFactor) {
 			count.seenSingular++
 		}
-		if !s.Conceded[k.ID] && exceeds(swing*largest, mostFactor) {
+		if exceeds(swing*largest, mostFactor) {
 			count.singular++
 		}
 		if exceeds(factors[0], mostGuardedFactor) {
@@ -177,10 +178,15 @@ type Pulls struct {
 func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 	whole, pulls := assemble(regions), Pulls{map[int]float64{}}
 	worstMW, sums, priced := map[int]float64{}, map[int]float64{}, 0
+	floods := s.floods()
 	count, err := s.eachOutage(regions, func(k loss, n *network, limited []grid.Branch) error {
 		flowMW, _ := n.flows(k.pickedUp(d.injections()))
+		magnified := s.magnified(k, n)
 		for _, b := range limited {
-			if s.Conceded[k.ID] && s.Flooded[b.ID] {
+			if factor := magnified[b.ID]; factor != 0 {
+				if err := floods.check(b.ID, k.ID, factor, flowMW[b.ID]); err != nil {
+					return err
+				}
 				continue
 			}
 			if !s.Optional[b.ID] && !s.Optional[k.ID] || s.Kept[[2]int{b.ID, k.ID}] {
@@ -205,7 +211,7 @@ func (s Security) Pulls(regions []*grid.Region, d Dispatch) (Pulls, error) {
 		}
 		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, floods.allFound()); err != nil {
 		return Pulls{}, err
 	}
 	if (count.skipped != s.Skipped || s.Singular < count.seenSingular || s.Singular > count.singular) && len(s.Optional) == 0 || priced != len(s.Shadow) {

@@ -333,7 +333,7 @@ func (n *namedAudit) eachPair(do visit) (err error) {
 		}
 		s.visit(at, n.events[number][0])
 	}
-	for published, give := range []Give{n.Give, n.Give.published()} {
+	for published, give := range []Give{n.Give, n.Give.Published()} {
 		for at, t := range x.targets {
 			flow := n.flowAt(at)
 			s.flowsMW[at], s.floorsMW[at] = flow.mw+float64(published)*flow.backMW, math.Inf(1)
@@ -355,7 +355,7 @@ func (n *namedAudit) eachPair(do visit) (err error) {
 // visitPair restates the lost branches as one flow, which moves the line as far at the pair's Factor as they all do.
 func (n *namedAudit) visitPair(at int, events [2]*event, do visit) error {
 	x, scheduled, published := n.exposure, events[0], events[1]
-	pair, real := x.pair(&n.View, at, scheduled.fault, n.floodedAt)
+	pair, real := x.pair(&n.View, at, scheduled.fault)
 	if !real {
 		return nil
 	}

@@ -145,14 +145,14 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 }
 
 // pair works out a target's limit for a guarded fault, and reports whether it is a real one.
-func (x *exposure) pair(v *View, at int, f *fault, flooded func(regionIndex int) bool) (p Pair, real bool) {
+func (x *exposure) pair(v *View, at int, f *fault) (p Pair, real bool) {
 	t, s, line := x.targets[at], x.skeleton, &branch{regionIndex: x.regionIndex}
 	if t.index >= 0 {
 		line = &x.branches[t.index]
 	}
 	owner := s.regions[line.regionIndex].Region
 	p = Pair{Name: Name{Line: t.id, Outage: grid.NamedOutage(f.number)}, Regions: [2]int{owner, owner}, RateMW: x.ratingMW(v, at)}
-	if p.RateMW == 0 || f.opens(t.id) || f.conceded && s.floods(line, flooded) {
+	if p.RateMW == 0 || f.opens(t.id) {
 		return p, false
 	}
 	factors := x.factors(at, f)

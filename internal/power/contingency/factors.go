@@ -89,7 +89,7 @@ type group struct {
 // A lane is one outage of a group.
 type lane struct {
 	*branch
-	screened bool    // it is no bridge, and its factors can be told and are within mostFactor
+	screened bool    // it is no bridge, and its factors can be told and are within MostGuardedFactor
 	fine     bool    // they take fine parts
 	largest  float64 // of those, or 0 if it is not screened
 	swing    float64 // 0 unless it counts as checked
@@ -142,15 +142,15 @@ func (v *Survey) measure(g *group) {
 		}
 		g.bounds, g.kept = make([]bound, len(v.inside.layout().lines)), map[int]*dense.Lanes{}
 		low, high := v.bound(g)
-		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > mostFactor(v.excused && v.flooded) }) {
+		if slices.ContainsFunc(g.lanes, func(o lane) bool { return o.largest > MostGuardedFactor }) {
 			for i := range g.lanes {
-				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= mostFactor(v.excused && v.flooded)
+				g.lanes[i].screened = g.lanes[i].screened && g.lanes[i].largest <= MostGuardedFactor
 			}
 			low, high = v.bound(g)
 		}
 		for i, k := range g.outages {
 			o := &g.lanes[i]
-			o.swing = v.count(&g.counted, v.bridge[k], o.screened && !o.conceded, max(o.tieFactor, o.largest), func() float64 {
+			o.swing = v.count(&g.counted, v.bridge[k], o.screened, max(o.tieFactor, o.largest), func() float64 {
 				if o.fine {
 					return v.swing(o.branch, []int{k})
 				}
@@ -166,7 +166,7 @@ func (v *Survey) newLane(k int) lane {
 		lost = &branch{id: lost.id, mwPerRad: lost.mwPerRad, self: in.coupling(k, k)}
 		lost.measure(0, in.loses(k))
 	}
-	o := lane{branch: lost, screened: lost.gain != 0 && in.loses(k) && !(v.flooded && lost.conceded)}
+	o := lane{branch: lost, screened: lost.gain != 0 && in.loses(k)}
 	switch {
 	case lost.needsFineParts():
 		o.fine = true

@@ -142,7 +142,7 @@ func (c *Screener) describeNamed(n Name) (pair Pair, real bool) {
 	for _, i := range regions {
 		x := c.named.sources[i].exposure()
 		if at, found := x.at[n.Line]; found {
-			pair, real = x.pair(&c.views[i], at, f, c.flooded)
+			pair, real = x.pair(&c.views[i], at, f)
 			pair.Name = n
 			break
 		}
@@ -253,7 +253,7 @@ func (f *namedScreening) screenRegion(regionIndex int) (found []Finding) {
 		}
 	}
 	s.visit = func(at int, e *event) {
-		pair, real := n.pair(v, at, e.fault, f.c.flooded)
+		pair, real := n.pair(v, at, e.fault)
 		if !real || seen[[2]int{at, e.number}] {
 			return
 		}

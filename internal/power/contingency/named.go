@@ -32,13 +32,12 @@ const leastRoundShare, leastRoundMWPerRad = 1e-10, 1
 
 // A fault is a named contingency in one network.
 type fault struct {
-	number   int
-	parts    []Part // ascending by index
-	fate     Fate
-	conceded bool // it is guarded, but not on flooded branches, and so counts as singular
-	*trip         // nil if it is skipped
-	fleet    *fleet
-	units    []lostUnit // by lead
+	number int
+	parts  []Part // ascending by index
+	fate   Fate
+	*trip  // nil if it is skipped
+	fleet  *fleet
+	units  []lostUnit // by lead
 
 	busy  []Bitmap
 	graph Graph
@@ -105,7 +104,6 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 		f.fate = singular
 		return f
 	}
-	f.conceded = slices.ContainsFunc(parts, func(part Part) bool { return part.Excused }) && f.exceedsOnATie(MostPlainFactor)
 	f.moveOpened()
 	return f
 }
@@ -364,12 +362,6 @@ func (t *trip) magnified() bool {
 	if !s.capacitors || strength <= usualStrength {
 		return !within(maxMW, strength)
 	}
-	return t.exceedsOnATie(MostFactor)
-}
-
-// exceedsOnATie reports whether some tie has a factor beyond a bound.
-func (t *trip) exceedsOnATie(bound float64) bool {
-	s := t.skeleton
 	var angles [][]float64
 	for j := range t.opened {
 		angles = append(angles, s.along(&t.opened[j].branch))
@@ -382,7 +374,7 @@ func (t *trip) exceedsOnATie(bound float64) bool {
 		if tie.shares != nil {
 			shares = t.carriedBy(&tie)
 		}
-		return !t.opens(tie.id) && !within(bound, t.factorsFrom(shares, nil)...)
+		return !t.opens(tie.id) && !within(MostFactor, t.factorsFrom(shares, nil)...)
 	})
 }
 
@@ -408,12 +400,8 @@ func (f *fault) partOf(regionIndex int) *Part {
 // countIn adds the fault to the count of the region at an index, if that is the first which has a part and is not unguarded.
 func (f *fault) countIn(n *Count, regionIndex int) {
 	first := slices.IndexFunc(f.parts, func(part Part) bool { return !part.Unguarded })
-	fate := f.fate
-	if f.conceded {
-		fate = singular
-	}
 	if first >= 0 && f.parts[first].Index == regionIndex {
-		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[fate]++
+		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[f.fate]++
 	}
 }
 

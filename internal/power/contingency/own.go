@@ -13,15 +13,16 @@ type Flows struct {
 	Give
 	// Elsewhere says that the pool has a contingency that is not one of the region's lines.
 	Elsewhere bool
+	Flooded   bool // as in a View
 	Search
 }
 
 // Screen returns the worst outages inside the region, for each line that they leave nearly full.
-func (v *Survey) Screen(f Flows) []Finding { return v.screen(f, isScreened, false) }
+func (v *Survey) Screen(f Flows) []Finding { return v.screen(f, isScreened, plain, false) }
 
 // breaches is Screen for a check, which has no use for a pair that is within its rating and its line's overload.
 func (v *Survey) breaches(f Flows, counts func(*lane) bool) []Finding {
-	return v.screen(f, counts, true)
+	return v.screen(f, counts, surelyPlain, true)
 }
 
 func isScreened(o *lane) bool { return o.screened }
@@ -38,7 +39,7 @@ type screening struct {
 }
 
 // screen looks at those of the survey's outages that count.
-func (v *Survey) screen(f Flows, counts func(*lane) bool, onlyOver bool) (found []Finding) {
+func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyOver bool) (found []Finding) {
 	order := v.inside.layout().lines
 	s := &screening{Flows: f, lines: make([]worst, len(v.lines)), sizeMW: make([]float64, len(order)), floorMW: make([]float64, len(order))}
 	for l, line := range v.lines {
@@ -47,6 +48,9 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool, onlyOver bool) (found 
 			continue
 		}
 		s.lines[l] = *newWorst(f.Give, line.id, f.RatesMW[l]).after(f.Search, v.inside.equivalent.Region)
+		if f.Flooded {
+			s.lines[l].picks = ifFlooded
+		}
 		if onlyOver {
 			s.lines[l].floorMW = s.lines[l].fullMW
 		}

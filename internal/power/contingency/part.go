@@ -13,12 +13,11 @@ import (
 // A Part is all that others need of one region to work out a named contingency. It follows from the network and
 // the idle buses that the region has signed, so the replicas make it, and the region or its auditors check it.
 type Part struct {
-	Index int // of the region
-	// These are as in its view.
-	Unguarded, Excused bool
-	Members            []Member // its lines in service, its leads, and then the closed ties that it owns
-	Pieces             []Piece
-	Pickups            []Pickup // by member, if the contingency has generators
+	Index     int      // of the region
+	Unguarded bool     // as in its view
+	Members   []Member // its lines in service, its leads, and then the closed ties that it owns
+	Pieces    []Piece
+	Pickups   []Pickup // by member, if the contingency has generators
 }
 
 // A Member is one of a named contingency's branches, or the lead of one of its units. Of a tie it has only the number and the flow.
@@ -160,7 +159,7 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 		_, h.capacitiesMW = in.inject(v.Capacities, nil)
 	}
 	for _, c := range in.cuts() {
-		part := Part{p.regionIndex, v.Unguarded, v.Excused, slices.Clip(c.members), slices.Clone(c.pieces), nil}
+		part := Part{p.regionIndex, v.Unguarded, slices.Clip(c.members), slices.Clone(c.pieces), nil}
 		for _, bus := range busy {
 			if k := c.pieceOf[bus]; k > 0 {
 				part.Pieces[k-1].Busy = true
@@ -173,7 +172,7 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 	for _, tie := range p.skeleton.ties[p.regionIndex] {
 		for _, number := range namedWith[tie.id] {
 			part := h.parts[number]
-			h.parts[number] = Part{p.regionIndex, v.Unguarded, v.Excused, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, nil}
+			h.parts[number] = Part{p.regionIndex, v.Unguarded, append(part.Members, Member{Line: Line{Branch: tie.id}}), part.Pieces, nil}
 		}
 	}
 	piece, firsts := sparse.Pieces(in.paths.Edges(), in.paths.Nodes())
@@ -238,7 +237,7 @@ func (h *Hidden) code(c *wire.Coder) {
 // Code implements wire.Value.
 func (part *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &part.Index)
-	c.Flags(&part.Unguarded, &part.Excused)
+	c.Bool(&part.Unguarded)
 	wire.Each(c, &part.Members, grid.MaxMembers, func(c *wire.Coder, m *Member) {
 		m.Line.Code(c)
 		wire.Uint(c, &m.Ends[0])

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 	"sync/atomic"
 
 	"tieline.dev/tieline/internal/power/dense"
@@ -34,8 +33,6 @@ type Survey struct {
 
 	rest      Count           // of the contingencies that are in no group
 	tieSwings map[int]float64 // of those ties that count as checked
-
-	ifExcused, ifFlooded func() *Survey // see Excusing
 }
 
 // A span is a run of a survey's groups. One that goes beyond the last has the region's other contingencies too.
@@ -50,23 +47,16 @@ func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
 	if !s.Has(in.equivalent) {
 		return nil, errors.New("the pool's network does not have this region's equivalent")
 	}
-	v := in.surveyWithin(s, false, false)
-	v.ifExcused = sync.OnceValue(func() *Survey { return in.surveyWithin(s, true, false) })
-	v.ifFlooded = sync.OnceValue(func() *Survey { return in.surveyWithin(s, true, true) })
-	return v, nil
-}
-
-func (in *Inside) surveyWithin(s *Skeleton, excused, flooded bool) *Survey {
 	s.surveying <- struct{}{}
 	defer func() { <-s.surveying }()
 	regionIndex, _ := s.Index(in.equivalent.Region)
-	v := in.survey(s.Patch(regionIndex, &View{Sheet: in.Sheet, Excused: excused, Flooded: flooded}, in.contingencies))
+	v := in.survey(s.Patch(regionIndex, &View{Sheet: in.Sheet}, in.contingencies))
 	if manyRegions := 1000; len(s.regions) > manyRegions { // trails then serve a small region as well, and thousands of agents fit in one process
 		s.columns.Put(v.x)
 		v.x = nil
 	}
 	v.measured()
-	return v
+	return v, nil
 }
 
 // survey measures no group yet.
@@ -142,7 +132,7 @@ func (v *Survey) countRest() {
 	for i := range ends {
 		if tie := &v.branches[len(v.sheet)+i]; in.contingencies.Has(tie.id) {
 			swing := func() float64 { return v.swing(tie, nil) }
-			v.tieSwings[tie.id] = v.count(&v.rest, v.bridge[len(v.lines)+i], tie.gain != 0 && !tie.conceded, tie.tieFactor, swing)
+			v.tieSwings[tie.id] = v.count(&v.rest, v.bridge[len(v.lines)+i], tie.gain != 0, tie.tieFactor, swing)
 		}
 	}
 }

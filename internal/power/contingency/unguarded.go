@@ -17,7 +17,7 @@ import (
 // MostBreachMW is the most that a Breach states, so that it can be published. It stands for anything more.
 const MostBreachMW = 9e8
 
-// A Breach is a branch's worst pair, if that is over and has a line of an unguarded region.
+// A Breach is the worst of a branch's pairs that were let go, if that is over. It has a line of an unguarded region, or else see flooded.go.
 type Breach struct {
 	Line, Outage int
 	OverMW       float64 // beyond the emergency rating
@@ -30,18 +30,18 @@ func (b *Breach) Code(c *wire.Coder) {
 	c.Float(&b.OverMW)
 }
 
-// ValidateBreaches checks those of a region with this count, from a sender who may be hostile.
-func ValidateBreaches(breaches []Breach, n Count) error {
-	if len(breaches) > 0 && !n.Unguarded {
-		return errors.New("only an unguarded region lists overloads that have no price")
+// ValidateBreaches checks a region's, from a sender who may be hostile.
+func ValidateBreaches(breaches []Breach, mayList bool) error {
+	if len(breaches) > 0 && !mayList {
+		return errors.New("only an unguarded or a flooded region lists overloads that have no price")
 	}
 	for i, b := range breaches {
 		sane := Name{Line: b.Line, Outage: b.Outage}.valid() && b.Outage > 0
 		if !sane || !(b.OverMW >= leastBreachMW && b.OverMW <= MostBreachMW) {
-			return errors.New("an unguarded region's overloads must be sane")
+			return errors.New("overloads that have no price must be sane")
 		}
 		if i > 0 && b.Line <= breaches[i-1].Line {
-			return errors.New("an unguarded region's overloads must be in order")
+			return errors.New("overloads that have no price must be in order")
 		}
 	}
 	return nil
@@ -68,18 +68,36 @@ func (f *Flow) Breaches(unguarded []int) map[int][]Breach {
 	}
 	exact := *f
 	exact.give = giveOf(f.give.OverMW)
-	found := slices.DeleteFunc(exact.Screen(), func(x Finding) bool {
-		return !(x.BreachMW >= leastBreachMW) || cmp.Or(owner(x.Line), owner(x.Outage)) == 0
-	})
-	slices.SortFunc(found, func(x, y Finding) int {
-		return cmp.Or(x.Line-y.Line, cmp.Compare(y.BreachMW, x.BreachMW), x.Outage-y.Outage)
-	})
+	found := slices.DeleteFunc(exact.Screen(), func(x Finding) bool { return cmp.Or(owner(x.Line), owner(x.Outage)) == 0 })
 	breaches := map[int][]Breach{}
-	for _, x := range slices.CompactFunc(found, func(x, y Finding) bool { return x.Line == y.Line }) {
-		region, overMW := cmp.Or(owner(x.Line), owner(x.Outage)), x.BreachMW+f.give.OverMW(x.Line)
-		breaches[region] = append(breaches[region], Breach{x.Line, x.Outage, min(overMW, MostBreachMW)})
+	for _, b := range breachesOf(found, f.give) {
+		region := cmp.Or(owner(b.Line), owner(b.Outage))
+		breaches[region] = append(breaches[region], b)
 	}
 	return breaches
+}
+
+// breachesOf takes what was found with no relaxation.
+func breachesOf(found []Finding, give Give) (breaches []Breach) {
+	for _, x := range found {
+		if x.BreachMW >= leastBreachMW {
+			breaches = append(breaches, Breach{x.Line, x.Outage, x.BreachMW + give.OverMW(x.Line)})
+		}
+	}
+	return Worst(breaches)
+}
+
+// Worst keeps one breach for each branch, as a region lists them.
+func Worst(lists ...[]Breach) []Breach {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b Breach) int {
+		return cmp.Or(a.Line-b.Line, cmp.Compare(b.OverMW, a.OverMW), a.Outage-b.Outage)
+	})
+	all = slices.CompactFunc(all, func(a, b Breach) bool { return a.Line == b.Line })
+	for i := range all {
+		all[i].OverMW = min(all[i].OverMW, MostBreachMW)
+	}
+	return all
 }
 
 // unguardedTasks see that an unguarded region is absurd, and that it lists what its own outages overload of its own lines.
@@ -97,7 +115,7 @@ func (a *Audit) unguardedTasks(toleranceFactor float64) []task {
 		}
 	}
 	guarded, in := a.View, a.Inside(a.under)
-	guarded.Unguarded = false
+	guarded.Unguarded, guarded.Flooded = false, false
 	x := in.absurdity(&guarded)
 	tasks := a.inSpans(in.surveyApart, func(part *Survey) error {
 		x.add(part)

@@ -109,7 +109,7 @@ func PenaltyPerH(list []Violation) float64 {
 func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	t, prices := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market.Penalties
 	priced := *p
-	priced.Listing.Sums = p.Listing.Priced() // what an unguarded region overloads may be anywhere, even under hard limits
+	priced.Listing.Sums = p.Listing.Priced() // the rest may be over even under hard limits, and checkListing sees where
 	for _, v := range Violations(prices, priced) {
 		if v.Price == 0 {
 			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
@@ -138,7 +138,7 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 func (p *Part) checkListing(r *pool.Roster) error {
 	t, m, l := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market, &p.Listing
 	for _, s := range l.Sums {
-		isPair := (t.Prices(s.Branch) || s.Unguarded()) && m.Contingencies.HasOutage(s.Contingency)
+		isPair := (t.Prices(s.Branch) || s.Unguarded() && l.Unguarded) && m.Contingencies.HasOutage(s.Contingency)
 		if !isPair && !slices.ContainsFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == s.Interface }) {
 			return errors.New("it lists a pair that is not on its own branch, or a contingency or an interface that the pool does not have")
 		}

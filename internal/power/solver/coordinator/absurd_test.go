@@ -73,7 +73,7 @@ func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T)
 	p := newTestPool().centrally()
 	p.solve(t, withBystander(throughFlow(2, 4, 400)))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
-	p.wantAllBut(t, 4, withBystander(stalling()))
+	p.wantFlooded(t, 1, withBystander(stalling()))
 }
 
 // The same liar is absent too, and its stand-in is absurd by a loop of its own.
@@ -106,7 +106,7 @@ func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.
 	p := newTestPool().centrally()
 	p.solve(t, throughFlow(2, 4, 400))
 	p.hostile = map[int]Optimiser{1: p.regions[1]}
-	p.wantAllBut(t, 4, stalling())
+	p.wantFlooded(t, 1, stalling())
 }
 
 // The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
@@ -323,7 +323,7 @@ func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
 		if shiftMW == 0 {
 			p.playUnjudged(t, withBystander(data))
 		} else {
-			p.wantAllBut(t, 4, withBystander(data))
+			p.wantFlooded(t, 1, withBystander(data))
 		}
 		p.hostile = map[int]Optimiser{1: p.regions[1]}
 	}

@@ -19,7 +19,7 @@ func (s *Solver) Briefs(interval uint64, standIns []*model.StandIn, absent []int
 	in := make([]model.Input, len(standIns))
 	for i, s := range standIns {
 		in[i] = model.Input{Region: s.Equivalent.Region, Interval: interval, StandIn: s, Present: !slices.Contains(absent, s.Equivalent.Region),
-			Unguarded: boundaries[i].Contingencies.Unguarded, Excused: boundaries[i].Excused, Flooded: boundaries[i].Flooded}
+			Unguarded: boundaries[i].Contingencies.Unguarded, Flooded: boundaries[i].Flooded}
 	}
 	n, err := s.networkOf(in)
 	if err != nil {

@@ -114,7 +114,9 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 
 // complete lists what is over in a schedule that fits, and checks it as every region will.
 func (w *whole) complete(disclosed *market.Problem, u *model.Update) error {
-	w.listBreaches(u)
+	if err := w.listBreaches(u); err != nil {
+		return err
+	}
 	return optimal(disclosed, w.copies, u, check.IssuedTolerance)
 }
 
@@ -127,11 +129,5 @@ func (c *copies) survey() (*market.Problem, error) {
 	if _, err := c.solver.survey(m); err != nil {
 		return nil, err
 	}
-	return m, c.each(func(i int, in *model.Input) error {
-		err := c.regions[i].Resurvey(c.solver.Skeleton())
-		if in.Excused {
-			c.regions[i].Excuse(in.Flooded)
-		}
-		return err
-	})
+	return m, c.each(func(i int, _ *model.Input) error { return c.regions[i].Resurvey(c.solver.Skeleton()) })
 }

@@ -76,7 +76,9 @@ func (iv *interval) security(judged []*grid.Region) gridtest.Security {
 		listing := iv.boundaries[in.Region].Listing()
 		s.Skipped, s.Singular = s.Skipped+listing.Skipped, s.Singular+listing.Singular
 		for _, sum := range listing.Sums {
-			if sum.Interface == 0 {
+			if sum.Unguarded() && !listing.Unguarded {
+				s.UnpricedMW[[2]int{sum.Branch, sum.Contingency}] = sum.OverMW
+			} else if sum.Interface == 0 {
 				s.Shadow[[2]int{sum.Branch, sum.Contingency}] = sum.Shadow
 				s.OverMW[sum.Branch] += sum.OverMW
 			}

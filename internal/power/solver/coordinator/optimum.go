@@ -83,7 +83,8 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 			localMW[i] = w.in[i].StandIn.View(true).LocalMW
 			return
 		}
-		w.in[i].Report.Note = r.Screen(w.flowsMW(i), angles[i], give, screener.Elsewhere(i) != 0, search)
+		flows := contingency.Flows{MW: w.flowsMW(i), Give: give, Elsewhere: screener.Elsewhere(i) != 0, Flooded: w.in[i].Flooded, Search: search}
+		w.in[i].Report.Note = r.Screen(flows, angles[i])
 		localMW[i] = w.in[i].Report.Note.LocalMW
 	})
 	if _, err := w.solver.survey(m); err != nil {
@@ -95,7 +96,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	for _, f := range flow.Screen() {
 		names = append(names, f.Name)
 	}
-	found := screener.Describe(names)
+	found := slices.DeleteFunc(screener.Describe(names), screener.LetsGo)
 	m.Meter.Add(int64(len(found)), market.FoundPairNs)
 	m.Meter.Add(w.ownPairs()/int64(len(dense.Lanes{})), 2*market.MultiplicationNs) // a bound for each block
 	return found, nil
@@ -263,7 +264,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 	w.solver.tellOfOutages(u)
 	for i, r := range w.regions {
 		slice := &u.Slices[i]
-		slice.Excused, slice.Flooded = w.in[i].Excused, w.in[i].Flooded
+		slice.Flooded = w.in[i].Flooded
 		if r == nil {
 			continue
 		}

@@ -100,7 +100,7 @@ func (s *Solver) solveWithout(m *market.Problem, held ...suspicion) error {
 	in := slices.Clone(m.In)
 	for _, x := range held {
 		was := in[x.input]
-		in[x.input] = model.Input{Region: was.Region, Interval: was.Interval, Excused: was.Excused, Flooded: was.Flooded, Reserves: was.Reserves,
+		in[x.input] = model.Input{Region: was.Region, Interval: was.Interval, Flooded: was.Flooded, Reserves: was.Reserves,
 			StandIn: cmp.Or(was.Saved, model.EmptyStandIn(was.Region))}
 	}
 	rest, err := market.New(in, m.Penalties)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -14,8 +15,8 @@ import (
 
 // A region that is present and stalls the central solve is left out. Two kinds of stall cannot be blamed so, and the solve concedes
 // some pairs instead. An absurd region is absent already, and is left unguarded: see contingency/unguarded.go. A magnified outage is
-// the doing of every region on its loop, and its owner is excused: see contingency/excused.go. Agents see that the region is absurd,
-// or the outage magnified. A witness sees that the solve failed or was flooded, by repeating it.
+// the doing of every region on its loop, and floods a region: see contingency/flooded.go. Either lists what is then over. Agents see that
+// the region is absurd, or the pair magnified. A witness sees that the solve failed or was flooded, by repeating it.
 
 // heldWork is by the meter, so that every replica decides alike.
 // Pairs are counted too, since one step on a great many can overrun any time.
@@ -52,21 +53,15 @@ func (w *whole) flooded(late bool) bool {
 	return len(w.magnified()) > heldPairs
 }
 
-// magnified returns those of the solve's pairs that it might be rid of by excusing or flooding more regions.
+// magnified returns those of the solve's pairs that it might be rid of by flooding more regions.
 func (w *whole) magnified() (pairs []contingency.Pair) {
 	for _, s := range w.pairs {
 		p, _ := s.Pair()
-		if math.Abs(p.Factor) > contingency.MostPlainFactor && !(w.in[w.inputOf(p.Regions[1])].Excused && w.floods(p)) {
+		if math.Abs(p.Factor) > contingency.MostPlainFactor && !w.solver.screener.Floods(p) {
 			pairs = append(pairs, p)
 		}
 	}
 	return pairs
-}
-
-// floods reports whether every region that has a pair's monitored branch is marked as flooded.
-func (w *whole) floods(p contingency.Pair) bool {
-	flooded := func(i int) bool { return w.in[i].Flooded }
-	return flooded(w.inputOf(p.Regions[0])) && w.solver.screener.Floods(p.Line, flooded)
 }
 
 func (c *copies) inputOf(region int) int {
@@ -80,7 +75,7 @@ func (c *copies) stalled(err error) bool {
 	return (failed || err == errFlooded) && c != nil && c.tried != nil
 }
 
-// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fifth.
+// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fourth.
 func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Problem, *copies, *model.Update, error) {
 	for g := (guard{mayConcede: true}); ; {
 		c, u, err := s.tryWhole(m, mayExperiment, g)
@@ -93,7 +88,7 @@ func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Pr
 			for _, region := range absurd {
 				in[c.inputOf(region)].Unguarded = true
 			}
-		} else if !c.tried.excuse(in) {
+		} else if !c.tried.flood(in) {
 			return m, c, u, err
 		}
 		rest := market.On(m.Network, in, m.Penalties)
@@ -102,30 +97,20 @@ func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Pr
 	}
 }
 
-// excuse marks more of a stalled solve's inputs, if that could help. First the region that bears the brunt is flooded, and the owners
-// of the outages that move its branches are excused. If it then has more such pairs, all are excused, since a line shows the solve
-// only its worst few outages. Only if it has none are all flooded.
-func (w *whole) excuse(in []model.Input) bool {
+// flood marks more of a stalled solve's inputs, if that could help: first the region that bears the brunt, and then all.
+func (w *whole) flood(in []model.Input) bool {
 	pairs := w.magnified()
 	if len(pairs) == 0 {
 		return false
 	}
-	if !slices.ContainsFunc(in, func(x model.Input) bool { return x.Flooded }) {
-		first := &in[w.brunt(pairs)]
-		first.Flooded = true
-		for _, p := range pairs {
-			if p.Regions[0] == first.Region {
-				in[w.inputOf(p.Regions[1])].Excused = true
-			}
-		}
-		return true
-	}
-	hasMore := slices.ContainsFunc(pairs, w.floods)
+	all, first := slices.ContainsFunc(in, isFlooded), w.brunt(pairs)
 	for i := range in {
-		in[i].Excused, in[i].Flooded = in[i].Excused || hasMore, in[i].Flooded || !hasMore
+		in[i].Flooded = all || i == first
 	}
 	return true
 }
+
+func isFlooded(in model.Input) bool { return in.Flooded }
 
 // brunt returns the input on whose branches some magnified pairs weigh most: by number if they are too many, and else by factor.
 func (w *whole) brunt(pairs []contingency.Pair) int {
@@ -140,12 +125,37 @@ func (w *whole) brunt(pairs []contingency.Pair) int {
 	return slices.Index(weights, slices.Max(weights))
 }
 
-// listBreaches tells each unguarded region what a schedule leaves over for its sake.
-func (g *guard) listBreaches(u *model.Update) {
-	c := g.guarded
-	if c == nil {
-		return
+// listBreaches tells each unguarded or flooded region what a schedule leaves over for its sake.
+func (c *copies) listBreaches(u *model.Update) error {
+	anyFlooded := slices.ContainsFunc(c.in, isFlooded)
+	if c.guarded == nil && !anyFlooded {
+		return nil
 	}
+	flowsMW, own := make([][]float64, len(c.in)), make([][]contingency.Breach, len(c.in))
+	err := c.each(func(i int, in *model.Input) (err error) {
+		if flowsMW[i], own[i], err = c.regions[i].Published(&u.Slices[i]); err != nil {
+			return examine.RegionError{Region: in.Region, Err: err}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var unguarded, floods map[int][]contingency.Breach
+	if c.guarded != nil {
+		unguarded = c.guarded.publishedFlow(u, flowsMW).Breaches(c.unguarded)
+	}
+	if anyFlooded {
+		floods = c.publishedFlow(u, flowsMW).Floods()
+	}
+	for i, in := range c.in {
+		u.Slices[i].Breaches = contingency.Worst(own[i], unguarded[in.Region], floods[in.Region])
+	}
+	return nil
+}
+
+// publishedFlow is that of a schedule after its take-back, given those of the lines of each region that is present.
+func (c *copies) publishedFlow(u *model.Update, flowsMW [][]float64) *contingency.Flow {
 	var all model.Pricing
 	angles, localMW := make([]sparse.Vector, len(c.in)), make([][]float64, len(c.in))
 	for i, slice := range u.Slices {
@@ -162,12 +172,9 @@ func (g *guard) listBreaches(u *model.Update) {
 	}
 	flow := c.solver.screener.Flow(angles, localMW, all.Give(0))
 	for i, r := range c.regions {
-		for l := 0; r != nil && l < len(r.Region.Network.Lines); l++ {
-			flow.Set(i, r.Region.Network.Lines[l].ID, u.Slices[i].Schedule.FlowsMW[l])
+		for l, mw := range flowsMW[i] {
+			flow.Set(i, r.Region.Network.Lines[l].ID, mw)
 		}
 	}
-	breaches := flow.Breaches(g.unguarded)
-	for i := range u.Slices {
-		u.Slices[i].Breaches = breaches[c.in[i].Region]
-	}
+	return flow
 }

@@ -106,7 +106,7 @@ func TestAnUndispatchedRegionCannotBeCalledUnguarded(t *testing.T) {
 	}
 }
 
-func TestOnlyAnUnguardedRegionListsOverloadsWithoutAPrice(t *testing.T) {
+func TestOnlyAnUnguardedOrAFloodedRegionListsOverloadsWithoutAPrice(t *testing.T) {
 	type L = *model.Listing
 	good := func() L {
 		return &model.Listing{Count: contingency.Count{Unguarded: true}, Sums: []model.BindingSum{
@@ -117,7 +117,7 @@ func TestOnlyAnUnguardedRegionListsOverloadsWithoutAPrice(t *testing.T) {
 		t.Fatal(err)
 	}
 	for i, spoil := range []func(L){
-		func(l L) { l.Unguarded = false },
+		func(l L) { l.Sums[1].Contingency = 2 },
 		func(l L) { l.Sums[2].OverMW = 0 },
 		func(l L) { l.Sums[2].OverMW = 1.0000001 },
 		func(l L) { l.Sums[2].OverMW = contingency.MostBreachMW + 1 },

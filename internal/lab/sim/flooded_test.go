@@ -29,11 +29,14 @@ func TestAMagnifiedOutageThatCannotBePricedHasNobodyLeftOut(t *testing.T) {
 		c.Gens[0].MaxMW = 1000
 		c.Branches[4].ShiftDeg = 30
 	}, Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: gone})
-	s.Settings.Market.Contingencies, s.Conceded = grid.Contingencies{Branches: []int{1}}, 1
+	s.Settings.Market.Contingencies, s.Flooded = grid.Contingencies{Branches: []int{1}}, 2
 	r := play(t, s, onlyAbsent(1), onlyAbsent(2, 0))
 	for interval := range uint64(2) {
 		if n := r.Intervals[1+interval].Outcome.Parts[0].Listing.Count; n != (contingency.Count{Singular: 1}) {
 			t.Errorf("interval %d counts %+v", 1+interval, n)
+		}
+		if listed := len(r.Intervals[1+interval].Outcome.Parts[1].Listing.Sums); listed != lines-1 {
+			t.Errorf("interval %d lists %d of the row's lines", 1+interval, listed)
 		}
 	}
 }

@@ -1,0 +1,29 @@
+package docs_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+func TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch(t *testing.T) {
+	need(t, "python3")
+	const lister = 4
+	for _, owner := range []int{lister, lister + 1} {
+		p := pooltest.New(7, 2)
+		p.SaveSecure()
+		line := func(index int) int { return p.Pool.Current().Agents[index].Territory.Lines[0] }
+		o := p.SaveAltered(func(parts []dispatch.Part) {
+			parts[lister].Listing.Sums = []model.BindingSum{{Branch: line(owner), Contingency: line(0), OverMW: 4}}
+		})
+		data := must(document.WriteOutcome(p.Pool, o))
+		_, inGo := document.ReadOutcome(p.Pool, data)
+		out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data)
+		if (inGo == nil) != (owner == lister) || (inPython == nil) != (owner == lister) {
+			t.Errorf("on a line of region %d: %v; %s", 1+owner, inGo, out)
+		}
+	}
+}
