@@ -24,6 +24,16 @@ Now a pair is let go only if its outage's region is excused and its branch's reg
 Each entry in a region's list of outages says whether it is conceded. That region checks the mark, and counts the outage as unchecked. So no pair is let go unseen, and no verifier needs a new rule.
 A mark on the monitored side alone would be less code, but an outage's owner cannot see its factors on another region's lines, and so could not count it.
 
+## Listed, and not counted
+
+That count told a flooded region nothing of which lines were over, and its agent checked none of them. The rule is now one of pairs: **on a flooded branch, a pair whose own factor is over 10 is let go, and the worst that is over is listed with no price.**
+That is the list which an unguarded region already had, so no document has a new field. The region's agent, or its auditors, see that every such pair is covered at the published flows, and that every entry is true. Both ends of a tie check the first.
+
+Since nothing is counted, the outage's owner needs to know nothing. So these are gone: the excused mark, the conceded marks in briefs and named contingencies, two more surveys of each region, and one try of the solve.
+An outage's pairs of 10 or less now hold even on a flooded branch. A branch with both a priced overload and an unpriced one counts twice in `penalty`.
+
+Flooded and unguarded stay two rules. An absurd stand-in needs no capacitor, so its pairs have plain factors, and agents could not tell its flood from replicas that drop any pair they like.
+
 ## What lost
 
 All by reasoning.
@@ -35,7 +45,6 @@ All by reasoning.
 | Cut each factor to 1 in the pool's network | Resonance then throws a large line's whole flow on every small line of the loop. |
 | Concede only above 1,000, where an outage is unchecked anyway | A row of 600 lines stalls the solve at 990, as `TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsConcededToo` shows. |
 | Never guard above 10 | It loses right answers that we give today. |
-| Concede pairs, and list them with no price | It tells more, and is the next step if a real pool meets this. But every verifier would need a new rule, where a count needs none. |
 
 ## Real grids
 

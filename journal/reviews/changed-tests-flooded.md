@@ -8,3 +8,17 @@
 | Those that use `concedes` | They demanded the optimum without the outage. They now demand it with that outage's pairs on every branch that is not flooded. |
 | Those that use `excusedByAll` | The replicas set both marks. A proof must now convict if either is missing. |
 | `TestOnlyACentralSolveExcusesARegion` | It tries each mark. |
+
+## Once floods were listed
+
+[Nothing is excused or counted now.](../decisions/magnified-outages.md#listed-and-not-counted) No second reader has checked these either.
+
+| test | change |
+| --- | --- |
+| Those that used `concedes`, and the simulator's referee | They demand the optimum with every pair but those above 10 on the one flooded region's lines, the true counts, and a full and true list, by the judge's own power flows. |
+| `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` | Same data and demand. It is now judged too. |
+| `TestAMagnifiedOutageThatFloodsTheCentralSolveIsConceded` | It demanded a count of one unchecked. It demands one checked, and over 4,000 lines listed. |
+| `TestTwoRegionsAreExcusedIfOneIsNotEnough` | Its solve no longer stalls, if it ever did: its counts follow from the factor alone. `TestARegionThatTwoRegionsOutagesFloodListsTheWorseOfThem` adds a phase shifter, demands the stall, and is judged. |
+| Those that used `excusedByAll` | They set the one mark that is left, and are judged. A factor of 11 must be listed, where it was counted. |
+| `TestAuditorsRefuseToConcedeAnOutageThatItsRegionCountsAsChecked` | Gone with the mark. `TestNoAgentSealsAFloodThatIsMisstated` and the two after it take its place. |
+| `TestOnlyAnUnguardedRegionListsOverloadsWithoutAPrice` | A listing may have them though guarded. Boundary values that are not flooded still may not, and `TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch` has the readers' rule. |

@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -423,13 +424,30 @@ func TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded(t *testing.T) {
 	besideATunedRow(t, map[int]bool{2: true})
 }
 
-// Region 2 has no capacitor, but a row of lines on the ring. Region 1 magnifies the loss of line 4 until that row's prices cannot be published.
-func TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed(t *testing.T) {
-	t.Parallel()
+// In besideATuner, region 2 has no capacitor, but a row of lines on the ring. Region 1 magnifies the loss of line 4 on them 9,000 times.
+func besideATuner() []*grid.Region {
 	data := throughFlow(2, 4, 400)
 	data[1].Lines = data[1].Lines[:1]
 	addRow(data[1], 3, 4, 0)
-	listing := newTestPool().centrally().playFlooded(t, resonating(data)).boundaries[2].Listing()
+	return resonating(data)
+}
+
+func TestOneRegionCannotHaveAPlainNeighboursLinesFlooded(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `region 2's lines are not held`) {
+		return
+	}
+	if newTestPool().centrally().playFlooded(t, besideATuner()).boundaries[2].Flooded {
+		t.Error("region 2's lines are not held to the loss of line 4, though ordinary prices would hold them")
+	}
+}
+
+// The tuner's phase shifter overloads the row whatever the outputs are, so that its prices cannot be published.
+func TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed(t *testing.T) {
+	t.Parallel()
+	data := besideATuner()
+	data[0].Lines[0].ShiftMW = 2000
+	listing := newTestPool().centrally().playFlooded(t, data).boundaries[2].Listing()
 	if err := cmp.Or(listing.Validate(), check.Caps(&listing, data[0].Penalties)); err != nil || len(listing.Sums) != len(data[1].Lines)-1 {
 		t.Errorf("it lists %d overloads: %v", len(listing.Sums), err)
 	}

@@ -133,7 +133,8 @@ func (c *copies) listBreaches(u *model.Update) error {
 	}
 	flowsMW, own := make([][]float64, len(c.in)), make([][]contingency.Breach, len(c.in))
 	err := c.each(func(i int, in *model.Input) (err error) {
-		if flowsMW[i], own[i], err = c.regions[i].Published(&u.Slices[i]); err != nil {
+		flowsMW[i], own[i], err = c.regions[i].Published(&u.Slices[i])
+		if err != nil {
 			return examine.RegionError{Region: in.Region, Err: err}
 		}
 		return nil
