@@ -16,7 +16,8 @@
 | test | change |
 | --- | --- |
 | Those that used `concedes`, and the simulator's referee | They demand the optimum with every pair but those above 10 on the one flooded region's lines, the true counts, and a full and true list, by the judge's own power flows. |
-| `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` | Same data and demand. It is now judged too. |
+| `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` | Same data and demand. It passes, and is now judged too. |
+| `TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded` | Its data no longer stall, which `TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve` now demands. It has a phase shifter in the row, and must stall at every factor. |
 | `TestAMagnifiedOutageThatFloodsTheCentralSolveIsConceded` | It demanded a count of one unchecked. It demands one checked, and over 4,000 lines listed. |
 | `TestTwoRegionsAreExcusedIfOneIsNotEnough` | Its solve no longer stalls, if it ever did: its counts follow from the factor alone. `TestARegionThatTwoRegionsOutagesFloodListsTheWorseOfThem` adds a phase shifter, demands the stall, and is judged. |
 | Those that used `excusedByAll` | They set the one mark that is left, and are judged. A factor of 11 must be listed, where it was counted. |

@@ -19,6 +19,6 @@ since the tuner can raise the factor until [the last bit of a reactance decides 
 | First leave out the region whose lines are flooded | It is then held with those lines, and may be honest. |
 | Divide a magnified pair's cap by its factor | It keeps pushing against each overload and shortens the prices, but changes the market's objective, and does nothing for a flood by number. |
 
-**What is open.** Without the shifter the optimum has ordinary prices, and yet the central solve fails its own exact checks and floods the region. Rounds of bids keep every pair on such data, so whoever forces the central solve chooses between two sets of prices.
-
-**Test.** `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` is expected to fail.
+**A needless flood, also cured.** Without the shifter the optimum has ordinary prices, and yet the central solve failed its own exact checks and flooded the region. We had wrongly put that down to the prices' length.
+Rounds of bids kept every pair on such data, so whoever forced the central solve chose between $16.67 and $23.33. The method stopped once each idle limit's price was under 10⁻¹², and then dropped those. Times 599 near twins and a factor of 9,000, that was more
+than an offer's price may be out by. Its bound is now divided by the largest factor, if that is over 10, so no other grid's figures change. `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` passes, with every pair held.

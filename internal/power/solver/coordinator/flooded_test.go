@@ -10,7 +10,6 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -97,25 +96,39 @@ func (p *testPool) wantFlooded(t *testing.T, region int, data []*grid.Region) {
 	}
 }
 
-// A phase shifter forces so small a flow that the row is within its ratings, and so is not absurd.
+// floodsWhoeverIsAbsent plays a ring with a row in region 1, and counts the intervals in which that is flooded.
+// The phase shifters force so small a flow that the row is within its ratings, and so is not absurd.
+func floodsWhoeverIsAbsent(t *testing.T, factor, rowShiftMW float64) (count int) {
+	p := newTestPool().centrally()
+	for _, absent := range []map[int]bool{nil, {1: true}, {2: true}, {1: true, 2: true}} {
+		data := magnifying(factor)
+		data[0].Buses[1].LoadMW, data[1].Lines[0].ShiftMW = 0.001, 0.1
+		data[0].Lines[0].MWPerRad -= 1000
+		addRow(data[0], 1, 2, rowShiftMW)
+		p.absent = absent
+		if p.floods(t, 1, data) {
+			count++
+		}
+	}
+	return count
+}
+
+// What is left of the prices of the row's 599 lines that are all but full, times the factor, once failed the exact checks.
+func TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve(t *testing.T) {
+	t.Parallel()
+	for _, factor := range longtest.Choose([]float64{90_000}, []float64{300, 9000, 90_000}) {
+		if count := floodsWhoeverIsAbsent(t, factor, 0); count > 0 {
+			t.Errorf("at a factor of %v, %d solves stalled", factor, count)
+		}
+	}
+}
+
 func TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded(t *testing.T) {
 	t.Parallel()
-	stalled := false
-	for _, factor := range longtest.Choose([]float64{90_000}, []float64{300, 9000, 90_000}) {
-		t.Run(fmt.Sprint(factor), func(t *testing.T) {
-			p := newTestPool().centrally()
-			for _, absent := range []map[int]bool{nil, {1: true}, {2: true}, {1: true, 2: true}} {
-				data := magnifying(factor)
-				data[0].Buses[1].LoadMW, data[1].Lines[0].ShiftMW = 0.001, 0.1
-				data[0].Lines[0].MWPerRad -= 1000
-				addRow(data[0], 1, 2, 0)
-				p.absent = absent
-				stalled = p.floods(t, 1, data) || stalled
-			}
-		})
-	}
-	if !stalled {
-		t.Error("no solve stalled")
+	for _, factor := range longtest.Choose([]float64{90_000}, []float64{900, 9000, 90_000}) {
+		if count := floodsWhoeverIsAbsent(t, factor, 300); count < 3 {
+			t.Errorf("at a factor of %v, only %d solves stalled", factor, count)
+		}
 	}
 }
 
@@ -434,9 +447,6 @@ func besideATuner() []*grid.Region {
 
 func TestOneRegionCannotHaveAPlainNeighboursLinesFlooded(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `region 2's lines are not held`) {
-		return
-	}
 	if newTestPool().centrally().playFlooded(t, besideATuner()).boundaries[2].Flooded {
 		t.Error("region 2's lines are not held to the loss of line 4, though ordinary prices would hold them")
 	}

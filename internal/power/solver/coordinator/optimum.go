@@ -142,6 +142,9 @@ func (w *whole) takeIn(pairs []contingency.Pair) bool {
 			w.cascade.foreseen[len(w.pairs)] = foreseen[p.Name]
 			w.held[model.LimitOf(p)], w.pairs = true, append(w.pairs, model.SumOfPair(p, w.market.ContingencyPriceCap))
 			w.addSum(&w.pairs[len(w.pairs)-1])
+			if factor := math.Abs(p.Factor); factor > contingency.MostPlainFactor {
+				w.problem.Magnify(factor)
+			}
 		}
 	}
 	w.problem.Rewind(min(worstMW*worstRewound, totalMW*totalRewound) * cmp.Or(w.market.ContingencyPriceCap, w.hardCap()))

@@ -46,6 +46,7 @@ type Problem struct {
 	losses  []*Losses
 	atBus   map[int]int // the signal that is a bus's price
 
+	leverage   float64 // see Magnify
 	factor     *factor // nil once a signal has been added
 	order      []int   // of the nodes' elimination
 	ordered    int     // how many signals there were when that was chosen

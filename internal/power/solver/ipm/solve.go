@@ -41,6 +41,10 @@ var ErrRounding = errors.New("rounding has overwhelmed the interior-point method
 // Gap is the mean product of a bound's distance and its multiplier, in $/h. It falls to zero at the optimum.
 func (p *Problem) Gap() float64 { return p.gap }
 
+// Magnify says that a limit's shadow price moves prices by so many times itself. The optimum is then found that much more
+// exactly, since Value drops what is left of the price of a limit that is not full.
+func (p *Problem) Magnify(times float64) { p.leverage = max(p.leverage, times) }
+
 // Step takes one iteration, unless the optimum has been reached, and reports whether it has.
 func (p *Problem) Step() (done bool, err error) {
 	if p.factor == nil {
@@ -58,7 +62,7 @@ func (p *Problem) Step() (done bool, err error) {
 	if math.IsNaN(miss + p.gap) {
 		return false, ErrRounding
 	}
-	if count == 0 || p.unmet < leastUnmet && (miss < exact || p.gap < leastGap) {
+	if count == 0 || p.unmet < leastUnmet && (miss*max(1, p.leverage) < exact || p.gap < leastGap) {
 		return true, nil
 	}
 	p.mark()
