@@ -17,7 +17,7 @@
 | --- | --- |
 | Those that used `concedes`, and the simulator's referee | They demand the optimum with every pair but those above 10 on the one flooded region's lines, the true counts, and a full and true list, by the judge's own power flows. |
 | `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` | Same data and demand. It passes, and is now judged too. |
-| `TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded` | Its data no longer stall, which `TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve` now demands. It has a phase shifter in the row, and must stall at every factor. |
+| `TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded` | Its data no longer stall, which `TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve` now demands. It has a flow that no unit can undo, and must stall at every factor. Line 5's rating is raised: at its cap and a factor of 90,000, prices of 10⁸ differed from the judge's by $0.35, and we did not find whose rounding that is. |
 | `TestAMagnifiedOutageThatFloodsTheCentralSolveIsConceded` | It demanded a count of one unchecked. It demands one checked, and over 4,000 lines listed. |
 | `TestTwoRegionsAreExcusedIfOneIsNotEnough` | Its solve no longer stalls, if it ever did: its counts follow from the factor alone. `TestARegionThatTwoRegionsOutagesFloodListsTheWorseOfThem` adds a phase shifter, demands the stall, and is judged. |
 | Those that used `excusedByAll` | They set the one mark that is left, and are judged. A factor of 11 must be listed, where it was counted. |

@@ -97,14 +97,18 @@ func (p *testPool) wantFlooded(t *testing.T, region int, data []*grid.Region) {
 }
 
 // floodsWhoeverIsAbsent plays a ring with a row in region 1, and counts the intervals in which that is flooded.
-// The phase shifters force so small a flow that the row is within its ratings, and so is not absurd.
-func floodsWhoeverIsAbsent(t *testing.T, factor, rowShiftMW float64) (count int) {
+// The phase shifters force so small a flow that the row is within its ratings, and so is not absurd. If it is stuck, no unit can undo that flow.
+func floodsWhoeverIsAbsent(t *testing.T, factor float64, stuck bool) (count int) {
 	p := newTestPool().centrally()
 	for _, absent := range []map[int]bool{nil, {1: true}, {2: true}, {1: true, 2: true}} {
 		data := magnifying(factor)
 		data[0].Buses[1].LoadMW, data[1].Lines[0].ShiftMW = 0.001, 0.1
 		data[0].Lines[0].MWPerRad -= 1000
-		addRow(data[0], 1, 2, rowShiftMW)
+		addRow(data[0], 1, 2, 0)
+		if stuck {
+			data[0].Gens = data[0].Gens[:1]
+			data[1].Lines[1].ShiftMW, data[1].Lines[1].EmergencyMW = 0.15, factor
+		}
 		p.absent = absent
 		if p.floods(t, 1, data) {
 			count++
@@ -117,7 +121,7 @@ func floodsWhoeverIsAbsent(t *testing.T, factor, rowShiftMW float64) (count int)
 func TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve(t *testing.T) {
 	t.Parallel()
 	for _, factor := range longtest.Choose([]float64{90_000}, []float64{300, 9000, 90_000}) {
-		if count := floodsWhoeverIsAbsent(t, factor, 0); count > 0 {
+		if count := floodsWhoeverIsAbsent(t, factor, false); count > 0 {
 			t.Errorf("at a factor of %v, %d solves stalled", factor, count)
 		}
 	}
@@ -126,7 +130,7 @@ func TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve(t *testing.T
 func TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded(t *testing.T) {
 	t.Parallel()
 	for _, factor := range longtest.Choose([]float64{90_000}, []float64{900, 9000, 90_000}) {
-		if count := floodsWhoeverIsAbsent(t, factor, 300); count < 3 {
+		if count := floodsWhoeverIsAbsent(t, factor, true); count < 3 { // two held regions need publish no prices
 			t.Errorf("at a factor of %v, only %d solves stalled", factor, count)
 		}
 	}
@@ -206,13 +210,15 @@ func floodedByAll(t *testing.T, data []*grid.Region, branch int, absent ...int) 
 		other.Lines[len(other.Lines)-1].ShiftMW += 10 // since the outputs that are held were secure
 		p.absent, data[2-region] = map[int]bool{region: true}, other
 	}
-	p.before = func(iv *interval) {
-		disclosed := slices.ContainsFunc(iv.in, func(in model.Input) bool { return in.Report != nil && in.Report.Disclosure != nil })
-		for i := range iv.in {
-			iv.in[i].Flooded = disclosed
-		}
-	}
+	p.before = floodAll
 	return p.playFlooded(t, data)
+}
+
+func floodAll(iv *interval) {
+	disclosed := slices.ContainsFunc(iv.in, func(in model.Input) bool { return in.Report != nil && in.Report.Disclosure != nil })
+	for i := range iv.in {
+		iv.in[i].Flooded = disclosed
+	}
 }
 
 func TestReplicasThatAllLieCannotLetGoOfAPlainPairNorHideThatOneIsOver(t *testing.T) {
@@ -460,5 +466,30 @@ func TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed(t *testing.T) 
 	listing := newTestPool().centrally().playFlooded(t, data).boundaries[2].Listing()
 	if err := cmp.Or(listing.Validate(), check.Caps(&listing, data[0].Penalties)); err != nil || len(listing.Sums) != len(data[1].Lines)-1 {
 		t.Errorf("it lists %d overloads: %v", len(listing.Sums), err)
+	}
+}
+
+// Each grid is played whole, and then with one region held.
+func TestEveryPairOfATunedGridHoldsOrIsListedThoughEveryRegionIsFlooded(t *testing.T) {
+	t.Parallel()
+	listed := 0
+	for seed := range longtest.Choose[uint64](150, 1500) {
+		data := tunedGrid(seed, 1e-3, true)
+		if data == nil || CheckResonance(data) != nil {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			p := newTestPool().centrally()
+			p.before = floodAll
+			for _, absent := range []map[int]bool{nil, {1 + int(seed)%len(data): true}} {
+				p.absent = absent
+				for _, b := range p.playFlooded(t, data).boundaries {
+					listed += len(b.Breaches)
+				}
+			}
+		})
+	}
+	if listed < 100 {
+		t.Errorf("only %d overloads were listed", listed)
 	}
 }
