@@ -359,7 +359,8 @@ def link_outline(link: dict) -> bytes:
 
 
 def link_flows(d: dict, region: int) -> bytes:
-    own = [k for k in d.get("links", []) if region in ([k["only_in"]] if "only_in" in k else [k["from_region"], k["to_region"]])]
+    own = [k for k in d.get("links", []) if region in (k["from_region"], k["to_region"])]
+    own = sorted(own + [k for k in d.get("unpaired_links", []) if k["only_in"] == region], key=lambda k: k["link"])
     return listed(own, lambda link: uint(*(link[k] for k in LINK_NUMBERS), int(link["in_service"]))
                   + b"".join(amount(link.get(k, 0)) for k in ("mw", "from_relief_mw", "to_relief_mw")) + doubles(link.get("cost", 0)))
 

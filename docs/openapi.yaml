@@ -730,6 +730,7 @@ components:
         absent: {$ref: "#/components/schemas/Regions"}
         violations: {type: array, items: {$ref: "#/components/schemas/Violation"}}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+        unpaired_links: {type: array, description: Those that have `only_in`. They are out of service., items: {$ref: "#/components/schemas/Link"}}
         requirements: {$ref: "#/components/schemas/Requirements"}
         losses:
           type: array

@@ -17,8 +17,6 @@ The barrier holds the losses where they are, as it does a link, and the auction 
 
 In one process on three busy cores, losses took twelve intervals of 9,000 buses from 6.3 s to 7.1. With reserves too, four of 70,000 went from 25 s to 37. Each is one run of `synth --market`, in 400 regions.
 
-A rerun shares a held region's losses by its weights. That is not exact if the region was in several islands with losses.
-
 ## Who checks each signed field
 
 | field | signed by | checked by | liar in `sim/losses.go` |

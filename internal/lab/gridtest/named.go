@@ -60,12 +60,20 @@ func (s Security) open(regions []*grid.Region, named grid.NamedContingency) (ope
 
 // BusyBuses marks those that have a load, a link in service or a unit that is on.
 func BusyBuses(regions []*grid.Region) map[int]bool {
-	busy := map[int]bool{}
+	busy, closedEnds := map[int]bool{}, map[[2]int]bool{} // the last by link and region
+	for _, r := range regions {
+		for _, l := range r.Links {
+			closedEnds[[2]int{l.ID, r.ID}] = l.InService
+		}
+	}
+	inService := func(l grid.Link) bool {
+		return closedEnds[[2]int{l.ID, l.FromRegion}] && closedEnds[[2]int{l.ID, l.ToRegion}]
+	}
 	for _, r := range regions {
 		for _, b := range r.Buses {
 			busy[b.ID] = b.LoadMW+b.ShuntMW != 0 ||
 				slices.ContainsFunc(r.Gens, func(g grid.Gen) bool { return g.InService && g.Bus == b.ID && g.ID > 0 }) || // a held shortage is no unit
-				slices.ContainsFunc(r.Links, func(l grid.Link) bool { return l.InService && (l.From == b.ID || l.To == b.ID) })
+				slices.ContainsFunc(r.Links, func(l grid.Link) bool { return inService(l) && (l.From == b.ID || l.To == b.ID) })
 		}
 	}
 	return busy

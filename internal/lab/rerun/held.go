@@ -10,11 +10,13 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // standInOf makes an absent region's stand-in from its last bid and its held outputs, since no ledger keeps the
 // one that it signed. That also had its boundary's angles, which only say whether it may be left unguarded.
-func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part) (*model.StandIn, error) {
+// lastBid is nil unless the region took losses.
+func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, lastBid *signed.Outcome) (*model.StandIn, error) {
 	if part.Covered == 0 {
 		return roster.UndispatchedStandIn(part.Region), nil
 	}
@@ -38,10 +40,65 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part) (*mo
 	for _, v := range part.Outputs.Surpluses {
 		f.BusMW[n.Index(v.Bus)] -= v.MW
 	}
-	n.Losses().TakeInAll(f.BusMW, part.Outputs.LossMW)
+	if lastBid != nil {
+		takeLosses(f.BusMW, n, data, lastBid.Parts)
+	}
 	f.InjectionsMW = n.Spread(n.Vector(slices.Clone(f.BusMW)), sparse.Vector{})
 	for _, l := range f.Wiring.Lines {
 		f.LineRatings = append(f.LineRatings, model.RatingOf(data.Branch(l.ID)))
 	}
 	return interior.Open(f)
+}
+
+// takeLosses subtracts those that a region's buses took in a dispatch. That publishes only their sum, though the region may
+// have been in several islands. But it has the MW of each closed tie and each link, and each piece took what it had left over.
+func takeLosses(busMW []float64, n *interior.Network, data *grid.Region, parts []dispatch.Part) {
+	leftMW, importsMW, told := slices.Clone(busMW), tieImportsMW(data.ID, parts), new(model.Losses)
+	for i := range data.Ties {
+		mw, closed := importsMW[data.Ties[i].ID]
+		if !closed {
+			told.Open = append(told.Open, i)
+			continue
+		}
+		at, _ := model.OwnEnd(n.Buses, &data.Ties[i])
+		leftMW[at] += mw
+	}
+	for i := range parts {
+		if parts[i].Region == data.ID {
+			addLinksMW(leftMW, n, data, parts[i].Listing.HVDC)
+		}
+	}
+	for bus, mw := range n.Surpluses(leftMW, nil) {
+		told.PieceOf = append(told.PieceOf, bus)
+		told.Pieces = append(told.Pieces, model.PieceLosses{IslandLosses: model.IslandLosses{MW: mw}})
+	}
+	n.Losses().Take(busMW, told, func(p model.PieceLosses) float64 { return p.MW })
+}
+
+// tieImportsMW returns what each of a region's closed ties brought it.
+func tieImportsMW(region int, parts []dispatch.Part) map[int]float64 {
+	byTie := map[int]float64{}
+	for i := range parts {
+		for _, x := range parts[i].Exchanges {
+			for _, t := range x.Ties {
+				switch region {
+				case parts[i].Region:
+					byTie[t.Branch] = t.ImportMW
+				case x.Neighbour:
+					byTie[t.Branch] = -t.ImportMW
+				}
+			}
+		}
+	}
+	return byTie
+}
+
+func addLinksMW(busMW []float64, n *interior.Network, data *grid.Region, links model.LinksMW) {
+	for _, l := range links {
+		for side, mw := range data.Link(l.Link).InjectionsMW(l.MW) {
+			if l.InService && l.Regions[side] == data.ID {
+				busMW[n.Index(l.Buses[side])] += mw + l.ReliefMW[side]
+			}
+		}
+	}
 }

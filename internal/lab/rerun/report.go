@@ -23,7 +23,7 @@ import (
 type Ledger func(ctx context.Context, interval uint64) (*pool.Pool, *signed.Outcome, error)
 
 // Load reads exports, and perhaps dispatches, from files. The interval is that of the newest export.
-// The ledger is asked for that interval's dispatch and the one before, unless they are among the files.
+// The ledger is asked for that interval's dispatch, the one before, and that of each held bid with losses, unless they are among the files.
 func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Case, error) {
 	var bids []*document.Bid
 	var interval uint64
@@ -69,7 +69,7 @@ func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Ca
 		}
 		n, _ = previous.InForce()
 	}
-	return NewCase(p, saved, previous, bids)
+	return NewCase(p, saved, previous, bids, get)
 }
 
 func readFile(p *pool.Pool, file string) (*document.Bid, *signed.Outcome, error) {

@@ -29,11 +29,13 @@ type Case struct {
 	roster   *pool.Roster
 	saved    *signed.Outcome
 	startsMW map[int]float64
-	data     []*grid.Region // by index, before the market's rules; an undispatched region has only its number
+	data     []*grid.Region          // by index, before the market's rules; an undispatched region has only its number
+	lastBid  map[int]*signed.Outcome // by region: the last dispatch that covered each one that is held with losses
 }
 
 // NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
-func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid) (*Case, error) {
+// earlier gives the verified outcome of an interval.
+func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid, earlier func(interval uint64) (*signed.Outcome, error)) (*Case, error) {
 	roster, err := saved.Roster(p)
 	if err != nil {
 		return nil, err
@@ -45,6 +47,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
 	c := &Case{roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
+	c.lastBid = map[int]*signed.Outcome{}
 	if previous != nil {
 		for i := range previous.Parts {
 			maps.Copy(c.startsMW, previous.Parts[i].SetPointsMW())
@@ -56,6 +59,12 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		}
 		i, _ := roster.Index(b.Region)
 		c.data[i] = b.Data
+		if !saved.Head.Covers(b.Region) && saved.Parts[i].Outputs.LossMW != 0 {
+			c.lastBid[b.Region], err = earlier(b.Interval)
+			if err != nil {
+				return nil, fmt.Errorf("held region %d's losses: %w", b.Region, err)
+			}
+		}
 	}
 	var missing []string
 	for i, part := range saved.Parts {
@@ -127,7 +136,7 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 		if head.Covers(bid.ID) {
 			continue
 		}
-		standIn, err := standInOf(c.roster, data[i], &c.saved.Parts[i])
+		standIn, err := standInOf(c.roster, data[i], &c.saved.Parts[i], c.lastBid[bid.ID])
 		if err != nil {
 			return nil, fmt.Errorf("held region %d: %w", bid.ID, err)
 		}

@@ -114,7 +114,7 @@ func NewDispatch(interval int, previous string, m grid.Market, results []*model.
 	for _, v := range violations {
 		d.Violations = append(d.Violations, Violation{v.Kind, v.Bus, v.Branch, v.Interface, v.Contingency, v.Named, v.Zone, v.Product, v.MW})
 	}
-	d.CostPerH, d.PenaltyPerH, d.Links = document.CostPerH(parts), dispatch.PenaltyPerH(violations), document.Links(parts)
+	d.CostPerH, d.PenaltyPerH, d.Links = document.CostPerH(parts), dispatch.PenaltyPerH(violations), document.NewHVDC(parts).Links
 	digest := sha256.Sum256(preimage)
 	d.Digest = hex.EncodeToString(digest[:])
 	d.LoadMW = math.Round(d.LoadMW*1e6) / 1e6

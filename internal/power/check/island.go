@@ -95,7 +95,7 @@ func Islands(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, tol
 	if err := islandsBalance(b, e, injectionsMW, toleranceMW, k); err != nil {
 		return err
 	}
-	return Supplies(b.Islands, e, b.Ratings.Supplies)
+	return Supplies(b.Islands, e, b.Ratings.Supplies.WithLinks(e, b.HVDC))
 }
 
 func islandsBalance(b *model.Boundary, e *model.Equivalent, injectionsMW []float64, toleranceMW float64, k ToleranceFactor) error {
@@ -124,7 +124,7 @@ func IslandsSummed(m *market.Problem, u *model.Update) bool {
 		if checkBounds(s.Islands, e, m.BoundsMW(i, s.HVDC), m.RelaxationMW, FollowsTolerance) != nil {
 			return false
 		}
-		if Supplies(s.Islands, e, m.In[i].Supplies()) != nil {
+		if Supplies(s.Islands, e, m.In[i].Supplies().WithLinks(e, s.HVDC)) != nil {
 			return false
 		}
 		for _, t := range s.Islands {

@@ -29,6 +29,7 @@ type source struct {
 	patch      *Patch
 	inside     *Inside
 	idle       Bitmap
+	terminals  []int
 	capacities Capacities
 }
 
@@ -50,8 +51,8 @@ func (c *Screener) useNamed() {
 	changed := make([]bool, len(c.patches))
 	spread(len(c.patches), func(i int) {
 		v := &c.views[i]
-		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle, v.Capacities}
-		sameInputs := bytes.Equal(was.idle, is.idle) && slices.Equal(was.capacities, is.capacities)
+		was, is := n.sources[i], source{c.patches[i], v.network(c.contingencies), v.Idle, v.Terminals, v.Capacities}
+		sameInputs := bytes.Equal(was.idle, is.idle) && slices.Equal(was.terminals, is.terminals) && slices.Equal(was.capacities, is.capacities)
 		changed[i] = was.patch != is.patch || was.inside != is.inside || !sameInputs
 		if changed[i] {
 			n.sources[i], n.holdings[i] = is, is.patch.holdingOf(v, n.namedWith)

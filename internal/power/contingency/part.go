@@ -155,6 +155,11 @@ func (p *Patch) holdingOf(v *View, namedWith map[int][]int) holding {
 		return h
 	}
 	busy := in.busyBuses(v.Idle)
+	for at, bus := range in.paths.Factor().Kept {
+		if slices.Contains(v.Terminals, at) {
+			busy = append(busy, bus)
+		}
+	}
 	if p.under.LosesGens() {
 		_, h.capacitiesMW = in.inject(v.Capacities, nil)
 	}
@@ -208,7 +213,7 @@ func (part Part) carrying(flowOn func(branch int) carried) Part {
 
 // Hidden is what a note adds in a pool with named contingencies, since the replicas screen every line against those.
 type Hidden struct {
-	// Idle marks the buses that have no load, no link in service and no unit that is on.
+	// Idle marks the buses that have no load and no unit that is on.
 	Idle Bitmap
 	// Capacities are empty unless the pool may lose a unit.
 	Capacities Capacities

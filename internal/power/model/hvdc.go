@@ -298,6 +298,19 @@ func (list HVDC) Widen(e *Equivalent, spans []Span) []Span {
 	return spans
 }
 
+// Terminals lists the boundary buses, by index, at which a link is in service. A region states which buses are idle and which
+// pieces are fed before it knows what the other ends say, so it leaves links out, and everyone adds these.
+func (list HVDC) Terminals(buses []int) (terminals []int) {
+	for i := range list {
+		for _, bus := range list[i].Buses() {
+			if at, here := slices.BinarySearch(buses, bus); here && list[i].InService {
+				terminals = append(terminals, at)
+			}
+		}
+	}
+	return terminals
+}
+
 // Fit reports whether the list has just the links that a region states.
 func (list HVDC) Fit(stated []grid.Link) bool {
 	return slices.EqualFunc(list, stated, func(f LinkFlow, l grid.Link) bool { return f.LinkOutline.Equal(l.LinkOutline) })

@@ -1,6 +1,10 @@
 package model
 
-import "tieline.dev/tieline/internal/wire"
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/wire"
+)
 
 // A Supply says what could be in a piece of the network. An island has the least of its pieces' values.
 //
@@ -9,7 +13,7 @@ import "tieline.dev/tieline/internal/wire"
 type Supply uint8
 
 const (
-	Fed   Supply = iota // it has a generator that can run, or a negative load
+	Fed   Supply = iota // it has a generator that can run, a negative load, or a link in service
 	Unfed               // it has only load
 	Idle                // it has nothing
 )
@@ -23,6 +27,24 @@ func (list Supplies) At(tie int) Supply {
 		return Fed
 	}
 	return list[tie]
+}
+
+// WithLinks returns a region's supplies once its links have fed their pieces.
+func (list Supplies) WithLinks(e *Equivalent, links HVDC) Supplies {
+	if len(list) == 0 {
+		return nil
+	}
+	piece, first := e.Pieces()
+	linked, fed := make([]bool, len(first)), slices.Clone(list)
+	for _, at := range links.Terminals(e.Buses) {
+		linked[piece[at]] = true
+	}
+	for i := range fed {
+		if at, _ := OwnEnd(e.Buses, &e.Ties[i]); linked[piece[at]] {
+			fed[i] = Fed
+		}
+	}
+	return fed
 }
 
 // Code implements wire.Value.

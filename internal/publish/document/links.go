@@ -25,23 +25,42 @@ type Link struct {
 	OnlyIn int `json:"only_in,omitempty"`
 }
 
-// Links lists those of some parts, each once, in order.
-func Links(parts []dispatch.Part) (links []Link) {
-	at := map[int]int{}
+// HVDC has a dispatch's links, each once, in order.
+type HVDC struct {
+	Links []Link `json:"links,omitempty"`
+	// Unpaired links take no part in the dispatch, and are shown since one end has sealed that. Just these have OnlyIn.
+	Unpaired []Link `json:"unpaired_links,omitempty"`
+}
+
+// NewLink is a link as both its ends list it.
+func NewLink(l model.LinkMW) Link {
+	return Link{l.Link, l.Buses[0], l.Buses[1], l.Regions[0], l.Regions[1], l.InService, l.MW, l.CostPerH, l.ReliefMW[0], l.ReliefMW[1], 0}
+}
+
+// NewHVDC lists the links of a dispatch's parts.
+func NewHVDC(parts []dispatch.Part) (h HVDC) {
+	ends := map[model.LinkMW]int{}
 	for i := range parts {
 		for _, l := range parts[i].Listing.HVDC {
-			if k, listed := at[l.Link]; listed {
-				links[k].OnlyIn = 0
-				continue
-			}
-			link := Link{l.Link, l.Buses[0], l.Buses[1], l.Regions[0], l.Regions[1], l.InService, l.MW, l.CostPerH, l.ReliefMW[0], l.ReliefMW[1], 0}
-			if link.FromRegion != link.ToRegion {
-				link.OnlyIn = parts[i].Region
-			}
-			at[l.Link], links = len(links), append(links, link)
+			ends[l]++
 		}
 	}
-	slices.SortFunc(links, func(a, b Link) int { return a.Link - b.Link })
+	for i := range parts {
+		for _, l := range parts[i].Listing.HVDC {
+			switch link := NewLink(l); {
+			case ends[l] == 1 && link.FromRegion != link.ToRegion:
+				link.OnlyIn = parts[i].Region
+				h.Unpaired = append(h.Unpaired, link)
+			case link.FromRegion == parts[i].Region:
+				h.Links = append(h.Links, link)
+			}
+		}
+	}
+	return HVDC{inOrder(h.Links), inOrder(h.Unpaired)}
+}
+
+func inOrder(links []Link) []Link {
+	slices.SortStableFunc(links, func(a, b Link) int { return a.Link - b.Link })
 	return links
 }
 

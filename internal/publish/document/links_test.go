@@ -52,9 +52,24 @@ func TestADispatchWithLinksIsReadBackWhole(t *testing.T) {
 		p := linkedPool()
 		o := p.SaveAltered(alter)
 		read, err := ReadOutcome(p.Pool, writeOutcome(t, p, o))
-		if err != nil || !bytes.Equal(wire.Encode(read.Outcome), wire.Encode(o)) || len(read.Dispatch.Links) != 1 {
+		if err != nil || !bytes.Equal(wire.Encode(read.Outcome), wire.Encode(o)) || len(read.Dispatch.Links)+len(read.Dispatch.Unpaired) != 1 {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestALinkWithAnUndispatchedEndIsNotAmongTheLinks(t *testing.T) {
+	p := linkedPool()
+	o := p.SaveAltered(func(parts []dispatch.Part) {
+		parts[0].Listing.HVDC = model.LinksMW{{Link: 4, Buses: [2]int{1, 3}, Regions: [2]int{1, 3}}}
+	}, 3)
+	text := writeOutcome(t, p, o)
+	read, err := ReadOutcome(p.Pool, text)
+	if err != nil || len(read.Dispatch.Links) != 0 || read.Dispatch.Unpaired[0].OnlyIn != 1 {
+		t.Fatalf("%v: %s", err, text)
+	}
+	if _, err := ReadOutcome(p.Pool, bytes.Replace(text, []byte("unpaired_links"), []byte("links"), 1)); err == nil {
+		t.Error("it may be listed among them")
 	}
 }
 

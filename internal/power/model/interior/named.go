@@ -21,16 +21,11 @@ func NetworkOf(in *model.Input) func(grid.Contingencies) *contingency.Inside {
 	return study.insideUnder
 }
 
-// Idle marks the buses that have no load, no link in service and no unit that is on.
+// Idle marks the buses that have no load and no unit that is on. For links, see model.HVDC.Terminals.
 func Idle(data *grid.Region, n *Network) contingency.Bitmap {
 	busy := map[int]bool{}
 	for _, g := range data.Gens {
 		busy[g.Bus] = busy[g.Bus] || g.InService
-	}
-	for _, l := range data.Links {
-		for _, bus := range l.Buses() {
-			busy[bus] = busy[bus] || l.InService
-		}
 	}
 	return contingency.BitmapOf(len(n.Buses), func(at int) bool {
 		bus := &data.Buses[at]

@@ -185,13 +185,6 @@ func supplies(data *grid.Region, n *Network) model.Supplies {
 			byPiece[piece[n.Index(g.Bus)]] = model.Fed
 		}
 	}
-	for _, l := range data.Links {
-		for _, bus := range l.Buses() {
-			if at := n.Index(bus); at >= 0 && l.InService {
-				byPiece[piece[at]] = model.Fed
-			}
-		}
-	}
 	list := make(model.Supplies, len(data.Ties))
 	for i := range list {
 		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); at >= 0 {

@@ -92,6 +92,16 @@ func (m *Problem) joinLinks() {
 	}
 }
 
+// Terminals gives each input's model.HVDC.Terminals. It needs no market.
+func Terminals(n *Network, in []model.Input) (byInput [][]int) {
+	m := &Problem{Network: n, In: in}
+	m.joinLinks()
+	for i, links := range m.HVDC(nil, nil) {
+		byInput = append(byInput, links.Terminals(n.Equivalents[i].Buses))
+	}
+	return byInput
+}
+
 // bidLinks makes the links' bids, once their limits are final.
 func (m *Problem) bidLinks() {
 	for k := range m.Links {

@@ -21,13 +21,14 @@ func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) 
 		supply    model.Supply
 	}
 	var vertices []vertex
-	vertexOf := make([]int, len(m.Island))
+	vertexOf, supplies := make([]int, len(m.Island)), make([]model.Supplies, len(m.In))
 	for i, e := range m.Equivalents {
 		injectionsMW, given := summedMW[i]
 		if !given {
 			injectionsMW = m.InjectionsMW(i, &u.Slices[i])
 		}
 		links := u.Slices[i].HVDC
+		supplies[i] = m.In[i].Supplies().WithLinks(e, links)
 		piece, nodes := check.NodesOf(model.IslandTies(nil), e, links.AddMW(e.Buses, slices.Clone(injectionsMW)))
 		_, bounds := check.NodesOf(model.IslandTies(nil), e, m.BoundsMW(i, links))
 		for bus, k := range piece {
@@ -47,7 +48,7 @@ func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) 
 			e := m.Equivalents[end.Input]
 			bus, _ := model.OwnEnd(e.Buses, &e.Ties[end.Index])
 			v := &vertices[vertexOf[m.Start[end.Input]+bus]]
-			v.supply = min(v.supply, m.In[end.Input].Supplies().At(end.Index))
+			v.supply = min(v.supply, supplies[end.Input].At(end.Index))
 		}
 		root := m.Roots[m.Island[t.Terms[0].Bus]]
 		placed[k] = model.IslandTie{RootRegion: m.In[m.Owner(root)].Region, RootBus: m.BusID(root)}

@@ -28,7 +28,7 @@ func (s *Solver) screens(in []model.Input) bool {
 
 // survey shows the screener a market's inputs, and returns their views.
 func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
-	ratesMW := market.TieRatesMW(m.Network, m.In)
+	ratesMW, terminals := market.TieRatesMW(m.Network, m.In), market.Terminals(m.Network, m.In)
 	views := make([]contingency.View, len(m.In))
 	for i := range m.In {
 		var ok bool
@@ -36,7 +36,7 @@ func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
 		if !ok {
 			return nil, market.ErrInputs
 		}
-		views[i].TieRateMW = ratesMW
+		views[i].TieRateMW, views[i].Terminals = ratesMW, terminals[i]
 		if m.In[i].StandIn == nil && len(s.Contingencies.Named) > 0 {
 			views[i].Network = interior.NetworkOf(&m.In[i])
 		}
