@@ -23,3 +23,4 @@
 | Those that used `excusedByAll` | They set the one mark that is left, and are judged. A factor of 11 must be listed, where it was counted. |
 | `TestAuditorsRefuseToConcedeAnOutageThatItsRegionCountsAsChecked` | Gone with the mark. `TestNoAgentSealsAFloodThatIsMisstated` and the two after it take its place. |
 | `TestOnlyAnUnguardedRegionListsOverloadsWithoutAPrice` | A listing may have them though guarded. Boundary values that are not flooded still may not, and `TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch` has the readers' rule. |
+| `TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut` | Its second interval no longer stalls, and must now keep every pair. A third must stall. |

@@ -305,12 +305,12 @@ func TestANeighboursCapacitorCannotHaveAnHonestOwnerOfAnotherLeftUnguarded(t *te
 }
 
 // The liar saves its capacitor and its row while line 4 carries nothing, so its stand-in is not absurd. Once region 2 moves
-// a phase shifter, the solve fails whether or not the liar is held.
+// a phase shifter that nothing can offset, the solve fails whether or not the liar is held.
 func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
 	t.Parallel()
 	p := newTestPool()
 	p.judge = judgeNothing
-	for _, shiftMW := range []float64{0, 200} {
+	for interval, shiftMW := range []float64{0, 200, 0} {
 		data := throughFlow(2, 4, 0)
 		liar, honest := data[0], data[1]
 		liar.Gens[1].MaxMW = 0
@@ -320,9 +320,15 @@ func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
 		for i := range liar.Ties {
 			liar.Ties[i].EmergencyMW, honest.Ties[i].EmergencyMW = 1000, 1000
 		}
-		if shiftMW == 0 {
+		switch interval {
+		case 0:
 			p.playUnjudged(t, withBystander(data))
-		} else {
+		case 1:
+			if p.floods(t, 1, withBystander(data)) {
+				t.Error("the liar is flooded, though a shortage would relieve line 4")
+			}
+		case 2:
+			honest.Lines[1].ShiftMW = 0.005
 			p.wantFlooded(t, 1, withBystander(data))
 		}
 		p.hostile = map[int]Optimiser{1: p.regions[1]}
