@@ -788,7 +788,7 @@ components:
             The limits that bind: a `branch`'s rating, its emergency rating for the loss of the branch `contingency` or for a `named_contingency`, or an `interface`.
             A shadow price is positive if the branch binds from→to, or the interface at its upper limit.
             An interface whose regions' limits cross can be at both, and is then listed twice.
-            An unguarded region also lists each pair that it leaves overloaded, with a price of 0.
+            An unguarded or a flooded region also lists each pair that it leaves overloaded, with a price of 0.
             A price has six decimals, or nine where a series capacitor magnifies it.
           items:
             type: object
