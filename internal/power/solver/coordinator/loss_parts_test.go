@@ -43,6 +43,14 @@ func TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
 	}
 }
 
+func TestACapacitorLeavesLossesNoRoomAtTheBoundary(t *testing.T) {
+	_, fresh := reservingPool().close(t, lossy(nil), 0)
+	c := fresh()
+	c.outline.Capacitors = true
+	c.Result.Outputs.Parts[1].Loss -= 1e-5
+	wantVerdict(t, 0, c.Consistent(&c.outline), "not that of its boundary values")
+}
+
 func TestTheFactorsOfLossesAreSaneAndNeverChange(t *testing.T) {
 	in := reservingPool().solve(t, lossy(nil)).in[0]
 	type R = *model.Report
