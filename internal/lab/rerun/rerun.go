@@ -49,6 +49,9 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 	c := &Case{roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
 	c.lastBid = map[int]*signed.Outcome{}
 	if previous != nil {
+		for _, m := range roster.Agents {
+			maps.Copy(c.startsMW, m.Territory.LinksAtRest())
+		}
 		for i := range previous.Parts {
 			maps.Copy(c.startsMW, previous.Parts[i].SetPointsMW())
 		}

@@ -23,16 +23,11 @@ func (s Status) HidesBusyBus() bool {
 	return slices.ContainsFunc(s.activeBuses(), idle) || s.idleBusesInject(n)
 }
 
-// activeBuses lists those that have a unit running, or a link in service.
+// activeBuses lists those that have a unit running. Whether a link makes a bus busy is not for its region to say: see model.HVDC.Terminals.
 func (s Status) activeBuses() (buses []int) {
 	for i, g := range s.Outputs.Gens {
 		if g.MW != 0 {
 			buses = append(buses, s.GenBuses[i])
-		}
-	}
-	for _, l := range s.Boundary.HVDC {
-		if l.InService {
-			buses = append(buses, l.From, l.To)
 		}
 	}
 	return buses

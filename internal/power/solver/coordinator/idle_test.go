@@ -10,6 +10,7 @@ import (
 
 // Region 1 is a star about bus 1. Bus 2 has a load, bus 3 a unit that just serves its own, bus 4 a load that is cut off, and bus 5 a link.
 func TestNoBusThatMakesOrTakesPowerCanBeCalledIdle(t *testing.T) {
+	const idle = 0b10001 // a region leaves its links out, and the market adds them
 	for _, lossy := range []bool{false, true} {
 		data := priced(sketch{regions: []int{1, 1, 1, 1, 1, 2}, loadsMW: []float64{0, 50, 20, 5, 0, 0},
 			gens: []grid.Gen{{Bus: 3, C1: 5}, {Bus: 6, C1: 10}},
@@ -26,11 +27,11 @@ func TestNoBusThatMakesOrTakesPowerCanBeCalledIdle(t *testing.T) {
 		}
 		iv := reservingPool().solve(t, data)
 		claim, outline := iv.regions[1].Claim(iv.final), own.Outline()
-		if !slices.Equal(claim.StandIn.Idle, contingency.Bitmap{1}) {
+		if !slices.Equal(claim.StandIn.Idle, contingency.Bitmap{idle}) {
 			t.Fatalf("the idle buses are %b", claim.StandIn.Idle)
 		}
-		for at, want := range []string{"", "called idle", "called idle", "called idle", "called idle"} {
-			claim.StandIn.Idle = contingency.Bitmap{1 | 1<<at}
+		for at, want := range []string{"", "called idle", "called idle", "called idle"} {
+			claim.StandIn.Idle = contingency.Bitmap{idle | 1<<at}
 			claim.Report.Note.Idle = claim.StandIn.Idle
 			wantVerdict(t, at, claim.Consistent(&outline), want)
 		}
