@@ -135,5 +135,5 @@ func sumName(w model.Weight) string {
 	if w.Kind == model.InterfaceSum {
 		return fmt.Sprintf("interface %d", w.Branch)
 	}
-	return fmt.Sprintf("branch %d after the loss of %d", w.Branch, max(w.Case, -w.Case))
+	return fmt.Sprintf("branch %d after %s", w.Branch, grid.DescribeOutage(max(w.Case, -w.Case)))
 }

@@ -148,16 +148,13 @@ func pricedAt(m *market.Problem, island int, price float64) *market.Point {
 	return p
 }
 
-// addLinks counts each HVDC link's term for the region at its From end, and returns their sum. The weights are those of p, divided by scale.
-func (f *Finding) addLinks(m *market.Problem, p *market.Point, scale float64) (sumMW float64) {
+// addLinks counts each HVDC link's term for the region at its From end. The weights are those of p, divided by scale.
+func (f *Finding) addLinks(m *market.Problem, p *market.Point, scale float64) {
 	for k := range m.Links {
 		if l := &m.Links[k]; l.InService {
-			mw := -m.MostEarned(l, p.Prices) / scale
-			f.needMW[l.FromRegion] += mw
-			sumMW += mw
+			f.needMW[l.FromRegion] -= m.MostEarned(l, p.Prices) / scale
 		}
 	}
-	return sumMW
 }
 
 // EchoError is how closely, relative to the largest multiplier, the prices that
@@ -193,7 +190,7 @@ func overloadedLines(m *market.Problem, weights []model.Weight, tolerance float6
 	}
 	f := Finding{words: words, needMW: map[int]float64{},
 		MissMW: -(allowedPerH(0, m.FirstLine[0]) + dense.Dot(p.Prices, m.ShiftMW)) / heaviest}
-	f.MissMW += f.addLinks(m, p, heaviest)
+	f.addLinks(m, p, heaviest)
 	for j := m.FirstSum(); j < len(m.Rows); j++ { // a sum's limit counts for the region that gave it
 		f.needMW[m.In[m.Rows[j].Input].Region] -= allowedPerH(j, j+1) / heaviest
 	}

@@ -16,7 +16,7 @@ import (
 // measured from there: a region is credited with the flows and angles that its
 // ties had then. The terms still add up to the miss, and one is positive only if
 // its region can no longer do what it did. A region whose loads, generators'
-// limits and branches are unchanged is therefore never named, whatever others claim.
+// limits, branches and links are unchanged is therefore never named, whatever others claim.
 
 // A savedFlow is the power flow of the last saved dispatch.
 type savedFlow struct {
@@ -101,17 +101,7 @@ func measureFromSaved(m *market.Problem, f *Finding, p *market.Point, scale floa
 		}
 		tieMW[t.ID] += gap * t.ShiftMW / scale
 	}
-	for _, l := range then.Links { // a link has counted for its From end, which now pays for what the To end got
-		i := l.Ends[1].Input
-		if !l.InService {
-			continue
-		}
-		if bus, kept := slices.BinarySearch(m.Equivalents[i].Buses, l.To); kept {
-			mw := p.Prices[m.Start[i]+bus] * l.BaseMW()[1] / scale
-			f.needMW[l.FromRegion] += mw
-			f.needMW[l.ToRegion] -= mw
-		}
-	}
+	then.measureLinks(m, f, p, scale)
 	// A sum's limit has counted for the region that gave it. That region now pays for the saved flows
 	// of the sum's branches, and their owners are credited with them.
 	savedRow := then.BranchRows()
@@ -143,6 +133,42 @@ func measureFromSaved(m *market.Problem, f *Finding, p *market.Point, scale floa
 				}
 				f.needMW[cause] += max(0, tieMW[t.ID])
 			}
+		}
+	}
+}
+
+// measureLinks treats the HVDC links as measureFromSaved does the ties. Each has so far counted for its From end.
+func (then *savedFlow) measureLinks(m *market.Problem, f *Finding, p *market.Point, scale float64) {
+	linkMW := map[int]float64{} // each link's own term
+	credit := func(link, region int, perH float64) {
+		f.needMW[region] += perH / scale
+		linkMW[link] -= perH / scale
+	}
+	for k := range m.Links {
+		if l := &m.Links[k]; l.InService {
+			credit(l.ID, l.FromRegion, m.MostEarned(l, p.Prices))
+		}
+	}
+	for _, l := range then.Links {
+		for side := 0; l.InService && side < len(l.Ends); side++ {
+			i := l.Ends[side].Input
+			if bus, kept := slices.BinarySearch(m.Equivalents[i].Buses, l.Buses()[side]); kept {
+				credit(l.ID, m.In[i].Region, -p.Prices[m.Start[i]+bus]*l.BaseMW()[side])
+			}
+		}
+	}
+	absent := model.AbsentOf(m.In)
+	for i, in := range m.In {
+		for _, l := range in.Ratings().HVDC {
+			end, _ := model.LinkEndOf(l.ID, then.In[i].Ratings(), nil)
+			if was := end.Stated; was != nil && was.InService == l.InService && was.MinMW == l.MinMW && was.MaxMW == l.MaxMW {
+				continue
+			}
+			cause := in.Region
+			if !l.InService && slices.Contains(absent, l.Across(cause)) {
+				cause = l.Across(cause)
+			}
+			f.needMW[cause] += max(0, linkMW[l.ID])
 		}
 	}
 }
