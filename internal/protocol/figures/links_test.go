@@ -52,3 +52,14 @@ func TestARegionStatesOnlyTheLinksThatItEnrolled(t *testing.T) {
 	rep := run.Alter(0, func(rep *signed.Report) { rep.Values.Ratings.HVDC[0].Loss0MW++ })
 	pooltest.WantError(t, rep.Fits(p.Pool.Current(), run.Equivalents[0]), "not those of the roster")
 }
+
+// With a later date, an end that then stays away would decide where the link is held once the other leaves too.
+func TestARegionDatesItsLinksByTheirInterval(t *testing.T) {
+	p := linked()
+	run := p.Open()
+	pooltest.Expect(t, "the true date", run.Alter(0, func(*signed.Report) {}).Fits(p.Pool.Current(), run.Equivalents[0]), "")
+	for _, date := range []uint64{1, 1 << 60} {
+		rep := run.Alter(0, func(rep *signed.Report) { rep.Values.Ratings.HVDC[0].Interval = date })
+		pooltest.WantError(t, rep.Fits(p.Pool.Current(), run.Equivalents[0]), "another interval")
+	}
+}

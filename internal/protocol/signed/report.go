@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/bounds"
@@ -205,6 +206,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	}
 	if !territory.HasLinks(rep.Values.Ratings.HVDC) {
 		return errors.New("the region's HVDC links are not those of the roster")
+	}
+	if slices.ContainsFunc(rep.Values.Ratings.HVDC, func(l grid.Link) bool { return l.Interval != rep.Interval }) {
+		return errors.New("the region states an HVDC link for another interval")
 	}
 	for _, entry := range rep.Values.Entries { // a room goes by its generator's number alone
 		if entry.Kind == model.RoomSum && !dispatch.Subset([]int{entry.ID}, territory.Gens) {
