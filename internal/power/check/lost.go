@@ -29,7 +29,7 @@ func (c Claim) checkLosses(o *grid.Outline, k ToleranceFactor) error {
 		return errors.New("it publishes other losses than its share")
 	}
 	for i := 0; told != nil && i < len(b.Buses); i++ {
-		if parts, _ := out.PartsAt(b.Buses[i]); !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
+		if parts, listed := out.PartsAt(b.Buses[i]); listed && !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
 			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", b.Buses[i])
 		}
 	}

@@ -102,3 +102,11 @@ func TestSteepLossesLeaveOutNoOtherRegion(t *testing.T) {
 		}
 	}
 }
+
+// The last region's losses give the first a loss part of several times the price of energy, which itself rounds to nothing.
+func TestAPriceOfEnergyThatRoundsToZeroLeavesOutNoRegion(t *testing.T) {
+	const seed = 833
+	data := ordinaryLossyMarket(seed, 1, false)
+	withSteepLosses(data[len(data)-1], seed)
+	reservingPool().solve(t, data)
+}
