@@ -8,7 +8,11 @@
 
 **Fix.** Still open. We considered charging a pass to the region whose outage it is, and did not build that. A liar could then rate its own lines so that an honest neighbour's outages fill them in turn, and have that neighbour left out. The experiment succeeds without either region, so it cannot tell the two cases apart.
 
-One cure would blame neither. It would leave out the pairs between the two regions, and count those outages as unchecked. Either region can already drop those pairs by misstating its own figures. That changes the dispatch and every audit, and has not been built.
+One cure would blame neither. It would leave out the pairs between the two regions, and count those outages as unchecked. Either region can already drop those pairs by misstating its own figures. It has not been built.
+[Listing a flood](../../decisions/magnified-outages.md#listed-and-not-counted) would now make that easy. But these pairs have plain factors, and no agent can see a cascade. So replicas that all lie could let go of any pair between regions, on any grid, and one liar could move the pool's prices by a stall. That is worse than the bug.
+
+We tried to end the cascade instead, by [looking ahead by factor](cascade-blamed-on-the-neighbour/by-factor.patch) as well as by flow, since an idle plant's line carries nothing. The city was then left out with 100 or 200 ms left, where before it was only with 100.
+We did not trace why. A liar could in any case hide its pairs behind idle lines with larger factors.
 
 **Test.** `TestACascadeThatOutlastsHalfTheTimeIsNotBlamedOnTheNeighbourWhoseLinesItFills` in `internal/power/coordinator` is expected to fail.
 

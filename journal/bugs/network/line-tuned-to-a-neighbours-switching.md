@@ -13,6 +13,7 @@ What remains is to take only networks in which every tie's reactance is positive
 in its first, honest interval, and every pool whose border runs between a capacitor and its line, which are dispatched correctly today. So we have not built it.
 
 **Test.** `TestARegionWhoseSwitchingLeavesNoPowerFlowIsHeldOnlyWhileThatLasts` in `internal/lab/sim`.
+The argument holds only at or very near resonance. At 6,001 a right dispatch exists, so that much is an open bug: `TestALineThatIsTunedOnlyNearResonanceHasNoNeighbourLeftOut` is expected to fail.
 
 **Cost.** None yet.
 
