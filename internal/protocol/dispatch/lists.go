@@ -30,7 +30,7 @@ func CheckLists(inclusions []Inclusion) error {
 // checkListsShared sees that a region which is present lists just what it should of another's ties, links and interfaces.
 // The inclusion has passed CheckLists, and other is valid and whole.
 func (o *Inclusion) checkListsShared(other *model.Boundary) error {
-	told := model.Boundary{Region: o.Leaf.Region, Pricing: other.Pricing}
+	told := model.Boundary{Region: o.Leaf.Region, Pricing: other.Pricing, Breaches: o.Boundary.Breaches} // which other's audit holds to the flows
 	shared := func(l model.Listing) []model.BindingSum {
 		return slices.DeleteFunc(slices.Clone(l.Sums), func(s model.BindingSum) bool {
 			_, isTie := model.FindTie(other.Ties, s.Branch)
