@@ -16,7 +16,7 @@ Those seeds had 136 intervals and 245 faults, with 3 and 5 replicas and both met
 | seeds | what failed | cause |
 | --- | --- | --- |
 | 200011, 200016 to 200018, 200020 | Losses, flows and prices, while a region was undispatched. | The bug above. It was traced in 200011. |
-| 200011, 200020 | The judge takes no link with an undispatched end. | The dispatch lists it as out, at 0 MW, since its other end seals that. The two formats differ, and neither was changed. |
+| 200011, 200020 | The judge takes no link with an undispatched end. | The dispatch lists it as out, at 0 MW, since its other end seals that. [Since cured](../bugs/market/link-out-at-its-far-end.md). |
 | 200002, 200004, 200009, 200010, 200017 | A dark bus is marked `held`. | [A bug, since cured](../bugs/reading/held-bus-not-marked-dead.md). |
 | 200002 | A count of skipped contingencies. | The checker posed an exchange that gave way as a load, so an idle bus was busy. Mended. |
 | 200017 | `inputs_are_used` could not finish. | The checker expected a commitment in a held impostor's part. Mended. |
