@@ -194,3 +194,11 @@ func TestAFullUnitsIdleAwardLeavesNoWattsIn(t *testing.T) {
 	}
 	wantNear(t, "the rising unit", reservingPool().solve(t, data).published[1].Gens[1].MW, 30, 1e-8)
 }
+
+// Unit 1 is at its minimum, and just content there. Watts that a central solve shifted to it would start the next ramps.
+func TestACentralSolveSharesEqualOffersToAFractionOfAWatt(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{5, 5}, gens: []grid.Gen{{Bus: 1}, {Bus: 2}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+	data[0].Gens[0].MinMW, data[1].Gens[0].MinMW = 10, -10
+	wantNear(t, "its output", newTestPool().centrally().solve(t, data).published[1].Gens[0].MW, 10, 1e-7)
+}

@@ -384,6 +384,7 @@ func (c *column) negativeInverse() (inverse block) {
 	pivot := &c.entries[0]
 	h, l, d := pivot.at(angle, angle), pivot.at(price, angle), pivot.at(price, price)
 	switch {
+	case c.fixed[angle] && d.Coarse == 0: // nothing pins this price, as with a full room whose units are all at their limits, so it stays
 	case c.fixed[angle]:
 		inverse.set(price, price, negative(reciprocal(d)))
 	case c.fixed[price]:

@@ -13,6 +13,8 @@ const (
 	// from that, the method ends once the gap is under leastGap.
 	exact    = 1e-12
 	leastGap = 1e-27
+	// The margin of an offer that rises by less than gentleRise counts for more, so that its output is right to 10 mW.
+	gentleRise, mostMagnified = 1e-4, 1e5
 	// The equations hold once the steps have left so small a share of what they first lacked.
 	leastUnmet = 1e-18
 
@@ -58,16 +60,18 @@ func (p *Problem) Step() (done bool, err error) {
 	if p.iterations == 0 {
 		p.gap = p.firstGap()
 	}
-	miss, count := p.survey()
-	if math.IsNaN(miss + p.gap) {
+	all := p.survey()
+	if math.IsNaN(all.miss + p.gap) {
 		return false, ErrRounding
 	}
-	if count == 0 || p.unmet < leastUnmet && (miss*max(1, p.leverage) < exact || p.gap < leastGap) {
+	met := p.unmet < leastUnmet
+	near := met && all.miss*max(1, p.leverage) < exact
+	if all.count == 0 || near && all.strictMiss < exact || met && p.gap < leastGap {
 		return true, nil
 	}
 	p.mark()
 	p.iterations++
-	p.workNs += p.factor.workNs + responseNs*int64(count)
+	p.workNs += p.factor.workNs + responseNs*int64(all.count)
 	p.factor.factorise(p)
 	lacks := p.lacks()
 
@@ -79,6 +83,9 @@ func (p *Problem) Step() (done bool, err error) {
 		return [2]float64{target - float64(r.move*r.pulls[0]), target + float64(r.move*r.pulls[1])}
 	})
 	length = p.lengthen(lacks, length, target)
+	if near && !(p.gapAfter(length) < p.gap/2) { // rounding allows no more digits
+		return true, nil
+	}
 	p.advance(length * (1 - min(max(left, leastBerth), widestBerth)))
 	return false, nil
 }
@@ -159,9 +166,9 @@ func inRuns[E, T any](list []E, do func(first int, run []E) T) []T {
 
 // A tally is what some responses come to.
 type tally struct {
-	products, count float64 // of room and multiplier; of the responses
-	miss            float64
-	started         bool
+	products, count  float64 // of room and multiplier; of the responses
+	miss, strictMiss float64
+	started          bool
 }
 
 // meanProduct is the gap.
@@ -180,13 +187,13 @@ func (p *Problem) tallied(do func(int, *signal, *tally)) (all tally) {
 		}
 		return t
 	}) {
-		all = tally{all.products + t.products, all.count + t.count, max(all.miss, t.miss), all.started || t.started}
+		all = tally{all.products + t.products, all.count + t.count, max(all.miss, t.miss), max(all.strictMiss, t.strictMiss), all.started || t.started}
 	}
 	return all
 }
 
-// survey measures every response, and starts those that are new. It returns the worst miss, and their number.
-func (p *Problem) survey() (miss, count float64) {
+// survey measures every response, and starts those that are new.
+func (p *Problem) survey() tally {
 	all := p.tallied(func(i int, s *signal, t *tally) {
 		signal := p.sum(s.kind, s.terms)
 		p.weights[i], s.value = wide{}, wide{}
@@ -200,7 +207,8 @@ func (p *Problem) survey() (miss, count float64) {
 			r.weigh()
 			p.weights[i] = p.weights[i].Plus(exactly(r.weight))
 			s.value = s.value.Plus(wide{Coarse: float64(r.side * r.value.Coarse), Fine: float64(r.side * r.value.Fine)})
-			t.miss = max(t.miss, r.miss())
+			plain, strict := r.miss()
+			t.miss, t.strictMiss = max(t.miss, plain), max(t.strictMiss, strict)
 			t.add(r.place)
 		}
 	})
@@ -208,7 +216,7 @@ func (p *Problem) survey() (miss, count float64) {
 		p.unmet = 1
 	}
 	p.gap = all.meanProduct()
-	return all.miss, all.count
+	return all
 }
 
 // lacks returns what each node's equations lack, with every response at zero.
