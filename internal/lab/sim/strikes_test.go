@@ -57,9 +57,18 @@ func TestAnAgentAndAFaultCannotHaveARegionLeftOutForItsStrikes(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	needsBids(t)
-	if openbug.Expect(t, `although both are sound: time is short`) {
+	struckTwice(t, 5, in(4, 2, timeWaster{restarts: 1}.harm()), in(4, 3, Slow(Outbound, limits.SlowRegion)),
+		Fault{At: Moment{Interval: 4, Delay: time.Second}, Whom: Agents(5), For: respawn, What: Crash(Killed, KeptDisk)})
+}
+
+func TestThreeAgentsCannotHaveARegionLeftOutForItsStrikes(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	needsBids(t)
+	if openbug.Expect(t, `region 1 is absent from interval 4 after only 0s of trouble`) {
 		return
 	}
 	struckTwice(t, 5, in(4, 2, timeWaster{restarts: 1}.harm()), in(4, 3, Slow(Outbound, limits.SlowRegion)),
-		Fault{At: Moment{Interval: 4, Delay: time.Second}, Whom: Agents(5), For: respawn, What: Crash(Killed, KeptDisk)})
+		Fault{At: Moment{Interval: 4, Delay: time.Second}, Whom: Agents(5), For: respawn, What: Crash(Killed, KeptDisk)},
+		Fault{At: Moment{Interval: 4, Delay: 22 * time.Second}, Whom: Agents(7), For: respawn, What: Crash(Killed, KeptDisk)})
 }

@@ -13,12 +13,14 @@ import (
 // is still unsaved at its cutoff goes on without that agent. Every further refusal then costs the colluders a strike, and they have few.
 //
 // An honest agent that fails just then gets a strike too. So one strike counts only in an interval that has overrun the sum.
-// Nor may one party have another left out. So two count only once two agents have held the interval up, or the suspect itself.
+// Two also count once the suspect has held it up. Colluders must be dropped before the third of them acts, so two others suffice
+// if a strike came of an overrun. A pool in which no interval overruns the sum therefore never leaves a punctual region out.
 
 // A record is what the register remembers of an agent from interval to interval.
 type record struct {
 	strikes  int
 	struckAt time.Duration
+	overran  bool // an interval in which it got one of them overran the sum
 }
 
 // strike is called once the interval's time is up.
@@ -33,7 +35,8 @@ func (r *Register) strike(now time.Duration) {
 		return
 	}
 	for _, a := range due {
-		a.record = record{a.record.standing(now) + 1, now}
+		standing := a.record.standing(now)
+		a.record = record{standing + 1, now, r.overrun() || standing > 0 && a.record.overran}
 	}
 }
 
@@ -49,8 +52,8 @@ func (c record) standing(now time.Duration) int {
 func (r *Register) suspects() (indices []int) {
 	for i := range r.agents {
 		a := &r.agents[i]
-		strikes, heldUp := a.record.standing(r.tickedAt), a.hindered || r.hindering >= limits.PartiesInTheSum
-		if strikes > 1 && heldUp || strikes == 1 && r.overrun() {
+		strikes, heldUp := a.record.standing(r.tickedAt), a.hindered || a.record.overran && r.hindering >= limits.PartiesInTheSum
+		if strikes > 1 && heldUp || strikes > 0 && r.overrun() {
 			indices = append(indices, i)
 		}
 	}

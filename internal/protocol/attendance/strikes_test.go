@@ -66,7 +66,11 @@ func TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort(t *testing.T) {
 	}{
 		{"one strike, and an overrun", new(season).refuse(0, 1).overrun(), []int{0, 1}},
 		{"one strike, and what the sum holds", new(season).refuse(0).next(time.Minute).restart(8, 9), nil},
-		{"two strikes", new(season).refuse(0).refuse(0, 1).next(time.Minute).restart(8, 9), []int{0}},
+		{"two strikes, the last of an overrun", new(season).refuse(0).refuse(0, 1, 2).next(time.Minute).restart(8, 9), []int{0}},
+		{"two strikes, the first of an overrun", new(season).refuse(0, 1, 2).refuse(0).next(time.Minute).restart(8, 9), []int{0}},
+		{"two strikes, and an overrun now", new(season).refuse(0).refuse(0).overrun(), []int{0}},
+		{"two strikes, and no overrun", new(season).refuse(0).refuse(0, 1).next(time.Minute).restart(8, 9), nil},
+		{"two strikes, and an overrun that has lapsed", new(season).refuse(0, 1, 2).next(limits.StrikeLife).refuse(0).refuse(0).next(0).restart(8, 9), nil},
 		{"two strikes, and it fails again", new(season).refuse(0, 1).refuse(0, 1).next(time.Minute).restart(0), []int{0}},
 		{"two strikes, and one other party", new(season).refuse(0).refuse(0).next(time.Minute).restart(9), nil},
 		{"a day later", new(season).refuse(0).refuse(0).next(limits.StrikeLife).overrun(), nil},
