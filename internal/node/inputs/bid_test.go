@@ -33,6 +33,49 @@ func TestAnOpeningWritesNothing(t *testing.T) {
 	}
 }
 
+// Either run's bid may be saved. And a pool that is short of time leaves out a region that discloses two sets of data.
+func TestAnEditOfTheRegionsFileChangesNoBidThatHasBeenMade(t *testing.T) {
+	for name, before := range map[string]func(*fixture){
+		"it was taking part":               func(f *fixture) { f.Dispatch(1); f.Seal(2) },
+		"it was absent, and has disclosed": func(f *fixture) { f.Passed(1, 0); f.Seal(2); f.WriteBid() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, edited := newFixture(t), TwoBuses()
+			f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+			before(f)
+			first := f.Commitment(2)
+			edited.Buses[1].LoadMW = 25
+			for range 2 {
+				f.Expect(f.StartOn(edited, f.Rules), nil)
+				f.ExpectLoads(2, false, 11, 20)
+			}
+			f.Passed(2, 2)
+			if read, err := f.Read(2); err != nil || read.Opening == nil || read.Opening.Commitment != first || f.Used(2).Buses[1].LoadMW != 20 {
+				t.Errorf("the first bid is not the one that is kept: %+v (%v)", read, err)
+			}
+			f.ExpectLoads(3, false, 11, 25)
+		})
+	}
+}
+
+func TestNoBidIsMadeAgainOnAFileWithOtherEquipmentOrNumbers(t *testing.T) {
+	for name, edit := range map[string]func(*grid.Region){
+		"a new bus":          func(r *grid.Region) { r.Buses = append(r.Buses, grid.Bus{ID: 9}) },
+		"a unit's new place": func(r *grid.Region) { r.Gens[0].Bus = 3 - r.Gens[0].Bus },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, edited := newFixture(t), TwoBuses()
+			f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+			f.Dispatch(1)
+			f.Seal(2)
+			edited.Buses[1].LoadMW = 25
+			edit(edited)
+			f.Expect(f.StartOn(edited, f.Rules), nil)
+			f.ExpectLoads(2, false, 11, 25)
+		})
+	}
+}
+
 func TestARepeatIsConfirmedOnlyIfTheEarlierRunBidIt(t *testing.T) {
 	for correctedMW, want := range map[float64]error{12: nil, 13: inputs.ErrOpened} {
 		f := dieAfterSealing(t, correctedMW)
