@@ -20,7 +20,7 @@ func TestOnlyAPoolThatIsShortForItsSolvesLeavesOutARegionWithOtherData(t *testin
 	}
 }
 
-// An honest agent does that if its operator edits region.json and restarts it within the patience.
+// An honest agent does that if it dies before the vault has its bid, and that bid had a change which was never confirmed.
 func TestARegionOfALargePoolIsCoveredThoughItRestartsWithOtherData(t *testing.T) {
 	if openbug.Expect(t, `the region is left out`) {
 		return
