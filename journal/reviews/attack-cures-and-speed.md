@@ -31,7 +31,7 @@ The reader wrote none of the code. The runs are of `ee825e77`. Most were on a bu
 We found no way to a wrong figure in these, and wrote no attack on them: the proof of the least curtailment, the take-back's `Untilted` flag, abridged briefs, audits from angles, sheets that are validated once,
 screening once and ahead, bids that are put off, and the larger budget, which the meter still bounds. We did not read the simplex, or the take-back's sparse equations.
 
-Three doubts are untested.
+Three doubts were [settled later](doubts-settled.md).
 
 - An abridged report that keeps its mesh is still worked out before its memory is checked. Only `maxPlacedFactors` bounds those factors, at 268 MB.
 - A rerun starts cold, so it may not stall where the pool did. It might then differ from a dispatch that excused a region, and P84 excepts only `unguarded`.

@@ -22,3 +22,10 @@ The reviewer then changed this, and [another has checked it](review-late-changes
 | --- | --- | --- |
 | `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | In two cases two other agents now hold the interval up. Two cases are new. | [Two strikes alone](../bugs/consensus/strikes-of-an-honest-region.md) no longer leave a region out. |
 | `TestALeaderCannotGoOnIgnoringARegionsReports` | It watches the third leader for 12 s, where it was 6 s. | It stopped before an objection to the third leader fell due, so it passed without the bound on objections. The first two still have 6 s. |
+
+Nobody else has checked these:
+
+| test | change | why |
+| --- | --- | --- |
+| `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | The case "two strikes" now demands that the region stays in. Four cases are new, of which three leave it out. | Two others [suffice only after an overrun](../bugs/consensus/strikes-of-an-honest-region.md). |
+| `TestAnAgentAndAFaultCannotHaveARegionLeftOutForItsStrikes` | It is no longer expected to fail. `TestThreeAgentsCannotHaveARegionLeftOutForItsStrikes` is. | The same. |

@@ -20,7 +20,7 @@ Those seeds had 136 intervals and 245 faults, with 3 and 5 replicas and both met
 | 200002, 200004, 200009, 200010, 200017 | A dark bus is marked `held`. | [A bug, since cured](../bugs/reading/held-bus-not-marked-dead.md). |
 | 200002 | A count of skipped contingencies. | The checker posed an exchange that gave way as a load, so an idle bus was busy. Mended. |
 | 200017 | `inputs_are_used` could not finish. | The checker expected a commitment in a held impostor's part. Mended. |
-| 200016 | Region 9 was absent before its lie was due. | The drill's impostor spoke for it from the opening, and the replicas took no answer to round 1 from it. Why not was not traced. |
+| 200016 | Region 9 was absent before its lie was due. | The drill's impostor spoke for it from the opening, and the replicas took no answer to round 1 from it. That was [the drill's fault](doubts-settled.md). |
 | 200019 | Six agents of 13 were faulty, which is beyond the assumptions. | The replicas' notice was read. No refusal could follow it without a quorum, so the drill gave up. |
 
 Nobody else has read those two changes to the checker, in `money.dispatched` and `inputs_are_used`.

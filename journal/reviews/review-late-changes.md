@@ -14,7 +14,7 @@ It was short, and by a reviewer who wrote none of them.
 Parties were safe, since each calls `List` first, which syncs the folder. Now `Write` does not rely on that. The test is `TestALogOutlastsTheVolumesThatAKilledProcessLeftUnlisted`.
 `TestNoWriteThatGot204IsLost` passed before and after.
 
-These come from reading alone, and have no test:
+These came from reading alone, and were [settled later](doubts-settled.md):
 
 - A sector of the log that fails to read just once counts as damaged, and the next write empties the log. That replica must then fetch those records again.
 - `pool rotate` compares a new file with region.json alone, and not with a version that a pending amendment enrols. New figures for that version's equipment would be bid from the pending amendment on.

@@ -33,6 +33,17 @@ The leader was cut off, or sent only heartbeats, from every third second of its 
 The sum promises 0.75 s. A deserter now wastes the dispatch's two jobs at most. A leader that also idles, and then has its witnesses check a wrong round, wastes its share and four jobs.
 By arithmetic that is enough once a job takes over 5 s. We did not build that leader.
 
+**A third attempt.** A leader that sends only heartbeats has the dispatch made twice. So we had [a witness certify a final round](long-jobs-and-a-deserter/take-over-the-seal.patch) whose leader has gone quiet, for the next leader to put forward as it stands.
+A slow witness also put off its audit until the header came. The leader deserted at every other second:
+
+| each job | refused now | with that patch |
+| --- | --- | --- |
+| 9 s | 13 of 18 | 9 of 18 |
+| 10 s | 15 of 20 | 10 of 20 |
+| 12 s | 24 of 24 | 18 of 24 |
+
+It saves only the intervals whose leader has sent the final header, as the test's has. So it would hide the bug. It would also lock witnesses that could otherwise give notice. We did not keep it.
+
 **Test.** `TestPoolWhoseJobsTakeSevenSecondsOutlastsADeserterAsItOnceDid` and `TestPoolWhoseJobsTakeSevenSecondsIsSavedWheneverItsLeaderDeserts`. `TestPoolWhoseJobsTakeNineSecondsOutlastsADeserter` is expected to fail.
 
 **Cost.** None.

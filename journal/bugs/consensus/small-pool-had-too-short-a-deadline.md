@@ -13,6 +13,10 @@ The interval was still refused if the fault came after 36, 40 or 42 s, and the r
 Unless its founders name a deadline, a new pool gets the shortest at which the sum holds, and at least 60 s. A shorter `--deadline` or `--period` is
 taken as their choice, and still draws the warning. We did not refuse those, because rehearsals and drills depend on them.
 
+Lateness could instead count from one answer short of a quorum, so that an answer took two allowed delays. To see the most that this would give, we held the hostile agent to one second.
+Of 36 runs with jobs of 0.2 s none was then refused, against 18. With jobs of 0.75 s it was 7, against 24. By arithmetic the sum would still not fit 60 s.
+And in a pool of four, a liar's quick answer would start the clock of two honest regions. We did not build it.
+
 **Test.** `TestANewPoolGetsADeadlineAtWhichItsLimitsAddUp`, and `TestSmallPoolAtItsDefaultDeadlineOutlastsAHostileAgentAFaultAndASlowRegion`, with twenty times of the fault.
 `TestSmallPoolWithAHostileAgentAFaultAndASlowRegionSavesItsInterval` has 60 s, and is expected to fail.
 

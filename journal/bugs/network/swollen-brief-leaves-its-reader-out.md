@@ -18,6 +18,10 @@ We did not keep that, because a replica cannot tell a brief that is on a thin li
 The witnesses held that one back while the reader's clock ran, and a reader on 100 Mbit/s was left out, which stays in without the change. An agent that declined three dispatches and then sealed the fourth also still had the reader left out at 1 Mbit/s.
 Sparing an auditor the second copy, and nothing else, did not help.
 
+A later trace showed two causes. The leader queues whole copies while the first is still on its way. And once the large region is left out, its stand-in has the lines of the interval before, so the reader needs a second whole brief.
+We had [the leader wait for the reader](../../decisions/briefs/wait-for-the-reader.patch) before it starts over, and then also gave the time for briefs afresh when a region is left out.
+In twelve attacks, with 1,200 and 1,800 lines, the reader was left out 7 times as it is, 11 with the first change, and 10 with both. We kept neither. Two such briefs take 11 s, so the cure must be [fewer bytes](../../decisions/large-regions.md#what-is-left).
+
 More time to read would also go to a hostile reader, for which [the sum](../../../docs/protocol.md#the-sum) has no room at 60 s. The cure that is left is to bound a region's size when it enrols.
 
 **Test.** `TestRegionThatSwitchesSwellsABriefAndDeclinesCostsItsReaderNothing` is expected to fail. `TestRegionThatSwellsABriefAndDeclinesCostsItsReaderNothing` and `TestRegionThatSwellsABriefAndIsDownCostsItsReaderNothing` now pass.

@@ -1,0 +1,24 @@
+# An edit of region.json changed the bid of an open interval
+
+**How it showed.** An operator edits `region.json`, and restarts the agent within an interval. That interval was then bid again from the new file. A large pool with too short a deadline
+[leaves such a region out](../../decisions/central-solve-at-scale.md#the-sum), if it has disclosed its data.
+
+**Found by.** [A review](../../reviews/review-strikes-and-log.md).
+
+**Cause.** Every other input is fixed once its interval has opened. The file was not, since at first the vault kept only its digest.
+
+**Fix.** The open interval is bid on the vault's copy of the earlier file, if that has the same equipment and numbers. A run can only guess whether the last one had bid, and guesses
+that a region which was absent had not. So an agent also sends its bid to the vault once it has disclosed its data.
+
+Still open for an agent that dies before that write has arrived, if its bid had a change that was never confirmed, or if it was absent and its files have changed since.
+
+| option | why not |
+| --- | --- |
+| Delete the replicas' rule | One hostile agent could then have every interval refused, at 70,000 buses and 60 s. |
+| Apply that rule only when two more solves would not fit | A liar would take the time that an ordinary fault needs, and an honest region could still be too late. |
+| Disclose only once the write is confirmed | That is two more answers for a slow region, which the sum does not have. |
+
+**Test.** `TestAnEditOfTheRegionsFileChangesNoBidThatHasBeenMade`, `TestNoBidIsMadeAgainOnAFileWithOtherEquipmentOrNumbers` and `TestAnAgentWritesItsBidDownOnceItHasDisclosedItsData`.
+`TestARegionOfALargePoolIsCoveredThoughItRestartsWithOtherData` is still expected to fail.
+
+**Cost.** An edit holds one interval later if the restart spans an opening. In a central solve, each agent's write of its bid comes during the rounds, and not after them.
