@@ -24,3 +24,4 @@
 | `TestAuditorsRefuseToConcedeAnOutageThatItsRegionCountsAsChecked` | Gone with the mark. `TestNoAgentSealsAFloodThatIsMisstated` and the two after it take its place. |
 | `TestOnlyAnUnguardedRegionListsOverloadsWithoutAPrice` | A listing may have them though guarded. Boundary values that are not flooded still may not, and `TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch` has the readers' rule. |
 | `TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut` | Its second interval no longer stalls, and must now keep every pair. A third must stall. |
+| `TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded` | Its data no longer flood anyone, which it now demands. With a larger phase shift it demands all that it did. |

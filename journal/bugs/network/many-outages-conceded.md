@@ -22,3 +22,7 @@ since the tuner can raise the factor until [the last bit of a reactance decides 
 **A needless flood, also cured.** Without the shifter the optimum has ordinary prices, and yet the central solve failed its own exact checks and flooded the region. We had wrongly put that down to the prices' length.
 Rounds of bids kept every pair on such data, so whoever forced the central solve chose between $16.67 and $23.33. The method stopped once each idle limit's price was under 10⁻¹², and then dropped those. Times 599 near twins and a factor of 9,000, that was more
 than an offer's price may be out by. Its bound is now divided by the largest factor, if that is over 10, so no other grid's figures change. `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` passes, with every pair held.
+
+**A second one.** A row of 4,100 lines at a factor of 50 was flooded by number, though its tightest line holds the rest. Bids priced it at $23.42, and a forced central solve at $10.
+The solve now takes in only the worst 1,333 magnified pairs on its way, and as many more at each optimum. So a flood by number takes pairs that are still over at three optima. A true one took 3.9 s in its test, and 3.2 before.
+`TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber` has it. We have no proof that bids can never finish what floods the central solve.

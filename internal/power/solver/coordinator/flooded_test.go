@@ -384,7 +384,7 @@ func TestReplicasThatAllLieCannotInventAFloodOnAPlainGrid(t *testing.T) {
 
 // besideATunedRow judges an interval in which region 2 is ordinary: twenty spans in a row, each a strong line beside a weak one, and no two alike. Region 1
 // tunes the ring until the loss of any weak line has a factor over 10, and stalls the solve with lines of its own. Without their ratings, all twenty are checked.
-func besideATunedRow(t *testing.T, absent map[int]bool) {
+func besideATunedRow(t *testing.T, shiftMW float64, absent map[int]bool) (flooded bool) {
 	const spans, strongMWPerRad = 20, 1000.
 	data := throughFlow(2, 4, 400)
 	liar, honest := data[0], data[1]
@@ -407,7 +407,7 @@ func besideATunedRow(t *testing.T, absent map[int]bool) {
 	p.solve(t, withBystander(data))
 
 	liar = liar.Clone()
-	liar.Lines[0].From, liar.Lines[0].MWPerRad, liar.Lines[0].ShiftMW = 1000+heldPairs, -1/((radPerMW+0.001)*(1-1./900)), 1
+	liar.Lines[0].From, liar.Lines[0].MWPerRad, liar.Lines[0].ShiftMW = 1000+heldPairs, -1/((radPerMW+0.001)*(1-1./900)), shiftMW
 	from = 1
 	for id := 1000; id <= 1000+heldPairs; id++ {
 		liar.Buses = append(liar.Buses, grid.Bus{ID: id})
@@ -418,8 +418,12 @@ func besideATunedRow(t *testing.T, absent map[int]bool) {
 	var judged []*grid.Region
 	p.absent, p.judge = absent, func(regions []*grid.Region) { judged = regions }
 	iv := p.playUnjudged(t, withBystander([]*grid.Region{liar, honest}))
-	if b := iv.boundaries[2]; len(iv.leftOut) > 0 || b.Flooded || !iv.boundaries[1].Flooded || len(b.Pairs()) == 0 {
+	if b := iv.boundaries[2]; len(iv.leftOut) > 0 || b.Flooded || len(b.Pairs()) == 0 {
 		t.Fatalf("left out: %v; flooded: %v and %v; priced pairs: %d", iv.leftOut, iv.boundaries[1].Flooded, b.Flooded, len(b.Pairs()))
+	}
+
+	if !iv.boundaries[1].Flooded { // so every agent has held every pair
+		return false
 	}
 
 	// The judge's work is the cube of the buses, so it is given the row as the one line that it amounts to.
@@ -434,13 +438,17 @@ func besideATunedRow(t *testing.T, absent map[int]bool) {
 	if err := gridtest.CheckSecure([]*grid.Region{short, judged[1], judged[2]}, iv.dispatch, s); err != nil {
 		t.Error(err)
 	}
+	return true
 }
 
 func TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	besideATunedRow(t, nil)
-	besideATunedRow(t, map[int]bool{2: true})
+	for _, absent := range []map[int]bool{nil, {2: true}} {
+		if besideATunedRow(t, 1, absent) || !besideATunedRow(t, 100, absent) {
+			t.Errorf("with %v absent, it should be flooded just if no output can offset its phase shifter", absent)
+		}
+	}
 }
 
 // In besideATuner, region 2 has no capacitor, but a row of lines on the ring. Region 1 magnifies the loss of line 4 on them 9,000 times.
@@ -491,5 +499,26 @@ func TestEveryPairOfATunedGridHoldsOrIsListedThoughEveryRegionIsFlooded(t *testi
 	}
 	if listed < 100 {
 		t.Errorf("only %d overloads were listed", listed)
+	}
+}
+
+// The loss of line 4 overloads more lines than the solve may hold, but the tightest holds the rest. Rounds of bids find that too.
+func TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	const lines = heldPairs + 100
+	data := throughFlow(2, 4, 400)
+	data[0].Lines[0].MWPerRad = -1 / (0.003 * (1 - 1./150))
+	r, from := data[1], 3
+	r.Lines = r.Lines[:1]
+	for id := 100; id < 100+lines; id++ {
+		r.Buses = append(r.Buses, grid.Bus{ID: id})
+		r.Lines = append(r.Lines, grid.Branch{ID: id, From: from, To: id, InService: true, MWPerRad: 1000 * lines, EmergencyMW: 1})
+		from = id
+	}
+	r.Buses, r.Lines[lines].To = r.Buses[:len(r.Buses)-1], 4
+	forced, usual := newTestPool().centrally().playUnjudged(t, data).boundaries[2], newTestPool().playUnjudged(t, data).boundaries[2]
+	if forced.Flooded || !slices.EqualFunc(forced.Prices, usual.Prices, samePrice) {
+		t.Errorf("flooded: %v, with prices of %v and not %v", forced.Flooded, forced.Prices, usual.Prices)
 	}
 }

@@ -46,7 +46,7 @@ func (w *whole) solve() error {
 			}
 			screenAt, w.screened = w.problem.Gap()/quietFall, slices.Clone(found)
 			screenBy = w.problem.Iterations() + unscreenedSteps
-			if w.takeIn(found) {
+			if w.takeIn(found, done) {
 				done, screenAt = false, w.problem.Gap()/busyFall
 				if meter.Spent <= halfTime {
 					lastPassAt = w.problem.Iterations()
@@ -112,15 +112,14 @@ func (w *whole) flowsMW(i int) (flowsMW []float64) {
 
 // takeIn adds those of some pairs that are new, unless none of them is over, and reports whether it did. None
 // is ever let go, so that this must end.
-func (w *whole) takeIn(pairs []contingency.Pair) bool {
-	pairs = slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] })
+func (w *whole) takeIn(pairs []contingency.Pair, atOptimum bool) bool {
+	pairs = w.rationed(slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] }), atOptimum)
 	worstMW, totalMW := 0.0, 0.0
 	var over, opposites []contingency.Pair
 	foreseen := map[contingency.Name]bool{}
 	absent, spare, spared := model.AbsentOf(w.in), 0, map[contingency.Name]bool{}
 	for _, p := range pairs {
-		flow, highMW := w.limitOf(new(model.SumOfPair(p, 0)))
-		overMW := w.problem.FlowMW(flow).Minus(highMW).Coarse - w.pairOverloadMW(p.Line)
+		overMW := w.breachMW(p)
 		worstMW, totalMW = max(worstMW, overMW), totalMW+max(0, overMW)
 		if overMW > contingency.MissedMW/4 {
 			over = append(over, p)
@@ -149,6 +148,12 @@ func (w *whole) takeIn(pairs []contingency.Pair) bool {
 	}
 	w.problem.Rewind(min(worstMW*worstRewound, totalMW*totalRewound) * cmp.Or(w.market.ContingencyPriceCap, w.hardCap()))
 	return true
+}
+
+// breachMW is how far a pair is over, beyond its line's overload.
+func (w *whole) breachMW(p contingency.Pair) float64 {
+	flow, highMW := w.limitOf(new(model.SumOfPair(p, 0)))
+	return w.problem.FlowMW(flow).Minus(highMW).Coarse - w.pairOverloadMW(p.Line)
 }
 
 // ownPairs counts the pairs that the copies screen among their own lines.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -24,6 +25,9 @@ const heldWork, heldPairs = 5 * time.Second, 4000
 
 // sparePairs is how many that are not over one screening may take in for absent regions' lines.
 const sparePairs = 1000
+
+// magnifiedRation is how many magnified pairs the solve takes in on its way to an optimum, and again at each.
+const magnifiedRation = heldPairs / 3
 
 // A guard is what one try at the central solve knows of concessions. The zero value makes none, whatever that takes.
 type guard struct {
@@ -62,6 +66,28 @@ func (w *whole) magnified() (pairs []contingency.Pair) {
 		}
 	}
 	return pairs
+}
+
+// rationed keeps only the worst of some new pairs that are magnified. One outage can bring thousands over at once, and yet
+// the worst few may hold the rest. So a flood by number takes pairs that are still over at several optima.
+func (w *whole) rationed(pairs []contingency.Pair, atOptimum bool) []contingency.Pair {
+	var worst []contingency.Name
+	overMW := map[contingency.Name]float64{}
+	for _, p := range pairs {
+		if math.Abs(p.Factor) > contingency.MostPlainFactor {
+			worst, overMW[p.Name] = append(worst, p.Name), w.breachMW(p)
+		}
+	}
+	ration := magnifiedRation
+	if len(worst) > 0 && !atOptimum {
+		ration = max(0, ration-len(w.magnified()))
+	}
+	slices.SortStableFunc(worst, func(a, b contingency.Name) int { return cmp.Compare(overMW[b], overMW[a]) })
+	waits := map[contingency.Name]bool{}
+	for _, n := range worst[min(ration, len(worst)):] {
+		waits[n] = true
+	}
+	return slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return waits[p.Name] })
 }
 
 func (c *copies) inputOf(region int) int {
