@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -25,15 +26,17 @@ func TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere(t *testing.T) {
 		over(model.InterfaceSum, 5, 1, 9, 0),
 		over(model.RatingSum, 12, -1, 7, 0), // it is full, but not over
 	}
-	if parts := ListedElsewhere(b); len(parts) != 2 {
+	flooded := []Inclusion{{Boundary: model.Boundary{Region: 2, Breaches: []contingency.Breach{{Line: 11, Outage: 31, OverMW: 7}, {Line: 99, Outage: 31, OverMW: 8}}}}}
+	if parts := ListedElsewhere(b, flooded); len(parts) != 2 {
 		t.Errorf("%d regions are said to list its overloads", len(parts))
 	}
 	want := []Violation{
 		{Kind: Overload, Branch: 11, MW: 2, Price: 500, Region: 2},
 		{Kind: Overload, Branch: 11, Contingency: 30, MW: 3, Price: 400, Region: 2},
+		{Kind: Overload, Branch: 11, Contingency: 31, MW: 7, Price: 400, Region: 2},
 		{Kind: Overload, Interface: 4, MW: 5, Price: 500, Region: 9},
 	}
-	if got := Violations(grid.Penalties{LinePriceCap: 500, ContingencyPriceCap: 400}, ListedElsewhere(b)...); !slices.Equal(got, want) {
+	if got := Violations(grid.Penalties{LinePriceCap: 500, ContingencyPriceCap: 400}, ListedElsewhere(b, flooded)...); !slices.Equal(got, want) {
 		t.Errorf("got %+v", got)
 	}
 }
