@@ -26,7 +26,7 @@ If each end used its own, one end could raise its minimum and have every interva
 | --- | --- | --- |
 | An enrolment's links | Everyone: both ends must match (`Roster.checkLinks`). | none; `TestBothEndsMustEnrolALinkAlike` |
 | `Ratings.HVDC`: losses and cost | Replicas against the roster (`Report.Fits`), and auditors for a stand-in (`standsIn`) | `LinkCheats` |
-| `Ratings.HVDC`: status, limits, reach | They are the end's word. They cannot change within an interval (`check.Answer`). | `LinkCheats` |
+| `Ratings.HVDC`: status, limits, reach | They are the end's word, for the report's interval (`Report.Fits`). They cannot change within that (`check.Answer`). | `LinkCheats` |
 | `Wiring.Terminals` | They only add boundary buses. A stated link must end at one (`validateLinks`). | none |
 | `Slice.HVDC`: status, limits, reliefs | Witnesses (`TellsLinks`), both ends and auditors (`check.HVDC`) | `Misrouters`, `DeratedLinks`, `TrippedLinks` |
 | `Slice.HVDC`: `TakenMW`, `BackMW` | Witnesses (`checkLinkBids`, `takenDrift`, `MeasureTakeBack`), both ends (`checkLinkResponse`), and each border's balance | `Misrouters`, `TolledLinks`; for `BackMW` only `TestNeitherAWitnessNorAnEndTakesAnAlteredLink` |

@@ -26,7 +26,7 @@ A single breaker's loss has fine parts throughout, and these could too.
 | field | checked by | the liar in `sim` |
 | --- | --- | --- |
 | `named_contingencies` | Everyone signs the roster. An amendment has a line for each one that changes. | none |
-| `Note.Hidden`: idle buses, ratings | They are the region's word, like a load of 1 W. They cannot change in an interval (`check.Answer`), and must be its stand-in's (`checkHidden`). | `NamedCheats` |
+| `Note.Hidden`: idle buses, ratings | They are the region's word, like a load of 1 W. They cannot change in an interval (`check.Answer`), and must be its stand-in's (`checkHidden`). No idle bus may make or take power (`HidesBusyBus`). | `NamedCheats` |
 | `Note.Hidden`: flows, take-back | Replicas, against the stand-in (`checkHidden`) | `NamedCheats` |
 | `Frozen.Idle` | Likewise, or against the disclosure (`showsNamedAlike`) | `NamedCheats` |
 | `Pair.Shares` | Witnesses, to the bit (`Vouch`), and the line's region or its auditors (`Audit.Steps`) | `Misnamers`, `NamedLies` |
