@@ -100,6 +100,7 @@ func withoutAwards(list model.Tallies) (bare model.Tallies) {
 
 // addBudgets adds each as a limit whose lever is what is left of it. One that has a cap is a group too.
 func (b *wholeBack) addBudgets(multipliers map[market.RowKey]float64) {
+	b.rooms = map[model.EntryName]int{}
 	for _, x := range b.budgets.all {
 		key := market.KeyOfSum(x.sum)
 		l := wholeLimit{b.standing(x.sum, -b.problem.Value(x.Unused), multipliers[key]), key, b.linear.Add(x.Unused), x.input}
@@ -108,6 +109,9 @@ func (b *wholeBack) addBudgets(multipliers map[market.RowKey]float64) {
 			b.linear.SetSlope(l.lever, yield)
 			b.debts = append(b.debts, takeback.Debt{MW: mw, Index: len(b.limits), Input: takeback.Debtor(key, x.input)})
 		}
+		if name, _ := x.sum.Entry(); name.Kind == model.RoomSum && l.Multiplier != 0 {
+			b.rooms[name] = len(b.limits)
+		}
 		b.limits = append(b.limits, l)
 		if x.sum.Cap > 0 {
 			g := wholeGroup{key, b.linear.Add(*x.Bought), x.input, b.problem.BoughtMW(x.Budget), x.sum.Cap - l.Multiplier}
@@ -115,6 +119,32 @@ func (b *wholeBack) addBudgets(multipliers map[market.RowKey]float64) {
 				b.linear.SetSlope(g.lever, rigid)
 			}
 			b.groups = append(b.groups, g)
+		}
+	}
+}
+
+// roomsOf gives the priced rooms that a bid takes, by their limits.
+func (b *wholeBack) roomsOf(bid int) (uses market.Uses) {
+	if bid >= len(b.bids)-len(b.links) {
+		return nil
+	}
+	if c := b.regions[b.bids[bid].input].Region.Bidders[b.bids[bid].unit].Coupling; c != nil {
+		for _, w := range c.Weights {
+			if limit, priced := b.rooms[w.Entry]; priced {
+				uses = append(uses, market.Use{Row: limit, PerMW: w.PerMW})
+			}
+		}
+	}
+	return uses
+}
+
+func (b *wholeBack) repriceRooms(byLimit map[int]float64) {
+	for limit, move := range byLimit {
+		b.changes[b.limits[limit].lever].Signal += move
+	}
+	for k := 0; k < len(b.bids) && len(byLimit) > 0; k++ {
+		for _, u := range b.roomsOf(k) {
+			b.changes[b.bids[k].lever].Signal -= float64(u.PerMW * byLimit[u.Row])
 		}
 	}
 }

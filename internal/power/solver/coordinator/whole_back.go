@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -23,6 +24,7 @@ type wholeBack struct {
 	limits   []wholeLimit // the islands' balances come first
 	groups   []wholeGroup
 	watched  map[model.PairLimit]bool // pairs that the solve did not need
+	rooms    map[model.EntryName]int  // the limit of each that has a price
 	movers   []takeback.Mover
 	debts    []takeback.Debt
 	changes  []ipm.Change // by lever, in the last Solve
@@ -257,8 +259,12 @@ func (b *wholeBack) Solve(pushesMW, paidMW []float64, untilted bool) []market.Br
 	}
 	b.changes, b.untilted = b.linear.Solve(pushes), untilted
 	b.market.Meter.Add(b.linear.TakeWork(), 1)
+	return takeback.Rooms{Rows: slices.Collect(maps.Values(b.rooms)), UsesOf: b.roomsOf, Reprice: b.repriceRooms, Breaches: b.breaches}.Settle(b.movers)
+}
 
-	bounds := market.Bounds{K: takeback.Tolerance, Untilted: untilted}
+// breaches are those of the last Solve.
+func (b *wholeBack) breaches() []market.Breach {
+	bounds := market.Bounds{K: takeback.Tolerance, Untilted: b.untilted}
 	for k := range b.bids {
 		bid := &b.bids[k]
 		bounds.Bid(k, &bid.Bid, bid.takenMW, bid.price, b.changes[bid.lever].Value, b.changes[bid.lever].Signal)

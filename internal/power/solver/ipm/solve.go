@@ -83,7 +83,7 @@ func (p *Problem) Step() (done bool, err error) {
 		return [2]float64{target - float64(r.move*r.pulls[0]), target + float64(r.move*r.pulls[1])}
 	})
 	length = p.lengthen(lacks, length, target)
-	if near && !(p.gapAfter(length) < p.gap/2) { // rounding allows no more digits
+	if near && !(p.gapAfter(length) < 0.9*p.gap) { // rounding allows no more digits
 		return true, nil
 	}
 	p.advance(length * (1 - min(max(left, leastBerth), widestBerth)))
