@@ -180,25 +180,3 @@ func TestARoomsPriceCannotHideAChoiceAmongEqualOffers(t *testing.T) {
 		t.Error("the regions must seal the true shares, and no others")
 	}
 }
-
-// Unit 2 gives up energy along its rising offer to keep the reserve, so the take-back raises that price. Unit 1 is full, and has no room
-// for its own award. Watts that were left in would start the next ramps, and a leader can have them out by asking for a central solve.
-func TestAFullUnitsIdleAwardLeavesNoWattsIn(t *testing.T) {
-	data := sketch{regions: []int{1, 2}, loadsMW: []float64{100, 100}, branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)},
-		gens: []grid.Gen{{Bus: 1, C1: 5}, {Bus: 1, C2: 0.5}, {Bus: 2, C1: 50}}}.split()
-	data[0].Gens[0].MaxMW, data[0].Gens[1].MaxMW = 40, 60
-	data[0].Reserves = []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 20, Price: 1}, {Gen: 1, Product: 2, MW: 20, Price: 1}, {Gen: 2, Product: 1, MW: 50}}
-	for _, r := range data {
-		r.ReserveRules.Products = []grid.Product{{Direction: grid.Up}, {Direction: grid.Down}}
-		r.Obligations = []grid.Obligation{{Requirement: spinning, MW: 15}, {Requirement: lowering, MW: 5}} // the second has unit 1 bid
-	}
-	wantNear(t, "the rising unit", reservingPool().solve(t, data).published[1].Gens[1].MW, 30, 1e-8)
-}
-
-// Unit 1 is at its minimum, and just content there. Watts that a central solve shifted to it would start the next ramps.
-func TestACentralSolveSharesEqualOffersToAFractionOfAWatt(t *testing.T) {
-	data := sketch{regions: []int{1, 2}, loadsMW: []float64{5, 5}, gens: []grid.Gen{{Bus: 1}, {Bus: 2}},
-		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
-	data[0].Gens[0].MinMW, data[1].Gens[0].MinMW = 10, -10
-	wantNear(t, "its output", newTestPool().centrally().solve(t, data).published[1].Gens[0].MW, 10, 1e-7)
-}

@@ -107,16 +107,15 @@ func (r *response) snapped() float64 {
 
 // miss is how far the response is from the optimum: its margin, or its distance from the bound that
 // the margin pushes it to, whichever is less. It leaves out what the rounding of the value explains.
-// Along a tilt, a margin that is as good as none is still tens of watts, so it counts for more in the second figure.
-func (r *response) miss() (plain, strict float64) {
+// Along a tilt, a price that is as good as none is still tens of watts, so prices count for more in the second figure.
+func (r *response) miss(isOutput bool) (plain, strict float64) {
 	room := r.room[0]
 	if r.margin > 0 {
 		room = r.room[1]
 	}
 	margin := math.Abs(r.margin) - float64(1e-15*r.rise*min(r.room[0], r.room[1]))
-	magnified := 1.0
-	if r.rise > 0 {
-		magnified = min(max(1, gentleRise/r.rise), mostMagnified)
+	if !isOutput {
+		return min(room, margin), min(room*mostMagnified, margin)
 	}
-	return min(room, margin), min(room, margin*magnified)
+	return min(room, margin), min(room, margin*min(max(1, gentleRise/r.rise), mostMagnified))
 }

@@ -207,7 +207,7 @@ func (p *Problem) survey() tally {
 			r.weigh()
 			p.weights[i] = p.weights[i].Plus(exactly(r.weight))
 			s.value = s.value.Plus(wide{Coarse: float64(r.side * r.value.Coarse), Fine: float64(r.side * r.value.Fine)})
-			plain, strict := r.miss()
+			plain, strict := r.miss(s.kind == price)
 			t.miss, t.strictMiss = max(t.miss, plain), max(t.strictMiss, strict)
 			t.add(r.place)
 		}

@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Unit 2 gives up energy along its rising offer to keep the reserve, so the take-back raises that price. Unit 1 is full, and has no room
+// for its own award. Watts that were left in would start the next ramps, and a leader can have them out by asking for a central solve.
+func TestAFullUnitsIdleAwardLeavesNoWattsIn(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{100, 100}, branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)},
+		gens: []grid.Gen{{Bus: 1, C1: 5}, {Bus: 1, C2: 0.5}, {Bus: 2, C1: 50}}}.split()
+	data[0].Gens[0].MaxMW, data[0].Gens[1].MaxMW = 40, 60
+	data[0].Reserves = []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 20, Price: 1}, {Gen: 1, Product: 2, MW: 20, Price: 1}, {Gen: 2, Product: 1, MW: 50}}
+	for _, r := range data {
+		r.ReserveRules.Products = []grid.Product{{Direction: grid.Up}, {Direction: grid.Down}}
+		r.Obligations = []grid.Obligation{{Requirement: spinning, MW: 15}, {Requirement: lowering, MW: 5}} // the second has unit 1 bid
+	}
+	wantNear(t, "the rising unit", reservingPool().solve(t, data).published[1].Gens[1].MW, 30, 1e-8)
+}
+
+// Unit 1 is at its minimum, and just content there. Watts that a central solve shifted to it would start the next ramps.
+func TestACentralSolveSharesEqualOffersToAFractionOfAWatt(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{5, 5}, gens: []grid.Gen{{Bus: 1}, {Bus: 2}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+	data[0].Gens[0].MinMW, data[1].Gens[0].MinMW = 10, -10
+	wantNear(t, "its output", newTestPool().centrally().solve(t, data).published[1].Gens[0].MW, 10, 1e-7)
+}
+
+type smallPlant struct{ maxMW, c2, c1, reserveMW, reservePrice float64 }
+
+func wantSameWatts(t *testing.T, loadMW, obligedMW float64, plants ...smallPlant) {
+	s := sketch{regions: []int{1, 2}, loadsMW: []float64{0, loadMW}, branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}
+	for _, p := range plants {
+		s.gens = append(s.gens, grid.Gen{Bus: 1, C2: p.c2, C1: p.c1})
+	}
+	data := priced(s.split())
+	for i, p := range plants {
+		data[0].Gens[i].MaxMW = p.maxMW
+		if p.reserveMW > 0 {
+			data[0].Reserves = append(data[0].Reserves, grid.ReserveOffer{Gen: i + 1, Product: 1, MW: p.reserveMW, Price: p.reservePrice})
+		}
+	}
+	data[0].Obligations = []grid.Obligation{{Requirement: spinning, MW: obligedMW}}
+	for _, r := range data {
+		r.ReserveRules.Products = []grid.Product{{Direction: grid.Up, Shortfall: []grid.ShortfallStep{{Share: 1, Price: 400}}}}
+	}
+	central := reservingPool().centrally().solve(t, data).published[1]
+	for i, g := range reservingPool().solve(t, data).published[1].Gens {
+		wantNear(t, "the central solve's output", central.Gens[i].MW, g.MW, 2e-7)
+	}
+}
+
+func TestBidsAndACentralSolveStartTheNextRampsAlike(t *testing.T) {
+	wantSameWatts(t, 50, 10, smallPlant{10, 0, 5, 30, 0}, smallPlant{40, 0, 15, 0, 0}, smallPlant{10, 0.5, 10, 30, 5}) // a still room
+	wantSameWatts(t, 30, 30, smallPlant{30, 0, 0, 20, 0}, smallPlant{60, 0, 0, 0, 0}, smallPlant{20, 0, 10, 0, 0})     // one that equal shares just fill
+}
+
+func TestBidsAndACentralSolveAgreeWhereEveryOfferTies(t *testing.T) {
+	if openbug.Expect(t, `the central solve's output is`) {
+		return
+	}
+	wantSameWatts(t, 30, 20, smallPlant{30, 0, 5, 30, 5}, smallPlant{10, 0, 0, 0, 0}, smallPlant{10, 0, 5, 20, 5})
+}
