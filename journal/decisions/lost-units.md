@@ -31,7 +31,7 @@ Every branch is screened against every such contingency, and every region is sho
 | --- | --- | --- |
 | `gens` | Everyone signs the roster, and an amendment lists each change. | none |
 | a lead in the wiring | Replicas: it is at the enrolled bus (`Whole`). Anyone who studies it: nothing else is at its end (`checkLeads`). | `TestAUnitIsLostOnlyAtItsEnrolledBus` |
-| `Capacities`, in a note and a stand-in | They are the region's word, like `pmax`. Replicas: they never change in an interval, and agree with each other and with any disclosure. | `LostUnitCheats` |
+| `Capacities`, in a note and a stand-in | They are the region's word, like `pmax`. Replicas: they never change in an interval, agree with each other and with any disclosure, and cover the outputs and awards. | `LostUnitCheats` |
 | the unit's output, and whether it is on | Replicas: the stand-in has the published output (`Claim.checkLeads`). | `TestARegionGivesOneAccountOfAUnitThatMayBeLost` |
 | `OwnPrices` | Its agent (`Inside`), or its auditors. Replicas: the bus's price less the lead's shadow price. Readers: just those units have one, and the revenue. | `LostUnitCheats` |
 | a lead's share in a pair | Witnesses, to the bit, and the line's region or its auditors | `Misnamers`, `NamedLies` |

@@ -27,7 +27,7 @@ Listing 170 plants gave the same counted work, in more steps. So did turning to 
 **Requirements are added up along a fixed binary tree** of the regions, in the roster's order. Showing each agent every region's awards would grow with the square of the pool. The islands' trees would not do, since a zone may span islands.
 The head has the requirements, so all agents seal the same prices.
 
-**Held awards lapse** with their region's stand-in if an amendment changes a product's direction or minutes.
+**Held awards lapse** with their region's stand-in if an amendment drops a product or a zone, or changes what its number means.
 
 ## Who checks each signed field
 

@@ -18,7 +18,7 @@ Nothing else was run.
 
 These showed no fault: the tallies of reserves and losses, a reader's sums of both, a unit's own price and lead, the range of `grid.IsLead`, and the entry of awards in a statement.
 
-These are suspected, and have no test:
+These were suspected. [A later attack](attack-reserves.md) confirmed the first three.
 
 - `checkFleet` allows rounding in proportion to angles that the replicas choose. The ground and each bus's balance seem to pin those, but no weak link was tried.
 - A stand-in outlasts an amendment that renumbers the zones, or swaps two products of one direction and time (`keepsProducts`). Its held obligations would then be charged under the new meaning.
