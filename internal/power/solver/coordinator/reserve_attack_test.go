@@ -44,6 +44,9 @@ func TestARegionPublishesTheAwardsThatACentralSolveGaveIt(t *testing.T) {
 	c := ownClaim(t, *p.regions[3].Claim(iv.final))
 	basedOn, slice := iv.inputs[iv.final-1][2].Report, &iv.updates[iv.final-1].Slices[2]
 	wantAbout(t, "", region.CheckFollows(c, basedOn, slice))
+	unobliged := ownClaim(t, c)
+	unobliged.Result.Outputs.Obligations = nil
+	wantAbout(t, "not the schedule", region.CheckFollows(unobliged, basedOn, slice))
 	addAward(c, model.Award{Gen: 13, Product: 3, MW: 1})
 	wantAbout(t, "not the schedule", region.CheckFollows(c, basedOn, slice))
 }

@@ -45,7 +45,8 @@ func (r Rooms) Settle(movers []Mover) []market.Breach {
 			undo[j], still[j] = -move, false
 		}
 		r.Reprice(moves)
-		if left = r.Breaches(); len(left) < len(fewest) {
+		left = r.Breaches()
+		if len(left) < len(fewest) {
 			fewest = left
 			clear(undo)
 		}
