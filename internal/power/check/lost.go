@@ -28,12 +28,15 @@ func (c Claim) checkLosses(o *grid.Outline, k ToleranceFactor) error {
 	if out.LossMW != model.Rounded(told.TakenMW(), model.StepsPerUnit) {
 		return errors.New("it publishes other losses than its share")
 	}
-	for i := 0; told != nil && i < len(b.Buses); i++ {
-		if parts, listed := out.PartsAt(b.Buses[i]); listed && !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
-			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", b.Buses[i])
+	if err := c.checkParts(o, k); err != nil { // so none is listed in a pool without losses
+		return err
+	}
+	for i, bus := range b.Buses {
+		if parts, listed := out.PartsAt(bus); listed && !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
+			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", bus)
 		}
 	}
-	return c.checkParts(o, k)
+	return nil
 }
 
 // checkParts sees that each price has its island's energy, and bounds its loss part. CheckPriceRange bounds the rest of it.
