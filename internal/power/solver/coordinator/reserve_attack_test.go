@@ -67,6 +67,7 @@ func TestCapacitiesCannotContradictOutputsAwardsOrTheEnrolment(t *testing.T) {
 	}{
 		{"", func(c check.Claim) { addAward(c, model.Award{Gen: 13, Product: 3, MW: 100}) }},
 		{"than its capacity", func(c check.Claim) { addAward(c, model.Award{Gen: 13, Product: 2, MW: 331}) }},
+		{"does not have", func(c check.Claim) { addAward(c, model.Award{Gen: 13, Product: 4, MW: 1}) }},
 		{"than its capacity", stating(func(C) C { return nil })},
 		{"than its capacity", stating(func(list C) C { list[len(list)-1].MW = 1; return list })},
 		{"enrolled units", stating(func(list C) C { return append(list, contingency.Capacity{Bus: 9, MW: 1}) })},
