@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -54,13 +53,11 @@ func wantSameWatts(t *testing.T, loadMW, obligedMW float64, plants ...smallPlant
 }
 
 func TestBidsAndACentralSolveStartTheNextRampsAlike(t *testing.T) {
-	wantSameWatts(t, 50, 10, smallPlant{10, 0, 5, 30, 0}, smallPlant{40, 0, 15, 0, 0}, smallPlant{10, 0.5, 10, 30, 5}) // a still room
-	wantSameWatts(t, 30, 30, smallPlant{30, 0, 0, 20, 0}, smallPlant{60, 0, 0, 0, 0}, smallPlant{20, 0, 10, 0, 0})     // one that equal shares just fill
+	wantSameWatts(t, 50, 10, smallPlant{10, 0, 5, 30, 0}, smallPlant{40, 0, 15, 0, 0}, smallPlant{10, 0.5, 10, 30, 5})  // a still room
+	wantSameWatts(t, 30, 30, smallPlant{30, 0, 0, 20, 0}, smallPlant{60, 0, 0, 0, 0}, smallPlant{20, 0, 10, 0, 0})      // one that equal shares just fill
+	wantSameWatts(t, 30, 30, smallPlant{60, 0, 15, 0, 0}, smallPlant{20, 0.5, 10, 30, 5}, smallPlant{10, 0, 10, 30, 5}) // a unit that is held after microwatts
 }
 
 func TestBidsAndACentralSolveAgreeWhereEveryOfferTies(t *testing.T) {
-	if openbug.Expect(t, `the central solve's output is`) {
-		return
-	}
 	wantSameWatts(t, 30, 20, smallPlant{30, 0, 5, 30, 5}, smallPlant{10, 0, 0, 0, 0}, smallPlant{10, 0, 5, 20, 5})
 }

@@ -25,6 +25,8 @@ const (
 	// A step that is shorter than longStep gets up to so many more correctors.
 	longStep       = 0.9
 	moreCorrectors = 2
+	// Close to the optimum, so many steps that fail to cut the gap give way to a plainStep.
+	mostPlainSteps = 10
 )
 
 // What each kind of work costs in one iteration, in nanoseconds.
@@ -83,11 +85,26 @@ func (p *Problem) Step() (done bool, err error) {
 		return [2]float64{target - float64(r.move*r.pulls[0]), target + float64(r.move*r.pulls[1])}
 	})
 	length = p.lengthen(lacks, length, target)
-	if near && !(p.gapAfter(length) < 0.9*p.gap) { // rounding allows no more digits
-		return true, nil
+	if (near || met && p.plainSteps > 0) && !(p.gapAfter(length) < 0.9*p.gap) {
+		p.plainSteps++
+		if near && p.plainSteps > mostPlainSteps { // rounding allows no more digits
+			return true, nil
+		}
+		length = p.plainStep(lacks)
 	}
 	p.advance(length * (1 - min(max(left, leastBerth), widestBerth)))
 	return false, nil
+}
+
+// plainStep aims at the central path with no corrector, and goes only as far as the gap falls. Among tilted
+// offers a corrected step can overshoot from one bound to another, some watts from the optimum.
+func (p *Problem) plainStep(lacks []pair) (length float64) {
+	target := float64(mostLeft * p.gap)
+	length = float64(longStep * p.direct(lacks, func(*response) [2]float64 { return [2]float64{target, target} }))
+	for p.gapAfter(length/2) < p.gapAfter(length) && length > widestBerth {
+		length /= 2
+	}
+	return length
 }
 
 // firstGap is larger than any amount times any price that the optimum is likely to have. From a smaller one the
@@ -329,7 +346,7 @@ func (p *Problem) Rewind(gap float64) {
 		at = len(p.marks) - 1
 	}
 	m := p.marks[at]
-	p.gap, p.unmet, p.marks = m.gap, 1, p.marks[:at]
+	p.gap, p.unmet, p.marks, p.plainSteps = m.gap, 1, p.marks[:at], 0
 	for i := range p.nodes {
 		p.nodes[i].value = pair{}
 	}
