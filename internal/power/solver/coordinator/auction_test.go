@@ -94,7 +94,7 @@ func TestEasierMarketsLeadToTheSameAnswer(t *testing.T) {
 			m.AddSums(model.SumsOfPairs(direct.Pairs, 30))
 			m.DirectWork = 0
 			staged, err := leader.clear(m)
-			if err != nil || !slices.EqualFunc(staged.Slices, direct.Slices, sameSchedule) {
+			if err != nil || !slices.EqualFunc(staged.Slices, direct.Slices, sameSchedule) || apartMW(staged, direct) > mostApartMW {
 				t.Errorf("seed %d, from a %s start: %v, or other prices", seed, start, err)
 			}
 		}

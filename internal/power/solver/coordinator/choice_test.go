@@ -220,7 +220,10 @@ func (tb *table) play(data []*grid.Region, absent map[int]bool, p ploy, leader, 
 
 func (g *game) issue(p ploy) (u *model.Update, err error) {
 	if p.doctor != nil {
-		return g.fakeCentralSolve(p.doctor)
+		if u, err = g.fakeCentralSolve(p.doctor); err == nil && !g.alone && g.witness.Check(g.in, u) != check.Follows {
+			return nil, errors.New("the witness does not countersign")
+		}
+		return u, err
 	}
 	if p.updates != nil && !g.fellBack && !slices.ContainsFunc(g.in, func(in model.Input) bool { return in.Report != nil && in.Report.Steps >= model.CentralStep-3 }) {
 		p.updates(g, func(wanted *model.Update) bool {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -60,4 +61,28 @@ func TestBidsAndACentralSolveStartTheNextRampsAlike(t *testing.T) {
 
 func TestBidsAndACentralSolveAgreeWhereEveryOfferTies(t *testing.T) {
 	wantSameWatts(t, 30, 20, smallPlant{30, 0, 5, 30, 5}, smallPlant{10, 0, 0, 0, 0}, smallPlant{10, 0, 5, 20, 5})
+}
+
+// Once branch 2 is lost, branch 3 carries all the load, whichever unit serves it. But that factor of 1 is rounded, so the
+// pair's price tells the units apart. Then the first trips, and the second must climb by just its ramp limit.
+func TestARoundedFactorMovesNoWattsAmongEqualOffers(t *testing.T) {
+	if openbug.Expect(t, `the next price is`) {
+		return
+	}
+	s := sketch{regions: []int{1, 2, 1}, loadsMW: []float64{0, 0, 200}, gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 2, C1: 10}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.3, 0), sketchedLine(2, 3, 0.1, 0), sketchedLine(1, 3, 0.1, 0)}}
+	s.branches[2].EmergencyMW = 150
+	data := underPenalties(s.split())
+	for _, r := range data {
+		r.Contingencies.Branches = []int{2}
+	}
+	inForceMW := newTestPool().solve(t, data).published[2].SetPointsMW()
+
+	s.loadsMW[2] = 110
+	data = s.split()
+	data[0].Gens[0].InService, data[1].Gens[0].RampUp = false, 2
+	for i := range data {
+		data[i] = data[i].Under(grid.DefaultMarket(), inForceMW)
+	}
+	wantNear(t, "the next price", newTestPool().solve(t, data).published[2].Prices[0].LMP, 10, 1e-3)
 }

@@ -15,7 +15,7 @@ import (
 
 // The equations of a take-back leave open how much is taken back, and how twins share a shadow price. So a witness
 // works it out again. It allows the leader's to differ by a share of its size. That is wider after a central solve,
-// since processors may not even start from the same optimum.
+// since two releases may not even start from the same optimum.
 const roundBackShare, centralBackShare = 1e-6, 1e-3
 
 // choosesItsTakeBack reports whether a round that may be the last has another take-back than follows from its point.

@@ -60,7 +60,7 @@ func (s *Solver) checkRound(m *market.Problem, p *market.Point, u *model.Update)
 
 // checkSchedule judges a central solve that meets the optimality conditions.
 // Those leave equal offers open, so a witness also makes the solve itself. That
-// starts from nothing but the disclosures. Processors may round it differently, so a difference is no proof.
+// starts from nothing but the disclosures. Another release may round it differently, so a difference is no proof.
 // A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
 func (s *Solver) checkSchedule(m *market.Problem, u *model.Update) check.Verdict {
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs) // for the copies on which it was examined
@@ -81,18 +81,20 @@ func sameSolve(a, b *model.Update) bool {
 	ourNames, ours := splitFigures(a)
 	theirNames, theirs := splitFigures(b)
 	return bytes.Equal(ourNames, theirNames) && slices.EqualFunc(ours, theirs, samePrice) &&
-		slices.EqualFunc(a.Slices, b.Slices, sameSchedule) && apartMW(a, b) <= mostApartMW &&
-		sameTakeBack(a, b, centralBackShare)
+		slices.EqualFunc(a.Slices, b.Slices, sameSchedule) && sameTakeBack(a, b, centralBackShare) &&
+		apartMW(a, b) <= mostApartMW
 }
 
-// mostApartMW bounds the differences in all the outputs of two central solves together. Those of thousands of
-// loads that share a shortage would otherwise add up. Half of it moves from some to others, which is $500 an hour at $5,000.
-const mostApartMW = 0.2
+// mostApartMW bounds the differences in all the outputs of two central solves together, and in their take-backs. Units ramp
+// from those, so a leader that could move 5 W could choose the next price. It leaves room for a release that takes another path to the optimum.
+const mostApartMW = 2e-8
 
 func apartMW(a, b *model.Update) (mw float64) {
 	for i, s := range a.Slices {
+		mw += model.DistanceMW(s.BackMW, b.Slices[i].BackMW)
 		for k, l := range s.HVDC {
-			mw += model.DistanceMW(l.TakenMW, b.Slices[i].HVDC[k].TakenMW)
+			other := &b.Slices[i].HVDC[k]
+			mw += model.DistanceMW(l.TakenMW, other.TakenMW) + model.DistanceMW(l.BackMW, other.BackMW)
 		}
 		if s.Schedule != nil {
 			mw += model.DistanceMW(s.Schedule.OutputMW, b.Slices[i].Schedule.OutputMW)
@@ -134,13 +136,9 @@ func splitFigures(u *model.Update) (names []byte, shadows []float64) {
 	return wire.Encode(&bare), shadows
 }
 
-func near(bound float64) func(x, y float64) bool {
-	return func(x, y float64) bool { return dense.Within(bound+1e-9*math.Abs(x), x-y) }
-}
+func samePrice(x, y float64) bool { return dense.Within(1e-3+1e-9*math.Abs(x), x-y) }
 
-var samePrice = near(1e-3)
-
-// sameSchedule compares two valid slices of a central solve, to 10 kW and a tenth of a cent. The shadow
+// sameSchedule compares the prices in two valid slices of a central solve, to a tenth of a cent. The shadow
 // prices count too, since the prices inside a region follow from those.
 func sameSchedule(a, b model.Slice) bool {
 	if !slices.EqualFunc(slices.Concat(a.Prices, a.TieShadows, a.LineShadows), slices.Concat(b.Prices, b.TieShadows, b.LineShadows), samePrice) {
@@ -151,8 +149,7 @@ func sameSchedule(a, b model.Slice) bool {
 	}
 	ours, theirs := model.Boundary{Binding: a.Schedule.Binding}, model.Boundary{Binding: b.Schedule.Binding}
 	differs := func(c model.Constraint) bool { return !samePrice(ours.Shadow(c.Branch), theirs.Shadow(c.Branch)) }
-	return !slices.ContainsFunc(slices.Concat(ours.Binding, theirs.Binding), differs) && len(a.Schedule.FlowsMW) == len(b.Schedule.FlowsMW) &&
-		slices.EqualFunc(a.Schedule.OutputMW, b.Schedule.OutputMW, near(0.01))
+	return !slices.ContainsFunc(slices.Concat(ours.Binding, theirs.Binding), differs) && len(a.Schedule.FlowsMW) == len(b.Schedule.FlowsMW)
 }
 
 // CheckUnfit reports whether the witness's own central solve also fails, and

@@ -1,0 +1,73 @@
+package coordinator
+
+import (
+	"math"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/power/solver/clearing"
+)
+
+// rampAfter has two equal units share 100 MW, under some leader. The second then trips, and the first must climb by just its ramp limit.
+// It returns what the leader took from the first, and that next price. A play that the witness stops takes nothing, and has no price.
+func rampAfter(t *testing.T, p ploy) (takenMW, price float64) {
+	tb := &table{usualMethod, false, map[int]*region.Region{}, map[int]*model.StandIn{}, map[int]float64{}, 1, NewSolver(hard), NewSolver(hard)}
+	regions := func(loadMW float64, tripped bool) []*grid.Region {
+		data := sketch{regions: []int{1, 2}, loadsMW: []float64{0, loadMW}, gens: []grid.Gen{{Bus: 1, C1: 1}, {Bus: 1, C1: 1}},
+			branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+		gens := data[0].Gens
+		gens[0].MaxMW, gens[0].RampUp, gens[1].MaxMW, gens[1].InService = 100, 2, 100, !tripped
+		for i := range data {
+			data[i] = data[i].Under(grid.DefaultMarket(), tb.inForceMW)
+		}
+		return data
+	}
+	first, err := tb.play(regions(100, false), nil, p, NewSolver(hard), &Solver{Overdue: p.doctor != nil})
+	if err != nil {
+		return 0, 0
+	}
+	first.keep()
+	tb.interval++
+	next, err := tb.play(regions(60, true), nil, ploy{}, tb.leader, tb.witness)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return 50 - tb.inForceMW[1], next.results[1].Outputs.Prices[0].LMP
+}
+
+func wantNoPlantedWatts(t *testing.T, mostMW float64, taking func(mw float64) ploy) {
+	_, price := rampAfter(t, taking(0))
+	wantNear(t, "the price after an honest leader", price, 1, 1e-3)
+	for mw := 5e-3; mw > 1e-10; mw /= 2 {
+		if takenMW, price := rampAfter(t, taking(mw)); math.Abs(takenMW) > mostMW || price > 1.001 {
+			t.Errorf("the leader moved %.3g MW, and the next price is $%v", takenMW, price)
+		}
+	}
+}
+
+func TestALeaderPlantsNoWattsInACentralSolve(t *testing.T) {
+	wantNoPlantedWatts(t, 1e-8, func(mw float64) ploy {
+		return ploy{doctor: func(d *model.Disclosure) {
+			if len(d.Gens) > 0 {
+				d.Gens[0].C1 += 2 * mw * model.TieRise / d.Gens[0].MaxMW
+			}
+		}}
+	})
+}
+
+func TestALeaderPlantsNoWattsInARoundOfBids(t *testing.T) {
+	wantNoPlantedWatts(t, 2e-9, func(mw float64) ploy {
+		return ploy{updates: func(g *game, try func(*model.Update) bool) {
+			m, err := g.leader.market(g.in)
+			if err != nil || g.in[0].Bids() == nil || len(g.in[0].Bids().Offers) < 2 || m.Factorise() != nil {
+				return
+			}
+			p := clearing.Solve(m, nil, g.leader.factors)
+			p.TakenMW[0] -= mw
+			p.TakenMW[1] += mw
+			try(clearing.Update(m, p))
+		}}
+	})
+}
