@@ -24,7 +24,7 @@ func (c Claim) checkStatus(o *grid.Outline) error {
 	if status.HidesSupply() {
 		return errors.New("it makes power where it has said that it has no source")
 	}
-	if len(c.Contingencies.Named) > 0 && status.HidesBusyBus() {
+	if status.HidesBusyBus() { // even if no contingency is named yet, since the stand-in outlasts that
 		return errors.New("it makes or takes power at a bus that it has called idle")
 	}
 	withoutOffers := status.Dead(nil)

@@ -11,6 +11,9 @@ import (
 // A named contingency that cuts such a bus off would be guarded against with a branch left closed, and so limit the neighbours' lines.
 func (s Status) HidesBusyBus() bool {
 	f := &s.StandIn.Frozen
+	if len(f.Idle) == 0 {
+		return false
+	}
 	study, err := Study(f.Wiring, f.Equivalent.Region, f.Equivalent.Ties)
 	if err != nil { // no stand-in with such a network opens
 		return false

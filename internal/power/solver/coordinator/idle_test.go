@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/region"
 )
 
 // Region 1 is a star about bus 1. Bus 2 has a load, bus 3 a unit that just serves its own, bus 4 a load that is cut off, and bus 5 a link.
@@ -36,4 +37,24 @@ func TestNoBusThatMakesOrTakesPowerCanBeCalledIdle(t *testing.T) {
 			wantVerdict(t, at, claim.Consistent(&outline), want)
 		}
 	}
+}
+
+// An amendment may bring the first named contingency while the region is absent, and its stand-in is then believed.
+func TestNoBusyBusCanBeCalledIdleBeforeAnyContingencyIsNamed(t *testing.T) {
+	data := securedRing()
+	iv := newTestPool().solve(t, data)
+	claim := ownClaim(t, *iv.regions[1].Claim(iv.final))
+	claim.StandIn.Idle = contingency.BitmapOf(len(data[0].Buses), func(int) bool { return true })
+	wantAbout(t, "called idle", claim.Consistent(new(data[0].Outline())))
+}
+
+func TestAStandInHasItsDisclosuresIdleBusesBeforeAnyContingencyIsNamed(t *testing.T) {
+	data := securedRing()
+	data[0].Buses = append(data[0].Buses, grid.Bus{ID: 100})
+	iv := newTestPool().centrally().solve(t, data)
+	claim := ownClaim(t, *iv.regions[1].Claim(iv.final))
+	basedOn, slice := iv.inputs[iv.final-1][0].Report, &iv.updates[iv.final-1].Slices[0]
+	wantAbout(t, "", region.CheckFollows(claim, basedOn, slice))
+	claim.StandIn.Idle = make(contingency.Bitmap, len(claim.StandIn.Idle))
+	wantAbout(t, "its idle buses", region.CheckFollows(claim, basedOn, slice))
 }
