@@ -1,6 +1,7 @@
 package docs_test
 
 import (
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -24,6 +25,28 @@ func TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch(t *
 		out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data)
 		if (inGo == nil) != (owner == lister) || (inPython == nil) != (owner == lister) {
 			t.Errorf("on a line of region %d: %v; %s", 1+owner, inGo, out)
+		}
+	}
+}
+
+func TestEveryReaderTakesOverloadsWithAndWithoutAPriceOnOneBranch(t *testing.T) {
+	need(t, "python3")
+	const lister = 4
+	for unpriced := range 3 {
+		p := pooltest.New(7, 2)
+		p.SaveSecure()
+		roster := p.Pool.Current()
+		line := func(index int) int { return roster.Agents[index].Territory.Lines[0] }
+		var sums []model.BindingSum
+		for k := range 3 {
+			sums = append(sums, model.BindingSum{Branch: line(lister), Contingency: line(k), Shadow: roster.Settings.Market.ContingencyPriceCap / 2})
+		}
+		sums[unpriced].Shadow, sums[unpriced].OverMW = 0, 9
+		sums[slices.IndexFunc(sums, func(s model.BindingSum) bool { return !s.Unguarded() })].OverMW = 4
+		data := must(document.WriteOutcome(p.Pool, p.SaveAltered(func(parts []dispatch.Part) { parts[lister].Listing.Sums = sums })))
+		_, inGo := document.ReadOutcome(p.Pool, data)
+		if out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data); inGo != nil || inPython != nil {
+			t.Errorf("with no price on pair %d: %v; %s", unpriced, inGo, out)
 		}
 	}
 }

@@ -422,23 +422,26 @@ func besideATunedRow(t *testing.T, shiftMW float64, absent map[int]bool) (floode
 		t.Fatalf("left out: %v; flooded: %v and %v; priced pairs: %d", iv.leftOut, iv.boundaries[1].Flooded, b.Flooded, len(b.Pairs()))
 	}
 
-	if !iv.boundaries[1].Flooded { // so every agent has held every pair
-		return false
-	}
-
 	// The judge's work is the cube of the buses, so it is given the row as the one line that it amounts to.
 	s, short := iv.security(judged), judged[0].Clone()
 	short.Buses = append(short.Buses[:2], grid.Bus{ID: from})
 	short.Lines = append(short.Lines[:1], grid.Branch{ID: from, From: 1, To: from, InService: true, MWPerRad: 1000})
-	s.Flooded = map[int]bool{from: true}
-	if len(s.UnpricedMW) != heldPairs+1 {
+	flooded = iv.boundaries[1].Flooded
+	s.Flooded = map[int]bool{from: flooded}
+	for pair, shadow := range maps.Clone(s.Shadow) {
+		if pair[0] >= 1000 && pair[0] < from {
+			s.Shadow[[2]int{from, pair[1]}] += shadow
+			delete(s.Shadow, pair)
+		}
+	}
+	if flooded && len(s.UnpricedMW) != heldPairs+1 {
 		t.Errorf("%d of the row's lines are listed", len(s.UnpricedMW))
 	}
 	maps.DeleteFunc(s.UnpricedMW, func(pair [2]int, _ float64) bool { return pair[0] != from })
 	if err := gridtest.CheckSecure([]*grid.Region{short, judged[1], judged[2]}, iv.dispatch, s); err != nil {
 		t.Error(err)
 	}
-	return true
+	return flooded
 }
 
 func TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded(t *testing.T) {
@@ -520,5 +523,32 @@ func TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber(t *testing.T) {
 	forced, usual := newTestPool().centrally().playUnjudged(t, data).boundaries[2], newTestPool().playUnjudged(t, data).boundaries[2]
 	if forced.Flooded || !slices.EqualFunc(forced.Prices, usual.Prices, samePrice) {
 		t.Errorf("flooded: %v, with prices of %v and not %v", forced.Flooded, forced.Prices, usual.Prices)
+	}
+}
+
+func TestEveryAgentSealsAFloodBesideLossesLinksAndLostUnits(t *testing.T) {
+	t.Parallel()
+	listed := 0
+	for seed := range longtest.Choose[uint64](60, 600) {
+		data := tunedGrid(seed, 1e-3, true)
+		if data == nil || CheckResonance(data) != nil {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			gridtest.RandomPoints(seed, 0, addRandomLinks(data, seed, 0))
+			losing(data, gridtest.RandomLosses(data, seed))
+			p := newTestPool().centrally()
+			p.before = floodAll
+			for _, absent := range []map[int]bool{nil, {1 + int(seed)%len(data): true}} {
+				p.absent = absent
+				for _, b := range p.playUnjudged(t, data).boundaries {
+					wantAbout(t, "", new(b.Listing()).Validate())
+					listed += len(b.Breaches)
+				}
+			}
+		})
+	}
+	if listed < 30 {
+		t.Errorf("only %d overloads were listed", listed)
 	}
 }
