@@ -11,7 +11,7 @@
 
 ## Once floods were listed
 
-[Nothing is excused or counted now.](../decisions/magnified-outages.md#listed-and-not-counted) No second reader has checked these either.
+[Nothing is excused or counted now.](../decisions/magnified-outages.md#listed-and-not-counted) [A second reader has checked these](attack-market-cures.md#the-changed-tests).
 
 | test | change |
 | --- | --- |

@@ -23,7 +23,7 @@ The reviewer then changed this, and [another has checked it](review-late-changes
 | `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | In two cases two other agents now hold the interval up. Two cases are new. | [Two strikes alone](../bugs/consensus/strikes-of-an-honest-region.md) no longer leave a region out. |
 | `TestALeaderCannotGoOnIgnoringARegionsReports` | It watches the third leader for 12 s, where it was 6 s. | It stopped before an objection to the third leader fell due, so it passed without the bound on objections. The first two still have 6 s. |
 
-Nobody else has checked these:
+[A second reader has checked these](attack-market-cures.md#the-changed-tests):
 
 | test | change | why |
 | --- | --- | --- |

@@ -11,4 +11,4 @@
 **A second reader's verdict,** from the diffs of a674fed0 and 74c5763b alone: the first two are as strict as before, and the bounds in `gridtest.Losses` are stricter. Its mean price keeps its tolerance, but now copies the solver's tilt, and so cannot show that the tilt passes a cent.
 `miscounting` is narrower: no leader now alters a requirement or a room in a closing round that has no take-back. The change to the fuzz was not read.
 
-Not yet read by another: `sim`'s `TestALossPartCannotHideAnAbsurdInsidePrice` is no longer expected to fail, and also demands that the liar alone is named and absent.
+[Read by another](attack-market-cures.md#the-changed-tests): `sim`'s `TestALossPartCannotHideAnAbsurdInsidePrice` is no longer expected to fail, and also demands that the liar alone is named and absent.

@@ -1,6 +1,6 @@
 # Tests that changed when ties were weighed apart
 
-Nobody else has checked these yet.
+[A second reader has checked these](attack-market-cures.md#the-changed-tests).
 
 - `TestMalformedLossesAreTurnedDown`: a piece whose lines weigh nothing is now valid if a tie has weight. That case now clears the ties too, and five cases are new.
 - `gridtest.BusyBuses`, by which named contingencies are judged, now counts a link only if both its ends have it in service.

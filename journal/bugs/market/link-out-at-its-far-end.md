@@ -10,6 +10,6 @@ And the judge failed any dispatch that had a link with an undispatched end among
 **Fix.** It now leaves links out of both. Whoever joins the two ends adds `HVDC.Terminals`: the replicas from the inputs, and an agent from the links that it has checked against its neighbours'.
 A link that only one end lists is now among a document's `unpaired_links`. It cannot be left out, since that end has sealed it.
 
-`interior.withoutStranded` also reads only its own ends of ties. It acts only where reactances cancel exactly on the one way to a piece, and was not changed.
+`interior.withoutStranded` also reads only its own ends of ties. It acts only where reactances cancel exactly on the one way to a piece, and [is still wrong there](../../reviews/attack-market-cures.md#found).
 
 **Test.** `TestALinkThatItsFarEndHasOutLeavesItsBusIdle` and `TestALinkThatItsFarEndHasOutFeedsNoIsland`, in `internal/lab/sim`. `TestALinkWithAnUndispatchedEndIsNotAmongTheLinks`, in `document`.
