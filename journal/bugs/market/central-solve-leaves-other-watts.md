@@ -16,12 +16,12 @@ The count is of 1,000 pools like those of `scripts/check-pools`, with harder edg
 
 The stricter end takes 3% more iterations at 9,000 buses. At first it made one solve stall that had succeeded, so it now yields to the old one when the gap stops falling.
 
+Seven of 2,500 such pools still differed, by up to 50 W. [Equal shares](../../decisions/equal-shares.md) has their causes and cures, and those of a leader that plants watts on purpose.
+
 ## What is left
 
-Five of 2,500 such pools still differ, by 0.3 to 50 W, though no price did. So do two of 20,000 markets of three units, by 5 W.
+The take-back puts back at most 800 W a unit, and only where rounding is under $10⁻¹⁰/MWh. Two 3,000 MW units behind a pair at its $2,000 cap are left 1.2 kW off, with nobody at fault.
+An exact ramp is then priced at $5,000 for $10. `TestARoundedFactorMovesNoKilowattsAmongEqualOffers`
 
-- In the one that was read, a room was 0.3 W from full. The take-back holds a unit at its own limit, but cuts its causes at a room that has no price. To hold it there, an update would need a room that has a price only in the take-back.
-  `TestBidsAndACentralSolveAgreeWhereEveryOfferTies`
-- By reading only: a witness lets a central solve differ from its own by 10 kW a unit among equal offers, so a leader could put such watts there on purpose. Witnesses would have to demand the same bits.
-
-Telemetry removes both, since the unit then does not start from its set point.
+The watts grow with a unit's range, which is only its ramp's once it has a start, and with the error of the factor, which we have not measured on large grids.
+Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.

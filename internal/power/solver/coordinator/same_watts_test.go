@@ -63,20 +63,26 @@ func TestBidsAndACentralSolveAgreeWhereEveryOfferTies(t *testing.T) {
 	wantSameWatts(t, 30, 20, smallPlant{30, 0, 5, 30, 5}, smallPlant{10, 0, 0, 0, 0}, smallPlant{10, 0, 5, 20, 5})
 }
 
+func TestDearOffersAreSharedAsExactlyAsCheapOnes(t *testing.T) {
+	data := sketch{regions: []int{1, 2}, loadsMW: []float64{0, 100}, gens: []grid.Gen{{Bus: 1, C1: 900}, {Bus: 1, C1: 900}},
+		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+	data[0].Gens[0].MinMW, data[0].Gens[0].MaxMW, data[0].Gens[1].MaxMW = 10, 410, 400
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		wantNear(t, "the first unit", p.solve(t, data).published[1].Gens[0].MW, 55, 1e-10)
+	}
+}
+
 // Once branch 2 is lost, branch 3 carries all the load, whichever unit serves it. But that factor of 1 is rounded, so the
 // pair's price tells the units apart. Then the first trips, and the second must climb by just its ramp limit.
-func TestARoundedFactorMovesNoWattsAmongEqualOffers(t *testing.T) {
-	if openbug.Expect(t, `the next price is`) {
-		return
-	}
+func wantAnExactRampAfterATie(t *testing.T, p *testPool, sizeMW float64) {
 	s := sketch{regions: []int{1, 2, 1}, loadsMW: []float64{0, 0, 200}, gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 2, C1: 10}},
 		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.3, 0), sketchedLine(2, 3, 0.1, 0), sketchedLine(1, 3, 0.1, 0)}}
 	s.branches[2].EmergencyMW = 150
 	data := underPenalties(s.split())
 	for _, r := range data {
-		r.Contingencies.Branches = []int{2}
+		r.Contingencies.Branches, r.Gens[0].MaxMW = []int{2}, sizeMW
 	}
-	inForceMW := newTestPool().solve(t, data).published[2].SetPointsMW()
+	inForceMW := p.solve(t, data).published[2].SetPointsMW()
 
 	s.loadsMW[2] = 110
 	data = s.split()
@@ -85,4 +91,16 @@ func TestARoundedFactorMovesNoWattsAmongEqualOffers(t *testing.T) {
 		data[i] = data[i].Under(grid.DefaultMarket(), inForceMW)
 	}
 	wantNear(t, "the next price", newTestPool().solve(t, data).published[2].Prices[0].LMP, 10, 1e-3)
+}
+
+func TestARoundedFactorMovesNoWattsAmongEqualOffers(t *testing.T) {
+	wantAnExactRampAfterATie(t, newTestPool(), 400)
+	wantAnExactRampAfterATie(t, newTestPool().centrally(), 400)
+}
+
+func TestARoundedFactorMovesNoKilowattsAmongEqualOffers(t *testing.T) {
+	if openbug.Expect(t, `the next price is`) {
+		return
+	}
+	wantAnExactRampAfterATie(t, newTestPool(), 3000)
 }

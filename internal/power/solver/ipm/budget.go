@@ -64,7 +64,7 @@ func (p *Problem) BoughtMW(b *Budget) float64 {
 func (p *Problem) Shadow(b *Budget) float64 {
 	shadow := max(0, p.nodes[b.node].value[price].Coarse)
 	switch {
-	case p.Value(b.Unused) < 0:
+	case -p.Value(b.Unused) > min(exact, mostMagnified*shadow): // as in miss, since a few watts of a free offer cost next to nothing
 		return 0
 	case b.priceCap > 0 && (p.BoughtMW(b) > 0 || shadow > b.priceCap):
 		return b.priceCap
