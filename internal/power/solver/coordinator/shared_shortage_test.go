@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -117,4 +118,11 @@ func TestTheShortageOfAnInterconnectionEndsInBids(t *testing.T) {
 	if movedMW := mostMoved(t, newTestPool().solve(t, data)); movedMW > 1e-5 {
 		t.Errorf("%.2g MW moves", movedMW)
 	}
+}
+
+func TestAThousandEqualUnitsAtOneBusFailNoCentralSolve(t *testing.T) {
+	if openbug.Expect(t, `would be left out`) {
+		return
+	}
+	newTestPool().centrally().solve(t, row(90_000, slices.Repeat([]grid.Gen{{MaxMW: 100, C1: 5000}}, 1000)...))
 }
