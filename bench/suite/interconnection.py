@@ -15,7 +15,7 @@ from .market import MARKET
 from .table import MISS, short
 
 FAST = WAN | {"agent_mbit_s": 1000, "replica_mbit_s": 1000}
-SHORT_INTERVALS = 6  # a published grid switches a line in 4, and is short in 6
+SHORTAGE = 6  # a published grid switches a line in interval 4, and is short in 6
 
 
 @functools.cache
@@ -23,12 +23,12 @@ def target(bench: Bench, name: str) -> list[Path]:
     """A list of that published workload, or an empty one. A quick run takes a small synthetic grid in its place."""
     archive, folder = SHARED / "targets" / f"{name}-400.tar.gz", bench.folder("unpacked")
     if bench.quick:
-        return [bench.synth(SHORT_INTERVALS, switches=(*MARKET, "--switchings=1"))]
+        return [bench.synth(SHORTAGE, switches=(*MARKET, "--switchings=1"))]
     if not archive.is_file():
         bench.table.note(f"skipped: {name}, as there is no ../shared/targets")
         return []
     shutil.unpack_archive(archive, folder)
-    return [bench.vary(folder / f"{name}-400", **({"intervals": SHORT_INTERVALS} if bench.short else {}))]
+    return [bench.vary(folder / f"{name}-400", **({"intervals": SHORTAGE} if bench.short else {}))]
 
 
 def recut(bench: Bench, workload: Path, regions: int, first: int = 0, **scenario: object) -> Path:
@@ -146,3 +146,32 @@ def hardship(bench: Bench) -> Iterator[None]:
         pairs = [(hit.value("seconds", n), run.value("seconds", n)) for hit, run in zip(faulty, clean, strict=False)]
         bench.table.add(f"70k, {name} adds", [MISS if MISS in pair else pair[0] - pair[1] for pair in pairs], 6)
     bench.table.add("70k on 10/100 Mbit/s, all saved", column(thin, "seconds"), 60)
+
+
+def site(bench: Bench) -> Iterator[None]:
+    """On thin lines, the leader's site is lost in the middle of the shortage's first interval, and stays away."""
+    played = {}
+    for regions, first in ((400, 3), (40, 3), (40, 1)):  # region 1 of forty is the large one
+        name = f"site-{regions}" + "-large" * (first == 1)
+        workloads = target(bench, "activsg70k") if bench.wants(name) else []
+        if regions == 40:
+            workloads = [recut(bench, w, regions, 15200, agents_per_process=1) for w in workloads]
+        played[name] = play(bench, name, [without_site(bench, w, first) for w in workloads])
+    yield
+    for name, runs in played.items():
+        bench.hold(f"{name}, cold", [(run, 1) for run in runs], 60)
+        bench.hold("  warm, median", [(run, n) for run in runs for n in range(2, SHORTAGE)], None, statistics.median)
+        bench.hold("  as the site is lost", [(run, SHORTAGE) for run in runs], 60)
+        bench.hold("  without it", [(run, n) for run, n in warm(runs) if n > SHORTAGE], 60)
+        bench.table.add("  a replica, MB", [peak_mb(run, "replica") for run in runs], 2000)
+        bench.table.add("  agents' process, MB", [peak_mb(run, "agent") for run in runs], 1000)
+
+
+def without_site(bench: Bench, workload: Path, first: int) -> Path:
+    """A site has a replica and every third region, as many as leave the others just a quorum."""
+    regions, last = max(regions_of(workload).values()), SHORTAGE + (1 if bench.short else 2)
+    agents = list(range(first, regions + 1, 3))[:(regions - 1) // 3]
+    cut = {"kind": "cut", "interval": SHORTAGE, "round": 2, "until_interval": last}
+    faults = [cut | {"replica": "leader"}, cut | {"agents": agents}]
+    copy: Path = bench.vary(workload, network=CAPPED, intervals=last, faults=faults)
+    return copy
