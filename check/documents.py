@@ -371,8 +371,8 @@ def listing(d, r):
     counts = [2**31, singular, checked, skipped] if singular else [checked, skipped]
     need(len(over) == len(overloads) and over.keys() <= set(map(limit, constraints)), f"region {r['region']} has an overload that is not sealed")
     if r.get("unguarded"):
-        need(not any(counts), f"region {r['region']} is unguarded, and yet counts contingencies")
-        counts = [2**31 + 1]
+        need(not checked and not skipped, f"region {r['region']} is unguarded, and yet counts contingencies")
+        counts[-2:] = [2**31 + 1]
     return listed(constraints, lambda c: uint(*limit(c)) + shadow_price(c["shadow_price"]) + signed_int(steps(over.pop(limit(c), 0), 6))) + uint(*counts)
 
 

@@ -398,19 +398,20 @@ func (f *fault) partOf(regionIndex int) *Part {
 }
 
 // countIn adds the fault to the count of the region at an index, if that is the first which has a part and is not unguarded.
+// If all those are unguarded, it goes to the first of them.
 func (f *fault) countIn(n *Count, regionIndex int) {
 	first := slices.IndexFunc(f.parts, func(part Part) bool { return !part.Unguarded })
-	if first >= 0 && f.parts[first].Index == regionIndex {
+	if f.parts[max(first, 0)].Index == regionIndex {
 		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[f.fate]++
 	}
 }
 
 // WithNamed adds a region's count of named contingencies to that of its single ones.
 func (n Count) WithNamed(named Count) Count {
-	if !n.Unguarded {
-		n.Checked, n.Skipped, n.Singular = n.Checked+named.Checked, n.Skipped+named.Skipped, n.Singular+named.Singular
+	if n.Unguarded {
+		return Count{Singular: named.Checked + named.Skipped + named.Singular, Unguarded: true}
 	}
-	return n
+	return n.plus(named)
 }
 
 // An event is a guarded fault at some flows.

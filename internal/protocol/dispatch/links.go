@@ -11,7 +11,7 @@ import (
 )
 
 // checkLinks makes the checks of a part's HVDC links that need only what is published. Each is the territory's, and one in service is
-// listed alike at its other end. It adds those that start in the region to the pool's balance. parts must have passed CheckParts.
+// listed alike at its other end, at its enrolled cost. It adds those that start in the region to the pool's balance. parts must have passed CheckParts.
 func (p *Part) checkLinks(r *pool.Roster, parts []Part, balance *check.Balance) error {
 	for _, l := range p.Listing.HVDC {
 		outline := r.Member(pool.Agent(p.Region)).Territory.Link(l.Link)
@@ -23,6 +23,9 @@ func (p *Part) checkLinks(r *pool.Roster, parts []Part, balance *check.Balance) 
 		}
 		if far, member := r.Index(outline.Across(p.Region)); !member || !slices.Contains(parts[far].Listing.HVDC, l) {
 			return fmt.Errorf("link %d is not listed alike at its other end", l.Link)
+		}
+		if l.CostPerH != model.RoundedPerH(outline.CostPerH(l.MW)) {
+			return fmt.Errorf("link %d does not have the cost of its MW", l.Link)
 		}
 		if outline.FromRegion == p.Region {
 			balance.AddLink(outline, l)

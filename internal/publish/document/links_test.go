@@ -98,6 +98,7 @@ func TestAReaderRejectsLinksThatDoNotAddUp(t *testing.T) {
 		"generation less its load":     both(func(l *model.LinkMW) { l.ReliefMW[1]++ }),
 		"if they are out of service":   both(func(l *model.LinkMW) { l.InService = false }),
 		"with sane figures":            both(func(l *model.LinkMW) { l.CostPerH = 1.0 / 3 }),
+		"the cost of its MW":           both(func(l *model.LinkMW) { l.CostPerH = 0.6666 }),
 		"not listed alike":             func(parts []dispatch.Part) { parts[2].Listing.HVDC[0].MW++ },
 		"signs reversed":               func(parts []dispatch.Part) { parts[2].Exchanges[0].LinksPerH++ },
 		"with region 3 over links": func(parts []dispatch.Part) {

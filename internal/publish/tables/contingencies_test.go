@@ -65,3 +65,11 @@ func TestWhatAnUnguardedRegionLeavesOverIsNoBindingLimit(t *testing.T) {
 		t.Errorf("%d limits are counted, and %d listed", got, want)
 	}
 }
+
+func TestANamedContingencyThatAnUnguardedRegionCountsIsUnchecked(t *testing.T) {
+	part := pooltest.New(4, 3).SaveSecure().Parts[3]
+	part.Listing.Count = contingency.Count{Singular: 2, Unguarded: true}
+	if got := ContingenciesIn(nil, []int{4}, part); got != (Contingencies{Unchecked: 2, Unguarded: 1}) {
+		t.Errorf("they are counted as %+v", got)
+	}
+}

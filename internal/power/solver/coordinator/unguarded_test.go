@@ -27,12 +27,12 @@ func withVastLoop(f *model.Frozen, mw float64) {
 
 // leftUnguarded plays an interval in which region 2 has that loop, and is absent. Its lines 4 and 5 carry far more than
 // they could after the loss of the other, which would also overload line 1 of region 1.
-func leftUnguarded(t *testing.T) (*interval, []*grid.Region) {
+func leftUnguarded(t *testing.T, named ...grid.NamedContingency) (*interval, []*grid.Region) {
 	regions := func(loadMW float64) []*grid.Region {
 		data := throughFlow(2, 4, loadMW)
 		data[0].Lines[0].EmergencyMW = 440
 		for _, r := range data {
-			r.Contingencies.Branches = []int{4, 103}
+			r.Contingencies.Branches, r.Contingencies.Named = []int{4, 103}, named
 		}
 		return data
 	}
@@ -67,6 +67,18 @@ func TestWhatAnUnguardedRegionLeavesOverIsListed(t *testing.T) {
 	}
 	if err := cmp.Or(listing.Validate(), check.Caps(&listing, data[0].Penalties)); err != nil || !listing.Equal(resend(t, &listing)) {
 		t.Error("that cannot be published:", err)
+	}
+}
+
+func TestANamedContingencyWithinAnUnguardedRegionCountsAsUnchecked(t *testing.T) {
+	iv, _ := leftUnguarded(t, grid.NamedContingency{Name: "tower", Branches: []int{4, 5}})
+	listing := resend(t, iv.boundaries[2]).Listing()
+	if got := resend(t, &listing).Count; got != (contingency.Count{Singular: 1, Unguarded: true}) {
+		t.Errorf("its region counts %+v", got)
+	}
+	iv.boundaries[2].Named = contingency.Count{}
+	if err := iv.checkOutages(iv.standIns); err == nil || !strings.Contains(err.Error(), "miscounted") {
+		t.Errorf("without it, the auditors say: %v", err)
 	}
 }
 
