@@ -37,7 +37,7 @@ False resistances also stay an agent's word, as SECURITY.md says.
 | The rounds against the central solve, to half a cent and 0.01 MW, with one or two features and with all. Ends differed, ties were open at one end, and regions were absent. | 1,000 to 1,500 pools of three intervals for each mix, and 400 for each of three under ADMM |
 | The same with hard limits, with links forced from 10⁻¹¹ to 10⁵ MW, and with slopes just under the unusual | as many |
 | The judge, on up to five links with curves, negative costs and forced flows, and contingencies of up to five branches, one listed twice in opposite orders | 400 solved; 24 drilled with a region absent for three intervals; 40 drilled with one undispatched |
-| Amendments while a region is held: losses on, off and at another cap; named contingencies added, cut and renumbered | one run each. The referee fails "off", since it counts held losses only under a cap. The dispatch holds them, as it should. |
+| Amendments while a region is held: losses on, off and at another cap; named contingencies added, cut and renumbered | one run each. The referee failed "off", since it counted held losses only under a cap: `TestHeldLossesOutlastAnAmendmentThatEndsTheOthers`. |
 | An agent that is taken over and changes nothing stays covered, so the simulator's cheats do prove something. | one run for each feature |
 
 ## Only read
@@ -45,10 +45,10 @@ False resistances also stay an agent's word, as SECURITY.md says.
 No fault showed in these: what all the replicas could do with a docket's entries, grades, busy maps and parts, with a named pair's shares, with a link's terms at an absent end, or with the tallies of losses.
 The simulator's schemes for those pass, and no new one was written. Nor did any show in exchanges, in a statement's sums, in the weights of open ties, or in the range of inside loss parts.
 
-These are small, have no test, and are left:
+These were small, and have been mended:
 
-- A reader does not work out a link's cost from `pool.json`. Both its ends and the replicas do.
-- An agent does not show its operator an overload that a flood leaves on its tie, if the other end lists that. The dispatch has it.
-- A named contingency that lies wholly in unguarded regions is in no count.
+- A reader did not work out a link's cost from `pool.json`: `TestEveryReaderWorksOutALinksCost`.
+- An agent did not show its operator an overload that a flood left on its tie, if the other end listed that: `TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere`.
+- A named contingency that lay wholly in unguarded regions was in no count: `TestANamedContingencyWithinAnUnguardedRegionCountsAsUnchecked`.
 
 Nothing here had more than 80 buses, so floods of named pairs and the time that a docket takes were not attacked.

@@ -42,6 +42,6 @@ Those of [floods](changed-tests-flooded.md#once-floods-were-listed) and [ties](c
 | test | verdict |
 | --- | --- |
 | `TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded` | Its old data were no longer judged, once they flooded nobody. They are judged again, and pass. |
-| `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` | It passes on its old data, but its name says too much. With a phase shifter one region still floods a plain neighbour, as the next test shows. That is now a stated limit, and no test is expected to fail for it. |
+| `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` | It passes on its old data, but its name says too much. With a phase shifter one region still floods a plain neighbour, as the next test shows. That is an open bug: `TestATunerCannotCostAPlainNeighbourTheOptimum`. |
 | `TestOnlyAnUnguardedOrAFloodedRegionListsOverloadsWithoutAPrice` | Looser by just what its cure takes: a reader cannot tell that a region was flooded. |
 | `TestNoRegionTakesAFalseDocketOfLostUnits` | Its change was not listed. It clears the fine parts so that its lie reaches the same check, and is as strict. |

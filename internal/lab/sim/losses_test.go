@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // withLosses puts each region's cheap generator behind a line that loses a few percent. The referee judges each dispatch's losses.
@@ -46,6 +47,21 @@ func TestLossesAreClearedAndHeldWithAnyRegion(t *testing.T) {
 		if before, after := first[0].Listing.Lost[0].MW, second[0].Listing.Lost[0].MW; math.Abs(before-heldMW-after) > 1.5 {
 			t.Errorf("without region %d's %v MW, the losses go from %v to %v", index+1, heldMW, before, after)
 		}
+	}
+}
+
+func TestHeldLossesOutlastAnAmendmentThatEndsTheOthers(t *testing.T) {
+	t.Parallel()
+	lossless := Harm{"no losses", func(w *world, _ *node) func() {
+		settings := w.pool.Current().Settings
+		settings.Market.LossPriceCap = 0
+		w.amend(&pool.Amendment{Reason: "no losses", Settings: &settings})
+		return func() {}
+	}}
+	r := play(t, withLosses(from2(1, gone), Fault{At: Moment{Interval: 3}, Whom: Leader, What: lossless}), onlyAbsent(3, 1))
+	first, last := r.Intervals[1].Outcome.Parts, r.Intervals[3].Outcome.Parts
+	if last[0].Outputs.LossMW != 0 || last[1].Outputs.LossMW != first[1].Outputs.LossMW {
+		t.Errorf("a region that is present takes %v MW, and the held one %v", last[0].Outputs.LossMW, last[1].Outputs.LossMW)
 	}
 }
 

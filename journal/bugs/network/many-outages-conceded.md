@@ -11,7 +11,10 @@ The tuner can put the stall on the neighbour's lines instead. That region then [
 `TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed`.
 
 **What stays.** In that test a phase shifter keeps 600 lines over whatever the outputs are. Each pair is then at its cap, and the true prices are 600 × 9,000 × $2,000, or about 10¹⁰ a MWh. A dispatch has digits for 5 × 10⁸, and more would not help,
-since the tuner can raise the factor until [the last bit of a reactance decides them](outage-beside-a-capacitor-not-guarded.md). So something must give. These were only reasoned.
+since the tuner can raise the factor until [the last bit of a reactance decides them](outage-beside-a-capacitor-not-guarded.md). So something must give.
+
+A flooded dispatch is therefore not the market's optimum, and an independent judge fails it. In [one drill](../../reviews/attack-market-cures.md#found) its penalty was 1.65 times the optimum's.
+`TestATunerCannotCostAPlainNeighbourTheOptimum` is expected to fail. These cures were only reasoned.
 
 | option | why not |
 | --- | --- |
