@@ -71,3 +71,15 @@ func TestALeaderPlantsNoWattsInARoundOfBids(t *testing.T) {
 		}}
 	})
 }
+
+func TestCentralSolvesWithTheSameOutputsMustHaveTheSamePrices(t *testing.T) {
+	_, own := scheduled(t, pocket())
+	_, other := scheduled(t, pocket())
+	if !sameSolve(own, other) {
+		t.Fatal("two honest solves differ")
+	}
+	other.Slices[0].Prices[0] += 0.01
+	if sameSolve(own, other) {
+		t.Error("a price may be a cent off")
+	}
+}
