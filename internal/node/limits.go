@@ -30,7 +30,7 @@ const (
 	// for, and its nudges, which are slow. Thousands may share a machine.
 	agentTick     = 50 * time.Millisecond
 	idleAgentTick = 250 * time.Millisecond
-	// The vault syncs in the step after an answer. By then the other agents of the process have sent theirs.
+	// The vault syncs, and the agent thinks ahead, in the step after an answer. By then the other agents of the process have sent theirs.
 	afterAnswer = 10 * time.Millisecond
 
 	rebuildPause = time.Second
