@@ -67,6 +67,9 @@ func servePublicAPI(replica *node.Replica, party *folder.Party, log *slog.Logger
 	if err != nil {
 		return err
 	}
-	config := api.Config{Replica: replica, ID: party.Config.Party.ID, Tokens: tokens, PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log}
+	config := api.Config{
+		Replica: replica, ID: party.Config.Party.ID, Newest: replica.Newest,
+		Tokens: tokens, PublicRead: party.Config.PublicRead, Console: console.Handler(), Log: log,
+	}
 	return replica.ServeAPI(api.New(config))
 }

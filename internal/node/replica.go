@@ -48,6 +48,7 @@ type Replica struct {
 	notice    *signed.Notice // likewise
 	grown     chan struct{}  // closed and replaced when either changes
 	view      atomic.Pointer[view]
+	newest    atomic.Pointer[machine.Record]
 
 	reads, views batcher
 
@@ -152,6 +153,9 @@ func (r *Replica) Metrics() prometheus.Gatherer { return r.metrics.registry }
 func (r *Replica) Record(interval uint64) (*machine.Record, error) {
 	return history.Get(r.ledger, interval)
 }
+
+// Newest is the record that this run last put in the ledger, or nil. It must not be modified.
+func (r *Replica) Newest() *machine.Record { return r.newest.Load() }
 
 // Committed is the newest interval in this replica's ledger, which may be behind
 // the pool: see Sync. The channel is closed when the ledger grows, or the notice changes.

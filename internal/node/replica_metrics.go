@@ -7,13 +7,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tieline.dev/tieline/internal/node/ledger"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
-	"tieline.dev/tieline/internal/wire"
 )
 
 type replicaMetrics struct {
@@ -46,9 +44,8 @@ func newReplicaMetrics(r *Replica) *replicaMetrics {
 
 // observe looks only at the newest of the records that a step has appended.
 // There are more only when history is fetched, and that is not news.
-func (m *replicaMetrics) observe(appended []ledger.Record) {
-	var record machine.Record
-	if len(appended) > 0 && wire.DecodeOwn(appended[len(appended)-1].Data, &record) == nil && record.Outcome.Saved() {
+func (m *replicaMetrics) observe(record *machine.Record) {
+	if record != nil && record.Outcome.Saved() {
 		m.seconds.Observe(float64(record.ElapsedMs) / 1000)
 		m.rounds.Observe(float64(record.Rounds))
 	}

@@ -56,6 +56,8 @@ type Replica interface {
 type Config struct {
 	Replica Replica
 	ID      int // the replica's number
+	// Newest is optional. It has a record of the ledger in memory, or nil, so that those who wait for that need not have it read back.
+	Newest func() *machine.Record
 
 	Tokens     *rights.Tokens
 	PublicRead bool // anyone may read, from anywhere

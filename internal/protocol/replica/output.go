@@ -15,6 +15,7 @@ var ErrAgentsUnheard = errors.New("too few agents have been heard since the repl
 type Output struct {
 	machine.Output
 	Append []machine.Entry
+	Newest *machine.Record // the last in Append, which must not be modified
 	Repair []machine.Entry
 	Jobs   []machine.Job
 	Read   uint64 // reads with tickets up to this may be served
