@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -14,7 +15,7 @@ import (
 )
 
 // A whole is the pool's problem as a central solve states it for package ipm. It has every bus and line of the
-// regions that are present, and the equivalent of each that is absent. Its first buses are the market's.
+// regions that are present, and the equivalent of each that is absent, unless that is large: see held.go. Its first buses are the market's.
 type whole struct {
 	*copies
 	market  *market.Problem // of the copies' opening reports
@@ -22,12 +23,13 @@ type whole struct {
 	// costs is 1, or 0 if the solve only looks for the least overload of the limits that are hard.
 	costs float64
 
-	buses      [][]int            // of each region that is present
-	firstEdge  []int              // of each region's lines
-	branches   map[int]wholeFlow  // by ID
-	outputs    [][][]ipm.Response // by region, unit and piece
-	imbalances []ipm.Response     // by island
-	links      []ipm.Response     // by link bid
+	networks   []*interior.Network // by region; nil for one that enters by its equivalent
+	buses      [][]int             // of those
+	firstEdge  []int               // of each region's lines
+	branches   map[int]wholeFlow   // by ID
+	outputs    [][][]ipm.Response  // by region, unit and piece
+	imbalances []ipm.Response      // by island
+	links      []ipm.Response      // by link bid
 	losses     []*ipm.Losses
 	budgets    budgets
 	ratings    []wholeRating
@@ -72,7 +74,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 		case r.Sum != nil:
 			w.addSum(r.Sum.Sum)
 		case j < m.FirstLine[0] || c.regions[r.Input] == nil:
-			flow := drivenBy(r.Terms, r.Start)
+			flow := w.drivenOn(j)
 			w.branches[r.Key.Branch] = wholeFlow{flow, r.ShiftMW + r.HeldMW}
 			if r.HighMW-r.LowMW < model.MaxUnitMW {
 				w.addRating(r.Key, flow, r.RatingMW, r.LowMW-r.ShiftMW, r.HighMW-r.ShiftMW)
@@ -113,24 +115,31 @@ func (w *whole) join() {
 	injectionsMW, edges := make([]float64, len(m.ShiftMW)), slices.Clone(m.Edges[len(m.Edges)-len(m.Ties):])
 	for i, r := range w.regions {
 		w.firstEdge = append(w.firstEdge, len(edges))
+		n := w.heldNetwork(&w.in[i])
 		if r == nil {
 			dense.AddScaled(m.Buses(injectionsMW, i), 1, m.HeldMW(i))
 		} else {
-			buses[i] = make([]int, len(r.Region.IdleMW))
-			for at, id := range r.Region.Network.Buses {
-				boundary, kept := slices.BinarySearch(r.Region.Network.Equivalent.Buses, id)
+			n = r.Region.Network
+		}
+		w.networks = append(w.networks, n)
+		if n != nil {
+			buses[i] = make([]int, len(n.Buses))
+			for at, id := range n.Buses {
+				boundary, kept := slices.BinarySearch(n.Equivalent.Buses, id)
 				buses[i][at] = m.Start[i] + boundary
 				if !kept {
 					buses[i][at], injectionsMW = len(injectionsMW), append(injectionsMW, 0)
 				}
-				injectionsMW[buses[i][at]] += r.Region.IdleMW[at]
+				if r != nil {
+					injectionsMW[buses[i][at]] += r.Region.IdleMW[at]
+				}
 			}
-			for _, l := range r.Region.Network.Lines {
-				edges = append(edges, sparse.Edge{From: buses[i][r.Region.Network.Index(l.From)], To: buses[i][r.Region.Network.Index(l.To)], Weight: l.MWPerRad})
+			for _, l := range n.Lines {
+				edges = append(edges, edgeOf(n, buses[i], l))
 			}
 		}
 		for _, l := range m.Equivalents[i].Links {
-			if r == nil || l.Weight == interior.FaintMWPerRad {
+			if n == nil || l.Weight == interior.FaintMWPerRad {
 				edges = append(edges, sparse.Edge{From: m.Start[i] + l.From, To: m.Start[i] + l.To, Weight: l.Weight})
 			}
 		}
@@ -139,6 +148,20 @@ func (w *whole) join() {
 	for bus, mw := range m.ShiftMW { // a tie's shift may be so large that a plain sum would round the bus's own load
 		w.problem.Inject(bus, mw)
 	}
+}
+
+func edgeOf(n *interior.Network, buses []int, l grid.Branch) sparse.Edge {
+	return sparse.Edge{From: buses[n.Index(l.From)], To: buses[n.Index(l.To)], Weight: l.MWPerRad}
+}
+
+// drivenOn is the flow that the angles drive through the tie or the absent region's line in a row.
+func (w *whole) drivenOn(row int) ipm.Flow {
+	r := &w.market.Rows[row]
+	if n := w.networks[r.Input]; n != nil && row >= w.market.FirstLine[0] && len(r.Terms) > 0 {
+		l, _ := n.Line(r.Key.Branch)
+		return ipm.Flow{edgeOf(n, w.buses[r.Input], n.Lines[l])}
+	}
+	return drivenBy(r.Terms, r.Start)
 }
 
 // drivenBy restates the terms of a tie or of an absent region's line as FlowAt sums them.
@@ -156,7 +179,7 @@ func (w *whole) addRegion(i int, buses []int) {
 		w.outputs[i] = append(w.outputs[i], w.addUnit(&r.Region.Bidders[k], buses[r.Region.Bidders[k].BusIndex]))
 	}
 	for _, line := range r.Region.Network.Lines {
-		flow := ipm.Flow{{From: buses[r.Region.Network.Index(line.From)], To: buses[r.Region.Network.Index(line.To)], Weight: line.MWPerRad}}
+		flow := ipm.Flow{edgeOf(r.Region.Network, buses, line)}
 		w.branches[line.ID] = wholeFlow{flow, line.ShiftMW}
 		if line.LimitMW > 0 {
 			bound := model.BoundMW(line.LimitMW, model.BranchRelaxationMW(line.ID, w.market.RelaxationMW))
