@@ -58,6 +58,26 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 	}
 }
 
+func TestAVeryLargeRegionHasTimeToWorkUntilThePoolHurries(t *testing.T) {
+	const delay = 3 * time.Second
+	for buses, late := range map[int]bool{1000: true, 16_000: false} {
+		b, round := large(buses), uint64(1)
+		b.roster.Agents[slow].Territory.Buses = make([]int, buses)
+		for ; b.now < timing.Hurry-delay; round++ {
+			b.answer(round, delay)
+		}
+		if b.Agrees(slow) != late {
+			t.Errorf("a region of %d buses is late: %t", buses, !late)
+		}
+		for ; b.now < timing.Hurry+3*delay; round++ {
+			b.answer(round, delay)
+		}
+		if !b.Agrees(slow) {
+			t.Errorf("a region of %d buses can use up the reserve", buses)
+		}
+	}
+}
+
 func TestOnlyALargeRegionMayTrailAndOnlyInTheRoundsThatAPoolIsHeldTo(t *testing.T) {
 	for _, c := range []struct {
 		bytes int

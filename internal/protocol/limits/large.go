@@ -48,6 +48,12 @@ func AnswerBytes(r *pool.Roster, region int, uplinkMbitS float64) int {
 	return min(max(int(bytes), 1), ReportCeiling(&r.Extents)/4)
 }
 
+// WorkTime is how much longer than a grace a very large region may need to work out one answer.
+func (t Timing) WorkTime(buses int) time.Duration {
+	const perBus = 150 * time.Microsecond
+	return min(max(time.Duration(buses)*perBus-LongGrace, 0), t.Patience/2)
+}
+
 // WholePause is how long a replica must wait for a second whole copy of a report, given the agent's AnswerBytes.
 // One that asks again and again then takes at most a third of the agent's line, and ever less as the pause doubles.
 func (t Timing) WholePause(bytes, answerBytes int) time.Duration {
