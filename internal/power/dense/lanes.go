@@ -45,3 +45,20 @@ func (x *Lanes) Raise(sizes *Lanes) (largest float64) {
 	}
 	return largest
 }
+
+// A WideEight is one node's potential in eight solves with fine parts.
+type WideEight struct{ Coarse, Fine Eight }
+
+// GatherApart adds to step each share[i] times how far x[to[i]] is above an origin. The caller answers for every index.
+func GatherApart(step *Eight, origin *WideEight, x []WideEight, to []int32, share []float64) {
+	if hasVectors {
+		vectorGatherApart(step, origin, x, to, share[:len(to)])
+		return
+	}
+	for i, node := range to {
+		other := &x[node]
+		for lane := range step {
+			step[lane] += float64(share[i] * ((other.Coarse[lane] - origin.Coarse[lane]) + (other.Fine[lane] - origin.Fine[lane])))
+		}
+	}
+}

@@ -9,3 +9,9 @@ func vectorMix(sum *Lanes, x []Lanes, at []int32, share []float64)
 
 //go:noescape
 func vectorApart(out, from, to, scale, sizes *Lanes, weight float64) float64
+
+//go:noescape
+func vectorGatherApart(step *Eight, origin *WideEight, x []WideEight, to []int32, share []float64)
+
+//go:noescape
+func vectorWithin(bound float64, list []float64) bool

@@ -79,3 +79,74 @@ TEXT ·vectorApart(SB), NOSPLIT, $0-56
 	VMOVSD       X10, ret+48(FP)
 	VZEROUPPER
 	RET
+
+#define GATHER(offset, coarse, fine, step) \
+	VMOVUPD offset(DI)(DX*1), Y0;    \
+	VMOVUPD offset+64(DI)(DX*1), Y1; \
+	VSUBPD  coarse, Y0, Y0;          \
+	VSUBPD  fine, Y1, Y1;            \
+	VADDPD  Y1, Y0, Y0;              \
+	VMULPD  Y0, Y2, Y0;              \
+	VADDPD  Y0, step, step
+
+// func vectorGatherApart(step *Eight, origin *WideEight, x []WideEight, to []int32, share []float64)
+TEXT ·vectorGatherApart(SB), NOSPLIT, $0-88
+	MOVQ    step+0(FP), BX
+	MOVQ    origin+8(FP), R8
+	MOVQ    x_base+16(FP), DI
+	MOVQ    to_base+40(FP), R9
+	MOVQ    to_len+48(FP), CX
+	MOVQ    share_base+64(FP), SI
+	VMOVUPD (R8), Y4
+	VMOVUPD 32(R8), Y5
+	VMOVUPD 64(R8), Y6
+	VMOVUPD 96(R8), Y7
+	VMOVUPD (BX), Y8
+	VMOVUPD 32(BX), Y9
+	XORQ    AX, AX
+
+next:
+	CMPQ         AX, CX
+	JGE          done
+	MOVLQSX      (R9)(AX*4), DX
+	SHLQ         $7, DX
+	VBROADCASTSD (SI)(AX*8), Y2
+	GATHER(0, Y4, Y6, Y8)
+	GATHER(32, Y5, Y7, Y9)
+	INCQ         AX
+	JMP          next
+
+done:
+	VMOVUPD Y8, (BX)
+	VMOVUPD Y9, 32(BX)
+	VZEROUPPER
+	RET
+
+// The comparison 2 is "at most", which a NaN fails.
+#define WITHIN(offset, all) \
+	VANDPD offset(SI)(AX*8), Y9, Y0; \
+	VCMPPD $2, Y8, Y0, Y0;           \
+	VANDPD Y0, all, all
+
+// func vectorWithin(bound float64, list []float64) bool
+TEXT ·vectorWithin(SB), NOSPLIT, $0-33
+	VBROADCASTSD bound+0(FP), Y8
+	MOVQ         list_base+8(FP), SI
+	MOVQ         list_len+16(FP), CX
+	VBROADCASTSD unsigned<>(SB), Y9
+	VCMPPD       $15, Y9, Y9, Y2     // always true
+	VMOVUPD      Y2, Y3
+	XORQ         AX, AX
+
+next:
+	WITHIN(0, Y2)
+	WITHIN(32, Y3)
+	ADDQ      $8, AX
+	CMPQ      AX, CX
+	JLT       next
+	VANDPD    Y2, Y3, Y2
+	VMOVMSKPD Y2, AX
+	CMPL      AX, $15
+	SETEQ     ret+32(FP)
+	VZEROUPPER
+	RET

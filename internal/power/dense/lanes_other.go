@@ -6,3 +6,6 @@ package dense
 
 func vectorMix(*Lanes, []Lanes, []int32, []float64)       { panic("unreachable") }
 func vectorApart(_, _, _, _, _ *Lanes, _ float64) float64 { panic("unreachable") }
+
+func vectorGatherApart(*Eight, *WideEight, []WideEight, []int32, []float64) { panic("unreachable") }
+func vectorWithin(float64, []float64) bool                                  { panic("unreachable") }

@@ -24,3 +24,12 @@ func Within(bound float64, values ...float64) bool {
 	}
 	return true
 }
+
+// AllWithin is Within for a list that may be long.
+func AllWithin(bound float64, list []float64) bool {
+	whole := len(list) / len(Eight{}) * len(Eight{})
+	if !hasVectors || whole == 0 {
+		return Within(bound, list...)
+	}
+	return vectorWithin(bound, list[:whole]) && Within(bound, list[whole:]...)
+}

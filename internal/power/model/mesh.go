@@ -3,10 +3,8 @@ package model
 import (
 	"math"
 	"slices"
-	"sync"
 
 	"tieline.dev/tieline/internal/power/contingency"
-	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -17,26 +15,22 @@ type Mesh struct {
 	Edges []sparse.Edge
 	Keep  []int // ascending: the boundary buses, but for any that are so only because their reactances cancel
 
-	factor *sparse.Factor
-	paths  func() *sparse.Paths
-	shares func() *shares
+	solved *solvedMesh // nil in a mesh that has failed to decode
 	table  *shiftTable
 }
 
 // NewMesh factors a network, or gives up after so much work.
 func NewMesh(edges []sparse.Edge, keep []bool, work int64) (*Mesh, error) {
-	factor, err := sparse.Shrink(edges, keep, work)
+	solved, err := solveMesh(edges, keep, work)
 	if err != nil {
 		return nil, err
 	}
-	m := &Mesh{Nodes: len(keep), Edges: edges, factor: factor, table: new(shiftTable)}
+	m := &Mesh{Nodes: len(keep), Edges: edges, solved: solved, table: new(shiftTable)}
 	for node, kept := range keep {
 		if kept {
 			m.Keep = append(m.Keep, node)
 		}
 	}
-	m.paths = sync.OnceValue(func() *sparse.Paths { return factor.Paths(edges) })
-	m.shares = sync.OnceValue(m.allShares)
 	return m, nil
 }
 
@@ -49,65 +43,15 @@ func (m *Mesh) Equal(other *Mesh) bool {
 func (m *Mesh) Nowhere() int { return m.Nodes }
 
 // Factor has all but the boundary buses removed.
-func (m *Mesh) Factor() *sparse.Factor { return m.factor }
+func (m *Mesh) Factor() *sparse.Factor { return m.solved.factor }
 
 // Paths solves for transfers between the ends of lines, while the boundary's angles are held.
-func (m *Mesh) Paths() *sparse.Paths { return m.paths() }
-
-// shares say how each bus's injection divides among the boundary buses of its piece.
-type shares struct {
-	dense.Matrix         // by bus
-	piece        []int   // likewise
-	boundaries   [][]int // by piece
-}
-
-func (m *Mesh) allShares() *shares {
-	// The pieces do not touch, so one pass serves a boundary bus of each, however many islands there are.
-	piece, firsts := sparse.Pieces(m.Edges, m.Nodes)
-	s := &shares{piece: piece, boundaries: make([][]int, len(firsts))}
-	for i, kept := range m.factor.Kept {
-		s.boundaries[piece[kept]] = append(s.boundaries[piece[kept]], i)
-		s.Stride = max(s.Stride, len(s.boundaries[piece[kept]]))
-	}
-	s.Cells = make([]float64, m.Nodes*s.Stride)
-	dense.InRuns(s.Stride, m.factor.Size(), func(from, to int) {
-		angles := make([]float64, m.Nodes)
-		for pass := from; pass < to; pass++ {
-			clear(angles)
-			for _, boundary := range s.boundaries {
-				if pass < len(boundary) {
-					angles[m.factor.Kept[boundary[pass]]] = 1
-				}
-			}
-			m.factor.Extend(angles)
-			for bus, share := range angles {
-				if share != 0 {
-					s.Cells[bus*s.Stride+pass] = share
-				}
-			}
-		}
-	})
-	return s
-}
-
-// of returns a bus's shares, and the boundary bus of each.
-func (s *shares) of(bus int) (boundary []int, shares []float64) {
-	boundary = s.boundaries[s.piece[bus]]
-	return boundary, s.Row(bus, 0, len(boundary))
-}
-
-// addTo adds a bus's shares, times 1 or -1, to a list by boundary bus.
-func (s *shares) addTo(list []float64, sign float64, bus int) {
-	boundary, shares := s.of(bus)
-	for i, at := range boundary {
-		list[at] += sign * shares[i]
-	}
-}
+func (m *Mesh) Paths() *sparse.Paths { return m.solved.paths() }
 
 // SharesOf returns how a bus's injection divides among the boundary buses. The
 // same numbers say how its angle follows theirs.
 func (m *Mesh) SharesOf(bus int) (terms []Term) {
-	boundary, shares := m.shares().of(bus)
+	boundary, shares := m.solved.shares().of(bus)
 	for i, at := range boundary {
 		if shares[i] != 0 {
 			terms = append(terms, Term{at, shares[i]})
@@ -155,9 +99,9 @@ func (m *Mesh) denseTerms(l int) []float64 {
 		// equations are symmetric, so its terms are also the pull of a shadow price of -1.
 		return m.Paths().Reduced(l, e.Weight)
 	}
-	terms := make([]float64, len(m.factor.Kept))
-	m.shares().addTo(terms, 1, e.From)
-	m.shares().addTo(terms, -1, e.To)
+	terms := make([]float64, len(m.Factor().Kept))
+	m.solved.shares().addTo(terms, 1, e.From)
+	m.solved.shares().addTo(terms, -1, e.To)
 	for bus := range terms {
 		terms[bus] *= e.Weight
 	}

@@ -27,8 +27,8 @@ const (
 
 // slight reports whether a mesh is as cheap to work with as a real network.
 func (m *Mesh) slight() bool {
-	return m.factor.Work() <= int64(meshWorkPerEdge*len(m.Edges)) && m.factor.Size() <= meshEntriesPerEdge*len(m.Edges) &&
-		m.Nodes*len(m.factor.Kept) <= MaxShiftFactors
+	return m.Factor().Work() <= int64(meshWorkPerEdge*len(m.Edges)) && m.Factor().Size() <= meshEntriesPerEdge*len(m.Edges) &&
+		m.Nodes*len(m.Factor().Kept) <= MaxShiftFactors
 }
 
 // Travels reports whether a report may hold the mesh. That cannot be sent a part at a time, so it must leave room in an answer: see Method.
@@ -45,7 +45,7 @@ func (m *Mesh) bytes() int {
 // That stays so as offers and lines are added.
 func (p *Placing) Pays(answerBytes int) bool {
 	const bytesPerNumber, leastSavedBytes = 8, 4 << 10
-	boundary := len(p.Mesh.factor.Kept)
+	boundary := len(p.Mesh.Factor().Kept)
 	numbers := p.distinctBuses()*(boundary+len(p.Lines)) + len(p.Lines)*boundary
 	shorter := bytesPerNumber*numbers >= p.Mesh.bytes()+leastSavedBytes
 	return (shorter || len(p.Lines) > MaxMonitored) && p.Mesh.Travels(answerBytes)
@@ -79,6 +79,22 @@ func (r *Report) Placing() *Placing {
 	return r.Bids.Placing
 }
 
+// AsSent returns the report without the shift factors and terms that its placing stands for, if it has one.
+func (r Report) AsSent() Report {
+	if r.Placing() == nil {
+		return r
+	}
+	r.Bids = new(*r.Bids)
+	r.Bids.Offers, r.Monitored = slices.Clone(r.Bids.Offers), slices.Clone(r.Monitored)
+	for k := range r.Bids.Offers {
+		r.Bids.Offers[k].ShiftFactors = nil
+	}
+	for i := range r.Monitored {
+		r.Monitored[i].Terms = nil
+	}
+	return r
+}
+
 // extends reports whether p begins with an earlier placing on the same mesh, or there is none. p may be nil.
 func (p *Placing) extends(earlier *Placing) bool {
 	if p == nil || earlier == nil {
@@ -104,7 +120,7 @@ func within(indices []int, count int) bool {
 func (r *Report) checkPlacing() error {
 	p := r.Placing()
 	switch {
-	case p.Mesh == nil || len(r.BaseMW) != len(p.Mesh.factor.Kept)+len(r.Monitored):
+	case p.Mesh == nil || len(r.BaseMW) != len(p.Mesh.Factor().Kept)+len(r.Monitored):
 		return errors.New("a report's mesh is missing, or has other boundary buses than the report")
 	case len(p.Buses) != len(r.Bids.Offers) || !within(p.Buses, p.Mesh.Nowhere()+1):
 		return errors.New("each of a report's offers needs a bus in its mesh")
@@ -120,10 +136,10 @@ func (r *Report) checkPlacing() error {
 func (r *Report) placedBytes() int {
 	const bytesPerFactor, bytesPerTerm, bytesPerStep = 8, 16, 12
 	p, lines := r.Placing(), len(r.Monitored)
-	if p.Mesh == nil || p.Mesh.factor == nil {
+	if p.Mesh == nil || p.Mesh.solved == nil {
 		return 0
 	}
-	eachLine := bytesPerTerm*len(p.Mesh.factor.Kept) + bytesPerStep*p.Mesh.Paths().Height()
+	eachLine := bytesPerTerm*len(p.Mesh.Factor().Kept) + bytesPerStep*p.Mesh.Paths().Height()
 	return bytesPerFactor*p.distinctBuses()*len(r.BaseMW) + lines*eachLine
 }
 
@@ -181,8 +197,8 @@ func (m *Mesh) Code(c *wire.Coder) {
 	if c.Spend(meshBytesPerPart*(m.Nodes+len(m.Edges))) && c.Decoding() && !m.factorise() {
 		c.Fail("a mesh is denser than any grid")
 	}
-	if m.factor != nil {
-		c.Spend(bytesPerShare * m.Nodes * len(m.factor.Kept))
+	if m.solved != nil {
+		c.Spend(bytesPerShare * m.Nodes * len(m.Factor().Kept))
 	}
 }
 

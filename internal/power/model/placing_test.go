@@ -226,7 +226,7 @@ func TestOnlyAReportWithAMeshMayMonitorThousandsOfLines(t *testing.T) {
 
 func TestAMeshWithTooManyEntriesOrSharesOrUpdatesIsNotSlight(t *testing.T) {
 	entries, shares, tangle := lattice(t, 12), lattice(t, 12), &Mesh{Nodes: 700, Keep: []int{0}}
-	entries.Edges = entries.Edges[:entries.factor.Size()/meshEntriesPerEdge-1]
+	entries.Edges = entries.Edges[:entries.Factor().Size()/meshEntriesPerEdge-1]
 	shares.Nodes = MaxShiftFactors
 	random := rand.New(rand.NewPCG(7, 8))
 	for node := range 8 * (tangle.Nodes - 1) {

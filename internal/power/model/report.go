@@ -211,7 +211,7 @@ func (r *Report) saneFactors() []bool {
 	dense.InRuns(len(sane), len(r.BaseMW)/4, func(from, to int) {
 		for k := from; k < to; k++ {
 			factors := r.Bids.At(k).ShiftFactors
-			sane[k] = k > 0 && oneList(factors, r.Bids.At(k-1).ShiftFactors) || dense.Within(MaxSlope, factors...)
+			sane[k] = k > 0 && oneList(factors, r.Bids.At(k-1).ShiftFactors) || dense.AllWithin(MaxSlope, factors)
 		}
 	})
 	return sane

@@ -12,9 +12,14 @@ import (
 // and a few more. So a row grows in place, beyond what earlier reports can see of it, and they all share its memory.
 type shiftTable struct {
 	sync.Mutex
+	followed
+	rows map[int][]float64 // by bus: its shares, and then its factors on the first few lines
+}
+
+// followed are some lines, with the transfer along each. Neither list is ever modified.
+type followed struct {
 	lines     []int
-	transfers []sparse.Transfer // along each of those
-	rows      map[int][]float64 // by bus: its shares, and then its factors on the first few lines
+	transfers []sparse.Transfer
 }
 
 // ShiftFactors returns what 1 MW at each of some buses adds to the boundary's injections, and then
@@ -23,34 +28,32 @@ func (m *Mesh) ShiftFactors(buses, lines []int) [][]float64 {
 	if len(buses) == 0 {
 		return nil
 	}
-	t, boundary := m.table, len(m.factor.Kept)
+	t, boundary := m.table, len(m.Factor().Kept)
 	t.Lock()
 	defer t.Unlock()
 	m.follow(lines)
 	width, rows := boundary+len(lines), make(map[int][]float64, len(buses))
-	short := map[int][]int{} // the buses that have only so many lines
-	factors := make([][]float64, len(buses))
-	for k, bus := range buses {
-		if bus == m.Nowhere() {
-			continue
+	var short []int // the buses that lack some lines
+	for _, bus := range buses {
+		if _, seen := rows[bus]; !seen && bus != m.Nowhere() {
+			rows[bus] = t.rows[bus]
+			if len(rows[bus]) < width {
+				short = append(short, bus)
+			}
 		}
-		if rows[bus] == nil {
-			row := t.rows[bus]
-			if row == nil || cap(row) < width {
-				row = append(make([]float64, 0, width+len(lines)/8), row...)
-			}
-			if t.rows[bus] == nil {
-				row = row[:boundary]
-				m.shares().addTo(row, 1, bus)
-			}
-			if known := len(row) - boundary; known < len(lines) {
-				short[known], row = append(short[known], bus), row[:width]
-			}
-			rows[bus] = row
-		}
-		factors[k] = rows[bus][:width:width]
 	}
-	for known, buses := range short {
+	longer := make([][]float64, len(short))
+	dense.InRuns(len(short), width, func(from, to int) { // new memory is slow to touch
+		for i := from; i < to; i++ {
+			longer[i] = m.lengthened(short[i], width)
+		}
+	})
+	alike := map[int][]int{} // those buses, by how many lines they had
+	for i, bus := range short {
+		known := max(len(rows[bus])-boundary, 0)
+		alike[known], rows[bus] = append(alike[known], bus), longer[i]
+	}
+	for known, buses := range alike {
 		tails := make([][]float64, len(buses))
 		for i, bus := range buses {
 			tails[i] = rows[bus][boundary+known:]
@@ -58,7 +61,26 @@ func (m *Mesh) ShiftFactors(buses, lines []int) [][]float64 {
 		m.Paths().Potentials(tails, buses, t.transfers[known:len(lines)])
 	}
 	t.rows = rows
+	factors := make([][]float64, len(buses))
+	for k, bus := range buses {
+		if bus != m.Nowhere() {
+			factors[k] = rows[bus][:width:width]
+		}
+	}
 	return factors
+}
+
+// lengthened returns a bus's row with places for more lines.
+func (m *Mesh) lengthened(bus, width int) []float64 {
+	old, boundary := m.table.rows[bus], len(m.Factor().Kept)
+	if cap(old) >= width {
+		return old[:width]
+	}
+	row := make([]float64, width, width+(width-boundary)/8)
+	if copy(row, old) == 0 {
+		m.solved.shares().addTo(row, 1, bus)
+	}
+	return row
 }
 
 // follow makes the table's lines begin with these.
@@ -71,21 +93,28 @@ func (m *Mesh) follow(lines []int) {
 	if same == len(lines) {
 		return
 	}
-	known := map[int]sparse.Transfer{}
 	if same < len(t.lines) {
-		for i, l := range t.lines {
-			known[l] = t.transfers[i]
-		}
 		t.rows = nil
 	}
-	t.lines, t.transfers = slices.Clone(lines), slices.Grow(t.transfers[:same], len(lines)-same)[:len(lines)]
-	dense.InRuns(len(lines)-same, min(transferNs, m.factor.Size()), func(from, to int) {
-		for i := same + from; i < same+to; i++ {
-			transfer, ok := known[lines[i]]
-			if !ok {
-				transfer = m.Paths().Transfer(lines[i], m.Edges[lines[i]].Weight)
-			}
-			t.transfers[i] = transfer
+	recent := m.solved.recent.Load() // an interval monitors nearly the same lines as the last
+	places := make(map[int]int, len(recent.lines))
+	for i, l := range recent.lines {
+		places[l] = i
+	}
+	next := &followed{slices.Clone(lines), make([]sparse.Transfer, len(lines))}
+	var unknown []int
+	for i := copy(next.transfers, t.transfers[:same]); i < len(lines); i++ {
+		if at, known := places[lines[i]]; known {
+			next.transfers[i] = recent.transfers[at]
+		} else {
+			unknown = append(unknown, i)
+		}
+	}
+	dense.InRuns(len(unknown), min(transferNs, m.Factor().Size()), func(from, to int) {
+		for _, i := range unknown[from:to] {
+			next.transfers[i] = m.Paths().Transfer(lines[i], m.Edges[lines[i]].Weight)
 		}
 	})
+	t.followed = *next
+	m.solved.recent.Store(next)
 }

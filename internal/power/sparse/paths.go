@@ -71,7 +71,7 @@ func (f *Factor) Paths(edges []Edge) *Paths {
 		p.lowest[i] = p.firstRemoved(int32(e.From), int32(e.To))
 	}
 	p.scratch.New = func() any { return &walk{place: make([]int32, n)} }
-	p.eights.New = func() any { return new(make([]wideEight, n+1)) }
+	p.eights.New = func() any { return new(make([]dense.WideEight, n+1)) }
 	return p
 }
 

@@ -26,9 +26,6 @@ func (p *Paths) Transfer(along int, amount float64) Transfer {
 	return t
 }
 
-// A wideEight is one node's potential in eight solves.
-type wideEight struct{ coarse, fine dense.Eight }
-
 // Potentials ends some solves, with the kept nodes held at zero. It sets rows[i][t] to the potential of
 // nodes[i] in transfers[t]. That has the very bits of a whole solve with fine parts, whatever else is asked for.
 func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) {
@@ -53,7 +50,7 @@ func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) 
 		nearest[k] = int32(nearestOf(part.star(k)))
 	}
 	dense.InRuns((len(transfers)+lanes-1)/lanes, entryNs*(part.Size()+len(nodes)), func(from, to int) {
-		held := p.eights.Get().(*[]wideEight)
+		held := p.eights.Get().(*[]dense.WideEight)
 		defer p.eights.Put(held)
 		x := (*held)[:1+len(w.reached)]
 		for first := from * lanes; first < min(to*lanes, len(transfers)); first += lanes {
@@ -61,13 +58,13 @@ func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) 
 			clear(x)
 			for lane, t := range some {
 				for i, k := range t.path {
-					x[w.place[k]].coarse[lane] = t.arrived[i]
+					x[w.place[k]].Coarse[lane] = t.arrived[i]
 				}
 			}
-			x[0] = wideEight{} // which has taken whatever arrived off the nodes' paths
+			x[0] = dense.WideEight{} // which has taken whatever arrived off the nodes' paths
 			part.extendWide(x, nearest)
 			for i, node := range nodes {
-				for lane, potential := range x[place(node)].coarse[:len(some)] {
+				for lane, potential := range x[place(node)].Coarse[:len(some)] {
 					rows[i][first+lane] = potential + 0 // which is never a negative zero
 				}
 			}
@@ -76,27 +73,19 @@ func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) 
 }
 
 // extendWide is Vector.Extend, where the k-th node to be removed goes by k+1.
-func (f *Factor) extendWide(x []wideEight, nearest []int32) {
+func (f *Factor) extendWide(x []dense.WideEight, nearest []int32) {
 	for k := len(f.removals) - 1; k >= 0; k-- {
 		own, near, inverse := &x[k+1], &x[nearest[k]], f.removals[k].inverse
 		to, share := f.star(k)
 		var step dense.Eight
 		for lane := range step {
-			step[lane] = float64(own.coarse[lane] * inverse)
+			step[lane] = float64(own.Coarse[lane] * inverse)
 		}
-		for i, node := range to {
-			if node == nearest[k] {
-				continue
-			}
-			other, s := &x[node], share[i]
-			for lane := range step {
-				step[lane] += float64(s * ((other.coarse[lane] - near.coarse[lane]) + (other.fine[lane] - near.fine[lane])))
-			}
-		}
+		dense.GatherApart(&step, near, x, to, share)
 		for lane := range step {
-			sum := exactSum(near.coarse[lane], step[lane])
-			sum = exactSum(sum.Coarse, sum.Fine+near.fine[lane])
-			own.coarse[lane], own.fine[lane] = sum.Coarse, sum.Fine
+			sum := exactSum(near.Coarse[lane], step[lane])
+			sum = exactSum(sum.Coarse, sum.Fine+near.Fine[lane])
+			own.Coarse[lane], own.Fine[lane] = sum.Coarse, sum.Fine
 		}
 	}
 }
