@@ -3,6 +3,7 @@ package contingency
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 )
@@ -35,7 +36,6 @@ type screening struct {
 	lines []worst
 	// These are by row. The floor of a line that has no rating is infinite.
 	sizeMW, floorMW []float64
-	rows            []int // scratch
 }
 
 // screen looks at those of the survey's outages that count.
@@ -61,15 +61,19 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyO
 	for row, l := range order {
 		s.sizeMW[row], s.floorMW[row] = math.Abs(f.MW[l]), s.lines[l].floorMW
 	}
-	lowest := len(v.lines)
-	for _, g := range v.measured() {
-		var lanes []int
-		for i := range g.lanes {
-			if counts(&g.lanes[i]) {
-				lanes, lowest = append(lanes, i), min(lowest, g.outages[i])
-			}
+	groups := v.measured()
+	threats := make([]threat, len(groups))
+	dense.InRuns(len(groups), len(order), func(from, to int) {
+		for i := from; i < to; i++ {
+			threats[i] = s.threatOf(groups[i], counts)
 		}
-		v.screenGroup(s, g, lanes)
+	})
+	lowest := len(v.lines)
+	for i, t := range threats {
+		if len(t.lanes) > 0 {
+			lowest = min(lowest, groups[i].outages[t.lanes[0]])
+			v.screenGroup(s, groups[i], &t)
+		}
 	}
 	for l := range s.lines {
 		if v.inside.stub[l] && lowest < len(v.lines) { // no outage moves it, so the first stands for all
@@ -80,24 +84,37 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyO
 	return found
 }
 
-// screenGroup passes over a line only if its bound shows that no outage in some lanes takes it above its floor.
-// Rounding never makes a smaller sum the larger, so that is certain.
-func (v *Survey) screenGroup(s *screening, g *group, lanes []int) {
-	if len(lanes) == 0 {
-		return
-	}
-	var lostMW dense.Lanes
-	for _, i := range lanes {
-		lostMW[i] = s.MW[g.outages[i]]
-	}
-	mostMW, order := dense.Largest(lostMW[:]), v.inside.layout().lines
-	rows, sizeMW, floorMW := s.rows[:0], s.sizeMW[:len(g.bounds)], s.floorMW[:len(g.bounds)]
-	for row, b := range g.bounds {
-		if !(sizeMW[row]+float64(b.value()*mostMW) <= floorMW[row]) {
-			rows = append(rows, row)
+// A threat is those of a group's outages that count, and the rows that they may take above their floors.
+type threat struct {
+	lanes, rows []int
+	lostMW      dense.Lanes
+	mostMW      float64
+}
+
+// spares reports whether a bound shows that no outage takes a line above its floor. Rounding never makes a smaller sum the larger, so that is certain.
+func (t *threat) spares(b bound, sizeMW, floorMW float64) bool {
+	return sizeMW+float64(b.value()*t.mostMW) <= floorMW
+}
+
+func (s *screening) threatOf(g *group, counts func(*lane) bool) (t threat) {
+	for i := range g.lanes {
+		if counts(&g.lanes[i]) {
+			t.lanes, t.lostMW[i] = append(t.lanes, i), s.MW[g.outages[i]]
 		}
 	}
-	s.rows = rows
+	t.mostMW = dense.Largest(t.lostMW[:])
+	sizeMW, floorMW := s.sizeMW[:len(g.bounds)], s.floorMW[:len(g.bounds)]
+	for row, b := range g.bounds {
+		if !t.spares(b, sizeMW[row], floorMW[row]) {
+			t.rows = append(t.rows, row)
+		}
+	}
+	return t
+}
+
+func (v *Survey) screenGroup(s *screening, g *group, t *threat) {
+	lanes, lostMW, floorMW, order := t.lanes, &t.lostMW, s.floorMW, v.inside.layout().lines
+	rows := slices.DeleteFunc(t.rows, func(row int) bool { return t.spares(g.bounds[row], s.sizeMW[row], floorMW[row]) }) // floors rise
 	for at, factors := range v.blocks(g, rows) {
 		row := rows[at]
 		l := order[row]

@@ -50,6 +50,7 @@ type draft struct {
 	// complete adds these.
 	briefs     []*contingency.Brief
 	inclusions *dispatch.Inclusions
+	closeCall  func() error // for audit
 
 	copyBytes []int // audit adds these, so that the loop need not stop to measure them
 }
@@ -147,7 +148,8 @@ func (d *draft) complete(solver *coordinator.Solver) error {
 
 // screen sees that the answers break no pair, and commits the dispatch to every region's outages.
 func (d *draft) screen(solver *coordinator.Solver) (err error) {
-	if solver.Secure(d.problem.Inputs) != nil {
+	d.closeCall, err = solver.BeginSecure(d.problem.Inputs)
+	if err != nil {
 		return errInsecure
 	}
 	d.briefs, err = figures.Grade(d.body.Draft, d.roster, solver, d.closed.Skeleton, d.problem.Objects)
@@ -158,8 +160,9 @@ func (d *draft) screen(solver *coordinator.Solver) (err error) {
 // job after complete. A witness's copies for the agents need not wait for it, but every signature does.
 func (d *draft) audit(solver *coordinator.Solver) error {
 	content, objects := d.body.Draft, d.problem.Objects
-	var unaudited, unbounded, misshapen error
+	var tooClose, unaudited, unbounded, misshapen error
 	parallel.Do(
+		func() { tooClose, d.closeCall = d.closeCall(), nil },
 		func() {
 			unaudited = figures.Audit(content, d.roster, solver, d.briefs, objects, check.FollowsTolerance)
 		},
@@ -169,6 +172,9 @@ func (d *draft) audit(solver *coordinator.Solver) error {
 			misshapen = cmp.Or(content.VerifyShape(d.roster), figures.CheckResults(d.body, objects, d.closed))
 		},
 	)
+	if tooClose != nil {
+		return errInsecure
+	}
 	return cmp.Or(unbounded, misshapen, unaudited)
 }
 

@@ -1,20 +1,19 @@
 package signed
 
 import (
-	"cmp"
 	"fmt"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/wire"
 )
 
 // CheckRelayed holds a report that a replica passes on to the limit on its own agent's frames.
 func CheckRelayed(r *pool.Roster, rep *Report) error {
 	most := limits.OwnCeiling(&r.Extents, rep.Region)
-	if !wire.Measure(rep).Within(limits.Limit{Bytes: most, Memory: limits.MemoryPerByte * most}) {
+	if !rep.Cost().Within(limits.Limit{Bytes: most, Memory: limits.MemoryPerByte * most}) {
 		return fmt.Errorf("it passes on a report that region %d could not have sent", rep.Region)
 	}
 	return nil
@@ -35,7 +34,9 @@ func (rep *Report) Restored(p *pool.Pool, r *pool.Roster, earlier *Report) (*Rep
 		return nil, err
 	}
 	whole := rep.WithValues(values)
-	return whole, cmp.Or(bounds.Check(p, whole), CheckRelayed(r, whole))
+	return whole, dense.CheckTogether(whole.passNs(),
+		func() error { return bounds.Check(p, whole) },
+		func() error { return CheckRelayed(r, whole) })
 }
 
 // A restoration is a report that Restored has made, and what from.

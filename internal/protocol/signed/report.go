@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/musig"
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
@@ -108,6 +109,16 @@ func (rep *Report) Cost() wire.Cost {
 	return wire.Measure(rep)
 }
 
+// passNs is at least how long it takes to read the whole report.
+func (rep *Report) passNs() int {
+	const entryNs = 50
+	entries := rep.Values.Bids.Count() + len(rep.Values.Monitored)
+	if rep.Result != nil {
+		entries += len(rep.Result.StandIn.BusMW)
+	}
+	return entryNs * entries
+}
+
 // CheckBounds is bounds.Check. A report that has passed it on its link under this very roster
 // need not be read again by the state machine, which the whole pool is waiting for.
 func (rep *Report) CheckBounds(p *pool.Pool) error {
@@ -160,7 +171,7 @@ func (rep *Report) Verify(r *pool.Roster) error {
 	if !rep.verified.IsZero() && rep.Roster == r.Hash {
 		return nil
 	}
-	return rep.verify(r, rep.Digest())
+	return rep.verifyAndMeasure(r, rep.Digest)
 }
 
 // VerifyEncoded is CheckBounds and Verify for a report that has just been decoded from these bytes.
@@ -174,7 +185,24 @@ func (rep *Report) VerifyEncoded(p *pool.Pool, encoded []byte) error {
 	}
 	rep.bounded = p.Current()
 	covered := encoded[:len(encoded)-len(rep.Signature)]
-	return rep.verify(r, pool.Digest(reportLabel, pool.Fields(func(c *wire.Coder) { c.Fixed(covered) })))
+	return rep.verifyAndMeasure(r, func() pool.Hash {
+		return pool.Digest(reportLabel, pool.Fields(func(c *wire.Coder) { c.Fixed(covered) }))
+	})
+}
+
+func (rep *Report) verifyAndMeasure(r *pool.Roster, hash func() pool.Hash) (err error) {
+	var digest pool.Hash
+	var cost wire.Cost
+	dense.Together(rep.passNs(),
+		func() {
+			digest = hash()
+			err = rep.verify(r, digest)
+		},
+		func() { cost = wire.Measure(rep) })
+	if err == nil {
+		rep.verified, rep.cost = digest, cost
+	}
+	return err
 }
 
 func (rep *Report) verify(r *pool.Roster, digest pool.Hash) error {
@@ -187,7 +215,6 @@ func (rep *Report) verify(r *pool.Roster, digest pool.Hash) error {
 			return err
 		}
 	}
-	rep.verified, rep.cost = digest, wire.Measure(rep)
 	return nil
 }
 

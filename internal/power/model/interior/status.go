@@ -62,7 +62,7 @@ func (s Status) closed(tie int) bool { return s.Boundary.Islands.At(tie) != mode
 // So a borrowed price moves no money, and leaves every output a best response.
 func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 	f := s.StandIn.Frozen
-	g := newGraph(f.Wiring)
+	g := graphOf(f.Wiring)
 	live, priced := map[int]bool{}, map[int]bool{} // by piece
 	for i := range s.Boundary.Ties {
 		if at, _ := model.OwnEnd(g.buses, &s.Boundary.Ties[i]); at >= 0 && s.closed(i) {
@@ -151,7 +151,7 @@ func (s Status) HidesSupply() bool {
 	if len(stated) == 0 {
 		return false
 	}
-	g, makes := newGraph(s.StandIn.Wiring), map[int]bool{}
+	g, makes := graphOf(s.StandIn.Wiring), map[int]bool{}
 	for at, mw := range s.StandIn.BusMW {
 		if mw-g.shiftMW[at] >= leastLiveMW {
 			makes[g.piece[at]] = true
@@ -213,6 +213,16 @@ type graph struct {
 	piece   []int         // by bus, as the lines in service join them
 	shiftMW []float64     // by bus: what phase shifters seem to inject
 	lines   []sparse.Edge // in service or not
+}
+
+// graphOf makes that of a wiring only once, if it has been studied. The caller must not modify it.
+func graphOf(w *model.Wiring) *graph {
+	study, ok := w.Cache().Load().(*Studied)
+	if !ok {
+		return newGraph(w)
+	}
+	study.graphed.Do(func() { study.graph = newGraph(w) })
+	return study.graph
 }
 
 func newGraph(w *model.Wiring) *graph {

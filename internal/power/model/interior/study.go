@@ -24,6 +24,9 @@ type Studied struct {
 
 	validated sync.Once
 	sound     model.Lines // see SoundSheet
+
+	graphed sync.Once
+	graph   *graph // see graphOf
 }
 
 // Wire returns the wiring of a region's own network, whose sheet it has made already.

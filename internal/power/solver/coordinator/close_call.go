@@ -41,32 +41,48 @@ func (s *Solver) endsInCloseCall(m *market.Problem, marginMW float64) bool {
 		}
 		screened = s.flowAt(u, views).Screen()
 	}
-	return s.closeCall(m, u, screened, marginMW)
+	return s.closeCall(m, u, s.closePairs(m, screened, marginMW), marginMW)
 }
 
-// closeCall takes the market of the answers to an update, as closedOn gives it, and what its screening has just found. It reports
+// A closePair is one that a close call might be about.
+type closePair struct {
+	contingency.Pair
+	full bool // to within the margin
+}
+
+// closePairs takes what a screening has just found. It adds the pairs of the regions' notes, whose lines they monitor.
+func (s *Solver) closePairs(m *market.Problem, screened []contingency.Finding, marginMW float64) (pairs []closePair) {
+	if !s.screens(m.In) {
+		return nil
+	}
+	var full []contingency.Name
+	for _, found := range screened {
+		if math.Abs(found.BreachMW) <= marginMW {
+			full = append(full, found.Name)
+		}
+	}
+	slices.SortFunc(full, contingency.Name.Compare)
+	for _, pair := range s.screener.Describe(full) {
+		_, isFull := slices.BinarySearchFunc(full, pair.Name, contingency.Name.Compare)
+		pairs = append(pairs, closePair{pair, isFull})
+	}
+	return pairs
+}
+
+// closeCall takes the market of the answers to an update, as closedOn gives it. It reports
 // whether a limit that has no price is within a margin of being full, or those that have one depend on one another.
 // What it finds does not depend on the pairs that any replica holds.
-func (s *Solver) closeCall(m *market.Problem, u *model.Update, screened []contingency.Finding, marginMW float64) bool {
+func (s *Solver) closeCall(m *market.Problem, u *model.Update, pairs []closePair, marginMW float64) bool {
 	if m.Factorise() != nil {
 		return false
 	}
 	sums, priced := pricedLimits(u)
 	var unpriced []fullLimit
-	if s.screens(m.In) {
-		var full []contingency.Name
-		for _, found := range screened {
-			if math.Abs(found.BreachMW) <= marginMW {
-				full = append(full, found.Name)
-			}
-		}
-		slices.SortFunc(full, contingency.Name.Compare)
-		for _, pair := range s.screener.Describe(full) { // with those of the regions' notes, whose lines they monitor
-			if _, isFull := slices.BinarySearchFunc(full, pair.Name, contingency.Name.Compare); isFull && !priced[limitName(pair)] {
-				unpriced = append(unpriced, fullSum(m, new(model.SumOfPair(pair, 0)), 0))
-			} else if !priced[limitName(pair)] {
-				sums = append(sums, model.SumOfPair(pair, m.ContingencyPriceCap))
-			}
+	for _, pair := range pairs {
+		if pair.full && !priced[limitName(pair.Pair)] {
+			unpriced = append(unpriced, fullSum(m, new(model.SumOfPair(pair.Pair, 0)), 0))
+		} else if !priced[limitName(pair.Pair)] {
+			sums = append(sums, model.SumOfPair(pair.Pair, m.ContingencyPriceCap))
 		}
 	}
 	m.AddSums(sums)

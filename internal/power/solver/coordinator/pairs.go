@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -90,16 +92,25 @@ func (s *Solver) tellOfOutages(u *model.Update) {
 
 // markMetered marks the pairs whose flows a market has, and returns the lines that each region must monitor for them all.
 func markMetered(m *market.Problem, pairs []contingency.Pair) (monitored [][]int) {
+	const pairNs = 200
+	type request struct{ input, line int }
 	rowOf, monitored := m.BranchRows(), make([][]int, len(m.In))
-	for k := range pairs {
-		sum := model.SumOfPair(pairs[k], 0)
-		_, pairs[k].Metered = market.RowsOfParts(&sum, rowOf)
-		for _, part := range sum.Parts {
-			i, found := slices.BinarySearchFunc(m.In, part.Region, func(x model.Input, id int) int { return x.Region - id })
-			if j, known := rowOf[part.Branch]; found && m.In[i].Report != nil && (!known || j >= m.FirstLine[0]) {
-				monitored[i] = append(monitored[i], part.Branch)
+	requests := dense.MapRuns(len(pairs), pairNs, func(from, to int) (requests []request) {
+		for k := from; k < to; k++ {
+			pairs[k].Metered = true
+			for _, part := range model.SumOfPair(pairs[k], 0).Parts {
+				i, found := sort.Find(len(m.In), func(i int) int { return part.Region - m.In[i].Region })
+				j, known := rowOf[part.Branch]
+				pairs[k].Metered = pairs[k].Metered && known
+				if found && m.In[i].Report != nil && (!known || j >= m.FirstLine[0]) {
+					requests = append(requests, request{i, part.Branch})
+				}
 			}
 		}
+		return requests
+	})
+	for _, r := range slices.Concat(requests...) {
+		monitored[r.input] = append(monitored[r.input], r.line)
 	}
 	for i := range monitored {
 		slices.Sort(monitored[i])
@@ -132,9 +143,9 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		}
 	}
 	holdOwed()
+	pairs := s.screener.Pairs()
+	markMetered(plain, pairs)
 	for clearings := 1; ; clearings++ {
-		pairs := s.screener.Pairs()
-		markMetered(plain, pairs)
 		m, err := s.market(plain.In)
 		if err != nil {
 			return nil, err
@@ -155,6 +166,7 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 			s.complete(plain, u, pairs, next)
 			return u, nil
 		}
+		pairs = next
 	}
 }
 
@@ -179,12 +191,17 @@ func (s *Solver) foresee(m *market.Problem, u *model.Update, views []contingency
 	if mostlyWild(views) {
 		return nil
 	}
-	flow := s.flowAt(u, views)
-	for i, x := range m.In {
-		if x.Report != nil {
-			for k, mw := range monitoredMW(x.Report, &u.Slices[i]) {
-				flow.Set(i, x.Report.Monitored[k].Branch, mw)
+	flow, scheduledMW := s.flowAt(u, views), make([][]float64, len(m.In))
+	dense.InRuns(len(m.In), m.RegionNs(), func(from, to int) {
+		for i := from; i < to; i++ {
+			if r := m.In[i].Report; r != nil {
+				scheduledMW[i] = monitoredMW(r, &u.Slices[i])
 			}
+		}
+	})
+	for i := range m.In {
+		for k, mw := range scheduledMW[i] {
+			flow.Set(i, m.In[i].Report.Monitored[k].Branch, mw)
 		}
 	}
 	for _, found := range flow.Screen() {
@@ -229,9 +246,7 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 	for i := range held {
 		held[i].Metered = false
 	}
-	u.Pairs = slices.Concat(cleared, held)
-	slices.SortStableFunc(u.Pairs, func(a, b contingency.Pair) int { return a.Compare(b.Name) })
-	u.Pairs = slices.CompactFunc(u.Pairs, func(a, b contingency.Pair) bool { return a.Name == b.Name })
+	u.Pairs = contingency.FirstOfEach(slices.Concat(cleared, held))
 	u.Pairs = u.Pairs[:min(len(u.Pairs), contingency.MaxPairs)]
 	for i, monitored := range markMetered(m, slices.Clone(u.Pairs)) {
 		u.Slices[i].Monitor = monitored
@@ -242,7 +257,7 @@ func (s *Solver) complete(m *market.Problem, u *model.Update, cleared, held []co
 // vouch is a witness's check of the pairs in an ordinary update that solves its market. The leader is free to hold
 // any that are real. But it must hold those that the rounds have shown to matter, or it could run down the
 // clock, and so have every region disclose its data.
-func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
+func (s *Solver) vouch(m *market.Problem, u *model.Update, views []contingency.View) error {
 	if !s.screens(m.In) {
 		if m.Breached || len(u.Pairs) > 0 || slices.ContainsFunc(u.Slices, func(s model.Slice) bool {
 			return len(s.Monitor) > 0 || s.Elsewhere || s.Held != (contingency.Count{}) || s.Named != (contingency.Count{})
@@ -250,10 +265,6 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update) error {
 			return errors.New("the pool has no contingencies")
 		}
 		return nil
-	}
-	views, err := s.survey(m)
-	if err != nil {
-		return err
 	}
 	missed := s.missed(m, views)
 	s.screener.Vouch(u.Pairs, func(p contingency.Pair, off float64) {

@@ -22,27 +22,43 @@ func (s *Solver) Secure(answers []model.Input) error { return s.secure(answers, 
 // CheckSecure is a witness's check of the same. It passes whenever the leader's did, on any processor.
 func (s *Solver) CheckSecure(answers []model.Input) error { return s.secure(answers, 2, refusedCallMW) }
 
+// BeginSecure is Secure in two parts. The rest may run beside Audit.
+func (s *Solver) BeginSecure(answers []model.Input) (rest func() error, err error) {
+	return s.beginSecure(answers, 1, avoidedCallMW)
+}
+
 func (s *Solver) secure(in []model.Input, multiple, callMW float64) error {
+	rest, err := s.beginSecure(in, multiple, callMW)
+	if err != nil {
+		return err
+	}
+	return rest()
+}
+
+func (s *Solver) beginSecure(in []model.Input, multiple, callMW float64) (rest func() error, err error) {
 	s.suspects = nil
 	m, err := s.market(in)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	u := closedOn(m)
 	if u == nil {
-		return errors.New("the regions have not all converged on one round")
+		return nil, errors.New("the regions have not all converged on one round")
 	}
 	if u.Slices[0].Disclose { // a central solve finds its own pairs, and decides its own close calls
-		return nil
+		return func() error { return nil }, nil
 	}
 	screened, err := s.checkMissed(m, u, multiple)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if s.closeCall(m, u, screened, callMW) {
-		return errors.New("two limits fill so nearly together that only a central solve can say which has the price")
-	}
-	return nil
+	pairs := s.closePairs(m, screened, callMW)
+	return func() error {
+		if s.closeCall(m, u, pairs, callMW) {
+			return errors.New("two limits fill so nearly together that only a central solve can say which has the price")
+		}
+		return nil
+	}, nil
 }
 
 // checkMissed sees that no pair is over by a multiple of what is allowed to one that the round did not have.

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -30,32 +31,49 @@ func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 		return check.Contradicts
 	case resonates(s.network, s.gauge()):
 		return check.Doubtful
-	case found.Point != nil && s.vouch(m, u) != nil: // even a doubtful round may hold a pair that can be proven false
-		return check.Doubtful
+	case found.Point != nil: // even a doubtful round may hold a pair that can be proven false
+		return s.checkRound(m, found, u)
 	case found.Verdict == check.Doubtful:
 		return check.Doubtful
-	case found.Point != nil:
-		return s.checkRound(m, found.Point, u)
 	case m.Disclosed():
 		return s.checkSchedule(m, u)
 	}
 	return s.checkRequest(m)
 }
 
-// checkRound holds an ordinary round, which solves its market at that point, to the last digits.
-func (s *Solver) checkRound(m *market.Problem, p *market.Point, u *model.Update) check.Verdict {
-	if !(check.Drift(m, p) <= check.FollowsExcess) || !check.IslandsSummed(m, u) {
+// checkRound judges an ordinary round, whose examination has found no lie.
+func (s *Solver) checkRound(m *market.Problem, found examine.Finding, u *model.Update) check.Verdict {
+	var views []contingency.View
+	var unvouched error
+	if s.screens(m.In) {
+		views, unvouched = s.survey(m)
+	}
+	if unvouched != nil {
 		return check.Doubtful
+	}
+	var exact bool
+	dense.Together(m.PassNs(),
+		func() { exact = found.Verdict == check.Follows && s.isExact(m, found.Point, u) },
+		func() { unvouched = s.vouch(m, u, views) })
+	if !exact || unvouched != nil {
+		return check.Doubtful
+	}
+	s.remember(m, found.Point)
+	return check.Follows
+}
+
+// isExact holds an ordinary round, which solves its market at a point, to the last digits.
+func (s *Solver) isExact(m *market.Problem, p *market.Point, u *model.Update) bool {
+	if !(check.Drift(m, p) <= check.FollowsExcess) {
+		return false
 	}
 	var inexact, chosen bool
 	dense.Together(m.PassNs(),
-		func() { inexact = check.ExactBorders(m, u, check.FollowsTolerance) != nil },
-		func() { chosen = s.choosesItsTakeBack(m, p, u) })
-	if inexact || chosen {
-		return check.Doubtful
-	}
-	s.remember(m, p)
-	return check.Follows
+		func() { chosen = s.choosesItsTakeBack(m, p, u) },
+		func() {
+			inexact = !check.IslandsSummed(m, u) || check.ExactBorders(m, u, check.FollowsTolerance) != nil
+		})
+	return !inexact && !chosen
 }
 
 // checkSchedule judges a central solve that meets the optimality conditions.
