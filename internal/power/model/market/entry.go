@@ -157,11 +157,16 @@ func (m *Problem) supplyEntriesBack(d *Point) {
 
 // addEntriesMW adds some figure for each entry to the rows that take it.
 func (m *Problem) addEntriesMW(p *Point, figures func(input int) []float64) {
-	for i, byEntry := range m.entries.byEntry {
-		if len(byEntry) == 0 {
-			continue
+	byInput := make([][]float64, len(m.entries.byEntry))
+	dense.InRuns(len(byInput), m.RegionNs()/4, func(from, to int) {
+		for i := from; i < to; i++ {
+			if len(m.entries.byEntry[i]) > 0 {
+				byInput[i] = figures(i)
+			}
 		}
-		for e, mw := range figures(i) {
+	})
+	for i, byEntry := range m.entries.byEntry {
+		for e, mw := range byInput[i] {
 			for _, u := range byEntry[e] {
 				p.localMW[u.Row] += float64(u.PerMW * mw)
 			}

@@ -27,12 +27,14 @@ type auction struct {
 	factors *ShiftFactors
 	offers  []offer // the bids, in the order of the point's takenMW, and then all slopes
 
-	all           []*offer
+	all           []*offer // that are in no plant
+	awake         []*offer // those that do not rest; see rest.go
+	allColumns    []column
 	listed        []*offer  // the shortlist, which has every marginal offer; see sprint.go
 	columns       []*column // of the shortlist
 	meanFactors   int       // how many shift factors an offer has
 	watchedOffers int       // how many of the nearest a sprint begins by watching
-	movers        []*offer  // scratch for search
+	movers        []ramp    // scratch for search
 	bends         []float64 // likewise
 	surveyWork    int64
 	radius        float64 // how far a sprint may move prices without a look at the other offers
@@ -68,37 +70,43 @@ type stride struct {
 // eachPrice calls do with each offer's price, given the buses' and the rows' multipliers. The calls run side by side.
 // skip is nil if the prices must be rounded as a witness's are.
 func (a *auction) eachPrice(prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
+	a.priceSome(len(a.offers), func(k int) *offer { return &a.offers[k] }, prices, multipliers, skip, do)
+}
+
+// priceSome is eachPrice for a list of so many offers.
+func (a *auction) priceSome(count int, at func(k int) *offer, prices, multipliers []float64, skip func(*offer) bool, do func(k int, price float64)) {
 	net := a.problem.Net(multipliers)
 	inMesh := make([][]float64, len(a.placings))
 	if skip != nil {
 		inMesh = a.meshPrices(prices, net)
 	}
-	dense.InRuns(len(a.offers), offerNs+a.meanFactors/2, func(from, to int) {
-		var x []float64
-		input, last, price := -1, -1, 0.0
+	dense.InRuns(count, offerNs+a.meanFactors/2, func(from, to int) {
+		var x, last []float64
+		input, price := -1, 0.0
 		for k := from; k < to; k++ {
-			o := &a.offers[k]
+			o := at(k)
 			if skip != nil && skip(o) {
 				continue
 			}
 			if o.input != input {
 				input, x = o.input, model.Offered(x[:0], a.problem.Buses(prices, o.input), a.problem.Lines(net, o.input))
 			}
-			switch {
+			switch own := o.index - a.problem.FirstBid[input]; {
 			case o.link != nil:
 				price = o.link.Earns(prices, net, multipliers)
-			case inMesh[input] != nil && k-a.problem.FirstBid[input] < a.placings[input].placed():
-				price = inMesh[input][a.placings[input].Buses[k-a.problem.FirstBid[input]]]
-			case last < 0 || !sameList(o.shiftFactors, a.offers[last].shiftFactors):
+			case inMesh[input] != nil && own < a.placings[input].placed():
+				price = inMesh[input][a.placings[input].Buses[own]]
+			case !sameList(o.shiftFactors, last):
 				price = dense.Dot(o.shiftFactors, x[len(x)-len(o.shiftFactors):])
 			}
-			last = k
+			last = o.shiftFactors
 			do(k, price+o.uses.Earns(multipliers))
 		}
 	})
 }
 
 func (a *auction) measureLifts() {
+	a.wakeAll()
 	a.reportPlants()
 	defer a.unsettle()
 	a.problem.Reprice(a.point)
@@ -108,7 +116,7 @@ func (a *auction) measureLifts() {
 				o.lift = price - o.price
 			}
 		})
-		a.chargeRooms()
+		eachPlant(a.plants, (*plant).chargeRooms)
 		return
 	}
 	for k, lift := range a.problem.Lifts(a.point) {

@@ -17,31 +17,42 @@ type column struct {
 	twins           *offer // the first of all its offers that are in no plant
 	effects         []float64
 	listed, watched bool
-	move            float64 // of its offers' prices, in a sprint's step
+	place           int32   // among the watched
+	move            float64 // of its offers' prices, in the step at hand
+	// Its price has moved by travel since all lifts were measured. Below fall or above rise, one of its resting offers moves.
+	travel, fall, rise float64
 }
 
-// giveColumns returns how many there are.
-func giveColumns(offers []offer) (distinct int) {
-	columns := make([]column, len(offers))
+// giveColumns returns them all.
+func giveColumns(offers []offer) []column {
+	numbers, count := make([]int32, len(offers)), int32(0)
 	lastAward := map[[2]market.Use]*offer{} // by its first use and its last; thousands have the same few columns
 	for k := range offers {
 		o := &offers[k]
 		like := &offers[k-o.twin]
 		if len(o.shiftFactors) == 0 && len(o.uses) > 0 {
 			key := [2]market.Use{o.uses[0], o.uses[len(o.uses)-1]}
-			like, lastAward[key] = cmp.Or(lastAward[key], o), o
+			like = cmp.Or(lastAward[key], o)
+			if like == o || !slices.Equal(like.uses, o.uses) {
+				lastAward[key] = o
+			}
 		}
 		if like != o && slices.Equal(like.uses, o.uses) {
-			o.column = like.column
+			numbers[k] = numbers[like.index]
 		} else {
-			o.column, columns[k].of = &columns[k], o
-			distinct++
-		}
-		if !o.inPlant {
-			o.nextTwin, o.column.twins = o.column.twins, o
+			numbers[k] = count
+			count++
 		}
 	}
-	return distinct
+	columns := make([]column, count)
+	for k, n := range numbers {
+		o, c := &offers[k], &columns[n]
+		o.column, c.of = c, cmp.Or(c.of, o)
+		if !o.inPlant {
+			o.nextTwin, c.twins = c.twins, o
+		}
+	}
+	return columns
 }
 
 // An activeRow is held at a bound, less its group's key if it has one.
@@ -130,6 +141,9 @@ func addLocalEffects(mw []float64, o *offer, rows []activeRow) {
 
 // enlist gives offers the columns that they keep for as long as they are listed.
 func (a *auction) enlist(offers []*offer) {
+	for _, o := range offers {
+		o.listed = true
+	}
 	a.listed = append(a.listed, offers...)
 	a.giveEffects(offers)
 }
@@ -140,7 +154,6 @@ func (a *auction) giveEffects(offers []*offer) {
 	}
 	old := len(a.columns)
 	for _, o := range offers {
-		o.listed = true
 		buses, _ := o.atBoundary(a.problem)
 		a.problem.Work += int64(len(a.active) * (10 + len(buses)/4))
 		if c := o.column; !c.listed {
@@ -153,6 +166,22 @@ func (a *auction) giveEffects(offers []*offer) {
 	a.extendColumns(a.columns[old:], 0)
 }
 
+// unlistAll is for a start from other multipliers.
+func (a *auction) unlistAll() {
+	for _, o := range a.listed {
+		o.listed, o.marginal = false, false
+	}
+	for _, c := range a.watch.columns {
+		c.watched = false
+	}
+	for _, p := range a.watch.plants {
+		p.watched = false
+	}
+	a.listed, a.watch.columns, a.watch.plants = nil, nil, nil
+	a.keepPlants(func(*plant) bool { return false })
+	a.dropColumns()
+}
+
 // dropColumns follows the removal of some offers from the shortlist.
 func (a *auction) dropColumns() {
 	for _, c := range a.columns {
@@ -162,8 +191,8 @@ func (a *auction) dropColumns() {
 		o.column.listed = true
 	}
 	for _, p := range a.listedPlants {
-		for _, v := range p.members {
-			v.column.listed = true
+		for i := range p.members {
+			p.members[i].column.listed = true
 		}
 	}
 	a.columns = slices.DeleteFunc(a.columns, func(c *column) bool { return !c.listed })

@@ -42,7 +42,7 @@ func eachEffect(m *market.Problem, rows []activeRow, offers []*offer, do func(to
 // A tile has some rows' shift factors at one region's boundary, bus by bus.
 type tile struct {
 	rows   []activeRow
-	local  []int // those that have a line of the region
+	local  []int // those that have a line of the region, or an entry
 	stride int   // 0 if they are not laid
 	cells  *[]float64
 	mw     []float64
@@ -63,7 +63,7 @@ func (t *tile) lay(m *market.Problem, rows []activeRow, offers []*offer) {
 		for bus, factor := range m.Buses(rows[i].factors, input) {
 			cells[bus*stride+i] = factor
 		}
-		if slices.ContainsFunc(rows[i].locals, func(l local) bool { return l.input == input }) {
+		if m.HasEntry(rows[i].index) || slices.ContainsFunc(rows[i].locals, func(l local) bool { return l.input == input }) {
 			t.local = append(t.local, i)
 		}
 	}
@@ -73,7 +73,7 @@ func (t *tile) lay(m *market.Problem, rows []activeRow, offers []*offer) {
 // effects returns those of one of the offers that it was laid for. The next call reuses the memory.
 func (t *tile) effects(m *market.Problem, o *offer) []float64 {
 	mw := t.mw[:len(t.rows)]
-	if t.stride == 0 || o.link != nil || len(o.uses) > 0 {
+	if t.stride == 0 || o.link != nil {
 		effects(mw, m, o, t.rows)
 		return mw
 	}

@@ -11,10 +11,38 @@ import (
 
 // This file keeps an auction's factor in step with its active rows and marginal offers.
 
+// A response is a marginal offer's or a mode's part in the factor. Its effects last only until the active rows change.
+type response struct {
+	effects []float64 // by slot
+	slope   float64
+}
+
+func responsesOf(offers []*offer) []response {
+	list := make([]response, len(offers))
+	for k, o := range offers {
+		list[k] = response{o.column.effects, o.slope}
+	}
+	return list
+}
+
+// factored returns the responses that the factor has.
+func (a *auction) factored() []response {
+	list := make([]response, 0, len(a.listed)+len(a.listedPlants))
+	for _, o := range a.listed {
+		if o.marginal {
+			list = append(list, response{o.column.effects, o.slope})
+		}
+	}
+	for _, p := range a.listedPlants {
+		list = a.appendModes(list, p, p.factored)
+	}
+	return list
+}
+
 // begin activates the rows that a warm start brings, and gives them a factor.
 func (a *auction) begin(rows []int) {
 	a.addRows(rows)
-	a.factorOf(a.findMarginal(a.all))
+	a.refactor(a.awake)
 }
 
 func (a *auction) addRows(rows []int) {
@@ -37,29 +65,25 @@ func (a *auction) addRow(j int, side float64, factors []float64) {
 	a.active = append(a.active, row)
 }
 
-// refactor computes the factor from nothing.
-func (a *auction) refactor() { a.factorOf(a.findMarginal(a.listed)) }
-
-// findMarginal lists the offers that are marginal now, and works out their columns.
-func (a *auction) findMarginal(among []*offer) (marginal []*offer) {
+// refactor computes the factor from nothing, for those of some offers that are marginal now.
+func (a *auction) refactor(among []*offer) {
 	a.settle()
 	var joining []*offer
 	for _, o := range among {
-		if o.inside() && !o.listed {
-			joining = append(joining, o)
-		}
 		o.marginal = o.inside()
-		if o.marginal {
-			marginal = append(marginal, o)
+		if o.marginal && !o.listed {
+			joining = append(joining, o)
 		}
 	}
 	a.enlist(joining)
-	return marginal
+	a.factorAfresh()
 }
 
-func (a *auction) factorOf(marginal []*offer) {
+// factorAfresh computes it for the offers that are marked as marginal, and the plants' modes.
+func (a *auction) factorAfresh() {
 	a.sortSlots()
-	n, marginal := len(a.active), append(marginal, a.renewModes()...)
+	a.renewModes()
+	n, marginal := len(a.active), a.factored()
 	a.problem.Work += int64(n) * int64(n) * int64(len(marginal)/4+n) / 6
 	scaled := dense.Matrix{Stride: dense.StrideFor(n)}
 	a.scaled = slices.Grow(a.scaled[:0], len(marginal)*scaled.Stride)
@@ -67,7 +91,7 @@ func (a *auction) factorOf(marginal []*offer) {
 	dense.InRuns(len(marginal), 1+n/2, func(from, to int) {
 		clear(scaled.Cells[from*scaled.Stride : to*scaled.Stride])
 		for k := from; k < to; k++ {
-			dense.AddScaled(scaled.Row(k, 0, n), math.Sqrt(marginal[k].slope), marginal[k].column.effects)
+			dense.AddScaled(scaled.Row(k, 0, n), math.Sqrt(marginal[k].slope), marginal[k].effects)
 		}
 	})
 	for {
@@ -102,27 +126,19 @@ func (a *auction) activate(rows []int, sides []float64) {
 	}
 	a.extendColumns(a.columns, old)
 	a.extendWatch(0, old)
-	n := len(a.active)
-	var slopes []float64
-	var lists [][]float64
-	for _, o := range append(a.factoredModes(), a.listed...) {
-		if o.marginal {
-			slopes, lists = append(slopes, o.slope), append(lists, o.column.effects)
-		}
-	}
-	marginal := len(slopes)
-	response := lastResponses(lists, slopes, old, n)
-	a.problem.Work += int64(len(rows) * (n*(n+marginal/4) + len(a.problem.Island) + 20*len(a.listed)))
+	n, marginal := len(a.active), a.factored()
+	response := lastResponses(marginal, old, n)
+	a.problem.Work += int64(len(rows) * (n*(n+len(marginal)/4) + len(a.problem.Island) + 20*len(a.listed)))
 	for i := range rows {
 		if !a.grow(a.byRow(response.Row(i, 0, n))[:old+i+1]) {
-			a.refactor()
+			a.refactor(a.listed)
 			return
 		}
 	}
 }
 
-// lastResponses returns the rows of the response from one on, by slot, given the marginal offers' columns and slopes.
-func lastResponses(columns [][]float64, slopes []float64, first, n int) dense.Matrix {
+// lastResponses returns the rows of the response from one on, by slot, given the marginal offers' parts in it.
+func lastResponses(columns []response, first, n int) dense.Matrix {
 	const depth = 64
 	height, width := dense.Padded(n-first), dense.Padded(n)
 	parts := min(1+len(columns)/depth, 2*parallel.MostHands)
@@ -134,9 +150,9 @@ func lastResponses(columns [][]float64, slopes []float64, first, n int) dense.Ma
 		for top, end := from*len(columns)/parts, to*len(columns)/parts; top < end; top += depth {
 			count := min(depth, end-top)
 			for k, column := range columns[top : top+count] {
-				copy(both.Row(k, height, height+n), column)
-				for i, mw := range column[first:n] {
-					both.Cells[k*both.Stride+i] = slopes[top+k] * mw
+				copy(both.Row(k, height, height+n), column.effects)
+				for i, mw := range column.effects[first:n] {
+					both.Cells[k*both.Stride+i] = column.slope * mw
 				}
 			}
 			for i := 0; i < n-first; i += dense.TileRows {
@@ -179,22 +195,20 @@ func (a *auction) amend(among []*offer) bool {
 		}
 		return joining, leaving
 	})
-	offers := len(joining)
-	joining, leaving = a.exchangeModes(joining, leaving)
-	changes := len(joining) + len(leaving)
+	changes := len(joining) + len(leaving) + a.countChangedModes()
 	if a.tooMany(changes) {
-		a.factorOf(a.findMarginal(among))
+		a.refactor(among)
 		return true
 	}
-	a.enlist(slices.DeleteFunc(slices.Clone(joining[:offers]), func(o *offer) bool { return o.listed }))
+	a.enlist(slices.DeleteFunc(slices.Clone(joining), func(o *offer) bool { return o.listed }))
 	for _, o := range joining {
 		o.marginal = true
 	}
 	for _, o := range leaving {
 		o.marginal = false
 	}
-	if !a.exchange(joining, leaving) {
-		a.refactor()
+	if !a.exchange(a.exchangeModes(responsesOf(joining), responsesOf(leaving))) {
+		a.refactor(a.listed)
 	}
 	return changes > 0
 }
@@ -216,13 +230,13 @@ func (a *auction) countMarginal() (n int) {
 
 // exchange amends the factor, and reports whether rounding let it. Offers that join go
 // first, since the matrix may be all but singular without them.
-func (a *auction) exchange(joining, leaving []*offer) bool {
+func (a *auction) exchange(joining, leaving []response) bool {
 	a.problem.Work += int64((len(joining) + len(leaving)) * 2 * len(a.active) * len(a.active))
 	for _, o := range joining {
-		a.factor.amend(a.byRow(o.column.effects), o.slope)
+		a.factor.amend(a.byRow(o.effects), o.slope)
 	}
 	for _, o := range leaving {
-		if !a.factor.amend(a.byRow(o.column.effects), -o.slope) {
+		if !a.factor.amend(a.byRow(o.effects), -o.slope) {
 			return false
 		}
 	}

@@ -29,6 +29,7 @@ func TestSprintsMoveEveryOfferWithItsPrice(t *testing.T) {
 		a.watchedOffers = len(a.offers) / 4
 		a.iterate(a.problem.AuctionBudget, check.AdmitMW)
 		shortlisted = shortlisted || slices.ContainsFunc(a.all, func(o *offer) bool { return !o.listed && !o.column.watched })
+		a.wakeAll()
 		moved := slices.Clone(a.offers)
 		a.measureLifts()
 		for k, o := range moved {

@@ -2,8 +2,8 @@ package clearing
 
 import (
 	"cmp"
-	"math"
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -11,66 +11,86 @@ import (
 
 // A fleet is an auction's plants. Their members are among its offers, but in none of its lists of those.
 type fleet struct {
-	plants, listedPlants []*plant
-	changedPlants        []*plant // since the factor had their modes
+	plants, awakePlants, listedPlants []*plant
+	changedPlants                     []*plant // since the factor had their modes
 
 	unsettled bool // the plants are not yet at their offers' lifts
 
-	trial     plant    // scratch for a search
-	firsts    []*plant // likewise
-	stretches []offer  // likewise
+	firsts []*plant // whose present stretches may end within a search's step
 }
 
 // memberWork counts the multiplications that it takes to move a plant's member.
-const memberWork = 25
+const memberWork = 15
 
 // gatherPlants groups the bids by the generator whose rooms they take. A plant starts from its report's base, which keeps its rooms.
 func (a *auction) gatherPlants() {
-	m := a.problem
-	for i := range m.In {
-		for _, p := range a.plantsOf(i) {
-			a.adopt(p)
+	byInput := make([][]plant, len(a.problem.In))
+	eachInput(a.problem, func(i int) { byInput[i] = a.plantsOf(i) })
+	for _, plants := range byInput {
+		for k := range plants {
+			a.plants = append(a.plants, &plants[k])
 		}
 	}
+	a.awakePlants = slices.Clone(a.plants)
 }
 
-func (a *auction) plantsOf(input int) (plants []*plant) {
-	m, byGen := a.problem, map[int]*plant{}
+func (a *auction) plantsOf(input int) []plant {
+	m := a.problem
+	var rooms []room
 	for row, mw := range m.Rooms(input) {
-		gen := m.Rows[row].Key.Branch
-		if byGen[gen] == nil {
-			byGen[gen] = new(plant)
-			plants = append(plants, byGen[gen])
-		}
-		byGen[gen].rooms = append(byGen[gen].rooms, room{row: row, mostMW: mw})
+		rooms = append(rooms, room{row: row, mostMW: mw})
 	}
-	for k := m.FirstBid[input]; k < m.FirstBid[input+1] && len(plants) > 0; k++ {
-		if o := &a.offers[k]; o.genOf(m) != 0 {
-			own := byGen[o.genOf(m)]
-			own.members = append(own.members, member{offer: o, index: k, free: o.lowMW < 0 && o.highMW > 0})
+	if len(rooms) == 0 {
+		return nil
+	}
+	genOf := func(r room) int { return m.Rows[r.row].Key.Branch }
+	slices.SortStableFunc(rooms, func(x, y room) int { return cmp.Compare(genOf(x), genOf(y)) })
+	type owned struct {
+		gen int
+		*offer
+	}
+	bids := make([]owned, 0, m.FirstBid[input+1]-m.FirstBid[input])
+	for k := m.FirstBid[input]; k < m.FirstBid[input+1]; k++ {
+		if gen := a.offers[k].genOf(m); gen != 0 {
+			bids = append(bids, owned{gen, &a.offers[k]})
 		}
+	}
+	slices.SortStableFunc(bids, func(x, y owned) int { return cmp.Compare(x.gen, y.gen) })
+
+	plants, members := make([]plant, 0, len(rooms)), make([]member, 0, len(bids))
+	for len(rooms) > 0 {
+		gen, count, first := genOf(rooms[0]), 1, len(members)
+		for count < len(rooms) && genOf(rooms[count]) == gen {
+			count++
+		}
+		for ; len(bids) > 0 && bids[0].gen == gen; bids = bids[1:] {
+			o := bids[0].offer
+			members = append(members, member{offer: o, lowMW: o.lowMW, highMW: o.highMW, free: o.lowMW < 0 && o.highMW > 0})
+		}
+		plants, rooms = append(plants, newPlant(members[first:], rooms[:count])), rooms[count:]
 	}
 	return plants
 }
 
-// adopt moves the members' uses of a new plant's rooms from their offers to the plant.
-func (a *auction) adopt(p *plant) {
-	weights := make([]float64, len(p.members)*len(p.rooms))
-	for i := range p.members {
-		v := &p.members[i]
-		v.weights, v.inPlant = weights[i*len(p.rooms):][:len(p.rooms)], true
-		uses := v.uses
-		v.uses = nil
-		for _, u := range uses {
-			if k := slices.IndexFunc(p.rooms, func(r room) bool { return r.row == u.Row }); k >= 0 {
-				v.weights[k] = u.PerMW
+// newPlant moves the members' uses of the rooms from their offers to the plant.
+func newPlant(members []member, rooms []room) plant {
+	weights := len(members) * len(rooms)
+	cells := make([]float64, 2*weights+len(rooms)*len(rooms))
+	p := plant{members: members, rooms: rooms, weights: cells[:weights], tableau: cells[weights:]}
+	p.guards, p.terms = make(guards, 0, usualGuards), make([]term, 0, 2*usualGuards)
+	others := make(market.Uses, 0, 2*len(members))
+	for i, v := range members {
+		first := len(others)
+		for _, u := range v.offer.uses {
+			if k := slices.IndexFunc(rooms, func(r room) bool { return r.row == u.Row }); k >= 0 {
+				p.weights[i*len(rooms)+k] = u.PerMW
 			} else {
-				v.uses = append(v.uses, u)
+				others = append(others, u)
 			}
 		}
+		v.offer.uses, v.offer.inPlant = others[first:], true
 	}
-	p.tableau = make([]float64, len(p.rooms)*(len(p.members)+len(p.rooms)))
-	a.plants = append(a.plants, p)
+	return p
 }
 
 // genOf is the generator whose rooms an offer uses, or 0.
@@ -83,32 +103,38 @@ func (o *offer) genOf(m *market.Problem) int {
 	return 0
 }
 
-// reportPlants brings the auction's point in line with them.
+// reportPlants brings the auction's point in line with them, but for the prices of the resting ones' rooms.
 func (a *auction) reportPlants() {
 	a.settle()
-	for _, p := range a.plants {
-		p.report(a.point)
-	}
+	eachPlant(a.awakePlants, func(p *plant) { p.report(a.point) })
 }
 
-// chargeRooms takes the rooms' prices off the members' lifts.
-func (f *fleet) chargeRooms() {
-	for _, p := range f.plants {
-		for _, v := range p.members {
-			for k, weight := range v.weights {
-				v.lift -= weight * p.rooms[k].price.Coarse
-			}
-		}
+// restPlants is for some that are not listed.
+func (a *auction) restPlants(plants []*plant) {
+	eachPlant(plants, (*plant).rest)
+	for _, p := range plants {
+		a.problem.Work += p.work(1)
 	}
+	a.awakePlants = slices.DeleteFunc(a.awakePlants, (*plant).isResting)
+}
+
+// wakePlants is for some that rest.
+func (a *auction) wakePlants(plants []*plant) {
+	a.followEach(plants, (*plant).wake)
+	a.awakePlants = append(a.awakePlants, plants...)
+}
+
+func (a *auction) wakeAllPlants() { a.wakePlants(plantsWhere(a.plants, (*plant).isResting)) }
+
+// loosePlants are awake, and not listed.
+func (a *auction) loosePlants() []*plant {
+	return plantsWhere(a.awakePlants, func(p *plant) bool { return !p.listed })
 }
 
 // unsettle follows a change of the offers' lifts, and perhaps of their slopes.
 func (a *auction) unsettle() {
 	a.unsettled = true
-	for _, p := range a.plants {
-		p.arrange()
-		p.aimAtLifts()
-	}
+	eachPlant(a.plants, (*plant).aimAtLifts)
 }
 
 // settle moves the plants to their offers' lifts, unless they are there.
@@ -147,7 +173,7 @@ func (a *auction) followEach(plants []*plant, follow func(*plant) (events int)) 
 
 // eachPlant's calls run side by side.
 func eachPlant(plants []*plant, do func(*plant)) {
-	const plantNs = 250
+	const plantNs = 120
 	dense.InRuns(len(plants), plantNs, func(from, to int) {
 		for _, p := range plants[from:to] {
 			do(p)
@@ -161,43 +187,83 @@ func (p *plant) work(events int) int64 {
 	return int64((1+2*events)*memberWork*len(p.members) + len(p.modes) + events*size*size*len(p.members))
 }
 
-// searchPlants gives a search an offer for each stretch that its step could reach. Each uses up the gain just as its plant does there.
-// It follows ever more plants beyond their present stretches, the soonest first, until no step that reaches another would pay.
-// pays says whether the gain is not yet used up at a length. It returns the longest step that is left.
-func (a *auction) searchPlants(plants []*plant, longest float64, add func(*offer), pays func(length float64) bool) float64 {
-	a.firsts, a.stretches = a.firsts[:0], a.stretches[:0]
-	addStretch := func(start, length, response float64) {
-		if response > 0 && length > 0 {
-			a.stretches = append(a.stretches, offer{slope: response, highMW: response * length, lift: -start, move: 1})
-			add(&a.stretches[len(a.stretches)-1])
-		}
-	}
+// aimPlants begins a search. It returns the response of those that stay on their present stretches throughout.
+func (a *auction) aimPlants(plants []*plant, longest float64) (response float64) {
 	eachPlant(plants, func(p *plant) {
+		p.takeMoves()
 		p.response = p.aim()
 		p.reach, _ = p.next(noEvent)
 	})
+	a.firsts = a.firsts[:0]
 	for _, p := range plants {
 		a.problem.Work += p.work(0)
-		addStretch(0, p.reach, p.response)
 		if p.reach < longest {
 			a.firsts = append(a.firsts, p)
+		} else {
+			response += p.response
 		}
 	}
-	slices.SortStableFunc(a.firsts, func(x, y *plant) int { return cmp.Compare(x.reach, y.reach) })
+	return response
+}
+
+// searchPlants gives a search a ramp for each stretch of the others that its step could reach. Each uses up the gain just as its plant
+// does there. It follows ever more plants beyond their present stretches, the soonest first, until no step that reaches another would pay.
+// pays says whether the gain is not yet used up at a length. It returns the longest step that is left.
+func (a *auction) searchPlants(longest float64, add func(...ramp), pays func(length float64) bool) float64 {
+	reaches, present := make([]float64, len(a.firsts)), make([]ramp, 0, len(a.firsts))
 	for n, p := range a.firsts {
-		if isPowerOfTwo := n&(n-1) == 0; isPowerOfTwo && p.reach > 0 && !pays(p.reach) {
-			return p.reach
+		reaches[n], present = p.reach, appendStretch(present, 0, p.reach, p.response)
+	}
+	add(present...)
+	for from, batch := nthLeast(reaches, 0), 1; from < longest; batch *= 4 {
+		if from > 0 && !pays(from) {
+			return from
 		}
-		p.copyTo(&a.trial)
+		to := nthLeast(reaches, batch)
+		plants := plantsWhere(a.firsts, func(p *plant) bool { return p.reach >= from && p.reach < to })
+		if to > from && to < longest && !pays(to) {
+			longest = to
+		}
+		for _, t := range dense.MapRuns(len(plants), trialNs, func(from, to int) trial { return tryPlants(plants[from:to], longest) }) {
+			add(t.stretches...)
+			a.problem.Work += t.work
+		}
+		from = to
+	}
+	return longest
+}
+
+func appendStretch(list []ramp, start, length, response float64) []ramp {
+	if response > 0 && length > 0 {
+		return append(list, ramp{slope: response, highMW: response * length, lift: -start, move: 1})
+	}
+	return list
+}
+
+// A trial has the stretches that some plants would follow after their present ones.
+type trial struct {
+	stretches []ramp
+	work      int64
+}
+
+const trialNs = 700 // for each plant
+
+var sparePlants = sync.Pool{New: func() any { return new(plant) }}
+
+func tryPlants(plants []*plant, longest float64) (t trial) {
+	spare := sparePlants.Get().(*plant)
+	defer sparePlants.Put(spare)
+	for _, p := range plants {
+		p.copyTo(spare)
 		present := true
-		a.problem.Work += p.work(a.trial.follow(longest, func(start, length, response float64) {
+		t.work += p.work(spare.follow(longest, func(start, length, response float64) {
 			if !present {
-				addStretch(start, length, response)
+				t.stretches = appendStretch(t.stretches, start, length, response)
 			}
 			present = false
 		}))
 	}
-	return longest
+	return t
 }
 
 // enlistPlants gives the members of some plants their columns, unless they have them.
@@ -207,7 +273,9 @@ func (a *auction) enlistPlants(plants []*plant) {
 		if !p.listed {
 			p.listed, a.listedPlants = true, append(a.listedPlants, p)
 			for _, v := range p.members {
-				offers = append(offers, v.offer)
+				if n := len(offers); n == 0 || offers[n-1].column != v.column {
+					offers = append(offers, v.offer)
+				}
 			}
 		}
 	}
@@ -218,31 +286,8 @@ func (a *auction) enlistPlants(plants []*plant) {
 func (a *auction) keepPlants(keep func(*plant) bool) {
 	a.listedPlants = slices.DeleteFunc(a.listedPlants, func(p *plant) bool {
 		p.listed = keep(p)
-		for _, v := range p.members {
-			v.listed = p.listed
-		}
 		return !p.listed
 	})
-	a.dropColumns()
-}
-
-// unlistFarPlants is only for a new stage. One that left the list in the middle of a stage could spoil the same guess again and again.
-func (a *auction) unlistFarPlants() {
-	if len(a.plants) > 0 {
-		near := a.sampleGaps()(nearOffers)
-		a.keepPlants(func(p *plant) bool { return p.hasModes() || p.gap() < near })
-	}
-}
-
-// plantsMove is about how far a step of length 1 moves the price of a listed plant.
-func (a *auction) plantsMove() float64 {
-	squares := 0.0
-	for _, p := range a.listedPlants {
-		for _, v := range p.members[:min(1, len(p.members))] {
-			squares += v.move * v.move
-		}
-	}
-	return math.Sqrt(squares / float64(len(a.listedPlants)+1))
 }
 
 func plantsWhere(plants []*plant, is func(*plant) bool) (some []*plant) {
@@ -254,42 +299,50 @@ func plantsWhere(plants []*plant, is func(*plant) bool) (some []*plant) {
 	return some
 }
 
+func (p *plant) isResting() bool { return p.resting }
+
 func (p *plant) hasModes() bool { return len(p.modes) > 0 }
 
-// appendModes appends a marginal offer for each of some modes of a listed plant. Their columns last only until the active rows change.
-func (a *auction) appendModes(offers []*offer, p *plant, list modes) []*offer {
+// appendModes appends a response for each of some modes of a listed plant.
+func (a *auction) appendModes(responses []response, p *plant, list modes) []response {
 	p.eachMode(list, func(perMW []float64, slope float64) {
+		first := slices.IndexFunc(perMW, func(mw float64) bool { return mw != 0 })
+		if perMW[first] == 1 && dense.Within(0, perMW[first+1:]...) {
+			responses = append(responses, response{p.members[first].column.effects, slope})
+			return
+		}
 		effects := make([]float64, len(a.active))
 		for i, mw := range perMW {
 			if mw != 0 {
 				dense.AddScaled(effects, mw, p.members[i].column.effects)
 			}
 		}
-		offers = append(offers, &offer{slope: slope, move: p.moveOf(perMW), marginal: true, column: &column{effects: effects}})
+		responses = append(responses, response{effects, slope})
 	})
-	return offers
+	return responses
 }
 
-// factoredModes returns those that the factor has.
-func (a *auction) factoredModes() (offers []*offer) {
-	for _, p := range a.listedPlants {
-		offers = a.appendModes(offers, p, p.factored)
-	}
-	return offers
-}
-
-// renewModes returns all the plants' modes, for a new factor.
-func (a *auction) renewModes() []*offer {
+// renewModes gives the factor all the plants' modes. The caller must then compute that afresh.
+func (a *auction) renewModes() {
 	a.changedPlants = a.changedPlants[:0]
 	for _, p := range a.plants {
 		p.factored, p.changed = append(p.factored[:0], p.modes...), false
 	}
-	a.enlistPlants(plantsWhere(a.plants, (*plant).hasModes))
-	return a.factoredModes()
+	a.enlistPlants(plantsWhere(a.awakePlants, (*plant).hasModes))
+}
+
+// countChangedModes counts those that exchangeModes would append.
+func (a *auction) countChangedModes() (n int) {
+	for _, p := range a.changedPlants {
+		if !slices.Equal(p.modes, p.factored) {
+			n += (len(p.modes) + len(p.factored)) / (len(p.members) + 1)
+		}
+	}
+	return n
 }
 
 // exchangeModes appends the modes that the factor is to gain and to lose.
-func (a *auction) exchangeModes(joining, leaving []*offer) (_, _ []*offer) {
+func (a *auction) exchangeModes(joining, leaving []response) (_, _ []response) {
 	a.enlistPlants(plantsWhere(a.changedPlants, (*plant).hasModes))
 	for _, p := range a.changedPlants {
 		if !slices.Equal(p.modes, p.factored) {
@@ -309,17 +362,4 @@ func (p *plant) hasMoved() bool {
 		}
 	}
 	return p.hasModes()
-}
-
-// countPlants adds what some listed plants have moved to a list by slot.
-func (a *auction) countPlants(flowsMW []float64, plants []*plant) {
-	for _, p := range plants {
-		for i := range p.members {
-			if v := &p.members[i]; v.mw != v.countedMW {
-				dense.AddScaled(flowsMW, v.mw-v.countedMW, v.column.effects)
-				v.countedMW = v.mw
-				a.problem.Work += int64(len(flowsMW) / 3)
-			}
-		}
-	}
 }

@@ -27,24 +27,27 @@ const (
 	widthRatio    = 10.0  // of one stage's width to the next's
 	softMW        = 100.0 // the most of one offer that a width is spread over
 	narrowWidth   = 2e-4
-	nearOffers    = 1500 // the first width reaches halfway to the furthest of so many; plants that are so near are listed
+	nearOffers    = 1500 // the first width reaches halfway to the furthest of so many
 	settledSteps  = 8    // a stage that takes no more is the last
 	roomShare     = 0.99 // of its way to zero that a predicted step may take a multiplier
 
 	crowdedOffers  = 3000 // see crowded
 	surveysPerLook = 20   // the work between two looks at that
 
-	ordinaryRows = 90 // with more active rows a step costs so much more that DirectWork is too few of them
+	ordinarySurvey = 1.1e6 // the easier markets take dozens, so with a dearer one they begin later
+	ordinaryRows   = 90    // with more active rows a step costs so much more that DirectWork is too few of them
 
 	listedNearest   = 56   // offers, beside the marginal ones
 	listedFlat      = 1500 // or up to so many that are within flatRise
 	WatchedColumns  = 3000
-	unseenShare     = 0.3 // of its margin, by which a watch lets a multiplier move unseen
-	firstBatch      = 8   // see plan
+	watchedCells    = 2 << 20 // a watch takes more columns while it stays in the cache,
+	mostWatched     = 16_000  // up to so many
+	unseenShare     = 0.3     // of its margin, by which a watch lets a multiplier move unseen
+	firstBatch      = 8       // see plan
 	listedAtOnce    = 1000
-	offersPerPlant  = 4    // that a plant counts as among those
+	firstWoken      = 64   // see searchAll
 	gapStride       = 7    // every so many offers are sampled to find the nearest
-	nearMoves       = 2    // see moveUnlisted; under 1, it would miss offers that are taken
+	nearMoves       = 2    // see searchAll; under 1, it would miss offers that are taken
 	multiplierShare = 0.02 // of a multiplier's move that unlisted offers' prices are presumed to follow
 	radiusShrink    = 0.8
 	sprintStalls    = 3
@@ -61,6 +64,12 @@ const sumNs = 150
 
 // glanceNs is that for a figure which needs no shift factor.
 const glanceNs, siftedAlone = 5, 8000
+
+// glanceWork counts that in multiplications.
+const glanceWork = 10
+
+// guardsNs is about how long it takes to read a plant's.
+const guardsNs = 50
 
 // MaxCentralWork bounds the multiplications of a whole central solve.
 const MaxCentralWork = 2 * market.MaxDualWork

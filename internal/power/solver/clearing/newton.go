@@ -19,13 +19,13 @@ func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
 	a.last = nil
 	for ; a.problem.Work < limit && a.iterations > 0; a.iterations-- {
 		a.survey()
-		changed := a.amend(a.all)
+		changed := a.amend(a.awake)
 		worstMW := a.measureBreach()
 		stalls++
 		if changed || worstMW < 0.9*bestMW {
 			stalls, bestMW = 0, worstMW
 		}
-		stalled := stalls >= maxStalls
+		stalled := stalls >= maxStalls || stalls > 0 && worstMW <= 2*toleranceMW
 		if (worstMW <= nearMW || stalled) && a.admit() {
 			stalls, bestMW, worstMW = 0, math.Inf(1), math.Inf(1)
 		} else if worstMW <= toleranceMW || stalled {
@@ -112,19 +112,20 @@ func (a *auction) admit() bool {
 
 // advance takes one step of Newton's method, with an eye on every offer.
 func (a *auction) advance(direction []float64, longest float64) {
-	change := a.spread(a.active, direction)
-	p, prices := a.point, priceChanges(a.problem, change)
-	a.eachPrice(prices.Coarse, change, nil, func(k int, price float64) { a.offers[k].move = price })
-	length, blocker := a.search(a.all, a.plants, direction, longest)
-	a.movePlants(a.plants, length)
-	for k := range a.bids() {
-		a.offers[k].lift += length * a.offers[k].move
+	p, prices := a.point, a.aimColumns(a.spread(a.active, direction), nil)
+	length, blocker, _ := a.searchAll(direction, longest)
+	a.movePlants(a.awakePlants, length)
+	for _, o := range a.awake {
+		if o.index < a.bids() {
+			o.lift += length * o.move
+		}
 	}
+	a.travel(length)
 	a.shift(direction, length, blocker)
 	if a.problem.Fine { // such prices must follow the multipliers to the last digit
 		a.problem.Reprice(p)
 	} else {
-		dense.AddScaled(p.Prices, length, prices.Coarse)
+		dense.AddScaled(p.Prices, length, prices)
 		a.problem.PinRoots(p)
 	}
 }

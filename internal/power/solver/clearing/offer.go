@@ -4,52 +4,82 @@ import (
 	"math"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // An offer is a bid, or one row of the slopes of a region that does not bid, which
 // is a bid without ends.
 type offer struct {
-	input        int
+	index, input int
 	shiftFactors []float64       // without leading zeros
 	link         *market.LinkBid // if it is the leader's, which has no shiftFactors
 	uses         market.Uses
 	price        float64 // of a bid
 	twin         int     // 0, or how many places back there is an offer with the same shift factors
 	// Most passes over the offers need only the rest.
+	ramp
+	restedAt float64 // its column's travel, when its lift was last exact
+	resting  bool
+	marginal bool
+	listed   bool
+	inPlant  bool
+	column   *column // which twins share
+	nextTwin *offer  // in that column
+}
+
+// A ramp says how much of an offer is taken at a price.
+type ramp struct {
 	slope         float64 // MW for each $/MWh
 	lowMW, highMW float64
 	// lift is its price less its Bid.Price. It is kept as a difference, and moved by
 	// differences, since a flat offer's whole range spans only the last digits of a price.
 	lift, move float64
-	marginal   bool
-	listed     bool
-	inPlant    bool
-	column     *column // which twins share
-	nextTwin   *offer  // in that column
+}
+
+func rampOf(b *model.Bid) ramp { return ramp{slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW} }
+
+// offerOf describes the bid that has some index among all, and comes from some input.
+func offerOf(m *market.Problem, index, input int) offer {
+	if k := index - m.FirstBid[len(m.In)]; k >= 0 {
+		b := &m.LinkBids[k]
+		return offer{index: index, input: input, link: b, price: b.Price, ramp: rampOf(&b.Bid)}
+	}
+	bids, k := m.In[input].Bids(), index-m.FirstBid[input]
+	b := bids.At(k)
+	o := offer{index: index, input: input, shiftFactors: b.ShiftFactors, uses: m.UsesOf(index), price: b.Price, ramp: rampOf(b)}
+	if b.Twin > 0 && b.Twin <= k && sameList(b.ShiftFactors, bids.At(k-b.Twin).ShiftFactors) {
+		o.twin = b.Twin
+	}
+	return o
 }
 
 func offersOf(m *market.Problem) []offer {
-	offers := make([]offer, 0, m.BidCount())
-	for i, in := range m.In {
-		for k := range in.Bids().Count() {
-			b := in.Bids().At(k)
-			offers = append(offers, offer{input: i, shiftFactors: b.ShiftFactors, uses: m.UsesOf(len(offers)), price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
-			if b.Twin > 0 && b.Twin <= k && sameList(b.ShiftFactors, in.Bids().At(k-b.Twin).ShiftFactors) {
-				offers[len(offers)-1].twin = b.Twin
-			}
+	offers := make([]offer, m.FirstBid[len(m.In)], m.BidCount())
+	eachInput(m, func(i int) {
+		for k := m.FirstBid[i]; k < m.FirstBid[i+1]; k++ {
+			offers[k] = offerOf(m, k, i)
 		}
-	}
+	})
 	for k := range m.LinkBids {
-		b := &m.LinkBids[k]
-		offers = append(offers, offer{input: b.Input, link: b, price: b.Price, slope: 1 / b.Rise, lowMW: b.LowMW, highMW: b.HighMW})
+		offers = append(offers, offerOf(m, len(offers), m.LinkBids[k].Input))
 	}
 	for i := range m.In {
 		for _, v := range m.In[i].Slopes() {
-			offers = append(offers, offer{input: i, shiftFactors: v, slope: 1, lowMW: math.Inf(-1), highMW: math.Inf(1)})
+			endless := ramp{slope: 1, lowMW: math.Inf(-1), highMW: math.Inf(1)}
+			offers = append(offers, offer{index: len(offers), input: i, shiftFactors: v, ramp: endless})
 		}
 	}
 	return offers
+}
+
+// eachInput is for calls that read each of a region's bids. They run side by side.
+func eachInput(m *market.Problem, do func(i int)) {
+	dense.InRuns(len(m.In), 1+2*offerNs*m.BidCount()/max(1, len(m.In)), func(from, to int) {
+		for i := from; i < to; i++ {
+			do(i)
+		}
+	})
 }
 
 // sameList reports whether two lists are one in memory.
@@ -57,11 +87,11 @@ func sameList(a, b []float64) bool { return len(a) > 0 && len(a) == len(b) && &a
 
 func (o *offer) isLink() bool { return o.link != nil }
 
-func (o *offer) isListed() bool { return o.listed }
+func (o *offer) isResting() bool { return o.resting }
 
-func (o *offer) takenMW() float64 { return o.takenAt(o.lift) }
+func (o *ramp) takenMW() float64 { return o.takenAt(o.lift) }
 
-func (o *offer) takenAt(lift float64) float64 { return clip(o.slope*lift, o.lowMW, o.highMW) }
+func (o *ramp) takenAt(lift float64) float64 { return clip(o.slope*lift, o.lowMW, o.highMW) }
 
 // clip is several times faster than min and max, which mind the sign of a zero.
 func clip(x, low, high float64) float64 {
@@ -75,20 +105,26 @@ func clip(x, low, high float64) float64 {
 }
 
 // inside takes one product in place of two comparisons, since no processor can foresee which end an offer is at.
-func (o *offer) inside() bool { return o.insideAt(o.lift) }
+func (o *ramp) inside() bool { return o.insideAt(o.lift) }
 
-func (o *offer) insideAt(lift float64) bool {
+func (o *ramp) insideAt(lift float64) bool {
 	mw := o.slope * lift
 	return (mw-o.lowMW)*(o.highMW-mw) > 0
 }
 
 // moveToMargin is how an offer's price must move before more or less of it is taken.
-func (o *offer) moveToMargin() float64 {
+func (o *ramp) moveToMargin() float64 {
 	mw := o.slope * o.lift
 	return (clip(mw, o.lowMW, o.highMW) - mw) / o.slope
 }
 
-func (o *offer) gap() float64 { return math.Abs(o.moveToMargin()) }
+// gap is the size of that move.
+func (o *offer) gap() float64 {
+	if o.resting {
+		return math.Abs(o.wakesAt() - o.column.travel)
+	}
+	return math.Abs(o.moveToMargin())
+}
 
 func meanFactors(offers []offer) (mean int) {
 	for k := range offers {

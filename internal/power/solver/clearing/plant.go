@@ -17,24 +17,31 @@ import (
 type plant struct {
 	members []member
 	rooms   []room
+	weights []float64 // by member, and then by room
 
 	// tableau has a row for each room: its weights by member, and then a unit vector by room. The full rooms' have been solved for their keys.
 	tableau []float64
 	modes   modes
 
 	response, reach float64 // of its present stretch, from a search until its next move
+	lastGap         float64 // as the last shortlist found it
 	events          int     // in its last move
 
 	factored modes // those that the auction's factor has
-	listed   bool
-	changed  bool // it is among the auction's changedPlants
+	guards   guards
+	terms    []term // of those
+
+	listed, watched, resting bool
+	changed                  bool // it is among the auction's changedPlants
 }
 
-// A member's offer gives its bounds, its slope and the move of its price, which leaves out the rooms'.
+// A member has its own copy of all that a step needs of its offer, so that a plant lies in one piece of memory.
 type member struct {
-	*offer
-	index   int       // among the bids
-	weights []float64 // by room
+	offer                *offer
+	column               *column
+	slope, lowMW, highMW float64
+	move                 float64 // of its price, without the rooms'
+	restedAt             float64 // its column's travel
 
 	mw     float64
 	margin float64 // its price less the rooms' and its offer, which is 0 if it is free
@@ -62,6 +69,8 @@ func (p *plant) eachMode(list modes, do func(perMW []float64, slope float64)) {
 		do(list[:n], list[n])
 	}
 }
+
+func (p *plant) weight(member, room int) float64 { return p.weights[member*len(p.rooms)+room] }
 
 func (p *plant) tableauRow(room int) []float64 {
 	width := len(p.members) + len(p.rooms)
@@ -108,7 +117,7 @@ func (p *plant) findKeys() {
 	for k := range p.rooms {
 		if row := p.tableauRow(k); p.rooms[k].full {
 			for i := range p.members {
-				row[i] = p.members[i].weights[k]
+				row[i] = p.weight(i, k)
 			}
 			row[len(p.members)+k] = 1
 		}
@@ -139,41 +148,62 @@ func (p *plant) findKeys() {
 	}
 }
 
-// aim works out the rates for the offers' moves. It returns how fast the members' response uses up a step's gain.
+// aim works out the rates for the members' moves. It returns how fast their response uses up a step's gain.
 func (p *plant) aim() (response float64) {
-	for i := range p.members {
-		p.members[i].rate = 0
+	members := p.members
+	for i := range members {
+		v := &members[i]
+		v.rate = v.move
+		if v.free {
+			v.rate = 0
+		}
 	}
 	p.eachMode(p.modes, func(perMW []float64, slope float64) {
 		move := p.moveOf(perMW)
 		response += slope * move * move
 		for i, mw := range perMW {
-			p.members[i].rate += slope * move * mw
+			members[i].rate += slope * move * mw
 		}
 	})
+	if slices.ContainsFunc(p.rooms, func(r room) bool { return r.full }) {
+		p.aimRooms()
+	}
+	return response
+}
+
+// aimRooms works out the rates of the full rooms' prices, and takes those off the margins'.
+func (p *plant) aimRooms() {
 	for k := range p.rooms {
 		p.rooms[k].rate = 0
 	}
 	for k := range p.rooms {
 		if r := &p.rooms[k]; r.full {
 			key := &p.members[r.key]
+			earned := key.move - key.rate/key.slope
 			for other, share := range p.tableauRow(k)[len(p.members):] {
-				p.rooms[other].rate += share * (key.move - key.rate/key.slope)
+				p.rooms[other].rate += share * earned
 			}
 		}
 	}
 	for i := range p.members {
 		if v := &p.members[i]; !v.free {
-			rate, size := v.move, math.Abs(v.move)
-			for k, weight := range v.weights {
-				rate, size = rate-weight*p.rooms[k].rate, size+math.Abs(weight*p.rooms[k].rate)
+			size := math.Abs(v.rate)
+			for k := range p.rooms {
+				charge := p.weight(i, k) * p.rooms[k].rate
+				v.rate, size = v.rate-charge, size+math.Abs(charge)
 			}
-			if math.Abs(rate) > cancelled*size {
-				v.rate = rate
+			if !(math.Abs(v.rate) > cancelled*size) {
+				v.rate = 0
 			}
 		}
 	}
-	return response
+}
+
+// takeMoves gives the members those of their columns.
+func (p *plant) takeMoves() {
+	for i := range p.members {
+		p.members[i].move = p.members[i].column.move
+	}
 }
 
 // moveOf is that of a mode's price.
@@ -221,7 +251,7 @@ func (p *plant) next(last int) (length float64, event int) {
 func (p *plant) leftMW(room int) float64 {
 	usedMW := 0.0
 	for i := range p.members {
-		usedMW += p.members[i].weights[room] * p.members[i].mw
+		usedMW += p.weight(i, room) * p.members[i].mw
 	}
 	return p.rooms[room].mostMW - usedMW
 }
@@ -230,7 +260,7 @@ func (p *plant) fillRate(room int) float64 {
 	rate, size := 0.0, 0.0
 	for i := range p.members {
 		if v := &p.members[i]; v.free {
-			rate, size = rate+v.weights[room]*v.rate, size+math.Abs(v.rate)
+			rate, size = rate+p.weight(i, room)*v.rate, size+math.Abs(v.rate)
 		}
 	}
 	if rate > cancelled*size {
@@ -291,11 +321,24 @@ func (p *plant) follow(length float64, stretch func(start, length, response floa
 	return events
 }
 
-// aimAtLifts sets the moves that take the plant to its offers' lifts, which must count the rooms' prices.
+// chargeRooms takes the rooms' prices off its offers' lifts.
+func (p *plant) chargeRooms() {
+	for k := range p.rooms {
+		for i := 0; i < len(p.members) && p.rooms[k].full; i++ {
+			p.members[i].offer.lift -= p.weight(i, k) * p.rooms[k].price.Coarse
+		}
+	}
+}
+
+// aimAtLifts sets the moves that take the plant to its offers' slopes and lifts. Those must count the rooms' prices.
 func (p *plant) aimAtLifts() {
 	for i := range p.members {
+		p.members[i].slope = p.members[i].offer.slope
+	}
+	p.arrange()
+	for i := range p.members {
 		v := &p.members[i]
-		margin := v.lift - v.mw/v.slope
+		margin := v.offer.lift - v.mw/v.slope
 		v.margin, v.move = 0, margin
 		if !v.free && (margin < 0) == (v.mw == v.lowMW) {
 			v.margin, v.move = margin, 0
@@ -324,12 +367,15 @@ func (p *plant) report(point *market.Point) {
 	}
 	for i := range p.members {
 		v := &p.members[i]
-		point.TakenMW[v.index], v.countedMW = v.mw, v.mw
+		point.TakenMW[v.offer.index], v.countedMW = v.mw, v.mw
 	}
 }
 
 // gap is about how far its prices must move before more or less of the plant is taken.
 func (p *plant) gap() float64 {
+	if p.resting {
+		return p.guards.gap()
+	}
 	if len(p.modes) > 0 {
 		return 0
 	}
@@ -349,6 +395,7 @@ func (p *plant) gap() float64 {
 
 // copyTo makes another plant the same, in its own memory.
 func (p *plant) copyTo(q *plant) {
+	q.weights = p.weights
 	q.members, q.rooms = append(q.members[:0], p.members...), append(q.rooms[:0], p.rooms...)
 	q.tableau, q.modes = append(q.tableau[:0], p.tableau...), append(q.modes[:0], p.modes...)
 }

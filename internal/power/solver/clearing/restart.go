@@ -9,6 +9,7 @@ import (
 // restart moves an auction to where a barrier has ended, and reports whether it could. The offers are then too near
 // their margins for the multipliers to say what is taken of them, so the point says that.
 func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
+	a.wakeAll()
 	b, p := newBarrier(a), a.point
 	for j := len(a.problem.Roots); j < len(p.Multipliers); j++ {
 		b.capped[j] = p.Multipliers[j] // so that the first iteration holds these
@@ -41,14 +42,8 @@ func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
 		}
 	}
 	clear(a.isActive)
-	for _, o := range a.listed {
-		o.listed, o.marginal = false, false
-	}
-	for _, c := range a.watch.columns {
-		c.watched = false
-	}
-	a.active, a.listed, a.watch.columns = nil, nil, nil
-	a.keepPlants(func(*plant) bool { return false })
+	a.active = nil
+	a.unlistAll()
 	a.addRows(a.startingRows())
 	return b.gap, true
 }

@@ -17,8 +17,9 @@ func (a *auction) approach(limit int64) {
 	if ends(m.DirectWork) {
 		return
 	}
-	if size := float64(len(a.active)) / ordinaryRows; size > 1 && !a.swamped() {
-		if ends(min(int64(float64(m.DirectWork)*(size*size-1)), (limit-m.Work)/4)) {
+	rows := float64(len(a.active)) / ordinaryRows
+	if size := max(rows*rows, float64(a.surveyWork)/ordinarySurvey); size > 1 && !a.swamped() {
+		if ends(min(int64(float64(m.DirectWork)*(size-1)), (limit-m.Work)/4)) {
 			return
 		}
 	}
@@ -47,7 +48,6 @@ func (a *auction) soften(limit int64) {
 		a.noteTaken()
 		a.widen(slopes, width)
 		a.predict()
-		a.unlistFarPlants()
 		steps = a.sprintSteps
 		if width == 0 {
 			return
@@ -67,7 +67,7 @@ func (a *auction) lastWidth() float64 {
 func (a *auction) firstStage(slopes []float64, limit int64) (width float64) {
 	begin := func() {
 		a.widen(slopes, width)
-		a.factorOf(a.findMarginal(a.all))
+		a.refactor(a.awake)
 	}
 	width = clip(a.sampleGaps()(nearOffers)/2, ordinaryWidth, widestWidth)
 	a.noteTaken()
@@ -131,9 +131,12 @@ func (a *auction) swamped() bool {
 }
 
 func (a *auction) noteTaken() {
-	dense.InRuns(a.bids(), glanceNs/2, func(from, to int) {
-		for k := from; k < to; k++ {
-			a.point.TakenMW[k] = a.offers[k].takenMW()
+	bids := a.bids()
+	dense.InRuns(len(a.awake), glanceNs/2, func(from, to int) {
+		for _, o := range a.awake[from:to] {
+			if o.index < bids {
+				a.point.TakenMW[o.index] = o.takenMW()
+			}
 		}
 	})
 	a.reportPlants()
@@ -163,23 +166,21 @@ func (a *auction) widen(slopes []float64, width float64) {
 // predict takes the step that would clear a new stage if the last one's marginal offers stayed
 // marginal. Narrowing throws many of them off the margin, and that step brings most of them back.
 func (a *auction) predict() {
-	var marginal []*offer
+	a.factorAfresh()
 	hint := make([]float64, len(a.active))
-	for _, mode := range a.renewModes() {
-		dense.AddScaled(hint, mode.slope*mode.move, mode.column.effects)
-	}
-	for k := range a.offers {
-		o := &a.offers[k]
-		if !o.marginal {
-			continue
-		}
-		marginal = append(marginal, o)
-		if k < a.bids() {
-			dense.AddScaled(hint, o.slope*o.lift-a.point.TakenMW[k], o.column.effects)
+	for _, p := range a.listedPlants {
+		p.aim()
+		for _, v := range p.members {
+			if v.free {
+				dense.AddScaled(hint, v.rate, v.column.effects)
+			}
 		}
 	}
-	copy(hint, a.byRow(hint))
-	a.factorOf(marginal)
+	for _, o := range a.listed {
+		if o.marginal && o.index < a.bids() {
+			dense.AddScaled(hint, o.slope*o.lift-a.point.TakenMW[o.index], o.column.effects)
+		}
+	}
 	a.factor.solve(hint)
 	for i := range hint {
 		room, _ := a.active[i].room(hint[i])
@@ -190,5 +191,5 @@ func (a *auction) predict() {
 	if dense.Dot(hint, a.breachesMW()) > 0 {
 		a.advance(hint, 1)
 	}
-	a.amend(a.all)
+	a.amend(a.awake)
 }

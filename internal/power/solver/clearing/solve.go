@@ -43,9 +43,14 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	}
 	a.meanFactors, a.placings = meanFactors(a.offers), placingsOf(m)
 	a.workspace = &factors.workspace
-	a.cells, a.watch.columns = a.cells[:0], nil
+	a.cells, a.watch.columns, a.watch.plants = a.cells[:0], nil, nil
 	a.gatherPlants()
-	a.watchedOffers = WatchedColumns * len(a.offers) / max(1, giveColumns(a.offers))
+	a.allColumns = giveColumns(a.offers)
+	eachPlant(a.plants, func(p *plant) {
+		for i := range p.members {
+			p.members[i].column = p.members[i].offer.column
+		}
+	})
 	a.all, a.surveyWork, a.sprintSteps = make([]*offer, 0, len(a.offers)), iterationWork(a.problem, a.offers), a.iterations
 	for k := range a.offers {
 		if o := &a.offers[k]; !o.inPlant {
@@ -60,6 +65,9 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
 	a.startLosses()
 	start := a.startingRows()
+	rows := max(1, len(start), len(m.Pairs)/3) // about so many will be active
+	columns := min(max(WatchedColumns, watchedCells/rows), mostWatched)
+	a.watchedOffers = columns * (len(a.all) + len(a.plants)) / max(1, len(a.allColumns))
 	a.measureLifts()
 	a.begin(start)
 	return a
@@ -106,6 +114,8 @@ func (a *auction) run() *market.Point {
 		if done && m.BidsMayClose(a.point) {
 			a.polish(limit)
 		}
+		a.wakeAllPlants()
+		a.reportPlants()
 		for g, mw := range m.OverMW(a.point.TakenMW) {
 			m.OverMW(a.point.TakenMW)[g] = max(mw, 0)
 		}

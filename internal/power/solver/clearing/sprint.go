@@ -3,7 +3,6 @@ package clearing
 import (
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/dense"
@@ -34,8 +33,8 @@ func (a *auction) sampleGaps() func(count int) float64 {
 		}
 	}
 	a.settle()
-	for k := 0; k < len(a.plants)*offersPerPlant; k += gapStride {
-		if gap := a.plants[k/offersPerPlant].gap(); gap > 0 {
+	for k := 0; k < len(a.plants); k += gapStride {
+		if gap := a.plants[k].gap(); gap > 0 {
 			gaps = append(gaps, gap)
 		}
 	}
@@ -66,39 +65,59 @@ func nthLeast(list []float64, n int) float64 {
 }
 
 // shortlist lists the offers that are nearest to their prices, and watches those that are next. It reports whether that leaves any out.
-// An offer that leaves the list is always watched, or it could spoil the same guess again and again.
+// What leaves the list is always watched, or it could spoil the same guess again and again.
 func (a *auction) shortlist() (partial bool) {
-	var leftOut atomic.Bool
-	nthGap := a.sampleGaps()
+	nthGap, watched := a.sampleGaps(), len(a.watch.columns)
 	near, far := max(nthGap(listedNearest), min(flatRise, nthGap(listedFlat))), nthGap(a.watchedOffers)
-	joining, watched := sift(a.all, func(run []*offer) (joining, watched []*offer) {
-		for _, o := range run {
-			gap := o.gap()
-			switch {
-			case o.listed && (o.marginal || gap <= 2*near):
-			case gap <= near:
-				joining = append(joining, o)
-			case o.column.watched:
-				o.listed = false
-			case o.listed || gap < far:
-				o.listed, watched = false, append(watched, o)
-			case !leftOut.Load():
-				leftOut.Store(true)
-			}
+	for k := range a.allColumns {
+		if c := &a.allColumns[k]; c.gap() <= near {
+			a.wake(c, func(o *offer) bool { return o.gap() <= near })
 		}
-		return joining, watched
-	})
-	a.listed = slices.DeleteFunc(a.listed, func(o *offer) bool { return !o.listed })
+	}
+	var joining []*offer
+	for _, o := range a.awake {
+		switch gap := o.gap(); {
+		case o.listed && (o.marginal || gap <= 2*near):
+		case gap <= near:
+			joining = append(joining, o)
+		case o.listed:
+			o.listed = false
+			a.watch.add(o.column)
+			fallthrough
+		default:
+			o.rest()
+		}
+	}
+	a.awake, a.listed = slices.DeleteFunc(a.awake, (*offer).isResting), slices.DeleteFunc(a.listed, (*offer).isResting)
+	partial = a.shortlistPlants(near, far)
 	a.dropColumns()
 	a.enlist(joining)
-	a.watchColumns(watched)
+	partial = a.watchWithin(far) || partial
+	a.extendWatch(watched, 0)
 	a.watch.margin = near
 	a.resetWatch()
-	if len(a.plants) > 0 { // which are never watched
-		near := nthGap(nearOffers)
-		a.enlistPlants(plantsWhere(a.plants, func(p *plant) bool { return !p.listed && p.gap() < near }))
+	return partial
+}
+
+// shortlistPlants is shortlist for those. It takes in none whose gap is 0, since thousands may offer an award at a price of $0.
+func (a *auction) shortlistPlants(near, far float64) (partial bool) {
+	eachPlant(a.plants, func(p *plant) { p.lastGap = p.gap() })
+	var joining []*plant
+	for _, p := range a.plants {
+		switch {
+		case !p.listed && (p.hasModes() || p.lastGap > 0 && p.lastGap <= near):
+			joining = append(joining, p)
+		case p.listed || p.lastGap < far:
+			a.watch.addPlant(p)
+		default:
+			partial = partial || !p.watched
+		}
 	}
-	return leftOut.Load() || len(a.listedPlants) < len(a.plants)
+	a.keepPlants(func(p *plant) bool { return len(p.factored) > 0 || p.lastGap <= 2*near })
+	a.wakePlants(plantsWhere(joining, (*plant).isResting))
+	a.enlistPlants(joining)
+	a.restPlants(a.loosePlants())
+	return partial
 }
 
 // sprint takes steps until the active rows seem to be at their bounds, or their flows are in
@@ -134,7 +153,7 @@ func (s *sprint) step() bool {
 	s.problem.Work += int64(len(s.listed)*(len(s.active)/3+60) + 1000)
 	direction, longest := s.heading()
 	length, blocker, size := s.plan(direction, longest)
-	size = max(size, length*s.plantsMove(), length*dense.Largest(direction)*multiplierShare)
+	size = max(size, length*dense.Largest(direction)*multiplierShare)
 	if !s.partial {
 		size = 0
 	}
@@ -179,15 +198,7 @@ func (s *sprint) listedMoves(direction []float64, firstOffer, firstColumn int) {
 			a.move, b.move, c.move, d.move = dense.Dot4(bySlot, a.effects, b.effects, c.effects, d.effects)
 		}
 	})
-	for _, o := range s.listed[firstOffer:] {
-		o.move = o.column.move
-	}
-	for _, p := range s.listedPlants {
-		for i := range p.members {
-			o := p.members[i].offer
-			o.move = o.column.move
-		}
-	}
+	takeMoves(s.listed[firstOffer:])
 }
 
 func (s *sprint) zerosBySlot() []float64 {
@@ -198,12 +209,13 @@ func (s *sprint) zerosBySlot() []float64 {
 
 // leap takes a step that is too long to trust to the shortlist.
 func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
-	prices := s.unlistedMoves(s.active, direction)
-	length, blocker := s.search(s.all, s.plants, direction, longest)
+	s.problem.Work += s.surveyWork / 2
+	prices := s.aimColumns(s.spread(s.active, direction), func(o *offer) bool { return o.column.listed })
+	length, blocker, near := s.searchAll(direction, longest)
 	dense.AddScaled(s.point.Prices, length, prices)
 	s.moveSearched(s.listedPlants, length)
 	s.move(s.listed, s.listedPlants, length)
-	moved, known := s.moveUnlisted(length)
+	moved, known := s.moveUnlisted(length, near)
 	if !moved {
 		s.radius = max(s.radius, min(size, 2*s.radius+size/2))
 	}
@@ -223,8 +235,9 @@ func (s *sprint) catchUp() (moved, known bool) {
 	if dense.Largest(changes) == 0 {
 		return false, true
 	}
-	dense.AddScaled(s.point.Prices, 1, s.unlistedMoves(rows, changes))
-	moved, known = s.moveUnlisted(1)
+	s.problem.Work += s.surveyWork / 2
+	dense.AddScaled(s.point.Prices, 1, s.aimColumns(s.spread(rows, changes), func(*offer) bool { return false }))
+	moved, known = s.moveUnlisted(1, s.wakeWithin(s.sleepers(nearMoves), 1))
 	if moved {
 		s.radius = s.drift * radiusShrink
 	} else {
@@ -238,39 +251,43 @@ func (s *sprint) catchUp() (moved, known bool) {
 	return moved, known
 }
 
-// unlistedMoves sets the unlisted offers' moves for a change of some rows' multipliers, and returns the buses'.
-func (s *sprint) unlistedMoves(rows []activeRow, changes []float64) []float64 {
-	s.problem.Work += s.surveyWork / 2
-	byRow := s.spread(rows, changes)
-	prices := priceChanges(s.problem, byRow).Coarse
-	s.eachPrice(prices, byRow, (*offer).isListed, func(k int, price float64) { s.offers[k].move = price })
-	return prices
+// A change is what some offers' moves add to the active rows' flows, by slot.
+type change struct {
+	flowsMW []float64
+	offers  int
+}
+
+func (c *change) add(mw float64, of *column) {
+	if mw != 0 {
+		dense.AddScaled(c.flowsMW, mw, of.effects)
+		c.offers++
+	}
 }
 
 // move moves listed offers' prices, and the active rows' flows with what is taken of them, and of some plants that have moved.
 func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
-	type change struct {
-		flowsMW []float64
-		offers  int
-	}
 	flowsMW := s.zerosBySlot()
-	s.countPlants(flowsMW, plants)
-	for _, c := range dense.MapRuns(len(offers), columnNs(len(flowsMW)), func(from, to int) change {
+	byOffers := dense.MapRuns(len(offers), columnNs(len(flowsMW)), func(from, to int) change {
 		c := change{flowsMW: make([]float64, len(flowsMW))}
 		for _, o := range offers[from:to] {
-			if o.still(length) {
-				o.lift += length * o.move
-				continue
-			}
 			beforeMW := o.takenMW()
 			o.lift += length * o.move
-			if mw := o.takenMW() - beforeMW; mw != 0 {
-				dense.AddScaled(c.flowsMW, mw, o.column.effects)
-				c.offers++
+			c.add(o.takenMW()-beforeMW, o.column)
+		}
+		return c
+	})
+	byPlants := dense.MapRuns(len(plants), offerNs+columnNs(len(flowsMW)), func(from, to int) change {
+		c := change{flowsMW: make([]float64, min(to-from, 1)*len(flowsMW))}
+		for _, p := range plants[from:to] {
+			for i := range p.members {
+				v := &p.members[i]
+				c.add(v.mw-v.countedMW, v.column)
+				v.countedMW = v.mw
 			}
 		}
 		return c
-	}) {
+	})
+	for _, c := range append(byOffers, byPlants...) {
 		dense.AddScaled(flowsMW, 1, c.flowsMW)
 		s.problem.Work += int64(c.offers * len(flowsMW) / 3)
 	}
@@ -279,37 +296,32 @@ func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
 	}
 }
 
-// moveUnlisted is move for the other offers. Those of which more or less is taken join the
-// shortlist, and so do those that a few more such moves would reach. If too many are taken,
+// moveUnlisted is move for the other offers and plants, once all that the move reaches are awake. Those of which more or less is
+// taken join the shortlist, and the rest are watched, as are some that are near. If too many are taken,
 // the network finds their flows sooner than their columns would.
-func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
-	taken, near := sift(s.all, func(run []*offer) (taken, near []*offer) {
-		for _, o := range run {
-			if o.listed {
-				continue
-			}
-			// An unlisted offer is at an end, so it is enough to look at the nearer one.
-			move, edge := length*o.move, o.lowMW
-			if o.lift*o.slope > edge {
-				edge = o.highMW
-			}
-			beyondMW, moveMW := o.lift*o.slope-edge, move*o.slope
-			if math.Abs(beyondMW) <= nearMoves*math.Abs(moveMW) {
-				if o.takenAt(o.lift+move) != o.takenMW() {
-					taken = append(taken, o)
-					continue
-				}
-				if !o.column.watched {
-					near = append(near, o)
-				}
-			}
-			o.lift += move
+func (s *sprint) moveUnlisted(length float64, near []sleeper) (moved, known bool) {
+	s.travel(length)
+	var taken []*offer
+	for _, o := range s.awake {
+		switch {
+		case o.listed:
+		case o.takenAt(o.lift+length*o.move) != o.takenMW() || o.inside():
+			taken = append(taken, o)
+		default:
+			o.lift += length * o.move
+			o.rest()
+			near = append(near, sleeper{column: o.column})
 		}
-		return taken, near
-	})
-	plants := plantsWhere(s.plants, func(p *plant) bool { return !p.listed })
-	s.movePlants(plants, length)
-	plants = plantsWhere(plants, (*plant).hasMoved)
+	}
+	s.awake = slices.DeleteFunc(s.awake, (*offer).isResting)
+	eachPlant(s.loosePlants(), (*plant).takeMoves)
+	s.movePlants(s.loosePlants(), length)
+	still := slices.DeleteFunc(s.loosePlants(), (*plant).hasMoved)
+	s.restPlants(still)
+	for _, p := range still {
+		near = append(near, sleeper{plant: p})
+	}
+	plants := s.loosePlants()
 	moved = len(taken)+len(plants) > 0
 	if moved {
 		s.last, s.changed = nil, true
@@ -323,8 +335,6 @@ func (s *sprint) moveUnlisted(length float64) (moved, known bool) {
 	s.enlist(taken)
 	s.enlistPlants(plants)
 	s.move(taken, plants, length)
-	if len(near) <= listedAtOnce {
-		s.watchColumns(near)
-	}
+	s.watchSleepers(near)
 	return moved, true
 }

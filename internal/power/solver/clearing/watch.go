@@ -12,29 +12,77 @@ import (
 // That needs few digits. So it keeps its columns in single precision, and takes in a row's multiplier only once that has moved enough.
 type watch struct {
 	columns []*column
-	effects [][]float32 // by slot, and then by column
-	// By column: how far its price has moved since its offers' lifts were exact, and how far it may fall or rise before one is due.
+	effects [][]float32    // by slot, and then by column
+	plants  []*plant       // whose members' columns are among those
+	guards  []watchedGuard // of those that rest
+	terms   []watchedTerm
+	// By column and then by guard: how far its price has moved since its offers' lifts were exact, and how far it may fall or rise before one is due.
 	moved, fall, rise []float32
 	margin            float64 // an offer is due when its price comes so near
 
 	// These are of the step at hand.
-	step, after []float32 // by column
+	step, after []float32 // as moved
 	seen        []float64 // by active row: how much of its multiplier's change is in after
 	scales      []float32
 	lists       [][]float32
 }
 
-// watchColumns adds those of some offers.
-func (a *auction) watchColumns(offers []*offer) {
-	w, old := &a.watch, len(a.watch.columns)
-	for _, o := range offers {
-		if c := o.column; !c.watched {
-			c.watched, w.columns = true, append(w.columns, c)
+// A watchedGuard has some of the watch's terms.
+type watchedGuard struct {
+	plant      *plant
+	first, end int32
+}
+
+type watchedTerm struct {
+	place  int32
+	weight float32
+}
+
+// add and addPlant must be followed by extendWatch.
+func (w *watch) add(c *column) {
+	if !c.watched {
+		c.watched, c.place, w.columns = true, int32(len(w.columns)), append(w.columns, c)
+	}
+}
+
+func (w *watch) addPlant(p *plant) {
+	if !p.watched {
+		p.watched, w.plants = true, append(w.plants, p)
+		for i := range p.members {
+			w.add(p.members[i].column)
 		}
 	}
-	if len(w.columns) > old {
-		a.extendWatch(old, 0)
+}
+
+// watchWithin adds the columns that are within a gap of a resting offer, and reports whether any other has one.
+func (a *auction) watchWithin(far float64) (partial bool) {
+	for k := range a.allColumns {
+		switch c := &a.allColumns[k]; {
+		case c.watched || math.IsInf(c.gap(), 1):
+		case c.gap() < far:
+			a.watch.add(c)
+		default:
+			partial = true
+		}
 	}
+	return partial
+}
+
+// watchSleepers adds some, unless they are too many.
+func (a *auction) watchSleepers(list []sleeper) {
+	w, old := &a.watch, len(a.watch.columns)
+	list = slices.DeleteFunc(list, func(s sleeper) bool { return s.column != nil && s.column.watched || s.plant != nil && s.plant.watched })
+	if len(list) > listedAtOnce {
+		return
+	}
+	for _, s := range list {
+		if s.column != nil {
+			w.add(s.column)
+		} else {
+			w.addPlant(s.plant)
+		}
+	}
+	a.extendWatch(old, 0)
 }
 
 // extendWatch works out the watched columns from one on, for the active rows from one on.
@@ -74,31 +122,51 @@ func (w *watch) freeSlot(slot int) {
 // resetWatch is for when every lift is exact.
 func (a *auction) resetWatch() {
 	w := &a.watch
-	w.moved, w.fall, w.rise, w.step, w.after = w.padded(w.moved), w.padded(w.fall), w.padded(w.rise), w.padded(w.step), w.padded(w.after)
-	clear(w.moved)
-	dense.InRuns(len(w.columns), glanceNs, func(from, to int) {
-		for k := from; k < to; k++ {
-			w.measure(k)
+	w.fall, w.rise = w.padded(w.fall)[:len(w.columns)], w.padded(w.rise)[:len(w.columns)]
+	for k := range w.columns {
+		w.measure(k)
+	}
+	w.guards, w.terms = w.guards[:0], w.terms[:0]
+	for _, p := range w.plants {
+		for i := range p.guards {
+			w.addGuard(p, &p.guards[i])
 		}
-	})
+	}
+	n := len(w.rise)
+	w.moved, w.after, w.step = slices.Grow(w.moved[:0], n)[:n], slices.Grow(w.after[:0], n)[:n], slices.Grow(w.step[:0], n+dense.RoughWidth)[:n]
+	clear(w.moved)
 	for i := range a.active {
 		a.active[i].unwatched = 0
 	}
-	a.problem.Work += int64(20 * len(w.columns))
+	a.problem.Work += int64(glanceWork * (len(w.columns) + len(w.terms)))
 }
 
 func (w *watch) measure(k int) {
-	fall, rise := math.Inf(-1), math.Inf(1)
-	for o := w.columns[k].twins; o != nil; o = o.nextTwin {
-		switch move := o.moveToMargin(); {
-		case o.listed:
-		case move > 0 && move < rise:
-			rise = move
-		case move <= 0 && move > fall:
-			fall = move
-		}
+	c := w.columns[k]
+	w.fall[k], w.rise[k] = float32(c.fall-c.travel+w.margin), float32(c.rise-c.travel-w.margin)
+}
+
+// addGuard makes none due before its sum has risen. Thousands of awards may be offered at a price of $0 that never moves.
+func (w *watch) addGuard(p *plant, g *guard) {
+	for _, t := range g.terms {
+		w.terms = append(w.terms, watchedTerm{t.column.place, float32(t.weight)})
 	}
-	w.fall[k], w.rise[k] = float32(fall+w.margin), float32(rise-w.margin)
+	w.guards = append(w.guards, watchedGuard{p, int32(len(w.terms) - len(g.terms)), int32(len(w.terms))})
+	w.fall, w.rise = append(w.fall, float32(math.Inf(-1))), append(w.rise, float32(max(0, g.left()-w.margin)))
+}
+
+// stepGuards follows the columns' steps.
+func (w *watch) stepGuards() {
+	steps := w.step[len(w.columns):]
+	dense.InRuns(len(w.guards), glanceNs/2, func(from, to int) {
+		for k, g := range w.guards[from:to] {
+			sum := float32(0)
+			for _, t := range w.terms[g.first:g.end] {
+				sum += float32(t.weight * w.step[t.place])
+			}
+			steps[from+k] = sum
+		}
+	})
 }
 
 // plan is search for a sprint. It lists the watched offers that the step would reach, the first few at a time, since
@@ -114,7 +182,7 @@ func (s *sprint) plan(direction []float64, longest float64) (length float64, blo
 	for batch := firstBatch; ; batch = min(4*batch, firstBatch*len(s.offers)) {
 		share := length / looked
 		due, shares, squares := w.due(float32(share))
-		s.problem.Work += int64(2 * len(w.columns))
+		s.problem.Work += int64(2 * len(w.rise))
 		offers, columns := len(s.listed), len(s.columns)
 		if len(due) == 0 || !s.listDue(due, shares, batch) {
 			for i := range w.seen {
@@ -145,16 +213,17 @@ func (s *sprint) look(direction []float64, length float64) bool {
 		w.seen = w.seen[:0]
 		return false
 	}
-	s.problem.Work += int64(len(w.scales) * len(w.columns) / 6)
-	dense.InRuns(len(w.step)/dense.RoughWidth, 4*len(w.scales), func(from, to int) {
+	s.problem.Work += int64(len(w.scales)*len(w.columns)/6 + 2*len(w.terms))
+	dense.InRuns((len(w.columns)+dense.RoughWidth-1)/dense.RoughWidth, 4*len(w.scales), func(from, to int) {
 		dense.CombineRoughly(w.step[:to*dense.RoughWidth], w.scales, w.lists, from*dense.RoughWidth)
 	})
+	w.stepGuards()
 	return true
 }
 
-// due returns the columns that a share of the step takes to an offer, the share at which it does, and the sum of the step's squares.
+// due returns the columns and guards that a share of the step takes to their bounds, the share at which it does, and the sum of the step's squares.
 func (w *watch) due(share float32) (columns []int, shares []float64, squares float64) {
-	n, sum := len(w.columns), float32(0)
+	n, sum := len(w.rise), float32(0)
 	moved, fall, rise, after := w.moved[:n], w.fall[:n], w.rise[:n], w.after[:n]
 	for k, step := range w.step[:n] {
 		x := moved[k] + float32(share*step)
@@ -163,7 +232,7 @@ func (w *watch) due(share float32) (columns []int, shares []float64, squares flo
 			columns = append(columns, k)
 		}
 	}
-	for k := 0; k < n; k += gapStride {
+	for k := 0; k < len(w.columns); k += gapStride {
 		sum += float32(w.step[k] * w.step[k])
 	}
 	for _, k := range columns {
@@ -172,39 +241,80 @@ func (w *watch) due(share float32) (columns []int, shares []float64, squares flo
 	return columns, shares, gapStride * float64(sum)
 }
 
-// listDue lists the next offers of the batch of columns that are due first, and reports whether there were any.
-// A larger batch also takes more of each, since one column may have thousands.
-func (s *sprint) listDue(columns []int, shares []float64, batch int) bool {
+// listDue lists the plants and the next offers of the batch that is due first, and reports whether there were any.
+// A larger batch also takes more of each column, since one may have thousands.
+func (s *sprint) listDue(due []int, shares []float64, batch int) bool {
 	w, share := &s.watch, nthLeast(slices.Clone(shares), batch)
 	var joining []*offer
-	for n, k := range columns {
-		if shares[n] > share {
-			continue
+	var plants []*plant
+	for n, k := range due {
+		switch {
+		case shares[n] > share:
+		case k >= len(w.columns):
+			plants = append(plants, w.dropGuards(k-len(w.columns))...)
+		default:
+			for _, o := range w.columns[k].next(w.after[k] > w.rise[k], batch/firstBatch) {
+				o.listed, joining = true, append(joining, o)
+			}
+			s.wake(w.columns[k], func(o *offer) bool { return o.listed })
+			w.measure(k)
 		}
-		for _, o := range w.columns[k].next(w.after[k] > w.rise[k], batch/firstBatch) {
-			o.listed, joining = true, append(joining, o)
-		}
-		w.measure(k)
 	}
 	s.enlist(joining)
+	s.wakePlants(plants)
+	s.enlistPlants(plants)
+	missed := s.missedMoves()
+	for _, o := range joining {
+		o.lift += missed(o.column)
+	}
+	for _, p := range plants {
+		for i := range p.members {
+			p.members[i].move = missed(p.members[i].column)
+		}
+	}
+	s.movePlants(plants, 1)
+	return len(joining)+len(plants) > 0
+}
+
+// dropGuards stops watching the k-th guard and the others of its plant. It returns that plant, unless it has done so before.
+func (w *watch) dropGuards(k int) []*plant {
+	p := w.guards[k].plant
+	if p == nil {
+		return nil
+	}
+	for k > 0 && w.guards[k-1].plant == p {
+		k--
+	}
+	for ; k < len(w.guards) && w.guards[k].plant == p; k++ {
+		w.guards[k].plant, w.rise[len(w.columns)+k] = nil, float32(math.Inf(1))
+	}
+	return []*plant{p}
+}
+
+// missedMoves returns a function that says how far a listed column's price has moved since the sprint last caught up.
+func (s *sprint) missedMoves() func(*column) float64 {
 	changes, byLeft := s.zerosBySlot(), make([]float64, len(s.left))
 	for i := range s.active {
 		changes[s.active[i].slot] = s.active[i].unlisted
 	}
-	for _, o := range joining {
-		o.lift -= dense.Dot(changes, o.column.effects)
-		effects(byLeft, s.problem, o, s.left)
-		for i, mw := range byLeft {
-			o.lift -= s.left[i].unlisted * mw
+	var last *column
+	var move float64
+	return func(c *column) float64 {
+		if c != last {
+			last, move = c, -dense.Dot(changes, c.effects)
+			effects(byLeft, s.problem, c.of, s.left)
+			for i, mw := range byLeft {
+				move -= s.left[i].unlisted * mw
+			}
 		}
+		return move
 	}
-	return len(joining) > 0
 }
 
-// next returns up to so many unlisted offers, which the column's price meets first as it rises or falls.
+// next returns up to so many resting offers, which the column's price meets first as it rises or falls.
 func (c *column) next(rises bool, most int) (offers []*offer) {
 	for o := c.twins; o != nil; o = o.nextTwin {
-		if !o.listed && o.moveToMargin() > 0 == rises {
+		if o.resting && o.rises() == rises {
 			offers = append(offers, o)
 		}
 	}
