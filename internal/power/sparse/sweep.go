@@ -58,10 +58,19 @@ func (t Tour) Packed() *Tour {
 func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
 	p, w := t.paths, t.paths.begin(along)
 	defer p.end(w)
-	p.reduceLanes(w, along)
+	pushes := make([]Push, 0, len(dense.Lanes{}))
+	for lane, edge := range along {
+		pushes = append(pushes, Push{lane, edge, 1})
+	}
+	p.reduceLanes(w, pushes, 0)
 	w.potentials = slices.Grow(w.potentials[:0], len(held)+p.height)[:len(held)+p.height]
-	x, visited := w.potentials, int32(0)
-	copy(x, held)
+	copy(w.potentials, held)
+	t.extend(w, w.potentials, show)
+}
+
+// extend is the second half of a Sweep. x goes by slot, and has the kept nodes' potentials.
+func (t *Tour) extend(w *walk, x []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
+	p, visited := t.paths, int32(0)
 	for i, s := range t.stops {
 		for _, v := range t.visits[visited:s.visits] {
 			dense.Mix(&x[v.slot], x, t.slots[v.from:v.to], t.shares[v.from:v.to])
@@ -74,8 +83,8 @@ func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to 
 	}
 }
 
-// reduceLanes works out what arrives at each removal that the walk has reached.
-func (p *Paths) reduceLanes(w *walk, along []int) {
+// reduceLanes works out what arrives at each removal that the walk has reached, in the solves from one on.
+func (p *Paths) reduceLanes(w *walk, pushes []Push, first int) {
 	var kept dense.Lanes // which nothing reads
 	w.arrived = slices.Grow(w.arrived[:0], len(w.reached))[:len(w.reached)]
 	clear(w.arrived)
@@ -85,9 +94,11 @@ func (p *Paths) reduceLanes(w *walk, along []int) {
 		}
 		return &kept
 	}
-	for lane, edge := range along {
-		at(p.edges[edge].From)[lane]++
-		at(p.edges[edge].To)[lane]--
+	for _, push := range pushes {
+		if lane := push.Solve - first; lane >= 0 && lane < len(kept) {
+			at(p.edges[push.Edge].From)[lane] += push.Amount
+			at(p.edges[push.Edge].To)[lane] -= push.Amount
+		}
 	}
 	for i, k := range w.reached {
 		to, share := p.factor.star(int(k))

@@ -11,12 +11,13 @@ import (
 //
 // The auction takes a step for each offer or limit that changes sides, and a step costs the square of the limits that bind. So across an
 // interconnection a large change costs their cube. The barrier's iterations change any number at once, are about twenty whatever has
-// happened, and each takes time in proportion to the boundary: see fronts.go. It needs no start. Like the auction, it is not trusted.
+// happened, and each takes time in proportion to the boundary: see fronts.go. Like the auction, it is not trusted.
 //
 // It works only on the limits that are still in doubt (doubt.go), and does not let a few of those stop a step (course.go).
 type barrier struct {
 	*auction // a copy, whose offers have this iteration's slopes
 	fronts   []*front
+	tiers    tiers
 	parts    []part
 
 	bids   []bid    // by offer
@@ -24,7 +25,9 @@ type barrier struct {
 	pairs  []*pair  // of both, the bids' first
 	gap    float64  // the mean of their products, in $/h
 
-	leastNearMW float64 // see nearMW
+	// Centring the bids moves every flow, by the market's row. Steps undo all but a share of that, and it must not choose the limits.
+	strayMW    []float64
+	strayShare float64
 
 	held   [][2]bool   // by the market's row and side
 	capped []float64   // by the market's row: its multiplier, if it is so surely overloaded that it is not held
@@ -70,12 +73,12 @@ type overload struct {
 }
 
 const (
-	firstGap                  = 1e6
-	lastGap                   = 0.3       // at which the auction takes over
+	firstGap                  = 1e4
+	lastGap                   = 0.03      // at which the auction takes over
+	widthPerGap               = 10.0      // of the auction's first stage
+	limitWeight               = 3.0       // where a bid of 25 MW has 1
 	stallingGap, stalledShare = 1e-2, 0.9 // see ends
-	widthPerGap               = 300.0     // of the auction's first stage
 	steepest                  = 1e6       // MW for each $/MWh
-	barrierRows               = 500       // so many limits must be far off for the barrier to pay: see swamped
 
 	fewestIterations, barrierIterations = 12, 70
 )
@@ -116,12 +119,19 @@ func newBarrier(a *auction) *barrier {
 	for k, t := range m.Ties {
 		b.parts[t.Ends[0].Input].ties = append(b.parts[t.Ends[0].Input].ties, k)
 	}
+	b.strayShare, b.strayMW = 1, b.flows(func(k int) float64 {
+		if k >= a.bids() {
+			return 0
+		}
+		return b.bids[k].takenMW - a.point.TakenMW[k]
+	})
 	for j := range m.Roots {
 		ceiling := m.Rows[j].Ceiling
 		price := ceiling + min(max(a.point.Multipliers[j], -ceiling/2), ceiling/2)
 		over := &overload{pair: b.centred(2*ceiling - price), priceCap: 2 * ceiling, limits: 1}
 		b.limits = append(b.limits, &limit{pair: b.centred(price), over: over, row: j, side: 1, floor: -ceiling})
 	}
+	b.holdPriced(a.point.Multipliers)
 	return b
 }
 
@@ -129,7 +139,7 @@ func newBarrier(a *auction) *barrier {
 // of loads would stay undecided until the last iterations.
 func (b *bid) centre(o *offer, lift float64) {
 	sizeMW := max(o.highMW-o.lowMW, 1e-9)
-	weight := math.Pow(clip(sizeMW, 0.1, 1000)/25, 0.75)
+	weight := clip(sizeMW, 0.1, 1000) / 25
 	gap, pull := weight*firstGap, lift-b.rise*(o.lowMW+sizeMW/2)
 	mw := 2 * gap * sizeMW / (2*gap + math.Abs(pull)*sizeMW + math.Hypot(2*gap, pull*sizeMW))
 	if pull > 0 {
@@ -142,13 +152,13 @@ func (b *bid) centre(o *offer, lift float64) {
 
 // centred returns the pair that has some price, and the gap for its product.
 func (b *barrier) centred(price float64) pair {
-	return pair{mw: b.gap / price, price: price, weight: 1}
+	return pair{mw: limitWeight * b.gap / price, price: price, weight: limitWeight}
 }
 
-// flows returns what some amounts of the offers add to every row.
-func (b *barrier) flows(takenMW func(k int) float64) []float64 {
+// supplies returns what some amounts of the offers add to each bus, and by row to each line, while the boundary's angles are held.
+func (b *barrier) supplies(takenMW func(k int) float64) (supplyMW, localMW []float64) {
 	m := b.problem
-	flowsMW, angles := make([]float64, len(m.Rows)), make([]float64, len(m.Island))
+	supplyMW, localMW = make([]float64, len(m.Island)), make([]float64, len(m.Rows))
 	dense.InRuns(len(b.parts), (offerNs+b.meanFactors/2)*len(b.offers)/len(b.parts)+1, func(from, to int) {
 		var sum []float64
 		for i := from; i < to; i++ {
@@ -165,9 +175,16 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 					dense.AddScaled(sum[n-len(v):], mw, v)
 				}
 			}
-			copy(m.Lines(flowsMW, i), sum[copy(m.Buses(angles, i), sum):])
+			copy(m.Lines(localMW, i), sum[copy(m.Buses(supplyMW, i), sum):])
 		}
 	})
+	return supplyMW, localMW
+}
+
+// flows returns what some amounts of the offers add to every row.
+func (b *barrier) flows(takenMW func(k int) float64) []float64 {
+	m := b.problem
+	angles, flowsMW := b.supplies(takenMW)
 	for bus, mw := range angles {
 		flowsMW[m.Island[bus]] += mw
 	}
@@ -190,10 +207,12 @@ func (b *barrier) flows(takenMW func(k int) float64) []float64 {
 }
 
 // measure chooses the limits of an iteration, and works out the misfits and the offers' slopes.
-func (b *barrier) measure(first bool) {
+func (b *barrier) measure() {
 	flowsMW := b.flows(func(k int) float64 { return b.bids[k].takenMW })
 	dense.AddScaled(flowsMW, 1, b.baseMW)
-	b.chooseLimits(flowsMW, first)
+	likelyMW := dense.Copy(flowsMW)
+	dense.AddScaled(likelyMW, -b.strayShare, b.strayMW)
+	b.chooseLimits(likelyMW)
 
 	byRow, met := dense.Copy(b.capped), map[*overload]bool{}
 	b.pairs = b.pairs[:2*b.problem.FirstBid[len(b.parts)]]
@@ -237,13 +256,14 @@ func (b *barrier) run(limit int64, endGap float64) bool {
 	before := b.gap
 	for iteration := 0; iteration < barrierIterations && m.Work < limit && !b.ends(endGap, before); iteration++ {
 		before = b.gap
-		b.measure(iteration == 0)
+		b.measure()
 		if fewestIterations*b.leastFactorWork() > limit {
 			return false
 		}
-		dense.InParallel(len(b.parts), b.respond)
+		b.respondAll()
 		top := b.fronts[len(b.fronts)-1]
-		b.factor(top, make([]int32, 2*len(m.Island)+len(b.limits)))
+		b.tiers = tiersOf(b.fronts)
+		b.tiers.climb(b.factor)
 		m.Work += top.work + passWork
 		if !b.step() {
 			break

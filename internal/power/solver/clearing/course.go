@@ -15,7 +15,7 @@ const (
 	// The last steps pass fewer, since the auction would have to mend those one by one.
 	carefulGap, carefulShare = 2, passedShare / 8
 	keptShare                = 0.2
-	edge                     = 0.85 // of the way to zero, for the first pair that is not passed
+	edge                     = 0.93 // of the way to zero, for the first pair that is not passed
 )
 
 // sumPairs adds up what do returns for runs of the pairs, side by side.
@@ -55,7 +55,7 @@ func (b *barrier) step() bool {
 		}
 		return sum
 	})
-	gap, weight := before/float64(len(b.pairs))*min(1, math.Pow(after/before, 3)), min(1, 3*max(mwShare, priceShare))
+	gap, weight := before/float64(len(b.pairs))*min(1, math.Pow(after/before, 3)), min(1, 2*max(mwShare, priceShare))
 	dense.InRuns(len(b.pairs), glanceNs, func(from, to int) {
 		for _, p := range b.pairs[from:to] {
 			p.aim += gap*p.weight - weight*p.mwMove*p.priceMove
@@ -65,6 +65,7 @@ func (b *barrier) step() bool {
 	if !sound {
 		return false
 	}
+	b.strayShare *= 1 - edge*mwShare
 	b.gap = b.sumPairs(func(run []*pair) (sum float64) {
 		for _, p := range run {
 			p.mw, p.price = moved(p.mw, mwShare*p.mwMove), moved(p.price, priceShare*p.priceMove)
@@ -105,20 +106,29 @@ func (b *barrier) course() (mwShare, priceShare float64, sound bool) {
 			own.moveMW = -o.slope * own.misfit
 		}
 	})
-	flowsMW, x := b.flows(func(k int) float64 { return b.bids[k].moveMW }), make([]float64, 2*len(m.Island)+len(b.limits))
+	supplyMW, localMW := b.supplies(func(k int) float64 { return b.bids[k].moveMW })
+	x := make([]float64, 2*len(m.Island)+len(b.limits))
 	multipliers := x[2*len(m.Island):]
-	for n, l := range b.limits {
-		over := l.over
-		mw := l.misfitMW + l.side*flowsMW[l.row] + l.aim/l.price - (over.aim+over.mw*over.misfit)/over.price
-		over.priceMove = -over.misfit
-		if n < len(m.Roots) {
-			x[2*m.Roots[n]] = -mw
-		} else {
-			multipliers[n] = mw
+	for bus, mw := range supplyMW {
+		x[2*bus] = -mw
+	}
+	for i := range b.parts {
+		for _, u := range b.parts[i].uses {
+			multipliers[b.parts[i].limits[u.limit]] += u.weight * localMW[u.row]
 		}
 	}
-	b.reduce(b.fronts[len(b.fronts)-1], x)
-	b.extend(b.fronts[len(b.fronts)-1], x)
+	for n, l := range b.limits {
+		over := l.over
+		mw := l.misfitMW + l.aim/l.price - (over.aim+over.mw*over.misfit)/over.price
+		over.priceMove = -over.misfit
+		if n < len(m.Roots) {
+			x[2*m.Roots[n]] -= mw
+		} else {
+			multipliers[n] += mw
+		}
+	}
+	b.tiers.climb(func(f *front) { f.reduce(x) })
+	b.tiers.descend(func(f *front) { f.extend(x) })
 	for island, root := range m.Roots {
 		multipliers[island] = -x[2*root]
 	}

@@ -1,50 +1,76 @@
 package clearing
 
 import (
+	"cmp"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
 )
 
-// A large region's part of an iteration costs its offers times the square of its limits. So a barrier leaves out the limits whose side
-// is plain: those that have room, and those that are well over. Each comes back if that changes.
+// A barrier holds only the limits that flows have come near. A large region's front costs the cube of those, so there it also
+// lets go of the limits whose side has become plain: those that have room, and those that are well over. Each comes back if that changes.
 
 const (
-	heldShare = 0.05 // of its rating: a flow that is further from its bound is never in doubt
-	// Where thousands of equal loads are marginal, flows still move by MW at the smallest gaps, and would keep meeting limits unawares.
-	crowdedNearMW = 10.0
-	steadyShare   = 0.1 // a room or an overload that moves by less than this has all but stopped
+	heldShare   = 0.07 // of its rating: a flow that is further from its bound is not in doubt
+	steadyShare = 0.3  // a room or an overload that moves by less than this has all but stopped
+	manyLimits  = 40   // in one region; with fewer, it costs more to meet one again than to keep it
 )
 
-// nearMW is how near to a bound a flow must be for its limit to be in doubt.
-func (b *barrier) nearMW(highMW float64) float64 {
-	return min(heldShare*math.Abs(highMW), max(b.leastNearMW, math.Sqrt(b.gap)))
-}
+// nearMW is how near to its bound a flow must be for the limit to be in doubt.
+func (l *limit) nearMW() float64 { return heldShare * math.Abs(l.highMW) }
 
-// chooseLimits holds those that are in doubt. The first flows are too far out of balance to show any.
-func (b *barrier) chooseLimits(flowsMW []float64, first bool) {
-	m := b.problem
-	worst := make([]int, len(m.Overloads)) // a line's pairs are much alike, and the worst mostly mends the rest
-	for g, o := range m.Overloads {
-		worst[g] = o.Rows[0]
-		for _, j := range o.Rows[1:] {
-			if flowsMW[j]-m.Rows[j].HighMW > flowsMW[worst[g]]-m.Rows[worst[g]].HighMW {
-				worst[g] = j
-			}
+// holdPriced begins with the limits that have a multiplier, each as near to that as the gap lets it be. An entry keeps its price.
+func (b *barrier) holdPriced(multipliers []float64) {
+	const mostRoomMW = 100
+	for j := len(b.problem.Roots); j < len(multipliers); j++ {
+		if b.problem.HasEntry(j) {
+			b.capped[j] = multipliers[j]
+		} else if multipliers[j] != 0 {
+			b.hold(b.newLimit(j, math.Copysign(1, multipliers[j])), mostRoomMW, math.Abs(multipliers[j]))
 		}
 	}
+}
+
+// chooseLimits holds those that are in doubt.
+func (b *barrier) chooseLimits(flowsMW []float64) {
+	m := b.problem
+	worst := make([]int, len(m.Overloads)) // a line's pairs are much alike, and the worst mostly mends the rest
+	dense.InRuns(len(worst), sumNs, func(from, to int) {
+		for g := from; g < to; g++ {
+			worst[g] = slices.MaxFunc(m.Overloads[g].Rows, func(j, k int) int {
+				return cmp.Compare(flowsMW[j]-m.Rows[j].HighMW, flowsMW[k]-m.Rows[k].HighMW)
+			})
+		}
+	})
 	isWorst := func(j int) bool { g := groupOf(m, j); return g < 0 || worst[g] == j }
 	b.letGo(isWorst)
 	for j, multiplier := range b.capped {
-		if multiplier == 0 || m.HasEntry(j) { // an entry keeps its price
+		if multiplier == 0 || m.HasEntry(j) {
 			continue
 		}
 		l := b.newLimit(j, math.Copysign(1, multiplier))
-		if overMW := l.side*flowsMW[j] - l.highMW; first || overMW < b.nearMW(l.highMW) || !isWorst(j) {
-			b.hold(l, overMW, !first)
+		if overMW := l.side*flowsMW[j] - l.highMW; overMW < l.nearMW() || !isWorst(j) {
+			b.hold(l, overMW, math.Abs(multiplier))
 			b.capped[j] = 0
 		}
 	}
-	for j := len(m.Roots); j < len(m.Rows) && !first; j++ {
+	find := func(from, to int) []nearLimit { return b.nearLimits(max(from, len(m.Roots)), to, flowsMW, isWorst) }
+	for _, near := range slices.Concat(dense.MapRuns(len(m.Rows), offerNs, find)...) {
+		b.hold(near.limit, near.roomMW, 0)
+	}
+	b.shareOut()
+}
+
+type nearLimit struct {
+	limit
+	roomMW float64
+}
+
+// nearLimits returns those of some rows that have come into doubt.
+func (b *barrier) nearLimits(from, to int, flowsMW []float64, isWorst func(row int) bool) (near []nearLimit) {
+	m := b.problem
+	for j := from; j < to; j++ {
 		r, side := &m.Rows[j], 1.0
 		if math.IsInf(r.HighMW, 1) || b.capped[j] != 0 || !isWorst(j) || r.Sum != nil && len(r.Sum.Rows) == 0 {
 			continue
@@ -57,11 +83,11 @@ func (b *barrier) chooseLimits(flowsMW []float64, first bool) {
 		if l.over != nil {
 			roomMW += l.over.mw
 		}
-		if !*b.isHeld(&l) && roomMW <= b.nearMW(l.highMW) {
-			b.hold(l, roomMW, false)
+		if !*b.isHeld(&l) && roomMW <= l.nearMW() {
+			near = append(near, nearLimit{l, roomMW})
 		}
 	}
-	b.shareOut()
+	return near
 }
 
 func (b *barrier) isHeld(l *limit) *bool { return &b.held[l.row][int(1-l.side)/2] }
@@ -77,17 +103,14 @@ func (b *barrier) newLimit(j int, side float64) limit {
 	return l
 }
 
-// hold takes in a limit that is so far from its bound. It starts near the multiplier that it had, which is its cap or else zero.
-func (b *barrier) hold(l limit, farMW float64, wasCapped bool) {
+// hold takes in a limit that is so far from its bound. It starts near the multiplier that it had.
+func (b *barrier) hold(l limit, farMW, multiplier float64) {
 	g, priceCap := groupOf(b.problem, l.row), b.problem.Rows[l.row].Ceiling
 	if g >= 0 {
 		priceCap = min(priceCap, b.problem.Overloads[g].Price)
 	}
-	price := min(b.gap/math.Abs(farMW), priceCap/2)
-	spare := priceCap - price
-	if wasCapped {
-		price, spare = spare, price
-	}
+	least := min(limitWeight*b.gap/math.Abs(farMW), priceCap/2)
+	price, spare := clip(multiplier, least, priceCap-least), clip(priceCap-multiplier, least, priceCap-least)
 	if l.over == nil {
 		l.over = &overload{pair: b.centred(spare), priceCap: priceCap}
 	}
@@ -102,7 +125,8 @@ func (b *barrier) hold(l limit, farMW float64, wasCapped bool) {
 // letGo drops the limits whose room has all but stopped, and then those that are alone in an overload that has.
 func (b *barrier) letGo(isWorst func(row int) bool) {
 	steady := func(l *limit, p *pair) bool {
-		return l.row >= len(b.problem.Roots) && p.mw > 2*b.nearMW(l.highMW) && math.Abs(p.mwMove) < steadyShare*p.mw && p.price < l.over.priceCap/10
+		return l.row >= len(b.problem.Roots) && len(b.parts[l.home].limits) > manyLimits &&
+			p.mw > l.nearMW() && math.Abs(p.mwMove) < steadyShare*p.mw && p.price < l.over.priceCap/10
 	}
 	drop := func(l *limit) bool {
 		*b.isHeld(l) = false

@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"math"
 	"math/bits"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -21,8 +20,8 @@ const (
 	// A limit that no offer nearby answers to would swamp the network's own terms. So each gives by so many MW for each $/MWh.
 	leastGive = 1e-5
 
-	tiledProducts = 16  // of a tiled product count as one multiplication
-	apartWork     = 2e5 // a front and those below it are worth another core
+	cellWork      = 4  // to clear, fill and pass on one cell of a front
+	tiledProducts = 16 // of a tiled product count as one multiplication
 )
 
 const absorbedShare = 0.3 // a front that removes less than this share of what it passes on is done with its parent's
@@ -32,6 +31,8 @@ type front struct {
 	children      []*front
 	regions       []int
 	removed, rest []int32 // buses
+	index, below  int     // its place in the order, and how many fronts are below it
+	leastWork     int64   // with theirs
 
 	// Each factoring sets these.
 	unknowns       []int32
@@ -126,10 +127,13 @@ func planFronts(n *market.Network) (order []*front) {
 	top.children = slices.DeleteFunc(all, func(f *front) bool { return f == nil })
 	var visit func(f *front)
 	visit = func(f *front) {
+		n := int64(2 * (len(f.removed) + len(f.rest)))
+		f.leastWork = cellWork * n * n
 		for _, child := range f.children {
 			visit(child)
+			f.below, f.leastWork = f.below+child.below+1, f.leastWork+child.leastWork
 		}
-		order = append(order, f)
+		f.index, order = len(order), append(order, f)
 	}
 	visit(top)
 	return order
@@ -163,33 +167,15 @@ func freeCells(cells *[]float64) {
 // tiledStride leaves room for a row's last tile, which may start anywhere.
 func tiledStride(n int) int { return (n + dense.CombineWidth + 3) / 4 * 4 }
 
-// eachChild works on a front's children, the large ones side by side.
-func (b *barrier) eachChild(f *front, do func(child *front, apart bool)) {
-	var small []*front
-	tasks := []func(){func() {
-		for _, child := range small {
-			do(child, false)
-		}
-	}}
-	for k, child := range f.children {
-		if k < len(f.children)-1 && child.work > apartWork && runtime.GOMAXPROCS(0) > 1 {
-			tasks = append(tasks, func() { do(child, true) })
-		} else {
-			small = append(small, child)
-		}
-	}
-	dense.Together(apartWork, tasks...)
-}
+// placePool has scratch lists by unknown, which need no clearing.
+var placePool = sync.Pool{New: func() any { return new([]int32) }}
 
-// factor works through a front and all below it. place is scratch, by unknown.
-func (b *barrier) factor(f *front, place []int32) {
-	b.eachChild(f, func(child *front, apart bool) {
-		if apart {
-			b.factor(child, make([]int32, len(place)))
-		} else {
-			b.factor(child, place)
-		}
-	})
+// factor works through a front whose children are done.
+func (b *barrier) factor(f *front) {
+	held, unknowns := placePool.Get().(*[]int32), 2*len(b.problem.Island)+len(b.limits)
+	defer placePool.Put(held)
+	place := slices.Grow((*held)[:0], unknowns)[:unknowns]
+	*held = place
 	b.layOut(f, place)
 	n := len(f.unknowns)
 	f.stride = tiledStride(n)
@@ -290,31 +276,41 @@ func (f *front) mate(k int) int {
 func (f *front) eliminate() {
 	const panel = 64
 	n, cells := len(f.unknowns), dense.Matrix{Cells: *f.cells, Stride: f.stride}
-	f.inverse, f.work = slices.Grow(f.inverse[:0], 2*f.ends)[:2*f.ends], int64(4*n*n)
-	held := zeroCells(f.ends * f.stride)
+	f.inverse, f.work = slices.Grow(f.inverse[:0], 2*f.ends)[:2*f.ends], int64(cellWork*n*n)
+	held := zeroCells((min(f.ends, panel) + dense.TileRows) * f.stride)
 	defer freeCells(held)
-	scales, taken := dense.Matrix{Cells: *held, Stride: f.stride}, 0 // what each later row takes of each pivot's; the pivots that all have taken
+	scales, taken := dense.Matrix{Cells: *held, Stride: f.stride}, 0 // what each later row takes of each of the panel's; the pivots that all have taken
 	done := func(r int) int { return min(r, f.mate(r), f.ends) }
 	for top := 0; top < f.ends; {
-		dense.AddProducts(cells.From(top, top), scales.From(taken, top), cells.From(taken, top), done(top)-taken, dense.Padded(n-top))
+		dense.AddProducts(cells.From(top, top), scales.From(0, top), cells.From(taken, top), done(top)-taken, dense.Padded(n-top))
 		for r := top; r < min(top+dense.TileRows, n); r++ {
 			for k := done(top); k < done(r); k++ {
-				dense.AddScaled(cells.Row(r, r, n), scales.Cells[k*f.stride+r], cells.Row(k, r, n))
+				dense.AddScaled(cells.Row(r, r, n), scales.Cells[(k-taken)*f.stride+r], cells.Row(k, r, n))
 			}
 			if r < f.ends && f.mate(r) <= r {
-				f.invert(r, cells, scales)
+				f.invert(r, cells, scales.From(f.mate(r)-taken, 0))
 			}
 		}
 		top += dense.TileRows
 		if top < n && (top >= f.ends || top >= taken+panel) {
-			dense.AddUpperProducts(cells.From(top, top), scales.From(taken, top), cells.From(taken, top), done(top)-taken, n-top)
+			dense.AddUpperProducts(cells.From(top, top), scales.From(0, top), cells.From(taken, top), done(top)-taken, n-top)
+			clear(scales.Cells[:(done(top)-taken)*f.stride])
 			taken = done(top)
 		}
 	}
 	for r := range n {
 		f.work += int64(done(r) * (n - r) / tiledProducts)
 	}
-	f.upper = append(f.upper[:0], cells.Cells[:f.ends*f.stride]...)
+	f.upper = slices.Grow(f.upper[:0], f.ends*(2*n+1-f.ends)/2)
+	for k := range f.ends {
+		f.upper = append(f.upper, cells.Row(k, k, n)...)
+	}
+}
+
+// row returns that of a pivot, from a column that is not before it.
+func (f *front) row(k, from int) []float64 {
+	n := len(f.unknowns)
+	return f.upper[k*n-k*(k+1)/2:][from:n]
 }
 
 // invert finishes the block of pivots that ends at row r.
@@ -328,14 +324,13 @@ func (f *front) invert(r int, cells, scales dense.Matrix) {
 		inverse[2*mate], inverse[2*mate+1], inverse[2*r], inverse[2*r+1] = d/det, -c/det, a/det, -c/det
 	}
 	for k := mate; k <= r; k++ {
-		dense.AddScaled(scales.Row(k, r+1, n), -inverse[2*k], cells.Row(k, r+1, n))
-		dense.AddScaled(scales.Row(k, r+1, n), -inverse[2*k+1], cells.Row(f.mate(k), r+1, n))
+		dense.AddScaled(scales.Row(k-mate, r+1, n), -inverse[2*k], cells.Row(k, r+1, n))
+		dense.AddScaled(scales.Row(k-mate, r+1, n), -inverse[2*k+1], cells.Row(f.mate(k), r+1, n))
 	}
 }
 
 // reduce and then extend turn the right sides in x, by unknown, into the solution.
-func (b *barrier) reduce(f *front, x []float64) {
-	b.eachChild(f, func(child *front, _ bool) { b.reduce(child, x) })
+func (f *front) reduce(x []float64) {
 	y := slices.Grow(f.y[:0], len(f.unknowns))[:len(f.unknowns)]
 	clear(y[f.ends:])
 	for k, unknown := range f.unknowns[:f.ends] {
@@ -349,14 +344,14 @@ func (b *barrier) reduce(f *front, x []float64) {
 	for k := range f.ends {
 		mate := f.mate(k)
 		from := max(k, mate) + 1
-		dense.AddScaled(y[from:], -y[k]*f.inverse[2*k]-y[mate]*f.inverse[2*k+1], f.upper[k*f.stride+from:k*f.stride+len(y)])
+		dense.AddScaled(y[from:], -y[k]*f.inverse[2*k]-y[mate]*f.inverse[2*k+1], f.row(k, from))
 	}
 	f.y = y
 }
 
-func (b *barrier) extend(f *front, x []float64) {
+func (f *front) extend(x []float64) {
 	y := f.y
-	rest := func(k int) []float64 { return f.upper[min(k, f.ends-1)*f.stride+f.ends:] }
+	rest := func(k int) []float64 { return f.row(min(k, f.ends-1), f.ends) }
 	for k := 0; k < f.ends; k += 4 { // most of the work, in the order of memory
 		var four [4]float64
 		four[0], four[1], four[2], four[3] = dense.Dot4(y[f.ends:], rest(k), rest(k+1), rest(k+2), rest(k+3))
@@ -365,83 +360,15 @@ func (b *barrier) extend(f *front, x []float64) {
 	for k := f.ends - 1; k >= 0; k-- {
 		mate := f.mate(k)
 		from := max(k, mate) + 1
-		y[k] -= dense.Dot(y[from:f.ends], f.upper[k*f.stride+from:])
+		y[k] -= dense.Dot(y[from:f.ends], f.row(k, from))
 		if mate >= k {
 			y[k], y[mate] = y[k]*f.inverse[2*k]+y[mate]*f.inverse[2*k+1], y[mate]*f.inverse[2*mate]+y[k]*f.inverse[2*mate+1]
 			x[f.unknowns[k]], x[f.unknowns[mate]] = y[k], y[mate]
 		}
 	}
-	b.eachChild(f, func(child *front, _ bool) {
+	for _, child := range f.children {
 		for k, at := range child.above {
 			child.y[child.ends+k] = y[at]
-		}
-		b.extend(child, x)
-	})
-}
-
-// A part is what one region, with the ties that it is the first to list, adds to its front.
-type part struct {
-	offers        []offer
-	first         int // among all offers
-	ties          []int
-	limits        []int32
-	uses          []use
-	buses, stride int
-	work          int64
-	response      []float64 // of its buses' supplies and then its limits' flows, to their prices
-}
-
-// A use is of one of a part's branches by one of its limits.
-type use struct {
-	limit, row int // among the part's, and the market's
-	weight     float64
-}
-
-// respond sums a region's offers, at their present slopes.
-func (b *barrier) respond(i int) {
-	m, p := b.problem, &b.parts[i]
-	n, lines := p.buses+len(p.limits), m.FirstLine[i+1]-m.FirstLine[i]
-	p.stride = dense.Padded(n)
-	p.response = slices.Grow(p.response[:0], p.stride*p.stride)[:p.stride*p.stride]
-	clear(p.response)
-	var offers []*offer // one for all that have the same shift factors
-	var slopes []float64
-	for k := range p.offers {
-		if o, last := &p.offers[k], len(offers)-1; last >= 0 && sameList(o.shiftFactors, offers[last].shiftFactors) {
-			slopes[last] += o.slope
-		} else {
-			offers, slopes = append(offers, o), append(slopes, o.slope)
-		}
-	}
-	p.work = int64(len(offers)) * int64(2*len(p.uses)+n*n/2/tiledProducts)
-	columns := dense.Matrix{Stride: dense.StrideFor(n)}
-	held := zeroCells(len(offers) * columns.Stride)
-	defer freeCells(held)
-	columns.Cells = *held
-	dense.InRuns(len(offers), p.buses+2*len(p.uses), func(from, to int) {
-		for k := from; k < to; k++ {
-			v, column, root := offers[k].shiftFactors, columns.Row(k, 0, n), math.Sqrt(slopes[k])
-			skipped := p.buses + lines - len(v)
-			if skipped < p.buses {
-				dense.AddScaled(column[skipped:], root, v[:p.buses-skipped])
-			}
-			firstLine, shift := m.FirstLine[0], p.buses-m.FirstLine[i]-skipped
-			for _, u := range p.uses {
-				if at := u.row + shift; u.row >= firstLine && at >= 0 {
-					column[p.buses+u.limit] -= root * u.weight * v[at]
-				}
-			}
-		}
-	})
-	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, columns, columns, len(offers), n)
-	for r, index := range p.limits {
-		if l, row := b.limits[index], p.response[(p.buses+r)*p.stride+p.buses:]; l.home == i {
-			row[r] += l.give() + l.over.give() + leastGive
-			for c := r + 1; c < len(p.limits) && l.over.limits > 1; c++ {
-				if b.limits[p.limits[c]].over == l.over {
-					row[c] += l.over.give()
-				}
-			}
 		}
 	}
 }

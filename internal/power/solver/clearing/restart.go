@@ -11,12 +11,6 @@ import (
 func (a *auction) restart(limit int64, endGap float64) (gap float64, ok bool) {
 	a.wakeAll()
 	b, p := newBarrier(a), a.point
-	for j := len(a.problem.Roots); j < len(p.Multipliers); j++ {
-		b.capped[j] = p.Multipliers[j] // so that the first iteration holds these
-	}
-	if a.countMarginal() > crowdedOffers/2 {
-		b.leastNearMW = crowdedNearMW
-	}
 	if !b.run(limit, endGap) {
 		return 0, false
 	}

@@ -109,25 +109,32 @@ func (a *auction) crowded() bool {
 	return !a.problem.Fine && len(a.plants) == 0 && (most < 0 || a.sampleGaps()(most) < ordinaryWidth/2)
 }
 
-// swamped reports whether a barrier would be sooner: many limits bind, and many more are far from where their multipliers say.
+// swamped reports whether a barrier would be sooner: the market is so large that steps are dear, and it is still far from clearing.
 func (a *auction) swamped() bool {
-	const farMW, manyActive, manySums = 0.1, 300, 2000
-	if a.problem.Fine || len(a.active) < manyActive && len(a.problem.Pairs) < manySums {
+	const manyActive, manySums, manyOffers = 300, 2000, 20_000
+	const farMW, farRows, swampingMW = 0.1, 500, 3500
+	m := a.problem
+	if m.Fine || len(a.active) < manyActive && len(m.Pairs) < manySums && (len(a.offers) < manyOffers || len(a.plants) > 0) {
 		return false
 	}
-	n := 0
 	a.survey()
-	for j, mw := range a.problem.FlowsMW(a.point) {
-		if r := &a.problem.Rows[j]; a.point.Multipliers[j] == 0 && !a.problem.IsRoom(j) && (mw > r.HighMW+farMW || mw < r.LowMW-farMW) {
-			n++
+	rows, totalMW := 0, 0.0
+	for j, mw := range m.FlowsMW(a.point) {
+		if m.IsRoom(j) {
+			continue
+		}
+		mw = m.BreachAtMW(a.point, j, mw)
+		totalMW += mw
+		if mw > farMW && a.point.Multipliers[j] == 0 {
+			rows++
 		}
 	}
-	for _, mw := range a.problem.OverMW(a.point.TakenMW) {
+	for _, mw := range m.OverMW(a.point.TakenMW) {
 		if mw < -farMW {
-			n++
+			rows, totalMW = rows+1, totalMW-mw
 		}
 	}
-	return n >= barrierRows
+	return rows >= farRows || totalMW >= swampingMW && len(a.plants) == 0 // a barrier leaves the prices of reserve where they are
 }
 
 func (a *auction) noteTaken() {

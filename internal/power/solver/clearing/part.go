@@ -1,0 +1,127 @@
+package clearing
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/parallel"
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// A part is what one region, with the ties that it is the first to list, adds to its front.
+type part struct {
+	offers        []offer
+	first         int // among all offers
+	ties          []int
+	limits        []int32
+	uses          []use
+	buses, stride int
+	work          int64
+	response      []float64 // of its buses' supplies and then its limits' flows, to their prices
+}
+
+// A use is of one of a part's branches by one of its limits.
+type use struct {
+	limit, row int // among the part's, and the market's
+	weight     float64
+}
+
+// respondAll takes the largest regions one by one, since each has work for every core.
+func (b *barrier) respondAll() {
+	var total int64
+	for i := range b.parts {
+		total += b.parts[i].work
+	}
+	var small []int
+	for i := range b.parts {
+		if 2*parallel.MostHands*b.parts[i].work > total {
+			b.respond(i)
+		} else {
+			small = append(small, i)
+		}
+	}
+	dense.InParallel(len(small), func(k int) { b.respond(small[k]) })
+}
+
+// respond sums a region's offers, at their present slopes.
+func (b *barrier) respond(i int) {
+	m, p := b.problem, &b.parts[i]
+	n, lines := p.buses+len(p.limits), m.FirstLine[i+1]-m.FirstLine[i]
+	p.stride = dense.Padded(n)
+	p.response = slices.Grow(p.response[:0], p.stride*p.stride)[:p.stride*p.stride]
+	clear(p.response)
+	placed, summed := b.placings[i], 0
+	p.work = 0
+	if placed != nil && p.meshWork(placed) < int64(placed.placed())*p.offerWork() {
+		b.respondInMesh(i, placed)
+		summed, p.work = placed.placed(), p.meshWork(placed)
+	}
+	var offers []*offer // one for all that have the same shift factors
+	var slopes []float64
+	for k := summed; k < len(p.offers); k++ {
+		if o, last := &p.offers[k], len(offers)-1; last >= 0 && sameList(o.shiftFactors, offers[last].shiftFactors) {
+			slopes[last] += o.slope
+		} else {
+			offers, slopes = append(offers, o), append(slopes, o.slope)
+		}
+	}
+	p.work += int64(len(offers)) * p.offerWork()
+	columns := dense.Matrix{Stride: dense.StrideFor(n)}
+	held := zeroCells(len(offers) * columns.Stride)
+	defer freeCells(held)
+	columns.Cells = *held
+	dense.InRuns(len(offers), p.buses+2*len(p.uses), func(from, to int) {
+		for k := from; k < to; k++ {
+			v, column, root := offers[k].shiftFactors, columns.Row(k, 0, n), math.Sqrt(slopes[k])
+			skipped := p.buses + lines - len(v)
+			if skipped < p.buses {
+				dense.AddScaled(column[skipped:], root, v[:p.buses-skipped])
+			}
+			firstLine, shift := m.FirstLine[0], p.buses-m.FirstLine[i]-skipped
+			for _, u := range p.uses {
+				if at := u.row + shift; u.row >= firstLine && at >= 0 {
+					column[p.buses+u.limit] -= root * u.weight * v[at]
+				}
+			}
+		}
+	})
+	dense.AddUpperProducts(dense.Matrix{Cells: p.response, Stride: p.stride}, columns, columns, len(offers), n)
+	for r, index := range p.limits {
+		if l, row := b.limits[index], p.response[(p.buses+r)*p.stride+p.buses:]; l.home == i {
+			row[r] += l.give() + l.over.give() + leastGive
+			for c := r + 1; c < len(p.limits) && l.over.limits > 1; c++ {
+				if b.limits[p.limits[c]].over == l.over {
+					row[c] += l.over.give()
+				}
+			}
+		}
+	}
+}
+
+// offerWork is what one offer's shift factors take in respond.
+func (p *part) offerWork() int64 {
+	n := p.buses + len(p.limits)
+	return int64(2*len(p.uses) + n*n/2/tiledProducts)
+}
+
+func (p *part) meshWork(placed *placing) int64 {
+	n := p.buses + len(p.limits)
+	return int64(placed.Mesh.Factor().ProductsNs(n) + n*len(p.uses))
+}
+
+// respondInMesh sums a region's placed offers by solves in its mesh.
+func (b *barrier) respondInMesh(i int, placed *placing) {
+	m, p := b.problem, &b.parts[i]
+	slopes, pushes := make([]float64, placed.Mesh.Nowhere()+1), make([]sparse.Push, 0, len(p.uses))
+	for k, bus := range placed.Buses {
+		slopes[bus] += p.offers[k].slope
+	}
+	for _, u := range p.uses {
+		if u.row >= m.FirstLine[0] {
+			line := placed.Lines[u.row-m.FirstLine[i]]
+			pushes = append(pushes, sparse.Push{Solve: p.buses + u.limit, Edge: line, Amount: -u.weight * placed.Mesh.Edges[line].Weight})
+		}
+	}
+	placed.Mesh.Paths().Products(dense.Matrix{Cells: p.response, Stride: p.stride}, p.buses+len(p.limits), pushes, slopes)
+}
