@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -67,11 +68,39 @@ func TestAnUpdateThatIsNeverCertifiedLeavesNoTraceAndCostsOneStep(t *testing.T) 
 
 func TestAnAgentThinksAheadOnlyOnACertifiedSkeleton(t *testing.T) {
 	b := readySecure(t, pooltest.NewSecure())
-	if b.thinksAbout(b.update()) {
+	if b.thinksAbout(b.update()) || b.interval.forethought != nil {
 		t.Error("the agent has factored a network on the leader's word alone")
 	}
 	b = readySecure(t, pooltest.NewSecure())
 	if b.play(); !b.thinksAbout(b.update()) {
 		t.Error("the agent did not use its wait")
+	}
+}
+
+func TestAnAgentDoesNotThinkAheadInVainOrAtLength(t *testing.T) {
+	for name, play := range map[string]func(b *bench){
+		"a large region": func(b *bench) {
+			b.interval.inputs = &grid.Region{Buses: make([]grid.Bus, mostBusesAhead+1)}
+			b.send(1, b.update())
+		},
+		"a central solve": func(b *bench) { b.send(1, b.update(func(rd *signed.Round) { rd.Update.Slices[0].Disclose = true })) },
+		"another leader":  func(b *bench) { b.send(2, b.update(inTurn(2, 2))) },
+		"an old round": func(b *bench) {
+			u := b.update()
+			b.thinksAbout(u)
+			b.answerTo(u)
+		},
+		"a round that is yet to be signed": func(b *bench) {
+			good := b.update()
+			spoilt := pooltest.Copy(good)
+			spoilt.Slice.Prices[0]++
+			b.send(2, spoilt)
+			b.Receive(b.now, 1, good)
+		},
+	} {
+		b := ready(t)
+		if play(b); b.Status().Thinking || b.interval.forethought != nil {
+			t.Errorf("the agent thinks ahead for %s", name)
+		}
 	}
 }
