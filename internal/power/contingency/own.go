@@ -3,7 +3,6 @@ package contingency
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 )
@@ -61,19 +60,24 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyO
 	for row, l := range order {
 		s.sizeMW[row], s.floorMW[row] = math.Abs(f.MW[l]), s.lines[l].floorMW
 	}
-	groups := v.measured()
-	threats := make([]threat, len(groups))
-	dense.InRuns(len(groups), len(order), func(from, to int) {
-		for i := from; i < to; i++ {
-			threats[i] = s.threatOf(groups[i], counts)
+	lowest, groups := len(v.lines), v.measured()
+	// Floors rise most at first, and each rise spares blocks. So the waves of groups that are searched side by side begin small.
+	const mostAtOnce = 64
+	threats := make([]threat, min(1+len(groups)/2, mostAtOnce))
+	for first := 0; first < len(groups); {
+		wave := groups[first:min(first+min(1+first/2, mostAtOnce), len(groups))]
+		dense.InRuns(len(wave), 2*len(order), func(from, to int) {
+			for i := from; i < to; i++ {
+				v.findThreat(&threats[i], s, wave[i], counts)
+			}
+		})
+		for i, g := range wave {
+			if t := &threats[i]; len(t.lanes) > 0 {
+				lowest = min(lowest, g.outages[t.lanes[0]])
+				s.noteThreat(t, g, order)
+			}
 		}
-	})
-	lowest := len(v.lines)
-	for i, t := range threats {
-		if len(t.lanes) > 0 {
-			lowest = min(lowest, groups[i].outages[t.lanes[0]])
-			v.screenGroup(s, groups[i], &t)
-		}
+		first += len(wave)
 	}
 	for l := range s.lines {
 		if v.inside.stub[l] && lowest < len(v.lines) { // no outage moves it, so the first stands for all
@@ -84,50 +88,65 @@ func (v *Survey) screen(f Flows, counts func(*lane) bool, ifFlooded sieve, onlyO
 	return found
 }
 
-// A threat is those of a group's outages that count, and the rows that they may take above their floors.
+// A threat is those of a group's outages that count, and the rows that they take above their floors.
 type threat struct {
 	lanes, rows []int
+	blocks      []*dense.Lanes // of those rows
 	lostMW      dense.Lanes
-	mostMW      float64
 }
 
-// spares reports whether a bound shows that no outage takes a line above its floor. Rounding never makes a smaller sum the larger, so that is certain.
-func (t *threat) spares(b bound, sizeMW, floorMW float64) bool {
-	return sizeMW+float64(b.value()*t.mostMW) <= floorMW
-}
-
-func (s *screening) threatOf(g *group, counts func(*lane) bool) (t threat) {
+// findThreat passes over a line's block if its bound shows that no outage takes it above its floor.
+// Rounding never makes a smaller sum the larger, so that is certain. It uses the memory of t.
+func (v *Survey) findThreat(t *threat, s *screening, g *group, counts func(*lane) bool) {
+	*t = threat{lanes: t.lanes[:0], rows: t.rows[:0], blocks: t.blocks[:0]}
 	for i := range g.lanes {
 		if counts(&g.lanes[i]) {
 			t.lanes, t.lostMW[i] = append(t.lanes, i), s.MW[g.outages[i]]
 		}
 	}
-	t.mostMW = dense.Largest(t.lostMW[:])
+	if len(t.lanes) == 0 {
+		return
+	}
+	mostMW, doubted := dense.Largest(t.lostMW[:]), t.rows
 	sizeMW, floorMW := s.sizeMW[:len(g.bounds)], s.floorMW[:len(g.bounds)]
 	for row, b := range g.bounds {
-		if !t.spares(b, sizeMW[row], floorMW[row]) {
-			t.rows = append(t.rows, row)
+		if !(sizeMW[row]+float64(b.value()*mostMW) <= floorMW[row]) {
+			doubted = append(doubted, row)
 		}
 	}
-	return t
+	t.rows = doubted[:0]
+	order := v.inside.layout().lines
+	for at, factors := range v.blocks(g, doubted) {
+		if row := doubted[at]; t.exceeds(factors, s.MW[order[row]], floorMW[row]) {
+			t.rows, t.blocks = append(t.rows, row), append(t.blocks, factors)
+		}
+	}
 }
 
-func (v *Survey) screenGroup(s *screening, g *group, t *threat) {
-	lanes, lostMW, floorMW, order := t.lanes, &t.lostMW, s.floorMW, v.inside.layout().lines
-	rows := slices.DeleteFunc(t.rows, func(row int) bool { return t.spares(g.bounds[row], s.sizeMW[row], floorMW[row]) }) // floors rise
-	for at, factors := range v.blocks(g, rows) {
-		row := rows[at]
+func (t *threat) exceeds(factors *dense.Lanes, flowMW, floorMW float64) bool {
+	for i, factor := range factors {
+		if math.Abs(flowMW+float64(factor*t.lostMW[i])) > floorMW {
+			return true
+		}
+	}
+	return false
+}
+
+// noteThreat takes the line of each row.
+func (s *screening) noteThreat(t *threat, g *group, order []int) {
+	for at, factors := range t.blocks {
+		row := t.rows[at]
 		l := order[row]
 		w, flowMW := &s.lines[l], s.MW[l]
-		for _, i := range lanes {
-			if mw := flowMW + float64(factors[i]*lostMW[i]); math.Abs(mw) > w.floorMW && g.outages[i] != l {
+		for _, i := range t.lanes {
+			if mw := flowMW + float64(factors[i]*t.lostMW[i]); math.Abs(mw) > w.floorMW && g.outages[i] != l {
 				w.note(g.lanes[i].id, factors[i], mw)
 				if g.bounds[row] == 0 { // the rest leave it alone too, and have higher numbers
 					break
 				}
 			}
 		}
-		floorMW[row] = w.floorMW
+		s.floorMW[row] = w.floorMW
 	}
 }
 

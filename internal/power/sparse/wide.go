@@ -171,6 +171,7 @@ func (v Vector) Reduce(f *Factor) {
 		f.Reduce(v.Coarse)
 		return
 	}
+	coarse, fine := v.Coarse, v.Fine[:len(v.Coarse)]
 	for k, r := range f.removals {
 		injection := v.At(int(r.node))
 		if injection.Coarse == 0 {
@@ -178,12 +179,15 @@ func (v Vector) Reduce(f *Factor) {
 		}
 		to, share := f.star(k)
 		nearest := nearestOf(to, share)
-		v.Set(nearest, v.At(nearest).Plus(injection))
+		left := v.At(nearest).Plus(injection)
 		for i, node := range to {
 			if int(node) != nearest {
-				v.move(nearest, int(node), Wide{Coarse: float64(share[i] * injection.Coarse)})
+				amount := float64(share[i] * injection.Coarse)
+				sum := Wide{coarse[node], fine[node]}.Plus(Wide{Coarse: amount})
+				left, coarse[node], fine[node] = left.Plus(Wide{Coarse: -amount}), sum.Coarse, sum.Fine
 			}
 		}
+		v.Set(nearest, left)
 	}
 }
 

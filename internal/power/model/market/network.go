@@ -26,6 +26,7 @@ type Network struct {
 
 	Factor *sparse.Factor // made on first need; a check has none, unless there are capacitors
 
+	unfactored    error // why there is no Factor
 	magnification *Magnification
 	probed        []sparse.Vector // see probes
 	pieces        func() *pieces
@@ -129,9 +130,13 @@ func (n *Network) BusID(bus int) int {
 
 // Factorise grounds each island at its root.
 func (n *Network) Factorise() error {
-	if n.Factor != nil {
-		return nil
+	if n.Factor == nil && n.unfactored == nil {
+		n.unfactored = n.factorise()
 	}
+	return n.unfactored
+}
+
+func (n *Network) factorise() error {
 	keep := make([]bool, len(n.Island))
 	for _, root := range n.Roots {
 		keep[root] = true

@@ -32,6 +32,7 @@ type Solver struct {
 	// is all that judging a proof needs.
 	Contingencies grid.Contingencies
 
+	atlas    *contingency.Atlas // the screener's, or nil
 	screener contingency.Screener
 	suspects []suspect // of the last check
 	screened uint64    // the interval of the pairs that it holds
@@ -48,17 +49,21 @@ type Solver struct {
 }
 
 // NewSolver returns a solver with empty caches.
-func NewSolver(p grid.Penalties) *Solver { return &Solver{Penalties: p, schedules: new(schedules)} }
+func NewSolver(p grid.Penalties) *Solver { return SolverUnder(grid.Market{Penalties: p}) }
 
 // SolverUnder returns a solver with empty caches, for a pool that may have contingencies.
 func SolverUnder(m grid.Market) *Solver {
-	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: new(schedules)}
+	return solverSharing(m, new(schedules), new(contingency.Atlas))
 }
 
-// Trial returns a solver that can run beside s, with caches of its own. The two share only their central
+func solverSharing(m grid.Market, solved *schedules, atlas *contingency.Atlas) *Solver {
+	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: solved, atlas: atlas, screener: contingency.Screener{Atlas: atlas}}
+}
+
+// Trial returns a solver that can run beside s, with caches of its own. The two share only their atlas and their central
 // solves. So a witness that has tried the leader's solve does not make it again to check the result.
 func (s *Solver) Trial(m grid.Market) *Solver {
-	return &Solver{Penalties: m.Penalties, Contingencies: m.Contingencies, schedules: s.schedules}
+	return solverSharing(m, s.schedules, s.atlas)
 }
 
 // ErrAbandoned ends the solve of a solver that has been abandoned.

@@ -3,7 +3,9 @@ package coordinator
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
 )
 
 // Study does ahead of time what a new network would cost the next solves or checks. It changes only caches. It
@@ -15,7 +17,11 @@ func (s *Solver) Study(in []model.Input) (done bool) { return s.StudyFlows(in, a
 func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
 	s.allow(s.TimeLeft)
 	m, err := s.market(in)
-	if err != nil || !s.screens(in) || resonance(m) != nil {
+	if err != nil || !s.screens(in) {
+		return true
+	}
+	s.factorBoth(m)
+	if resonance(m) != nil {
 		return true
 	}
 	views, err := s.survey(m)
@@ -28,4 +34,13 @@ func (s *Solver) StudyFlows(in []model.Input, u *model.Update) (done bool) {
 	}
 	s.flowAt(u, views).Screen()
 	return true
+}
+
+// factorBoth factors a new network and its skeleton side by side. Each remembers a failure for whoever needs it next.
+func (s *Solver) factorBoth(m *market.Problem) {
+	if m.Factor == nil && s.atlas != nil && s.screens(m.In) {
+		dense.Together(m.PassNs(),
+			func() { _, _ = m.Factorise(), resonates(m.Network, m.Meter) },
+			func() { _, _ = s.atlas.Skeleton(model.ForScreening(m.Equivalents)) })
+	}
 }
