@@ -3,9 +3,11 @@ package interior
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // The optimiser knows only units, each of which offers a range of MW along one straight
@@ -123,11 +125,18 @@ func NewUnit(line grid.Gen, key UnitKey, bus int, offsetMW, price float64) Unit 
 
 // IdleMW returns what each bus injects when all its units are at zero.
 func IdleMW(data *grid.Region, n *Network, units []Unit) []float64 {
-	x := n.Withdrawals(data)
-	for _, u := range units {
-		x[u.BusIndex] += u.OffsetMW
+	return ByBus(n.Withdrawals(data), units, func(i int) float64 { return units[i].OffsetMW })
+}
+
+// ByBus returns some injections, plus an amount for each unit at its bus. It rounds each bus only once, since
+// the amounts of a thousand equal units would all round the same way.
+func ByBus(baseMW []float64, units []Unit, amountMW func(i int) float64) []float64 {
+	x := sparse.NewVector(slices.Clone(baseMW), true)
+	for i := range units {
+		bus := units[i].BusIndex
+		x.Set(bus, x.At(bus).Plus(sparse.Wide{Coarse: amountMW(i)}))
 	}
-	return x
+	return x.Coarse
 }
 
 // BySource cuts a list of units into those of each source.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -121,8 +120,13 @@ func TestTheShortageOfAnInterconnectionEndsInBids(t *testing.T) {
 }
 
 func TestAThousandEqualUnitsAtOneBusFailNoCentralSolve(t *testing.T) {
-	if openbug.Expect(t, `would be left out`) {
-		return
+	for _, units := range []int{1000, 3000} {
+		for _, share := range []float64{0.9, 0.77, 0.31} {
+			regions := func() []*grid.Region {
+				return row(100*share*float64(units), slices.Repeat([]grid.Gen{{MaxMW: 100, C1: 5000}}, units)...)
+			}
+			newTestPool().centrally().solve(t, regions())
+			newTestPool().solve(t, regions())
+		}
 	}
-	newTestPool().centrally().solve(t, row(90_000, slices.Repeat([]grid.Gen{{MaxMW: 100, C1: 5000}}, 1000)...))
 }
