@@ -36,6 +36,7 @@ const (
 	// pacedShare leaves room on a line for packet headers and for urgent frames.
 	pacedShare = 0.9
 	paceBurst  = 20 * time.Millisecond
+	thickMbitS = 1000
 	// A peer's head start on a paced line: one round trip for its answer, and one for a lost packet.
 	tripsAhead, maxHeadStart = 2, 200 * time.Millisecond
 	// While rounds run, guests get this share of the line, and members as much

@@ -16,12 +16,13 @@ import (
 type Uplink struct {
 	pace            *Budget // nil if the rate is not known
 	guests, members *Budget
+	thin            bool
 	busyUntil       atomic.Pointer[time.Time]
 }
 
 // NewUplink returns the uplink of a line of this rate, or of unknown rate if that is 0.
 func NewUplink(mbitS float64) *Uplink {
-	u := new(Uplink)
+	u := &Uplink{thin: 0 < mbitS && mbitS < thickMbitS}
 	bytesPerSecond := func(share float64) int { return max(1, int(share*mbitS*1e6/8)) }
 	if mbitS > 0 {
 		u.pace = NewBudget(bytesPerSecond(pacedShare), paceBurst)
@@ -59,6 +60,16 @@ func (u *Uplink) Spend(ctx context.Context, name string, n int, roundTrip time.D
 	}
 	return u.pace.spend(ctx, name, n, min(tripsAhead*roundTrip, maxHeadStart))
 }
+
+// Refund gives back bytes that were spent, and then not needed.
+func (u *Uplink) Refund(n int) {
+	if u.Paced() {
+		u.pace.unused.Add(int64(n))
+	}
+}
+
+// Thin reports whether the line is known to be slower than packing is.
+func (u *Uplink) Thin() bool { return u.thin }
 
 func (u *Uplink) spendOnClient(ctx context.Context, member bool, name string, n int) error {
 	if u.Busy() {

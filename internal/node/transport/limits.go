@@ -86,6 +86,8 @@ type Limits struct {
 	// the same Share take one turn on it between them.
 	Uplink *gate.Uplink
 	Share  string
+	// Pack says that the line is thin enough to be worth packing for. Either end packs once the other has.
+	Pack bool
 	// Watch, if set, hears what becomes of each frame that is posted. It is called
 	// under the link's lock.
 	Watch func(frame []byte, fate outbox.Fate)

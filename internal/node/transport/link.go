@@ -26,6 +26,8 @@ const (
 	// the frame, or what is left of it.
 	firstChunk = 0x10
 	nextChunk  = 0x20
+	// With this added, a length (2 bytes) and that many bytes of pieces take the chunk's place: see pack.go.
+	packed = 0x40
 	// These have no content. Their number is the low 32 bits of how many bytes of
 	// chunks have been received. An ask also wants an acknowledgement at once.
 	// Otherwise one goes only ahead of chunks, or as a keepalive.
@@ -63,6 +65,7 @@ type Link struct {
 	reader   reader
 	received atomic.Uint64 // bytes of chunks
 	heard    atomic.Uint64 // rises whenever anything arrives
+	unpacked atomic.Bool   // the peer has packed a chunk
 	wrote    chan struct{} // has a token if anything was written: see awaitBackOff
 
 	writer writer // belongs to whoever set writing

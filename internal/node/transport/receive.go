@@ -19,6 +19,8 @@ type reader struct {
 	deadline      time.Time
 	header        [headerBytes]byte
 	lanes         [outbox.Lanes]partial
+	history       history
+	pieces        []byte // of the last packed chunk
 }
 
 // A partial is a frame whose chunks are still arriving.
@@ -49,7 +51,7 @@ func (l *Link) readRecord() ([]byte, error) {
 	if err := l.fill(r.header[:]); err != nil {
 		return nil, err
 	}
-	kind, lane, number := r.header[0]&0xf0, r.header[0]&0x0f, binary.BigEndian.Uint32(r.header[1:])
+	kind, lane, number := r.header[0]&0xf0&^packed, r.header[0]&0x0f, binary.BigEndian.Uint32(r.header[1:])
 	if kind != nextChunk {
 		throttle(l.life, &r.frames, 1)
 	}
@@ -121,7 +123,7 @@ func (p *partial) skip() {
 
 func (l *Link) skipChunk(p *partial) error {
 	chunk := p.frame[:min(chunkBytes, p.length-p.skipped)]
-	if err := l.fill(chunk); err != nil {
+	if err := l.fillChunk(chunk); err != nil {
 		return err
 	}
 	l.received.Add(uint64(headerBytes + len(chunk)))
@@ -141,7 +143,7 @@ func (l *Link) readChunk(p *partial) ([]byte, error) {
 		p.frame = append(make([]byte, 0, min(4*want, p.length)), p.frame...)
 	}
 	p.frame = p.frame[:want]
-	if err := l.fill(p.frame[have:]); err != nil {
+	if err := l.fillChunk(p.frame[have:]); err != nil {
 		return nil, err
 	}
 	l.received.Add(uint64(headerBytes + want - have))
@@ -168,6 +170,32 @@ func (l *Link) acknowledged(low uint32, asked bool) error {
 	if _, _, waiting := l.outbox.Waiting(); waiting || asked {
 		l.wake()
 	}
+	return nil
+}
+
+// fillChunk reads the content of the record whose header has just been read. Every limit counts it as unpacked.
+func (l *Link) fillChunk(chunk []byte) error {
+	r := &l.reader
+	if r.header[0]&packed == 0 {
+		return l.fill(chunk)
+	}
+	if !l.unpacked.Swap(true) {
+		r.pieces = make([]byte, maxPackedBytes)
+	}
+	if err := l.fill(r.pieces[:2]); err != nil {
+		return err
+	}
+	length := int(binary.BigEndian.Uint16(r.pieces))
+	if length > maxPackedBytes {
+		return ErrMalformed
+	}
+	if err := l.fill(r.pieces[:length]); err != nil {
+		return err
+	}
+	if !r.history.unpack(chunk, r.pieces[:length]) {
+		return ErrMalformed
+	}
+	throttle(l.life, &r.bytes, max(len(chunk)-length, 0))
 	return nil
 }
 

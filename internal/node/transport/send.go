@@ -17,8 +17,9 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // A writer is what belongs to the goroutine that is writing.
 type writer struct {
-	batchBytes     int // how much it takes from the outbox for one write
-	uncheckedBytes int // written since it last saw that the kernel had room
+	batchBytes     int     // how much it takes from the outbox for one write
+	uncheckedBytes int     // written since it last saw that the kernel had room
+	packer         *packer // nil until it is needed
 }
 
 // Post queues a frame and never blocks. Frames that are queued together share a
@@ -149,13 +150,7 @@ func (l *Link) nextBatch(batch []byte) []byte {
 		if !ok {
 			break
 		}
-		needed = true
-		if c.From == 0 {
-			batch = appendHeader(batch, firstChunk|byte(c.Lane), uint32(len(c.Frame)))
-		} else {
-			batch = appendHeader(batch, nextChunk|byte(c.Lane), 0)
-		}
-		batch = append(batch, c.Frame[c.From:c.To]...)
+		batch, needed = l.appendChunk(batch, c), true
 	}
 	if l.outbox.Ask() || l.owed == ask {
 		batch, needed = appendHeader(batch, ask, uint32(received)), true
@@ -166,6 +161,33 @@ func (l *Link) nextBatch(batch []byte) []byte {
 	}
 	l.owed, l.reported, l.written = 0, received, true
 	return batch
+}
+
+func (l *Link) appendChunk(batch []byte, c outbox.Chunk) []byte {
+	kind, number, content := byte(nextChunk), 0, c.Frame[c.From:c.To]
+	if c.From == 0 {
+		kind, number = firstChunk, len(c.Frame)
+	}
+	if !l.packs(c.Lane) {
+		return append(appendHeader(batch, kind|byte(c.Lane), uint32(number)), content...)
+	}
+	if l.writer.packer == nil {
+		l.writer.packer = new(packer)
+	}
+	batch = append(appendHeader(batch, packed|kind|byte(c.Lane), uint32(number)), 0, 0)
+	start := len(batch)
+	batch = l.writer.packer.pack(batch, content)
+	binary.BigEndian.PutUint16(batch[start-2:], uint16(len(batch)-start))
+	if c.Lane != outbox.Urgent {
+		l.limits.Uplink.Refund(len(content) - len(batch[start-2:]))
+	}
+	return batch
+}
+
+// packs reports whether a lane's chunks are packed. The slower lanes repeat little, and would push the rounds out of
+// the history. A visit may be with an old program.
+func (l *Link) packs(lane outbox.Lane) bool {
+	return lane <= outbox.Bulk && (l.limits.Pack || l.unpacked.Load()) && !l.visit
 }
 
 func appendHeader(batch []byte, kind byte, number uint32) []byte {
