@@ -146,7 +146,7 @@ func costsOnePatience(t *testing.T, s Scenario) {
 	calm := s
 	calm.Faults = nil
 	patience, rounds := limits.PatienceOf(s.Settings), play(t, calm, allSaved).Intervals[2].Took()
-	// The rounds may run during the wait. But no dispatch goes out before its end, and that takes four round trips to save.
+	// The rounds may run during the wait. But no dispatch is signed before its end, and that takes two round trips to save.
 	least, most := patience+4*s.Latency, patience+400*time.Millisecond
 	if *plainFlag {
 		// Plain rounds are many. To those of a calm interval come the tick at which the

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -50,18 +51,32 @@ func TestAPoolThatIsMerelySlowIsSentNoRoundTwice(t *testing.T) {
 	}
 }
 
-func TestTheRoundsRunWhileASilentRegionIsWaitedForButNoDispatchGoesOut(t *testing.T) {
+// vouchesAtOnce has a witness vouch for a dispatch as soon as any agent is sent it.
+var vouchesAtOnce = Harm{"vouches for every dispatch at once", func(w *world, n *node) func() {
+	w.corrupt(n.party)
+	return w.hatch(func(p packet) []packet {
+		if f, ok := p.Message.(*message.Final); ok {
+			return []packet{p, {From: n.party, To: p.To, Message: &message.Vouch{Header: f.Header.Digest()}}}
+		}
+		return []packet{p}
+	})
+}}
+
+func TestADispatchIsSealedWhileASilentRegionIsWaitedForButNoAgentSignsIt(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		var lastUpdate, firstFinal time.Duration
-		s := inRing(replicas, from2(0, Cut(Both)), watching(func(age time.Duration, p packet) {
+		var lastUpdate, firstSeal, firstSignature time.Duration
+		s := inRing(replicas, from2(0, Cut(Both)), Fault{At: Moment{Interval: 2}, Whom: Witness, What: vouchesAtOnce}, watching(func(age time.Duration, p packet) {
 			switch m := p.Message.(type) {
 			case *signed.Update:
 				if m.Header.Interval == 2 {
 					lastUpdate = age
 				}
-			case *message.Final, *message.ShortRound:
-				if firstFinal == 0 {
-					firstFinal = age
+			case *message.Share:
+				if m.Sealed {
+					firstSeal = cmp.Or(firstSeal, age)
+				}
+				if m.Header.Final && m.Signed {
+					firstSignature = cmp.Or(firstSignature, age)
 				}
 			}
 		}))
@@ -69,13 +84,30 @@ func TestTheRoundsRunWhileASilentRegionIsWaitedForButNoDispatchGoesOut(t *testin
 			t.Error("the wait is taken for a long solve")
 		}
 		patience := limits.PatienceOf(s.Settings)
-		if firstFinal < patience {
-			t.Errorf("a dispatch without the region is signed after %v, and a lying witness could have it saved", firstFinal)
+		if firstSignature < patience {
+			t.Errorf("a dispatch without the region is signed after %v, and a lying witness could have it saved", firstSignature)
 		}
-		if lastUpdate > patience && !*plainFlag {
-			t.Errorf("the last round is begun after %v, when the wait is over", lastUpdate)
+		if max(lastUpdate, firstSeal) > patience && !*plainFlag {
+			t.Errorf("the last round is begun after %v and the seal after %v, when the wait is over", lastUpdate, firstSeal)
 		}
 	})
+}
+
+// Each return makes the dispatch useless, and agents have time for only so many.
+func TestRegionsThatReturnOneByOneDrawOneEarlyDispatch(t *testing.T) {
+	t.Parallel()
+	dispatches := map[uint64]bool{}
+	faults := []Fault{watching(func(_ time.Duration, p packet) {
+		if f, ok := p.Message.(*message.Final); ok && f.Header.Interval == 2 {
+			dispatches[f.Header.Round] = true
+		}
+	})}
+	for i, away := range []time.Duration{3200 * time.Millisecond, 4500 * time.Millisecond} {
+		faults = append(faults, Fault{At: Moment{Interval: 2}, Whom: Agents(i), For: away, What: Cut(Both)})
+	}
+	if r := play(t, inRing(3, faults...), onlyAbsent(2)); len(dispatches) > 2 || r.Intervals[2].Turns > 0 {
+		t.Errorf("it took %d dispatches and %d changes of leader", len(dispatches), r.Intervals[2].Turns)
+	}
 }
 
 func TestARegionThatReturnsAfterTheRoundsHaveGoneAheadIsInTheDispatch(t *testing.T) {

@@ -1,10 +1,17 @@
 package replica
 
-import "slices"
+import (
+	"slices"
 
-// While the pool waits for a region that is missing, the leader runs the rounds without it, and makes the dispatch.
-// It signs nothing that would outlast the region's return: no dispatch, no refusal, and no request for the regions' data.
-// Its signature and one lying witness's are a majority, so it is the leader that must hold those back until the wait is over.
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/rounds"
+)
+
+// While the pool waits for a region that is missing, the leader runs the rounds without it, and has the dispatch audited and
+// sealed. Nothing of that may outlast the region's return. The leader's header and one lying witness are a majority, so an agent
+// signs for a dispatch that leaves a region out only once the leader has vouched for it too, which it does when the wait is over.
+// Until then it also signs no refusal, and no request for the regions' data.
 
 // An overlap is the work that a leader has done ahead of that.
 type overlap struct {
@@ -53,6 +60,57 @@ func (l *leader) resume(absent []int, missing bool) bool {
 		l.news, l.unused = true, true
 	}
 	return true
+}
+
+// maySendEarly reports whether a dispatch may go out while a region is only missing. If that returns, the agents must seal
+// another. So it happens once in a turn, and only if it costs them none of the time that they have for what is large.
+func (l *leader) maySendEarly(d *draft) bool {
+	timing := l.it.timing
+	if !l.overlap.missing || l.early != nil {
+		return false
+	}
+	if slices.ContainsFunc(d.copyBytes, func(bytes int) bool { return limits.TransferTime(bytes) > timing.AllowedDelay }) {
+		return false
+	}
+	return d.body.Draft.AuditTime(d.roster, d.problem.Objects.StandIns, d.briefs) <= timing.Objection
+}
+
+// withholdsVouch reports whether a round is a dispatch that went out early, and is still waiting.
+func (l *leader) withholdsVouch(rd *rounds.Round) bool { return rd == l.early && rd != l.vouched }
+
+// overtaken reports whether a region has come or gone since the leader made its last round.
+func (l *leader) overtaken() bool {
+	absent, _, _ := l.goesWithout()
+	return !slices.Equal(absent, l.absent)
+}
+
+// vouch lets the agents sign for the leader's pending round, if that is a dispatch which leaves a region out.
+func (l *leader) vouch(rd *rounds.Round) {
+	if rd.Draft() == nil || len(rd.Draft().Head.Absent) == 0 {
+		return
+	}
+	if l.withholdsVouch(rd) {
+		if out, _ := l.absence.regions(); !slices.Equal(out, rd.Draft().Head.Absent) {
+			return
+		}
+		l.countersigned = l.clock.Running
+	}
+	if l.vouched != rd {
+		l.vouched, l.repeat = rd, 0
+	}
+	if l.repeat.Due(l.clock.Running, limits.Retry+l.it.register.Slack()) {
+		postVouch(l.it, rd, l.out)
+	}
+}
+
+// postVouch is for the agents whose signature on a round has yet to come.
+func postVouch(it *interval, rd *rounds.Round, out *Output) {
+	word := &message.Vouch{Header: rd.Digest}
+	for index := range it.roster.Agents {
+		if rd.Shares.Wants(index) {
+			out.Post(it.agent(index), word)
+		}
+	}
 }
 
 // letsGoAhead reports whether a witness lets its round leave out a region for which it still waits.
