@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -108,6 +109,21 @@ func TestRegionsThatReturnOneByOneDrawOneEarlyDispatch(t *testing.T) {
 	if r := play(t, inRing(3, faults...), onlyAbsent(2)); len(dispatches) > 2 || r.Intervals[2].Turns > 0 {
 		t.Errorf("it took %d dispatches and %d changes of leader", len(dispatches), r.Intervals[2].Turns)
 	}
+}
+
+func TestARegionsReturnCostsNoLeaderItsTurnWheneverItComes(t *testing.T) {
+	longtest.Only(t)
+	withThreeAndFive(t, func(t *testing.T, replicas int) {
+		calm := play(t, inRing(replicas)).Intervals[2].Took()
+		for _, at := range []string{"", "Share"} {
+			for away := 2500 * time.Millisecond; away < limits.PatienceOf(inRing(replicas).Settings); away += 170 * time.Millisecond {
+				s := inRing(replicas, Fault{At: Moment{Interval: 2, Message: at}, Whom: Agents(0), For: away, What: Cut(Both)})
+				if it := play(t, s, allSaved).Intervals[2]; it.Turns > 0 || it.Took() > away+calm+time.Second {
+					t.Errorf("cut off at %q for %v, it costs %v and %d changes of leader", at, away, it.Took(), it.Turns)
+				}
+			}
+		}
+	})
 }
 
 func TestARegionThatReturnsAfterTheRoundsHaveGoneAheadIsInTheDispatch(t *testing.T) {

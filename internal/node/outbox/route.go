@@ -27,6 +27,8 @@ type Route struct {
 	Repeat bool
 	// Spare says that the frame will be asked for again, and so may be dropped to keep within SpareBytes.
 	Spare bool
+	// Plain says not to pack the frame. Its length would tell an eavesdropper whether one region had guessed another's figures.
+	Plain bool
 }
 
 // A Fate is something that happens to a frame. Each is a Duplicate or Queued,
@@ -54,6 +56,7 @@ type Chunk struct {
 	Lane     Lane
 	Frame    []byte
 	From, To int
+	Plain    bool // as in its route
 }
 
 // Last reports whether the chunk completes its frame.

@@ -13,6 +13,8 @@ import (
 
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/node/outbox"
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/signed"
 )
 
 // reports makes frames of which each differs from the last in a tenth of its figures.
@@ -39,13 +41,13 @@ func (c *countedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// carry sends frames in one lane, sees that they arrive, and returns what share of their bytes the link wrote.
-func carry(t *testing.T, from, to *Link, lane outbox.Lane, frames [][]byte) float64 {
+// carry sends frames by one route, sees that they arrive, and returns what share of their bytes the link wrote.
+func carry(t *testing.T, from, to *Link, route outbox.Route, frames [][]byte) float64 {
 	t.Helper()
 	counted := &countedConn{Conn: from.conn}
 	from.conn = counted
 	for i, frame := range frames {
-		from.Post(frame, outbox.Route{Lane: lane, Repeat: true})
+		from.Post(frame, route)
 		if !bytes.Equal(must(to.Receive()), frame) {
 			t.Fatalf("frame %d is wrong", i)
 		}
@@ -58,7 +60,7 @@ func TestWhatALinkHasCarriedLatelyDoesNotCrossItAgain(t *testing.T) {
 	client.limits.Pack = true
 	frames := append(reports(50, 10_000), nil, []byte{1}, make([]byte, chunkBytes))
 	for _, way := range [][2]*Link{{client, server}, {server, client}} {
-		if share := carry(t, way[0], way[1], outbox.Bulk, frames); share > 0.2 {
+		if share := carry(t, way[0], way[1], outbox.RouteOf(new(signed.Report)), frames); share > 0.2 {
 			t.Errorf("%.2f of the bytes crossed", share)
 		}
 	}
@@ -68,8 +70,18 @@ func TestNothingIsPackedOnAVisitOrAThickLine(t *testing.T) {
 	for _, visit := range []bool{false, true} {
 		client, server, _ := pair(t, Limits{Pack: visit})
 		client.visit = visit
-		if share := carry(t, client, server, outbox.Bulk, reports(3, 1000)); share < 1 {
+		if share := carry(t, client, server, outbox.RouteOf(new(signed.Report)), reports(3, 1000)); share < 1 {
 			t.Errorf("visit %t: %.2f of the bytes crossed", visit, share)
+		}
+	}
+}
+
+func TestNoLengthShowsThatOneRegionsReportRepeatsAnothers(t *testing.T) {
+	for _, m := range []message.Message{&signed.Objects{Reports: []*signed.Report{{}}}, new(signed.Objects), new(message.Detour), &signed.Proof{Offence: signed.Miscomputation}} {
+		client, server, _ := pair(t, Limits{Pack: true})
+		route := outbox.RouteOf(m)
+		if share := carry(t, client, server, route, reports(3, 1000)); share < 1 {
+			t.Errorf("%.2f of the bytes of a %s crossed", share, message.Name(m))
 		}
 	}
 }
@@ -89,7 +101,7 @@ func TestTheUplinkPaysForPackedBytesAndTheReadLimitForUnpacked(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			client, server, _ := pair(t, lim())
 			start := time.Now()
-			carry(t, client, server, outbox.Bulk, reports(50, 10_000))
+			carry(t, client, server, outbox.RouteOf(new(signed.Report)), reports(50, 10_000))
 			d = time.Since(start)
 		})
 		return d

@@ -168,7 +168,7 @@ func (l *Link) appendChunk(batch []byte, c outbox.Chunk) []byte {
 	if c.From == 0 {
 		kind, number = firstChunk, len(c.Frame)
 	}
-	if !l.packs(c.Lane) {
+	if !l.packs(c) {
 		return append(appendHeader(batch, kind|byte(c.Lane), uint32(number)), content...)
 	}
 	if l.writer.packer == nil {
@@ -184,10 +184,13 @@ func (l *Link) appendChunk(batch []byte, c outbox.Chunk) []byte {
 	return batch
 }
 
-// packs reports whether a lane's chunks are packed. The slower lanes repeat little, and would push the rounds out of
+// packs reports whether a chunk is packed. The slower lanes repeat little, and would push the rounds out of
 // the history. A visit may be with an old program.
-func (l *Link) packs(lane outbox.Lane) bool {
-	return lane <= outbox.Bulk && (l.limits.Pack || l.unpacked.Load()) && !l.visit
+func (l *Link) packs(c outbox.Chunk) bool {
+	if c.Plain || c.Lane > outbox.Bulk || l.visit {
+		return false
+	}
+	return l.limits.Pack || l.unpacked.Load()
 }
 
 func appendHeader(batch []byte, kind byte, number uint32) []byte {

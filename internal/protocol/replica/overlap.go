@@ -78,10 +78,10 @@ func (l *leader) maySendEarly(d *draft) bool {
 // withholdsVouch reports whether a round is a dispatch that went out early, and is still waiting.
 func (l *leader) withholdsVouch(rd *rounds.Round) bool { return rd == l.early && rd != l.vouched }
 
-// overtaken reports whether a region has come or gone since the leader made its last round.
-func (l *leader) overtaken() bool {
+// overtaken reports whether a region has come or gone since the leader made a dispatch.
+func (l *leader) overtaken(rd *rounds.Round) bool {
 	absent, _, _ := l.goesWithout()
-	return !slices.Equal(absent, l.absent)
+	return !slices.Equal(absent, rd.Draft().Head.Absent)
 }
 
 // vouch lets the agents sign for the leader's pending round, if that is a dispatch which leaves a region out.
