@@ -114,9 +114,11 @@ func TestRegionsThatReturnOneByOneDrawOneEarlyDispatch(t *testing.T) {
 func TestARegionsReturnCostsNoLeaderItsTurnWheneverItComes(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
-		calm := play(t, inRing(replicas)).Intervals[2].Took()
+		ring := inRing(replicas)
+		calm := play(t, ring).Intervals[2].Took()
+		longest := limits.PatienceOf(ring.Settings) - limits.NudgeAfter(ring.Regions) // it is heard only at its next heartbeat
 		for _, at := range []string{"", "Share"} {
-			for away := 2500 * time.Millisecond; away < limits.PatienceOf(inRing(replicas).Settings); away += 170 * time.Millisecond {
+			for away := 2500 * time.Millisecond; away < longest; away += 170 * time.Millisecond {
 				s := inRing(replicas, Fault{At: Moment{Interval: 2, Message: at}, Whom: Agents(0), For: away, What: Cut(Both)})
 				if it := play(t, s, allSaved).Intervals[2]; it.Turns > 0 || it.Took() > away+calm+time.Second {
 					t.Errorf("cut off at %q for %v, it costs %v and %d changes of leader", at, away, it.Took(), it.Turns)
