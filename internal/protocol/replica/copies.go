@@ -75,7 +75,7 @@ func (l *leader) shareOut(rd *rounds.Round, helpers []*peer) (own []int) {
 // isLargeCopy reports whether an agent's copy is the leader's to send. A second one would hold it up on a thin line,
 // so the others are sent only in their turn: see attendance.Register.MaySendBrief.
 func isLargeCopy(roster *pool.Roster, rd *rounds.Round, index int) bool {
-	return limits.Large(roster, rd.BriefedBytes(roster, index))
+	return limits.TransferTime(rd.BriefedBytes(roster, index)) > limits.LongGrace
 }
 
 // keepsUp reports whether a peer is likely to have made the dispatch too.
