@@ -9,29 +9,19 @@ import (
 
 // columns holds the skeleton's columns of the buses that a region's branches reach.
 type columns struct {
-	of  [][]float64  // by bus
-	own dense.Matrix // has those of the region's own buses as its first rows
+	of    [][]float64 // by bus
+	cells []float64
 }
 
 const lanes = len(dense.Eight{})
 
-func (s *Skeleton) ownColumns(regionIndex int) *columns {
-	from, to := s.start[regionIndex], s.start[regionIndex+1]
-	buses := s.ports[regionIndex][: to-from : to-from]
-	for _, bus := range s.reached(regionIndex) {
-		if bus < from || bus >= to {
-			buses = append(buses, bus)
-		}
-	}
-	return s.columnsOf(buses)
-}
+func (s *Skeleton) ownColumns(regionIndex int) *columns { return s.columnsOf(s.reached(regionIndex)) }
 
 func (s *Skeleton) columnsOf(buses []int) *columns {
-	stride := dense.StrideFor(s.buses())
 	x := s.columns.Get().(*columns)
-	x.of, x.own = zeroed(x.of, s.buses()), dense.Matrix{Cells: zeroed(x.own.Cells, len(buses)*stride), Stride: stride}
+	x.of, x.cells = zeroed(x.of, s.buses()), zeroed(x.cells, len(buses)*s.buses())
 	for i, bus := range buses {
-		x.of[bus] = x.own.Row(i, 0, s.buses())
+		x.of[bus] = x.cells[i*s.buses():][:s.buses()]
 	}
 	dense.InRuns((len(buses)+lanes-1)/lanes, 2*s.factor.Size(), func(first, end int) {
 		kept := s.eights.Get().(*[]dense.Eight)
@@ -90,8 +80,8 @@ func (x *columns) fill(shares []float64, l *branch, buses []int) {
 	}
 }
 
-// linesAtOnce is how many lines a mixer takes.
-const linesAtOnce = 8 * dense.TileRows
+// linesAtOnce is how many lines a mixer takes. It is a multiple of dense.TileRows.
+const linesAtOnce = len(dense.Lanes{})
 
 // A mixer adds up rows, one for each of a region's buses, as the terms of several lines weigh them. It reads each row once
 // for all those lines, and gives each sum the bits that it would have alone. The zero value is ready.

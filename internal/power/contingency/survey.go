@@ -43,15 +43,30 @@ var everyBranch = span{0, math.MaxInt}
 func (s span) has(i int) bool { return s.from <= i && i < s.to }
 
 // Survey measures every outage among the region's own lines.
-func (in *Inside) Survey(s *Skeleton) (*Survey, error) {
+func (in *Inside) Survey(s *Skeleton) (*Survey, error) { return in.surveyWithin(s, true) }
+
+// SurveyOwn is Survey, to the last bit, for a caller that opens no brief. That spares most of the work on the whole skeleton.
+func (in *Inside) SurveyOwn(s *Skeleton) (*Survey, error) { return in.surveyWithin(s, false) }
+
+// Among more than manyRegions, trails serve a small region as well as columns do, and thousands of agents fit in one process.
+const manyRegions = 1000
+
+func (in *Inside) surveyWithin(s *Skeleton, forBriefs bool) (*Survey, error) {
 	if !s.Has(in.equivalent) {
 		return nil, errors.New("the pool's network does not have this region's equivalent")
 	}
 	s.surveying <- struct{}{}
 	defer func() { <-s.surveying }()
 	regionIndex, _ := s.Index(in.equivalent.Region)
-	v := in.survey(s.Patch(regionIndex, &View{Sheet: in.Sheet}, in.contingencies))
-	if manyRegions := 1000; len(s.regions) > manyRegions { // trails then serve a small region as well, and thousands of agents fit in one process
+	var x *columns
+	capacitors := in.meetsCapacitors(s)
+	if !s.crowded || capacitors {
+		x = s.ownColumns(regionIndex)
+	}
+	// The reach also finds the outages that are singular. Without a capacitor no factor is over 1, unless by the rounding of an opening.
+	needsReach := func(k branch) bool { return forBriefs || capacitors || k.opening != nil }
+	v := in.survey(s.patchBounding(needsReach, x, regionIndex, &View{Sheet: in.Sheet}, in.contingencies, nil))
+	if x != nil && (s.crowded || !forBriefs) {
 		s.columns.Put(v.x)
 		v.x = nil
 	}
@@ -73,10 +88,14 @@ func (in *Inside) survey(p *Patch) *Survey {
 		v.fineLines = v.fineLines || v.lines[l].needsFineParts()
 	}
 	v.groups = in.newGroups()
-	v.capacitors = p.skeleton.capacitors || slices.ContainsFunc(in.lines, func(l grid.Branch) bool { return l.MWPerRad < 0 })
+	v.capacitors = in.meetsCapacitors(p.skeleton)
 	v.keepAngles()
 	v.countRest()
 	return v
+}
+
+func (in *Inside) meetsCapacitors(s *Skeleton) bool {
+	return s.capacitors || slices.ContainsFunc(in.lines, func(l grid.Branch) bool { return l.MWPerRad < 0 })
 }
 
 func (in *Inside) newGroups() (groups []*group) {
@@ -105,7 +124,12 @@ func (v *Survey) keepAngles() {
 	for range buses {
 		v.angles = append(v.angles, make([]float64, own))
 	}
+	trails := s.trails[v.regionIndex]()
 	for bus := range own {
+		if v.x == nil {
+			sparse.Products(v.angles[bus], trails.Of[bus], trails.Of[:own], []sparse.Stretch{{Length: trails.Length}})
+			continue
+		}
 		column := v.x.of[buses[bus]]
 		for at, other := range buses {
 			v.angles[at][bus] = column[other]
@@ -117,13 +141,13 @@ func (v *Survey) keepAngles() {
 // It counts the stubs and the ties.
 func (v *Survey) countRest() {
 	s, in := v.skeleton, v.inside
-	piece, _ := sparse.PiecesOf(s.buses(), v.edgesElsewhere()...)
+	piece := v.piecesElsewhere()
 	var ends []sparse.Edge
 	for i := len(v.sheet); i < len(v.branches) && v.owns(i); i++ {
 		terms := v.branches[i].terms
-		ends = append(ends, sparse.Edge{From: piece[terms[0].Bus], To: piece[terms[1].Bus]})
+		ends = append(ends, sparse.Edge{From: piece(terms[0].Bus), To: piece(terms[1].Bus)})
 	}
-	v.bridge, v.tieSwings = in.bridges(func(bus int) int { return piece[s.start[v.regionIndex]+bus] }, ends), map[int]float64{}
+	v.bridge, v.tieSwings = in.bridges(func(bus int) int { return piece(s.start[v.regionIndex] + bus) }, ends), map[int]float64{}
 	for l, line := range in.lines {
 		if in.stub[l] && in.contingencies.Has(line.ID) {
 			v.rest.Skipped++
@@ -137,13 +161,13 @@ func (v *Survey) countRest() {
 	}
 }
 
-// edgesElsewhere are the skeleton's, less the region's links and the ties that it owns.
-func (v *Survey) edgesElsewhere() [][]sparse.Edge {
+// piecesElsewhere tells which of the region's ports the skeleton joins, without its links and the ties that it owns.
+func (v *Survey) piecesElsewhere() func(port int) int {
 	edges := v.skeleton.whole.edges
 	firstOf := func(regionIndex int) int {
 		return sort.Search(len(edges), func(i int) bool { return edges[i].From >= v.skeleton.start[regionIndex] })
 	}
-	return [][]sparse.Edge{edges[:firstOf(v.regionIndex)], edges[firstOf(v.regionIndex+1):]}
+	return v.skeleton.graph().PiecesAround(v.skeleton.ports[v.regionIndex], firstOf(v.regionIndex), firstOf(v.regionIndex+1))
 }
 
 // count adds a contingency that has some largest factor to a count. It returns its swing if it is checked, and otherwise 0.

@@ -8,6 +8,9 @@ package dense
 func vectorMix(sum *Lanes, x []Lanes, at []int32, share []float64)
 
 //go:noescape
+func vectorSpan(span, first *Lanes, x []Lanes, at []int32)
+
+//go:noescape
 func vectorApart(out, from, to, scale, sizes *Lanes, weight float64) float64
 
 //go:noescape

@@ -46,6 +46,53 @@ done:
 	VZEROUPPER
 	RET
 
+#define FIRST(offset, v) VMOVUPD offset(SI), v
+
+#define RAISE(offset, high) \
+	VMOVUPD offset(DI)(DX*1), Y8; \
+	VMAXPD  high, Y8, high
+
+#define LOWER(offset, low) \
+	VMOVUPD offset(DI)(DX*1), Y8; \
+	VMINPD  low, Y8, low
+
+#define TAKE(offset, low) \
+	VMOVUPD offset(BX), Y8; \
+	VSUBPD  low, Y8, Y8;    \
+	VMOVUPD Y8, offset(BX)
+
+// func vectorSpan(span, first *Lanes, x []Lanes, at []int32)
+TEXT ·vectorSpan(SB), NOSPLIT, $0-64
+	MOVQ span+0(FP), BX
+	MOVQ first+8(FP), SI
+	MOVQ x_base+16(FP), DI
+	MOVQ at_base+40(FP), R9
+	MOVQ at_len+48(FP), CX
+	XORQ AX, AX
+	EACH(FIRST)
+
+higher:
+	MOVLQSX (R9)(AX*4), DX
+	SHLQ    $8, DX
+	EACH(RAISE)
+	INCQ    AX
+	CMPQ    AX, CX
+	JLT     higher
+	EACH(STORE)
+	XORQ    AX, AX
+	EACH(FIRST)
+
+lower:
+	MOVLQSX (R9)(AX*4), DX
+	SHLQ    $8, DX
+	EACH(LOWER)
+	INCQ    AX
+	CMPQ    AX, CX
+	JLT     lower
+	EACH(TAKE)
+	VZEROUPPER
+	RET
+
 // Y9 has every bit but the signs, and Y10 the largest sizes. VMAXPD gives its first operand if the other is NaN.
 #define APART(offset, v) \
 	VMOVUPD offset(SI), v;      \

@@ -19,10 +19,7 @@ func Drain(x []float64, edges []Edge, potential []float64) {
 
 // Pieces numbers the connected pieces of a network of n nodes. It returns each
 // node's piece, and each piece's first node.
-func Pieces(edges []Edge, n int) (piece, first []int) { return PiecesOf(n, edges) }
-
-// PiecesOf is Pieces, for the edges of several lists.
-func PiecesOf(n int, lists ...[]Edge) (piece, first []int) {
+func Pieces(edges []Edge, n int) (piece, first []int) {
 	parent := make([]int, n)
 	for node := range parent {
 		parent[node] = node
@@ -34,11 +31,9 @@ func PiecesOf(n int, lists ...[]Edge) (piece, first []int) {
 		}
 		return node
 	}
-	for _, edges := range lists {
-		for _, e := range edges {
-			a, b := root(e.From), root(e.To)
-			parent[max(a, b)] = min(a, b)
-		}
+	for _, e := range edges {
+		a, b := root(e.From), root(e.To)
+		parent[max(a, b)] = min(a, b)
 	}
 	piece = make([]int, n)
 	for node := range piece {
