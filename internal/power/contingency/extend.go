@@ -37,16 +37,14 @@ func (c *Screener) doubts(p *Patch, lines, regions []int) (doubts []doubt) {
 			}
 		}
 	}
-	var shared []sparse.Stretch
+	meetings, leastFear := c.skeleton.junctions().Meetings(here), 3*noFactor/leastMW
 	var doubted []int
 	for _, j := range regions {
-		there, capMW := c.skeleton.trails[j](), float64(c.capsMW[j])
-		shared = here.Shared(there, shared[:0])
-		tail, width := 0, 0.0
-		if len(shared) > 0 {
-			tail, width = shared[0].Here/tailStep, float64(c.widths[j].tails[shared[0].There/tailStep])
+		tail, width, capMW := 0, 0.0, float64(c.capsMW[j])
+		if m := meetings[j]; m.Here >= 0 {
+			tail, width = int(m.Here)/tailStep, float64(c.widths[j].tails[m.There/tailStep])
 		}
-		if len(there.Of) == 0 || capMW == 0 || (fears[tail]*width+3*noFactor/leastMW)*capMW <= 1 {
+		if capMW == 0 || (fears[tail]*width+leastFear)*capMW <= 1 || len(c.skeleton.ports[j]) == 0 {
 			continue
 		}
 		doubted = doubted[:0]
@@ -56,7 +54,7 @@ func (c *Screener) doubts(p *Patch, lines, regions []int) (doubts []doubt) {
 			}
 		}
 		if len(doubted) > 0 {
-			doubts = append(doubts, doubt{j, slices.Clone(shared), slices.Clone(doubted)})
+			doubts = append(doubts, doubt{j, here.Shared(c.skeleton.trails[j](), nil), slices.Clone(doubted)})
 		}
 	}
 	return doubts

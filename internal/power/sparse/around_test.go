@@ -30,3 +30,25 @@ func TestASearchThatStopsEarlyFindsTheTruePieces(t *testing.T) {
 		}
 	}
 }
+
+func TestTrailsMeetWhereTheyFirstShareAStretch(t *testing.T) {
+	const side = 20
+	random := rand.New(rand.NewPCG(1, 1))
+	f, err := Ground(append(mesh(side, 0, random), Edge{side * side, side*side + 1, 1}), side*side+2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	tree := f.Tree()
+	sets := []*Trails{tree.Trails(nil), tree.Trails([]int{side * side, side*side + 1})}
+	for range 50 {
+		sets = append(sets, tree.Trails([]int{random.IntN(side * side), random.IntN(side * side)}))
+	}
+	junctions := NewJunctions(sets)
+	for _, a := range sets {
+		for j, got := range junctions.Meetings(a) {
+			if want := append(a.Shared(sets[j], nil), Stretch{-1, -1, 0})[0]; int(got.Here) != want.Here || int(got.There) != want.There {
+				t.Fatalf("they meet at %v, and not %v", got, want)
+			}
+		}
+	}
+}
