@@ -1,5 +1,7 @@
 package contingency
 
+import "slices"
+
 // Crowd has a new skeleton surveyed as one of thousands of regions is.
 func (s *Skeleton) Crowd() { s.crowded = true }
 
@@ -24,3 +26,15 @@ func (p *Patch) SolvesOnWhole() (count int) {
 	}
 	return count
 }
+
+// Harmful marks the regions whose outages of some grade a patch fears, if all its branches have so much room and it is told of some top grade.
+func (p *Patch) Harmful(roomMW float64, g, top Grade) (harmful []bool) {
+	v := &View{Note: Note{RatesMW: slices.Repeat([]float64{roomMW}, len(p.sheet))}, TieRateMW: func(int) float64 { return roomMW }}
+	for _, fear := range p.fears(v, make([]carried, len(p.branches)), giveOf(func(int) float64 { return 0 }), signedMargin, top) {
+		harmful = append(harmful, !harmless(g, fear))
+	}
+	return harmful
+}
+
+// Top is the grade that an agent's fears must allow for.
+func (b *Brief) Top() Grade { return b.top() }

@@ -77,3 +77,23 @@ func TestACopysSurveyHasItsAgentsBitsWithoutWorkOnTheWholeSkeleton(t *testing.T)
 		}
 	})
 }
+
+func TestPassingOverFaintReachesHidesNoHarm(t *testing.T) {
+	eachSmallRegion(t, func(seed uint64, in *contingency.Inside, usual, _ *contingency.Skeleton) {
+		v := sure(in.Survey(usual))(t)
+		for g := contingency.Grade(1); g < 200; g += 3 {
+			if got, want := v.Harmful(1, g, g), v.Harmful(1, g, math.MaxUint8); !slices.Equal(got, want) {
+				t.Fatalf("seed %d, grade %d: it fears %v, and not %v", seed, g, got, want)
+			}
+		}
+	})
+	for i, b := range []contingency.Brief{
+		{Tops: []byte{1, 9}},
+		{Tops: []byte{1}, Excerpts: []contingency.Excerpt{{Rest: contingency.Tail{Grade: 9}}}},
+		{Tops: []byte{1}, Docket: &contingency.Docket{Entries: []contingency.Entry{{Grade: 9}}}},
+	} {
+		if b.Top() != 9 {
+			t.Errorf("brief %d has the top grade %d", i, b.Top())
+		}
+	}
+}
