@@ -72,7 +72,11 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 	width := here.Matrix().Stride
 	kept := trailCells.Get().(*[]float64)
 	defer trailCells.Put(kept)
-	*kept = slices.Grow((*kept)[:0], 2*len(lines)*width)
+	inDoubt := 0
+	for _, d := range doubts {
+		inDoubt += len(d.lines)
+	}
+	*kept = slices.Grow((*kept)[:0], 2*min(inDoubt, len(lines))*width)
 	free := (*kept)[:cap(*kept)]
 	for _, d := range doubts {
 		j, there := d.regionIndex, s.trails[d.regionIndex]()
