@@ -20,7 +20,8 @@ func TestASpanIsTheSameWithoutVectors(t *testing.T) {
 	for _, hasVectors = range []bool{hasVectors, false} {
 		var span, none Lanes
 		Span(&span, x, []int32{3, 4, 0, 1})
-		if Span(&none, x, []int32{2}); span != want || none != (Lanes{}) {
+		Span(&none, x, []int32{2})
+		if span != want || none != (Lanes{}) {
 			t.Errorf("with vectors %t: %v and %v, not %v and zeros", hasVectors, span, none, want)
 		}
 	}

@@ -60,7 +60,8 @@ func (g *Graph) PiecesAround(nodes []int, from, to int) (pieceOf func(node int) 
 				growing--
 			}
 		}
-		if waiting[piece]--; waiting[piece] == 0 {
+		waiting[piece]--
+		if waiting[piece] == 0 {
 			growing--
 		}
 	}
