@@ -1,7 +1,6 @@
 """The faults of `links`. Each row of the journal's table is a list of blows, and a blow strikes some parties for a time."""
 import random
 
-LONG_S = 45  # until when, after the opening, a lasting fault holds
 SITE_OF_REPLICA = {1: 0, 2: 1, 3: 2, 4: 0, 5: 2}  # the client is on site 1
 
 
@@ -10,9 +9,9 @@ def site_of(party):
     return SITE_OF_REPLICA[int(number)] if role == "replica" else (int(number) - 1) % 3
 
 
-def blows(row, at_s, hosts, buses):
-    """`hosts` maps parties to machines and `buses` regions to their sizes. A blow's times count from the opening."""
-    def cut(parties, since=at_s, until=LONG_S, **more):
+def blows(row, at_s, long_s, hosts, buses):
+    """`hosts` maps parties to machines and `buses` regions to their sizes. Times count from the opening, and a lasting fault holds until `long_s`."""
+    def cut(parties, since=at_s, until=long_s, **more):
         return {"parties": parties, "from_s": since, "until_s": until, **more}
 
     def power(parties, for_s, **more):
