@@ -53,7 +53,7 @@ func (a *Atlas) add(s *Skeleton, measured []*Patch) {
 	}
 	a.patches = slices.Clone(a.patches)
 	spread(len(measured), func(i int) {
-		if p := measured[i]; p != nil && p.x == nil { // an absent region's has a survey too
+		if p := measured[i]; p != nil && p.held == nil && !p.unguarded {
 			a.patches[i] = p.blank(nil)
 		}
 	})
