@@ -15,6 +15,7 @@ from .market import MARKET
 from .table import MISS, short
 
 FAST = WAN | {"agent_mbit_s": 1000, "replica_mbit_s": 1000}
+DEFAULT_DEADLINE_S = 159  # of a pool of 70,000 buses; the published scenarios have 60
 SHORTAGE = 6  # a published grid switches a line in interval 4, and is short in 6
 
 
@@ -128,9 +129,9 @@ def crowd(bench: Bench) -> Iterator[None]:
 
 
 def hardship(bench: Bench) -> Iterator[None]:
-    """ACTIVSg70k with faults, against the same intervals without them; and on thin lines."""
+    """ACTIVSg70k with faults, against the same intervals without them; on thin lines; and with a vast hostile region."""
     struck = {2: "a lost replica", 3: "a liar", 5: "largest region cut off"}
-    clean, faulty, thin = [], [], []
+    clean, faulty, thin, hostile = [], [], [], []
     for workload in target(bench, "activsg70k"):
         faults = [
             {"kind": "kill", "replica": "leader", "interval": 2, "round": 2},
@@ -141,11 +142,16 @@ def hardship(bench: Bench) -> Iterator[None]:
         faulty += play(bench, "hardship-faults", [bench.vary(workload, intervals=max(struck), faults=faults)])
         few = {"intervals": 2} if bench.short else {}
         thin += play(bench, "hardship-thin", [bench.vary(workload, network=CAPPED, **few)])
+        if bench.wants("hardship-hostile"):
+            harm = [{"kind": kind, "agents": [1], "interval": n} for n, kind in ((2, "churn"), (3, "spoil"))]
+            scenario = {"agents_per_process": 1, "intervals": 3, "deadline_s": DEFAULT_DEADLINE_S, "faults": harm}
+            hostile += play(bench, "hardship-hostile", [recut(bench, workload, 40, 15200, **scenario)])
     yield
     for n, name in struck.items():
         pairs = [(hit.value("seconds", n), run.value("seconds", n)) for hit, run in zip(faulty, clean, strict=False)]
         bench.table.add(f"70k, {name} adds", [MISS if MISS in pair else pair[0] - pair[1] for pair in pairs], 6)
     bench.table.add("70k on 10/100 Mbit/s, all saved", column(thin, "seconds"), 60)
+    bench.hold("70k, 15,000 buses hostile", warm(hostile), DEFAULT_DEADLINE_S)
 
 
 def site(bench: Bench) -> Iterator[None]:
