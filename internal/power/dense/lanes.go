@@ -20,6 +20,17 @@ func Mix(sum *Lanes, x []Lanes, at []int32, share []float64) {
 	*sum = mixed
 }
 
+// Spread adds share[i] times v to x[at[i]], for each i. The caller answers for every index, and v must be none of those.
+func Spread(v *Lanes, x []Lanes, at []int32, share []float64) {
+	if hasVectors {
+		vectorSpread(v, x, at, share[:len(at)])
+		return
+	}
+	for i, node := range at {
+		AddScaled(x[node][:], share[i], v[:])
+	}
+}
+
 // Apart sets each lane of out to weight × (from − to) × scale, and raises that lane of sizes to its size.
 // It returns the largest size in out. A NaN has no size.
 func Apart(out, from, to, scale, sizes *Lanes, weight float64) (largest float64) {

@@ -18,3 +18,6 @@ func vectorGatherApart(step *Eight, origin *WideEight, x []WideEight, to []int32
 
 //go:noescape
 func vectorWithin(bound float64, list []float64) bool
+
+//go:noescape
+func vectorSpread(v *Lanes, x []Lanes, at []int32, share []float64)

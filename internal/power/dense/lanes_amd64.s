@@ -197,3 +197,34 @@ next:
 	SETEQ     ret+32(FP)
 	VZEROUPPER
 	RET
+
+#define FETCH(offset, v) VMOVUPD offset(BX), v
+
+#define SPREAD(offset, v) \
+	VMULPD  v, Y8, Y9;                \
+	VADDPD  offset(DI)(DX*1), Y9, Y9; \
+	VMOVUPD Y9, offset(DI)(DX*1)
+
+// func vectorSpread(v *Lanes, x []Lanes, at []int32, share []float64)
+TEXT ·vectorSpread(SB), NOSPLIT, $0-80
+	MOVQ v+0(FP), BX
+	MOVQ x_base+8(FP), DI
+	MOVQ at_base+32(FP), R9
+	MOVQ at_len+40(FP), CX
+	MOVQ share_base+56(FP), SI
+	XORQ AX, AX
+	EACH(FETCH)
+
+next:
+	CMPQ         AX, CX
+	JGE          done
+	MOVLQSX      (R9)(AX*4), DX
+	SHLQ         $8, DX
+	VBROADCASTSD (SI)(AX*8), Y8
+	EACH(SPREAD)
+	INCQ         AX
+	JMP          next
+
+done:
+	VZEROUPPER
+	RET

@@ -10,3 +10,5 @@ func vectorApart(_, _, _, _, _ *Lanes, _ float64) float64 { panic("unreachable")
 
 func vectorGatherApart(*Eight, *WideEight, []WideEight, []int32, []float64) { panic("unreachable") }
 func vectorWithin(float64, []float64) bool                                  { panic("unreachable") }
+
+func vectorSpread(*Lanes, []Lanes, []int32, []float64) { panic("unreachable") }

@@ -18,6 +18,9 @@ func TestLanesHaveTheSameBitsWithoutVectors(t *testing.T) {
 	run := func() (sum, sizes Lanes, largest float64) {
 		var out Lanes
 		Mix(&sum, x, []int32{3, 0, 3, 1}, []float64{0.3, -0.7, 1e-9, 5})
+		spread := []Lanes{x[4], sum}
+		Spread(&x[0], spread, []int32{1, 0, 1}, []float64{0.7, 3, -1e-9})
+		sum = spread[1]
 		sizes[2] = 1e9
 		largest = Apart(&out, &sum, &x[2], &x[5], &sizes, 1.7)
 		return sum, sizes, largest

@@ -14,38 +14,40 @@ type Push struct {
 
 // ProductsNs is about how long Products takes for so many solves.
 func (f *Factor) ProductsNs(solves int) int {
-	return (solves + len(dense.Lanes{}) - 1) / len(dense.Lanes{}) * (8*f.Size() + 25*len(f.nodes))
+	return (solves + len(dense.Lanes{}) - 1) / len(dense.Lanes{}) * (5*f.Size() + 25*len(f.nodes))
 }
 
 // Products makes some solves, and writes for each two of them the sum, over all nodes, of a weight times the node's potential in both.
 // The first solves each hold one kept node at 1, and the others have the pushes. Its work grows only with the number of solves,
-// since by symmetry a solve's products are what a second one leaves of its weighted potentials.
-func (p *Paths) Products(products dense.Matrix, solves int, pushes []Push, weights []float64) {
+// since by symmetry a solve's products are what a second one leaves of its weighted potentials. The tour must go Everywhere.
+func (t *Tour) Products(products dense.Matrix, solves int, pushes []Push, weights []float64) {
 	const lanes = len(dense.Lanes{})
-	pushes = slices.Clone(pushes)
+	p, pushes := t.paths, slices.Clone(pushes)
 	slices.SortStableFunc(pushes, func(a, b Push) int { return p.Rank(a.Edge) - p.Rank(b.Edge) })
-	edges, byRank := make([]int, len(pushes)), make([]int32, len(p.rank))
+	edges, byVisit := make([]int, len(pushes)), make([]float64, len(t.visits))
 	for i, push := range pushes {
 		edges[i] = push.Edge
 	}
-	for k, rank := range p.rank {
-		byRank[rank] = int32(k)
+	for i, v := range t.visits {
+		byVisit[i] = weights[p.factor.removals[v.removal].node]
 	}
 	tour, kept := p.Tour(edges), p.factor.Kept
 	dense.InRuns((solves+lanes-1)/lanes, p.factor.ProductsNs(1), func(from, to int) {
 		w := p.begin(edges)
 		defer p.end(w)
+		w.arrived = slices.Grow(w.arrived[:0], len(w.reached))[:len(w.reached)]
 		x, weighted := make([]dense.Lanes, len(kept)+p.height), make([]dense.Lanes, len(kept)+p.height)
 		for first := from * lanes; first < min(to*lanes, solves); first += lanes {
 			count := min(lanes, solves-first)
-			p.reduceLanes(w, pushes, first)
+			own := p.beginLanes(pushes, first)
 			clear(weighted)
 			for i, node := range kept {
 				if lane := i - first; lane >= 0 && lane < lanes {
 					x[i][lane], weighted[i][lane] = 1, weights[node]
 				}
 			}
-			p.reweigh(w, byRank, x, weighted, weights)
+			t.reweigh(own, w, x, weighted, byVisit)
+			p.end(own)
 			for i := range kept {
 				dense.AddScaled(products.Row(i, first, first+count), 1, weighted[i][:count])
 			}
@@ -60,39 +62,48 @@ func (p *Paths) Products(products dense.Matrix, solves int, pushes []Push, weigh
 	})
 }
 
-// reweigh finishes a walk's solves, and begins those in which every node injects its weighted potential. Both lists go by slot.
-func (p *Paths) reweigh(w *walk, byRank []int32, x, weighted []dense.Lanes, weights []float64) {
-	path, kept := make([]int32, 0, p.height), len(p.factor.Kept)
-	star := func(k int32) (slots []int32, share []float64) {
-		_, share = p.factor.star(int(k))
-		end := int(p.factor.removals[k].end)
-		return p.slots[end-len(share) : end], share
-	}
-	leave := func(depth int) {
-		for ; len(path) > depth; path = path[:len(path)-1] {
-			k, own := path[len(path)-1], &weighted[kept+len(path)-1]
-			slots, share := star(k)
-			for i, slot := range slots {
-				dense.AddScaled(weighted[slot][:], share[i], own[:])
-			}
-			if at := w.place[k]; at > 0 {
-				w.arrived[at-1] = *own
-			}
-			*own = dense.Lanes{}
+// beginLanes begins the solves from one on.
+func (p *Paths) beginLanes(pushes []Push, first int) *walk {
+	var own []Push
+	var edges []int
+	for _, push := range pushes {
+		push.Solve -= first
+		if push.Solve >= 0 && push.Solve < len(dense.Lanes{}) {
+			own, edges = append(own, push), append(edges, push.Edge)
 		}
 	}
-	for _, k := range byRank {
-		leave(int(p.depth[k]))
-		r, own := p.factor.removals[k], kept+len(path)
-		slots, share := star(k)
-		dense.Mix(&x[own], x, slots, share)
-		if at := w.place[k]; at > 0 {
-			dense.AddScaled(x[own][:], r.inverse, w.arrived[at-1][:])
+	w := p.begin(edges)
+	p.reduceLanes(w, own)
+	return w
+}
+
+// Everywhere returns the tour that visits every removal, and stops nowhere.
+func (p *Paths) Everywhere() *Tour {
+	t := Tour{paths: p, visits: make([]visit, len(p.rank)), slots: p.slots, shares: p.factor.share}
+	for k, rank := range p.rank {
+		t.visits[rank] = p.visit(int32(k))
+	}
+	return t.Packed()
+}
+
+// reweigh finishes one walk's solves, and begins another's, in which every node injects its weighted potential.
+// x and weighted go by slot, and the weights by visit.
+func (t *Tour) reweigh(first, second *walk, x, weighted []dense.Lanes, weights []float64) {
+	path := make([]visit, 0, t.paths.height)
+	leave := func(slot int32) {
+		for ; len(path) > 0 && path[len(path)-1].slot >= slot; path = path[:len(path)-1] {
+			v := path[len(path)-1]
+			dense.Spread(&weighted[v.slot], weighted, t.slots[v.from:v.to], t.shares[v.from:v.to])
+			if at := second.place[v.removal]; at > 0 {
+				second.arrived[at-1] = weighted[v.slot]
+			}
 		}
-		if weight := weights[r.node]; weight != 0 {
-			dense.AddScaled(weighted[own][:], weight, x[own][:])
-		}
-		path = append(path, k)
+	}
+	for i, v := range t.visits {
+		leave(v.slot)
+		t.reach(first, x, v)
+		dense.Mix(&weighted[v.slot], x, []int32{v.slot}, weights[i:])
+		path = append(path, v)
 	}
 	leave(0)
 }

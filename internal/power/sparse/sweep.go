@@ -31,15 +31,19 @@ func (p *Paths) Tour(edges []int) *Tour {
 			climbed = append(climbed, k)
 		}
 		for _, k := range slices.Backward(climbed) {
-			r := p.factor.removals[k]
-			_, share := p.factor.star(int(k))
-			t.visits = append(t.visits, visit{k, p.slot[r.node], r.end - int32(len(share)), r.end})
+			t.visits = append(t.visits, p.visit(k))
 			path = append(path[:p.depth[k]], k)
 		}
 		t.stops[i] = stop{int32(len(t.visits)), p.slot[p.edges[edge].From], p.slot[p.edges[edge].To]}
 	}
 	t.slots, t.shares = p.slots, p.factor.share
 	return t
+}
+
+func (p *Paths) visit(k int32) visit {
+	r := p.factor.removals[k]
+	_, share := p.factor.star(int(k))
+	return visit{k, p.slot[r.node], r.end - int32(len(share)), r.end}
 }
 
 // Packed returns a tour that has its own copy of the factor, in its own order. That pays if it is made many times.
@@ -62,7 +66,7 @@ func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to 
 	for lane, edge := range along {
 		pushes = append(pushes, Push{lane, edge, 1})
 	}
-	p.reduceLanes(w, pushes, 0)
+	p.reduceLanes(w, pushes)
 	w.potentials = slices.Grow(w.potentials[:0], len(held)+p.height)[:len(held)+p.height]
 	copy(w.potentials, held)
 	t.extend(w, w.potentials, show)
@@ -70,21 +74,25 @@ func (t *Tour) Sweep(along []int, held []dense.Lanes, show func(i int, from, to 
 
 // extend is the second half of a Sweep. x goes by slot, and has the kept nodes' potentials.
 func (t *Tour) extend(w *walk, x []dense.Lanes, show func(i int, from, to *dense.Lanes)) {
-	p, visited := t.paths, int32(0)
+	visited := int32(0)
 	for i, s := range t.stops {
 		for _, v := range t.visits[visited:s.visits] {
-			dense.Mix(&x[v.slot], x, t.slots[v.from:v.to], t.shares[v.from:v.to])
-			if at := w.place[v.removal]; at > 0 {
-				dense.AddScaled(x[v.slot][:], p.factor.removals[v.removal].inverse, w.arrived[at-1][:])
-			}
+			t.reach(w, x, v)
 		}
 		visited = s.visits
 		show(i, &x[s.from], &x[s.to])
 	}
 }
 
-// reduceLanes works out what arrives at each removal that the walk has reached, in the solves from one on.
-func (p *Paths) reduceLanes(w *walk, pushes []Push, first int) {
+func (t *Tour) reach(w *walk, x []dense.Lanes, v visit) {
+	dense.Mix(&x[v.slot], x, t.slots[v.from:v.to], t.shares[v.from:v.to])
+	if at := w.place[v.removal]; at > 0 {
+		dense.AddScaled(x[v.slot][:], t.paths.factor.removals[v.removal].inverse, w.arrived[at-1][:])
+	}
+}
+
+// reduceLanes works out what arrives at each removal that the walk has reached.
+func (p *Paths) reduceLanes(w *walk, pushes []Push) {
 	var kept dense.Lanes // which nothing reads
 	w.arrived = slices.Grow(w.arrived[:0], len(w.reached))[:len(w.reached)]
 	clear(w.arrived)
@@ -95,10 +103,8 @@ func (p *Paths) reduceLanes(w *walk, pushes []Push, first int) {
 		return &kept
 	}
 	for _, push := range pushes {
-		if lane := push.Solve - first; lane >= 0 && lane < len(kept) {
-			at(p.edges[push.Edge].From)[lane] += push.Amount
-			at(p.edges[push.Edge].To)[lane] -= push.Amount
-		}
+		at(p.edges[push.Edge].From)[push.Solve] += push.Amount
+		at(p.edges[push.Edge].To)[push.Solve] -= push.Amount
 	}
 	for i, k := range w.reached {
 		to, share := p.factor.star(int(k))

@@ -155,8 +155,14 @@ func zeroCells(n int) *[]float64 {
 		return new(make([]float64, n, capacity))
 	}
 	*cells = (*cells)[:n]
-	clear(*cells)
+	clearCells(*cells)
 	return cells
+}
+
+func clearCells(cells []float64) {
+	const perNs = 4
+	dense.InRuns(len(cells)/perNs, 1, func(from, to int) { clear(cells[perNs*from : perNs*to]) })
+	clear(cells[len(cells)/perNs*perNs:])
 }
 
 func freeCells(cells *[]float64) {
@@ -203,16 +209,18 @@ func (b *barrier) factor(f *front) {
 
 // addUpper adds the upper half of one symmetric matrix to that of another, where its rows have some places.
 func addUpper(sum []float64, stride int, cells []float64, width int, places []int) {
-	for r, at := range places {
-		row, later := cells[r*width+r:r*width+len(places)], places[r:]
-		for c, x := range row {
-			if to := later[c]; to >= at {
-				sum[at*stride+to] += x
-			} else {
-				sum[to*stride+at] += x
+	dense.InRuns(len(places), len(places)/2, func(first, end int) {
+		for r := first; r < end; r++ {
+			at, row, later := places[r], cells[r*width+r:r*width+len(places)], places[r:]
+			for c, x := range row {
+				if to := later[c]; to >= at {
+					sum[at*stride+to] += x
+				} else {
+					sum[to*stride+at] += x
+				}
 			}
 		}
-	}
+	})
 }
 
 // layOut puts a front's unknowns in order. It removes the limits that it has met in all of their regions.
@@ -301,10 +309,13 @@ func (f *front) eliminate() {
 	for r := range n {
 		f.work += int64(done(r) * (n - r) / tiledProducts)
 	}
-	f.upper = slices.Grow(f.upper[:0], f.ends*(2*n+1-f.ends)/2)
-	for k := range f.ends {
-		f.upper = append(f.upper, cells.Row(k, k, n)...)
-	}
+	size := f.ends * (2*n + 1 - f.ends) / 2
+	f.upper = slices.Grow(f.upper[:0], size)[:size]
+	dense.InRuns(f.ends, n/4, func(from, to int) {
+		for k := from; k < to; k++ {
+			copy(f.row(k, k), cells.Row(k, k, n))
+		}
+	})
 }
 
 // row returns that of a pivot, from a column that is not before it.

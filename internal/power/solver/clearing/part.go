@@ -18,7 +18,8 @@ type part struct {
 	uses          []use
 	buses, stride int
 	work          int64
-	response      []float64 // of its buses' supplies and then its limits' flows, to their prices
+	tour          *sparse.Tour // of its mesh, once that is needed
+	response      []float64    // of its buses' supplies and then its limits' flows, to their prices
 }
 
 // A use is of one of a part's branches by one of its limits.
@@ -50,7 +51,7 @@ func (b *barrier) respond(i int) {
 	n, lines := p.buses+len(p.limits), m.FirstLine[i+1]-m.FirstLine[i]
 	p.stride = dense.Padded(n)
 	p.response = slices.Grow(p.response[:0], p.stride*p.stride)[:p.stride*p.stride]
-	clear(p.response)
+	clearCells(p.response)
 	placed, summed := b.placings[i], 0
 	p.work = 0
 	if placed != nil && p.meshWork(placed) < int64(placed.placed())*p.offerWork() {
@@ -123,5 +124,8 @@ func (b *barrier) respondInMesh(i int, placed *placing) {
 			pushes = append(pushes, sparse.Push{Solve: p.buses + u.limit, Edge: line, Amount: -u.weight * placed.Mesh.Edges[line].Weight})
 		}
 	}
-	placed.Mesh.Paths().Products(dense.Matrix{Cells: p.response, Stride: p.stride}, p.buses+len(p.limits), pushes, slopes)
+	if p.tour == nil {
+		p.tour = placed.Mesh.Paths().Everywhere()
+	}
+	p.tour.Products(dense.Matrix{Cells: p.response, Stride: p.stride}, p.buses+len(p.limits), pushes, slopes)
 }

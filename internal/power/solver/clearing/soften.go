@@ -111,8 +111,8 @@ func (a *auction) crowded() bool {
 
 // swamped reports whether a barrier would be sooner: the market is so large that steps are dear, and it is still far from clearing.
 func (a *auction) swamped() bool {
-	const manyActive, manySums, manyOffers = 300, 2000, 20_000
-	const farMW, farRows, swampingMW = 0.1, 500, 3500
+	const manyActive, manySums, manyOffers = 300, 2000, 60_000
+	const farMW, farRows, swampingMW = 0.1, 500, 2000
 	m := a.problem
 	if m.Fine || len(a.active) < manyActive && len(m.Pairs) < manySums && (len(a.offers) < manyOffers || len(a.plants) > 0) {
 		return false
