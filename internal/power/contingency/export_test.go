@@ -48,3 +48,5 @@ func (a *Audit) Empty(line int) { a.flows[line] = carried{} }
 
 // OwnOutage is the first of the region's own.
 func (a *Audit) OwnOutage() Outage { return a.own.outages[0] }
+
+func (v *Survey) Part(from, to int) *Survey { return v.part(span{from, to}) }

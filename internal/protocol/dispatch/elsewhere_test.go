@@ -27,6 +27,9 @@ func TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere(t *testing.T) {
 		over(model.RatingSum, 12, -1, 7, 0), // it is full, but not over
 	}
 	flooded := []Inclusion{{Boundary: model.Boundary{Region: 2, Breaches: []contingency.Breach{{Line: 11, Outage: 31, OverMW: 7}, {Line: 99, Outage: 31, OverMW: 8}}}}}
+	flooded = append(flooded,
+		Inclusion{Boundary: model.Boundary{Region: 1, Breaches: []contingency.Breach{{Line: 10, Outage: 31, OverMW: 6}}}}, // its own
+		Inclusion{Boundary: model.Boundary{Region: 3, Breaches: []contingency.Breach{{Line: 98, Outage: 31, OverMW: 9}}}}) // on no tie
 	if parts := ListedElsewhere(b, flooded); len(parts) != 2 {
 		t.Errorf("%d regions are said to list its overloads", len(parts))
 	}
