@@ -87,7 +87,11 @@ type closedTie struct {
 
 // closedTies lists those of a region in a pool with losses. It leaves out any on which the two ends disagree, since Border rejects that.
 func closedTies(b *model.Boundary, neighbours map[int]*model.Boundary) (ties []closedTie) {
-	for i := 0; b.Losses != nil && i < len(b.Ties); i++ {
+	if b.Losses == nil {
+		return nil
+	}
+	ties = make([]closedTie, 0, len(b.Ties))
+	for i := range b.Ties {
 		if tie, far, farBus, err := b.AcrossTie(i, neighbours); err == nil && tie.InService {
 			bus, isFrom := model.OwnEnd(b.Buses, &b.Ties[i])
 			j, _ := model.FindTie(far.Ties, tie.ID)

@@ -86,13 +86,7 @@ func (m *Problem) Rooms(input int) iter.Seq2[int, float64] {
 func (m *Problem) addEntries() {
 	x := &m.entries
 	x.firstRow = len(m.Rows)
-	for i := range m.In {
-		for _, e := range m.In[i].Entries() {
-			if e.Kind == model.RoomSum {
-				m.addSum(&sumRow{Sum: e.Room(), told: []int{i}}, i)
-			}
-		}
-	}
+	rooms := m.addRooms()
 	m.addRequirements()
 	m.addLossRows()
 	x.endRow = len(m.Rows)
@@ -100,16 +94,22 @@ func (m *Problem) addEntries() {
 		return
 	}
 
-	byName := make(map[model.EntryName]Uses, x.endRow-x.firstRow)
-	for j := x.firstRow; j < x.endRow; j++ {
+	byName := map[model.EntryName]Uses{}
+	for j := x.firstRow + len(rooms); j < x.endRow; j++ {
 		name, weight := m.Rows[j].Sum.Entry()
 		byName[name] = append(byName[name], Use{j, weight})
 	}
 	x.byEntry, x.byBid = make([][]Uses, len(m.In)), make([]Uses, m.FirstBid[len(m.In)])
 	for i := range m.In {
+		x.byEntry[i] = make([]Uses, 0, len(m.In[i].Entries()))
 		for n, e := range m.In[i].Entries() {
-			uses := byName[e.EntryName]
-			if e.Kind == model.LossSum { // which goes by its piece's island
+			var uses Uses
+			switch e.Kind {
+			case model.RoomSum:
+				uses, rooms = rooms[:1:1], rooms[1:]
+			case model.RequirementSum:
+				uses = byName[e.EntryName]
+			case model.LossSum: // which goes by its piece's island
 				if at, share := m.LossShare(i, m.tangents(i).Pieces[n]); share > 0 {
 					uses = Uses{{m.Lossy[at].Row, 1}}
 				}
@@ -127,10 +127,29 @@ func (m *Problem) addEntries() {
 	})
 }
 
+// addRooms appends a row for each, and returns the use that each of their entries makes.
+func (m *Problem) addRooms() (uses Uses) {
+	for i := range m.In {
+		rows, told := make([]sumRow, 0, len(m.In[i].Entries())), []int{i}
+		for _, e := range m.In[i].Entries() {
+			if e.Kind == model.RoomSum {
+				uses, rows = append(uses, Use{len(m.Rows), 1}), append(rows, sumRow{Sum: e.Room(), told: told})
+				m.addSum(&rows[len(rows)-1], i)
+			}
+		}
+	}
+	return uses
+}
+
 // listUses works out those of each of an input's bids. They lie side by side.
 func (m *Problem) listUses(i int) {
-	bids := m.In[i].Bids()
-	all := make(Uses, 0, bids.Count())
+	bids, count := m.In[i].Bids(), 0
+	for k := range bids.Count() {
+		for _, effect := range bids.At(k).Effects {
+			count += len(m.entries.byEntry[i][effect.Entry])
+		}
+	}
+	all := make(Uses, 0, count)
 	for k := range bids.Count() {
 		first := len(all)
 		for _, effect := range bids.At(k).Effects {

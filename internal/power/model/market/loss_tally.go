@@ -157,8 +157,9 @@ func (m *Problem) tallyLosses(u *model.Update, backMW func(input int) []float64)
 		t := &m.Ties[k]
 		flowMW, movedMW := m.tieFlowMW(u, t)
 		for _, end := range t.Ends {
-			if p := all[m.pieceAt(end)]; p.Share() > 0 {
-				p.Below = p.Below.Plus(model.LossTally{MW: float64(m.tieSlope(end) * flowMW), BackMW: float64(m.tieSlope(end) * movedMW)})
+			if p := all[m.pieceAt(t, end)]; p.Share() > 0 {
+				slope := m.tieSlope(t, end)
+				p.Below = p.Below.Plus(model.LossTally{MW: float64(slope * flowMW), BackMW: float64(slope * movedMW)})
 			}
 		}
 		from, to := m.pieces().of[t.Terms[0].Bus], m.pieces().of[t.Terms[1].Bus]
@@ -177,11 +178,12 @@ func (m *Problem) tallyLosses(u *model.Update, backMW func(input int) []float64)
 // tieFlowMW returns a tie's flow in an update that fits, and what the take-back adds.
 func (m *Problem) tieFlowMW(u *model.Update, t *Tie) (flowMW, movedMW float64) {
 	var angles, moves [2]sparse.Wide
-	for side, end := range t.Terms {
-		i := m.Owner(end.Bus)
-		angles[side] = u.Slices[i].WideAngles().At(end.Bus - m.Start[i])
+	for _, end := range t.Ends {
+		i, side := end.Input, m.SideOf(t, end.Input)
+		bus := t.Terms[side].Bus - m.Start[i]
+		angles[side] = u.Slices[i].WideAngles().At(bus)
 		if back := u.Slices[i].Back; back != nil {
-			moves[side] = back.WideAngles().At(end.Bus - m.Start[i])
+			moves[side] = back.WideAngles().At(bus)
 		}
 	}
 	return float64(t.MWPerRad*angles[0].Minus(angles[1]).Coarse) + t.ShiftMW, t.MWPerRad * moves[0].Minus(moves[1]).Coarse

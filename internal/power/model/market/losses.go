@@ -2,8 +2,10 @@ package market
 
 import (
 	"slices"
+	"sync"
 
 	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
 )
@@ -51,27 +53,34 @@ func (m *Problem) LossShare(i int, t model.Tangent) (n int, share float64) {
 }
 
 // tieSlope is that of one end of a tie, if that counts.
-func (m *Problem) tieSlope(end listedAt) float64 {
-	t := m.tangents(end.Input)
-	if len(t.Pieces) == 0 || m.pieceWeightsMW[m.pieceAt(end)] == 0 {
+func (m *Problem) tieSlope(tie *Tie, end listedAt) float64 {
+	r := m.In[end.Input].Report
+	if m.pieceWeightsMW[m.pieceAt(tie, end)] == 0 { // as in every region whose tangents do not count
 		return 0
 	}
-	return t.TieSlopes[end.Index]
+	return r.Ratings.Tangents.TieSlopes[end.Index]
 }
 
 // TieSlope is what each MW on the k-th tie adds to its island's losses.
 func (m *Problem) TieSlope(k int) float64 {
-	return m.tieSlope(m.Ties[k].Ends[0]) + m.tieSlope(m.Ties[k].Ends[1])
+	if m.pieceWeightsMW == nil {
+		return 0
+	}
+	t := &m.Ties[k]
+	return m.tieSlope(t, t.Ends[0]) + m.tieSlope(t, t.Ends[1])
 }
 
-// busAt returns the market's bus at one end of a tie.
-func (m *Problem) busAt(end listedAt) int {
-	e := m.Equivalents[end.Input]
-	at, _ := model.OwnEnd(e.Buses, &e.Ties[end.Index])
-	return m.Start[end.Input] + at
+// SideOf says which of a tie's terms has its bus in one of its two inputs.
+func (m *Problem) SideOf(t *Tie, input int) int {
+	if from := t.Terms[0].Bus; from >= m.Start[input] && from < m.Start[input+1] {
+		return 0
+	}
+	return 1
 }
 
-func (m *Problem) pieceAt(end listedAt) int { return m.pieces().of[m.busAt(end)] }
+func (m *Problem) pieceAt(t *Tie, end listedAt) int {
+	return m.pieces().of[t.Terms[m.SideOf(t, end.Input)].Bus]
+}
 
 // lossWeightsMW has the weight of each island that has losses, and 0 for the others. A disclosure's tangents count too: its market
 // has no rows for losses, and yet must curtail just as the central solve's does.
@@ -117,6 +126,11 @@ func (m *Problem) addLossRows() {
 			r := &m.Rows[len(m.Rows)-1]
 			r.LowMW, r.Ceiling = r.HighMW, min(m.ceiling, m.LossPriceCap)
 			r.ShiftMW -= tiesMW[island]
+			sum := r.Sum
+			sum.unitPull = sync.OnceValue(func() sparse.Vector { return sum.pullByEdge(sparse.NewVector(make([]float64, len(m.Island)), true), 1) })
+			if len(m.Lossy) == 1 { // most pools have no other
+				r.Sum.Driven = make([]sparse.Edge, 0, len(m.Ties)+len(m.Island))
+			}
 		}
 	}
 	for k := range m.Ties {
@@ -151,9 +165,25 @@ func (s *sumRow) drivenMW(p *Point) float64 {
 
 // PullOn is the transpose of drivenMW: see model.PullOn.
 func (s *sumRow) PullOn(pull sparse.Vector, shadow float64) {
-	for i := 0; i < len(s.Driven) && shadow != 0; i++ {
-		pull.Move(s.Driven[i].From, s.Driven[i].To, s.Driven[i].Weight, shadow)
+	switch {
+	case shadow == 0:
+	case s.unitPull == nil || len(s.Driven) < len(pull.Coarse):
+		s.pullByEdge(pull, shadow)
+	case len(pull.Fine) == 0:
+		dense.AddScaled(pull.Coarse, shadow, s.unitPull().Coarse)
+	default:
+		unit := s.unitPull()
+		for bus := range pull.Coarse {
+			pull.Set(bus, pull.At(bus).Plus(unit.At(bus).Times(shadow)))
+		}
 	}
+}
+
+func (s *sumRow) pullByEdge(pull sparse.Vector, shadow float64) sparse.Vector {
+	for _, e := range s.Driven {
+		pull.Move(e.From, e.To, e.Weight, shadow)
+	}
+	return pull
 }
 
 // bidLosses follows bidLinks.

@@ -3,6 +3,7 @@ package market
 import (
 	"slices"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -72,23 +73,16 @@ func (m *Problem) tallies(u *model.Update, backMW func(input int) []float64) []m
 	if len(m.requirements) == 0 || !u.Slices[0].Closing {
 		return all
 	}
-	for i, in := range slices.Backward(m.In) {
-		awarded := map[model.EntryName]model.Cover{}
-		if in.Report != nil {
-			mw, backMW := in.Report.EntriesAt(u.Slices[i].TakenMW), backMW(i)
-			for e, entry := range in.Report.Entries {
-				if entry.Kind == model.RequirementSum {
-					awarded[entry.EntryName] = model.Cover{MW: mw[e], BackMW: backMW[e]}
-				}
-			}
+	dense.InRuns(len(m.In), m.RegionNs(), func(from, to int) {
+		for i := from; i < to; i++ {
+			all[i] = m.ownTallies(i, u.Slices[i].TakenMW, backMW)
 		}
-		for n, q := range m.requirements {
-			own := m.fixedCover(i, q).Plus(awarded[model.RequirementEntry(q)])
-			t := model.Tally{Requirement: q, Own: own, Below: own}
-			for _, child := range model.RegionsBelow(i, len(m.In)) {
-				t.Below = t.Below.Plus(all[child][n].Below)
+	})
+	for i, list := range slices.Backward(all) {
+		for _, child := range model.RegionsBelow(i, len(m.In)) {
+			for n := range list {
+				list[n].Below = list[n].Below.Plus(all[child][n].Below)
 			}
-			all[i] = append(all[i], t)
 		}
 	}
 	for _, list := range all {
@@ -97,6 +91,26 @@ func (m *Problem) tallies(u *model.Update, backMW func(input int) []float64) []m
 		}
 	}
 	return all
+}
+
+// ownTallies are those of an input that has no region below it.
+func (m *Problem) ownTallies(i int, takenMW []float64, backMW func(input int) []float64) model.Tallies {
+	var mw, movedMW []float64
+	if r := m.In[i].Report; r != nil {
+		mw, movedMW = r.EntriesAt(takenMW), backMW(i)
+	}
+	awarded := map[model.EntryName]model.Cover{}
+	for e, entry := range m.In[i].Entries() {
+		if entry.Kind == model.RequirementSum {
+			awarded[entry.EntryName] = model.Cover{MW: mw[e], BackMW: movedMW[e]}
+		}
+	}
+	list := make(model.Tallies, len(m.requirements))
+	for n, q := range m.requirements {
+		own := m.fixedCover(i, q).Plus(awarded[model.RequirementEntry(q)])
+		list[n] = model.Tally{Requirement: q, Own: own, Below: own}
+	}
+	return list
 }
 
 // takenBack gives what an update takes back of each input's entries.

@@ -61,7 +61,7 @@ func (list guards) reach() float64 {
 
 // rest is for a plant that has no mode, and whose amounts the auction's point has.
 func (p *plant) rest() {
-	p.resting, p.terms = true, p.terms[:0]
+	p.resting = true
 	for i := range p.members {
 		v := &p.members[i]
 		v.restedAt = v.column.travel
@@ -122,7 +122,7 @@ func (p *plant) addGuard(event int, way, left float64) {
 
 // wake brings a resting plant up to date, and returns how many events that took.
 func (p *plant) wake() (events int) {
-	p.resting, p.guards = false, p.guards[:0]
+	p.resting, p.guards, p.terms = false, p.guards[:0], p.terms[:0]
 	for i := range p.members {
 		v := &p.members[i]
 		v.move = v.column.travel - v.restedAt

@@ -112,7 +112,7 @@ func (a *auction) admit() bool {
 
 // advance takes one step of Newton's method, with an eye on every offer.
 func (a *auction) advance(direction []float64, longest float64) {
-	p, prices := a.point, a.aimColumns(a.spread(a.active, direction), nil)
+	p, prices := a.point, a.aimColumns(a.active, direction, nil)
 	length, blocker, _ := a.searchAll(direction, longest)
 	a.movePlants(a.awakePlants, length)
 	for _, o := range a.awake {

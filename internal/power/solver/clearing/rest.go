@@ -80,8 +80,9 @@ func (a *auction) wakeAll() {
 	}
 }
 
-// aimColumns sets the columns' moves for a change of the multipliers, and returns the buses'. skip is as for eachPrice.
-func (a *auction) aimColumns(byRow []float64, skip func(*offer) bool) []float64 {
+// aimColumns sets the columns' moves for a change of some rows' multipliers, and returns the buses'. skip is as for eachPrice.
+func (a *auction) aimColumns(rows []activeRow, changes []float64, skip func(*offer) bool) []float64 {
+	byRow := a.spread(rows, changes)
 	prices := priceChanges(a.problem, byRow).Coarse
 	first := func(k int) *offer { return a.allColumns[k].of }
 	a.priceSome(len(a.allColumns), first, prices, byRow, skip, func(k int, price float64) { a.allColumns[k].move = price })

@@ -210,7 +210,7 @@ func (s *sprint) zerosBySlot() []float64 {
 // leap takes a step that is too long to trust to the shortlist.
 func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
 	s.problem.Work += s.surveyWork / 2
-	prices := s.aimColumns(s.spread(s.active, direction), func(o *offer) bool { return o.column.listed })
+	prices := s.aimColumns(s.active, direction, func(o *offer) bool { return o.column.listed })
 	length, blocker, near := s.searchAll(direction, longest)
 	dense.AddScaled(s.point.Prices, length, prices)
 	s.moveSearched(s.listedPlants, length)
@@ -236,7 +236,7 @@ func (s *sprint) catchUp() (moved, known bool) {
 		return false, true
 	}
 	s.problem.Work += s.surveyWork / 2
-	dense.AddScaled(s.point.Prices, 1, s.aimColumns(s.spread(rows, changes), func(*offer) bool { return false }))
+	dense.AddScaled(s.point.Prices, 1, s.aimColumns(rows, changes, func(*offer) bool { return false }))
 	moved, known = s.moveUnlisted(1, s.wakeWithin(s.sleepers(nearMoves), 1))
 	if moved {
 		s.radius = s.drift * radiusShrink

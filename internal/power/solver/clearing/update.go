@@ -12,6 +12,11 @@ import (
 // SumIslands gives an update its islands' trees, which it finds breadth first, and its tallies. It adds up the injections that the
 // update schedules at the boundaries, except for the regions, by index, for which it is given others that have the same sums.
 func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) {
+	findTrees(m, u, summedMW)
+	m.Tally(u)
+}
+
+func findTrees(m *market.Problem, u *model.Update, summedMW map[int][]float64) {
 	type vertex struct {
 		ties      []int // indices into m.ties
 		up, depth int   // the edge to its parent, and its distance from the root
@@ -45,9 +50,7 @@ func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) 
 		from, to := ends(k)
 		vertices[from].ties, vertices[to].ties = append(vertices[from].ties, k), append(vertices[to].ties, k)
 		for _, end := range t.Ends {
-			e := m.Equivalents[end.Input]
-			bus, _ := model.OwnEnd(e.Buses, &e.Ties[end.Index])
-			v := &vertices[vertexOf[m.Start[end.Input]+bus]]
+			v := &vertices[vertexOf[t.Terms[m.SideOf(&t, end.Input)].Bus]]
 			v.supply = min(v.supply, supplies[end.Input].At(end.Index))
 		}
 		root := m.Roots[m.Island[t.Terms[0].Bus]]
@@ -84,7 +87,6 @@ func SumIslands(m *market.Problem, u *model.Update, summedMW map[int][]float64) 
 			u.Slices[end.Input].Islands[end.Index] = placed[k]
 		}
 	}
-	m.Tally(u)
 }
 
 // Update is what the regions are told of a point.
@@ -92,28 +94,38 @@ func Update(m *market.Problem, p *market.Point) *model.Update { return NewShiftF
 
 // Update is the function Update, with a cache.
 func (s *ShiftFactors) Update(m *market.Problem, p *market.Point) *model.Update {
+	return s.withTakeBack(m, p, func() *model.Update { return cut(m, p) })
+}
+
+func (s *ShiftFactors) withTakeBack(m *market.Problem, p *market.Point, cut func() *model.Update) *model.Update {
 	m.Shorten(p) // first, so that the error and the overloads are those of the angles that regions get
 	var u *model.Update
 	var back *market.Point
 	dense.Together(m.PassNs(),
-		func() { u = cut(m, p) },
+		func() { u = cut() },
 		func() {
 			if m.BidsMayClose(p) {
 				back, _ = TakeBack(m, p, s)
 			}
 		})
 	if back == nil { // a closing round of bids then cannot be issued: see check.Measure
+		m.Tally(u)
 		return u
 	}
 	return AddTakeBack(m, p, back, u)
 }
 
-// cut is Update without the take-back.
+// TakenBack returns an update that has the take-back of a closing point, but not what else only such a round has.
+func (s *ShiftFactors) TakenBack(m *market.Problem, p *market.Point) *model.Update {
+	return s.withTakeBack(m, p, func() *model.Update { return m.Cut(p, model.Signals{}) })
+}
+
+// cut is Update without the take-back and the tallies.
 func cut(m *market.Problem, p *market.Point) *model.Update {
 	signals := m.Signals(p, m.MismatchMW(p))
 	u := m.Cut(p, signals)
 	if signals.Closing {
-		SumIslands(m, u, nil)
+		findTrees(m, u, nil)
 		for j, multiplier := range p.Multipliers {
 			if multiplier != 0 {
 				u.FineMultipliers = append(u.FineMultipliers, p.FineMultipliers[j])

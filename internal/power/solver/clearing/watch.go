@@ -122,19 +122,25 @@ func (w *watch) freeSlot(slot int) {
 // resetWatch is for when every lift is exact.
 func (a *auction) resetWatch() {
 	w := &a.watch
-	w.fall, w.rise = w.padded(w.fall)[:len(w.columns)], w.padded(w.rise)[:len(w.columns)]
-	for k := range w.columns {
-		w.measure(k)
+	starts, guards, terms := make([][2]int, len(w.plants)), 0, 0
+	for k, p := range w.plants {
+		starts[k] = [2]int{guards, terms}
+		guards, terms = guards+len(p.guards), terms+len(p.terms)
 	}
-	w.guards, w.terms = w.guards[:0], w.terms[:0]
-	for _, p := range w.plants {
-		for i := range p.guards {
-			w.addGuard(p, &p.guards[i])
-		}
-	}
-	n := len(w.rise)
-	w.moved, w.after, w.step = slices.Grow(w.moved[:0], n)[:n], slices.Grow(w.after[:0], n)[:n], slices.Grow(w.step[:0], n+dense.RoughWidth)[:n]
+	n := len(w.columns) + guards
+	w.guards, w.terms, w.step = resized(w.guards, guards), resized(w.terms, terms), resized(w.step, n+dense.RoughWidth)[:n]
+	w.moved, w.after, w.fall, w.rise = resized(w.moved, n), resized(w.after, n), resized(w.fall, n), resized(w.rise, n)
 	clear(w.moved)
+	dense.InRuns(len(w.columns), glanceNs, func(from, to int) {
+		for k := from; k < to; k++ {
+			w.measure(k)
+		}
+	})
+	dense.InRuns(len(w.plants), guardsNs, func(from, to int) {
+		for k := from; k < to; k++ {
+			w.measureGuards(w.plants[k], starts[k][0], starts[k][1])
+		}
+	})
 	for i := range a.active {
 		a.active[i].unwatched = 0
 	}
@@ -146,14 +152,21 @@ func (w *watch) measure(k int) {
 	w.fall[k], w.rise[k] = float32(c.fall-c.travel+w.margin), float32(c.rise-c.travel-w.margin)
 }
 
-// addGuard makes none due before its sum has risen. Thousands of awards may be offered at a price of $0 that never moves.
-func (w *watch) addGuard(p *plant, g *guard) {
-	for _, t := range g.terms {
-		w.terms = append(w.terms, watchedTerm{t.column.place, float32(t.weight)})
+// measureGuards writes a plant's from some guard and term on. It makes none due before its sum has risen, since thousands
+// of awards may be offered at a price of $0 that never moves.
+func (w *watch) measureGuards(p *plant, k, first int) {
+	for _, g := range p.guards {
+		for n, t := range g.terms {
+			w.terms[first+n] = watchedTerm{t.column.place, float32(t.weight)}
+		}
+		w.guards[k] = watchedGuard{p, int32(first), int32(first + len(g.terms))}
+		w.fall[len(w.columns)+k], w.rise[len(w.columns)+k] = float32(math.Inf(-1)), float32(max(0, g.left()-w.margin))
+		k, first = k+1, first+len(g.terms)
 	}
-	w.guards = append(w.guards, watchedGuard{p, int32(len(w.terms) - len(g.terms)), int32(len(w.terms))})
-	w.fall, w.rise = append(w.fall, float32(math.Inf(-1))), append(w.rise, float32(max(0, g.left()-w.margin)))
 }
+
+// resized keeps a list's memory, but not what that holds.
+func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
 
 // stepGuards follows the columns' steps.
 func (w *watch) stepGuards() {
@@ -223,20 +236,23 @@ func (s *sprint) look(direction []float64, length float64) bool {
 
 // due returns the columns and guards that a share of the step takes to their bounds, the share at which it does, and the sum of the step's squares.
 func (w *watch) due(share float32) (columns []int, shares []float64, squares float64) {
-	n, sum := len(w.rise), float32(0)
-	moved, fall, rise, after := w.moved[:n], w.fall[:n], w.rise[:n], w.after[:n]
-	for k, step := range w.step[:n] {
-		x := moved[k] + float32(share*step)
-		after[k] = x
-		if x > rise[k] || x < fall[k] {
-			columns = append(columns, k)
+	columns = slices.Concat(dense.MapRuns(len(w.rise), 2, func(from, to int) (columns []int) {
+		moved, fall, rise, after := w.moved[from:to], w.fall[from:to], w.rise[from:to], w.after[from:to]
+		for k, step := range w.step[from:to] {
+			x := moved[k] + float32(share*step)
+			after[k] = x
+			if x > rise[k] || x < fall[k] {
+				columns = append(columns, from+k)
+			}
 		}
-	}
+		return columns
+	})...)
+	sum := float32(0)
 	for k := 0; k < len(w.columns); k += gapStride {
 		sum += float32(w.step[k] * w.step[k])
 	}
 	for _, k := range columns {
-		shares = append(shares, float64((min(max(after[k], fall[k]), rise[k])-moved[k])/w.step[k]))
+		shares = append(shares, float64((min(max(w.after[k], w.fall[k]), w.rise[k])-w.moved[k])/w.step[k]))
 	}
 	return columns, shares, gapStride * float64(sum)
 }

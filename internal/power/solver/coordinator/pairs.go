@@ -152,11 +152,16 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		}
 		m.Breached = breached
 		m.AddSums(model.SumsOfPairs(pairs, m.ContingencyPriceCap))
+		var found []contingency.Name
+		var screened *model.Update
+		m.Preview = func(u *model.Update) { found, screened = append(found, s.foresee(m, u, views)...), u }
 		u, err := clear(m)
 		if err != nil || u.Slices[0].Disclose {
 			return u, err
 		}
-		found := s.foresee(m, u, views)
+		if screened != u {
+			m.Preview(u)
+		}
 		s.adopt(u)
 		s.adopt(answered(plain.In))
 		holdOwed()

@@ -20,7 +20,7 @@ const roundBackShare, centralBackShare = 1e-6, 1e-3
 
 // choosesItsTakeBack reports whether a round that may be the last has another take-back than follows from its point.
 func (s *Solver) choosesItsTakeBack(m *market.Problem, p *market.Point, u *model.Update) bool {
-	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameTakeBack(s.factors.Update(m, p), u, roundBackShare)
+	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameTakeBack(s.factors.TakenBack(m, p), u, roundBackShare)
 }
 
 // sameTakeBack compares the take-backs of two updates that fit one market, and price the same sums.
