@@ -157,7 +157,7 @@ func (c *Screener) inherit(before *Screener) {
 			for k := range now.near {
 				n := &now.near[k]
 				change := float32(drift*w.sway[n.index] + staleMargin)
-				n.reach, n.stale = (n.reach+change)*(1+1e-6), (n.stale+change)*(1+1e-6)
+				n.reach, n.stale, n.seen = (n.reach+change)*(1+1e-6), (n.stale+change)*(1+1e-6), sighting{}
 			}
 			if far := slices.IndexFunc(swaying, func(j int) bool { return now.find(j) == nil }); far >= 0 {
 				now.quietMW += drift*w.sway[swaying[far]]*float64(c.capsMW[swaying[far]]) + marginMW
@@ -181,18 +181,23 @@ func (c *Screener) staleSharesRuleOut(line *branch, flowMW, floorMW float64, n *
 	for k, bus := range c.skeleton.ports[n.index] {
 		shares[bus] = n.shares[k]
 	}
+	movedMW := 0.0
 	for _, k := range outages {
-		if math.Abs(flowMW)+float64(n.reach)*k.strengthMW <= floorMW {
+		if restMW := float64(n.reach) * k.strengthMW; restMW <= lookShare*(floorMW-math.Abs(flowMW)) {
+			movedMW = max(movedMW, restMW)
 			break
 		}
 		if k.branch == line || !line.tie && !k.outside(line.regionIndex) {
 			continue
 		}
 		doubtMW := float64(n.stale)*k.strengthMW + staleMargin*math.Abs(k.flowMW)
-		if !(math.Abs(flowMW+k.sends(line, shares)*k.gain*k.flowMW)+doubtMW <= floorMW) {
+		mw := k.sends(line, shares) * k.gain * k.flowMW
+		if !(math.Abs(flowMW+mw)+doubtMW <= floorMW) {
 			return false
 		}
+		movedMW = max(movedMW, math.Abs(mw)+doubtMW)
 	}
+	n.seen = sightingOf(movedMW, c.grownMW[n.index])
 	return true
 }
 

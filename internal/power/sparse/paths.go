@@ -25,7 +25,6 @@ type Paths struct {
 	slot, slots []int32 // by node, and for each entry of the factor
 	height      int
 	scratch     sync.Pool
-	eights      sync.Pool // scratch for Potentials
 }
 
 // Paths takes the edges of the network that was factored.
@@ -71,7 +70,6 @@ func (f *Factor) Paths(edges []Edge) *Paths {
 		p.lowest[i] = p.firstRemoved(int32(e.From), int32(e.To))
 	}
 	p.scratch.New = func() any { return &walk{place: make([]int32, n)} }
-	p.eights.New = func() any { return new(make([]dense.WideEight, n+1)) }
 	return p
 }
 

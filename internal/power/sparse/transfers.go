@@ -1,6 +1,11 @@
 package sparse
 
-import "tieline.dev/tieline/internal/power/dense"
+import (
+	"slices"
+	"sync"
+
+	"tieline.dev/tieline/internal/power/dense"
+)
 
 // A Transfer is the first half of a solve for an amount that is sent along an edge: what arrives at each removal on its path.
 type Transfer struct {
@@ -26,6 +31,9 @@ func (p *Paths) Transfer(along int, amount float64) Transfer {
 	return t
 }
 
+// eights are scratch memory for Potentials.
+var eights = sync.Pool{New: func() any { return new([]dense.WideEight) }}
+
 // Potentials ends some solves, with the kept nodes held at zero. It sets rows[i][t] to the potential of
 // nodes[i] in transfers[t]. That has the very bits of a whole solve with fine parts, whatever else is asked for.
 func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) {
@@ -50,8 +58,9 @@ func (p *Paths) Potentials(rows [][]float64, nodes []int, transfers []Transfer) 
 		nearest[k] = int32(nearestOf(part.star(k)))
 	}
 	dense.InRuns((len(transfers)+lanes-1)/lanes, entryNs*(part.Size()+len(nodes)), func(from, to int) {
-		held := p.eights.Get().(*[]dense.WideEight)
-		defer p.eights.Put(held)
+		held := eights.Get().(*[]dense.WideEight)
+		defer eights.Put(held)
+		*held = slices.Grow((*held)[:0], 1+len(w.reached))
 		x := (*held)[:1+len(w.reached)]
 		for first := from * lanes; first < min(to*lanes, len(transfers)); first += lanes {
 			some := transfers[first:min(first+lanes, len(transfers))]
