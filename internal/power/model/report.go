@@ -81,16 +81,25 @@ func Offered(x, prices, lineShadows []float64) []float64 {
 // memory of mw.
 func (r *Report) At(x, takenMW, mw []float64) []float64 {
 	mw = append(mw[:0], r.BaseMW...)
-	for k, taken := range takenMW {
-		if taken != 0 {
-			dense.AddScaled(mw, taken, r.Bids.At(k).ShiftFactors)
-		}
-	}
+	r.addTaken(mw, takenMW)
 	for _, v := range r.Slopes {
 		skip := len(x) - len(v)
 		dense.AddScaled(mw[skip:], dense.Dot(v, x[skip:]), v)
 	}
 	return mw
+}
+
+// addTaken gives each core a strip of the figures, so that every sum has the same order on any number of them.
+func (r *Report) addTaken(mw, takenMW []float64) {
+	const strip, stripNs = 256, 20
+	dense.InRuns((len(mw)+strip-1)/strip, stripNs*len(takenMW), func(from, to int) {
+		from, to = from*strip, min(to*strip, len(mw))
+		for k, taken := range takenMW {
+			if taken != 0 && len(r.Bids.At(k).ShiftFactors) > 0 {
+				dense.AddScaled(mw[from:], taken, r.Bids.At(k).ShiftFactors[from:to])
+			}
+		}
+	})
 }
 
 // Converged reports whether the round that r answers may be the last, as far as
