@@ -211,7 +211,7 @@ func (x *exposure) sweep(e *effect) {
 		if k.shares != nil {
 			dense.AddScaled(held, 1/k.mwPerRad, k.shares[s.start[x.regionIndex]:][:len(held)])
 		} else if len(k.terms) > 0 {
-			dense.AddScaled(held, 1/k.mwPerRad, s.measureNear(k, s.signedTrail(k), x.regionIndex).shares[:len(held)])
+			dense.AddScaled(held, 1/k.mwPerRad, s.sharesAt(k, x.regionIndex)[:len(held)])
 		}
 		angles[i] = sparse.NewVector(make([]float64, in.paths.Nodes()), in.stiff)
 		if l, own := in.line(k.id); own {

@@ -63,6 +63,9 @@ func (c *Screener) doubts(p *Patch, lines, regions []int) (doubts []doubt) {
 // trailCells has the memory for the trails of one call of resolve. A screening would otherwise leave a gigabyte of those as garbage.
 var trailCells = sync.Pool{New: func() any { return new([]float64) }}
 
+// shareCells is the same for the shares that it finds.
+var shareCells = sync.Pool{New: trailCells.New}
+
 // resolve tries a finer bound on each doubt, and then works out the shares.
 func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 	s := c.skeleton
@@ -78,6 +81,9 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 	}
 	*kept = slices.Grow((*kept)[:0], 2*min(inDoubt, len(lines))*width)
 	free := (*kept)[:cap(*kept)]
+	near, nearShares := make([][]nearRegion, len(lines)), shareCells.Get().(*[]float64)
+	defer shareCells.Put(nearShares)
+	*nearShares = (*nearShares)[:0]
 	for _, d := range doubts {
 		j, there := d.regionIndex, s.trails[d.regionIndex]()
 		doubted := slices.DeleteFunc(d.lines, func(at int) bool {
@@ -117,19 +123,16 @@ func (c *Screener) resolve(p *Patch, lines []int, doubts []doubt) {
 			default:
 				sparse.Products(shares, trails[at], there.Of, d.shared)
 			}
-			c.keepIfNear(&p.watches[lines[at]], j, shares)
+			if reach := reachAmong(shares); !c.quiet(&p.watches[lines[at]], float64(reach), j) {
+				near[at] = append(near[at], nearRegion{index: int32(j), reach: reach, first: int32(len(*nearShares))})
+				*nearShares = append(*nearShares, shares...)
+			}
 		}
 	}
-}
-
-// keepIfNear takes a branch's shares at the ports of a region that is not yet on its list.
-func (c *Screener) keepIfNear(w *watch, regionIndex int, shares []float64) {
-	if reach := reachAmong(shares); !c.quiet(w, float64(reach), regionIndex) {
-		at := len(w.near)
-		for at > 0 && int(w.near[at-1].index) > regionIndex {
-			at--
+	for at, added := range near {
+		if added != nil {
+			s.renew(&p.watches[lines[at]], added, *nearShares)
 		}
-		w.near = slices.Insert(w.near, at, nearRegion{index: int32(regionIndex), reach: reach, shares: slices.Clone(shares)})
 	}
 }
 

@@ -328,7 +328,7 @@ func (t *trip) carriedBy(l *branch) []float64 {
 			shares[i] = FlowAt(k.terms, sparse.Plain(l.shares)) / k.mwPerRad
 		default:
 			if trail == nil {
-				trail = s.signedTrail(l)
+				trail = s.signedTrail(l, nil)
 			}
 			shared := s.trails[l.regionIndex]().Shared(s.trails[k.regionIndex](), nil)
 			shares[i] = sparse.Product(trail, s.trail(k, nil), shared) / k.mwPerRad

@@ -154,6 +154,7 @@ func (c *Screener) inherit(before *Screener) {
 				continue
 			}
 			now.near, now.quietMW = slices.DeleteFunc(was.near, func(n nearRegion) bool { return changed[n.index] }), was.quietMW
+			now.shares = was.shares
 			for k := range now.near {
 				n := &now.near[k]
 				change := float32(drift*w.sway[n.index] + staleMargin)
@@ -176,11 +177,8 @@ func (s *Skeleton) straddles(regionIndex int) bool {
 	return slices.ContainsFunc(ports, func(bus int) bool { return s.piece[bus] != s.piece[ports[0]] })
 }
 
-// staleSharesRuleOut reports whether none of a region's outages can take a line's flow over a floor. shares is scratch space.
+// staleSharesRuleOut reports whether none of a region's outages can take a line's flow over a floor. It takes the entry's shares, by bus.
 func (c *Screener) staleSharesRuleOut(line *branch, flowMW, floorMW float64, n *nearRegion, outages []ranked, shares []float64) bool {
-	for k, bus := range c.skeleton.ports[n.index] {
-		shares[bus] = n.shares[k]
-	}
 	movedMW := 0.0
 	for _, k := range outages {
 		if restMW := float64(n.reach) * k.strengthMW; restMW <= lookShare*(floorMW-math.Abs(flowMW)) {
@@ -202,27 +200,33 @@ func (c *Screener) staleSharesRuleOut(line *branch, flowMW, floorMW float64, n *
 }
 
 // refresh works out a stale entry of a line's list. It takes and returns the line's signed trail, which may be nil at first.
-func (s *Skeleton) refresh(line *branch, trail []float64, n *nearRegion) []float64 {
+func (s *Skeleton) refresh(line *branch, trail []float64, w *watch, n *nearRegion) []float64 {
 	if trail == nil {
-		trail = s.signedTrail(line)
+		trail = s.signedTrail(line, nil)
 	}
-	*n = s.measureNear(line, trail, int(n.index))
+	shares := w.shares[n.first:][:len(s.ports[n.index])]
+	s.measureShares(shares, line, trail, int(n.index))
+	*n = nearRegion{index: n.index, reach: reachAmong(shares), first: n.first}
 	return trail
 }
 
-func (s *Skeleton) signedTrail(line *branch) []float64 {
-	return s.trails[line.regionIndex]().Sign(s.trail(line, nil))
+func (s *Skeleton) signedTrail(line *branch, scratch []float64) []float64 {
+	return s.trails[line.regionIndex]().Sign(s.trail(line, scratch))
 }
 
-// measureNear takes a line's signed trail, and the index of a region.
-func (s *Skeleton) measureNear(line *branch, trail []float64, regionIndex int) nearRegion {
+// sharesAt returns a line's at the ports of the region at an index.
+func (s *Skeleton) sharesAt(line *branch, regionIndex int) []float64 {
+	scratch, giveBack := s.borrow()
+	defer giveBack()
+	byPort := make([]float64, len(s.ports[regionIndex]))
+	s.measureShares(byPort, line, s.signedTrail(line, scratch), regionIndex)
+	return byPort
+}
+
+// measureShares sets a line's at the ports of the region at an index. It takes the line's signed trail.
+func (s *Skeleton) measureShares(byPort []float64, line *branch, trail []float64, regionIndex int) {
 	there := s.trails[regionIndex]()
-	n := nearRegion{index: int32(regionIndex), shares: make([]float64, len(there.Of))}
-	if len(n.shares) > 0 {
-		sparse.Products(n.shares, trail, there.Of, s.trails[line.regionIndex]().Shared(there, nil))
-		n.reach = reachAmong(n.shares)
-	}
-	return n
+	sparse.Products(byPort, trail, there.Of, s.trails[line.regionIndex]().Shared(there, nil))
 }
 
 // loose reports whether the allowance for switching is more of an entry's reach than one grade is.
@@ -243,7 +247,7 @@ func (f *Flow) refreshFeared(topsMW []float32, flows [][]carried) {
 			roomMW := f.briefedRoomMW(p, i, flows)
 			for k := range near {
 				if n := &near[k]; n.loose() && float64(n.reach*topsMW[n.index]) > roomMW {
-					trail = c.skeleton.refresh(&p.branches[i], trail, n)
+					trail = c.skeleton.refresh(&p.branches[i], trail, &p.watches[i], n)
 				}
 			}
 		}
