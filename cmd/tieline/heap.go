@@ -57,9 +57,9 @@ func sizeAgentHeap(agents int) (started func(*pool.Roster)) {
 }
 
 // sizeReplicaHeap does the same for a replica, which keeps about 100 kB for each agent.
-// It may take four times that, down to twice in a pool of 6,000.
+// It may take four times that, but thousands of agents get no more garbage than 1,700 do.
 func sizeReplicaHeap(r *pool.Roster) {
-	const bytesPerAgent = 300_000
+	const bytesPerAgent, mostBytes = 300_000, 2 * mostGarbageBytes
 	agents := len(r.Agents)
-	garbage{min(max(600_000/agents, 100), 300), max(agents*bytesPerAgent, garbageBytes(r))}.allow()
+	garbage{min(max(600_000/agents, 100), 300), max(min(agents*bytesPerAgent, mostBytes), garbageBytes(r))}.allow()
 }

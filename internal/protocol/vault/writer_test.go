@@ -24,3 +24,17 @@ func TestAWritersBeatIsHowLongAMajorityTookOverItsLastNote(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriterAmongThousandsWaitsLongerBeforeItHasThemAllWoken(t *testing.T) {
+	note, sent := Stamp{Run: 1, Seq: 2}, time.Unix(1e9, 0)
+	for agents, beats := range map[int]time.Duration{400: 1, 2000: 4, 60_000: 8} {
+		w := &Writer{cfg: &Config{Replicas: []int{1, 2, 3}, Regions: make([]int, agents), Beat: time.Second}}
+		w.run = run{note: note, calm: pace{sent}, replicas: map[int]*answers{1: {has: note}, 2: {has: note}, 3: {}}}
+		w.count(sent.Add(beats*time.Second - 1))
+		early := w.settle
+		w.count(sent.Add(beats * time.Second))
+		if early || !w.settle {
+			t.Errorf("among %d agents it asks to settle before %d beats: %t, and then: %t", agents, beats, early, w.settle)
+		}
+	}
+}
