@@ -74,7 +74,7 @@ None of the honest intervals in [fewer-rounds](fewer-rounds.md) needed it. A pri
 ## Still open
 
 - A region's absurd figures make a solve [several times longer](central-solve.md#results), and the sum does not count that, nor long briefs. Briefs would fit 60 s only if the pool hurried at 14.45 s, which would send slow cold starts to this solve.
-- With 4,000 regions the copies' surveys take 70 s of processor time, and `LongestSolve` goes by buses alone.
+- Among [thousands of regions](thousands-of-regions.md#the-central-solve) with a series capacitor, the copies' surveys still grow with the square of the pool. `LongestSolve` allows for that.
 - At 60 s, a cold start that is still in its rounds at 20 s is sent to this solve, though its rounds might end sooner.
 
 ## What a liar might try

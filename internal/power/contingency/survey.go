@@ -192,16 +192,17 @@ func (v *Survey) count(n *Count, bridge, screened bool, factor float64, swingOf 
 // at least 1. own has its index, if it is among the lines. Its loss magnifies the rounding of an output by that times its factor.
 func (v *Survey) swing(k *branch, own []int) float64 {
 	s, shares := v.skeleton, k.shares
-	if shares == nil {
-		shares = make([]float64, len(v.angles))
-		if k.tie {
-			shares = make([]float64, s.buses())
-			for _, t := range k.terms {
-				dense.AddScaled(shares, t.MWPerRad, v.x.of[t.Bus])
-			}
-		} else {
-			v.fillShares(shares, k)
+	if shares == nil && k.tie {
+		scratch, giveBack := s.borrow()
+		defer giveBack()
+		shares = scratch
+		clear(shares)
+		for _, t := range k.terms {
+			dense.AddScaled(shares, t.MWPerRad, v.x.of[t.Bus])
 		}
+	} else if shares == nil {
+		shares = make([]float64, len(v.angles))
+		v.fillShares(shares, k)
 	}
 	boundary := shares
 	if k.shares != nil || k.tie {
@@ -210,8 +211,10 @@ func (v *Survey) swing(k *branch, own []int) float64 {
 	// A branch's shares are the prices that a shadow price of -1 on it would make.
 	inner := v.inside.interior.Prices(boundary[:len(v.inside.equivalent.Buses)], own, []float64{-1})
 	low, high := slices.Min(inner), slices.Max(inner)
-	if len(shares) > 0 {
-		low, high = min(low, slices.Min(shares)), max(high, slices.Max(shares))
+	for _, share := range shares {
+		if !(low <= share && share <= high) { // which is rare, and so far quicker than min and max
+			low, high = min(low, share), max(high, share)
+		}
 	}
 	return max(1, max(high, 0)-min(low, 0))
 }

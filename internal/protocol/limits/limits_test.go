@@ -227,3 +227,13 @@ func TestTheSumAllowsForLongBriefs(t *testing.T) {
 		t.Error("the sum leaves briefs only", left)
 	}
 }
+
+func TestThousandsOfRegionsGetTimeForTheirSurveysWithinThePeriod(t *testing.T) {
+	few, crowd := withBuses(80_000), withBuses(80_000)
+	crowd.Agents, crowd.Settings.PeriodMs = make([]*pool.Member, 4000), (5 * time.Minute).Milliseconds()
+	crowd.Settings.DeadlineMs = limits.DefaultDeadline(crowd).Milliseconds()
+	timing := limits.TimingOf(crowd)
+	if !addsUp(timing) || timing.LongestSolve() < limits.TimingOf(few).LongestSolve()+7*time.Second {
+		t.Errorf("a solve has %v of a deadline of %v", timing.LongestSolve(), timing.Deadline)
+	}
+}

@@ -21,5 +21,8 @@ func solveTime(settings pool.Settings, r *pool.Roster) time.Duration {
 	if !settings.Market.Contingencies.On() {
 		return buses * perBus
 	}
-	return buses * (perBus + buses*perPairOfBuses)
+	// Beside a series capacitor, each region's survey solves on the whole skeleton. The figures above include 400 of those.
+	const perBusAndRegion, regionsIncluded = 25 * time.Nanosecond, 400
+	regions := time.Duration(max(len(r.Agents)-regionsIncluded, 0))
+	return buses * (perBus + buses*perPairOfBuses + regions*perBusAndRegion)
 }
