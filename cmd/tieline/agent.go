@@ -100,6 +100,7 @@ func runAgents(cmd *cobra.Command, dirs []string, waitForInputs bool, flags *nod
 	if err != nil {
 		return err
 	}
+	pageAgents(len(parties))
 	started(agents.Pool().Current())
 	log.Info("started", "agents", len(parties), "api", fmt.Sprint(agents.APIAddr()))
 	return flags.await(agents, hangups, log)

@@ -51,6 +51,7 @@ func runCoordinator(cmd *cobra.Command, dir, listen string, flags *nodeFlags) er
 	if err != nil {
 		return err
 	}
+	pageReplica(len(replica.Pool().Current().Agents))
 	sizeReplicaHeap(replica.Pool().Current())
 	log = log.With("self", party.Config.Party.String())
 	if party.Config.API != "" {

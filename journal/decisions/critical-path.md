@@ -4,7 +4,7 @@
 The limit for the median is 0.65 s, and for processor time 5 s.
 
 **The choice.** No trip and no signature is gone. Work that nobody waits for has left the loops, the disk and the moments at which the rounds need those.
-Such an interval now takes 0.69 s, and one of two rounds 0.54. **The limits for the median of a day with shortages, for processor time and for signatures are still missed.**
+Such an interval then took 0.69 s, and one of two rounds 0.54. [Hiding work under the wire](#hiding-work-under-the-wire) brought those to 0.64 and 0.49. **The limits for the median of a day with shortages, for processor time and for signatures are still missed.**
 
 Times are from a quiet virtual machine with 32 cores and one disk, at 40 ms. They are medians of five to eight intervals, not judged. Runs of one build differed by about 0.03 s.
 The solver and the bids changed meanwhile too.
@@ -55,7 +55,7 @@ The kernel has 2.4 s, for 19,000 messages and six syncs for each agent. Signatur
 Half would take fewer parties checking each thing, which is the product.
 
 **A round's signatures** take 19 to 20 ms, against 5. Two pairings with their sums are 3.2, and signing 1.8. The 400 reports take 32 ms on one core, and yet 13 to 15 on 32.
-So the floor is 6 ms. We had put the rest down to waking idle cores. But with all of them kept awake it was 13, and no lock is contended. We have not found the cause, which may be why the audit takes 16 ms too.
+So the floor is 6 ms. The rest is [where the kernel puts threads that wake](#why-32-cores-are-no-quicker-than-three).
 [Batches and expanded keys](processor-time.md) were built before, and save a third at most. In a drill the reports are spread out, and the leader starts 3 to 11 ms after the last.
 
 **Trips.** Each of the 13 serves a promise. An agent may not answer before the certificate, and it confirms only after the receipts, which notices need.
@@ -71,3 +71,48 @@ So the floor is 6 ms. We had put the rest down to waking idle cores. But with al
 | Agents collect four times as often. | A fifth of the page faults, and the same time. |
 | Two threads for ten agents, not four. | Less processor time, but the opening took 65 ms. |
 | Files made in advance, and `fdatasync`. | 400 syncs take 14 to 17 ms, against 13 to 15 for appending with no mark to write. |
+
+## Hiding work under the wire
+
+These are from the same kind of machine and one grid, whose calm intervals were played with a record and not judged. Each figure is one run's median.
+Whole runs of one build differ by up to 0.09 s, so a step's time says more than the total.
+
+| design | its own step, ms | three rounds, s | cold, s | processor, s | |
+| --- | --- | --- | --- | --- | --- |
+| `bcb9bcbe` | | 0.65, 0.68, 0.74 | 1.82, 1.86, 2.32 | 8.1, 8.9, 9.7 | |
+| [An agent works out its answer](../../internal/protocol/agent/ahead.go) while its certificate is on the way. | two answers: 32 to 48, now 17 to 23 | | | | kept |
+| The newest outcome is encoded from memory, and a client writes it out beside its check. | reading: 19 to 39, now mostly 12 to 15 | | | | kept |
+| A region's part of the copies is measured once, not for each reader. | none seen | | | 0.1 at most, by profile | kept |
+| those three together | | 0.62, 0.66, 0.66, 0.67, 0.71 | 1.73, 1.80, 1.80, 1.86, 2.29 | 7.9, 8.3, 8.7, 8.8, 10.0 | |
+| and [huge pages](../../cmd/tieline/pages_linux.go) under the heap | | 0.64, 0.66 | 1.55, 1.62 | 8.1, 8.6 | kept |
+| and [one witness tells each agent](critical-path/one-teller.patch) of the vouch and the receipts | 1,200 fewer messages | 0.61, 0.63 | 1.57, 1.57 | 7.5, 7.6 | lost |
+| or a replica's threads have time slices of 0.1 ms | none seen | 0.63, 0.64 | 1.67, 1.71 | 7.8, 7.9 | lost |
+| or the agents' threads too | | 0.65, 0.66 | 1.61, 1.64 | 8.9, 8.9 | lost |
+| or each thread of a replica is pinned to a core | the leader's: 119 and 134, now 117 and 133 | 0.61, 0.63 | 1.58, 1.61 | 7.4, 7.8 | lost |
+
+The last three were set from outside, with `sched_setattr` and `sched_setaffinity`. Pinning made intervals of two rounds take 0.53 and 0.62 s, against 0.49, and would do harm on a shared machine.
+With one teller, a witness that fails or withholds makes half of the agents wait for a repeat, and the gain is no more than runs differ by.
+The first way of asking for huge pages made one large allocation, and took 60 MB more in each process of agents.
+
+**Thinking ahead does not act on an update.** The step is taken on a fork of the optimiser, and nothing that is signed, sent or stored depends on it until that very header is certified.
+A leader gains one wasted step for each report, of a region of up to 2,000 buses, on a skeleton that was certified before. It might time that step.
+
+### Why 32 cores are no quicker than three
+
+It is not the signatures, the allocator or a lock. 400 goroutines that only hash, for about as long as the reports take, need 11 ms too. They ran on 7 cores, and only 11 threads ever began.
+Go wakes its threads in a chain, each waking the next. This kernel is started with `sched_vcpu_pack`, and seems to put a thread that wakes on a core that is in use, where it and the chain wait.
+With each thread pinned the same work took 4 ms, on 17 cores. Short time slices changed nothing.
+The other steps of a round's signatures come to 4.5 ms, so 5 is out of reach on this processor while the leader checks reports before it solves.
+
+### Not built
+
+| option | why |
+| --- | --- |
+| Solve while the reports' signatures are checked. | The benchmark would gain, but a pool 1 or 2 ms, since jitter spreads the reports. Unverified reports would be a second way in. |
+| Send the copies before the audit, and the header after it. | The vouch and the agents' syncs then decide, which leaves about 10 ms for a new kind of message. |
+| An agent stores its ballot ahead, and its piece after it seals. | About 12 ms on a shared disk, but a seal could then exist whose piece is on no disk. |
+| An agent shows the final header before it checks the dispatch. | It could hide the countersignature's hop of 12 ms. But lateness counts from a quorum's showing, so honest checks would be charged. |
+| A client fetches the dispatch while it is being confirmed. | Under 10 ms are left to gain, and the API would serve prices that may never be saved. |
+
+**Processor time stays near 8 s.** In a profile of 8.7, the agents have 4.7: syncs 0.5, the runtime's threads 0.55, links 0.65, the final check and seal 0.45, inputs and the vault 0.7, BLS 0.4 and their steps 0.45.
+The replicas have 3.9: reading and checking messages 1.0, screening and dispatches 0.9, their loops 0.7, solves 0.5 and garbage 0.3. No message or sync was found that is both large and needless.
