@@ -129,7 +129,7 @@ def crowd(bench: Bench) -> Iterator[None]:
 
 
 def hardship(bench: Bench) -> Iterator[None]:
-    """ACTIVSg70k with faults, against the same intervals without them; on thin lines; and with a vast hostile region."""
+    """ACTIVSg70k with faults, against the same intervals without them; on thin lines; and with a hostile region."""
     struck = {2: "a lost replica", 3: "a liar", 5: "largest region cut off"}
     clean, faulty, thin, hostile = [], [], [], []
     for workload in target(bench, "activsg70k"):
