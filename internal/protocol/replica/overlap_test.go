@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/protocol/limits"
+	"tieline.dev/tieline/internal/protocol/rounds"
+)
+
+// sentEarly returns a leader whose dispatch leaves out a region that is only missing.
+func sentEarly(t *testing.T) (*bench, *leader, *rounds.Round) {
+	b := readyWithout(t, 3).wait(1500 * time.Millisecond)
+	b.report() // the others stay in touch
+	final := b.wait(1200 * time.Millisecond).close().run.Final()
+	b.countersigns(final)
+	l, rd := b.newLeader(), b.it.roundStore.Find(final.Header.Digest())
+	l.round, l.early = rd, rd
+	return b, l, rd
+}
+
+func (l *leader) vouches(rd *rounds.Round) bool {
+	l.out.Send = nil
+	l.vouch(rd)
+	return len(l.out.Send) > 0
+}
+
+func TestALeaderVouchesOnlyOnceThePatienceIsUp(t *testing.T) {
+	b, l, rd := sentEarly(t)
+	if b.wait(1500 * time.Millisecond); l.vouches(rd) || l.hopeless(rd) {
+		t.Fatal("it must neither vouch nor give up while it waits")
+	}
+	b.report()
+	if b.wait(1500 * time.Millisecond); !l.vouches(rd) || l.vouches(rd) || l.hopeless(rd) {
+		t.Fatal("it must vouch once, and then give the agents time to sign")
+	}
+	if b.wait(2 * limits.Retry); !l.vouches(rd) {
+		t.Error("it does not repeat a vouch that may have been lost")
+	}
+}
+
+func TestALeaderGivesUpADispatchThatTheMissingRegionHasOvertaken(t *testing.T) {
+	b, l, rd := sentEarly(t)
+	b.it.register.Heard(2, b.clock.Running)
+	if b.wait(2 * limits.LongGrace); !l.hopeless(rd) || l.vouches(rd) {
+		t.Error("the dispatch outlasts the region's return")
+	}
+}
+
+func TestALeaderVouchesForNoOtherRound(t *testing.T) {
+	b := ready(t).close()
+	b.countersigns(b.run.Final())
+	for _, rd := range b.it.roundStore.All() {
+		unsigned := rounds.NewStore(b.it.roster).Add(&rd.Header, 0)
+		unsigned.Body = rd.Body
+		if b.newLeader().vouches(unsigned) {
+			t.Errorf("it vouches for round %d", rd.Header.Round)
+		}
+	}
+}
+
+func TestOnlyOneSmallDispatchGoesOutEarly(t *testing.T) {
+	b, l, rd := sentEarly(t)
+	for _, c := range []struct {
+		missing, may bool
+		early        *rounds.Round
+		copyBytes    int
+	}{{true, true, nil, 10_000}, {false, false, nil, 10_000}, {true, false, rd, 10_000}, {true, false, nil, 200_000}} {
+		l.overlap.missing, l.early = c.missing, c.early
+		if l.maySendEarly(&draft{body: rd.Body, roster: b.it.roster, copyBytes: []int{c.copyBytes}}) != c.may {
+			t.Errorf("missing: %t, the second: %t, %d bytes: it should say %t", c.missing, c.early != nil, c.copyBytes, c.may)
+		}
+	}
+}
