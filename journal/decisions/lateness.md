@@ -44,7 +44,7 @@ interval's opening and ending, it was 4,860 before, and is 4,100 to 4,400. The c
 Ordinary rounds now go without a region that is *missing*, and every replica makes the dispatch meanwhile. The patience and the short wait are as they were. In the simulator, at 40 ms, the first interval of an absence takes 5.28 s, and later ones 1.78.
 With 40 agents and 9,000 buses under N-1, on four cores, it was 5.64 s and then 2.05 to 2.18, and the judge passed each. The opening and the wait are the floor, and what follows is the final and the confirming round.
 
-We first meant to send the dispatch out early too, and hold back only its certificate. That would save two round trips more. But of three replicas the leader's header and one lying witness are a majority, and that witness could have saved it at once.
+We first meant to send the dispatch out early too, and hold back only its certificate. That would save two round trips more. But of three replicas the leader's header and one lying witness are a majority, and that witness could have saved it at once. [The leader's vouch](fault-rows.md) later made that safe.
 
 A region counts as missing only after half the patience, so that a restart or a lost link changes nothing. We forgot the agent whose own clock rules the interval out, which then cost more than a silent one. A long test showed that, and it is missing too.
 

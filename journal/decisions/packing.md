@@ -40,6 +40,18 @@ Packing changes no signed byte and no state machine. Nor can a receiver lack wha
 
 A party packs if it is told that its line is under 1,000 Mbit/s, as does an agent that is told nothing, and either end once the other has.
 
+## The result
+
+These are six warm intervals of two to four rounds, on 32 quiet cores, at 40 ms and with no loss. There was one run of each.
+
+| mean seconds | open lines | 10 and 100 Mbit/s | the slowest of those |
+| --- | --- | --- | --- |
+| before | 0.69 | 0.98 | 1.36 |
+| packed | 0.61 | 0.80 | 1.13 |
+
+Nothing is packed on open lines, so that column shows the noise, and the gain is from 0.09 to 0.18 s. Of the 0.2 s that is left, the rounds have 0.09, the copies 0.06, committing and reading 0.03, and the opening 0.02.
+Packed, three rounds still hold a replica's line for about 0.25 s, mostly with hashes, signatures and fresh figures.
+
 ## What a liar might try
 
 - **A few bytes that unpack to many.** A chunk's length is known before it is read, and every limit on size and rate counts unpacked bytes.

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -121,6 +122,8 @@ func TestPiecesThatMakeNoChunkEndTheLink(t *testing.T) {
 		"too many new bytes":    {5, 1, 2, 3, 4, 5},
 		"a copy past the end":   {1, 9, 2*4 + 1, 1, 0},
 		"a copy from before":    {1, 9, 2*3 + 1, 2, 0},
+		"a count that wraps":    binary.AppendUvarint(nil, 1<<63),
+		"no last count":         {1, 9, 2*3 + 1, 1},
 		"no distance":           {1, 9, 2 * 3, 0},
 		"more after the chunk":  {4, 1, 2, 3, 4, 0},
 		"longer than any chunk": make([]byte, maxPackedBytes+1),
@@ -132,6 +135,19 @@ func TestPiecesThatMakeNoChunkEndTheLink(t *testing.T) {
 			_, err := server.Receive()
 			wantError(t, err, ErrMalformed)
 		})
+	}
+}
+
+func TestAChunkThatIsCutShortIsNoFrameAndNoLiePackedOrNot(t *testing.T) {
+	header := appendHeader(nil, packed|firstChunk, 4)
+	for _, record := range [][]byte{appendHeader(nil, firstChunk, 4), header, append(slices.Clone(header), 0, 5)} {
+		client, server, _ := pair(t, Limits{})
+		go func() {
+			client.conn.Write(record)
+			client.Close()
+		}()
+		_, err := server.Receive()
+		wantError(t, err, io.EOF)
 	}
 }
 

@@ -37,6 +37,9 @@ func TestALeaderVouchesOnlyOnceThePatienceIsUp(t *testing.T) {
 	if b.wait(2 * limits.Retry); !l.vouches(rd) {
 		t.Error("it does not repeat a vouch that may have been lost")
 	}
+	if l.withholdsVouch(rd) {
+		t.Error("it would wait for ever for agents that do not sign")
+	}
 }
 
 func TestALeaderGivesUpADispatchThatTheMissingRegionHasOvertaken(t *testing.T) {
@@ -44,6 +47,14 @@ func TestALeaderGivesUpADispatchThatTheMissingRegionHasOvertaken(t *testing.T) {
 	b.it.register.Heard(2, b.clock.Running)
 	if b.wait(2 * limits.LongGrace); !l.hopeless(rd) || l.vouches(rd) {
 		t.Error("the dispatch outlasts the region's return")
+	}
+}
+
+// The region was out when the dispatch was made, and has returned too late to undo it.
+func TestALeaderVouchesAtOnceForADispatchThatWasNotEarly(t *testing.T) {
+	_, l, rd := sentEarly(t)
+	if l.early = nil; !l.vouches(rd) {
+		t.Error("no agent may sign")
 	}
 }
 
