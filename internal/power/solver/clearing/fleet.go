@@ -11,8 +11,9 @@ import (
 
 // A fleet is an auction's plants. Their members are among its offers, but in none of its lists of those.
 type fleet struct {
-	plants, awakePlants, listedPlants []*plant
-	changedPlants                     []*plant // since the factor had their modes
+	plants, listedPlants []*plant
+	awakePlants          []*plant // and the listed ones that rest
+	changedPlants        []*plant // since the factor had their modes
 
 	unsettled bool // the plants are not yet at their offers' lifts
 
@@ -111,17 +112,18 @@ func (a *auction) reportPlants() {
 
 // restPlants is for some that are not listed.
 func (a *auction) restPlants(plants []*plant) {
+	plants = slices.DeleteFunc(slices.Clone(plants), (*plant).isResting)
 	eachPlant(plants, (*plant).rest)
 	for _, p := range plants {
 		a.problem.Work += p.work(1)
 	}
-	a.awakePlants = slices.DeleteFunc(a.awakePlants, (*plant).isResting)
+	a.awakePlants = slices.DeleteFunc(a.awakePlants, (*plant).sleeps)
 }
 
 // wakePlants is for some that rest.
 func (a *auction) wakePlants(plants []*plant) {
+	a.awakePlants = append(a.awakePlants, plantsWhere(plants, (*plant).sleeps)...)
 	a.followEach(plants, (*plant).wake)
-	a.awakePlants = append(a.awakePlants, plants...)
 }
 
 func (a *auction) wakeAllPlants() { a.wakePlants(plantsWhere(a.plants, (*plant).isResting)) }
@@ -150,13 +152,19 @@ func (a *auction) movePlants(plants []*plant, length float64) {
 	a.followEach(plants, func(p *plant) int { return p.follow(length, nil) })
 }
 
-// moveSearched is movePlants for those of the last search. Most stay on the stretch that it found.
+// moveSearched is movePlants for those of the last search. Most stay on the stretch that it found. Their columns must not have travelled yet.
 func (a *auction) moveSearched(plants []*plant, length float64) {
 	a.followEach(plants, func(p *plant) int {
-		if p.reach <= length {
+		switch {
+		case p.reach <= length && p.resting:
+			events := p.wake()
+			p.takeMoves()
+			return events + p.follow(length, nil)
+		case p.reach <= length:
 			return p.follow(length, nil)
+		case !p.resting:
+			p.slide(length)
 		}
-		p.slide(length)
 		return 0
 	})
 }
@@ -173,7 +181,7 @@ func (a *auction) followEach(plants []*plant, follow func(*plant) (events int)) 
 
 // eachPlant's calls run side by side.
 func eachPlant(plants []*plant, do func(*plant)) {
-	const plantNs = 120
+	const plantNs = 60
 	dense.InRuns(len(plants), plantNs, func(from, to int) {
 		for _, p := range plants[from:to] {
 			do(p)
@@ -183,6 +191,9 @@ func eachPlant(plants []*plant, do func(*plant)) {
 
 // work is that of following the plant through so many events.
 func (p *plant) work(events int) int64 {
+	if p.resting && events == 0 {
+		return int64(glanceWork * len(p.terms))
+	}
 	size := len(p.modes)/(len(p.members)+1) + len(p.rooms)
 	return int64((1+2*events)*memberWork*len(p.members) + len(p.modes) + events*size*size*len(p.members))
 }
@@ -190,6 +201,13 @@ func (p *plant) work(events int) int64 {
 // aimPlants begins a search. It returns the response of those that stay on their present stretches throughout.
 func (a *auction) aimPlants(plants []*plant, longest float64) (response float64) {
 	eachPlant(plants, func(p *plant) {
+		if !p.resting && !p.hasModes() && p.events == 0 && p.listed {
+			p.rest()
+		}
+		if p.resting {
+			p.response, p.reach = 0, p.guards.reach()
+			return
+		}
 		p.takeMoves()
 		p.response = p.aim()
 		p.reach, _ = p.next(noEvent)
@@ -209,7 +227,7 @@ func (a *auction) aimPlants(plants []*plant, longest float64) (response float64)
 // searchPlants gives a search a ramp for each stretch of the others that its step could reach. Each uses up the gain just as its plant
 // does there. It follows ever more plants beyond their present stretches, the soonest first, until no step that reaches another would pay.
 // pays says whether the gain is not yet used up at a length. It returns the longest step that is left.
-func (a *auction) searchPlants(longest float64, add func(...ramp), pays func(length float64) bool) float64 {
+func (a *auction) searchPlants(gain, longest float64, add func(...ramp), pays func(length float64) bool) float64 {
 	reaches, present := make([]float64, len(a.firsts)), make([]ramp, 0, len(a.firsts))
 	for n, p := range a.firsts {
 		reaches[n], present = p.reach, appendStretch(present, 0, p.reach, p.response)
@@ -224,9 +242,9 @@ func (a *auction) searchPlants(longest float64, add func(...ramp), pays func(len
 		if to > from && to < longest && !pays(to) {
 			longest = to
 		}
-		for _, t := range dense.MapRuns(len(plants), trialNs, func(from, to int) trial { return tryPlants(plants[from:to], longest) }) {
+		for _, t := range dense.MapRuns(len(plants), trialNs, func(from, to int) trial { return tryPlants(plants[from:to], gain, longest) }) {
 			add(t.stretches...)
-			a.problem.Work += t.work
+			a.problem.Work, longest = a.problem.Work+t.work, min(longest, t.longest)
 		}
 		from = to
 	}
@@ -244,23 +262,36 @@ func appendStretch(list []ramp, start, length, response float64) []ramp {
 type trial struct {
 	stretches []ramp
 	work      int64
+	longest   float64 // no step that is longer can pay
 }
 
 const trialNs = 700 // for each plant
 
 var sparePlants = sync.Pool{New: func() any { return new(plant) }}
 
-func tryPlants(plants []*plant, longest float64) (t trial) {
-	spare := sparePlants.Get().(*plant)
+// tryPlants follows each until it has used up twice the gain by itself.
+func tryPlants(plants []*plant, gain, longest float64) trial {
+	t, spare := trial{longest: longest}, sparePlants.Get().(*plant)
 	defer sparePlants.Put(spare)
 	for _, p := range plants {
+		if p.reach >= t.longest {
+			continue
+		}
 		p.copyTo(spare)
-		present := true
-		t.work += p.work(spare.follow(longest, func(start, length, response float64) {
-			if !present {
-				t.stretches = appendStretch(t.stretches, start, length, response)
+		if p.resting {
+			t.work += spare.work(spare.wake())
+			spare.takeMoves()
+		}
+		present, left := true, 2*gain
+		t.work += spare.work(spare.follow(t.longest, func(start, length, response float64) bool {
+			if !present && response > 0 {
+				t.stretches, left = appendStretch(t.stretches, start, length, response), left-response*length
+			}
+			if left < 0 {
+				t.longest = min(t.longest, start+length)
 			}
 			present = false
+			return left >= 0
 		}))
 	}
 	return t
@@ -270,6 +301,9 @@ func tryPlants(plants []*plant, longest float64) (t trial) {
 func (a *auction) enlistPlants(plants []*plant) {
 	var offers []*offer
 	for _, p := range plants {
+		if p.sleeps() {
+			a.awakePlants = append(a.awakePlants, p)
+		}
 		if !p.listed {
 			p.listed, a.listedPlants = true, append(a.listedPlants, p)
 			for _, v := range p.members {
@@ -300,6 +334,8 @@ func plantsWhere(plants []*plant, is func(*plant) bool) (some []*plant) {
 }
 
 func (p *plant) isResting() bool { return p.resting }
+
+func (p *plant) sleeps() bool { return p.resting && !p.listed }
 
 func (p *plant) hasModes() bool { return len(p.modes) > 0 }
 

@@ -7,6 +7,7 @@ import (
 
 // A plant that has no mode stays as it is while its prices move, until a member's margin or a full room's price comes to zero.
 // Each of those follows a few columns' prices along a straight line. So the plant can rest behind some guards: see rest.go.
+// It does so even while it is listed, since its guards take a tenth of the time that its members do.
 
 // A guard says how far a weighted sum of columns' travels may rise before its plant must wake.
 type guard struct {
@@ -53,13 +54,13 @@ func (list guards) reach() float64 {
 			left, rate = left-float64(t.weight*t.column.travel), rate+float64(t.weight*t.column.move)
 		}
 		if rate > 0 && left < reach*rate {
-			reach = left / rate
+			reach = max(0, left) / rate
 		}
 	}
 	return reach
 }
 
-// rest is for a plant that has no mode, and whose amounts the auction's point has.
+// rest is for a plant that has no mode. Unless it is listed, the auction's point must have its amounts.
 func (p *plant) rest() {
 	p.resting = true
 	for i := range p.members {

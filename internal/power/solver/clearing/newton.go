@@ -114,7 +114,7 @@ func (a *auction) admit() bool {
 func (a *auction) advance(direction []float64, longest float64) {
 	p, prices := a.point, a.aimColumns(a.active, direction, nil)
 	length, blocker, _ := a.searchAll(direction, longest)
-	a.movePlants(a.awakePlants, length)
+	a.moveSearched(a.awakePlants, length)
 	for _, o := range a.awake {
 		if o.index < a.bids() {
 			o.lift += length * o.move

@@ -87,6 +87,8 @@ func sameList(a, b []float64) bool { return len(a) > 0 && len(a) == len(b) && &a
 
 func (o *offer) isLink() bool { return o.link != nil }
 
+func (o *offer) hasEffects() bool { return o.column.listed }
+
 func (o *offer) isResting() bool { return o.resting }
 
 func (o *ramp) takenMW() float64 { return o.takenAt(o.lift) }

@@ -301,14 +301,14 @@ func (p *plant) turn(event int) {
 }
 
 // follow moves the plant's prices by so many times its offers' moves, and returns how many events that took. It tells
-// stretch, unless that is nil, where each starts, its length and its response.
-func (p *plant) follow(length float64, stretch func(start, length, response float64)) (events int) {
+// stretch, unless that is nil, where each starts, its length and its response, and stops if that returns false.
+func (p *plant) follow(length float64, stretch func(start, length, response float64) bool) (events int) {
 	const eventsEach = 4 // far more than any but a hostile plant needs
 	for start, last := 0.0, noEvent; events < eventsEach*(len(p.members)+len(p.rooms)); events++ {
 		response := p.aim()
 		step, event := p.next(last)
-		if stretch != nil {
-			stretch(start, step, response)
+		if stretch != nil && !stretch(start, step, response) {
+			break
 		}
 		if event == noEvent || step > length {
 			p.slide(length)

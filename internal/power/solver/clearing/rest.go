@@ -122,7 +122,7 @@ func (a *auction) sleepers(length float64) []sleeper {
 	})
 	plants := dense.MapRuns(len(a.plants), guardsNs, func(from, to int) (list []sleeper) {
 		for _, p := range a.plants[from:to] {
-			if reach := p.guards.reach(); reach < length {
+			if reach := p.guards.reach(); reach < length && !p.listed {
 				list = append(list, sleeper{plant: p, reach: reach})
 			}
 		}

@@ -114,7 +114,6 @@ func (a *auction) shortlistPlants(near, far float64) (partial bool) {
 		}
 	}
 	a.keepPlants(func(p *plant) bool { return len(p.factored) > 0 || p.lastGap <= 2*near })
-	a.wakePlants(plantsWhere(joining, (*plant).isResting))
 	a.enlistPlants(joining)
 	a.restPlants(a.loosePlants())
 	return partial
@@ -181,6 +180,9 @@ func (s *sprint) step() bool {
 	}
 	s.moveSearched(s.listedPlants, length)
 	s.move(s.listed, s.listedPlants, length)
+	for _, c := range s.columns {
+		c.travel += float64(length * c.move)
+	}
 	s.shift(direction, length, blocker)
 	return true
 }
@@ -210,7 +212,7 @@ func (s *sprint) zerosBySlot() []float64 {
 // leap takes a step that is too long to trust to the shortlist.
 func (s *sprint) leap(direction []float64, longest, size float64) (known bool) {
 	s.problem.Work += s.surveyWork / 2
-	prices := s.aimColumns(s.active, direction, func(o *offer) bool { return o.column.listed })
+	prices := s.aimColumns(s.active, direction, (*offer).hasEffects)
 	length, blocker, near := s.searchAll(direction, longest)
 	dense.AddScaled(s.point.Prices, length, prices)
 	s.moveSearched(s.listedPlants, length)
@@ -236,7 +238,10 @@ func (s *sprint) catchUp() (moved, known bool) {
 		return false, true
 	}
 	s.problem.Work += s.surveyWork / 2
-	dense.AddScaled(s.point.Prices, 1, s.aimColumns(rows, changes, func(*offer) bool { return false }))
+	for _, c := range s.columns { // which have travelled with every step
+		c.move = 0
+	}
+	dense.AddScaled(s.point.Prices, 1, s.aimColumns(rows, changes, (*offer).hasEffects))
 	moved, known = s.moveUnlisted(1, s.wakeWithin(s.sleepers(nearMoves), 1))
 	if moved {
 		s.radius = s.drift * radiusShrink
@@ -279,7 +284,7 @@ func (s *sprint) move(offers []*offer, plants []*plant, length float64) {
 	byPlants := dense.MapRuns(len(plants), offerNs+columnNs(len(flowsMW)), func(from, to int) change {
 		c := change{flowsMW: make([]float64, min(to-from, 1)*len(flowsMW))}
 		for _, p := range plants[from:to] {
-			for i := range p.members {
+			for i := 0; i < len(p.members) && !p.resting; i++ {
 				v := &p.members[i]
 				c.add(v.mw-v.countedMW, v.column)
 				v.countedMW = v.mw

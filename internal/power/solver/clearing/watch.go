@@ -125,7 +125,9 @@ func (a *auction) resetWatch() {
 	starts, guards, terms := make([][2]int, len(w.plants)), 0, 0
 	for k, p := range w.plants {
 		starts[k] = [2]int{guards, terms}
-		guards, terms = guards+len(p.guards), terms+len(p.terms)
+		if !p.listed {
+			guards, terms = guards+len(p.guards), terms+len(p.terms)
+		}
 	}
 	n := len(w.columns) + guards
 	w.guards, w.terms, w.step = resized(w.guards, guards), resized(w.terms, terms), resized(w.step, n+dense.RoughWidth)[:n]
@@ -138,7 +140,9 @@ func (a *auction) resetWatch() {
 	})
 	dense.InRuns(len(w.plants), guardsNs, func(from, to int) {
 		for k := from; k < to; k++ {
-			w.measureGuards(w.plants[k], starts[k][0], starts[k][1])
+			if !w.plants[k].listed {
+				w.measureGuards(w.plants[k], starts[k][0], starts[k][1])
+			}
 		}
 	})
 	for i := range a.active {
@@ -262,6 +266,7 @@ func (w *watch) due(share float32) (columns []int, shares []float64, squares flo
 func (s *sprint) listDue(due []int, shares []float64, batch int) bool {
 	w, share := &s.watch, nthLeast(slices.Clone(shares), batch)
 	var joining []*offer
+	var columns []*column
 	var plants []*plant
 	for n, k := range due {
 		switch {
@@ -269,26 +274,18 @@ func (s *sprint) listDue(due []int, shares []float64, batch int) bool {
 		case k >= len(w.columns):
 			plants = append(plants, w.dropGuards(k-len(w.columns))...)
 		default:
-			for _, o := range w.columns[k].next(w.after[k] > w.rise[k], batch/firstBatch) {
-				o.listed, joining = true, append(joining, o)
-			}
-			s.wake(w.columns[k], func(o *offer) bool { return o.listed })
-			w.measure(k)
+			columns, joining = append(columns, w.columns[k]), append(joining, w.columns[k].next(w.after[k] > w.rise[k], batch/firstBatch)...)
 		}
 	}
+	old := len(s.columns)
 	s.enlist(joining)
-	s.wakePlants(plants)
 	s.enlistPlants(plants)
-	missed := s.missedMoves()
-	for _, o := range joining {
-		o.lift += missed(o.column)
+	s.catchUpColumns(s.columns[old:])
+	for _, c := range columns {
+		s.wake(c, func(o *offer) bool { return o.listed })
+		w.moved[c.place] = 0
+		w.measure(int(c.place))
 	}
-	for _, p := range plants {
-		for i := range p.members {
-			p.members[i].move = missed(p.members[i].column)
-		}
-	}
-	s.movePlants(plants, 1)
 	return len(joining)+len(plants) > 0
 }
 
@@ -307,23 +304,18 @@ func (w *watch) dropGuards(k int) []*plant {
 	return []*plant{p}
 }
 
-// missedMoves returns a function that says how far a listed column's price has moved since the sprint last caught up.
-func (s *sprint) missedMoves() func(*column) float64 {
+// catchUpColumns is for some that have just been listed.
+func (s *sprint) catchUpColumns(columns []*column) {
 	changes, byLeft := s.zerosBySlot(), make([]float64, len(s.left))
 	for i := range s.active {
 		changes[s.active[i].slot] = s.active[i].unlisted
 	}
-	var last *column
-	var move float64
-	return func(c *column) float64 {
-		if c != last {
-			last, move = c, -dense.Dot(changes, c.effects)
-			effects(byLeft, s.problem, c.of, s.left)
-			for i, mw := range byLeft {
-				move -= s.left[i].unlisted * mw
-			}
+	for _, c := range columns {
+		c.travel -= dense.Dot(changes, c.effects)
+		effects(byLeft, s.problem, c.of, s.left)
+		for i, mw := range byLeft {
+			c.travel -= s.left[i].unlisted * mw
 		}
-		return move
 	}
 }
 
