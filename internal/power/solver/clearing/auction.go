@@ -1,6 +1,8 @@
 package clearing
 
 import (
+	"math"
+
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -53,7 +55,8 @@ type auction struct {
 
 	// A row stays out unless it is breached by admitMW, and a breach under noiseMW may be only rounding. Both fall in polish.
 	admitMW, noiseMW float64
-	exact            bool // lifts are measured with all their digits, which the first pass does without
+	clearedToMW      float64 // the worst breach, if nothing has changed since the last iterations ended; otherwise infinite
+	exact            bool    // lifts are measured with all their digits, which the first pass does without
 
 	last       *stride // nil unless the pattern is the same as then
 	iterations int     // how many more it may take
@@ -106,6 +109,7 @@ func (a *auction) priceSome(count int, at func(k int) *offer, prices, multiplier
 }
 
 func (a *auction) measureLifts() {
+	a.clearedToMW = math.Inf(1)
 	a.wakeAll()
 	a.reportPlants()
 	defer a.unsettle()

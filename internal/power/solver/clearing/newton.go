@@ -15,8 +15,11 @@ import (
 // them get. Admitting them sooner makes the same rows come and go.
 // The last steps, which only remove rounding, go through the network.
 func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
+	if a.clearedToMW <= toleranceMW {
+		return true
+	}
 	bestMW, stalls := math.Inf(1), 0
-	a.last = nil
+	a.last, a.clearedToMW = nil, math.Inf(1)
 	for ; a.problem.Work < limit && a.iterations > 0; a.iterations-- {
 		a.survey()
 		changed := a.amend(a.awake)
@@ -29,6 +32,7 @@ func (a *auction) iterate(limit int64, toleranceMW float64) (done bool) {
 		if (worstMW <= nearMW || stalled) && a.admit() {
 			stalls, bestMW, worstMW = 0, math.Inf(1), math.Inf(1)
 		} else if worstMW <= toleranceMW || stalled {
+			a.clearedToMW = worstMW
 			return true
 		}
 		if changed {

@@ -127,7 +127,7 @@ func (a *auction) run() *market.Point {
 			func() { fault = check.WorstFault(m, a.point).Excess },
 			func() { drift = check.Drift(m, a.point) })
 		enough := check.IssuedExcess / 20.0
-		if a.exact { // what is left is then rounding, which no later pass mends
+		if a.exact || !m.BidsMayClose(a.point) { // no later pass mends what is left, or else no last digits are due
 			enough = check.IssuedExcess / 2.0
 		}
 		if fault <= enough && drift <= check.IssuedExcess/2.0 {
@@ -141,7 +141,7 @@ func (a *auction) run() *market.Point {
 // and more only if it turns out that a limit's twin is the tighter by a hair.
 func (a *auction) polish(limit int64) {
 	blurMW := check.BlurMW(a.problem, a.point)
-	a.admitMW, a.noiseMW = blurMW/4, min(a.noiseMW, blurMW/8)
+	a.admitMW, a.noiseMW, a.clearedToMW = blurMW/4, min(a.noiseMW, blurMW/8), math.Inf(1)
 	a.iterate(limit, a.noiseMW)
 }
 

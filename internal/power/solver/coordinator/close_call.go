@@ -85,6 +85,7 @@ func (s *Solver) closeCall(m *market.Problem, u *model.Update, pairs []closePair
 			sums = append(sums, model.SumOfPair(pair.Pair, m.ContingencyPriceCap))
 		}
 	}
+	m = m.Copy()
 	m.AddSums(sums)
 	p := answeredPoint(m, u)
 	var rows []int

@@ -146,10 +146,8 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 	pairs := s.screener.Pairs()
 	markMetered(plain, pairs)
 	for clearings := 1; ; clearings++ {
-		m, err := s.market(plain.In)
-		if err != nil {
-			return nil, err
-		}
+		m := plain.Copy()
+		m.Meter.Add(numbers(m), market.ReportNumberNs)
 		m.Breached = breached
 		m.AddSums(model.SumsOfPairs(pairs, m.ContingencyPriceCap))
 		var found []contingency.Name
