@@ -54,9 +54,15 @@ func eachAuction(t *testing.T, options synth.Options, window float64, run func(*
 	}
 	var joined *market.Network
 	var warm map[market.RowKey]float64
+	var penalties grid.Penalties
 	auctions := 0
+	w.Market.Contingencies = grid.Contingencies{}
 	for interval := 1; interval <= options.Intervals; interval++ {
 		for i, data := range w.Regions(interval) {
+			if options.Reserves {
+				data = data.Under(w.Market, nil)
+				in[i].Reserves, penalties = data.ReserveRules, data.Penalties
+			}
 			regions[i].Use(model.Method{Bids: true, Window: window})
 			in[i].Region = data.ID
 			in[i].Equivalent, in[i].Report, err = regions[i].Open(data)
@@ -74,7 +80,7 @@ func eachAuction(t *testing.T, options synth.Options, window float64, run func(*
 			if round > 50 {
 				t.Fatalf("interval %d does not converge", interval)
 			}
-			m := market.On(joined, in, grid.Penalties{})
+			m := market.On(joined, in, penalties)
 			var p *market.Point
 			if m.AnyReport(model.HasBids) {
 				a := newAuction(m, warm, factors)

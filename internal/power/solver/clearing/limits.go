@@ -34,6 +34,7 @@ const (
 	crowdedOffers  = 3000 // see crowded
 	surveysPerLook = 20   // the work between two looks at that
 
+	doublingPlants = 700   // so many make them twice as dear
 	ordinarySurvey = 1.1e6 // the easier markets take dozens, so with a dearer one they begin later
 	ordinaryRows   = 90    // with more active rows a step costs so much more that DirectWork is too few of them
 

@@ -18,7 +18,7 @@ func (a *auction) approach(limit int64) {
 		return
 	}
 	rows := float64(len(a.active)) / ordinaryRows
-	if size := max(rows*rows, float64(a.surveyWork)/ordinarySurvey); size > 1 && !a.swamped() {
+	if size := max(rows*rows, float64(a.surveyWork)/ordinarySurvey+float64(len(a.plants))/doublingPlants); size > 1 && !a.swamped() {
 		if ends(min(int64(float64(m.DirectWork)*(size-1)), (limit-m.Work)/4)) {
 			return
 		}

@@ -165,12 +165,19 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		holdOwed()
 		next := s.screener.Pairs()
 		markMetered(plain, next)
-		if clearings == maxClearings || !mends(next, found) {
+		if clearings == maxClearings || leavesPairsForLater(plain, u) || !mends(next, found) {
 			s.complete(plain, u, pairs, next)
 			return u, nil
 		}
 		pairs = next
 	}
+}
+
+// leavesPairsForLater reports whether a market is so large that a round which cannot be the last is not worth clearing again.
+// The next round takes in the new pairs, and seldom needs one more for that.
+func leavesPairsForLater(plain *market.Problem, u *model.Update) bool {
+	const largeNs, entryRowNs = 1_500_000, 1000 // most such rows are rooms, and each stands for a plant
+	return !u.Slices[0].Closing && plain.PassNs()+entryRowNs*(len(plain.Rows)-plain.FirstSum()) > largeNs
 }
 
 // Pairs returns those that a round on these inputs would begin with, and any more that are named and real.
