@@ -53,6 +53,9 @@ func (list guards) reach() float64 {
 		for _, t := range list[i].terms {
 			left, rate = left-float64(t.weight*t.column.travel), rate+float64(t.weight*t.column.move)
 		}
+		if left < -cancelled*math.Abs(list[i].most) { // listed columns have travelled past it
+			return 0
+		}
 		if rate > 0 && left < reach*rate {
 			reach = max(0, left) / rate
 		}

@@ -182,9 +182,19 @@ func (s *sprint) step() bool {
 	s.move(s.listed, s.listedPlants, length)
 	for _, c := range s.columns {
 		c.travel += float64(length * c.move)
+		s.listOverdue(c)
 	}
 	s.shift(direction, length, blocker)
 	return true
+}
+
+// listOverdue lists the resting offers that a listed column has travelled past, by moves too small for the watch.
+func (s *sprint) listOverdue(c *column) {
+	if c.travel > c.rise || c.travel < c.fall {
+		old := len(s.awake)
+		s.wake(c, func(o *offer) bool { return o.rises() == (o.wakesAt() < c.travel) })
+		s.enlist(s.awake[old:])
+	}
 }
 
 // listedMoves sets the moves of the listed offers and their columns, from the first of each on, for a change of the active rows' multipliers.

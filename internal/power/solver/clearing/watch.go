@@ -286,6 +286,9 @@ func (s *sprint) listDue(due []int, shares []float64, batch int) bool {
 		w.moved[c.place] = 0
 		w.measure(int(c.place))
 	}
+	for _, c := range s.columns[old:] {
+		s.listOverdue(c)
+	}
 	return len(joining)+len(plants) > 0
 }
 
