@@ -77,5 +77,5 @@ An agent that is not told its rate now assumes 1 Mbit/s for each 2,500 lines. At
 
 ## What is left
 
-- The shift factors are still dense in memory: 200 to 500 MB at a replica in a shortage. Each party works them out afresh in each interval, and a replica factors the mesh again.
+- The shift factors are still dense in memory: 200 to 500 MB at a replica in a shortage. Each party works them out afresh in each interval, though [it now keeps the factor](around-the-auction.md).
 - Each auditor of a held region of that size spends about 1.5 s of a core on it, in every dispatch. With 130 agents on five cores that made honest agents late, and the interval had not ended after 80 s.
