@@ -45,8 +45,10 @@ func (c *countedConn) Write(b []byte) (int, error) {
 // carry sends frames by one route, sees that they arrive, and returns what share of their bytes the link wrote.
 func carry(t *testing.T, from, to *Link, route outbox.Route, frames [][]byte) float64 {
 	t.Helper()
-	counted := &countedConn{Conn: from.conn}
-	from.conn = counted
+	if _, used := from.conn.(*countedConn); !used {
+		from.conn, to.conn = &countedConn{Conn: from.conn}, &countedConn{Conn: to.conn}
+	}
+	counted := from.conn.(*countedConn)
 	for i, frame := range frames {
 		from.Post(frame, route)
 		if !bytes.Equal(must(to.Receive()), frame) {
