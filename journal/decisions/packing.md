@@ -52,6 +52,10 @@ These are six warm intervals of two to four rounds, on 32 quiet cores, at 40 ms 
 Nothing is packed on open lines, so that column shows the noise, and the gain is from 0.09 to 0.18 s. Of the 0.2 s that is left, the rounds have 0.09, the copies 0.06, committing and reading 0.03, and the opening 0.02.
 Packed, three rounds still hold a replica's line for about 0.25 s, mostly with hashes, signatures and fresh figures.
 
+**Over three real sites we still miss the limit of 1.1 s.** With round trips of 20, 50 and 80 ms, 0.1% loss and the leader at one end, the median was 1.55 s at `3379c3c3`, and the best interval 1.11.
+By our sums the wire there is 0.45 s for three rounds and 0.13 for each further one, against 0.34 and 0.10 with the leader in the middle. The rest has not been traced.
+No rule prefers that leader, since a liar could claim to be near.
+
 ## What a liar might try
 
 - **A few bytes that unpack to many.** A chunk's length is known before it is read, and every limit on size and rate counts unpacked bytes.
