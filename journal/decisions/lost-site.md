@@ -3,6 +3,17 @@
 **The problem.** Nobody had played ACTIVSg70k with a fault. The hardest that a pool must survive is the loss of a site: the leader and a third of the regions, in the middle of a shortage,
 with agents on 10 Mbit/s and replicas on 100. That leaves just a quorum. `bench/run site` plays it.
 
+## Before these changes
+
+Two runs of each on 32 quiet cores. The saved intervals of three of the four runs on thin lines were judged, by their KKT conditions, and were right.
+
+| seconds | cold | warm | as the site is lost | without it |
+| --- | --- | --- | --- | --- |
+| 400 regions | 20 | 3.5 to 5.6 | 29 and 32 | 13 and 15 |
+| 40, with the largest lost | 18 and 20 | 4.4 to 6.1 | 28 at a deadline of 159; refused at 60 | 10 |
+
+Without caps a lost replica added 0.4 to 0.8 s, a liar 1.3 to 1.7, and the largest region's silence 3.3. None of this has been timed again since, nor has the refused run been replayed.
+
 ## What went wrong
 
 | found | cause | change | by itself |
