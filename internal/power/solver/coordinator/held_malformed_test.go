@@ -79,7 +79,11 @@ func TestWhatARegionStatesOfItsStandInMustSuitItsNetwork(t *testing.T) {
 		}
 	}
 	for name, spoil := range map[string]func(s *model.StandIn){
-		"a sheet that is out of order":   func(s *model.StandIn) { slices.Reverse(s.Screened.Sheet) },
+		"a sheet that is out of order": func(s *model.StandIn) { slices.Reverse(s.Screened.Sheet) },
+		"a line that is in its sheet twice": func(s *model.StandIn) {
+			sc := s.Screened
+			sc.Sheet, sc.RatesMW = slices.Concat(sc.Sheet[:1], sc.Sheet), slices.Concat(sc.RatesMW[:1], sc.RatesMW)
+		},
 		"a line with an insane share":    func(s *model.StandIn) { s.Screened.Sheet[0].Self = nan },
 		"a line that has no limit":       func(s *model.StandIn) { s.LineLimits, s.Screened.Rests = s.LineLimits[1:], nil },
 		"a line that has other terms":    func(s *model.StandIn) { s.LineLimits[0].Terms = nil },
