@@ -80,7 +80,7 @@ Its 125 iterations there are slow because limits come in all along the way. A fi
 - A barrier's fronts have a critical path of an eighth of their work, but each solve's passes over the offers and the network are partly on one core.
 - With one region of 15,000 buses, a shortage's auction was measured to need 14 to 20 billion multiplications, where 12 are allowed, and so fell to the central solve. The barrier's trial factoring, a third of its time there, is now tiled.
   That changes no work on ACTIVSg70k in 400 regions, and we have not timed it on that cut. The budget still counts a tiled product as an eighth of a multiplication. No test reaches the barrier.
-- A round that is cleared again for new pairs pays for a take-back and a check each time.
+- A closing round that is cleared again for new pairs pays for a take-back each time. Its check runs beside the screening.
 - **The take-back is still dense,** and a central solve still drops it past 20 billion multiplications. A faster kernel only moves that bound. The cure is to solve its equations in bus angles, with the central solve's own sparse factor.
   `solve`, `findCauses` and `sensitivities` need nothing but such solves. But `Marginal` and `Breaches` also hold a shift factor for each unit and line, so they must change too. We did not build it.
 - **A rating within 5 W of a flow** is a true jump in price. To take the others' watts back across it, that line would have to end beyond its relaxed limit, or the dispatch cross the jump. We found no third way.

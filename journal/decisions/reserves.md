@@ -22,7 +22,7 @@ A generator with its awards is a **plant**, and is bid whole or not at all.
 | the same, with every offer of reserve at $0 | 14.1 |
 
 That is still over the 1.4 times that all the features together should cost. On `synth --market --reserves` the auction takes about as many steps as without, but each moves 400 plants, and the leader takes 5 s for twelve intervals against 1.9.
-Listing 170 plants gave the same counted work, in more steps. So did turning to easier markets five times sooner or four times later, within 7%. Watching plants as the auction watches offers is not built.
+Listing 170 plants gave the same counted work, in more steps. So did turning to easier markets five times sooner or four times later, within 7%. Plants [now rest, and are watched](resting-plants.md).
 
 **Requirements are added up along a fixed binary tree** of the regions, in the roster's order. Showing each agent every region's awards would grow with the square of the pool. The islands' trees would not do, since a zone may span islands.
 The head has the requirements, so all agents seal the same prices.

@@ -34,8 +34,8 @@ const (
 	crowdedOffers  = 3000 // see crowded
 	surveysPerLook = 20   // the work between two looks at that
 
-	doublingPlants = 700   // so many make them twice as dear
 	ordinarySurvey = 1.1e6 // the easier markets take dozens, so with a dearer one they begin later
+	doublingPlants = 700   // so many make them twice as dear
 	ordinaryRows   = 90    // with more active rows a step costs so much more that DirectWork is too few of them
 
 	listedNearest   = 56   // offers, beside the marginal ones
@@ -48,7 +48,7 @@ const (
 	listedAtOnce    = 1000
 	firstWoken      = 64   // see searchAll
 	gapStride       = 7    // every so many offers are sampled to find the nearest
-	nearMoves       = 2    // see searchAll; under 1, it would miss offers that are taken
+	nearMoves       = 2    // what so many steps would reach is watched; under 1, offers that are taken would be missed
 	multiplierShare = 0.02 // of a multiplier's move that unlisted offers' prices are presumed to follow
 	radiusShrink    = 0.8
 	sprintStalls    = 3
