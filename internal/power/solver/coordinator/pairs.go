@@ -165,7 +165,7 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 		holdOwed()
 		next := s.screener.Pairs()
 		markMetered(plain, next)
-		if clearings == maxClearings || leavesPairsForLater(plain, u) || !mends(next, found) {
+		if clearings == maxClearings || !m.Wary && leavesPairsForLater(plain, u) || !mends(next, found) {
 			s.complete(plain, u, pairs, next)
 			return u, nil
 		}
@@ -174,7 +174,8 @@ func (s *Solver) withPairs(plain *market.Problem, clear func(*market.Problem) (*
 }
 
 // leavesPairsForLater reports whether a market is so large that a round which cannot be the last is not worth clearing again.
-// The next round takes in the new pairs, and seldom needs one more for that.
+// The next round takes in the new pairs, and seldom needs one more for that. A witness that tries a request
+// does clear again, since the leader may have held those pairs already, and failed on them.
 func leavesPairsForLater(plain *market.Problem, u *model.Update) bool {
 	const largeNs, entryRowNs = 1_500_000, 1000 // most such rows are rooms, and each stands for a plant
 	return !u.Slices[0].Closing && plain.PassNs()+entryRowNs*(len(plain.Rows)-plain.FirstSum()) > largeNs
