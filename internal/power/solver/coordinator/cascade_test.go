@@ -77,10 +77,20 @@ func hideCascade(r *grid.Region, plants int) {
 	}
 }
 
-func TestACascadeThatCannotBeForeseenLeavesOutItsRegionInTime(t *testing.T) {
+// These plants' ratings are so low that the first, wild passes bring most of their pairs into view.
+func TestAHiddenCascadeOfSmallPlantsIsSolvedInTime(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	liar, worked, err := solveWestmarkCentrally(t, "offers", func(liar *grid.Region) { hideCascade(liar, rewireAsCascade(liar, 120)) })
+	if err != nil || worked > 15*time.Second {
+		t.Errorf("with a cascade in region %d, after %v of work: %v", liar, worked, err)
+	}
+}
+
+func TestACascadeThatCannotBeForeseenLeavesOutItsRegionInTime(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	liar, worked, err := solveWestmarkCentrally(t, "offers", func(liar *grid.Region) { hideCascade(liar, rewireAsCascade(liar, 60)) })
 	if unfit, _ := errors.AsType[*Unfit](err); unfit == nil || unfit.Region != liar || unfit.Figure != "" || worked > 20*time.Second {
 		t.Errorf("with a cascade in region %d, after %v of work: %v", liar, worked, err)
 	}

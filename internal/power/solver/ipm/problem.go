@@ -57,6 +57,7 @@ type Problem struct {
 	weights    []wide  // by signal, the sum of its responses'
 	totals     []wide  // likewise, of what they add to the equations of that step
 	marks      []mark
+	large      bool
 	plainSteps int
 	iterations int
 	workNs     int64

@@ -7,6 +7,7 @@ import "math"
 type response struct {
 	side, low, high, threshold, rise float64
 	fineThreshold                    float64 // a limit's may be a large phase shift's flow and a small rating, which has digits beyond that
+	heft                             float64 // its products and their targets are stated in this unit: see heftOf
 	place
 
 	// These are of the iteration at hand. Newton's method moves the value by weight × (side × the signal's change + push).
@@ -55,7 +56,7 @@ func (r *response) weigh() {
 }
 
 func (r *response) aim(targets [2]float64) {
-	r.targets, r.push = targets, r.margin+targets[0]/r.room[0]-targets[1]/r.room[1]
+	r.targets, r.push = targets, r.margin+r.heft*targets[0]/r.room[0]-r.heft*targets[1]/r.room[1]
 }
 
 // follow takes the signal's change from Newton's equations. It returns how many times that step would
@@ -63,7 +64,7 @@ func (r *response) aim(targets [2]float64) {
 func (r *response) follow(change wide, excess float64) float64 {
 	r.move = r.weight * ((float64(r.side*change.Coarse) + r.push) + float64(r.side*change.Fine))
 	for b, move := range [2]float64{r.move, -r.move} {
-		r.pulls[b] = (r.targets[b]-float64(r.multiplier[b]*move))/r.room[b] - r.multiplier[b]
+		r.pulls[b] = (float64(r.heft*r.targets[b])-float64(r.multiplier[b]*move))/r.room[b] - r.multiplier[b]
 		if -move > excess*r.room[b] {
 			excess = -move / r.room[b]
 		}
@@ -81,8 +82,8 @@ func (r *response) after(length float64) place {
 		[2]float64{r.multiplier[0] + float64(length*r.pulls[0]), r.multiplier[1] + float64(length*r.pulls[1])}}
 }
 
-func (p place) products() [2]float64 {
-	return [2]float64{float64(p.room[0] * p.multiplier[0]), float64(p.room[1] * p.multiplier[1])}
+func (r *response) products(p place) [2]float64 {
+	return [2]float64{p.room[0] * p.multiplier[0] / r.heft, p.room[1] * p.multiplier[1] / r.heft}
 }
 
 func (r *response) advance(length float64) {

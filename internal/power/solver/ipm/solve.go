@@ -27,6 +27,7 @@ const (
 	moreCorrectors = 2
 	// Close to the optimum, so many steps that fail to cut the gap give way to a plainStep.
 	mostPlainSteps = 10
+	manySignals    = 10_000 // see heftOf
 )
 
 // What each kind of work costs in one iteration, in nanoseconds.
@@ -60,7 +61,7 @@ func (p *Problem) Step() (done bool, err error) {
 		p.weights, p.totals, p.changes = make([]wide, len(p.signals)), make([]wide, len(p.signals)), make([]pair, len(p.nodes))
 	}
 	if p.iterations == 0 {
-		p.gap = p.firstGap()
+		p.gap, p.large = p.firstGap(), len(p.signals) > manySignals
 	}
 	all := p.survey()
 	if math.IsNaN(all.miss + p.gap) {
@@ -82,7 +83,7 @@ func (p *Problem) Step() (done bool, err error) {
 	left := p.gapAfter(predicted) / p.gap
 	target := float64(p.gap * min(max(left*left*left, 1e-6), mostLeft))
 	length := p.direct(lacks, func(r *response) [2]float64 {
-		return [2]float64{target - float64(r.move*r.pulls[0]), target + float64(r.move*r.pulls[1])}
+		return [2]float64{target - r.move*r.pulls[0]/r.heft, target + r.move*r.pulls[1]/r.heft}
 	})
 	length = p.lengthen(lacks, length, target)
 	if (near || met && p.plainSteps > 0) && !(p.gapAfter(length) < 0.9*p.gap) {
@@ -126,6 +127,16 @@ func (p *Problem) firstGap() float64 {
 	return 100 * mostMW * dearest
 }
 
+// heftOf is the share of the gap at which a response's products aim. In a large problem a small offer has less, or thousands of loads
+// would stay undecided until late, and then cut every step short. None has more, so the gap still bounds how wild the flows are.
+func (p *Problem) heftOf(s *signal, r *response) float64 {
+	const leastMW, wholeMW = 0.1, 200
+	if !p.large || s.kind == angle {
+		return 1
+	}
+	return math.Sqrt(min(max(r.high-r.low, leastMW), wholeMW) / wholeMW)
+}
+
 // lengthen applies Gondzio's correctors, which pull back the products that a longer step would take furthest from
 // the target. It returns the share of the corrected step that can be taken.
 func (p *Problem) lengthen(lacks []pair, length, target float64) float64 {
@@ -133,7 +144,7 @@ func (p *Problem) lengthen(lacks []pair, length, target float64) float64 {
 		hoped, before := min(1, float64(1.5*length)+0.2), length
 		length = p.direct(lacks, func(r *response) (targets [2]float64) {
 			r.earlier = r.targets
-			for b, product := range r.after(hoped).products() {
+			for b, product := range r.products(r.after(hoped)) {
 				targets[b] = r.targets[b] + max(min(max(product, target/10), 10*target)-product, -10*target)
 			}
 			return targets
@@ -191,8 +202,8 @@ type tally struct {
 // meanProduct is the gap.
 func (t tally) meanProduct() float64 { return t.products / max(2*t.count, 1) }
 
-func (t *tally) add(at place) {
-	products := at.products()
+func (t *tally) add(r *response, at place) {
+	products := r.products(at)
 	t.products, t.count = t.products+products[0]+products[1], t.count+1
 }
 
@@ -217,7 +228,8 @@ func (p *Problem) survey() tally {
 		for k := range s.responses {
 			r := &s.responses[k]
 			if r.place == (place{}) {
-				r.start(signal, p.gap)
+				r.heft = p.heftOf(s, r)
+				r.start(signal, p.gap*r.heft)
 				t.started = true
 			}
 			r.listen(signal)
@@ -226,7 +238,7 @@ func (p *Problem) survey() tally {
 			s.value = s.value.Plus(wide{Coarse: float64(r.side * r.value.Coarse), Fine: float64(r.side * r.value.Fine)})
 			plain, strict := r.miss(s.kind == price)
 			t.miss, t.strictMiss = max(t.miss, plain), max(t.strictMiss, strict)
-			t.add(r.place)
+			t.add(r, r.place)
 		}
 	})
 	if all.started {
@@ -292,7 +304,7 @@ func (p *Problem) direct(lacks []pair, targets func(*response) [2]float64) (leng
 func (p *Problem) gapAfter(length float64) float64 {
 	return p.tallied(func(_ int, s *signal, t *tally) {
 		for k := range s.responses {
-			t.add(s.responses[k].after(length))
+			t.add(&s.responses[k], s.responses[k].after(length))
 		}
 	}).meanProduct()
 }
@@ -301,7 +313,7 @@ func (p *Problem) advance(length float64) {
 	p.unmet *= 1 - length
 	p.gap = p.tallied(func(_ int, s *signal, t *tally) {
 		for k := range s.responses {
-			t.add(s.responses[k].after(length))
+			t.add(&s.responses[k], s.responses[k].after(length))
 			s.responses[k].advance(length)
 		}
 	}).meanProduct()
