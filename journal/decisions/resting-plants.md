@@ -21,6 +21,9 @@ Real processes on 32 quiet cores, 400 regions, 40 ms, seed 90412. Each is one un
 
 So no feature adds rounds. The last ratio is 1.33, but of six intervals, half of them in a shortage. Its three calmer ones are 1.7 to 1.9.
 
+With all six changes, at `f615a984`, the medians at 9,000 buses were 0.90 → 1.19 s, and 0.78 → 1.03 over 24 intervals of the new seed 338817. Both ratios are 1.3.
+But that host was contended, and its plain intervals slower than above, which may flatter them.
+
 Each by itself, reserves nearly double the leader's time, and add 3 kB to the largest region's reports. Losses add about half to the leader's and the witness's, and 3 kB.
 Lost units double a replica's audits, and add 6 kB to each brief. Named contingencies add 4 kB. Links add nothing that we could measure.
 
