@@ -2,3 +2,6 @@
 
 - `agent.TestTheDispatchDoesNotDecideWhatIsAudited` begins twenty audits of one dispatch. It now forgets the last audit before each, as it forgot the count of draws, since a repeated dispatch keeps its draw.
 - `agent.TestAStandInIsFetchedOnceButEachDispatchIsCheckedAgainstIt` moves an angle of its second dispatch by 10⁻¹⁵. Under ADMM that dispatch had the very figures of the first, and so needs no new reply.
+- `check/watch` reads `/v1/dispatch` from each replica before its last sweep. With a long `--pause` it had stopped short of a dispatch that the agents rightly had in force.
+  **Checked by someone else,** by reading: it is at least as strict. No check changed and no read is dropped. The new reads are judged like any other, and `nothing_lost` and `recovers` now reach the newest interval.
+  An agent that shows an outcome which no replica serves still fails `in_force`.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -136,6 +137,31 @@ func TestTheBriefsOfOneDispatchShareAStepsBudget(t *testing.T) {
 	}
 	if over, _ := o.checkBriefs(); over || len(o.briefs) != 2 {
 		t.Errorf("%d of 3 checks are left after one step", len(o.briefs))
+	}
+}
+
+// The region's 199 lines are on a ring, and take a solve on the skeleton for every 32. An agent sends nothing during a step.
+func TestAnAuditorOpensALargeRegionInSeveralSteps(t *testing.T) {
+	if openbug.Expect(t, `the whole region was opened on the budget of one solve`) {
+		return
+	}
+	p := pooltest.New(4, 200)
+	p.SetMarket(grid.Market{Contingencies: grid.Contingencies{All: true}})
+	b := readySecure(t, p)
+	b.commit(b.run.Save())
+	b.open(3)
+	b.send(1, b.close().final())
+	roster, q := b.pool.Current(), sent[dispatch.AuditRequest](b)
+	au, reply := b.interval.auditOf(q.Final), b.run.AuditReply(b.last, q)
+	if err := au.opened.Take(roster, &au.final.Head, au.holding, q, reply); err != nil || !reply.Held.Study(new(contingency.StepBudget)) {
+		t.Fatal("the reply is not ready to be opened:", err)
+	}
+	au.open[0].reply = reply
+	if err := b.study(roster, au, au.open[0], new(contingency.Budget(1))); err != nil {
+		t.Fatal(err)
+	}
+	if len(au.seen) > 0 {
+		t.Error("the whole region was opened on the budget of one solve")
 	}
 }
 

@@ -237,3 +237,16 @@ func TestThousandsOfRegionsGetTimeForTheirSurveysWithinThePeriod(t *testing.T) {
 		t.Errorf("a solve has %v of a deadline of %v", timing.LongestSolve(), timing.Deadline)
 	}
 }
+
+// That size is the one in docs/deployment.md.
+func TestTheSumFitsAPeriodAtTheLargestSupportedSize(t *testing.T) {
+	if openbug.Expect(t, `the sum needs 5m\d+s, and the deadline is 5m0s`) {
+		return
+	}
+	roster := withBuses(100_000)
+	roster.Agents, roster.Settings.PeriodMs = make([]*pool.Member, 5000), (5 * time.Minute).Milliseconds()
+	roster.Settings.DeadlineMs = limits.DefaultDeadline(roster).Milliseconds()
+	if timing := limits.TimingOf(roster); !addsUp(timing) {
+		t.Errorf("the sum needs %v, and the deadline is %v", limits.ShortestDeadline(roster), timing.Deadline)
+	}
+}

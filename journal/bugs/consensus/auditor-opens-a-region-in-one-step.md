@@ -1,0 +1,22 @@
+# An auditor opens a large absent region in one step
+
+**How it showed.** We suspected that auditors on slow cores fall silent, and timed an audit's parts outside the agent. These are seconds of processor time for a region of 15,000 buses in ACTIVSg70k under N-1, on a shared machine.
+
+| | among 40 regions | 130 | 333 |
+| --- | --- | --- | --- |
+| making its sheet, in four steps | 0.3 | | |
+| `OpenHeld`: the stand-in, and measuring it against the skeleton | 0.25 | 0.4 | 0.8 |
+| `OpenHeld`: the brief | 0.08 | | |
+| its balance and prices | 0.06 | | |
+| its outages, in five steps | 1.1 | | |
+
+The middle three rows share a step with the ends of the other two. That is about 0.75 s among 40 regions, and over 1.2 s among 333. An agent is left out after 5 s of silence, so this takes a single core that is four to seven times slower. We have not played that.
+
+**Found by.** A review of [the loss of a site](../../decisions/lost-site.md).
+
+**Cause.** `OpenHeld` makes a solve on the skeleton for every 32 branches, and is charged to no step's budget. An agent sends nothing during a step.
+
+**Fix.** Still open. A patch could be measured in runs, as a sheet is made. Or the agent could hand out a job, which only replicas do so far.
+Either would keep a slow auditor heard, but not punctual: `AuditTime` counts an audit's bytes, and none of its 1.8 s of work.
+
+**Test.** `TestAnAuditorOpensALargeRegionInSeveralSteps` is expected to fail. It goes by the budget, and reads no clock.
