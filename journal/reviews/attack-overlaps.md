@@ -21,7 +21,7 @@ packing, audits on full lines, and the newest outcome in memory. Sweeps were com
 | | A lie on a fork before every step, with N-1, losses and reserves, changes no byte of any round: `TestALieThatAForkHasTakenChangesNoRoundOfAMarket`. |
 | A resumed audit | In the tests of audits, each check of a brief was begun, dropped and then made twice, with the same verdict. |
 | Showing a dispatch beside its check | 33,000 altered outcomes that decode. None panicked, and none that differed was taken. |
-| All together | Seeds 9910000 to 9910299 of the mixed, attack and siege campaigns. Three drills under the race detector: `rts-gmlc-3-market`, `ieee118-4-censor` and `goc2000-40-absent`. |
+| All together | Seeds 9910000 to 9910299 of the mixed, attack and siege campaigns, and 200 from 9930000 under ADMM. 150 from 9920000 of the secure sieges, coups, endgames and fuzzing. Three drills under the race detector: `rts-gmlc-3-market`, `ieee118-4-censor` and `goc2000-40-absent`. |
 
 ## Only read
 
