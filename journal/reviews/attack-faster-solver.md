@@ -27,6 +27,7 @@ pairs left for later, the crowded skeleton, a faint reach of 0.1, and offers wei
 
 With the usual thresholds, two new grids of 9,000 buses gave the same bytes on 1 and 5 cores, and the judge passes both.
 One has 400 regions. The other has a region of 3,000 buses, and every part of the market. Both have switchings and a shortage.
+`activsg25k-400` also gave the same bytes, and passes.
 
 Every changed test in the range is as strict as before. The one with a new workload is judged in [changed-tests-barrier](changed-tests-barrier.md).
 
@@ -38,4 +39,10 @@ Every changed test in the range is as strict as before. The one with a new workl
 - One absurd flow can stop a region's sightings from sparing any look until the network next changes. That costs only time.
 - A region that a line does not fear is ruled out by the same bound as before.
 
-Nothing was run on arm64, or above 9,000 buses. The barrier's fronts and `sparse/products.go` were run but not read, since their results are checked.
+Nothing was run on arm64, or above 25,000 buses. The barrier's fronts and `sparse/products.go` were run but not read, since their results are checked.
+
+## The targets, at c1e7f278
+
+- The judge passes `ring5-full`, `rts-gmlc-3-reserves` and `goc2000-40-full`, through `solve` and `drill`.
+- It passes 2,000 pools of `scripts/check-pools --first 920000`.
+- The exact reference finds no wrong price in 10,000 intervals, of seeds 930000 to 932499. The worst price is $0.000013 off the rule, and the worst output 0.02 W.
