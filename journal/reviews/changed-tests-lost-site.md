@@ -5,3 +5,5 @@
 - `check/watch` reads `/v1/dispatch` from each replica before its last sweep. With a long `--pause` it had stopped short of a dispatch that the agents rightly had in force.
   **Checked by someone else,** by reading: it is at least as strict. No check changed and no read is dropped. The new reads are judged like any other, and `nothing_lost` and `recovers` now reach the newest interval.
   An agent that shows an outcome which no replica serves still fails `in_force`.
+- `sim.TestReplicaCannotKeepAnotherFromCatchingUp` also loses the lock and the content that honest peers pass on to the witness, until it has the interval. With five replicas both had reached it
+  just in time, so it never fell behind, and the test failed for not having tried the mesh. Its seed, timing and demands are unchanged.

@@ -181,6 +181,13 @@ func TestLeaderCannotStopTheWatchWithTrialsOnWestmark(t *testing.T) {
 // must be checked, arrive just before each of an honest peer's. It sends nothing else but heartbeats.
 var strander = treachery("keeps a witness from catching up", pool.ReplicaRole, func(t traitor) plot {
 	w, victim, interval := t.w, Next(2)(t.w, nil), t.w.referee.Committed()+1
+	w.hatch(func(p packet) []packet { // a peer that passed on the lock in time would spare the witness the mesh
+		name := message.PeekName(message.Encode(p.Message))
+		if p.To == victim[0].party && victim[0].ledger.Last() < interval && (name == "Lock" || name == "Body") {
+			return nil
+		}
+		return []packet{p}
+	})
 	w.Tap = func(from, to pool.Party, frame []byte) { // it knows when, and its link has no delay
 		next := w.referee.Outcome(victim[0].ledger.Last() + 1)
 		if from != t.party && to == victim[0].party && message.PeekName(frame) == "Records" && next != nil && !w.calm {
