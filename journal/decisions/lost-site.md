@@ -12,7 +12,9 @@ Two runs of each on 32 quiet cores. The saved intervals of three of the four run
 | 400 regions | 20 | 3.5 to 5.6 | 29 and 32 | 13 and 15 |
 | 40, with the largest lost | 18 and 20 | 4.4 to 6.1 | 28 at a deadline of 159; refused at 60 | 10 |
 
-Without caps a lost replica added 0.4 to 0.8 s, a liar 1.3 to 1.7, and the largest region's silence 3.3. None of this has been timed again since, nor has the refused run been replayed.
+Without caps a lost replica added 0.4 to 0.8 s, a liar 1.3 to 1.7, and the largest region's silence 3.3.
+
+After them, and with the faster solver, one run of each was not judged. In 400 regions it took 17 s cold, 20.8 as the site was lost and 11.5 without it, and a replica 1.5 GB. In 40 the interval that had been refused took 23.5.
 
 ## What went wrong
 

@@ -13,6 +13,6 @@ fault and a slow region were saved in 26 to 44 s.
 So the pool would have to hurry within 4 s, which takes from honest regions the time that they need. To fit, a witness would have to solve
 alongside its leader and not after it, and a solve would have to be kept across an agent's restart.
 
-**Test.** `TestTheSumAllowsForWestmarksCentralSolveUnderContingencies`, which is expected to fail. It is arithmetic.
+**Test.** `TestTheSumAllowsForWestmarksCentralSolveUnderContingencies`, which now passes. It is arithmetic.
 
 **Cost.** None yet.
