@@ -90,8 +90,17 @@ func (p *trial) stopsForGood(c *centre) {
 }
 
 // A frozen process stands for a machine that is cut off: its links stay open, and it comes back with all that it knew.
-func (p *trial) freeze(c *centre) { p.check(c.process.Signal(syscall.SIGSTOP)) }
-func (p *trial) thaw(c *centre)   { p.check(c.process.Signal(syscall.SIGCONT)) }
+// Its threads run on until one of them has taken the signal, and that one may be in a sync.
+func (p *trial) freeze(c *centre) {
+	p.check(c.process.Signal(syscall.SIGSTOP))
+	var status syscall.WaitStatus
+	_, err := syscall.Wait4(c.process.PID(), &status, syscall.WUNTRACED, nil)
+	if p.check(err); status.Exited() || status.Signaled() {
+		p.t.Fatalf("a process ended instead of freezing: %v", status)
+	}
+}
+
+func (p *trial) thaw(c *centre) { p.check(c.process.Signal(syscall.SIGCONT)) }
 
 var moves = map[string]func(*trial){
 	"there and back": func(p *trial) {
