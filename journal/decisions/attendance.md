@@ -71,3 +71,10 @@ and each replica makes the dispatch. But none signs that, or a request for the r
 **A slow pool makes no more work.** Each replica times each step of the present turn from the answers of a sixth of the agents to those of half. Four times what that takes beyond 0.1 s is the **slack**, up to the patience.
 An agent's clock starts that much later, and graces, repeats and a witness's own solve wait that much longer. So do detours, up to a third of the patience. A leader that makes slack uses up its own share, and the slack ends with its turn, unless the pool was slow even to open the interval.
 There is none in a pool of under ten agents, or with the rounds that [the sum](../../docs/protocol.md#the-sum) assumes.
+
+A region that was silent is taken back once, and one that has just restarted has its time afresh, once. While a silent region is waited for, the rounds go on without it, and the dispatch is sealed.
+But an agent signs for a dispatch that leaves a region out only once the leader [vouches](../../docs/protocol.md#retired-keys) too, which it does when the wait is over.
+
+**Strikes.** The **cutoff**, at 36.85 s (24.65 with five replicas), is the last age from which a dispatch is sure if no agent holds it up.
+An agent that does so after that gets a **strike**, if the time then runs out. With one strike it is left out at the cutoff of an interval that three agents have held up, and with two, of one that it has. Two others then suffice too, if three held up an interval that gave it a strike.
+It stays in if there is no dispatch without it. Strikes lapse a day after the last.

@@ -120,3 +120,8 @@ An amendment has one from over two thirds of the agents, so it does grow with th
 
 It draws them at random once the dispatch has arrived, so the digest is fixed before anyone knows who will check what. Any replica can send it the stand-in and the boundary values, which it checks against that digest and the one before.
 It keeps the stand-in until the interval ends. A later request names the digest of that, and the reply then leaves it out.
+
+The agent sees that the region is held as it last signed, that it balances, that its lines are within their limits, that the prices around it agree, and that its own prices and payments follow from those.
+If its island cannot balance, [its held exchange gives way](../../docs/model.md#absent-regions), by [an amount that witnesses and agents check](curtailment.md).
+
+The next dispatch keeps an agent's draw if its figures are the same.

@@ -87,3 +87,15 @@ gone. The rest was the restarted replica's detours and vault pages. One copy for
 nonce. Every replica puts those parts together as the dispatch, at the same time. The leader sends the witnesses only its header, and a witness whose own dispatch has another digest asks for the leader's.
 The leader shares out the agents' copies, all but the [large](../../docs/protocol.md#large-reports), among the replicas that keep up. It sends a witness's share itself if that is 0.15 s behind its own. An agent gives its share of the seal only before the deadline, and only if its own part is feasible and optimal, given its
 own data and its neighbours' boundary values under the same digest. The replicas check every border more strictly, so an honest agent need not decline what they have passed.
+
+The header names the sum of the nonces, which witnesses check, so a bad share is its sender's fault. That agent is [left out](../../docs/protocol.md#who-is-left-out),
+and the leader makes a second dispatch without it. A nonce signs once, so that takes one more ordinary round.
+
+An ordinary round has five steps:
+
+1. Each agent signs its report. That has no load and few offers, [unless the rounds lead nowhere](../../SECURITY.md#what-an-agent-reveals).
+2. The leader signs a header with the Merkle root of the slices. The roster fixes each slice's place in the tree, so one header cannot hold two slices for one region.
+3. An agent checks its slice against the header, and sends every replica the header and its BLS share. It signs only for the leader of the present turn, and only rising round numbers.
+4. A witness countersigns if the update follows from the signed reports, it agrees about who is left out, and no agent has shown it another header. It first
+   waits up to 0.3 s, the **grace**, to hear from every agent that has been keeping up.
+5. An agent acts only on a certified update, and only if its round is later than any that it has acted on. A small region works out its answer while it waits, on a copy of its optimiser that is otherwise thrown away.

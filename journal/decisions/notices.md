@@ -40,3 +40,12 @@ It costs one more hop between the replicas, 20 ms in script 11, and two more wri
 - **The signatures ride in the status,** which is repeated anyway and already takes detours. So a star of replicas needs no leader, and no turn of its hub.
 - **A notice starts at the oldest open interval.** The first design gave notice of later intervals while one stayed unknown. But nobody then knows which dispatch is in force, and format 2 gave no verdict there either.
 - **Replicas that hear a quorum wait 2 s.** A committed refusal has a reason, and a notice has none.
+
+## The details, in format 3
+
+A notice needs no leader. An anchored replica begins when the time is up by every replica's clock. If it hears a quorum it waits 2 s more, and for any dispatch that is being put to the voters.
+Any one replica can serve the notice, and the agents that are up verify it and tell their operators.
+
+A liar may leave either of [the two steps](../../docs/protocol.md#notices) half done, and neither then stops the pool. A pledge ends with its turn. A replica that has signed the notice shows the pledges to all who hold a void lock.
+They free a voter that only [adopted](../../docs/protocol.md#restarting) that lock, or is locked on something earlier ([script 25](../../internal/lab/sim/testdata/25-void-lock.txt)).
+They never free one that has confirmed that dispatch, so forged pledges cannot give an interval two outcomes. A replica that has given a receipt ignores them. If over a third of the agents say that they have, the replicas withdraw their notice and log an alarm.

@@ -98,3 +98,16 @@ calls. A schedule is still checked against the disclosed data, which factors eac
 An explanation used to show the right prices, and found them by solving. It now names the condition that fails, and sets each signed
 price beside the one that its neighbours imply. A false price shows at both ends of a tie, and our first version blamed the
 neighbour. It now shows the region whose gaps add up to most.
+
+## The details, in format 3
+
+Every message passes the same checks, whether it was sent unasked, relayed, asked for, or found inside a proof. What fails is logged against its sender, and proves nothing.
+
+1. **A limit on its size,** by its kind and its sender, as soon as the first byte is known. At forty regions a vote may take about a kilobyte, and a proof 10 MiB: see [`frames.go`](../../internal/protocol/limits/frames.go).
+2. **A bound on each number and length,** from the roster. [`bounds.go`](../../internal/protocol/bounds/bounds.go) lists them all, and a test fails on a field that has none. What is read from disk is held to them too.
+3. **Its signatures and its content.** A header that is not by its turn's leader, or whose number that turn may not use, is evidence and nothing more.
+
+Each sender has its own bounded part of a party's memory, and what its requests draw is paced by the byte. So a flood displaces only its sender's own messages.
+
+A check is bounded before it begins. A pair has at most two parts, and a disclosed network is rejected once it has taken far more work to factor than any real one does.
+A proof against a key that is already convicted is dropped unchecked, and one whose check fails with a panic is rejected.

@@ -84,3 +84,33 @@ While an interval is unknown the last saved dispatch stays in force, as after a 
 
 A replica that has missed outcomes is sent them by all its peers at once, so none that lies or stalls can hold it up. Each peer keeps two batches in flight, and begins again from the replica's status if one is lost.
 The replica verifies every outcome before it stores that. Each peer has [a budget](../../internal/protocol/history/sending.go) of bytes and work. A damaged record in the middle of a ledger is fetched by itself, and so are proofs.
+
+**The confirming round.** A replica confirms with a **receipt**, and for a dispatch only with the whole of that on its own disk. The leader gives the first receipt for a dispatch, if it has heard
+a quorum of the agents in the last 2 s on links that are still open, and the witnesses follow it. Each replica that has a majority's receipts sends them to the agents. An agent checks them against the roster in force, and only then
+**confirms**, with a BLS share. The committed outcome goes into the ledger, which only grows. Until then the interval is *unknown*.
+
+**Retired keys.** Three rules leave a thief nothing, once a quorum has the amendment:
+
+- **Each set of the replicas' keys has its own 15,000,000 turns,** above all earlier ones. Whatever retired keys sign for is therefore in the past. Signed documents hold turns and round numbers in full.
+  `tieline status` and the console count them from the last change of keys.
+- **An agent signs for a new outcome only after a majority of the replicas.** A witness signs as soon as it has checked a final round, and sends the agents a **vouch** that says so. It keeps the signature back until the grace has passed.
+  So a retired key finds no certificate that lacks only its witness.
+- **A notice counts only with the keys in force.** The replicas sign it again after a change.
+
+An agent that still lacks the amendment counts as faulty. If a quorum does, a thief with a majority's keys is to those agents [a majority of lying replicas](../../SECURITY.md#what-no-agreement-protocol-can-do), and can commit refusals that no honest replica sees.
+So an agent keeps up to 864 refusals since the dispatch in force, and sends a replica the one that its ledger lacks.
+
+**Restarting.** Every start is treated alike, whatever the state of the disk. A disk that comes back old or empty still counts as one fault in that interval, since its owner may have forgotten a final round that it signed.
+
+A **replica** is *recovering*: it gives no vote and answers no client until a probe has passed, and it then takes the latest lock as its own. It still echoes the probes of
+others, so replicas that restart together do not wait for one another. An empty disk never starts a history: only the command that creates the pool does.
+
+A majority of replicas that have gone back to old disks would pass each other's probes. So a replica is **anchored** only once it has been level, since its start, with a quorum of the agents, or with a majority of replicas that
+are anchored. It then takes the latest lock as its own once more. Until then it neither [refuses](../../docs/protocol.md#refusing) for time, gives notice nor says what is newest, however long that takes.
+So after most of the replicas have restarted with the agents away, [the verdict misses its deadline](../../SECURITY.md#what-no-agreement-protocol-can-do). A running replica stays anchored when its keys change.
+Without the agents, a replica that restarts must hear every other one, on their own link or by a [detour](../../docs/protocol.md#detours).
+
+If a quorum of the agents have gone back too, a second history can start. So an agent that is sent an outcome which does not name its dispatch as the one before shows the sender that dispatch.
+A replica whose ledger has another outcome for that interval stops for good, if the dispatch was confirmed under the roster in force.
+
+An agent's round numbers go on rising even if the whole pool has lost power, because it marks them as used on its disk before it signs them.

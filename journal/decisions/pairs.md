@@ -158,3 +158,12 @@ An **absent region** is checked in the same way, from its stand-in. The replicas
 A liar could leave a network that no solve can secure in time, and cannot be left out for it. So an [absurd](../../docs/model.md#absent-regions) region is left unguarded if the central solve fails, or has taken in 4,000 pairs or worked for 5 s, mostly for such regions.
 A capacitor can make a neighbour absurd. So if each absurd region has a magnified outage and no capacitor of its own, the solve is first tried without the present regions whose equivalents show one, and one of those is left out if that helps.
 Witnesses repeat all this. Auditors see only that the region is absurd, and that it lists what its own outages overload of its own lines.
+
+The messages are these:
+
+| | what it is | from whom, to whom | how often |
+| --- | --- | --- | --- |
+| **sheet** | each line that the boundary's angles can move: the flow that they drive, and its reactance | an agent, to the replicas | once for each topology |
+| **note** | those lines' other flows and emergency ratings, and the nearly full pairs among them | an agent, to the replicas | every round |
+| **skeleton** | every region's network, reduced to its boundary | the replicas, each to its share of the agents | once, and then what changes |
+| **brief** | the outages elsewhere that could overload one of the agent's branches | any replica, to each agent | with the final round, less the lines that the agent [holds](../../internal/power/contingency/known.go) |

@@ -108,3 +108,5 @@ until the pool hurries. If a hostile agent uses those, or the large region fails
 
 A central solve shows the replicas every region's data, so the rounds otherwise get 2 s more than one leader's share. The sum therefore holds only from
 a deadline of **48 s** on, or 51 s with five replicas, with the usual patience. Below that the pool hurries at a third of its deadline. A pool of under ten agents may have no quorum without the slow region. An answer can then take three
+
+A replica that takes longer over a solve logs `slow`. A pool in which every job is slow hurries sooner, and is [saved far beyond the sum](last-call.md#slow-jobs).

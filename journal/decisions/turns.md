@@ -79,3 +79,12 @@ a leader therefore begins no update if the pool is about to hurry. It finishes t
 If it has just left a region out for an answer that is barely late, it first waits up to 0.3 s, until that answer is late at its successor too.
 The share's clock stands only for what each replica measures itself and no leader can repeat: two agents' allowances in an interval,
 after the last call the solves and checks of one update and its dispatch, and once in a turn [the bytes of a long audit](floods.md#long-audits). So no leader gets more than its share, four jobs and one audit.
+
+A replica is done with a turn if the leader:
+
+- is silent for a second (two among 4,000 agents), is barred, has restarted, or is itself done with the turn;
+- is the interval's first, and has a far slower link than the other replicas;
+- shuts agents out, or sends anything that an honest leader would not;
+- keeps the pool waiting for 1.5 s, or for five times that if there may be a reason which this replica cannot confirm;
+- has used its **share** of the interval, which is 10 s; or
+- has not refused the interval 2.2 s after it should.

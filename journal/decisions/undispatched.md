@@ -62,3 +62,18 @@ that left had never been dispatched.
 
 One wrong guess: we first ignored changes to a tie whose far end was not in the pool. But that region may join
 under a later amendment, and would then describe the tie differently from the stand-in.
+
+## The details, in format 3
+
+An absent region is undispatched if:
+
+- the last saved dispatch does not hold it, because there is none, or the region is new, or it was undispatched then too; or
+- its stand-in has **lapsed**, because an amendment has taken away [something that it rests on](../../internal/protocol/dispatch/held.go). Its absent neighbours' stand-ins lapse with it.
+
+A stand-in rests on its region's equipment, ties, neighbours, model of the outside networks, part of the map of interfaces, and units that may be lost.
+It also rests on whether the pool has contingencies, the first unit that it may lose, which limits have penalty prices, and the interfaces in which no member had a branch.
+
+Only the gateways of [an outside network](../../docs/model.md#neighbours-outside-the-pool) stay. Every party works out their stand-in from the roster, and it is audited like any other.
+
+An amendment may move a generator or a link to another region. Its new agent then opens no interval until a replica has sent it the former owner's part of the dispatch in force, with the Merkle path that proves it.
+If the new owner is absent, its auditors are shown those parts, and work out its starts themselves. So no leader can choose one.

@@ -19,3 +19,10 @@ plays three such cases over real sockets.
 The failed dial that starts a visit counts against the replica's 50 handshakes a second for strangers. We have not
 measured how long thousands of agents take to get through that. And nothing here helps an agent that knows no
 running replica's address.
+
+## The details, in format 3
+
+Two parties cannot link if one has missed a change of the other's key. The one that dials then makes a **visit**: a connection on which it accepts any key, and on which
+the two only pass on amendments. Those carry their consents, so it does not matter who brings them. None is sent to a key that the pool has never listed.
+
+Two parties of which one does not know the other's format have only a visit. So an old program is never sent what it would take for a lie, and to the pool it is simply down.

@@ -8,7 +8,7 @@ the line in service.
 **Cause.** Such a copy is byte for byte what a plain restart at that moment would have found, and the pool had seen nothing later. Only the desk knew of its request.
 
 **Fix.** The pool now sees every change. Each raises the inputs' revision in the same write, the agent signs a note of that, and the answer waits until the replicas have stored it.
-After a start the agent asks them for its note before it bids, and one that is later than its disk is a loss like any other. [The protocol](../../../docs/protocol.md#notes-of-an-agents-inputs) has the rules. These hazards shaped them:
+After a start the agent asks them for its note before it bids, and one that is later than its disk is a loss like any other. The protocol has the rules. These hazards shaped them:
 
 - *A crash between the write and the note.* The note comes second, so the disk is then ahead, which is no loss.
 - *An old disk that counts its way past what it lost.* Changes are taken but not counted until a majority have answered. An answer that comes later still is held against the revision at the start, and against [the run that counted it](late-note-masked.md).

@@ -7,7 +7,7 @@
 **Cause.** Two majorities of three may share one replica, and that one may be faulty. Replica 2 alone then has [the note](lost-before-any-bid.md). If it stays away [through an amendment or 16 restarts](late-note-masked.md), it can no longer show the loss at all.
 
 **Fix.** A majority of the replicas is no longer enough, either for a 204 or for a start. It takes all the replicas, or else a majority and a quorum of the agents. All the replicas share a correct one with any
-majority, and two quorums share a correct agent, so each of the four pairings finds the loss. [The protocol](../../../docs/protocol.md#notes-of-an-agents-inputs) has the rules. Three simpler cures fail:
+majority, and two quorums share a correct agent, so each of the four pairings finds the loss. The protocol has the rules. Three simpler cures fail:
 
 - *A replica that has just started answers only once it has all its peers' notes, or an agent waits for every replica.* Take a second run, in which no request is sent, the same parties merely restart, and replica 2 is gone.
   Every disk and message is the same in both runs, so the agent would wait in both. After a blackout from which one replica did not return, no agent would ever bid. A majority of the replicas must be enough (P20, P22, P24).
@@ -32,7 +32,7 @@ We did not have the replicas aggregate BLS shares over a batch of queries. That 
 Two limits remain. A reply speaks for a disk, so an agent that has lost a note counts among the third that may be faulty until a correct replica has that note, and a pool that lowers its quorum allows for fewer.
 And a disk remembers the authors of 16 runs under one roster. Beyond that it could pass for whole only if it had counted further than the confirmed note by itself, unseen by enough parties in all those runs.
 
-**Test.** `TestAReplicaOnASnapshotDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway`, and [script 23](../../../internal/lab/sim/testdata/23-hidden-loss.txt) with a liar.
+**Test.** `TestAReplicaOnASnapshotDoesNotHideALossWhileTheOtherThatHadItsNoteIsAway`, and script 23 with a liar.
 `TestAChangeIsConfirmedOnlyByAllTheReplicasOrByAMajorityAndAQuorumOfTheAgents`, `TestAMajorityOfTheReplicasCannotClearADiskWithoutAQuorumOfTheAgents`, `TestAReplicaCannotMakeUpOrReplayAnAgentsReply`,
 `TestANoteThatWasKeptBackDoesNotDisplaceAConfirmedOne` and `TestAnAgentThatKeepsAskingCrowdsOutNoOther`.
 

@@ -22,7 +22,7 @@ The steps also draw every rating's share anew, so that choice did not need N-1. 
 - Pairs are checked finely whoever is absent. That alone let one agent stop the pool. Its lines' flows follow from terms that may cancel, and nobody can be left out if the rounding of a held region fails a check.
   With vast phase shifts in the held region, 27 of 2,000 draws were refused.
 - So a held line's flow is summed with fine parts and rounded once, as a central solve does it. An auction has only plain sums, and 6 of 1,000 such draws then passed it and failed the seal. So it now gives way to the central solve if the two sums differ.
-- [Auditors hold the steps to the fewest](../../../internal/protocol/dispatch/steps.go). The region that was covered last needs the most, and its auditors insist on that number. Those of any other are shown a held region that was covered later.
+- Auditors hold the steps to the fewest. The region that was covered last needs the most, and its auditors insist on that number. Those of any other are shown a held region that was covered later.
   We did not make the shares independent of the steps. That would change what a proof applies, and limits that carry unequal shares of a flow would still change places.
 
 Still open: such replicas choose whom to hold, though for all to see. A held region needs more room than it had, or what it holds might not fit, and ratings can put two limits within that room of each other.
