@@ -53,3 +53,24 @@ for each report is done on its link's goroutine, and remembered.
 
 **What this does not mend.** The audit's false stand-in comes in the pool's very first interval. The liar is
 now named at once, but then there is no dispatch to hold its region at, and intervals are refused.
+
+## What each figure is held to
+
+A region whose own report contradicts itself is named and barred. One whose answer does not follow from its round is left out of that interval.
+
+| figure | what it is held to | what is left to the agent |
+| --- | --- | --- |
+| boundary prices, angles and injections; shadow prices; what it owes its neighbours | they follow exactly from the update and its report | nothing |
+| outputs, load, shortages and surpluses | they balance those injections, to 1 W a generator; a shortage or surplus needs the pool's price at its bus | how each total divides; it can raise its load together with its outputs or its shortage |
+| awards and obligations | the awards add up to what the update took for each requirement; the obligations are those that it opened with | which of its generators has them, and whether those have the room |
+| overloads | they are exactly the update's | nothing for a tie or an interface, whose other regions see what it lists. It can hide a line's overload, or make one up |
+| prices inside, less any loss parts | they lie within the range of its boundary's, widened by its lines' shadow prices | where in that range; anything, if it has enrolled a series capacitor |
+| with losses, the parts of those prices | `energy` is the island's; `loss` lies within the range of its boundary's, widened by the loss factors that it stated before it saw a price | the same |
+| generators' revenue | it is the outputs at their buses' prices | nothing more |
+| loads' payment | it follows from that revenue, its injections and its lines' rent, to about $1/h | anything, if it has enrolled a phase shifter |
+| cost, ramp rates, telemetry, and how fresh its inputs are | only that the inputs' date is not in the future | all of it |
+| its reduced network, and its lines' limits | they stay the same until it restarts; no negative reactance unless enrolled | the rest |
+| with contingencies: its sheet, its idle buses, its lines' flows and `RATE_C`, and its own pairs | its sheet is the same throughout an incarnation; they agree with its stand-in and outputs, and with its report on every line that it monitored; a link under 0.1 MW a radian joins nothing | the rest. It alone screens its lines against one another. A false reactance can hide a neighbour's overload. That or a false flow can also make the loss of that line a limit on its neighbours' lines, which costs up to `contingency_price_cap` a MW. Enough of them force a central solve, and cost [about 10 s](pairs.md) |
+| the load at its gateways to [a network outside the pool](../../docs/model.md#neighbours-outside-the-pool) | it pays for that as for its own, and cannot open or rate an equivalent tie | all else |
+| if a unit may be lost: each bus's capacity, and its units' own prices | the capacities stay the same through an interval, are at its units' buses, and cover their outputs and upward awards; each such unit is lost at its enrolled bus with its published output, and its price follows from its bus's | its capacities, which decide how much of any region's lost unit it picks up |
+| its stand-in | it agrees with its report, allows the dispatch that it was left by, and [stays solvable](../../internal/power/model/gain.go) | the room that it leaves on other lines |

@@ -65,3 +65,12 @@ Three honest dispatches failed early versions of this check, and each is now all
 root bus gathers the rounding of all its other buses; series capacitors magnify rounding
 ([factorisation.md](factorisation.md)); and many tied offers sharing a sliver of load all round to
 their lower limits.
+
+## Lies that leave no proof
+
+- **Nobody can know what a silent agent received.** A lie to an agent that is late or cut off is never acted on, and cannot be inside a dispatch that it signs. But that round may be
+  certified for the others. The proof comes only when the agent next reaches an honest replica, which remembers each replica's last 4,096 headers, in memory.
+  If a lie arrives just after its turn has ended, the next leader may begin one round before the proof is out.
+- **A liar need not leave proof.** It can use another round number for each victim, withhold what the witnesses need, or stay within the gap that is left for rounding. Nobody acts on such a round,
+  and the leader loses its turn, but it is not named and leads again once all the others have. The same goes for some lies about N-1 pairs: one in a central solve, one about a bridge, a closed breaker or a named contingency,
+  an error in a factor of under about 10⁻⁸ (more in a large network), and a pair across regions that is kept out of the rounds, unless the leader then signs a dispatch that breaks it.

@@ -89,7 +89,7 @@ Over 161 partitions of PGLib's grids and the public workloads, the largest facto
 Beyond 16 capacitors only the 16 busiest under four arbitrary injections are measured, so one that is just over the bound can hide among many that are just under it.
 
 We weighed always blaming the capacitor's owner, which needs no saved network. But its stand-in has the capacitor too, and opening its ties would put wrong flows on its neighbours' lines, at the wish of any region on the loop.
-What is left is in [SECURITY.md](../../SECURITY.md#known-bugs): the equivalents cannot tell a region that tuned its line beforehand from one that did not.
+What is left is in [SECURITY.md](../../SECURITY.md#what-does-not-hold): the equivalents cannot tell a region that tuned its line beforehand from one that did not.
 
 ## What the simulator draws
 

@@ -77,3 +77,41 @@ the attack guess 12%.
 - **Offers that a price jumps over.** The PGLib intervals take out a large generator and three lines, and change a fifth of the offers. On the 67 grids where all eight are
   feasible, bids pin a median of 9.8%, over 10% on 33 grids, and over 75% on three. Plain rounds pin a median of 5.8%, and 17% at most.
 - **Every offer to the nearest dollar,** and a generator's range and curvature. An attacker who knows that offers are whole dollars needs no more.
+
+## All that an agent reveals
+
+No bus load is sent as such, and few offers are. The schedule of a network outside the pool is, by those who hold its gateways.
+
+**Everyone** sees:
+
+- Its enrolled equipment and ties, and in each dispatch its outputs, prices, binding limits, total cost, load and payments, and its count of bridges. A generator between its limits has a marginal cost equal to its price,
+  so offers can be inferred over time, as in any market. Where few generators run, the region's cost gives them away too.
+- Its headroom, which can tell rivals when it is pivotal. `"private_headroom": true` in its `config.json` withholds that.
+- Each binding limit's flow and rating, and any bus's [shift factor](../../docs/console.md#why-a-price-is-what-it-is) on it. Those tell something of its network.
+- Each tie's flow, and the price at which it is settled.
+- Each HVDC link's losses, cost and MW. The replicas and its neighbours also see its limits and ramp rate, even if it lies inside the region.
+- Its obligations for reserve, and each generator's awards. An award often fills a room, and so shows a limit or a ramp rate. With the prices, one that displaces energy shows the difference of the generator's two offers.
+- With losses, what its buses take of those, and the loss part of each price. Those parts show which way its power flows. The replicas and its neighbours also see each tie's resistance times its point, and its least and greatest loss factors.
+- Each shortage, surplus and overload, which can show a bus's load or a line's flow. A unit that climbs at its limit shows its ramp rate.
+- **Whatever a proof holds,** which can be anything below that the replicas saw in that round, of any region.
+
+**An eavesdropper** sees sizes and times. A thin line [leaves out what it has just carried](packing.md), so sizes show how much of a report has changed.
+
+**The other agents** see its limits and flows on an interface that they share, and its stand-in, as below, if it is ever absent. Under N-1 they also see its reduced network, and the flow and reactance of each line whose loss could matter to them. A hostile agent can claim that all could.
+
+**The replicas** see all that, and:
+
+- Its reduced network, any series capacitor that magnifies flows over four times, its nearly full lines, and the most that it could export or import.
+- The exact offer and range of each generator that is [bid](../../docs/deployment.md#choosing-the-method): one that is within the pool's window of its price (4%, with the next two pieces of its curve either way), or that some round's price makes want to move.
+  That window widens eightfold for each round after the first that still lacks one of the region's offers. An offer is bid again until its price changes.
+- Every other offer to within $1/MWh, or 6 cents if it is near the price. ADMM rounds [blur offers](../../internal/power/region/blur.go) as much, but not limits or curvature, and end with bids in a window of one cent.
+- **The whole curve, the reserve offers, the limits and the ramp rates of a generator that offers reserve,** if any of its offers is in the window. One at $0 always is while that reserve is cheap. So where reserve is offered free, expect the replicas to see every such generator.
+- Its stand-in, in every interval: its lines with their reactances and ratings, and each bus's net injection. With the published outputs, that gives **the load at every bus**. If the pool may lose a unit, it also has the sum of `pmax` at each bus.
+- In a large report, the bus of each offer that it bids. Shift factors and a stand-in tell that too. A false mesh can say nothing that false shift factors could not.
+- **All its loads, offers and lines, in an interval that ends in a [central solve](../../docs/protocol.md#how-the-rounds-find-the-optimum).** That is logged as `disclosed`. **Any one agent can bring it about,** and [so can a leader](../reviews/attack-time.md#held).
+  So can a price of $100,000, a [close call](../../docs/model.md#what-optimal-means), a series capacitor that magnifies rounding, or faults that delay an interval until the pool hurries, with nobody dishonest.
+
+In ten honest intervals, our own attack (`bench/run privacy`) finds to within a cent 10 to 25% of the offers that are never marginal, about half of them in the cold start, or 3 to 9% with a window of one cent.
+Where offers are curves of ten steps, a calm interval shows about a quarter of the steps. The published costs alone give up to 18%.
+Where the price is within a quarter of the shortage price, each bus's load is bid too.
+What is found grows with time and with every jump in prices, and even at one cent was over 75% on three of PGLib's 67 grids. One hostile agent, or an infeasible interval, can drive prices past most offers: one agent so drew out 68 to 100% of them, and 10 to 100% of the loads.

@@ -110,3 +110,35 @@ A central solve shows the replicas every region's data, so the rounds otherwise 
 a deadline of **48 s** on, or 51 s with five replicas, with the usual patience. Below that the pool hurries at a third of its deadline. A pool of under ten agents may have no quorum without the slow region. An answer can then take three
 
 A replica that takes longer over a solve logs `slow`. A pool in which every job is slow hurries sooner, and is [saved far beyond the sum](last-call.md#slow-jobs).
+
+## What can stop or slow a pool, in format 3
+
+- **Under hard limits, which have no penalty price, one region can make the interval infeasible:** by an impossible load or limit, by staying away, by its open ties as a newcomer, or by
+  the stand-in that it leaves. The refusal names the region that is absent or has changed. Before the first dispatch it names those in most need, which may be innocent.
+  If an absent region's return could help, the refusal comes only just before the deadline.
+- **A pool that allows no absence** has chosen to need everyone: by `max_absent` 0, by a quorum of all (the default only for three agents or fewer), or, for its first dispatch, by `begin_together`.
+
+These combinations of faults can stop it too. An interval that is neither saved nor refused is *unknown*.
+
+| faults | what happens | until |
+| --- | --- | --- |
+| More agents are away than the quorum allows. | The replicas give notice that the intervals are refused. | they return |
+| That, and a replica is away too, or is locked on a dispatch, as the leader is once it has the seal. | Intervals stay unknown. No replica can finish a restart or confirm what is newest. | one of them returns |
+| A majority of the replicas are away. | Intervals stay unknown. | a majority is back |
+| One replica of three is away, another loses its disk, and the third never got the last dispatch. | The pool waits, unless the next row helps. | the first returns |
+| The agents are locked on a dispatch, and every replica that stored it loses its disk. | The replicas [rebuild it](../reviews/second-review.md#a-locked-dispatch-that-no-replica-holds) from the agents' pieces. That fails if an agent that sealed it is away, or withholds or has lost its piece, or if an absent region has no present neighbour or no stand-in left. Intervals then stay unknown. | a disk that holds it is restored, or the members [found a successor](../../docs/procedures.md#founding-a-successor) |
+| Most replicas move to new addresses before the agents have the amendment, and the others are away. | Intervals stay unknown. | one returns, or the agents are given the new `pool.json` |
+| The clocks of most replicas, or of a third of the agents, are behind. | Intervals are refused or stay unknown. | the clocks are right; if most replicas and a third of the agents all *started* behind, until they are then restarted |
+| Every clock is ahead, most replicas *start* on theirs, and most agents do too or have seen no outcome since they started. | That [cannot be told from an outage](clock-leaps.md), and the intervals until then are refused. | that time has come |
+| The deadline is too short for [the time limits to add up](../../docs/protocol.md#the-sum), or a replica logs `slow`, and one party is hostile or away while another is slow. | That interval may be refused, or the slow region left out. `tieline pool` warns of such a deadline. | the next interval |
+| Several agents fall silent, restart or are late one after another, each taking its time. | That interval may be refused. The shorter the deadline, the fewer it takes. Each refusal costs colluders [a strike](../../docs/protocol.md#strikes), so they soon run out unless a replica helps. That is [an open bug](../bugs/consensus/colluders-stop-the-pool.md). | the next interval, or an amendment that removes them |
+
+**Strikes have limits.** Each replica keeps its own, in memory, for a day. So colluders start afresh after that, or once most replicas have restarted, and get more refusals by being late at only some replicas.
+Nobody gets a strike if more than `max_absent` would. Nor do strikes stop a delay that is within the rules, such as a long audit.
+An honest agent that fails late in a refused interval gets one too. For a day it may then be left out, though punctual, of intervals that others hold up until their cutoff, once three agents have held up any one.
+
+One party can still **slow** every interval, and not be named, within [the sum of the time limits](../../docs/protocol.md#the-sum). A leader that stays just
+within its share keeps the lead, and can take nearly 10 s. An agent that answers a second late and never converges takes a little over 20 s,
+or 44 s under plain ADMM. A large region has
+[more time](../../docs/protocol.md#large-reports) for its lines and its reports until the pool hurries, and can claim that without need. So can any agent that says it lacks a large skeleton. A leader that does not pass its
+reports on adds about a second to each round. The remedy for any of these is an amendment.
