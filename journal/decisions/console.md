@@ -70,3 +70,72 @@ So the default period goes by the cores: 30 s on two, and 10 s on six or more.
   over. Otherwise the last known state stays up, faded and under a banner.
 - **The last interval's rounds stay on the chart.** An interval takes about a second in every five
   minutes, so a chart of the running one alone would nearly always be empty.
+
+## The pages, in format 3
+
+### Prices and limits
+
+**The map's colours are fixed,** from blue below $0 through a pale $35 to the strongest at $3,000 and over. So a calm day is pale all over, and
+scarcity cannot be mistaken for one. Regions are placed by their ties, and not by geography.
+The map marks each region with a violation (▼ shortage, ▲ surplus, ◆ overload) and draws an overloaded tie in red.
+
+A binding limit is a branch's rating, an interface, or an N-1 pair: "Branch 12, for the loss of Branch 31". Beside [the counts of contingencies](../../docs/model.md#n-1-security) is the number of lines that were watched, and a red mark if there were none.
+The overview has the dearest limits or the worst violations, and the interval's page has them all. [The runbook](../../docs/runbook.md#tielineviolation) says what to do about a violation.
+
+A price is marked **Held** while its region is absent. A **Dead** bus is cut off, with no power. Unless an offer or a shortage prices it, it has the price of the nearest live bus, which is named.
+
+The CSV buttons give files for a spreadsheet. A program should ask [the API](../../docs/openapi.yaml) without `view=spreadsheet`.
+
+**Headroom** is what the present regions offered beyond their set points. Each region signs its own figure into the dispatch,
+so no replica can alter it. But nobody can check it, and ramp limits or congestion may put some out of reach: take it as a warning, never as a guarantee.
+A region that [keeps it private](../../SECURITY.md#what-an-agent-reveals) counts as 0.
+
+Times are in the browser's zone, which each of them names. The header also has UTC, which the exports and logs use. The page of intervals goes to a time as well as to a number.
+
+### Alarms
+
+| marked | colour | raised by |
+| --- | --- | --- |
+| **Your region** | red | a shortage, surplus or overload of yours, on any of your ties and interfaces too; your absence, and your being unguarded; your stale inputs; a proof against your key |
+| **The pool** | red | a proven lie; a refused interval |
+| **Elsewhere** | amber | another region's violations, absence or being unguarded |
+
+Only your agent's console knows which region is yours. The others mark every alarm as the pool's.
+
+An alarm is on every page **until it is acknowledged**, even if its cause has ended or the page has been reloaded. One that is acknowledged stays, pale,
+while its cause lasts. It is raised again if it spreads to another region, another kind of violation or another line of yours, and so is each new lie.
+A trouble that ends and returns is a new alarm. One that changes before it is acknowledged also tells the worst of what went before.
+A page that was closed or asleep looks through the intervals that it missed, up to 48.
+
+Acknowledgements are kept in the browser, so each desk has its own, and there is no sound. To be called, use the [Prometheus alerts](../../docs/runbook.md).
+
+### History
+
+A region's price, load, net export and what it owes are drawn over the last hour, day or week, with refusals, the region's absences,
+stale inputs, violations and incidents marked. For a bus there are its price and its generation, beside its region's load and export:
+a bus's own load is known only to its operator. At most 2,016 outcomes are drawn, which is a week at five minutes each.
+
+These pictures are verified too. Click one to pin an interval, at an address that can be shared.
+
+### Who was told what
+
+An incident's page maps which regions were sent each of a lying leader's updates. The evidence is each agent's own signature on what it was sent, which the
+console checks. A region is left blank if it signed nothing: it was silent, or was sent a dispatch that failed its own check. The map appears once the
+lie's interval has an outcome. There is none for a lie that comes to light only later.
+
+### My region
+
+Only the region's own agent has this page, and no other shows a load or an offer. It needs no replica's API.
+It shows the region's violations, flows, outages, prices, loads and links. Its search box takes a number, a part of a name, or words such as "Bus 32". Some parts need a word:
+
+- **Binding limits** are those on your lines, ties and interfaces, and other regions' that bind for the loss of one of your branches.
+  Those that the dispatch lists under another region appear only while a replica answers.
+- **Set points** stand between their limits. The frame is the unit's ramp window, and the tick is where the last dispatch had it.
+  A unit at the edge of its window is marked as ramping. Its offer curve has a dot at the set point.
+- **Headroom** also says how much is within your units' ramp limits.
+- **Flows** on lines and ties are those of the dispatch, and are `flow_mw` in [the agent's `detail`](../../docs/agent-openapi.yaml). An absent region has none.
+  They, ramp windows and changes return after a restart only with the next dispatch. Until then the state of a unit between its limits is *Not known*.
+- **What the region owes its neighbours** is [the figure to settle on](../../docs/model.md#what-regions-owe-each-other). While the region is absent it still owes.
+- **Inputs** says how old those in force are, how far ahead they are given, and why the last that [were turned away](../../docs/deployment.md#bounding-your-own-inputs) were.
+
+While the agent is in an interval's rounds, its console fetches history only slowly, to keep the link free.

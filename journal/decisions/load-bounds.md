@@ -36,3 +36,22 @@ A plain [synthetic workload](synth.md) is feasible in every interval, so it neve
   and then come back. So the pool enters scarcity whatever the dispatch, and leaves it.
 
 A test solves such a workload of 12 intervals. It checks every ramp window, and that load goes unserved in the middle but at neither end.
+
+## The bounds, in format 3
+
+A jump is allowed for each interval since inputs were last accepted, so a feed that was down catches up by itself. For the same reason a wrong load gets in at last, if it is sent again and again
+or stays in files that are rewritten, unless it is over `max_load_mw`: set both. Neither time alone nor a restart lets it in.
+
+Files are held to the same bounds. If they are beyond one only because their rows begin later, or were first read while the agent was behind the pool, it reads them again when that has passed.
+
+| bound | what the agent turns away |
+| --- | --- |
+| `max_load_mw` | a larger load at any one bus, either way |
+| `max_jump_mw` | a load that moves by more in an interval |
+| `max_beyond_unit_mw` | a `pmin`, `pmax` or telemetry that is further outside the unit's range in `region.json`, or from 0 |
+| `max_capacity_jump_mw` | limits that move the region's sum of `pmax`, or of `pmin`, by more in an interval, as a feed of zeros would |
+| `max_offer_price` | an offer of energy or reserve, or a curve, with a larger price, either way |
+| `max_rerating_percent` | a rating that is further from the one in `region.json`, or that lifts it |
+| `max_interface_change_mw` | the same for an interface's limit |
+| `max_obligation_mw` | a larger obligation for reserve |
+| `max_flow_mw` | a larger point for a branch's losses, either way |

@@ -23,3 +23,25 @@ would have put the key in use back on disk. The price is that the new key is on 
 adds to its ring, since the file may go before the next restart.
 
 **Left as it was.** A user on a replica's own machine may still submit an amendment without a token; it is the consents that give it force. [That now ends once `read_tokens` is set](../bugs/reading/strangers-behind-a-proxy.md).
+
+## Tokens, in format 3
+
+`"public_read": true` lets anyone read. Submitting an amendment from another machine takes a token from `admin_tokens`, and one replica
+is enough: `tieline pool amend ... --url https://one.example.net:7101 --token-file FILE`. For a private
+certificate authority, add `--ca-file`. The command succeeds only once that replica has heard that a majority hold the amendment, so it fails at a site that is cut off,
+and may fail at one that the amendment replaces. Then submit it to another site. With one URL you take that site's word, so look for the new version in the next dispatch.
+
+A token is a password for an API. Give each user one of its own, with no more right than it needs. Each setting in `config.json`
+names a file that only its owner can read, with one token a line, such as `openssl rand -hex 16` prints.
+A line that starts with `#` is a comment. No token may be listed twice.
+
+Until `read_tokens` is set, a user on a replica's own machine needs no token to read, or to submit an amendment that has its consents. Once it is set, even to an empty file,
+such a user needs one like anyone else: give the commands `--token-file`, and an agent's console `replica_tokens`. **Set it before you put a reverse proxy there,** since all whom a proxy passes on
+without `X-Forwarded-For` look like such users. A token that is given as a browser's password only reads.
+
+A command's `--token-file` has a line `URL TOKEN` for each replica. A bare token is taken only with exactly one `--url`, so that no site is sent another's.
+
+**Change tokens or renew the certificate** without a restart: replace the files, and run `systemctl reload tieline-replica`,
+which sends SIGHUP. That also rereads the three settings above, but the certificate and its key must keep their paths. Requests and streams of a token that was withdrawn are broken off.
+**Then read the log,** because `systemctl` cannot tell how it went: after a bad file, one error gives the place and nothing changes.
+Mend that file at once, since it would stop the next start. All other settings, and `replica_tokens`, take a restart.

@@ -99,3 +99,30 @@ Without caps, `goc10000-400` took 0.65 to 0.89 s a warm interval, and commit `bf
 quietest pair of runs. In the other pairs the new one was up to twice as slow, and the load was too uneven to say why.
 The agents use about a fifth more processor time than they did, on the confirming round's signatures, on writes and on checking
 their own figures. At 40 ms the final and confirming rounds together took 241 ms, and the old final round and seal 232.
+
+## Sizing a link
+
+These rates are for three replicas and 10,000 buses. The times were measured at these rates, on a busy machine.
+
+| pool | an agent's link | a replica's link | a warm interval carries | and takes, at 40 ms |
+| --- | --- | --- | --- | --- |
+| 40 regions of about 250 buses | 1.5 Mbit/s | 20 Mbit/s | 6 to 11 MB | 3 to 5 s |
+| 400 regions of about 25 buses | 10 Mbit/s | 100 Mbit/s | 20 to 38 MB | 2.5 to 6 s |
+
+- **A replica** needs at least 250 kbit/s for each agent, which is the least that we have tried. Set `net.ipv4.tcp_congestion_control=bbr` there:
+  distant clients then [read a dispatch four times as fast](many-machines.md).
+- **On links that lose packets,** run Linux 6.15 or later everywhere. A lost packet then costs a round trip and 20 ms, [and not 200](loss.md).
+  On an older kernel, give the routes to the other parties `rto_min 20ms` with `ip route`, which we have not measured.
+- **An agent** needs at least 1 Mbit/s, and enough to send one report in half a second. A report takes up to 4 bytes times the square of the region's
+  boundary buses, and more in a pool's first interval. A region of 814 buses sends up to 90 kB, and [1.5 Mbit/s is enough](large-reports.md) for that.
+  One of 15,000 buses sends about 3 MB an interval, and needs 10 Mbit/s.
+- **After switching a line,** a region also sends about 9 bytes for each pair of a line and a boundary bus. The pool [allows up to 15 s](../../docs/protocol.md#who-is-left-out) for that, which
+  is enough for 0.9 MB on 1.5 Mbit/s. A region that needs longer is left out until it has been sent.
+- **Set `"uplink_mbit_s"`** in each party's `config.json` to the rate at which its link can send, so that heartbeats
+  [do not queue behind large messages](outbox.md), and a replica serves its farthest agents first. Too low a figure slows the rounds. Without one an agent assumes 1 Mbit/s, or that for each 2,500 lines, which can cost extra rounds.
+  If either end has under 1,000 Mbit/s, a link is [packed](packing.md), which takes 100 kB of memory.
+- **Make the most central site replica 1.** It leads until a fault ends its turn, and every round starts there.
+- **While rounds run,** a replica gives clients on other machines only a quarter of its link, or of 100 Mbit/s if no rate is set. A reverse proxy on
+  the replica's own machine must do that itself.
+
+A `tieline_queued_bytes` that stays high means that a link is too thin, and `tieline_message_bytes_total` shows which `kind` of message fills it.

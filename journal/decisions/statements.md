@@ -51,3 +51,18 @@ Every summary, and every point of a series, decoded a whole record, and a series
 
 The first two are then near the gate's own limit on requests. A month of 9,000 buses from a folder takes 3.6 ms of processor time an interval, and over the API 3.8.
 What is left: the first reader of a region's day still has every record decoded and hashed, 0.2 s at 9,000 buses and 2.3 s at 70,000. An index of each record's parts would cure that. An agent read each past bid from its vault in about 5 ms, and [more with a day of plans](operators-tasks.md).
+
+## What each line rests on
+
+A `bus` line's load rests on each bid's commitment, and a `load` line on its operator's signed word. Both ends and the witnesses check `tie` and `exchange`. `reserve` and `rent` follow from the other lines, and the rest rest on the seal.
+A line is the same in the pool's statement as in a region's. Agents that share a process, as under `tieline up`, answer at the first one's address, which `--agent-url` must then give.
+
+| when | the statement |
+| --- | --- |
+| An interval is refused. | It is settled on the dispatch that stayed in force. Before the first dispatch there is nothing to settle. |
+| A region is held. | It has its held outputs and loads, at this dispatch's prices. |
+| A bus has no price, because its region is undispatched, or was held before format 3, or has gained the bus while held. | It takes the mean price at the far ends of its region's ties, or else the pool's mean, kept within the penalty prices. Its line counts those intervals. No money between regions depends on that. |
+| A bus is dead. | It has its [published price](../../docs/formats.md#dispatches), and its line counts those intervals. |
+| The pool is amended. | Each dispatch goes by its own roster. A line has its last name. |
+| The agent lacks a bid, as before format 3. | That interval's load stays in the `load` line, and the command says how many there were. |
+| The pool runs on demand. | An interval counts for five minutes. |

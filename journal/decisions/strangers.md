@@ -88,3 +88,20 @@ on its own dropped connection requests, or had closed its connections before the
 A flood that fills the wire, or the kernel's queue of new connections, is beyond any program behind
 it. Accepting and evicting is not rationed, since that would fill the queue sooner, so a flood can keep
 a core or two busy at each port.
+
+## The bounds
+
+Callers are held in *rooms*, each of at most 1,024 connections, so that a flood of strangers cannot keep members out. A full room drops a connection
+of whichever address or token has the most. The rooms shrink if the limit on open files is low, and the log then warns of it. The systemd units set an ample one.
+
+| port | `bound` | what it bounds |
+| --- | --- | --- |
+| link | `arrivals` | a room, for connections whose first bytes have not shown a member's key |
+| | `handshakes` | 50 a second for all strangers; each member has 20 of its own |
+| either API, and `/metrics` on it | `arrivals` | a room, for connections that have not yet sent a request |
+| | `handshakes` | 250 TLS handshakes a second for each four cores, up to 1,000 |
+| | `guest_connections`, `member_connections` | a room each, for callers without and with a token; long polls and streams count |
+| | `guest_requests`, `member_requests` | 2,000 and 10,000 a second |
+| | `guest_answers`, `member_answers` | 32 large answers in memory for each, made on a quarter of the cores; while others wait, a client has 15 s for each 16 kB; if no place comes free for 3 s, whoever holds more than its share loses one, and after 30 s anyone may |
+
+`tieline_port_places` shows each bound's use. Both APIs tell nginx not to buffer streams, with `X-Accel-Buffering: no`, or old set points would pass for new.
