@@ -65,3 +65,9 @@ and a restored backup tells its own age. We first meant to use the folder's form
 
 Stand-ins lapse, since an old one has no network to hold a region by. A region that is absent at the step is undispatched, and keeps its set points. They first lapsed at any change of format,
 and the test of rolling upgrades caught that.
+
+## Retiring a format
+
+1. First have the last old program write samples: documents, proofs of every kind, and party folders (`scripts/check-upgrade --testdata`).
+2. Copy what reads its dispatches and proofs into [`internal/past`](../../internal/past/doc.go), and give the new encodings a first byte that no old one has. Only the files named `past.go` may tell them apart.
+3. Teach [`node/upgrade`](../../internal/node/upgrade/upgrade.go) to convert its folders, raise `pool.OldestLiveFormat`, and delete the old rules. The switch to format 3 must keep its closing.
