@@ -82,3 +82,10 @@ At first Python's clients saw only a reset, since they read no answer until they
 
 A request noted the agent's hold on the vault, made its change, and gave up if the hold had changed since. If the agent read its vault between those first two steps, a good change got 503.
 It showed once, on a busy machine. Such a change is now made again: `TestAChangeThatCrossesWithTheReadingOfTheVaultIsConfirmed`.
+
+## The details, in format 3
+
+No bid waits for the vault. So an agent takes no request for an interval that opened before it started, since its last run may have bid that already.
+A laboratory's pool that runs on demand has no clock. There such a request is bid, but gets 204 only once a quorum of the agents say that no round has begun, or the interval is decided without another bid.
+
+A start tells a file from a backup by its date, and by what `inputs/accepted` remembers. On an empty disk the rows stay in force with no file.

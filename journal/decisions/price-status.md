@@ -49,3 +49,8 @@ It is `Digest(salt, SHA-256(text))`, where the text is what the agent's API give
 ## Tables
 
 The new columns come after the names, so that no column has moved for a program that reads by position.
+
+## The details, in format 3
+
+**Dead buses.** A bus is dead if no power is made or taken in its island. An island that spans regions must also have no generator that could run. A dead bus is given the price of its region's nearest
+live bus: that which is the fewest of the region's lines away, open or not, and then has the lowest number. It keeps its own price if there is none, or if its island has a shortage, a surplus or an offer, which that price must suit.

@@ -50,3 +50,18 @@ Of 100,000 files with fields swapped and replaced, 31,184 were accepted, and all
 338,000 from Go's fuzzer. Two of our rules were too strict for real files: MATPOWER writes a turns ratio of 0 for 1, and some files end in a comment with no `Q`.
 
 Node-breaker data, DC links, version 32 and RAWX came later: see [peoples-files](peoples-files.md).
+
+## The details, in format 3
+
+**Transformers** may be in any units (`CW`, `CZ`). A table of impedance correction is of ratios if it keeps between 0.5 and 1.5, and of degrees if it begins at or below 0, or above 1.5.
+Any other is of degrees if `COD` is ±3 or ±5, and is an error if `COD` is 0 and the two readings differ. The named contingencies of three-winding transformers follow those of `market.json`.
+
+**Refused, by name and line,** are DC grids that are not blocked (`multi-terminal-dc`), series devices (`facts`), and devices in service of the kinds `gne` and `induction-machine`.
+`--ignore-table` takes each of these names, and `impedance-correction` and `substation`. Also refused are a file of changes, anything listed twice, a RAWX table that is unknown,
+and RAWX's bypasses and named sets of ratings. So is `50,5` where a number may have a fraction, if any record of that kind leaves out its last fields: that may be a decimal comma. Write `50.0,5` or `50, 5`.
+
+**Node-breaker data** says what is connected. Closed switches join a bus's nodes into sections, and the one with the most terminals is the bus. A warning names what else follows:
+
+- Another section with a branch and one more terminal becomes a new bus. That with node 3 of bus 205 as its lowest is called `205/3`. It has its own load, which a load given for bus 205 does not replace.
+- Equipment in any other section, or at a dead node, is out of service. An input can put a unit or a branch back, at the file's bus.
+- A switch between two buses, old or new, is a branch, which an outage opens or closes. That from node 1 to 2 of substation 7 is `S7:1-2-1`. Other switches are not kept.

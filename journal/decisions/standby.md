@@ -46,3 +46,16 @@ From the loss of the old machine until the standby is ready. The simulated pool 
 | Real, killed together with a replica | 0.95 s | 0.95 s |
 
 Half of the patience is the wait for an old copy that may only be slow.
+
+## The details, in format 3
+
+`tieline takeover` has three guards against two live copies of an agent.
+
+1. **It calls the roll.** Each replica passes a fresh number to the running copy, if it has a link to one. A signed answer through any replica makes the standby decline. Silence is waited for half the patience, once a majority have been asked.
+2. **It votes only once its claim is confirmed,** and until then echoes no marks. So it needs every replica, or a majority with a quorum of the *other* agents, and standbys cannot give a quorum to one side of a partition.
+   `--old-copy-is-off` lets it echo, as it also does in a pool whose quorum is every agent.
+3. **It stops the old copy.** The run of that claim becomes the copy's **term**, which is in its `site.json` and in all its notes. A copy that is shown a note of a later term stops, and marks its folder as a standby.
+
+A liar can forge neither an answer nor a note, and can make nothing of a retired key's notes, or of a move that was given up. Its silence costs the wait and one settling.
+
+An old copy that hears only liars, and replicas that have been cut off ever since the move, goes on. It counts as faulty until then, so turn the old machine off when you can.

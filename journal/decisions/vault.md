@@ -103,3 +103,17 @@ Writing tests for `scripts/mutants` found one more: a stolen key could fill the 
 1. The agent sends the entry to every replica. In an open interval it syncs only just after an answer, or once the next round is 0.15 s in coming. A replica answers once its disk has that, and every earlier entry that is still in force or planned.
 
 Entries are in the files `data/vault-*`, and a party holds only each file's size in memory. A replica also holds `vault-log`, its last 8 MB. A replica gets at most 16 kB/s from an agent, beyond what is in force and what is newly written. An agent gets at most 4 MB/s from each replica, beyond its first 16 MB.
+
+**Settling** is for when a replica lags a quarter of a second behind the others, or up to 2 s among thousands of agents. A majority's word would not do, since two majorities may share only a liar.
+Each replica that is asked signs an **inventory** of all the regions' notes. A peer *holds* that once it has those notes too. The replicas tell the agents which inventories they hold.
+Each agent stores, for each replica, the newest that a majority hold, and echoes those **marks**. A replica counts an echo only once it holds all that the echo names, and has settled its inventory when a quorum of echoes name it.
+
+**Across a change of members** two quorums need not share an agent. So inventories and echoes name their roster, and a replica counts only echoes of its own.
+Its first settling under a new roster takes a quorum of every roster since it last settled. One of those agents is correct and echoed any inventory that was settled under that older roster.
+It did so before it moved on, so its echo now names that inventory, and the replica holds it from then on. A replica that has had every peer's notes under the new roster needs no old quorum.
+An agent that has left is not waited for, and so counts among the faulty of the rosters that had it.
+
+Every replica also reads all its entries after each start and once a week, and fetches what is missing or damaged.
+
+While a replica is away, even a lone write wakes every agent. All regions share that work, which happens at most twice a second at 400 agents. If a quorum of the agents is away as well, writes get 503 and an agent that restarts stays out.
+`go run ./bench/vault` [times all this](../../bench/README.md#the-vault).
