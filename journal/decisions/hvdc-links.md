@@ -54,3 +54,9 @@ and 38 drilled with a region cut off. The rounds and the central solve were comp
 `casefile`'s two tests of links looked for the schedule in `ShuntMW`, and now look at the regions' links. The case of two links that overflow one bus's `ShuntMW` went with that mechanism.
 The coordinator's harness and the simulator's referee restate links as loads before their other checks. `TiesAddUp` allows one more rounding, for the links' part.
 `newTradingDay` takes a count of links, which is 0 for the test that it had.
+
+## The details, in format 3
+
+- **Before a [held exchange](../../docs/model.md#absent-regions) gives way,** links bring all the help that they can. The total that gives way is the least, and agents check that. Its split among islands follows a fixed rule, and the market then chooses the routes.
+
+A free link is tilted about 0 MW, like a flat offer. Islands are those of the branches alone.

@@ -50,3 +50,14 @@ It then takes the rounding of a free link's row for a condition that makes them 
 - A region and all the replicas together can give it a false part, and so hide a neighbour's overload, as they can with a single outage.
 - A capacitor that magnifies a named contingency on lines inside one region only. Only the ties decide that it is unchecked, even if the region is excused.
 - A line with no room at all has its region shown every contingency, as it is every single outage.
+
+## The details, in format 3
+
+A named contingency follows these rules too.
+
+- **Its branches open one by one, as listed.** One that is out is left aside. One whose opening would cut off only **idle** buses stays closed, since it carries nothing.
+  A bus is idle if it has no load, no link in service at both ends and no unit that is on and survives. If an opening would part two other buses, the whole contingency is skipped.
+
+- It is unchecked if what is left round one of its branches has a reactance over 100 p.u., or over 10¹⁰ times the branch's own, or if a capacitor would give a tie a factor over 1,000.
+  So is one that opens a line of an unguarded region.
+- A dispatch counts it under the first guarded region that owns one of its members in service, or else as unchecked under the first that does.

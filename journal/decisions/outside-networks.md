@@ -44,3 +44,22 @@ The default is now the nearest export that the units allow.
   Both ends enrol each, so the members need the same model of the outside network, and `pool assemble` names a tie on which they differ. Each enrolment also has a digest of the loads and shares of all the gateways, so
   no roster has two members whose models differ in the outside's loads or units. A region's file from before format 2 has no such digest: cut it again.
   An agent takes no part while its file has another digest than its enrolment, and does not start on a file whose gateways were edited by hand.
+
+**The schedule** is the input `interchange`: each network's net export, by default as near to 0 as its units allow. Each member that holds a gateway
+gives its agent the whole figure, and the agent takes its gateways' shares. A gateway's ordinary load is the rest: the loop flow that is there at no export.
+A workload works that out for each interval from the outside's own rows. In a running pool it stays as the case had it, until the member gives
+another load for that bus, such as its state estimator finds. A member pays for its gateways as for its own buses, and settles with the neighbour by itself.
+
+Such a load holds only under its model, so a feed should leave the gateways out unless it has a figure of its own. When an amendment changes the model, the agent drops the loads of requests that only repeated the old figures.
+If it holds any other load for a gateway, or `loads.csv` has one, the region sits out. [Discard its inputs](../../docs/procedures.md#changing-a-regions-equipment), have the feed read the new `region.json`, and send them again.
+
+Each member signs its figure among its boundary values, for up to 256 networks. If two neighbours' figures are over 0.01 MW apart, [both operators are told](../../docs/runbook.md#tielineinterchangediffers) with that
+dispatch. It is saved all the same: nobody in the pool can tell which figure is right, and a refusal would give each such member a veto.
+
+**The gateways' loads add up only when they are all there,** so gateways that members share stay in every dispatch. An absent member's are held with it, at its share of the schedule that it last gave.
+An [undispatched](../../docs/protocol.md#undispatched-regions) member's have the loads that it enrolled, which are those at no export. An enrolment from before format 3 has none, and intervals are then refused while that member is undispatched and another is not.
+
+No pool is founded without one of the members that an equivalent branch joins. Nor does an operator consent to one's leaving or changing its gateways, unless the others enrol again in the same amendment.
+They cut their regions with the leaver among the `--outside` regions if its ties stay closed, or else with its buses isolated in the case.
+
+A case is refused if part of an outside network has load or output, and reaches the pool only by open ties.

@@ -60,3 +60,11 @@ of one bus's load was served, and the tilt then moved its price by more than a r
 
 Plain rounds share equal shortages by the path that they take, and not exactly in proportion. Every step of that path is checked, but a
 leader can bend it by using late reports.
+
+## The details, in format 3
+
+A contingency overload is paid once for each branch, because a price on each of its thousands of pairs would make its limit hard again.
+
+Any offer is taken at its word. But supply below minus (`line_price_cap` + `surplus_price`), or demand above `line_price_cap` + `shortage_price`,
+*outbids* the penalty prices: it pays to overload line after line. If a region has more than 10,000 MW of such offers, each MW
+counted as many times as its price is beyond that bound, its agent logs a warning. The region is left out only if a central solve then fails.

@@ -61,3 +61,16 @@ The last row is the limit that [SECURITY.md](../../SECURITY.md) states: the seal
   We then left room for two more, up to 16 in all, and guessed that no real grid would reach that. Forty plants with backups to one hub did: 34 pairs
   bind on the hub's line, and the interval was refused. A line now keeps every priced pair. Only a note's total is bounded, by what an optimum can need.
 - **One of the survey's dishonest leaders never finished a play,** because of a slip in the test, and so seemed harmless. The test now counts the plays that do not end.
+
+## The details, in format 3
+
+An interface follows these rules.
+
+- The map is public, and is one of the pool's settings. The limits are inputs: each region that has an end of one of the branches
+  gives its own, and the tightest hold. If an amendment leaves a region no branch in an interface, its limits on that are no longer kept. The amendment says so
+  before anyone consents, and so does that agent's `inputs.problem` for as long as it has such a limit. The regions that now have the branches must give their own.
+- If those limits cross, no flow can keep both. It is then held to the value between them that is nearest to zero, and the interface is listed with an overload: the most by which that
+  value passes any region's limit. It can be listed twice under `constraints`, once for each limit, and its shadow price is then their sum. If holding it would cost more than `line_price_cap`,
+  the flow gives way, at that price for each MW from the held value. The overload that is listed, and counted in `penalty`, is always the most by which the flow passes any region's limit. Without `line_price_cap` the limits are hard, and the interval is refused.
+- 0 is a limit, and `-Inf` or `Inf` is none. One with no row in `mpc.if.lims` has none until it is given one.
+- A branch that is listed twice counts twice. One that is out of service counts 0, and with all of them out the limits still apply.
