@@ -41,12 +41,11 @@ The leader also sent nearly all of the agents' 10.6 MB of the dispatch, since a 
 | | why not |
 | --- | --- |
 | Taking in a held region's ratings only as they are needed | Its pairs would stay dense. By our count that is 38 s for 84. |
-| Always entering a held region by its network | The tests of held regions pass so, but only because a try that fails is made again by the stand-in. A small region gains nothing for that second try. |
+| Always entering a held region by its network | A small region gains nothing, and its [slips](held-slips.md) would have to be corrected too. |
 | Keeping stand-ins from one interval to the next | They are a fifth of a reply among 400 regions, and an agent seldom draws one twice. Among 40 they are a third. |
 
 ## What is left
 
-- A liar whose network differs from its sheet by more than rounding [gets both tries](../bugs/consensus/held-liar-forces-a-dense-solve.md), and so the 84 s.
 - An auditor [opens the large region in one step](../bugs/consensus/auditor-opens-a-region-in-one-step.md).
 - A reply is 10 kB of stand-in, 17 of neighbours and 20 of brief. One in a million takes 3,700 of them in every interval of the absence.
 

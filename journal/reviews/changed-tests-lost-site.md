@@ -7,3 +7,10 @@
   An agent that shows an outcome which no replica serves still fails `in_force`.
 - `sim.TestReplicaCannotKeepAnotherFromCatchingUp` also loses the lock and the content that honest peers pass on to the witness, until it has the interval. With five replicas both had reached it
   just in time, so it never fell behind, and the test failed for not having tried the mesh. Its seed, timing and demands are unchanged.
+
+## Once slips were corrected
+
+Nobody else has checked these yet.
+
+- `TestALargeHeldRegionCannotForceADenseCentralSolve` is no longer expected to fail, and is otherwise the same.
+- The coordinator's `takes` also measures a stand-in's slip, as replicas now do.

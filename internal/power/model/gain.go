@@ -13,7 +13,7 @@ import (
 
 // A region that is present is left out if its figures are beyond the solver. A stand-in cannot be, and it
 // lasts for as long as its region stays away. So no stand-in is taken that could need more digits than a dispatch
-// has, whatever its neighbours switch or send through it later. Three things could, and each looks harmless in the dispatch
+// has, whatever its neighbours switch or send through it later. Four things could, and each looks harmless in the dispatch
 // that leaves it:
 //
 //   - A weak link that comes to be the only way between two parts of the pool puts their angles so far apart that
@@ -21,7 +21,10 @@ import (
 //   - A line whose terms dwarf the links carries many MW for each that crosses the region. Its shadow
 //     price is magnified as much in the neighbours' prices, until those cannot be published.
 //   - A vast flow, on a line that has no limit yet, is an overload that no dispatch can list once it has one.
+//   - A large region enters the central solve by its network, and is checked by its sheet. The solve makes up for their
+//     difference only while that is slight, and capacitors in a balanced bridge can magnify it without end.
 const (
+	mostSlip           = 1e-6
 	mostStandInRadians = 1e7
 	mostExcessGain     = contingency.MostFactor
 	mostStandInMW      = 2 * grid.MaxLoadMW
@@ -35,6 +38,8 @@ type Gains struct {
 	Excess float64
 	// ByLine has each line's part of that sum, unless the sum is infinite.
 	ByLine []float64
+	// Slip is about the most by which rounding puts a line's terms off its true flow. Only interior.GainsOf measures it, and only where it can matter.
+	Slip float64
 }
 
 // Radians bounds the angles across a region whose own injections add up to so much, while others send power through it.
@@ -54,6 +59,9 @@ func (g Gains) CheckStandIn(s *StandIn) error {
 	}
 	if !(g.Excess <= mostExcessGain) {
 		return errors.New("its lines would carry a thousand times the power that crosses it")
+	}
+	if !(g.Slip <= mostSlip) {
+		return errors.New("its reactances so nearly cancel that rounding decides its lines' flows")
 	}
 	if !(heldMW+float64((1+g.Excess)*ownMW) <= mostStandInMW) {
 		return errors.New("its lines carry more power than any grid's could")

@@ -34,6 +34,7 @@ func (w *whole) solve() error {
 				return unfit
 			}
 		}
+		w.correctSlips()
 		done, err := w.problem.Step()
 		meter.Add(w.problem.TakeWork(), 1)
 		if err != nil {

@@ -98,8 +98,7 @@ func takes(s *model.StandIn, err error) bool {
 	if err != nil {
 		return false
 	}
-	study, _ := interior.Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties)
-	return s.Equivalent.Gains(study.Sheet()).CheckStandIn(s) == nil
+	return interior.GainsOf(s.Wiring, &s.Equivalent).CheckStandIn(s) == nil
 }
 
 // An edgeDrawer draws figures between two bounds, and often on one.

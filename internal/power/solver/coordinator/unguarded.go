@@ -32,7 +32,6 @@ const magnifiedRation = heldPairs / 3
 // A guard is what one try at the central solve knows of concessions. The zero value makes none, whatever that takes.
 type guard struct {
 	mayConcede bool         // the try gives up once it is flooded
-	byStandIns bool         // no held region enters by its network: see held.go
 	absurd     func() []int // the regions that it could leave unguarded
 	tried      *whole       // nil if it failed before it came to any pair
 	unguarded  []int        // the regions that it does leave so
@@ -102,16 +101,12 @@ func (c *copies) stalled(err error) bool {
 	return (failed || err == errFlooded) && c != nil && c.tried != nil
 }
 
-// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fifth.
+// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fourth.
 func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Problem, *copies, *model.Update, error) {
 	for g := (guard{mayConcede: true}); ; {
 		c, u, err := s.tryWhole(m, mayExperiment, g)
 		if !c.stalled(err) || m.Meter.Exhausted() {
 			return m, c, u, err
-		}
-		if err != errFlooded && c.hasHeldNetwork() {
-			g.byStandIns = true
-			continue
 		}
 		in := slices.Clone(m.In)
 		if absurd := c.absurd(); len(absurd) > 0 {

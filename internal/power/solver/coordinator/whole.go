@@ -39,6 +39,7 @@ type whole struct {
 	screened   []contingency.Pair // those that were over or nearly full at the last screening
 	outputsMW  [][]float64        // by region and unit, once it is solved
 	held       map[model.PairLimit]bool
+	slips      slips
 	cascade    cascade
 	spacing    spacing
 }
@@ -58,6 +59,7 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	w := &whole{copies: c, market: m, costs: costs, branches: map[int]wholeFlow{}, outputs: make([][][]ipm.Response, len(c.in)),
 		sums: map[market.RowKey]ipm.Response{}, overloads: map[market.RowKey]*ipm.Overload{}, held: map[model.PairLimit]bool{}, cascade: newCascade(), spacing: spacing{}}
 	w.join()
+	w.slips = w.newSlips()
 	w.addBudgets()
 	for i, r := range c.regions {
 		if r != nil {
@@ -115,7 +117,7 @@ func (w *whole) join() {
 	injectionsMW, edges := make([]float64, len(m.ShiftMW)), slices.Clone(m.Edges[len(m.Edges)-len(m.Ties):])
 	for i, r := range w.regions {
 		w.firstEdge = append(w.firstEdge, len(edges))
-		n := w.heldNetwork(&w.in[i])
+		n := interior.HeldNetwork(w.in[i].StandIn)
 		if r == nil {
 			dense.AddScaled(m.Buses(injectionsMW, i), 1, m.HeldMW(i))
 		} else {
@@ -227,6 +229,8 @@ func (w *whole) addRating(key market.RowKey, flow ipm.Flow, ratingMW, lowMW, hig
 		mw := w.spacing.add(fullLimit{ratingMW: ratingMW, relaxationMW: model.BranchRelaxationMW(key.Branch, w.market.RelaxationMW)})
 		lower, upper := w.problem.AddRating(flow, lowMW-mw, highMW+mw, cmp.Or(priceCap, w.hardCap()))
 		w.ratings = append(w.ratings, wholeRating{key, lower, upper})
+		w.slips.follow(key.Branch, lower, -1)
+		w.slips.follow(key.Branch, upper, 1)
 	}
 }
 
@@ -240,6 +244,9 @@ func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW sparse.Wide) {
 	for _, part := range s.Parts {
 		branch := w.branches[part.Branch]
 		highMW = highMW.Minus(sparse.Wide{Coarse: branch.fixedMW}.Times(part.Weight))
+		if line := w.slips.lines[part.Branch]; line != nil {
+			highMW = highMW.Minus(line.mw.Times(part.Weight))
+		}
 		for _, e := range branch.driven {
 			weight := sparse.Wide{Coarse: e.Weight}.Times(part.Weight)
 			flow = append(flow, sparse.Edge{From: e.From, To: e.To, Weight: weight.Coarse}, sparse.Edge{From: e.From, To: e.To, Weight: weight.Fine})
@@ -259,5 +266,10 @@ func (w *whole) addSum(s *model.Sum) {
 			w.overloads[group] = w.problem.AddOverload(s.Cap)
 		}
 		w.sums[market.KeyOfSum(s)] = w.problem.AddSharedLimit(flow, highMW, w.overloads[group])
+	default:
+		return
+	}
+	for _, part := range s.Parts {
+		w.slips.follow(part.Branch, w.sums[market.KeyOfSum(s)], part.Weight)
 	}
 }
