@@ -100,7 +100,7 @@ func checkLinkResponse(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int,
 		movedMW, movedPrice := f.BackMW[n], dense.Dot(bid.ShiftFactors, backPrices)
 		untilted := ends[0].Back != nil && ends[0].Back.Untilted
 		beyondMW := model.BreachMW(mw+movedMW, bid.LowMW, bid.HighMW, 0)
-		if beyondMW > k*(1e-4*math.Abs(movedMW)+lastDigits*(bid.HighMW-bid.LowMW)) || math.Abs(movedMW) > model.MostMovedMW(untilted)+k*exactMW {
+		if beyondMW > k*(1e-4*math.Abs(movedMW)+lastDigits*(bid.HighMW-bid.LowMW)) || math.Abs(movedMW) > bid.MostMovedMW(untilted)+k*exactMW {
 			return errors.New("is moved beyond its limits by the take-back")
 		}
 		if !followsBackPrice(&bid, mw, movedMW, price, movedPrice, dense.Largest(backPrices), untilted, k) {

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -99,8 +98,6 @@ func TestARoundedFactorMovesNoWattsAmongEqualOffers(t *testing.T) {
 }
 
 func TestARoundedFactorMovesNoKilowattsAmongEqualOffers(t *testing.T) {
-	if openbug.Expect(t, `the next price is`) {
-		return
-	}
 	wantAnExactRampAfterATie(t, newTestPool(), 3000)
+	wantAnExactRampAfterATie(t, newTestPool().centrally(), 3000)
 }
