@@ -21,12 +21,33 @@ The take-back's equations give that move in one more use of their factor (`eveni
 
 | option | |
 | --- | --- |
-| **Even the shares, by up to 800 W a unit** | On 27 triangles the worst error fell from 160 W to the last digit. Of 2,500 hard pools, those in which the two solves differ by 0.2 W fell from 7 to 1, which was the third cause. |
+| **Even the shares, by up to 800 W a unit, and [by more if the prices show it](#beyond-800-w)** | On 27 triangles the worst error fell from 160 W to the last digit. Of 2,500 hard pools, those in which the two solves differ by 0.2 W fell from 7 to 1, which was the third cause. |
 | The same, by up to 10 kW (built: `mostEvenMW = 0.01`) | A region cannot check the move, so replicas that all lie could make it too. `TestReplicasThatAllLieCannotChooseByWayOfATakeBack` allows them 1 kW, and failed. They can already move a two-thousandth of a range before the take-back. |
 | [Keep the digits of the offer plus its tilt](equal-shares/fine-price.patch) (built) | It cures the 4 W and not the factors. `TestTheShortageOfAnInterconnectionEndsInBids` failed with it. |
 | A tilt a hundred times as large (reasoned) | It divides the watts by a hundred, which covers less than 800 W does. Prices would be off by $0.0002. |
 | Send the tilts' own prices, so that regions can check the move (reasoned) | It would need no cap in MW. It takes a second vector of prices in every last round. |
 | Round the start of a ramp (reasoned) | Three thirds no longer add up. To round only outwards breaks ramp limits. |
+
+## Beyond 800 W
+
+A 3,000 MW flat unit moves 1.5 kW for $10⁻¹². That is a pair's cap of $2,000 times the last two bits of its factor. The factor travels with all its bits, but it is a quotient by the share that goes round the lost line,
+so a short line or a large grid costs it three or four more digits. **Our wrong guess** was that over 800 W is rare. These are the pools of `tiedMesh`, of 660 with 4 to 300 buses, in which bids left an output over 1 W off. Central solves gave the same counts.
+
+| the shortest line | 800 W at most | **untilted** | and a factor within 10⁻¹⁰ of 1 made 1 |
+| --- | --- | --- | --- |
+| 0.003 pu | 48, by up to 53 kW | 0 | 0 |
+| 10⁻⁴ pu | 91, by up to 1.1 MW | 0 | 0 |
+| 10⁻⁵ pu | 100, by up to 4.6 MW | 12 | 7 |
+
+The tilts' own prices need no second vector. An untilted take-back already lowers each price by them, and now it lowers a flat unit's by the tilt **at which the unit ends**. Prices must agree across the network, so
+a region that checks this has checked the shares. The leader finds the take-back as before, with its holds and cuts, and then shifts only its prices (`takeback/untilt.go`). No field is new.
+
+- A flat unit may instead stay within 800 W of where it was. Or else two offers that differ by millionths, anywhere in the pool, would leave no untilted take-back.
+- Offers count as equal to $10⁻⁹, which is the agents' own tolerance. At $10⁻¹⁰, two of 15 pools of 3,000 buses stayed up to 229 kW off. At $10⁻⁹ none of 60 did.
+- Replicas that all lie move under 1 kW in such a take-back, among units of 3,000 MW too. They can still leave the rounding in, or even two offers that differ by under $10⁻⁹.
+- We left factors near 1 alone. That cures only one pattern, and adds a threshold on which parties could fall apart.
+
+None of 86 intervals of six workloads, of up to 25,000 buses, needed it. Only the four in which the tilt is magnified do more work, which is about one more solve of the take-back's equations.
 
 ## What a witness allows
 

@@ -18,10 +18,15 @@ The stricter end takes 3% more iterations at 9,000 buses. At first it made one s
 
 Seven of 2,500 such pools still differed, by up to 50 W. [Equal shares](../../decisions/equal-shares.md) has their causes and cures, and those of a leader that plants watts on purpose.
 
+The take-back at first put back only 800 W a unit. Two 3,000 MW units behind a pair at its $2,000 cap were left 1.2 kW off, and an exact ramp was then priced at $5,000 for $10.
+It now puts back [as much as its prices show](../../decisions/equal-shares.md#beyond-800-w). `TestARoundedFactorMovesNoKilowattsAmongEqualOffers`, `TestEqualOffersBehindADearLimitRunAtEqualShares`
+
 ## What is left
 
-The take-back puts back at most 800 W a unit, and only where rounding is under $10⁻¹⁰/MWh. Two 3,000 MW units behind a pair at its $2,000 cap are left 1.2 kW off, with nobody at fault.
-An exact ramp is then priced at $5,000 for $10. `TestARoundedFactorMovesNoKilowattsAmongEqualOffers`
+Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At that cap it takes a factor that is wrong by about 10⁻¹², as when the lost line is 20,000 times as stiff as the way round it.
+Two 3,000 MW units are then left 1.9 MW off their shares, at the same cost. `TestTheFactorOfAVeryShortLineMovesNothingAmongEqualOffers`
+The likely cure is to measure such a line as a closed breaker is (`contingency/breaker.go`), whose shares keep all their digits. We have not tried it.
 
-The watts grow with a unit's range, which is only its ramp's once it has a start, and with the error of the factor, which we have not measured on large grids.
+No more than 800 W a unit is put back in an interval whose take-back must also move some unit by more than an untilted one may. That is 0.01 MW for a rising offer, which a limit that units can hardly relieve calls for. Any agent can state such a limit.
+
 Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.
