@@ -42,12 +42,13 @@ so a short line or a large grid costs it three or four more digits. **Our wrong 
 The tilts' own prices need no second vector. An untilted take-back already lowers each price by them, and now it lowers a flat unit's by the tilt **at which the unit ends**. Prices must agree across the network, so
 a region that checks this has checked the shares. The leader finds the take-back as before, with its holds and cuts, and then shifts only its prices (`takeback/untilt.go`). No field is new.
 
-- A flat unit may instead stay within 800 W of where it was. Or else two offers that differ by millionths, anywhere in the pool, would leave no untilted take-back.
+- A flat unit may instead stay within 800 W of where it was. Or else two offers that differ by millionths, anywhere in the pool, would leave no untilted take-back. So only witnesses then hold the move of a room's price. The room must still stay full.
 - Offers count as equal to $10⁻⁹, which is the agents' own tolerance. At $10⁻¹⁰, two of 15 pools of 3,000 buses stayed up to 229 kW off. At $10⁻⁹ none of 60 did.
 - Replicas that all lie move under 1 kW in such a take-back, among units of 3,000 MW too. They can still leave the rounding in, or even two offers that differ by under $10⁻⁹.
 - We left factors near 1 alone. That cures only one pattern, and adds a threshold on which parties could fall apart.
 
 None of 86 intervals of six workloads, of up to 25,000 buses, needed it. Only the four in which the tilt is magnified do more work, which is about one more solve of the take-back's equations.
+In 10,000 intervals of small markets, every output was within 0.03 W of the optimum in rational arithmetic, and no price was wrong.
 
 ## What a witness allows
 
