@@ -46,7 +46,6 @@ The leader also sent nearly all of the agents' 10.6 MB of the dispatch, since a 
 
 ## What is left
 
-- An auditor [opens the large region in one step](../bugs/consensus/auditor-opens-a-region-in-one-step.md).
 - A reply is 10 kB of stand-in, 17 of neighbours and 20 of brief. One in a million takes 3,700 of them in every interval of the absence.
 
 ## What a liar might try

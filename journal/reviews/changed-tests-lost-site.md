@@ -14,3 +14,4 @@ Nobody else has checked these yet.
 
 - `TestALargeHeldRegionCannotForceADenseCentralSolve` is no longer expected to fail, and is otherwise the same.
 - The coordinator's `takes` also measures a stand-in's slip, as replicas now do.
+- `TestAnAuditorOpensALargeRegionInSeveralSteps` is no longer expected to fail. It now also sees that the audit ends in a seal.

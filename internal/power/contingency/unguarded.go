@@ -129,6 +129,14 @@ func (a *Audit) unguardedTasks(toleranceFactor float64) []task {
 	})
 	give := giveOf(func(line int) float64 { return listedMW[line] })
 	published := in.heldFlows(&guarded, a.publishedMW, give, a.outagesElsewhere())
-	survey := func() *Survey { return a.skeleton.patch(a.x, a.regionIndex, &guarded, a.under, nil).surveyOf(span{}) }
+	var patch *Patch
+	step := a.skeleton.patchInSteps(func(branch) bool { return a.x != nil }, a.x, a.regionIndex, &guarded, a.under, nil)
+	for range 1 + len(a.branches)/linesAtOnce { // each measures a batch at least, if any is left
+		tasks = append(tasks, func() error {
+			patch = step(a.budget)
+			return nil
+		})
+	}
+	survey := func() *Survey { return patch.surveyOf(span{}) }
 	return append(tasks, a.inSpans(survey, func(part *Survey) error { return part.CheckRounded(published, toleranceFactor) })...)
 }

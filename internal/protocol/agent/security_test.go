@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -142,9 +141,6 @@ func TestTheBriefsOfOneDispatchShareAStepsBudget(t *testing.T) {
 
 // The region's 199 lines are on a ring, and take a solve on the skeleton for every 32. An agent sends nothing during a step.
 func TestAnAuditorOpensALargeRegionInSeveralSteps(t *testing.T) {
-	if openbug.Expect(t, `the whole region was opened on the budget of one solve`) {
-		return
-	}
 	p := pooltest.New(4, 200)
 	p.SetMarket(grid.Market{Contingencies: grid.Contingencies{All: true}})
 	b := readySecure(t, p)
@@ -161,7 +157,13 @@ func TestAnAuditorOpensALargeRegionInSeveralSteps(t *testing.T) {
 		t.Fatal(err)
 	}
 	if len(au.seen) > 0 {
-		t.Error("the whole region was opened on the budget of one solve")
+		t.Fatal("the whole region was opened on the budget of one solve")
+	}
+	for range 3 {
+		pooltest.Expect(t, "a later step", b.study(roster, au, au.open[0], new(contingency.Budget(1))), "")
+	}
+	if !b.seals() {
+		t.Errorf("the agent did not finish its audit: %v", b.events)
 	}
 }
 

@@ -14,9 +14,9 @@ The middle three rows share a step with the ends of the other two. That is about
 
 **Found by.** A review of [the loss of a site](../../decisions/lost-site.md).
 
-**Cause.** `OpenHeld` makes a solve on the skeleton for every 32 branches, and is charged to no step's budget. An agent sends nothing during a step.
+**Cause.** `OpenHeld` makes a solve on the skeleton for every 32 branches, and was charged to no step's budget. An agent sends nothing during a step. An unguarded region's second measuring had the same flaw.
 
-**Fix.** Still open. A patch could be measured in runs, as a sheet is made. Or the agent could hand out a job, which only replicas do so far.
-Either would keep a slow auditor heard, but not punctual: `AuditTime` counts an audit's bytes, and none of its 1.8 s of work.
+**Fix.** Both now measure as many batches of branches as the budget pays for, and the brief is opened only in a step that has some left. We have not timed the parts again.
+That keeps a slow auditor heard. Its time is still `AuditTime`, which allows for the audit's bytes at 1 Mbit/s. One too slow for that is [short of processors](overloaded-pool-saves-nothing.md).
 
-**Test.** `TestAnAuditorOpensALargeRegionInSeveralSteps` is expected to fail. It goes by the budget, and reads no clock.
+**Test.** `TestAnAuditorOpensALargeRegionInSeveralSteps`. It goes by the budget, and reads no clock.
