@@ -18,7 +18,7 @@ The second adds balanced bridges with a tuned capacitor across each. The third h
 
 The one that is left, draw 4000201, fails by the terms too.
 
-With 15,000 of ACTIVSg70k's buses held, a calm interval's central solve took 4.7 s by the meter, against 5.1 s with all present. That was under the third row. We have not played a liar at that size.
+Under N-1, ACTIVSg70k's first central solve took 12.2 s by the meter. With its region of 15,000 buses held it took 11.7 s, and 11.8 s once that had a hanging bus. Only the product's own checks judged those.
 
 **The bound.** Corrections converge only while the slip is small, so a large region with a capacitor may leave no stand-in whose slip is over 10⁻⁶. They still converged at 0.04.
 No region of ACTIVSg70k in 40, or of ACTIVSg25k in 400, has more than 3 × 10⁻¹³. The trial takes a few milliseconds for each new network. Its seed is the network's digest, so a liar can only draw again.
