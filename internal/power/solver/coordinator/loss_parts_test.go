@@ -3,6 +3,7 @@ package coordinator
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -40,6 +41,22 @@ func TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
 			callLoss(&c.Result.Outputs, lie.share*c.Result.Outputs.Parts[0].Energy)
 			wantVerdict(t, i, c.Consistent(&c.outline), lie.want)
 		}
+	}
+}
+
+// The region's bids and its losses still have the bus's true factor of 0.02, so its own figures contradict the price.
+func TestAFalseRangeOfLossFactorsAloneMovesNoInsidePrice(t *testing.T) {
+	if openbug.Expect(t, `the price was raised by 20 times that of energy`) {
+		return
+	}
+	_, fresh := reservingPool().close(t, lossy(nil), 0)
+	c := fresh()
+	for _, r := range []*model.Ratings{&c.Report.Ratings, &c.StandIn.Ratings, &c.Result.Boundary.Ratings} {
+		r.Tangents.Pieces[0].LowFactor = -20
+	}
+	callLoss(&c.Result.Outputs, 20*c.Result.Outputs.Parts[0].Energy)
+	if c.Consistent(&c.outline) == nil {
+		t.Error("the price was raised by 20 times that of energy")
 	}
 }
 
