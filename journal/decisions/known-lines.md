@@ -22,4 +22,5 @@ Only the first was built.
 - A leader can show a false brief. The hash then matches no sheet, so the next brief is whole.
 - A reader can name lines that it lacks, which harms only itself.
 - A replica can name one held line many times. It is restored once.
-- A region can change a reactance, which changes all its terms. That part of the bug is still open.
+- A region can change a reactance, which changes all its terms. Its reader is then sent them once, and [that may still be too much](../bugs/network/swollen-brief-leaves-its-reader-out.md).
+- A reader names two versions of a region's lines: the last that it was shown, and those in force. A liar can name more, of which a replica tries only two.

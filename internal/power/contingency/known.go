@@ -13,12 +13,13 @@ import (
 
 // Nearly all of a brief is its lines' terms, which change only with their regions' networks. So a reader keeps those
 // of its last brief, and says so with its next result. The replicas then send such a line as they do a tie: by its number alone.
+// It also keeps those of the dispatch in force, since a region that is left out goes back to the network that it had there.
 //
 // A reader names what it holds by the hash of those very lines. So it cannot be made to claim a line that it has only
 // been shown falsely, and a replica needs no record of what anyone has sent.
 
 const (
-	// MaxKnownBytes bounds what other regions can add to a reader's result in that way. A line takes one or two.
+	// MaxKnownBytes bounds what other regions can add to a reader's result with one brief. A line takes one or two.
 	MaxKnownBytes   = 4 << 10
 	MaxKnownRegions = MaxKnownBytes / sha256.Size
 	// leastKnownTerms is how many of one region's are worth a hash.
@@ -33,42 +34,64 @@ type Known struct {
 }
 
 // A Reader is one region's agent, from brief to brief. The zero value is ready.
-type Reader struct{ last *Brief }
+type Reader struct{ last, inForce *Brief }
+
+// Keep says that the dispatch of the last brief has been saved.
+func (r *Reader) Keep() { r.inForce = r.last }
 
 // A Memory is what a reader held when it made one result. It is never modified.
 type Memory struct {
 	Known []Known
 
 	reader *Reader
-	lines  map[[2]int]*Outage // by its region's index, and its number
+	lines  map[[2]int]*Outage // by Excerpt.Known, and its number
 }
 
 // Recall returns what the reader holds now.
 func (r *Reader) Recall() *Memory {
-	m, room := &Memory{reader: r, lines: map[[2]int]*Outage{}}, MaxKnownBytes
-	if r.last == nil {
-		return m
+	m := &Memory{reader: r, lines: map[[2]int]*Outage{}}
+	if r.last != nil {
+		m.add(r.last)
 	}
-	for _, e := range r.last.Excerpts {
-		lines := linesWorthKeeping(e)
-		if len(lines) == 0 || room < 2*sha256.Size {
-			continue
-		}
-		room -= sha256.Size
-		known, digest, before := Known{Index: e.Index}, newLinesDigest(), 0
-		for _, id := range slices.Sorted(maps.Keys(lines)) {
-			gaps := binary.AppendUvarint(known.Gaps, uint64(id-before))
-			if len(gaps) > room {
-				break
-			}
-			held := &Outage{Line: lines[id].Line, begun: lines[id].begin()}
-			digest.add(held.begun)
-			known.Gaps, before, m.lines[[2]int{e.Index, id}] = gaps, id, held
-		}
-		known.Digest = digest.sum()
-		m.Known, room = append(m.Known, known), room-len(known.Gaps)
+	if r.inForce != nil && r.inForce != r.last {
+		m.add(r.inForce)
 	}
 	return m
+}
+
+// add takes as many of a brief's lines as a result has room to name.
+func (m *Memory) add(b *Brief) {
+	room := MaxKnownBytes
+	for _, e := range b.Excerpts {
+		lines := linesWorthKeeping(e)
+		if len(lines) == 0 || room < 2*sha256.Size || len(m.Known) == MaxKnownRegions {
+			continue
+		}
+		known, held := nameLines(e.Index, lines, room-sha256.Size)
+		if slices.ContainsFunc(m.Known, func(k Known) bool { return k.Index == known.Index && k.Digest == known.Digest }) {
+			continue
+		}
+		m.Known, room = append(m.Known, known), room-sha256.Size-len(known.Gaps)
+		for _, o := range held {
+			m.lines[[2]int{len(m.Known), o.Branch}] = o
+		}
+	}
+}
+
+// nameLines names as many of a region's lines as fit in so many bytes, and returns those.
+func nameLines(index int, lines map[int]*Outage, room int) (known Known, held []*Outage) {
+	digest, before := newLinesDigest(), 0
+	for _, id := range slices.Sorted(maps.Keys(lines)) {
+		gaps := binary.AppendUvarint(known.Gaps, uint64(id-before))
+		if len(gaps) > room {
+			break
+		}
+		o := &Outage{Line: lines[id].Line, begun: lines[id].begin()}
+		digest.add(o.begun)
+		known.Gaps, before, held = gaps, id, append(held, o)
+	}
+	known.Index, known.Digest = index, digest.sum()
+	return known, held
 }
 
 // linesWorthKeeping returns those of an excerpt that have terms, by number, unless all those are few.
@@ -108,17 +131,18 @@ func (m *Memory) Restore(b *Brief) *Brief {
 	whole, unused := *b, maps.Clone(m.lines) // each serves once, or a few bytes could stand for a vast brief
 	whole.Excerpts = slices.Clone(b.Excerpts)
 	for i, e := range b.Excerpts {
-		if !e.Abridged {
+		if e.Known == 0 {
 			continue
 		}
-		e.Outages, e.Abridged = slices.Clone(e.Outages), false
+		e.Outages = slices.Clone(e.Outages)
 		for k := range e.Outages {
 			o := &e.Outages[k]
-			if key := [2]int{e.Index, o.Branch}; unused[key] != nil {
+			if key := [2]int{e.Known, o.Branch}; unused[key] != nil {
 				o.Line, o.begun = unused[key].Line, unused[key].begun
 				delete(unused, key)
 			}
 		}
+		e.Known = 0
 		whole.Excerpts[i] = e
 	}
 	return &whole
@@ -135,15 +159,11 @@ func (b *Brief) Abridge(known []Known) {
 	short := *b
 	short.Excerpts = slices.Clone(b.Excerpts)
 	for i, e := range b.Excerpts {
-		at := slices.IndexFunc(known, func(k Known) bool { return k.Index == e.Index })
+		at, held := b.linesHeld(known, e.Index)
 		if at < 0 {
 			continue
 		}
-		held, ok := b.patches[e.Index].linesNamed(known[at])
-		if !ok {
-			continue
-		}
-		e.Outages, e.Abridged = slices.Clone(e.Outages), true
+		e.Outages, e.Known = slices.Clone(e.Outages), 1+at
 		for k := range e.Outages {
 			if _, found := slices.BinarySearch(held, e.Outages[k].Branch); found {
 				e.Outages[k].Line = Line{Branch: e.Outages[k].Branch}
@@ -152,6 +172,21 @@ func (b *Brief) Abridge(known []Known) {
 		short.Excerpts[i] = e
 	}
 	b.abridged = &short
+}
+
+// linesHeld finds the entry of a reader's list that has the lines of the region at an index as its sheet does, or else -1.
+// It tries only two, since each takes a hash of those lines, and an honest reader has no more.
+func (b *Brief) linesHeld(known []Known, index int) (at int, ids []int) {
+	for tried := 0; at < len(known) && tried < 2; at++ {
+		if known[at].Index != index {
+			continue
+		}
+		if ids, ok := b.patches[index].linesNamed(known[at]); ok {
+			return at, ids
+		}
+		tried++
+	}
+	return -1, nil
 }
 
 // linesNamed returns the numbers of the lines that a reader holds, and reports whether it has all of those as the sheet does.

@@ -55,6 +55,31 @@ func TestABriefRepeatsOnlyTheLinesThatItsReaderLacks(t *testing.T) {
 	}
 }
 
+// The region switches twice, and is then left out.
+func TestAReaderStillHoldsTheLinesOfTheDispatchInForce(t *testing.T) {
+	r := new(Reader)
+	read(t, r, briefOf(100, 100, 1))
+	r.Keep()
+	for i, c := range []struct {
+		version float64
+		whole   bool
+		named   int
+	}{{1, false, 1}, {2, true, 2}, {2, false, 2}, {3, true, 2}, {1, false, 1}} {
+		if share := read(t, r, briefOf(100, 100, c.version)); (share > 0.12) != c.whole || len(r.Recall().Known) != c.named {
+			t.Errorf("%.2f of brief %d travels, and its reader then names %d sets of lines", share, i, len(r.Recall().Known))
+		}
+	}
+}
+
+func TestAReaderCannotHaveOneRegionsLinesHashedAgainAndAgain(t *testing.T) {
+	r, b := new(Reader), briefOf(10, 10, 1)
+	read(t, r, b)
+	wrong := Known{Gaps: []byte{3}}
+	if at, _ := b.linesHeld([]Known{wrong, wrong, r.Recall().Known[0]}, 0); at >= 0 {
+		t.Error("a third entry for one region is tried")
+	}
+}
+
 // A leader can have a reader open a brief of its own making.
 func TestAFalseBriefSpoilsNoLaterOne(t *testing.T) {
 	for name, spoil := range map[string]func(o []Outage){
@@ -89,7 +114,7 @@ func TestNoBriefCanSwellItsReadersResult(t *testing.T) {
 func TestAKnownLineServesOnce(t *testing.T) {
 	r, b := new(Reader), briefOf(10, 10, 1)
 	read(t, r, b)
-	repeated := &Brief{Excerpts: []Excerpt{{Abridged: true, Outages: slices.Repeat([]Outage{{Line: Line{Branch: 3}}}, 2)}}}
+	repeated := &Brief{Excerpts: []Excerpt{{Known: 1, Outages: slices.Repeat([]Outage{{Line: Line{Branch: 3}}}, 2)}}}
 	if o := r.Recall().Restore(repeated).Excerpts[0].Outages; len(o[0].Terms) == 0 || len(o[1].Terms) > 0 {
 		t.Error("a few bytes can stand for a vast brief")
 	}

@@ -124,3 +124,18 @@ func (w *witness) sendCopies(rd *rounds.Round) {
 		}
 	}
 }
+
+// awaitsReader reports whether a large copy of a dispatch is still on its way. Its reader's next result could not yet name
+// those lines, so the next dispatch would queue them again. After a grace the wait is on that reader's clock, as it is for a seal.
+func (l *leader) awaitsReader(rd *rounds.Round) bool {
+	fresh := l.clock.Since(rd.Seen) < limits.LongGrace
+	for index := range l.it.roster.Agents {
+		if out, _ := l.it.register.Out(index); out || rd.HasReached(index) || !isLargeCopy(l.it.roster, rd, index) {
+			continue
+		}
+		if !l.it.restarted(index, rd) && (fresh || l.it.register.Owes(index)) {
+			return true
+		}
+	}
+	return false
+}

@@ -9,7 +9,20 @@ copy. The neighbour is left out at 1, 2 and 3 Mbit/s, and stays in at 6 and 10. 
 Mbit/s.
 
 **Fix.** A brief now [leaves out the lines that its reader holds](../../decisions/known-lines.md). That cures both cases while the large region's network stays the same.
-It is still open for a region that changes a line and then declines, and for a reader that has just restarted.
+
+Two more changes cure a region that switches a line and then declines or crashes. A reader also keeps the lines of the dispatch in force, which are those of any stand-in.
+And the leader waits until a long brief has arrived before it starts over, so that the reader's next result names its lines. That wait is on the reader's own clock.
+The table has the runs in which the reader was left out, with a brief of 710 kB on 1 Mbit/s, and with three replicas and five.
+
+| the large region | before | with the lines in force | and the wait |
+| --- | --- | --- | --- |
+| declines | both | five | neither |
+| starts over, and then seals nothing | both | five | neither |
+| crashes for a second | both | both | neither |
+| is cut off | neither | neither | neither |
+
+It is still open for one brief that outlasts all its reader's time, as 1.06 MB does. By reading, so it is for a region that starts over with yet other lines, and for a reader that has just restarted.
+At 1.06 MB the wait made three of those four runs worse: the reader had stayed in only because the large region's failure cancelled its debt.
 
 Before that we tried [sending an agent one large brief at a time](../../decisions/briefs/one-at-a-time.patch): the newest, once the slowest line could have carried the last. Until the pool hurried, the reader's clock stood for that long.
 It also got no second copy during its audit, and waited longer for a stand-in. The reader then stayed in at 3 Mbit/s, at 2 until the pool hurried, and at 1 if the large region was down or only declined.
@@ -22,9 +35,12 @@ A later trace showed two causes. The leader queues whole copies while the first 
 We had [the leader wait for the reader](../../decisions/briefs/wait-for-the-reader.patch) before it starts over, and then also gave the time for briefs afresh when a region is left out.
 In twelve attacks, with 1,200 and 1,800 lines, the reader was left out 7 times as it is, 11 with the first change, and 10 with both. We kept neither. Two such briefs take 11 s, so the cure must be [fewer bytes](../../decisions/large-regions.md#what-is-left).
 
+We did not build a brief that holds the other region's wiring in place of its terms, though format 3 has that at hand, at about a tenth of the bytes here.
+The reader would have to make a whole sheet before it could tell a false brief, and a liar can make that take 6 s.
+
 More time to read would also go to a hostile reader, for which [the sum](../../../docs/protocol.md#the-sum) has no room at 60 s. The cure that is left is to bound a region's size when it enrols.
 
-**Test.** `TestRegionThatSwitchesSwellsABriefAndDeclinesCostsItsReaderNothing` is expected to fail. `TestRegionThatSwellsABriefAndDeclinesCostsItsReaderNothing` and `TestRegionThatSwellsABriefAndIsDownCostsItsReaderNothing` now pass.
+**Test.** `TestABriefOfAMegabyteCostsItsReaderNothing` is expected to fail. The four other tests whose names end so now pass, and `TestAReaderThatIsGoneHoldsTheNextDispatchUpOnlyForItsOwnTime` bounds the wait.
 `TestLeaderThatWithholdsOneLongBriefCannotHaveTheNextHeldBack` passes, and is the attack on the cure that we tried.
 
-**Cost.** None yet.
+**Cost.** Up to 4 kB more in a result that follows a failed dispatch. An agent that has declined is charged for the wait, so a slow reader can cost it its further tries.
