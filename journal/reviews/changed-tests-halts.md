@@ -30,8 +30,10 @@ The reviewer then changed this, and [another has checked it](review-late-changes
 | `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | The case "two strikes" now demands that the region stays in. Four cases are new, of which three leave it out. | Two others [suffice only after an overrun](../bugs/consensus/strikes-of-an-honest-region.md). |
 | `TestAnAgentAndAFaultCannotHaveARegionLeftOutForItsStrikes` | It is no longer expected to fail. `TestThreeAgentsCannotHaveARegionLeftOutForItsStrikes` is. | The same. |
 
-## Long briefs, not yet checked by anyone else
+## Long briefs and restarts with other data, not yet checked by anyone else
 
 | test | change | why |
 | --- | --- | --- |
 | `TestRegionThatSwitchesSwellsABriefAndDeclinesCostsItsReaderNothing` | It is no longer expected to fail, and also plays five replicas. `TestABriefOfAMegabyteCostsItsReaderNothing` is expected to. | [That part is cured](../bugs/network/swollen-brief-leaves-its-reader-out.md), and the new test has what is not. |
+| `TestARegionOfALargePoolIsCoveredThoughItRestartsWithOtherData` | Removed. It demanded that a replica take other data, which the test beside it forbids. `TestARunBidsWhatTheLastDisclosedThoughTheVaultNeverHadThat` demands that an honest agent bring the same. | [The cure is at the agent](../bugs/inputs/edit-changed-an-open-bid.md). |
+| `TestAnAgentWritesItsBidDownOnceItHasDisclosedItsData` | It also demands the bid on the agent's own disk. | The same. |

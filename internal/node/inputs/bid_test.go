@@ -37,7 +37,7 @@ func TestAnOpeningWritesNothing(t *testing.T) {
 func TestAnEditOfTheRegionsFileChangesNoBidThatHasBeenMade(t *testing.T) {
 	for name, before := range map[string]func(*fixture){
 		"it was taking part":               func(f *fixture) { f.Dispatch(1); f.Seal(2) },
-		"it was absent, and has disclosed": func(f *fixture) { f.Passed(1, 0); f.Seal(2); f.WriteBid() },
+		"it was absent, and has disclosed": func(f *fixture) { f.Passed(1, 0); f.Seal(2); f.Expect(f.Disclosing(), nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, edited := newFixture(t), TwoBuses()

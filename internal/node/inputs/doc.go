@@ -16,6 +16,7 @@
 //	given.go     requests, and room.go: how many are kept
 //	filed.go     files
 //	bid.go       what an interval opens with, and the commitment to that
+//	disclosed.go a bid that an earlier run showed the replicas
 //	contest.go   an interval that an earlier run may have bid, in a pool on demand
 //	setup.go     the region's file and the settings, which the vault keeps too
 //	loss.go      a vault that is older than the region's last saved part

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -17,16 +16,6 @@ func TestOnlyAPoolThatIsShortForItsSolvesLeavesOutARegionWithOtherData(t *testin
 		if first, second := b.it.register.AtFault(0), b.it.register.AtFault(1); first != short || second {
 			t.Errorf("with %d buses the regions are at fault: %t and %t", buses, first, second)
 		}
-	}
-}
-
-// An honest agent does that if it dies before the vault has its bid, and that bid had a change which was never confirmed.
-func TestARegionOfALargePoolIsCoveredThoughItRestartsWithOtherData(t *testing.T) {
-	if openbug.Expect(t, `the region is left out`) {
-		return
-	}
-	if disclosedTwice(t, 70_000).it.register.AtFault(0) {
-		t.Error("the region is left out")
 	}
 }
 

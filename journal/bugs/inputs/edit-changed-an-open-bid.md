@@ -10,15 +10,20 @@
 **Fix.** The open interval is bid on the vault's copy of the earlier file, if that has the same equipment and numbers. A run can only guess whether the last one had bid, and guesses
 that a region which was absent had not. So an agent also sends its bid to the vault once it has disclosed its data.
 
-Still open for an agent that dies before that write has arrived, if its bid had a change that was never confirmed, or if it was absent and its files have changed since.
+That left an agent that dies before the write has arrived, if its bid had a change that was never confirmed, or if it was absent and its files have changed since.
+So its own disk now has the bid before the data leave, and the next run bids that. If the vault never had some of it, no request for that interval is confirmed any more.
+
+An agent that loses its disk too counts as faulty. No bid is recalled while the region awaits a list, since it must then sit out.
+On demand, an interval whose only request was lost waits for that again. An operator that then sends other figures has chosen other data.
 
 | option | why not |
 | --- | --- |
 | Delete the replicas' rule | One hostile agent could then have every interval refused, at 70,000 buses and 60 s. |
 | Apply that rule only when two more solves would not fit | A liar would take the time that an ordinary fault needs, and an honest region could still be too late. |
+| Have the replicas send the region its own disclosure | That is not the text to which the bid commits, so the dispatch would have a bid that nobody can open. |
 | Disclose only once the write is confirmed | That is two more answers for a slow region, which the sum does not have. |
 
 **Test.** `TestAnEditOfTheRegionsFileChangesNoBidThatHasBeenMade`, `TestNoBidIsMadeAgainOnAFileWithOtherEquipmentOrNumbers` and `TestAnAgentWritesItsBidDownOnceItHasDisclosedItsData`.
-`TestARegionOfALargePoolIsCoveredThoughItRestartsWithOtherData` is still expected to fail.
+`internal/node/inputs/disclosed_test.go` has the rest.
 
-**Cost.** An edit holds one interval later if the restart spans an opening. In a central solve, each agent's write of its bid comes during the rounds, and not after them.
+**Cost.** An edit holds one interval later if the restart spans an opening. In a central solve, each agent's write of its bid comes during the rounds, and not after them, and it syncs one small file before it discloses.

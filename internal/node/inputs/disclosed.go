@@ -1,0 +1,104 @@
+package inputs
+
+import (
+	"cmp"
+	"hash/crc32"
+	"io"
+
+	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// The replicas may hold every later run to the data that a region first disclosed in an interval. The vault may lack that
+// bid, and no answer waits for a write. So the agent's own disk has the bid before the data leave.
+
+const (
+	disclosedFile = "inputs-disclosed"
+	// recalledKey has the last interval whose bid came from that file, with changes that the vault never had.
+	recalledKey = "recalled"
+)
+
+// disclosed is what the file holds.
+type disclosed struct{ bid }
+
+func (d *disclosed) Code(c *wire.Coder) {
+	wire.Uint(c, &d.interval)
+	d.mark.Code(c)
+	for i := range d.encoded {
+		c.Bytes(&d.encoded[i])
+	}
+}
+
+// Disclosing must be called before the region's data are sent. It stores the open interval's bid, and sends that to the
+// vault. An error is given only once, and is no reason to hold the data back.
+func (s *Store) Disclosing() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.bids[s.opened]
+	if s.state != current || b == nil || b == s.disclosed {
+		return nil
+	}
+	s.disclosed = b
+	if s.hasUnwrittenBid(s.opened) {
+		s.write()
+	}
+	return s.archive.putDisclosed(&disclosed{*b})
+}
+
+// recallBid takes up the bid that an earlier run disclosed, in place of the one that this run would make at once.
+// It must not hide that the vault lacks a list which the region awaits.
+func (s *Store) recallBid() {
+	open := s.committed + 1
+	if awaited, _ := s.awaited(open); len(awaited) > 0 || !s.mayRepeat(open) || s.awaitsDemand(open) {
+		return
+	}
+	d := s.archive.getDisclosed()
+	if d == nil || d.interval != open || s.baseOf(d.RegionFile) == nil {
+		return
+	}
+	if made := s.bidOf(s.baseOf(d.RegionFile), open); made.Tags != d.Tags || made.Dated != d.Dated {
+		s.note(recalledKey, open)
+	}
+	d.Doubted = true
+	s.keep(&d.bid)
+}
+
+func (c *contents) lastRecalled() (interval uint64) {
+	c.noted(recalledKey, &interval)
+	return interval
+}
+
+func (a *archive) putDisclosed(d *disclosed) error {
+	const draft = disclosedFile + ".new"
+	file, err := a.folder.Create(draft)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(disk.WriteAndSync(file, disk.AppendChecksum(wire.Encode(d)), 0), file.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(a.folder.Rename(draft, disclosedFile), a.folder.SyncDir())
+}
+
+// getDisclosed returns nil if the file is missing or damaged.
+func (a *archive) getDisclosed() *disclosed {
+	file, err := a.folder.Open(disclosedFile)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	size, _ := file.Size() // the checksum shows any failure to read
+	stored, _ := io.ReadAll(io.NewSectionReader(file, 0, size))
+	d := new(disclosed)
+	if !disk.ChecksumHolds(stored) || wire.DecodeOwn(stored[:len(stored)-crc32.Size], d) != nil {
+		return nil
+	}
+	for i, encoded := range d.encoded {
+		if d.Tags[i] == "" {
+			d.encoded[i] = nil
+		} else if d.add(i, encoded) != nil {
+			return nil
+		}
+	}
+	return d
+}
