@@ -10,6 +10,8 @@
 
 To drop the faint link from the stand-in is no cure either. The two lines still carry power round between them, by the angles that the rest of the pool makes. Without their limits they could be overloaded in silence, and with them nothing bounds what they magnify after a neighbour's switching.
 Not tried: to dispatch such a region, and have it undispatched rather than held when it is absent. Every reader of a dispatch would need to know that of a region, and its absence would also undispatch any absent neighbour.
+Nor would that be enough. While the region is present, a neighbour's switching can make the faint link the only way, and the rule against resonance would by reading blame that neighbour.
+The market, its checks and the skeleton would all have to treat the two sides as islands, which is what `TestAPieceBehindLinesThatCancelIsAnIslandWhicheverEndOpensItsTie` asks.
 
 **Test.** `TestARegionWhoseLinesCancelExactlyIsDispatched` in `internal/lab/sim` is expected to fail.
 
