@@ -6,17 +6,25 @@ import (
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/solver/clearing"
 )
 
 // rampAfter has two equal units share 100 MW, under some leader. The second then trips, and the first must climb by just its ramp limit.
 // It returns what the leader took from the first, and that next price. A play that the witness stops takes nothing, and has no price.
-func rampAfter(t *testing.T, p ploy) (takenMW, price float64) {
+// Each lever is an island of the other region's, with a weak line that is full. Its watts take megawatts to take back.
+func rampAfter(t *testing.T, levers int, p ploy) (takenMW, price float64) {
 	tb := &table{usualMethod, false, map[int]*region.Region{}, map[int]*model.StandIn{}, map[int]float64{}, 1, NewSolver(hard), NewSolver(hard)}
 	regions := func(loadMW float64, tripped bool) []*grid.Region {
-		data := sketch{regions: []int{1, 2}, loadsMW: []float64{0, loadMW}, gens: []grid.Gen{{Bus: 1, C1: 1}, {Bus: 1, C1: 1}},
-			branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+		s := sketch{regions: []int{1, 2}, loadsMW: []float64{0, loadMW}, gens: []grid.Gen{{Bus: 1, C1: 1}, {Bus: 1, C1: 1}},
+			branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}
+		for bus := 3; bus < 3+2*levers; bus += 2 {
+			s.regions, s.loadsMW = append(s.regions, 2, 2), append(s.loadsMW, 0, 300)
+			s.gens = append(s.gens, grid.Gen{Bus: bus, C1: 10}, grid.Gen{Bus: bus + 1, C1: 10.01})
+			s.branches = append(s.branches, sketchedLine(bus, bus+1, 0.05, 0), sketchedLine(bus, bus+1, 5000, 0.0015))
+		}
+		data := s.split()
 		gens := data[0].Gens
 		gens[0].MaxMW, gens[0].RampUp, gens[1].MaxMW, gens[1].InService = 100, 2, 100, !tripped
 		for i := range data {
@@ -38,11 +46,13 @@ func rampAfter(t *testing.T, p ploy) (takenMW, price float64) {
 }
 
 func wantNoPlantedWatts(t *testing.T, mostMW float64, taking func(mw float64) ploy) {
-	_, price := rampAfter(t, taking(0))
-	wantNear(t, "the price after an honest leader", price, 1, 1e-3)
-	for mw := 5e-3; mw > 1e-10; mw /= 2 {
-		if takenMW, price := rampAfter(t, taking(mw)); math.Abs(takenMW) > mostMW || price > 1.001 {
-			t.Errorf("the leader moved %.3g MW, and the next price is $%v", takenMW, price)
+	for _, levers := range []int{0, 10} {
+		_, price := rampAfter(t, levers, taking(0))
+		wantNear(t, "the price after an honest leader", price, 1, 1e-3)
+		for mw := 5e-3; mw > 1e-10; mw /= 2 {
+			if takenMW, price := rampAfter(t, levers, taking(mw)); math.Abs(takenMW) > mostMW || price > 1.001 {
+				t.Errorf("the leader moved %.3g MW, and the next price is $%v", takenMW, price)
+			}
 		}
 	}
 }
@@ -82,4 +92,15 @@ func TestCentralSolvesWithTheSameOutputsMustHaveTheSamePrices(t *testing.T) {
 	if sameSolve(own, other) {
 		t.Error("a price may be a cent off")
 	}
+}
+
+func TestALeaderPlantsNoWattsInATakeBack(t *testing.T) {
+	wantNoPlantedWatts(t, 2e-9, func(mw float64) ploy {
+		return takingBack(func(m *market.Problem, _, d *market.Point) {
+			if len(m.In[0].Bids().Offers) >= 2 {
+				d.TakenMW[0] -= mw
+				d.TakenMW[1] += mw
+			}
+		})
+	})
 }

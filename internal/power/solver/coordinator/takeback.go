@@ -18,9 +18,16 @@ import (
 // since two releases may not even start from the same optimum.
 const roundBackShare, centralBackShare = 1e-6, 1e-3
 
+// mostBackApartMW is mostApartMW for a round. A share alone would not do, since one weak line can make a take-back megawatts large.
+const mostBackApartMW = 2e-9
+
 // choosesItsTakeBack reports whether a round that may be the last has another take-back than follows from its point.
 func (s *Solver) choosesItsTakeBack(m *market.Problem, p *market.Point, u *model.Update) bool {
-	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameTakeBack(s.factors.TakenBack(m, p), u, roundBackShare)
+	if len(u.Slices) == 0 || !u.Slices[0].Closing {
+		return false
+	}
+	own := s.factors.TakenBack(m, p)
+	return !sameTakeBack(own, u, roundBackShare) || apartMW(own, u) > mostBackApartMW
 }
 
 // sameTakeBack compares the take-backs of two updates that fit one market, and price the same sums.
