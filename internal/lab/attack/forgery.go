@@ -23,9 +23,10 @@ type forgery struct {
 	secret    *pool.Secret
 	addressed map[pool.Party]bool // victims to whom the core has sent the true round
 
-	round  *signed.Round // nil until the whole true round has gone by
-	digest pool.Hash
-	cut    func(index int) message.Message
+	round   *signed.Round // nil until the whole true round has gone by
+	digest  pool.Hash
+	genuine pool.Hash // of the true round's header
+	cut     func(index int) message.Message
 
 	shares    map[int]bls.Share // by index
 	witnesses map[int]signed.Countersignature
@@ -53,7 +54,7 @@ func (f *forgery) forge(genuine *signed.Round, regions []int) {
 		r.Draft.Head.Parts = dispatch.PartsTree(r.Draft.Parts).Root()
 	}
 	r.Sign(f.secret)
-	f.round, f.digest = r, r.Header.Digest()
+	f.round, f.digest, f.genuine = r, r.Header.Digest(), genuine.Header.Digest()
 	if r.Draft != nil {
 		finals := message.FinalsOf(r, f.roster)
 		f.cut = func(i int) message.Message { return finals(i) }

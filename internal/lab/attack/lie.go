@@ -26,7 +26,7 @@ func (l *lie) Intercept(p Packet) []Packet {
 	if h := issued(p); h != nil {
 		// A proposal holds no prices that could be skewed.
 		if _, proposal := p.Message.(*signed.Proposal); !proposal && l.forgeryFor(h) != nil {
-			return l.mislead(p, l.find(h))
+			return withVouches(l.mislead(p, l.find(h)), l.find(h))
 		}
 		// The core never learns that it is barred, and would go on leading.
 		// That is no part of a single lie; one that lasts does cling on.
@@ -103,6 +103,16 @@ func (l *lie) mislead(p Packet, f *forgery) []Packet {
 	return append(packets, p)
 }
 
+// withVouches adds the leader's vouch to each copy of a forged dispatch that leaves a region out, or no agent would sign it.
+func withVouches(packets []Packet, f *forgery) []Packet {
+	for _, p := range packets {
+		if final, ok := p.Message.(*message.Final); ok && len(final.Head.Absent) > 0 && final.Header.Digest() == f.digest {
+			packets = append(packets, p.carrying(&message.Vouch{Header: f.digest})...)
+		}
+	}
+	return packets
+}
+
 // askForWhole has the core send a witness all of a dispatch, by asking in its name. An equivocator
 // passes the true header on, but leaves none of its victims to that witness.
 func (l *lie) askForWhole(p Packet, short *message.ShortRound, f *forgery) []Packet {
@@ -130,8 +140,13 @@ func (l *lie) toVictims(f *forgery, message func(pool.Party) message.Message) []
 	return packets
 }
 
-// muzzle keeps the core from showing a victim the true header.
+// muzzle keeps the core from showing a victim the true header, and has it vouch for the twin.
 func (l *lie) muzzle(p Packet) []Packet {
+	if word, ok := p.Message.(*message.Vouch); ok && p.From == l.strike.Party && l.deceives(p.To) {
+		if i := slices.IndexFunc(l.forgeries, func(f *forgery) bool { return f.genuine == word.Header }); i >= 0 {
+			return p.carrying(&message.Vouch{Header: l.forgeries[i].digest})
+		}
+	}
 	if c := certificateIn(p.Message); c != nil && l.deceives(p.To) && l.find(&c.Header) != nil {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -18,12 +19,47 @@ func (t traitor) restated(r *signed.Round, change func(*signed.Round)) *signed.R
 	return r
 }
 
-// instead is p with its recipient's copy of another round.
+// urged is the round of the traitor's that a packet is cut from or vouches for, or nil.
+func (t traitor) urged(p packet) *signed.Round {
+	if word, ok := p.Message.(*message.Vouch); ok && p.From == t.party && t.w.wiretap.rounds[word.Header] != nil {
+		return t.whole(t.w.wiretap.rounds[word.Header])
+	}
+	return t.whole(p.Message)
+}
+
+// instead is p with its recipient's copy of another round, or with a vouch for that if p has one.
+// No agent signs a dispatch that leaves a region out until its leader vouches, and a liar does so at once.
 func (t traitor) instead(p packet, r *signed.Round) []packet {
 	if p.To.IsReplica() {
 		return carrying(p, r)
 	}
-	return carrying(p, cut(t.roster(r.Header.Roster), r, p.To))
+	word := &message.Vouch{Header: r.Header.Digest()}
+	if _, vouches := p.Message.(*message.Vouch); vouches {
+		return carrying(p, word)
+	}
+	own := cut(t.roster(r.Header.Roster), r, p.To)
+	if r.Draft != nil && len(r.Draft.Head.Absent) > 0 {
+		return carrying(p, own, word)
+	}
+	return carrying(p, own)
+}
+
+// An alias is another header on a dispatch that the core has signed.
+type alias struct{ genuine, forged pool.Hash }
+
+// audited has the core serve a victim's audit under either header, or that would never end. It returns nil for any other packet.
+func (a alias) audited(p packet, victim pool.Party) []packet {
+	if q, ok := p.Message.(*dispatch.AuditRequest); ok && q.Final == a.forged {
+		q = new(*q)
+		q.Final = a.genuine
+		return carrying(p, q)
+	}
+	if reply, ok := p.Message.(*dispatch.AuditReply); ok && reply.Final == a.genuine && p.To == victim {
+		reply = new(*reply)
+		reply.Final = a.forged
+		return carrying(p, reply, p.Message)
+	}
+	return nil
 }
 
 // Decoy is a leader that sends one agent, just ahead of each round, another under a
@@ -31,14 +67,18 @@ func (t traitor) instead(p packet, r *signed.Round) []packet {
 var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 	victim, ahead := pick(t.w.rng, t.w.agents...).party, pick[uint64](t.w.rng, limits.MaxRoundJump/2, limits.MaxRoundJump-2, limits.MaxRounds)
 	decoys := map[signed.Slot]*signed.Round{}
+	var last alias
 	return func(p packet) []packet {
+		if packets := last.audited(p, victim); packets != nil {
+			return packets
+		}
 		if share, ok := p.Message.(*message.Share); ok && decoys[share.Header.Slot()] != nil && decoys[share.Header.Slot()].Header == share.Header {
 			return nil
 		}
 		if _, agentStatus := p.Message.(*message.AgentStatus); agentStatus && p.From == victim && t.leads() {
 			return nil
 		}
-		round := t.whole(p.Message)
+		round := t.urged(p)
 		if round == nil || p.To != victim {
 			return []packet{p}
 		}
@@ -46,6 +86,7 @@ var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 		if slot.Round += ahead; decoys[slot] == nil {
 			decoys[slot] = t.restated(round, func(r *signed.Round) { r.Header.Round = slot.Round })
 		}
+		last = alias{round.Header.Digest(), decoys[slot].Header.Digest()}
 		return append(t.instead(p, decoys[slot]), p)
 	}
 })
@@ -59,7 +100,7 @@ var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t 
 		if h := headerOf(p.Message); right != nil && p.To == t.party && (h != nil || message.Name(p.Message) == "Share") && t.leads() {
 			return nil // the core would give itself up
 		}
-		round := t.whole(p.Message)
+		round := t.urged(p)
 		if round == nil || round.Draft == nil {
 			return []packet{p}
 		}
@@ -82,7 +123,7 @@ func rewriting(name string, final bool, change func(*signed.Round)) Harm {
 		f := &forger{traitor: t, twins: map[pool.Hash]*twin{}}
 		rewritten := map[signed.Header]*signed.Round{}
 		return func(p packet) []packet {
-			round := t.whole(p.Message)
+			round := t.urged(p)
 			if p.To == t.party {
 				return f.shield(p)
 			} else if round == nil || final && round.Draft == nil {
