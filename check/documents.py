@@ -311,6 +311,11 @@ def amount(mw: float) -> bytes:
     return signed_int(steps(mw, 6)) if round(mw, 6) == mw else signed_int(10**15) + doubles(mw)
 
 
+def any_size(value: float, before: float = 0) -> bytes:
+    count, base = (steps(x, 6) if abs(x) < 1e9 else 10**15 for x in (value, before))
+    return signed_int(count - base) + (doubles(value) if count == 10**15 else b"")
+
+
 def series(entries, key, field, differences=False, exact=False):
     ids, values = [0] + [e[key] for e in entries], [0] + [e[field] for e in entries]
 
@@ -319,7 +324,7 @@ def series(entries, key, field, differences=False, exact=False):
             return shadow_price(values[i + 1])
         if exact:
             return amount(values[i + 1])
-        return signed_int(steps(values[i + 1], 6) - steps(values[i], 6) * differences)
+        return any_size(values[i + 1], values[i]) if differences else signed_int(steps(values[i + 1], 6))
 
     return uint(len(entries)) + b"".join(uint(ids[i + 1] - ids[i]) + value(i) for i in range(len(entries)))
 
@@ -329,9 +334,6 @@ def doubles(*figures):
 
 
 def tie_flows(ties: list[Json]) -> bytes:
-    def any_size(value: float) -> bytes:
-        return amount(value) if abs(value) < 1e9 else signed_int(10**15) + doubles(value)
-
     gaps = [t["branch"] - before["branch"] for before, t in zip([{"branch": 0}, *ties], ties)]
     return uint(len(ties)) + b"".join(uint(gap) + any_size(t["mw"]) + any_size(t["price"]) for gap, t in zip(gaps, ties))
 
@@ -373,7 +375,7 @@ def listing(d, r):
     if r.get("unguarded"):
         need(not checked and not skipped, f"region {r['region']} is unguarded, and yet counts contingencies")
         counts[-2:] = [2**31 + 1]
-    return listed(constraints, lambda c: uint(*limit(c)) + shadow_price(c["shadow_price"]) + signed_int(steps(over.pop(limit(c), 0), 6))) + uint(*counts)
+    return listed(constraints, lambda c: uint(*limit(c)) + shadow_price(c["shadow_price"]) + any_size(over.pop(limit(c), 0))) + uint(*counts)
 
 
 def leaf(d, r, roster):

@@ -1,6 +1,7 @@
 package docs_test
 
 import (
+	"math"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -66,4 +67,24 @@ func TestEveryReaderLetsAnUnguardedRegionCountWhatIsUnchecked(t *testing.T) {
 	readByBoth(t, p, p.SaveAltered(func(parts []dispatch.Part) {
 		parts[3].Listing, parts[3].Outputs.Watched = model.Listing{Count: contingency.Count{Singular: 2, Unguarded: true}}, 0
 	}, 4), "")
+}
+
+// Once line 4 is lost, the capacitor all but cancels the ring. Buses 5 and 6 follow the long prices with short ones.
+func TestEveryReaderTakesPricesAndOverloadsOfOver15Digits(t *testing.T) {
+	c := grid.Case{BaseMVA: 100, Gens: []grid.Gen{{ID: 1, Bus: 1, InService: true, MaxMW: 1000, C1: 10}}}
+	for i, ends := range [][2]int{{1, 2}, {1, 3}, {4, 2}, {3, 4}, {3, 4}, {1, 5}, {5, 6}} {
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: 1 + i, From: ends[0], To: ends[1], InService: true, ReactancePU: 0.01, EmergencyMW: 50})
+	}
+	for i := range 6 {
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 1 + i, LoadMW: 10}})
+	}
+	c.Branches[0].ReactancePU, c.Branches[0].ShiftDeg = -0.0299998, 180
+	market := grid.Market{Penalties: grid.DefaultMarket().Penalties, Contingencies: grid.Contingencies{Branches: []int{4}}}
+	market.ContingencyPriceCap = 4000
+	p := pooltest.NewOn(c.Split(map[int]int{1: 1, 2: 1, 3: 2, 4: 2, 5: 1, 6: 1}), market)
+	o := p.Open().Save()
+	if price, overMW := o.Parts[0].Outputs.Prices[1].LMP, o.Parts[1].Listing.Sums[0].OverMW; math.Abs(price) < 1e9 || overMW < 1e9 {
+		t.Errorf("bus 2 has the price %v, and the overload is %v MW", price, overMW)
+	}
+	readByBoth(t, p, o, "")
 }

@@ -28,12 +28,14 @@ type Dispatch struct {
 	// These are by interface. A shadow price is positive at the upper limit.
 	InterfaceShadow, InterfaceOverload map[int]float64
 	Pulls                              map[int]float64 // what losses add to each branch's shadow price
+	// PriceDoubt is how much further than TolerancePrice a bus's price may be from what the shadow prices make it.
+	PriceDoubt float64
 }
 
 // NewDispatch returns an empty dispatch to fill in.
 func NewDispatch() Dispatch {
 	type figures = map[int]float64
-	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}}
+	return Dispatch{figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, figures{}, 0}
 }
 
 // Hold is Dispatch.Hold for outputs with no shortage or surplus.
@@ -147,7 +149,7 @@ func (n *network) pricesFollowShadows(d Dispatch) error {
 	for i, b := range n.buses {
 		lmp, listed := d.LMP[b.ID]
 		want := d.LMP[n.buses[n.island[i]].ID] + congestion[i]
-		if priced[n.island[i]] && (!listed || exceeds(math.Abs(lmp-want), TolerancePrice)) {
+		if priced[n.island[i]] && (!listed || exceeds(math.Abs(lmp-want), TolerancePrice+d.PriceDoubt)) {
 			return fmt.Errorf("bus %d has the price %g, but the shadow prices make it %g", b.ID, lmp, want)
 		}
 	}

@@ -7,16 +7,17 @@ import (
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 )
 
-const floodedLines = 40
+// The shift drives over 10¹¹ MW round a ring that resonates.
+const floodedLines, floodingDeg = 40, 1.2e5
 
-// Region 2 has made its line a row of 40, on a ring that resonates once region 1 has lost line 1. No price could be published
-// for those pairs. Region 1 is absent from the second interval.
-func floodedRow() Scenario {
+// Region 2 has made its line a row of 40, on a ring that resonates once region 1 has lost line 1. Such overloads are too
+// large to price. The ring is tuned only from the last interval, and region 1 is absent from the second.
+func floodedRow(last uint64) Scenario {
 	const lines, factor = floodedLines, 400_000
-	s := onPlainRing(2, func(_ uint64, c *plainRing) {
-		c.Branches[6].ReactancePU = -0.7 * (1 - 1./factor)
+	s := onPlainRing(last, func(interval uint64, c *plainRing) {
 		c.addBranch(1, 2, 1000)
 		c.Branches[1].InService = false
 		from := 3
@@ -30,20 +31,26 @@ func floodedRow() Scenario {
 			c.Gens[i].MaxMW = 0
 		}
 		c.Gens[0].MaxMW = 1000
-		c.Branches[4].ShiftDeg = 30
-	}, Fault{At: Moment{Interval: 2}, Whom: Agents(0), What: gone})
+		c.Branches[2].ShiftDeg, c.Branches[3].ReactancePU = 1, -0.1
+		if interval >= last {
+			c.Branches[2].ShiftDeg, c.Branches[3].ReactancePU = floodingDeg, -0.7*(1-1./factor)
+		}
+	})
+	if last > 1 {
+		s.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(0), What: gone}}
+	}
 	s.Settings.Market.Contingencies, s.Flooded = grid.Contingencies{Branches: []int{1}}, 2
 	return s
 }
 
 func TestAMagnifiedOutageThatCannotBePricedHasNobodyLeftOut(t *testing.T) {
 	t.Parallel()
-	r := play(t, floodedRow(), onlyAbsent(1), onlyAbsent(2, 0))
-	for interval := range uint64(2) {
-		if n := r.Intervals[1+interval].Outcome.Parts[0].Listing.Count; n != (contingency.Count{Singular: 1}) {
+	present, absent := play(t, floodedRow(1), onlyAbsent(1)), play(t, floodedRow(2), onlyAbsent(1), onlyAbsent(2, 0))
+	for interval, parts := range [][]dispatch.Part{present.Intervals[1].Outcome.Parts, absent.Intervals[2].Outcome.Parts} {
+		if n := parts[0].Listing.Count; n != (contingency.Count{Singular: 1}) {
 			t.Errorf("interval %d counts %+v", 1+interval, n)
 		}
-		if listed := len(r.Intervals[1+interval].Outcome.Parts[1].Listing.Sums); listed != floodedLines-1 {
+		if listed := len(parts[1].Listing.Sums); listed != floodedLines-1 {
 			t.Errorf("interval %d lists %d of the row's lines", 1+interval, listed)
 		}
 	}
@@ -51,7 +58,7 @@ func TestAMagnifiedOutageThatCannotBePricedHasNobodyLeftOut(t *testing.T) {
 
 func TestAFloodIsListedBesideALink(t *testing.T) {
 	t.Parallel()
-	s := floodedRow()
+	s := floodedRow(2)
 	plain := s.Data
 	s.Data = func(interval uint64) []*grid.Region {
 		regions := plain(interval)
@@ -75,8 +82,8 @@ func TestALeaderThatMisstatesAFloodHasNoAgentNamedOrLeftOut(t *testing.T) {
 			s.Flooded, s.Breaches = true, []contingency.Breach{{Line: 4, Outage: 99, OverMW: 1}}
 		},
 	} {
-		s := floodedRow()
-		s.Intervals, s.Faults = 1, []Fault{{At: Moment{Interval: 1}, Whom: Leader, What: misnaming(name, func(u *model.Update) {
+		s := floodedRow(1)
+		s.Faults = []Fault{{At: Moment{Interval: 1}, Whom: Leader, What: misnaming(name, func(u *model.Update) {
 			for i := range u.Slices {
 				if u.Slices[i].Schedule != nil {
 					lie(&u.Slices[i])

@@ -18,7 +18,7 @@ func TestBothEndsSealTheOverloadsThatAFloodLeavesOnTheirTies(t *testing.T) {
 			regionOf[b.ID], c.Gens[i].MaxMW = (b.ID+1)/2, 0
 		}
 		c.Gens[0].MaxMW, c.Branches[1].InService = 1000, false
-		c.Branches[4].ShiftDeg, c.Branches[6].ReactancePU = 30, -0.7*(1-1./factor)
+		c.Branches[4].ShiftDeg, c.Branches[6].ReactancePU = floodingDeg, -0.7*(1-1./factor)
 		c.addBranch(1, 2, 1000)
 		from := 3
 		for k := range ties - 1 {

@@ -35,7 +35,7 @@ type Curtailments []Curtailment
 
 // Code implements wire.Value.
 func (list *Curtailments) Code(c *wire.Coder) {
-	codeSeries(c, (*[]Curtailment)(list), (*Curtailment).fields, false)
+	codeSeries(c, (*[]Curtailment)(list), (*Curtailment).fields)
 }
 
 // Validate rejects curtailments that the encoding would not carry exactly.

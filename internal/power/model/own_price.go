@@ -26,7 +26,7 @@ func (o *Outputs) OwnPrice(gen int) *float64 {
 
 // AddPrice rounds and lists that of the next bus of a network.
 func (o *Outputs) AddPrice(bus int, price float64) {
-	price = Rounded(price, StepsPerUnit)
+	price = RoundedFigure(price)
 	if grid.IsLead(bus) {
 		o.OwnPrices = append(o.OwnPrices, OwnPrice{grid.GenOfLead(bus), price})
 	} else {
@@ -44,4 +44,4 @@ func (o *Outputs) AllPrices() []Price {
 }
 
 // CodeOwnPrices codes those.
-func (o *Outputs) CodeOwnPrices(c *wire.Coder) { codeSeries(c, &o.OwnPrices, (*OwnPrice).fields, true) }
+func (o *Outputs) CodeOwnPrices(c *wire.Coder) { codePrices(c, &o.OwnPrices, (*OwnPrice).fields) }

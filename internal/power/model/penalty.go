@@ -22,7 +22,7 @@ type Overloads []Overload
 
 // Code implements wire.Value.
 func (list *Overloads) Code(c *wire.Coder) {
-	codeSeries(c, (*[]Overload)(list), (*Overload).fields, false)
+	codeSeries(c, (*[]Overload)(list), (*Overload).fields)
 }
 
 // Validate rejects overloads that the encoding would not carry exactly.

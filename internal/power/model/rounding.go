@@ -37,5 +37,8 @@ func roundedSum(x, steps float64) float64 {
 
 func validSum(x, steps float64) bool { return dense.Within(MaxMoney, x) && roundedSum(x, steps) == x }
 
+// RoundedFigure rounds a bus's price or a pair's overload. A series capacitor can magnify either beyond 15 digits.
+func RoundedFigure(x float64) float64 { return roundedSum(x, StepsPerUnit) }
+
 // RoundedPerH rounds a sum in $/h as a dispatch publishes it.
 func RoundedPerH(x float64) float64 { return roundedSum(x, StepsPerDollar) }

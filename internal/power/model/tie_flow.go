@@ -14,7 +14,7 @@ type TieFlow struct {
 }
 
 func (t *TieFlow) valid() bool {
-	return validSum(t.ImportMW, StepsPerUnit) && validSum(t.Price, StepsPerUnit)
+	return validFigure(t.ImportMW) && validFigure(t.Price)
 }
 
 func codeTieFlows(c *wire.Coder, list *[]TieFlow) {
@@ -32,23 +32,6 @@ func codeTieFlows(c *wire.Coder, list *[]TieFlow) {
 		codeFigure(c, &t.ImportMW)
 		codeFigure(c, &t.Price)
 	})
-}
-
-// codeFigure is codeAmount for a figure of any size, since an absurd flow must be published too.
-func codeFigure(c *wire.Coder, x *float64) {
-	first := int64(fineMark)
-	if onStep(*x, StepsPerUnit) {
-		first = int64(math.Round(*x * StepsPerUnit))
-	}
-	wire.Int(c, &first)
-	if first == fineMark {
-		c.Float(x)
-	} else if c.Decoding() {
-		*x = float64(first) / StepsPerUnit
-	}
-	if c.Decoding() && onStep(*x, StepsPerUnit) == (first == fineMark) {
-		c.Fail("a number is not written in its shortest form")
-	}
 }
 
 // TiesAddUp reports whether an exchange's ties and links give its totals, to within twice what their rounding can explain.

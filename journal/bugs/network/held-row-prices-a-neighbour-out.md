@@ -9,11 +9,6 @@ The bound on a stand-in sums what its lines carry for 1 MW across the region, an
 
 **Its limits.** It needs a series capacitor, some hundreds of rated lines on the loop, and more flow than all shortages and surpluses could offset. By reasoning, the interval is refused if more regions have such prices than may be absent. We have not played that.
 
-**Fix.** Still open. Neither of these was built.
+**Fix.** [A price may now be as large as 5 × 10¹²](../../decisions/long-prices.md). At the default cap and the largest magnification that is allowed, that takes over 700,000 lines.
 
-| option | its cost |
-| --- | --- |
-| Let go of such ratings and list them with no price, [as for pairs](../../decisions/magnified-outages.md#listed-and-not-counted) | Every verifier needs the rule, and agents must see that a rating is magnified in pools that send them no skeleton. It is the likelier cure. |
-| Bound the magnification times the number of lines on the loop | Each equivalent must state that number. Large honest regions would be left out at far lower factors. |
-
-**Test.** `TestAHeldRegionsMagnifiedRowCannotHaveAPlainNeighbourLeftOut` is expected to fail.
+**Test.** `TestAHeldRegionsMagnifiedRowCannotHaveAPlainNeighbourLeftOut`.

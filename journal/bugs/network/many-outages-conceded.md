@@ -10,22 +10,16 @@ on every line. Nobody is left out, and no replica lies. Without those ratings al
 The tuner can put the stall on the neighbour's lines instead. That region then [lists every line that is over](../../decisions/magnified-outages.md#listed-and-not-counted), and its agent checks the list:
 `TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed`.
 
-**What stays.** In that test a phase shifter keeps 600 lines over whatever the outputs are. Each pair is then at its cap, and the true prices are 600 × 9,000 × $2,000, or about 10¹⁰ a MWh. A dispatch has digits for 5 × 10⁸, and more would not help,
-since the tuner can raise the factor until [the last bit of a reactance decides them](outage-beside-a-capacitor-not-guarded.md). So something must give.
+**Long prices, and many pairs of one outage, are cured too.** A phase shifter kept 600 of the neighbour's lines over whatever the outputs were. The true prices were then about 10¹⁰ a MWh, for which a dispatch had no digits.
+[It has them now](../../decisions/long-prices.md), and `TestATunerCannotCostAPlainNeighbourTheOptimum` passes.
 
-A flooded dispatch is therefore not the market's optimum, and an independent judge fails it. In [one drill](../../reviews/attack-market-cures.md#found) its penalty was 1.65 times the optimum's.
-`TestATunerCannotCostAPlainNeighbourTheOptimum` is expected to fail. These cures were only reasoned.
-
-| option | why not |
-| --- | --- |
-| Let go only above 1,000 | A row of lines stalls the solve at 20. |
-| First leave out the region whose lines are flooded | It is then held with those lines, and may be honest. |
-| Divide a magnified pair's cap by its factor | It keeps pushing against each overload and shortens the prices, but changes the market's objective, and does nothing for a flood by number. |
+**What stays.** A flooded dispatch is not the market's optimum, and the flood is still the last resort. It takes an overload beyond 10¹¹ MW, a price beyond 5 × 10¹², figures that fail the exact checks, or over 4,000 magnified pairs besides those of 16 outages.
+`TestThousandsOfMagnifiedOutagesAreAllPriced` has the last, on the tuner's own lines, and is expected to fail. Without a last resort, a tuner that is held could have every interval refused.
 
 **A needless flood, also cured.** Without the shifter the optimum has ordinary prices, and yet the central solve failed its own exact checks and flooded the region. We had wrongly put that down to the prices' length.
 Rounds of bids kept every pair on such data, so whoever forced the central solve chose between $16.67 and $23.33. The method stopped once each idle limit's price was under 10⁻¹², and then dropped those. Times 599 near twins and a factor of 9,000, that was more
 than an offer's price may be out by. Its bound is now divided by the largest factor, if that is over 10, so no other grid's figures change. `TestOneRegionCannotHaveAPlainNeighboursLinesFlooded` passes, with every pair held.
 
 **A second one.** A row of 4,100 lines at a factor of 50 was flooded by number, though its tightest line holds the rest. Bids priced it at $23.42, and a forced central solve at $10.
-The solve now takes in only the worst 1,333 magnified pairs on its way, and as many more at each optimum. So a flood by number takes pairs that are still over at three optima. A true one took 3.9 s in its test, and 3.2 before.
+Beyond those of 16 outages, the solve takes in only the worst 1,333 magnified pairs on its way, and as many more at each optimum. So a flood by number takes pairs that are still over at three optima. A true one took 3.9 s in its test, and 3.2 before.
 `TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber` has it. We have no proof that bids can never finish what floods the central solve.

@@ -9,7 +9,7 @@ import (
 )
 
 // addRow joins two buses of a region by 600 lines in series, which together have 1,000 MW a radian and can carry
-// next to nothing after an outage. Once that is magnified, their shadow prices add up to more than can be published.
+// next to nothing after an outage. Once that is magnified, their shadow prices add up to over 15 digits.
 func addRow(r *grid.Region, from, to int, shiftMW float64) {
 	const lines, first = 600, 1000
 	for i := range lines {
@@ -42,6 +42,7 @@ func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
 	p.standIns[2], p.hostile = lie, map[int]Optimiser{2: p.regions[2]}
 	r := data[1].Clone()
 	magnifyPrices(r, 300)
+	r.Lines[len(r.Lines)-1].ShiftMW = unlistableMW
 	iv, err := p.play([]*grid.Region{data[0], r})
 	if err := iv.declined(0, err); err != nil || iv.leftOut[2] == nil || !iv.boundaries[2].Contingencies.Unguarded {
 		t.Errorf("%v, and left out for %v", err, iv.leftOut[2])
@@ -54,9 +55,26 @@ func resonating(data []*grid.Region) []*grid.Region {
 	return data
 }
 
+// floodingMW is a phase shift that a factor of 90,000 makes an overload too large to price.
+const floodingMW = 1e6
+
 // stalling has region 1 make the central solve fail by that loss.
 func stalling() []*grid.Region {
-	data := resonating(throughFlow(2, 4, 400))
+	data := overloading()
+	data[0].Lines[0].MWPerRad, data[0].Lines[0].ShiftMW = -1/(0.003*(1-1./270_000))-1000, floodingMW
+	return data
+}
+
+// unratedThrough is a ring on which the loss of line 4 leaves region 2 no rated line.
+func unratedThrough() []*grid.Region {
+	data := throughFlow(2, 4, 400)
+	data[1].Lines[1].EmergencyMW = 0
+	return data
+}
+
+// overloading has region 1 put a row of its own over, whatever the outputs are.
+func overloading() []*grid.Region {
+	data := resonating(unratedThrough())
 	data[0].Lines[0].MWPerRad -= 1000
 	addRow(data[0], 1, 2, 1e6)
 	return data
@@ -71,8 +89,9 @@ func withBystander(data []*grid.Region) []*grid.Region {
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
 	t.Parallel()
 	p := newTestPool().centrally()
-	p.solve(t, withBystander(throughFlow(2, 4, 400)))
+	p.solve(t, withBystander(unratedThrough()))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
+	p.wantEveryPairPriced(t, withBystander(overloading()))
 	p.wantFlooded(t, 1, withBystander(stalling()))
 }
 
@@ -104,7 +123,7 @@ func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.T) {
 	t.Parallel()
 	p := newTestPool().centrally()
-	p.solve(t, throughFlow(2, 4, 400))
+	p.solve(t, unratedThrough())
 	p.hostile = map[int]Optimiser{1: p.regions[1]}
 	p.wantFlooded(t, 1, stalling())
 }
@@ -329,7 +348,7 @@ func TestARowThatWasSavedEarlierCannotHaveAnHonestRegionLeftOut(t *testing.T) {
 			}
 		case 2:
 			honest.Lines[1].ShiftMW = 0.005
-			p.wantFlooded(t, 1, withBystander(data))
+			p.wantEveryPairPriced(t, withBystander(data))
 		}
 		p.hostile = map[int]Optimiser{1: p.regions[1]}
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"maps"
 	"sync"
 
 	"tieline.dev/tieline/internal/power/check"
@@ -70,10 +71,10 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 		if err != nil {
 			return nil, err
 		}
-		weights, heaviest := check.WeightsOf(m, multipliers)
-		if costs > 0 && heaviest < model.MaxPublishedPrice {
+		if costs > 0 && keepsHardLimits(m, multipliers) {
 			return w.checkedSchedule(disclosed, m, multipliers)
 		}
+		weights, _ := check.WeightsOf(m, multipliers)
 		// Witnesses will not have the copies' market, so the proof is worked out as they will do it.
 		disclosed.Pairs = m.Pairs
 		if f := find(disclosed, weights, check.EchoError); f.MissMW > check.ProvenMissMW {
@@ -81,6 +82,19 @@ func (c *copies) solve(disclosed *market.Problem, mayExperiment bool) (*model.Up
 		}
 	}
 	return nil, &model.Failure{Cause: barelyFeasible}
+}
+
+// keepsHardLimits reports whether none is priced near hardCap. An island that may be short and have a surplus never
+// gives way so. Its multiplier is only the price at its root, which a series capacitor may have magnified.
+func keepsHardLimits(m *market.Problem, multipliers map[market.RowKey]float64) bool {
+	if m.ShortagePrice > 0 && m.SurplusPrice > 0 {
+		multipliers = maps.Clone(multipliers)
+		for island := range m.Roots {
+			delete(multipliers, m.Rows[island].Key)
+		}
+	}
+	_, heaviest := check.WeightsOf(m, multipliers)
+	return heaviest < model.MaxPublishedPrice
 }
 
 const barelyFeasible = "the hard limits can be met only at prices that are too high to publish, if at all"

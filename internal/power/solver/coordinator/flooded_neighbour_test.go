@@ -1,27 +1,97 @@
 package coordinator
 
 import (
+	"maps"
+	"math"
+	"math/big"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
+
+// doubtLongPrices has prices judged to a share of the largest, if that is so large that a reactance's last bits decide its cents.
+func (iv *interval) doubtLongPrices(share float64) {
+	if largest := dense.Largest(slices.Collect(maps.Values(iv.dispatch.LMP))); largest > model.MaxPublishedPrice {
+		iv.dispatch.PriceDoubt = share * largest
+	}
+}
 
 // The market's rules know no flood: a pair that is over has the cap for its price.
 func TestATunerCannotCostAPlainNeighbourTheOptimum(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `branch \d+ would carry \S+ MW of 1 after an outage`) {
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		data := besideATuner()
+		data[0].Lines[0].ShiftMW = 2000
+		p.judge = func(regions []*grid.Region) { data = regions }
+		iv := p.playUnjudged(t, data)
+		s := iv.security(data)
+		s.UnpricedMW = nil
+		iv.doubtLongPrices(1e-10)
+		if err := gridtest.CheckSecure(data, iv.dispatch, s); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// exactFall is by how much the price falls across the capacitor of besideATuner, with the whole row at the cap. It rounds nothing.
+func exactFall(capacitorMWPerRad float64) float64 {
+	const lines, priceCap = 600, 2000
+	capacitor := new(big.Rat).Inv(new(big.Rat).SetFloat64(capacitorMWPerRad))
+	share := new(big.Rat).Quo(capacitor, new(big.Rat).Add(capacitor, big.NewRat(3, 1000)))
+	fall, _ := share.Mul(share, big.NewRat(-lines*priceCap, 1)).Float64()
+	return fall
+}
+
+func TestALongPriceIsRightToTenDigitsThoughOneBitOfAReactanceDecidesItsCents(t *testing.T) {
+	t.Parallel()
+	data := besideATuner()
+	capacitor := &data[0].Lines[0]
+	capacitor.ShiftMW = 2000
+	lmp := newTestPool().playUnjudged(t, data).dispatch.LMP
+	want, nextBit := exactFall(capacitor.MWPerRad), exactFall(math.Nextafter(capacitor.MWPerRad, 0))
+	t.Logf("the price falls by %.3f, and should by %.3f, or with the next bit by %.3f", lmp[1]-lmp[2], want, nextBit)
+	if !dense.Within(1e-10*want, lmp[1]-lmp[2]-want) || dense.Within(0.1, want-nextBit) {
+		t.Fail()
+	}
+}
+
+// manyLoops gives region 2 more loops than the central solve may hold. Each has its own outage, which puts one line over at a factor of 20.
+func manyLoops() []*grid.Region {
+	data := throughFlow(2, 4, 400)
+	r, outages := data[1], []int{4}
+	for bus := 100; bus <= 100+heldPairs+cheapOutages; bus++ {
+		r.Buses, outages = append(r.Buses, grid.Bus{ID: bus}), append(outages, 3*bus)
+		for i, l := range []grid.Branch{{MWPerRad: 1000}, {MWPerRad: -950}, {MWPerRad: 1000, ShiftMW: 10, EmergencyMW: 1}} {
+			l.ID, l.From, l.To, l.InService = 3*bus+i, 4, bus, true
+			r.Lines = append(r.Lines, l)
+		}
+	}
+	data[0].Contingencies.Branches, r.Contingencies.Branches = outages, outages
+	return data
+}
+
+func TestAFloodByNumberListsEveryOverloadAndKeepsThePlainPairs(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	iv := newTestPool().centrally().playUnjudged(t, manyLoops())
+	if b := iv.boundaries[2]; iv.boundaries[1].Flooded || len(b.Breaches) != heldPairs+cheapOutages+1 || len(b.Pairs()) != 1 {
+		t.Errorf("region 2 lists %d overloads and prices %d pairs, and region 1 is flooded: %v", len(b.Breaches), len(b.Pairs()), iv.boundaries[1].Flooded)
+	}
+}
+
+func TestThousandsOfMagnifiedOutagesAreAllPriced(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	if openbug.Expect(t, `\d+ overloads have no price`) {
 		return
 	}
-	data := besideATuner()
-	data[0].Lines[0].ShiftMW = 2000
-	p := newTestPool().centrally()
-	p.judge = func(regions []*grid.Region) { data = regions }
-	iv := p.playUnjudged(t, data)
-	s := iv.security(data)
-	s.UnpricedMW = nil
-	if err := gridtest.CheckSecure(data, iv.dispatch, s); err != nil {
-		t.Error(err)
+	if b := newTestPool().centrally().playUnjudged(t, manyLoops()).boundaries[2]; len(b.Breaches) > 0 {
+		t.Errorf("%d overloads have no price", len(b.Breaches))
 	}
 }

@@ -65,6 +65,7 @@ func (p *testPool) playFlooded(t *testing.T, data []*grid.Region) *interval {
 		t.Fatalf("left out: %v; unguarded lines: %d", iv.leftOut, len(s.Optional))
 	}
 	s.Flooded = iv.floodedBranches(judged)
+	iv.doubtLongPrices(1e-8)
 	if err := gridtest.CheckSecure(judged, iv.dispatch, s); err != nil {
 		t.Error(err)
 	}
@@ -93,6 +94,13 @@ func (p *testPool) wantFlooded(t *testing.T, region int, data []*grid.Region) {
 	t.Helper()
 	if !p.floods(t, region, data) {
 		t.Error("the solve did not stall, so this shows nothing")
+	}
+}
+
+func (p *testPool) wantEveryPairPriced(t *testing.T, data []*grid.Region) {
+	t.Helper()
+	if p.floods(t, 1, data) {
+		t.Error("region 1 is flooded")
 	}
 }
 
@@ -127,17 +135,17 @@ func TestAMagnifiedOutageWhosePricesAreOrdinaryStallsNoCentralSolve(t *testing.T
 	}
 }
 
-func TestAMagnifiedOutageThatStallsTheCentralSolveIsAllThatIsConceded(t *testing.T) {
+func TestAMagnifiedOutageWhosePricesAreLongStallsNoCentralSolve(t *testing.T) {
 	t.Parallel()
 	for _, factor := range longtest.Choose([]float64{90_000}, []float64{900, 9000, 90_000}) {
-		if count := floodsWhoeverIsAbsent(t, factor, true); count < 3 { // two held regions need publish no prices
-			t.Errorf("at a factor of %v, only %d solves stalled", factor, count)
+		if count := floodsWhoeverIsAbsent(t, factor, true); count > 0 {
+			t.Errorf("at a factor of %v, %d solves stalled", factor, count)
 		}
 	}
 }
 
 // The loop is inside region 2, and leaves its equivalent as it was. Its factor is one at which an outage counts as checked.
-func TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsConcededToo(t *testing.T) {
+func TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsPricedToo(t *testing.T) {
 	t.Parallel()
 	data := underPenalties(ring())
 	for _, r := range data {
@@ -148,11 +156,10 @@ func TestAnOutageThatIsMagnifiedOnlyInsideItsRegionIsConcededToo(t *testing.T) {
 	addRow(r, 100, 4, 100)
 	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: 100, InService: true, MWPerRad: -998.99},
 		grid.Branch{ID: 9001, From: 4, To: 100, InService: true, MWPerRad: 1000})
-	newTestPool().centrally().wantFlooded(t, 2, data)
+	newTestPool().centrally().wantEveryPairPriced(t, data)
 }
 
-// Nothing fails here, since a factor of 20 leaves every price short enough.
-func TestAMagnifiedOutageThatFloodsTheCentralSolveIsConceded(t *testing.T) {
+func TestOneMagnifiedOutageMayHaveAnyNumberOfPairs(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	data := throughFlow(2, 9001, 10)
@@ -166,23 +173,24 @@ func TestAMagnifiedOutageThatFloodsTheCentralSolveIsConceded(t *testing.T) {
 	r.Lines[len(r.Lines)-1].MWPerRad, twin.ID, twin.MWPerRad = -950, 9001, 1000
 	r.Lines = append(r.Lines, twin)
 	iv := newTestPool().centrally().playUnjudged(t, data)
-	if b := iv.boundaries[2]; b.Contingencies != (contingency.Count{Checked: 1}) || len(b.Breaches) <= heldPairs {
-		t.Errorf("region 2 counts %+v, and lists %d overloads", b.Contingencies, len(b.Breaches))
+	if b := iv.boundaries[2]; b.Contingencies != (contingency.Count{Checked: 1}) || b.Flooded || len(b.Pairs()) <= heldPairs {
+		t.Errorf("region 2 counts %+v, and prices %d pairs", b.Contingencies, len(b.Pairs()))
 	}
 }
 
 // The loss of either region's line leaves the ring in resonance, and overloads the row.
 func TestARegionThatTwoRegionsOutagesFloodListsTheWorseOfThem(t *testing.T) {
 	t.Parallel()
-	data := throughFlow(2, 4, 400)
+	data := unratedThrough()
+	data[1].Lines[0].EmergencyMW = 0
 	r := data[0]
-	addRow(r, 1, 2, 1e4)
+	addRow(r, 1, 2, 0)
 	r.Buses = slices.Insert(r.Buses, 2, grid.Bus{ID: 100})
 	r.Lines[len(r.Lines)-1].To, r.Lines[0].To = 100, 100
 	for _, id := range []int{9000, 9001} {
 		r.Lines = append(r.Lines, grid.Branch{ID: id, From: 100, To: 2, InService: true, MWPerRad: 1000})
 	}
-	r.Lines[0].MWPerRad = -1/(0.0035*(1-1./27000)) - 1000
+	r.Lines[0].MWPerRad, r.Lines[0].ShiftMW = -1/(0.0035*(1-1./270_000))-1000, floodingMW
 	for _, r := range data {
 		r.Contingencies.Branches = []int{2, 3, 4, 9000}
 	}
@@ -427,17 +435,15 @@ func besideATunedRow(t *testing.T, shiftMW float64, absent map[int]bool) (floode
 	short.Buses = append(short.Buses[:2], grid.Bus{ID: from})
 	short.Lines = append(short.Lines[:1], grid.Branch{ID: from, From: 1, To: from, InService: true, MWPerRad: 1000})
 	flooded = iv.boundaries[1].Flooded
-	s.Flooded = map[int]bool{from: flooded}
+	if s.OverMW[from] > 0 {
+		s.Cap *= heldPairs + 1
+	}
 	for pair, shadow := range maps.Clone(s.Shadow) {
 		if pair[0] >= 1000 && pair[0] < from {
 			s.Shadow[[2]int{from, pair[1]}] += shadow
 			delete(s.Shadow, pair)
 		}
 	}
-	if flooded && len(s.UnpricedMW) != heldPairs+1 {
-		t.Errorf("%d of the row's lines are listed", len(s.UnpricedMW))
-	}
-	maps.DeleteFunc(s.UnpricedMW, func(pair [2]int, _ float64) bool { return pair[0] != from })
 	if err := gridtest.CheckSecure([]*grid.Region{short, judged[1], judged[2]}, iv.dispatch, s); err != nil {
 		t.Error(err)
 	}
@@ -448,8 +454,8 @@ func TestARegionThatFloodsItsOwnLinesLeavesItsNeighboursGuarded(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	for _, absent := range []map[int]bool{nil, {2: true}} {
-		if besideATunedRow(t, 1, absent) || !besideATunedRow(t, 100, absent) {
-			t.Errorf("with %v absent, it should be flooded just if no output can offset its phase shifter", absent)
+		if besideATunedRow(t, 1, absent) || besideATunedRow(t, 100, absent) {
+			t.Errorf("with %v absent, it is flooded", absent)
 		}
 	}
 }
@@ -469,11 +475,11 @@ func TestOneRegionCannotHaveAPlainNeighboursLinesFlooded(t *testing.T) {
 	}
 }
 
-// The tuner's phase shifter overloads the row whatever the outputs are, so that its prices cannot be published.
+// The tuner's phase shifter overloads the row whatever the outputs are, by more than can be priced.
 func TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed(t *testing.T) {
 	t.Parallel()
 	data := besideATuner()
-	data[0].Lines[0].ShiftMW = 2000
+	data[0].Lines[0].MWPerRad, data[0].Lines[0].ShiftMW = -1/(0.003*(1-1./270_000)), floodingMW
 	listing := newTestPool().centrally().playFlooded(t, data).boundaries[2].Listing()
 	if err := cmp.Or(listing.Validate(), check.Caps(&listing, data[0].Penalties)); err != nil || len(listing.Sums) != len(data[1].Lines)-1 {
 		t.Errorf("it lists %d overloads: %v", len(listing.Sums), err)

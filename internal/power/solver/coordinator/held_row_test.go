@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -29,9 +28,6 @@ func ratedRow(shiftMW float64) []*grid.Region {
 // Once the shifter moves, no output can relieve the row, and every line of it is priced at the cap.
 func TestAHeldRegionsMagnifiedRowCannotHaveAPlainNeighbourLeftOut(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `honest region 1 would be left out`) {
-		return
-	}
 	p := newTestPool()
 	p.unjudged = true
 	for _, shiftMW := range []float64{0, 2000} {

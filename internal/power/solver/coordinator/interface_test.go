@@ -333,7 +333,8 @@ func TestMalformedSumsAreRejected(t *testing.T) {
 		},
 		func(p *model.Pricing) { p.Sums[1].Shadow = 0 },
 		func(p *model.Pricing) { p.Sums[1].Shadow = 2 * model.MaxMultiplier },
-		func(p *model.Pricing) { p.Sums[1].OverMW = 2 * model.MaxUnitMW },
+		func(p *model.Pricing) { p.Sums[0].OverMW = 2 * model.MaxUnitMW },
+		func(p *model.Pricing) { p.Sums[1].OverMW = 2e11 },
 		func(p *model.Pricing) { p.Sums[1].Parts[0].Weight = 2 * model.MaxMWPerRad },
 	)
 	eachFails(t, iv.boundaries[2], (*model.Boundary).Validate,

@@ -215,14 +215,20 @@ func magnifyPrices(r *grid.Region, lines int) {
 	r.Lines = append(r.Lines, grid.Branch{ID: 9000, From: 4, To: first, InService: true, MWPerRad: -990.05})
 }
 
-func TestARegionThatMagnifiesPricesBeyondPublishingIsTheOneLeftOut(t *testing.T) {
-	data, p := underPenalties(ring()), newTestPool()
-	p.solve(t, data)
-	data[1] = data[1].Clone()
-	magnifyPrices(data[1], 1500)
-	p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
-	if iv, err := p.play(data); err != nil || iv.leftOut[2] == nil {
-		t.Errorf("%v, and left out for %v", err, iv.leftOut[2])
+// unlistableMW is a shift at that loop's capacitor which drives more round it than a dispatch can list.
+const unlistableMW = 1e7
+
+func TestARegionThatMagnifiesAFlowBeyondPublishingIsTheOneLeftOut(t *testing.T) {
+	for shiftMW, want := range map[float64]int{0: 0, unlistableMW: 1} {
+		data, p := underPenalties(ring()), newTestPool()
+		p.solve(t, data)
+		data[1] = data[1].Clone()
+		magnifyPrices(data[1], 1500)
+		data[1].Lines[len(data[1].Lines)-1].ShiftMW = shiftMW
+		p.centrally().hostile = map[int]Optimiser{2: p.regions[2]}
+		if iv, err := p.play(data); err != nil || len(iv.leftOut) != want || want > 0 && iv.leftOut[2] == nil {
+			t.Errorf("with a shift of %v MW: %v, and left out: %v", shiftMW, err, iv.leftOut)
+		}
 	}
 }
 

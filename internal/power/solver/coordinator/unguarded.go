@@ -3,6 +3,7 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -26,7 +27,11 @@ const heldWork, heldPairs = 5 * time.Second, 4000
 // sparePairs is how many that are not over one screening may take in for absent regions' lines.
 const sparePairs = 1000
 
-// magnifiedRation is how many magnified pairs the solve takes in on its way to an optimum, and again at each.
+// The pairs of one outage all join their lines to its two buses, so any number of them costs a step little more than as many ratings
+// would. Magnified pairs are therefore counted only beyond those of so many outages.
+const cheapOutages = 16
+
+// magnifiedRation is how many scattered pairs the solve takes in on its way to an optimum, and again at each.
 const magnifiedRation = heldPairs / 3
 
 // A guard is what one try at the central solve knows of concessions. The zero value makes none, whatever that takes.
@@ -40,7 +45,7 @@ type guard struct {
 
 var errFlooded = errors.New("pairs that can be conceded have used up their share of the central solve")
 
-// flooded reports whether the solve has too many magnified pairs, or most of its pairs have a branch in an absurd region.
+// flooded reports whether the solve has too many scattered pairs, or most of its pairs have a branch in an absurd region.
 func (w *whole) flooded(late bool) bool {
 	floods := func(regions []int) bool {
 		count := 0
@@ -54,7 +59,7 @@ func (w *whole) flooded(late bool) bool {
 	if floods(model.AbsentOf(w.in)) && floods(w.absurd()) { // the first spares most solves the survey for the second
 		return true
 	}
-	return len(w.magnified()) > heldPairs
+	return len(scatteredOf(w.magnified())) > heldPairs
 }
 
 // magnified returns those of the solve's pairs that it might be rid of by flooding more regions.
@@ -68,24 +73,39 @@ func (w *whole) magnified() (pairs []contingency.Pair) {
 	return pairs
 }
 
-// rationed keeps only the worst of some new pairs that are magnified. One outage can bring thousands over at once, and yet
+// scatteredOf returns some pairs, but for those of the cheapOutages that have the most.
+func scatteredOf(pairs []contingency.Pair) []contingency.Pair {
+	counts := map[int]int{}
+	for _, p := range pairs {
+		counts[p.Outage]++
+	}
+	outages := slices.SortedFunc(maps.Keys(counts), func(a, b int) int { return cmp.Or(counts[b]-counts[a], a-b) })
+	cheap := outages[:min(len(outages), cheapOutages)]
+	return slices.DeleteFunc(slices.Clone(pairs), func(p contingency.Pair) bool { return slices.Contains(cheap, p.Outage) })
+}
+
+// rationed keeps only the worst of some new pairs that are magnified and scattered. Thousands can be over at once, and yet
 // the worst few may hold the rest. So a flood by number takes pairs that are still over at several optima.
 func (w *whole) rationed(pairs []contingency.Pair, atOptimum bool) []contingency.Pair {
-	var worst []contingency.Name
+	var worst []contingency.Pair
 	overMW := map[contingency.Name]float64{}
 	for _, p := range pairs {
 		if math.Abs(p.Factor) > contingency.MostPlainFactor {
-			worst, overMW[p.Name] = append(worst, p.Name), w.breachMW(p)
+			worst, overMW[p.Name] = append(worst, p), w.breachMW(p)
 		}
 	}
-	ration := magnifiedRation
-	if len(worst) > 0 && !atOptimum {
-		ration = max(0, ration-len(w.magnified()))
+	if len(worst) == 0 {
+		return pairs
 	}
-	slices.SortStableFunc(worst, func(a, b contingency.Name) int { return cmp.Compare(overMW[b], overMW[a]) })
+	counted, ration := scatteredOf(append(worst, w.magnified()...)), magnifiedRation
+	worst = slices.DeleteFunc(counted, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] })
+	if !atOptimum {
+		ration = max(0, ration-(len(counted)-len(worst)))
+	}
+	slices.SortStableFunc(worst, func(a, b contingency.Pair) int { return cmp.Compare(overMW[b.Name], overMW[a.Name]) })
 	waits := map[contingency.Name]bool{}
-	for _, n := range worst[min(ration, len(worst)):] {
-		waits[n] = true
+	for _, p := range worst[min(ration, len(worst)):] {
+		waits[p.Name] = true
 	}
 	return slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return waits[p.Name] })
 }
@@ -140,13 +160,12 @@ func isFlooded(in model.Input) bool { return in.Flooded }
 
 // brunt returns the input on whose branches some magnified pairs weigh most: by number if they are too many, and else by factor.
 func (w *whole) brunt(pairs []contingency.Pair) int {
-	weights := make([]float64, len(w.in))
+	weights, mostWeight := make([]float64, len(w.in)), math.Inf(1)
+	if counted := scatteredOf(pairs); len(counted) > heldPairs {
+		pairs, mostWeight = counted, 1
+	}
 	for _, p := range pairs {
-		weight := math.Abs(p.Factor)
-		if len(pairs) > heldPairs {
-			weight = 1
-		}
-		weights[w.inputOf(p.Regions[0])] += weight
+		weights[w.inputOf(p.Regions[0])] += min(math.Abs(p.Factor), mostWeight)
 	}
 	return slices.Index(weights, slices.Max(weights))
 }

@@ -14,11 +14,11 @@ import (
 )
 
 // withVastLoop gives region 2 of a ring a loop round which a phase shifter drives so much, and a capacitor
-// which magnifies that a thousand times if the shifter is lost. No price could be published for those pairs.
+// which magnifies that 40,000 times if the shifter is lost. No dispatch could price such an overload.
 func withVastLoop(f *model.Frozen, mw float64) {
 	w := f.Wiring
 	w.Buses, f.BusMW, f.BackMW = append(w.Buses, 98), append(f.BusMW, 0), nil
-	for i, l := range []grid.Branch{{MWPerRad: 1000}, {MWPerRad: 1000./400 - 1000}, {MWPerRad: 1000, ShiftMW: mw}} {
+	for i, l := range []grid.Branch{{MWPerRad: 1000}, {MWPerRad: 1000./40_000 - 1000}, {MWPerRad: 1000, ShiftMW: mw}} {
 		l.ID, l.From, l.To, l.InService = 101+i, w.Buses[0], 98, true
 		w.Lines, f.LineRatings = append(w.Lines, l), append(f.LineRatings, model.Rating{})
 	}
