@@ -1,6 +1,10 @@
 package contingency
 
-import "slices"
+import (
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
 
 // OwnExcerpt is a true excerpt of the region's own list, with none of its entries.
 func (a *Audit) OwnExcerpt() Excerpt {
@@ -50,3 +54,8 @@ func (a *Audit) Empty(line int) { a.flows[line] = carried{} }
 func (a *Audit) OwnOutage() Outage { return a.own.outages[0] }
 
 func (v *Survey) Part(from, to int) *Survey { return v.part(span{from, to}) }
+
+// Patch is PatchSteps in one step.
+func (s *Skeleton) Patch(regionIndex int, v *View, c grid.Contingencies) *Patch {
+	return s.patch(s.ownColumns(regionIndex), regionIndex, v, c, nil)
+}
