@@ -167,6 +167,35 @@ func TestAnAuditorOpensALargeRegionInSeveralSteps(t *testing.T) {
 	}
 }
 
+// The region's lines are closed breakers, so it takes several steps to measure. A replica has a spoiled brief taken just before each good one comes.
+func TestSpoiledBriefsCannotKeepAnAuditorMeasuringALargeRegion(t *testing.T) {
+	p := pooltest.New(4, 200)
+	p.SetMarket(grid.Market{Contingencies: grid.Contingencies{All: true}})
+	for i := range p.Regions[2].Lines {
+		p.Regions[2].Lines[i].MWPerRad = grid.BreakerMWPerRad
+	}
+	b := readySecure(t, p)
+	b.commit(b.run.Save())
+	b.open(3)
+	b.send(1, b.close().final())
+	q := sent[dispatch.AuditRequest](b)
+	s := b.interval.auditOf(q.Final).open[0]
+	for copies := 1; copies <= 50; copies++ {
+		spoiled := b.run.AuditReply(b.last, q)
+		spoiled.Brief = nil
+		if b.send(2, spoiled); s.reply == nil {
+			b.send(2, spoiled)
+		}
+		if b.signs(b.run.AuditReply(b.last, q)) {
+			if copies == 1 {
+				t.Error("the region was measured in one step")
+			}
+			return
+		}
+	}
+	t.Error("the agent has dropped 50 good replies")
+}
+
 // switched returns a skeleton in which one link of the first region is so much stronger.
 func switched(s *message.Skeleton, by int) *message.Skeleton {
 	equivalents := slices.Clone(s.Equivalents)
