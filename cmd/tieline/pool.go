@@ -85,7 +85,7 @@ func priceOrNone(into **float64) func(string) error {
 }
 
 func (s *settingsFlags) addAll(f *pflag.FlagSet, defaultStart string) {
-	f.DurationVar(&s.period, "period", 5*time.Minute, "the time between intervals; with 0, each opens when its inputs are given")
+	f.DurationVar(&s.period, "period", 5*time.Minute, "the time between intervals")
 	f.StringVar(&s.start, "start", "", "the `time` at which interval 1 opens, such as 2030-01-01T00:00:00Z (default: "+defaultStart+")")
 	s.addChangeable(f)
 }
