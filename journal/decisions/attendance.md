@@ -76,5 +76,5 @@ A region that was silent is taken back once, and one that has just restarted has
 But an agent signs for a dispatch that leaves a region out only once the leader [vouches](../../docs/protocol.md#retired-keys) too, which it does when the wait is over.
 
 **Strikes.** The **cutoff**, at 36.85 s (24.65 with five replicas), is the last age from which a dispatch is sure if no agent holds it up.
-An agent that does so after that gets a **strike**, if the time then runs out. With one strike it is left out at the cutoff of an interval that three agents have held up, and with two, of one that it has. Two others then suffice too, if three held up an interval that gave it a strike.
+An agent that holds it up after that gets a **strike**, if the time then runs out. With one strike it is left out at the cutoff of an interval that three agents have held up, and with two, of one that it has. Two others then suffice too, if three held up an interval that gave it a strike.
 It stays in if there is no dispatch without it. Strikes lapse a day after the last.

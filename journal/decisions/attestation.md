@@ -4,7 +4,7 @@
 
 BLS for rounds was chosen on a simulation ([signatures.md](signatures.md)), and we did not know what
 catching liars costs. So we built three rivals that run in the drill, on real processes and sockets.
-Each is a patch in `attestation/` against commit `67ff763e3ae1`, which is also the "bls" measured here.
+Each is a patch in [`attestation/`](attestation) against commit `67ff763e3ae1`, which is also the "bls" measured here.
 
     journal/decisions/attestation/build /tmp/rivals
     journal/decisions/attestation/measure /tmp/rivals lan wan congested straggler late

@@ -45,3 +45,7 @@ prices, which must be empty. Hiding the prices only in the exports would have le
 
 A sum in $/h is now signed as a double. It has four decimals if they fit in 15 digits, and is otherwise left as it is. A decimal
 with an exponent would have saved about four bytes a figure, but needs its own rounding rule in every verifier.
+
+## The details, in format 3
+
+The price of a tie to an absent region is kept between minus `surplus_price` and `shortage_price`. Had the region been present, it would have cut its load or its output at those prices.

@@ -60,3 +60,5 @@ The coordinator's harness and the simulator's referee restate links as loads bef
 - **Before a [held exchange](../../docs/model.md#absent-regions) gives way,** links bring all the help that they can. The total that gives way is the least, and agents check that. Its split among islands follows a fixed rule, and the market then chooses the routes.
 
 A free link is tilted about 0 MW, like a flat offer. Islands are those of the branches alone.
+
+A link whose end was undispatched ramps from 0 when that end is back. A link keeps its MW in every contingency.

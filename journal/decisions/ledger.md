@@ -9,7 +9,7 @@ disk that loses power, with no goroutine or clock inside.
 
 ## Options
 
-`go run .` in `journal/decisions/ledger/` gives our segments and bbolt 1.5.0 the same 733,000 records of 200
+[A trial](ledger/bbolt.patch) gives our segments and bbolt 1.5.0 the same 733,000 records of 200
 bytes, then 3,000 of 90,000 bytes one at a time. Then, 300 times over, it flips one bit in a history
 of 100 small records and reads them all. The machine was a 32-core virtual one with ext4 and a warm
 page cache. The figures are from two runs, the first quiet and the second with other work on all cores.

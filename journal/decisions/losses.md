@@ -51,3 +51,8 @@ The bound on inside prices is on each less its loss part, so a free part [hid an
 
 So an agent that has seen the prices can move an inside one only within its true range. One that opens with false factors is believed up to what valid points could give, which is 20 for each inside bus: in a large region, any price.
 That is the limit on false resistances, above. Only enrolling every line's resistance, and bounding its point, would lift it. A series capacitor voids the range, as it does without losses.
+
+## The details, in format 3
+
+The losses are an equation, so a negative price cannot make the grid waste power. They give way at `loss_price_cap` because an island that goes dark could not otherwise balance.
+Both ends of a tie count 0 if it is open at either.

@@ -36,3 +36,20 @@ of 8 intervals with two empty and two old disks the outside judge passed every d
 An old disk that already had an entry for the signed interval looked whole. [A later attack](../reviews/attack-inputs.md) changed the rule.
 
 **What it cannot see** is a disk that lacks only inputs which were never signed for. A feed that names `after` is told of that.
+
+## The details, in format 3
+
+- **Tables that are not modelled are an error.** A case with an HVDC grid (`branchdc`, `convdc`, `dcbranch`, `dcconv`),
+  other equipment (`switch`, `storage`, `Storage`, `buslink`), or limits and costs of its own (`A`, `N`, `user_constraints`,
+  `userfcn`, `softlims`, `branch_limit`) is refused, with the table's name and line, by `solve`, `drill`, `pool init` and
+  `pool cut`. An empty table is harmless. Restate a switch as a branch with no
+  reactance. Or say `--ignore-table switch`, and get the answer for the grid without it.
+- **Other formats are refused by name,** such as CGMES, PSLF's `.epc`, PowerWorld's `.pwb`, and PSS/E's `.sav` or RAW 31 and older.
+- **What could be read in two ways is an error,** with its file and line: code that could change a table (which is any that uses a name the reader does not know to be harmless), a RAW record with a field too many, a row of `gencost` that holds more than its cost
+  and the zeros that pad it, a bus, generator or branch that a CSV file gives twice for one interval, and a file whose
+  name is nearly one of ours, such as `Loads.csv`, `outage.csv` or `loads.csv.txt`.
+- **A second reference bus in an island gets a warning.** MATPOWER fixes the angle of each, and Tieline of none.
+- **Broken angle limits get a warning.** `solve` and `drill` run a power flow on each dispatch, count the
+  branches whose limits it breaks, and name the worst. With no warning, the dispatch is the optimum with those
+  limits too. With one, the true optimum costs more, or there is none. A running pool does not know the
+  limits and cannot warn, which `pool init` and `pool cut` say of a case that has any.

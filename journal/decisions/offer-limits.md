@@ -27,3 +27,16 @@ The replicas do not check the cap. They see only the offers near the price, and 
 | **Take it, and flag it at once** | A feed that ignores the header, seconds before the opening, leaves its operator no time. |
 
 A reading is judged from the last one and from the set point, and passes if either could lead to it. From the last reading alone, the good one after a bad one would be flagged too.
+
+## The details, in format 3
+
+`--offer-cap` and `--offer-floor`, of `pool assemble` or `propose`, bound the price of every MW: each point of a curve, and a polynomial from `pmin` to `pmax`. The cap also bounds offers of reserve. `none` lifts either.
+Each agent keeps them for its own region, so they stop mistakes and not lies.
+
+- **A cost that is given beyond its interval's limits is turned away,** with 422 or with the files. A change of limits or status always passes.
+- **One that is there already is bid at the limit,** and only where it is beyond that. This goes for costs in `region.json`, for those from before the amendment, and for a polynomial that a higher `pmax` takes over the cap.
+  `warnings` names each from the moment that the amendment is made, and the bid reads back with that curve. The offer holds again if the limit is lifted.
+
+An interval that has opened keeps its bid.
+
+Telemetry that is flagged shows in the answer's header, and for the open interval and the next two in `warnings`, the console, the log and an alert.

@@ -114,3 +114,6 @@ If a quorum of the agents have gone back too, a second history can start. So an 
 A replica whose ledger has another outcome for that interval stops for good, if the dispatch was confirmed under the roster in force.
 
 An agent's round numbers go on rising even if the whole pool has lost power, because it marks them as used on its disk before it signs them.
+
+A liar that echoes a probe can claim to be behind, which hides nothing, or ahead, which only keeps it from being counted.
+Agents confirm after the replicas so that the replicas know among themselves whether a dispatch can have been saved, which their notice needs.

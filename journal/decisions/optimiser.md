@@ -13,7 +13,7 @@ The obvious method, consensus ADMM on boundary angles, needed 2,010 rounds on 11
 
 **The figures in this section are from the study that came before the product**, on Python
 prototypes, and were not measured again. Its full notes are [admm.md](optimiser/admm.md) and
-[barrier.md](optimiser/barrier.md); they mention some throwaway scripts and logs that were not kept.
+[barrier.md](optimiser/barrier.md), beside [its scripts](optimiser); they mention some throwaway scripts and logs that were not kept.
 
 Rounds from a cold start until first within tolerance, in 40 regions, one run each. The grids are
 PGLib's `goc` cases; `api` is the congested variant, and `8387` is `8387_pegase`.

@@ -56,3 +56,14 @@ Three runs each, on three cores of a busy machine, to a loaded workload.
 
 The new RAW reader first took 2.0 s. Sizing each record's fields at once, and skipping blanks without `strings.TrimLeft`, won that back; we did not time them apart.
 A map for each interval, in place of one for all rows, gained no more than the noise.
+
+## The details, in format 3
+
+| what could be read in two ways, and is an error | write |
+| --- | --- |
+| A heading that may be meant for a missing column, such as `stauts` or `state` | `status`, or something quite different |
+| `50,5` without quotes, where commas part the values | `50.5`. With semicolons, tabs or quotes, a decimal comma is read. |
+| `1,234`, unless the file's other numbers show a decimal comma. Likewise `1.234` among semicolons or decimal commas. | `1234` or `1.2340` |
+| A row with too few values, a value under no heading, or a row above the header | every row in full, under the header |
+
+A time with no offset is refused, and so is one between two openings where an opening is needed. The error names both. A space may stand for the `T`.

@@ -52,3 +52,8 @@ The referee judges each sealed dispatch by `gridtest.Reserves`, which shares no 
 - A plant's rooms are its region's word, and need not be nested. `plant.follow` gives up after four events for each member and room, so a hostile plant makes the auction fail and not hang. Nobody has searched for the costliest one.
 - The pool's cap on offers does not apply to reserve. Its demand curves bound what that can cost, and nothing does for a hard product.
 - A wrong head is refused, but is no proof against its leader. The same is so for wrong exchanges.
+
+## The details, in format 3
+
+Regulation shares the interval's ramp with energy, and slower reserve starts from the set point. An offer at $0 is tilted too, and so is not taken beyond need.
+An absent region's awards count in full, since its generators answer to frequency and not to its agent.

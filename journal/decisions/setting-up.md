@@ -49,3 +49,24 @@ was ignored; a huge start or period overflowed; and `Found` panicked on a nil me
 
 The guide's case was first put in `docs/`, which is a Go package. Go takes a `.m` file for
 Objective-C, and the build failed. It lives in `deploy/`.
+
+## The details, in format 3
+
+`tieline` checks each member's keys and proofs, unless it is given a fingerprint that was confirmed before. A folder that has confirmed takes no other pool.
+
+Agents check that the quorums of two rosters share a correct agent. Readers do not check this, since a pool that has stopped may lack its old quorum and must still be amended.
+
+After a rotation, an agent takes the old seed out of `keys.json`, or does so at its next start if its `pool.json` is outside its folder. A party takes its keys from the credentials
+`PARTY.keys.1`, `PARTY.keys.2` and so on in `$CREDENTIALS_DIRECTORY`, and then from `keys.json` if that exists. `backup` and `restore` need none.
+
+**A replica that moves.** Until its own `pool.json` has the amendment, a replica that starts listens both where it did before and at its new places,
+so one that missed the amendment still learns of it.
+
+**Backups.** Each `backup` reads the whole of the earlier one, and mends it from the ledger or fails. `restore` brings back all that is intact and names any damage, which the replica then has repaired.
+A disk that was put back by other means than `tieline restore` has no mark to say so. Such a replica serves the history that it has, but refuses nothing until the agents have vouched for that.
+To back up an agent hourly, copy the replica's unit and give it the agent's user and folders.
+
+**New equipment.** `propose` and `consent` refuse a roster in which they can see that a unit has taken another's number. Until the change the agent holds both networks, and checks each input against that of its own interval.
+A region that is absent meanwhile is still held if it has only gained equipment.
+
+**A successor** takes only each `region.json` along, since `inputs` goes by the old pool's intervals, and an agent will not start on another pool's `inputs/accepted`.

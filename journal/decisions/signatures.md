@@ -37,7 +37,7 @@ build with `CGO_CFLAGS="-O2 -D__BLST_PORTABLE__"`.
 
 **The dispatch: MuSig2 over edwards25519.** All must sign, so a fixed set costs nothing, and the
 result is a 64-byte Ed25519 signature that OpenSSL checks. We found no library for it on this curve,
-so it is ours, on `filippo.io/edwards25519`. The prototype (`signatures/subset_schnorr.go`) added the
+so it is ours, on `filippo.io/edwards25519`. The prototype (`subset_schnorr.go`, in [the trials](signatures/trials.patch)) added the
 keys plainly and relied on proofs of possession, which makes a new subset cheap. We knew of no
 published proof for that mixture, so the product pays for MuSig2's key coefficients, once for each
 list of signers.

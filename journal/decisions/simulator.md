@@ -85,7 +85,7 @@ that add or remove a region. Jobs run late, but never beside the state machine.
 
 ## Can the checkers fail?
 
-[`simulator/mutate`](simulator/mutate) breaks a scratch copy with each patch in that folder, and runs
+[`simulator/mutate`](simulator/mutate) breaks a scratch copy with each patch in [that folder](simulator), and runs
 only the usual `go test ./internal/lab/sim`. The figures are failed runs, at commit ac14eae.
 
 | the product, broken | caught by | runs |

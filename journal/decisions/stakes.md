@@ -3,7 +3,7 @@
 ## The question
 
 The demo's leader raises the prices of regions 3 and 12 by $0.0625/MWh in round 4 of interval 2, and
-is caught. What if nothing had checked? `go run ./journal/decisions/stakes` plays that lie on the same grid
+is caught. What if nothing had checked? [A program](stakes/stakes.patch) plays that lie on the same grid
 against the bare optimiser, and compares each region's payments with the honest run's.
 
 ## What we expected, and what happened

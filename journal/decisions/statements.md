@@ -66,3 +66,5 @@ A line is the same in the pool's statement as in a region's. Agents that share a
 | The pool is amended. | Each dispatch goes by its own roster. A line has its last name. |
 | The agent lacks a bid, as before format 3. | That interval's load stays in the `load` line, and the command says how many there were. |
 | The pool runs on demand. | An interval counts for five minutes. |
+
+A range is whole or an error. In a dispute's correction, any empty list but `telemetry` is an error. A rerun may differ from a dispatch in which a held region was unguarded, since no export has the angles which decide that.

@@ -64,6 +64,6 @@ The report of this fault said that `tieline status` called a dispatch of three m
 
 A party that started on a clock that was behind takes its correction for a leap too. So a replica follows one as far as a quorum of the agents' clocks have come, if those have been ahead of its own since it started. An agent follows one as far as a majority of the replicas' have, unless an outcome has borne out its own since it started.
 
-A refusal is final, so a wrong clock must not refuse the future. A running party follows [a leap of its system's clock](suspension.md) only once that has lasted a tenth of its own length,
+A refusal is final, so a wrong clock must not refuse the future. A running party follows a leap of its system's clock only once that has lasted a tenth of its own length,
 or if it started behind and the other parties' clocks bear the leap out. The machine may have been suspended, so meanwhile an agent seals nothing that is late by the system's clock.
 A replica that has just started cannot notice a leap, so none signs a refusal for time while over a third of the agents' clocks say that more than 5 s are left.

@@ -17,9 +17,9 @@ Binding lines in one interval, by `tieline solve`; seeds 1, 2 and 3, or 1 alone 
 
 | ratings | 2,000 buses | 9,000 buses | 80,000 buses |
 | --- | --- | --- | --- |
-| 1.1 to 1.8 times the pro rata flow, over a floor (`synth/pro-rata-only.patch`) | 1, 3, 0 | 11, 7, 8 | 93 |
-| the same, but of the merit order's flow too (`synth/no-bottlenecks.patch`) | 0, 0, 0 | 0, 0, 0 | 0 |
-| that, and bottlenecks where the merit order pushes hardest (`synth/top-only.patch`) | 11, 8, 15 | 31, 40, 41 | 40 |
+| 1.1 to 1.8 times the pro rata flow, over a floor ([patch](synth/pro-rata-only.patch)) | 1, 3, 0 | 11, 7, 8 | 93 |
+| the same, but of the merit order's flow too ([patch](synth/no-bottlenecks.patch)) | 0, 0, 0 | 0, 0, 0 | 0 |
+| that, and bottlenecks where the merit order pushes hardest ([patch](synth/top-only.patch)) | 11, 8, 15 | 31, 40, 41 | 40 |
 | **that, but bottlenecks drawn from the top third** | 18, 15, 20 | 62, 59, 63 | 107 |
 
 A bottleneck is rated between the pro rata flow and the merit order's. Half are ties, and half are

@@ -142,3 +142,25 @@ within its share keeps the lead, and can take nearly 10 s. An agent that answers
 or 44 s under plain ADMM. A large region has
 [more time](../../docs/protocol.md#large-reports) for its lines and its reports until the pool hurries, and can claim that without need. So can any agent that says it lacks a large skeleton. A leader that does not pass its
 reports on adds about a second to each round. The remedy for any of these is an amendment.
+
+## What follows from each limit, in format 3
+
+Links and the HTTP APIs have timeouts of their own, for which no interval waits.
+
+| limit | | what it is | worked out from it |
+| --- | --- | --- | --- |
+| `GiveUp` | 54.5 s | when an unsaved interval is refused: that leaves 2.2 s for each replica that may be faulty, and three answers of slow agents | |
+| `Hurry` | 19.45 s | when the rounds are ended: `GiveUp`, less a second and the other rows of the sum below | |
+| `Turn` | 10 s | a leader's share: a sixth of the deadline | the last call |
+| `Patience` | 5 s | how late one answer may be: a twelfth of the deadline, or the pool's own choice | the allowance; the price of a restart; how long a region must have been away to be taken back |
+| `AllowedDelay` | 1.05 s | how late every answer may be: half of the patience at most | when witnesses help an agent; the longest transfer time |
+| `Silence` | 1 s | how long a replica may go unheard | the wait for a region that was already gone; the error allowed between replicas' clocks |
+| `Idle` | 1.5 s | how long a leader may keep the pool waiting | the benefit of the doubt, 7.5 s |
+| `Objection` | 2 s | how long a leader may leave a wrong unmended | the longest grace; the wait before a notice; with one patience, the longest audit |
+| `LongGrace` | 0.3 s | how long a round waits for an agent that keeps up | the budget for such waits; what counts as a large report |
+| `ShortGrace` | 0.01 s | the same, once that budget is spent | |
+| `Tick` | 0.025 s | how often a replica takes attendance, and meets a peer's requests | |
+| `Heartbeat` | 0.1 s | how often a replica tells the others where it stands; 0.2 s while it rests between intervals | |
+| `IdleHeartbeat` | 1 s | the same for an agent, between intervals, and always among 400 agents or more | |
+| `InFlight` | 0.15 s | how long a message may be on its way | |
+| `Retry` | 0.25 s | the wait before something is sent, or asked for, again | an agent's heartbeat within an interval; what counts as a long solve, or a pause |

@@ -56,3 +56,5 @@ allows each equal offer, added up over thousands of buses.
   The cause was [the auction's budget](crowded-auctions.md#two-failures-that-were-not-about-pairs), which has since been mended. The survey did not finish on that grid, so it is not among the 58.
 - The public workloads take the same rounds as at `2c36cc6`. `tieline solve` on six of them took 4.35 s against 4.02 s, as medians of three alternate runs
   whose ranges overlap. That includes other changes of the same day.
+
+[`pglib.py`](unique-prices/pglib.py) is the script for the runs on PGLib's cases.

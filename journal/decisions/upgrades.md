@@ -39,3 +39,12 @@ With the check in the handshake taken out, the agent that is left behind rejects
 
 Our first version of that test had the generator's default of 9,000 buses by mistake. On a busy machine it had intervals refused before anyone was upgraded, since
 3 s is no deadline for such a grid. It now has 140 buses. Run once with 9,000 buses and 20 s, it passed too.
+
+## The details, in format 3
+
+`consent` and `amend` ask the replicas who is ready, so they may need `--token-file`. They refuse if the switch would leave behind your own
+agent, any replica, or as many regions as a dispatch can leave out, since one more fault would then stop the pool. Readiness is each party's own word:
+one that feigns it is only one fault, and one that withholds it is overruled with `--despite PARTY`. If the pool is stopped, agree by telephone and give `--offline`.
+
+**There is no way back from a switch.** An older program then refuses the party's `pool.json`, data and backups, and changes nothing in them.
+Newer programs read old ledgers and proofs for ever.

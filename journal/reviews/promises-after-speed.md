@@ -86,7 +86,7 @@ Of 48 intervals under 80 faults, 46 were saved. The other two were infeasible.
 
 All ten hazards held, in 211 intervals, with seeds from 95118 to 95151. `crowds` was played twice, to keep a record. Its first run, at a load of 440, had two refusals, which can only have been as the pool started.
 
-## Issue 44's tests
+## Exact prices, held regions and the demo
 
 - **`exact/rational.py`,** on seeds 951130000 to 951131249 and 951140000 to 951141249: 10,000 intervals, and no price wrong or off the rule. The worst was $0.00003/MWh out.
 - **`held/strict`** passed `goc2000-40-absent`, and `held/absences` at 40 agents as `stormy` (seed 95112) and `long` (95145). Each had six dispatches with absences.
