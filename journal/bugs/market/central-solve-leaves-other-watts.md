@@ -29,4 +29,7 @@ The likely cure is to measure such a line as a closed breaker is (`contingency/b
 
 No more than 800 W a unit is put back in an interval whose take-back must also move some unit by more than an untilted one may. That is 0.01 MW for a rising offer, which a limit that units can hardly relieve calls for. Any agent can state such a limit.
 
+Where a unit asks just the shortage price and load is cut, bids can run it at up to 31 W, and a central solve at none. That was so in 6 of 6,000 small pools. We have not found the cause.
+`TestBidsAndACentralSolveAgreeOnAnOfferAtTheShortagePrice`
+
 Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.
