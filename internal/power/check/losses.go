@@ -157,7 +157,7 @@ func exactLosses(b *model.Boundary, e *model.Equivalent, neighbours map[int]*mod
 	for i, p := range b.Losses.Pieces {
 		err := checkPieceLosses(b, nodes[i], p, sums[i], k)
 		if err == nil && nodes[i].parents == 0 {
-			err = checkIslandLosses(p, b.Buses[nodes[i].bus], b.Losses.Cap, k)
+			err = checkIslandLosses(p, b.Buses[nodes[i].bus], b.Losses.Cap, dense.Largest(b.Prices), k)
 		}
 		if err != nil {
 			return fmt.Errorf("the losses at bus %d %w", b.Buses[nodes[i].bus], err)
@@ -222,7 +222,8 @@ func checkPieceLosses(b *model.Boundary, n node, p model.PieceLosses, sum lossSu
 }
 
 // checkIslandLosses checks the equations of an island, at the piece of its root. Its error is as for checkPieceLosses.
-func checkIslandLosses(p model.PieceLosses, root int, priceCap float64, k ToleranceFactor) error {
+// highest is the largest price at that boundary. A capacitor can make prices vast, and their mean then has the rounding of those.
+func checkIslandLosses(p model.PieceLosses, root int, priceCap, highest float64, k ToleranceFactor) error {
 	const sameWeight = 1e-11
 	whole := p.Below
 	if p.WeightMW == 0 {
@@ -234,7 +235,7 @@ func checkIslandLosses(p model.PieceLosses, root int, priceCap float64, k Tolera
 	if p.Bus != root || !dense.Within(k*sameWeight*p.WeightMW, whole.WeightMW-p.WeightMW) {
 		return errors.New("are not shared by the weights of the whole island")
 	}
-	bid, tolerance := model.LossBid(), k*meanRoom*exactTolerancePrice(math.Abs(p.Price))
+	bid, tolerance := model.LossBid(), k*meanRoom*max(exactTolerancePrice(math.Abs(p.Price)), lastDigits*highest)
 	if bid.Regret(p.Price-whole.Price, p.MW) > tolerance || !dense.Within(tolerance, p.BackPrice-whole.BackPrice-bid.Rise*p.BackMW, whole.Part) {
 		return errors.New("do not have the mean of their buses' prices")
 	}

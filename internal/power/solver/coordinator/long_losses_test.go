@@ -1,0 +1,21 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Prices of about 10¹⁰ and of both signs have an ordinary mean, at which the losses are bought.
+func TestTheRoundingOfAMeanOfLongPricesFloodsNobody(t *testing.T) {
+	t.Parallel()
+	data := withLosses(besideATuner(), func(r *grid.Region) {
+		for i := range r.Lines {
+			r.Lines[i].Resistance /= float64(len(r.Lines))
+		}
+	})
+	data[0].Lines[0].ShiftMW = 2000
+	if b := newTestPool().centrally().playUnjudged(t, data).boundaries[2]; b.Flooded || len(b.Pairs()) < 600 {
+		t.Errorf("%d overloads have no price, and %d pairs have one", len(b.Breaches), len(b.Pairs()))
+	}
+}
