@@ -15,8 +15,8 @@ const MostHands = 8
 
 // These count looks at a word in the cache, of about a third of a nanosecond each.
 const (
-	helperLooks = 600_000 // for another loop, before a helper ends
-	callerLooks = 600_000 // for the helpers' last turns, before the caller sleeps
+	helperLooks = 600_000 / lookCost // for another loop, before a helper ends
+	callerLooks = 600_000 / lookCost // for the helpers' last turns, before the caller sleeps
 )
 
 type cacheLine [64]byte
