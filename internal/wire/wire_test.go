@@ -126,3 +126,15 @@ func TestAPartyCanReadWhateverItHasWritten(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestValuesAreEqualOnlyIfTheirEncodingsAre(t *testing.T) {
+	texts := []string{"", "a", "b", "aa", "aaa"}
+	value := func(text string) Value { return fields(func(c *Coder) { c.Fixed([]byte(text)) }) }
+	for _, a := range texts {
+		for _, b := range texts {
+			if Equal(value(a), value(b)) != (a == b) {
+				t.Errorf("%q and %q are misjudged", a, b)
+			}
+		}
+	}
+}

@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"reflect"
 	"slices"
 	"time"
 
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // For most of a period nothing passes but heartbeats, and waking for each would be nearly all of a
@@ -47,7 +47,7 @@ func (r *Replica) repeats(from pool.Party, m message.Message) bool {
 		}
 		last := l.agentStatus
 		last.ClockMs = m.ClockMs
-		return reflect.DeepEqual(&last, m)
+		return wire.Equal(&last, m)
 	case *message.ReplicaStatus:
 		p := r.peers.find(from)
 		if p == nil {
@@ -55,7 +55,7 @@ func (r *Replica) repeats(from pool.Party, m message.Message) bool {
 		}
 		last := p.status
 		last.ClockMs, last.MyMs, last.YourMs = m.ClockMs, m.MyMs, m.YourMs
-		return reflect.DeepEqual(&last, m)
+		return wire.Equal(&last, m)
 	}
 	return false
 }
