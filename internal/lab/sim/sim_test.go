@@ -51,6 +51,9 @@ func traced(s Scenario) Scenario {
 	return s
 }
 
+// slots are shared by all campaigns. More runs at once than cores would only crowd the caches and the heap.
+var slots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // campaign runs many seeds on all cores, and logs what they came across. The
 // judge, if any, has further demands on a run that kept every promise.
 func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge func(Scenario, *Result) error) {
@@ -59,7 +62,6 @@ func campaign(t *testing.T, usual uint64, draw func(seed uint64) Scenario, judge
 		wg     sync.WaitGroup
 		mu     sync.Mutex
 		counts = map[string]int{}
-		slots  = make(chan struct{}, runtime.GOMAXPROCS(0))
 	)
 	for seed := first; seed <= last; seed++ {
 		slots <- struct{}{}
