@@ -49,3 +49,35 @@ That is about what the drills take, so they were left alone.
 
 **Still too slow.** On two cores of that machine `go test ./...` took 8 min 54 s with everything compiled, and 903 s of processor time, of which the simulator and `coordinator` have half.
 Compiling and linking from nothing took 3 min 12 s.
+
+## A second pass
+
+A whole run then took 1,571 s: 128 s for the README's tests, 1,051 s for the busy steps, and 391 s for the timed ones. From samples, the largest consumers of processor time were the
+campaigns (5,000 to 7,000 s), the simulator's long tests (3,900 s), `coordinator` under the race detector (3,900 s) and the sweep (3,000 s).
+Each figure below is processor time, from one run on a busy machine. The whole of CI was not timed.
+
+| change | measured on | before | after |
+| --- | --- | --- | --- |
+| `parallel.Share` counts its spinning in looks, and the race detector makes each far dearer. There it now makes a hundredth as many. | `coordinator` with bids, under the race detector | 1,929 s | 1,185 s |
+| The campaigns share one set of slots. Each of the ten had its own, so 32 cores played 320 runs at once. | 40 seeds, with 32 threads on 6 cores | 283 s | 217 s |
+| A replica compares statuses by their encoding. Reflection walked each hash and signature byte by byte. | 12 seeds | 66 s | 63 s |
+| Tests with `headroom` keep no memory profile | its share of the profile of `coordinator`'s long tests | 3.5% | not timed |
+| The last three together. All 240 runs sent the same frames at the same times. | 24 seeds, with 6 threads | 123 s | 108 s |
+
+These changes to the schedule were not timed:
+
+- The README's tests used about a quarter of 32 cores. They now get 8 of their own, and most busy steps start at once on the other 24. No core is shared, which is what failed above. That is worth about 80 s, by estimate.
+- The replica's tests take over 400 s on few cores, and began late, in alphabetical order. They now begin first.
+- The campaigns are four processes, and the step's other two commands no longer wait for them.
+- The code is compiled once before several commands ask for it at the same moment.
+
+For `go test ./...`, `coordinator` now plays only bids (about half of its 184 s), and eight more of the simulator's tests are long (55 s of 327). CI runs them as before.
+
+| option not taken | why |
+| --- | --- |
+| Huge pages for the simulator's heap | 105 s, not 108. |
+| Three times as much garbage again | 62 s, not 59. |
+| No checks of pointers in the solver, under the race detector | `lab/solve` took 371 s, not 391. |
+| More of the timed steps at once | The drills take 391 s and `clock` 350 s, so both would have to give up spare cores. |
+
+**Wrong guess.** That the race detector's cost was all in the solver's arithmetic. Over a third was waiting.

@@ -13,3 +13,14 @@ None was removed, and no seed, limit, timing or workload changed. [ci-stages](..
 | `scripts/mutants` | The removals in `harmless.txt` are tried only with `-v`. | They passed whether or not they were caught. Only the hint that a line is no longer needed now takes `-v`. |
 
 **Checked by someone else,** from the diffs. All are as strict, and so is `scripts/check-upgrade` after dd35020d, which changes only its ports and what a failure prints.
+
+## The second pass
+
+**Not yet checked by someone else.**
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| All in `coordinator` | With no `-method`, no `-run` and no long tests, they play only bids. | The steps `tests` and `race` name each method, and the mutants give `-run`. |
+| The simulator's `TestOnlyAPoolThatIsShortOfTime…`, `TestAWitnessSolvesBesideTheLeaderAfter…`, `TestALiarAndOneBrokenLine…`, `TestSuspendedMachinesSealNothingLate…`, `TestRoundsRiseThroughAPowerLoss…`, and `TestAllReplicasTogetherCannot` `AlterLosses`, `AlterReserves` and `MisstateScarcity` | They are long tests. | The step `tests` runs them under both methods, though only with remembered signatures. The step `race` never ran them. |
+| The campaigns | They share one set of slots, and CI plays seeds 0 to 999 in four processes. | Each seed is judged alone, in simulated time. |
+| All under the race detector | A helper of `parallel.Share` spins for a hundredth as many looks. | It should now wait about as long as in the product, and so ends and starts more often. |

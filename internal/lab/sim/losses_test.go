@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -101,6 +102,7 @@ func lossCoup(scheme Scheme, victim uint64) Scenario {
 }
 
 func TestAllReplicasTogetherCannotAlterLosses(t *testing.T) {
+	longtest.Only(t)
 	for scheme, victims := range map[Scheme]uint64{
 		PhantomLosses: 2, UntoldLosses: 3, UnsummedLosses: 2, HeavierWeight: 1, SteeperTies: 1, LoweredLossCap: 1, SkewedMean: 1, UnsummedMean: 2,
 		BentParts: 2, ShiftedParts: 1, UnlistedLosses: 1, ChangedHeldLosses: 1, ChangedHeldParts: 1,

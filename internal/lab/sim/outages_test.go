@@ -116,6 +116,7 @@ func TestEverythingLosesPowerAndOneReplicaDoesNotComeBack(t *testing.T) {
 
 // The referee sees that the rounds which agents act on still rise.
 func TestRoundsRiseThroughAPowerLossAtAnyMoment(t *testing.T) {
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, replicas int) {
 		for _, death := range []Death{PowerLost, InWrite, AfterWrite, InSend, AfterSend} {
 			for _, round := range []uint64{6, limits.RoundsReserved} {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -37,6 +38,7 @@ func threeCentralSolves(deadline time.Duration, faults ...Fault) Scenario {
 }
 
 func TestOnlyAPoolThatIsShortOfTimeForItsSolvesTakesARegionsDataOnce(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for deadline, short := range map[time.Duration]bool{20 * time.Second: true, time.Minute: false} {
 		r := play(t, threeCentralSolves(deadline), onlyAbsent(2, reviser))
@@ -48,6 +50,7 @@ func TestOnlyAPoolThatIsShortOfTimeForItsSolvesTakesARegionsDataOnce(t *testing.
 
 // The sum counts a solve and its check as one. A witness once began its own only after the leader's, if a dispatch had just failed.
 func TestAWitnessSolvesBesideTheLeaderAfterADispatchHasFailed(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	var now func() time.Duration
 	slow := Harm{"long jobs", func(w *world, n *node) func() {

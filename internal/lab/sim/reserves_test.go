@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -102,6 +103,7 @@ func reserveCoup(scheme Scheme, victim uint64) Scenario {
 }
 
 func TestAllReplicasTogetherCannotAlterReserves(t *testing.T) {
+	longtest.Only(t)
 	for scheme, victims := range map[Scheme]uint64{
 		LoweredObligation: 4, PhantomAwards: 4, UntalliedAwards: 2, OwnedAwards: 2, NarrowedRooms: 1, WidenedRooms: 1, CheapenedShortfall: 1,
 		RaisedReservePrice: 1, LoweredHeldObligation: 1, PhantomHeldAward: 1, ChangedHeldAward: 1,

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -129,6 +130,7 @@ func TestAgentThatLiesAboutScarcityIsLeftOut(t *testing.T) {
 }
 
 func TestAllReplicasTogetherCannotMisstateScarcity(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	for scheme, sealed := range map[Scheme]bool{
 		TwoDispatches: true, FalseAbsence: true, // their first dispatch is right, which shows that the others fail for their lies

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -26,6 +27,7 @@ func suspension(lasts time.Duration) Harm {
 
 // The referee holds every seal to the deadline by the true time. Interval 2 opens at 65 s, and interval 5 at 260 s.
 func TestSuspendedMachinesSealNothingLateAndRecoverByThemselves(t *testing.T) {
+	longtest.Only(t)
 	targets := map[string]Target{"all": Everyone, "the replicas": AllReplicas, "the agents": Agents(0, 1, 2, 3), "half the agents": Agents(0, 1)}
 	moments := map[string]Moment{
 		"between intervals": {Interval: 2, Message: "Decision", Delay: time.Second},

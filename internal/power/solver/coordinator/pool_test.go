@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -34,11 +35,14 @@ var usualMethod model.Method
 var methodFlag = flag.String("method", "", "run the tests under bids or admm alone, and not under both")
 
 // TestMain runs every test under both methods, whatever fails under the first.
+// But a plain `go test`, with no -run and no long tests, plays only bids.
 func TestMain(m *testing.M) {
 	flag.Parse()
 	methods, names := map[string]model.Method{"bids": narrow, "admm": admm}, []string{"bids", "admm"}
 	if *methodFlag != "" {
 		names = []string{*methodFlag}
+	} else if !longtest.Enabled() && flag.Lookup("test.run").Value.String() == "" {
+		names = names[:1]
 	}
 	code := 0
 	for _, name := range names {
