@@ -172,8 +172,8 @@ func (v *Survey) newLane(k int) lane {
 		o.fine = true
 	case !within(mostPlainRadians, lost.gain/lost.mwPerRad):
 		o.fine = true
-	case in.stiff: // its Self has fine parts, and its gain would magnify any difference
-		o.fine = !within(1/sharpShare, lost.gain)
+	case !within(1/sharpShare, lost.gain): // if its Self has fine parts, its gain would magnify any difference
+		o.fine = in.transfer(k).wide
 	}
 	return o
 }

@@ -97,9 +97,13 @@ func tiedTriangle(extend func(*sketch)) []*grid.Region {
 	s.branches[2].EmergencyMW = 150
 	extend(&s)
 	data := underPenalties(s.split())
-	data[0].Gens[0].MaxMW, data[1].Gens[0].MaxMW = 3000, 3000
 	for _, r := range data {
 		r.Contingencies.Branches = []int{2}
+		for i := range r.Gens {
+			if r.Gens[i].ID <= 2 {
+				r.Gens[i].MaxMW = 3000
+			}
+		}
 	}
 	return data
 }
@@ -159,8 +163,90 @@ func TestReplicasThatAllLieCannotChooseByWayOfAnUntiltedTakeBack(t *testing.T) {
 
 // The lost branch is 20,000 times as stiff as the way round it, which magnifies the rounding of its factor as much.
 func TestTheFactorOfAVeryShortLineMovesNothingAmongEqualOffers(t *testing.T) {
+	wantOutputs(t, tiedTriangle(func(s *sketch) { s.branches[1].ReactancePU = 2e-5 }), map[int]float64{1: 100, 2: 100})
+	for name, shorten := range map[string]func(s *sketch, pu float64){
+		"a lost tie":  func(s *sketch, pu float64) { s.branches[1].ReactancePU = pu },
+		"a full line": func(s *sketch, pu float64) { s.branches[2].ReactancePU, s.regions = pu, []int{2, 1, 2} },
+		"a lost line at the boundary": func(s *sketch, pu float64) {
+			s.regions, s.loadsMW = append(s.regions, 1), append(s.loadsMW, 0)
+			s.branches = append(s.branches, sketchedLine(2, 4, 0.07, 0))
+			s.branches[1] = sketchedLine(4, 3, pu, 0)
+		},
+		"a lost line that is not felt outside": func(s *sketch, pu float64) {
+			s.regions, s.loadsMW, s.branches[1].ReactancePU = []int{1, 1, 1, 2}, append(s.loadsMW, 0), pu
+			s.branches = append(s.branches, sketchedLine(1, 4, 0.07, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { wantEqualSharesAtAnyReactance(t, shorten) })
+	}
+}
+
+func wantEqualSharesAtAnyReactance(t *testing.T, shorten func(s *sketch, pu float64)) {
+	for _, pu := range []float64{1e-3, 5e-4, 3e-4, 1e-4, 7e-5, 3e-5, 2e-5, 1.7e-5, 1.3e-5, 1.1e-5, 1e-5, 9e-6, 1e-7} {
+		t.Run(fmt.Sprint(pu), func(t *testing.T) {
+			wantOutputs(t, tiedTriangle(func(s *sketch) { shorten(s, pu) }), map[int]float64{1: 100, 2: 100})
+		})
+	}
+}
+
+// Each carries half of what is sent along it while the boundary is held, and the skeleton brings nearly all the rest.
+func TestTwoVeryShortLinesBetweenBoundaryBusesMoveNothingAmongEqualOffers(t *testing.T) {
 	if openbug.Expect(t, `the output of generator \d is`) {
 		return
 	}
-	wantOutputs(t, tiedTriangle(func(s *sketch) { s.branches[1].ReactancePU = 2e-5 }), map[int]float64{1: 100, 2: 100})
+	wantEqualSharesAtAnyReactance(t, func(s *sketch, pu float64) {
+		s.regions, s.loadsMW = []int{1, 2, 2, 2}, append(s.loadsMW, 0)
+		s.branches = append(s.branches, sketchedLine(2, 4, 1.2*pu, 0))
+		s.branches[1] = sketchedLine(4, 3, pu, 0)
+	})
+}
+
+func TestANamedLossOfAVeryShortLineMovesNothingAmongEqualOffers(t *testing.T) {
+	if openbug.Expect(t, `the output of generator \d is`) {
+		return
+	}
+	data := tiedTriangle(func(s *sketch) {
+		s.branches[1].ReactancePU = 2e-5
+		s.branches = append(s.branches, sketchedLine(2, 3, 3e-5, 0))
+	})
+	for _, r := range data {
+		r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{{Name: "both", Branches: []int{2, 4}}}}
+	}
+	wantOutputs(t, data, map[int]float64{1: 100, 2: 100})
+}
+
+// wantEqualSharesBesideAWeakLimit adds a region with one unit. A full line carries 1/10,001 of its imports, which magnifies
+// that line's relaxation as much, and its rounding too.
+func wantEqualSharesBesideAWeakLimit(t *testing.T, gen grid.Gen, mostMW float64) {
+	data := tiedTriangle(func(s *sketch) {
+		importing(gen)(s)
+		s.gens[1].C1 += 1e-10 // in the place of the pair's rounding
+		s.branches[3].ReactancePU, s.branches[3].LimitMW = 100, 0.01
+		s.branches = append(s.branches, sketchedLine(1, 4, 0.01, 0))
+	})
+	data[2].Gens[0].MaxMW = mostMW
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		iv := p.solve(t, data)
+		for gen, mw := range map[int]float64{1: 150.005, 2: 150.005, 3: 49.99} {
+			wantNear(t, fmt.Sprint("the output of generator ", gen), iv.dispatch.MW[gen], mw, 1e-6)
+		}
+	}
+}
+
+func TestARisingOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testing.T) {
+	wantEqualSharesBesideAWeakLimit(t, grid.Gen{Bus: 4, C1: 9.05, C2: 0.01}, 400)
+}
+
+func TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testing.T) {
+	if openbug.Expect(t, `the output of generator \d is`) {
+		return
+	}
+	wantEqualSharesBesideAWeakLimit(t, grid.Gen{Bus: 4, C1: 10.05, C2: 1e-5}, 400)
+}
+
+func TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testing.T) {
+	if openbug.Expect(t, `the output of generator \d is`) {
+		return
+	}
+	wantEqualSharesBesideAWeakLimit(t, grid.Gen{Bus: 4, C1: 10.05}, 60)
 }
