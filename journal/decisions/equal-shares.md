@@ -50,6 +50,23 @@ a region that checks this has checked the shares. The leader finds the take-back
 None of 86 intervals of six workloads, of up to 25,000 buses, needed it. Only the four in which the tilt is magnified do more work, which is about one more solve of the take-back's equations.
 In 10,000 intervals of small markets, every output was within 0.03 W of the optimum in rational arithmetic, and no price was wrong.
 
+An untilted take-back at first moved no rising offer by over 0.01 MW. So one limit that magnified its relaxation brought back the 800 W, for the whole pool. That bound now holds only for offers that the tilt moves by more.
+Any other must follow its price as closely as in a plain take-back. Replicas that all lie can thus take out a magnified tilt that honest ones keep, as far as the flat offers' bounds allow.
+We kept those bounds, or they could even offers that differ by $10⁻⁷.
+
+## Very short lines
+
+A factor lost digits in three places. The first two cures left 3 of the 12 pools above, and the third left none.
+
+| the very short branch | what cancelled | cure |
+| --- | --- | --- |
+| a lost tie | 1, less what it carries itself | `sharpen` subtracts with fine parts. |
+| a lost line | 1, less its rounded `Self` | Its region adds up the other lines' flows, and scales what it sends to fit the `Self` (`contingency/short.go`). No field is new. |
+| the full one | the shares at its two ends | One solve with fine parts, once a pair needs it (`heavyShares`). |
+
+`tieline solve` took 5.0 s of processor time before and 4.9 s after at 9,000 buses, and 10.4 s and 10.9 s at 25,000. Those are means of two runs on a busy machine.
+To measure all these as closed breakers should also cure two in series. We did not build that: every party would make several solves of the skeleton for each, and that grid has 215 under 0.001 pu.
+
 ## What a witness allows
 
 Honest rounds were within 10⁻¹² MW at 25,000 buses. Ten checks of 4,700 in the hard pools, some of which have units of ten million MW, were over 1 mW. Such a round now gives way to a central solve.
