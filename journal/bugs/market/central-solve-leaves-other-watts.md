@@ -23,11 +23,15 @@ It now puts back [as much as its prices show](../../decisions/equal-shares.md#be
 
 ## What is left
 
-Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At that cap it takes a factor that is wrong by about 10⁻¹², as when the lost line is 20,000 times as stiff as the way round it.
-Two 3,000 MW units are then left 1.9 MW off their shares, at the same cost. `TestTheFactorOfAVeryShortLineMovesNothingAmongEqualOffers`
-The likely cure is to measure such a line as a closed breaker is (`contingency/breaker.go`), whose shares keep all their digits. We have not tried it.
+Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At that cap it takes a factor that is wrong by about 10⁻¹².
+One very short line now [keeps its digits](../../decisions/equal-shares.md#very-short-lines). These do not, at 3 × 10⁻⁵ pu or less, and leave two 3,000 MW units up to 6 MW off their shares:
 
-No more than 800 W a unit is put back in an interval whose take-back must also move some unit by more than an untilted one may. That is 0.01 MW for a rising offer, which a limit that units can hardly relieve calls for. Any agent can state such a limit.
+- Two in series between boundary buses. The link that stands for them is rounded, and what goes round is a small difference of that. `TestTwoVeryShortLinesBetweenBoundaryBusesMoveNothingAmongEqualOffers`
+- Those of a named contingency, since `newTrip` uses no fine parts. `TestANamedLossOfAVeryShortLineMovesNothingAmongEqualOffers`
+
+No more than 800 W a unit is put back in an interval whose take-back must also move some unit by more than an untilted one may. That is 0.01 MW if its `c2` is 0.0002 or less, plus 1/2,000 of its range if it is flat.
+A limit that the unit can hardly relieve calls for that, and any agent can state one.
+`TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares`, `TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares`
 
 Where a unit asks just the shortage price and load is cut, bids can run it at up to 31 W, and a central solve at none. That was so in 6 of 6,000 small pools. We have not found the cause.
 `TestBidsAndACentralSolveAgreeOnAnOfferAtTheShortagePrice`
