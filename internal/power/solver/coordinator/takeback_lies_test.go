@@ -3,12 +3,14 @@ package coordinator
 import (
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/region"
 )
 
@@ -29,6 +31,7 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 		check.Setting
 		*model.Boundary
 		flowsMW []float64
+		units   []interior.Unit
 	}
 	for i, c := range []struct {
 		want  string
@@ -48,9 +51,11 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 		}},
 		{"moves too much", func(x *inside) {
 			x.Back.Untilted = true
-			x.Back.Prices[0] += 0.004
-			x.BackMW[0], x.BackMW[1] = x.BackMW[0]+0.02, x.BackMW[1]+0.02
+			x.Back.Prices[0] += 4
+			x.BackMW[0], x.BackMW[1] = x.BackMW[0]+20, x.BackMW[1]+20
 		}},
+		{"moves too much", func(x *inside) { x.Back.Untilted, x.units[0].Rise, x.BackMW[0] = true, 1e-4, 0.02 }},
+		{"as its price asks", func(x *inside) { x.Back.Untilted, x.BackMW[0] = true, x.BackMW[0]+3e-5 }},
 		{"misstates what it moves on branch 3", func(x *inside) { x.Sums[1].Back.PartsMW[0] /= 2 }},
 		{"misstates what it moves on branch 3", func(x *inside) { x.Sums[1].Back = nil }},
 		{"overloads branch 3", func(x *inside) { // as if the line were full the other way, and had no price
@@ -58,12 +63,12 @@ func TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines(t *testing.T) {
 		}},
 	} {
 		b := resend(t, iv.boundaries[2])
-		x := inside{Boundary: b, flowsMW: []float64{b.Meter(3).FlowMW, 30}}
+		x := inside{Boundary: b, flowsMW: []float64{b.Meter(3).FlowMW, 30}, units: slices.Clone(r.Units[:3])}
 		x.Slice = &u.Slices[1]
 		x.OutputMW, x.Setting.Prices = []float64{120, 60, 0}, []float64{64, 82, 64}
 		x.BackMW = []float64{u.Slices[1].Back.Prices[0] / 0.2, -b.Sums[1].Back.PartsMW[0], 0}
 		c.spoil(&x)
-		wantVerdict(t, i, check.TakeBackInside(r.Network, r.Units[:3], x.Setting, b, x.flowsMW, 1), c.want)
+		wantVerdict(t, i, check.TakeBackInside(r.Network, x.units, x.Setting, b, x.flowsMW, 1), c.want)
 	}
 }
 
