@@ -23,11 +23,11 @@ const mostBackApartMW = 2e-9
 
 // choosesItsTakeBack reports whether a round that may be the last has another take-back than follows from its point.
 func (s *Solver) choosesItsTakeBack(m *market.Problem, p *market.Point, u *model.Update) bool {
-	if len(u.Slices) == 0 || !u.Slices[0].Closing {
-		return false
-	}
-	own := s.factors.TakenBack(m, p)
-	return !sameTakeBack(own, u, roundBackShare) || apartMW(own, u) > mostBackApartMW
+	return len(u.Slices) > 0 && u.Slices[0].Closing && !sameRoundBack(s.factors.TakenBack(m, p), u)
+}
+
+func sameRoundBack(own, u *model.Update) bool {
+	return sameTakeBack(own, u, roundBackShare) && apartMW(own, u) <= mostBackApartMW
 }
 
 // sameTakeBack compares the take-backs of two updates that fit one market, and price the same sums.
