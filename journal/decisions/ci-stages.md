@@ -60,7 +60,7 @@ Each figure below is processor time, from one run on a busy machine. The whole o
 | --- | --- | --- | --- |
 | `parallel.Share` counts its spinning in looks, and the race detector makes each far dearer. There it now makes a hundredth as many. | `coordinator` with bids, under the race detector | 1,929 s | 1,185 s |
 | The campaigns share one set of slots. Each of the ten had its own, so 32 cores played 320 runs at once. | 40 seeds, with 32 threads on 6 cores | 283 s | 217 s |
-| A replica compares statuses by their encoding. Reflection walked each hash and signature byte by byte. | 12 seeds | 66 s | 63 s |
+| A replica compares statuses by their encoding. Reflection walked each hash and signature byte by byte. The two ways agreed in every long test of the simulator under ADMM. | 12 seeds | 66 s | 63 s |
 | Tests with `headroom` keep no memory profile | its share of the profile of `coordinator`'s long tests | 3.5% | not timed |
 | The last three together. All 240 runs sent the same frames at the same times. | 24 seeds, with 6 threads | 123 s | 108 s |
 
