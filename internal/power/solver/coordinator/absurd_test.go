@@ -128,6 +128,21 @@ func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.
 	p.wantFlooded(t, 1, stalling())
 }
 
+// Region 2 keeps its rating, so the capacitor magnifies one of its own pairs. That may flood it, and no more.
+func TestANeighboursCapacitorCannotMakeARatedLineAbsurd(t *testing.T) {
+	t.Parallel()
+	for _, absent := range []map[int]bool{nil, {2: true}} {
+		for floods, data := range map[bool][]*grid.Region{false: overloading(), true: stalling()} {
+			p, honest := newTestPool().centrally(), throughFlow(2, 4, 400)
+			p.solve(t, withBystander(honest))
+			data[1], p.absent, p.hostile = honest[1], absent, map[int]Optimiser{1: p.regions[1]}
+			if p.playFlooded(t, withBystander(data)).boundaries[1].Flooded != floods {
+				t.Errorf("with %v absent, region 1 should be flooded: %t", absent, floods)
+			}
+		}
+	}
+}
+
 // The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
 func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
 	const lines, factor, thrownMW = 99, 0.9 * contingency.MostGuardedFactor, 4500
