@@ -95,6 +95,9 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 	for side, mw := range f.InjectionsMW(f.clip(0)) {
 		f.Reliefs[side] = reliefFor(mw, p)
 		if held, r := ends[side].Held, &f.Reliefs[side]; held != nil {
+			if held.ReliefMW[side] > 0 { // it may have been short of the link's fixed loss, whatever that brought in
+				*r = reliefFor(min(mw, f.InjectionsMW(0)[side]), p)
+			}
 			heldMW := r.clip(held.ReliefMW[side])
 			r.LowMW, r.HighMW = heldMW, heldMW
 		}
