@@ -10,3 +10,4 @@
 | `TestARegionTurnsDownAFalseTakeBackOfItsUnitsAndLines` | The untilted move of 0.02 MW is now that of an offer which hardly rises. A steep one is turned down at 20 MW, or at 30 W off its price. | A steep offer may now follow its price that far, on purpose. |
 
 Someone else has checked the changes to `TestARoundedFactorMovesNoKilowattsAmongEqualOffers`, `TestTheFactorOfAVeryShortLineMovesNothingAmongEqualOffers` and `tiedTriangle`, and found them at least as strict.
+The last row is looser only as the product now is, and still tries every bound.

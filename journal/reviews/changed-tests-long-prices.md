@@ -1,6 +1,6 @@
 # Tests that changed with long prices
 
-Their data no longer stall the central solve, [which now prices them](../decisions/long-prices.md). Nobody else has checked these yet.
+Their data no longer stall the central solve, [which now prices them](../decisions/long-prices.md).
 
 | test | change |
 | --- | --- |
@@ -13,3 +13,6 @@ Their data no longer stall the central solve, [which now prices them](../decisio
 | `TestARegionThatMagnifiesAFlowBeyondPublishingIsTheOneLeftOut` (renamed), `TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut` | A flow stalls them, and not a price. The first also demands that its old data leave nobody out. |
 | in `sim`, all that use `floodedRow`, and `TestBothEndsSealTheOverloadsThatAFloodLeavesOnTheirTies` | The shift is 4,000 times as large. That would make region 1 absurd, so `floodedRow` is tuned only as that falls silent, and by lines, since ties cannot change. |
 | `TestMalformedSumsAreRejected` | A pair's overload is tried at twice its new bound, and a rating's at twice the old. |
+
+**Checked by someone else,** by reading. The two tests that use `unratedThrough` had lost their point, since the honest region no longer had a pair for its neighbour to magnify.
+`TestANeighboursCapacitorCannotMakeARatedLineAbsurd` puts that back, and passes. The first two rows are looser only for prices that no dispatch could have before, and a closed form stands behind them. The rest are as strict.

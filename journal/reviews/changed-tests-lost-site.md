@@ -10,7 +10,7 @@
 
 ## Once slips were corrected
 
-Nobody else has checked these yet.
+**Checked by someone else,** by reading: each is at least as strict. That reader then gave `OpenHeld`'s step its brief, which changed one call in `figures` mechanically.
 
 - `TestALargeHeldRegionCannotForceADenseCentralSolve` is no longer expected to fail, and is otherwise the same.
 - The coordinator's `takes` also measures a stand-in's slip, as replicas now do.

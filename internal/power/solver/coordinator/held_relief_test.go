@@ -16,7 +16,7 @@ func TestAHeldRegionKeepsItsShortageOfALinksFixedLoss(t *testing.T) {
 		if shortMW < 0.1 {
 			t.Fatal("the bus is not short")
 		}
-		p.absent = map[int]bool{2: true}
+		p.absent, data[0].Links[0].InForceMW = map[int]bool{2: true}, 100
 		wantNear(t, "the held shortage", linkOf(p.solve(t, data)).ReliefMW[1], shortMW, 0)
 	})
 }
