@@ -65,7 +65,7 @@ A region whose own report contradicts itself is named and barred. One whose answ
 | awards and obligations | the awards add up to what the update took for each requirement; the obligations are those that it opened with | which of its generators has them, and whether those have the room |
 | overloads | they are exactly the update's | nothing for a tie or an interface, whose other regions see what it lists. It can hide a line's overload, or make one up |
 | prices inside, less any loss parts | they lie within the range of its boundary's, widened by its lines' shadow prices | where in that range; anything, if it has enrolled a series capacitor |
-| with losses, the parts of those prices | `energy` is the island's; `loss` lies within the range of its boundary's, widened by the loss factors that it stated before it saw a price | the same |
+| with losses, the parts of those prices | `energy` is the island's; `loss` lies within the range of its boundary's, widened by the loss factors that it stated before it saw a price; unless it has a phase shifter, they add up to its losses | the same |
 | generators' revenue | it is the outputs at their buses' prices | nothing more |
 | loads' payment | it follows from that revenue, its injections and its lines' rent, to about $1/h | anything, if it has enrolled a phase shifter |
 | cost, ramp rates, telemetry, and how fresh its inputs are | only that the inputs' date is not in the future | all of it |

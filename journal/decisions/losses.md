@@ -47,10 +47,10 @@ The bound on inside prices is on each less its loss part, so a free part [hid an
 | --- | --- | --- |
 | Each tangent has its least and greatest factor, from the opening report on | 16 bytes a tangent, and no solve | Kept. It replaced the pass that checked `energy`. |
 | Each line's slope is signed, and replicas work the parts out | by our count 0.7 MB an interval at 70,000 buses, and a solve for each region | Not built. Some slopes give any parts that differ by under 20 across each line, so a liar who plans ahead passes this too. |
-| The parts, times the buses' injections, must give the region's losses | a pass | Not built. A second false part, at a load, makes the sum right. |
+| The parts, times the buses' injections, must give the region's losses | a solve for each result, and no bytes | Kept too. A second false part makes the sum right, but then some slopes give all those parts, that sum and the tangent's terms. So signed slopes would only make the liar choose before it sees a price. |
 
 So an agent that has seen the prices can move an inside one only within its true range. One that opens with false factors is believed up to what valid points could give, which is 20 for each inside bus: in a large region, any price.
-That is the limit on false resistances, above. Only enrolling every line's resistance, and bounding its point, would lift it. A series capacitor voids the range, as it does without losses.
+That is the limit on false resistances, above. Only enrolling every line's resistance, and bounding its point, would lift it. A series capacitor voids both checks. A phase shifter voids the sum, since slopes round its loop can add anything to that.
 
 ## The details, in format 3
 

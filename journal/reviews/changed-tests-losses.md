@@ -12,3 +12,7 @@
 `miscounting` is narrower: no leader now alters a requirement or a room in a closing round that has no take-back. The change to the fuzz was not read.
 
 [Read by another](attack-market-cures.md#the-changed-tests): `sim`'s `TestALossPartCannotHideAnAbsurdInsidePrice` is no longer expected to fail, and also demands that the liar alone is named and absent.
+
+## Once the parts had to add up
+
+Nobody else has checked these yet. In `TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated`, two lies that passed must now be caught. `TestAFalseRangeOfLossFactorsAloneMovesNoInsidePrice` is no longer expected to fail.

@@ -55,7 +55,32 @@ func (c Claim) checkParts(o *grid.Outline, k ToleranceFactor) error {
 				a.Bus, loss, a.LowLoss, a.HighLoss)
 		}
 	}
+	return c.checkCharges(o, k)
+}
+
+// checkCharges sees that the factors which the loss parts imply give the losses that the round counted. Some slopes of the lines give
+// any factors and terms, so parts that pass are those of some points. Slopes round a phase shifter's loop can add any losses at all.
+func (c Claim) checkCharges(o *grid.Outline, k ToleranceFactor) error {
+	const roomMW = 0.01 // for what the stopping rule leaves between the round's outputs and the region's
+	parts := c.Result.Outputs.Parts
+	if len(parts) == 0 || o.Shifters {
+		return nil
+	}
+	b, charges := c.Result.Boundary.Published(), interior.Charges(c.StandIn, &c.Result.Boundary, parts)
+	for _, t := range b.Ratings.Tangents.Pieces {
+		price, charge, rentPerH := math.Abs(b.Losses.At(t.Bus).Price), charges[t.Bus], tangentRentPerH(b, &t)
+		roomPerH := float64(2*model.LastDecimal*charge.SizeMW) + float64(1e-6*charge.SizePerH) + float64(price*roomMW)
+		if price >= model.LastDecimal && !dense.Within(k*roomPerH, charge.PerH-rentPerH) {
+			return fmt.Errorf("the loss parts of its prices charge $%.2f/h for its own lines' losses, but the round counted $%.2f/h", charge.PerH, rentPerH)
+		}
+	}
 	return nil
+}
+
+// tangentRentPerH is the worth of what a piece's own injections add to its tangent. b is as published.
+func tangentRentPerH(b *model.Boundary, t *model.Tangent) float64 {
+	p := b.Losses.At(t.Bus)
+	return float64(p.Energy() * (p.Own.MW + t.WholeMW(b.Losses.OpenTies()) - contingency.FlowAt(t.Terms, b.WideAngles())))
 }
 
 // lossPart is that of one of a region's prices. A borrowed price has its lender's, and a generator's own has its bus's.
@@ -81,7 +106,7 @@ func (c Claim) lossPart(bus int) float64 {
 func lossRentPerH(b *model.Boundary) (perH, sizePerH float64) {
 	for _, t := range b.Ratings.Tangents.Pieces {
 		p := b.Losses.At(t.Bus)
-		rentPerH, worthPerH := p.Energy()*(p.Own.MW+t.WholeMW(b.Losses.OpenTies())-contingency.FlowAt(t.Terms, b.WideAngles())), p.Own.Price*p.TakenMW()
+		rentPerH, worthPerH := tangentRentPerH(b, &t), p.Own.Price*p.TakenMW()
 		perH, sizePerH = perH+rentPerH-worthPerH, sizePerH+math.Abs(rentPerH)+math.Abs(worthPerH)
 	}
 	return perH, sizePerH

@@ -10,6 +10,7 @@ import (
 
 // For each $/MWh of energy, a bus's loss part is a mean of those at its piece's boundary, less its own factor. A region
 // states the range of those factors before it has seen a price, and its published parts are held to that.
+// They must also add up to the losses that the round counted for it: see Charges.
 
 // boundFactors gives each tangent that range. Only capacitors can take a factor past MaxSlope, and then no range is used.
 func (x *Losses) boundFactors() {
@@ -79,4 +80,31 @@ func (p span) allow(price float64) AllowedParts {
 	most := 2 * grid.MaxLossSlope * float64(p.inside)
 	a, b := price*(p.low-min(p.highFactor, most)), price*(p.high-max(p.lowFactor, -most))
 	return AllowedParts{Energy: model.Rounded(price, model.StepsPerUnit), LowLoss: min(a, b), HighLoss: max(a, b)}
+}
+
+// A Charge is what the loss parts of one piece's prices take from its buses' injections, for what those lose in its own lines.
+type Charge struct {
+	PerH             float64
+	SizePerH, SizeMW float64 // of its terms, and of those injections
+}
+
+// Charges returns each piece's, at the index of its first boundary bus. It takes what AllowParts does, and a part for each bus that that lists.
+func Charges(s *model.StandIn, b *model.Boundary, parts []model.PriceParts) []Charge {
+	study, _ := Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties) // Open has done so
+	n, told := study.network, b.Losses.Published()
+	losses := make([]float64, len(n.Buses))
+	for _, p := range parts {
+		losses[n.Index(p.Bus)] = p.Loss
+	}
+	for _, e := range n.Edges {
+		if grid.IsLead(n.Buses[e.From]) {
+			losses[e.From] = losses[e.To]
+		}
+	}
+	means, charges := n.Prices(told.Parts, nil, nil), make([]Charge, len(n.origins))
+	for bus, home := range n.homes() {
+		c, perH := &charges[home], float64((float64(told.At(home).Price*means[bus])-losses[bus])*s.BusMW[bus])
+		*c = Charge{c.PerH + perH, c.SizePerH + math.Abs(perH), c.SizeMW + math.Abs(s.BusMW[bus])}
+	}
+	return charges
 }

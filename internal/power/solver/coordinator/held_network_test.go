@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
@@ -91,8 +92,11 @@ func TestALargeHeldRegionWhoseSheetSlipsFromItsNetworkIsSolvedInOneTry(t *testin
 		present := p.leader.Worked()
 		if rating.LimitMW > 0 {
 			gross, err := refrozen(p.standIns[liar.ID], func(f *model.Frozen) { withSlippingLoops(f, 1e-13, rating) })
-			if err != nil || takes(gross, nil) {
-				t.Error("a stand-in that slips grossly should open, and not be taken:", err)
+			if err == nil {
+				err = interior.GainsOf(gross.Wiring, &gross.Equivalent).CheckStandIn(gross)
+			}
+			if err == nil || !strings.Contains(err.Error(), "rounding decides") {
+				t.Error("a stand-in that slips grossly should be refused for that:", err)
 			}
 		}
 		lie, err := refrozen(p.standIns[liar.ID], func(f *model.Frozen) { withSlippingLoops(f, 5e-6, rating) })

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 )
@@ -15,7 +14,7 @@ func callLoss(o *model.Outputs, by float64) {
 }
 
 func TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
-	const beyond = "its factors allow only"
+	const beyond, uncounted = "its factors allow only", "but the round counted"
 	for _, offset := range []float64{0, -100} { // the second makes energy's price negative
 		_, fresh := reservingPool().close(t, lossy(func(r *grid.Region) {
 			for i := range r.Gens {
@@ -28,8 +27,8 @@ func TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
 			stated     float64 // in place of the true range, either way
 			capacitors bool
 		}{
-			{"", 0, 0, false}, {beyond, -1e-6, 0, false}, {"", 0.02, 0, false}, {beyond, 0.02 + 1e-6, 0, false},
-			{"", 20, 1e6, false}, {beyond, 21, 1e6, false}, {beyond, -20, 1e6, false}, {"", 21, 0, true},
+			{"", 0, 0, false}, {beyond, -1e-6, 0, false}, {uncounted, 0.02, 0, false}, {beyond, 0.02 + 1e-6, 0, false},
+			{uncounted, 20, 1e6, false}, {beyond, 21, 1e6, false}, {beyond, -20, 1e6, false}, {"", 21, 0, true},
 		} {
 			c := fresh()
 			for _, r := range []*model.Ratings{&c.Report.Ratings, &c.StandIn.Ratings, &c.Result.Boundary.Ratings} {
@@ -46,9 +45,6 @@ func TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
 
 // The region's bids and its losses still have the bus's true factor of 0.02, so its own figures contradict the price.
 func TestAFalseRangeOfLossFactorsAloneMovesNoInsidePrice(t *testing.T) {
-	if openbug.Expect(t, `the price was raised by 20 times that of energy`) {
-		return
-	}
 	_, fresh := reservingPool().close(t, lossy(nil), 0)
 	c := fresh()
 	for _, r := range []*model.Ratings{&c.Report.Ratings, &c.StandIn.Ratings, &c.Result.Boundary.Ratings} {
