@@ -34,3 +34,6 @@ The drill's forger, and every simulated leader that uses `instead`, now vouches 
 We also removed the rule that an agent signs only after a majority of the replicas. Agents then signed the forgeries of `Decoy`, `NonceThief`, `WrongNonces` and the drill's skew. Before, they had signed none.
 
 The two tests of planted watts now run with ten weak lines too.
+
+**Checked by someone else:** all are at least as strict. The liars' test fails for each of the four old liars. No simulated forger now withholds its vouch, but
+`TestADispatchThatLeavesARegionOutIsSignedOnlyOnceItsLeaderVouches` does. The 2 mW is demanded beside the old share, and a test fails without either.

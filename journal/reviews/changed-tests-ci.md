@@ -16,7 +16,8 @@ None was removed, and no seed, limit, timing or workload changed. [ci-stages](..
 
 ## The second pass
 
-**Not yet checked by someone else.**
+**Checked by someone else,** from the diffs. CI is as strict: it has every step, seed and method that it had, no campaign judges its seeds together, and the mutants never used the simulator.
+A plain `go test ./...` now tries less.
 
 | test | change | why it is as strict |
 | --- | --- | --- |
