@@ -15,21 +15,26 @@ type Vault struct {
 	Lacks int
 	// Reads counts the writes that Back has yielded.
 	Reads int
+
+	claims []int // how many writes there were when each run began
 }
 
 // Write adds a write.
 func (v *Vault) Write(changes ...vault.Change) { v.Writes = append(slices.Clip(v.Writes), changes) }
 
-func refOf(writes int) vault.Ref {
+func (v *Vault) claim() { v.claims = append(slices.Clip(v.claims), len(v.Writes)) }
+
+func (v *Vault) refOf(writes int) vault.Ref {
 	if writes == 0 {
 		return vault.Ref{}
 	}
-	return vault.Ref{Stamp: vault.Stamp{Run: 1, Seq: uint64(writes)}, Digest: pool.Hash{1}}
+	run, _ := slices.BinarySearch(v.claims, writes)
+	return vault.Ref{Stamp: vault.Stamp{Run: uint64(run), Seq: uint64(writes)}, Digest: pool.Hash{1}}
 }
 
 // Status is what the agent would say of the vault.
 func (v *Vault) Status() vault.Status {
-	return vault.Status{Head: refOf(len(v.Writes)), Recalled: true}
+	return vault.Status{Head: v.refOf(len(v.Writes)), Run: uint64(len(v.claims)), Recalled: true}
 }
 
 // Map is what the writes leave.
@@ -55,7 +60,7 @@ func (v *Vault) Back(head vault.Ref) iter.Seq2[vault.Write, error] {
 	return func(yield func(vault.Write, error) bool) {
 		for n := int(head.Seq); n > v.Lacks; n-- {
 			v.Reads++
-			if !yield(vault.Write{Ref: refOf(n), Changes: v.Writes[n-1]}, nil) {
+			if !yield(vault.Write{Ref: v.refOf(n), Changes: v.Writes[n-1]}, nil) {
 				return
 			}
 		}

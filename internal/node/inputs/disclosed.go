@@ -19,7 +19,10 @@ const (
 )
 
 // disclosed is what the file holds.
-type disclosed struct{ bid }
+type disclosed struct {
+	bid
+	run uint64 // the vault's number for the run that made it
+}
 
 func (d *disclosed) Code(c *wire.Coder) {
 	wire.Uint(c, &d.interval)
@@ -27,6 +30,7 @@ func (d *disclosed) Code(c *wire.Coder) {
 	for i := range d.encoded {
 		c.Bytes(&d.encoded[i])
 	}
+	wire.Uint(c, &d.run)
 }
 
 // Disclosing must be called before the region's data are sent. It stores the open interval's bid, and sends that to the
@@ -42,7 +46,7 @@ func (s *Store) Disclosing() error {
 	if s.hasUnwrittenBid(s.opened) {
 		s.write()
 	}
-	return s.archive.putDisclosed(&disclosed{*b})
+	return s.archive.putDisclosed(&disclosed{*b, s.vault.Run})
 }
 
 // recallBid takes up the bid that an earlier run disclosed, in place of the one that this run would make at once.
@@ -54,6 +58,9 @@ func (s *Store) recallBid() {
 	}
 	d := s.archive.getDisclosed()
 	if d == nil || d.interval != open || s.baseOf(d.RegionFile) == nil {
+		return
+	}
+	if s.book.foundHead.Run > d.run { // a later run did without this bid, and may have confirmed other figures
 		return
 	}
 	if made := s.bidOf(s.baseOf(d.RegionFile), open); made.Tags != d.Tags || made.Dated != d.Dated {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/disktest"
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -115,4 +116,40 @@ func TestNoRecalledBidSpeaksForEquipmentThatWasTakenOver(t *testing.T) {
 	dieAfterDisclosing(f)
 	f.restartWith(5)
 	f.ExpectAwaited("offers")
+}
+
+// The whole pool has restarted, so the second run may confirm other figures. It dies too, before it has disclosed them.
+func TestNoRecalledBidOverridesWhatALaterRunConfirmed(t *testing.T) {
+	for name, elsewhere := range map[string]bool{"on the same disk": false, "at another site": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.Dispatch(1)
+			f.Flush()
+			f.Clock.NoTimetable.Store(true)
+			f.Expect(f.Put(2, 0, Load(1, 13)), nil)
+			dieAfterDisclosing(f)
+			f.Clock.Interval.Store(0)
+			first := f.Data
+			if elsewhere {
+				f.Data = disktest.New()
+			}
+			f.Restart()
+			f.Contest(0)
+			f.Expect(f.Put(2, 0, Load(1, 14)), nil)
+			f.Data = first
+			f.Restart()
+			f.ExpectLoads(2, true, 14, 20)
+		})
+	}
+}
+
+func TestNoDeletionIsConfirmedThatARecalledBidContradicts(t *testing.T) {
+	f := newFixture(t)
+	f.Dispatch(1)
+	f.Flush()
+	f.Expect(f.Put(2, 0, LineOut), nil)
+	dieAfterDisclosing(f)
+	f.Restart()
+	f.Expect(f.Delete(2, "outages"), inputs.ErrOpened)
+	f.Expect(f.Delete(3, "outages"), nil)
 }
