@@ -219,3 +219,21 @@ func (k *Known) Code(c *wire.Coder) {
 	c.Bytes(&k.Gaps)
 	c.Fixed(k.Digest[:])
 }
+
+// Bulkiest is the index of the region of whose lines the most terms travel with a brief, or -1 if none do.
+func (b *Brief) Bulkiest() int {
+	index, most := -1, 0
+	if b == nil {
+		return index
+	}
+	for _, e := range b.AsSent().Excerpts {
+		terms := 0
+		for k := range e.Outages {
+			terms += len(e.Outages[k].Terms)
+		}
+		if terms > most {
+			index, most = e.Index, terms
+		}
+	}
+	return index
+}

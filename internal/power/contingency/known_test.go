@@ -124,3 +124,20 @@ func TestAKnownLineServesOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheLinesThatTravelMakeABriefBulky(t *testing.T) {
+	r, b := new(Reader), briefOf(100, 100, 1)
+	if read(t, r, b); b.Bulkiest() != 0 {
+		t.Error("the lines of the first brief count for nothing")
+	}
+	if read(t, r, b); b.Bulkiest() != -1 {
+		t.Error("the lines that its reader holds count too")
+	}
+	b = new(Brief)
+	for index, shown := range []int{5, 9, 7} {
+		b.Excerpts = append(b.Excerpts, Excerpt{Index: 2 * index, Outages: briefOf(10, shown, 1).Excerpts[0].Outages})
+	}
+	if got := b.Bulkiest(); got != 2 {
+		t.Errorf("the bulkiest is at index %d", got)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -133,9 +134,19 @@ func (l *leader) awaitsReader(rd *rounds.Round) bool {
 		if out, _ := l.it.register.Out(index); out || rd.HasReached(index) || !isLargeCopy(l.it.roster, rd, index) {
 			continue
 		}
-		if !l.it.restarted(index, rd) && (fresh || l.it.register.Owes(index)) {
+		if !l.it.restarted(index, rd) && (fresh || l.it.register.Owes(index)) && l.mayRepeat(rd.Brief(index)) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayRepeat reports whether the next dispatch may have the bulk of a brief again. A region that is left out goes back to its old lines.
+func (l *leader) mayRepeat(b *contingency.Brief) bool {
+	source := b.Bulkiest()
+	if source < 0 {
+		return false
+	}
+	out, _ := l.it.register.Out(source)
+	return !out
 }
