@@ -30,7 +30,9 @@ The reviewer then changed this, and [another has checked it](review-late-changes
 | `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort` | The case "two strikes" now demands that the region stays in. Four cases are new, of which three leave it out. | Two others [suffice only after an overrun](../bugs/consensus/strikes-of-an-honest-region.md). |
 | `TestAnAgentAndAFaultCannotHaveARegionLeftOutForItsStrikes` | It is no longer expected to fail. `TestThreeAgentsCannotHaveARegionLeftOutForItsStrikes` is. | The same. |
 
-## Long briefs and restarts with other data, not yet checked by anyone else
+## Long briefs and restarts with other data
+
+[A second reader has checked these](review-briefs-and-disclosed-bids.md#the-changed-tests).
 
 | test | change | why |
 | --- | --- | --- |

@@ -153,3 +153,23 @@ func TestNoDeletionIsConfirmedThatARecalledBidContradicts(t *testing.T) {
 	f.Expect(f.Delete(2, "outages"), inputs.ErrOpened)
 	f.Expect(f.Delete(3, "outages"), nil)
 }
+
+func TestNoBidIsRecalledThatIsPastOrThatTheVaultHas(t *testing.T) {
+	f := newFixture(t)
+	correctLate(f)
+	f.Seal(2)
+	f.Expect(f.Disclosing(), nil)
+	f.Restart()
+	f.Expect(f.Put(2, 0, Load(1, 13)), nil) // a recalled bid would be in doubt
+
+	f = newFixture(t)
+	correctLate(f)
+	f.Seal(2)
+	f.Expect(f.Disclosing(), nil)
+	f.Passed(2, 2)
+	f.Expect(f.Put(3, 0, Load(1, 15)), nil)
+	f.Clock.Interval.Store(3)
+	f.Restart()
+	f.Dispatch(3)
+	f.Expect(f.Put(3, 0, Load(1, 15)), nil)
+}

@@ -78,6 +78,9 @@ func TestAReaderCannotHaveOneRegionsLinesHashedAgainAndAgain(t *testing.T) {
 	if at, _ := b.linesHeld([]Known{wrong, wrong, r.Recall().Known[0]}, 0); at >= 0 {
 		t.Error("a third entry for one region is tried")
 	}
+	if at, _ := b.linesHeld([]Known{{Index: 1}, {Index: 2}, r.Recall().Known[0]}, 0); at != 2 {
+		t.Error("other regions' entries use up the tries")
+	}
 }
 
 // A leader can have a reader open a brief of its own making.

@@ -15,6 +15,7 @@ So its own disk now has the bid before the data leave, and the next run bids tha
 
 An agent that loses its disk too counts as faulty. No bid is recalled while the region awaits a list, since it must then sit out.
 On demand, an interval whose only request was lost waits for that again. An operator that then sends other figures has chosen other data.
+So no bid is recalled [once a later run has written to the vault](../../reviews/review-briefs-and-disclosed-bids.md).
 
 | option | why not |
 | --- | --- |

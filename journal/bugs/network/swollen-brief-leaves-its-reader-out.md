@@ -23,6 +23,7 @@ The table has the runs in which the reader was left out, with a brief of 710 kB 
 
 It is still open for one brief that outlasts all its reader's time, as 1.06 MB does. By reading, so it is for a region that starts over with yet other lines, and for a reader that has just restarted.
 At 1.06 MB the wait made three of those four runs worse: the reader had stayed in only because the large region's failure cancelled its debt.
+So the leader [does not wait for the lines of a region that is left out](../../reviews/review-briefs-and-disclosed-bids.md).
 
 Before that we tried [sending an agent one large brief at a time](../../decisions/briefs/one-at-a-time.patch): the newest, once the slowest line could have carried the last. Until the pool hurried, the reader's clock stood for that long.
 It also got no second copy during its audit, and waited longer for a stand-in. The reader then stayed in at 3 Mbit/s, at 2 until the pool hurried, and at 1 if the large region was down or only declined.
