@@ -93,6 +93,17 @@ type Bid struct {
 	Effects      []Effect // on the report's entries, ascending
 }
 
+// FinePrice is what Price lost of Tilt by rounding. At $5,000 that is worth tens of watts of a 100 MW unit, and it depends
+// on the output from which the bid is measured. Whatever Tilt says, it is within the last digit of Price or of BackPrice.
+func (b *Bid) FinePrice() float64 {
+	tilt := b.TiltAt(0)
+	offer := b.Price - tilt
+	if next := math.Nextafter(offer, b.Price); math.Float64bits(next)%2 == 0 && next+tilt == b.Price {
+		offer = next // a power of two, below which the digits are finer
+	}
+	return tilt - (b.Price - offer)
+}
+
 // Code implements wire.Value.
 func (b *Bids) Code(c *wire.Coder) {
 	abridged, placed := b.Abridged != nil, b.Placing != nil
