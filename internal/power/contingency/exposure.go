@@ -137,7 +137,7 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 	coupled := !x.isTie(at) && (moves || t.index < 0 && !x.inside.stub[at])
 	for i := 0; coupled && i < len(shares); i++ {
 		if k, own := x.inside.line(f.opened[i].Branch); own {
-			shares[i] += x.inside.paths.Carried(k, []int{at}, x.inside.stiff)[0]
+			shares[i] += x.inside.paths.Carried(k, []int{at}, x.inside.stiff || f.angles != nil)[0]
 		}
 	}
 	e.factors[at] = f.factorsFrom(shares, nil)

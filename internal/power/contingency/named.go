@@ -51,6 +51,7 @@ type trip struct {
 	opened, leads []lost      // the members are these, in that order
 	gains         [][]float64 // (I - Φ)⁻¹
 	regular       bool
+	angles        []sparse.Vector // nil unless it is sharpened: the skeleton's, when the weight of each that opens is sent along it
 	// Only one that has leads has these: see pickup.go.
 	fromLeads [][]float64     // H, by branch that opens
 	inflows   func() []inflow // by member
@@ -133,7 +134,8 @@ func (s *Skeleton) tieOrBlank(regionIndex, id int) branch {
 
 func (k lost) same(other lost) bool {
 	samePlace := k.part == other.part && k.at == other.at && k.branch.regionIndex == other.branch.regionIndex
-	return samePlace && SameSheet([]Line{k.Line}, []Line{other.Line}) && slices.Equal(k.Couplings, other.Couplings)
+	return samePlace && SameSheet([]Line{k.Line}, []Line{other.Line}) &&
+		slices.Equal(k.Couplings, other.Couplings) && slices.Equal(k.FineCouplings, other.FineCouplings)
 }
 
 // A Graph has a fault's members for its edges. Each node is all that stays joined without them.
@@ -275,7 +277,10 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	}
 	opened := members[:n]
 	t := &trip{skeleton: s, members: members, opened: opened, leads: members[n:]}
-	if slices.ContainsFunc(members, func(k lost) bool { return k.branch.spans || !within(maxShare, k.Couplings...) }) {
+	unfit := func(k lost) bool {
+		return k.branch.spans || !within(maxShare, k.Couplings...) || !within(maxFineShare, k.FineCouplings...)
+	}
+	if slices.ContainsFunc(members, unfit) {
 		return t
 	}
 	rows := make([][]float64, n) // I - Φ, and then I
@@ -307,11 +312,53 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	for _, row := range rows {
 		t.gains = append(t.gains, row[n:])
 	}
+	if !within(1/sharpShare, dense.Largest(t.gains...)) {
+		t.sharpen()
+	}
 	t.regular = !t.magnified()
 	if len(t.leads) > 0 {
 		t.measureLeads()
 	}
 	return t
+}
+
+// sharpen corrects the gains of a trip that little goes round, by what they leave of I when Φ has fine parts.
+func (t *trip) sharpen() {
+	for i := range t.opened {
+		t.angles = append(t.angles, t.skeleton.whole.angles(t.opened[i].branch.terms))
+	}
+	left := make([][]float64, len(t.opened))
+	for i := range left {
+		left[i] = t.leftOver(i)
+	}
+	if !within(sharpShare, dense.Largest(left...)) { // a correction would not converge
+		return
+	}
+	for _, gains := range t.gains {
+		for j, gain := range slices.Clone(gains) {
+			dense.AddScaled(gains, gain, left[j])
+		}
+	}
+}
+
+// leftOver returns a row of I - (I - Φ) gains.
+func (t *trip) leftOver(i int) []float64 {
+	l, row := &t.opened[i], sparse.NewVector(make([]float64, len(t.opened)), true)
+	row.Coarse[i] = 1
+	for j := range t.opened {
+		k := &t.opened[j]
+		share := wideFlowMW(l.branch.terms, t.angles[j], 0).Over(k.branch.mwPerRad)
+		if k.part == l.part {
+			share = share.Plus(sparse.Wide{Coarse: entryOr(k.Couplings, l.at, 0), Fine: entryOr(k.FineCouplings, l.at, 0)})
+		}
+		if i == j {
+			share = share.Minus(sparse.Wide{Coarse: 1})
+		}
+		for at, gain := range t.gains[j] {
+			row.Set(at, row.At(at).Plus(share.Times(gain)))
+		}
+	}
+	return row.Coarse
 }
 
 // carriedBy returns a branch's flow, by way of the skeleton, for 1 MW sent along each that opens. It uses no opening,
@@ -322,6 +369,8 @@ func (t *trip) carriedBy(l *branch) []float64 {
 	for i := range t.opened {
 		switch k := &t.opened[i].branch; {
 		case len(l.terms) == 0 || len(k.terms) == 0:
+		case t.angles != nil:
+			shares[i] = FlowAt(l.terms, t.angles[i]) / k.mwPerRad
 		case k.shares != nil: // by reciprocity, which keeps the digits of a share that is next to nothing
 			shares[i] = FlowAt(l.terms, sparse.Plain(k.shares)) / k.mwPerRad
 		case l.shares != nil:

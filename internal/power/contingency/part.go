@@ -26,7 +26,8 @@ type Member struct {
 	Ends [2]int // among the part's pieces
 	// Couplings has what each of the part's lines carries of 1 MW sent along this one, while the boundary's angles are held.
 	Couplings      []float64
-	FlowMW, BackMW float64 // only in a brief: see Outage
+	FineCouplings  []float64 // empty unless the line is very short
+	FlowMW, BackMW float64   // only in a brief: see Outage
 }
 
 // A Piece is some of a region's buses that stay joined when all the part's lines are open. One of those ends in it.
@@ -122,7 +123,10 @@ func (in *Inside) member(l int, lines []int) Member {
 	if grid.IsLead(line.ID) {
 		return in.leadMember(line.ID, lines)
 	}
-	return Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}, Couplings: in.paths.Carried(l, lines, in.stiff)}
+	m := Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}}
+	m.Couplings = in.paths.Carried(l, lines, in.stiff || !within(fineMWPerRad, line.MWPerRad))
+	m.FineCouplings = in.fineCouplings(l, lines, m.Couplings)
+	return m
 }
 
 // inService reports whether one of the part's members is not the lead of a unit that is off.
@@ -248,6 +252,7 @@ func (part *Part) Code(c *wire.Coder) {
 		wire.Uint(c, &m.Ends[0])
 		wire.Uint(c, &m.Ends[1])
 		wire.Each(c, &m.Couplings, grid.MaxMembers, (*wire.Coder).Float)
+		wire.Each(c, &m.FineCouplings, grid.MaxMembers, (*wire.Coder).Float)
 		c.Float(&m.FlowMW)
 		c.Float(&m.BackMW)
 	})

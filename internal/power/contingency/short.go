@@ -2,6 +2,7 @@ package contingency
 
 import (
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/sparse"
 )
@@ -62,4 +63,54 @@ func linesAtInnerBuses(paths *sparse.Paths) [][]int {
 		lines[bus] = nil
 	}
 	return lines
+}
+
+// wideShares returns what some lines carry of 1 MW sent along one while the region's ties are open, less what their terms and the
+// links make of that. So it is a coupling that also makes up for the rounding of those. It is nil if the region cannot be solved alone.
+func (in *Inside) wideShares(k int, lines []int) (shares []sparse.Wide) {
+	own, linked := in.alone(), in.linked()
+	if own == nil || linked == nil {
+		return nil
+	}
+	lost := own.edges[k]
+	angles, boundary := own.angles([]Term{{lost.From, lost.Weight}, {lost.To, -lost.Weight}}), linked.angles(in.interior.Terms(k))
+	for _, l := range lines {
+		e := own.edges[l]
+		mw := angles.At(e.From).Minus(angles.At(e.To)).Times(e.Weight)
+		shares = append(shares, mw.Minus(wideFlowMW(in.interior.Terms(l), boundary, 0)).Over(lost.Weight))
+	}
+	return shares
+}
+
+// fineSelf completes a line's entry in the sheet. With large terms, what goes round it is a small difference of the links that stand for it.
+func (in *Inside) fineSelf(k int, entry Line) float64 {
+	large := func(t Term) bool { return !within(fineMWPerRad, t.MWPerRad) }
+	if !slices.ContainsFunc(entry.Terms, large) || !in.loses(k) || in.losesBreaker(k) {
+		return 0
+	}
+	shares := in.wideShares(k, []int{k})
+	if shares == nil {
+		return 0
+	}
+	rest := sparse.Wide{Coarse: 1}.Minus(shares[0]).Times(in.lines[k].MWPerRad).Over(entry.MWPerRad)
+	return 0 - finePart(rest, 1-entry.Self)
+}
+
+// fineCouplings completes those of a member of a named contingency.
+func (in *Inside) fineCouplings(k int, lines []int, couplings []float64) (fine []float64) {
+	if within(fineMWPerRad, in.lines[k].MWPerRad) {
+		return nil
+	}
+	for i, share := range in.wideShares(k, lines) {
+		fine = append(fine, finePart(share, couplings[i]))
+	}
+	return fine
+}
+
+// finePart is what a stated share leaves out. It is 0 if that is more than rounding, as when the region alone nearly resonates.
+func finePart(share sparse.Wide, stated float64) float64 {
+	if fine := share.Minus(sparse.Wide{Coarse: stated}).Coarse; within(maxFineShare, fine) {
+		return fine + 0
+	}
+	return 0
 }

@@ -49,6 +49,12 @@ func (a Wide) Times(k float64) Wide {
 	return exactSum(product, math.FMA(a.Coarse, k, -product)+float64(a.Fine*k))
 }
 
+// Over returns a divided by k.
+func (a Wide) Over(k float64) Wide {
+	quotient := a.Coarse / k
+	return exactSum(quotient, a.Minus(ExactProduct(quotient, k)).Coarse/k)
+}
+
 // A Vector has a number for each node. Fine is nil on a network with no stiff
 // edge, and then the vector is no more, and no slower, than its Coarse list.
 type Vector struct{ Coarse, Fine []float64 }

@@ -191,9 +191,6 @@ func wantEqualSharesAtAnyReactance(t *testing.T, shorten func(s *sketch, pu floa
 
 // Each carries half of what is sent along it while the boundary is held, and the skeleton brings nearly all the rest.
 func TestTwoVeryShortLinesBetweenBoundaryBusesMoveNothingAmongEqualOffers(t *testing.T) {
-	if openbug.Expect(t, `the output of generator \d is`) {
-		return
-	}
 	wantEqualSharesAtAnyReactance(t, func(s *sketch, pu float64) {
 		s.regions, s.loadsMW = []int{1, 2, 2, 2}, append(s.loadsMW, 0)
 		s.branches = append(s.branches, sketchedLine(2, 4, 1.2*pu, 0))
@@ -201,18 +198,20 @@ func TestTwoVeryShortLinesBetweenBoundaryBusesMoveNothingAmongEqualOffers(t *tes
 	})
 }
 
+// The two lines are ties, or join two boundary buses, or lie inside the only region.
 func TestANamedLossOfAVeryShortLineMovesNothingAmongEqualOffers(t *testing.T) {
-	if openbug.Expect(t, `the output of generator \d is`) {
-		return
+	for _, regions := range [][]int{{1, 2, 1}, {1, 2, 2}, {1, 1, 1}} {
+		for _, pu := range []float64{1e-3, 1e-4, 2e-5, 1.3e-5, 1.1e-5, 9e-6, 1e-7} {
+			data := tiedTriangle(func(s *sketch) {
+				s.regions, s.branches[1].ReactancePU = regions, pu
+				s.branches = append(s.branches, sketchedLine(2, 3, 1.5*pu, 0))
+			})
+			for _, r := range data {
+				r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{{Name: "both", Branches: []int{2, 4}}}}
+			}
+			t.Run(fmt.Sprint(regions, pu), func(t *testing.T) { wantOutputs(t, data, map[int]float64{1: 100, 2: 100}) })
+		}
 	}
-	data := tiedTriangle(func(s *sketch) {
-		s.branches[1].ReactancePU = 2e-5
-		s.branches = append(s.branches, sketchedLine(2, 3, 3e-5, 0))
-	})
-	for _, r := range data {
-		r.Contingencies = grid.Contingencies{Named: []grid.NamedContingency{{Name: "both", Branches: []int{2, 4}}}}
-	}
-	wantOutputs(t, data, map[int]float64{1: 100, 2: 100})
 }
 
 // wantEqualSharesBesideAWeakLimit adds a region with one unit. A full line carries 1/10,001 of its imports, which magnifies
