@@ -65,7 +65,25 @@ A factor lost digits in three places. The first two cures left 3 of the 12 pools
 | the full one | the shares at its two ends | One solve with fine parts, once a pair needs it (`heavyShares`). |
 
 `tieline solve` took 5.0 s of processor time before and 4.9 s after at 9,000 buses, and 10.4 s and 10.9 s at 25,000. Those are means of two runs on a busy machine.
-To measure all these as closed breakers should also cure two in series. We did not build that: every party would make several solves of the skeleton for each, and that grid has 215 under 0.001 pu.
+
+That left two in series between boundary buses, whose link is rounded, and the lines of a named contingency. The table has how far a 3,000 MW unit was off its share, at the worst of 11 reactances from 10⁻³ to 10⁻⁷ pu.
+
+| cure | two named ties | two named lines between boundary buses | two named lines inside | two in series |
+| --- | --- | --- | --- | --- |
+| A named contingency with a gain over 1,000 corrects its gains with fine parts (`trip.sharpen`). | none | 4 MW | 100 MW | 4 MW |
+| Regions also state `FineCouplings` and `FineSelf`, which make up for rounded links and terms too (`wideShares`). | none | none | none | none |
+
+Only a line that weighs over 10⁶ MW/rad (10⁻⁴ pu), or has such terms, has those fields. Each is at most 4 × 10⁻¹⁵, so a liar gains nothing that a false `Self` would not give it.
+We did not build the other cure, which is to measure all these as closed breakers. Every party would make several solves of the skeleton for each, and that grid has 215 under 0.001 pu.
+
+## An offer at the shortage price
+
+A bid is measured from the unit's last output, and its `Price` includes the tilt there. At $5,000 the last digit of that sum is worth 45 W of a 100 MW unit.
+The take-back evens that out, except within watts of a unit's limit, where its slope vanishes. That is where such a unit stands when all load is cut.
+
+A bid already states its `Tilt`, so the auction now adds back what the sum lost (`Bid.FinePrice`). No field or check is new.
+Of 6,000 pools of three buses, at four shortage prices, 1,834 differed by over 0.2 W before. The first cure left 375, all at $4,096, since digits are finer below a power of two.
+With that allowed for, none of 900 differed at $4,096 and $5,000.
 
 ## What a witness allows
 

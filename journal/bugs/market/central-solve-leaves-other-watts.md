@@ -21,19 +21,16 @@ Seven of 2,500 such pools still differed, by up to 50 W. [Equal shares](../../de
 The take-back at first put back only 800 W a unit. Two 3,000 MW units behind a pair at its $2,000 cap were left 1.2 kW off, and an exact ramp was then priced at $5,000 for $10.
 It now puts back [as much as its prices show](../../decisions/equal-shares.md#beyond-800-w). `TestARoundedFactorMovesNoKilowattsAmongEqualOffers`, `TestEqualOffersBehindADearLimitRunAtEqualShares`
 
+Bids could run a unit that asks just the shortage price at up to 134 W, and a central solve at none. A bid's price [had rounded its tilt](../../decisions/equal-shares.md#an-offer-at-the-shortage-price).
+`TestBidsAndACentralSolveAgreeOnAnOfferAtTheShortagePrice`
+
 ## What is left
 
 Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At that cap it takes a factor that is wrong by about 10⁻¹².
-One very short line now [keeps its digits](../../decisions/equal-shares.md#very-short-lines). These do not, at 3 × 10⁻⁵ pu or less, and leave two 3,000 MW units up to 6 MW off their shares:
-
-- Two in series between boundary buses. The link that stands for them is rounded, and what goes round is a small difference of that. `TestTwoVeryShortLinesBetweenBoundaryBusesMoveNothingAmongEqualOffers`
-- Those of a named contingency, since `newTrip` uses no fine parts. `TestANamedLossOfAVeryShortLineMovesNothingAmongEqualOffers`
+Very short lines now [keep their digits](../../decisions/equal-shares.md#very-short-lines), and we know of no other such factor.
 
 No more than 800 W a unit is put back in an interval whose take-back must also move some unit by more than an untilted one may. That is 0.01 MW if its `c2` is 0.0002 or less, plus 1/2,000 of its range if it is flat.
 A limit that the unit can hardly relieve calls for that, and any agent can state one.
 `TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares`, `TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares`
-
-Where a unit asks just the shortage price and load is cut, bids can run it at up to 31 W, and a central solve at none. That was so in 6 of 6,000 small pools. We have not found the cause.
-`TestBidsAndACentralSolveAgreeOnAnOfferAtTheShortagePrice`
 
 Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.
