@@ -17,7 +17,15 @@ type fleet struct {
 
 	unsettled bool // the plants are not yet at their offers' lifts
 
-	firsts []*plant // whose present stretches may end within a search's step
+	outlooks []outlook // of the plants that have been aimed since the columns' moves were set
+	firsts   []outlook // those of them that may end within a search's step
+}
+
+// An outlook is a plant's present stretch. A search reads these, since the plants themselves lie in other cores' caches.
+type outlook struct {
+	plant           *plant
+	response, reach float64
+	work            int64
 }
 
 // memberWork counts the multiplications that it takes to move a plant's member.
@@ -170,18 +178,29 @@ func (a *auction) moveSearched(plants []*plant, length float64) {
 }
 
 func (a *auction) followEach(plants []*plant, follow func(*plant) (events int)) {
-	eachPlant(plants, func(p *plant) { p.events, p.reach = follow(p), 0 })
-	for _, p := range plants {
-		a.problem.Work += p.work(p.events)
-		if p.events > 0 && !p.changed {
-			p.changed, a.changedPlants = true, append(a.changedPlants, p)
+	type run struct {
+		changed []*plant
+		work    int64
+	}
+	for _, r := range dense.MapRuns(len(plants), plantNs, func(from, to int) (r run) {
+		for _, p := range plants[from:to] {
+			p.events, p.reach = follow(p), 0
+			r.work += p.work(p.events)
+			if p.events > 0 && !p.changed {
+				p.changed, r.changed = true, append(r.changed, p)
+			}
 		}
+		return r
+	}) {
+		a.problem.Work, a.changedPlants = a.problem.Work+r.work, append(a.changedPlants, r.changed...)
 	}
 }
 
+// plantNs is about how long it takes to aim one, or to move it.
+const plantNs = 60
+
 // eachPlant's calls run side by side.
 func eachPlant(plants []*plant, do func(*plant)) {
-	const plantNs = 60
 	dense.InRuns(len(plants), plantNs, func(from, to int) {
 		for _, p := range plants[from:to] {
 			do(p)
@@ -199,29 +218,41 @@ func (p *plant) work(events int) int64 {
 }
 
 // aimPlants begins a search. It returns the response of those that stay on their present stretches throughout.
+// Another search in the same direction must begin with the same plants, and aims only the rest.
 func (a *auction) aimPlants(plants []*plant, longest float64) (response float64) {
-	eachPlant(plants, func(p *plant) {
-		if !p.resting && !p.hasModes() && p.events == 0 && p.listed {
-			p.rest()
+	aimed := len(a.outlooks)
+	a.outlooks = slices.Grow(a.outlooks, len(plants)-aimed)[:len(plants)]
+	dense.InRuns(len(plants)-aimed, plantNs, func(from, to int) {
+		for k := aimed + from; k < aimed+to; k++ {
+			a.outlooks[k] = plants[k].outlook()
 		}
-		if p.resting {
-			p.response, p.reach = 0, p.guards.reach()
-			return
-		}
-		p.takeMoves()
-		p.response = p.aim()
-		p.reach, _ = p.next(noEvent)
 	})
 	a.firsts = a.firsts[:0]
-	for _, p := range plants {
-		a.problem.Work += p.work(0)
-		if p.reach < longest {
-			a.firsts = append(a.firsts, p)
+	for _, o := range a.outlooks {
+		a.problem.Work += o.work
+		if o.reach < longest {
+			a.firsts = append(a.firsts, o)
 		} else {
-			response += p.response
+			response += o.response
 		}
 	}
 	return response
+}
+
+// outlook aims the plant by its columns' moves.
+func (p *plant) outlook() outlook {
+	if !p.resting && !p.hasModes() && p.events == 0 && p.listed {
+		p.rest()
+	}
+	response := 0.0
+	if p.resting {
+		p.reach = p.guards.reach()
+	} else {
+		p.takeMoves()
+		response = p.aim()
+		p.reach, _ = p.next(noEvent)
+	}
+	return outlook{p, response, p.reach, p.work(0)}
 }
 
 // searchPlants gives a search a ramp for each stretch of the others that its step could reach. Each uses up the gain just as its plant
@@ -229,8 +260,8 @@ func (a *auction) aimPlants(plants []*plant, longest float64) (response float64)
 // pays says whether the gain is not yet used up at a length. It returns the longest step that is left.
 func (a *auction) searchPlants(gain, longest float64, add func(...ramp), pays func(length float64) bool) float64 {
 	reaches, present := make([]float64, len(a.firsts)), make([]ramp, 0, len(a.firsts))
-	for n, p := range a.firsts {
-		reaches[n], present = p.reach, appendStretch(present, 0, p.reach, p.response)
+	for n, o := range a.firsts {
+		reaches[n], present = o.reach, appendStretch(present, 0, o.reach, o.response)
 	}
 	add(present...)
 	for from, batch := nthLeast(reaches, 0), 1; from < longest; batch *= 4 {
@@ -238,7 +269,12 @@ func (a *auction) searchPlants(gain, longest float64, add func(...ramp), pays fu
 			return from
 		}
 		to := nthLeast(reaches, batch)
-		plants := plantsWhere(a.firsts, func(p *plant) bool { return p.reach >= from && p.reach < to })
+		var plants []*plant
+		for _, o := range a.firsts {
+			if o.reach >= from && o.reach < to {
+				plants = append(plants, o.plant)
+			}
+		}
 		if to > from && to < longest && !pays(to) {
 			longest = to
 		}

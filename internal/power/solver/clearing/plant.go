@@ -23,9 +23,9 @@ type plant struct {
 	tableau []float64
 	modes   modes
 
-	response, reach float64 // of its present stretch, from a search until its next move
-	lastGap         float64 // as the last shortlist found it
-	events          int     // in its last move
+	reach   float64 // of its present stretch, from a search until its next move
+	lastGap float64 // as the last shortlist found it
+	events  int     // in its last move
 
 	factored modes // those that the auction's factor has
 	guards   guards
@@ -241,8 +241,8 @@ func (p *plant) next(last int) (length float64, event int) {
 		r := &p.rooms[k]
 		if r.full {
 			note(len(p.members)+k, r.price.Coarse, -r.rate)
-		} else if len(p.modes) > 0 {
-			note(len(p.members)+k, p.leftMW(k), p.fillRate(k))
+		} else if rate := p.fillRate(k); rate > 0 {
+			note(len(p.members)+k, p.leftMW(k), rate)
 		}
 	}
 	return length, event
@@ -257,6 +257,9 @@ func (p *plant) leftMW(room int) float64 {
 }
 
 func (p *plant) fillRate(room int) float64 {
+	if !p.hasModes() {
+		return 0
+	}
 	rate, size := 0.0, 0.0
 	for i := range p.members {
 		if v := &p.members[i]; v.free {

@@ -154,6 +154,7 @@ func (a *auction) wakeWithin(list []sleeper, length float64) []sleeper {
 // those mostly end it. It also returns the sleepers that a few more such steps would reach.
 func (a *auction) searchAll(direction []float64, longest float64) (length float64, blocker int, near []sleeper) {
 	takeMoves(a.awake)
+	a.outlooks = a.outlooks[:0]
 	length, blocker = a.search(a.awake, a.awakePlants, direction, longest)
 	near = a.sleepers(nearMoves * length)
 	for batch := firstWoken; ; batch *= 4 {

@@ -44,6 +44,24 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 	a.meanFactors, a.placings = meanFactors(a.offers), placingsOf(m)
 	a.workspace = &factors.workspace
 	a.cells, a.watch.columns, a.watch.plants = a.cells[:0], nil, nil
+	for j := range m.Rows {
+		if r := &m.Rows[j]; !math.IsInf(r.HighMW, 1) {
+			a.point.Multipliers[j] = min(max(warm[r.Key], -r.Ceiling), r.Ceiling)
+		}
+	}
+	a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
+	dense.Together(m.PassNs()*len(m.Lossy), a.sortOffers, a.startLosses)
+	start := a.startingRows()
+	rows := max(1, len(start), len(m.Pairs)/3) // about so many will be active
+	columns := min(max(WatchedColumns, watchedCells/rows), mostWatched)
+	a.watchedOffers = columns * (len(a.all) + len(a.plants)) / max(1, len(a.allColumns))
+	a.measureLifts()
+	a.begin(start)
+	return a
+}
+
+// sortOffers puts them in their plants and their columns.
+func (a *auction) sortOffers() {
 	a.gatherPlants()
 	a.allColumns = giveColumns(a.offers)
 	eachPlant(a.plants, func(p *plant) {
@@ -57,20 +75,6 @@ func newAuction(m *market.Problem, warm map[market.RowKey]float64, factors *Shif
 			a.all = append(a.all, o)
 		}
 	}
-	for j := range m.Rows {
-		if r := &m.Rows[j]; !math.IsInf(r.HighMW, 1) {
-			a.point.Multipliers[j] = min(max(warm[r.Key], -r.Ceiling), r.Ceiling)
-		}
-	}
-	a.admitMW, a.noiseMW = check.AdmitMW, check.ExactMW/10
-	a.startLosses()
-	start := a.startingRows()
-	rows := max(1, len(start), len(m.Pairs)/3) // about so many will be active
-	columns := min(max(WatchedColumns, watchedCells/rows), mostWatched)
-	a.watchedOffers = columns * (len(a.all) + len(a.plants)) / max(1, len(a.allColumns))
-	a.measureLifts()
-	a.begin(start)
-	return a
 }
 
 // startLosses gives energy the price at which each island's losses are its weight. Their bid is so flat that

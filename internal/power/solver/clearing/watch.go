@@ -190,7 +190,9 @@ func (w *watch) stepGuards() {
 // those mostly end it. It also returns about how far the step moves a watched price.
 func (s *sprint) plan(direction []float64, longest float64) (length float64, blocker int, size float64) {
 	w := &s.watch
+	dense.Rouse(4*plantNs*len(s.listedPlants) + 2*glanceNs*len(w.terms))
 	s.listedMoves(direction, 0, 0)
+	s.outlooks = s.outlooks[:0]
 	length, blocker = s.search(s.listed, s.listedPlants, direction, longest)
 	if !s.look(direction, length) {
 		return length, blocker, 0
