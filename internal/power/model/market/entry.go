@@ -86,7 +86,7 @@ func (m *Problem) Rooms(input int) iter.Seq2[int, float64] {
 func (m *Problem) addEntries() {
 	x := &m.entries
 	x.firstRow = len(m.Rows)
-	rooms := m.addRooms()
+	firstRooms := m.addRooms()
 	m.addRequirements()
 	m.addLossRows()
 	x.endRow = len(m.Rows)
@@ -95,50 +95,84 @@ func (m *Problem) addEntries() {
 	}
 
 	byName := map[model.EntryName]Uses{}
-	for j := x.firstRow + len(rooms); j < x.endRow; j++ {
+	for j := firstRooms[len(m.In)]; j < x.endRow; j++ {
 		name, weight := m.Rows[j].Sum.Entry()
 		byName[name] = append(byName[name], Use{j, weight})
 	}
 	x.byEntry, x.byBid = make([][]Uses, len(m.In)), make([]Uses, m.FirstBid[len(m.In)])
-	for i := range m.In {
-		x.byEntry[i] = make([]Uses, 0, len(m.In[i].Entries()))
-		for n, e := range m.In[i].Entries() {
-			var uses Uses
-			switch e.Kind {
-			case model.RoomSum:
-				uses, rooms = rooms[:1:1], rooms[1:]
-			case model.RequirementSum:
-				uses = byName[e.EntryName]
-			case model.LossSum: // which goes by its piece's island
-				if at, share := m.LossShare(i, m.tangents(i).Pieces[n]); share > 0 {
-					uses = Uses{{m.Lossy[at].Row, 1}}
-				}
-			}
+	m.eachInput(func(i int) {
+		x.byEntry[i] = m.usesOfEntries(i, firstRooms[i], byName)
+		m.listUses(i)
+	})
+	for i, byEntry := range x.byEntry {
+		for n, uses := range byEntry {
 			for _, u := range uses {
 				m.drive(u, i, m.In[i].Report.EntryTerms(n))
 			}
-			x.byEntry[i] = append(x.byEntry[i], uses)
 		}
 	}
+}
+
+// eachInput is for calls that together make a pass over the market. They run side by side.
+func (m *Problem) eachInput(do func(i int)) {
 	dense.InRuns(len(m.In), m.PassNs()/len(m.In), func(from, to int) {
 		for i := from; i < to; i++ {
-			m.listUses(i)
+			do(i)
 		}
 	})
 }
 
-// addRooms appends a row for each, and returns the use that each of their entries makes.
-func (m *Problem) addRooms() (uses Uses) {
-	for i := range m.In {
-		rows, told := make([]sumRow, 0, len(m.In[i].Entries())), []int{i}
-		for _, e := range m.In[i].Entries() {
-			if e.Kind == model.RoomSum {
-				uses, rows = append(uses, Use{len(m.Rows), 1}), append(rows, sumRow{Sum: e.Room(), told: told})
-				m.addSum(&rows[len(rows)-1], i)
+// usesOfEntries takes the row of an input's first room, and the uses of the requirements' entries.
+func (m *Problem) usesOfEntries(i, firstRoom int, byName map[model.EntryName]Uses) []Uses {
+	entries := m.In[i].Entries()
+	list, rooms := make([]Uses, len(entries)), make(Uses, 0, len(entries))
+	for n, e := range entries {
+		switch e.Kind {
+		case model.RoomSum:
+			rooms = append(rooms, Use{firstRoom + len(rooms), 1})
+			list[n] = slices.Clip(rooms[len(rooms)-1:])
+		case model.RequirementSum:
+			list[n] = byName[e.EntryName]
+		case model.LossSum: // which goes by its piece's island
+			if at, share := m.LossShare(i, m.tangents(i).Pieces[n]); share > 0 {
+				list[n] = Uses{{m.Lossy[at].Row, 1}}
 			}
 		}
 	}
-	return uses
+	return list
+}
+
+// addRooms appends a row for each. It returns each input's first, and one past the last.
+func (m *Problem) addRooms() (first []int) {
+	first = []int{len(m.Rows)}
+	for i := range m.In {
+		end := first[i]
+		for _, e := range m.In[i].Entries() {
+			if e.Kind == model.RoomSum {
+				end++
+			}
+		}
+		first = append(first, end)
+	}
+	count := first[len(m.In)] - first[0]
+	if count == 0 {
+		return first
+	}
+	m.appendSumRows(count)
+	m.eachInput(func(i int) {
+		rows, told := m.Rows[first[i]:first[i+1]], []int{i}
+		sums, laid := make([]model.Sum, 0, len(rows)), make([]sumRow, len(rows))
+		for _, e := range m.In[i].Entries() {
+			if e.Kind == model.RoomSum {
+				sums = append(sums, *e.Room())
+			}
+		}
+		for k := range rows {
+			laid[k] = sumRow{Sum: &sums[k], told: told, Overload: -1}
+			rows[k] = m.rowOfSum(&laid[k], i)
+		}
+	})
+	return first
 }
 
 // listUses works out those of each of an input's bids. They lie side by side.
@@ -216,6 +250,9 @@ func (m *Problem) AddEntrySizesMW(sizesMW []float64, p *Point) {
 		}
 	}
 	for bid, uses := range m.entries.byBid {
+		if p.TakenMW[bid] == 0 {
+			continue
+		}
 		for _, u := range uses {
 			sizesMW[u.Row] += math.Abs(u.PerMW * p.TakenMW[bid])
 		}
