@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
@@ -201,7 +202,7 @@ func OwnEnd(buses []int, t *grid.Tie) (at int, isFrom bool) {
 
 // FindTie finds a tie by its ID, in a list that is ascending.
 func FindTie(ties []grid.Tie, id int) (int, bool) {
-	return slices.BinarySearchFunc(ties, id, func(t grid.Tie, id int) int { return t.ID - id })
+	return sort.Find(len(ties), func(i int) int { return id - ties[i].ID })
 }
 
 // ForScreening returns the equivalent as package contingency takes it.

@@ -79,11 +79,12 @@ type entryList struct {
 	fromMW []float64
 	index  map[model.EntryName]int
 	losses *interior.Losses
+	last   *interior.Plant // whose rooms were added
 }
 
 // newEntryList follows the report's losses with every requirement that the region's awards could count toward.
 func (r *Region) newEntryList(report *model.Report, fromMW []float64) *entryList {
-	l, first := &entryList{report, fromMW, map[model.EntryName]int{}, r.Network.Losses()}, len(report.Entries)
+	l, first := &entryList{report, fromMW, map[model.EntryName]int{}, r.Network.Losses(), nil}, len(report.Entries)
 	if len(r.plants) == 0 {
 		return l
 	}
@@ -112,13 +113,19 @@ func (l *entryList) addRooms(p *interior.Plant) {
 
 // effectsOf returns those of a unit's bid.
 func (l *entryList) effectsOf(u *interior.Unit) (effects []model.Effect) {
+	if u.Coupling != nil && len(u.Coupling.Weights) > 0 {
+		effects = make([]model.Effect, 0, 1+len(u.Coupling.Weights))
+	}
 	if e := l.losses.Effect(u.BusIndex); e.PerMW != 0 && u.Injects() != 0 {
 		effects = append(effects, e)
 	}
 	if u.Coupling == nil {
 		return effects
 	}
-	l.addRooms(u.Coupling.Plant)
+	if u.Coupling.Plant != l.last {
+		l.last = u.Coupling.Plant
+		l.addRooms(l.last)
+	}
 	for _, w := range u.Coupling.Weights {
 		effects = append(effects, model.Effect{Entry: l.index[w.Entry], PerMW: w.PerMW})
 	}

@@ -68,7 +68,7 @@ func awardOf(gen, product int) Source { return Source{firstAward + kind(product-
 
 // WithAwards appends a valid region's awards to its Units, and returns its plants too.
 func WithAwards(data *grid.Region, units []Unit) (all []Unit, plants []*Plant) {
-	all, first := units, 0
+	all, first := slices.Grow(units, len(data.Reserves)), 0
 	for offers := data.Reserves; len(offers) > 0; {
 		g, count := data.Gen(offers[0].Gen), 1
 		for count < len(offers) && offers[count].Gen == g.ID {
@@ -153,8 +153,11 @@ func (p *Plant) couple(all []Unit, rules grid.ReserveRules) {
 			all[i].Coupling.Weights = append(all[i].Coupling.Weights, w)
 		}
 	}
-	for _, i := range p.Units {
-		all[i].Coupling = &Coupling{Plant: p}
+	const usualWeights = 4
+	couplings, weights := make([]Coupling, len(p.Units)), make([][usualWeights]Weight, len(p.Units))
+	for k, i := range p.Units {
+		couplings[k] = Coupling{p, weights[k][:0]}
+		all[i].Coupling = &couplings[k]
 	}
 	for _, i := range p.Awards() {
 		for _, q := range rules.Served(all[i].ID, all[i].Product()) {

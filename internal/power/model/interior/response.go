@@ -38,39 +38,50 @@ func (p *Plant) Regret(outputsMW []float64, slackMW float64, gain func(unit int,
 	for _, i := range p.Pieces {
 		up, down = max(up, gain(i, 1)), max(down, gain(i, -1))
 	}
-	for k, total := range [3]float64{down, max(0, up+down), up} {
-		for side := range signs {
-			total += p.bestAwards(side, float64(k-1), outputsMW, slackMW, gain)
-		}
-		regret = max(regret, total)
+	above, below := p.bestAwards(0, outputsMW, slackMW, gain), p.bestAwards(1, outputsMW, slackMW, gain)
+	for k, own := range [3]float64{down, max(0, up+down), up} {
+		regret = max(regret, own+above[k]+below[k])
 	}
 	return regret
 }
 
-// bestAwards is the part of Regret that one side's awards can gain, if the output moves by so much.
-func (p *Plant) bestAwards(side int, outputMove float64, outputsMW []float64, slackMW float64, gain func(int, float64) float64) float64 {
+// bestAwards is the part of Regret that one side's awards can gain, if the output moves by -1, 0 and 1.
+func (p *Plant) bestAwards(side int, outputsMW []float64, slackMW float64, gain func(int, float64) float64) (most [3]float64) {
 	never := math.Inf(-1)
-	best := [3]float64{never, 0, never} // if the awards so far have together moved by -1, 0 and 1
+	still := [3]float64{never, 0, never} // if the awards so far have together moved by -1, 0 and 1
+	byOutput := [3][3]float64{still, still, still}
 	for count, i := range p.awards[side] {
 		up, down := gain(i, 1), gain(i, -1)
-		best = [3]float64{max(best[0], best[1]+down), max(best[0]+up, best[1], best[2]+down), max(best[1]+up, best[2])}
+		for k, best := range byOutput {
+			byOutput[k] = [3]float64{max(best[0], best[1]+down), max(best[0]+up, best[1], best[2]+down), max(best[1]+up, best[2])}
+		}
 		for n := range p.Rooms {
 			r := &p.Rooms[n]
 			if r.side != side || r.awards != count+1 || p.UsedMW(r, outputsMW) < r.HighMW-slackMW {
 				continue
 			}
-			for k := range best {
-				move := float64(k - 1)
-				if r.withOutput {
-					move += signs[side] * outputMove
-				}
-				if move > 0 {
-					best[k] = never
-				}
+			for k := range byOutput {
+				r.ruleOut(&byOutput[k], float64(k-1))
 			}
 		}
 	}
-	return max(best[0], best[1], best[2])
+	for k, best := range byOutput {
+		most[k] = max(best[0], best[1], best[2])
+	}
+	return most
+}
+
+// ruleOut takes the gains if a full room's awards move by -1, 0 and 1, and removes those that it has no room for.
+func (r *Room) ruleOut(gains *[3]float64, outputMove float64) {
+	for k := range gains {
+		move := float64(k - 1)
+		if r.withOutput {
+			move += signs[r.side] * outputMove
+		}
+		if move > 0 {
+			gains[k] = math.Inf(-1)
+		}
+	}
 }
 
 // Gain is what a unit would gain by moving a MW from an output, if it earned a price. It is -Inf if the unit is at that limit.
