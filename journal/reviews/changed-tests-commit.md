@@ -53,7 +53,7 @@ Commits 36ba0877 and 7dda7e3c have every name.
 | `TestEachTurnButTheFirstSetsItsFirstNumbersAside`, `TestOneKindOfSetSaysNothingOfTheOther`, `TestARefusalIsConfirmedOnlyOnceTheLeaderHoldsIt` | No leader is followed by the replicas alone. | `model/headers` |
 | `TestOnlyOnDemandIsAMajorityBelievedThatTheTimeIsUp` | That rule has moved to the notice. | `TestOnlyOnDemandIsAMajoritysPledgeBelievedThatTheTimeIsUp` |
 
-## Changed in [the second reading](review-commit.md), and not yet checked by another
+## Changed in [the second reading](review-commit.md), and [read by another](review-pilot.md)
 
 | test | change |
 | --- | --- |

@@ -15,4 +15,4 @@
 
 ## Once the parts had to add up
 
-Nobody else has checked these yet. In `TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated`, two lies that passed must now be caught. `TestAFalseRangeOfLossFactorsAloneMovesNoInsidePrice` is no longer expected to fail.
+Someone else has checked these, and both are stricter. In `TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated`, two lies that passed must now be caught. `TestAFalseRangeOfLossFactorsAloneMovesNoInsidePrice` is no longer expected to fail.

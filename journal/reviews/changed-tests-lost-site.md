@@ -13,5 +13,6 @@
 **Checked by someone else,** by reading: each is at least as strict. That reader then gave `OpenHeld`'s step its brief, which changed one call in `figures` mechanically.
 
 - `TestALargeHeldRegionCannotForceADenseCentralSolve` is no longer expected to fail, and is otherwise the same.
+- `TestALargeHeldRegionWhoseSheetSlipsFromItsNetworkIsSolvedInOneTry` now names the reason for which a gross slip is refused. It no longer demands that such a stand-in opens first.
 - The coordinator's `takes` also measures a stand-in's slip, as replicas now do.
 - `TestAnAuditorOpensALargeRegionInSeveralSteps` is no longer expected to fail. It now also sees that the audit ends in a seal.
