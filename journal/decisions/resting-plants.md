@@ -63,9 +63,24 @@ The last row also counts a member as 15 multiplications and not 25, since a plan
 
 It is 6% of the leader's and a witness's mathematics on ACTIVSg70k, about 70 ms each time, and its dense basis is 2.5%. On a synthetic grid of that size those are 2 to 4% and 0.1%. The step to equal shares did not show in any profile.
 
+## The same work, sooner
+
+At 70,000 buses (seed 5521, 8 warm intervals) the auction was four fifths of the leader's solves. Each loop of a sprint's step was too short to wake a helper, so many steps ran on one core.
+Now a step with many plants wakes them, a second search in a step aims only the plants that are new to it, and the rooms' rows, the tallies' checks and the start of the losses run side by side. An agent prices each award once for a plant's regret, not three times.
+Every digest and the counted work stayed the same. The changes were not timed one by one. On four cores of a loaded machine the auctions took 5.4 and 7.7 s, against 8.2 and 8.5 before, which shows little.
+
+No constant of the auction gained enough to change:
+
+| | counted work |
+| --- | --- |
+| admit 80 rows at once; or admit within 100 MW | 2% less |
+| turn to easier markets sooner; later | 4% less, all in one interval; 3% more |
+| watch 6,000 columns; list 200 offers | 11% more; 3% more |
+
 ## What is left
 
 - A step with plants still takes about three times as long as one without. A search tries 13 plants, and a step crosses about half of those.
+- A replica's loop checks the bounds of a relayed report again, and measures it, though its link could do both. A restored report is encoded three times.
 - Every agent is sent the parts of every lost unit in every interval, though only their flows change. With the neighbours' losses, the final round is 7.8 MB and not 1.3.
 - `bench/run highs --short` gives 2.3 on a loaded machine, where the limit is 1. The auction is about a third of the leader's and the witness's time there. Most of the rest is screening, which HiGHS's figure leaves out.
 
