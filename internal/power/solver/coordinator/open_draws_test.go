@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+)
+
+// The hostile region has a piece with no tie. Once that is held it has no offer either, and the central solve prices it at 10²¹.
+func TestAHeldIslandOfALiarCannotHaveTheIntervalRefused(t *testing.T) {
+	t.Parallel()
+	if !usualMethod.Bids {
+		t.Skip("a central solve is the same under both methods")
+	}
+	if openbug.Expect(t, `with region 1 absent: the central solve's prices or angles are out of range`) {
+		return
+	}
+	if end, err := playEdgeDraw(vastDraws+201, true); err != nil {
+		t.Errorf("%s: %v", end, err)
+	}
+}
+
+// The grid has a few lines, and its overloads are under 10⁸ MW. The central solve fails only its own check of a price.
+func TestTheRoundingOfPricesAtAHighCapFloodsNobody(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `\d+ overloads have no price`) {
+		return
+	}
+	data := tunedGrid(302, 1./60_000, true)
+	for _, r := range data {
+		r.ContingencyPriceCap = 100_000
+		for i := range r.Lines {
+			if r.Lines[i].MWPerRad < 0 {
+				r.Lines[i].ShiftMW = 1000
+			}
+		}
+	}
+	for id, b := range newTestPool().centrally().playUnjudged(t, data).boundaries {
+		if len(b.Breaches) > 0 {
+			t.Errorf("in region %d, %d overloads have no price", id, len(b.Breaches))
+		}
+	}
+}
