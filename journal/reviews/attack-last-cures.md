@@ -16,8 +16,8 @@ A reader who wrote none of them took [equal shares](../decisions/equal-shares.md
 
 These are from 500 small pools with a capacitor tuned to a factor of 30,000 to 90,000. Half had the default cap, and half $100,000.
 
-- 13 failed after the central solve had stalled, all at the higher cap and nearly all by a check of prices. So a flood needs neither 10¹¹ MW nor thousands of pairs there.
-- In 75 the judge found a price that did not follow from the shadow prices. The largest price was 3 × 10⁸ or more in each. We did not work out whose rounding that is.
+- 13 failed after the central solve had stalled, all at the higher cap and nearly all by a check of prices. So a flood needs neither 10¹¹ MW nor thousands of pairs there. `TestTheRoundingOfPricesAtAHighCapFloodsNobody` is expected to fail.
+- In 75 the judge found a price that did not follow from the shadow prices. The largest price was 3 × 10⁸ or more in each. In five, exact fractions put the judge $0.04 to $1.38 from what our shadow prices imply, and our prices $0.002 to $0.06. So most of it is the judge's. The capacitor's last bit is worth $0.007 to $0.19 there.
 - 12 had their outage counted as singular, and 15 had a region turned away for its capacitor, as they did before long prices.
 
 By reading, a stand-in that comes with `Sources` is still studied afresh for each reply.
@@ -36,3 +36,18 @@ Pools were drawn as in `scripts/check-pools`, and went to the outside judge, but
 | A stand-in that slips by up to 0.76, in case a liar draws its digest until the trial misses that | solved; the take-back was tried at slips of up to 3 × 10⁻⁷, and kept |
 
 The bound of 2 mW on a leader's take-back was only read.
+
+## Seven later changes
+
+| commit | how | verdict |
+| --- | --- | --- |
+| 606a6fea, the losses' charges | read and run | It convicts no honest region, which makes the same check more tightly before it signs. 1,164 claims of 388 harsh pools passed, by each method. |
+| e5776571, a bid's fine price | read and run | In two million draws of price and tilt it stayed within the last digit. |
+| 34686412, fine shares | only read | Both new fields are bounded by 4 × 10⁻¹⁵, and are compared before a sheet or a trip is reused. |
+| 3530af8c, the losses' mean | only read | A vast price at the root region's boundary widens this check by its last digits. |
+| 366556fa, a link's shortage | only read | A held shortage is still clipped. |
+| 835ef91a, recalled bids | only read | Nothing found. |
+| 09de1a4e, waiting for a brief | only read | Only the bulkiest source counts. If that is left out, a reader gets no wait even though another's lines keep its brief long. |
+
+**Not yet pinned.** In the other 12 of those 400 pools, the central solve failed its exact checks, and an honest region would be left out. That also happens without the check of charges, and the cause is not known.
+They had losses at points of up to 1,000 MW either way, breakers, opened lines, loads scaled by up to 300, and offers scaled by -1 to 100.
