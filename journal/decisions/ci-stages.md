@@ -81,3 +81,7 @@ For `go test ./...`, `coordinator` now plays only bids (about half of its 184 s)
 | More of the timed steps at once | The drills take 391 s and `clock` 350 s, so both would have to give up spare cores. |
 
 **Wrong guess.** That the race detector's cost was all in the solver's arithmetic. Over a third was waiting.
+
+## Measured
+
+We had predicted 20 minutes. `68d00bf6` took 21.5, of which the drills had 402 s. `go test ./...` took 13.3 minutes on two cores of a busy machine, from an empty cache. Both limits are missed.

@@ -116,3 +116,8 @@ The other steps of a round's signatures come to 4.5 ms, so 5 is out of reach on 
 
 **Processor time stays near 8 s.** In a profile of 8.7, the agents have 4.7: syncs 0.5, the runtime's threads 0.55, links 0.65, the final check and seal 0.45, inputs and the vault 0.7, BLS 0.4 and their steps 0.45.
 The replicas have 3.9: reading and checking messages 1.0, screening and dispatches 0.9, their loops 0.7, solves 0.5 and garbage 0.3. No message or sync was found that is both large and needless.
+
+## The leader's own time
+
+Its profile is flat: at 9,000 buses 39% is the auction, 33% screening and 14% its own check. We estimate that the repeated and serial passes that are left come to 3 to 5%.
+Profile-guided optimisation gained nothing. On one busy core, 29 warm intervals took 9.9, 9.6 and 9.6 s without it, and 10.4, 10.4 and 9.1 with it.

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Loss points lie far from the flows, so the linearised losses are negative. Some lines are breakers, open or very short.
+func TestLossPointsFarFromTheFlowsLeaveNoHonestRegionOut(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `honest region 3 would be left out because the central solve fails`) {
+		return
+	}
+	const seed = 87
+	draw := rand.New(rand.NewPCG(seed, 3))
+	data := withLosses(gridtest.Random(seed, 27, 3).Regions(), func(r *grid.Region) {
+		for i := range r.Gens {
+			g := &r.Gens[i]
+			g.C1, g.C2, g.Curve = 100*g.C1, 100*g.C2, nil
+		}
+		for i := range r.Lines {
+			l := &r.Lines[i]
+			l.ShiftMW, l.MWPerRad, l.PointMW = 0, math.Abs(l.MWPerRad), 2000*draw.Float64()-1000
+			switch draw.IntN(14) {
+			case 0:
+				l.MWPerRad = grid.BreakerMWPerRad
+			case 1:
+				l.InService = false
+			case 2:
+				l.MWPerRad = 1e7
+			}
+		}
+	})
+	p := newTestPool()
+	p.unjudged = true
+	iv, err := p.play(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(iv.leftOut) > 0 {
+		t.Errorf("left out: %v", iv.leftOut)
+	}
+}
