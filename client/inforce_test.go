@@ -1,0 +1,34 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+)
+
+func TestTheLastReplicaIsHeardHoweverSoonTheOthersFail(t *testing.T) {
+	p := pooltest.New(4, 2)
+	p.Save()
+	answer := must(http.Get(newCluster(t, p).config.URLs[0] + "/v1/dispatch"))
+	defer answer.Body.Close()
+	body := must(io.ReadAll(answer.Body))
+	for name, last := range map[string]timed{
+		"a busy replica": {begins: 4 * time.Second, document: body},
+		"a slow line":    {begins: 2 * time.Second, takes: 10 * time.Second, document: body},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			tt := &timetable{replicas: map[string]timed{"c": last}} // the others answer nothing, at once
+			urls := []string{"http://a", "http://b", "http://c"}
+			reader := must(New(Config{Pool: p.Pool.Marshal(), URLs: urls, HTTPClient: &http.Client{Transport: tt}}))
+			_, err := reader.InForce(t.Context())
+			if e, ok := errors.AsType[*UnconfirmedError](err); !ok || e.LastKnown.Committed() != 1 {
+				t.Errorf("%s: %v", name, err)
+			}
+		})
+	}
+}
