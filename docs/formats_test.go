@@ -130,6 +130,16 @@ func TestMain(m *testing.M) {
 }
 
 func TestTheVectorsStillVerify(t *testing.T) {
+	for _, dir := range []string{"vectors", "testdata/vectors-3"} {
+		t.Run(dir, func(t *testing.T) { verifyVectors(t, dir) })
+	}
+	if want := steps(); string(block("steps").FindSubmatch(page())[1]) != want {
+		t.Errorf("the steps in formats.md should be\n%s%s", want, changed)
+	}
+}
+
+func verifyVectors(t *testing.T, dir string) {
+	vector := func(name string) []byte { return must(os.ReadFile(filepath.Join(dir, name+".json"))) }
 	p, err := pool.Parse(vector("pool"))
 	if err != nil {
 		t.Fatalf("pool.json: %v\n%s", err, changed)
@@ -146,9 +156,6 @@ func TestTheVectorsStillVerify(t *testing.T) {
 	}
 	if _, err := document.ReadNotice(p, vector("notice-11")); err != nil {
 		t.Errorf("the notice: %v\n%s", err, changed)
-	}
-	if want := steps(); string(block("steps").FindSubmatch(page())[1]) != want {
-		t.Errorf("the steps in formats.md should be\n%s%s", want, changed)
 	}
 }
 

@@ -32,6 +32,16 @@ func TestThePythonVerifierStillTakesTheVectorsOfOlderFormats(t *testing.T) {
 	}
 }
 
+func TestThePythonVerifierStillTakesTheVectorsOfFormat3(t *testing.T) {
+	need(t, "python3")
+	p := must(pool.Parse(must(os.ReadFile("testdata/vectors-3/pool.json"))))
+	for _, file := range must(filepath.Glob("testdata/vectors-3/dispatch-*.json")) {
+		if out, err := verifyInPython(t, p.Marshal(), p.Fingerprint(), must(os.ReadFile(file))); err != nil {
+			t.Errorf("%s: %s", file, out)
+		}
+	}
+}
+
 func TestThePythonVerifierTakesOnlyWhatTheSwitchToFormat3Closed(t *testing.T) {
 	need(t, "python3")
 	p := pooltest.New(4, 2).InFormat(2)
