@@ -7,7 +7,7 @@ import (
 
 // InOrder reads items 0 to n-1 on several goroutines, and uses each in order on the caller's. It holds
 // at most two for each worker, and stops at the first error in that order. No read outlasts it.
-// With one worker or none, it starts no goroutine.
+// With one worker or none, it starts no goroutine. A panic in a read is its error.
 func InOrder[T any](ctx context.Context, n uint64, workers int, read func(context.Context, uint64) (T, error), use func(T) error) error {
 	type result struct {
 		value T
@@ -20,7 +20,7 @@ func InOrder[T any](ctx context.Context, n uint64, workers int, read func(contex
 	get := func(i uint64) (r result) {
 		r.err = ctx.Err()
 		if r.err == nil {
-			r.value, r.err = read(ctx, i)
+			r.value, r.err = Contain(func() (T, error) { return read(ctx, i) })
 		}
 		return r
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol/machine"
 )
 
@@ -83,12 +84,7 @@ func (m *Mirror) ask(r *upstream) {
 	r.asked = time.Now()
 	c, ticket, committed, last := m.client, m.tickets, m.committed(), r.last
 	go func() {
-		f, err := r.source.InForce(m.ctx, last)
-		if f != nil && f != last {
-			if failure := cmp.Or(m.keepNewest(c, f), m.keepNotice(c, f.Latest)); failure != nil {
-				f, err = nil, failure
-			}
-		}
+		f, err := parallel.Contain(func() (*client.InForce, error) { return m.readNewest(c, r.source, last) })
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		r.asked, r.heard = time.Time{}, ticket
@@ -102,6 +98,17 @@ func (m *Mirror) ask(r *upstream) {
 		close(m.answered)
 		m.answered = make(chan struct{})
 	}()
+}
+
+// readNewest asks a replica what is in force, and keeps its answer if that is new.
+func (m *Mirror) readNewest(c *client.Client, source client.Source, last *client.InForce) (*client.InForce, error) {
+	f, err := source.InForce(m.ctx, last)
+	if f != nil && f != last {
+		if failure := cmp.Or(m.keepNewest(c, f), m.keepNotice(c, f.Latest)); failure != nil {
+			return nil, failure
+		}
+	}
+	return f, err
 }
 
 // keepNewest takes an answer that has verified. It is genuine whoever sent it, and

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/client"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -72,7 +73,7 @@ func (m *Mirror) askForProofs(r *upstream) {
 	d.asking = true
 	c, cases := m.client, slices.Clone(d.cases)
 	go func() {
-		cases, err := m.readProofs(c, r.source, cases)
+		cases, err := parallel.Contain(func() ([]*incident, error) { return m.readProofs(c, r.source, cases) })
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		d.cases, d.asking, d.asked = cases, false, time.Now()

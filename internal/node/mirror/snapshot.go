@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/client"
 	"tieline.dev/tieline/internal/node/api"
+	"tieline.dev/tieline/internal/parallel"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
@@ -65,14 +67,7 @@ func (m *Mirror) askForWord() {
 	w.asking = true
 	c, roster := m.client, m.pool.Current()
 	go func() {
-		status := r.source.Status(m.ctx)
-		if status.Version > c.Version() && r.source.Refresh(m.ctx) == nil {
-			_ = m.follow(c) // if this fails, so will the first read that needs the amendments
-		}
-		snapshot, err := readSnapshot(status.Raw, roster)
-		if status.Version > c.Version() { // or it could have a false list of them read ten times a second
-			snapshot, err = replica.Snapshot{}, errors.New("it claims amendments that it does not show")
-		}
+		snapshot, err := parallel.Contain(func() (replica.Snapshot, error) { return m.readWord(c, r.source, roster) })
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		w.asking, w.asked, w.from, w.snapshot = false, time.Now(), r, snapshot
@@ -81,6 +76,18 @@ func (m *Mirror) askForWord() {
 			w.from, w.next = nil, w.next+1
 		}
 	}()
+}
+
+// readWord asks a replica for its account.
+func (m *Mirror) readWord(c *client.Client, source client.Source, roster *pool.Roster) (replica.Snapshot, error) {
+	status := source.Status(m.ctx)
+	if status.Version > c.Version() && source.Refresh(m.ctx) == nil {
+		_ = m.follow(c) // if this fails, so will the first read that needs the amendments
+	}
+	if status.Version > c.Version() { // or it could have a false list of them read ten times a second
+		return replica.Snapshot{}, errors.New("it claims amendments that it does not show")
+	}
+	return readSnapshot(status.Raw, roster)
 }
 
 // speaker chooses whose word to show: a replica that has never been caught out,
