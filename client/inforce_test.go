@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/apitest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 )
 
@@ -30,5 +31,21 @@ func TestTheLastReplicaIsHeardHoweverSoonTheOthersFail(t *testing.T) {
 				t.Errorf("%s: %v", name, err)
 			}
 		})
+	}
+}
+
+func TestASourceGoesOnFromANoticeOfThePoolsFirstInterval(t *testing.T) {
+	p := pooltest.New(4, 2)
+	c := newCluster(t, p)
+	c.replicas[0].Change(func(s *apitest.State) { s.Notice = p.Notice(1) })
+	source := c.client().Sources()[0]
+	noticed := must(source.InForce(c.ctx, nil))
+	if !noticed.Latest.Pending {
+		t.Fatal("it shows no notice")
+	}
+	p.Refuse(1, "too few agents")
+	c.show(p)
+	if now, err := source.InForce(c.ctx, noticed); err != nil || now.Committed() != 1 {
+		t.Errorf("once the refusal is committed: %v", err)
 	}
 }
