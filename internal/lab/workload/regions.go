@@ -27,7 +27,7 @@ func readRegions(path string, c *grid.Case) (map[int]int, error) {
 	for _, b := range c.Buses {
 		regionOf[b.ID] = 0
 	}
-	err := regionsCSV.Read(path, func(row []float64) error {
+	err := regionsCSV.Naming(c.Names.Directory()).Read(path, func(row []float64) error {
 		bus, region := int(row[0]), int(row[1])
 		switch earlier, known := regionOf[bus]; {
 		case !known:

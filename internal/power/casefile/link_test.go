@@ -50,7 +50,7 @@ func TestBadLinksNameTheirLine(t *testing.T) {
 		"mpc.dcline = [1 9 1 0 0 0 0 1 1 0 5 0 0 0 0 0 0];":     "bus 9 is not in",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 -5 5 0 0 0 0 0 0.01];": "two opposed links",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 6 5 0 0 0 0 0 0];":     "is above max_mw",
-		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 Inf 0 0 0 0 0 0];":   "max_mw is",
+		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 NaN 0 0 0 0 0 0];":   "max_mw is",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 -1 0];":    "LOSS0 is",
 		"mpc.dcline = [1 2 1 0 0 0 0 1 1 0 5 0 0 0 0 0 1];":     "LOSS1 is",
 
@@ -106,5 +106,12 @@ func TestALinkOutOfThePoolCountsOnceAtEachEnd(t *testing.T) {
 	}
 	if buses := x.Case.Split(x.RegionOf)[0].Buses; buses[0].ShuntMW != 80 || buses[1].LoadMW+buses[1].ShuntMW != 0 {
 		t.Errorf("the pool has the buses %+v", buses)
+	}
+}
+
+func TestALinkMayHaveNoLimits(t *testing.T) {
+	c := parse(t, linkedCase+"mpc.dcline = [1 2 1 0 0 0 0 1 1 -Inf Inf 0 0 0 0 0 0];")
+	if l := c.Links[0]; l.MinMW != -grid.MaxMW || l.MaxMW != grid.MaxMW {
+		t.Errorf("the link is %+v", l)
 	}
 }

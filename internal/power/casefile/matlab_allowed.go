@@ -198,5 +198,6 @@ func (a *allowance) allowsName(name string) bool {
 	case !slices.Contains(jumpingWords, name): // what follows may run without what came before
 		clear(a.blocks[len(a.blocks)-1])
 	}
-	return true
+	const deepest = 100 // each name is looked for in every block that is open
+	return len(a.blocks) <= deepest
 }

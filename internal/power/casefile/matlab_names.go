@@ -47,11 +47,11 @@ func (s *scanner) unquote(token string) string {
 	if quote != "'" && quote != `"` {
 		return ""
 	}
-	text := strings.TrimSuffix(token[1:], quote)
+	pieces := []string{strings.TrimSuffix(token[1:], quote)}
 	for strings.HasPrefix(s.rest, quote) {
-		text += quote + strings.TrimSuffix(s.next().text[1:], quote)
+		pieces = append(pieces, strings.TrimSuffix(s.next().text[1:], quote))
 	}
-	return text
+	return strings.Join(pieces, quote)
 }
 
 func (p *parser) namesOf(c *grid.Case) grid.Names {

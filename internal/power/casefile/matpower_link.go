@@ -47,6 +47,8 @@ func (c *caseBuilder) addLink(v []float64) error {
 	}
 	l := grid.CaseLink{ID: id, From: int(v[dcFrom]), To: int(v[dcTo]), InService: v[dcStatus] > 0, Loss0MW: v[dcLoss0], Loss1: v[dcLoss1],
 		MinMW: shiftIfNegative(v[dcMin], v[dcLoss0]), MaxMW: shiftIfNegative(v[dcMax], v[dcLoss0])}
+	// Cases write "no limit" as Inf or as some huge number.
+	l.MinMW, l.MaxMW = max(l.MinMW, -grid.MaxMW), min(l.MaxMW, grid.MaxMW)
 	l.ScheduledMW = min(max(v[dcPF], l.MinMW), l.MaxMW)
 	c.Links = append(c.Links, l)
 	return l.Validate()

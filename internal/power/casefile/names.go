@@ -22,7 +22,7 @@ func nameList[T any](rows []T, names []string, id func(T) int) (list grid.NameLi
 	return list
 }
 
-// tidyName is needed because cases pad their names with spaces, and old ones are not in UTF-8.
+// tidyName is needed because cases pad their names with spaces, and may have any bytes in them.
 func tidyName(name string, maxBytes int) string {
 	name = strings.ToValidUTF8(strings.Join(strings.Fields(name), " "), "?")
 	return strings.TrimSpace(strings.ToValidUTF8(name[:min(len(name), maxBytes)], ""))

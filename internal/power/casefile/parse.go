@@ -7,9 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
+	"tieline.dev/tieline/internal/plaintext"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -45,10 +43,7 @@ func Parse(file string, data []byte, opts RawOptions) (*grid.Case, error) {
 	if err := CheckFormat(file); err != nil {
 		return nil, err
 	}
-	data, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", file, err)
-	}
+	data = plaintext.Decode(data)
 	if !bytes.Contains(data, []byte("\n")) { // its lines end in CR alone
 		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}

@@ -3,8 +3,6 @@ package casefile
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -35,39 +33,6 @@ var rawLayouts = map[int]rawLayout{
 	33: {ratings: 3, genStatus: 14, branchRating: 6, windingCode: 6, windingTab: 13},
 	34: {ratings: 12, genStatus: 14, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 22},
 	35: {ratings: 12, genStatus: 15, branchName: 6, branchRating: 7, windingCode: 15, windingTab: 23},
-}
-
-// mostRawFields says how many fields each kind of record has in a version.
-func mostRawFields(version int) map[string]int {
-	by := func(counts ...int) int { return counts[version-32] }
-	return map[string]int{
-		"bus": by(9, 13, 13, 13), "load": by(13, 14, 18, 18), "fixed shunt": 5, "generator": by(28, 28, 29, 30),
-		"branch": by(24, 24, 34, 34), "switching device": 21,
-		"transformer": by(20, 21, 22, 22), "transformer impedance": 11, "transformer winding": by(17, 17, 27, 27),
-		"area": 5, "multi-section line": 13, "zone": 2, "inter-area transfer": 4, "owner": 2,
-	}
-}
-
-// decimalFields says which fields of each kind of record may have a fraction, as far as the last that is read.
-func (l rawLayout) decimalFields() map[string]func(int) bool {
-	between := func(ends ...int) func(int) bool { // pairs of a first and a last field
-		return func(field int) bool {
-			for ends := range slices.Chunk(ends, 2) {
-				if ends[0] <= field && field <= ends[1] {
-					return true
-				}
-			}
-			return false
-		}
-	}
-	return map[string]func(int) bool{
-		"bus": between(2, 2), "load": between(5, 10, 14, 15), "fixed shunt": between(3, 3),
-		"generator":        between(2, 6, l.genStatus-6, l.genStatus-1, l.genStatus+1, l.genStatus+3),
-		"branch":           between(3, 5, l.branchRating, l.branchRating+l.ratings+3),
-		"switching device": between(3, 15), "transformer": between(7, 8), "transformer impedance": between(0, 8),
-		"transformer winding":  between(0, l.windingCode-1, l.windingTab-5, l.windingTab-2),
-		"impedance correction": between(1, math.MaxInt),
-	}
 }
 
 // A rawParser reads the sections of a file in their fixed order.
@@ -132,8 +97,7 @@ func (p *rawParser) readHeading() {
 	if p.err != nil {
 		return
 	}
-	p.mostFields, p.decimals = mostRawFields(p.version), p.decimalFields()
-	p.short, p.doubtful = map[string]bool{}, map[string]rawComma{}
+	p.kinds = p.shapes(p.version)
 	p.nextLine() // the title has two lines
 	p.nextLine()
 	if p.version >= 34 {

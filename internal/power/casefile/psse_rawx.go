@@ -46,6 +46,15 @@ type rawxTable struct {
 	Rows   rawxRows `json:"data"`
 }
 
+// UnmarshalJSONFrom refuses any other key, since a table whose rows were under that would pass for an empty one.
+func (t *rawxTable) UnmarshalJSONFrom(d *jsontext.Decoder) error {
+	type plain rawxTable
+	return json.UnmarshalDecode(d, (*plain)(t), json.RejectUnknownMembers(true))
+}
+
+// mostRawxValues is several times the longest row.
+const mostRawxValues = 1024
+
 type rawxRows []rawxRow
 
 type rawxRow struct {
@@ -85,6 +94,9 @@ func (rows *rawxRows) readRow(d *jsontext.Decoder) error {
 		t, err := d.ReadToken()
 		if err != nil {
 			return err
+		}
+		if len(row.values) > mostRawxValues {
+			return fmt.Errorf("this row has over %d values, far more than any table has fields", mostRawxValues)
 		}
 		switch t.Kind() {
 		case ']':
@@ -157,6 +169,7 @@ func (x *rawxParser) each(name, fields string, read func(r []rawRecord)) {
 	for record := range strings.SplitSeq(fields, ";") {
 		layout = append(layout, strings.Fields(record))
 	}
+	x.checkFields(name, columns, slices.Concat(layout...))
 	for _, row := range table.Rows {
 		x.line, offset = x.line+bytes.Count(x.data[offset:row.offset], []byte("\n")), row.offset
 		x.checkRow(name, columns, row)
@@ -199,7 +212,7 @@ func (x *rawxParser) checkRow(name string, columns map[string]int, row rawxRow) 
 		return
 	}
 	for _, field := range rawxUnread {
-		if at, given := columns[field]; given && strings.Trim(row.values[at].text, " 0") != "" {
+		if at, given := columns[field]; given && strings.Trim(row.values[at].text, " 0.") != "" {
 			x.fail(x.line, fmt.Errorf("%s is set in the table %s, but is not read: state the reactance or the ratings in the row itself", field, name))
 		}
 	}
@@ -223,7 +236,7 @@ func (x *rawxParser) readEquipment() {
 	x.each("load", "ibus loadid stat _ _ pl _ ip _ yp _ _ _ _ dgenp _ dgenm", one(x.addLoad))
 	x.each("fixshunt", "ibus shntid stat gl", one(x.addShunt))
 	x.each("generator", "ibus machid _ _ _ _ _ _ _ _ _ _ _ _ _ stat _ pt pb", one(x.addGen))
-	x.each("acline", "ibus jbus ckt _ xpu _ name"+rawxRatings("")+"gi _ gj _ stat", one(x.addLine))
+	x.each("acline", "ibus jbus ckt rpu xpu _ name"+rawxRatings("")+"gi _ gj _ stat", one(x.addLine))
 	x.each("sysswd", "ibus jbus ckt xpu"+rawxRatings("")+"stat _ _ _ name", one(x.addSwitch))
 	x.each("transformer", "ibus jbus kbus ckt cw cz _ _ _ _ name stat _ _ _ _ _ _ _ _ _ zcod; r1_2 x1_2 sbase1_2 r2_3 x2_3 sbase2_3 r3_1 x3_1 sbase3_1"+
 		rawxWinding("1")+rawxWinding("2")+rawxWinding("3"), func(r []rawRecord) {

@@ -3,7 +3,6 @@ package casefile
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -19,10 +18,7 @@ type rawScanner struct {
 	err  error
 	quit bool // a record Q has ended the data
 
-	mostFields map[string]int                  // by kind of record, once the version is known
-	decimals   map[string]func(field int) bool // likewise: which fields may have a fraction
-	short      map[string]bool                 // the kinds of which a record has left out its last fields
-	doubtful   map[string]rawComma             // the first comma in each kind that could be a decimal one
+	kinds map[string]*rawShape // of record, once the version is known
 }
 
 // A rawRecord is one line of data. A field that is empty or missing takes its default.
@@ -32,12 +28,6 @@ type rawRecord struct {
 	fields  []rawField
 	names   []string // of the fields, in a RAWX file
 	tight   []int    // the fields that a comma alone, with no blank, keeps from a digit
-}
-
-// A rawComma is two fields that could also be one number with a decimal comma.
-type rawComma struct {
-	line int
-	text string
 }
 
 type rawField struct {
@@ -64,47 +54,25 @@ func (s *rawScanner) nextLine() (text string, found bool) {
 	return "", false
 }
 
+// mostRawLineBytes is several times the longest record.
+const mostRawLineBytes = 4096
+
 // record returns the next line, which must be there. what says which data it is part of.
-// A field too many has moved others, and a record of another kind would go unread.
 func (s *rawScanner) record(what string) rawRecord {
 	text, found := s.nextLine()
 	if !found {
 		s.fail(s.line, fmt.Errorf("the file ends in its %s data: is it whole?", what))
 	}
 	r := rawRecord{scanner: s, line: s.line}
+	if len(text) > mostRawLineBytes {
+		r.failf("this line has over %d bytes, far more than any record: do the file's lines lack their ends?", mostRawLineBytes)
+		return r
+	}
 	r.split(text)
-	if most, known := s.mostFields[what]; known && len(r.fields) > most &&
-		slices.ContainsFunc(r.fields[most:], func(f rawField) bool { return f.text != "" }) {
-		r.failf("this line has %d fields, but one of %s data has at most %d: is there a comma for a decimal point, is REV wrong, or does the section lack its end?",
-			len(r.fields), what, most)
+	if shape := s.kinds[what]; shape != nil {
+		shape.check(r, what)
 	}
-	s.checkCommas(r, what)
 	return r
-}
-
-// checkCommas refuses "50,5" where a number may have a fraction, unless every record of that kind has all its fields.
-// A decimal comma then gives one too many. Otherwise it only moves the later fields, and nothing shows which was meant.
-func (s *rawScanner) checkCommas(r rawRecord, what string) {
-	if s.decimals[what] == nil || len(r.fields) == 0 {
-		return
-	}
-	digits := func(f rawField) bool { return !f.quoted && f.text != "" && !strings.ContainsFunc(f.text, isNoDigit) }
-	for _, i := range r.tight {
-		whole, fraction := r.field(i), r.field(i+1)
-		whole.text = strings.TrimLeft(whole.text, "+-")
-		if !digits(whole) || !digits(fraction) || !s.decimals[what](i) {
-			continue
-		}
-		if _, found := s.doubtful[what]; !found {
-			s.doubtful[what] = rawComma{r.line, r.field(i).text + "," + fraction.text}
-		}
-	}
-	endsSection := len(r.fields) == 1 && (r.begins("0") || r.begins("Q"))
-	s.short[what] = s.short[what] || !endsSection && len(r.fields) != s.mostFields[what]
-	if comma, found := s.doubtful[what]; found && s.short[what] {
-		s.fail(comma.line, fmt.Errorf("%.40s could be two fields or a number with a decimal comma, since some %s data leave out their last fields: "+
-			"write numbers with a point, or put a blank after each comma that ends a field", comma.text, what))
-	}
 }
 
 // section passes each record of a section to read, which may take further lines. A section ends

@@ -23,9 +23,13 @@ const (
 )
 
 func (p *rawParser) readTransformer(head rawRecord) {
-	t := rawTransformer{head: head, impedances: p.record("transformer impedance")}
-	for range windingCount(head) {
-		t.windings = append(t.windings, p.record("transformer winding"))
+	kinds := []string{"two-winding impedance", "transformer winding", "second winding"}
+	if windingCount(head) == 3 {
+		kinds = []string{"transformer impedance", "transformer winding", "transformer winding", "transformer winding"}
+	}
+	t := rawTransformer{head: head, impedances: p.record(kinds[0])}
+	for _, kind := range kinds[1:] {
+		t.windings = append(t.windings, p.record(kind))
 	}
 	p.transformers = append(p.transformers, t)
 }
@@ -44,10 +48,11 @@ func (p *rawParser) addTransformer(t rawTransformer) {
 		return
 	}
 	// The impedance lies between two ideal transformers, so the flow is divided by both ratios.
+	// A branch's resistance is on its To bus's side, where the second ratio scales it.
 	b, correction := p.winding(t, 0)
 	b.To, b.InService = p.bus(t.head, 1).ID, t.head.inService(xfStatus)
-	impedance := p.impedance(t, 0) * correction
-	b.ResistancePU, b.ReactancePU, b.Tap = real(impedance), imag(impedance), b.Tap*p.ratio(t, 1)
+	impedance, second := p.impedance(t, 0)*correction, p.ratio(t, 1)
+	b.ResistancePU, b.ReactancePU, b.Tap = real(impedance)*second*second, imag(impedance), b.Tap*second
 	p.addBranch(t.head, b, t.head.id(xfCircuit), t.head.text(xfName))
 }
 

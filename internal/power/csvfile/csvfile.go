@@ -27,7 +27,7 @@ type Format struct {
 	Whole  int // this many leading columns, up to mostWhole, hold whole numbers from 1
 	// FromZero names one of those that may be 0 too.
 	FromZero string
-	// Optional says that the last column is often left out, even by a file with other columns of its own.
+	// Optional says that Write leaves out the last column if no row has it.
 	Optional bool
 	// Sparse says that any of the other columns may be empty or left out, which reads as NaN, and Infinite that
 	// they may be -Inf or Inf.

@@ -2,15 +2,11 @@ package csvfile
 
 import (
 	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
-
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // delimiters are what may part a line's cells. The header shows which one a file has.
@@ -18,31 +14,6 @@ const delimiters = ",;\t|"
 
 // mostTitleLines is how many lines may come before the header.
 const mostTitleLines = 50
-
-// textOf returns a file as UTF-8, with each line ended by LF alone.
-func textOf(data []byte) []byte {
-	text, _, _ := transform.Bytes(textunicode.BOMOverride(transform.Nop), data) // bad bytes are replaced, and are no error
-	if !bytes.Contains(text, []byte("\r")) {
-		return text
-	}
-	return bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-}
-
-func newReader(text []byte, delimiter rune) *csv.Reader {
-	r := csv.NewReader(bytes.NewReader(text))
-	r.Comma, r.ReuseRecord, r.FieldsPerRecord = delimiter, true, -1
-	r.TrimLeadingSpace = delimiter != '\t' // which would swallow empty cells
-	return r
-}
-
-// cellsOf splits one line. One that is not CSV has no cells.
-func cellsOf(line []byte, delimiter rune) []string {
-	cells, err := newReader(line, delimiter).Read()
-	if err != nil {
-		return nil
-	}
-	return cells
-}
 
 func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
 
@@ -72,9 +43,10 @@ type layout struct {
 	columns   []string // the format's
 	delimiter rune
 	headings  []string // the file's, folded
+	named     int      // how many of those there are, but for empty ones at the end
 	at        []int    // each column's place among the headings, or -1 if it is left out
 	headLines int      // how many lines come before the rows
-	body      []byte
+	body      []byte   // the rows, once screened
 }
 
 // A lineError is a fault in one line of a file.
@@ -89,13 +61,17 @@ func (f Format) layoutOf(text []byte) (*layout, *lineError) {
 	best, mostFound := &layout{}, 0
 	for line := range bytes.Lines(text) {
 		lines = append(lines, line)
+		if len(line) > mostRowBytes {
+			return nil, &lineError{len(lines), errTooWide}
+		}
 		for _, delimiter := range delimiters {
 			l := f.headedBy(cellsOf(line, delimiter), delimiter)
 			if found := l.found(); found > mostFound {
 				best, mostFound, l.headLines = l, found, len(lines)
 			}
 		}
-		if mostFound > f.Whole || len(lines) > mostTitleLines {
+		complete := mostFound > f.Whole && !slices.Contains(best.at[:f.Whole], -1)
+		if complete || len(lines) > mostTitleLines {
 			break
 		}
 	}
@@ -117,13 +93,18 @@ func (f Format) layoutOf(text []byte) (*layout, *lineError) {
 			return nil, &lineError{i + 1, fmt.Errorf("this row comes before the header, which is on line %d: put the header first", best.headLines)}
 		}
 	}
-	return best, nil
+	var fault *lineError
+	best.body, fault = screen(best.body, best.headLines)
+	return best, fault
 }
 
 func (f Format) headedBy(cells []string, delimiter rune) *layout {
 	l := &layout{Format: f, columns: f.columns(), delimiter: delimiter}
-	for _, cell := range cells {
+	for at, cell := range cells {
 		l.headings = append(l.headings, fold(cell))
+		if l.headings[at] != "" {
+			l.named = at + 1
+		}
 	}
 	for _, column := range l.columns {
 		l.at = append(l.at, slices.Index(l.headings, fold(column)))
@@ -141,8 +122,12 @@ func (l *layout) found() (n int) {
 	return n
 }
 
-// byPosition takes the columns in the format's order, under any first line that does not begin with a number.
+// byPosition takes the columns in the format's order, under any first line that is no row.
 func (f Format) byPosition(text []byte) (*layout, *lineError) {
+	text, fault := screen(text, 0)
+	if fault != nil {
+		return nil, fault
+	}
 	l := f.headedBy(f.columns(), ',')
 	l.body = bytes.TrimLeft(text, " \t\n")
 	l.headLines = bytes.Count(text[:len(text)-len(l.body)], []byte("\n"))
@@ -151,7 +136,7 @@ func (f Format) byPosition(text []byte) (*layout, *lineError) {
 		l.delimiter = rune(first[i])
 	}
 	cells := cellsOf(first, l.delimiter)
-	if len(cells) == 0 || strings.ContainsAny(cells[0], "0123456789") {
+	if len(cells) == 0 || strings.ContainsAny(cells[0], "0123456789") || slices.ContainsFunc(cells, isNumber) {
 		return l, nil
 	}
 	l.body, l.headLines = rest, l.headLines+1
@@ -163,57 +148,57 @@ func (f Format) byPosition(text []byte) (*layout, *lineError) {
 	return l, nil
 }
 
-// checkHeadings lets a column be left out only if it may be empty, and no other heading could have been meant for it.
-func (l *layout) checkHeadings() error {
-	var others []string
+// others lists the places of the file's own columns.
+func (l *layout) others() (places []int) {
 	for at, heading := range l.headings {
-		switch first := slices.Index(l.headings, heading); {
-		case heading == "" || slices.Contains(l.at, at):
-		case slices.Contains(l.at, first):
-			return fmt.Errorf("the header has %s twice", l.columns[slices.Index(l.at, first)])
-		default:
-			others = append(others, heading)
+		if heading != "" && !slices.Contains(l.at, at) {
+			places = append(places, at)
 		}
 	}
+	return places
+}
+
+// checkHeadings lets a column be left out only if it may be empty, and no other heading has its name.
+func (l *layout) checkHeadings() error {
+	others := l.others()
 	for i, column := range l.columns {
-		optional := l.Optional && i == len(l.columns)-1
-		alike := slices.IndexFunc(others, func(heading string) bool { return resembles(heading, fold(column)) })
-		switch {
-		case l.at[i] >= 0:
-		case alike >= 0:
-			return fmt.Errorf("the column %.40q would not be read: call it %s, or something quite different", others[alike], column)
-		case optional:
-		case i < l.Whole || !l.Sparse || len(others) > 0 || l.found() == l.Whole:
+		name, lacking := fold(column), l.at[i] < 0
+		for _, at := range others {
+			if l.headings[at] == name {
+				return fmt.Errorf("the header has %s twice", column)
+			}
+			if lacking && l.mayLack(i) && strings.Contains(l.headings[at], name) {
+				return l.couldBe(at, column)
+			}
+		}
+		if lacking && !l.mayLack(i) {
 			return fmt.Errorf("the header lacks the column %s: it needs %s, in any order", column, l.Header)
 		}
 	}
 	return nil
 }
 
-// otherWords are what else people call a column that may be left out.
-var otherWords = map[string][]string{"status": strings.Fields("state on online onoff on/off in inservice service enabled active available committed")}
+// mayLack reports whether column i may be empty, and the file has some other in which to say something.
+func (l *layout) mayLack(i int) bool { return l.Sparse && i >= l.Whole && l.found() > l.Whole }
 
-// resembles reports whether a heading may have been meant for a column.
-func resembles(heading, column string) bool {
-	const shortest = 4 // a name that is shorter is one letter from many others
-	if len(column) < shortest || len(heading) < shortest {
-		return slices.Contains(otherWords[column], heading)
-	}
-	return isMisspelt(heading, column) || strings.Contains(heading, column) || strings.HasPrefix(column, heading) || slices.Contains(otherWords[column], heading)
-}
-
-// couldBeRow tells data, which must not be lost, from a title.
+// couldBeRow tells data, which must not be lost, from a title such as "Loads, March 1, 2027".
+// A row has a number or a known word in the format's first column.
 func (l *layout) couldBeRow(cells []string) bool {
-	return filled(cells) > 1 && slices.ContainsFunc(l.at, func(at int) bool { return at >= 0 && at < len(cells) && isNumber(cells[at]) })
+	at := l.at[0]
+	if filled(cells) < 2 || at > 0 && len(cells) <= slices.Max(l.at) {
+		return false
+	}
+	if find := l.words[l.columns[0]]; find != nil && !isNumber(cells[at]) {
+		_, err := find(strings.TrimSpace(cells[at]))
+		return err == nil
+	}
+	return isNumber(cells[at])
 }
 
 // checkWidth sees that no cell of a row has moved into another's column, as a decimal comma makes it do.
 // Empty cells at the end of a row or of the header, with which spreadsheets pad them, do not count.
 func (l *layout) checkWidth(cells []string) error {
-	named := len(l.headings)
-	for l.headings[named-1] == "" {
-		named--
-	}
+	named := l.named
 	if len(cells) < named {
 		return fmt.Errorf("this line has %d values, but the header has %d: is it cut short?", len(cells), named)
 	}

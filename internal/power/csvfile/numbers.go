@@ -54,9 +54,9 @@ func (d *decimals) parse(text, column string, line int) (float64, error) {
 	return strconv.ParseFloat(plain, 64)
 }
 
-// check is for the end of a file. Where commas are decimal marks, spreadsheets part cells with semicolons.
+// check is for the end of a file. Where commas are decimal marks, something else parts the cells.
 func (d *decimals) check(delimiter rune) *lineError {
-	pointIsSure := !d.comma.shown && (d.point.shown || delimiter != ';')
+	pointIsSure := !d.comma.shown && (d.point.shown || delimiter == ',')
 	commaIsSure := !d.point.shown && d.comma.shown
 	switch {
 	case d.point.doubtful != nil && !pointIsSure:

@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -24,13 +25,12 @@ func (l *layout) eachRow(take func(cells []string, line int) error) *lineError {
 		}
 		line, _ := r.FieldPos(0)
 		line += l.headLines
-		switch n := filled(cells); {
-		case n == 0:
+		switch {
+		case filled(cells) == 0, isSavedComment(cells):
 		case ended:
 			err = errors.New(`nothing may follow the line "end"`)
 		case l.isEndRow(cells):
 			ended = true
-		case n == 1 && strings.HasPrefix(cells[0], "# "): // with the blank, it is not a spreadsheet's #N/A
 		default:
 			err = l.checkWidth(cells)
 			if err == nil {
@@ -63,17 +63,20 @@ func (l *layout) parse(add func(row []float64) error) *lineError {
 	for _, column := range l.columns {
 		r.finders = append(r.finders, l.words[column])
 	}
+	unread := l.watchUnread()
 	fault := l.eachRow(func(cells []string, line int) error {
+		unread.see(cells, line)
 		if err := r.read(cells, line); err != nil {
 			return err
 		}
 		return add(r.row)
 	})
 	// A doubtful number may be why its own row was refused.
-	if doubt := r.decimals.check(l.delimiter); fault == nil || doubt != nil && doubt.line == fault.line {
+	doubt := r.decimals.check(l.delimiter)
+	if fault != nil && doubt != nil && doubt.line == fault.line {
 		return doubt
 	}
-	return fault
+	return cmp.Or(fault, doubt, unread.check())
 }
 
 func (r *rowReader) read(cells []string, line int) (err error) {

@@ -30,14 +30,25 @@ func (l *layout) isEndRow(cells []string) bool {
 // Ended reports whether a file's last row is the word "end", which shows that it was not cut off between two rows.
 func (f Format) Ended(data []byte) bool {
 	text := textOf(data)
-	start := bytes.LastIndexByte(bytes.TrimRight(text, padding), '\n') + 1
-	last, _, hasLineBreak := bytes.Cut(text[start:], []byte("\n"))
+	last, hasLineBreak := lastLine(text)
 	if hasLineBreak && isEnd(string(bytes.Trim(last, padding))) {
 		return true
 	}
 	// With no line break, "end" in any other column could be a row that was cut off in a name, such as Endicott.
 	l, fault := f.layoutOf(text)
 	return fault == nil && l.endsInFirstColumn(cellsOf(last, l.delimiter))
+}
+
+// lastLine returns the last line that is neither empty nor a comment.
+func lastLine(text []byte) (line []byte, hasLineBreak bool) {
+	for {
+		start := bytes.LastIndexByte(bytes.TrimRight(text, padding), '\n') + 1
+		line, _, hasLineBreak = bytes.Cut(text[start:], []byte("\n"))
+		if !isComment(line) {
+			return line, hasLineBreak
+		}
+		text = text[:start]
+	}
 }
 
 // CheckWhole sees that a file which its writer left in the middle of a number is not read.

@@ -1,0 +1,106 @@
+package csvfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A file may have columns of its own, and may leave out those of its format that may be empty. If it does
+// both, one of its own could be meant for one that is left out, under any heading. Its values show whether it could.
+
+// statusColumn is the one column that holds no quantity.
+const statusColumn = "status"
+
+var (
+	// likeStatus matches the ways in which people write on and off, once folded.
+	likeStatus = regexp.MustCompile(`^([01]([.,]0+)?|[xyntf]|yes|no|true|false|n/?a|up|down|open|closed|` +
+		`(on|off)(line)?|(in|out|outof)(service)?|(un)?(available|blocked)|(in)?active|(en|dis)abled|` +
+		`running|stopped|tripped|outage|maintenance)$`)
+	// likeQuantity matches a number with any sign or unit around it.
+	likeQuantity = regexp.MustCompile(`(?i)^\PL*(\d|inf(inity)?$)`)
+	// spreadsheetError matches what a spreadsheet puts for a formula that fails.
+	spreadsheetError = regexp.MustCompile(`^#(N/A|[A-Z/0]+[!?])$`)
+)
+
+// An unreadColumn is what the rows so far have had in one of the file's own columns.
+type unreadColumn struct {
+	at                                     int
+	hasQuantity, hasStatus, hasOtherValues bool
+}
+
+// An unread watches the cells that are not read, for any that could have been meant to change the inputs.
+type unread struct {
+	*layout
+	lacksStatus     bool
+	lackingQuantity string // the first such column, if any
+	watched         []unreadColumn
+
+	markedLine  int // of the first row whose own first cell begins with #
+	hasUnmarked bool
+}
+
+func (l *layout) watchUnread() *unread {
+	u := &unread{layout: l}
+	for i, column := range slices.Backward(l.columns) {
+		switch {
+		case l.at[i] >= 0:
+		case column == statusColumn:
+			u.lacksStatus = true
+		default:
+			u.lackingQuantity = column
+		}
+	}
+	if l.found() < len(l.columns) {
+		for _, at := range l.others() {
+			u.watched = append(u.watched, unreadColumn{at: at})
+		}
+	}
+	return u
+}
+
+// see takes a row that is as wide as the header.
+func (u *unread) see(cells []string, line int) {
+	for i := range u.watched {
+		c := &u.watched[i]
+		text := strings.TrimSpace(cells[c.at])
+		c.hasQuantity = c.hasQuantity || likeQuantity.MatchString(text)
+		switch word := fold(text); {
+		case word == "":
+		case likeStatus.MatchString(word):
+			c.hasStatus = true
+		default:
+			c.hasOtherValues = true
+		}
+	}
+	switch first := strings.TrimSpace(cells[0]); {
+	case slices.Contains(u.at, 0):
+	case !strings.HasPrefix(first, "#") || spreadsheetError.MatchString(first):
+		u.hasUnmarked = true
+	case u.markedLine == 0:
+		u.markedLine = line
+	}
+}
+
+// check is for the end of a file.
+func (u *unread) check() *lineError {
+	for _, c := range u.watched {
+		switch {
+		case u.lacksStatus && c.hasStatus && !c.hasOtherValues:
+			return &lineError{u.headLines, u.couldBe(c.at, statusColumn)}
+		case u.lackingQuantity != "" && c.hasQuantity:
+			return &lineError{u.headLines, u.couldBe(c.at, u.lackingQuantity)}
+		}
+	}
+	if u.markedLine > 0 && u.hasUnmarked {
+		return &lineError{u.markedLine, fmt.Errorf("this could be a row or a comment: remove the #, or begin with %q", commentMark)}
+	}
+	return nil
+}
+
+// couldBe is the error for a column of the file's own that may be meant for one which the file leaves out.
+func (l *layout) couldBe(at int, column string) error {
+	return fmt.Errorf("the column %.40q would not be read: call it %s, or else add a column %[2]s, which may be empty",
+		l.headings[at], column)
+}
