@@ -22,9 +22,10 @@
 //	loss.go      a vault that is older than the region's last saved part
 //	read.go      reading back, and archive.go: of intervals long past
 //
-// bounds.go and rejected.go hold inputs to what the operator thinks plausible. numbers.go, gateways.go and
-// takeover.go see that inputs still mean what they did when the region's file changes, and outlook.go holds
-// the next file until then. offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
+// bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the
+// region's next file until its time. refit.go sees that inputs then still mean what they did, by numbers.go, course.go,
+// claims.go, gateways.go and takeover.go, and inforce.go leaves out those that do not.
+// offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
 // operator should look at.
 package inputs
 

@@ -1,10 +1,7 @@
 package inputs
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -39,59 +36,21 @@ func gatewaysOf(r *grid.Region) gateways {
 	return all
 }
 
-// checkGateways sees that no gateway keeps a load from under another model, and stores the new one. A request that only
-// repeated the old model's figure gives way to the new model's. Nobody but the operator can say what takes the place of
-// any other.
-func (s *Store) checkGateways() error {
-	var was gateways
-	s.noted(outsideKey, &was)
-	known := s.notes[outsideKey] != nil // a new store names no model, and nor does one of an earlier program
-	is := gatewaysOf(s.base)
-	encoded, _ := json.Marshal(is)
-	if bytes.Equal(encoded, s.notes[outsideKey]) {
-		return nil
+// meaningOf tells a gateway from an ordinary bus, and from a gateway under another model.
+func (g gateways) meaningOf(bus int) meaning {
+	if mw, isGateway := g.LoadsMW[bus]; isGateway {
+		return meaning{Kind: g.Model, ModelMW: &mw}
 	}
-	stale := func(bus int) bool { // loads for a bus that has left are passed over, but it may return
-		_, wasGateway := was.LoadsMW[bus]
-		_, isGateway := is.LoadsMW[bus]
-		return known && (wasGateway || isGateway) && was.Model != is.Model
+	return meaning{}
+}
+
+// givesWay reports whether a request's load lapses under another model. Nobody but the operator can say what takes the
+// place of one that does not.
+func givesWay(l grid.Load, was *meaning, to *stage) bool {
+	if was.ModelMW == nil { // the load of an ordinary bus passes to the network outside, once the pool has enrolled that
+		return !to.standIn
 	}
-	refuse := func(interval uint64, bus int) error {
-		return fmt.Errorf("the agent holds a load of interval %d for bus %d, a gateway, but the model of the "+
-			"networks outside the pool has changed since: "+
-			"%s", interval, bus, discardAdvice)
-	}
-	if !known {
-		if err := s.checkUnnamedModel(is); err != nil {
-			return err
-		}
-	}
-	for n, buses := range s.filedBuses() {
-		if i := slices.IndexFunc(buses, stale); i >= 0 {
-			return refuse(n, buses[i])
-		}
-	}
-	next := maps.Clone(s.given)
-	for n, g := range s.given {
-		for _, l := range g.Loads {
-			// The load of an ordinary bus that has become a gateway has passed to the network outside, and gives way
-			// too. That cannot be undone, so it waits until the pool has enrolled the model.
-			switch modelMW, wasGateway := was.LoadsMW[l.Bus]; {
-			case !stale(l.Bus):
-			case !wasGateway && !s.rules.enrols(is.Model):
-				return fmt.Errorf("the agent holds a load of interval %d for bus %d, which the region's file would "+
-					"drop, but the pool has not enrolled that file's model of the networks outside it: "+
-					"put the old region.json back until the amendment is made, or if it has been, give this folder "+
-					"the new pool.json with 'tieline pool confirm'", n, l.Bus)
-			case wasGateway && math.Abs(l.MW-modelMW) > repeatMW:
-				return refuse(n, l.Bus)
-			}
-		}
-		next[n] = newGiven(withoutLoads(g.Inputs, stale), g.Aside)
-	}
-	s.given = next
-	s.note(outsideKey, is)
-	return nil
+	return math.Abs(l.MW-*was.ModelMW) <= repeatMW // it only repeated the old model's figure
 }
 
 // filedBuses lists, by interval, the buses for which the files have a load.
@@ -105,16 +64,14 @@ func (c *contents) filedBuses() map[uint64][]int {
 	return buses
 }
 
-// enrols reports whether the region's newest enrolment has a model, or the inputs are for no pool.
-func (r *Rules) enrols(model string) bool {
-	return len(r.Enrolments) == 0 || r.Enrolments[len(r.Enrolments)-1].OutsideModel == model
-}
-
 // checkUnnamedModel is for an earlier program's store, which names no model. If the region has never enrolled another
 // than it has now, its loads were given under that. Otherwise nobody can tell, and only the operator can say what they
 // are to be.
-func (s *Store) checkUnnamedModel(is gateways) error {
-	territory := pool.TerritoryOf(s.base)
+func (s *Store) checkUnnamedModel() error {
+	if s.notes[outsideKey] != nil {
+		return nil
+	}
+	is, territory := gatewaysOf(s.base), pool.TerritoryOf(s.base)
 	links := equivalentsOf(&territory)
 	changed, hadGateways := false, false
 	for _, m := range s.rules.Enrolments {

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,9 +22,16 @@ type list struct {
 	perID  int
 	about  func(in *grid.Inputs, entry int) string
 	copy   func(to, from *grid.Inputs)
-	drop   func(in *grid.Inputs, ids []int)
 	encode func(*grid.Inputs) []byte
 	decode func(into *grid.Inputs, encoded []byte) error
+
+	// An entry's topic is a number for each of the nouns.
+	nouns  []string
+	topics func(*grid.Inputs) [][2]int
+	keep   func(in *grid.Inputs, wanted func(topic [2]int) bool)
+	join   func(to, from *grid.Inputs)
+	// has reports whether some inputs have an entry that is equal to one of others'.
+	has func(in, others *grid.Inputs, entry int) bool
 }
 
 const listCount = schedule.FileCount
@@ -60,13 +68,15 @@ var lists = [listCount]list{
 	listOf("links", "link", codeLinkSetting,
 		func(in *grid.Inputs) *[]grid.LinkSetting { return &in.Links },
 		func(s grid.LinkSetting) int { return s.Link }),
-	listOf("reserves", "generator", codeReserveSetting,
+	listAbout("reserves", "generator", codeReserveSetting,
 		func(in *grid.Inputs) *[]grid.ReserveSetting { return &in.Reserves },
 		func(s grid.ReserveSetting) int { return s.Gen },
+		[]string{"generator", "product"}, func(s grid.ReserveSetting) [2]int { return [2]int{s.Gen, s.Product} },
 	).several(grid.MaxProducts, func(in *grid.Inputs, i int) string { return fmt.Sprintf("'s product %d", in.Reserves[i].Product) }),
-	listOf("obligations", "region", codeObligationSetting,
+	listAbout("obligations", "region", codeObligationSetting,
 		func(in *grid.Inputs) *[]grid.ObligationSetting { return &in.Obligations },
 		func(s grid.ObligationSetting) int { return s.Region },
+		[]string{"zone", "product"}, func(s grid.ObligationSetting) [2]int { return [2]int{s.Zone, s.Product} },
 	).several(grid.MaxRequirements, func(in *grid.Inputs, i int) string { return fmt.Sprintf("'s %v", in.Obligations[i].Requirement) }),
 	listOf("flows", "branch", codeFlow,
 		func(in *grid.Inputs) *[]grid.Flow { return &in.Flows },
@@ -74,6 +84,13 @@ var lists = [listCount]list{
 }
 
 func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int) list {
+	return listAbout(name, noun, code, field, id, []string{noun}, func(entry T) [2]int { return [2]int{id(entry)} })
+}
+
+// listAbout is listOf for entries that are each about several things.
+func listAbout[T any](name, noun string, code func(*wire.Coder, *T), field func(*grid.Inputs) *[]T, id func(T) int,
+	nouns []string, topic func(T) [2]int) list {
+	encoded := func(entry T) []byte { return wire.Encode(pool.Fields(func(c *wire.Coder) { code(c, &entry) })) }
 	value := func(in *grid.Inputs) wire.Value {
 		return pool.Fields(func(c *wire.Coder) { wire.Each(c, field(in), grid.MaxID, code) })
 	}
@@ -82,8 +99,20 @@ func listOf[T any](name, noun string, code func(*wire.Coder, *T), field func(*gr
 		perID: 1, about: func(*grid.Inputs, int) string { return "" },
 		stated: func(in *grid.Inputs) bool { return *field(in) != nil },
 		copy:   func(to, from *grid.Inputs) { *field(to) = *field(from) },
-		drop: func(in *grid.Inputs, ids []int) {
-			*field(in) = slices.DeleteFunc(slices.Clone(*field(in)), func(entry T) bool { return slices.Contains(ids, id(entry)) })
+		nouns:  nouns,
+		topics: func(in *grid.Inputs) (all [][2]int) {
+			for _, entry := range *field(in) {
+				all = append(all, topic(entry))
+			}
+			return all
+		},
+		keep: func(in *grid.Inputs, wanted func([2]int) bool) {
+			*field(in) = slices.DeleteFunc(slices.Clone(*field(in)), func(entry T) bool { return !wanted(topic(entry)) })
+		},
+		join: func(to, from *grid.Inputs) { *field(to) = append(slices.Clip(*field(to)), *field(from)...) },
+		has: func(in, others *grid.Inputs, entry int) bool {
+			other := (*field(others))[entry]
+			return slices.ContainsFunc(*field(in), func(e T) bool { return topic(e) == topic(other) && bytes.Equal(encoded(e), encoded(other)) })
 		},
 		ids: func(in *grid.Inputs) (ids []int) {
 			for _, entry := range *field(in) {

@@ -2,7 +2,6 @@ package inputs
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -10,25 +9,58 @@ import (
 
 // Inputs are kept under the numbers of their equipment. A case that is cut again can give a number to
 // something else: a new row moves all that follow it, and a new circuit can hash as an old one does.
-// A planned outage would then open another line. So the store says what each number stood for.
+// A planned outage would then open another line. So the store says what each number stands for.
 
-const numberingKey = "numbering"
-
-// A numbering says what each number stands for, by a list's noun and then by number.
-type numbering map[string]map[int]equipment
-
-type equipment struct {
-	Buses [2]int `json:"at"`
-	Name  string `json:"name,omitempty"`
+// A subject is a number that an input can be about.
+type subject struct {
+	noun string
+	id   int
 }
 
-func numberingOf(r *grid.Region) numbering {
-	gens, branches := map[int]equipment{}, map[int]equipment{}
+func (s subject) String() string { return fmt.Sprint(s.noun, " ", s.id) }
+
+// isMarkets reports whether the pool's settings define the subject, and not the region's file.
+func (s subject) isMarkets() bool { return s.noun == "product" || s.noun == "zone" }
+
+// A meaning tells what a number stands for from other things of its kind.
+type meaning struct {
+	// Name is empty unless it is unique. What people do not name is called after its At.
+	Name string `json:"name,omitempty"`
+	// At has the buses of equipment, the branches of an interface, the generators of a zone, or a product's seconds.
+	At []int `json:"at,omitempty"`
+	// Kind is a gateway's model of the outside, or a product's direction. Nothing keeps its identity without it.
+	Kind string `json:"kind,omitempty"`
+	// ModelMW is the load that the model gives a gateway.
+	ModelMW *float64 `json:"model_mw,omitempty"`
+}
+
+// A numbering says what each number stands for, by noun and then by number.
+type numbering map[string]map[int]*meaning
+
+func (n numbering) of(s subject) *meaning { return n[s.noun][s.id] }
+
+func (n numbering) add(noun string, id int, m meaning) {
+	if n[noun] == nil {
+		n[noun] = map[int]*meaning{}
+	}
+	n[noun][id] = &m
+}
+
+// numberingOf has all that a region's file defines.
+func numberingOf(r *grid.Region) numbering { return numberingUnder(r, grid.ReserveRules{}) }
+
+// numberingUnder has the market's products and zones too.
+func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
+	n, gateways := numbering{}, gatewaysOf(r)
+	unnamed := func(at ...int) meaning { return meaning{Name: fmt.Sprint(at), At: at} }
+	for _, b := range r.Buses {
+		n.add("bus", b.ID, gateways.meaningOf(b.ID))
+	}
 	for _, g := range r.Gens {
-		gens[g.ID] = equipment{[2]int{g.Bus}, r.Names.Gens.Of(g.ID)}
+		n.add("generator", g.ID, meaning{Name: r.Names.Gens.Of(g.ID), At: []int{g.Bus}})
 	}
 	addBranch := func(b grid.Branch) {
-		branches[b.ID] = equipment{[2]int{min(b.From, b.To), max(b.From, b.To)}, r.Names.Branches.Of(b.ID)}
+		n.add("branch", b.ID, meaning{Name: r.Names.Branches.Of(b.ID), At: []int{min(b.From, b.To), max(b.From, b.To)}})
 	}
 	for _, line := range r.Lines {
 		addBranch(line)
@@ -36,63 +68,87 @@ func numberingOf(r *grid.Region) numbering {
 	for _, tie := range r.Ties {
 		addBranch(tie.Branch)
 	}
-	return numbering{"generator": gens, "branch": branches}
+	for _, l := range r.Links {
+		n.add("link", l.ID, unnamed(l.From, l.To))
+	}
+	for _, f := range r.Interfaces {
+		n.add("interface", f.ID, unnamed(f.Branches...))
+	}
+	for _, o := range r.Outside {
+		n.add("network", o.ID, meaning{})
+	}
+	for i, p := range market.Products {
+		n.add("product", i+1, meaning{Name: p.Name, At: []int{int(60 * p.Minutes)}, Kind: p.Direction})
+	}
+	for i, gens := range market.Zones {
+		n.add("zone", i+1, unnamed(gens...))
+	}
+	n.dropSharedNames()
+	return n
 }
 
-// reassigned returns the numbers that now stand for something else. Equipment may be renamed where it
-// is, or be moved under its name, or leave the region: inputs for what has left are passed over.
-func reassigned(was, is map[int]equipment) map[int]bool {
-	named := map[string]bool{}
-	for _, e := range is {
-		named[e.Name] = e.Name != ""
-	}
-	changed := map[int]bool{}
-	for id, old := range was {
-		if now, inUse := is[id]; old.Name == "" || now.Name != old.Name {
-			changed[id] = named[old.Name] || inUse && now.Buses != old.Buses
+func (n numbering) dropSharedNames() {
+	for _, numbers := range n {
+		uses := map[string]int{}
+		for _, m := range numbers {
+			uses[m.Name]++
+		}
+		for _, m := range numbers {
+			if uses[m.Name] > 1 {
+				m.Name = ""
+			}
 		}
 	}
-	maps.DeleteFunc(changed, func(_ int, is bool) bool { return !is })
-	return changed
 }
 
-// checkNumbering sees that the inputs which were restored still mean what they did, and stores the new numbering.
-func (s *Store) checkNumbering() error {
-	var was numbering
-	s.noted(numberingKey, &was) // a new store has none
-	is := numberingOf(s.base)
-	for i, l := range lists {
-		changed := reassigned(was[l.noun], is[l.noun])
-		if len(changed) == 0 {
-			continue
-		}
-		isChanged := func(id int) bool { return changed[id] }
-		held := map[string][]int{"in " + l.name + ".csv": s.sources[l.name].Numbered}
-		for n, g := range s.given {
-			held[fmt.Sprint("of interval ", n)] = l.ids(&g.Inputs)
-		}
-		for where, ids := range held {
-			if at := slices.IndexFunc(ids, isChanged); at >= 0 {
-				return fmt.Errorf("the agent holds %s %s for %s %d, but the region's file no longer gives "+
-					"that number to the "+
-					"same equipment: keep the old numbers, or %s", l.name, where, l.noun, ids[at], discardAdvice)
-			}
-		}
-		for _, rows := range s.filed {
-			// The file has a name there, which now leads elsewhere.
-			if slices.ContainsFunc(l.ids(&rows.Inputs), isChanged) {
-				s.unread(i)
-				break
-			}
+// A fate is what has become of something, and of its number. The later ones are the graver.
+type fate int
+
+const (
+	stays      fate = iota
+	gone            // its number is not in use
+	replaced        // its number stands for something else
+	renumbered      // it has another number
+)
+
+// fateOf says what a numbering makes of what a subject stood for. If that is not known, was is nil.
+func (n numbering) fateOf(s subject, was *meaning) fate {
+	is := n.of(s)
+	switch {
+	case was == nil && (is != nil || s.isMarkets()): // reserves may be given before the pool has any
+		return stays
+	case was != nil && n.hasElsewhere(s, was):
+		return renumbered
+	case is == nil:
+		return gone
+	case isSame(s.noun, was, is):
+		return stays
+	}
+	return replaced
+}
+
+func (n numbering) hasElsewhere(s subject, was *meaning) bool {
+	if is := n.of(s); was.Name == "" || is != nil && is.Name == was.Name {
+		return false
+	}
+	for _, m := range n[s.noun] {
+		if m.Name == was.Name && m.Kind == was.Kind {
+			return true
 		}
 	}
-	for noun, numbers := range was { // inputs for equipment that has left are still held
-		for id, old := range numbers {
-			if _, inUse := is[noun][id]; !inUse {
-				is[noun][id] = old
-			}
-		}
+	return false
+}
+
+// isSame lets something be renamed where it is, or be moved under its name.
+func isSame(noun string, was, is *meaning) bool {
+	switch {
+	case was.Kind != is.Kind:
+		return false
+	case was.Name == is.Name && (was.Name != "" || noun == "product"):
+		return true
+	case noun == "interface", noun == "zone": // they may be redrawn, and may have nothing in them
+		shared := slices.ContainsFunc(was.At, func(id int) bool { return slices.Contains(is.At, id) })
+		return shared || len(was.At) == 0 || len(is.At) == 0
 	}
-	s.note(numberingKey, is)
-	return nil
+	return slices.Equal(was.At, is.At)
 }

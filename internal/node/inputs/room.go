@@ -75,10 +75,38 @@ func (s *Store) prune() bool {
 	}
 	last := s.lastBid()
 	s.pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
-	dropOverruled(s.given, by)
+	s.dropSpent(by)
 	maps.DeleteFunc(s.bids, func(n uint64, b *bid) bool { return n <= by && n != s.saved.Covered && b != last })
 	s.dropNetworks()
 	return true
+}
+
+// dropSpent drops the requests' inputs, up to an interval, that can never count again. It modifies c.given.
+func (c *contents) dropSpent(by uint64) {
+	if c.notes[givenClaimsKey] == nil {
+		dropOverruled(c.given, by)
+		return
+	}
+	// An input for something that has yet to come overrules no other with its number, and none overrules it.
+	held, waiting := c.claims(givenClaimsKey), map[uint64]given{}
+	for n, g := range c.given {
+		having := func(wanted ...standing) given {
+			return newGiven(sift(g.Inputs, func(t topic) bool { return slices.Contains(wanted, held.of(t, n).Standing) }), g.Aside)
+		}
+		if n <= by {
+			c.given[n], waiting[n] = having(counts, away), having(early)
+		}
+	}
+	dropOverruled(c.given, by)
+	for n, g := range waiting {
+		if all := c.given[n].Inputs; countEntries(g.Inputs) > 0 {
+			for _, l := range lists {
+				l.join(&all, &g.Inputs)
+			}
+			c.given[n] = newGiven(all, g.Aside)
+		}
+	}
+	c.claimGiven(0, grid.Inputs{})
 }
 
 // dropOverruled drops the changes that later ones, up to interval by, have overruled. So

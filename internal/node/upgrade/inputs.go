@@ -155,7 +155,7 @@ func readFiles(stored map[string][]byte, region *grid.Region) inputs.Files {
 			contents[name] = text
 		}
 	}
-	files := spool.Parse(contents, region, pool.Settings{}) // no earlier format took times
+	files := spool.Parse(contents, schedule.Always(region), pool.Settings{}) // no earlier format took times
 	for list, source := range files.Sources {
 		source.Unread = files.Err != nil
 		files.Sources[list] = source

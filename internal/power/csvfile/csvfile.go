@@ -41,27 +41,42 @@ type Format struct {
 	words map[string]finder
 }
 
-type finder func(text string) (float64, error)
+// A finder reads a word, given the values that come before it in its row.
+type finder func(text string, before []float64) (float64, error)
 
 func (f Format) columns() []string { return strings.Split(f.Header, ",") }
 
 // WithWords returns f with a column whose cells may be words, for which find gives the numbers.
 func WithWords[T int | uint64](f Format, column string, find func(text string) (T, error)) Format {
-	words := map[string]finder{}
-	maps.Copy(words, f.words)
-	words[column] = func(text string) (float64, error) {
+	return f.withFinder(column, func(text string, _ []float64) (float64, error) {
 		n, err := find(text)
 		return float64(n), err
-	}
+	})
+}
+
+func (f Format) withFinder(column string, find finder) Format {
+	words := map[string]finder{}
+	maps.Copy(words, f.words)
+	words[column] = find
 	f.words = words
 	return f
 }
 
 // Naming returns f with the names that its columns bus, gen and branch may hold.
 func (f Format) Naming(names *grid.Directory) Format {
-	f = WithWords(f, "bus", names.Bus.Find)
-	f = WithWords(f, "gen", names.Gen.Find)
-	return WithWords(f, "branch", names.Branch.Find)
+	return f.NamingByRow(func([]float64) *grid.Directory { return names })
+}
+
+// NamingByRow is Naming for names that depend on the values before them in their row.
+func (f Format) NamingByRow(names func(before []float64) *grid.Directory) Format {
+	for i, column := range []string{"bus", "gen", "branch"} {
+		f = f.withFinder(column, func(text string, before []float64) (float64, error) {
+			d := names(before)
+			id, err := [...]grid.Index{d.Bus, d.Gen, d.Branch}[i].Find(text)
+			return float64(id), err
+		})
+	}
+	return f
 }
 
 // ReadOptional passes each row of the folder's file, if it has one, to add.

@@ -189,7 +189,7 @@ func (l *layout) couldBeRow(cells []string) bool {
 		return false
 	}
 	if find := l.words[l.columns[0]]; find != nil && !isNumber(cells[at]) {
-		_, err := find(strings.TrimSpace(cells[at]))
+		_, err := find(strings.TrimSpace(cells[at]), nil)
 		return err == nil
 	}
 	return isNumber(cells[at])

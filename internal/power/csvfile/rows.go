@@ -115,7 +115,7 @@ func (r *rowReader) value(i int, text string, line int) (v float64, err error) {
 	case text == "" && (r.at[i] < 0 || r.Sparse && i >= r.Whole):
 		return math.NaN(), nil
 	case text != "" && find != nil && !isDigits(text) && !isNumber(text):
-		v, err = find(text)
+		v, err = find(text, r.row[:i])
 		if err != nil {
 			return 0, err
 		}

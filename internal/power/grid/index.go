@@ -3,6 +3,7 @@ package grid
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"strings"
 )
 
@@ -19,6 +20,16 @@ type Directory struct{ Bus, Gen, Branch Index }
 // Directory indexes the names.
 func (n *Names) Directory() *Directory {
 	return &Directory{n.Buses.index("bus"), n.Gens.index("generator"), n.Branches.index("branch")}
+}
+
+// OrElse returns a directory that looks in another for a name which is not in this one.
+func (d *Directory) OrElse(other *Directory) *Directory {
+	both := func(first, second Index) Index {
+		numbers := maps.Clone(second.numbers)
+		maps.Copy(numbers, first.numbers)
+		return Index{first.kind, numbers}
+	}
+	return &Directory{both(d.Bus, other.Bus), both(d.Gen, other.Gen), both(d.Branch, other.Branch)}
 }
 
 func (l NameList) index(kind string) Index {

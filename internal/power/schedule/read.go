@@ -48,7 +48,7 @@ func Files() (names []string) {
 // Parse reads one region's own files, given by name; one that is missing is nil.
 // Every row must be valid, and about that region's equipment.
 func Parse(files map[string][]byte, region *grid.Region) (*Schedule, error) {
-	return newSchedule(equipmentOf(region), nil, given(files))
+	return newSchedule(Always(region).equipment(), nil, given(files))
 }
 
 // A source passes each row of one of the files to add.
@@ -69,13 +69,21 @@ func Read(dir string, c *grid.Case, outside []int) (*Schedule, error) {
 	for _, id := range outside {
 		e.outside[id] = true
 	}
-	return newSchedule(e, nil, func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) })
+	read := func(f csvfile.Format, add func([]float64) error) error { return f.ReadOptional(dir, add) }
+	return newSchedule(func(int) *equipment { return e }, nil, read)
 }
 
-func newSchedule(e *equipment, rows Rows, read source) (*Schedule, error) {
-	r := &reader{new(Schedule), e, map[curveKey]grid.Curve{}, rows}
+func newSchedule(equipmentIn func(interval int) *equipment, rows Rows, files source) (*Schedule, error) {
+	r := &reader{Schedule: new(Schedule), curves: map[curveKey]grid.Curve{}, rows: rows}
+	read := func(f csvfile.Format, add func([]float64) error) error {
+		names := func(row []float64) *grid.Directory { return equipmentIn(int(row[0])).names }
+		return files(f.NamingByRow(names), func(row []float64) error {
+			r.equipment = equipmentIn(int(row[0]))
+			return add(row)
+		})
+	}
 	for _, f := range formats {
-		if err := read(f.Naming(e.names), func(row []float64) error { return f.add(r, row) }); err != nil {
+		if err := read(f.Format, func(row []float64) error { return f.add(r, row) }); err != nil {
 			return nil, err
 		}
 	}
@@ -92,9 +100,9 @@ func newSchedule(e *equipment, rows Rows, read source) (*Schedule, error) {
 
 type reader struct {
 	*Schedule
-	*equipment
-	curves map[curveKey]grid.Curve // the points read so far
-	rows   Rows                    // nil unless they are wanted
+	*equipment                         // of the row that is being read
+	curves     map[curveKey]grid.Curve // the points read so far
+	rows       Rows                    // nil unless they are wanted
 }
 
 type curveKey struct{ interval, gen int }

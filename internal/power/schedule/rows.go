@@ -15,7 +15,7 @@ type Rows map[int]grid.Inputs
 const MaxIntervals = 1 << 17
 
 // ParseRows is Parse for whoever keeps the rows themselves. intervalOf, unless it is nil, reads an interval that is not a number.
-func ParseRows(files map[string][]byte, region *grid.Region, intervalOf func(string) (uint64, error)) (Rows, error) {
+func ParseRows(files map[string][]byte, networks Networks, intervalOf func(string) (uint64, error)) (Rows, error) {
 	rows := Rows{}
 	bounded := func(f csvfile.Format, add func([]float64) error) error {
 		if intervalOf != nil {
@@ -30,7 +30,7 @@ func ParseRows(files map[string][]byte, region *grid.Region, intervalOf func(str
 			return add(row)
 		})
 	}
-	if _, err := newSchedule(equipmentOf(region), rows, bounded); err != nil {
+	if _, err := newSchedule(networks.equipment(), rows, bounded); err != nil {
 		return nil, err
 	}
 	for _, in := range rows {

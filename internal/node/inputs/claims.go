@@ -1,0 +1,278 @@
+package inputs
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// An amendment never edits inputs, since it may be undone or postponed. Each input has a claim instead, which says
+// what it was given for, and whether it counts. Nearly all are for what the noted numbering has, and do count.
+// The vault lists only the others.
+
+// These are the notes with the claims of the requests, and of the files' rows.
+const givenClaimsKey, filedClaimsKey = "claims/api", "claims/file"
+
+// A topic is what an entry of a list is about. A list has each at most once in an interval.
+type topic struct {
+	List int    `json:"list"` // its place in lists
+	IDs  [2]int `json:"ids"`  // of the list's nouns
+}
+
+func (t topic) subjects() (all []subject) {
+	for i, noun := range lists[t.List].nouns {
+		all = append(all, subject{noun, t.IDs[i]})
+	}
+	return all
+}
+
+func (t topic) String() string {
+	var names []string
+	for _, s := range t.subjects() {
+		names = append(names, s.String())
+	}
+	return strings.Join(names, " and ")
+}
+
+func (n numbering) meaningsOf(t topic) (all [2]*meaning) {
+	for i, s := range t.subjects() {
+		all[i] = n.of(s)
+	}
+	return all
+}
+
+// A standing says whether an input counts, or why not.
+type standing string
+
+const (
+	counts  standing = ""
+	early   standing = "early"   // what it is for has yet to come
+	away    standing = "away"    // what it is for has left the region
+	lapsed  standing = "lapsed"  // for good: that has had another owner since, or has been replaced
+	misread standing = "misread" // its number no longer leads to what it is for
+)
+
+// A claim is what an input was given for.
+type claim struct {
+	Standing standing    `json:"standing,omitempty"`
+	For      [2]*meaning `json:"for"`               // by subject, or nil where that is not known
+	Version  int         `json:"version,omitempty"` // of the roster that an early one was given for
+}
+
+// after returns what a stage makes of the claim of an input for an interval.
+func (c claim) after(st *stage, t topic, interval uint64) claim {
+	settled := c.Standing == lapsed || c.Standing == misread
+	if settled || st.version < c.Version {
+		return c
+	}
+	fate, of := st.fateOf(t, c.For)
+	switch {
+	case fate == stays:
+		return c.afterStaying(st, t, interval)
+	case c.Standing == away:
+		if st.of(of) != nil { // the number has gone to a newcomer, for which nobody could take the input to be meant
+			c.Standing = lapsed
+		}
+	case fate == renumbered:
+		c.Standing = misread
+	case c.Standing == early: // its amendment was undone, and may be made again
+	case fate == gone:
+		c.Standing = away
+	case of.isMarkets(): // a change of settings must not have every region sit out
+		c.Standing = lapsed
+	default:
+		c.Standing = misread
+	}
+	return c
+}
+
+// afterStaying is after, for a stage that has what the claim is for.
+func (c claim) afterStaying(st *stage, t topic, interval uint64) claim {
+	switch {
+	case c.Standing == away && interval < st.from && st.bringsAnew(t, c.For):
+		return claim{Standing: lapsed, For: c.For}
+	case !st.missed:
+		return claim{For: st.meaningsOf(t)}
+	case c.Standing == early && st.version != c.Version: // the number may have stood for something else
+		return c
+	}
+	return claim{For: c.For}
+}
+
+// touches reports whether the course can have any bearing on a topic whose inputs count.
+func (c *course) touches(t topic) bool {
+	if c.isSteady() {
+		return false
+	}
+	for i, noun := range lists[t.List].nouns {
+		if c.changing[subject{noun, t.IDs[i]}] {
+			return true
+		}
+	}
+	return false
+}
+
+// follow returns what some of the course's stages make of the claim of an input for an interval.
+func (c *course) follow(stages []*stage, held claim, t topic, interval uint64) claim {
+	if held.Standing == counts {
+		if !c.touches(t) {
+			return held
+		}
+		held.For = c.noted.meaningsOf(t)
+	}
+	for _, st := range stages {
+		held = held.after(st, t, interval)
+	}
+	return held
+}
+
+// newClaim is that of an input which has just been given for an interval.
+func (c *course) newClaim(t topic, interval uint64) claim {
+	has := func(st *stage) bool {
+		fate, _ := st.fateOf(t, [2]*meaning{})
+		return fate == stays
+	}
+	if c.isSteady() && has(c.stages[0]) {
+		return claim{}
+	}
+	begun := c.through(interval)
+	// Only a file's row for the past can be about something that its own interval lacks.
+	i := slices.IndexFunc(c.stages[len(begun)-1:], has)
+	if i < 0 {
+		return claim{Standing: away}
+	}
+	its, noted := c.stages[len(begun)-1+i], c.noted.meaningsOf(t)
+	breaks := func(st *stage) bool {
+		fate, _ := st.fateOf(t, noted)
+		return fate != stays
+	}
+	arrives := func(s subject) bool { return c.noted.of(s) == nil && its.of(s) != nil }
+	if !slices.ContainsFunc(begun, breaks) && !slices.ContainsFunc(t.subjects(), arrives) {
+		return claim{}
+	}
+	return claim{early, its.meaningsOf(t), its.version}
+}
+
+// claims are those that the vault lists, for the requests or for the files.
+type claims map[topic][]span
+
+// A span has the claim of all of a topic's inputs from one interval to another.
+type span struct {
+	topic
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+	claim
+}
+
+func (all claims) of(t topic, interval uint64) claim {
+	for _, s := range all[t] {
+		if s.First <= interval && interval <= s.Last {
+			return s.claim
+		}
+	}
+	return claim{}
+}
+
+// spans lists the claims under one of the keys, in order.
+func (c *contents) spans(key string) (all []span) {
+	c.noted(key, &all)
+	return all
+}
+
+func (c *contents) claims(key string) claims {
+	all := claims{}
+	for _, s := range c.spans(key) {
+		all[s.topic] = append(all[s.topic], s)
+	}
+	return all
+}
+
+// An entry is one input.
+type entry struct {
+	topic
+	interval uint64
+	in       *grid.Inputs // all of that interval's
+	at       int          // its place in its list
+}
+
+// claimed returns the inputs whose claims are under a key.
+func (c *contents) claimed(key string) map[uint64]packed {
+	if key == filedClaimsKey {
+		return c.filed
+	}
+	all := make(map[uint64]packed, len(c.given))
+	for n, g := range c.given {
+		all[n] = g.packed
+	}
+	return all
+}
+
+// reclaim asks for the claim of each of the inputs under a key, given the one that it had, and notes them.
+func (c *contents) reclaim(key string, claimOf func(e entry, held claim) claim) {
+	held, inputs := c.claims(key), c.claimed(key)
+	var spans []*span
+	open := map[topic]*span{}
+	for _, n := range slices.Sorted(maps.Keys(inputs)) {
+		in := inputs[n].Inputs
+		for i, l := range lists {
+			for at, ids := range l.topics(&in) {
+				t := topic{i, ids}
+				switch is := claimOf(entry{t, n, &in, at}, held.of(t, n)); {
+				case is.Standing == counts:
+					delete(open, t)
+				case open[t] != nil && (open[t].claim == is || reflect.DeepEqual(open[t].claim, is)):
+					open[t].Last = n
+				default:
+					open[t] = &span{t, n, n, is}
+					spans = append(spans, open[t])
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(spans, func(a, b *span) int { return cmp.Or(a.List-b.List, slices.Compare(a.IDs[:], b.IDs[:])) })
+	if len(spans) > 0 {
+		c.note(key, spans)
+	} else {
+		c.forget(key)
+	}
+}
+
+// claimGiven notes what the lists that a request states were given for. Any others keep their claims.
+func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
+	if c.course.isSteady() && c.notes[givenClaimsKey] == nil {
+		return
+	}
+	c.reclaim(givenClaimsKey, func(e entry, held claim) claim {
+		if e.interval == interval && lists[e.List].stated(&stated) {
+			return c.course.newClaim(e.topic, interval)
+		}
+		return held
+	})
+}
+
+// claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
+// each time, and that says nothing new of the rows that were there before.
+func (c *contents) claimFiled(earlier map[uint64]packed) {
+	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
+		is := c.course.newClaim(e.topic, e.interval)
+		if held == is || held.Standing == misread || !e.isAmong(earlier[e.interval].Inputs) {
+			return is
+		}
+		return held
+	})
+}
+
+// isAmong reports whether other inputs for the entry's interval have the very same entry.
+func (e entry) isAmong(others grid.Inputs) bool { return lists[e.List].has(&others, e.in, e.at) }
+
+// sift returns those of an interval's inputs whose topics are wanted. A list that is stated stays so.
+func sift(in grid.Inputs, wanted func(topic) bool) grid.Inputs {
+	for i, l := range lists {
+		l.keep(&in, func(ids [2]int) bool { return wanted(topic{i, ids}) })
+	}
+	return in
+}

@@ -1,0 +1,177 @@
+package inputs
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A course is what becomes of the region's numbers, from those that the vault has noted to the last amendment that is
+// to come. It is never modified.
+type course struct {
+	noted    numbering
+	stages   []*stage
+	changing map[subject]bool // all that some stage has otherwise than noted does
+}
+
+// A stage is one roster in a course.
+type stage struct {
+	numbering
+	version int
+	from    uint64 // its first interval, or the next one if it came into force at once
+	coming  bool
+	standIn bool // as in Terms
+	// missed says that it came and went while the agent was down. Its roster has only the numbers, not their meanings.
+	missed bool
+	// These have come with it from other regions.
+	newBuses, newGens []int
+}
+
+// An EarlierRoster is what a version of the pool before the present one says of the region.
+type EarlierRoster struct {
+	Version   int
+	From      uint64 // as in Terms
+	Territory *pool.Territory
+	Reserves  grid.ReserveRules
+	// MayBeUndone says that it was scheduled, and that the next amendment may have come before its first interval.
+	MayBeUndone bool
+}
+
+// EarlierRosters lists those that may have been in force with an agent in them, oldest first.
+func EarlierRosters(p *pool.Pool, agent pool.Party) (all []EarlierRoster) {
+	next := p.Current()
+	endedBy := cmp.Or(next.FirstInterval, grid.MaxID)
+	for version := next.Version - 1; version >= 1; version-- {
+		r, _ := p.Version(version)
+		if r.FirstInterval >= endedBy {
+			continue
+		}
+		if m := r.Member(agent); m != nil {
+			undone := r.FirstInterval > 0 && next.FirstInterval == 0
+			all = append(all, EarlierRoster{version, r.FirstInterval, &m.Territory, r.Settings.Market.ReserveRules, undone})
+		}
+		next, endedBy = r, cmp.Or(r.FirstInterval, endedBy)
+	}
+	slices.Reverse(all)
+	return all
+}
+
+// missedRosters lists those that may have been in force since the inputs were last fitted.
+func (s *Store) missedRosters() []EarlierRoster {
+	var last fitting
+	if !s.noted(fittingKey, &last) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.outlook.Earlier), func(r EarlierRoster) bool {
+		return r.Version <= last.Version || r.From > max(s.past(), s.reached())
+	})
+}
+
+// numbering has the numbers of a roster. Those that no roster lists are as they were.
+func (r *EarlierRoster) numbering(was numbering) numbering {
+	n := numbering{"interface": was["interface"], "network": was["network"]}
+	ids := map[string][]int{"bus": r.Territory.Buses, "generator": r.Territory.Gens, "branch": slices.Clone(r.Territory.Lines)}
+	for _, tie := range r.Territory.Ties {
+		ids["branch"] = append(ids["branch"], tie.Branch)
+	}
+	for _, l := range r.Territory.Links {
+		ids["link"] = append(ids["link"], l.ID)
+	}
+	for i := range r.Reserves.Products {
+		ids["product"] = append(ids["product"], i+1)
+	}
+	for i := range r.Reserves.Zones {
+		ids["zone"] = append(ids["zone"], i+1)
+	}
+	for noun := range ids {
+		for _, id := range ids[noun] {
+			n.add(noun, id, meaning{})
+		}
+	}
+	return n
+}
+
+// courseFrom lays out the outlook, after a numbering and the rosters that have been missed since that.
+func (s *Store) courseFrom(noted numbering, missed []EarlierRoster) *course {
+	c := &course{noted: noted, changing: map[subject]bool{}}
+	last := noted
+	add := func(st *stage) {
+		ids := func(n numbering, noun string) []int { return slices.Sorted(maps.Keys(n[noun])) }
+		st.from = cmp.Or(st.from, s.past()+1)
+		st.newBuses = s.gained(ids(st.numbering, "bus"), ids(last, "bus"), busesOf)
+		st.newGens = s.gained(ids(st.numbering, "generator"), ids(last, "generator"), gensOf)
+		c.noteChanges(noted, st.numbering)
+		c.noteChanges(st.numbering, noted)
+		c.stages, last = append(c.stages, st), st.numbering
+	}
+	for _, r := range missed {
+		if !r.MayBeUndone { // no input is set aside on a guess
+			add(&stage{numbering: r.numbering(noted), version: r.Version, from: r.From, missed: true})
+		}
+	}
+	for i, t := range slices.Concat([]Terms{s.outlook.Present}, s.outlook.Coming) {
+		add(&stage{numbering: numberingUnder(t.Region, t.Reserves),
+			version: t.Version, from: t.From, coming: i > 0, standIn: t.StandIn})
+	}
+	return c
+}
+
+func (c *course) noteChanges(from, to numbering) {
+	for noun, numbers := range from {
+		for id, m := range numbers {
+			if !reflect.DeepEqual(m, to[noun][id]) {
+				c.changing[subject{noun, id}] = true
+			}
+		}
+	}
+}
+
+// isSteady reports whether every number keeps its meaning. Contents from the vault's history have no course.
+func (c *course) isSteady() bool { return c == nil || len(c.changing) == 0 }
+
+// through returns the stages that have begun by an interval.
+func (c *course) through(interval uint64) []*stage {
+	if c == nil {
+		return nil
+	}
+	begun := len(c.stages)
+	for c.stages[begun-1].coming && c.stages[begun-1].from > interval {
+		begun--
+	}
+	return c.stages[:begun]
+}
+
+// fateOf says what a stage makes of all that an input was given for, and names the subject with the gravest fate.
+func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
+	for i, s := range t.subjects() {
+		f := st.numbering.fateOf(s, was[i])
+		if st.missed && st.of(s) != nil {
+			f = stays
+		}
+		if f > worst {
+			worst, of = f, s
+		}
+	}
+	return worst, of
+}
+
+// bringsAnew reports whether a topic that returns with a stage has had a life elsewhere, of which old inputs know
+// nothing. A line that was only left out of the model for a while has not.
+func (st *stage) bringsAnew(t topic, was [2]*meaning) bool {
+	s := t.subjects()[0]
+	switch {
+	case len(t.subjects()) > 1: // a product is bought anew
+		return true
+	case s.noun == "bus":
+		return has(st.newBuses, s.id)
+	case s.noun == "generator":
+		return has(st.newGens, s.id)
+	case was[0] != nil && (s.noun == "branch" || s.noun == "link"):
+		return slices.ContainsFunc(was[0].At, func(bus int) bool { return has(st.newBuses, bus) })
+	}
+	return len(st.newBuses) > 0
+}
