@@ -82,9 +82,10 @@ func (a *Agent) onRollCall(from int, m *message.RollCall) {
 	}
 }
 
-// witnesses reports whether the agent helps to confirm claims. A standby must not help its own, nor another standby's,
-// unless no claim could be confirmed without it. In a pool that needs every agent, that forks nothing while one has no standby.
-func (a *Agent) witnesses() bool {
+// speaksForRegion reports whether the agent counts towards the quorums of probes and claims. A standby that waits for its
+// claim does not, since the old copy may count on the other side of a partition. The exception is a pool that needs every
+// agent, where no claim could be confirmed without it. That forks nothing while one agent has no standby.
+func (a *Agent) speaksForRegion() bool {
 	roster := a.pool.Current()
 	return !a.vault.writer.Copy().Moving || a.cfg.OldCopyIsOff || roster.Quorum() == len(roster.Agents)
 }

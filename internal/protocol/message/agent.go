@@ -41,7 +41,7 @@ type Vouch struct {
 // answers a probe or a new turn, announces a large report, and is repeated while the agent is kept waiting.
 type AgentStatus struct {
 	signed.Progress
-	Challenge uint64 // drawn at each start; zero once the agent has caught up
+	Challenge uint64 // drawn at each start; zero once the agent has caught up: see Blank
 	Echo      uint64 // the newest Probe of the replica that this is sent to
 	ClockMs   int64  // what the agent's clock shows, since 1970
 
@@ -66,6 +66,10 @@ type AgentStatus struct {
 	// Skeletons are those that it holds: see Survey.
 	Skeletons []pool.Hash
 }
+
+// Blank reports whether the agent knows that it may have forgotten its votes, and has yet to catch up.
+// It shows that by an even Challenge.
+func (s *AgentStatus) Blank() bool { return s.Challenge != 0 && s.Challenge%2 == 0 }
 
 // A StatusToAgent tells an agent where one replica stands. A replica sends one when it
 // wants something of the agent, or to let in an agent that has just started.

@@ -10,6 +10,9 @@
 //
 // All the replicas together are enough. So the agents are asked only while a
 // replica is silent, or claims more than it shows.
+//
+// A voter that has lost its state cannot be that correct voter, and knows so. Such
+// voters make up the numbers only beside a majority of replicas that have kept theirs.
 package probe
 
 import (
@@ -41,7 +44,18 @@ type Prober struct {
 type echo struct {
 	number   uint64
 	progress signed.Progress
+	memory   Memory
 }
+
+// Memory is how sure a voter is that it has forgotten no outcome which it confirmed.
+type Memory int
+
+// These are in rising order.
+const (
+	Blank    Memory = iota // its disk was empty, restored or a standby's, and it has not caught up
+	Kept                   // its disk looks whole, but may be an old copy
+	Anchored               // it is a replica, and has seen since its start that its disk is not old
+)
 
 // New starts the first probe. Its number must be drawn at random, so that no echo from before
 // this start can pass for a fresh one: see signer.Replica.FirstProbe.
@@ -69,28 +83,28 @@ func (p *Prober) Passed() uint64 { return p.passed }
 func (p *Prober) Admits(number uint64) bool { return max(p.passed, p.byAgents) >= number }
 
 // Heard takes a voter's progress, and the newest number that it has echoed.
-func (p *Prober) Heard(from pool.Party, number uint64, progress signed.Progress) {
-	if e := (echo{number, progress}); p.first <= number && number <= p.newest && e != p.echoes[from] {
+func (p *Prober) Heard(from pool.Party, number uint64, progress signed.Progress, memory Memory) {
+	if e := (echo{number, progress, memory}); p.first <= number && number <= p.newest && e != p.echoes[from] {
 		p.echoes[from], p.news = e, true
 	}
 }
 
 // Count sees which probes have passed, given the replica's own progress.
-func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own signed.Progress) {
+func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own signed.Progress, memory Memory) {
 	if p.passed == p.newest {
 		p.waitingSince = now
 		return
 	}
-	p.Heard(self, p.newest, own)
+	p.Heard(self, p.newest, own, memory)
 	if !p.news && own == p.counted {
 		return
 	}
 	p.news, p.counted = false, own
-	// echoedBy is the newest number that so many of the members have echoed.
-	echoedBy := func(members []*pool.Member, count int) uint64 {
+	// echoedBy is the newest number that so many of the members have echoed, with at least that memory.
+	echoedBy := func(members []*pool.Member, count int, least Memory) uint64 {
 		var numbers []uint64
 		for _, m := range members {
-			if e := p.echoes[m.Party]; e.number > p.passed && own.Covers(e.progress) {
+			if e := p.echoes[m.Party]; e.number > p.passed && e.memory >= least && own.Covers(e.progress) {
 				numbers = append(numbers, e.number)
 			}
 		}
@@ -100,10 +114,13 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 		}
 		return numbers[len(numbers)-count]
 	}
-	passed := echoedBy(r.Replicas, len(r.Replicas))
+	majority := func(least Memory) uint64 { return echoedBy(r.Replicas, r.Majority(), least) }
+	passed := min(echoedBy(r.Replicas, len(r.Replicas), Blank), majority(Kept))
 	if p.agentsAsked > max(passed, p.passed) {
-		quorum := echoedBy(r.Agents, r.Quorum())
-		passed, p.byAgents = max(passed, min(quorum, echoedBy(r.Replicas, r.Majority()))), max(p.byAgents, quorum)
+		quorum := echoedBy(r.Agents, r.Quorum(), Kept)
+		byAgents := min(quorum, majority(Blank))
+		byReplicas := min(echoedBy(r.Agents, r.Quorum(), Blank), majority(Anchored))
+		passed, p.byAgents = max(passed, byAgents, byReplicas), max(p.byAgents, quorum)
 	}
 	if passed > p.passed {
 		p.passed, p.waitingSince = passed, now

@@ -20,12 +20,12 @@ var (
 
 func hear(p *Prober, number uint64, at signed.Progress, voters ...pool.Party) {
 	for _, voter := range voters {
-		p.Heard(voter, number, at)
+		p.Heard(voter, number, at, Kept)
 	}
 }
 
 func passes(p *Prober, own signed.Progress) bool {
-	p.Count(0, roster, pool.Replica(1), own)
+	p.Count(0, roster, pool.Replica(1), own, Kept)
 	return p.Passed() == p.Newest()
 }
 
@@ -127,5 +127,33 @@ func TestAnEchoOnItsWayAnswersNoLaterRead(t *testing.T) {
 	p.Start()
 	if hear(p, first, here, peers...); passes(p, here) || p.Passed() != first {
 		t.Errorf("the peers echoed probe %d, and probe %d has passed", first, p.Passed())
+	}
+}
+
+func TestBlankVotersCountOnlyBesideReplicasThatHaveKeptTheirState(t *testing.T) {
+	for _, c := range []struct {
+		replicas, agents []Memory // the prober's own comes first
+		want             bool
+	}{
+		{[]Memory{Kept, Kept, Blank}, nil, true},
+		{[]Memory{Anchored, Blank, Blank}, nil, false},
+		{[]Memory{Blank, Blank}, []Memory{Kept, Kept, Kept}, true},
+		{[]Memory{Anchored, Blank}, []Memory{Kept, Kept, Blank}, false},
+		{[]Memory{Anchored, Kept}, []Memory{Kept, Kept, Blank}, false},
+		{[]Memory{Anchored, Anchored}, []Memory{Blank, Blank, Blank}, true},
+		{[]Memory{Anchored, Anchored}, []Memory{Blank, Blank}, false},
+	} {
+		p := New(1)
+		p.AskAgents(0, 40, true)
+		for i, memory := range c.replicas[1:] {
+			p.Heard(peers[i], p.Newest(), here, memory)
+		}
+		for i, memory := range c.agents {
+			p.Heard(quorum[i], p.Newest(), here, memory)
+		}
+		p.Count(0, roster, pool.Replica(1), here, c.replicas[0])
+		if passed := p.Passed() == p.Newest(); passed != c.want || p.Admits(p.Newest()) != c.want {
+			t.Errorf("with replicas %v and agents %v, want %t", c.replicas, c.agents, c.want)
+		}
 	}
 }

@@ -138,7 +138,7 @@ func (b *bench) send(from pool.Party, messages ...message.Message) {
 
 // statusOfPeer is that of a peer which stands where the replica does, in some turn.
 func (b *bench) statusOfPeer(turn uint64) *message.ReplicaStatus {
-	s := &message.ReplicaStatus{Progress: b.status.Progress, Follows: true, Anchored: b.peersAnchored, Echo: b.status.Probe}
+	s := &message.ReplicaStatus{Progress: b.status.Progress, Follows: true, Founded: b.status.Founded, Anchored: b.peersAnchored, Echo: b.status.Probe}
 	if s.Turn = turn; turn > 0 {
 		s.NewView = *b.p.NewView(turn)
 	}

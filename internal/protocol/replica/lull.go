@@ -55,6 +55,9 @@ func (c *retransmitter) quietSince() uint64 {
 	var echoes []uint64
 	for index := range c.it.roster.Agents {
 		s := c.agentStatus(index)
+		if s.Blank() { // it does not know what it has signed
+			continue
+		}
 		quiet := s.Committed+1 < c.it.number || s.Committed+1 == c.it.number && s.Signed == 0
 		if quiet && s.Echo <= c.prober.Newest() { // a higher number is from before this replica started
 			echoes = append(echoes, s.Echo)

@@ -90,13 +90,19 @@ func (r *refiller) compareNotes() {
 	// Replicas that know that their disks are new must not make a majority among themselves. They would have an
 	// agent go on from their backups, while the replica that has its last writes is away.
 	r.settler.informed = countSure(matched) >= r.cfg.majority()-1 || r.enough(matched)
+	allMatched := len(matched) == len(r.gossiper.peers)
 	switch {
 	case r.settler.refilling() && r.enough(matched):
+		// Of those peers, only a liar may have been shown some note. The agents' marks reveal that.
+		if !allMatched && !r.settler.hasSettled {
+			r.settler.wanted = r.settler.wanted || len(r.settler.unsettled) == 0
+			return
+		}
 		r.awaited = map[*desk]Ref{}
 		for _, d := range r.desks.all {
 			r.awaited[d] = d.newest()
 		}
-	case len(matched) == len(r.gossiper.peers): // none of them will settle anything more under an earlier roster
+	case allMatched: // none of them will settle anything more under an earlier roster
 		r.settler.catchUp()
 	}
 }

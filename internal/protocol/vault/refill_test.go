@@ -194,3 +194,28 @@ func TestANewDiskOfFiveIsNotReadyOnALiarsWordThatAnEntryIsMissing(t *testing.T) 
 		t.Error("it is ready without a confirmed entry, of which one honest copy is left")
 	}
 }
+
+// The write is on the disk that is lost, with the liar, and with a peer that is slow.
+func TestANewDiskOfFiveIsNotReadyWhileALiarHidesAConfirmedNote(t *testing.T) {
+	s := newStage(t, 5, 4)
+	s.put("outage", []byte("old"))
+	liar := s.replicas[4]
+	before := liar.disk.clone()
+	s.cut(s.replicas[2], s.replicas[3])
+	head := s.put("outage", []byte("new"))
+	liar.disk = before
+	liar.start()
+	fresh := s.replicas[0]
+	fresh.disk = newMemory()
+	fresh.start()
+	s.cut(s.replicas[1], s.agents[0])
+	s.run(10*time.Second, nil)
+	if !fresh.keeper.Refilling() && ReadEntry(fresh.disk, 1, head) == nil {
+		t.Fatal("it is ready without a confirmed entry, of which one honest copy is left")
+	}
+	s.cut(liar)
+	s.run(time.Minute, nil)
+	if fresh.keeper.Refilling() || ReadEntry(fresh.disk, 1, head) == nil {
+		t.Error("it does not become ready once the slow peer is back")
+	}
+}

@@ -23,6 +23,8 @@ type settler struct {
 	caughtUp int
 	// informed says that a replica which is refilling has heard enough to take part: see refiller.compareNotes.
 	informed bool
+	// hasSettled says that it has settled an inventory since its start, and so holds every note that was settled before.
+	hasSettled bool
 
 	inventories [pool.MaxReplicas]Inventory // of each replica, the newest whose notes this one has
 	unsettled   []Inventory                 // its own, oldest first
@@ -176,7 +178,7 @@ func (s *settler) count(now time.Time) {
 				s.desks.stir(d)
 			}
 		}
-		s.moved.last = now
+		s.moved.last, s.hasSettled = now, true
 		if !s.refilling() {
 			s.catchUp()
 		}

@@ -1,0 +1,44 @@
+package agent
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/vault"
+)
+
+func TestAnAgentIsBlankFromTheLossOfItsStateUntilItRejoins(t *testing.T) {
+	b := started(t)
+	expect := func(want bool, when string) {
+		t.Helper()
+		if status := b.agentStatus(1); status.Blank() != want || b.witnesses() == want {
+			t.Errorf("%s, it says that it is blank: %t, and is a witness: %t", when, status.Blank(), b.witnesses())
+		}
+	}
+	expect(true, "on an empty disk")
+	b.send(1, decision(b.p.Save(), 0))
+	b.restart()
+	expect(true, "after a restart with an outcome that one replica gave it")
+	b.admit()
+	expect(false, "once it has rejoined")
+	b.restart()
+	expect(false, "after another restart")
+	delete(b.stored, blankKey)
+	b.restart()
+	expect(false, "on the disk of an older program")
+	MarkRestored(b.stored)
+	b.restart()
+	expect(true, "after a restore")
+}
+
+func TestAStandbyThatWaitsEchoesNoProbe(t *testing.T) {
+	for _, oldIsOff := range []bool{false, true} {
+		b := started(t)
+		b.cfg.OldCopyIsOff = oldIsOff
+		b.vault.writer.Be(vault.Copy{Moving: true})
+		b.send(1, &message.StatusToAgent{Probe: 7})
+		if echoes := b.agentStatus(1).Echo == 7; echoes != oldIsOff {
+			t.Errorf("the old copy is off: %t; it echoes: %t", oldIsOff, echoes)
+		}
+	}
+}
