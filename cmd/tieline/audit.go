@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tieline.dev/tieline/internal/node"
 	"tieline.dev/tieline/internal/node/audit"
 )
 
@@ -22,7 +24,10 @@ func auditCommand() *cobra.Command {
 		Long: `Verify the outcome of every interval from the first, and that each follows from
 the one before. FOLDER is a replica's folder, its data folder or a backup; the
 replica may be running. With no FOLDER the ledger is read over the API, from any
-replica that has a good copy, or from just the one that --url names.`,
+replica that has a good copy, or from just the one that --url names.
+
+A folder's vaults and state are read too, and a backup must hold all that was put into it.
+So this tests an agent's backup as well.`,
 		Example: `  tieline audit --pool westmark westmark/replica-1
   tieline audit --pool pool.json --url https://replica-2.example.org --token-file token`,
 		Args: rangeArgs(0, 1),
@@ -30,7 +35,7 @@ replica that has a good copy, or from just the one that --url names.`,
 			if workers < 1 || workers > 256 {
 				return errors.New("--workers must be from 1 to 256")
 			}
-			source, err := flags.source(cmd.Context(), strings.Join(args, ""))
+			source, rest, err := openAudited(cmd.Context(), &flags, strings.Join(args, ""))
 			if err != nil {
 				return err
 			}
@@ -40,14 +45,17 @@ replica that has a good copy, or from just the one that --url names.`,
 			if err != nil {
 				return err
 			}
-			if source.Stateless {
+			for _, damage := range rest.damage {
+				report.Problems = append(report.Problems, audit.Problem{Interval: source.Last, Error: damage.Error()})
+			}
+			if source.Stateless && rest.backupOf == "" {
 				report.Problems = append(report.Problems, audit.Problem{Interval: source.Last,
 					Error: "no state is stored beside the ledger, so this cannot be restored; run 'tieline backup' again"})
 			}
 			if flags.json {
 				err = printIndented(cmd.OutOrStdout(), report)
 			} else {
-				printAudit(cmd.OutOrStdout(), report, source.Last)
+				printAudit(cmd.OutOrStdout(), report, source.Last, rest.backupOf)
 			}
 			if len(report.Problems) > 0 {
 				return fmt.Errorf("the audit found %s", plural(len(report.Problems), "problem", "problems"))
@@ -58,6 +66,26 @@ replica that has a good copy, or from just the one that --url names.`,
 	flags.add(cmd.Flags())
 	cmd.Flags().IntVar(&workers, "workers", min(runtime.GOMAXPROCS(0), 32), "how many intervals to check at once")
 	return cmd
+}
+
+// besideLedger is what an audit finds in the rest of a folder.
+type besideLedger struct {
+	backupOf string
+	damage   []error
+}
+
+// openAudited opens a ledger, and checks the rest of its folder if it has one. A backup need have no ledger.
+func openAudited(ctx context.Context, flags *readingFlags, dir string) (_ *audit.Source, rest besideLedger, _ error) {
+	source, noLedger := flags.source(ctx, dir)
+	if dir == "" || noLedger != nil && !errors.Is(noLedger, errNoInterval) {
+		return source, rest, noLedger
+	}
+	var err error
+	rest.backupOf, rest.damage, err = node.CheckFolder(source.Pool(), dataFolder(dir))
+	if err == nil && rest.backupOf == "" {
+		err = noLedger
+	}
+	return source, rest, err
 }
 
 // An auditBar shows progress, on a terminal only.
@@ -82,11 +110,16 @@ func (b auditBar) clear() {
 	}
 }
 
-func printAudit(out io.Writer, r *audit.Report, last uint64) {
+func printAudit(out io.Writer, r *audit.Report, last uint64, backupOf string) {
 	for _, p := range r.Problems {
 		fmt.Fprintf(out, "interval %d: %s\n", p.Interval, p.Error)
 	}
+	if backupOf != "" && len(r.Problems) == 0 {
+		fmt.Fprintf(out, "This is a whole backup of %s.\n", backupOf)
+	}
 	switch {
+	case last == 0 && backupOf != "":
+		return
 	case last == 0:
 		fmt.Fprintln(out, "No interval is committed yet.")
 		return

@@ -16,6 +16,7 @@ func backupCommand() *cobra.Command {
 		Long: `Copy the data of the party in FOLDER into the folder BACKUP, checking every record.
 That is a replica's ledger and every region's vault, or an agent's own vault. Run again
 with the same BACKUP, it copies only what is new, and mends what has been damaged there.
+Test a backup with 'tieline audit --pool FOLDER BACKUP'.
 
 A backup holds no keys, config or pool.json: keep those apart. An agent's inputs cannot
 be read without its vault.key.`,
@@ -30,11 +31,12 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore FOLDER BACKUP",
 		Short: "Fill a party's empty data folder from its backup",
 		Long: `Fill the empty data folder of the stopped replica or agent in FOLDER from BACKUP.
+Run it as the owner of FOLDER.
 
 Once started, the party fetches what is newer from the others before it votes
 or answers. It would do that from an empty folder too; a backup saves the time,
-and is the only way back if every replica has lost its disk. An agent also gets back
-its inputs from before the period for which the replicas keep them.`,
+and keeps the history up to its date if every replica has lost its disk. An agent also
+gets back its inputs from before the period for which the replicas keep them.`,
 		Example: "  tieline restore westmark/replica-1 /mnt/backup/replica-1",
 		Args:    exactArgs(2),
 		RunE:    copyPartyData(node.Restore, "Restored %s. Start the party, and it fetches the rest.\n"),

@@ -116,12 +116,20 @@ func (r *readingFlags) source(ctx context.Context, dir string) (*audit.Source, e
 	if len(r.urls) > 0 {
 		return nil, errors.New("give a folder or --url, not both")
 	}
-	if _, err := os.Stat(filepath.Join(dir, folder.ConfigFile)); err == nil {
-		dir = (&folder.Party{Dir: dir}).DataDir()
-	}
+	dir = dataFolder(dir)
 	s, err := audit.Folder(p, dir)
 	if err == nil && s.Last == 0 {
-		return nil, fmt.Errorf("%s holds no committed interval: name a replica's folder, its data folder or a backup", dir)
+		return s, fmt.Errorf("%s %w", dir, errNoInterval)
 	}
 	return s, err
+}
+
+var errNoInterval = errors.New("holds no committed interval: name a replica's folder, its data folder or a backup")
+
+// dataFolder is dir, unless that is a party's folder.
+func dataFolder(dir string) string {
+	if _, err := os.Stat(filepath.Join(dir, folder.ConfigFile)); err == nil {
+		return (&folder.Party{Dir: dir}).DataDir()
+	}
+	return dir
 }

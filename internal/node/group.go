@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
 )
 
 // A group is the goroutines and the open folders of one node.
@@ -38,6 +39,14 @@ func openFolder(g *group, dir string) (disk.FS, error) {
 	defer g.mu.Unlock()
 	g.folders = append(g.folders, d)
 	return d, nil
+}
+
+// data locks a party's own folder, and opens its data.
+func (open opener) data(g *group, party *folder.Party) (disk.FS, error) {
+	if _, err := openFolder(g, party.LockDir()); err != nil {
+		return nil, err
+	}
+	return open(g, party.DataDir())
 }
 
 // abort stops the node for a reason that Wait will return, unless that is nil.

@@ -99,7 +99,7 @@ func (r *Replica) load(party *folder.Party, log *slog.Logger, open opener) error
 	if err != nil {
 		return err
 	}
-	data, err := open(r.group, party.DataDir())
+	data, err := open.data(r.group, party)
 	if err != nil {
 		return err
 	}

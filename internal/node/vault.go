@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/volumes"
@@ -19,9 +21,11 @@ func ListVault(party *folder.Party, region, most int) ([]vault.Listed, error) {
 		return nil, err
 	}
 	defer data.Close()
-	state, err := readState(data)
+	state, damaged, err := disk.ReadStore(data)
 	if err != nil {
 		return nil, err
+	} else if damaged {
+		return nil, fmt.Errorf("the state in %s is damaged; ask another party", party.DataDir())
 	}
 	p, err = machine.StoredPool(p, state)
 	if err != nil {

@@ -73,6 +73,20 @@ func OpenStore(folder FS) (*Store, error) {
 	return s, nil
 }
 
+// ReadStore returns all that a store holds, and whether it is damaged. A node may be writing to it meanwhile.
+// A write in progress can look like damage, so that is believed only after a few tries.
+func ReadStore(folder FS) (values map[string][]byte, damaged bool, err error) {
+	for tries := 1; ; tries++ {
+		s, err := OpenStore(folder)
+		if err != nil {
+			return nil, false, err
+		}
+		if !s.damaged || tries == 3 {
+			return s.values, s.damaged, nil
+		}
+	}
+}
+
 func (s *Store) load(f File) error {
 	// A killed process may have left a whole batch that is not yet on the disk.
 	// The node is about to act on it, so it must not vanish later.
@@ -156,6 +170,11 @@ func (s *Store) Write(changes []Change) error {
 	}
 	s.values = next
 	return nil
+}
+
+// ReplaceStore durably gives a folder a store that holds only values, whatever it had.
+func ReplaceStore(folder FS, values map[string][]byte) error {
+	return (&Store{fs: folder}).rewrite(values)
 }
 
 func (s *Store) append(batch []byte) error {

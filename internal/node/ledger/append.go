@@ -38,7 +38,12 @@ func (l *Ledger) Append(records ...Record) error {
 	if err != nil || len(chained) == 0 {
 		return err
 	}
-	err = l.tidy()
+	return l.add(chained)
+}
+
+// add is the rest of Append, with the lock held.
+func (l *Ledger) add(chained []located) error {
+	err := l.tidy()
 	if err == nil {
 		err = l.extend(chained)
 	}

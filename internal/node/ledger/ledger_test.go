@@ -67,7 +67,11 @@ func readAll(t testing.TB, l *Ledger) (records []Record) {
 		t.Fatalf("scrubbed to %d of %d: %v; damaged %v", next, l.Last(), err, l.Damaged())
 	}
 	for from := uint64(1); from <= l.Last(); from = records[len(records)-1].Last + 1 {
-		records = append(records, must(l.readBatch(from))...)
+		batch, lost, err := l.readBatch(from)
+		if err != nil || lost != (span{}) {
+			t.Fatalf("intervals %v are lost: %v", lost, err)
+		}
+		records = append(records, batch...)
 	}
 	return records
 }

@@ -195,7 +195,7 @@ func checkDraft(party *folder.Party, p *pool.Pool, a *pool.Amendment, ledgers []
 // start.
 func checkAgent(party *folder.Party, p *pool.Pool, closing *pool.Closing, ledgers []*Summary,
 	then func(disk.FS) error) error {
-	data, err := openStopped(party)
+	data, err := party.OpenStopped()
 	if err != nil {
 		return err
 	}

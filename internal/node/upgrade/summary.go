@@ -47,7 +47,7 @@ func Summarise(party *folder.Party) (*Summary, error) {
 	if !party.Config.Party.IsReplica() {
 		return nil, fmt.Errorf("%s is an agent's folder, and only a replica has a ledger", party.Dir)
 	}
-	data, err := openStopped(party)
+	data, err := party.OpenStopped()
 	if err != nil {
 		return nil, err
 	}

@@ -11,10 +11,7 @@ package upgrade
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
@@ -60,7 +57,7 @@ func Folder(party *folder.Party, switched *pool.Pool) (notes []string, err error
 			"amend' has added the switch",
 			switched.Format)
 	}
-	data, err := openStopped(party)
+	data, err := party.OpenStopped()
 	if err != nil {
 		return nil, err
 	}
@@ -123,24 +120,6 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 			party.Path(folder.VaultKeyFile)))
 	}
 	return notes, store.Write(disk.Changes(changes.Store))
-}
-
-// openStopped locks a party's data folder, as the party does while it runs.
-func openStopped(party *folder.Party) (*disk.Dir, error) {
-	var owned unix.Stat_t
-	if unix.Stat(party.Dir, &owned) == nil && int(owned.Uid) != os.Geteuid() {
-		return nil, fmt.Errorf("run this as the user who owns %s, or the party could not use the files that it makes", party.Dir)
-	}
-	data, err := disk.Open(party.DataDir())
-	if errors.Is(err, disk.ErrLocked) {
-		return nil, fmt.Errorf("%s is running: stop it first", party.Config.Party)
-	} else if err != nil {
-		return nil, err
-	}
-	if _, err := disk.FormatOf(data); err != nil {
-		return nil, errors.Join(err, data.Close())
-	}
-	return data, nil
 }
 
 // checkHeld sees that the switch follows the party's own amendments, and has room for its newest outcome.

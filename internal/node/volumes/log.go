@@ -46,30 +46,44 @@ func encodeLog(records []vault.Record) (encoded []byte) {
 
 // readLog returns the log's intact records, which are then durable, and whether it has any bytes at all.
 func readLog(folder disk.FS) (records []vault.Record, used bool, err error) {
+	all, err := readLogFile(folder)
+	records, _ = decodeLog(all)
+	return records, len(all) > 0, err
+}
+
+func readLogFile(folder disk.FS) ([]byte, error) {
 	file, err := folder.Open(logName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, false, nil
+		return nil, nil
 	} else if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	defer file.Close()
 	sizeBytes, err := file.Size()
 	err = errors.Join(err, file.Sync())
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	all := make([]byte, min(sizeBytes, logBytes))
 	for at := 0; at < len(all); at += sectorBytes {
 		readSector(file, all[at:min(at+sectorBytes, len(all))], int64(at))
 	}
-	for frame := range bytes.SplitSeq(all, []byte(frameEnd)) {
+	return all, nil
+}
+
+// decodeLog returns the intact records, and whether any other was written to its end.
+func decodeLog(all []byte) (records []vault.Record, damaged bool) {
+	for frame := range bytes.SplitAfterSeq(all, []byte(frameEnd)) {
+		frame, ended := bytes.CutSuffix(frame, []byte(frameEnd))
 		record := []byte(unescape.Replace(string(frame)))
 		var r logged
 		if disk.ChecksumHolds(record) && wire.DecodeOwn(record[:len(record)-vault.RecordOverheadBytes], &r) == nil {
 			records = append(records, vault.Record(r))
+		} else if ended && len(frame) > 0 {
+			damaged = true
 		}
 	}
-	return records, sizeBytes > 0, nil
+	return records, damaged
 }
 
 // readSector tries more than once, since the next write empties the log. What it still cannot read is damage like any other.
