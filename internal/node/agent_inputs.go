@@ -21,6 +21,9 @@ import (
 	"tieline.dev/tieline/internal/sleep"
 )
 
+// countFile is the name of an inputs.CountFile in an agent's folder.
+const countFile = "inputs.count"
+
 // loadInputs makes the agent's store of inputs, and the spool that feeds it the files.
 func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, error)) error {
 	party, config := n.party, &n.party.Config
@@ -48,7 +51,11 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	if err != nil {
 		return fmt.Errorf("%s: %w", party.Dir, err)
 	}
-	n.inputs.UseHistory(&vault.Reader{Archive: vault.Archive{Files: volumes.Open(n.data), Key: n.vaultKey, Region: n.self.ID}}, n.data)
+	entries := volumes.Open(n.data)
+	archive := vault.Archive{Files: entries, Key: n.vaultKey, Region: n.self.ID}
+	n.inputs.UseHistory(&vault.Reader{Archive: archive, Volumes: entries.Volumes}, n.data)
+	openCount := func() (disk.File, error) { return disk.OpenMark(party.Path(countFile)) }
+	n.inputs.UseCountFile(inputs.CountFile{Pool: p.Fingerprint(), Open: openCount})
 	if err := os.MkdirAll(party.InputsDir(), 0o700); err != nil {
 		return err
 	}
@@ -117,11 +124,19 @@ func (n *agentNode) beginRun() error {
 
 // notePassed tells the inputs what the pool has made of them.
 func (n *agentNode) notePassed(s agent.Status) {
+	p := n.pool.Load()
+	if n.machine != nil {
+		p = n.machine.Pool()
+	}
 	var saved inputs.Saved
 	if covered(s.Decision) != 0 {
 		part := s.Decision.Part
 		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
+		if roster, err := s.Decision.Dispatch().Roster(p); err == nil {
+			saved.Offers = roster.Settings.Offers
+		}
 	}
+	n.inputs.NoteFormat(p.Current().Format)
 	n.inputs.Passed(s.Committed, saved)
 }
 
@@ -136,7 +151,6 @@ func (as *Agents) pollInputs() {
 		for _, n := range as.nodes {
 			n.logFiles(n.spool.Poll())
 			n.logWarnings()
-			n.inputs.Index()
 		}
 	}
 }

@@ -1,90 +1,151 @@
 package inputs
 
 import (
-	"bufio"
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"iter"
 	"maps"
 	"slices"
 	"sync"
 
 	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
 	"tieline.dev/tieline/internal/wire"
 )
 
-// The agent keeps every write of its vault in files, for good. An interval's inputs are whole in the last write
-// before the one that pruned it, and every write says how far pruning had come. So nothing else need be kept.
+// The agent keeps every write of its vault in files, for good. Not all of them lead to the vault's head: a run may have
+// ended with writes that no replica took, and the vault may have been begun anew. The bids in those were made all
+// the same, so the whole disk is the history. But only the head ever gives inputs that are in force.
+//
+// Every write says how far the intervals and their pruning had come. So an interval is found by bisection, with no index.
 
-// A History reads the writes of a vault. A vault.Archive is one.
+// A History reads the writes on an agent's disk. See vault.Reader.
 type History interface {
-	Back(head vault.Ref) iter.Seq2[vault.Write, error]
+	Relist() error
+	Since(isLate func(vault.Write) (late, known bool)) iter.Seq2[vault.Write, error]
 	At(write vault.Ref) (map[string][]byte, error) // the map is the caller's own
 }
 
-// An archive finds an interval in a history. Its index is only a cache, so it is never synced, and may have holes.
+// An archive finds an interval in a history.
 type archive struct {
 	history History
 	folder  disk.FS
-	writing sync.Mutex
+	wake    func() // has the agent come for what is wanted
+
+	mu           sync.Mutex
+	wanted       vault.Ref
+	unobtainable map[vault.Ref]bool
 }
 
-// The index has a slot for each interval, which holds the cut that ends there, if any does.
-const (
-	indexFile = "inputs-index"
-	slotBytes = 60
-)
-
-// A cut is a write that pruned the intervals above After, and up to that of its slot.
-type cut struct {
-	After  uint64
-	Before vault.Ref // the write before it, in which they are whole
-}
-
-// UseHistory lets the store read intervals long past. It keeps an index in the folder.
+// UseHistory lets the store read intervals long past, and gives it the data folder.
 func (s *Store) UseHistory(history History, folder disk.FS) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.archive = &archive{history: history, folder: folder}
+	s.archive = &archive{history: history, folder: folder, wake: s.wakeAgent, unobtainable: map[vault.Ref]bool{}}
 }
 
-// Index adds the newest cuts to the index. Should the vault be begun anew, nothing else would lead to its old writes.
-func (s *Store) Index() {
+// Wanted hands over an entry that a read has missed, for the agent to fetch. It is mostly zero.
+func (s *Store) Wanted() (entry vault.Ref) {
 	s.mu.Lock()
-	head, indexed, pruned := s.vault.Head, s.indexed, s.pruned
-	s.mu.Unlock()
-	if pruned <= indexed {
-		return
-	}
-	const mostIntervals = 64 // a read finds the rest
-	_, newest, _ := s.archive.scan(head, max(indexed+1, pruned-min(pruned, mostIntervals)))
-	s.mu.Lock()
-	s.indexed = newest
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	a := s.archive
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unobtainable[s.vault.Unobtainable] = true
+	entry, a.wanted = a.wanted, vault.Ref{}
+	return entry
 }
 
-// whole returns the contents as they were before an interval was pruned. They may lack what only other intervals need.
-func (a *archive) whole(status vault.Status, interval uint64) (contents, error) {
-	var values map[string][]byte
-	write, _, err := a.scan(cmp.Or(a.nearest(interval), status.Head), interval)
-	if err == nil {
-		values, err = a.history.At(write)
+// lacking says whether a read of the history that has failed is worth trying again, and sees that it is.
+func (a *archive) lacking(status vault.Status, err error) error {
+	var gap vault.Gap
+	if !errors.As(err, &gap) {
+		return fmt.Errorf("%w: %w", ErrGone, err)
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	defer a.wake()
+	if status.Recalled && (a.unobtainable[gap.Entry] || gap.Entry == status.Unobtainable) {
+		if a.wanted.IsZero() { // a replica may have been restored since
+			a.wanted = gap.Entry
+		}
+		return fmt.Errorf("%w: %w", ErrGone, err)
+	}
+	a.wanted = gap.Entry
+	return fmt.Errorf("%w: it is still fetching their history from the replicas", ErrUnsure)
+}
+
+// traces say where a disk has an interval.
+type traces struct {
+	// whole has, oldest first, the last write of each chain that has the interval opened and not yet pruned.
+	whole []vault.Ref
+	// cutShort has the last write of each chain that ends just before it opens.
+	cutShort []vault.Ref
+	// before is the write that the first to know of its opening builds on.
+	before vault.Ref
+	pruned bool    // some write has pruned it
+	gaps   []error // among those writes
+}
+
+func (a *archive) trace(interval uint64) (t traces) {
+	// A run may know of one opening fewer than the last did, but never of two.
+	isLate := func(w vault.Write) (late, known bool) {
+		p, known := progressOf(w)
+		return p.passed+1 >= interval, known
+	}
+	var tip vault.Ref
+	var at progress
+	endChain := func() {
+		switch {
+		case tip.IsZero():
+		case at.passed >= interval:
+			t.whole = append(t.whole, tip)
+		default:
+			t.cutShort = append(t.cutShort, tip)
+		}
+		tip, at = vault.Ref{}, progress{}
+	}
+	for w, err := range a.history.Since(isLate) {
+		if err != nil {
+			t.gaps = append(t.gaps, err)
+			continue
+		}
+		if w.Before != tip {
+			endChain()
+		}
+		p, known := progressOf(w)
+		if !known {
+			p = at
+		}
+		if p.pruned >= interval {
+			t.pruned = true
+			break
+		}
+		if at.passed < interval && len(t.whole) == 0 {
+			t.before = w.Before
+		}
+		tip, at = w.Ref, p
+	}
+	endChain()
+	return t
+}
+
+// progressOf fails only for a write of nothing.
+func progressOf(w vault.Write) (p progress, ok bool) {
+	i := slices.IndexFunc(w.Changes, func(c vault.Change) bool { return c.Key == progressKey })
+	ok = i >= 0 && wire.DecodeOwn(w.Changes[i].Value, &p) == nil
+	return p, ok
+}
+
+// contentsAt returns the contents after a write. They may lack what only other intervals than this one need.
+func (a *archive) contentsAt(write vault.Ref, interval uint64) (*contents, error) {
+	values, err := a.history.At(write)
 	if err != nil {
-		return contents{}, lacking(status, err)
+		return nil, err
 	}
 	narrowToBid(values, interval)
 	c, err := contentsOf(values)
-	if err == nil && write == status.Head && c.lastBid().interval < interval {
-		return contents{}, fmt.Errorf("%w: those of that interval are still on their way to the replicas", ErrUnsure)
-	}
-	return c, err
+	return &c, err
 }
 
 // narrowToBid drops other intervals' lists from a map that has an interval's bid, since a day of plans takes
@@ -105,109 +166,24 @@ func narrowToBid(values map[string][]byte, interval uint64) {
 	})
 }
 
-// withFilesThen returns the contents with the files as they were when an interval passed. The region made no bid
-// in that interval, which would have kept their rows, and its feed may have trimmed them since.
-func (a *archive) withFilesThen(c contents, status vault.Status, interval uint64) (contents, error) {
-	for w, err := range a.history.Back(cmp.Or(a.nearest(interval), status.Head)) {
+// findSavedOnDisk returns the bid of the region's last saved part, if a chain that the vault does not build on has it.
+func (s *Store) findSavedOnDisk() *bid {
+	n, a := s.saved.Covered, s.archive
+	if s.saved.Commitment.IsZero() || a.history.Relist() != nil {
+		return nil
+	}
+	t := a.trace(n)
+	for _, write := range slices.Concat(t.whole, t.cutShort) {
+		c, err := a.contentsAt(write, n)
 		if err != nil {
-			return c, lacking(status, err)
+			continue // a read of the interval will look again
 		}
-		if p, ok := progressOf(w); !ok || p.passed >= interval {
-			continue
-		}
-		values, err := a.history.At(w.Ref)
-		if err != nil {
-			return c, lacking(status, err)
-		}
-		then, err := contentsOf(values)
-		c.filed, c.rows = then.filed, then.rows
-		return c, err
-	}
-	return c, nil // the vault began later
-}
-
-// lacking says whether a read of the history that has failed is worth trying again.
-func lacking(status vault.Status, err error) error {
-	if status.Head.IsZero() || errors.Is(err, vault.ErrMissing) && !status.Recalled {
-		return fmt.Errorf("%w: it is still fetching their history from the replicas", ErrUnsure)
-	}
-	return fmt.Errorf("%w: %w", ErrGone, err)
-}
-
-// progressOf fails only for a write of nothing.
-func progressOf(w vault.Write) (p progress, ok bool) {
-	i := slices.IndexFunc(w.Changes, func(c vault.Change) bool { return c.Key == progressKey })
-	ok = i >= 0 && wire.DecodeOwn(w.Changes[i].Value, &p) == nil
-	return p, ok
-}
-
-// scan goes back from a write to the last that had not pruned an interval, and indexes the cuts on the way.
-// newest is how far the write that it began with had pruned.
-func (a *archive) scan(from vault.Ref, interval uint64) (found vault.Ref, newest uint64, err error) {
-	var later uint64 // how far the write after this one had
-	for w, err := range a.history.Back(from) {
-		if err != nil {
-			return vault.Ref{}, newest, err
-		}
-		p, ok := progressOf(w)
-		if !ok {
-			continue
-		}
-		pruned := p.pruned
-		if pruned < later {
-			a.put(later, cut{pruned, w.Ref})
-		}
-		later, newest = pruned, max(newest, pruned)
-		if pruned < interval {
-			return w.Ref, newest, nil
+		if b := s.findSaved(c); b != nil {
+			if text, err := c.network(b.RegionFile); err == nil {
+				s.keepNetwork(Terms{File: b.RegionFile, Text: text})
+			}
+			return b
 		}
 	}
-	return vault.Ref{}, newest, errors.New("they are from before the region's vault began")
-}
-
-// nearest is the write before the first indexed cut that pruned an interval or a later one. It is zero if there is
-// none.
-func (a *archive) nearest(interval uint64) vault.Ref {
-	index, err := a.folder.Open(indexFile)
-	if err != nil {
-		return vault.Ref{}
-	}
-	defer index.Close()
-	slots := bufio.NewReaderSize(io.NewSectionReader(index, int64(interval)*slotBytes, grid.MaxID*slotBytes), 64<<10)
-	for slot := make([]byte, slotBytes); ; {
-		if _, err := io.ReadFull(slots, slot); err != nil {
-			return vault.Ref{}
-		}
-		if disk.ChecksumHolds(slot) {
-			var c cut
-			_, _ = binary.Decode(slot, binary.BigEndian, &c) // a slot is long enough
-			return c.Before
-		}
-	}
-}
-
-// put leaves a slot alone if it is in use. Its cut may be from before the vault went back to a backup, and is then the
-// truer.
-func (a *archive) put(interval uint64, c cut) {
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	index, err := a.openToWrite(indexFile)
-	if err != nil {
-		return
-	}
-	defer index.Close()
-	slot, offset := make([]byte, slotBytes), int64(interval)*slotBytes
-	if _, err := index.ReadAt(slot, offset); err == nil && disk.ChecksumHolds(slot) {
-		return
-	}
-	slot, _ = binary.Append(nil, binary.BigEndian, c) // it has a fixed size
-	_, _ = index.WriteAt(disk.AppendChecksum(slot), offset)
-}
-
-func (a *archive) openToWrite(name string) (disk.File, error) {
-	file, err := a.folder.Open(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return a.folder.Create(name)
-	}
-	return file, err
+	return nil
 }

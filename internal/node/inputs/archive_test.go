@@ -150,28 +150,26 @@ func withLongHistory(t *testing.T) *fixture {
 		f.Dispatch(n)
 		f.Flush()
 		f.NoteVault(f.Vault.Status())
-		f.Index()
 	}
 	return f
-}
-
-func TestAnOldIntervalIsFoundWithoutReadingAllThatCameAfter(t *testing.T) {
-	f := withLongHistory(t)
-	f.Vault.Reads = 0
-	if read, err := f.Read(3); err != nil || read.InForce.Loads[0].MW != 3 || f.Vault.Reads > 1 {
-		t.Errorf("%d writes were read for %+v (%v)", f.Vault.Reads, read, err)
-	}
 }
 
 func TestAnIntervalThatTheDiskLacksIsNotAnsweredWithTheBaseCase(t *testing.T) {
 	f := withLongHistory(t)
 	f.Data, f.Vault.Lacks = disktest.New(), 50
 	f.Restart()
-	for recalled, want := range map[bool]error{false: inputs.ErrUnsure, true: inputs.ErrGone} {
-		f.NoteVault(vault.Status{Head: f.Vault.Status().Head, Recalled: recalled})
+	status := f.Vault.Status()
+	for _, status.Recalled = range []bool{false, true} {
+		f.NoteVault(status)
 		_, err := f.Store.Read(3)
-		f.Expect(err, want)
+		f.Expect(err, inputs.ErrUnsure)
 	}
+	if status.Unobtainable = f.Wanted(); status.Unobtainable.Seq != 50 {
+		t.Fatalf("the agent is to fetch %v", status.Unobtainable)
+	}
+	f.NoteVault(status)
+	_, err := f.Store.Read(3)
+	f.Expect(err, inputs.ErrGone)
 }
 
 func TestAnOldIntervalWhoseBidWasLostStillHasWhatCameBefore(t *testing.T) {

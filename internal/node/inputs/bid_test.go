@@ -107,9 +107,8 @@ func TestAChangeForAMissedIntervalDoesNotSlipIntoOneThatIsInDoubt(t *testing.T) 
 	f.Seal(3)
 	f.Rules.WaitForInputs = true
 	f.Restart()
-	for n := uint64(2); n <= 3; n++ {
-		f.Expect(f.Put(n, 0, LineOut), inputs.ErrUnsure)
-	}
+	f.Expect(f.Put(2, 0, LineOut), inputs.ErrOpened)
+	f.Expect(f.Put(3, 0, LineOut), inputs.ErrUnsure)
 	f.Expect(f.Delete(3, ""), inputs.ErrUnsure)
 	f.Passed(3, 3)
 	f.Expect(f.Put(2, 0, LineOut), inputs.ErrOpened)

@@ -14,7 +14,7 @@ import (
 
 const (
 	disclosedFile = "inputs-disclosed"
-	// recalledKey has the last interval whose bid came from that file, with changes that the vault never had.
+	// recalledKey has the last interval whose bid has changes that the vault never had.
 	recalledKey = "recalled"
 )
 
@@ -25,11 +25,7 @@ type disclosed struct {
 }
 
 func (d *disclosed) Code(c *wire.Coder) {
-	wire.Uint(c, &d.interval)
-	d.mark.Code(c)
-	for i := range d.encoded {
-		c.Bytes(&d.encoded[i])
-	}
+	d.codeWhole(c)
 	wire.Uint(c, &d.run)
 }
 
@@ -67,7 +63,7 @@ func (s *Store) recallBid() {
 		s.note(recalledKey, open)
 	}
 	d.Doubted = true
-	s.keep(&d.bid)
+	s.place(&d.bid, s.unclamped(&d.bid))
 }
 
 func (c *contents) lastRecalled() (interval uint64) {
@@ -100,12 +96,8 @@ func (a *archive) getDisclosed() *disclosed {
 	if !disk.ChecksumHolds(stored) || wire.DecodeOwn(stored[:len(stored)-crc32.Size], d) != nil {
 		return nil
 	}
-	for i, encoded := range d.encoded {
-		if d.Tags[i] == "" {
-			d.encoded[i] = nil
-		} else if d.add(i, encoded) != nil {
-			return nil
-		}
+	if d.decodeLists() != nil {
+		return nil
 	}
 	return d
 }

@@ -116,6 +116,7 @@ func TestALongAbsenceIsNotTakenForALossOfInputs(t *testing.T) {
 func TestAnIntervalThatWasOpenedEarlyTakesInputsAgain(t *testing.T) {
 	f := newFixture(t)
 	f.ExpectLoads(1, false, 10, 20)
+	f.Clock.Interval.Store(0)
 	f.Release(1)
 	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
 	f.ExpectLoads(1, false, 11, 20)

@@ -4,7 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/disktest"
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -143,10 +142,10 @@ func TestAVaultThatLacksOnlyWhatWasNeverConfirmedKeepsNoRegionOut(t *testing.T) 
 		"nothing else happens":     {func(*fixture) {}, []float64{11, 22}},
 		"the file was confirmed":   {func(f *fixture) { f.Confirm(math.MaxUint64) }, nil},
 		"the vault has lost more":  {func(f *fixture) { f.Vault = new(Vault) }, nil},
-		"the agent's disk is lost": {func(f *fixture) { f.Data = disktest.New() }, nil},
+		"the agent's disk is lost": {func(f *fixture) { f.loseFolder(3) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newCounted(t, 3)
 			f.Expect(f.Put(1, 0, Load(1, 11)), nil)
 			f.Flush()
 			_, last := f.Unwritten()

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -33,6 +34,44 @@ func (s *Store) noteOfferLimits() bool {
 		s.note(offersKey, s.outlook.Present.Offers)
 	}
 	return changed
+}
+
+// unclampedKey has those lists of the newest bid that the limits changed, as they were offered.
+// Each is under its name and the tag of what was bid for it.
+const unclampedKey = "unclamped"
+
+func clampedName(b *bid, list int) string { return lists[list].name + "/" + b.Tags[list].key() }
+
+func (c *contents) noteUnclamped(b *bid, offered grid.Inputs) {
+	changed := map[string][]byte{}
+	if !c.offerLimits().IsZero() {
+		for i, encoded := range pack(offered).encoded {
+			if !bytes.Equal(encoded, b.encoded[i]) {
+				changed[clampedName(b, i)] = encoded
+			}
+		}
+	}
+	if len(changed) > 0 {
+		c.note(unclampedKey, changed)
+	} else {
+		c.forget(unclampedKey)
+	}
+}
+
+// unclamped returns the newest bid's inputs as they were offered, for an amendment that lifts a limit.
+func (c *contents) unclamped(b *bid) grid.Inputs {
+	var changed map[string][]byte
+	c.noted(unclampedKey, &changed)
+	var offered packed
+	for i, encoded := range b.encoded {
+		if before, clamped := changed[clampedName(b, i)]; clamped {
+			encoded = before
+		}
+		if encoded != nil && offered.add(i, encoded) != nil {
+			return b.Inputs
+		}
+	}
+	return offered.Inputs
 }
 
 // withinLimits returns inputs with a curve in place of each cost that would break the limits, and with no reserve above the cap.

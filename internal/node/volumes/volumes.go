@@ -61,16 +61,9 @@ func (f *Files) List() (map[vault.Volume]int64, error) {
 	if err := f.recall(); err != nil { // first, since a running party may move the records to their volumes meanwhile
 		return nil, err
 	}
-	names, err := f.folder.List()
+	volumes, err := f.Volumes()
 	if err != nil {
 		return nil, err
-	}
-	var volumes []vault.Volume
-	for _, n := range names {
-		var v vault.Volume
-		if _, err := fmt.Sscanf(n, nameFormat, &v.Region, &v.Run, &v.Seq); err == nil && name(v) == n {
-			volumes = append(volumes, v)
-		}
 	}
 	if len(volumes)+len(f.recent) == 0 {
 		return nil, nil
@@ -88,6 +81,22 @@ func (f *Files) List() (map[vault.Volume]int64, error) {
 		all[p.Volume()] = max(all[p.Volume()], vault.VolumeOverheadBytes) + int64(len(data)) + vault.RecordOverheadBytes
 	}
 	return all, errors.Join(err, f.syncDir())
+}
+
+// Volumes names those that have a file.
+func (f *Files) Volumes() ([]vault.Volume, error) {
+	names, err := f.folder.List()
+	if err != nil {
+		return nil, err
+	}
+	var volumes []vault.Volume
+	for _, n := range names {
+		var v vault.Volume
+		if _, err := fmt.Sscanf(n, nameFormat, &v.Region, &v.Run, &v.Seq); err == nil && name(v) == n {
+			volumes = append(volumes, v)
+		}
+	}
+	return volumes, nil
 }
 
 func (f *Files) syncDir() error {

@@ -13,7 +13,11 @@ import (
 // The salt must be secret, and serve one interval only. Otherwise offers could be found by guessing, and
 // everyone would see which intervals had the same inputs.
 func Commit(salt pool.Hash, inputs []byte) pool.Hash {
-	hashed := pool.Hash(sha256.Sum256(inputs))
+	return CommitHashed(salt, sha256.Sum256(inputs))
+}
+
+// CommitHashed is Commit, given the SHA-256 of the inputs.
+func CommitHashed(salt, hashed pool.Hash) pool.Hash {
 	return pool.Digest("inputs-commitment", pool.Fields(func(c *wire.Coder) {
 		salt.Code(c)
 		hashed.Code(c)

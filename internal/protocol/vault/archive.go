@@ -22,6 +22,12 @@ var (
 	ErrUnreadable = errors.New("the vault's key does not open its entries; put back the vault.key that wrote them")
 )
 
+// A Gap is an ErrMissing that names the entry, for [Writer.Fetch].
+type Gap struct{ Entry Ref }
+
+func (Gap) Error() string { return ErrMissing.Error() }
+func (Gap) Unwrap() error { return ErrMissing }
+
 // A Key is the secret of one region's vault. Only its operator has it.
 type Key [32]byte
 
@@ -32,9 +38,9 @@ func (k Key) derive(label string, of []byte) pool.Hash {
 }
 
 // Salt is what an operator shows, with one interval's inputs, to prove that they were bid.
-// It tells nothing of other intervals.
-func (k Key) Salt(interval uint64) pool.Hash {
-	return k.derive("salt", wire.Encode(&Stamp{Seq: interval}))
+// It tells nothing of other intervals, nor of the count that the agent has bound it to.
+func (k Key) Salt(interval, count uint64) pool.Hash {
+	return k.derive("salt", wire.Encode(&Stamp{count, interval}))
 }
 
 // A box is a seed, and a piece under AES-GCM. Each has a key of its own, from that random seed, since a run
@@ -56,6 +62,7 @@ type changes []Change
 // A Write is what one call of [Writer.Write] put in the vault. It may also repeat keys that it did not change.
 type Write struct {
 	Ref     Ref // its last entry
+	Before  Ref // that of the write which it builds on
 	Time    time.Time
 	Changes []Change
 
@@ -92,45 +99,45 @@ func (a Archive) open(e *Entry) ([]byte, error) {
 	return aead.Open(nil, nonce, e.Box[seedBytes:], bound)
 }
 
-// read returns the write that ends at an entry, and the end of the one before.
-func (a Archive) read(last Ref) (w Write, before Ref, err error) {
+// read returns the write that ends at an entry.
+func (a Archive) read(last Ref) (w Write, err error) {
 	var pieces [][]byte
-	for before = last; ; {
+	for before := last; ; {
 		e := ReadEntry(a.Files, a.Region, before)
 		if e == nil {
-			return Write{}, Ref{}, ErrMissing
+			return Write{}, Gap{before}
 		}
 		piece, err := a.open(e)
 		if err != nil {
-			return Write{}, Ref{}, ErrUnreadable
+			return Write{}, ErrUnreadable
 		}
 		pieces, before = append(pieces, piece), e.before()
 		if e.Piece == 0 {
-			w = Write{Ref: last, Time: time.UnixMilli(int64(e.TimeMs)), first: e.Stamp, from: e.From}
+			w = Write{Ref: last, Before: before, Time: time.UnixMilli(int64(e.TimeMs)), first: e.Stamp, from: e.From}
 			break
 		}
 	}
 	slices.Reverse(pieces)
 	if wire.DecodeOwn(bytes.Join(pieces, nil), (*changes)(&w.Changes)) != nil {
-		return Write{}, Ref{}, errors.New("the vault's entry is not the end of a write")
+		return Write{}, errors.New("the vault's entry is not the end of a write")
 	}
-	return w, before, nil
+	return w, nil
 }
 
 // Back yields the writes from head back to the first, or until it has yielded an error.
 func (a Archive) Back(head Ref) iter.Seq2[Write, error] { return readWrite(a.read).back(head) }
 
 // A readWrite does as Archive.read does.
-type readWrite func(last Ref) (w Write, before Ref, err error)
+type readWrite func(last Ref) (Write, error)
 
 func (read readWrite) back(head Ref) iter.Seq2[Write, error] {
 	return func(yield func(Write, error) bool) {
 		for at := head; !at.IsZero(); {
-			w, before, err := read(at)
+			w, err := read(at)
 			if !yield(w, err) {
 				return
 			}
-			at = before
+			at = w.Before
 		}
 	}
 }

@@ -1,44 +1,129 @@
 package vault
 
-import "sync"
+import (
+	"errors"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"tieline.dev/tieline/internal/wire"
+)
 
 // rememberedBytes is the most that a Reader keeps.
 const rememberedBytes = 32 << 20
 
-// A Reader is an Archive that is asked for many maps, as for a month's statement. Each rests on nearly the same
-// writes as the one before, so it remembers those that it has opened. A Ref has its entry's digest, so none goes stale.
+// A Reader reads all of a region's writes on one disk, whether or not the vault's head builds on them.
+//
+// It may be asked for many maps, as for a month's statement. Each rests on nearly the same writes as the one
+// before, so it remembers those that it has opened. A Ref has its entry's digest, so none goes stale.
 type Reader struct {
 	Archive
+	// Volumes names those in the files. Unlike Files.List, it need not make them durable.
+	Volumes func() ([]Volume, error)
 
 	mu        sync.Mutex
-	opened    map[Ref]openedWrite
+	listed    []Volume // in order; it is replaced and never changed
+	opened    map[Ref]Write
 	sizeBytes int
 }
 
-type openedWrite struct {
-	Write
-	before Ref
+// Relist lets Since see the volumes that the files have now.
+func (r *Reader) Relist() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	volumes, err := r.Volumes()
+	if err != nil {
+		return err
+	}
+	r.listed = slices.DeleteFunc(volumes, func(v Volume) bool { return v.Region != r.Region })
+	slices.SortFunc(r.listed, func(a, b Volume) int { return a.Compare(b.Stamp) })
+	return nil
+}
+
+// Since yields writes in the order in which they were made, from the first that is late.
+// It bisects, so all that follow a late write must be late too. A write may leave that unknown.
+// Where the disk lacks an entry that another builds on, it yields a [Gap], and goes on.
+func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, error] {
+	r.mu.Lock()
+	volumes := r.listed
+	r.mu.Unlock()
+	start := sort.Search(len(volumes)*VolumeEntries, func(place int) bool {
+		for end := range r.ends(volumes, place) {
+			w, err := r.recall(end)
+			if errors.Is(err, ErrUnreadable) { // it is from before the key was changed
+				return false
+			}
+			if late, known := isLate(w); err == nil && known {
+				return late
+			}
+		}
+		return true
+	})
+	return func(yield func(Write, error) bool) {
+		var last Ref
+		for end := range r.ends(volumes, start) {
+			w, err := r.recall(end)
+			gap := err
+			if err == nil && w.Before != last && !w.Before.IsZero() {
+				_, gap = r.recall(w.Before)
+			}
+			if errors.Is(gap, ErrMissing) && !yield(Write{}, gap) {
+				return
+			}
+			if err == nil && !yield(w, nil) {
+				return
+			}
+			last = end
+		}
+	}
+}
+
+// ends yields each entry that no other piece of its write follows. It counts the places of all the volumes in a row.
+func (r *Reader) ends(volumes []Volume, start int) iter.Seq[Ref] {
+	return func(yield func(Ref) bool) {
+		var last *Entry
+		for place := start; place <= len(volumes)*VolumeEntries; place++ {
+			e := r.entryAt(volumes, place)
+			if last != nil && (e == nil || e.Piece == 0) && !yield(last.Ref()) {
+				return
+			}
+			last = e
+		}
+	}
+}
+
+func (r *Reader) entryAt(volumes []Volume, place int) *Entry {
+	if place == len(volumes)*VolumeEntries {
+		return nil
+	}
+	p, e := Place(volumes[place/VolumeEntries]), new(Entry)
+	p.Seq += uint64(place % VolumeEntries)
+	if data := r.Files.Read(p); data == nil || wire.DecodeOwn(data, e) != nil {
+		return nil
+	}
+	return e
 }
 
 // At is as for an Archive.
 func (r *Reader) At(head Ref) (map[string][]byte, error) { return r.mapAt(head, r.recall) }
 
-func (r *Reader) recall(last Ref) (Write, Ref, error) {
+func (r *Reader) recall(last Ref) (Write, error) {
 	r.mu.Lock()
 	known, found := r.opened[last]
 	r.mu.Unlock()
 	if found {
-		return known.Write, known.before, nil
+		return known, nil
 	}
-	w, before, err := r.read(last)
+	w, err := r.read(last)
 	if err == nil {
-		r.remember(openedWrite{w, before})
+		r.remember(w)
 	}
-	return w, before, err
+	return w, err
 }
 
 // remember starts afresh when it is full.
-func (r *Reader) remember(w openedWrite) {
+func (r *Reader) remember(w Write) {
 	sizeBytes := entryBytes
 	for _, c := range w.Changes {
 		sizeBytes += len(c.Key) + len(c.Value)
@@ -46,7 +131,7 @@ func (r *Reader) remember(w openedWrite) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.opened == nil || r.sizeBytes+sizeBytes > rememberedBytes {
-		r.opened, r.sizeBytes = map[Ref]openedWrite{}, 0
+		r.opened, r.sizeBytes = map[Ref]Write{}, 0
 	}
 	r.opened[w.Ref], r.sizeBytes = w, r.sizeBytes+sizeBytes
 }

@@ -1,9 +1,13 @@
 package vault
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 )
 
 type countedFiles struct {
@@ -49,9 +53,59 @@ func TestAReaderGivesTheSameMapsAndReadsEachEntryOnce(t *testing.T) {
 func TestAReaderForgetsOnceItIsFull(t *testing.T) {
 	r, third := new(Reader), []Change{{"plan", make([]byte, rememberedBytes/3)}}
 	for seq := range uint64(7) {
-		r.remember(openedWrite{Write: Write{Ref: Ref{Stamp: Stamp{Seq: seq}}, Changes: third}})
+		r.remember(Write{Ref: Ref{Stamp: Stamp{Seq: seq}}, Changes: third})
 		if len(r.opened) > 2 {
 			t.Fatalf("it holds %d writes, each of over a third of its room", len(r.opened))
 		}
+	}
+}
+
+func readerOf(n *node, files Files) *Reader {
+	r := &Reader{Archive: n.archive()}
+	r.Files, r.Volumes = files, func() ([]Volume, error) { return slices.Collect(maps.Keys(must(files.List()))), nil }
+	return must(r, r.Relist())
+}
+
+// numbersSince has -1 for a gap.
+func numbersSince(r *Reader, first byte, most int) (numbers []int) {
+	isLate := func(w Write) (late, known bool) {
+		return len(w.Changes) > 0 && w.Changes[0].Value[0] >= first, len(w.Changes) > 0
+	}
+	for w, err := range r.Since(isLate) {
+		number := -1
+		if err == nil {
+			number = int(w.Changes[0].Value[0])
+		}
+		if numbers = append(numbers, number); len(numbers) == most {
+			break
+		}
+	}
+	return numbers
+}
+
+func TestAReaderFindsAWriteInAnyChainWithoutReadingThemAll(t *testing.T) {
+	s := newStage(t, 3, 4)
+	n, writes := s.agents[0], []Ref{}
+	for i := range byte(250) {
+		writes = append(writes, s.put("number", []byte{i}))
+	}
+	s.cut(n)
+	must(n.writer.Write(n.clock(), Change{"number", bytes.Repeat([]byte{250}, 3*MaxBoxBytes)}))
+	s.run(time.Second, nil)
+	s.cut()
+	s.claims(n)
+	s.put("number", []byte{251})
+
+	files := countedFiles{n.disk, map[Place]int{}}
+	delete(n.disk.entries, Place{1, writes[4].Stamp})
+	if got := numbersSince(readerOf(n, files), 3, 3); !slices.Equal(got, []int{3, -1, 5}) {
+		t.Errorf("around a damaged entry it reads %v", got)
+	}
+	maps.DeleteFunc(files.reads, func(p Place, _ int) bool { return n.disk.entries[p] == nil })
+	if len(files.reads) > 30 {
+		t.Errorf("it has read %d entries", len(files.reads))
+	}
+	if got := numbersSince(readerOf(n, n.disk), 249, 9); !slices.Equal(got, []int{249, 250, 251}) {
+		t.Errorf("around a write that no replica took it reads %v", got)
 	}
 }

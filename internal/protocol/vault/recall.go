@@ -73,3 +73,11 @@ func (r *recall) ask(now time.Time, s *shelf, floor Stamp, mostBeats time.Durati
 	}
 	r.search.ask(now, s, r.trail.gap(s, floor), mostBeats, replicas...)
 }
+
+// unobtainable is the entry at which past has given up, or zero.
+func (r *recall) unobtainable(cfg *Config) Ref {
+	if !r.done || len(r.search.lacking) < cfg.majority() {
+		return Ref{}
+	}
+	return r.search.entry
+}

@@ -109,7 +109,7 @@ func (d *desk) usedBytes(void bool) (sum int64) {
 
 // Entries that wait for a slow disk take memory. Each region is sure of a little, and all share the rest.
 const (
-	ownUnsavedBytes    = 2 * offerBytes
+	ownUnsavedBytes    = 2 * OfferBytes
 	sharedUnsavedBytes = 32 << 20
 )
 

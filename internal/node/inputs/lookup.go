@@ -1,0 +1,128 @@
+package inputs
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// The disk may have several accounts of one interval, one in each chain of writes: see archive.go.
+// This file chooses among them. All its methods are for a view.
+
+// lookUp returns contents that have an interval whole, and its bid. That is nil if none was made, or none is to be found.
+func (s *Store) lookUp(interval uint64) (*contents, *bid, error) {
+	if interval > s.pruned {
+		if _, b, sure := s.choose([]*contents{&s.contents}, interval); sure || interval > s.committed {
+			return &s.contents, b, nil
+		}
+	}
+	// To list years of volumes takes far longer than the rest, so a bid is first sought in those that are known.
+	accounts, _ := s.accountsIn(s.archive.trace(interval), interval)
+	if c, b, sure := s.choose(accounts, interval); sure {
+		return c, b, nil
+	}
+	if err := s.archive.history.Relist(); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnsure, err)
+	}
+	t := s.archive.trace(interval)
+	accounts, failures := s.accountsIn(t, interval)
+	c, b, sure := s.choose(accounts, interval)
+	lacking := s.worstOf(failures)
+	switch {
+	case sure:
+		return c, b, nil
+	case interval <= s.pruned && errors.Is(lacking, ErrUnsure):
+		return nil, nil, lacking
+	case interval <= s.pruned && !t.pruned:
+		return nil, nil, fmt.Errorf("%w: those of that interval are still on their way to the replicas", ErrUnsure)
+	case c == nil:
+		return nil, nil, cmp.Or(lacking, fmt.Errorf("%w: they are from before the region's vault began", ErrGone))
+	case b != nil:
+		return c, b, nil
+	}
+	c, err := s.withoutBid(*c, t, interval)
+	return c, nil, err
+}
+
+// accountsIn returns those of an interval, oldest first, and why there may be more.
+func (s *Store) accountsIn(t traces, interval uint64) (accounts []*contents, failures []error) {
+	failures = t.gaps
+	for _, write := range t.whole {
+		if c, err := s.archive.contentsAt(write, interval); err != nil {
+			failures = append(failures, err)
+		} else {
+			accounts = append(accounts, c)
+		}
+	}
+	if interval > s.pruned {
+		accounts = append(accounts, &s.contents)
+	}
+	return accounts, failures
+}
+
+// worstOf returns an ErrUnsure if any of some failures to read the history may pass.
+func (s *Store) worstOf(failures []error) (err error) {
+	for _, failure := range failures {
+		if err = s.archive.lacking(s.vault, failure); errors.Is(err, ErrUnsure) {
+			break
+		}
+	}
+	return err
+}
+
+// choose returns the best of some accounts, with its bid. It is sure if no other bid can have been saved.
+func (s *Store) choose(accounts []*contents, interval uint64) (best *contents, b *bid, sure bool) {
+	var saved pool.Hash
+	for _, c := range accounts {
+		held := c.bids[interval]
+		if held != nil && !held.Lost && s.isSettled(c, interval) {
+			return c, held, true
+		}
+		saved = cmp.Or(saved, c.savedWith(interval))
+		// The oldest knows best what was in force then, unless a later one has more to say of this very interval.
+		_, given := c.given[interval]
+		if best == nil || held != nil || given && b == nil {
+			best, b = c, held
+		}
+	}
+	if saved.IsZero() && b != nil && !b.Lost {
+		return best, b, false
+	}
+	if saved.IsZero() {
+		return best, nil, false
+	}
+	for _, c := range accounts {
+		if found := s.opener(saved, c, c.bidsIn(interval)...); found != nil {
+			return c, found, true
+		}
+	}
+	return best, nil, false
+}
+
+// isSettled reports whether the bid that some contents have for an interval has been held to its outcome.
+// No run goes on to a later interval until then, unless its vault has gone back.
+func (s *Store) isSettled(c *contents, interval uint64) bool {
+	if c == &s.contents && interval == s.saved.Covered {
+		return true
+	}
+	return c.passed > interval && c.loss().Through < interval
+}
+
+// withoutBid returns contents that say what was in force in an interval whose bid they lack.
+func (s *Store) withoutBid(c contents, t traces, interval uint64) (*contents, error) {
+	if l := c.loss(); l.After < interval && interval <= l.Through {
+		return nil, fmt.Errorf("%w: those of intervals %d to %d were lost", ErrGone, l.After+1, l.Through)
+	}
+	if c.bids[interval] != nil || len(c.sources) == 0 || len(t.whole) == 0 || t.before.IsZero() {
+		return &c, nil
+	}
+	// A bid would have kept the files' rows, which their feed may have trimmed since.
+	then, err := s.archive.contentsAt(t.before, interval)
+	if err != nil {
+		return nil, s.archive.lacking(s.vault, err)
+	}
+	c.filed, c.rows = then.filed, then.rows
+	return &c, nil
+}

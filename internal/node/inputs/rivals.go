@@ -1,0 +1,120 @@
+package inputs
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// An interval may have several bids, since an amendment starts it over. Any of them may have been sealed.
+// So none is dropped until the outcome's commitment has picked one.
+
+const (
+	rivalPrefix = "rival/" // rival/N has the interval's other bids, whole
+	savedPrefix = "saved/" // saved/N is the commitment that the interval was saved with, if bid/N is lost
+)
+
+type rivals []*bid
+
+func (r *rivals) Code(c *wire.Coder) {
+	wire.Each(c, (*[]*bid)(r), math.MaxInt16, func(c *wire.Coder, b **bid) {
+		if *b == nil {
+			*b = new(bid)
+		}
+		(*b).codeWhole(c)
+	})
+}
+
+// bidsIn lists those of an interval whose lists are known. Only the one in force has its salting.
+func (c *contents) bidsIn(interval uint64) (all rivals) {
+	if stored := c.notes[keyOf(rivalPrefix, interval)]; stored != nil && wire.DecodeOwn(stored, &all) != nil {
+		all = nil
+	}
+	all = slices.DeleteFunc(all, func(b *bid) bool { return b.decodeLists() != nil })
+	if b := c.bids[interval]; b != nil && !b.Lost {
+		all = slices.Insert(all, 0, b)
+	}
+	return all
+}
+
+func (c *contents) setRivals(interval uint64, r rivals) {
+	if key := keyOf(rivalPrefix, interval); len(r) > 0 {
+		c.notes = with(c.notes, key, wire.Encode(&r))
+	} else {
+		c.forget(key)
+	}
+}
+
+// savedWith is the commitment that an interval was saved with, if its bid is lost. Otherwise it is zero.
+func (c *contents) savedWith(interval uint64) (commitment pool.Hash) {
+	copy(commitment[:], c.notes[keyOf(savedPrefix, interval)])
+	return commitment
+}
+
+// settle is for a saved part that has been matched with its bid, or whose bid is known to be lost.
+func (s *Store) settle() {
+	n, commitment := s.saved.Covered, s.saved.Commitment
+	s.setRivals(n, nil)
+	if s.bids[n].Lost && !commitment.IsZero() { // a backup may yet bring it back
+		s.notes = with(s.notes, keyOf(savedPrefix, n), commitment[:])
+	}
+}
+
+// dropBidNotes leaves to the vault's history what is noted of the bids that have been pruned.
+func (c *contents) dropBidNotes() {
+	c.notes = maps.Clone(c.notes)
+	maps.DeleteFunc(c.notes, func(key string, _ []byte) bool {
+		prefix, n, _ := splitKey(key)
+		ofBid := prefix == rivalPrefix || prefix == savedPrefix || prefix == saltPrefix
+		return ofBid && n <= c.pruned && c.bids[n] == nil
+	})
+}
+
+// presumeBid keeps as a rival the bid that an earlier run may have sealed and not written down.
+// It must come before this run's file, limits and rows change what the vault would bid.
+func (s *Store) presumeBid() {
+	open := s.committed + 1
+	if s.notedFile().IsZero() || s.bids[open] != nil || s.awaitsDemand(open) {
+		return
+	}
+	if !s.onDemand() && open > s.lastInDoubt() {
+		return
+	}
+	b := s.bidOf(s.regionOf(&s.contents, s.notedFile()), open)
+	s.setRivals(open, append(slices.DeleteFunc(s.bidsIn(open), b.sameAs), b))
+}
+
+// findSaved returns the bid of the region's last saved part, if some contents have it or can make it again.
+// They can if a run died before it wrote its bid down, since it wrote nothing later either.
+func (s *Store) findSaved(c *contents) *bid {
+	n := s.saved.Covered
+	if b := s.opener(s.saved.Commitment, c, c.bidsIn(n)...); b != nil {
+		return b
+	}
+	// That run may have bid under a roster which these contents had not heard of, or have since left behind.
+	noted := Terms{Region: s.regionOf(c, c.notedFile()), File: c.notedFile()}
+	limits := []grid.OfferLimits{c.offerLimits(), s.saved.Offers, s.outlook.Present.Offers}
+	limits = slices.CompactFunc(limits, grid.OfferLimits.Equal)
+	for _, t := range append([]Terms{noted}, s.outlook.terms()...) {
+		for _, t.Offers = range limits {
+			if b := s.opener(s.saved.Commitment, c, c.bidUnder(t, n)); b != nil {
+				return b
+			}
+		}
+	}
+	return nil
+}
+
+// opener returns the one among some bids of the contents that opens a commitment, or nil.
+func (s *Store) opener(commitment pool.Hash, c *contents, bids ...*bid) *bid {
+	for _, b := range bids {
+		if found := s.saltedFor(commitment, b, c.count().Made); found != nil {
+			return found
+		}
+	}
+	return nil
+}
