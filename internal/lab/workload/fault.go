@@ -147,8 +147,7 @@ func (f Fault) StrikesOnce() bool {
 
 func parseFault(text []byte, s Scenario, isRegion func(int) bool) (Fault, error) {
 	var f Fault
-	if err := decodeStrictly(text, &f); err != nil {
-		_, err = explainJSON(text, err)
+	if _, err := decodeStrictly(text, &f); err != nil {
 		return f, err
 	}
 	f.Round = cmp.Or(f.Round, 1)

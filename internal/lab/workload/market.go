@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 const marketFile = "market.json"
@@ -28,12 +30,8 @@ func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 		return m, err
 	}
 	var keys map[string]json.RawMessage
-	if err := json.Unmarshal(data, &keys); err != nil {
-		offset, err := explainJSON(data, err)
+	if offset, err := decodeStrictly(data, &keys); err != nil {
 		return m, errorAt(path, data, offset, err)
-	}
-	if key, offset := repeatedKey(data); offset > 0 {
-		return m, errorAt(path, data, offset, fmt.Errorf("%.40q is given twice", key))
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		if err := setMarketKey(&m, key, keys[key], c); err != nil {
@@ -44,20 +42,6 @@ func readMarket(dir string, c *grid.Case) (m grid.Market, err error) {
 		m.Contingencies.Named = c.WithTransformers(m.Contingencies.Named)
 	}
 	return m, m.Validate()
-}
-
-// repeatedKey finds a key that a valid JSON object has twice. The offset is 0 if there is none.
-func repeatedKey(object []byte) (key json.Token, offset int64) {
-	reader, seen := json.NewDecoder(bytes.NewReader(object)), map[json.Token]bool{}
-	_, err := reader.Token() // the brace
-	for err == nil && reader.More() {
-		key, _ = reader.Token()
-		if seen[key] {
-			return key, reader.InputOffset()
-		}
-		seen[key], err = true, reader.Decode(new(json.RawMessage))
-	}
-	return nil, 0
 }
 
 func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Case) error {
@@ -96,13 +80,14 @@ func setMarketKey(m *grid.Market, key string, value json.RawMessage, c *grid.Cas
 // setProducts keeps the case's own product if it is given none.
 func setProducts(m *grid.Market, value json.RawMessage) error {
 	var products []grid.Product
-	reader := json.NewDecoder(bytes.NewReader(value))
-	reader.DisallowUnknownFields()
-	err := reader.Decode(&products)
-	if len(products) > 0 {
-		m.Products = products
+	if err := strictjson.Unmarshal(value, &products); err != nil || len(products) == 0 {
+		return err
 	}
-	return err
+	if len(m.Products) > 0 && products[0].Direction == grid.Down {
+		return errors.New("the case's own reserves are upward, and are for product 1: list an upward product first")
+	}
+	m.Products = products
+	return nil
 }
 
 // writeMarket leaves out the maps of interfaces and of zones, which a workload has in its case.

@@ -1,6 +1,9 @@
 package workload
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +23,8 @@ type Report struct {
 	PeakMemoryBytes map[string]int64 `json:"peak_memory_bytes,omitempty"`
 	// Crashes lists the processes that ended without a fault asking for it.
 	Crashes []string `json:"crashes,omitempty"`
+	// PoolSHA256 tells the run's own pool.json from a real pool's that has been put in the folder.
+	PoolSHA256 string `json:"pool_sha256,omitempty"`
 }
 
 // A Status is an interval's one outcome.
@@ -77,12 +82,10 @@ type ResultFolder struct {
 // numberedFile matches the names that a ResultFolder gives, and no others.
 var numberedFile = regexp.MustCompile(`^[0-9]+(-[a-z0-9-]+)?\.json$`)
 
-// NewResultFolder creates dir, or removes an earlier run's dispatches and
-// proofs from it, since they would pass for this run's. It refuses the folder of a pool or of
-// one of its parties: with another pool.json those would never start again.
+// NewResultFolder creates dir, or removes an earlier run's files from it, since they would pass for this run's.
 func NewResultFolder(dir string) (*ResultFolder, error) {
-	if csvfile.Exists(filepath.Join(dir, poolFile)) && !csvfile.Exists(filepath.Join(dir, reportFile)) {
-		return nil, fmt.Errorf("%s holds a %s but is not a result folder: choose another folder", dir, poolFile)
+	if err := removeOwnPoolFile(dir); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Join(dir, dispatchesDir), 0o777); err != nil {
 		return nil, err
@@ -105,6 +108,23 @@ func NewResultFolder(dir string) (*ResultFolder, error) {
 	return f, writeJSON(filepath.Join(dir, reportFile), f.report)
 }
 
+// removeOwnPoolFile refuses the folder of a pool or of one of its parties: with another pool.json those would never start again.
+func removeOwnPoolFile(dir string) error {
+	path := filepath.Join(dir, poolFile)
+	if !csvfile.Exists(path) {
+		return nil
+	}
+	data, errPool := os.ReadFile(path)
+	text, errReport := os.ReadFile(filepath.Join(dir, reportFile))
+	var earlier Report
+	if cmp.Or(errPool, errReport, json.Unmarshal(text, &earlier)) != nil || earlier.PoolSHA256 != checksum(data) {
+		return fmt.Errorf("%s holds a %s but is not a result folder of that pool: choose another folder", dir, poolFile)
+	}
+	return csvfile.RemoveFile(path)
+}
+
+func checksum(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
 // Record adds the next interval to report.json.
 func (f *ResultFolder) Record(r IntervalReport) error {
 	// Outside tools expect lists, even empty ones, and not null.
@@ -126,7 +146,10 @@ func (f *ResultFolder) WriteDispatch(interval int, data []byte) error {
 
 // WritePool stores pool.json.
 func (f *ResultFolder) WritePool(data []byte) error {
-	return csvfile.ReplaceFile(filepath.Join(f.dir, poolFile), data)
+	if err := csvfile.ReplaceFile(filepath.Join(f.dir, poolFile), data); err != nil {
+		return err
+	}
+	return f.Revise(func(r *Report) { r.PoolSHA256 = checksum(data) })
 }
 
 // WriteProof stores a proof against a party, such as "replica-1", and returns

@@ -6,8 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
+
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 // A Scenario is scenario.json: the cluster, its network and what goes wrong.
@@ -134,8 +135,8 @@ func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario,
 		Scenario
 		Faults []json.RawMessage `json:"faults"`
 	}{Scenario: DefaultScenario(0)}
-	if err := decodeStrictly(data, &file); err != nil {
-		return fail(explainJSON(data, err))
+	if offset, err := decodeStrictly(data, &file); err != nil {
+		return fail(offset, err)
 	}
 	s := file.Scenario
 	if bad, ok := errors.AsType[*fieldError](s.Validate()); ok {
@@ -159,31 +160,14 @@ func errorAt(path string, data []byte, offset int64, err error) error {
 	return fmt.Errorf("%s:%d: %w", path, line, err)
 }
 
-// decodeStrictly is json.Unmarshal, but fails at a key that v has no field for.
-func decodeStrictly(data []byte, v any) error {
-	// A decoder alone would overlook text after the end.
-	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
-		return err
+// decodeStrictly says where the text is wrong, if it is.
+func decodeStrictly(data []byte, v any) (offset int64, err error) {
+	err = strictjson.Unmarshal(data, v)
+	if e, ok := errors.AsType[*strictjson.Error](err); ok {
+		offset = e.Offset
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(v)
-}
-
-// explainJSON restates an error in decoding data without Go's type names.
-func explainJSON(data []byte, err error) (offset int64, _ error) {
-	if key, ok := strings.CutPrefix(err.Error(), "json: unknown field "); ok {
-		return int64(bytes.Index(data, []byte(key))), fmt.Errorf("there is no key called %.42s", key)
+	if key, ok := errors.AsType[strictjson.UnknownKey](err); ok {
+		err = fmt.Errorf("there is no key called %.40q", string(key))
 	}
-	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return e.Offset, err
-	}
-	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		field := e.Field[bytes.LastIndexByte([]byte(e.Field), '.')+1:]
-		if field == "" {
-			return e.Offset, fmt.Errorf("this must be a JSON object, not the %s here", e.Value)
-		}
-		return e.Offset, fmt.Errorf("%s cannot be the %s given here", field, e.Value)
-	}
-	return 0, err
+	return offset, err
 }

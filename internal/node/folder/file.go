@@ -1,20 +1,19 @@
 package folder
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
+
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 const (
@@ -23,19 +22,14 @@ const (
 	privateDir fs.FileMode = 0o700
 )
 
-// readJSON reads exactly one value. A misspelt field is an error, not a default.
+// readJSON reads exactly one value. A misspelt or repeated field is an error.
 func readJSON(path string, v any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
-		return fmt.Errorf("%s is damaged, or the wrong kind of file: %s", path, strings.TrimPrefix(err.Error(), "json: "))
-	}
-	if _, err := decoder.Token(); err != io.EOF {
-		return fmt.Errorf("%s has text after its end: remove it", path)
+	if err := strictjson.Unmarshal(data, v); err != nil {
+		return fmt.Errorf("%s is damaged, or the wrong kind of file: %w", path, err)
 	}
 	return nil
 }

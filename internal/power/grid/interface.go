@@ -1,12 +1,13 @@
 package grid
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 // Bounds on a pool's map of interfaces.
@@ -95,9 +96,7 @@ func (f LimitedInterface) Equal(other LimitedInterface) bool {
 func (f *LimitedInterface) UnmarshalJSON(text []byte) error {
 	type plain LimitedInterface
 	*f = Interface{}.Unlimited()
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode((*plain)(f))
+	return strictjson.Unmarshal(text, (*plain)(f))
 }
 
 // An InterfaceLimit replaces an interface's limits. One that is nil stays as it is.

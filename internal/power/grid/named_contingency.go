@@ -1,15 +1,15 @@
 package grid
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 // These bound a pool's named contingencies, the branches and generators of one, and its name.
@@ -144,7 +144,7 @@ func ParseNamed(text []byte, names *Directory) (list []NamedContingency, err err
 		Name           string
 		Branches, Gens []Reference
 	}
-	if err := unmarshalStrictly(text, &stated); err != nil {
+	if err := strictjson.Unmarshal(text, &stated); err != nil {
 		return nil, fmt.Errorf(`named_contingencies must be a list of entries like {"name": "tower 7", "branches": [12, 13]}: %w`, err)
 	}
 	for i, s := range stated {
@@ -169,18 +169,6 @@ func resolveOnce(index Index, stated []Reference) (ids []int, _ error) {
 		}
 	}
 	return ids, nil
-}
-
-func unmarshalStrictly(text []byte, v any) error {
-	reader := json.NewDecoder(bytes.NewReader(text))
-	reader.DisallowUnknownFields()
-	if err := reader.Decode(v); err != nil {
-		return err
-	}
-	if reader.More() {
-		return errors.New("more follows the end")
-	}
-	return nil
 }
 
 // WithTransformers follows some named contingencies with one for each of a case's three-winding transformers that they do not have.
@@ -220,7 +208,7 @@ func (m Market) MarshalJSON() ([]byte, error) {
 // UnmarshalJSON implements json.Unmarshaler. An unknown key is an error.
 func (m *Market) UnmarshalJSON(text []byte) error {
 	whole := marketJSON{plainMarket: (*plainMarket)(m)}
-	err := unmarshalStrictly(text, &whole)
+	err := strictjson.Unmarshal(text, &whole)
 	m.Contingencies.Named = whole.Named
 	return err
 }

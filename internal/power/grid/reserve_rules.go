@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 // Bounds on a pool's reserves.
@@ -135,7 +137,7 @@ func ParseReserveRules(text []byte, gens Index) (r ReserveRules, err error) {
 		Products []Product     `json:"reserves"`
 		Zones    [][]Reference `json:"reserve_zones"`
 	}
-	if err := unmarshalStrictly(text, &stated); err != nil {
+	if err := strictjson.Unmarshal(text, &stated); err != nil {
 		return r, fmt.Errorf(`it must be like {"reserves": [{"direction": "up"}], "reserve_zones": [[1, 2]]}: %w`, err)
 	}
 	if len(stated.Products) == 0 {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+
+	"tieline.dev/tieline/internal/strictjson"
 )
 
 // Parse reads pool.json and checks every key and signature in it.
@@ -49,11 +51,10 @@ func read(r io.Reader, fingerprint Hash) (*Pool, error) {
 	var f Founding
 	var amendments []*Amendment
 	d := json.NewDecoder(r)
-	d.DisallowUnknownFields()
 	members := func() error {
 		return readEach(d, '[', func() error {
 			f.Members = append(f.Members, nil)
-			return d.Decode(&f.Members[len(f.Members)-1])
+			return readValue(d, &f.Members[len(f.Members)-1])
 		})
 	}
 	founding := func() error {
@@ -95,8 +96,16 @@ func readObject(d *json.Decoder, fields map[string]any) error {
 		case func() error:
 			return into()
 		}
-		return d.Decode(into)
+		return readValue(d, into)
 	})
+}
+
+func readValue(d *json.Decoder, into any) error {
+	var text json.RawMessage
+	if err := d.Decode(&text); err != nil {
+		return err
+	}
+	return strictjson.Unmarshal(text, into)
 }
 
 // readEach calls read for each entry of an array or an object.

@@ -1,7 +1,6 @@
 package document
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/json"
@@ -70,10 +69,11 @@ type Bid struct {
 // ParseInputs reads an export.
 func ParseInputs(data []byte) (*Bid, error) {
 	var in Inputs
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := cmp.Or(unmarshal(data, new(struct{})), decoder.Decode(&in)); err != nil || in.Kind != KindInputs {
-		return nil, errors.New("it is not as 'tieline export inputs' writes it")
+	err := unmarshal(data, &in)
+	in.Kind = KindInputs
+	genuine, _ := json.Marshal(in) // it has only text and bytes
+	if err := cmp.Or(err, same(data, genuine)); err != nil {
+		return nil, fmt.Errorf("it is not as 'tieline export inputs' writes it: %w", err)
 	}
 	text, err := ParseBidText(in.Text)
 	if err != nil {

@@ -78,7 +78,11 @@ func checkExport(p *pool.Pool, o *signed.Outcome, export []byte) error {
 func TestAnExportThatCouldBeReadInTwoWaysIsRefused(t *testing.T) {
 	p := pooltest.New(4, 3)
 	o, export := tell(p, func(*story) {})
-	for _, text := range []string{string(export) + string(export), strings.Replace(string(export), "{", `{"loads":[],`, 1)} {
+	edited := func(old, new string) string { return strings.Replace(string(export), old, new, 1) }
+	for _, text := range []string{
+		string(export) + string(export), edited("{", `{"loads":[],`),
+		edited(`"text":`, `"text":"false","text":`), edited(`"text":`, `"text":"false","Text":`), edited(`"salt"`, `"Salt"`),
+	} {
 		pooltest.WantError(t, checkExport(p.Pool, o, []byte(text)), "is not as 'tieline export inputs'")
 	}
 }

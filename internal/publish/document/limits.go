@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/strictjson"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -173,7 +174,7 @@ func ParseAmendment(data []byte) (*pool.Amendment, error) {
 		return nil, err
 	}
 	a := new(pool.Amendment)
-	return a, unmarshal(data, a)
+	return a, strictjson.Unmarshal(data, a)
 }
 
 // ParseAmendments is ParseAmendment for a stranger's page of those that follow p.
