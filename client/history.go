@@ -9,7 +9,7 @@ import (
 
 // History yields the outcomes of the intervals from one to another, in order,
 // and stops early at the first that is not committed. Each is checked to follow
-// from the one before. An error ends the sequence.
+// from the one before. An error ends the sequence. A refusal that began earlier has its First moved on to from.
 func (c *Client) History(ctx context.Context, from, to uint64) iter.Seq2[*Outcome, error] {
 	return chain(ctx, from, to, c.Committed)
 }
@@ -39,7 +39,7 @@ func chain(ctx context.Context, from, to uint64, get func(context.Context, uint6
 				}
 				return
 			}
-			if last != nil && o.First < next {
+			if o.First < next {
 				o = new(*o)
 				o.First = next
 			}

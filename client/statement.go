@@ -23,6 +23,11 @@ type (
 // Statement adds up some intervals, which must all be committed, for one region or, with 0, for all. It verifies
 // every dispatch. A region's load is one line, since only its own agent knows each bus's.
 func (c *Client) Statement(ctx context.Context, region int, from, to uint64) (*Statement, error) {
+	if region != 0 && len(c.pool.Load().Enrolments(pool.Agent(region))) == 0 { // it may have joined since the client's file was made
+		if err := c.Refresh(ctx); err != nil {
+			return nil, err
+		}
+	}
 	outcome := func(ctx context.Context, interval uint64) (*signed.Outcome, error) {
 		e, err := c.encoded(ctx, interval)
 		return e.outcome, err

@@ -294,6 +294,8 @@ paths:
           it exports), `Mean LMP`, and in $/h `Settlement`, which is what it owes its neighbours and the figure
           to settle on. Then its operator's `Own Cost`, `Own Load Payment` and `Own Generator Revenue`,
           `Shortage MW`, `Surplus MW`, `Contingencies Checked`, `Contingencies Skipped` and `Contingencies Unchecked`.
+          `Own Cost` includes that of the links which start in the region. `Net Interchange MW` is measured at the
+          region's own buses, so it differs from the sum of its exchanges by its half of each link's losses.
         - `exchanges`: `Neighbour`, `Import MW` and the `Payment` that the region owes it, in $/h.
 
         After all those come the roster's names, where it has any: `Region Name`, and

@@ -10,23 +10,33 @@ import (
 )
 
 // spanFlags name a range of intervals, by numbers or by times.
-type spanFlags struct{ from, to string }
+type spanFlags struct{ flags *pflag.FlagSet }
 
 func (s *spanFlags) add(f *pflag.FlagSet, fromDefault, toDefault string) {
-	f.StringVar(&s.from, "from", "", "the first `interval`, or when it opens, such as 2027-03-01T00:00:00-05:00"+fromDefault)
-	f.StringVar(&s.to, "to", "", "the last `interval`, or when it ends"+toDefault)
+	s.flags = f
+	f.String("from", "", "the first `interval`, or when it opens, such as 2027-03-01T00:00:00-05:00"+fromDefault)
+	f.String("to", "", "the last `interval`, or when it ends"+toDefault)
 }
 
-// read gives 0 for a flag that is left out.
+// read gives 0 only for a flag that is left out.
 func (s *spanFlags) read(p *pool.Pool) (from, to uint64, err error) {
 	settings := p.Current().Settings
-	from, err = settings.IntervalFrom(cmp.Or(s.from, "0"))
-	if err != nil {
-		return 0, 0, fmt.Errorf("--from %w", err)
+	from, errFrom := s.interval("from", settings.IntervalFrom)
+	to, errTo := s.interval("to", settings.IntervalUntil)
+	return from, to, cmp.Or(errFrom, errTo)
+}
+
+func (s *spanFlags) interval(name string, read func(string) (uint64, error)) (uint64, error) {
+	flag := s.flags.Lookup(name)
+	if !flag.Changed {
+		return 0, nil
 	}
-	to, err = settings.IntervalUntil(cmp.Or(s.to, "0"))
-	if err != nil {
-		return 0, 0, fmt.Errorf("--to %w", err)
+	n, err := read(cmp.Or(flag.Value.String(), "0"))
+	switch {
+	case err != nil:
+		return 0, fmt.Errorf("--%s %w", name, err)
+	case n == 0:
+		return 0, fmt.Errorf("--%s is %q, but intervals are numbered from 1", name, flag.Value)
 	}
-	return from, to, nil
+	return n, nil
 }

@@ -136,6 +136,9 @@ func askStatus(ctx context.Context, p *pool.Pool, c *client.Client) *poolStatus 
 	go func() { statuses <- c.Status(ctx) }()
 
 	now, err := c.InForce(ctx)
+	if amended, err := pool.ParseConfirmed(c.Pool(), p.Fingerprint()); err == nil { // the deadline and the names may have changed
+		p = amended
+	}
 	s := &poolStatus{Pool: p.Founding.Name, Fingerprint: p.Fingerprint(), Confirmed: err == nil, names: p.Current(), majority: p.Current().Majority()}
 	if newer, is := errors.AsType[*pool.FormatError](err); is {
 		s.tooOld = fmt.Errorf("the pool has switched formats: %w", newer)

@@ -117,3 +117,14 @@ func TestTheDemoPutsNoIntervalZeroInForce(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+func TestStatusGoesByTheAmendmentsThatItHasRead(t *testing.T) {
+	p, sites := apitest.NewSites(t, 4, func(id int, r *apitest.Replica) http.Handler { return api.New(api.Config{Replica: r, ID: id}) })
+	founded := p.Pool
+	p.Rotate(pool.Agent(1))
+	p.Save()
+	sites.Show(p)
+	if s := askStatus(t.Context(), founded, must(client.New(client.Config{Pool: founded.Marshal()}))); s.names.Version != 2 {
+		t.Errorf("it goes by version %d", s.names.Version)
+	}
+}

@@ -52,8 +52,8 @@ func watch(ctx context.Context, poolPath, busNumber string) error {
 		if err != nil {
 			return err
 		}
-		if !o.Saved {
-			fmt.Printf("interval %d: refused (%q); interval %d stays in force\n", o.Interval, o.Reason, o.InForce)
+		for n := o.First; !o.Saved && n <= o.Interval; n++ { // one refusal may cover several intervals
+			fmt.Printf("interval %d: refused (%q); interval %d stays in force\n", n, o.Reason, o.InForce)
 		}
 		for _, b := range o.Buses {
 			if b.Bus == bus {

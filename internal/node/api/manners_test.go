@@ -140,3 +140,14 @@ func TestThereIsNoSeriesOfWhatThePoolNeverHad(t *testing.T) {
 		c.expect(404, "/v1/regions/"+path, `"not_found"`)
 	}
 }
+
+func TestTheHeadOfAStreamLeavesItsConnectionFree(t *testing.T) {
+	_, _, c := staged(t, pooltest.New(4, 2))
+	probe := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}, Timeout: keepAlive} // which only ends a test that would hang
+	defer probe.CloseIdleConnections()
+	for range 2 {
+		if answer, err := probe.Head(c.url + "/v1/stream"); err != nil || answer.StatusCode != http.StatusOK {
+			t.Fatalf("got %v and %v", answer, err)
+		}
+	}
+}

@@ -31,7 +31,9 @@ func (s *Server) stream(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	web.MarkStream(w)
+	if !web.MarkStream(w, req) {
+		return nil
+	}
 	if req.Header.Get("Last-Event-ID") == "" && req.URL.Query().Get("from") == "" {
 		fmt.Fprintf(w, "id: %d\n", next-1) // or a reader whose link dropped before the first event would start afresh
 	}

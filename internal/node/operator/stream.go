@@ -13,7 +13,9 @@ import (
 // whenever an outcome or notice arrives or the agent has caught up. A set point replaces the
 // one before, so a reader that is slow gets the newest and misses those between.
 func getStream(w http.ResponseWriter, r *http.Request, region Region) {
-	web.MarkStream(w)
+	if !web.MarkStream(w, r) {
+		return
+	}
 	fmt.Fprint(w, "retry: 1000\n\n")
 	for {
 		s := region.State()

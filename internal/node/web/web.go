@@ -47,9 +47,11 @@ func Body(w http.ResponseWriter, req *http.Request, maxBytes int64) (io.Reader, 
 // EventStream is the media type of server-sent events.
 const EventStream = "text/event-stream"
 
-// MarkStream sets the headers of a stream of server-sent events.
-func MarkStream(w http.ResponseWriter) {
+// MarkStream sets the headers of a stream of server-sent events, and reports whether any are to follow.
+// The answer to a HEAD ends with its headers, and the connection's next request waits until the handler returns.
+func MarkStream(w http.ResponseWriter, req *http.Request) bool {
 	w.Header().Set("Content-Type", EventStream)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back, and old ones then pass for new
+	return req.Method != http.MethodHead
 }
