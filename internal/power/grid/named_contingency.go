@@ -141,8 +141,9 @@ func CheckNamedGens(list []NamedContingency, owner string, gens []Gen) error {
 // ParseNamed reads the named_contingencies of a market.json, in which a member may go by its name. One that is listed twice counts once.
 func ParseNamed(text []byte, names *Directory) (list []NamedContingency, err error) {
 	var stated []struct {
-		Name           string
-		Branches, Gens []Reference
+		Name     string      `json:"name"`
+		Branches []Reference `json:"branches"`
+		Gens     []Reference `json:"gens"`
 	}
 	if err := strictjson.Unmarshal(text, &stated); err != nil {
 		return nil, fmt.Errorf(`named_contingencies must be a list of entries like {"name": "tower 7", "branches": [12, 13]}: %w`, err)
