@@ -72,12 +72,22 @@ func (d *desk) expire(now time.Time) {
 	if needed == (Stamp{}) || !d.expired.due(now, milestoneEvery/8) {
 		return
 	}
-	n := len(d.milestones)
-	if n == 0 || d.milestones[n-1].from != needed && d.milestones[n-1].age(now).Abs() >= milestoneEvery {
-		d.milestones = d.milestones.with(now, needed, d.cfg.Period)
+	n, date := len(d.milestones), d.date(now)
+	if n == 0 || d.milestones[n-1].from != needed && d.milestones[n-1].age(date).Abs() >= milestoneEvery {
+		d.milestones = d.milestones.with(date, needed, d.cfg.Period)
 		d.out.put(shelfKey(d.region, "milestones"), &d.milestones)
 	}
 	d.dropBefore(d.milestones.floor(now, d.cfg.Period), func() bool { return false })
+}
+
+// date is the time for a milestone: the later of the replica's and the newest entry's. A date that is too early would
+// age the whole past once the clock is set right. One that is too late only has the region's own past kept longer.
+func (d *desk) date(now time.Time) time.Time {
+	newest := ReadEntry(d.stock.files, d.region, d.newest())
+	if newest == nil {
+		return now
+	}
+	return time.UnixMilli(max(now.UnixMilli(), int64(newest.TimeMs)))
 }
 
 // dropBefore drops the volumes that lie wholly before floor and before the map, oldest first, until that is enough.

@@ -125,3 +125,27 @@ func TestTheVaultOfARegionThatHasLeftGoesAfterThePeriod(t *testing.T) {
 		t.Error("it is still there")
 	}
 }
+
+func TestAWrongClockAtEachReplicaInTurnCostsNoEntry(t *testing.T) {
+	for _, skew := range []time.Duration{-40 * day, 40 * day} {
+		s := newStage(t, 3, 4)
+		first := s.put("loads", make([]byte, 10000))
+		for range 6 {
+			s.claims(s.agents[0]) // each run has volumes of its own
+			s.put("loads", make([]byte, 10000))
+			s.pass(day)
+		}
+		s.claims(s.agents[0])
+		s.put("loads", make([]byte, 10000))
+		s.put("loads", make([]byte, 10000))
+		for _, n := range s.replicas {
+			for _, n.skew = range []time.Duration{skew, 0} {
+				n.start()
+				s.run(10*time.Second, nil)
+			}
+			if ReadEntry(n.disk, 1, first) == nil {
+				t.Fatalf("after a clock that was out by %v, a replica lacks an entry of last week", skew)
+			}
+		}
+	}
+}
