@@ -6,8 +6,10 @@ import (
 )
 
 // Notice is that of all the replicas for the next few intervals.
-func (p *Pool) Notice(count uint64) *signed.Notice {
-	l := p.Lapse(count, p.Turn(0))
+func (p *Pool) Notice(count uint64) *signed.Notice { return p.NoticeOf(p.Lapse(count, p.Turn(0))) }
+
+// NoticeOf is the whole notice of a lapse.
+func (p *Pool) NoticeOf(l signed.Lapse) *signed.Notice {
 	return &signed.Notice{Lapse: l, Signatures: p.byEveryReplica(l.NoticeDigest())}
 }
 

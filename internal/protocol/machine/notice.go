@@ -8,7 +8,7 @@ import (
 const boardKey = "lapse"
 
 // A NoticeBoard holds a party's newest whole notice, on disk, for as long as that says something
-// which the party's outcomes do not. No rule of agreement reads it.
+// which the party's outcomes do not.
 type NoticeBoard struct {
 	notice *signed.Notice
 	told   *signed.Notice

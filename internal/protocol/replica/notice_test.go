@@ -221,3 +221,17 @@ type everyDispatch struct{}
 func (everyDispatch) Dispatch(pool.Hash) *dispatch.Body { return new(dispatch.Body) }
 
 func (everyDispatch) Store(pool.Hash, *machine.Output) {}
+
+func TestReadsPassALockedRefusalOnlyIfTheNoticeCoversIt(t *testing.T) {
+	for refused := uint64(1); refused <= 2; refused++ {
+		b := ready(t)
+		b.send(leader1, b.p.Lock(b.p.NextRefusal(refused, "late"), ballot(1, 5)))
+		if b.send(peer2, b.p.Notice(1)); b.servesARead() != (refused == 1) {
+			t.Errorf("%d intervals are being refused, of which the notice has one", refused)
+		}
+	}
+	b := withLock(t)
+	if b.send(peer2, b.p.Notice(1)); b.servesARead() {
+		t.Error("a notice alone has a read pass a locked dispatch")
+	}
+}

@@ -151,3 +151,19 @@ func TestOnlyADispatchThatItHasConfirmedBindsAParty(t *testing.T) {
 		t.Error("its receipt does not bind it")
 	}
 }
+
+func TestAReplicaKeepsToANoticeThatItHasForgottenGiving(t *testing.T) {
+	b := ready(t)
+	notice, o := b.p.NoticeOf(b.p.Lapse(1, 1)), b.p.NextDispatch()
+	b.want(nil, b.r.NoticeBoard().Take(b.p.Pool, b.p.Latest(), notice, b.out))
+	b.want(ErrNoticeGiven, b.countersign(2, o, nil), b.countersign(2, o, b.lockIn(1, o)))
+	b.want(nil, b.countersign(3, o, b.lockIn(2, o)), b.receipt(b.lockIn(3, o)))
+
+	b = ready(t)
+	b.want(nil, b.r.NoticeBoard().Take(b.p.Pool, b.p.Latest(), b.p.NoticeOf(b.p.Lapse(1, 1)), b.out))
+	b.want(ErrPledged, b.receipt(b.lock()))
+	b.r.Advance(b.p.Refuse(1, "late"))
+	b.want(nil, b.receipt(b.lock()))
+	b.r.Advance(b.p.Refuse(1, "late"))
+	b.want(nil, b.countersign(2, b.p.NextDispatch(), nil))
+}
