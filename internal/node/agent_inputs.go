@@ -116,6 +116,7 @@ func (n *agentNode) beginRun() error {
 	if !justRead {
 		return nil
 	}
+	n.inputs.CheckLegacy(n.machine.Legacy())
 	if n.machine.Pool().Current().Settings.OnDemand() {
 		n.inputs.Contest(n.machine.Doubt())
 	}
@@ -137,6 +138,7 @@ func (n *agentNode) notePassed(s agent.Status) {
 		}
 	}
 	n.inputs.NoteFormat(p.Current().Format)
+	n.inputs.NoteLeaving(p.Newest().Member(n.self) == nil)
 	n.inputs.Passed(s.Committed, saved)
 }
 

@@ -166,24 +166,19 @@ func narrowToBid(values map[string][]byte, interval uint64) {
 	})
 }
 
-// findSavedOnDisk returns the bid of the region's last saved part, if a chain that the vault does not build on has it.
-func (s *Store) findSavedOnDisk() *bid {
+// findSavedOnDisk returns the bid of the region's last saved part, and the contents that have it, in whichever chain.
+func (s *Store) findSavedOnDisk() (*contents, *bid) {
 	n, a := s.saved.Covered, s.archive
 	if s.saved.Commitment.IsZero() || a.history.Relist() != nil {
-		return nil
+		return nil, nil
 	}
 	t := a.trace(n)
 	for _, write := range slices.Concat(t.whole, t.cutShort) {
-		c, err := a.contentsAt(write, n)
-		if err != nil {
-			continue // a read of the interval will look again
-		}
-		if b := s.findSaved(c); b != nil {
-			if text, err := c.network(b.RegionFile); err == nil {
-				s.keepNetwork(Terms{File: b.RegionFile, Text: text})
+		if c, err := a.contentsAt(write, n); err == nil { // otherwise a read of the interval will look again
+			if b := s.findSaved(c); b != nil {
+				return c, b
 			}
-			return b
 		}
 	}
-	return nil
+	return nil, nil
 }

@@ -45,13 +45,6 @@ type Opening struct {
 	Text       string    `json:"text"`
 }
 
-// NoteFormat tells the store the format of the roster in force.
-func (s *Store) NoteFormat(format int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.format = format
-}
-
 // Commitment is what the region signs of its bid in an interval that has opened.
 func (s *Store) Commitment(interval uint64) pool.Hash {
 	s.mu.Lock()

@@ -13,6 +13,12 @@ import (
 
 // lookUp returns contents that have an interval whole, and its bid. That is nil if none was made, or none is to be found.
 func (s *Store) lookUp(interval uint64) (*contents, *bid, error) {
+	if s.state == unread {
+		return s.lookUpAlone(interval)
+	}
+	if err := s.checkReadable(); err != nil {
+		return nil, nil, err
+	}
 	if interval > s.pruned {
 		if _, b, sure := s.choose([]*contents{&s.contents}, interval); sure || interval > s.committed {
 			return &s.contents, b, nil
@@ -46,6 +52,32 @@ func (s *Store) lookUp(interval uint64) (*contents, *bid, error) {
 	return c, nil, err
 }
 
+// lookUpAlone is lookUp for an agent that has not read its vault. One that has left the pool never will.
+// Any other may have an old disk, and so gives only a bid that is known to be the one that counted.
+func (s *Store) lookUpAlone(interval uint64) (*contents, *bid, error) {
+	if err := s.archive.history.Relist(); err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrUnsure, err)
+	}
+	if interval == s.saved.Covered {
+		if c, b := s.findSavedOnDisk(); b != nil {
+			return c, b, nil
+		}
+	}
+	t := s.archive.trace(interval)
+	accounts, _ := s.accountsIn(t, interval)
+	c, b, sure := s.choose(accounts, interval)
+	switch {
+	case sure, s.hasLeft && b != nil:
+		return c, b, nil
+	case !s.hasLeft:
+		return nil, nil, s.checkCurrent()
+	case c == nil:
+		return nil, nil, fmt.Errorf("%w: the region is not in the pool, and its disk has nothing of that interval", ErrGone)
+	}
+	c, err := s.withoutBid(*c, t, interval)
+	return c, nil, err
+}
+
 // accountsIn returns those of an interval, oldest first, and why there may be more.
 func (s *Store) accountsIn(t traces, interval uint64) (accounts []*contents, failures []error) {
 	failures = t.gaps
@@ -56,7 +88,7 @@ func (s *Store) accountsIn(t traces, interval uint64) (accounts []*contents, fai
 			accounts = append(accounts, c)
 		}
 	}
-	if interval > s.pruned {
+	if interval > s.pruned && s.state != unread {
 		accounts = append(accounts, &s.contents)
 	}
 	return accounts, failures
@@ -65,7 +97,8 @@ func (s *Store) accountsIn(t traces, interval uint64) (accounts []*contents, fai
 // worstOf returns an ErrUnsure if any of some failures to read the history may pass.
 func (s *Store) worstOf(failures []error) (err error) {
 	for _, failure := range failures {
-		if err = s.archive.lacking(s.vault, failure); errors.Is(err, ErrUnsure) {
+		err = s.archive.lacking(s.vault, failure)
+		if errors.Is(err, ErrUnsure) {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -56,4 +57,34 @@ func TestNoBidIsMadeUpForAnIntervalThatNoDiskHas(t *testing.T) {
 			t.Errorf("interval %d reads back as %+v (%v)", n, read, err)
 		}
 	}
+}
+
+func TestAnAgentThatHasNoVaultOpensItsPastBids(t *testing.T) {
+	f := newFixture(t)
+	commitments := f.feedAndDispatch(1, 8)
+	f.Dispatch(9)
+	commitments[9] = f.Commitment(9)
+	f.LoseUnwritten()
+	f.Restore(nil)
+	for hasLeft, want := range map[bool]error{false: inputs.ErrUnsure, true: inputs.ErrGone} {
+		f.NoteLeaving(hasLeft)
+		for n, commitment := range commitments {
+			if n != 8 || hasLeft { // no later write shows that it was saved
+				f.expectOpens(n, commitment)
+			}
+		}
+		_, err := f.Read(10)
+		f.Expect(err, want)
+	}
+}
+
+func TestABidWhoseOutcomeNeverComesIsWrittenDown(t *testing.T) {
+	f := newFixture(t)
+	f.Seal(1)
+	sealed := f.Commitment(1)
+	f.Release(1)
+	f.Flush()
+	f.Restore(nil)
+	f.NoteLeaving(true)
+	f.expectOpens(1, sealed)
 }

@@ -123,6 +123,9 @@ func (c *Client) do(ctx context.Context, method, path string, body []byte) ([]by
 	return answer, err
 }
 
+// maxAnswerBytes has room for the export of the largest region, which has its whole file beside its inputs.
+const maxAnswerBytes = 1 << 30
+
 func (c *Client) exchange(ctx context.Context, method, path string, body []byte) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
@@ -135,7 +138,7 @@ func (c *Client) exchange(ctx context.Context, method, path string, body []byte)
 		return nil, nil, err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, inputs.MaxBytes))
+	answer, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxAnswerBytes))
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return answer, response.Header, err
 	}

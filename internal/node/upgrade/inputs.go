@@ -45,6 +45,7 @@ type oldProgress struct {
 	Dated    uint64  `json:"dated"`  // the interval that its loads dated from
 	Pruned   uint64  `json:"pruned"`
 	OldFiles string  `json:"old_files"` // the lists whose files came back with an old disk
+	inputs.Lineage
 }
 
 // stepInputs turns a stopped agent's inputs into what its vault begins with, in one write. It does nothing if that has
@@ -113,6 +114,7 @@ func readPlans(stored map[string][]byte, region *grid.Region, committed uint64) 
 			p.Notes[key] = stored[key]
 		}
 	}
+	p.Notes[inputs.LineageKey], _ = json.Marshal(progress.Lineage) // it has only whole numbers
 	if progress.Sealed != nil {
 		p.Last = cmp.Or(*progress.Sealed, committed)
 		p.Dated = map[uint64]uint64{*progress.Sealed: progress.Dated}

@@ -99,6 +99,9 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 			return nil, fmt.Errorf("nothing has been changed: %w", err)
 		}
 		changes = changesTo(store.All(), switched)
+		if party.Config.Party.IsReplica() {
+			keepLegacies(&changes, store.All(), lastParts(data))
+		}
 	}
 	if err := disk.MarkFormat(data, pool.OldestLiveFormat); err != nil {
 		return nil, err

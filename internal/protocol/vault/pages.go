@@ -165,6 +165,9 @@ func isFull(page []Entry) bool {
 }
 
 func (s *shelf) page(w *Want) (list []Entry) {
+	if w.Entry == legacyRef && s.legacy != nil {
+		return []Entry{{Box: s.legacy}}
+	}
 	for next := w.Entry; !isFull(list); {
 		e := s.read(next)
 		if e == nil {
