@@ -8,6 +8,7 @@ import (
 	"sort"
 	"strings"
 
+	"tieline.dev/tieline/internal/lab/fieldfuzz"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/history"
@@ -75,7 +76,7 @@ func fields(v reflect.Value, path string, visit func(string, reflect.Value)) {
 	}
 }
 
-func copyOf[T any](m T) T { return deepCopy(reflect.ValueOf(m)).Interface().(T) }
+func copyOf[T any](m T) T { return fieldfuzz.DeepCopy(reflect.ValueOf(m)).Interface().(T) }
 
 // apply makes an edit in place, and reports whether the message had such a field.
 func (a *adversary) apply(e edit, root any, to pool.Party) bool {
@@ -89,7 +90,7 @@ func (a *adversary) apply(e edit, root any, to pool.Party) bool {
 		hits = hits[e.Only%len(hits):][:1]
 	}
 	for _, v := range hits {
-		old := deepCopy(v)
+		old := fieldfuzz.DeepCopy(v)
 		if a.set(e, root, v, to); e.Throughout && v.Comparable() {
 			fields(reflect.ValueOf(root), "", func(_ string, other reflect.Value) {
 				if other.Type() == v.Type() && other.Equal(old) {
@@ -138,7 +139,7 @@ func (a *adversary) set(e edit, root any, v reflect.Value, to pool.Party) {
 func (a *adversary) lengthen(e edit, root any, list reflect.Value) {
 	const mostEntries, mostBytes = 1 << 15, 100_000
 	defer func(began usage) { a.labour = a.labour.plus(usageNow().less(began)) }(usageNow())
-	old, entry := deepCopy(list), reflect.Zero(list.Type().Elem())
+	old, entry := fieldfuzz.DeepCopy(list), reflect.Zero(list.Type().Elem())
 	if old.Len() > 0 && (e.Value != "most zeros" || entry.Kind() == reflect.Pointer) {
 		entry = old.Index(old.Len() - 1)
 	}

@@ -3,12 +3,14 @@ package csvfile_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"unicode/utf16"
 
+	"tieline.dev/tieline/internal/lab/fieldfuzz"
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -148,14 +150,24 @@ func FuzzParse(f *testing.F) {
 	for _, text := range append(savedForms, "interval,gen,pmin,pmax,status\n1,2,0,50,1,", "5;2\n") {
 		f.Add(text)
 	}
-	rowsOrError := regexp.MustCompile(`^(\[|$|f:[1-9]\d*: |f is empty)`)
-	f.Fuzz(func(t *testing.T, text string) {
-		for _, format := range []csvfile.Format{loads, offers, regions} {
-			if got := read(format, text); !rowsOrError.MatchString(got) {
-				t.Errorf("the error has no place: %s", got)
-			}
-			format.Numbered([]byte(text))
-			_ = format.CheckWhole([]byte(text))
+	f.Fuzz(expectRowsOrError)
+}
+
+var rowsOrError = regexp.MustCompile(`^(\[|$|f:[1-9]\d*: |f is empty)`)
+
+func expectRowsOrError(t *testing.T, text string) {
+	for _, format := range []csvfile.Format{loads, offers, regions} {
+		if got := read(format, text); !rowsOrError.MatchString(got) {
+			t.Errorf("the error has no place: %s", got)
 		}
+		format.Numbered([]byte(text))
+		_ = format.CheckWhole([]byte(text))
+	}
+}
+
+func FuzzFields(f *testing.F) {
+	samples := append([]string{"note,interval,gen,pmin,pmax\n# a, b\nDam,1,2,0,50.5\n,2,2,,\nend\n", "5;2\n6;1\n"}, savedForms...)
+	fieldfuzz.Run(f, 200, func(t *testing.T, rng *rand.Rand) {
+		expectRowsOrError(t, fieldfuzz.Text(rng, samples[rng.IntN(len(samples))]))
 	})
 }

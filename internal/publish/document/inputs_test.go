@@ -3,9 +3,12 @@ package document_test
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/fieldfuzz"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -107,4 +110,42 @@ func TestAnExportIsHeldToTheEquipmentOfItsOwnInterval(t *testing.T) {
 	}
 	o.Parts = o.Parts[1:]
 	pooltest.WantError(t, checkExport(p.Pool, o, export), "rests on no bid")
+}
+
+// A region chooses what it commits to, so its file and its inputs are a stranger's even once they verify.
+func FuzzFieldsOfAnExport(f *testing.F) {
+	p := pooltest.New(4, 3)
+	o, genuine := tell(p, func(*story) {})
+	fields, u := fieldfuzz.NewJSON(genuine), fieldfuzz.NewMutator(nil)
+	var regions []*grid.Region
+	for _, market := range pooltest.EachMarket() {
+		regions = append(regions, market.Regions[0])
+	}
+	u.Collect(reflect.ValueOf(regions))
+	fieldfuzz.Run(f, 100, func(t *testing.T, rng *rand.Rand) {
+		var want, got map[string]any
+		mutant := fields.Mutate(rng, genuine)
+		if json.Unmarshal(genuine, &want); checkExport(p.Pool, o, mutant) == nil {
+			if json.Unmarshal(mutant, &got); !reflect.DeepEqual(got, want) {
+				t.Errorf("this verifies: %s", mutant)
+			}
+		}
+		u.Rand = rng
+		region := fieldfuzz.DeepCopy(reflect.ValueOf(regions[rng.IntN(len(regions))]))
+		text := document.BidText{Region: 1, Interval: 1}
+		for range rng.IntN(3) {
+			u.Mutate(region.Elem())
+		}
+		for range rng.IntN(12) {
+			u.Mutate(reflect.ValueOf(&text.Inputs).Elem())
+		}
+		file, _ := json.Marshal(region.Interface())
+		text.RegionFile = sha256.Sum256(file)
+		written, _ := json.Marshal(text)
+		export, _ := json.Marshal(document.Inputs{Kind: document.KindInputs, Text: string(written), RegionFile: file})
+		if bid, err := document.ParseInputs(export); err == nil {
+			bid.Commitment = o.Parts[0].Commitment
+			_ = bid.Check(p.Pool, o) // which must not panic
+		}
+	})
 }

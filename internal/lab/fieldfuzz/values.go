@@ -1,4 +1,4 @@
-package sim
+package fieldfuzz
 
 import (
 	"maps"
@@ -10,11 +10,14 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// A mutator changes one part of a value at a time.
-type mutator struct {
+// A Mutator changes one part of a value at a time.
+type Mutator struct {
 	*rand.Rand
 	donors map[reflect.Type][]reflect.Value // parts of other messages
 }
+
+// NewMutator returns one that has collected nothing.
+func NewMutator(rng *rand.Rand) *Mutator { return &Mutator{rng, map[reflect.Type][]reflect.Value{}} }
 
 // parts lists a value and all that lies within it, but for single bytes.
 func parts(v reflect.Value, visit func(reflect.Value)) {
@@ -37,20 +40,21 @@ func parts(v reflect.Value, visit func(reflect.Value)) {
 	}
 }
 
-func (u *mutator) collect(v reflect.Value) {
+// Collect keeps the parts of a value, to put them in the place of others.
+func (u *Mutator) Collect(v reflect.Value) {
 	parts(v, func(part reflect.Value) { u.donors[part.Type()] = append(u.donors[part.Type()], part) })
 }
 
-// deepCopy copies all that is exported, and so forgets what was verified.
-func deepCopy(v reflect.Value) reflect.Value {
+// DeepCopy copies all that is exported, and so forgets what was verified.
+func DeepCopy(v reflect.Value) reflect.Value {
 	c := reflect.New(v.Type()).Elem()
 	switch {
 	case v.Kind() == reflect.Pointer && !v.IsNil():
-		c.Set(deepCopy(v.Elem()).Addr())
+		c.Set(DeepCopy(v.Elem()).Addr())
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
 			if v.Type().Field(i).IsExported() {
-				c.Field(i).Set(deepCopy(v.Field(i)))
+				c.Field(i).Set(DeepCopy(v.Field(i)))
 			}
 		}
 	case v.Kind() == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
@@ -60,7 +64,7 @@ func deepCopy(v reflect.Value) reflect.Value {
 			c.Set(reflect.MakeSlice(v.Type(), v.Len(), v.Len()))
 		}
 		for i := range v.Len() {
-			c.Index(i).Set(deepCopy(v.Index(i)))
+			c.Index(i).Set(DeepCopy(v.Index(i)))
 		}
 	default:
 		c.Set(v)
@@ -68,13 +72,13 @@ func deepCopy(v reflect.Value) reflect.Value {
 	return c
 }
 
-// mutate picks a type first, or the many floats would take nearly every hit.
-func (u *mutator) mutate(root reflect.Value) {
+// Mutate picks a type first, or the many floats would take nearly every hit.
+func (u *Mutator) Mutate(root reflect.Value) {
 	byType := map[string][]reflect.Value{}
 	parts(root, func(v reflect.Value) { byType[v.Type().String()] = append(byType[v.Type().String()], v) })
 	v := pick(u.Rand, byType[pick(u.Rand, slices.Sorted(maps.Keys(byType))...)]...)
 	if donors := u.donors[v.Type()]; len(donors) > 0 && u.IntN(3) == 0 {
-		v.Set(deepCopy(pick(u.Rand, donors...)))
+		v.Set(DeepCopy(pick(u.Rand, donors...)))
 		return
 	}
 	switch v.Kind() {
@@ -93,7 +97,7 @@ func (u *mutator) mutate(root reflect.Value) {
 	}
 }
 
-func (u *mutator) mutateList(v reflect.Value) {
+func (u *Mutator) mutateList(v reflect.Value) {
 	switch n := v.Len(); {
 	case n > 0 && v.Type().Elem().Kind() == reflect.Uint8 && u.IntN(3) > 0:
 		b := v.Index(u.IntN(n))
@@ -103,12 +107,12 @@ func (u *mutator) mutateList(v reflect.Value) {
 	case n > 0 && u.IntN(2) == 0:
 		v.SetLen(u.IntN(n))
 	case n > 0:
-		v.Set(reflect.Append(v, deepCopy(v.Index(u.IntN(n)))))
+		v.Set(reflect.Append(v, DeepCopy(v.Index(u.IntN(n)))))
 	default:
 		v.Set(reflect.Append(v, reflect.Zero(v.Type().Elem())))
 	}
 }
 
-func (u *mutator) number(n uint64) uint64 {
+func (u *Mutator) number(n uint64) uint64 {
 	return pick(u.Rand, 0, 1, n-1, n+1, n+1, n+2, u.Uint64N(pool.MaxReplicas+2), n+u.Uint64N(100), n+1<<u.IntN(62), math.MaxInt64, math.MaxUint32)
 }
