@@ -138,7 +138,7 @@ func describePrices(m grid.Market) string {
 	if m.RampMinutes > 0 {
 		parts[0] = fmt.Sprintf("ramps of %g min", m.RampMinutes)
 	}
-	if m.Penalties == (grid.Penalties{}) {
+	if m.AllHard() {
 		return parts[0] + ", hard limits"
 	}
 	for i, price := range []float64{m.ShortagePrice, m.SurplusPrice, m.LinePriceCap} {

@@ -25,8 +25,15 @@ type Market struct {
 	ReserveRules
 }
 
-// Equal reports whether two markets have the same rules.
+// WithFormat3 returns the market under the rules of format 3, or else under the newest.
+func (m Market) WithFormat3(old bool) Market {
+	m.Penalties.Format3, m.Contingencies.Format3 = old, old
+	return m
+}
+
+// Equal reports whether two markets have the same settings, in whatever formats.
 func (m Market) Equal(other Market) bool {
+	m, other = m.WithFormat3(false), other.WithFormat3(false)
 	return m.RampMinutes == other.RampMinutes && m.Penalties == other.Penalties && m.ReserveRules.Equal(other.ReserveRules) &&
 		m.Contingencies.Equal(other.Contingencies) && slices.EqualFunc(m.Interfaces, other.Interfaces, Interface.Equal)
 }
@@ -46,7 +53,12 @@ type Penalties struct {
 	ContingencyPriceCap float64 `json:"contingency_price_cap,omitempty"`
 	// LossPriceCap is for an island's losses that are not the sum of their tangents. A pool has losses only if it has this.
 	LossPriceCap float64 `json:"loss_price_cap,omitempty"`
+	// Format3 keeps that format's rules for links, losses and what a dispatch lists. It is no setting, but follows from the roster.
+	Format3 bool `json:"-"`
 }
+
+// AllHard reports whether no limit has a price.
+func (p Penalties) AllHard() bool { return p == Penalties{Format3: p.Format3} }
 
 // MaxPenalty bounds a penalty price, as it does an offer.
 const MaxPenalty = maxC1
