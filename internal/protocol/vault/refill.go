@@ -123,7 +123,7 @@ func (r *refiller) visit(now time.Time, d *desk, reads int) {
 		return
 	case whole:
 		*q, fetching = search{}, false
-		delete(r.awaited, d)
+		r.finish(now, d)
 	case broken:
 		gap := d.past.gap(d.shelf, floor)
 		q.aim(gap.Entry)
@@ -134,7 +134,7 @@ func (r *refiller) visit(now time.Time, d *desk, reads int) {
 		hopeless := q.useless || len(q.lacking) == len(r.gossiper.peers) || ofThePast && r.enough(q.lacking)
 		if hopeless {
 			mostBeats = leisurelyBeats
-			delete(r.awaited, d)
+			r.finish(now, d)
 		}
 		if !q.useless && (fetching || len(r.fetching) < maxFetching) {
 			q.ask(now, d.shelf, gap, mostBeats, r.gossiper.parties()...)
@@ -145,5 +145,13 @@ func (r *refiller) visit(now time.Time, d *desk, reads int) {
 	r.fetching = slices.DeleteFunc(r.fetching, func(other *desk) bool { return other == d })
 	if fetching {
 		r.fetching = append(r.fetching, d)
+	}
+}
+
+// finish notes that a new disk has all that it can get of a region's vault.
+func (r *refiller) finish(now time.Time, d *desk) {
+	if _, awaited := r.awaited[d]; awaited {
+		delete(r.awaited, d)
+		d.dateThePast(now)
 	}
 }

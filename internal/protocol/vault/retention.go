@@ -90,19 +90,23 @@ func (d *desk) date(now time.Time) time.Time {
 	return time.UnixMilli(max(now.UnixMilli(), int64(newest.TimeMs)))
 }
 
-// dropBefore drops the volumes that lie wholly before floor and before the map, oldest first, until that is enough.
-func (d *desk) dropBefore(floor Stamp, enough func() bool) {
-	floor = earlier(floor, d.needed())
-	var spent []Stamp
+// volumesBefore lists those that lie wholly before floor.
+func (d *desk) volumesBefore(floor Stamp) (spent []Stamp) {
 	for first := range d.stock.of(d.region).volumes {
 		if (Stamp{first.Run, first.Seq + VolumeEntries - 1}).Before(floor) {
 			spent = append(spent, first)
 		}
 	}
+	return spent
+}
+
+// dropBefore drops the volumes that lie wholly before floor and before the map, oldest first, until that is enough.
+func (d *desk) dropBefore(floor Stamp, enough func() bool) {
+	spent := d.volumesBefore(earlier(floor, d.needed()))
 	slices.SortFunc(spent, Stamp.Compare)
 	for ; len(spent) > 0 && !enough(); spent = spent[1:] {
 		d.stock.drop(Volume{d.region, spent[0]})
-		d.past.stretches, d.present.stretches = nil, nil
+		d.past.stretches, d.present.stretches, d.counted = nil, nil, pace{}
 	}
 }
 

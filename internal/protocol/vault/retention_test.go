@@ -68,10 +68,16 @@ func TestARegionThatOutgrowsItsQuotaIsToldSoAndStillHasRoomForEachInterval(t *te
 		if s.put("loads", make([]byte, 1000)); i%50 == 0 {
 			s.pass(milestoneEvery)
 			used := s.replicas[0].disk.usedBytes()
-			if full := agent.writer.Status().Full; used > s.cfg.QuotaBytes || full != (used > s.cfg.QuotaBytes/2) {
+			if full := agent.writer.Status().Full; used > s.cfg.QuotaBytes || full {
 				t.Fatalf("%d bytes are used, and Full is %v", used, full)
 			}
 		}
+	}
+	for range s.cfg.QuotaBytes / 2 / 10_000 {
+		s.put("loads", make([]byte, 10_000))
+	}
+	if !agent.writer.Status().Full {
+		t.Error("half of the quota is used within a day, and the vault is not full")
 	}
 	if s.pass(s.cfg.Period + day); agent.writer.Status().Full {
 		t.Error("the vault is still full after a period")

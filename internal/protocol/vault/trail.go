@@ -10,6 +10,7 @@ type trail struct {
 	found     bool      // whether the head has been read, and so from is known
 	oldestMs  uint64    // the time of the entry that was last read
 	stretches []stretch // newest first
+	ages      ages      // of the entries that it has read, unless it is nil
 }
 
 // A stretch is a chain from top back to just after next.
@@ -75,6 +76,9 @@ func (t *trail) follow(s *shelf, head Ref, floor Stamp, reads *int) finding {
 			return broken
 		}
 		*reads -= readsOf(e)
+		if t.ages != nil {
+			t.ages.add(e)
+		}
 		t.stretches[0].next, t.oldestMs = e.before(), e.TimeMs
 	}
 }
