@@ -154,6 +154,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")
+		s.flag("vault_full", "1 while the region's quota at the replicas has no room for plans.", inputs.Full)
 		warnings := n.inputs.LastWarnings()
 		s.counter("telemetry_flagged", "Readings that a unit could not have reached.", n.warnings.flagged.Load())
 		s.flag("offers_clamped", "1 while an offer is, or is to be, bid at the pool's cap or floor.", len(warnings.Offers) > 0)

@@ -13,7 +13,7 @@
 //	store.go     the states that a run goes through
 //	contents.go  what the vault holds, and under which keys
 //	book.go      how changes get there, and are confirmed
-//	given.go     requests, and room.go: how many are kept
+//	given.go     requests, and admit.go, room.go and prune.go: which are taken and kept
 //	filed.go     files
 //	bid.go       what an interval opens with, and the commitment to that
 //	disclosed.go a bid that an earlier run showed the replicas
@@ -39,6 +39,8 @@ const (
 	// comingIntervals is how many of the next intervals always have room. It is more than one
 	// because a feed may send an interval's inputs just before the one before it opens.
 	comingIntervals = 2
+	// scarceRevisions is how often a list may change in an interval, once the quota is nearly used up.
+	scarceRevisions = 3
 	// KeptWhole is how many past intervals' inputs stay at hand exactly as they were
 	// given, so that a late retry is still recognised as one.
 	KeptWhole = 4

@@ -13,12 +13,17 @@ import (
 func (c *contents) inForce(r *grid.Region, interval uint64, given map[uint64]given) grid.Inputs {
 	then := *c
 	then.given = given
-	return then.counting(interval, interval).Inputs(r, int(min(interval, grid.MaxID)))
+	return withPossibleTelemetry(r, then.counting(interval, interval).Inputs(r, int(min(interval, grid.MaxID))))
 }
 
 // counting returns the inputs that count under the roster of the interval at: the files' rows, and on top of those
 // what the API was given for the intervals up to through.
 func (c *contents) counting(at, through uint64) *schedule.Schedule {
+	return c.over(c.filesAt(at), at, through)
+}
+
+// over is counting, with other files in place of the contents' own.
+func (c *contents) over(files *schedule.Schedule, at, through uint64) *schedule.Schedule {
 	given := c.given
 	if sifted := c.sieve(givenClaimsKey, at); sifted != nil {
 		given = maps.Clone(given)
@@ -29,7 +34,7 @@ func (c *contents) counting(at, through uint64) *schedule.Schedule {
 			}
 		}
 	}
-	return merge(c.filesAt(at), given, through)
+	return merge(files, given, through)
 }
 
 // merge returns the files with what the API was given up to an interval on top.

@@ -47,12 +47,13 @@ func TestLaterIntervalsOfFilesAreHeldToTheSameBoundsAsTheNext(t *testing.T) {
 		}
 		in.given[1+random.Uint64N(12)] = newGiven(load(1, 50), false)
 		var want error
+		proposed := func(uint64) *schedule.Schedule { return files }
 		for _, n := range in.toCome(files) {
 			if want == nil {
-				want = in.checkFileBounds(files, []int{n})
+				want = in.checkFileBounds(proposed, []int{n})
 			}
 		}
-		if got := in.checkFileBounds(files, in.toCome(files)); fmt.Sprint(got) != fmt.Sprint(want) {
+		if got := in.checkFileBounds(proposed, in.toCome(files)); fmt.Sprint(got) != fmt.Sprint(want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
 		}
 		if want != nil {

@@ -203,7 +203,7 @@ func TestTelemetryThatAUnitCouldNotHaveReachedIsFlaggedBeforeItIsBid(t *testing.
 	}
 	f.Expect(f.Delete(2, ""), nil)
 	f.Expect(f.WriteFile("telemetry.csv", "interval,gen,mw\n2,1,500\n3,1,65\n"), nil)
-	if got := fmt.Sprint(f.Warnings().Telemetry); got != "[in interval 2 the telemetry of generator 1 is 500 MW, but it ranges from 0 to 100 MW]" {
+	if got := fmt.Sprint(f.Warnings().Telemetry); got != "[in interval 2 the telemetry of generator 1 is 500 MW, but it ranges from 0 to 100 MW, so that is not bid]" {
 		t.Error(got)
 	}
 }

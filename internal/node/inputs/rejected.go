@@ -68,6 +68,9 @@ func (s *Store) digest(sources map[string]Source) []byte {
 // keepVerdict stores why the files with a digest have just been turned away.
 func (s *Store) keepVerdict(digest []byte, reason error) {
 	s.note(verdictKey, verdict{digest, reason.Error(), s.folder.outOfBounds, s.folder.retryAfter})
+	if s.folder.retryAfter == 0 { // or else no figure is at fault
+		s.noteRefusals(reason)
+	}
 	s.write()
 }
 
@@ -84,18 +87,25 @@ func (s *Store) earlierVerdict(sources map[string]Source) error {
 
 // retryAfter is for files that are beyond a bound. If that is only for want of rows that begin later, it returns the
 // last interval before those. Otherwise it returns 0.
-func (s *Store) retryAfter(files *schedule.Schedule) uint64 {
-	bridged := s.bridge(files)
-	if s.checkFileBounds(bridged, s.toCome(bridged)) != nil {
+func (s *Store) retryAfter(files proposal) uint64 {
+	bridges := map[*schedule.Schedule]*schedule.Schedule{}
+	bridged := func(at uint64) *schedule.Schedule {
+		rows := files(at)
+		if bridges[rows] == nil {
+			bridges[rows] = s.at(at).bridge(s.filesAt(at), rows)
+		}
+		return bridges[rows]
+	}
+	if s.checkFileBounds(bridged, s.toCome(bridged(0))) != nil {
 		return 0
 	}
-	alone, helped := merge(files, s.given, grid.MaxID), merge(bridged, s.given, grid.MaxID)
-	later := s.toCome(files)[1:]
+	later := s.toCome(files(0))[1:]
 	i := sort.Search(len(later), func(i int) bool { // for the first in which the files need no bridge
-		n := later[i]
+		n, at := later[i], uint64(later[i])
+		alone, helped := s.over(files(at), at, at), s.over(bridged(at), at, at)
 		with, err := s.base.With(helped.Inputs(s.base, n))
 		without, errWithout := s.base.With(alone.Inputs(s.base, n))
-		return err == nil && errWithout == nil && s.checkStep(with, without, n-1, n, bridged.Inputs(s.base, n), n) == nil
+		return err == nil && errWithout == nil && s.checkStep(with, without, n-1, n, bridged(at).Inputs(s.base, n), n) == nil
 	})
 	if i == len(later) {
 		return 0
@@ -105,7 +115,7 @@ func (s *Store) retryAfter(files *schedule.Schedule) uint64 {
 
 // bridge lays files over what the last good ones had up to the next interval, and over the last bid, so that no figure
 // falls back to an older one.
-func (s *Store) bridge(files *schedule.Schedule) *schedule.Schedule {
+func (s *Store) bridge(good, files *schedule.Schedule) *schedule.Schedule {
 	bridged := new(schedule.Schedule)
 	add := func(rows *schedule.Schedule, through uint64) {
 		changes := rows.Changes(s.base)
@@ -115,7 +125,7 @@ func (s *Store) bridge(files *schedule.Schedule) *schedule.Schedule {
 			}
 		}
 	}
-	if good := s.files(); len(s.filed) > 0 {
+	if len(s.filed) > 0 {
 		bid := s.lastBid()
 		bridged.Add(int(max(bid.Dated, 1)), onlyLists(bid.Inputs, good.Inputs(s.base, grid.MaxID)))
 		add(good, s.past()+1)

@@ -1,6 +1,7 @@
 package inputs
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -47,7 +48,120 @@ func (s *Store) checkRoom(next *contents, plans bool) error {
 	case plans && mapBytes > maxBytes/4*3, mapBytes > maxBytes/8*7: // the last eighth is for the bids
 		return fmt.Errorf("%w (its vault may hold %d bytes); %s", ErrTooMany, maxBytes, advice)
 	}
+	if plans {
+		return nil
+	}
+	return s.ration(next)
+}
+
+// revisions counts how often each list has been changed since an interval passed, while the quota is nearly used up.
+type revisions struct {
+	past   uint64
+	counts [listCount]int
+}
+
+// ration keeps the last of the quota from a feed that revises the coming interval without end.
+// It counts a change that it lets through. One that switches equipment on or off always gets through.
+func (s *Store) ration(next *contents) error {
+	if !s.vault.Scarce || s.switches(next) {
+		return nil
+	}
+	after := s.revisions
+	if after.past != s.past() {
+		after = revisions{past: s.past()}
+	}
+	for i, changed := range s.changedLists(next) {
+		if !changed {
+			continue
+		}
+		if after.counts[i]++; after.counts[i] > scarceRevisions {
+			return fmt.Errorf("%w: its quota at the replicas is nearly used up, so the %s can be changed only %d times "+
+				"in an interval; send them less often, or raise --vault-quota-mib", ErrTooMany, lists[i].name, scarceRevisions)
+		}
+	}
+	s.revisions = after
 	return nil
+}
+
+func (c *contents) changedLists(next *contents) (changed [listCount]bool) {
+	for _, key := range []string{givenClaimsKey, filedClaimsKey} {
+		was := c.claimed(key)
+		for n, in := range next.claimed(key) {
+			for i, encoded := range in.encoded {
+				changed[i] = changed[i] || encoded != nil && !bytes.Equal(encoded, was[n].encoded[i])
+			}
+		}
+	}
+	return changed
+}
+
+// switches reports whether other contents would have other equipment running in any of the coming intervals.
+func (s *Store) switches(next *contents) bool {
+	first := max(s.past()+1, s.reached())
+	for n := first; !s.isPlan(n); n++ {
+		r := s.outlook.At(n).Region
+		if !slices.Equal(running(r, s.inForce(r, n, s.given)), running(r, next.inForce(r, n, next.given))) {
+			return true
+		}
+	}
+	return false
+}
+
+// running says of each unit, branch and link whether some inputs let it run.
+func running(r *grid.Region, in grid.Inputs) (all []bool) {
+	data, err := r.WithUnchecked(in)
+	if err != nil {
+		return nil
+	}
+	for _, g := range data.Gens {
+		all = append(all, g.InService && (g.MinMW != 0 || g.MaxMW != 0))
+	}
+	for _, b := range data.Lines {
+		all = append(all, b.InService)
+	}
+	for _, t := range data.Ties {
+		all = append(all, t.InService)
+	}
+	for _, l := range data.Links {
+		all = append(all, l.InService)
+	}
+	return all
+}
+
+// onlyRemoves reports whether each list that differs has lost entries, or has gone.
+func onlyRemoves(was, is packed) bool {
+	for i := range lists {
+		if !bytes.Equal(was.encoded[i], is.encoded[i]) && !isShorter(was, is, i) {
+			return false
+		}
+	}
+	return true
+}
+
+func isShorter(was, is packed, list int) bool {
+	ids := lists[list].ids
+	return is.encoded[list] == nil || len(is.encoded[list]) < len(was.encoded[list]) && len(ids(&is.Inputs)) < len(ids(&was.Inputs))
+}
+
+// withoutNewPlans returns some files' rows, but for far intervals those that the store has, unless they are fewer.
+func (s *Store) withoutNewPlans(filed map[uint64]packed) map[uint64]packed {
+	near := maps.Clone(filed)
+	for n, rows := range filed {
+		if !s.isPlan(n) {
+			continue
+		}
+		held := s.filed[n]
+		for i, l := range lists {
+			if !isShorter(held, rows, i) {
+				l.copy(&rows.Inputs, &held.Inputs)
+				rows.encoded[i] = held.encoded[i]
+			}
+		}
+		if near[n] = rows; countEntries(rows.Inputs) == 0 {
+			delete(near, n)
+		}
+	}
+	return near
 }
 
 func sizeBytes(values map[string][]byte) (total int) {
@@ -55,137 +169,4 @@ func sizeBytes(values map[string][]byte) (total int) {
 		total += len(key) + len(value)
 	}
 	return total
-}
-
-// prune drops what only the vault's history need have, and reports whether there are more such intervals than before.
-func (s *Store) prune() bool {
-	// An interval that has passed without the region may still be given inputs, which then hold for the next bid.
-	settled, missed := s.opened, 0
-	for n := range s.given {
-		if max(s.opened, s.pruned) < n && n <= s.committed {
-			missed++
-		}
-	}
-	if missed > maxMissed {
-		settled = s.committed
-	}
-	by := settled - min(settled, KeptWhole)
-	if by <= s.pruned {
-		return false
-	}
-	last := s.lastBid()
-	s.pruned, s.given, s.bids = by, maps.Clone(s.given), maps.Clone(s.bids)
-	s.dropSpent(by)
-	maps.DeleteFunc(s.bids, func(n uint64, b *bid) bool { return n <= by && n != s.saved.Covered && b != last })
-	s.dropNetworks()
-	return true
-}
-
-// dropSpent drops the requests' inputs, up to an interval, that can never count again. It modifies c.given.
-func (c *contents) dropSpent(by uint64) {
-	if c.notes[givenClaimsKey] == nil {
-		dropOverruled(c.given, by)
-		return
-	}
-	// An input for something that has yet to come overrules no other with its number, and none overrules it.
-	held, waiting := c.claims(givenClaimsKey), map[uint64]given{}
-	for n, g := range c.given {
-		having := func(wanted ...standing) given {
-			return newGiven(sift(g.Inputs, func(t topic) bool { return slices.Contains(wanted, held.of(t, n).Standing) }), g.Aside)
-		}
-		if n <= by {
-			c.given[n], waiting[n] = having(counts, away), having(early)
-		}
-	}
-	dropOverruled(c.given, by)
-	for n, g := range waiting {
-		if all := c.given[n].Inputs; countEntries(g.Inputs) > 0 {
-			for _, l := range lists {
-				l.join(&all, &g.Inputs)
-			}
-			c.given[n] = newGiven(all, g.Aside)
-		}
-	}
-	c.claimGiven(0, grid.Inputs{})
-}
-
-// dropOverruled drops the changes that later ones, up to interval by, have overruled. So
-// the past holds at most one change to each load, limit, cost, ramp rate, branch and rating,
-// and no telemetry.
-func dropOverruled(all map[uint64]given, by uint64) {
-	var buses, limits, costs, statuses, ramps, branches, ratesA, ratesC, lows, highs, networks idSet
-	var linkFields [4]idSet
-	var reserveSizes, reservePrices [grid.MaxProducts + 1]idSet
-	var obligations, points idSet
-	newest, dated := true, false
-	for _, n := range slices.Backward(slices.Sorted(maps.Keys(all))) {
-		if n > by {
-			continue
-		}
-		g := all[n]
-		left := grid.Inputs{
-			Loads: latest(g.Loads, func(l grid.Load) bool { return buses.add(l.Bus) }),
-			// Curves come before offers, because one wins over a polynomial of its interval.
-			Curves: latest(g.Curves, func(c grid.OfferCurve) bool { return costs.add(c.Gen) }),
-			Offers: latest(g.Offers, func(o grid.Offer) bool {
-				setsLimits, setsCost := o.Limits != nil && limits.add(o.Gen), o.Polynomial != nil && costs.add(o.Gen)
-				setsStatus := o.InService != nil && statuses.add(o.Gen)
-				return setsLimits || setsCost || setsStatus
-			}),
-			Interchange: latest(g.Interchange, func(x grid.Interchange) bool { return networks.add(x.Network) }),
-			Ramps:       latest(g.Ramps, func(r grid.Ramp) bool { return ramps.add(r.Gen) }),
-			Outages:     latest(g.Outages, func(o grid.Outage) bool { return branches.add(o.Branch) }),
-			Ratings: latest(g.Ratings, func(r grid.Rating) bool {
-				setsA, setsC := r.RateA != nil && ratesA.add(r.Branch), r.RateC != nil && ratesC.add(r.Branch)
-				return setsA || setsC
-			}),
-			Interfaces: latest(g.Interfaces, func(l grid.InterfaceLimit) bool {
-				setsLow, setsHigh := l.MinMW != nil && lows.add(l.Interface), l.MaxMW != nil && highs.add(l.Interface)
-				return setsLow || setsHigh
-			}),
-			Reserves: latest(g.Reserves, func(s grid.ReserveSetting) bool {
-				setsSize, setsPrice := s.MW != nil && reserveSizes[s.Product].add(s.Gen), s.Price != nil && reservePrices[s.Product].add(s.Gen)
-				return setsSize || setsPrice
-			}),
-			Obligations: latest(g.Obligations, func(s grid.ObligationSetting) bool { return obligations.add(s.ID()) }),
-			Flows:       latest(g.Flows, func(f grid.Flow) bool { return points.add(f.Branch) }),
-			Links: latest(g.Links, func(s grid.LinkSetting) (counts bool) {
-				for field, sets := range []bool{s.InService != nil, s.MinMW != nil, s.MaxMW != nil, s.Ramp != nil} {
-					counts = sets && linkFields[field].add(s.Link) || counts
-				}
-				return counts
-			}),
-		}
-		needed := newest || !dated && !g.Aside // the next Put may build on it, or the inputs date from it
-		if count := countEntries(left); count == 0 && !needed {
-			delete(all, n)
-		} else if count < countEntries(g.Inputs) {
-			all[n] = newGiven(left, g.Aside)
-		}
-		newest, dated = false, dated || !g.Aside
-	}
-}
-
-// latest asks of each change, from the last to the first, whether it still counts. It
-// returns those that do, in their order.
-func latest[T any](changes []T, counts func(T) bool) (left []T) {
-	for _, c := range slices.Backward(changes) {
-		if counts(c) {
-			left = append(left, c)
-		}
-	}
-	slices.Reverse(left)
-	return left
-}
-
-type idSet map[int]bool
-
-// add reports whether the ID is new to the set.
-func (s *idSet) add(id int) bool {
-	if *s == nil {
-		*s = idSet{}
-	}
-	seen := (*s)[id]
-	(*s)[id] = true
-	return !seen
 }

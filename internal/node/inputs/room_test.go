@@ -2,8 +2,12 @@ package inputs_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/node/inputs"
@@ -112,4 +116,60 @@ func TestStorageIsBoundedWhileTheRegionIsAbsent(t *testing.T) {
 		t.Errorf("%d intervals are kept", kept)
 	}
 	f.ExpectLoads(701, false, 700, 20)
+}
+
+func TestAForecastForWhichThereIsNoRoomKeepsOutNoTripAndNoRemoval(t *testing.T) {
+	f := newFixture(t)
+	f.Expect(f.Put(5, 0, LineOut), nil)
+	f.NoteVault(vault.Status{Full: true})
+	f.Expect(f.Put(5, 0, grid.Inputs{Outages: []grid.Outage{}}), nil)
+	f.PlaceFile("offers.csv", "interval,gen,pmin,pmax,c2,c1,status\n1,1,,,,,0\n")
+	f.Expect(f.WriteLoads("1,1,11\n6,1,16\n"), nil)
+	f.ExpectProblem("wait until those are near")
+	for n := uint64(1); n <= 6; n++ {
+		f.Dispatch(n)
+		f.Expect(f.Poll(), nil)
+		if data := f.Used(n); data.Gens[0].InService || !data.Lines[0].InService {
+			t.Fatalf("interval %d has %+v", n, data)
+		}
+	}
+	f.ExpectLoads(6, false, 16, 20)
+	f.ExpectProblem("")
+}
+
+func TestTheLastOfTheQuotaIsKeptForTrips(t *testing.T) {
+	f := newFixture(t)
+	f.NoteVault(vault.Status{Full: true, Scarce: true})
+	var err error
+	for price := 1.0; price < 99 && err == nil; price++ {
+		err = f.Put(1, 0, cost(0, price))
+	}
+	f.Expect(err, inputs.ErrTooMany)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.Expect(f.Put(1, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 1, InService: new(false)}}}), nil)
+	f.Dispatch(1)
+	f.Expect(f.Put(2, 0, cost(0, 7)), nil)
+}
+
+func TestAnAgentThatCannotConfirmOrThatSitsOutIsNotReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAmended(t, TwoBuses())
+		expect := func(words string) {
+			t.Helper()
+			if got := a.WhyNotReady(); !strings.Contains(got, words) || words == "" && got != "" {
+				t.Fatalf("it is not ready because %q, want %q", got, words)
+			}
+		}
+		a.Confirm(0)
+		a.Expect(a.Put(1, 0, Load(1, 11)), nil)
+		expect("")
+		time.Sleep(20 * time.Second)
+		expect("do not confirm")
+		a.Confirm(math.MaxUint64)
+		a.enrol(0, changed(plant))
+		a.Passed(1, 0)
+		expect("sits out")
+		a.Expect(a.Put(2, 0, plantsNeeds), nil)
+		expect("")
+	})
 }

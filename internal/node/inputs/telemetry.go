@@ -8,10 +8,14 @@ import (
 )
 
 // A unit ramps from its telemetry, so a wrong reading moves its whole window, and with that the prices. But a unit can
-// trip, and then the reading must get in at once. So one that the unit could not have reached is taken, and flagged.
+// trip, and then the reading must get in at once. So one that the unit could not have reached is bid, and flagged.
+// Only one that is far outside the unit's whole range is not bid, and the unit then starts from the dispatch in force.
 
 // A meter may be out by this much, and by this share of its unit's pmax.
 const meterMW, meterShare = 1, 0.02
+
+// smallUnitMW is how far outside its range the true reading of even the smallest unit may be.
+const smallUnitMW = 20
 
 // setPoints are the region's outputs in the dispatch in force.
 type setPoints struct {
@@ -34,7 +38,7 @@ func (s *Store) unreachable(interval uint64) (flagged []string) {
 		return nil
 	}
 	s = s.at(interval)
-	units, all := &grid.Region{Gens: s.base.Gens}, merge(s.files(), s.given, interval)
+	units, all := &grid.Region{Gens: s.base.Gens}, s.counting(interval, interval)
 	data, err := units.WithUnchecked(all.Inputs(units, int(interval)))
 	if err != nil {
 		return nil
@@ -68,6 +72,34 @@ func (s *Store) unreachable(interval uint64) (flagged []string) {
 	return flagged
 }
 
+// withPossibleTelemetry returns inputs without the readings that are far outside their units' ranges.
+func withPossibleTelemetry(r *grid.Region, in grid.Inputs) grid.Inputs {
+	if len(in.Telemetry) == 0 {
+		return in
+	}
+	ranges := map[int]outputRange{}
+	for i, g := range offered(r.Gens, in) {
+		ranges[g.ID] = rangeOf(&g, &r.Gens[i])
+	}
+	in.Telemetry = latest(in.Telemetry, func(t grid.Telemetry) bool { return ranges[t.Gen].allows(t.MW) })
+	return in
+}
+
+// An outputRange is all that a unit is known to be able to make.
+type outputRange struct{ lowMW, highMW float64 }
+
+// rangeOf also takes the unit as the region's file has it, since one that has just been derated may be above its pmax.
+func rangeOf(g, rated *grid.Gen) outputRange {
+	return outputRange{min(0, g.MinMW, rated.MinMW), max(0, g.MaxMW, rated.MaxMW)}
+}
+
+func (r outputRange) beyondMW(mw float64) float64 { return max(r.lowMW-mw, mw-r.highMW, 0) }
+
+// allows reports whether a reading can be true. Units do run over their ratings, but none makes twice as much.
+func (r outputRange) allows(mw float64) bool {
+	return r.beyondMW(mw) <= max(r.highMW-r.lowMW, smallUnitMW)
+}
+
 // A start is an output that a unit may have had, some minutes before a reading.
 type start struct {
 	mw, minutes float64
@@ -75,12 +107,14 @@ type start struct {
 }
 
 // whyUnreachable passes a reading that is within reach of any start, so that one bad reading does not taint the next.
-// rated is the unit in the region's file, since one that has just been derated may still be above its pmax.
 func whyUnreachable(g, rated *grid.Gen, starts []start) string {
-	mw, lowMW, highMW := *g.TelemetryMW, min(0, g.MinMW, rated.MinMW), max(0, g.MaxMW, rated.MaxMW)
-	slackMW := meterMW + meterShare*highMW
-	if mw < lowMW-slackMW || mw > highMW+slackMW {
-		return fmt.Sprintf("but it ranges from %.10g to %.10g MW", lowMW, highMW)
+	mw, r := *g.TelemetryMW, rangeOf(g, rated)
+	slackMW := meterMW + meterShare*r.highMW
+	switch {
+	case !r.allows(mw):
+		return fmt.Sprintf("but it ranges from %.10g to %.10g MW, so that is not bid", r.lowMW, r.highMW)
+	case r.beyondMW(mw) > slackMW:
+		return fmt.Sprintf("but it ranges from %.10g to %.10g MW", r.lowMW, r.highMW)
 	}
 	reaches := func(from start) bool {
 		// A unit jumps to its pmin as it starts, and falls to a new pmax at once.

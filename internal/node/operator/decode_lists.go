@@ -2,6 +2,7 @@ package operator
 
 import (
 	"cmp"
+	"encoding/json"
 
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -109,6 +110,14 @@ func (e *entry) flow() grid.Flow { return grid.Flow{Branch: e.branch(), MW: e.nu
 
 func (e *entry) linkSetting() grid.LinkSetting {
 	e.needs("status", "min_mw", "max_mw", "ramp")
-	return grid.LinkSetting{Link: e.whole("link"), InService: optional(e, "status", e.boolean),
+	return grid.LinkSetting{Link: e.whole("link"), InService: optional(e, "status", e.linkStatus),
 		MinMW: optional(e, "min_mw", e.number), MaxMW: optional(e, "max_mw", e.number), Ramp: optional(e, "ramp", e.number)}
+}
+
+// linkStatus also takes the 0 and 1 of links.csv.
+func (e *entry) linkStatus(name string) bool {
+	if _, isNumber := e.values[name].(json.Number); isNumber && (e.number(name) == 0 || e.number(name) == 1) {
+		return e.number(name) == 1
+	}
+	return field[bool](e, name, "true, false, 0 or 1")
 }

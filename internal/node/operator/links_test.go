@@ -30,3 +30,18 @@ func TestALinksSettingsComeByRequestOrByFileAndNeverCross(t *testing.T) {
 		}
 	}
 }
+
+func TestALinksStatusMayBeANumber(t *testing.T) {
+	f, r := newFixture(t), inputstest.TwoBuses()
+	r.Links = []grid.Link{grid.CaseLink{ID: 3, From: 1, To: 2, InService: true, MaxMW: 100}.Between(r.ID, r.ID)}
+	f.Expect(f.StartOn(r, f.Rules), nil)
+	c := f.serve(State{})
+	f.Expect(f.put(c, "1", `{"links": [{"link": 3, "status": 0}]}`), nil)
+	f.Expect(f.put(c, "2", `{"links": [{"link": 3, "status": 1}]}`), nil)
+	f.Expect(f.put(c, "2", `{"links": [{"link": 3, "status": 2}]}`), inputs.ErrInvalid)
+	for interval, want := range []bool{false, true} {
+		if data, _ := f.Open(uint64(interval+1), false); data.Links[0].InService != want {
+			t.Errorf("interval %d has %+v", interval+1, data.Links[0])
+		}
+	}
+}

@@ -46,15 +46,16 @@ func TestFilesAreNotHeldToAnIntervalThatPassedWithoutTheRegion(t *testing.T) {
 		f.Expect(f.Poll(), nil)
 		f.ExpectLoads(3, true, 51, 20)
 	})
-	t.Run("a true step gets in an interval later", func(t *testing.T) {
+	t.Run("a true step gets in by halves", func(t *testing.T) {
 		f := newWaitingAndBounded(t)
 		f.Expect(f.WriteLoads("1,1,50\n2,1,58\nend\n"), inputs.ErrBeyondBound)
 		f.Passed(2, 1)
 		if read, _ := f.Look(); read {
 			t.Error("files that were beyond a bound are read again, though nobody has written them")
 		}
-		f.Expect(f.WriteLoads("1,1,50\n2,1,58\n3,1,58\nend\n"), nil)
-		f.ExpectLoads(3, true, 58, 20)
+		f.Expect(f.WriteLoads("1,1,50\n2,1,58\n3,1,58\nend\n"), inputs.ErrBeyondBound)
+		f.Expect(f.WriteLoads("1,1,50\n3,1,54.0\n4,1,58\nend\n"), nil)
+		f.ExpectLoads(4, true, 58, 20)
 	})
 }
 
@@ -73,14 +74,14 @@ func TestFilesAreReadAgainAfterAnErrorThatPasses(t *testing.T) {
 	f.ExpectLoads(1, true, 11, 20)
 }
 
-func TestATrueStepInTheFilesGetsInThoughAnotherDeskKeepsSpeaking(t *testing.T) {
+func TestMendedFilesCatchUpThoughAnotherDeskKeepsSpeaking(t *testing.T) {
 	f := newBounded(t)
 	f.Expect(f.WriteLoads("1,1,50\n"), nil)
 	f.Dispatch(1)
 	rows := "1,1,50\n"
 	for i, want := range []error{inputs.ErrBeyondBound, inputs.ErrBeyondBound, nil} { // 5 MW are allowed for each interval
 		interval := uint64(i + 2)
-		rows += fmt.Sprintf("%d,1,62\n", interval)
+		rows += fmt.Sprintf("%d,1,%d\n", interval, []int{99, 99, 62}[i])
 		f.Expect(f.Put(interval, 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: 70}}}), nil)
 		f.Expect(f.WriteLoads(rows), want)
 		f.Dispatch(interval)

@@ -33,7 +33,7 @@ func TestARestoredFolderDoesNotBidItsOldFiles(t *testing.T) {
 		"copied once they were taken":  func(f *fixture) { f.Expect(f.WriteLoads(old), nil) },
 		"copied before they were read": func(f *fixture) { f.PlaceFile("loads.csv", "interval,bus,mw\n"+old) },
 		"copied while they were turned away": func(f *fixture) {
-			f.NoteVault(vault.Status{Full: true})
+			f.NoteVault(vault.Status{MaxMapBytes: 1})
 			f.Expect(f.WriteLoads(old), inputs.ErrTooMany)
 			f.NoteVault(vault.Status{})
 		},

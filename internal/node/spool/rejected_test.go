@@ -47,7 +47,7 @@ func TestFilesThatBeginLaterGetInThoughTheLastGoodOnesDidToo(t *testing.T) {
 
 func TestFilesThatWereTakenAreNotLeftAsRejectedByAStart(t *testing.T) {
 	f := newWaitingAndBounded(t)
-	f.Expect(f.WriteLoads("2,1,58\nend\n"), inputs.ErrBeyondBound)
+	f.Expect(f.WriteLoads("2,1,85\nend\n"), inputs.ErrBeyondBound)
 	f.Passed(2, 1)
 	f.Expect(f.WriteLoads("2,1,58\n3,1,58\nend\n"), nil)
 	f.Restart()
@@ -145,10 +145,10 @@ func TestATypingErrorThatComesJustAfterTheOpeningDoesNotGetInByItself(t *testing
 	f.ExpectProblem("max_jump_mw")
 }
 
-// The jump that is allowed grows until the files are taken, and they are taken together. So a true step in a day's loads cannot keep out an outage for the rest of that day.
+// The jump that is allowed grows until the files are taken, and they are taken together. So one mistyped row in a day's loads cannot keep out an outage for the rest of that day.
 func TestFilesThatWereTurnedAwayAreJudgedAnewWhenAnyOfThemIsWritten(t *testing.T) {
 	f := newWaitingAndBounded(t)
-	f.Expect(f.WriteLoads("1,1,50\n2,1,62\n3,1,62\n4,1,62\nend\n"), inputs.ErrBeyondBound)
+	f.Expect(f.WriteLoads("1,1,50\n2,1,92\n3,1,92\n4,1,62\nend\n"), inputs.ErrBeyondBound)
 	for i, want := range []error{inputs.ErrBeyondBound, nil} {
 		n := uint64(i + 2)
 		f.sitOut(n, n)
