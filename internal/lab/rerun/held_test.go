@@ -61,3 +61,29 @@ func TestARegionThatIsHeldInSeveralLossyIslandsIsRerunExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionThatIsHeldAcrossAChangeOfMarketIsRerunExactly(t *testing.T) {
+	regions, lossless := twoRings(), grid.Market{Penalties: grid.DefaultMarket().Penalties}
+	lossy := lossless
+	lossy.LossPriceCap = 10000
+	p := pooltest.NewOn(regions, lossy)
+	previous := p.Open().Save()
+	p.SetMarket(lossless)
+	saved := p.Open(2).Save()
+
+	var bids []*document.Bid
+	for i, r := range regions {
+		bids = append(bids, &document.Bid{Region: r.ID, Interval: saved.Parts[i].Covered, Data: r})
+	}
+	c, err := NewCase(p.Pool, saved, previous, bids, func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if d := s.FromSaved(); !d.Same {
+		t.Errorf("the rerun differs by %+v", d)
+	}
+}

@@ -7,6 +7,7 @@
 package rerun
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -31,6 +32,7 @@ type Case struct {
 	startsMW map[int]float64
 	data     []*grid.Region          // by index, before the market's rules; an undispatched region has only its number
 	lastBid  map[int]*signed.Outcome // by region: the last dispatch that covered each one that is held with losses
+	bidUnder map[int]*pool.Roster    // by region, for a held one that may have bid in another market
 }
 
 // NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
@@ -47,7 +49,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
 	c := &Case{roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
-	c.lastBid = map[int]*signed.Outcome{}
+	c.lastBid, c.bidUnder = map[int]*signed.Outcome{}, map[int]*pool.Roster{}
 	if previous != nil {
 		for _, m := range roster.Agents {
 			maps.Copy(c.startsMW, m.Territory.LinksAtRest())
@@ -62,11 +64,11 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		}
 		i, _ := roster.Index(b.Region)
 		c.data[i] = b.Data
-		if !saved.Head.Covers(b.Region) && saved.Parts[i].Outputs.LossMW != 0 {
-			c.lastBid[b.Region], err = earlier(b.Interval)
-			if err != nil {
-				return nil, fmt.Errorf("held region %d's losses: %w", b.Region, err)
-			}
+		if saved.Head.Covers(b.Region) {
+			continue
+		}
+		if err := c.recallLastBid(p, &saved.Parts[i], earlier); err != nil {
+			return nil, fmt.Errorf("the last dispatch that covered held region %d: %w", b.Region, err)
 		}
 	}
 	var missing []string
@@ -81,6 +83,32 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("these exports are missing: %s", strings.Join(missing, ", "))
 	}
 	return c, nil
+}
+
+// recallLastBid takes what a held region's stand-in needs from the dispatch that last covered it, if it needs anything.
+func (c *Case) recallLastBid(p *pool.Pool, held *dispatch.Part, earlier func(uint64) (*signed.Outcome, error)) error {
+	if held.Outputs.LossMW == 0 && !hadOtherMarket(p, c.roster) {
+		return nil
+	}
+	last, err := earlier(held.Covered)
+	if err != nil {
+		return err
+	}
+	if held.Outputs.LossMW != 0 {
+		c.lastBid[held.Region] = last
+	}
+	c.bidUnder[held.Region], err = last.Roster(p)
+	return err
+}
+
+// hadOtherMarket reports whether any version before a roster had.
+func hadOtherMarket(p *pool.Pool, r *pool.Roster) bool {
+	for version := 1; version < r.Version; version++ {
+		if then, _ := p.Version(version); !reflect.DeepEqual(then.Settings.Market, r.Settings.Market) {
+			return true
+		}
+	}
+	return false
 }
 
 // Corrected returns the case with changes to one region's bid. All else stays, its telemetry too unless that list is empty.
@@ -133,8 +161,9 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 	opts := solve.Options{Method: settings.Optimiser(), Interval: head.Interval, Absent: map[int]*model.StandIn{}, Progress: progress}
 	data := make([]*grid.Region, len(c.data))
 	for i, bid := range c.data {
-		market := settings.Market
-		market.Interfaces = c.roster.LimitableBy(bid.ID)
+		roster := cmp.Or(c.bidUnder[bid.ID], c.roster)
+		market := roster.Settings.Market
+		market.Interfaces = roster.LimitableBy(bid.ID)
 		data[i] = bid.Under(market, c.startsMW)
 		if head.Covers(bid.ID) {
 			continue
