@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
@@ -79,5 +80,14 @@ func TestAPasswordOpensOnlyItsOwnRegionsConsole(t *testing.T) {
 		if resp.Body.Close(); !strings.Contains(string(body), c.want) {
 			t.Errorf("%+v: %s", c, body)
 		}
+	}
+}
+
+// The store has read its vault, and the agent has yet to catch up and look the bid up there.
+func TestTheBaseCaseIsNeverShownAsWhatWasBid(t *testing.T) {
+	f := newFixture(t)
+	f.Dispatch(1)
+	if d := detail(f.Store, new(saved(1)), time.Now()); !d.BidLost {
+		t.Errorf("it shows the loads %+v without a word", d.Buses)
 	}
 }

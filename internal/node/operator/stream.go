@@ -10,7 +10,7 @@ import (
 )
 
 // getStream sends the region's Dispatch as a server-sent event: at once, and then
-// whenever an outcome or notice arrives or the agent has caught up. A set point replaces the
+// whenever an outcome or notice arrives or CaughtUp or Connected changes. A set point replaces the
 // one before, so a reader that is slow gets the newest and misses those between.
 func getStream(w http.ResponseWriter, r *http.Request, region Region) {
 	if !web.MarkStream(w, r) {
@@ -24,22 +24,30 @@ func getStream(w http.ResponseWriter, r *http.Request, region Region) {
 			return // not reached: every figure is finite
 		}
 		fmt.Fprintf(w, "event: dispatch\ndata: %s\n\n", data)
-		if !awaitNews(w, r, s.News) {
+		if !awaitNews(w, r, region, s) {
 			return
 		}
 	}
 }
 
-// awaitNews keeps a stream alive until there is news, and reports whether there is.
-func awaitNews(w http.ResponseWriter, r *http.Request, news <-chan struct{}) bool {
+// lookEvery is how often a stream looks for what the agent's loop does not announce, since that may be stuck.
+const lookEvery = 250 * time.Millisecond
+
+// awaitNews keeps a stream alive until there is news since the state that it last sent, and reports whether there is.
+func awaitNews(w http.ResponseWriter, r *http.Request, region Region, sent *State) bool {
+	look, speak := time.Tick(lookEvery), time.Tick(keepAlive)
 	for http.NewResponseController(w).Flush() == nil {
 		select {
-		case <-news:
+		case <-sent.News:
 			return true
 		case <-r.Context().Done():
 			return false
-		case <-time.After(keepAlive):
+		case <-speak:
 			fmt.Fprint(w, ": nothing new\n\n")
+		case <-look:
+			if s := region.State(); s.caughtUp() != sent.caughtUp() || s.connected() != sent.connected() {
+				return true
+			}
 		}
 	}
 	return false
