@@ -93,9 +93,15 @@ func (s *study) share(servedMW []float64) {
 	const leastMW, roundingPrice = 1, 0.02
 	islandMW, islandBuses := make([]float64, len(servedMW)), make([]float64, len(servedMW))
 	totalMW, paymentPerH := 0.0, 0.0
+	counted := make([]float64, len(servedMW))
+	for bus, at := range s.busAt {
+		if !grid.IsLead(bus) { // which has a unit's own price, and no loss part
+			counted[at] = 1
+		}
+	}
 	for at, mw := range servedMW {
 		islandMW[s.island[at]] += mw
-		islandBuses[s.island[at]]++
+		islandBuses[s.island[at]] += counted[at]
 		totalMW, paymentPerH = totalMW+mw, paymentPerH+float64(mw*s.prices[at])
 	}
 	byLoad := s.lossy || math.Abs(paymentPerH/totalMW-s.energy) <= roundingPrice
@@ -103,7 +109,7 @@ func (s *study) share(servedMW []float64) {
 		if byLoad && islandMW[island] >= leastMW {
 			s.shares = append(s.shares, servedMW[at]/islandMW[island])
 		} else {
-			s.shares = append(s.shares, 1/islandBuses[island])
+			s.shares = append(s.shares, counted[at]/max(islandBuses[island], 1))
 		}
 	}
 }
