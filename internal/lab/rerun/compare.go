@@ -99,6 +99,7 @@ type Change struct {
 	MWh     float64 `json:"mwh"`
 	Dollars float64 `json:"dollars"`
 	// Cost is how much more a unit's output costs it. Its corrected offer values both outputs.
+	// The rent has what links earn, so its Cost is that of the links which start in the region.
 	Cost float64 `json:"cost,omitempty"`
 }
 
@@ -106,7 +107,7 @@ type Change struct {
 func (c Change) Gain() float64 { return cents(c.Dollars - c.Cost) }
 
 // A Gain is how much better off a region's units and loads are, and its congestion rent.
-// Total is all three: the fall in what it owes its neighbours, less the rise in its units' costs.
+// Total is all three: the fall in what it owes its neighbours, less the rise in the costs of its units and links.
 type Gain struct {
 	Region int     `json:"region"`
 	Units  float64 `json:"units"`
@@ -121,8 +122,9 @@ func cents(dollars float64) float64 { return math.Round(dollars*100)/100 + 0 }
 func Changes(before, after *Solution) (changes []Change, gains []Gain) {
 	hours := statement.Hours(after.roster.Settings)
 	was, is := before.accounts(hours), after.accounts(hours)
+	rent := statement.Item{Kind: statement.Rent}
 	for i, region := range after.data {
-		lines := map[statement.Item]Change{}
+		lines := map[statement.Item]Change{rent: {Region: region.ID, Item: rent}}
 		add := func(sign float64, account statement.Account) {
 			for _, l := range account.Lines {
 				c := lines[l.Item]
@@ -136,6 +138,9 @@ func Changes(before, after *Solution) (changes []Change, gains []Gain) {
 			c := lines[item]
 			c.MWh, c.Dollars = math.Round(c.MWh*1000)/1000+0, cents(c.Dollars)
 			c.Cost = cents(costs[[2]int{item.Gen, item.Product}] * hours)
+			if item == rent {
+				c.Cost = cents((after.linksCostPerH(i) - before.linksCostPerH(i)) * hours)
+			}
 			if c.MWh != 0 || c.Dollars != 0 || c.Cost != 0 {
 				changes = append(changes, c)
 				gain.add(c)
@@ -176,6 +181,10 @@ func costChanges(before, after *Solution, i int) map[[2]int]float64 {
 		perH[[2]int{o.Gen, o.Product}] = o.Price * risenMW[[2]int{o.Gen, o.Product}]
 	}
 	return perH
+}
+
+func (s *Solution) linksCostPerH(i int) float64 {
+	return s.Parts[i].Listing.HVDC.CostPerH(s.Parts[i].Region)
 }
 
 // awardChanges has the rise in MW, by unit and product.

@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"tieline.dev/tieline/internal/lab/solve"
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 
@@ -119,7 +120,9 @@ func (c *Case) Corrected(region int, changes func(bid *grid.Region) (grid.Inputs
 	}
 	in, err := changes(c.data[i])
 	if err == nil {
-		err = refuseEmptyLists(in)
+		settings := c.roster.Settings
+		terms := inputs.Terms{Region: c.data[i], Offers: settings.Offers, Reserves: settings.Market.ReserveRules}
+		err = cmp.Or(refuseEmptyLists(in), inputs.CheckCorrection(terms, c.saved.Last(), in))
 	}
 	if err != nil {
 		return nil, err
