@@ -196,6 +196,9 @@ func (p *parser) assignment(name token, field string) error {
 	return nil
 }
 
+// mostRows bounds a table, since a row of two bytes takes forty in memory.
+const mostRows = 1 << 20
+
 func (p *parser) rows(name token, tab *table) error {
 	var current row
 	for {
@@ -206,6 +209,9 @@ func (p *parser) rows(name token, tab *table) error {
 			if n := len(current.values); n > 0 {
 				tab.rows = append(tab.rows, current)
 				current = row{values: make([]float64, 0, n)}
+			}
+			if len(tab.rows) > mostRows {
+				return p.errorAt(t.line, "%s has over %d rows", name.text, mostRows)
 			}
 			if t.text == "]" {
 				return nil

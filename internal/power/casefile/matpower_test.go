@@ -234,3 +234,10 @@ func TestCodeThatCouldChangeACaseIsNeverPassedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestATableOfTooManyRowsIsRefusedBeforeItFillsTheMemory(t *testing.T) {
+	_, err := casefile.ParseCase("case.m", []byte("mpc.bus = ["+strings.Repeat("1;", 1<<20+1)+"];"))
+	if err == nil || !strings.Contains(err.Error(), "has over 1048576 rows") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -14,10 +14,11 @@ import (
 const statusColumn = "status"
 
 var (
-	// likeStatus matches the ways in which people write on and off, once folded.
-	likeStatus = regexp.MustCompile(`^([01]([.,]0+)?|[xyntf]|yes|no|true|false|n/?a|up|down|open|closed|` +
-		`(on|off)(line)?|(in|out|outof)(service)?|(un)?(available|blocked)|(in)?active|(en|dis)abled|` +
-		`running|stopped|tripped|outage|maintenance)$`)
+	// stateWord matches, once folded, a word that says by itself whether equipment is on.
+	stateWord = regexp.MustCompile(`^(off|(on|off)line|on/?off|(in|outof)service|(un)?(available|blocked|committed)|` +
+		`(in)?active|(en|dis)abled|running|stopped)(\?|\(.*\))?$`)
+	// yesOrNo matches an answer that says so only under a heading.
+	yesOrNo = regexp.MustCompile(`^([01]([.,]0+)?|[yntf]|yes|no|true|false|on|in|out|up|down)$`)
 	// likeQuantity matches a number with any sign or unit around it.
 	likeQuantity = regexp.MustCompile(`(?i)^\PL*(\d|inf(inity)?$)`)
 	// spreadsheetError matches what a spreadsheet puts for a formula that fails.
@@ -26,8 +27,10 @@ var (
 
 // An unreadColumn is what the rows so far have had in one of the file's own columns.
 type unreadColumn struct {
-	at                                     int
-	hasQuantity, hasStatus, hasOtherValues bool
+	at                         int
+	hasQuantity                bool
+	hasStateWord               bool // in a cell, or as its heading
+	hasYesOrNo, hasOtherValues bool
 }
 
 // An unread watches the cells that are not read, for any that could have been meant to change the inputs.
@@ -54,7 +57,7 @@ func (l *layout) watchUnread() *unread {
 	}
 	if l.found() < len(l.columns) {
 		for _, at := range l.others() {
-			u.watched = append(u.watched, unreadColumn{at: at})
+			u.watched = append(u.watched, unreadColumn{at: at, hasStateWord: stateWord.MatchString(l.headings[at])})
 		}
 	}
 	return u
@@ -65,13 +68,11 @@ func (u *unread) see(cells []string, line int) {
 	for i := range u.watched {
 		c := &u.watched[i]
 		text := strings.TrimSpace(cells[c.at])
-		c.hasQuantity = c.hasQuantity || likeQuantity.MatchString(text)
-		switch word := fold(text); {
-		case word == "":
-		case likeStatus.MatchString(word):
-			c.hasStatus = true
-		default:
-			c.hasOtherValues = true
+		if u.lackingQuantity != "" {
+			c.hasQuantity = c.hasQuantity || likeQuantity.MatchString(text)
+		}
+		if u.lacksStatus {
+			c.seeWord(fold(text))
 		}
 	}
 	switch first := strings.TrimSpace(cells[0]); {
@@ -83,11 +84,27 @@ func (u *unread) see(cells []string, line int) {
 	}
 }
 
+func (c *unreadColumn) seeWord(word string) {
+	switch {
+	case word == "":
+	case stateWord.MatchString(word):
+		c.hasStateWord = true
+	case !c.hasOtherValues && yesOrNo.MatchString(word):
+		c.hasYesOrNo = true
+	default:
+		c.hasOtherValues = true
+	}
+}
+
+func (c *unreadColumn) couldBeStatus() bool {
+	return c.hasStateWord || c.hasYesOrNo && !c.hasOtherValues
+}
+
 // check is for the end of a file.
 func (u *unread) check() *lineError {
 	for _, c := range u.watched {
 		switch {
-		case u.lacksStatus && c.hasStatus && !c.hasOtherValues:
+		case u.lacksStatus && c.couldBeStatus():
 			return &lineError{u.headLines, u.couldBe(c.at, statusColumn)}
 		case u.lackingQuantity != "" && c.hasQuantity:
 			return &lineError{u.headLines, u.couldBe(c.at, u.lackingQuantity)}

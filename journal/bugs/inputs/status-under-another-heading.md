@@ -6,7 +6,7 @@
 
 **Cause.** The reader guessed from a list of words which headings could mean `status`.
 
-**Fix.** [The column's values decide](../../decisions/unread-columns.md), and the list of headings is gone.
+**Fix.** [The column's values decide](../../decisions/unread-columns.md), whatever its heading.
 
 **Test.** `TestAnUnreadColumnIsRefusedIfItCouldBeOneThatIsLeftOut`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A row had no bound. Each heading was searched for among all the others, and each cell takes some fifty bytes.
 
-**Fix.** A CSV row may have 64 KiB, counting the lines that quotes join, and is measured before it is split. Headings are searched once for each of the format's columns. A RAW record may have 4,096 bytes, a RAWX row 1,024 values, and a MATPOWER case 100 nested blocks.
+**Fix.** A CSV row may have 64 KiB, counting the lines that quotes join, and is measured before it is split. Headings are searched once for each of the format's columns. A RAW record may have 4,096 bytes, a RAWX row 1,024 values, and a MATPOWER case 100 nested blocks and 1,048,576 rows in a table.
 
 **Test.** `TestARowThatIsTooWideIsRefusedBeforeItIsSplit` and `TestARecordThatIsTooWideIsRefused`.
 
