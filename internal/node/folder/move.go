@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"time"
 
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -37,6 +38,9 @@ func (p *Party) StayWhereListed() error {
 	known, err := p.LoadPool()
 	if err != nil {
 		return err
+	}
+	if timetable := known.Current().Settings; !timetable.OnDemand() { // the move may wait for an interval
+		known = known.At(timetable.IntervalAt(time.Now()))
 	}
 	if m := known.Current().Member(c.Party); m != nil {
 		p.NextListen, p.NextAPI = c.Listen, c.API
