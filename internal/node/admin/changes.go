@@ -14,6 +14,7 @@ type AmendmentFacts struct {
 	Version   int       `json:"version"`
 	Reason    string    `json:"reason"`
 	Changes   []string  `json:"changes"`
+	Exact     []string  `json:"exact_changes"`
 	Needs     int       `json:"consents_needed"`
 }
 
@@ -22,11 +23,17 @@ type AmendmentFacts struct {
 func (r *Report) Amendment(p *pool.Pool, a *pool.Amendment, next *pool.Roster) AmendmentFacts {
 	now := p.Current()
 	changes := append(rosterChanges(now, next), timingChanges(p, a, time.Now())...)
-	facts := AmendmentFacts{a.Digest(), a.Version, a.Reason, changes, now.ConsentsNeeded()}
+	facts := AmendmentFacts{a.Digest(), a.Version, a.Reason, changes, exactChanges(now, next), now.ConsentsNeeded()}
 	r.Say("Amendment %s makes version %d of pool %q.\nIts author's reason: %q", facts.Amendment, a.Version,
 		p.Founding.Name, a.Reason)
 	for _, change := range facts.Changes {
 		r.Say("  - %s", change)
+	}
+	if len(facts.Exact) > 0 {
+		r.Say("In the terms of pool.json, exactly this changes:")
+	}
+	for _, change := range facts.Exact {
+		r.Say("    %s", change)
 	}
 	r.looseTies(next)
 	r.unknownBranches(next)
@@ -134,10 +141,12 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	note(old.Territory.Capacitors && !m.Territory.Capacitors, "no longer has a series capacitor")
 	note(old.Territory.Shifters && !m.Territory.Shifters, "no longer has a phase shifter")
 	for _, tie := range m.Territory.Ties {
-		altered := slices.ContainsFunc(old.Territory.Ties,
-			func(t pool.Tie) bool { return t.Branch == tie.Branch && t != tie })
-		note(altered, "restates tie %d: bus %d to %d, with region %d, %g MW/rad, a shift of %g MW",
-			tie.Branch, tie.From, tie.To, tie.Neighbour, tie.MWPerRad, tie.ShiftMW)
+		verb := "has"
+		if _, had := slices.BinarySearch(was[3], tie.Branch); had {
+			verb = "restates"
+		}
+		note(!slices.Contains(old.Territory.Ties, tie), "%s tie %d: bus %d to %d, with region %d, %g MW/rad, a shift of %g MW",
+			verb, tie.Branch, tie.From, tie.To, tie.Neighbour, tie.MWPerRad, tie.ShiftMW)
 	}
 	for _, l := range m.Territory.Links {
 		note(!old.Territory.HasLink(l), "has %s", linkOutline(l))
