@@ -2,12 +2,15 @@ package inputs_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/vault"
 
@@ -264,4 +267,41 @@ func TestANameInAFileMeansWhatItDoesInItsRowsInterval(t *testing.T) {
 	a.runTo(2)
 	a.expectBid(`"gen":1`, `"pmax":20`)
 	a.expectBid(`"gen":6`, `"pmax":30`)
+}
+
+func TestDiscardingTheInputsKeepsABidThatTheLastRunNeverWroteDown(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.Expect(a.Put(1, 0, HourlyLimits), nil)
+	a.enrol(3, changed(func(r *grid.Region) { r.Gens[0].Bus = 2 }))
+	a.runTo(2)
+	a.Flush()
+	a.runTo(3)
+	a.LoseUnwritten()
+	if a.StartOn(a.Region(), a.Rules) == nil {
+		t.Fatal("the offer fits another unit")
+	}
+	a.Expect(a.Discard(), nil)
+	a.Expect(a.Poll(), nil)
+	a.Expect(a.Put(3, 0, a.Region().Restated()), nil)
+	for _, list := range a.Status().Awaited {
+		a.Expect(a.WriteFile(list+".csv", schedule.FormatOf(list+".csv").Header+"\n"), nil)
+	}
+	a.runTo(12)
+	if read, err := a.Read(2); err != nil || read.Opening == nil {
+		t.Errorf("interval 2 reads as %+v: %v", read, err)
+	}
+}
+
+func TestOnlyARosterThatMayHaveHeldCountsAsAnEarlierOne(t *testing.T) {
+	p := pooltest.New(4, 3)
+	for _, from := range []uint64{20, 10, 30, 0, 40, 50} {
+		p.Schedule(p.Pool.Current().Settings, from)
+	}
+	var got []string
+	for _, r := range inputs.EarlierRosters(p.Pool.At(45), pool.Agent(1)) {
+		got = append(got, fmt.Sprint(r.Version, r.MayBeUndone))
+	}
+	if want := []string{"1 false", "3 true", "4 true", "5 false"}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }

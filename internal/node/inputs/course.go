@@ -37,24 +37,24 @@ type EarlierRoster struct {
 	From      uint64 // as in Terms
 	Territory *pool.Territory
 	Reserves  grid.ReserveRules
-	// MayBeUndone says that it was scheduled, and that the next amendment may have come before its first interval.
+	// MayBeUndone says that it was scheduled, and that a later amendment may have come before its first interval.
 	MayBeUndone bool
 }
 
 // EarlierRosters lists those that may have been in force with an agent in them, oldest first.
 func EarlierRosters(p *pool.Pool, agent pool.Party) (all []EarlierRoster) {
-	next := p.Current()
-	endedBy := cmp.Or(next.FirstInterval, grid.MaxID)
-	for version := next.Version - 1; version >= 1; version-- {
+	present := p.Current()
+	endedBy, laterHeldAtOnce := cmp.Or(present.FirstInterval, grid.MaxID), present.FirstInterval == 0
+	for version := present.Version - 1; version >= 1; version-- {
 		r, _ := p.Version(version)
 		if r.FirstInterval >= endedBy {
 			continue
 		}
 		if m := r.Member(agent); m != nil {
-			undone := r.FirstInterval > 0 && next.FirstInterval == 0
+			undone := r.FirstInterval > 0 && laterHeldAtOnce
 			all = append(all, EarlierRoster{version, r.FirstInterval, &m.Territory, r.Settings.Market.ReserveRules, undone})
 		}
-		next, endedBy = r, cmp.Or(r.FirstInterval, endedBy)
+		endedBy, laterHeldAtOnce = cmp.Or(r.FirstInterval, endedBy), laterHeldAtOnce || r.FirstInterval == 0
 	}
 	slices.Reverse(all)
 	return all
