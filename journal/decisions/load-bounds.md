@@ -15,7 +15,7 @@ No rival was built or measured; these are the rules and their reasons.
 
 | rule | why |
 | --- | --- |
-| The jump that is allowed grows by `max_jump_mw` with each interval since inputs were last accepted. | A feed that was down, or whose true step was turned away, catches up by itself. |
+| The jump that is allowed grows by `max_jump_mw` with each interval since inputs were last accepted. | A feed that was down, or has been mended, catches up by itself. A figure that was turned away [gains nothing by that](../bugs/inputs/repeated-wrong-load-got-in.md). |
 | The first inputs are no jump. | The base case is not a measurement. |
 | A request is checked only for the interval that it names. | Otherwise something given for next week could keep out today's loads. |
 | Files are checked for every interval to come in which they could change a load, and for the next one. | Whatever they say of the past takes effect in the next interval. |

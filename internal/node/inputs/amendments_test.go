@@ -305,3 +305,29 @@ func TestOnlyARosterThatMayHaveHeldCountsAsAnEarlierOne(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func unitAt(bus int) func(*grid.Region) {
+	return func(r *grid.Region) {
+		r.Gens = append(r.Gens, grid.Gen{ID: 6, Bus: bus, InService: true, MaxMW: 20, C1: 200})
+	}
+}
+
+func TestAnInputForAUnitThatWasCalledOffIsNotBidForAnother(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.enrol(3, changed(unitAt(1)))
+	a.Expect(a.Put(3, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 6, Limits: &grid.Limits{MaxMW: 300}}}}), nil)
+	a.enrol(0, TwoBuses())
+	a.enrol(4, changed(unitAt(2)))
+	a.runTo(4)
+	a.expectBid(`!"gen":6`)
+}
+
+func TestAPastRowMayNameAUnitThatLeftSeveralChangesAgo(t *testing.T) {
+	const offers = "interval,gen,pmin,pmax\n1,6,0,9\n"
+	a := newAmended(t, changed(unitAt(1)))
+	a.Expect(a.WriteFile("offers.csv", offers), nil)
+	a.enrol(2, TwoBuses())
+	a.enrol(3, changed(newLine))
+	a.runTo(3)
+	a.Expect(a.WriteFile("offers.csv", offers+"3,1,0,0\n"), nil)
+}

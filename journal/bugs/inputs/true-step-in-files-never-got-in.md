@@ -8,6 +8,6 @@
 
 **Fix.** For the next interval, the count begins no later than when the files were first turned away for a bound, or than their last good loads if those are newer. Without that second clause one typing error lifted the bound for a day-ahead file, as a second tester showed.
 
-**Test.** `TestATrueStepInTheFilesGetsInThoughAnotherDeskKeepsSpeaking` and `TestAFileThatWasTurnedAwayWidensNoJumpFromLoadsThatAreFresh`.
+**Test.** `TestMendedFilesCatchUpThoughAnotherDeskKeepsSpeaking` and `TestAFileThatWasTurnedAwayWidensNoJumpFromLoadsThatAreFresh`.
 
-**Cost.** A wrong load that is written again and again gets in at last, as one that is sent does. A restart begins the count anew.
+**Cost.** A wrong load that was written again and again got in at last, until [that was stopped](repeated-wrong-load-got-in.md). A restart begins the count anew.

@@ -1,0 +1,13 @@
+# A new reserve product took a dropped one's obligation
+
+**How it showed.** An upward product was dropped, and a downward one later got its number. 180 MW of that were required and awarded.
+
+**Found by.** A test of amendments and upgrades, on real processes.
+
+**Cause.** Products had no identity beside their numbers.
+
+**Fix.** [Each input has a claim](../../decisions/claims.md). One for a product or a zone that is dropped or replaced lapses, with a warning.
+
+**Test.** `TestANewProductDoesNotTakeADroppedOnesInputs`.
+
+**Cost.** If a product moves to another number, each region with inputs for it sits out. Figures in `region.json` still go by numbers alone.

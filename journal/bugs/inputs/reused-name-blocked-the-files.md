@@ -1,0 +1,13 @@
+# A name that had passed to a new unit blocked every file
+
+**How it showed.** A unit was retired, and its name went to its successor. All the files were rejected as ambiguous, so a unit that was limited to 30 MW made 125.
+
+**Found by.** A test of the suspects from a reading of the code, on real processes.
+
+**Cause.** Names were looked up among those of the former, present and coming files together.
+
+**Fix.** A name means what it does in the file of its row's interval. Other files count only for what that one lacks.
+
+**Test.** `TestANameInAFileMeansWhatItDoesInItsRowsInterval`.
+
+**Cost.** A past row goes by the present file's names, so it follows a name to its new bearer.
