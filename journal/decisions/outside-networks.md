@@ -33,7 +33,7 @@ The default is now the nearest export that the units allow.
 ## What it costs
 
 - The equivalent of *k* gateways has up to *k*(*k* − 1)/2 branches, and makes neighbours of members that were none.
-- A gateway's load can be shed. That is at most the loop flow and the export, and not the outside's whole load.
+- A gateway's share of the export can be shed. Up to format 3, [so could the loop flow](../bugs/network/shortage-put-on-a-loop-flow.md).
 - A member that holds a gateway is at the far end of any other member's tie to it, and may open or derate that tie as any far end may.
 - An undispatched member takes its gateways with it, and so the paths through them. We missed that it [takes their loads too](../bugs/network/gateway-leaves.md). Such an interval is now refused.
 - Losses of the outside's own lines are not contingencies.

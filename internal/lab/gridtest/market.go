@@ -126,6 +126,10 @@ func InMarket(r *grid.Region, m grid.Market, inForceMW map[int]float64) *grid.Re
 	narrowed.Penalties = m.Penalties
 	AddLeads(narrowed, m.Contingencies)
 	for i, g := range r.Gens {
+		if g.Equivalent {
+			narrowed.Gens[i].MinMW, narrowed.Gens[i].MaxMW = 0, 0
+			continue
+		}
 		startMW, hasStart := inForceMW[g.ID]
 		if g.TelemetryMW != nil {
 			startMW, hasStart = *g.TelemetryMW, true

@@ -9,7 +9,7 @@ import (
 )
 
 // putOutside returns the workload of the pool that these regions are not in. What the schedule
-// says of their loads and of their units' limits becomes loads at their gateways.
+// says of their loads and of their units' limits becomes loads and capacities at their gateways.
 func (w *Workload) putOutside(regions []int) (*Workload, error) {
 	if len(regions) == 0 {
 		return w, nil
@@ -44,7 +44,18 @@ func (w *Workload) putOutside(regions []int) (*Workload, error) {
 		}
 		pool.Schedule.Add(n, in)
 	}
-	return pool, nil
+	return pool, pool.checkPickup()
+}
+
+func (w *Workload) checkPickup() error {
+	for _, n := range slices.Concat([]int{1}, w.Schedule.Intervals()) {
+		for _, r := range w.Regions(n) {
+			if err := r.CheckPickup(w.Market.Contingencies); err != nil {
+				return fmt.Errorf("interval %d: %w", n, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (w *Workload) outsideInputs(x *grid.Reduction, interval int) (grid.Inputs, error) {
@@ -64,5 +75,6 @@ func (w *Workload) outsideInputs(x *grid.Reduction, interval int) (grid.Inputs, 
 		}
 		networks, interchange = append(networks, network), append(interchange, w.Schedule.Interchange(base.ID, interval)...)
 	}
-	return x.Inputs(networks, interchange)
+	links := w.Schedule.Inputs(&grid.Region{OutsideLinks: x.Case.OutsideLinks}, interval).Links
+	return x.Inputs(networks, grid.Inputs{Interchange: interchange, Links: links})
 }

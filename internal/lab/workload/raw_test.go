@@ -80,7 +80,8 @@ func TestAnOutsideRegionsScheduleBecomesLoadsAtItsGateways(t *testing.T) {
 			base := w.Base()[i]
 			same(t, w.Schedule.Only(base).Inputs(base, n), w.Inputs(base.ID, n))
 			gateway := r.Buses[slices.IndexFunc(r.Buses, func(b grid.Bus) bool { return b.ID == 301+2*i })]
-			if gotMW, wantMW := gateway.LoadMW+gateway.ShuntMW, want[i]-outputMW*float64(3+i)/7; math.Abs(gotMW-wantMW) > 1e-9 {
+			shiftMW := float64(1-2*i) * r.Branch(grid.FirstEquivalent).ShiftMW // which acts as a transfer from 301 to 303
+			if gotMW, wantMW := gateway.LoadMW+gateway.ShuntMW+shiftMW, want[i]-outputMW*float64(3+i)/7; math.Abs(gotMW-wantMW) > 1e-9 {
 				t.Errorf("in interval %d bus %d takes %g MW, not %g", n, gateway.ID, gotMW, wantMW)
 			}
 		}

@@ -76,12 +76,12 @@ func (s *Store) checkUncovered(interval uint64, next *contents) error {
 // two may be from different intervals and sources, and the region could not bid with them.
 func (s *Store) checkUncrossed(next *contents) error {
 	for _, p := range s.periods() {
-		if len(p.region.Interfaces)+len(p.region.Links) == 0 {
+		if len(p.region.Interfaces)+len(p.region.InputLinks()) == 0 {
 			continue
 		}
 		merged := next.counting(uint64(p.first), grid.MaxID)
 		for _, n := range p.intervalsOf(merged) {
-			in := merged.Inputs(&grid.Region{Links: p.region.Links, Interfaces: p.region.Interfaces}, n)
+			in := merged.Inputs(&grid.Region{Links: p.region.InputLinks(), Interfaces: p.region.Interfaces}, n)
 			if err := checkLimits(p.region, in); err != nil {
 				return fmt.Errorf("%w: in interval %d, %w", ErrInvalid, n, err)
 			}
@@ -92,7 +92,7 @@ func (s *Store) checkUncrossed(next *contents) error {
 
 func checkLimits(r *grid.Region, in grid.Inputs) (err error) {
 	for _, setting := range in.Links {
-		err = cmp.Or(err, r.Link(setting.Link).With(setting).Validate())
+		err = cmp.Or(err, r.InputLink(setting.Link).With(setting).Validate())
 	}
 	for _, limit := range in.Interfaces {
 		for _, f := range r.Interfaces {

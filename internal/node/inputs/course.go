@@ -81,6 +81,11 @@ func (r *EarlierRoster) numbering(was numbering) numbering {
 	for _, l := range r.Territory.Links {
 		ids["link"] = append(ids["link"], l.ID)
 	}
+	for id, m := range was["link"] {
+		if m.Kind == outsideLink {
+			ids["link"] = append(ids["link"], id)
+		}
+	}
 	for i := range r.Reserves.Products {
 		ids["product"] = append(ids["product"], i+1)
 	}

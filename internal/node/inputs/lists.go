@@ -155,7 +155,7 @@ func MaxEntries(r *grid.Region, list string) int {
 	}
 	return map[string]int{
 		"bus": len(r.Buses), "generator": len(r.Gens), "branch": len(r.Lines) + len(r.Ties),
-		"interface": len(r.Interfaces), "network": len(r.Outside), "link": len(r.Links), "region": 1,
+		"interface": len(r.Interfaces), "network": len(r.Outside), "link": len(r.InputLinks()), "region": 1,
 	}[lists[i].noun] * lists[i].perID
 }
 
@@ -218,9 +218,9 @@ func checkChanges(base *grid.Region, changes grid.Inputs) error {
 	for i, f := range base.Interfaces {
 		unlimited.Interfaces[i] = f.Unlimited()
 	}
-	unlimited.Links = slices.Clone(base.Links) // likewise
-	for i := range unlimited.Links {
-		l := &unlimited.Links[i]
+	unlimited.Links, unlimited.OutsideLinks = slices.Clone(base.Links), slices.Clone(base.OutsideLinks) // likewise
+	for _, link := range base.InputLinks() {
+		l := unlimited.InputLink(link.ID)
 		l.MinMW, l.MaxMW = -grid.MaxMW, grid.MaxMW
 		if l.Loss1 > 0 {
 			l.MinMW = 0

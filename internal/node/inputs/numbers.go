@@ -34,6 +34,9 @@ type meaning struct {
 	ModelMW *float64 `json:"model_mw,omitempty"`
 }
 
+// outsideLink is the Kind of a link with an end outside the pool, which no roster lists.
+const outsideLink = "outside"
+
 // A numbering says what each number stands for, by noun and then by number.
 type numbering map[string]map[int]*meaning
 
@@ -57,7 +60,11 @@ func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
 		n.add("bus", b.ID, gateways.meaningOf(b.ID))
 	}
 	for _, g := range r.Gens {
-		n.add("generator", g.ID, meaning{Name: r.Names.Gens.Of(g.ID), At: []int{g.Bus}})
+		unit := meaning{Name: r.Names.Gens.Of(g.ID), At: []int{g.Bus}}
+		if g.Equivalent {
+			unit.Kind = gateways.Model
+		}
+		n.add("generator", g.ID, unit)
 	}
 	addBranch := func(b grid.Branch) {
 		n.add("branch", b.ID, meaning{Name: r.Names.Branches.Of(b.ID), At: []int{min(b.From, b.To), max(b.From, b.To)}})
@@ -70,6 +77,11 @@ func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
 	}
 	for _, l := range r.Links {
 		n.add("link", l.ID, unnamed(l.From, l.To))
+	}
+	for _, l := range r.OutsideLinks {
+		held := unnamed(l.From, l.To)
+		held.Kind = outsideLink
+		n.add("link", l.ID, held)
 	}
 	for _, f := range r.Interfaces {
 		n.add("interface", f.ID, unnamed(f.Branches...))

@@ -122,7 +122,7 @@ func running(r *grid.Region, in grid.Inputs) (all []bool) {
 	for _, t := range data.Ties {
 		all = append(all, t.InService)
 	}
-	for _, l := range data.Links {
+	for _, l := range data.InputLinks() {
 		all = append(all, l.InService)
 	}
 	return all

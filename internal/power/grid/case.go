@@ -30,8 +30,9 @@ type Case struct {
 	References []int
 	// Interfaces are ascending by ID.
 	Interfaces []LimitedInterface
-	// Outside is set only by PutOutside, and is ascending by ID.
-	Outside []Outside
+	// Only PutOutside sets these. They are ascending by ID.
+	Outside      []Outside
+	OutsideLinks []OutsideLink
 }
 
 // ThreeWindings are the branches of one transformer, which a fault takes out together.

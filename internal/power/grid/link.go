@@ -242,7 +242,7 @@ func (s LinkSetting) Validate() error {
 
 func (r *Region) setLinks(settings []LinkSetting) error {
 	for _, s := range settings {
-		l := r.Link(s.Link)
+		l := r.InputLink(s.Link)
 		if l == nil {
 			return fmt.Errorf("region %d has no link %d", r.ID, s.Link)
 		}

@@ -88,6 +88,8 @@ func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next.Penalties, next.Contingencies = m.Penalties, m.Contingencies
 	next.reserveUnder(m)
 	next.addLeads()
+	next.idleEquivalentUnits()
+	next.partLoopFlow()
 	next.lossesUnder(m)
 	if !m.Contingencies.On() { // emergency ratings are then of no use, and are never sent
 		next.eachBranch(func(b *Branch) { b.EmergencyMW = 0 })

@@ -46,6 +46,8 @@ func (r *Region) Validate() error {
 		r.checkReserves(),
 		checkInterfaces(r.Interfaces, r.checkInterface),
 		checkList("outside network", r.Outside, r.checkOutside),
+		checkList("link", r.OutsideLinks, r.checkOutsideLink),
+		r.checkEquivalentUnits(),
 		r.checkLeads(), r.checkTotal(), Market{Penalties: r.Penalties}.Validate())
 	if err != nil {
 		return fmt.Errorf("region %d: %w", r.ID, err)

@@ -22,6 +22,7 @@ type star struct {
 	bus        int
 	neighbours []int
 	shares     []float64
+	mwPerRad   float64 // of all its links
 }
 
 // reduce removes all buses but those to keep. Every island must have one of those.
@@ -71,6 +72,7 @@ func (w *ward) remove(bus int) (removed bool) {
 		}
 	}
 	delete(w.links, bus)
+	s.mwPerRad = total
 	w.stars = append(w.stars, s)
 	return true
 }
@@ -78,9 +80,35 @@ func (w *ward) remove(bus int) (removed bool) {
 // fold moves injections or loads, by bus, to the buses that were kept.
 func (w *ward) fold(mw map[int]float64) {
 	for _, s := range w.stars {
-		for a, i := range s.neighbours {
-			mw[i] += s.shares[a] * mw[s.bus]
-		}
+		s.pass(mw)
 		delete(mw, s.bus)
 	}
+}
+
+func (s *star) pass(mw map[int]float64) {
+	for a, i := range s.neighbours {
+		mw[i] += float64(s.shares[a] * mw[s.bus])
+	}
+}
+
+// angles are those of the buses that were kept, by bus, while the network alone serves some loads at them.
+// The last bus of each island has nothing left to pass its load to, and so is its reference.
+func (w *ward) angles(loads []Load) map[int]float64 {
+	rest, loadMW, angles := &ward{links: map[int]map[int]float64{}}, map[int]float64{}, map[int]float64{}
+	for _, l := range loads {
+		rest.links[l.Bus], loadMW[l.Bus] = maps.Clone(w.links[l.Bus]), l.MW
+	}
+	for _, l := range loads {
+		rest.remove(l.Bus)
+	}
+	for _, s := range rest.stars {
+		s.pass(loadMW)
+	}
+	for _, s := range slices.Backward(rest.stars) {
+		angles[s.bus] = -loadMW[s.bus] / s.mwPerRad
+		for a, i := range s.neighbours {
+			angles[s.bus] += float64(s.shares[a] * angles[i])
+		}
+	}
+	return angles
 }

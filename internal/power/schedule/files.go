@@ -31,12 +31,13 @@ type equipment struct {
 	branches    map[int]error // why the branch may not be switched in, or nil
 	interfaces  map[int]grid.LimitedInterface
 	links       map[int]grid.Link
+	held        map[int]bool // the links that have an end outside the pool
 	outside     map[int]bool // networks
 	names       *grid.Directory
 }
 
 func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, 0, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, names.Directory()}
+	e := &equipment{owner, 0, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, map[int]bool{}, names.Directory()}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}
@@ -58,8 +59,8 @@ func equipmentOf(r *grid.Region) *equipment {
 	for _, t := range r.Ties {
 		e.branches[t.ID] = t.CanSwitchIn()
 	}
-	for _, l := range r.Links {
-		e.links[l.ID] = l
+	for _, l := range r.InputLinks() {
+		e.links[l.ID], e.held[l.ID] = l, r.Link(l.ID) == nil
 	}
 	for _, o := range r.Outside {
 		e.outside[o.ID] = true

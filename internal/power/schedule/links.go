@@ -53,6 +53,9 @@ func (r *reader) addLinkSetting(row []float64) error {
 	if _, known := r.equipment.links[s.Link]; !known {
 		return fmt.Errorf("%s has no link %d", r.owner, s.Link)
 	}
+	if r.held[s.Link] && s.Ramp != nil && *s.Ramp != 0 {
+		return grid.About("link", s.Link, grid.ErrOutsideRamp)
+	}
 	switch status := row[2]; {
 	case status == 0, status == 1:
 		s.InService = new(status == 1)

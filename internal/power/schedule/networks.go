@@ -46,6 +46,7 @@ func (e *equipment) orElse(r *grid.Region) *equipment {
 	maps.Copy(both.branches, e.branches)
 	maps.Copy(both.interfaces, e.interfaces)
 	maps.Copy(both.links, e.links)
+	maps.Copy(both.held, e.held)
 	maps.Copy(both.outside, e.outside)
 	return both
 }

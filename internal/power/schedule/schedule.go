@@ -130,7 +130,7 @@ func (s *Schedule) Inputs(r *grid.Region, interval int) grid.Inputs {
 			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
 		}
 	}
-	for _, l := range r.Links {
+	for _, l := range r.InputLinks() {
 		in.Links = append(in.Links, s.links.inForce(l.ID, interval)...)
 	}
 	for _, o := range r.Outside {
@@ -182,7 +182,7 @@ func (s *Schedule) Changes(r *grid.Region) map[int]*grid.Inputs {
 			in.Interfaces = append(in.Interfaces, grid.InterfaceLimit{Interface: f.ID, MinMW: minMW, MaxMW: maxMW})
 		})
 	}
-	for _, l := range r.Links {
+	for _, l := range r.InputLinks() {
 		gather(changes, s.links.timeline[l.ID], func(in *grid.Inputs, x grid.LinkSetting) { in.Links = append(in.Links, x) })
 	}
 	for _, o := range r.Outside {

@@ -41,6 +41,9 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if it.inputs.OutsideModel() != roster.Member(r.self).OutsideModel {
 		return nil, nil, fmt.Errorf("the region's model of the networks outside the pool differs from its enrolment in version %d of the pool", roster.Version)
 	}
+	if err := it.inputs.CheckPickup(roster.Settings.Market.Contingencies); err != nil {
+		return nil, nil, err
+	}
 	if decision != nil && decision.Part != nil {
 		r.optimiser.Resume(&decision.Part.Outputs)
 		r.optimiser.ResumePairs(decision.Part.Listing.Sums)

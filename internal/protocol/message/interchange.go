@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -28,8 +29,12 @@ func (f *Final) OtherInterchange(r *pool.Roster, region int) string {
 		}
 		for _, x := range o.Boundary.Interchange {
 			if mw, shared := ownMW[x.Network]; shared && math.Abs(x.ExportMW-mw) > sameExportMW {
-				return fmt.Sprintf("in interval %d this region's interchange had outside network %d export %.10g MW, but region %d's had %.10g MW",
-					f.Head.Interval, x.Network, mw, o.Leaf.Region, x.ExportMW)
+				what := fmt.Sprintf("outside network %d export", x.Network)
+				if x.Network > model.LinkFigures {
+					what = fmt.Sprintf("link %d carry", x.Network-model.LinkFigures)
+				}
+				return fmt.Sprintf("in interval %d this region's interchange had %s %.10g MW, but region %d's had %.10g MW",
+					f.Head.Interval, what, mw, o.Leaf.Region, x.ExportMW)
 			}
 		}
 	}

@@ -29,15 +29,9 @@ func (m *Member) Describe(r *grid.Region) {
 
 func gatewaysOf(r *grid.Region) (g Gateways) {
 	isGateway := map[int]bool{}
-	for _, o := range r.Outside {
-		for _, gateway := range o.Gateways {
-			isGateway[gateway.Bus] = true
-		}
-	}
-	for _, b := range r.Buses {
-		if isGateway[b.ID] {
-			g.Loads = append(g.Loads, grid.Load{Bus: b.ID, MW: cmp.Or(b.LoadMW, 0)}) // not every reader of JSON keeps the sign of a zero
-		}
+	for _, l := range r.LoopFlow() {
+		isGateway[l.Bus] = true
+		g.Loads = append(g.Loads, grid.Load{Bus: l.Bus, MW: cmp.Or(l.MW, 0)}) // not every reader of JSON keeps the sign of a zero
 	}
 	for _, l := range r.Lines {
 		if grid.IsEquivalent(l.ID) && isGateway[l.From] && isGateway[l.To] {

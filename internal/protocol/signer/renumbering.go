@@ -19,7 +19,7 @@ type site struct {
 	name  string
 }
 
-// sitesOf leaves out the branches that stand for outside networks, whose numbers the operators do not choose.
+// sitesOf leaves out the branches and units that stand for outside networks, whose numbers the operators do not choose.
 func sitesOf(r *pool.Roster) (gens, branches map[int]site) {
 	gens, branches = map[int]site{}, map[int]site{}
 	for _, m := range r.Agents {
@@ -37,6 +37,7 @@ func sitesOf(r *pool.Roster) (gens, branches map[int]site) {
 		}
 	}
 	maps.DeleteFunc(branches, func(branch int, _ site) bool { return grid.IsEquivalent(branch) })
+	maps.DeleteFunc(gens, func(gen int, _ site) bool { return grid.IsEquivalentUnit(gen) })
 	return gens, branches
 }
 

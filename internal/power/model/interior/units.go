@@ -55,9 +55,11 @@ type Unit struct {
 	// OffsetMW is added to the sum of a source's units to give what it injects: a
 	// generator's output, a shortage, or minus a surplus.
 	OffsetMW float64
-	BusIndex int     // its index in the region
-	Rise     float64 // of its offer, in $/MWh per MW
-	Neutral  float64 // the slope for when nothing is known
+	// cheaperMW is what a gateway's shortage or surplus injects before this unit of it moves.
+	cheaperMW float64
+	BusIndex  int     // its index in the region
+	Rise      float64 // of its offer, in $/MWh per MW
+	Neutral   float64 // the slope for when nothing is known
 
 	Coupling *Coupling // nil unless the unit is a plant's
 }
@@ -79,17 +81,51 @@ func Units(data *grid.Region, n *Network) (units []Unit) {
 			takesMW[bus], givesMW[bus] = takesMW[bus]+max(-g.MaxMW, 0), givesMW[bus]+max(g.MinMW, 0)
 		}
 	}
-	for bus, b := range data.Buses {
-		if mw := max(b.LoadMW+b.ShuntMW, 0) + takesMW[bus]; mw >= leastRangeMW && data.ShortagePrice > 0 {
-			line := grid.Gen{ID: b.ID, Bus: b.ID, MinMW: -mw, C1: data.ShortagePrice}
-			units = append(units, NewUnit(line, UnitKey{Source: Source{shortage, b.ID}}, bus, mw, line.C1))
+	gateways := data.GatewayBuses()
+	for _, r := range []relief{{shortage, 1, data.ShortagePrice, takesMW}, {Surplus, -1, data.SurplusPrice, givesMW}} {
+		for bus, b := range data.Buses {
+			mw, firmMW := max(r.sign*(b.LoadMW+b.ShuntMW), 0)+r.unitsMW[bus], 0.0
+			if gateways[b.ID] && !data.Penalties.Format3 {
+				scheduledMW := max(r.sign*b.ShuntMW, 0) + r.unitsMW[bus]
+				mw, firmMW = scheduledMW, max(mw-scheduledMW, 0)
+			}
+			if r.price > 0 {
+				units = r.appendUnits(units, b.ID, bus, mw, firmMW)
+			}
 		}
 	}
-	for bus, b := range data.Buses {
-		if mw := max(-b.LoadMW-b.ShuntMW, 0) + givesMW[bus]; mw >= leastRangeMW && data.SurplusPrice > 0 {
-			line := grid.Gen{ID: b.ID, Bus: b.ID, MaxMW: mw, C1: -data.SurplusPrice}
-			units = append(units, NewUnit(line, UnitKey{Source: Source{Surplus, b.ID}}, bus, -mw, line.C1))
+	return units
+}
+
+// loopFlowPrice is where a gateway's loop flow gives way. Nobody in the pool can cut that, so every load and
+// every priced limit gives way first. If it never did, one member's false load could leave an interval with no dispatch.
+const loopFlowPrice = grid.MaxPenalty
+
+// A relief is the shortages of a region's buses, or their surpluses.
+type relief struct {
+	kind    kind
+	sign    float64 // of what it injects
+	price   float64
+	unitsMW []float64 // what each bus's generators add to its bound
+}
+
+// appendUnits adds those of one bus, by rising price: mw at the relief's price, and firmMW more at loopFlowPrice.
+func (r *relief) appendUnits(units []Unit, id, bus int, mw, firmMW float64) []Unit {
+	first := len(units)
+	add := func(segment int, nearMW, farMW, price float64) {
+		if farMW-nearMW < leastRangeMW {
+			return
 		}
+		near, far := 0-r.sign*nearMW, -r.sign*farMW
+		line := grid.Gen{ID: id, Bus: id, MinMW: min(near, far), MaxMW: max(near, far), C1: r.sign * price}
+		u := NewUnit(line, UnitKey{Source{r.kind, id}, segment}, bus, -far, line.C1)
+		u.cheaperMW = r.sign * (firmMW + mw - farMW)
+		units = append(units, u)
+	}
+	add(0, firmMW, firmMW+mw, r.price)
+	add(1, 0, firmMW, loopFlowPrice)
+	if r.sign < 0 {
+		slices.Reverse(units[first:])
 	}
 	return units
 }
@@ -156,7 +192,7 @@ func (u *Unit) OutputFor(injectedMW float64) float64 {
 	if u.Kind == Generator {
 		return injectedMW
 	}
-	return injectedMW - u.OffsetMW
+	return injectedMW - u.OffsetMW - u.cheaperMW
 }
 
 // Start is the unit's output for a source that injected so much before. No grid could carry
@@ -164,13 +200,16 @@ func (u *Unit) OutputFor(injectedMW float64) float64 {
 func (u *Unit) Start(injectedMW float64) float64 {
 	mw := u.Clip(u.OutputFor(injectedMW))
 	if u.Kind != Generator && math.Abs(mw) > model.OrdinaryMW {
-		return 0
+		return u.Clip(0)
 	}
 	return mw
 }
 
 // IsPenalty reports whether the unit is a shortage or a surplus.
 func (u *Unit) IsPenalty() bool { return u.Kind == shortage || u.Kind == Surplus }
+
+// IsLoopFlow reports whether the unit is the shortage or the surplus of a gateway's loop flow.
+func (u *Unit) IsLoopFlow() bool { return u.IsPenalty() && u.segment > 0 }
 
 // Resting reports whether the unit is a shortage or a surplus of nothing.
 func (u *Unit) Resting(mw float64) bool { return u.Kind != Generator && mw == -u.OffsetMW }

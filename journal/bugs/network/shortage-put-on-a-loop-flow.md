@@ -1,0 +1,15 @@
+# A neighbour's loop flow was shed as load
+
+**How it showed.** The members were 100 MW short. They cut 16.7 MW, and listed 83.3 MW at a gateway whose schedule was 0.
+
+**Found by.** A test of pools beside outside networks.
+
+**Cause.** A gateway's load was a load like any other.
+
+**Fix.** From format 4, only a gateway's share of the schedule gives way at the penalty prices, and the rest at $1,000,000/MWh.
+A load that never gave way would let one member's false figure leave an interval with no dispatch.
+A schedule that gave way only at that price would let a mistyped one cut all the pool's load.
+
+**Test.** `TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe` and `TestAFalseLoadAtAGatewayLeavesADispatch`.
+
+**Cost.** A false load at a gateway is served before other loads, as an offer to buy at that price is. A schedule may be cut at one gateway by more than its share of the cut: 2 of 1,200 seeded intervals differed from the whole grid's because it was cut.
