@@ -38,6 +38,9 @@ func (c *Checks) Consent(party *folder.Party, p *pool.Pool, a *pool.Amendment, a
 	if err != nil {
 		return nil, err
 	}
+	if err := checkOwnRatings(party, p, a); err != nil {
+		return nil, err
+	}
 	sign := func() (*folder.Consent, error) {
 		if abandon == "" {
 			return party.Consent(p, a, shown)
@@ -58,6 +61,9 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 		return err
 	}
 	if err := pool.SizeOf(next.Agents, next.Settings).Check(pool.SizeOf(p.Newest().Agents, p.Newest().Settings)); err != nil {
+		return err
+	}
+	if err := checkMarket(p.Newest(), next); err != nil {
 		return err
 	}
 	if waiting := hastened(p, a, now); waiting != nil && !c.Early {

@@ -29,11 +29,12 @@ func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
 		return nil, errors.New("give a --period above 0: a pool that runs on demand is only for the laboratory, " +
 			"and 'tieline pool init' makes one")
 	}
+	s.Market.Contingencies = withTransformers(s.Market.Contingencies, members)
 	p, err := folder.Assemble(name, s, members)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSize(p.Newest(), allowSmall); err != nil {
+	if err := cmp.Or(checkMarket(nil, p.Newest()), checkSize(p.Newest(), allowSmall)); err != nil {
 		return nil, err
 	}
 	r.Pool(p)

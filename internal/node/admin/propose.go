@@ -69,6 +69,9 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.Format == 0 && !now.IsPast() { // a switch changes nothing else, and a past format names no contingency
+		settings.Market.Contingencies = withTransformers(settings.Market.Contingencies, agentsAfter(now, a))
+	}
 	if !settings.Equal(now.Settings) {
 		a.Settings = &settings
 	}

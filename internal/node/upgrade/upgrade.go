@@ -16,7 +16,6 @@ import (
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/ledger"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/history"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -63,29 +62,11 @@ func Folder(party *folder.Party, switched *pool.Pool) (notes []string, err error
 	}
 	defer data.Close()
 	notes, err = convert(party, switched, data)
-	if count := unwatched(party.Region); count > 0 && switched.Newest().Settings.Market.Contingencies.On() {
-		notes = append(notes, fmt.Sprintf("N-1 does not watch %d of its rated branches, which have no emergency "+
-			"rating in %s. Cut that file again with this program, or send each a rate_c.", count, folder.RegionFile))
+	if err != nil {
+		return notes, err
 	}
-	return notes, err
-}
-
-// unwatched counts the branches that have a rating and no emergency rating, as an old program cut them
-// from a case without RATE_C. A replica's region is nil.
-func unwatched(r *grid.Region) (count int) {
-	if r == nil {
-		return 0
-	}
-	branches := slices.Clone(r.Lines)
-	for _, tie := range r.Ties {
-		branches = append(branches, tie.Branch)
-	}
-	for _, b := range branches {
-		if b.LimitMW > 0 && b.EmergencyMW == 0 {
-			count++
-		}
-	}
-	return count
+	more, err := stepRatings(party, switched)
+	return append(notes, more...), err
 }
 
 func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []string, err error) {

@@ -16,7 +16,6 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -283,16 +282,22 @@ func TestRootLeavesNoFileThatTheServiceCannotUse(t *testing.T) {
 	expect(t, "upgrade", err, "run this as the user who owns")
 }
 
-func TestAnOperatorIsToldOfLinesThatAnOldFileLeavesUnwatched(t *testing.T) {
-	for _, secure := range []bool{true, false} {
-		p := oldPool()
-		p.SetMarket(grid.Market{Contingencies: grid.Contingencies{All: secure}})
-		party := agentOf(t, p, oldStore(p.Latest(), nil))
-		party.Region.Lines[0].LimitMW, party.Region.Ties[0].LimitMW = 50, 50
-		party.Region.Ties[1].LimitMW, party.Region.Ties[1].EmergencyMW = 50, 60
-		p.Upgrade()
-		if notes := fmt.Sprint(must(Folder(party, p.Pool))); strings.Contains(notes, "does not watch 2 of") != secure {
-			t.Errorf("where it is %v that the pool has contingencies: %s", secure, notes)
-		}
+func TestAnUpgradedRegionWatchesTheLinesThatANewOneWould(t *testing.T) {
+	p := oldPool()
+	party := agentOf(t, p, oldStore(p.Latest(), nil))
+	party.Region.Lines[0].LimitMW, party.Region.Ties[0].LimitMW = 40, 50
+	party.Region.Ties[1].LimitMW, party.Region.Ties[1].EmergencyMW = 50, 60
+	path := party.Path(folder.RegionFile)
+	must(0, folder.WriteRegion(path, party.Region))
+	p.Upgrade()
+	expect(t, "the old file", CheckWatched(party, p.Pool), "does not watch 2 of")
+	if notes := fmt.Sprint(must(Folder(party, p.Pool))); !strings.Contains(notes, "2 rated branches") {
+		t.Errorf("the operator is told %s", notes)
 	}
+	r := must(folder.ReadRegion(path))
+	if got := [3]float64{r.Lines[0].EmergencyMW, r.Ties[0].EmergencyMW, r.Ties[1].EmergencyMW}; got != [3]float64{40, 50, 60} {
+		t.Errorf("the emergency ratings are %v", got)
+	}
+	party.Region = r
+	must(0, CheckWatched(party, p.Pool))
 }
