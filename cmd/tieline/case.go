@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,30 +77,4 @@ func loadWorkload(cmd *cobra.Command, path string, load workload.Options) (*work
 		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %s.\n", warning)
 	}
 	return w, nil
-}
-
-// warnOfBrokenAngles tells of the case's angle limits that a result breaks.
-func warnOfBrokenAngles(cmd *cobra.Command, w *workload.Workload, resultDir string) error {
-	breaches, err := w.AngleBreaches(resultDir)
-	if len(breaches) == 0 {
-		return err
-	}
-	intervals, branches := map[int]bool{}, map[int]bool{}
-	for _, b := range breaches {
-		intervals[b.Interval], branches[b.Branch] = true, true
-	}
-	worst := slices.MaxFunc(breaches, func(a, b workload.AngleBreach) int { return cmp.Compare(a.ExcessDeg(), b.ExcessDeg()) })
-	fmt.Fprintf(cmd.ErrOrStderr(), "Warning: angle limits are not modelled, and the dispatch breaks those of %s in %s.\n"+
-		"The worst is branch %d in interval %d, at %.2f degrees against a limit of %.2f.\n",
-		plural(len(branches), "branch", "branches"), plural(len(intervals), "interval", "intervals"),
-		worst.Branch, worst.Interval, worst.AngleDeg, worst.LimitDeg)
-	return nil
-}
-
-// warnOfDroppedAngles is for commands that hand a case to a running pool, whose
-// parties never learn of its angle limits.
-func warnOfDroppedAngles(cmd *cobra.Command, w *workload.Workload) {
-	if w.Case.HasAngleLimits() {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: the case has angle limits, which a pool neither keeps nor checks. 'tieline solve' tells whether they are broken.")
-	}
 }

@@ -40,10 +40,7 @@ of replicas is running, and does not start if it cannot play a key or a fault.`,
 			debug.SetGCPercent(400) // the proxy's pauses would count against the pool
 			limitProxyThreads()
 			options.Progress = cmd.OutOrStdout()
-			if err := drill.Run(cmd.Context(), w, options); err != nil {
-				return err
-			}
-			return warnOfBrokenAngles(cmd, w, options.Out)
+			return drill.Run(cmd.Context(), w, options)
 		},
 	}
 	f := cmd.Flags()

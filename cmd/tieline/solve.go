@@ -71,7 +71,7 @@ or from further files. The exit status is 1 unless the rerun has the saved figur
 				return err
 			}
 			p.summarise(out)
-			return warnOfBrokenAngles(cmd, w, out)
+			return nil
 		},
 	}
 	f := cmd.Flags()

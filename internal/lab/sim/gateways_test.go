@@ -72,6 +72,29 @@ func aroundAnOutside(market grid.Market, faults ...Fault) Scenario {
 	return s
 }
 
+// unshifted has regions as format 3 cut them, with all the loop flow in the gateways' loads.
+func unshifted(s Scenario) Scenario {
+	data := s.Data
+	s.Data = func(interval uint64) []*grid.Region {
+		regions := data(interval)
+		for _, r := range regions {
+			r.Gens = slices.DeleteFunc(r.Gens, func(g grid.Gen) bool { return g.Equivalent })
+			r.Names.Gens = nil
+			for i := range r.Buses {
+				r.Buses[i].ShuntMW = 0
+			}
+			for i := range r.Lines {
+				r.Lines[i].ShiftMW = 0
+			}
+			for i := range r.Ties {
+				r.Ties[i].ShiftMW = 0
+			}
+		}
+		return regions
+	}
+	return s
+}
+
 // marketsAroundAnOutside have hard limits, penalty prices, and those with N-1 and an interface.
 func marketsAroundAnOutside() []grid.Market {
 	secure := grid.DefaultMarket()
@@ -82,7 +105,8 @@ func marketsAroundAnOutside() []grid.Market {
 func TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched(t *testing.T) {
 	t.Parallel()
 	for _, market := range marketsAroundAnOutside() {
-		r := play(t, aroundAnOutside(market, in(0, 4, Cut(Both))), covered(4, 0, 0))
+		play(t, aroundAnOutside(market, in(0, 4, Cut(Both))), covered(4, 0, 0))
+		r := play(t, unshifted(aroundAnOutside(market, in(0, 4, Cut(Both)))), covered(4, 0, 0))
 		parts := r.Intervals[3].Outcome.Parts
 		if loopMW := parts[3].Outputs.LoadMW; loopMW < 10 || math.Abs(parts[2].Outputs.LoadMW+loopMW-51) > 1e-5 {
 			t.Errorf("the gateways' loads do not add up: regions 3 and 4 have %g and %g MW", parts[2].Outputs.LoadMW, loopMW)

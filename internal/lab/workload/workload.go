@@ -121,6 +121,10 @@ func loadCase(path string, opts Options) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
+	inPool := func(bus int) bool { return !slices.Contains(opts.Outside, regionOf[bus]) }
+	if err := c.AddAngleInterfaces(inPool); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return New(c, regionOf), nil
 }
 

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -134,36 +133,6 @@ func TestAFileThatCannotBeReadIsNotTakenForNone(t *testing.T) {
 	if _, err := Load(dir, Options{}); err == nil {
 		t.Error("a dangling link was taken for no offers")
 	}
-}
-
-// The grid's angles follow from its loads alone. Branch 2 carries bus 3's
-// load at 1000 MW a radian, so 30 MW is 1.72 degrees and 100 MW is 5.73.
-func TestAngleLimitsAreCheckedWithAnAbsentRegionsHeldLoads(t *testing.T) {
-	w := load(t, folder(t, map[string]string{
-		"case.m": `mpc.baseMVA = 100;
-mpc.bus = [1 3 0 0 0 0 0; 2 1 0 0 0 0 1; 3 1 30 0 0 0 1; 4 4 0 0 0 0 1];
-mpc.gen = [1 0 0 0 0 1 100 1 200 0];
-mpc.branch = [1 2 0 .1 0 0 0 0 0 0 1 0 0; 3 2 0 .1 0 0 0 0 0 0 1 -5 Inf; 1 3 0 .1 0 0 0 0 0 0 0 -1 1];
-mpc.gencost = [2 0 0 3 0 20 5];`,
-		"loads.csv": "interval,bus,mw\n2,3,100\n3,3,30\n5,3,30\n", "outages.csv": "", "scenario.json": "",
-	}), Options{})
-	dir := t.TempDir()
-	result, err := NewResultFolder(dir)
-	must(t, err)
-	for n, dispatch := range map[int]string{
-		1: `{"generators": [{"gen": 1, "mw": 30}]}`,
-		2: `{"generators": [{"gen": 1, "mw": 100}]}`,
-		3: `{"generators": [{"gen": 1, "mw": 100}], "absent": [7]}`,
-		5: `{"generators": [{"gen": 1, "mw": 30}]}`,
-	} {
-		must(t, result.WriteDispatch(n, []byte(dispatch)))
-	}
-	breaches, err := w.AngleBreaches(dir)
-	must(t, err)
-	for i := range breaches {
-		breaches[i].AngleDeg = math.Round(breaches[i].AngleDeg*100) / 100
-	}
-	same(t, breaches, []AngleBreach{{2, 2, -5.73, -5}, {3, 2, -5.73, -5}})
 }
 
 func TestBadFilesNameTheirLine(t *testing.T) {

@@ -63,7 +63,7 @@ type CaseBranch struct {
 	LimitMW      float64 // 0 means no limit
 	EmergencyMW  float64 // RATE_C; 0 means no limit
 	// AngleMinDeg and AngleMaxDeg bound the angle at From less that at To, unless
-	// both are 0. The optimisation does not keep them: they serve only for a warning.
+	// both are 0. See angle_limit.go.
 	AngleMinDeg, AngleMaxDeg float64
 }
 
@@ -77,11 +77,6 @@ func (c *Case) Interface(id int) *LimitedInterface { return find(c.Interfaces, i
 
 // HasAngleLimit reports whether the case bounds the angle across b.
 func (b CaseBranch) HasAngleLimit() bool { return b.AngleMinDeg != 0 || b.AngleMaxDeg != 0 }
-
-// HasAngleLimits reports whether any branch has an angle limit.
-func (c *Case) HasAngleLimits() bool {
-	return slices.ContainsFunc(c.Branches, CaseBranch.HasAngleLimit)
-}
 
 // BreakerMWPerRad is the susceptance of a branch with no reactance, such as a
 // closed breaker, and the most that any branch has. It is 1e-16 p.u. on a base
@@ -99,6 +94,7 @@ func (b CaseBranch) Branch(baseMVA float64) Branch {
 	if b.ShiftDeg != 0 {
 		out.ShiftMW = -out.MWPerRad * (b.ShiftDeg * (math.Pi / 180))
 	}
+	out.AngleLimitMW, _ = b.angleLimit(out)
 	return out
 }
 

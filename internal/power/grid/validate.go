@@ -160,10 +160,11 @@ func (g Gen) Validate() error {
 func (b Branch) Validate() error {
 	err := cmp.Or(Within("the susceptance in MW/rad", b.MWPerRad, maxMWPerRad),
 		Within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad),
-		checkRating("the limit", b.LimitMW), checkRating("the emergency rating", b.EmergencyMW), b.checkLosses())
+		checkRating("the limit", b.LimitMW), checkRating("the emergency rating", b.EmergencyMW),
+		checkRating("the angle limit", b.AngleLimitMW), b.checkLosses())
 	switch {
 	case err != nil:
-	case IsEquivalent(b.ID) && (!b.InService || b.LimitMW != 0 || b.EmergencyMW != 0):
+	case IsEquivalent(b.ID) && (!b.InService || b.KeptLimitMW() != 0 || b.EmergencyMW != 0):
 		err = ErrEquivalent
 	case b.From == b.To:
 		err = fmt.Errorf("both its ends are at bus %d", b.From)
