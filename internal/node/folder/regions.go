@@ -90,7 +90,7 @@ func (p *Party) UseNextRegion(path string, in *pool.Pool) error {
 	}
 	var next pool.Member
 	next.Describe(p.Region)
-	if own.Fits(&next) && !reflect.DeepEqual(own.Region, p.Region) {
+	if own.Fits(&next) && !sameFigures(*own.Region, *p.Region) {
 		return fmt.Errorf("%s has the same equipment as the agent's own file, so no amendment would bring its figures into force: "+
 			"put it in place of %s when they are to hold, and restart the agent", path, p.Path(RegionFile))
 	}
@@ -99,12 +99,18 @@ func (p *Party) UseNextRegion(path string, in *pool.Pool) error {
 	}
 	versions, _ := p.RegionVersions() // the agent too passes over any that cannot be read
 	at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(&next) })
-	if at >= 0 && !reflect.DeepEqual(versions[at].Region, p.Region) {
+	if at >= 0 && !sameFigures(*versions[at].Region, *p.Region) {
 		return fmt.Errorf("an amendment already enrols the equipment of %s, so its figures would hold from that amendment on: "+
 			"if they should, put it in %s under the next number, and restart the agent; if not, put it in place of %s when they are to hold",
 			path, p.Path(RegionsDir), p.Path(RegionFile))
 	}
 	return nil
+}
+
+// sameFigures leaves out the names, which the pool takes from the enrolment.
+func sameFigures(a, b grid.Region) bool {
+	a.Names = b.Names
+	return reflect.DeepEqual(a, b)
 }
 
 // comesAfter reports whether a roster has the version's equipment for a party, since the last that had another's.
