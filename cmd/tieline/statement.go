@@ -65,7 +65,7 @@ docs/settlement.md has the rules for refused intervals and absent regions.`,
 			if err != nil {
 				return own.explain(err)
 			}
-			printStatement(cmd.ErrOrStderr(), s, bids != nil)
+			printStatement(cmd.ErrOrStderr(), s)
 			switch {
 			case flags.json:
 				return printIndented(cmd.OutOrStdout(), s)
@@ -88,15 +88,15 @@ docs/settlement.md has the rules for refused intervals and absent regions.`,
 	return cmd
 }
 
-func printStatement(out io.Writer, s *statement.Statement, byBus bool) {
+func printStatement(out io.Writer, s *statement.Statement) {
 	fmt.Fprintf(out, "The statement of %s: %d saved, %d carried over, and %d before any dispatch.\n",
 		describeSpan(s.From, s.To), s.Saved, s.CarriedOver, s.Unsettled)
 	for _, a := range s.Regions {
 		if a.Held+a.Undispatched > 0 {
 			fmt.Fprintf(out, "Region %d was held in %d of them, and undispatched in %d.\n", a.Region, a.Held, a.Undispatched)
 		}
-		if lost := s.Saved + s.CarriedOver - a.Undispatched - a.Itemised; byBus && lost > 0 {
-			fmt.Fprintf(out, "The agent has no bid for %d of them, whose load is therefore not shown by bus.\n", lost)
+		if a.BidsLacking > 0 {
+			fmt.Fprintf(out, "The agent has no bid for %d of them, whose load is therefore not shown by bus.\n", a.BidsLacking)
 		}
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 3, ' ', tabwriter.AlignRight)

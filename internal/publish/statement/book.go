@@ -2,6 +2,7 @@ package statement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -26,6 +27,8 @@ type Entry struct {
 	Substitute float64
 	// Buses are those that the region bid for the part's outputs, or nil if their loads are not known.
 	Buses []grid.Bus
+	// LacksBid says that those were asked for, and that the region was dispatched on a bid which nobody has.
+	LacksBid bool
 }
 
 // A Book holds the sums of some intervals. Its memory does not grow with their number.
@@ -54,7 +57,7 @@ func (s *sum) add(mw, price float64) {
 // sums are one region's.
 type sums struct {
 	account Account
-	items   map[Item]*sum
+	items   map[subject]*sum
 
 	// The rest is in the order of the newest enrolment's lists, which spares an interval any search.
 	roster       *pool.Roster
@@ -64,11 +67,33 @@ type sums struct {
 	prices       []float64
 }
 
-func (r *sums) of(item Item) *sum {
-	if r.items[item] == nil {
-		r.items[item] = new(sum)
+// A subject has one line. An amendment can give a product's number to another product.
+type subject struct {
+	Item
+	product product
+}
+
+// A product is what tells one kind of reserve from another, but for its number.
+type product struct{ name, direction string }
+
+func productOf(rules grid.ReserveRules, number int) product {
+	if !rules.HasProduct(number) {
+		return product{}
 	}
-	return r.items[item]
+	p := rules.Products[number-1]
+	if p.Name == "" && p.Minutes > 0 {
+		p.Name = fmt.Sprintf("%s in %g minutes", p.Direction, p.Minutes)
+	}
+	return product{cmp.Or(p.Name, p.Direction), p.Direction}
+}
+
+func (r *sums) of(item Item) *sum { return r.about(subject{Item: item}) }
+
+func (r *sums) about(s subject) *sum {
+	if r.items[s] == nil {
+		r.items[s] = new(sum)
+	}
+	return r.items[s]
 }
 
 func (r *sums) enrol(roster *pool.Roster, m *pool.Member) {
@@ -101,7 +126,7 @@ func (b *Book) Add(e Entry) {
 	}
 	r := b.regions[e.Part.Region]
 	if r == nil {
-		r = &sums{account: Account{Region: e.Part.Region}, items: map[Item]*sum{}}
+		r = &sums{account: Account{Region: e.Part.Region}, items: map[subject]*sum{}}
 		b.regions[e.Part.Region] = r
 	}
 	if r.roster != e.Roster {
@@ -111,6 +136,9 @@ func (b *Book) Add(e Entry) {
 		r.account.Undispatched++
 	} else if e.Held {
 		r.account.Held++
+	}
+	if e.LacksBid {
+		r.account.BidsLacking++
 	}
 	r.addPrices(e)
 	r.addUnits(e)
@@ -132,13 +160,13 @@ func (b *Book) Add(e Entry) {
 func (r *sums) addReserves(e Entry) {
 	rules, out := e.Roster.Settings.Market.ReserveRules, &e.Part.Outputs
 	for _, a := range out.Awards {
-		s := r.of(Item{Kind: Award, Gen: a.Gen, Product: a.Product})
+		s := r.about(subject{Item{Kind: Award, Gen: a.Gen, Product: a.Product}, productOf(rules, a.Product)})
 		s.name = r.member.Names.Gens.Of(a.Gen)
 		s.perH += float64(a.MW * e.Requirements.PriceOf(rules, a))
 	}
 	for _, o := range out.Obligations {
 		if q := e.Requirements.Find(o.Requirement); q.RequiredMW > 0 {
-			s := r.of(Item{Kind: Obligation, Zone: o.Zone, Product: o.Product})
+			s := r.about(subject{Item{Kind: Obligation, Zone: o.Zone, Product: o.Product}, productOf(rules, o.Product)})
 			s.name = rules.ProductName(o.Product)
 			s.perH -= float64(q.Shadow * (q.MW * o.MW / q.RequiredMW))
 		}

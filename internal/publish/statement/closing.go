@@ -81,9 +81,13 @@ func (r *sums) close(hours float64, all tally) Account {
 	account, own := r.account, tally{}
 	rent := new(amount)
 	itemised := map[Item]*amount{} // what the lines so far take out of a later one
-	for _, item := range slices.SortedFunc(maps.Keys(r.items), Item.Compare) {
-		s := r.items[item]
+	reused := r.reusedNumbers()
+	for _, about := range slices.SortedFunc(maps.Keys(r.items), subject.compare) {
+		item, s := about.Item, r.items[about]
 		line := Line{Item: item, Name: s.name}
+		if reused[item.Product] && s.name != about.product.name {
+			line.Name = strings.TrimSpace(s.name + " (" + about.product.name + ")")
+		}
 		line.Substituted, line.Dead = s.substituted, s.dead
 		if s.priced > 0 {
 			line.MeanPrice = json.Number(strconv.FormatFloat(s.prices/float64(s.priced), 'f', priceDecimals, 64))
@@ -108,6 +112,22 @@ func (r *sums) close(hours float64, all tally) Account {
 	}
 	account.Totals = own.totals()
 	return account
+}
+
+// reusedNumbers marks those that stand for more than one product in the region's lines.
+func (r *sums) reusedNumbers() map[int]bool {
+	first, reused := map[int]product{}, map[int]bool{}
+	for s := range r.items {
+		if s.product != (product{}) {
+			first[s.Product] = cmp.Or(first[s.Product], s.product)
+			reused[s.Product] = reused[s.Product] || first[s.Product] != s.product
+		}
+	}
+	return reused
+}
+
+func (a subject) compare(b subject) int {
+	return cmp.Or(a.Compare(b.Item), cmp.Compare(a.product.name, b.product.name), cmp.Compare(a.product.direction, b.product.direction))
 }
 
 // Compare gives the order of a region's lines.

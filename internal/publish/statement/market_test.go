@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 )
 
 // wantLine takes the rates of a line in a statement of five minutes.
@@ -41,4 +43,36 @@ func TestAUnitThatMayBeLostIsSettledAtItsOwnPriceAndLossesHaveALine(t *testing.T
 	a := balanced(t, p, 1, 1).Regions[2]
 	wantLine(t, a, Item{Kind: Unit, Gen: 13, Bus: 32}, mw, mw*own)
 	wantLine(t, a, Item{Kind: Losses}, -out.LossMW, 0)
+}
+
+func TestTwoProductsThatHaveHadOneNumberAreNotAddedUp(t *testing.T) {
+	p := pooltest.ShortOfReserve()
+	p.Open().Save()
+	market := p.Pool.Current().Settings.Market
+	market.Products = slices.Clone(market.Products)
+	market.Products[0].Name = "quick"
+	p.SetMarket(market)
+	p.Open().Save()
+	var names []string
+	for _, l := range balanced(t, p, 1, 2).Regions[0].Lines {
+		if l.Item == (Item{Kind: Award, Gen: 1, Product: 1}) || l.Item == (Item{Kind: Obligation, Product: 1}) {
+			names = append(names, l.Name+" "+string(l.Dollars))
+		}
+	}
+	if want := []string{"(quick) 1062.50", "(spinning) 1062.50", "quick -2656.25", "spinning -2656.25"}; !slices.Equal(names, want) {
+		t.Errorf("the lines are %q, want %q", names, want)
+	}
+}
+
+func TestNoBidIsLackingWhileARegionIsNoMember(t *testing.T) {
+	p := pooltest.New(5, 2)
+	p.Save()
+	p.Remove(5)
+	p.Save()
+	src := sourceOf(p)
+	src.Bids = func(context.Context, *dispatch.Part) ([]grid.Bus, error) { return nil, nil }
+	s, err := Make(t.Context(), src, 5, 1, 2)
+	if err != nil || s.Saved != 2 || s.Regions[0].BidsLacking != 1 {
+		t.Errorf("the statement is %+v, or %v", s, err)
+	}
 }

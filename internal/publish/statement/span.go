@@ -243,6 +243,7 @@ func (r reader) entries(ctx context.Context, v view) (entries []Entry, err error
 				return nil, fmt.Errorf("the bid of interval %d: %w", part.Covered, err)
 			}
 		}
+		e.LacksBid = r.Bids != nil && part.Covered != 0 && e.Buses == nil
 		entries = append(entries, e)
 	}
 	return entries, nil

@@ -45,6 +45,8 @@ type Account struct {
 	Itemised     uint64  `json:"itemised"` // in which its load is shown by bus
 	Totals       []Total `json:"totals"`
 	Lines        []Line  `json:"lines"`
+
+	BidsLacking uint64 `json:"-"` // see Entry.LacksBid
 }
 
 // A Total is the sum of the lines of one kind, exactly as they are rounded.
