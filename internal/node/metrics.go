@@ -11,6 +11,7 @@ import (
 	"tieline.dev/tieline/internal/node/gate"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
@@ -86,10 +87,14 @@ func (s scrape) shortfalls(list model.Requirements) {
 	}
 }
 
-// ownScarcity sums up a region's violations by kind and price. It has the usual
-// three even if they are 0, so that an operator can draw them.
-func ownScarcity(part *dispatch.Part, prices grid.Penalties) []tables.Scarcity {
-	sums := tables.ScarcityOf(dispatch.Violations(prices, *part))
+// ownScarcity sums up a region's violations by kind and price. It has the usual three even if they are 0, so that an
+// operator can draw them. A shared overload goes by the region that lists it, as at a replica. shared may be nil.
+func ownScarcity(part *dispatch.Part, shared *agent.Shared, prices grid.Penalties) []tables.Scarcity {
+	parts := []dispatch.Part{*part}
+	if shared != nil {
+		parts = append(parts, shared.Parts...)
+	}
+	sums := tables.ScarcityOf(dispatch.Violations(prices, parts...))
 	usual := map[string]float64{dispatch.Shortage: prices.ShortagePrice, dispatch.Surplus: prices.SurplusPrice, dispatch.Overload: prices.LinePriceCap}
 	for kind, price := range usual {
 		if !slices.ContainsFunc(sums, func(s tables.Scarcity) bool { return s.Kind == kind && s.Price == price }) {
@@ -150,7 +155,7 @@ func (as *Agents) collect(out chan<- prometheus.Metric) {
 		s.flag("region_absent", "1 if the dispatch in force does not cover this region.", inForce != nil && !inForce.Covers(n.self.ID))
 		if inForce != nil && state.Decision.Part != nil {
 			s.gauge("inputs_age_intervals", "How much older this region's inputs are than the dispatch in force.", float64(inForce.Interval-state.Decision.Part.Inputs))
-			s.scarcity(ownScarcity(state.Decision.Part, state.Penalties))
+			s.scarcity(ownScarcity(state.Decision.Part, state.Shared, state.Penalties))
 		}
 		s.gauge("inputs_interval", "The last interval that has inputs of its own.", float64(inputs.Newest))
 		s.flag("inputs_rejected", "1 while the input files are rejected, or accepted inputs are lost.", inputs.Problem != "")
