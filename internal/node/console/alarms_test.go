@@ -173,3 +173,25 @@ func TestAlarmsThatWereStoredByIDAreKept(t *testing.T) {
 	b.click(".alarm" + acknowledge)
 	b.counts(".alarm", 0)
 }
+
+func TestAnAcknowledgedShortageSoundsAgainAtAnotherBus(t *testing.T) {
+	b, s := newBrowser(t), newStage(t)
+	s.pool.SetMarket(pooltest.Market)
+	s.pool.SaveScarce()
+	s.show(1)
+	b.open(s.ownPages(t))
+	b.shows(".alarm.own", "Shortage of 8.10 MW")
+	b.click(".alarm.own" + acknowledge)
+	b.shows(".alarm.own.calm", "Acknowledged")
+	s.pool.SaveAltered(func(parts []dispatch.Part) {
+		out := &parts[0].Outputs
+		out.Prices[0].LMP = pooltest.Market.ShortagePrice
+		s.pool.MakeScarce(parts)
+		out.Shortages = []model.Unbalance{{Bus: out.Prices[0].Bus, MW: 4}, {Bus: out.Shortages[0].Bus, MW: 4.1}}
+	})
+	s.show(2)
+	b.shows(".alarm.own", "intervals 1 to 2")
+	if evaluate[bool](b, `document.querySelector('.alarm.own').matches('.calm')`) {
+		t.Error("the alarm is still acknowledged")
+	}
+}

@@ -37,3 +37,17 @@ func TestAGeneratorIsShownWithItsOwnKindOfOffer(t *testing.T) {
 		}
 	}
 }
+
+func TestAGeneratorsPriceIsMarkedIfItsBusIsDead(t *testing.T) {
+	b, server := newBrowser(t), httptest.NewServer(Handler())
+	t.Cleanup(server.Close)
+	b.open(server.URL)
+	got := evaluate[string](b, `Promise.all([import('/panels/equipment.js'), import('/dom.js')]).then(([{generatorColumns, generatorRows}, {h}]) => {
+		const generators = [{gen: 1, bus: 1, lmp: 20}, {gen: 2, bus: 2, lmp: 20}];
+		const rows = generatorRows({generators, buses: [{bus: 1}, {bus: 2, status: 'dead', priced_as: 1}]});
+		return rows.map((g) => h('td', generatorColumns.find((c) => c.name === 'Price').cell(g)).textContent).join('|');
+	})`)
+	if got != "20.00|Dead: priced as bus 1 20.00" {
+		t.Errorf("the prices are shown as %q", got)
+	}
+}

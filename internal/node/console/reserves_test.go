@@ -60,3 +60,16 @@ func TestLossesThatGiveWayAreDrawnLikeAnyViolation(t *testing.T) {
 	b.shows(".keys", "Loss mismatch")
 	b.shows(".strip", "MW of losses")
 }
+
+func TestTheAlarmOnReserveCountsTheShortfallsThatItDoesNotName(t *testing.T) {
+	b, server := newBrowser(t), httptest.NewServer(Handler())
+	t.Cleanup(server.Close)
+	b.open(server.URL)
+	got := evaluate[string](b, `Promise.all([import('/troubles.js'), import('/dom.js')]).then(([{troublesIn}, {h}]) => {
+		const requirements = [1, 2, 3, 4, 5].map((zone) => ({zone, product: 1, short_mw: zone, shadow_price: 850}));
+		return h('p', troublesIn({requirements}, [])[0].content).textContent;
+	})`)
+	if !strings.HasSuffix(got, "And 2 more shortfalls.") {
+		t.Errorf("the alarm says %q", got)
+	}
+}

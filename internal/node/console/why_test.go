@@ -58,7 +58,7 @@ func (b *browser) addsUp() {
 	for _, part := range column[:len(column)-1] {
 		left -= part
 	}
-	if len(column) < 3 || math.Abs(left) > 0.005*float64(len(column)) {
+	if len(column) < 3 || math.Abs(left) > 0.001 {
 		b.Errorf("the parts and the price are %v", column)
 	}
 }

@@ -20,16 +20,21 @@ const ownViolation = (v) => v.region === ownRegion || known.roster.touches(ownRe
 function violations(regions) {
   return byScope(regions.flatMap((r) => r.violations), ownViolation).map(([scope, list]) => ({
     kind: 'violations', scope, title: 'Limits give way.', content: sentences(sums(list)), sizeMW: list.reduce((mw, v) => mw + v.mw, 0),
-    // An operator is told of each new line of its own, and of others only by region.
-    causes: list.map((v) => `${v.kind} ${v.region} ${scope === 'own' ? [v.branch, (v.contingency || v.named_contingency) && 'pair', v.interface, v.held] : ''}`),
+    // An operator is told of each new bus or line of its own, and of others only by region.
+    causes: list.map((v) => `${v.kind} ${v.region} ${scope === 'own' ? [v.bus, v.branch, (v.contingency || v.named_contingency) && 'pair', v.interface, v.held] : ''}`),
   }));
 }
+
+const mostShortfalls = 3;
 
 function shortfalls(summary) {
   const short = (summary.requirements ?? []).filter((q) => q.short_mw > 0).sort((a, b) => b.short_mw - a.short_mw);
   return short.length === 0 ? [] : [{
     kind: 'reserve', scope: 'pool', title: 'Reserve is short.', causes: short.map((q) => `${q.zone} ${q.product}`),
-    content: short.slice(0, 3).map((q) => shortfall({ ...q, roster: known.roster?.of({ summary }) })),
+    content: [
+      short.slice(0, mostShortfalls).map((q) => shortfall({ ...q, roster: known.roster?.of({ summary }) })),
+      short.length > mostShortfalls && ` And ${count(short.length - mostShortfalls, 'more shortfall')}.`,
+    ],
   }];
 }
 

@@ -5,7 +5,7 @@ import { get, now, ownRegion } from '../api.js';
 import { empty, foreign, h, heading, loading, patch, tag } from '../dom.js';
 import { count, dollars, duration, megawatts, number, priced, signed } from '../format.js';
 import { inputs, links, payments } from '../panels/agent.js';
-import { busColumns, generatorColumns, tieColumns } from '../panels/equipment.js';
+import { busColumns, generatorColumns, generatorRows, tieColumns } from '../panels/equipment.js';
 import { headroom, headroomTrend } from '../panels/headroom.js';
 import { limitColumns, lineColumns, linkColumns, matching, outageColumns, outages, ownLimits, withLimits } from '../panels/lines.js';
 import { awardColumns } from '../panels/reserves.js';
@@ -90,7 +90,7 @@ export function region(main) {
   function drawTables(d) {
     const since = d.previous_interval > 0 && `changes are since interval ${d.previous_interval}`;
     const limits = ownLimits(d);
-    const generators = d.generators.map((g) => ({ ...g, held: d.in_force?.absent, bid_lost: d.bid_lost }));
+    const generators = generatorRows(d);
     const awards = d.in_force?.reserves?.map((a) => ({ ...a, roster: known.roster })) ?? [];
     const rows = { ...d, generators, awards, limits, lines: withLimits(d.lines, limits), outages: outages(d) };
     const draw = (id, label, none, aside) => {

@@ -77,12 +77,18 @@ function offerCurve(g) {
     g.in_service && g.mw !== undefined && svg('circle', { cx: x(g.mw), cy: y(offer(g)), r: 2.5 }));
 }
 
+// generatorRows gives each generator of an agent's detail what its columns need of the region and of its bus.
+export function generatorRows(d) {
+  const dead = new Map(d.buses.filter((b) => b.status === 'dead').map((b) => [b.bus, b]));
+  return d.generators.map((g) => ({ ...g, held: d.in_force?.absent, bid_lost: d.bid_lost, deadBus: dead.get(g.bus) }));
+}
+
 export const generatorColumns = [
   { name: 'Generator', value: (g) => -g.gen, kind: 'wide', cell: (g) => known.roster?.generator(g.gen, g.bus) ?? g.gen },
   numeric('Set point', (g) => g.mw, power),
   change('Change', (g) => g.mw - g.previous_mw, 1),
   numeric('Offer', (g) => (g.in_service ? offer(g) : NaN), price),
-  numeric('Price', (g) => g.lmp, (x, g) => h('a', { href: `#/history?bus=${g.bus}`, title: 'Why this price' }, price(x))),
+  numeric('Price', (g) => g.lmp, (x, g) => [priceMark(g.deadBus), h('a', { href: `#/history?bus=${g.bus}`, title: 'Why this price' }, price(x))]),
   { name: 'State', value: (g) => Number(position(g) === 'Marginal'), cell: position },
   numeric('Telemetry', (g) => g.telemetry_mw, power),
   numeric('Min', (g) => g.pmin, power),

@@ -66,6 +66,16 @@ function rows(e, roster, most) {
   ].filter((row) => row !== false);
 }
 
+/**
+ * rounding is a row for what the others miss of the price once each is shown to the cent, if they miss any.
+ * @param {Row[]} parts @param {number} price @returns {Row[]}
+ */
+function rounding(parts, price) {
+  const cents = (/** @type {number} */ x) => Math.sign(x) * Number(number(x, 2).replace(/\D/g, '')); // as it is shown
+  const missed = parts.reduce((left, row) => left - cents(row.price), cents(price));
+  return missed === 0 ? [] : [{ name: named('Rounding', 'of these parts to the cent'), price: missed / 100 }];
+}
+
 /** @param {Row[]} all @param {boolean} detailed */
 function columns(all, detailed) {
   const largest = Math.max(halfCent, ...all.filter((r) => !r.whole).map((r) => Math.abs(r.price)));
@@ -100,6 +110,7 @@ function note(e) {
 function explanation(e, most) {
   const { roster, summaries } = /** @type {{roster: Roster, summaries: {interval: number}[]}} */ (/** @type {unknown} */ (known));
   const all = rows(e, roster.of({ summary: summaries.find((s) => s.interval === e.interval) ?? {} }), most);
+  all.push(...rounding(all, e.lmp));
   const total = { name: [h('strong', 'Price'), ' ', priceMark(e)], price: e.lmp, whole: true, total: true };
   return [
     heading([`Why ${dollars(e.lmp)}`, h('span.quiet.note', `in the dispatch of interval ${e.interval}`)],
