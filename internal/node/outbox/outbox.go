@@ -153,7 +153,7 @@ func (o *Outbox) Next(maxBytes int, last Lane) (Chunk, bool) {
 			break
 		}
 		it := o.lanes[lane][0]
-		c := Chunk{lane, it.frame, it.taken, min(it.taken+maxBytes, len(it.frame)), it.route.Plain}
+		c := Chunk{lane, it.frame, it.taken, min(it.taken+maxBytes, len(it.frame)), it.route.Pack}
 		it.taken, o.sent = c.To, o.sent+uint64(c.Bytes())
 		if c.Last() {
 			o.lanes[lane][0] = nil

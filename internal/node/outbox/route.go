@@ -27,8 +27,9 @@ type Route struct {
 	Repeat bool
 	// Spare says that the frame will be asked for again, and so may be dropped to keep within SpareBytes.
 	Spare bool
-	// Plain says not to pack the frame. Its length would tell an eavesdropper whether one region had guessed another's figures.
-	Plain bool
+	// Pack says that the frame may be packed, which only its sender's own report may. If two parties' bytes were
+	// packed together, the length would tell an eavesdropper whether one had guessed the other's figures.
+	Pack bool
 }
 
 // A Fate is something that happens to a frame. Each is a Duplicate or Queued,
@@ -56,7 +57,7 @@ type Chunk struct {
 	Lane     Lane
 	Frame    []byte
 	From, To int
-	Plain    bool // as in its route
+	Pack     bool // as in its route
 }
 
 // Last reports whether the chunk completes its frame.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 )
 
-// Most of a report repeats the one before it, and a header crosses a link several times. So a chunk may travel packed: as
+// Most of a report repeats the one before it. So a chunk may travel packed: as
 // pieces that each give some new bytes, and then copy some that the link has carried lately. A piece is
 //
 //	the count of new bytes (varint), those bytes, and unless the chunk is then complete,

@@ -80,7 +80,11 @@ func TestNothingIsPackedOnAVisitOrAThickLine(t *testing.T) {
 }
 
 func TestNoLengthShowsThatOneRegionsReportRepeatsAnothers(t *testing.T) {
-	for _, m := range []message.Message{&signed.Objects{Reports: []*signed.Report{{}}}, new(signed.Objects), new(message.Detour), &signed.Proof{Offence: signed.Miscomputation}} {
+	for _, m := range []message.Message{
+		&signed.Objects{Reports: []*signed.Report{{}}}, new(signed.Objects), new(message.Detour), &signed.Proof{Offence: signed.Miscomputation},
+		new(signed.Round), new(message.ShortRound), new(signed.Update), new(signed.Proposal), new(message.Final),
+		new(signed.Equivalent), new(message.Relay), new(message.Share), new(message.Decision),
+	} {
 		client, server, _ := pair(t, Limits{Pack: true})
 		route := outbox.RouteOf(m)
 		if share := carry(t, client, server, route, reports(3, 1000)); share < 1 {

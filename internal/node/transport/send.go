@@ -184,10 +184,9 @@ func (l *Link) appendChunk(batch []byte, c outbox.Chunk) []byte {
 	return batch
 }
 
-// packs reports whether a chunk is packed. The slower lanes repeat little, and would push the rounds out of
-// the history. A visit may be with an old program.
+// packs reports whether a chunk is packed. A visit may be with an old program.
 func (l *Link) packs(c outbox.Chunk) bool {
-	if c.Plain || c.Lane > outbox.Bulk || l.visit {
+	if !c.Pack || l.visit {
 		return false
 	}
 	return l.limits.Pack || l.unpacked.Load()
