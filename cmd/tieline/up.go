@@ -65,7 +65,7 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 		return err
 	}
 	defer logs.Close()
-	tokens := replicaTokens(dir, p.Current())
+	tokens := replicaTokens(dir, p)
 	c, err := client.New(client.Config{Pool: p.Marshal(), Fingerprint: p.Fingerprint().String(), Tokens: tokens})
 	if err != nil {
 		return err
@@ -77,7 +77,7 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	// A console asks its readers for no token, so it would show every user of this machine what the replicas keep from them.
-	consoleURL := "none, since a replica sets read_tokens; 'tieline console --token-file' starts one"
+	consoleURL := "none, since a replica sets read_tokens or admin_tokens; 'tieline console --token-file' starts one"
 	if len(tokens) == 0 {
 		consoleURL, _, err = startConsole(ctx, anyLoopbackPort, p, client.Config{})
 		if err != nil {
@@ -99,10 +99,10 @@ func runUp(ctx context.Context, dir string, perProcess int, u *upPrinter) error 
 
 // replicaTokens has, by URL, the token of each replica that wants one even on its own machine.
 // One whose folder cannot be read will say so itself as it starts.
-func replicaTokens(dir string, r *pool.Roster) map[string]string {
+func replicaTokens(dir string, p *pool.Pool) map[string]string {
 	tokens := map[string]string{}
-	for _, m := range r.Replicas {
-		if replica, err := folder.Open(folder.Dir(dir, m.Party)); err == nil && replica.InsistsOnTokens() {
+	for _, m := range p.Current().Replicas {
+		if replica, err := folder.Open(folder.Dir(dir, m.Party)); err == nil && replica.InsistsOnTokens(p) {
 			tokens[m.API] = replica.Token
 		}
 	}

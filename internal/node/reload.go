@@ -8,31 +8,37 @@ import (
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // secrets are the tokens and the certificate of a node's API, which its
 // operator may replace while it runs.
 type secrets struct {
 	mu          sync.Mutex
-	tokens      map[*folder.Party]*rights.Tokens
+	lists       []tokenList
 	certified   *folder.Party // whose config names the certificate; nil for plain HTTP
 	certificate atomic.Pointer[tls.Certificate]
 }
 
+// A tokenList has a party's tokens, and what they are read from.
+type tokenList struct {
+	tokens *rights.Tokens
+	party  *folder.Party
+	pool   func() *pool.Pool
+}
+
 // loadTokens returns a party's tokens, which reload keeps up to date.
-func (s *secrets) loadTokens(p *folder.Party) (*rights.Tokens, error) {
+func (s *secrets) loadTokens(p *folder.Party, in func() *pool.Pool) (*rights.Tokens, error) {
 	grants, err := p.Grants()
 	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tokens == nil {
-		s.tokens = map[*folder.Party]*rights.Tokens{}
-	}
-	s.tokens[p] = rights.NewTokens(grants)
-	s.tokens[p].Insist(p.InsistsOnTokens())
-	return s.tokens[p], nil
+	tokens := rights.NewTokens(grants)
+	tokens.Insist(p.InsistsOnTokens(in()))
+	s.lists = append(s.lists, tokenList{tokens, p, in})
+	return tokens, nil
 }
 
 // loadCertificate returns the source of a party's certificate, which reload keeps up to date.
@@ -65,13 +71,13 @@ func (s *secrets) reload() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	read, insists := map[*rights.Tokens]rights.Grants{}, map[*rights.Tokens]bool{}
-	for party, tokens := range s.tokens {
-		fresh, err := party.Reread()
+	for _, list := range s.lists {
+		fresh, err := list.party.Reread()
 		if err != nil {
 			return err
 		}
-		insists[tokens] = fresh.InsistsOnTokens()
-		read[tokens], err = fresh.Grants()
+		insists[list.tokens] = fresh.InsistsOnTokens(list.pool())
+		read[list.tokens], err = fresh.Grants()
 		if err != nil {
 			return err
 		}

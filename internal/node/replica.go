@@ -140,7 +140,7 @@ func (r *Replica) ServeAPI(handler gate.Handler) error {
 }
 
 // LoadTokens reads the tokens for the replica's API. Reload keeps them up to date.
-func (r *Replica) LoadTokens() (*rights.Tokens, error) { return r.secrets.loadTokens(r.party) }
+func (r *Replica) LoadTokens() (*rights.Tokens, error) { return r.secrets.loadTokens(r.party, r.Pool) }
 
 // Pool is the pool with every amendment that the replica knows of.
 func (r *Replica) Pool() *pool.Pool { return r.pool.Load() }

@@ -320,6 +320,8 @@ func TestStrangersNeedTLSAndAToken(t *testing.T) {
 		{open, "own", remote, false, true},
 		{read, "", func(r *http.Request) { r.Host = "rebound.example:7400" }, false, false},
 		{read, "", func(r *http.Request) { r.Header.Set("X-Forwarded-For", "192.0.2.1") }, false, false},
+		{read, "", func(r *http.Request) { r.Header.Set("X-Real-IP", "192.0.2.1") }, false, false},
+		{read, "", func(r *http.Request) { r.Header.Set("Via", "1.1 proxy") }, false, false},
 		{read, "own", plain, true, false},
 		{read, "", remote, false, false},
 		{console, "", remote, false, false},

@@ -2,10 +2,13 @@ package folder
 
 import (
 	"fmt"
+	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/node/rights"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // Grants reads the lists of tokens that the config names, and adds the party's
@@ -53,9 +56,19 @@ func (p *Party) Grants() (rights.Grants, error) {
 	return grants, nil
 }
 
-// InsistsOnTokens reports whether users of a replica's own machine need a token too. A reverse proxy
-// there can make any stranger look like one, so they do as soon as the config says who may read.
-func (p *Party) InsistsOnTokens() bool { return p.Config.ReadTokens != "" }
+// InsistsOnTokens reports whether users of the party's own machine need a token too. A reverse proxy there makes any
+// stranger look like one, so they do, except in a trial: a pool on one machine, whose party has given out no tokens.
+func (p *Party) InsistsOnTokens(in *pool.Pool) bool {
+	if c := p.Config; c.ReadTokens+c.WriteTokens+c.AdminTokens != "" {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(in.Current().Replicas, in.Newest().Replicas), isReachedFromAfar)
+}
+
+func isReachedFromAfar(replica *pool.Member) bool {
+	api, err := url.Parse(replica.API)
+	return err != nil || !rights.IsLoopback(api.Host) || !rights.IsLoopback(replica.Address)
+}
 
 // Reread returns the party with its config and its token file as they now are on disk, and no keys.
 func (p *Party) Reread() (*Party, error) {

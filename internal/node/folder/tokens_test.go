@@ -41,3 +41,21 @@ func TestEachListGrantsItsRightAndABadLineIsNamed(t *testing.T) {
 	_, err = p.Grants()
 	refused(t, err, "only an agent takes inputs")
 }
+
+func TestBeingLocalIsACredentialOnlyInATrialOnOneMachine(t *testing.T) {
+	dir, _ := wholePool(t)
+	for name, change := range map[string]func(*Config, *pool.Member){
+		"a trial":                 func(*Config, *pool.Member) {},
+		"tokens to administer":    func(c *Config, _ *pool.Member) { c.AdminTokens = "admin" },
+		"tokens to write":         func(c *Config, _ *pool.Member) { c.WriteTokens = "write" },
+		"a replica elsewhere":     func(_ *Config, m *pool.Member) { m.Address = "two.example.net:7112" },
+		"an API behind some name": func(_ *Config, m *pool.Member) { m.API = "https://two.example.net" },
+	} {
+		party := must(Open(Dir(dir, pool.Agent(1))))
+		in := must(party.LoadPool())
+		change(&party.Config, in.Current().Member(pool.Replica(2)))
+		if insists := party.InsistsOnTokens(in); insists == (name == "a trial") {
+			t.Errorf("%s: insisting is %t", name, insists)
+		}
+	}
+}

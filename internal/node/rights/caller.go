@@ -29,21 +29,32 @@ func (t *Tokens) Caller(req *http.Request) (holder Holder, local bool) {
 	switch {
 	case holder.Right != None:
 	case !OnLoopback(req):
-	case !isLoopback(req.Host): // a web page can point a name of its own at 127.0.0.1
-	case req.Header.Get("X-Forwarded-For") != "" || req.Header.Get("Forwarded") != "": // a proxy passes strangers on
+	case !IsLoopback(req.Host): // a web page can point a name of its own at 127.0.0.1
+	case isProxied(req): // a proxy passes strangers on
 	default:
 		return t.Local()
 	}
 	return holder, false
 }
 
+// isProxied reports whether a proxy has left its mark on a request. None has to.
+func isProxied(req *http.Request) bool {
+	for name := range req.Header {
+		if strings.Contains(name, "Forwarded") || name == "Via" || name == "X-Real-Ip" {
+			return true
+		}
+	}
+	return false
+}
+
 // OnLoopback reports whether a request came over this machine's loopback interface.
 func OnLoopback(req *http.Request) bool {
 	local, ok := req.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	return ok && isLoopback(local.String()) && isLoopback(req.RemoteAddr)
+	return ok && IsLoopback(local.String()) && IsLoopback(req.RemoteAddr)
 }
 
-func isLoopback(address string) bool {
+// IsLoopback reports whether a host, with or without a port, can only be the caller's own machine.
+func IsLoopback(address string) bool {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		host = strings.Trim(address, "[]")
