@@ -17,6 +17,11 @@ const (
 	// badFramePause follows a frame that fails its checks, so that forgeries
 	// cannot be sent as fast as they can be checked.
 	badFramePause = 20 * time.Millisecond
+	// Checking a member's frames gets at most this share of a core, beyond a burst for each part of its weight.
+	// The spare core rests for so many times as long as it has worked. See ration.
+	largestRation = 0.25
+	rationBurst   = 500 * time.Millisecond
+	spareRest     = 3
 	// prepareWait is how long a link waits for a core on which to check a report. All regions' reports come at once.
 	prepareWait = 25 * time.Millisecond
 	// linger lets a party whose key was retired receive the amendment that says so.
