@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -29,6 +30,11 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if err := check.Exports(&rep.Values, &e.Network, r.Settings.Market.Penalties); err != nil {
 		return err
 	}
+	if r.Format >= 4 {
+		if err := check.Offers(&rep.Values, r.Settings.Offers, reliefPrices(r, rep.Region)); err != nil {
+			return err
+		}
+	}
 	territory := r.Modelled(rep.Region)
 	if err := check.Report(&rep.Values, &e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
 		return err
@@ -37,6 +43,20 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 		return rep.checkClaim(r)
 	}
 	return rep.contradiction
+}
+
+// reliefPrices are those at which a region bids its shortages and surpluses, and a gateway's loop flow.
+func reliefPrices(r *pool.Roster, region int) []float64 {
+	prices := []float64{r.Settings.Market.ShortagePrice, -r.Settings.Market.SurplusPrice}
+	t := &r.Member(pool.Agent(region)).Territory
+	hasGateway := slices.ContainsFunc(t.Lines, grid.IsEquivalent) || slices.ContainsFunc(t.Gens, grid.IsEquivalent)
+	for _, tie := range t.Ties {
+		hasGateway = hasGateway || grid.IsEquivalent(tie.Branch)
+	}
+	if hasGateway {
+		prices = append(prices, grid.MaxPenalty, -grid.MaxPenalty)
+	}
+	return slices.DeleteFunc(prices, func(price float64) bool { return price == 0 })
 }
 
 // checkClaim is the costly part of Consistent, which Whole remembers.

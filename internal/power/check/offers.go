@@ -1,0 +1,77 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+)
+
+// A piece of a curve may run on for up to a watt beyond its last point, and a steep one is rounded by less than a watt's
+// worth. So a bid is judged this far inside its ends.
+const offerEndMW = 2e-6
+
+// Offers reports an offer that a valid report bids or discloses beyond the pool's cap or floor. A bid does not say what
+// it is of, so any passes that is flat at one of reliefs: the prices at which the region's load or output gives way.
+func Offers(r *model.Report, limits grid.OfferLimits, reliefs []float64) error {
+	if limits.IsZero() {
+		return nil
+	}
+	if r.Disclosure != nil {
+		return disclosedOffers(&r.Disclosure.Region, limits)
+	}
+	if r.Bids == nil {
+		return nil
+	}
+	floor, most := rangeOf(limits)
+	for k := range r.Bids.Offers {
+		b := &r.Bids.Offers[k]
+		low, high := floor, most
+		if isAward(r, b) {
+			low, high = 0, limits.ReserveCap()
+		}
+		if asksWithin(b, low, high) {
+			continue
+		}
+		if !slices.ContainsFunc(reliefs, func(price float64) bool { return asksWithin(b, price, price) }) {
+			return fmt.Errorf("its bid %d is beyond the pool's offer cap or floor", k+1)
+		}
+	}
+	return nil
+}
+
+func rangeOf(limits grid.OfferLimits) (floor, most float64) {
+	return *cmp.Or(limits.Floor, new(math.Inf(-1))), *cmp.Or(limits.Cap, new(math.Inf(1)))
+}
+
+func isAward(r *model.Report, b *model.Bid) bool {
+	return slices.ContainsFunc(b.Effects, func(e model.Effect) bool { return r.Entries[e.Entry].Kind == model.RequirementSum })
+}
+
+// asksWithin allows for the tilt that every bid has, and for rounding. It gives the same answer on every processor.
+func asksWithin(b *model.Bid, low, high float64) bool {
+	fall, rise := float64(b.Rise*(b.LowMW+offerEndMW)), float64(b.Rise*(b.HighMW-offerEndMW))
+	tilt := float64(model.TieRise * (1 + (b.HighMW-b.LowMW)/model.NeutralMW))
+	slack := tilt + float64(1e-12*(math.Abs(b.Price)+math.Abs(fall)+math.Abs(rise)))
+	return b.Price+fall >= low-slack && b.Price+rise <= high+slack
+}
+
+func disclosedOffers(data *grid.Region, limits grid.OfferLimits) error {
+	// What Check allows for rounding goes by a unit's range, which its ramp rates have narrowed since its agent asked.
+	floor, most := rangeOf(limits)
+	wider := grid.OfferLimits{Floor: new(floor - model.TieRise), Cap: new(most + model.TieRise)}
+	for _, g := range data.Gens {
+		if g.InService && wider.Check(&g) != nil {
+			return limits.Check(&g)
+		}
+	}
+	for _, o := range data.Reserves {
+		if err := limits.CheckReserve(o); err != nil && o.MW > 0 && data.Gen(o.Gen).InService {
+			return err
+		}
+	}
+	return nil
+}
