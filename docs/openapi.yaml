@@ -30,7 +30,7 @@ info:
     `/metrics`, `/livez` and this file.
 
     **Access.** A request from the replica's own machine, to a loopback name and
-    not through a proxy, needs no token unless the replica sets `read_tokens`. Any other needs
+    not through a proxy, needs no token in a trial: every replica is on loopback, and this one lists no tokens. Any other needs
     TLS, and a token unless the replica sets `public_read`, which lets everyone read. A browser gives the token as the password. A token
     from `read_tokens` allows every GET, and gets 403 for a POST. One from
     `admin_tokens`, or the file `token` in the replica's folder, allows everything.

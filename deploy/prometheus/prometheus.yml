@@ -16,7 +16,8 @@ scrape_configs:
     static_configs:
       - targets: ["one.example.net:7101"]
 
-  # An agent needs a token too, once it sets read_tokens or is scraped from another machine.
   - job_name: tieline-agent
+    authorization:
+      credentials_file: /etc/prometheus/tieline-agent.token
     static_configs:
       - targets: ["127.0.0.1:7121"]

@@ -16,7 +16,7 @@ would otherwise use a later cap, miss the commitment, and take its inputs for lo
 
 Only costs that are new in a file are held to the limits. The files are taken together, so an old row would otherwise keep out the loads.
 
-The replicas do not check the cap. They see only the offers near the price, and a region that lies can withhold the unit instead.
+In format 3 the replicas did not check the cap, since they see only the offers near the price, and a region that lies can withhold the unit instead. [They do in format 4.](../bugs/market/offer-cap-unchecked.md)
 
 ## Telemetry
 

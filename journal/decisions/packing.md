@@ -60,6 +60,6 @@ No rule prefers that leader, since a liar could claim to be near.
 
 - **A few bytes that unpack to many.** A chunk's length is known before it is read, and every limit on size and rate counts unpacked bytes.
 - **Guessing by lengths.** Replicas pass on several regions' reports over one link. A region that could watch that might fill its own with guesses at a rival's offers. So those frames are never packed.
-  On an agent's own link a neighbour can move only a few figures at the boundary.
+  On an agent's own link a neighbour can move only a few figures at the boundary. [Later, all but an agent's own reports went unpacked.](../bugs/consensus/rivals-bytes-packed-together.md)
 
 **Our wrong guess** was that [deflate saves only 11%](loss.md). That was of one copy by itself. The gain is in what the link carried before.
