@@ -112,16 +112,21 @@ var (
 	sumKind   = tagged(map[uint64]shape{256: all(float, float)}) // that kind is an interface whose limits cross
 	pricedSum = all(sumKind, integer, integer, list(integer, integer, float), rating, rating, float, mostlyZero,
 		integer)
-	boundary = all(
-		floats, floats, floats, floats, list(mostlyZero), byID, // angles and prices
+	// The angles and prices, and then all up to the priced sums. In a dispatch the ties come between the two.
+	boundaryValues = all(floats, floats, floats, floats)
+	boundaryLimits = all(
+		list(mostlyZero), byID, // shadow prices
 		ratings, floats, mostlyZero, mostlyZero, // limits
 		floats, list(integer, integer), // curtailments
 		list(integer, integer, optional(boolean, float, mostlyZero)), // islands
-		list(pricedSum), byID, count, // pairs and interfaces
+	)
+	afterSums = all(
+		byID, count, // meters and contingencies
 		tagged(map[uint64]shape{2: byID, 3: byID}), mostlyZero, // interchange and rounding
 	)
-	standIn = all(floats, list(lineBounds), ratings, screening, mostlyZero)
-	result  = all(
+	boundary = all(boundaryValues, boundaryLimits, list(pricedSum), afterSums)
+	standIn  = all(floats, list(lineBounds), ratings, screening, mostlyZero)
+	result   = all(
 		ofPart((*Part).codeQuantities), ofPart((*Part).codePrices), boundary, list(lineBounds), standIn,
 		hash, hash, list(integer, integer), ofPart((*Part).codeListing), integer, integer, // the rest of its part
 		fixed(64), fixed(nonceBytes), // its endorsement and its nonce

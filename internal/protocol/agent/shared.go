@@ -24,13 +24,17 @@ func (s *Shared) Code(c *wire.Coder) {
 	wire.List(c, &s.Parts, pool.MaxAgents)
 }
 
+// UpgradedSharedKeys are where an upgrade stores a Shared for each dispatch of format 2 whose outcome the agent lacks.
+var UpgradedSharedKeys = [...]string{"shared 1", "shared 2"}
+
 // loadShared passes over a record that it cannot read, since that is only for the operator.
-func loadShared(stored map[string][]byte) *Shared {
-	s := new(Shared)
-	if machine.Load(stored, sharedKey, s) != nil || s.Dispatch == (pool.Hash{}) {
-		return nil
+func loadShared(stored map[string][]byte) (all []*Shared) {
+	for _, key := range append([]string{sharedKey}, UpgradedSharedKeys[:]...) {
+		if s := new(Shared); machine.Load(stored, key, s) == nil && s.Dispatch != (pool.Hash{}) {
+			all = append(all, s)
+		}
 	}
-	return s
+	return all
 }
 
 // keepShared stores what is shared in a dispatch that has come into force, if the agent has sealed it.
@@ -39,8 +43,8 @@ func (a *Agent) keepShared(inForce pool.Hash) {
 		f := &piece.Final
 		own := slices.IndexFunc(f.Inclusions, func(o dispatch.Inclusion) bool { return o.Leaf.Region == a.self.ID })
 		if f.Header.Update == inForce && own >= 0 {
-			a.shared = &Shared{inForce, dispatch.ListedElsewhere(&f.Inclusions[own].Boundary, f.Inclusions)}
-			a.out.Put(sharedKey, a.shared)
+			a.shared = []*Shared{{inForce, dispatch.ListedElsewhere(&f.Inclusions[own].Boundary, f.Inclusions)}}
+			a.out.Put(sharedKey, a.shared[0])
 			return
 		}
 	}
@@ -48,8 +52,10 @@ func (a *Agent) keepShared(inForce pool.Hash) {
 
 // sharedInForce is nil if the agent has not sealed the dispatch in force.
 func (a *Agent) sharedInForce() *Shared {
-	if a.shared == nil || a.shared.Dispatch != a.inbox.previous {
-		return nil
+	for _, s := range a.shared {
+		if s.Dispatch == a.inbox.previous {
+			return s
+		}
 	}
-	return a.shared
+	return nil
 }

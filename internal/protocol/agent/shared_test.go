@@ -6,6 +6,7 @@ import (
 
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func TestAnAgentKnowsTheOverloadOfATieThatIsListedUnderItsNeighbour(t *testing.T) {
@@ -35,5 +36,15 @@ func TestAnAgentKnowsTheOverloadOfATieThatIsListedUnderItsNeighbour(t *testing.T
 		if b.commit(b.p.Save(1)); b.Status().Shared != nil {
 			t.Error("it shows old overloads beside a dispatch that it has not sealed")
 		}
+	}
+}
+
+func TestAnAgentUsesWhatAnUpgradeKeptOfADispatchThatItHadSealed(t *testing.T) {
+	b := ready(t)
+	saved := b.p.Save()
+	b.stored[UpgradedSharedKeys[1]] = wire.Encode(&Shared{Dispatch: saved.Digest()})
+	b.restart()
+	if b.commit(saved); b.Status().Shared == nil {
+		t.Error("it has no record of sealing that dispatch")
 	}
 }

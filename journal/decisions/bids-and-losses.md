@@ -1,0 +1,41 @@
+# Finding a past bid, and telling a loss
+
+## Finding a past bid
+
+An agent's disk may hold several chains of writes. A run can end with writes that no replica took, and an enrolment can begin the vault anew. The bids in all of them were made.
+
+| option | for | against |
+| --- | --- | --- |
+| Put the index in backups, and add the last bids to it | Small | Backups that exist stay broken, and a cache becomes data |
+| Rebuild the index from every chain | One read for each interval | A scan of years after each restore, with 503 meanwhile |
+| **Bisect the volumes** | No index to keep true | About 20 writes are opened among a million |
+
+We bisect. Runs are numbered in the order of time, and a run writes only once it has caught up. So the last opened interval, which every write states, never falls by more than one from a write to the next.
+A read goes forward from there to the first write that pruned the interval, and takes the last write of each chain on the way.
+
+Where chains disagree, a bid counts if its chain went on to a later interval, since no run does that before it has held the bid to the outcome. So only a lost bid needs its commitment stored.
+We first stored one for every interval, at 41 bytes each, and that overfilled the smallest vault in the tests.
+
+What is left: an agent that is down from its seal until its region is undispatched never sees that commitment. If it had made two bids it shows the later, and if it had written none it shows none.
+
+## Telling a loss
+
+Inputs are lost just when the vault lacks a change that was confirmed. The vault counts its changes, and `inputs.count` in the folder has how many were confirmed. A standby lacks that file's newest state, so the count must also be in what the pool saves.
+
+| option | against |
+| --- | --- |
+| Bid only what is confirmed | A trip would not be bid while the vault takes no writes |
+| Trust the vault unless the folder objects | An old vault would pass at a standby, where it is noticed today |
+| Announce each large write in a small one | A round trip more for each, and no help for a lost plan |
+| A new field in the signed part | Every outside verifier would have to change |
+| **Derive the salt from the count** | A search, if a change is on its way |
+
+To a verifier a salt is any 32 bytes. A later run tries the counts from its vault's downwards, so a vault with fewer changes cannot make the commitment.
+If the bid may have an unconfirmed change, no vault can make it. The agent then varies the salt until the commitment begins with the salt's first two bytes, which a later run can check without the bid.
+That is 65,536 hashes on average, and took 26 ms on a busy core. Eight counts are tried, so an old vault passes by chance once in 8,192 times, and only if the folder is lost too.
+
+What is left:
+
+- On demand, every bid follows a change at once. So the search is made only for more than 16 KiB, and after a smaller change that never arrived, a standby sits out.
+- Under a roster of format 3 the salt is plain, since 55123b86 must be able to open the bid. Only the folder's mark serves there.
+- If the folder and every replica go back together, nothing can show the changes since the last dispatch.
