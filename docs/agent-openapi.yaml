@@ -156,7 +156,7 @@ paths:
       summary: The same, each time that it changes, as server-sent events
       description: |
         Each event is a `dispatch`, with a `Dispatch` as its data. The first comes at once,
-        and another whenever an interval is committed or `caught_up` changes. A set point replaces
+        and another whenever an interval is committed or `caught_up` or `connected` changes. A set point replaces
         the one before, so a reader that is slow, or that connects again, gets only the newest.
         An idle stream sends a comment every 15 s. Take a longer silence for a dead connection.
       parameters: [{$ref: "#/components/parameters/region"}]
@@ -298,7 +298,7 @@ components:
         opening:
           type: object
           description: |
-            Given once the interval has opened. If `commitment` is the region's `inputs_commitment` in the dispatch, `salt` and `text` prove
+            Given if the agent has made a bid in the interval. If `commitment` is the region's `inputs_commitment` in the dispatch, `salt` and `text` prove
             to anyone what it bid. They tell nothing of other intervals. docs/inputs.md says how to check them.
           additionalProperties: false
           required: [commitment, salt, text]
@@ -306,7 +306,7 @@ components:
             commitment: {$ref: "#/components/schemas/Hash"}
             salt: {$ref: "#/components/schemas/Hash"}
             text: {type: string, description: "JSON with the `region`, the `interval`, the SHA-256 of its `region_file`, and `in_force` as `inputs`."}
-        bid_lost: {type: boolean, description: "The agent does not have what was bid, which may differ from `in_force`. The interval is from before format 3, or a run died with a change that was never confirmed."}
+        bid_lost: {type: boolean, description: "The agent does not have what was bid, which may differ from `in_force`. The interval is from before format 3, or the bid never reached the replicas, and is not on this disk."}
 
     Reference:
       description: |
@@ -427,7 +427,10 @@ components:
         region: {type: integer}
         caught_up:
           type: boolean
-          description: False from a start until a majority of replicas have shown that the agent has missed nothing, and it has read its inputs back. Until then `in_force` was truly saved, but may have been replaced.
+          description: |
+            False from a start until a majority of replicas have shown that the agent has missed nothing, and it has read its inputs back.
+            Also false while it is not `connected`, while it lacks an outcome whose deadline has passed, and just after its process has stalled.
+            `in_force` was then truly saved, but may have been replaced.
         connected: {type: boolean, description: It has links to a majority of replicas now.}
         in_force: {$ref: "#/components/schemas/InForce"}
         latest:

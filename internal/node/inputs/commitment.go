@@ -35,7 +35,7 @@ const (
 // A salting says which of an interval's salts a bid has.
 type salting struct {
 	Count uint64 `json:"n"`
-	Try   uint32 `json:"try,omitempty"`
+	Try   uint64 `json:"try,omitempty"`
 }
 
 // An Opening proves to anyone what a region bid. The dispatch has its commitment.
@@ -99,16 +99,16 @@ func (c *contents) noteSalting(b *bid) {
 }
 
 // tried varies the end of a salt. Try 0 leaves it as it is.
-func tried(salt pool.Hash, try uint32) pool.Hash {
-	end := salt[len(salt)-4:]
-	binary.BigEndian.PutUint32(end, binary.BigEndian.Uint32(end)^try)
+func tried(salt pool.Hash, try uint64) pool.Hash {
+	end := salt[len(salt)-8:]
+	binary.BigEndian.PutUint64(end, binary.BigEndian.Uint64(end)^try)
 	return salt
 }
 
 func vouches(commitment, salt pool.Hash) bool { return [2]byte(commitment[:]) == [2]byte(salt[:]) }
 
 // vouchingTry is the first whose commitment vouches for the salt.
-func vouchingTry(salt, hashedText pool.Hash) (try uint32) {
+func vouchingTry(salt, hashedText pool.Hash) (try uint64) {
 	for !vouches(dispatch.CommitHashed(tried(salt, try), hashedText), salt) {
 		try++
 	}
@@ -127,7 +127,7 @@ func countsFrom(count uint64, most int) (counts []uint64) {
 func (s *Store) saltedFor(commitment pool.Hash, b *bid, count uint64) *bid {
 	hashedText := sha256.Sum256(s.textOf(b))
 	for _, n := range append([]uint64{b.salting.Count, 0}, countsFrom(count, maxCountsBehind)...) {
-		salt, tries := s.rules.Key.Salt(b.interval, n), []uint32{0}
+		salt, tries := s.rules.Key.Salt(b.interval, n), []uint64{0}
 		if vouches(commitment, salt) {
 			tries = append(tries, vouchingTry(salt, hashedText))
 		}

@@ -15,12 +15,13 @@
 //	book.go      how changes get there, and are confirmed
 //	given.go     requests, and admit.go, room.go and prune.go: which are taken and kept
 //	filed.go     files
-//	bid.go       what an interval opens with, and the commitment to that
+//	bid.go       what an interval opens with, and commitment.go: how the region is bound to that
+//	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas
 //	contest.go   an interval that an earlier run may have bid, in a pool on demand
 //	setup.go     the region's file and the settings, which the vault keeps too
-//	loss.go      a vault that is older than the region's last saved part
-//	read.go      reading back, and archive.go: of intervals long past
+//	loss.go      a vault that lacks a confirmed change, as count.go or legacy.go may show
+//	read.go      reading back, by lookup.go and archive.go
 //
 // bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the
 // region's next file until its time. refit.go sees that inputs then still mean what they did, by numbers.go, course.go,

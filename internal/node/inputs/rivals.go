@@ -26,10 +26,12 @@ func (r *rivals) Code(c *wire.Coder) {
 			*b = new(bid)
 		}
 		(*b).codeWhole(c)
+		wire.Uint(c, &(*b).salting.Count)
+		wire.Uint(c, &(*b).salting.Try)
 	})
 }
 
-// bidsIn lists those of an interval whose lists are known. Only the one in force has its salting.
+// bidsIn lists those of an interval whose lists are known.
 func (c *contents) bidsIn(interval uint64) (all rivals) {
 	if stored := c.notes[keyOf(rivalPrefix, interval)]; stored != nil && wire.DecodeOwn(stored, &all) != nil {
 		all = nil
@@ -37,6 +39,17 @@ func (c *contents) bidsIn(interval uint64) (all rivals) {
 	all = slices.DeleteFunc(all, func(b *bid) bool { return b.decodeLists() != nil })
 	if b := c.bids[interval]; b != nil && !b.Lost {
 		all = slices.Insert(all, 0, b)
+	}
+	return all
+}
+
+// allBids lists those of every interval, with their rivals.
+func (c *contents) allBids() []*bid {
+	all := slices.Collect(maps.Values(c.bids))
+	for key := range c.notes {
+		if prefix, n, _ := splitKey(key); prefix == rivalPrefix {
+			all = append(all, c.bidsIn(n)...)
+		}
 	}
 	return all
 }
@@ -84,8 +97,34 @@ func (s *Store) presumeBid() {
 	if !s.onDemand() && open > s.lastInDoubt() {
 		return
 	}
-	b := s.bidOf(s.regionOf(&s.contents, s.notedFile()), open)
+	b := s.presumed(open)
 	s.setRivals(open, append(slices.DeleteFunc(s.bidsIn(open), b.sameAs), b))
+}
+
+func (s *Store) presumed(interval uint64) *bid {
+	b := s.bidOf(s.regionOf(&s.contents, s.notedFile()), interval)
+	s.salt(b)
+	return b
+}
+
+// settleUnseen is for a region that an amendment has made undispatched while its agent was away. No part will ever show
+// the agent its last commitment. But only one bid can have that, so it is the one to keep.
+func (s *Store) settleUnseen() {
+	last := s.lastBid()
+	if last.interval == 0 || last.interval >= s.committed {
+		return
+	}
+	// Had a bid on the new equipment been saved, the region would be held at that.
+	all := s.bidsIn(last.interval)
+	if i := slices.IndexFunc(all, func(b *bid) bool { return b.RegionFile != last.RegionFile }); i >= 0 {
+		s.keep(all[i])
+		s.setRivals(last.interval, nil)
+		return
+	}
+	wasTakingPart := last.interval == s.passed && last.RegionFile == s.notedFile() && !last.RegionFile.IsZero()
+	if s.state == unchecked && wasTakingPart && s.loss().Restated == nil && !s.awaitsDemand(last.interval+1) {
+		s.keep(s.presumed(last.interval + 1))
+	}
 }
 
 // findSaved returns the bid of the region's last saved part, if some contents have it or can make it again.

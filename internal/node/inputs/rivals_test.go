@@ -38,11 +38,15 @@ func cappedAt(price float64) inputs.Outlook {
 	return o
 }
 
-func TestASealedBidOutlastsAnAmendmentThatStartsItsIntervalOver(t *testing.T) {
+func withAnotherLine() inputs.Outlook {
 	wider := TwoBuses()
 	wider.Lines = append(wider.Lines, grid.Branch{ID: 2, From: 1, To: 2, InService: true, MWPerRad: 100})
+	return inputs.Outlook{Present: TermsOf(wider, 0), Former: TermsOf(TwoBuses(), 0)}
+}
+
+func TestASealedBidOutlastsAnAmendmentThatStartsItsIntervalOver(t *testing.T) {
 	for name, amended := range map[string]inputs.Outlook{
-		"a new line": {Present: TermsOf(wider, 0), Former: TermsOf(TwoBuses(), 0)},
+		"a new line": withAnotherLine(),
 		"a cap":      cappedAt(25),
 	} {
 		for fault, happens := range map[string]func(*fixture){
@@ -115,4 +119,35 @@ func TestAnIntervalThatEndedWithoutTheRegionTakesNoChange(t *testing.T) {
 			t.Errorf("it reads back as %+v (%v)", read, err)
 		}
 	}
+}
+
+func TestTheLastBidOfARegionThatHasSinceBecomeUndispatchedOpens(t *testing.T) {
+	for _, bidTwice := range []bool{false, true} {
+		f := newCounted(t, pool.NewestFormat)
+		f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+		f.confirmAll()
+		f.Dispatch(1)
+		f.Seal(2)
+		sealed := f.Commitment(2)
+		if bidTwice {
+			f.Amend(withAnotherLine())
+			f.Seal(2)
+		}
+		f.Flush()
+		f.Restore(nil)
+		f.Passed(3, 0)
+		f.Restart()
+		f.expectOpens(2, sealed)
+	}
+}
+
+func TestAnEditKeepsTheFileOfABidThatMayYetBeSaved(t *testing.T) {
+	f, edited := newFixture(t), TwoBuses()
+	f.Passed(1, 0)
+	f.Seal(2)
+	sealed := f.Commitment(2)
+	edited.Gens[0].C1++
+	f.Expect(f.StartOn(edited, f.Rules), nil)
+	f.Passed(2, 2)
+	f.expectOpens(2, sealed)
 }

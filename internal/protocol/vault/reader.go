@@ -49,11 +49,7 @@ func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, e
 	volumes := r.listed
 	r.mu.Unlock()
 	start := sort.Search(len(volumes)*VolumeEntries, func(place int) bool {
-		for end := range r.ends(volumes, place) {
-			w, err := r.recall(end)
-			if errors.Is(err, ErrUnreadable) { // it is from before the key was changed
-				return false
-			}
+		for w, err := range r.from(volumes, place) {
 			if late, known := isLate(w); err == nil && known {
 				return late
 			}
@@ -62,8 +58,7 @@ func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, e
 	})
 	return func(yield func(Write, error) bool) {
 		var last Ref
-		for end := range r.ends(volumes, start) {
-			w, err := r.recall(end)
+		for w, err := range r.from(volumes, start) {
 			gap := err
 			if err == nil && w.Before != last && !w.Before.IsZero() {
 				_, gap = r.recall(w.Before)
@@ -74,31 +69,38 @@ func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, e
 			if err == nil && !yield(w, nil) {
 				return
 			}
-			last = end
+			last = w.Ref
 		}
 	}
 }
 
-// ends yields each entry that no other piece of its write follows. It counts the places of all the volumes in a row.
-func (r *Reader) ends(volumes []Volume, start int) iter.Seq[Ref] {
-	return func(yield func(Ref) bool) {
+// from yields the writes that end at a place or later. It counts the places of all the volumes in a row.
+// It passes over the rest of a run that the key does not open, which is an earlier key's or a thief's.
+func (r *Reader) from(volumes []Volume, start int) iter.Seq2[Write, error] {
+	return func(yield func(Write, error) bool) {
 		var last *Entry
+		var foreignRun uint64
 		for place := start; place <= len(volumes)*VolumeEntries; place++ {
-			e := r.entryAt(volumes, place)
-			if last != nil && (e == nil || e.Piece == 0) && !yield(last.Ref()) {
-				return
+			var e *Entry
+			if i := place / VolumeEntries; i < len(volumes) && volumes[i].Run != foreignRun {
+				e = r.entryAt(volumes[i], place%VolumeEntries)
+			}
+			if last != nil && (e == nil || e.Piece == 0) {
+				w, err := r.recall(last.Ref())
+				if errors.Is(err, ErrUnreadable) {
+					foreignRun = last.Run
+				} else if !yield(w, err) {
+					return
+				}
 			}
 			last = e
 		}
 	}
 }
 
-func (r *Reader) entryAt(volumes []Volume, place int) *Entry {
-	if place == len(volumes)*VolumeEntries {
-		return nil
-	}
-	p, e := Place(volumes[place/VolumeEntries]), new(Entry)
-	p.Seq += uint64(place % VolumeEntries)
+func (r *Reader) entryAt(v Volume, i int) *Entry {
+	p, e := Place(v), new(Entry)
+	p.Seq += uint64(i)
 	if data := r.Files.Read(p); data == nil || wire.DecodeOwn(data, e) != nil {
 		return nil
 	}

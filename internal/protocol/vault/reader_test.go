@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tieline.dev/tieline/internal/wire"
 )
 
 type countedFiles struct {
@@ -95,6 +97,11 @@ func TestAReaderFindsAWriteInAnyChainWithoutReadingThemAll(t *testing.T) {
 	s.cut()
 	s.claims(n)
 	s.put("number", []byte{251})
+
+	forged := Entry{Stamp: Stamp{thiefsRun, 1}}
+	for ; forged.Seq < 9*VolumeEntries; forged.Seq += VolumeEntries {
+		n.disk.entries[Place{1, forged.Stamp}] = wire.Encode(&forged)
+	}
 
 	files := countedFiles{n.disk, map[Place]int{}}
 	delete(n.disk.entries, Place{1, writes[4].Stamp})
