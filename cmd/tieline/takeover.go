@@ -9,6 +9,7 @@ import (
 
 	"tieline.dev/tieline/internal/node"
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/spool"
 )
 
 func standbyCommand() *cobra.Command {
@@ -24,6 +25,9 @@ amendment.`,
 			party, err := folder.OpenConfig(args[0])
 			if err == nil {
 				err = party.MakeStandby(args[1])
+			}
+			if err == nil {
+				err = spool.CopySeed(party.InputsDir(), (&folder.Party{Dir: args[1]}).InputsDir())
 			}
 			if err != nil {
 				return err
