@@ -43,17 +43,6 @@ func (c *contents) bidsIn(interval uint64) (all rivals) {
 	return all
 }
 
-// allBids lists those of every interval, with their rivals.
-func (c *contents) allBids() []*bid {
-	all := slices.Collect(maps.Values(c.bids))
-	for key := range c.notes {
-		if prefix, n, _ := splitKey(key); prefix == rivalPrefix {
-			all = append(all, c.bidsIn(n)...)
-		}
-	}
-	return all
-}
-
 func (c *contents) setRivals(interval uint64, r rivals) {
 	if key := keyOf(rivalPrefix, interval); len(r) > 0 {
 		c.notes = with(c.notes, key, wire.Encode(&r))

@@ -82,6 +82,8 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 		changes = changesTo(store.All(), switched)
 		if party.Config.Party.IsReplica() {
 			keepLegacies(&changes, store.All(), lastParts(data))
+		} else {
+			keepShared(&changes, store.All(), switched, party.Config.Party.ID)
 		}
 	}
 	if err := disk.MarkFormat(data, pool.OldestLiveFormat); err != nil {

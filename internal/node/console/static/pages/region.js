@@ -23,7 +23,7 @@ function state(d, answers) {
   const overdue = d.latest && now() > known.roster?.opensMs(d.latest.interval + 1) + known.roster?.settings.deadline_ms;
   return [
     [!answers, 'bad', 'Unconfirmed', 'The agent does not answer; this is what it last said'],
-    [!d.caught_up, 'warn', 'Unconfirmed', 'The agent is catching up after a start; a newer dispatch may be in force'],
+    [!d.caught_up, 'warn', 'Unconfirmed', 'The agent is catching up; a newer dispatch may be in force'],
     [!d.connected, 'bad', 'Cut off', 'The agent has links to too few replicas; a newer dispatch may be in force'],
     [overdue, 'bad', 'Overdue', `Interval ${d.latest?.interval + 1} is past its deadline, and not yet committed`],
     [!f, 'plain', 'None', 'No dispatch has been saved yet'],
