@@ -54,6 +54,9 @@ func (a *amended) follow() {
 		o.Earlier = append(o.Earlier, inputs.EarlierRoster{Version: t.Version, From: t.From, Reserves: t.Reserves,
 			Territory: new(pool.TerritoryOf(t.Region)), MayBeUndone: t.From > 0 && a.rosters[i+1].From == 0})
 	}
+	for _, t := range a.rosters {
+		o.Enrolments = append(o.Enrolments, &pool.Member{Territory: pool.TerritoryOf(t.Region), OutsideModel: t.Region.OutsideModel()})
+	}
 	a.Amend(o)
 }
 
