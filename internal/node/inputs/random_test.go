@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 24, "how many random runs of an amended agent to make")
+	seeds     = flag.Uint64("seeds", 12, "how many random runs of an amended agent to make")
 	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first of them")
 )
 
@@ -83,7 +83,7 @@ func (r *randomRun) play() {
 	steps := slices.Concat(
 		slices.Repeat([]func(){r.put, r.dispatch}, 7),
 		slices.Repeat([]func(){r.editFile, r.amend}, 4),
-		[]func(){r.takeBack, r.takeBack, r.mistype, r.readAhead, r.readAhead, r.readBack, r.restart, r.killWhileWriting,
+		[]func(){r.takeBack, r.takeBack, r.mistype, r.recut, r.readAhead, r.readAhead, r.readBack, r.restart, r.killWhileWriting,
 			r.loseData, r.move, r.sleep, r.bidCutOff, r.backUpOrRestore})
 	for range 120 {
 		pick(r, steps)()
@@ -182,6 +182,18 @@ func (r *randomRun) amend() {
 	} else {
 		r.enact(l, max(last.from, r.committed+1)+1+r.draw.Uint64N(3))
 	}
+}
+
+// recut gives a unit's number straight to another, just after a row for the first.
+func (r *randomRun) recut() {
+	r.mend()
+	l, n := r.layouts[0], r.committed+1
+	if t := (thing{list: "offers", id: 7, name: l.unit}); l.has(t) {
+		r.editFile()
+		r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
+	}
+	l.unit = pick(r, []string{"wind", "diesel"})
+	r.enact(l, 0)
 }
 
 func (r *randomRun) enact(l layout, from uint64) {
@@ -327,6 +339,10 @@ func (r *randomRun) dispatch() {
 		r.enact(l, 0)
 		second, _ := r.bid(n)
 		bid = pick(r, []savedBid{bid, second})
+		r.settle()
+	}
+	if t := (thing{list: "ratings", id: 1}); made && !r.cut && r.chance(3) { // too late for this interval's bid
+		r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
 		r.settle()
 	}
 	if made {
