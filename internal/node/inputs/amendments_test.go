@@ -334,3 +334,22 @@ func TestAPastRowMayNameAUnitThatLeftSeveralChangesAgo(t *testing.T) {
 	a.runTo(3)
 	a.Expect(a.WriteFile("offers.csv", offers+"3,1,0,0\n"), nil)
 }
+
+func TestARunThatBeginsUnderAnOlderRosterSetsNothingAside(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.enrol(0, changed(plant))
+	a.Expect(a.Put(1, 0, plantsNeeds), nil)
+	a.Expect(a.Put(1, 0, plantsCurve), nil)
+	a.runTo(2)
+	a.Amend(inputs.Outlook{Present: a.rosters[0]})
+	a.Restart()
+	a.follow()
+	a.expectBid(`"price":900`)
+}
+
+func TestFilesThatComeJustAsTheVaultIsLostAreOfferedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.Restore(nil)
+	files := inputs.Files{Sources: map[string]inputs.Source{"loads": {}}, Rows: schedule.Rows{9: Load(1, 11)}}
+	f.Expect(f.TakeFiles(files), inputs.ErrUnsure)
+}

@@ -92,6 +92,7 @@ type model struct {
 	words   []word
 	unnamed [2]bool // the plant has come since the region last bid
 	clashes bool    // a word's number has passed straight to something else
+	fitted  int     // the last version under which none had
 	lost    bool    // all lists must be given again
 }
 
@@ -123,6 +124,9 @@ func (m *model) replace(chosen func(word) bool, words ...word) {
 func (m *model) enter(is layout, first uint64, coming []layout) {
 	for i, owned := range is.plants {
 		m.unnamed[i] = m.unnamed[i] || owned && !m.layouts[0].plants[i]
+	}
+	if !m.clashes {
+		m.fitted = m.layouts[0].version
 	}
 	var words []word
 	for _, w := range m.words {

@@ -214,6 +214,12 @@ func (r *randomRun) mend() {
 	if r.clashes {
 		r.Log("discard")
 		r.check(r.Discard())
+		// It has noted no amendment meanwhile, so it cannot tell a loan that was undone from one that it has missed.
+		for _, l := range r.rosters[r.fitted:r.layouts[0].version] {
+			for i, owned := range l.plants {
+				r.unnamed[i] = r.unnamed[i] || !owned && l.from <= r.committed
+			}
+		}
 		r.words, r.rows, r.clashes, r.lost, r.restore = nil, nil, false, true, nil
 		_, _ = r.spool.Offer()
 	}

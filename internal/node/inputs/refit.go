@@ -37,7 +37,7 @@ func (s *Store) refit() error {
 		return err
 	}
 	now := fitting{Version: present.Version}
-	if present.StandIn { // that file may yet give way to the enrolled one, so it changes no claim
+	if s.isTentative() {
 		s.noted(fittingKey, &now)
 	} else {
 		s.contents = next
@@ -49,6 +49,14 @@ func (s *Store) refit() error {
 	s.note(outsideKey, gatewaysOf(s.base))
 	s.checkTakeover(was, missed)
 	return nil
+}
+
+// isTentative reports whether the region's file may yet give way to the last one, and so must leave no mark.
+// It may not be enrolled, or this run may have yet to hear of an amendment that an earlier one followed.
+func (s *Store) isTentative() bool {
+	var last fitting
+	s.noted(fittingKey, &last)
+	return s.outlook.Present.StandIn || s.outlook.Present.Version < last.Version
 }
 
 // advance takes the claims under a key through the stages that have begun. An input whose number has come to stand for

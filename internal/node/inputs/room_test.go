@@ -126,6 +126,9 @@ func TestAForecastForWhichThereIsNoRoomKeepsOutNoTripAndNoRemoval(t *testing.T) 
 	f.PlaceFile("offers.csv", "interval,gen,pmin,pmax,c2,c1,status\n1,1,,,,,0\n")
 	f.Expect(f.WriteLoads("1,1,11\n6,1,16\n"), nil)
 	f.ExpectProblem("wait until those are near")
+	f.Expect(f.TakeFiles(inputs.Files{}), nil) // as in a standby that lacks the files
+	f.ExpectProblem("wait until those are near")
+	f.Expect(f.WriteLoads("1,1,11\n6,1,16.0\n"), nil)
 	for n := uint64(1); n <= 6; n++ {
 		f.Dispatch(n)
 		f.Expect(f.Poll(), nil)

@@ -1,0 +1,13 @@
+# A year of rows in several files keeps a restarted agent out (open)
+
+**How it showed.** Five valid files had a row each for 105,120 intervals, 6.5 MB in all. A restart took 18 s and 745 MB, and the region was left out of an interval.
+
+**Found by.** A test of hostile and extreme inputs, on real processes.
+
+**Cause.** The vault has a key for each interval and list. A start decodes them all, and then parses and packs the files again.
+
+**Tried.** A profile of the store alone gave 9 s: 4 to read the vault, 2 to parse and 3 to pack. Skipping unchanged files would save only half.
+Keeping fewer rows in the vault would lose far plans with the disk, and a lower limit would reject files that are taken today. Neither was built.
+The cure is to keep many intervals under one key, and to unpack them only as they come near. That changes what is stored.
+
+**Test.** `TestAStartDoesNotUnpackEveryFarRowOfTheFiles`, which is expected to fail.
