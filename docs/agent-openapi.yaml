@@ -92,7 +92,7 @@ paths:
         "204":
           description: The replicas keep them.
           headers:
-            Tieline-Warning: {description: "One for each reading of telemetry that its unit could not have reached. It is bid unless you put another.", schema: {type: string}}
+            Tieline-Warning: {description: "One for each reading of telemetry that its unit could not have reached. It is bid unless you put another, or it is far outside the unit's range.", schema: {type: string}}
         "400": {description: "They are not valid, or the body is over 16 MiB. The last good ones stay.", content: *error}
         "401": {$ref: "#/components/responses/Token"}
         "403": {$ref: "#/components/responses/ReadOnly"}
@@ -101,7 +101,7 @@ paths:
         "412": {description: "The agent lacks the inputs of `after`, or waits for the lists that the error names. Send everything again, without it.", content: *error}
         "422": {description: "An input is beyond the pool's offer cap or floor, or `max_load_mw` or another bound in the agent's config.json, and the last good inputs stay.", content: *error}
         "503": {description: "Too few replicas have stored the change, or the agent has just started. The change may have been made. Try again.", content: *error}
-        "507": {description: "The agent holds all the plans that it has room for: 4,096 intervals, 16 MiB, or its quota at the replicas. Room is kept for the next two intervals.", content: *error}
+        "507": {description: "The agent holds all the plans that it has room for: 4,096 intervals, 16 MiB, or its quota at the replicas. Room is kept for removals and the next two intervals. In the last eighth of the quota a list can change only three times in an interval, except to switch equipment.", content: *error}
     get:
       operationId: getInputs
       summary: Read an interval's inputs back
@@ -238,7 +238,7 @@ paths:
       security: []
       responses:
         "200": {description: They can., content: {text/plain: {}}}
-        "503": {description: Some have not caught up with a majority of replicas., content: *error}
+        "503": {description: "Some have not caught up with a majority of replicas, have waited 10 s for an input to be confirmed, or sat out the last interval and still cannot bid. One whose vault an enrolment has just begun anew is ready while it awaits its inputs.", content: *error}
 
   /livez:
     get:
