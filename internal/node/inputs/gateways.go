@@ -109,8 +109,3 @@ func equivalentsOf(t *pool.Territory) []pool.Tie {
 	}
 	return slices.DeleteFunc(all, func(tie pool.Tie) bool { return !grid.IsEquivalent(tie.Branch) })
 }
-
-func withoutLoads(changes grid.Inputs, at func(bus int) bool) grid.Inputs {
-	changes.Loads = slices.DeleteFunc(slices.Clone(changes.Loads), func(l grid.Load) bool { return at(l.Bus) })
-	return changes
-}
