@@ -57,9 +57,6 @@ func (c *Case) AddAngleInterfaces(inPool func(bus int) bool) error {
 		f := LimitedInterface{Interface: Interface{ID: firstAngleInterface + b.ID, Branches: []int{b.ID}}}
 		f.MinMW, f.MaxMW = b.angleBounds(line)
 		switch old := c.Interface(f.ID); {
-		case f.MinMW > 0 || f.MaxMW < 0: // an interface would hold even while the branch is out
-			return fmt.Errorf("the angle limits of branch %d do not allow a flow of 0: state them as an interface, from %.6g to %.6g MW",
-				b.ID, f.MinMW, f.MaxMW)
 		case old == nil:
 			added = append(added, f)
 		case !old.Equal(f):
@@ -72,6 +69,17 @@ func (c *Case) AddAngleInterfaces(inPool func(bus int) bool) error {
 		return fmt.Errorf("%d branches have uneven angle limits, and each takes one of at most %d interfaces", len(added), MaxInterfaces)
 	}
 	return nil
+}
+
+// keepAngleLimits is a part of Under. An interface holds even while its branches are out, but an angle limit does not.
+func (r *Region) keepAngleLimits() {
+	r.eachBranch(func(b *Branch) {
+		b.LimitMW, b.AngleLimitMW = b.KeptLimitMW(), 0
+		f := find(r.Interfaces, firstAngleInterface+b.ID)
+		if f != nil && !b.InService && slices.Equal(f.Branches, []int{b.ID}) {
+			*f = f.Unlimited()
+		}
+	})
 }
 
 // KeptLimitMW is the lower of b's rating and its angle limit, or 0 if it has neither.

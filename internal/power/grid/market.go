@@ -91,7 +91,7 @@ func (r *Region) Under(m Market, inForceMW map[int]float64) *Region {
 	next.idleEquivalentUnits()
 	next.partLoopFlow()
 	next.lossesUnder(m)
-	next.eachBranch(func(b *Branch) { b.LimitMW, b.AngleLimitMW = b.KeptLimitMW(), 0 })
+	next.keepAngleLimits()
 	if !m.Contingencies.On() { // emergency ratings are then of no use, and are never sent
 		next.eachBranch(func(b *Branch) { b.EmergencyMW = 0 })
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 )
@@ -237,9 +238,9 @@ func (r *Region) OutsideModel() string {
 	return r.Outside[0].Model
 }
 
-// GatewayChecksum is a digest of the region's own part of its OutsideModel, or empty if it has none.
+// GatewayChecksum is a digest of the region's own part of its OutsideModel and of its OutsideLinks, or empty if it has neither.
 func (r *Region) GatewayChecksum() string {
-	if r.OutsideModel() == "" {
+	if r.OutsideModel() == "" && len(r.OutsideLinks) == 0 {
 		return ""
 	}
 	var loads []Load
@@ -248,6 +249,10 @@ func (r *Region) GatewayChecksum() string {
 		if _, isGateway := gateways[b.ID]; isGateway {
 			loads = append(loads, Load{b.ID, b.LoadMW})
 		}
+	}
+	arrivesMW := linksAt(r.OutsideLinks) // which is in the buses' ShuntMW too
+	for _, bus := range slices.Sorted(maps.Keys(arrivesMW)) {
+		loads = append(loads, Load{bus, arrivesMW[bus]})
 	}
 	sum := sha256.Sum256([]byte(r.OutsideModel() + outsideModel(r.Outside, loads)))
 	return hex.EncodeToString(sum[:16])

@@ -34,3 +34,18 @@ func TestAnAgentWhoseModelOfTheOutsideIsNotItsEnrolledOneStaysOut(t *testing.T) 
 		}
 	}
 }
+
+func TestAnAgentStaysOutIfItsOutsideWouldPickUpANegativeShareOfALostUnit(t *testing.T) {
+	for _, capacityMW := range []float64{-5, 5} {
+		p := pooltest.New(4, 3)
+		lost := grid.NamedContingency{Name: "unit", Gens: []int{p.Regions[1].Gens[0].ID}}
+		p.SetMarket(grid.Market{Contingencies: grid.Contingencies{Named: []grid.NamedContingency{lost}}})
+		unit := &p.Regions[0].Gens[0]
+		unit.Equivalent, unit.MinMW, unit.MaxMW = true, -5, capacityMW
+		b := startedIn(t, p)
+		b.admit()
+		if (sent[signed.Report](b) != nil) != (capacityMW > 0) {
+			t.Errorf("with a capacity of %g MW, the agent did this: %v", capacityMW, b.events)
+		}
+	}
+}
