@@ -43,6 +43,9 @@ type Scenario struct {
 // ADMM is the method that needs no bids.
 const ADMM = "admm"
 
+// bids is the name that people know the default method by.
+const bids = "bids"
+
 // A Network is the delay and the capacity of the cluster's links.
 type Network struct {
 	AgentRTTMS   float64 `json:"agent_rtt_ms"`
@@ -110,7 +113,7 @@ func (s Scenario) Validate() error {
 		}
 	}
 	if s.Method != "" && s.Method != ADMM {
-		return &fieldError{"method", fmt.Errorf("there is no method called %.40q, only %q", s.Method, ADMM)}
+		return &fieldError{"method", fmt.Errorf("there is no method called %.40q, only %q and %q", s.Method, bids, ADMM)}
 	}
 	for i, f := range s.Faults {
 		if err := f.validate(s); err != nil {
@@ -139,6 +142,9 @@ func parseScenario(path string, data []byte, isRegion func(int) bool) (Scenario,
 		return fail(offset, err)
 	}
 	s := file.Scenario
+	if s.Method == bids {
+		s.Method = ""
+	}
 	if bad, ok := errors.AsType[*fieldError](s.Validate()); ok {
 		return fail(int64(bytes.Index(data, []byte(`"`+bad.field+`"`))), bad)
 	}

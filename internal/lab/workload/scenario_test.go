@@ -47,7 +47,7 @@ func TestBadScenariosNameTheirLine(t *testing.T) {
 		{`"jitter_ms"`, `"loss"`, `4: there is no key called "loss"`},
 		{`"for_s"`, `"for_ms"`, `8: fault 3: there is no key called "for_ms"`},
 		{`"for_s"`, `"delay_ms"`, "8: fault 3: only a slow fault has"},
-		{`"admm"`, `"bids"`, `3: there is no method called "bids"`},
+		{`"admm"`, `"bidz"`, `3: there is no method called "bidz"`},
 		{`1.5`, `-1.5`, "4: agent_mbit_s is -1.5"},
 		{`"cut", "replica": 3`, `"star", "replica": "all"`, "9: fault 4: a star fault needs one replica"},
 		{`"cut", "replica": 3`, `"usurp", "agents": [2]`, "9: fault 4: a usurp fault needs one replica"},
@@ -102,4 +102,11 @@ func FuzzScenario(f *testing.F) {
 		must(t, err)
 		same(t, string(again), string(written))
 	})
+}
+
+func TestTheDefaultMethodMayBeNamed(t *testing.T) {
+	s, err := parseScenario("scenario.json", []byte(`{"intervals": 1, "method": "bids"}`), nil)
+	if err != nil || s.Method != "" {
+		t.Errorf("the method is %q: %v", s.Method, err)
+	}
 }

@@ -83,6 +83,7 @@ func withinLimits(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) grid.
 	for _, g := range offered(r.Gens, in) {
 		if g.InService && limits.Check(&g) != nil {
 			clamped[g.ID] = limits.Clamp(&g)
+			in.Offers = keepingRating(in.Offers, g, clamped[g.ID])
 		}
 	}
 	in.Curves = slices.DeleteFunc(slices.Clone(in.Curves), func(c grid.OfferCurve) bool { return clamped[c.Gen] != nil })
@@ -92,6 +93,20 @@ func withinLimits(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) grid.
 	slices.SortFunc(in.Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
 	in.Reserves = cappedReserves(in.Reserves, dearReserves(r, in, limits), limits.ReserveCap())
 	return in
+}
+
+// keepingRating returns offers, which are in order, with the limits of a generator that its clamped curve would rate lower.
+func keepingRating(offers []grid.Offer, g grid.Gen, clamped grid.Curve) []grid.Offer {
+	if !g.Unrated || clamped[len(clamped)-1].MW >= g.MaxMW || len(clamped) < grid.MaxCurvePoints {
+		return offers
+	}
+	offers = slices.Clone(offers)
+	at, found := slices.BinarySearchFunc(offers, g.ID, func(o grid.Offer, gen int) int { return o.Gen - gen })
+	if !found {
+		offers = slices.Insert(offers, at, grid.Offer{Gen: g.ID})
+	}
+	offers[at].Limits = &grid.Limits{MinMW: g.MinMW, MaxMW: g.MaxMW}
+	return offers
 }
 
 // dearReserves lists the offers of reserve that some inputs leave above the cap.

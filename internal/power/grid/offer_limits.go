@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -37,14 +38,17 @@ func (l OfferLimits) Check(g *Gen) error {
 		return nil
 	}
 	first, last := g.pointAt(g.MinMW), g.pointAt(g.MaxMW)
+	// A polynomial that ends exactly at a limit in decimals may pass it by the last digits of its terms.
+	const lastDigits = 1e-15
+	rounding := lastDigits * (math.Abs(g.C1) + max(math.Abs(first.Price), math.Abs(last.Price)))
 	if len(g.Curve) > 0 {
-		first, last = g.Curve[0], g.Curve[len(g.Curve)-1]
+		first, last, rounding = g.Curve[0], g.Curve[len(g.Curve)-1], 0
 	}
 	const asks = "generator %d asks %.10g $/MWh at %.10g MW, but the pool's offer %s is %.10g"
 	switch {
-	case l.Cap != nil && last.Price > *l.Cap:
+	case l.Cap != nil && last.Price-*l.Cap > rounding:
 		return fmt.Errorf(asks, g.ID, last.Price, last.MW, "cap", *l.Cap)
-	case l.Floor != nil && first.Price < *l.Floor:
+	case l.Floor != nil && *l.Floor-first.Price > rounding:
 		return fmt.Errorf(asks, g.ID, first.Price, first.MW, "floor", *l.Floor)
 	}
 	return nil
@@ -65,6 +69,7 @@ func (l OfferLimits) CheckReserve(o ReserveOffer) error {
 func (g *Gen) pointAt(mw float64) Point { return Point{mw, g.C1 + float64(2*g.C2*mw)} }
 
 // Clamp returns a generator's offer with each price that is beyond a limit moved to that limit.
+// The longest curve may then end where it reaches the cap, so the caller must keep the limits of an Unrated generator.
 func (l OfferLimits) Clamp(g *Gen) (clamped Curve) {
 	curve := g.Curve
 	if len(curve) == 0 {
@@ -83,7 +88,8 @@ func (l OfferLimits) Clamp(g *Gen) (clamped Curve) {
 	// A curve is flat beyond its ends, so only the last point is still needed: it rates a generator that has no pmax.
 	last := curve[len(curve)-1]
 	last.Price = min(max(last.Price, l.low()), l.high())
-	return slices.Compact(append(clamped[:min(len(clamped), MaxCurvePoints-1)], last))
+	clamped = slices.Compact(append(clamped, last))
+	return clamped[:min(len(clamped), MaxCurvePoints)]
 }
 
 // crossing is the point between two others that has a price.

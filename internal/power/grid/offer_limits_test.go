@@ -34,3 +34,28 @@ func TestAClampedOfferDiffersOnlyWhereItWasBeyondALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLongestCurveKeepsItsPricesBelowACap(t *testing.T) {
+	g := Gen{ID: 1, Bus: 1, InService: true, MaxMW: 720}
+	for k := range MaxCurvePoints - 1 {
+		g.Curve = append(g.Curve, Point{float64(10 * k), float64(38 + k)})
+	}
+	g.Curve = append(g.Curve, Point{720, 4100})
+	clamped := g
+	OfferCurve{1, OfferLimits{Cap: new(1000.0)}.Clamp(&g)}.apply(&clamped)
+	if clamped.Validate() != nil || math.Abs(clamped.CostPerH(640)-g.CostPerH(640)) > 1e-6 {
+		t.Errorf("it becomes %v", clamped.Curve)
+	}
+}
+
+func TestAPolynomialMayEndExactlyAtALimit(t *testing.T) {
+	limits := OfferLimits{new(-1000.0), new(1000.0)}
+	for _, g := range []Gen{{C2: 1.1, C1: 120, MaxMW: 400}, {C2: 1.1, C1: -120, MinMW: -400}} {
+		if err := limits.Check(&g); err != nil {
+			t.Error(err)
+		}
+		if g.C1 *= 1 + 1e-9; limits.Check(&g) == nil {
+			t.Errorf("%+v passes", g)
+		}
+	}
+}
