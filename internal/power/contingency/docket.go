@@ -26,7 +26,7 @@ type Docket struct {
 type Entry struct {
 	Regions []int // the indices of its parts
 	Fate    Fate
-	Grade   Grade // of its strength; 0 unless it is guarded against and loses no unit
+	Grade   Grade // of its strength; 0 unless it is guarded against and is not felt everywhere
 }
 
 // A Shown contingency has its parts with their flows.
@@ -56,7 +56,10 @@ func (f *fault) entry(parts []Part) Entry {
 	for _, part := range parts {
 		e.Regions = append(e.Regions, part.Index)
 	}
-	if f.fate == guarded && len(f.units) == 0 {
+	if f.fate == guarded && f.wide != nil {
+		e.Fate = guardedWide
+	}
+	if f.fate == guarded && !f.feltEverywhere() {
 		scheduled, published := f.events(parts)
 		power := min(max(scheduled.strengthMW, published.strengthMW, boundMW(1)), maxMW)
 		for steps := 1; steps < gradesPerDoubling; steps *= 2 {
@@ -114,8 +117,9 @@ func (d *Docket) needed(to *Patch, feared []float64, priced []Priced) (numbers [
 		isPriced[p.Outage] = true
 	}
 	for i, e := range d.Entries {
-		home := slices.Contains(e.Regions, to.regionIndex) || len(e.Regions) > 0 && len(to.under.Named[i].Gens) > 0 // a lost unit is felt everywhere
-		firstAway := !home && !away && e.Grade > 0                                                                  // which holds the lines that nothing moves to their emergency ratings
+		everywhere := e.Fate == guardedWide || len(e.Regions) > 0 && len(to.under.Named[i].Gens) > 0
+		home := everywhere || slices.Contains(e.Regions, to.regionIndex)
+		firstAway := !home && !away && e.Grade > 0 // which holds the lines that nothing moves to their emergency ratings
 		away = away || firstAway
 		harmful := slices.ContainsFunc(e.Regions, func(j int) bool { return !harmless(e.Grade, feared[j]) })
 		if home || firstAway || harmful || isPriced[grid.NamedOutage(i+1)] {
@@ -257,7 +261,7 @@ func (n *namedAudit) faultOf(s Shown) (*fault, error) {
 		return nil, fmt.Errorf("named contingency %d is not described in the pool's network", s.Number)
 	}
 	last := n.exposure.audited[s.Number]
-	f := n.skeleton.newFault(s.Number, named, s.Parts, n.brief.Docket.Busy, n.fleet, last)
+	f := n.skeleton.newFault(s.Number, n.under, s.Parts, n.brief.Docket.Busy, n.fleet, last)
 	n.exposure.audited[s.Number] = f
 	if f.trip != last.tripIfAny() {
 		*n.budget -= Budget(len(named.Members()))
@@ -296,7 +300,10 @@ func (s *Skeleton) fitsPart(part Part, withGens bool) bool {
 		if s.tieOrBlank(part.Index, m.Branch).tie {
 			continue
 		}
-		if max(m.Ends[0], m.Ends[1]) >= len(part.Pieces) || slices.ContainsFunc(m.Terms, func(t Term) bool { return foreign(t.Bus) }) {
+		if max(m.Ends[0], m.Ends[1]) >= len(part.Pieces) {
+			return false
+		}
+		if slices.ContainsFunc(slices.Concat(m.Terms, m.FineTerms), func(t Term) bool { return foreign(t.Bus) }) {
 			return false
 		}
 	}

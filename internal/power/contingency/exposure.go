@@ -41,7 +41,7 @@ type effect struct {
 	swept bool
 	moved []int32
 	rough []float32
-	// A trip that loses units has these in their place, in every region: see columnsOf.
+	// A trip that is felt everywhere has these in their place, in every region: see columnsOf.
 	columns [][]float64
 }
 
@@ -130,11 +130,16 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 		return factors
 	}
 	shares := make([]float64, len(f.opened))
-	moves := t.index >= 0 && !x.branches[t.index].unmoved()
+	if f.wide != nil {
+		for i := range shares {
+			shares[i] = x.columnsOf(e)[i][at]
+		}
+		return shares
+	}
+	moves, coupled := x.movable(at)
 	if moves {
 		shares = f.carriedBy(&x.branches[t.index])
 	}
-	coupled := !x.isTie(at) && (moves || t.index < 0 && !x.inside.stub[at])
 	for i := 0; coupled && i < len(shares); i++ {
 		if k, own := x.inside.line(f.opened[i].Branch); own {
 			shares[i] += x.inside.paths.Carried(k, []int{at}, x.inside.stiff || f.angles != nil)[0]
@@ -142,6 +147,13 @@ func (x *exposure) openedFactors(at int, f *fault) []float64 {
 	}
 	e.factors[at] = f.factorsFrom(shares, nil)
 	return e.factors[at]
+}
+
+// movable reports whether an outage can move a target by way of the skeleton, and whether one of the region's own lines can directly.
+func (x *exposure) movable(at int) (moves, coupled bool) {
+	t := x.targets[at]
+	moves = t.index >= 0 && !x.branches[t.index].unmoved()
+	return moves, !x.isTie(at) && (moves || t.index < 0 && !x.inside.stub[at])
 }
 
 // pair works out a target's limit for a guarded fault, and reports whether it is a real one.
@@ -174,12 +186,12 @@ func (x *exposure) afterMW(at int, e *event, flowMW float64) float64 {
 	return flowMW
 }
 
-// sweepAll finds the lines that each of some faults moves, if the region has a part in it or it loses a unit.
+// sweepAll finds the lines that each of some faults moves, if the region has a part in it or it is felt everywhere.
 // It returns how many products that took.
 func (x *exposure) sweepAll(events []*event) int {
 	var fresh []*effect
 	for _, e := range events {
-		felt := e.partOf(x.regionIndex) != nil || len(e.units) > 0 && x.inside != nil
+		felt := e.partOf(x.regionIndex) != nil || e.feltEverywhere() && x.inside != nil
 		if felt && !x.effectOf(e.fault).swept {
 			fresh = append(fresh, x.effectOf(e.fault))
 		}
@@ -199,7 +211,7 @@ func (x *exposure) sweepAll(events []*event) int {
 // sweep solves the region's network for 1 MW sent along each branch that opens.
 func (x *exposure) sweep(e *effect) {
 	e.swept = true
-	if len(e.leads) > 0 {
+	if e.feltEverywhere() {
 		x.columnsOf(e)
 		return
 	}
@@ -249,17 +261,17 @@ func (s *search) roomMW(at int) float64 { return s.floorsMW[at] - math.Abs(s.flo
 
 // A roll is some events, as a search takes them.
 type roll struct {
-	ofUnits  []*event   // those that lose one
-	all      []*event   // the others, ascending
-	byRegion [][]*event // those with a part in each, the strongest first
-	regions  []int      // that have any
+	unbounded []*event   // those that are felt everywhere
+	all       []*event   // the others, ascending
+	byRegion  [][]*event // those with a part in each, the strongest first
+	regions   []int      // that have any
 }
 
 func newRoll(events []*event, regions int) *roll {
 	r := &roll{byRegion: make([][]*event, regions)}
 	for _, e := range events {
-		if len(e.units) > 0 {
-			r.ofUnits = append(r.ofUnits, e)
+		if e.feltEverywhere() {
+			r.unbounded = append(r.unbounded, e)
 			continue
 		}
 		r.all = append(r.all, e)
@@ -278,9 +290,9 @@ func newRoll(events []*event, regions int) *roll {
 }
 
 func (s *search) run(r *roll) {
-	s.sweepAll(r.ofUnits)
+	s.sweepAll(r.unbounded)
 	afterMW := make([]float64, len(s.targets))
-	for _, e := range r.ofUnits {
+	for _, e := range r.unbounded {
 		s.everywhere(e, afterMW)
 	}
 	if len(r.all) == 0 {

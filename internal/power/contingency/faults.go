@@ -81,7 +81,7 @@ func (c *Screener) findFaults() {
 	c.briefed = nil
 	spread(len(parts), func(i int) {
 		if len(parts[i]) > 0 {
-			n.all[i] = c.skeleton.newFault(i+1, c.contingencies.Named[i], parts[i], n.busy, fleet, before[i])
+			n.all[i] = c.skeleton.newFault(i+1, c.contingencies, parts[i], n.busy, fleet, before[i])
 		}
 	})
 	for i, f := range n.all {

@@ -24,10 +24,12 @@ const (
 	guarded Fate = iota
 	skipped
 	singular
+	// guardedWide is guarded, in the entry of one whose trip is wide. No grade bounds that, so every region is shown it.
+	guardedWide
 )
 
-// A named contingency is singular if less than this share of a transfer along one of its branches goes round it, once those
-// before it are open, or if all the ways round weigh less than this. Rounding would then move a flow by more than a kW.
+// A named contingency is singular if less than this share of a transfer along one of its ordinary branches goes round it, once those
+// before it are open. It is doubted if all the ways round weigh less than this. Rounding could then move a flow by more than a kW.
 const leastRoundShare, leastRoundMWPerRad = 1e-10, 1
 
 // A fault is a named contingency in one network.
@@ -50,7 +52,9 @@ type trip struct {
 	members       []lost
 	opened, leads []lost      // the members are these, in that order
 	gains         [][]float64 // (I - Φ)⁻¹
+	wide          *wideTrip   // nil unless it opens a stiff branch
 	regular       bool
+	doubted       bool            // its pairs are kept, but it does not count as checked: see MostFactor
 	angles        []sparse.Vector // nil unless it is sharpened: the skeleton's, when the weight of each that opens is sent along it
 	// Only one that has leads has these: see pickup.go.
 	fromLeads [][]float64     // H, by branch that opens
@@ -65,8 +69,9 @@ type lost struct {
 }
 
 // newFault takes valid parts, each region's holding's busy buses, and the pool's fleet. last is the same contingency as it was before, or nil.
-func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Part, busy []Bitmap, all *fleet, last *fault) *fault {
+func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, busy []Bitmap, all *fleet, last *fault) *fault {
 	f := &fault{number: number, parts: parts, fate: skipped, fleet: all, busy: busy}
+	named := under.Named[number-1]
 	var members, leads []lost
 	for _, id := range named.Members() {
 		for i, part := range parts {
@@ -91,6 +96,9 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 	if !whole || !f.loseUnits(leads) {
 		return f
 	}
+	if under.Format3 && !f.survives(format3Surviving) {
+		return f
+	}
 	var opened []lost
 	for _, at := range places {
 		opened = append(opened, members[at])
@@ -99,7 +107,7 @@ func (s *Skeleton) newFault(number int, named grid.NamedContingency, parts []Par
 	f.trip, f.fate = before, guarded
 	members = append(opened, leads...)
 	if before == nil || before.skeleton != s || !slices.EqualFunc(before.members, members, lost.same) {
-		f.trip = s.newTrip(members, len(opened))
+		f.trip = s.newTrip(members, len(opened), under.Format3)
 	}
 	if !f.regular || f.opensUnguarded() {
 		f.fate = singular
@@ -134,7 +142,7 @@ func (s *Skeleton) tieOrBlank(regionIndex, id int) branch {
 
 func (k lost) same(other lost) bool {
 	samePlace := k.part == other.part && k.at == other.at && k.branch.regionIndex == other.branch.regionIndex
-	return samePlace && SameSheet([]Line{k.Line}, []Line{other.Line}) &&
+	return samePlace && SameSheet([]Line{k.Line}, []Line{other.Line}) && slices.Equal(k.FineTerms, other.FineTerms) &&
 		slices.Equal(k.Couplings, other.Couplings) && slices.Equal(k.FineCouplings, other.FineCouplings)
 }
 
@@ -269,7 +277,7 @@ func (g Graph) reach(from int, isOpen []bool) []int {
 }
 
 // newTrip takes n branches that open, and then some leads.
-func (s *Skeleton) newTrip(members []lost, n int) *trip {
+func (s *Skeleton) newTrip(members []lost, n int, format3 bool) *trip {
 	for i, k := range members {
 		if !k.branch.tie {
 			members[i].branch = s.newBranch(k.branch.regionIndex, k.Line)
@@ -283,6 +291,25 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	if slices.ContainsFunc(members, unfit) {
 		return t
 	}
+	solve := t.solve
+	if !format3 && slices.ContainsFunc(opened, func(k lost) bool { return sparse.Stiff(k.branch.mwPerRad) }) {
+		solve = t.solveWide
+	}
+	if !solve() {
+		return t
+	}
+	factor := t.tieFactor()
+	t.doubted = t.doubted || !within(MostFactor, factor)
+	t.regular = within(MostGuardedFactor, factor) && !(format3 && t.doubted)
+	if len(t.leads) > 0 {
+		t.measureLeads()
+	}
+	return t
+}
+
+// solve finds the gains, and reports false if the trip leaves no power flow.
+func (t *trip) solve() bool {
+	opened, n := t.opened, len(t.opened)
 	rows := make([][]float64, n) // I - Φ, and then I
 	for i := range opened {
 		l := &opened[i]
@@ -297,8 +324,8 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	}
 	for i, row := range rows { // each pivot is what goes round a branch once those before it are open
 		share := row[i]
-		if !(math.Abs(share) > leastRoundShare && math.Abs(share*opened[i].branch.mwPerRad) > leastRoundMWPerRad*math.Abs(1-share)) {
-			return t
+		if !(math.Abs(share) > leastRoundShare) || !t.goesRound(i, share) {
+			return false
 		}
 		for j := range row {
 			row[j] /= share
@@ -315,11 +342,15 @@ func (s *Skeleton) newTrip(members []lost, n int) *trip {
 	if !within(1/sharpShare, dense.Largest(t.gains...)) {
 		t.sharpen()
 	}
-	t.regular = !t.magnified()
-	if len(t.leads) > 0 {
-		t.measureLeads()
-	}
-	return t
+	return true
+}
+
+// goesRound takes the share of a transfer that goes round the i-th branch to open. It reports whether
+// the ways round weigh anything, and doubts the trip if that is little.
+func (t *trip) goesRound(i int, share float64) bool {
+	weight, along := math.Abs(share*t.opened[i].branch.mwPerRad), math.Abs(1-share)
+	t.doubted = t.doubted || !(weight > leastRoundMWPerRad*along)
+	return weight > bridgeMWPerRad*along
 }
 
 // sharpen corrects the gains of a trip that little goes round, by what they leave of I when Φ has fine parts.
@@ -343,14 +374,9 @@ func (t *trip) sharpen() {
 
 // leftOver returns a row of I - (I - Φ) gains.
 func (t *trip) leftOver(i int) []float64 {
-	l, row := &t.opened[i], sparse.NewVector(make([]float64, len(t.opened)), true)
+	row := sparse.NewVector(make([]float64, len(t.opened)), true)
 	row.Coarse[i] = 1
-	for j := range t.opened {
-		k := &t.opened[j]
-		share := wideFlowMW(l.branch.terms, t.angles[j], 0).Over(k.branch.mwPerRad)
-		if k.part == l.part {
-			share = share.Plus(sparse.Wide{Coarse: entryOr(k.Couplings, l.at, 0), Fine: entryOr(k.FineCouplings, l.at, 0)})
-		}
+	for j, share := range t.amongOpened(i) {
 		if i == j {
 			share = share.Minus(sparse.Wide{Coarse: 1})
 		}
@@ -401,30 +427,47 @@ func (t *trip) factorsFrom(shares, factors []float64) []float64 {
 	return factors
 }
 
-// magnified reports whether the trip leaves a capacitor so nearly cancelling a loop that some tie has a factor over MostFactor.
-func (t *trip) magnified() bool {
+// tieFactor is the largest on any tie, or 0 if that is known to be ordinary. It is large if the trip leaves a capacitor nearly cancelling a loop.
+func (t *trip) tieFactor() (largest float64) {
 	const usualStrength = 30 // a transformer's is under 10, and it takes a solve for each branch to look at the ties
 	s, strength := t.skeleton, 0.0
 	for j := range t.opened {
 		strength += float64(t.opened[j].branch.leaving() * dense.Largest(t.gains[j]))
 	}
-	if !s.capacitors || strength <= usualStrength {
-		return !within(maxMW, strength)
+	if !s.capacitors && !within(maxMW, strength) {
+		return math.Inf(1)
+	}
+	if !s.capacitors || t.wide == nil && strength <= usualStrength {
+		return 0
 	}
 	var angles [][]float64
 	for j := range t.opened {
 		angles = append(angles, s.along(&t.opened[j].branch))
 	}
+	for _, tie := range slices.Concat(s.ties...) {
+		if t.opens(tie.id) {
+			continue
+		}
+		for _, factor := range t.factorsOnTie(&tie, angles) {
+			largest = max(largest, math.Abs(factor))
+		}
+	}
+	return largest
+}
+
+// factorsOnTie takes the skeleton's angles for 1 MW sent along each branch that opens.
+func (t *trip) factorsOnTie(tie *branch, angles [][]float64) []float64 {
+	if t.wide != nil {
+		return t.wide.factorsFrom(t.widelyCarriedBy(tie))
+	}
+	if tie.shares != nil {
+		return t.factorsFrom(t.carriedBy(tie), nil)
+	}
 	shares := make([]float64, len(angles))
-	return slices.ContainsFunc(slices.Concat(s.ties...), func(tie branch) bool {
-		for j := range shares {
-			shares[j] = flowOf(tie.terms, angles[j])
-		}
-		if tie.shares != nil {
-			shares = t.carriedBy(&tie)
-		}
-		return !t.opens(tie.id) && !within(MostFactor, t.factorsFrom(shares, nil)...)
-	})
+	for j := range shares {
+		shares[j] = flowOf(tie.terms, angles[j])
+	}
+	return t.factorsFrom(shares, nil)
 }
 
 func (t *trip) opens(branch int) bool {
@@ -450,8 +493,16 @@ func (f *fault) partOf(regionIndex int) *Part {
 // If all those are unguarded, it goes to the first of them.
 func (f *fault) countIn(n *Count, regionIndex int) {
 	first := slices.IndexFunc(f.parts, func(part Part) bool { return !part.Unguarded })
-	if f.parts[max(first, 0)].Index == regionIndex {
-		*[]*int{guarded: &n.Checked, skipped: &n.Skipped, singular: &n.Singular}[f.fate]++
+	if f.parts[max(first, 0)].Index != regionIndex {
+		return
+	}
+	switch {
+	case f.fate == skipped:
+		n.Skipped++
+	case f.fate == singular, f.doubted, !f.survives(checkedSurviving):
+		n.Singular++
+	default:
+		n.Checked++
 	}
 }
 

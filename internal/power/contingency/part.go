@@ -27,6 +27,7 @@ type Member struct {
 	// Couplings has what each of the part's lines carries of 1 MW sent along this one, while the boundary's angles are held.
 	Couplings      []float64
 	FineCouplings  []float64 // empty unless the line is very short
+	FineTerms      []Term    // empty unless the line is stiff: see fineTerms
 	FlowMW, BackMW float64   // only in a brief: see Outage
 }
 
@@ -125,6 +126,12 @@ func (in *Inside) member(l int, lines []int) Member {
 	}
 	m := Member{Line: Line{Branch: line.ID, Terms: in.interior.Terms(l), MWPerRad: line.MWPerRad}}
 	m.Couplings = in.paths.Carried(l, lines, in.stiff || !within(fineMWPerRad, line.MWPerRad))
+	if in.hasFineTerms(l) {
+		m.FineTerms = in.fineTerms(l)
+		for i, share := range in.wideShares(l, lines) { // so that no fine part is too large to state
+			m.Couplings[i] = share.Coarse + 0
+		}
+	}
 	m.FineCouplings = in.fineCouplings(l, lines, m.Couplings)
 	return m
 }
@@ -246,16 +253,26 @@ func (h *Hidden) code(c *wire.Coder) {
 // Code implements wire.Value.
 func (part *Part) Code(c *wire.Coder) {
 	wire.Uint(c, &part.Index)
-	c.Bool(&part.Unguarded)
+	hasFineTerms := func(m Member) bool { return len(m.FineTerms) > 0 }
+	withFineTerms := c.BoolAndMore(&part.Unguarded, slices.ContainsFunc(part.Members, hasFineTerms))
 	wire.Each(c, &part.Members, grid.MaxMembers, func(c *wire.Coder, m *Member) {
 		m.Line.Code(c)
 		wire.Uint(c, &m.Ends[0])
 		wire.Uint(c, &m.Ends[1])
 		wire.Each(c, &m.Couplings, grid.MaxMembers, (*wire.Coder).Float)
 		wire.Each(c, &m.FineCouplings, grid.MaxMembers, (*wire.Coder).Float)
+		if withFineTerms {
+			wire.Each(c, &m.FineTerms, maxTerms, func(c *wire.Coder, t *Term) {
+				wire.Uint(c, &t.Bus)
+				c.Float(&t.MWPerRad)
+			})
+		}
 		c.Float(&m.FlowMW)
 		c.Float(&m.BackMW)
 	})
+	if withFineTerms && !slices.ContainsFunc(part.Members, hasFineTerms) {
+		c.Fail("empty fine terms are not left out")
+	}
 	wire.Each(c, &part.Pieces, 2*grid.MaxMembers, func(c *wire.Coder, p *Piece) {
 		wire.Each(c, &p.Buses, MaxLines, wire.Uint[int])
 		c.Bool(&p.Busy)

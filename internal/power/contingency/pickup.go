@@ -31,8 +31,12 @@ type Capacities []Capacity
 // MaxCapacityMW bounds that of one bus.
 const MaxCapacityMW = 100 * grid.MaxMW
 
-// An island has nothing to pick up a unit with if less than this share of its capacity survives. That much may be rounding.
-const leastSurviving = 1e-10
+// Shares of an island's capacity that survive a contingency. What survives is a difference, so it has the rounding of the whole.
+const (
+	leastSurviving   = 1e-13 // less may be that rounding, so there is nothing to pick up a unit with
+	checkedSurviving = 1e-11 // with less the pairs are kept, but rounding can move a flow by more than a dispatch may be wrong by
+	format3Surviving = 1e-10 // the least under that format
+)
 
 // Valid checks those of a sender who may be hostile.
 func (list Capacities) Valid() bool {
@@ -215,11 +219,15 @@ func (f *fault) loseUnits(leads []lost) bool {
 	for i := range f.units {
 		u, totalMW := &f.units[i], entryOr(f.fleet.islandsMW, f.units[i].island, 0)
 		u.survivingMW = totalMW - lostMW[u.island]
-		if !(u.survivingMW > leastSurviving*max(totalMW, 1)) {
-			return false
-		}
 	}
-	return true
+	return f.survives(leastSurviving)
+}
+
+// survives reports whether over some share of the capacity does, in each island that loses a unit.
+func (f *fault) survives(share float64) bool {
+	return !slices.ContainsFunc(f.units, func(u lostUnit) bool {
+		return !(u.survivingMW > share*max(entryOr(f.fleet.islandsMW, u.island, 0), 1))
+	})
 }
 
 // moveOpened follows loseUnits, once the fault has a regular trip.
@@ -266,8 +274,11 @@ func (x *exposure) flowsOf(own Capacities, boundary []float64, drivenMW func(*br
 	return mw
 }
 
-// columnsOf is H, by target, for each member of a trip that loses units.
+// columnsOf is H, by target, for each member of a trip that is felt everywhere.
 func (x *exposure) columnsOf(e *effect) [][]float64 {
+	if e.wide != nil && e.columns == nil {
+		e.columns = x.wideColumns(e.trip)
+	}
 	for i := len(e.columns); i < len(e.members); i++ {
 		sent, start := e.inflows()[i], x.skeleton.start[x.regionIndex:]
 		e.columns = append(e.columns, x.flowsOf(x.inside.sending(e.members[i].Branch), sent.angles[start[0]:start[1]], sent.drivenMW))
@@ -303,8 +314,11 @@ func (x *exposure) withUnits(at int, f *fault, opened []float64) []float64 {
 	return factors
 }
 
-// everywhere searches all the targets for an event that loses units. Their pickup moves a whole island, so no bound would rule out much.
-// afterMW is scratch space.
+// feltEverywhere reports whether no bound would rule out much of what a trip moves. A unit's pickup moves
+// a whole island, and what a stiff branch sends to other regions is lost in the rounding of their reach.
+func (t *trip) feltEverywhere() bool { return len(t.leads) > 0 || t.wide != nil }
+
+// everywhere searches all the targets for an event that is felt everywhere. afterMW is scratch space.
 func (s *search) everywhere(e *event, afterMW []float64) {
 	// Each island's survivors rise by one share of their capacities. The fleet has the lost units rise with them, so they give that back.
 	risen, sentMW := map[int]float64{}, append(slices.Clone(e.sentMW), make([]float64, len(e.units))...)
@@ -328,10 +342,13 @@ func (s *search) everywhere(e *event, afterMW []float64) {
 		if math.IsInf(s.floorsMW[at], 1) {
 			continue
 		}
-		if own := s.islands[at]; own != island {
-			island, share = own, risen[own]
+		if len(e.units) > 0 {
+			if own := s.islands[at]; own != island {
+				island, share = own, risen[own]
+			}
+			mw += share * fleetMW[at]
 		}
-		if !(math.Abs(mw+share*fleetMW[at])+doubtMW <= s.floorsMW[at]) {
+		if !(math.Abs(mw)+doubtMW <= s.floorsMW[at]) {
 			s.visit(at, e)
 		}
 	}

@@ -68,18 +68,29 @@ func linesAtInnerBuses(paths *sparse.Paths) [][]int {
 // wideShares returns what some lines carry of 1 MW sent along one while the region's ties are open, less what their terms and the
 // links make of that. So it is a coupling that also makes up for the rounding of those. It is nil if the region cannot be solved alone.
 func (in *Inside) wideShares(k int, lines []int) (shares []sparse.Wide) {
+	shareOf := in.wideTransfer(k)
+	for i := 0; shareOf != nil && i < len(lines); i++ {
+		shares = append(shares, shareOf(lines[i], in.interior.Terms(lines[i])))
+	}
+	return shares
+}
+
+// wideTransfer returns a function that gives one of those shares, for a line and its terms. It is nil when they are.
+func (in *Inside) wideTransfer(k int) func(l int, terms []Term) sparse.Wide {
 	own, linked := in.alone(), in.linked()
 	if own == nil || linked == nil {
 		return nil
 	}
 	lost := own.edges[k]
-	angles, boundary := own.angles([]Term{{lost.From, lost.Weight}, {lost.To, -lost.Weight}}), linked.angles(in.interior.Terms(k))
-	for _, l := range lines {
+	angles, boundary := own.along(k), linked.angles(in.interior.Terms(k))
+	if in.hasFineTerms(k) {
+		boundary = in.atBoundary(angles)
+	}
+	return func(l int, terms []Term) sparse.Wide {
 		e := own.edges[l]
 		mw := angles.At(e.From).Minus(angles.At(e.To)).Times(e.Weight)
-		shares = append(shares, mw.Minus(wideFlowMW(in.interior.Terms(l), boundary, 0)).Over(lost.Weight))
+		return mw.Minus(wideFlowMW(terms, boundary, 0)).Over(lost.Weight)
 	}
-	return shares
 }
 
 // fineSelf completes a line's entry in the sheet. With large terms, what goes round it is a small difference of the links that stand for it.

@@ -55,6 +55,15 @@ func (a Wide) Over(k float64) Wide {
 	return exactSum(quotient, a.Minus(ExactProduct(quotient, k)).Coarse/k)
 }
 
+// Product returns a times b.
+func (a Wide) Product(b Wide) Wide { return a.Times(b.Coarse).Plus(a.Times(b.Fine)) }
+
+// Inverse returns 1 divided by a.
+func (a Wide) Inverse() Wide {
+	guess := 1 / a.Coarse
+	return exactSum(guess, Wide{Coarse: 1}.Minus(a.Times(guess)).Coarse/a.Coarse)
+}
+
 // A Vector has a number for each node. Fine is nil on a network with no stiff
 // edge, and then the vector is no more, and no slower, than its Coarse list.
 type Vector struct{ Coarse, Fine []float64 }

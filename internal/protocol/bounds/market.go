@@ -40,6 +40,6 @@ var marketBounds = map[reflect.Type]fields{
 	reflect.TypeFor[contingency.Entry]():       {"Regions": {lostTogether, agents}, "Fate Grade": {atMost(math.MaxUint8)}},
 	reflect.TypeFor[contingency.Shown]():       {"Number": {named}, "Parts": {lostTogether}, "Path": {atMost(limits.MaxPathLength)}},
 	reflect.TypeFor[contingency.Part]():        {"Index": {agents}, "Members Pickups": {lostTogether}, "Pieces": {atMost(2 * grid.MaxMembers)}},
-	reflect.TypeFor[contingency.Member]():      {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}, "FineCouplings": {lostTogether}},
+	reflect.TypeFor[contingency.Member]():      {"Ends": {atMost(2 * grid.MaxMembers)}, "Couplings": {lostTogether}, "FineCouplings": {lostTogether}, "FineTerms": {terms}},
 	reflect.TypeFor[contingency.Piece]():       {"Buses": {buses, buses}},
 }

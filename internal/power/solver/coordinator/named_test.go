@@ -89,7 +89,11 @@ func TestANamedContingencyThatLeavesNoPowerFlowIsCountedAsUnchecked(t *testing.T
 		if got := iv.boundaries[1].Listing().Count; got != want {
 			t.Errorf("with a capacitor of %v, the count is %+v", capacitorPU, got)
 		}
-		wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, 100-40*float64(want.Checked), 1e-5)
+		wantMW := 100.0
+		if capacitorPU != -0.001 { // there is a power flow, in which tie 3 is full
+			wantMW = 120 * (0.001 + capacitorPU) / capacitorPU
+		}
+		wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, wantMW, 1e-5)
 	}
 }
 

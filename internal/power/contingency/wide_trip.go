@@ -1,0 +1,193 @@
+package contingency
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// About 1e-15 of a transfer goes round a closed breaker, so the gains of a trip that opens one are about 1e15, and its factors are what
+// is left when such products cancel. The whole formula of named.go is therefore worked out to 32 digits, and only the factors are rounded.
+// The searches then take those factors for H, with gains of I.
+
+// A wideTrip has what such a trip needs beside its angles.
+type wideTrip struct {
+	gains [][]sparse.Wide // (I - Φ)⁻¹
+}
+
+// solveWide is solve for a trip that opens a stiff branch.
+func (t *trip) solveWide() bool {
+	n := len(t.opened)
+	for _, k := range t.opened {
+		if sparse.Stiff(k.branch.mwPerRad) && !k.branch.tie && len(k.FineCouplings) == 0 { // its region cannot be solved alone
+			return false
+		}
+		t.angles = append(t.angles, t.skeleton.wideAngles(k))
+	}
+	rows := make([][]sparse.Wide, n) // I - Φ, and then I
+	for i := range rows {
+		rows[i] = make([]sparse.Wide, 2*n)
+		rows[i][i].Coarse, rows[i][n+i].Coarse = 1, 1
+		for j, share := range t.amongOpened(i) {
+			rows[i][j] = rows[i][j].Minus(share)
+		}
+	}
+	for i, row := range rows {
+		hasDigits := sparse.Stiff(t.opened[i].branch.mwPerRad) || math.Abs(row[i].Coarse) > leastRoundShare
+		if !hasDigits || !t.goesRound(i, row[i].Coarse) {
+			return false
+		}
+		pivot(rows, i)
+	}
+	t.wide = new(wideTrip)
+	for i, row := range rows {
+		t.wide.gains, t.gains = append(t.wide.gains, row[n:]), append(t.gains, make([]float64, n))
+		t.gains[i][i] = 1
+	}
+	return true
+}
+
+// wideAngles are those when a member's weight is sent along it.
+func (s *Skeleton) wideAngles(k lost) sparse.Vector {
+	angles := s.whole.angles(k.branch.terms)
+	if k.branch.tie || len(k.FineTerms) == 0 {
+		return angles
+	}
+	fine := slices.Clone(k.FineTerms)
+	for i := range fine {
+		fine[i].Bus += s.start[k.branch.regionIndex]
+	}
+	angles.Add(s.whole.angles(fine))
+	return angles
+}
+
+func (in *Inside) hasFineTerms(k int) bool {
+	needed := sparse.Stiff(in.lines[k].MWPerRad) && !in.contingencies.Format3
+	return needed && in.alone() != nil && in.linked() != nil
+}
+
+// fineTerms are what a stiff line's terms lack, for the links to give the very angles that the region's own lines do. When all
+// the breakers at a bus open, their terms cancel, and the gains would turn what rounding had left into flows of any size.
+func (in *Inside) fineTerms(k int) (fine []Term) {
+	terms := in.interior.Terms(k)
+	left := in.linked().leftOver(in.atBoundary(in.alone().along(k)), terms)
+	for bus, mw := range left.Coarse {
+		if mw != 0 {
+			fine = append(fine, Term{bus, -mw})
+		}
+	}
+	return fine
+}
+
+// atBoundary picks those out from the angles of the region's lines alone.
+func (in *Inside) atBoundary(own sparse.Vector) sparse.Vector {
+	byBus := sparse.NewVector(make([]float64, in.paths.Nodes()), true)
+	for l, e := range in.alone().edges {
+		byBus.Set(in.paths.Edges()[l].From, own.At(e.From))
+		byBus.Set(in.paths.Edges()[l].To, own.At(e.To))
+	}
+	boundary := sparse.NewVector(make([]float64, len(in.equivalent.Buses)), true)
+	for at, bus := range in.paths.Factor().Kept {
+		boundary.Set(at, byBus.At(bus))
+	}
+	return boundary
+}
+
+// pivot is the i-th step of Gauss-Jordan elimination.
+func pivot(rows [][]sparse.Wide, i int) {
+	row, inverse := rows[i], rows[i][i].Inverse()
+	for at := range row {
+		row[at] = row[at].Product(inverse)
+	}
+	for j, other := range rows {
+		if j == i {
+			continue
+		}
+		times := other[i]
+		for at := range other {
+			other[at] = other[at].Minus(row[at].Product(times))
+		}
+	}
+}
+
+// widelyCarriedBy is carriedBy with fine parts, for a trip that has angles.
+func (t *trip) widelyCarriedBy(l *branch) []sparse.Wide {
+	shares := make([]sparse.Wide, len(t.opened))
+	for j := range shares {
+		shares[j] = wideFlowMW(l.terms, t.angles[j], 0).Over(t.opened[j].branch.mwPerRad)
+	}
+	return shares
+}
+
+// amongOpened returns a row of Φ with fine parts, for a trip that has angles.
+func (t *trip) amongOpened(i int) []sparse.Wide {
+	l := &t.opened[i]
+	shares := t.widelyCarriedBy(&l.branch)
+	for j := range shares {
+		if k := &t.opened[j]; k.part == l.part {
+			shares[j] = shares[j].Plus(sparse.Wide{Coarse: entryOr(k.Couplings, l.at, 0), Fine: entryOr(k.FineCouplings, l.at, 0)})
+		}
+	}
+	return shares
+}
+
+// factorsFrom takes what a branch carries of 1 MW sent along each that opens.
+func (w *wideTrip) factorsFrom(shares []sparse.Wide) []float64 {
+	factors := make([]float64, len(shares))
+	for k := range factors {
+		var factor sparse.Wide
+		for j, share := range shares {
+			factor = factor.Plus(share.Product(w.gains[j][k]))
+		}
+		if !within(noFactor, factor.Coarse) {
+			factors[k] = factor.Coarse
+		}
+	}
+	return factors
+}
+
+// wideColumns has every target's factor, for each branch that a wide trip opens.
+func (x *exposure) wideColumns(t *trip) [][]float64 {
+	columns, couplings := make([][]float64, len(t.opened)), make([]func(int) sparse.Wide, len(t.opened))
+	for j := range t.opened {
+		columns[j], couplings[j] = make([]float64, len(x.targets)), x.wideCouplings(t.opened[j].Branch)
+	}
+	for at, target := range x.targets {
+		line := new(branch)
+		moves, coupled := x.movable(at)
+		if moves {
+			line = &x.branches[target.index]
+		}
+		shares := t.widelyCarriedBy(line)
+		for j, coupling := range couplings {
+			if coupled && coupling != nil {
+				shares[j] = shares[j].Plus(coupling(at))
+			}
+		}
+		for j, factor := range t.wide.factorsFrom(shares) {
+			columns[j][at] = factor
+		}
+	}
+	return columns
+}
+
+// wideCouplings gives what each of the region's lines carries of 1 MW sent along one of them, apart from
+// what comes by way of the skeleton. It is nil for any other branch.
+func (x *exposure) wideCouplings(branch int) func(l int) sparse.Wide {
+	if x.inside.sending(branch) == nil {
+		return nil
+	}
+	k, _ := x.inside.line(branch)
+	shareOf := x.inside.wideTransfer(k)
+	return func(l int) sparse.Wide {
+		switch index := x.targets[l].index; {
+		case shareOf == nil: // so the branch is not stiff
+			return sparse.Wide{Coarse: x.inside.paths.Carried(k, []int{l}, true)[0]}
+		case index < 0:
+			return shareOf(l, nil)
+		default:
+			return shareOf(l, x.sheet[index].Terms)
+		}
+	}
+}
