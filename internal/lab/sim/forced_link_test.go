@@ -7,11 +7,11 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// This pins a limit that SECURITY.md states. Region 1 opens the line to its link's bus, and forces the link all the same.
-// Its neighbour's own maximum is all that bounds what that pays.
-func TestAnEndThatForcesItsLinkIsPaidAtItsOwnPrice(t *testing.T) {
+// Region 1 opens the line to its link's bus, and forces the link all the same.
+// Whatever it bids there, its neighbour pays no more than at the shortage price.
+func TestAnEndThatForcesItsLinkCannotNameItsPrice(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ bid, otherMaxMW, wantPerH float64 }{{0, 300, 755_250}, {1e6, 300, 150_005_250}, {1e6, 0, 0}} {
+	for _, c := range []struct{ bid, otherMaxMW, wantPerH float64 }{{0, 300, 755_250}, {1e6, 300, 755_250}, {1e6, 0, 0}} {
 		s := bazaar(3, func(_ uint64, whole *grid.Case) {
 			whole.Links = []grid.CaseLink{{ID: 1, From: 5, To: 3, InService: true, MaxMW: c.otherMaxMW}}
 			whole.Gens[4] = grid.Gen{ID: 5, Bus: 5, InService: true, MinMW: -1, C1: c.bid}

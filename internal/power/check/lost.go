@@ -28,6 +28,9 @@ func (c Claim) checkLosses(o *grid.Outline, k ToleranceFactor) error {
 	if out.LossMW != model.Rounded(told.TakenMW(), model.StepsPerUnit) {
 		return errors.New("it publishes other losses than its share")
 	}
+	if err := c.checkHeldLosses(told, k); err != nil {
+		return err
+	}
 	if err := c.checkParts(o, k); err != nil { // so none is listed in a pool without losses
 		return err
 	}
@@ -35,6 +38,29 @@ func (c Claim) checkLosses(o *grid.Outline, k ToleranceFactor) error {
 		if parts, listed := out.PartsAt(bus); listed && !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
 			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", bus)
 		}
+	}
+	return nil
+}
+
+// checkHeldLosses sees that the stand-in deals just the region's losses out to its buses. Amounts that
+// cancelled would let it choose what its loads pay while it is absent.
+func (c Claim) checkHeldLosses(told *model.Losses, k ToleranceFactor) error {
+	if c.Penalties.Format3 || told == nil {
+		if len(c.StandIn.LossesMW) > 0 {
+			return errors.New("its stand-in has losses, for which the pool has no room")
+		}
+		return nil
+	}
+	leftMW, sizeMW := told.TakenMW(), 0.0
+	for _, p := range told.Pieces {
+		sizeMW += math.Abs(p.TakenMW())
+	}
+	toleranceMW := k * (model.LastDecimal + 1e-9*sizeMW)
+	for _, mw := range c.StandIn.LossesMW {
+		leftMW, sizeMW = leftMW-mw, sizeMW-math.Abs(mw)
+	}
+	if !dense.Within(toleranceMW, leftMW, sizeMW) {
+		return errors.New("its stand-in's buses take other losses than its share")
 	}
 	return nil
 }

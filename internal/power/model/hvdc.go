@@ -76,7 +76,7 @@ func LinkEndOf(link int, r *Ratings, held LinksMW) (end LinkEnd, index int) {
 // JoinLink reconciles the two ends' accounts of a link, of which at least one is stated. Nothing is taken of it yet.
 //
 // Either end may take it out of service. The tightest limits hold, and win over the tightest ramp rate. If an end is
-// absent, the link stays at its MW in force, or as near as the other end allows.
+// absent, the link carries what that end last signed, or as near as the other end allows.
 func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 	from, to := ends[0].Stated, ends[1].Stated
 	f.LinkOutline = cmp.Or(from, to).LinkOutline
@@ -88,7 +88,7 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 	}
 	f.InService = true
 	f.MinMW, f.MaxMW = tightest(grid.Reach{LowMW: from.MinMW, HighMW: from.MaxMW}, grid.Reach{LowMW: to.MinMW, HighMW: to.MaxMW})
-	if reaches := reachesOf(ends); len(reaches) > 0 {
+	if reaches := reachesOf(ends, p); len(reaches) > 0 {
 		lowMW, highMW := tightest(reaches[0], reaches[len(reaches)-1])
 		f.MinMW, f.MaxMW = f.clip(lowMW), f.clip(highMW)
 	}
@@ -105,13 +105,19 @@ func JoinLink(ends [2]LinkEnd, p grid.Penalties) (f LinkFlow) {
 	return f
 }
 
-// reachesOf lists where each end says that the link can get to, limits aside. With an end absent that is the MW in force,
-// which only the end that was there last can know. Its word gains it nothing, since its limits could force the same MW.
-func reachesOf(ends [2]LinkEnd) (reaches []grid.Reach) {
+// reachesOf lists where each end says that the link can get to, limits aside. With an end absent that is what that
+// end last signed, since its held injections balance there, or as near as the other's ramp rate allows.
+func reachesOf(ends [2]LinkEnd, p grid.Penalties) (reaches []grid.Reach) {
 	for side, end := range ends {
 		switch far := ends[1-side]; {
 		case end.Held == nil && far.Held != nil:
-			reaches = append(reaches, grid.Reach{LowMW: end.Stated.InForceMW, HighMW: end.Stated.InForceMW})
+			mw := far.Held.MW
+			if p.Format3 {
+				mw = end.Stated.InForceMW
+			} else if reach := end.Stated.Reach; reach.Bounded {
+				mw = min(max(mw, reach.LowMW), reach.HighMW)
+			}
+			reaches = append(reaches, grid.Reach{LowMW: mw, HighMW: mw})
 		case end.Held == nil && end.Stated.Reach.Bounded:
 			reaches = append(reaches, end.Stated.Reach)
 		case far.Held != nil && end.Stated.Interval >= far.Stated.Interval:
@@ -135,6 +141,7 @@ func tightest(a, b grid.Reach) (lowMW, highMW float64) {
 // reliefFor is that of a bus at which a link must inject so much.
 func reliefFor(mw float64, p grid.Penalties) Relief {
 	switch {
+	case math.Abs(mw) <= snapMW && !p.Format3: // it is rounding, and Published could not tell its two limits apart
 	case mw < 0 && p.ShortagePrice > 0:
 		return Relief{HighMW: -mw, Price: p.ShortagePrice}
 	case mw > 0 && p.SurplusPrice > 0:

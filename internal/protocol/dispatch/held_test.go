@@ -62,6 +62,7 @@ func TestStandInLapsesWithWhatItRestsOn(t *testing.T) {
 	}{
 		"a new bus":              {edit(4, func(t *pool.Territory) { t.Buses = append(t.Buses, 99) }), nil},
 		"a retired generator":    {edit(7, func(t *pool.Territory) { t.Gens, t.GenBuses = nil, nil }), []int{7}},
+		"a moved generator":      {edit(7, func(t *pool.Territory) { t.Buses, t.GenBuses[0] = append(t.Buses, 99), 99 }), []int{7}},
 		"a lost bus":             {edit(5, func(t *pool.Territory) { t.Buses = slices.Delete(t.Buses, 1, 2) }), []int{4, 5}},
 		"a lost line":            {edit(7, func(t *pool.Territory) { t.Lines = t.Lines[1:] }), []int{7}},
 		"other prices":           {market(func(m *grid.Market) { m.ShortagePrice, m.LinePriceCap, m.RampMinutes = 1, 2, 0 }), nil},
