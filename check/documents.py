@@ -230,9 +230,12 @@ class Pool:
             need(all(d.get(k, 0) == sum(r.get(k, 0) for r in d["regions"]) for k in (*COUNTS, "watched_branches")), "its counts are not the regions' sums")
             need(d.get("unguarded", False) == any(r.get("unguarded") for r in d["regions"]), "it misstates whether a region is unguarded")
             need(merkle_root([leaf(regional(d), r, roster) for r in d["regions"]]) == c["parts"], "its lists are not those that were sealed")
-            for v in regional(d)["violations"]:
+            violations = regional(d)["violations"]
+            for v in violations:
                 price = market.get("contingency_price_cap" if limit(v)[1] else {**PRICES, "losses": "loss_price_cap"}[v["kind"]], 0)
-                need(v["region"] in roster.regions and v["mw"] > 0 and v["price"] == price > 0, "a violation is not at the pool's price")
+                rivals = [x for x in violations if limit(x)[1] and x["branch"] == v["branch"]] if limit(v)[1] and roster.format >= 4 else [v]
+                charged = price if v is max(rivals, key=lambda x: x["mw"]) else 0  # a branch pays only for its worst contingency
+                need(v["region"] in roster.regions and min(v["mw"], price) > 0 and v["price"] == charged, "a violation is not at the pool's price")
             short = [(q["zone"], q["product"], q["short_mw"]) for q in d.get("requirements", []) if q["short_mw"]]
             need(short == [(v["zone"], v["product"], v["mw"]) for v in d["violations"] if v["kind"] == "shortfall"], "its shortfalls are not its requirements'")
             penalty = 0.0

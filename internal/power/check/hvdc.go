@@ -30,11 +30,6 @@ func HVDC(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penaltie
 	return nil
 }
 
-// HVDCBorder is to [HVDC] what Claim.CheckBorder is to [Result].
-func HVDCBorder(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penalties) error {
-	return HVDC(b, neighbours, p, borderTolerance)
-}
-
 // checkLinkTerms returns an error that completes the sentence "link N ...".
 func checkLinkTerms(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, p grid.Penalties) error {
 	var signed [2]model.LinkEnd

@@ -135,7 +135,7 @@ func IslandsSummed(m *market.Problem, u *model.Update) bool {
 	}
 	return placed == 2*len(m.Ties) && !slices.ContainsFunc(m.Ties, func(t market.Tie) bool {
 		a, b := u.Slices[t.Ends[0].Input].Islands.At(t.Ends[0].Index), u.Slices[t.Ends[1].Input].Islands.At(t.Ends[1].Index)
-		return a != b || a == model.IslandTie{}
+		return a != b || a == model.IslandTie{} || a.RatedOnlyAtTo != m.RatedOnlyAtTo(&t)
 	})
 }
 

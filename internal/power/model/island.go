@@ -1,9 +1,11 @@
 package model
 
 import (
+	"bytes"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -30,6 +32,24 @@ type IslandTie struct {
 	BoundMW float64
 	// Supply is that of the whole island, and SupplyBelow that of all below an edge.
 	Supply, SupplyBelow Supply
+	// RatedOnlyAtTo tells the From end, which counts the tie, that N-1 watches it though that end gives no emergency rating.
+	RatedOnlyAtTo bool
+}
+
+// RatedOnlyAtTo is that of a closed tie whose ends give these ratings. Format 3 has no room for it.
+func RatedOnlyAtTo(from, to Rating, p grid.Penalties) bool {
+	return !p.Format3 && from.EmergencyMW == 0 && to.EmergencyMW > 0
+}
+
+// codeRated codes nothing unless the tie is rated so. It then codes a number that no supply is.
+func (t *IslandTie) codeRated(c *wire.Coder) {
+	mark := []byte{byte(Idle + 1)}
+	if c.Decoding() {
+		t.RatedOnlyAtTo = bytes.HasPrefix(c.Peek(), mark)
+	}
+	if t.RatedOnlyAtTo {
+		c.Fixed(mark)
+	}
 }
 
 // IslandTies has one entry for each of a region's ties, in a round that may be the last.
@@ -45,6 +65,7 @@ func (list *IslandTies) Code(c *wire.Coder) {
 		if c.Decoding() {
 			t.RootRegion, t.RootBus = last.RootRegion+region, last.RootBus+bus
 		}
+		t.codeRated(c)
 		t.Supply.Code(c)
 		wire.Uint(c, &t.Depth)
 		if t.Depth != 0 {

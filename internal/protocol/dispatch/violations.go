@@ -41,7 +41,7 @@ type Violation struct {
 	Product int  `json:"product,omitempty"`
 
 	MW     float64 `json:"mw"`
-	Price  float64 `json:"price"` // the pool's for this kind, in $/MWh
+	Price  float64 `json:"price"` // the pool's for this kind, in $/MWh, or 0 if the branch pays for a worse contingency
 	Region int     `json:"region,omitempty"`
 	// Held marks the part of an absent region's held exchange that its island could not balance.
 	Held bool `json:"held,omitempty"`
@@ -91,7 +91,27 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		slices.SortStableFunc(list, func(a, b Violation) int { return cmp.Or(a.Bus-b.Bus, a.Interface-b.Interface, a.Branch-b.Branch) })
 		all = append(all, list...)
 	}
+	if !prices.Format3 {
+		chargeOnlyTheWorst(all)
+	}
 	return all
+}
+
+// chargeOnlyTheWorst leaves a price only on the largest of each branch's contingency overloads, or on the first of equal ones.
+// A branch has several if some are of pairs that the market let go of.
+func chargeOnlyTheWorst(list []Violation) {
+	worst := map[int]*Violation{}
+	for i := range list {
+		switch v, before := &list[i], worst[list[i].Branch]; {
+		case v.Contingency == 0 && v.Named == 0:
+		case before == nil:
+			worst[v.Branch] = v
+		case v.MW > before.MW:
+			worst[v.Branch], before.Price = v, 0
+		default:
+			v.Price = 0
+		}
+	}
 }
 
 // PenaltyPerH is what some violations cost, to four decimals. Each operation is rounded by

@@ -74,11 +74,11 @@ func Schedule(m *market.Problem, copies []*region.Copy, u *model.Update, k check
 		in, own := &m.In[i], boundaries[m.In[i].Region]
 		if s := in.StandIn; s != nil {
 			errs[i] = cmp.Or(check.StandInWithin(s, own, k, boundaries), check.ExactStandIn(s, own, k, boundaries),
-				check.HVDC(own, boundaries, m.Penalties, k), check.HeldReserves(s, own, in.Reserves, k))
+				check.Connections(own, boundaries, m.Penalties, k), check.HeldReserves(s, own, in.Reserves, k))
 			return
 		}
 		err := cmp.Or(copies[i].Region.CheckClaim(claims[i], k), claims[i].CheckBorderWithin(k, boundaries),
-			copies[i].CheckExact(&u.Slices[i], k), claims[i].ExactBorder(k, boundaries), check.HVDC(own, boundaries, m.Penalties, k))
+			copies[i].CheckExact(&u.Slices[i], k), claims[i].ExactBorder(k, boundaries), check.Connections(own, boundaries, m.Penalties, k))
 		if err != nil {
 			errs[i] = RegionError{in.Region, err}
 		}

@@ -32,7 +32,7 @@ func (s Status) Publish(offered []int) {
 	}
 }
 
-// Watched counts the region's lines in service, and the closed ties that start in it, to which it gives an emergency rating.
+// Watched counts the region's lines in service, and the closed ties that start in it, that have an emergency rating.
 func (s Status) Watched() (count int) {
 	f, b := s.StandIn.Frozen, s.Boundary
 	if !f.Wiring.Screened || b.Contingencies.Unguarded {
@@ -45,7 +45,8 @@ func (s Status) Watched() (count int) {
 	}
 	for i := range b.Ties {
 		_, startsHere := model.OwnEnd(b.Buses, &b.Ties[i])
-		if startsHere && s.closed(i) && b.Ratings.Ties[i].EmergencyMW > 0 {
+		rated := b.Ratings.Ties[i].EmergencyMW > 0 || b.Islands.At(i).RatedOnlyAtTo
+		if startsHere && s.closed(i) && rated {
 			count++
 		}
 	}

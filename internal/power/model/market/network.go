@@ -168,3 +168,12 @@ func tieRating(in []model.Input, t *Tie) model.Rating {
 	a, b := t.Ends[0], t.Ends[1]
 	return in[a.Input].Ratings().Ties[a.Index].Lower(in[b.Input].Ratings().Ties[b.Index])
 }
+
+// RatedOnlyAtTo is model.RatedOnlyAtTo for one of the market's ties.
+func (m *Problem) RatedOnlyAtTo(t *Tie) bool {
+	var ratings [2]model.Rating
+	for _, end := range t.Ends {
+		ratings[m.SideOf(t, end.Input)] = m.In[end.Input].Ratings().Ties[end.Index]
+	}
+	return model.RatedOnlyAtTo(ratings[0], ratings[1], m.Penalties)
+}

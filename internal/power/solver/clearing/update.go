@@ -54,7 +54,7 @@ func findTrees(m *market.Problem, u *model.Update, summedMW map[int][]float64) {
 			v.supply = min(v.supply, supplies[end.Input].At(end.Index))
 		}
 		root := m.Roots[m.Island[t.Terms[0].Bus]]
-		placed[k] = model.IslandTie{RootRegion: m.In[m.Owner(root)].Region, RootBus: m.BusID(root)}
+		placed[k] = model.IslandTie{RootRegion: m.In[m.Owner(root)].Region, RootBus: m.BusID(root), RatedOnlyAtTo: m.RatedOnlyAtTo(&t)}
 	}
 	var queue []int
 	for _, root := range m.Roots {

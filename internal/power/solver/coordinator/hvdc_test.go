@@ -411,7 +411,7 @@ func TestNeitherAWitnessNorAnEndTakesAnAlteredLink(t *testing.T) {
 				}
 				b, result := boundaries[1], *iv.results[1]
 				result.Boundary = *b
-				if check.Result(iv.data[0], &result, boundaries) == nil || b.Validate() == nil && check.HVDCBorder(b, boundaries, p.leader.Penalties) == nil {
+				if check.Result(iv.data[0], &result, boundaries) == nil || b.Validate() == nil && check.ConnectionsBorder(b, boundaries, p.leader.Penalties) == nil {
 					t.Errorf("its From end takes a lie about %s to regions %v", name, told)
 				}
 				m, _ := market.New(iv.inputs[iv.final-1], p.leader.Penalties)

@@ -348,7 +348,7 @@ func (iv *interval) finish() (err error) {
 		judged[i], iv.results[id], iv.boundaries[id], standIns[id] = iv.data[i], result, &result.Boundary, standIn
 	}
 	for _, b := range iv.boundaries {
-		if err := check.HVDC(b, iv.boundaries, iv.leader.Penalties, 1); err != nil {
+		if err := check.Connections(b, iv.boundaries, iv.leader.Penalties, 1); err != nil {
 			return err
 		}
 	}
