@@ -148,7 +148,8 @@ def encode_member(m):
 
 
 class Roster:
-    def __init__(self, version, settings, members, before=None, first_interval=0):
+    def __init__(self, version, form, settings, members, before=None, first_interval=0):
+        self.format = form
         self.version, self.settings, self.members, self.first_interval = version, settings, members, first_interval
         self.regions = sorted(number(p) for p in members if p.startswith("agent"))
         self.replicas = [p for p in members if p.startswith("replica")]
@@ -177,7 +178,7 @@ class Pool:
         f = file["founding"]
         need(f["format"] in (3, 4), "the pool was not founded in format 3 or 4")
         name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member))
-        now = self.founding = Roster(1, f["settings"], {m["party"]: m for m in f["members"]})
+        now = self.founding = Roster(1, f["format"], f["settings"], {m["party"]: m for m in f["members"]})
         self.rosters, self.claims = {name: now}, set()
         for a in file["amendments"]:
             need((a["version"], a["parent"]) == (now.version + 1, name), "an amendment does not follow the last")
@@ -187,8 +188,8 @@ class Pool:
             consents = {c["region"] for c in a["consents"] if now.signed(f"agent-{c['region']}", name, c["signature"])}
             need(len(consents) >= now.two_thirds, "an amendment lacks the consent of over two thirds")
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}
-            now = self.rosters[name] = Roster(a["version"], a.get("settings", now.settings), kept | {m["party"]: m for m in a.get("enrol", [])},
-                                              now, a.get("first_interval", 0))
+            now = self.rosters[name] = Roster(a["version"], a.get("format", now.format), a.get("settings", now.settings),
+                                              kept | {m["party"]: m for m in a.get("enrol", [])}, now, a.get("first_interval", 0))
 
     def committed(self, c, outcome):
         """Checks that enough voters have confirmed an outcome, all in one ballot."""

@@ -35,7 +35,7 @@ func TestARegionIsShownJustItsOwnLimitsOfThoseListedElsewhere(t *testing.T) {
 	}
 	want := []Violation{
 		{Kind: Overload, Branch: 11, MW: 2, Price: 500, Region: 2},
-		{Kind: Overload, Branch: 11, Contingency: 30, MW: 3, Price: 400, Region: 2},
+		{Kind: Overload, Branch: 11, Contingency: 30, MW: 3, Region: 2}, // the branch pays for the next
 		{Kind: Overload, Branch: 11, Contingency: 31, MW: 7, Price: 400, Region: 2},
 		{Kind: Overload, Interface: 4, MW: 5, Price: 500, Region: 9},
 	}
