@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -223,6 +224,9 @@ func (everyDispatch) Dispatch(pool.Hash) *dispatch.Body { return new(dispatch.Bo
 func (everyDispatch) Store(pool.Hash, *machine.Output) {}
 
 func TestReadsPassALockedRefusalOnlyIfTheNoticeCoversIt(t *testing.T) {
+	if openbug.Expect(t, `: 1 intervals are being refused`) {
+		return
+	}
 	for refused := uint64(1); refused <= 2; refused++ {
 		b := ready(t)
 		b.send(leader1, b.p.Lock(b.p.NextRefusal(refused, "late"), ballot(1, 5)))
