@@ -165,6 +165,9 @@ func (x *rawxParser) each(name, fields string, read func(r []rawRecord)) {
 	offset := table.Rows[0].offset
 	x.line = x.lineAt(offset)
 	columns := x.columnsOf(name, table)
+	if x.err != nil {
+		return
+	}
 	var layout [][]string
 	for record := range strings.SplitSeq(fields, ";") {
 		layout = append(layout, strings.Fields(record))

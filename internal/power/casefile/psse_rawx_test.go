@@ -50,6 +50,7 @@ func TestBadRawxFilesNameTheirLine(t *testing.T) {
 		{`"2", 7,`, `"2", 7,5,`, "5: this row has 6 values"},
 		{`"2", 7,`, `"2", [7],`, "a value must be a number"},
 		{`"pb", "pt"`, `"pt", "pt"`, `7: the table generator has the field "pt" twice`},
+		{`"xpu", "rate1"`, `"xpu", "xpu", "rate1"`, `8: the table acline has the field "xpu" twice`},
 		{`"fixshunt"`, `"fixshunts"`, `6: the table "fixshunts" is unknown`},
 		{`"fixshunt"`, `"load"`, "6: this is not the JSON of a whole RAWX file: duplicate"},
 		{`"Coast line", 0`, `"Coast line", 1`, "8: bp is set"},

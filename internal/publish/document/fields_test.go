@@ -56,7 +56,8 @@ func encodeMutant[T any, P wire.Pointer[T]](u *fieldfuzz.Mutator, sample P, sign
 func FuzzFieldsOfEncodings(f *testing.F) {
 	pools, u := pooltest.EachMarket(), fieldfuzz.NewMutator(nil)
 	for _, p := range pools {
-		u.Collect(reflect.ValueOf(p.Latest()))
+		u.Collect(reflect.ValueOf(p.Latest().Head)) // but no whole outcome, which would be genuine
+		u.Collect(reflect.ValueOf(p.Latest().Parts))
 	}
 	fieldfuzz.Run(f, 100, func(t *testing.T, rng *rand.Rand) {
 		u.Rand = rng
