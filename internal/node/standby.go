@@ -71,14 +71,14 @@ type site struct {
 	superseded bool
 }
 
-// openSite marks a folder that is to take over as a standby, so that after a crash it does not simply start.
+// openSite finds out which copy the folder is. move is nil unless it is to take over.
 func (n *agentNode) openSite(move *Move) error {
 	if move == nil {
 		n.site.Term = n.party.Site.Term
 		return n.party.CheckLive()
 	}
 	n.site = site{Copy: vault.Copy{Moving: true}, Move: *move, began: time.Now()}
-	return n.party.SaveSite(folder.Site{Standby: true})
+	return n.party.BeginMove()
 }
 
 // keepSite stores what a step has made of the copy, before anything of that step leaves.

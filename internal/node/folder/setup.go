@@ -64,17 +64,37 @@ const (
 	// GenerationFile says which of the vault's setups an agent's folder last had: see inputs.Setup.
 	// It is copied and restored with the folder, so it tells an old copy from one that has been edited.
 	GenerationFile = "generation.json"
+	// lineageFile says which setups that one builds on.
+	lineageFile = "lineage.json"
 )
 
-// Generation reads that file.
-func (p *Party) Generation() (generation uint64, err error) {
-	if err := readJSON(p.Path(GenerationFile), &generation); !errors.Is(err, fs.ErrNotExist) {
-		return generation, err
-	}
-	return 0, nil
+// A setupLineage is lineageFile. It counts only beside the generation that it describes, since a program of format 3
+// rewrites GenerationFile alone.
+type setupLineage struct {
+	Generation uint64 `json:"generation"`
+	Lineage
 }
 
-// SaveGeneration rewrites it.
+// Generation reads those files.
+func (p *Party) Generation() (generation uint64, l Lineage, err error) {
+	var stored setupLineage
+	for name, into := range map[string]any{GenerationFile: &generation, lineageFile: &stored} {
+		if err := readJSON(p.Path(name), into); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, l, err
+		}
+	}
+	if stored.Generation != generation {
+		return generation, Lineage{Held: generation}, nil
+	}
+	return generation, stored.Lineage, nil
+}
+
+// SaveLineage rewrites lineageFile. For a new generation, it must come before SaveGeneration.
+func (p *Party) SaveLineage(generation uint64, l Lineage) error {
+	return writeJSON(p.Path(lineageFile), setupLineage{generation, l}, public)
+}
+
+// SaveGeneration rewrites GenerationFile.
 func (p *Party) SaveGeneration(generation uint64) error {
 	return writeJSON(p.Path(GenerationFile), generation, public)
 }

@@ -76,6 +76,9 @@ func (s stamp) rewritten(since stamp) bool {
 	return s.modifiedNs != since.modifiedNs || s.sizeBytes != since.sizeBytes || s.inode != since.inode
 }
 
+// keptItsDate reports whether a file was copied or moved here with a date from before that.
+func (s stamp) keptItsDate() bool { return time.Duration(s.changedNs-s.modifiedNs) > clockSlack }
+
 // readAll returns the first problem, and even then all that it could read. Mending one
 // file must not make the others look as if they had changed since the start.
 func readAll(dir string) (contents map[string][]byte, problem error) {

@@ -129,3 +129,15 @@ func TestAFeedThatHadNoEndLineBeforeTheUpgradeGoesOn(t *testing.T) {
 		t.Errorf("the operator is told %q", notes)
 	}
 }
+
+func TestAnOldCopyThatIsUpgradedLaterDoesNotBidItsFiles(t *testing.T) {
+	old, saved := format2Inputs(), inputs.Saved{Covered: 9, Dated: 9}
+	live, _ := stepOver(t, old, saved)
+	live.Flush()
+	old["file/loads.csv"] = "interval,bus,mw\n10,2,77\nend\n"
+	restored, _ := stepOver(t, old, saved)
+	restored.LoseUnwritten()
+	restored.Vault = live.Vault
+	restored.Restart()
+	restored.ExpectLoads(11, false, 19, 30)
+}
