@@ -32,10 +32,12 @@ func (p *Party) OpenStopped() (_ *StoppedData, err error) {
 		}
 	}()
 	data := new(StoppedData)
-	if data.lock, err = disk.Open(p.LockDir()); err != nil {
+	data.lock, err = disk.Open(p.LockDir())
+	if err != nil {
 		return nil, err
 	}
-	if data.Dir, err = disk.Open(p.DataDir()); err != nil {
+	data.Dir, err = disk.Open(p.DataDir())
+	if err != nil {
 		return nil, errors.Join(err, data.lock.Close())
 	}
 	if _, err := disk.FormatOf(data); err != nil {
