@@ -132,8 +132,9 @@ func (r *randomRun) outlook() *inputs.Outlook {
 	}
 	for i, l := range r.rosters[:o.Present.Version-1] {
 		t := l.terms()
+		laterHeldAtOnce := slices.ContainsFunc(r.rosters[i+1:], func(later layout) bool { return later.from == 0 })
 		o.Earlier = append(o.Earlier, inputs.EarlierRoster{Version: t.Version, From: t.From, Reserves: t.Reserves,
-			Territory: new(pool.TerritoryOf(t.Region)), MayBeUndone: t.From > 0 && r.rosters[i+1].from == 0})
+			Territory: new(pool.TerritoryOf(t.Region)), MayBeUndone: t.From > 0 && laterHeldAtOnce})
 	}
 	return o
 }
