@@ -128,6 +128,7 @@ func (m *model) enter(is layout, first uint64, coming []layout) {
 	if !m.clashes {
 		m.fitted = m.layouts[0].version
 	}
+	m.clashes = false // the number may have been put back
 	var words []word
 	for _, w := range m.words {
 		owned, void := is.has(w.thing), false
@@ -141,8 +142,10 @@ func (m *model) enter(is layout, first uint64, coming []layout) {
 			w.away = false
 		case !is.hasNumberOf(w.thing):
 			w.away = true
+		case !w.away && w.list == "offers":
+			m.clashes = true
 		default:
-			void, m.clashes = true, m.clashes || !w.away && w.list == "offers"
+			void = true
 		}
 		if !void {
 			words = append(words, w)
