@@ -51,6 +51,19 @@ func (c *contents) setRivals(interval uint64, r rivals) {
 	}
 }
 
+// keepRivalsFiles sees that a write drops no version of region.json that a rival was made on.
+func (s *Store) keepRivalsFiles() {
+	written := contents{notes: s.book.stored}
+	for _, b := range slices.Concat(s.bidsIn(s.saved.Covered), s.bidsIn(s.committed+1)) {
+		if s.notes[pieceKey(b.RegionFile, 0)] != nil {
+			continue
+		}
+		if text, err := written.network(b.RegionFile); err == nil {
+			s.keepNetwork(Terms{File: b.RegionFile, Text: text})
+		}
+	}
+}
+
 // savedWith is the commitment that an interval was saved with, if its bid is lost. Otherwise it is zero.
 func (c *contents) savedWith(interval uint64) (commitment pool.Hash) {
 	copy(commitment[:], c.notes[keyOf(savedPrefix, interval)])

@@ -140,3 +140,14 @@ func TestTheLastBidOfARegionThatHasSinceBecomeUndispatchedOpens(t *testing.T) {
 		f.expectOpens(2, sealed)
 	}
 }
+
+func TestAnEditKeepsTheFileOfABidThatMayYetBeSaved(t *testing.T) {
+	f, edited := newFixture(t), TwoBuses()
+	f.Passed(1, 0)
+	f.Seal(2)
+	sealed := f.Commitment(2)
+	edited.Gens[0].C1++
+	f.Expect(f.StartOn(edited, f.Rules), nil)
+	f.Passed(2, 2)
+	f.expectOpens(2, sealed)
+}
