@@ -17,13 +17,10 @@ const offerEndMW = 2e-6
 // Offers reports an offer that a valid report bids or discloses beyond the pool's cap or floor. A bid does not say what
 // it is of, so any passes that is flat at one of reliefs: the prices at which the region's load or output gives way.
 func Offers(r *model.Report, limits grid.OfferLimits, reliefs []float64) error {
-	if limits.IsZero() {
-		return nil
-	}
 	if r.Disclosure != nil {
-		return disclosedOffers(&r.Disclosure.Region, limits)
+		return RegionOffers(&r.Disclosure.Region, limits)
 	}
-	if r.Bids == nil {
+	if r.Bids == nil || limits.IsZero() {
 		return nil
 	}
 	floor, most := rangeOf(limits)
@@ -59,7 +56,8 @@ func asksWithin(b *model.Bid, low, high float64) bool {
 	return b.Price+fall >= low-slack && b.Price+rise <= high+slack
 }
 
-func disclosedOffers(data *grid.Region, limits grid.OfferLimits) error {
+// RegionOffers reports an offer in a region's valid data that is beyond the pool's cap or floor.
+func RegionOffers(data *grid.Region, limits grid.OfferLimits) error {
 	// What Check allows for rounding goes by a unit's range, which its ramp rates have narrowed since its agent asked.
 	floor, most := rangeOf(limits)
 	wider := grid.OfferLimits{Floor: new(floor - model.TieRise), Cap: new(most + model.TieRise)}

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -53,6 +54,10 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	market.Interfaces = roster.LimitableBy(r.self.ID) // the replicas would turn down a report that listed another
 	it.data = it.inputs.Under(market, startsMW)
 	it.data.DateLinks(it.number)
+	// The store of inputs keeps the limits. If it ever failed to, a report would convict the agent.
+	if err := check.RegionOffers(it.data, roster.Settings.Offers); err != nil {
+		return nil, nil, err
+	}
 	method := roster.Settings.Optimiser()
 	it.answerBytes = limits.AnswerBytes(roster, r.self.ID, r.uplinkMbitS)
 	method.AnswerBytes = it.answerBytes

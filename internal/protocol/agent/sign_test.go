@@ -192,6 +192,14 @@ func TestAnAgentWhoseGridDiffersFromItsEnrolmentStaysOut(t *testing.T) {
 	}
 }
 
+func TestAnAgentSignsNoBidOverTheCap(t *testing.T) {
+	b := started(t)
+	b.Pool().Current().Settings.Offers.Cap = new(1.0)
+	if b.admit(); sent[signed.Report](b) != nil || !b.says("offer cap") {
+		t.Errorf("the agent took part with an offer that would convict it: %v", b.events)
+	}
+}
+
 func TestAnIntervalOpensOnlyBetweenItsStartAndItsDeadline(t *testing.T) {
 	b := started(t)
 	b.now = b.now.Add(time.Minute)
