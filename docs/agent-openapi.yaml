@@ -226,7 +226,7 @@ paths:
       summary: Metrics for Prometheus
       description: |
         They are the whole process's, and a token of any of its regions opens them. As at a replica,
-        a caller on the same machine needs none, unless the config has `read_tokens`.
+        a caller on the same machine needs none only in a trial: every replica is on loopback, and the agent lists no tokens.
       responses:
         "401": {$ref: "#/components/responses/Token"}
         "200": {description: The text format., content: {text/plain: {}}}

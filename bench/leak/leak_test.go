@@ -3,8 +3,10 @@ package main
 import (
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 func smallPool(t *testing.T, intervals int, method model.Method) [][]transcript {
@@ -33,5 +35,14 @@ func TestReportsPinFewHeldOffers(t *testing.T) {
 func TestBothMeasuresSeeOffersThatAreSent(t *testing.T) {
 	if found := measure(smallPool(t, 2, model.Method{Bids: true, Window: 1e4})); found.Pinned != found.Held || found.Attacked < found.Held*9/10 {
 		t.Errorf("every offer was bid, but: %+v", found)
+	}
+}
+
+func TestTheDefaultWindowShowsUnderATenthOfIdleOffers(t *testing.T) {
+	if openbug.Expect(t, `the attack guesses \d+ of \d+ offers`) {
+		return
+	}
+	if found := measure(smallPool(t, 10, pool.Settings{}.Optimiser())); 10*found.Attacked >= found.Held {
+		t.Errorf("the attack guesses %d of %d offers", found.Attacked, found.Held)
 	}
 }

@@ -1,0 +1,31 @@
+# The default window shows over a tenth of the idle offers (open)
+
+**How it showed.** In ten honest intervals, `bench/run privacy` guesses up to a quarter of the offers that are never marginal. The aim is 10%.
+
+**Found by.** That benchmark.
+
+**Cause.** Two shortcuts for speed: a window of 4% of the price, and three ADMM rounds in a cold start in place of six.
+
+**What was tried.** The share that the attack guesses from the reports, with seed 1, and the rounds of the cold start.
+
+| window; cold ADMM rounds | synthetic, 400 regions | `goc10000-400` | congested |
+| --- | --- | --- | --- |
+| 4%; 3, as it is | 12.6%; 5 | 18.9%; 5 | 25.4%; 7 |
+| a cent; 3 | 8.1%; 5 | 18.5%; 5 | 17.4%; 7 |
+| 1%; 6 | 3.8%; 7 | 10.0%; 8 | 11.0%; 8 |
+| **0.2%; 6** | 3.4%; 7 | 9.8%; 9 | 8.5%; 8 |
+| the same, with late rounds as wide as at 4% | | 10.1%; 9 | 10.7%; 8 |
+| a cent; 6 | 3.3%; 8 | 9.8%; 9 | 7.9%; 8 |
+| 0.2%; 10 | 3.7%; 11 | 8.8%; 11 | 7.0%; 12 |
+
+[The patch](default-window-shows-offers.patch) is the row in bold. With seeds 2 and 3 it also stays under 10% on all four grids, at 9.8% at most, and no attack could be sure of more than 6.3%.
+It costs a warm interval 0.4 to 0.8 rounds. No party checks another's window, so it needs no switch of format. The published costs still give up to 18% by themselves.
+
+**Why it is open.** The tests of `coordinator`, `replica` and `agent` pass with the patch, but three others would have to change:
+
+- `TestEachReplicaMakesTheDispatchAndSendsItsShare` in `sim`, the only one there. With a region absent, the leader has not yet heard that one witness holds the last certificate, and so leaves it no copies to send.
+  Every agent gets its copy all the same. A window of a cent fails alike.
+- `TestAMarketTakesTwoRoundsAndThreeInItsTightHour` in `solve` allows a cold start 7 rounds, and it takes 9. Its bounds on warm intervals hold.
+- `TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow` in `region` counts the offers within eight times 4%.
+
+**Test.** `TestTheDefaultWindowShowsUnderATenthOfIdleOffers` in `bench/leak` is expected to fail.
