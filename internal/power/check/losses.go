@@ -119,7 +119,7 @@ func unplacedTies(b *model.Boundary) (open model.OpenTies) {
 func (t *tally) addLosses(b *model.Boundary, ties []closedTie, price func(model.IslandLosses) float64) {
 	for _, tangent := range b.Ratings.Tangents.Pieces {
 		if p := b.Losses.At(tangent.Bus); p.Share() > 0 {
-			t.addLine(tangent.Terms, price(p.IslandLosses))
+			t.addLine(tangent.AllTerms(), price(p.IslandLosses))
 		}
 	}
 	for _, tie := range ties {

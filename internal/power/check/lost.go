@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -38,6 +37,15 @@ func (c Claim) checkLosses(o *grid.Outline, k ToleranceFactor) error {
 		if parts, listed := out.PartsAt(bus); listed && !dense.Within(k*model.LastDecimal, parts.Loss-told.At(i).Price*told.Parts[i]) {
 			return fmt.Errorf("the loss part of its price at bus %d is not that of its boundary values", bus)
 		}
+	}
+	return nil
+}
+
+// Tangents sees that a report's have fine parts only in a format whose programs can read those.
+func Tangents(r *model.Report, p grid.Penalties) error {
+	hasFine := func(t model.Tangent) bool { return len(t.Fine) > 0 }
+	if p.Format3 && slices.ContainsFunc(r.Ratings.Tangents.Pieces, hasFine) {
+		return errors.New("its losses have fine parts, for which the pool's format has no room")
 	}
 	return nil
 }
@@ -106,7 +114,7 @@ func (c Claim) checkCharges(o *grid.Outline, k ToleranceFactor) error {
 // tangentRentPerH is the worth of what a piece's own injections add to its tangent. b is as published.
 func tangentRentPerH(b *model.Boundary, t *model.Tangent) float64 {
 	p := b.Losses.At(t.Bus)
-	return float64(p.Energy() * (p.Own.MW + t.WholeMW(b.Losses.OpenTies()) - contingency.FlowAt(t.Terms, b.WideAngles())))
+	return float64(p.Energy() * (p.Own.MW + t.WholeMW(b.Losses.OpenTies()) - t.DrivenMW(b.WideAngles())))
 }
 
 // lossPart is that of one of a region's prices. A borrowed price has its lender's, and a generator's own has its bus's.

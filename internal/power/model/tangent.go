@@ -5,8 +5,10 @@ import (
 	"iter"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/sparse"
 	"tieline.dev/tieline/internal/wire"
 )
 
@@ -21,12 +23,32 @@ import (
 
 // A Tangent is that of a piece of a region which has losses.
 type Tangent struct {
-	Bus      int         // the piece's first, as an index into the equivalent's
-	WeightMW float64     // what its lines lose at their points
-	Terms    []Term      // of its lines
-	Ties     []TieWeight // ascending
+	Bus      int     // the piece's first, as an index into the equivalent's
+	WeightMW float64 // what its lines lose at their points
+	Terms    []Term  // of its lines
+	// Fine has the further digits of each term, if any is stiff. The terms at a breaker's two ends cancel but for
+	// what the other lines add, which a float64 of that size cannot hold. Format 3 has none.
+	Fine []float64
+	Ties []TieWeight // ascending
 	// A bus's factor is what each MW that it injects adds to the entry. These are the least and the most in the piece.
 	LowFactor, HighFactor float64
+}
+
+// AllTerms lists the terms, and then their fine parts as further terms.
+func (t *Tangent) AllTerms() []Term {
+	all := slices.Clip(t.Terms)
+	for i, fine := range t.Fine {
+		all = append(all, Term{Bus: t.Terms[i].Bus, MWPerRad: fine})
+	}
+	return all
+}
+
+// DrivenMW is what the boundary's angles add to the tangent.
+func (t *Tangent) DrivenMW(angles sparse.Vector) float64 {
+	if len(t.Fine) == 0 {
+		return contingency.FlowAt(t.Terms, angles)
+	}
+	return contingency.HeldFlowMW(t.AllTerms(), angles, 0)
 }
 
 // A TieWeight is what a region's end of a tie loses at its point, if the tie is closed.
@@ -81,7 +103,7 @@ func LossEntry(k int) EntryName { return EntryName{Kind: LossSum, ID: k + 1} }
 // EntryTerms returns what the boundary's angles add to one of a valid report's entries.
 func (r *Report) EntryTerms(entry int) []Term {
 	if pieces := r.Ratings.Tangents.Pieces; entry < len(pieces) {
-		return pieces[entry].Terms
+		return pieces[entry].AllTerms()
 	}
 	return nil
 }
@@ -128,7 +150,7 @@ func (r *Report) keepsIntakes(earlier *Report) bool {
 func (t *Tangents) equal(other *Tangents) bool {
 	return slices.Equal(t.TieSlopes, other.TieSlopes) && slices.EqualFunc(t.Pieces, other.Pieces, func(a, b Tangent) bool {
 		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms) && slices.Equal(a.Ties, b.Ties) &&
-			a.LowFactor == b.LowFactor && a.HighFactor == b.HighFactor
+			slices.Equal(a.Fine, b.Fine) && a.LowFactor == b.LowFactor && a.HighFactor == b.HighFactor
 	})
 }
 
@@ -145,6 +167,10 @@ func (t *Tangents) validateRanges(buses, ties int) error {
 			return errTangents
 		}
 		if slices.ContainsFunc(p.Terms, func(x Term) bool { return uint(x.Bus) >= uint(buses) }) {
+			return errTangents
+		}
+		isFine := func(x Term, fine float64) bool { return x.MWPerRad+fine == x.MWPerRad }
+		if len(p.Fine) > 0 && !slices.EqualFunc(p.Terms, p.Fine, isFine) {
 			return errTangents
 		}
 		if p.LowFactor > 0 || p.HighFactor < 0 || !dense.Within(MaxSlope, p.LowFactor, p.HighFactor) { // a boundary bus's is 0
@@ -225,6 +251,7 @@ func (t *Tangents) Code(c *wire.Coder) {
 	wire.Each(c, &t.Pieces, MaxBoundaryBuses, func(c *wire.Coder, p *Tangent) {
 		wire.Uint(c, &p.Bus)
 		c.Float(&p.WeightMW)
+		codeIfAny(c, &p.Fine, MaxBoundaryBuses)
 		wire.Each(c, &p.Terms, MaxBoundaryBuses, codeTerm)
 		wire.Each(c, &p.Ties, MaxTies, func(c *wire.Coder, w *TieWeight) {
 			wire.Uint(c, &w.Tie)

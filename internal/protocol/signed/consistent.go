@@ -27,6 +27,9 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 	if r.Settings.Method == pool.ADMM && rep.Values.SkipsADMMRounds() {
 		return errors.New("it bids, or starts the clock at bids, in a pool that has chosen ADMM rounds")
 	}
+	if err := check.Tangents(&rep.Values, r.Settings.Market.Penalties); err != nil {
+		return err
+	}
 	if err := check.Exports(&rep.Values, &e.Network, r.Settings.Market.Penalties); err != nil {
 		return err
 	}

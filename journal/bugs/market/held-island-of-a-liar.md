@@ -1,8 +1,15 @@
-# A liar's held island can have the interval refused
+# A liar's held island could have the interval refused
 
-One in [7,800 draws](../../decisions/held-slips.md) of a hostile region's figures found it. `TestAHeldIslandOfALiarCannotHaveTheIntervalRefused` is expected to fail.
+**How it showed.** A region stated vast figures, had a piece with no tie, and then stayed away. The central solve priced that island at 10²¹, which no dispatch can carry, and named no suspect.
 
-The region states vast figures, has a piece with no tie, and then stays away. The central solve prices that island at 10¹⁹ to 10²¹, which no dispatch can carry, and names no suspect.
-Nothing on it can move, so we suspect that its price runs away on the rounding of its held balance. That is not confirmed.
+**Found by.** One in [7,800 draws](../../decisions/held-slips.md) of a hostile region's figures.
 
-**A later trace.** In each failing solve the island's balance has given way by its whole 4.7 W. `whole.go` caps the price of a rating, but not this one, and the failure names no suspect. The imbalance was not measured.
+**Cause.** The piece was held at an imbalance of exactly its relaxation, 4.685 W, which no take-back had returned. The island's only variable so had to lie on its bound.
+An interior-point method needs room inside every bound, and without any the multiplier grows at each step.
+
+**Fix.** An island with no offer gets twice the room in that solve. Its imbalance is fixed, and has been checked before, so the optimum is the same.
+An island whose offers must all lie on their bounds at such an imbalance might fail alike. None has been seen.
+
+**Test.** `TestAHeldIslandOfALiarCannotHaveTheIntervalRefused`.
+
+**Cost.** None.

@@ -48,7 +48,7 @@ func (s Status) idleBusesInject(n *Network) bool {
 		unservedMW[v.Bus] -= v.MW
 	}
 	sizesMW := make([]float64, len(s.Boundary.Buses)) // by each piece's first
-	for at, home := range n.homes() {
+	for at, home := range n.Homes() {
 		if s.StandIn.Idle.Has(at) {
 			mw := s.StandIn.BusMW[at] - shiftsMW[at] - unservedMW[n.Buses[at]]
 			sizesMW[home] += max(0, math.Abs(mw)-float64(rounding*math.Abs(shiftsMW[at])))

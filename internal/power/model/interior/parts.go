@@ -35,7 +35,7 @@ func AllowParts(s *model.StandIn, b *model.Boundary) []AllowedParts {
 	}
 	study, _ := Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties) // Open has done so
 	n := study.network
-	homes, byHome := n.homes(), make([]AllowedParts, len(n.origins))
+	homes, byHome := n.Homes(), make([]AllowedParts, len(n.origins))
 	told := b.Losses.Published()
 	for home, p := range n.spans(homes, b) {
 		byHome[home] = p.allow(told.At(home).Price)
@@ -102,7 +102,7 @@ func Charges(s *model.StandIn, b *model.Boundary, parts []model.PriceParts) []Ch
 		}
 	}
 	means, charges := n.Prices(told.Parts, nil, nil), make([]Charge, len(n.origins))
-	for bus, home := range n.homes() {
+	for bus, home := range n.Homes() {
 		c, perH := &charges[home], float64((float64(told.At(home).Price*means[bus])-losses[bus])*s.BusMW[bus])
 		*c = Charge{c.PerH + perH, c.SizePerH + math.Abs(perH), c.SizeMW + math.Abs(s.BusMW[bus])}
 	}

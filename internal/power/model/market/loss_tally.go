@@ -3,7 +3,6 @@ package market
 import (
 	"slices"
 
-	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -201,10 +200,10 @@ func tallyOwn(r *model.Report, s *model.Slice, backMW []float64) {
 		mean := func(prices, shadows []float64, energy float64) float64 {
 			return dense.Dot(shadows, intake.ShiftFactors[buses:]) - dense.Dot(prices, intake.ShiftFactors) + float64(intake.OnEntry*energy)
 		}
-		p.Own.MW = mw[k] - t.TiesMW(s.Losses.Open) + contingency.FlowAt(t.Terms, s.WideAngles()) + float64(intake.OnEntry*p.TakenMW())
+		p.Own.MW = mw[k] - t.TiesMW(s.Losses.Open) + t.DrivenMW(s.WideAngles()) + float64(intake.OnEntry*p.TakenMW())
 		p.Own.Price, p.Own.Part = mean(s.Prices, shadows, p.Energy()), mean(s.Losses.Parts, nil, p.UnitEnergy())
 		if s.Back != nil {
-			p.Own.BackMW = backMW[k] + contingency.FlowAt(t.Terms, s.Back.WideAngles()) + float64(intake.OnEntry*p.TakenBackMW())
+			p.Own.BackMW = backMW[k] + t.DrivenMW(s.Back.WideAngles()) + float64(intake.OnEntry*p.TakenBackMW())
 			p.Own.BackPrice = mean(s.Back.Prices, backShadows, p.BackEnergy())
 		}
 	}

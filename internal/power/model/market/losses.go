@@ -158,7 +158,12 @@ func (m *Problem) drive(u Use, input int, terms []model.Term) {
 func (s *sumRow) drivenMW(p *Point) float64 {
 	var sum sparse.Wide
 	for _, e := range s.Driven {
-		sum = sum.Gather(sparse.Wide{Coarse: float64(e.Weight * p.WideAngles().Between(e.From, e.To))})
+		angles := p.WideAngles()
+		if sparse.Stiff(e.Weight) {
+			sum = sum.Gather(angles.At(e.From).Minus(angles.At(e.To)).Times(e.Weight))
+		} else {
+			sum = sum.Gather(sparse.Wide{Coarse: float64(e.Weight * angles.Between(e.From, e.To))})
+		}
 	}
 	return sum.Coarse + sum.Fine
 }

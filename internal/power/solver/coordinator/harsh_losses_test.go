@@ -6,16 +6,14 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
-	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/region"
 )
 
 // Loss points lie far from the flows, so the linearised losses are negative. Some lines are breakers, open or very short.
 func TestLossPointsFarFromTheFlowsLeaveNoHonestRegionOut(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `honest region 3 would be left out because the central solve fails`) {
-		return
-	}
 	const seed = 87
 	draw := rand.New(rand.NewPCG(seed, 3))
 	data := withLosses(gridtest.Random(seed, 27, 3).Regions(), func(r *grid.Region) {
@@ -44,5 +42,26 @@ func TestLossPointsFarFromTheFlowsLeaveNoHonestRegionOut(t *testing.T) {
 	}
 	if len(iv.leftOut) > 0 {
 		t.Errorf("left out: %v", iv.leftOut)
+	}
+}
+
+func TestOnlyFormat4HasFinePartsOfABreakersLosses(t *testing.T) {
+	for _, format3 := range []bool{false, true} {
+		data := lossy(func(r *grid.Region) { r.Penalties.Format3 = format3 })[0]
+		data.Lines[0].MWPerRad = grid.BreakerMWPerRad
+		data.Links = []grid.Link{grid.CaseLink{ID: 1, From: 1, To: 4}.Between(1, 3)} // so both its ends are at the boundary
+		e, report, err := region.New().Open(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		tangents := resend(t, &report.Ratings.Tangents)
+		report.Ratings.Tangents = *tangents
+		if taken := check.Tangents(report, grid.Penalties{Format3: true}) == nil; taken != format3 {
+			t.Fatalf("under format 3, %+v is taken: %v", tangents, taken)
+		}
+		tangents.Pieces[0].Fine = []float64{1e6, -1e6}
+		if region.ValidateReport(report, e) == nil {
+			t.Error("a fine part may be of any size")
+		}
 	}
 }

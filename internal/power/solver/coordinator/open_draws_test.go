@@ -12,9 +12,6 @@ func TestAHeldIslandOfALiarCannotHaveTheIntervalRefused(t *testing.T) {
 	if !usualMethod.Bids {
 		t.Skip("a central solve is the same under both methods")
 	}
-	if openbug.Expect(t, `with region 1 absent: the central solve's prices or angles are out of range`) {
-		return
-	}
 	if end, err := playEdgeDraw(vastDraws+201, true); err != nil {
 		t.Errorf("%s: %v", end, err)
 	}

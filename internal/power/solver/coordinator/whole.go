@@ -68,10 +68,15 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 	}
 	w.addLinks()
 	w.addLosses()
+	movable := w.movableIslands()
 	for j := range m.Rows {
 		switch r := &m.Rows[j]; {
 		case j < len(m.Roots): // an island's relaxation is an offer at no price
-			w.imbalances = append(w.imbalances, w.problem.AddOffer(m.Roots[j], r.LowMW, r.HighMW, 0, 0))
+			room := 1.0
+			if !movable[j] {
+				room = 2
+			}
+			w.imbalances = append(w.imbalances, w.problem.AddOffer(m.Roots[j], room*r.LowMW, room*r.HighMW, 0, 0))
 		case m.HasEntry(j):
 		case r.Sum != nil:
 			w.addSum(r.Sum.Sum)
@@ -84,6 +89,30 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 		}
 	}
 	return w
+}
+
+// movableIslands marks those that have some offer. The imbalance of any other is fixed, and a held region may have signed for its whole
+// relaxation. The method needs room beyond that, or else the island's price grows without bound. tryWhole has seen that it is no more.
+func (w *whole) movableIslands() []bool {
+	m := w.market
+	movable := make([]bool, len(m.Roots))
+	for _, b := range m.LinkBids {
+		for _, bus := range b.At {
+			movable[m.Island[bus]] = true
+		}
+	}
+	for i, r := range w.regions {
+		if r == nil {
+			continue
+		}
+		homes := r.Region.Network.Homes()
+		for k, pieces := range w.outputs[i] {
+			if len(pieces) > 0 {
+				movable[m.Island[m.Start[i]+homes[r.Region.Bidders[k].BusIndex]]] = true
+			}
+		}
+	}
+	return movable
 }
 
 // addLinks adds the HVDC links' bids. Under hard limits, islands that they join may be unable to balance all at once, which
