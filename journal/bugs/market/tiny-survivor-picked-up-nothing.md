@@ -8,6 +8,6 @@
 
 **Fix.** In part. Format 4 checks it down to 10⁻¹¹, and keeps its pairs down to 10⁻¹³, which is 1 W beside 10⁷ MW. Less is still skipped. A whole cure needs the fleet's power flow, and each part's pickups, to 32 digits. That was not built.
 
-**Test.** `TestAVastUnitIsPickedUpByATinyOne`.
+**Test.** `TestAVastUnitIsPickedUpByATinyOne`. `TestAVastUnitIsPickedUpByOneOfUnderAWatt` is expected to fail.
 
 **Cost.** None.
