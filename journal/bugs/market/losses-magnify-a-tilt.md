@@ -2,6 +2,8 @@
 
 **How it showed.** In one of 1,600 random markets a price was $0.087/MWh from the judge's. Shrunk to five buses, it is $0.026 off. An earlier market was $0.01 off.
 
+Of 1,000 more, one was $0.12 off. It too has losses and a full line, and was not traced.
+
 **Found by.** Tests of random markets against the judge.
 
 **Cause.** A full line pins an island's losses, since the bus behind it takes a share of them. A free link then sets the price of energy through a slope of 0.0017.
