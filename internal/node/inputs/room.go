@@ -74,7 +74,8 @@ func (s *Store) ration(next *contents) error {
 		if !changed {
 			continue
 		}
-		if after.counts[i]++; after.counts[i] > scarceRevisions {
+		after.counts[i]++
+		if after.counts[i] > scarceRevisions {
 			return fmt.Errorf("%w: its quota at the replicas is nearly used up, so the %s can be changed only %d times "+
 				"in an interval; send them less often, or raise --vault-quota-mib", ErrTooMany, lists[i].name, scarceRevisions)
 		}
@@ -157,7 +158,8 @@ func (s *Store) withoutNewPlans(filed map[uint64]packed) map[uint64]packed {
 				rows.encoded[i] = held.encoded[i]
 			}
 		}
-		if near[n] = rows; countEntries(rows.Inputs) == 0 {
+		near[n] = rows
+		if countEntries(rows.Inputs) == 0 {
 			delete(near, n)
 		}
 	}
