@@ -353,3 +353,13 @@ func TestFilesThatComeJustAsTheVaultIsLostAreOfferedAgain(t *testing.T) {
 	files := inputs.Files{Sources: map[string]inputs.Source{"loads": {}}, Rows: schedule.Rows{9: Load(1, 11)}}
 	f.Expect(f.TakeFiles(files), inputs.ErrUnsure)
 }
+
+func TestAnInputIsPromisedForWhenItsNumberIsToBePutBack(t *testing.T) {
+	a := newAmended(t, changed(unitAt(1)))
+	a.Expect(a.Put(1, 0, grid.Inputs{Offers: []grid.Offer{{Gen: 6, Limits: &grid.Limits{MaxMW: 9}}}}), nil)
+	a.enrol(3, changed(unitAt(2)))
+	a.enrol(4, changed(unitAt(1)))
+	if read, err := a.Read(4); err != nil || len(read.InForce.Offers) != 1 {
+		t.Errorf("interval 4 reads as %+v: %v", read, err)
+	}
+}

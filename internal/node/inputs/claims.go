@@ -65,12 +65,12 @@ type claim struct {
 
 // after returns what a stage makes of the claim of an input for an interval.
 func (c claim) after(st *stage, t topic, interval uint64) claim {
-	settled := c.Standing == lapsed || c.Standing == misread
-	if settled || st.version < c.Version {
+	if c.Standing == lapsed || st.version < c.Version {
 		return c
 	}
 	fate, of := st.fateOf(t, c.For)
 	switch {
+	case c.Standing == misread && (fate != stays || st.missed): // until its number is put back
 	case fate == stays:
 		return c.afterStaying(st, t, interval)
 	case c.Standing == away:
