@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"testing"
 	"time"
 
 	"tieline.dev/tieline/internal/lab/disktest"
@@ -51,6 +52,7 @@ func (s *site) openCount() (disk.File, error) {
 // parties are an agent's store, spool and vault, and three replicas' part in that, on a network that a test steps.
 type parties struct {
 	*inputs.Store
+	test    *testing.T
 	spool   *spool.Spool
 	site    *site
 	writer  *vault.Writer
@@ -151,7 +153,7 @@ func (p *parties) deliver(from pool.Party, own dataDisk, out vault.Output) {
 func (p *parties) until(done func() bool) {
 	for steps := 0; !done(); steps++ {
 		if steps > 2000 {
-			panic("the vault makes no progress")
+			p.test.Fatalf("the vault makes no progress in phase %d: %+v", p.writer.Phase(), p.writer.Status())
 		}
 		p.step()
 	}

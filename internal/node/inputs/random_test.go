@@ -66,6 +66,7 @@ type savedBid struct {
 
 func newRandomRun(t *testing.T, seed uint64) *randomRun {
 	r := &randomRun{T: t, draw: rand.New(rand.NewPCG(seed, 56)), bids: map[uint64]savedBid{}}
+	r.test = t
 	newSite := func() *site { return &site{newDataDisk(), t.TempDir(), disktest.New(), disktest.New()} }
 	r.site, r.other, r.random = newSite(), newSite(), rand.NewChaCha8([32]byte{byte(seed)})
 	for i := range r.disks {
