@@ -28,3 +28,5 @@ So no bid is recalled [once a later run has written to the vault](../../reviews/
 `internal/node/inputs/disclosed_test.go` has the rest.
 
 **Cost.** An edit holds one interval later if the restart spans an opening. In a central solve, each agent's write of its bid comes during the rounds, and not after them, and it syncs one small file before it discloses.
+
+**Still open.** Such a pool leaves out a region that discloses, loses its disk, and returns with other data. `TestARegionThatReturnsToALargePoolWithOtherDataStaysIn` is expected to fail.

@@ -35,3 +35,5 @@ The first two [now need](../../reviews/attack-cures-and-speed.md#found) a first 
 - Enrol an equivalent branch that all but cancels a loop. No solve has tried that stand-in, and the region cannot be left out any further.
 - As a member of a pool from format 2, never enrol again. The others can remove it.
 - As replicas that all lie, show a present region's border with just the buses and interfaces of its gateways, so that it passes for undispatched in `keepsToMap`.
+
+The first and the third are open bugs. `TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie` and `TestAPoolGoesOnWithoutAGatewaysHolderThatEnrolledUnderFormat2` are expected to fail.

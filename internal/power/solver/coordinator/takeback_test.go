@@ -108,31 +108,37 @@ func TestNoWitnessCountersignsATakeBackThatStopsShort(t *testing.T) {
 // the next interval is a close call. This holds the replicas to the bound that SECURITY.md gives.
 func TestReplicasThatAllLieGainByLeavingTheWattsInOnlyIfTheNextRampFitsExactly(t *testing.T) {
 	for spareMW, want := range map[float64]float64{0: grid.DefaultMarket().ShortagePrice, 1e-5: 20} {
-		dearest := 0.0
-		for lieMW := 1e-10; lieMW < 1e-3; lieMW *= 3 {
-			tb := newTable(true)
-			play := func(loadMW float64, p ploy) (*game, error) {
-				data := sketch{regions: []int{1, 2}, loadsMW: []float64{50, loadMW - 50},
-					gens:     []grid.Gen{{Bus: 1, C1: 20, RampUp: 2, RampDown: 2}},
-					branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
-				for i := range data {
-					data[i] = data[i].Under(grid.DefaultMarket(), tb.inForceMW)
-				}
-				return tb.play(data, nil, p, NewSolver(hard), NewSolver(hard))
-			}
-			g, err := play(100, onlyAShare(1e-6))
-			if err != nil {
-				t.Fatal(err)
-			}
-			g.keep()
-			tb.interval++
-			g, err = play(110-spareMW, ploy{doctor: func(d *model.Disclosure) { d.Buses[0].ShuntMW += lieMW * float64(2-d.ID) }})
-			if err == nil {
-				dearest = max(dearest, g.results[2].Outputs.Prices[0].LMP)
-			}
-		}
+		dearest := dearestAfterWattsAreLeftIn(t, spareMW)
 		wantNear(t, fmt.Sprintf("with %g MW to spare, the dearest price", spareMW), dearest, want, 0.01)
 	}
+}
+
+// dearestAfterWattsAreLeftIn is the highest price that they can have sealed next, if the ramp then has so much to spare.
+func dearestAfterWattsAreLeftIn(t *testing.T, spareMW float64) float64 {
+	dearest := 0.0
+	for lieMW := 1e-10; lieMW < 1e-3; lieMW *= 3 {
+		tb := newTable(true)
+		play := func(loadMW float64, p ploy) (*game, error) {
+			data := sketch{regions: []int{1, 2}, loadsMW: []float64{50, loadMW - 50},
+				gens:     []grid.Gen{{Bus: 1, C1: 20, RampUp: 2, RampDown: 2}},
+				branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split()
+			for i := range data {
+				data[i] = data[i].Under(grid.DefaultMarket(), tb.inForceMW)
+			}
+			return tb.play(data, nil, p, NewSolver(hard), NewSolver(hard))
+		}
+		g, err := play(100, onlyAShare(1e-6))
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.keep()
+		tb.interval++
+		g, err = play(110-spareMW, ploy{doctor: func(d *model.Disclosure) { d.Buses[0].ShuntMW += lieMW * float64(2-d.ID) }})
+		if err == nil {
+			dearest = max(dearest, g.results[2].Outputs.Prices[0].LMP)
+		}
+	}
+	return dearest
 }
 
 // wantOutputs solves by rounds and centrally, and holds some generators' outputs to a tenth of a watt.

@@ -13,7 +13,16 @@ import (
 // The replicas move no output, and pass a change of prices off as the tilt of other offers.
 func TestReplicasThatAllLieMoveAnUntiltedPriceOnlyByAMagnifiedTilt(t *testing.T) {
 	t.Parallel()
-	const truePrice, magnification = 15.001, 5000
+	const magnification = 5000
+	worst := worstUntiltedPrice()
+	if t.Logf("they moved the price by $%.4f", worst); worst == 0 || worst > 2*model.TieRise*magnification {
+		t.Error("that is too much, or no lie was told")
+	}
+}
+
+// worstUntiltedPrice is the furthest that they can move the load's price in a dispatch that is sealed.
+func worstUntiltedPrice() float64 {
+	const truePrice = 15.001
 	data := sketch{regions: []int{1, 1, 2}, loadsMW: []float64{0, 0, 200}, gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 2, C1: 10.001}},
 		branches: []grid.CaseBranch{sketchedLine(1, 2, 2e-5, 0), sketchedLine(1, 3, 0.1, 100), sketchedLine(2, 3, 0.1, 0)}}.split()
 	for i := range data {
@@ -36,7 +45,5 @@ func TestReplicasThatAllLieMoveAnUntiltedPriceOnlyByAMagnifiedTilt(t *testing.T)
 			}
 		}
 	}
-	if t.Logf("they moved the price by $%.4f", worst); worst == 0 || worst > 2*model.TieRise*magnification {
-		t.Error("that is too much, or no lie was told")
-	}
+	return worst
 }

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/workload"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+)
+
+// The lies in this file are never acted on, but their tellers are named late or not at all.
+
+const nobodyIsNamed = `:true\] lied, and map\[\] were named`
+
+// lieToTheFirst has the leader tell the first agent another round 1 of interval 2.
+var lieToTheFirst = Fault{Whom: Leader, What: Drill(workload.Equivocate, 2, 1, 0)}
+
+// afterTheLie is so long after that round is sent.
+func afterTheLie(delay time.Duration) Moment {
+	return Moment{Interval: 2, Message: "Round", Round: 1, Delay: delay}
+}
+
+func TestARoundWithALieToAStragglerIsNotCertified(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `the round of the lie is certified`) {
+		return
+	}
+	s, certified := punctual(lieToTheFirst, Fault{Whom: Agents(0), What: Slow(Outbound, 500*time.Millisecond)}), false
+	s.Events = func(_ pool.Party, e machine.Event) {
+		certified = certified || e.Kind == machine.Certified && e.Interval == 2 && e.Round == 1
+	}
+	if play(t, s, allSaved, namesTheLiars); certified {
+		t.Error("the round of the lie is certified")
+	}
+}
+
+func TestALieToAnAgentThatIsPausedUntilTheIntervalEndsIsNamed(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, nobodyIsNamed) {
+		return
+	}
+	// When it wakes, the victim reads the witnesses' links before the leader's.
+	play(t, punctual(lieToTheFirst,
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: 12 * time.Second, What: Pause},
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: time.Second, What: Slow(WithLeader, 12500*time.Millisecond)}), namesTheLiars)
+}
+
+func TestAnAgentsProofOutlastsItsRestart(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `no replica has the proof`) {
+		return
+	}
+	s := punctual(lieToTheFirst,
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: 2 * time.Second, What: Cut(Outbound)},
+		Fault{At: afterTheLie(1500 * time.Millisecond), Whom: Agents(0), For: time.Second, What: Crash(Killed, KeptDisk)})
+	proved := map[pool.Role]bool{}
+	s.Events = func(p pool.Party, e machine.Event) {
+		proved[p.Role] = proved[p.Role] || e.Kind == machine.Proved
+	}
+	if play(t, s, allSaved); !proved[pool.AgentRole] {
+		t.Fatal("the victim proved nothing")
+	}
+	if !proved[pool.ReplicaRole] {
+		t.Error("no replica has the proof")
+	}
+}
+
+func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, nobodyIsNamed) {
+		return
+	}
+	play(t, punctual(lieToTheFirst,
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: 3 * time.Second, What: Cut(Outbound)},
+		Fault{At: afterTheLie(30 * time.Millisecond), Whom: Agents(0), For: 3 * time.Second, What: Cut(Inbound)},
+		Fault{At: afterTheLie(1500 * time.Millisecond), Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)}),
+		allSaved, namesTheLiars)
+}
+
+func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, nobodyIsNamed) {
+		return
+	}
+	play(t, punctual(byLeader(finalRound, OtherRounds)), allSaved, namesTheLiars)
+}
+
+func TestALeaderThatMisstatesANamedContingencyIsNamed(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, nobodyIsNamed) {
+		return
+	}
+	for _, harm := range Misnamers {
+		play(t, withTowers(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
+	}
+}
+
+func TestALeaderThatPublishesFalseReservesIsNamed(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, nobodyIsNamed) {
+		return
+	}
+	for _, harm := range Mispublishers {
+		play(t, withReserves(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
+	}
+}
+
+// doubleReportAfter signs a second report for round 1, and sends it so long after the first.
+func doubleReportAfter(delay time.Duration) Harm {
+	return treachery("sends a second report", pool.AgentRole, func(t traitor) plot {
+		return func(p packet) []packet {
+			if genuine, ok := p.Message.(*signed.Report); ok && genuine.Interval == 2 && genuine.Round == 1 {
+				other := clone(genuine)
+				other.Values.Residuals.Weighted++
+				other.Sign(t.secret(other.Roster))
+				t.later(delay, carrying(p, other)...)
+			}
+			return []packet{p}
+		}
+	})
+}
+
+func TestASecondReportThatComesAfterItsIntervalIsSavedIsNamed(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `after 5s names nobody`) {
+		return
+	}
+	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Second} {
+		s := audited(3, 3, from2(1, doubleReportAfter(delay)))
+		s.Settings.PeriodMs = 60_000
+		if len(play(t, s, carriesOn).Named) == 0 {
+			t.Errorf("a second report after %v names nobody", delay)
+		}
+	}
+}
+
+func TestAReplicaOnANewDiskLearnsWhoWasLiedTo(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `the new disk has it that a header went to \[\]`) {
+		return
+	}
+	s := Calm(1)
+	s.Regions, s.Replicas, s.Intervals, s.Jitter = 6, 5, 3, 0
+	s.Faults = []Fault{
+		{Whom: Leader, What: Drill(workload.Equivocate, 1, 1, 1, 4)},
+		{At: Moment{Interval: 3}, Whom: Replicas(3), For: time.Second, What: Crash(Killed, EmptyDisk)},
+	}
+	w := newWorld(traced(s))
+	judged(t, s, w.run(), allSaved, namesTheLiars)
+	kept, fetched := w.replicas[1].replica.Incidents()[0], w.replicas[2].replica.Incidents()[0]
+	for i, h := range kept.Proof.Told() {
+		if got, want := fetched.Recipients[i].Regions(w.pool, &h), kept.Recipients[i].Regions(w.pool, &h); !slices.Equal(got, want) {
+			t.Errorf("the new disk has it that a header went to %v, and not to %v", got, want)
+		}
+	}
+}

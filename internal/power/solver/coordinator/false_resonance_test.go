@@ -1,0 +1,23 @@
+package coordinator
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Two lines and a capacitor all but cancel at region 2's inner bus, so its equivalent has vast links.
+// But the capacitor is in no loop, and no branch ever carries more than the MW that is sent.
+func TestARegionWhoseCapacitorMagnifiesNoFlowIsDispatched(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `region 2 .*all but cancels a loop`) {
+		return
+	}
+	newTestPool().solve(t, sketch{regions: []int{1, 2, 2, 2, 2, 3}, loadsMW: []float64{0, 0, 0, 80, 0, 100},
+		gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 6, C1: 50}},
+		branches: []grid.CaseBranch{
+			sketchedLine(2, 5, 0.1, 500), sketchedLine(3, 5, 0.1, 500), sketchedLine(5, 4, -0.05001, 500),
+			sketchedLine(1, 2, 0.2, 500), sketchedLine(1, 3, 0.2, 500), sketchedLine(4, 6, 0.2, 500),
+		}}.split())
+}
