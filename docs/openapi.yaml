@@ -1183,6 +1183,16 @@ components:
         enrol: {type: array, items: {type: object, required: [party, keys, signature]}}
         remove: {$ref: "#/components/schemas/Regions"}
         settings: {type: object}
+        first_interval: {type: integer, description: The earliest that may be dispatched under the new roster.}
+        closes: {type: integer, description: "Only in the switch to format 3: the last interval of the ledger before it."}
+        refused:
+          type: array
+          description: "Likewise: all that ledger's refusals, in order."
+          items:
+            type: object
+            required: [first_interval, interval, digest]
+            properties: {first_interval: {type: integer}, interval: {type: integer}, digest: {$ref: "#/components/schemas/Hash"}}
+        convicted: {type: array, items: {type: string}, description: "Likewise: the keys that stay barred."}
         consents:
           type: array
           items:

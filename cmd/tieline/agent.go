@@ -24,7 +24,8 @@ SIGHUP reloads their API's tokens and certificate.
 Each takes its inputs from these files in its inputs folder:
 
   loads.csv       interval,bus,mw
-  offers.csv      interval,gen,pmin,pmax,c2,c1      with c2 and c1 empty, the cost stays
+  offers.csv      interval,gen,pmin,pmax,c2,c1      with c2 and c1 empty, the cost stays;
+                                                    add the column status for off (0) or on (1)
   curves.csv      interval,gen,mw,price             a row for each point of an offer curve
   ramps.csv       interval,gen,up,down              in MW a minute; 0 is no limit
   telemetry.csv   interval,gen,mw                   for that interval alone
@@ -37,6 +38,7 @@ Each takes its inputs from these files in its inputs folder:
   obligations.csv interval,region,zone,product,mw   zone 0 is the whole pool
   flows.csv       interval,branch,mw                about which losses are worked out
 
+Close each file with a line that says "end", or it is rejected as cut off.
 Write each under another name and rename it, so that half a file is never read.
 An interval may be given by its opening time, such as 2030-03-01T06:00:00-05:00.
 A bus, generator or branch may be given by its name in region.json. Inputs come

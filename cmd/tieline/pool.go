@@ -54,7 +54,7 @@ type settingsFlags struct {
 // addChangeable adds the flags for the settings that an amendment may change.
 func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	s.flags = f
-	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or about 2m for under ten agents, but at most the period; too little draws a warning)")
+	f.DurationVar(&s.deadline, "deadline", 0, "how long after its opening an interval may be sealed (a new pool: 60s, or 2m to 3m for under ten agents or 70,000 buses, but at most the period; too little draws a warning)")
 	f.IntVar(&s.maxAbsent, "max-absent", 0, "how many regions a dispatch may leave out; 0 refuses instead (a new pool: all that the quorum can spare)")
 	f.IntVar(&s.quorum, "quorum", 0, "how many agents must sign each round: over half of them, or 0 for just over two thirds (a new pool: 0)")
 	f.DurationVar(&s.patience, "patience", 0, "how long a silent agent is waited for: at most half of the deadline, or 0 for a twelfth of it, up to 5s (a new pool: 0)")

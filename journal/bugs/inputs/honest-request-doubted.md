@@ -19,3 +19,5 @@ This is a rule from evidence, and no proof: a leader that is unlucky elsewhere w
 **Test.** `TestAWitnessGrantsTheCentralSolveWhereAPricedPairMagnifiesRounding` has the nine grids.
 
 **Cost.** In a pool with such a pair, which takes a capacitor that cancels nine tenths of a loop, a leader can have the central solve for the asking. It could already have it by stalling.
+
+**Still open.** An unlucky leader elsewhere, or a witness on another processor or release, can still bring an honest leader into doubt. The sweep found no such case, so no test shows it.
