@@ -40,13 +40,14 @@ func TestARoundWithALieToAStragglerIsNotCertified(t *testing.T) {
 
 func TestALieToAnAgentThatIsPausedUntilTheIntervalEndsIsNamed(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed) {
+	if openbug.Expect(t, nobodyIsNamed+`\s.*delay`) {
 		return
 	}
-	// When it wakes, the victim reads the witnesses' links before the leader's.
-	play(t, punctual(lieToTheFirst,
-		Fault{At: afterTheLie(0), Whom: Agents(0), For: 12 * time.Second, What: Pause},
-		Fault{At: afterTheLie(0), Whom: Agents(0), For: time.Second, What: Slow(WithLeader, 12500*time.Millisecond)}), namesTheLiars)
+	s := punctual(lieToTheFirst, Fault{At: afterTheLie(0), Whom: Agents(0), For: 12 * time.Second, What: Pause})
+	play(t, s, namesTheLiars)
+	// A real agent that wakes reads its links in any order. This has it read the leader's last.
+	s.Faults = append(s.Faults, Fault{At: afterTheLie(0), Whom: Agents(0), For: time.Second, What: Slow(WithLeader, 12500*time.Millisecond)})
+	play(t, s, namesTheLiars)
 }
 
 func TestAnAgentsProofOutlastsItsRestart(t *testing.T) {
@@ -71,14 +72,15 @@ func TestAnAgentsProofOutlastsItsRestart(t *testing.T) {
 
 func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed) {
+	if openbug.Expect(t, nobodyIsNamed+`\s.*killed`) {
 		return
 	}
-	play(t, punctual(lieToTheFirst,
+	s := punctual(lieToTheFirst,
 		Fault{At: afterTheLie(0), Whom: Agents(0), For: 3 * time.Second, What: Cut(Outbound)},
-		Fault{At: afterTheLie(30 * time.Millisecond), Whom: Agents(0), For: 3 * time.Second, What: Cut(Inbound)},
-		Fault{At: afterTheLie(1500 * time.Millisecond), Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)}),
-		allSaved, namesTheLiars)
+		Fault{At: afterTheLie(30 * time.Millisecond), Whom: Agents(0), For: 3 * time.Second, What: Cut(Inbound)})
+	play(t, s, namesTheLiars)
+	s.Faults = append(s.Faults, Fault{At: afterTheLie(1500 * time.Millisecond), Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)})
+	play(t, s, namesTheLiars)
 }
 
 func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
