@@ -476,7 +476,7 @@ components:
         opened: {$ref: "#/components/schemas/Time"}
         age_seconds: {type: number}
         carried_over: {type: boolean, description: A later interval has been refused.}
-        absent: {type: boolean, description: "The region was left out, and is held at the set points of `covered`. It has no prices."}
+        absent: {type: boolean, description: "The region was left out, and is held at the set points of `covered`. Its buses have this dispatch's prices."}
         covered: {type: integer, description: "The interval in which the region computed these, or 0 if it has never been dispatched."}
         inputs: {type: integer, description: "The interval that its loads, offers and outages dated from."}
         stale: {type: boolean, description: "It took part, but on older inputs."}
