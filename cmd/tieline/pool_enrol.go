@@ -84,6 +84,7 @@ then turns to the new ones by itself. A new address takes a restart.`,
 	}
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.RegionFile, "region", "", "enrol the region in this `file`, which replaces DIR/region.json once the amendment is in force")
+	cmd.Flags().BoolVar(&o.Force, "force", false, "let --region replace a file with the same equipment that still awaits its amendment")
 	// --keep-keys lets a change of equipment wait for its first interval, which a change of keys may not. It is off
 	// because new keys cost nothing otherwise. There is no gain to measure. See journal/decisions/scheduled-amendments.md.
 	cmd.Flags().BoolVar(&o.KeepKeys, "keep-keys", false, "make no new keys, for an amendment with a --first-interval")

@@ -71,7 +71,7 @@ func (r *readingFlags) client(p *pool.Pool) (*client.Client, error) {
 func (r *readingFlags) clientConfig(compress bool) (client.Config, error) {
 	config := client.Config{URLs: r.urls, Tokens: map[string]string{}}
 	if r.tokenFile != "" {
-		text, err := os.ReadFile(r.tokenFile)
+		text, err := folder.ReadPrivate(r.tokenFile)
 		if err != nil {
 			return config, err
 		}

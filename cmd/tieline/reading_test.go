@@ -111,3 +111,13 @@ func TestReadingScripts(t *testing.T) {
 		return err
 	}})
 }
+
+func TestAFileOfTokensThatOthersCanReadIsRefused(t *testing.T) {
+	flags := readingFlags{tokenFile: t.TempDir() + "/tokens"}
+	if os.WriteFile(flags.tokenFile, []byte("a-token"), 0o600) != nil || os.Chmod(flags.tokenFile, 0o644) != nil {
+		t.Fatal("the file cannot be made")
+	}
+	if _, err := flags.clientConfig(false); err == nil {
+		t.Error("it is taken")
+	}
+}

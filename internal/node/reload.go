@@ -22,22 +22,31 @@ type secrets struct {
 
 // A tokenList has a party's tokens, and what they are read from.
 type tokenList struct {
-	tokens *rights.Tokens
-	party  *folder.Party
-	pool   func() *pool.Pool
+	tokens  *rights.Tokens
+	party   *folder.Party
+	pool    func() *pool.Pool
+	replace replacer
 }
+
+// A replacer has some tokens follow a party's lists.
+type replacer func(*rights.Tokens, rights.Grants)
 
 // loadTokens returns a party's tokens, which reload keeps up to date.
 func (s *secrets) loadTokens(p *folder.Party, in func() *pool.Pool) (*rights.Tokens, error) {
+	return s.loadTokensWith(p, in, (*rights.Tokens).Replace)
+}
+
+func (s *secrets) loadTokensWith(p *folder.Party, in func() *pool.Pool, replace replacer) (*rights.Tokens, error) {
 	grants, err := p.Grants()
 	if err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tokens := rights.NewTokens(grants)
+	tokens := rights.NewTokens(nil)
+	replace(tokens, grants)
 	tokens.Insist(p.InsistsOnTokens(in()))
-	s.lists = append(s.lists, tokenList{tokens, p, in})
+	s.lists = append(s.lists, tokenList{tokens, p, in, replace})
 	return tokens, nil
 }
 
@@ -89,9 +98,9 @@ func (s *secrets) reload() error {
 		}
 		s.certificate.Store(certificate)
 	}
-	for tokens, grants := range read {
-		tokens.Replace(grants)
-		tokens.Insist(insists[tokens])
+	for _, l := range s.lists {
+		l.replace(l.tokens, read[l.tokens])
+		l.tokens.Insist(insists[l.tokens])
 	}
 	return nil
 }

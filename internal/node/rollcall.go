@@ -31,8 +31,11 @@ type rollCall struct {
 	failures map[int]error // the last at each replica that has not been asked
 }
 
+// A rollRule is agent.RollCall's Verdict or Glance.
+type rollRule func(*agent.RollCall, time.Duration) (over bool, err error)
+
 // callRoll returns nil if no copy of a party's agent answers through any replica.
-func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool) error {
+func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool, rule rollRule) error {
 	var nonce pool.Hash
 	rand.Read(nonce[:])
 	c := &rollCall{party: party, pool: p, began: time.Now(), failures: map[int]error{}}
@@ -45,17 +48,17 @@ func callRoll(ctx context.Context, party *folder.Party, p *pool.Pool) error {
 		visits.Go(func() { c.visit(ctx, m) })
 	}
 	for sleep.For(ctx, replicaTick) {
-		if over, err := c.verdict(); over {
+		if over, err := c.verdict(rule); over {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (c *rollCall) verdict() (over bool, err error) {
+func (c *rollCall) verdict(rule rollRule) (over bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	over, err = c.call.Verdict(time.Since(c.began))
+	over, err = rule(c.call, time.Since(c.began))
 	if err != nil && !errors.Is(err, agent.ErrRunning) {
 		for _, m := range c.pool.Current().Replicas {
 			err = errors.Join(err, c.failures[m.Party.ID])

@@ -29,7 +29,7 @@ func TakeOver(ctx context.Context, party *folder.Party, move Move, console Conso
 	if err != nil {
 		return nil, err
 	}
-	if err := callRoll(ctx, party, pools[0]); errors.Is(err, agent.ErrRunning) {
+	if err := callRoll(ctx, party, pools[0], (*agent.RollCall).Verdict); errors.Is(err, agent.ErrRunning) {
 		return nil, fmt.Errorf("%w; stop it, and try again", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w\nif the pool has been amended since, bring %s up to date with 'tieline pool confirm'", err, party.Dir)
@@ -41,7 +41,7 @@ func TakeOver(ctx context.Context, party *folder.Party, move Move, console Conso
 // AwaitReady returns once every agent can take part in an interval, or the process has stopped.
 func (as *Agents) AwaitReady() (ready bool) {
 	for _, n := range as.nodes {
-		for !n.state().Ready() {
+		for !n.state().Ready() || as.move != nil && n.inputs.Writing() { // the vault must have the new term
 			if !sleep.For(as.ctx, replicaTick) {
 				return false
 			}
@@ -63,12 +63,30 @@ func (as *Agents) runAgent(n *agentNode) {
 	}
 }
 
+// liveOnes leaves out any standby among several folders, so that it does not keep the other regions from starting.
+func liveOnes(parties []*folder.Party, log *slog.Logger) (live []*folder.Party, err error) {
+	for _, party := range parties {
+		if standby := party.CheckLive(); standby != nil {
+			err = errors.Join(err, standby)
+		} else {
+			live = append(live, party)
+		}
+	}
+	if err != nil && live != nil {
+		log.Error("the other agents start without a folder", "detail", err.Error())
+		return live, nil
+	}
+	return live, err
+}
+
 // A site is where one copy of an agent stands. It belongs to the loop.
 type site struct {
 	vault.Copy
 	Move
 	began      time.Time
 	superseded bool
+	outranked  bool   // the vault's setup has a later term
+	place      []byte // see placeKey
 }
 
 // openSite finds out which copy the folder is. move is nil unless it is to take over.
@@ -84,7 +102,7 @@ func (n *agentNode) openSite(move *Move) error {
 // keepSite stores what a step has made of the copy, before anything of that step leaves.
 func (n *agentNode) keepSite(s agent.Status) error {
 	switch patience := limits.PatienceOf(n.pool.Load().Current().Settings); {
-	case s.Superseded:
+	case s.Superseded, n.site.outranked:
 		n.site.superseded = true
 		n.alarm("superseded", ErrSuperseded.Error())
 		return n.party.SaveSite(folder.Site{Standby: true})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -68,6 +69,18 @@ func (p *Party) InsistsOnTokens(in *pool.Pool) bool {
 func isReachedFromAfar(replica *pool.Member) bool {
 	api, err := url.Parse(replica.API)
 	return err != nil || !rights.IsLoopback(api.Host) || !rights.IsLoopback(replica.Address)
+}
+
+// ReadPrivate reads a file of tokens, unless other users can too.
+func ReadPrivate(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if filepath.Dir(path) == os.Getenv(credentialsVariable) { // see readCredentials
+		return data, nil
+	}
+	return data, checkPrivate(path)
 }
 
 // Reread returns the party with its config and its token file as they now are on disk, and no keys.

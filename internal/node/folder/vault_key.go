@@ -1,7 +1,9 @@
 package folder
 
 import (
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 	"os"
 	"strings"
 
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/vault"
 )
 
@@ -34,6 +37,28 @@ func (p *Party) VaultKey() (key vault.Key, err error) {
 
 // MakeVaultKey gives an agent's folder a vault key, unless it has one. It is only for a vault that is empty.
 func (p *Party) MakeVaultKey() error {
+	var key vault.Key
+	rand.Read(key[:])
+	return p.offerVaultKey(key)
+}
+
+// DeriveVaultKey is MakeVaultKey for a folder from before there were vaults, which cannot know whether a copy of it
+// has begun one. Every copy gets the same key, from the secret that the last roster of those days lists.
+func (p *Party) DeriveVaultKey(switched *pool.Pool) error {
+	for version := switched.Newest().Version; version >= 1; version-- {
+		r, _ := switched.Version(version)
+		if secret := p.Keys.For(r, p.Config.Party); r.IsPast() && secret != nil {
+			key, err := hkdf.Key(sha256.New, secret.Seed[:], r.Hash[:], "tieline/4/first-vault-key", len(vault.Key{}))
+			if err != nil {
+				return err
+			}
+			return p.offerVaultKey(vault.Key(key))
+		}
+	}
+	return p.MakeVaultKey() // no copy with these keys was ever a member
+}
+
+func (p *Party) offerVaultKey(key vault.Key) error {
 	path := p.Path(VaultKeyFile)
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -41,7 +66,5 @@ func (p *Party) MakeVaultKey() error {
 	if err := p.SaveGeneration(0); err != nil { // so that even the first backup says how old it is
 		return err
 	}
-	var key vault.Key
-	rand.Read(key[:])
 	return writeFile(path, []byte(hex.EncodeToString(key[:])+"\n"), private)
 }

@@ -20,6 +20,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 // CheckCurrent fails, and says what to run, unless a party may start with this pool.json and this store.
@@ -80,6 +81,10 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 			return nil, fmt.Errorf("nothing has been changed: %w", err)
 		}
 		changes = changesTo(store.All(), switched)
+		if party.Config.Party.IsReplica() && endsAtTheSwitch(switched, data, store.All()) {
+			at := slices.IndexFunc(switched.Amendments, (*pool.Amendment).ClosesLedger)
+			vault.MarkBegun(changes.Store, switched.Amendments[at].Version)
+		}
 		if party.Config.Party.IsReplica() {
 			keepLegacies(&changes, store.All(), lastParts(data))
 		} else {
@@ -99,10 +104,11 @@ func convert(party *folder.Party, switched *pool.Pool, data disk.FS) (notes []st
 		return notes, err
 	}
 	if !party.Config.Party.IsReplica() {
-		if err := party.MakeVaultKey(); err != nil {
+		if err := party.DeriveVaultKey(switched); err != nil {
 			return nil, err
 		}
-		notes = append(notes, fmt.Sprintf("Back up %s now: without it the region's inputs cannot be read.",
+		notes = append(notes, fmt.Sprintf("Back up %s now: without it the region's inputs cannot be read. "+
+			"If you already keep one that differs, put that here instead.",
 			party.Path(folder.VaultKeyFile)))
 	}
 	return notes, store.Write(disk.Changes(changes.Store))
@@ -135,4 +141,11 @@ func checkHeld(party *folder.Party, switched *pool.Pool, data disk.FS, stored ma
 			"move %s aside and run this again, and the replica will fetch the history", latest.Last(), party.DataDir())
 	}
 	return nil // see changesTo
+}
+
+// endsAtTheSwitch reports whether a replica's disk is the one on which it stopped for the switch. The vaults begin there,
+// so it has none to fetch. Any other may be a backup of a replica that has stored some since.
+func endsAtTheSwitch(switched *pool.Pool, data disk.FS, stored map[string][]byte) bool {
+	l, err := ledger.OpenReadOnly(data)
+	return err == nil && stored["founded"] != nil && l.Last() >= switched.Closing().Closes
 }

@@ -301,3 +301,28 @@ func TestAnUpgradedRegionWatchesTheLinesThatANewOneWould(t *testing.T) {
 	party.Region = r
 	must(0, CheckWatched(party, p.Pool))
 }
+
+func TestEveryCopyOfAFolderIsUpgradedToTheSameVaultKey(t *testing.T) {
+	p := oldPool()
+	first, second := agentOf(t, p, oldStore(p.Latest(), nil)), agentOf(t, p, oldStore(p.Latest(), nil))
+	p.Upgrade()
+	must(Folder(first, p.Pool))
+	must(Folder(second, p.Pool))
+	if must(first.VaultKey()) != must(second.VaultKey()) {
+		t.Error("the second key could not read the first one's vault")
+	}
+}
+
+func TestOnlyAReplicaThatStoppedForTheSwitchHasNoVaultsToFetch(t *testing.T) {
+	for p, level := range map[*pooltest.Pool]bool{pooltest.New(4, 2).InFormat(2): true, oldPool(): false} {
+		party := agentOf(t, p, map[string][]byte{"founded": {1}})
+		party.Config.Party, party.Region = pool.Replica(1), nil
+		p.Upgrade()
+		must(Folder(party, p.Pool))
+		data := must(disk.Open(party.DataDir()))
+		if marked := must(disk.OpenStore(data)).All()["vault/caught-up"] != nil; marked != level {
+			t.Errorf("level: %v, but marked: %v", level, marked)
+		}
+		data.Close()
+	}
+}

@@ -75,6 +75,12 @@ func (c *RollCall) Verdict(now time.Duration) (over bool, err error) {
 	return false, nil
 }
 
+// Glance is Verdict for a plain start, which goes on as soon as a majority have no link to another copy.
+func (c *RollCall) Glance(now time.Duration) (over bool, err error) {
+	over, err = c.Verdict(now)
+	return over || len(c.unlinked) >= c.pool.Current().Majority(), err
+}
+
 // onRollCall answers each replica only so often. An honest one repeats the call.
 func (a *Agent) onRollCall(from int, m *message.RollCall) {
 	if a.line.replicas[from].rollCall.Due(a.clock.Running, limits.Heartbeat/2) {

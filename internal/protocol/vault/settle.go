@@ -54,7 +54,12 @@ const (
 func inventoryKey(replica int) string { return fmt.Sprint("vault/inventory/", replica) }
 
 // MarkFounded is for the store of a replica whose pool is new, and so has nothing to be refilled with.
-func MarkFounded(stored map[string][]byte) { stored[caughtUpKey] = wire.Encode(&Marks{Version: 1}) }
+func MarkFounded(stored map[string][]byte) { MarkBegun(stored, 1) }
+
+// MarkBegun is MarkFounded for a pool whose vaults begin with some version of its roster.
+func MarkBegun(stored map[string][]byte, version int) {
+	stored[caughtUpKey] = wire.Encode(&Marks{Version: version})
+}
 
 // MarkRestored is for a replica's store that comes from a backup.
 func MarkRestored(stored map[string][]byte) { delete(stored, caughtUpKey) }
