@@ -11,6 +11,7 @@ func TestALullTakesAQuorumThatHasSinceSignedNoRound(t *testing.T) {
 	for name, spoil := range map[string]func(*message.AgentStatus){
 		"":                          func(*message.AgentStatus) {},
 		"has signed a round":        func(s *message.AgentStatus) { s.Signed = 1 },
+		"has lost its disk":         func(s *message.AgentStatus) { s.Challenge = 2 },
 		"is in the next interval":   func(s *message.AgentStatus) { s.Committed++ },
 		"spoke before the question": func(s *message.AgentStatus) { s.Echo-- },
 		"echoes an earlier start":   func(s *message.AgentStatus) { s.Echo += 1 << 40 },
