@@ -13,6 +13,8 @@ type Vault struct {
 	Writes [][]vault.Change
 	// Lacks is how many of the oldest the agent's disk lacks.
 	Lacks int
+	// Reads counts the writes that Since has yielded.
+	Reads int
 	// Earlier is a chain that only the agent's disk has, or nil.
 	Earlier *Vault
 
@@ -84,6 +86,7 @@ func (v *Vault) Since(isLate func(vault.Write) (late, known bool)) iter.Seq2[vau
 			if v.Lacks > 0 && w.Before == v.refOf(v.Lacks) && !yield(vault.Write{}, vault.Gap{Entry: w.Before}) {
 				return
 			}
+			v.Reads++
 			if !yield(w, nil) {
 				return
 			}

@@ -154,6 +154,15 @@ func withLongHistory(t *testing.T) *fixture {
 	return f
 }
 
+func TestAnOldIntervalIsFoundWithoutReadingAllThatCameAfter(t *testing.T) {
+	f := withLongHistory(t)
+	f.Vault.Reads = 0
+	const untilPruned = 14 // any write up to the one that prunes the interval may hold its bid
+	if read, err := f.Read(3); err != nil || read.InForce.Loads[0].MW != 3 || f.Vault.Reads > untilPruned {
+		t.Errorf("%d writes were read for %+v (%v)", f.Vault.Reads, read, err)
+	}
+}
+
 func TestAnIntervalThatTheDiskLacksIsNotAnsweredWithTheBaseCase(t *testing.T) {
 	f := withLongHistory(t)
 	f.Data, f.Vault.Lacks = disktest.New(), 50

@@ -135,6 +135,12 @@ func TestAnEditOfTheRegionsFileDoesNotHideAnOldVault(t *testing.T) {
 
 // A long file is still on its way to the replicas when it is bid, and when the agent is killed.
 func TestAVaultThatLacksOnlyWhatWasNeverConfirmedKeepsNoRegionOut(t *testing.T) {
+	t.Run("format 3", func(t *testing.T) { loseWhatWasNeverConfirmed(t, 3, nil) })
+	// The saved bid itself shows how much had been confirmed, so a lost disk costs only the file.
+	t.Run("format 4", func(t *testing.T) { loseWhatWasNeverConfirmed(t, 4, []float64{11, 20}) })
+}
+
+func loseWhatWasNeverConfirmed(t *testing.T, format int, withoutDiskMW []float64) {
 	for name, c := range map[string]struct {
 		then   func(*fixture)
 		wantMW []float64
@@ -142,10 +148,10 @@ func TestAVaultThatLacksOnlyWhatWasNeverConfirmedKeepsNoRegionOut(t *testing.T) 
 		"nothing else happens":     {func(*fixture) {}, []float64{11, 22}},
 		"the file was confirmed":   {func(f *fixture) { f.Confirm(math.MaxUint64) }, nil},
 		"the vault has lost more":  {func(f *fixture) { f.Vault = new(Vault) }, nil},
-		"the agent's disk is lost": {func(f *fixture) { f.loseFolder(3) }, nil},
+		"the agent's disk is lost": {func(f *fixture) { f.loseFolder(format) }, withoutDiskMW},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newCounted(t, 3)
+			f := newCounted(t, format)
 			f.Expect(f.Put(1, 0, Load(1, 11)), nil)
 			f.Flush()
 			_, last := f.Unwritten()

@@ -132,6 +132,7 @@ func TestFilesPastALimitAreRefusedBriefly(t *testing.T) {
 		"at most 131072 intervals": string(many),
 		"exceed 16 MiB":            strings.Repeat("\n", inputs.MaxBytes),
 		"no bus is called":         "1," + strings.Repeat("x", 1<<15) + ",1\n",
+		"longer than 64 KiB":       "1," + strings.Repeat("x", 1<<20) + ",1\n",
 		"loads.csv:2":              "1,1," + strings.Repeat("9", 2<<20) + "\n",
 	} {
 		if got := fmt.Sprint(f.WriteLoads(rows)); !strings.Contains(got, want) || len(got) > 400 {
