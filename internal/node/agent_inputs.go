@@ -63,7 +63,7 @@ func (n *agentNode) loadInputs(p *pool.Pool, open func(dir string) (disk.FS, err
 	if err != nil {
 		return err
 	}
-	files := spool.Config{Dir: party.InputsDir(), Kept: kept, Pool: p.Fingerprint(), WithoutEnd: config.FilesWithoutEnd}
+	files := spool.Config{Dir: party.InputsDir(), Kept: kept, Pool: p.Fingerprint()}
 	n.spool, err = spool.Open(files, n.inputs)
 	if !vault.HasLegacy(p, n.self.ID) { // a standby may still have an upgrade's plans when the vault is begun anew
 		n.inputs.Sow(nil)

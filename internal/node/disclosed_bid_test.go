@@ -32,15 +32,13 @@ func TestAnAgentThatDiesAsItDisclosesIsCoveredWithTheSameData(t *testing.T) {
 	p := newPool(t, settings)
 	p.separate()
 	party := p.party(agent4)
-	party.Config.FilesWithoutEnd = true
-	check(party.SaveConfig())
 	p.startAll()
 	p.save(1)
 	p.stop(agent4)
 	p.save(2)
 
 	writeLoad := func(mw int) {
-		loads := fmt.Appendf(nil, "interval,bus,mw\n3,%d,%d\n", party.Region.Buses[0].ID, mw)
+		loads := fmt.Appendf(nil, "interval,bus,mw\n3,%d,%d\nend\n", party.Region.Buses[0].ID, mw)
 		check(os.WriteFile(filepath.Join(party.InputsDir(), "loads.csv"), loads, 0o600))
 	}
 	open := func(g *group, dir string) (disk.FS, error) {

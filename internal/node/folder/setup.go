@@ -19,8 +19,6 @@ type BidSettings struct {
 	// held at the same old loads, its generators cannot help, and a third of the feeds failing would stop the pool.
 	// Turn it on if being held is safer for this region than being moved on old inputs. See journal/decisions/stale-inputs.md.
 	WaitForInputs bool `json:"wait_for_inputs,omitempty"`
-	// FilesWithoutEnd lets an agent take files that do not close with the line "end". It cannot then tell one that is cut off from a whole one.
-	FilesWithoutEnd bool `json:"files_without_end,omitempty"`
 	// Feeds names the lists of inputs that must each be given again, should an agent lose its
 	// inputs, before it bids, besides the loads. The default is all that the region can have, but for telemetry.
 	Feeds []string `json:"feeds,omitempty"`

@@ -72,7 +72,7 @@ func TestInputsDateFromWhenTheOperatorLastSpoke(t *testing.T) {
 	f.Restart()
 	expect(21, 4)
 
-	if err := os.WriteFile(filepath.Join(f.Folder, "loads.csv"), []byte("interval,bus,mw\n22,1,12\n800,1,13\n"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(f.Folder, "loads.csv"), []byte("interval,bus,mw\n22,1,12\n800,1,13\nend\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	f.Restart()

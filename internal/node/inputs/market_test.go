@@ -10,7 +10,7 @@ import (
 
 func TestTelemetryIsNotUsedForAnIntervalThatHasNoInputs(t *testing.T) {
 	f := newFixture(t)
-	f.Expect(os.WriteFile(filepath.Join(f.Folder, "telemetry.csv"), []byte("interval,gen,mw\n1,1,40\n"), 0o600), nil)
+	f.Expect(os.WriteFile(filepath.Join(f.Folder, "telemetry.csv"), []byte("interval,gen,mw\n1,1,40\nend\n"), 0o600), nil)
 	f.Expect(f.Put(3, 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: 50}}}), nil)
 	f.Restart()
 	for n := uint64(1); n <= 4; n++ {

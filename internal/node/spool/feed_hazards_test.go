@@ -61,7 +61,7 @@ func TestFilesAreNotHeldToAnIntervalThatPassedWithoutTheRegion(t *testing.T) {
 
 func TestFilesAreReadAgainAfterAnErrorThatPasses(t *testing.T) {
 	f := newFixture(t)
-	f.Expect(os.WriteFile(filepath.Join(f.Folder, "loads.csv"), []byte("interval,bus,mw\n1,1,11\n"), 0o600), nil)
+	f.Expect(os.WriteFile(filepath.Join(f.Folder, "loads.csv"), []byte("interval,bus,mw\n1,1,11\nend\n"), 0o600), nil)
 	var limit syscall.Rlimit
 	f.Expect(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit), nil)
 	f.Expect(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}), nil)

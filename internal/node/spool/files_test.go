@@ -35,7 +35,7 @@ func TestARestartDoesNotLetInAJumpThatWasTurnedAway(t *testing.T) {
 
 func TestALinkToAFileThatHasGoneIsNotAFileThatWasRemoved(t *testing.T) {
 	f, mounted := newFixture(t), filepath.Join(t.TempDir(), "outages.csv")
-	f.Expect(os.WriteFile(mounted, []byte("interval,branch,status\n1,1,0\n"), 0o600), nil)
+	f.Expect(os.WriteFile(mounted, []byte("interval,branch,status\n1,1,0\nend\n"), 0o600), nil)
 	f.Expect(os.Symlink(mounted, filepath.Join(f.Folder, "outages.csv")), nil)
 	f.Expect(f.Poll(), nil)
 	f.Expect(os.Remove(mounted), nil)
@@ -51,7 +51,7 @@ func TestAFileThatIsReplacedIsReadWhateverItsDate(t *testing.T) {
 	path := filepath.Join(f.Folder, "loads.csv")
 	info, err := os.Stat(path)
 	f.Expect(err, nil)
-	f.Expect(os.WriteFile(path+".new", []byte("interval,bus,mw\n1,1,12\n"), 0o600), nil)
+	f.Expect(os.WriteFile(path+".new", []byte("interval,bus,mw\n1,1,12\nend\n"), 0o600), nil)
 	f.Expect(os.Chtimes(path+".new", info.ModTime(), info.ModTime()), nil)
 	f.Expect(os.Rename(path+".new", path), nil)
 	f.Expect(f.Poll(), nil)
@@ -66,7 +66,7 @@ func TestAFileThatIsOverwrittenWithItsSizeAndDateKeptIsRead(t *testing.T) {
 	info, err := os.Stat(path)
 	f.Expect(err, nil)
 	time.Sleep(20 * time.Millisecond) // the kernel's clock for files moves in steps of up to 10 ms
-	f.Expect(os.WriteFile(path, []byte("interval,bus,mw\n1,1,12\n"), 0o600), nil)
+	f.Expect(os.WriteFile(path, []byte("interval,bus,mw\n1,1,12\nend\n"), 0o600), nil)
 	f.Expect(os.Chtimes(path, info.ModTime(), info.ModTime()), nil)
 	f.Expect(f.Poll(), nil)
 	f.ExpectLoads(1, false, 12, 20)
@@ -96,7 +96,7 @@ func TestAStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
 	f.PlaceFile("loads.csv", firstHalf)
 	go func() {
 		time.Sleep(spool.PollEvery / 10)
-		_ = os.WriteFile(path, []byte(firstHalf+"2,2,91\n"), 0o600)
+		_ = os.WriteFile(path, []byte(firstHalf+"2,2,91\nend\n"), 0o600)
 		pause <- time.Since(began)
 	}()
 	f.Restart()
@@ -112,7 +112,7 @@ func TestAFirstStartTakesNoFileThatIsStillBeingWritten(t *testing.T) {
 	f.PlaceFile("loads.csv", firstHalf)
 	go func() {
 		time.Sleep(spool.PollEvery / 10)
-		_ = os.WriteFile(path, []byte(firstHalf+"1,2,90\n"), 0o600)
+		_ = os.WriteFile(path, []byte(firstHalf+"1,2,90\nend\n"), 0o600)
 		pause <- time.Since(began)
 	}()
 	f.Restart()

@@ -24,7 +24,7 @@ func TestARowOfAFileNeverPassesToAnotherBranchWithItsNumber(t *testing.T) {
 	}
 	for row, starts := range map[string]bool{"9,1,0": false, "9,Coast,0": true} {
 		f := newFixture(t)
-		f.Expect(os.WriteFile(filepath.Join(f.Folder, "outages.csv"), []byte("interval,branch,status\n"+row+"\n"), 0o600), nil)
+		f.Expect(os.WriteFile(filepath.Join(f.Folder, "outages.csv"), []byte("interval,branch,status\n"+row+"\nend\n"), 0o600), nil)
 		err := f.StartOn(withCircuits("Coast"), inputs.Rules{})
 		f.Expect(err, nil)
 		for range 2 {

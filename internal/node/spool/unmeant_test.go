@@ -18,6 +18,7 @@ func TestAFileThatHasHadItsEndLineIsNotBidWithoutIt(t *testing.T) {
 	f := newFixture(t)
 	f.Expect(f.WriteLoads("1,1,80\n1,2,90\nend\n"), nil)
 	f.Dispatch(1)
+	f.Verbatim = true
 	for range 2 {
 		if err := f.WriteLoads("2,1,81\n"); err == nil || !strings.Contains(err.Error(), "cut off") {
 			t.Fatalf("a file that was cut off at the end of a line got %v", err)
@@ -38,6 +39,7 @@ func TestAFileWithNoEndLineIsNotBidIfCutOffBetweenRows(t *testing.T) {
 	f := newFixture(t)
 	f.Expect(f.WriteLoads("1,1,80\n1,2,90\n"), nil)
 	f.Dispatch(1)
+	f.Verbatim = true
 	_ = f.WriteLoads("2,1,81\n")
 	if data, _ := f.Open(2, false); data != nil && data.Buses[1].LoadMW == 20 {
 		t.Error("the base case's 20 MW are bid in place of 90")
@@ -49,9 +51,11 @@ func TestAFileWithNoEndLineIsNotBidIfABusHasOnlyALaterRow(t *testing.T) {
 	f := newFixture(t)
 	f.Expect(f.WriteLoads("1,1,80\n1,2,90\n"), nil)
 	f.Dispatch(1)
+	f.Verbatim = true
 	if f.WriteLoads("3,1,82\n3,2,92\n2,1,81\n") == nil {
 		t.Error("the base case's 20 MW would be bid in place of 90")
 	}
+	f.Verbatim = false
 	f.Expect(f.WriteLoads("3,1,82\n3,2,92\n2,1,81\n2,2,91\n"), nil)
 	f.ExpectLoads(2, false, 81, 91)
 	f.Expect(f.WriteLoads("9,1,83\n9,2,93\n"), nil) // a feed that keeps only its newest interval may be ahead of the agent
@@ -74,6 +78,7 @@ func TestTheAdviceForAFileThatIsToSayNothingWorks(t *testing.T) {
 			t.Errorf("the operator is told: %s", advice)
 		}
 	}
+	f.Verbatim = true
 	if f.WriteLoads("") == nil {
 		t.Error("a file that is cut off after its header is taken")
 	}
@@ -90,7 +95,7 @@ func TestAFileWithItsEndLineMayPutABusBackToTheBaseCase(t *testing.T) {
 
 func TestAFileWithNoEndLineIsNotBidIfCutOffAfterEveryBusHasARow(t *testing.T) {
 	f := newFixture(t)
-	f.NeedsEnd = true
+	f.Verbatim = true
 	f.Restart()
 	if f.WriteLoads("1,1,80\n1,2,90\n") == nil {
 		t.Error("a first file with no end line is taken")
@@ -101,13 +106,13 @@ func TestAFileWithNoEndLineIsNotBidIfCutOffAfterEveryBusHasARow(t *testing.T) {
 	f.ExpectLoads(2, false, 80, 90)
 }
 
-func TestAFeedNeedsItsEndLineOnceItsOperatorAsksForIt(t *testing.T) {
+func TestAFeedNeedsItsEndLineAfterARestartToo(t *testing.T) {
 	f := newFixture(t)
 	f.Expect(f.WriteLoads("1,1,80\n1,2,90\n"), nil)
-	f.NeedsEnd = true
+	f.Verbatim = true
 	f.Restart()
 	_ = f.WriteLoads("2,1,81\n2,2,91\n")
-	f.ExpectProblem("files_without_end")
+	f.ExpectProblem("cut off")
 	f.ExpectLoads(2, false, 80, 90)
 }
 
@@ -186,8 +191,8 @@ func TestFilesThatChangeWhileTheyAreReadAreNotTaken(t *testing.T) {
 	f.Expect(syscall.Mkfifo(pipe, 0o600), nil)
 	go func() {
 		w, _ := os.OpenFile(pipe, os.O_WRONLY, 0)
-		_ = os.WriteFile(filepath.Join(f.Folder, "loads.csv"), []byte("interval,bus,mw\n1,1,80\n1,2,90\n"), 0o600)
-		_, _ = w.WriteString("interval,branch,status\n")
+		_ = os.WriteFile(filepath.Join(f.Folder, "loads.csv"), []byte("interval,bus,mw\n1,1,80\n1,2,90\nend\n"), 0o600)
+		_, _ = w.WriteString("interval,branch,status\nend\n")
 		w.Close()
 	}()
 	f.Expect(f.Poll(), nil)

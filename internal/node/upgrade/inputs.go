@@ -74,14 +74,9 @@ func stepInputs(party *folder.Party, committed uint64) (notes []string, err erro
 		notes = append(notes, "Some of its plans came back with an old disk, and may have been called off: check "+
 			"them.")
 	}
-	if lacksEnd(plans.Files) && !party.Config.FilesWithoutEnd {
-		party.Config.FilesWithoutEnd = true
-		if err := party.SaveConfig(); err != nil {
-			return nil, err
-		}
-		notes = append(notes, `Its input files do not all close with the line "end", so config.json now has `+
-			`"files_without_end". A file that is cut off could be bid: have the feed write that line, and `+
-			`take the setting out.`)
+	if lacksEnd(plans.Files) {
+		notes = append(notes, `Its input files do not all close with the line "end". Their rows stay in force, `+
+			`but no file is taken until each has that line: have the feed write it.`)
 	}
 	// Files that are beyond a bound must not get in by being judged anew, with a larger jump allowed.
 	return notes, spool.Plant(kept, plans, party.Region, spool.Trust(stored[verdictKey] == nil))

@@ -26,7 +26,7 @@ func stepOver(t *testing.T, old map[string]string, saved inputs.Saved) (a *input
 		do(must(disk.OpenStore(dir)))
 	}
 	start := func() error {
-		a.Kept, a.NeedsEnd = disktest.New(), !party.Config.FilesWithoutEnd
+		a.Kept = disktest.New()
 		use(func(s *disk.Store) { a.Expect(must(disk.OpenStore(a.Kept)).Write(disk.Changes(s.All())), nil) })
 		return a.StartOn(party.Region, a.Rules)
 	}
@@ -120,12 +120,12 @@ func TestOldInputsThatWereLostDoNotPassForWholeAfterTheStep(t *testing.T) {
 	}
 }
 
-func TestAFeedThatHadNoEndLineBeforeTheUpgradeGoesOn(t *testing.T) {
+func TestAFeedThatHadNoEndLineBeforeTheUpgradeIsToldToWriteOne(t *testing.T) {
 	old := format2Inputs()
 	old["file/loads.csv"] = "interval,bus,mw\n10,2,30\n"
 	a, notes := stepOver(t, old, inputs.Saved{Covered: 9, Dated: 9})
 	a.Expect(a.WriteLoads("10,2,30\n11,2,31\n"), nil)
-	if !strings.Contains(notes, "files_without_end") {
+	if !strings.Contains(notes, `the line "end"`) {
 		t.Errorf("the operator is told %q", notes)
 	}
 }

@@ -306,18 +306,3 @@ func curveRows(_ int, c cost) (rows [][]float64) {
 	}
 	return rows
 }
-
-// LacksLoadOf returns the lowest bus that has a load in an earlier schedule and none in s, or 0. It is no help if s has
-// one only for later. So both are also compared in the interval next, or in the first of s if that comes after.
-func (s *Schedule) LacksLoadOf(earlier *Schedule, next int) (bus int) {
-	if len(s.intervals) > 0 {
-		next = max(next, s.intervals[0])
-	}
-	for id := range earlier.loads {
-		late := through(s.loads[id], next) == 0 && through(earlier.loads[id], next) > 0
-		if (len(s.loads[id]) == 0 || late) && (bus == 0 || id < bus) {
-			bus = id
-		}
-	}
-	return bus
-}

@@ -1,0 +1,13 @@
+# Moving back bid an edit that the agent never ran on
+
+**How it showed.** A unit made 50 MW for 118, with no warning.
+
+**Found by.** A test of takeovers and restored folders.
+
+**Cause.** The first folder still had the newest generation.
+
+**Fix.** A folder that takes over forgets that it had that.
+
+**Test.** `TestATakeoverDoesNotBidAnEditThatTheAgentNeverRanOn`.
+
+**Cost.** An edit of a standby must be made after the takeover.
