@@ -24,6 +24,7 @@ No stored sample of formats 1 to 3 has changed. The 16 vectors of format 3 are i
 | `coordinator`: a capacitor in a named contingency | The flow must be guarded. The count still calls it unchecked. |
 | `sim`: gateways; `workload`: an outside's schedule | The sums are the same, with the loop flow in phase shifts. The referee takes that flow from `Region.LoopFlow`, so it is no second opinion there. |
 | `casefile`: an unlimited link; `reserves.txtar`; `upgrade`: unwatched lines | Each changed rule has a test of its own. |
+| `spool`, `inputs`, `node`, `upgrade`: the line `end` | Every file needs it, so the fixture adds it. The tests of files that are cut off turn that off. |
 | `sim`: a forced link; `console`: a price's parts; `transport`; `document`; two marks of open bugs that are gone | Stricter. |
 
 The rest follow a renamed function or the number of the next format, or only add cases.
