@@ -119,3 +119,14 @@ func TestTakingARequestBackUncoversNoRowThatIsBeyondABound(t *testing.T) {
 	f.Expect(f.Delete(2, ""), nil)
 	f.ExpectLoads(2, true, 52, 20)
 }
+
+func TestAWrongLoadDoesNotGetInOverAForecast(t *testing.T) {
+	f := newBounded(t)
+	for n := uint64(1); n <= 12; n++ {
+		f.Expect(f.Put(n, 0, Load(1, 50+float64(n%3))), nil)
+	}
+	for n := uint64(2); n <= 12; n++ {
+		f.Dispatch(n - 1)
+		f.Expect(f.Put(n, 0, Load(1, 80)), inputs.ErrBeyondBound)
+	}
+}

@@ -65,14 +65,16 @@ func (j jump) key() string {
 // checkJumps holds some jumps to the bound that a setting gives for each interval.
 func (s *step) checkJumps(jumps []jump, setting string, boundMW float64) error {
 	jumps = slices.DeleteFunc(jumps, func(j jump) bool { return !exceeds(j.toMW-j.fromMW, boundMW) })
-	if len(jumps) == 0 || math.IsInf(s.jumps, 1) {
+	if len(jumps) == 0 || s.spoken == 0 {
 		return nil
 	}
 	earlier, failed := s.held.refusals(), jumpError{refusals: map[string]refusal{}}
 	for _, j := range jumps {
-		r, since := refusal{figure{List: j.List, ID: j.ID}, s.interval, s.jumps, j.fromMW, j.toMW}, fmt.Sprint("interval ", s.dated)
+		dated := max(s.dated, s.held.lastInputFor(j.figure, s.dated+1, s.spoken))
+		r := refusal{figure{List: j.List, ID: j.ID}, s.interval, float64(s.interval - dated), j.fromMW, j.toMW}
+		since := fmt.Sprint("interval ", dated)
 		if old, refused := earlier[j.key()]; refused && s.repeats(j, old) {
-			r.Interval, r.Jumps = old.Interval, min(old.Jumps, s.jumps)
+			r.Interval, r.Jumps = old.Interval, min(old.Jumps, r.Jumps)
 			since = fmt.Sprintf("such a figure was turned away for interval %d; if it is true, reach it in smaller "+
 				"steps, or raise the bound", old.Interval)
 			if math.Abs(old.ToMW-j.fromMW) < math.Abs(j.toMW-j.fromMW) {
@@ -98,11 +100,14 @@ func (s *step) checkJumps(jumps []jump, setting string, boundMW float64) error {
 // with no good figure in between. One that a mended feed sends is nearer to the last good one, as a rule.
 func (s *step) repeats(j jump, old refusal) bool {
 	alike := j.fromMW == old.FromMW && math.Abs(j.toMW-old.ToMW) < math.Abs(j.toMW-j.fromMW)
-	return alike && s.interval >= old.Interval && !s.held.speaksOf(j.figure, old.Interval, s.interval-1)
+	return alike && s.interval >= old.Interval && s.held.lastInputFor(j.figure, old.Interval, s.interval-1) == 0
 }
 
-// speaksOf reports whether there is an input for a figure in any of the intervals from first to last.
-func (c *contents) speaksOf(f figure, first, last int) bool {
+// lastInputFor returns the last of the intervals from first to last that has an input for a figure, or 0.
+func (c *contents) lastInputFor(f figure, first, last int) (found int) {
+	if first > last {
+		return 0
+	}
 	i, _ := listIndex(f.List)
 	for _, key := range []string{givenClaimsKey, filedClaimsKey} {
 		for n, in := range c.claimed(key) {
@@ -110,11 +115,11 @@ func (c *contents) speaksOf(f figure, first, last int) bool {
 				continue
 			}
 			if ids := lists[i].ids(&in.Inputs); slices.Contains(ids, f.ID) || f.ID == 0 && len(ids) > 0 {
-				return true
+				found = max(found, int(n))
 			}
 		}
 	}
-	return false
+	return found
 }
 
 // noteRefusals stores the jumps for which inputs have just been turned away, if any.
