@@ -106,6 +106,10 @@ func (s *Store) presumeBid() {
 func (s *Store) presumed(interval uint64) *bid {
 	b := s.bidOf(s.regionOf(&s.contents, s.notedFile()), interval)
 	s.salt(b)
+	// A vault does not say that its last change was confirmed. But that came before the opening, or it would have the bid.
+	if s.format >= countedFormat && s.markedCount().Opened < interval {
+		b.salting.Count = s.count().Made
+	}
 	return b
 }
 

@@ -151,3 +151,17 @@ func TestAnEditKeepsTheFileOfABidThatMayYetBeSaved(t *testing.T) {
 	f.Passed(2, 2)
 	f.expectOpens(2, sealed)
 }
+
+func TestAStandbyOpensTheLastBidOfARegionThatHasBecomeUndispatched(t *testing.T) {
+	f := newCounted(t, pool.NewestFormat)
+	f.Dispatch(1)
+	f.Expect(f.Put(2, 0, Load(1, 11)), nil)
+	f.confirmAll()
+	f.Seal(2)
+	sealed := f.Commitment(2)
+	f.Restore(nil)
+	f.loseFolder(pool.NewestFormat)
+	f.Passed(3, 0)
+	f.Restart()
+	f.expectOpens(2, sealed)
+}
