@@ -2,6 +2,7 @@ package inputs
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -61,40 +62,65 @@ type claim struct {
 	Standing standing    `json:"standing,omitempty"`
 	For      [2]*meaning `json:"for"`               // by subject, or nil where that is not known
 	Version  int         `json:"version,omitempty"` // of the roster that an early one was given for
+	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed
 }
+
+func (c claim) lapsingAt(st *stage) claim { return claim{Standing: lapsed, For: c.For, Since: st.from} }
 
 // after returns what a stage makes of the claim of an input for an interval.
 func (c claim) after(st *stage, t topic, interval uint64) claim {
 	if c.Standing == lapsed || st.version < c.Version {
 		return c
 	}
-	fate, of := st.fateOf(t, c.For)
+	fate, of := c.fateAt(st, t, interval)
 	switch {
 	case c.Standing == misread && (fate != stays || st.missed): // until its number is put back
 	case fate == stays:
 		return c.afterStaying(st, t, interval)
 	case c.Standing == away:
 		if st.of(of) != nil { // the number has gone to a newcomer, for which nobody could take the input to be meant
-			c.Standing = lapsed
+			return c.lapsingAt(st)
 		}
+	case c.Standing == early && fate == renumbered && interval < st.from: // it never counted, and cannot be taken back
+		return c.lapsingAt(st)
 	case fate == renumbered:
 		c.Standing = misread
 	case c.Standing == early: // its amendment was undone, and may be made again
 	case fate == gone:
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out
-		c.Standing = lapsed
+		return c.lapsingAt(st)
 	default:
 		c.Standing = misread
 	}
 	return c
 }
 
+// fateAt is stage.fateOf, but allows for something that the region does not have at present.
+func (c claim) fateAt(st *stage, t topic, interval uint64) (fate, subject) {
+	fate, of := st.fateOf(t, c.For)
+	if st.missed || c.Standing != early && c.Standing != away {
+		return fate, of
+	}
+	inTime := c.Standing == early && interval >= st.from
+	if inTime && fate == replaced && of.noun == "branch" && st.corrects(of, c.For[0]) {
+		return stays, of
+	}
+	if fate == stays && st.version != c.Version { // what was not there cannot have been renamed
+		for i, s := range t.subjects() {
+			if hasAnotherName(s.noun, c.For[i], st.of(s)) {
+				return replaced, s
+			}
+		}
+	}
+	return fate, of
+}
+
 // afterStaying is after, for a stage that has what the claim is for.
 func (c claim) afterStaying(st *stage, t topic, interval uint64) claim {
 	switch {
 	case c.Standing == away && interval < st.from && st.bringsAnew(t, c.For):
-		return claim{Standing: lapsed, For: c.For}
+		return c.lapsingAt(st)
 	case !st.missed:
 		return claim{For: st.meaningsOf(t)}
 	case c.Standing == early && st.version != c.Version: // the number may have stood for something else
@@ -132,16 +158,12 @@ func (c *course) follow(stages []*stage, held claim, t topic, interval uint64) c
 
 // newClaim is that of an input which has just been given for an interval.
 func (c *course) newClaim(t topic, interval uint64) claim {
-	has := func(st *stage) bool {
-		fate, _ := st.fateOf(t, [2]*meaning{})
-		return fate == stays
-	}
-	if c.isSteady() && has(c.stages[0]) {
+	if c.isSteady() && c.stages[0].has(t) {
 		return claim{}
 	}
 	begun := c.through(interval)
 	// Only a file's row for the past can be about something that its own interval lacks.
-	i := slices.IndexFunc(c.stages[len(begun)-1:], has)
+	i := slices.IndexFunc(c.stages[len(begun)-1:], func(st *stage) bool { return st.has(t) })
 	if i < 0 {
 		return claim{Standing: away}
 	}
@@ -154,7 +176,7 @@ func (c *course) newClaim(t topic, interval uint64) claim {
 	if !slices.ContainsFunc(begun, breaks) && !slices.ContainsFunc(t.subjects(), arrives) {
 		return claim{}
 	}
-	return claim{early, its.meaningsOf(t), its.version}
+	return claim{Standing: early, For: its.meaningsOf(t), Version: its.version}
 }
 
 // claims are those that the vault lists, for the requests or for the files.
@@ -211,26 +233,44 @@ func (c *contents) claimed(key string) map[uint64]packed {
 	return all
 }
 
-// reclaim asks for the claim of each of the inputs under a key, given the one that it had, and notes them.
-func (c *contents) reclaim(key string, claimOf func(e entry, held claim) claim) {
-	held, inputs := c.claims(key), c.claimed(key)
-	var spans []*span
-	open := map[topic]*span{}
-	for _, n := range slices.Sorted(maps.Keys(inputs)) {
-		in := inputs[n].Inputs
-		for i, l := range lists {
-			for at, ids := range l.topics(&in) {
-				t := topic{i, ids}
-				switch is := claimOf(entry{t, n, &in, at}, held.of(t, n)); {
-				case is.Standing == counts:
-					delete(open, t)
-				case open[t] != nil && (open[t].claim == is || reflect.DeepEqual(open[t].claim, is)):
-					open[t].Last = n
-				default:
-					open[t] = &span{t, n, n, is}
-					spans = append(spans, open[t])
+// entries goes through the inputs whose claims are under a key, by interval.
+func (c *contents) entries(key string) iter.Seq[entry] {
+	inputs := c.claimed(key)
+	return func(yield func(entry) bool) {
+		for _, n := range slices.Sorted(maps.Keys(inputs)) {
+			for _, e := range entriesOf(n, inputs[n].Inputs) {
+				if !yield(e) {
+					return
 				}
 			}
+		}
+	}
+}
+
+func entriesOf(interval uint64, in grid.Inputs) (all []entry) {
+	for i, l := range lists {
+		for at, ids := range l.topics(&in) {
+			all = append(all, entry{topic{i, ids}, interval, &in, at})
+		}
+	}
+	return all
+}
+
+// reclaim asks for the claim of each of the inputs under a key, given the one that it had, and notes them.
+func (c *contents) reclaim(key string, claimOf func(e entry, held claim) claim) {
+	held := c.claims(key)
+	var spans []*span
+	open := map[topic]*span{}
+	for e := range c.entries(key) {
+		t, n := e.topic, e.interval
+		switch is := claimOf(e, held.of(t, n)); {
+		case is.Standing == counts:
+			delete(open, t)
+		case open[t] != nil && (open[t].claim == is || reflect.DeepEqual(open[t].claim, is)):
+			open[t].Last = n
+		default:
+			open[t] = &span{t, n, n, is}
+			spans = append(spans, open[t])
 		}
 	}
 	slices.SortStableFunc(spans, func(a, b *span) int { return cmp.Or(a.List-b.List, slices.Compare(a.IDs[:], b.IDs[:])) })

@@ -21,6 +21,7 @@ type course struct {
 // A stage is one roster in a course.
 type stage struct {
 	numbering
+	before  numbering // the last that had meanings
 	version int
 	from    uint64 // its first interval, or the next one if it came into force at once
 	coming  bool
@@ -103,7 +104,7 @@ func (r *EarlierRoster) numbering(was numbering) numbering {
 // courseFrom lays out the outlook, after a numbering and the rosters that have been missed since that.
 func (s *Store) courseFrom(noted numbering, missed []EarlierRoster) *course {
 	c := &course{noted: noted, changing: map[subject]bool{}}
-	last := noted
+	last, lastKnown := noted, noted
 	add := func(st *stage) {
 		ids := func(n numbering, noun string) []int { return slices.Sorted(maps.Keys(n[noun])) }
 		st.from = cmp.Or(st.from, s.past()+1)
@@ -112,6 +113,10 @@ func (s *Store) courseFrom(noted numbering, missed []EarlierRoster) *course {
 		c.noteChanges(noted, st.numbering)
 		c.noteChanges(st.numbering, noted)
 		c.stages, last = append(c.stages, st), st.numbering
+		st.before = lastKnown
+		if !st.missed {
+			lastKnown = st.numbering
+		}
 	}
 	for _, r := range missed {
 		if !r.MayBeUndone { // no input is set aside on a guess
@@ -154,14 +159,47 @@ func (c *course) through(interval uint64) []*stage {
 func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
 	for i, s := range t.subjects() {
 		f := st.numbering.fateOf(s, was[i])
-		if st.missed && st.of(s) != nil {
+		switch {
+		case st.missed && st.of(s) != nil:
 			f = stays
+		case f == stays && was[i] != nil && st.hasMovedUp(s, was[i]):
+			f = replaced
 		}
 		if f > worst {
 			worst, of = f, s
 		}
 	}
 	return worst, of
+}
+
+// has reports whether a topic's numbers are in use.
+func (st *stage) has(t topic) bool {
+	fate, _ := st.fateOf(t, [2]*meaning{})
+	return fate == stays
+}
+
+// hasMovedUp reports whether what looks like a new name or shape for something was there before, under another number.
+func (st *stage) hasMovedUp(s subject, was *meaning) bool {
+	is := st.of(s)
+	if is.Name == "" && s.noun != "product" || is.isCalledAs(was) {
+		return false
+	}
+	for id, old := range st.before[s.noun] {
+		if id != s.id && is.isCalledAs(old) && !is.isCalledAs(st.numbering[s.noun][id]) {
+			return true
+		}
+	}
+	return false
+}
+
+// corrects reports whether a branch is one that was announced with another bus at one end. Neither has a name to go by.
+// If some branch does have the ends that were announced, the rows of the case may only have moved.
+func (st *stage) corrects(s subject, announced *meaning) bool {
+	is := st.of(s)
+	if is.Name != "" || announced.Name != "" || !is.touches(announced) {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Collect(maps.Values(st.numbering[s.noun])), announced.isCalledAs)
 }
 
 // bringsAnew reports whether a topic that returns with a stage has had a life elsewhere, of which old inputs know

@@ -159,8 +159,24 @@ func isSame(noun string, was, is *meaning) bool {
 	case was.Name == is.Name && (was.Name != "" || noun == "product"):
 		return true
 	case noun == "interface", noun == "zone": // they may be redrawn, and may have nothing in them
-		shared := slices.ContainsFunc(was.At, func(id int) bool { return slices.Contains(is.At, id) })
-		return shared || len(was.At) == 0 || len(is.At) == 0
+		return is.touches(was) || len(was.At) == 0 || len(is.At) == 0
 	}
 	return slices.Equal(was.At, is.At)
+}
+
+func (m *meaning) touches(other *meaning) bool {
+	return slices.ContainsFunc(m.At, func(id int) bool { return slices.Contains(other.At, id) })
+}
+
+// isCalledAs reports whether two things have the same name or, for want of one, the same place.
+func (m *meaning) isCalledAs(other *meaning) bool {
+	return other != nil && m.Kind == other.Kind && m.Name == other.Name && (m.Name != "" || slices.Equal(m.At, other.At))
+}
+
+// hasAnotherName reports whether people have named two things, and differently.
+func hasAnotherName(noun string, was, is *meaning) bool {
+	if was == nil || is == nil || !slices.Contains([]string{"generator", "branch", "product"}, noun) {
+		return false
+	}
+	return was.Name != "" && is.Name != "" && was.Name != is.Name
 }

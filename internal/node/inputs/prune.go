@@ -37,15 +37,24 @@ func (c *contents) dropSpent(by uint64) {
 		dropOverruled(c.given, by)
 		return
 	}
-	// An input for something that has yet to come overrules no other with its number, and none overrules it.
-	held, waiting := c.claims(givenClaimsKey), map[uint64]given{}
-	for n, g := range c.given {
-		having := func(wanted ...standing) given {
-			return newGiven(sift(g.Inputs, func(t topic) bool { return slices.Contains(wanted, held.of(t, n).Standing) }), g.Aside)
+	// An input that is early or has lapsed overrules no other with its number, and none overrules it.
+	held, waiting, named := c.claims(givenClaimsKey), map[uint64]given{}, map[topic]bool{}
+	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {
+		if n > by {
+			continue
 		}
-		if n <= by {
-			c.given[n], waiting[n] = having(counts, away), having(early)
+		mayCount := func(t topic) bool { return slices.Contains([]standing{counts, away}, held.of(t, n).Standing) }
+		staysApart := func(t topic) bool {
+			is := held.of(t, n)
+			// One is kept for the warning. A load needs none: the model has taken its place, or the region awaits it.
+			if is.Standing == lapsed && is.isNews(n, by) && lists[t.List].name != "loads" && !named[t] {
+				named[t] = true
+				return true
+			}
+			return is.Standing == early
 		}
+		g := c.given[n]
+		c.given[n], waiting[n] = newGiven(sift(g.Inputs, mayCount), g.Aside), newGiven(sift(g.Inputs, staysApart), g.Aside)
 	}
 	dropOverruled(c.given, by)
 	for n, g := range waiting {

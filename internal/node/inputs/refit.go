@@ -75,7 +75,7 @@ func (c *contents) advance(along *course, key string) (err error) {
 		_, of := present.fateOf(e.topic, is.For)
 		switch source := c.sources[name]; {
 		case key == givenClaimsKey && of.noun == "bus" && givesWay(e.in.Loads[e.at], is.For[0], present):
-			is.Standing = lapsed
+			is = is.lapsingAt(present)
 		case key == filedClaimsKey && source.names(of):
 			source.Unread = true
 			c.sources = with(c.sources, name, source)

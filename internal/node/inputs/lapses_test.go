@@ -1,0 +1,143 @@
+package inputs_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
+)
+
+func namedUnit(id, bus int, name string) func(*grid.Region) {
+	return func(r *grid.Region) {
+		r.Gens = append(r.Gens, grid.Gen{ID: id, Bus: bus, InService: true, MaxMW: 20, C1: 200})
+		r.Names.Gens = append(r.Names.Gens, grid.Name{ID: id, Name: name})
+	}
+}
+
+func limitOf(gen int, mw float64) grid.Inputs {
+	return grid.Inputs{Offers: []grid.Offer{{Gen: gen, Limits: &grid.Limits{MaxMW: mw}}}}
+}
+
+// withLine8 has four buses in a row, and perhaps a line with no name across them.
+func withLine8(ends ...int) *grid.Region {
+	r := TwoBuses()
+	for bus := 3; bus <= 4; bus++ {
+		r.Buses = append(r.Buses, grid.Bus{ID: bus})
+		r.Lines = append(r.Lines, grid.Branch{ID: bus, From: bus - 1, To: bus, InService: true, MWPerRad: 100})
+	}
+	if ends != nil {
+		r.Lines = append(r.Lines, grid.Branch{ID: 8, From: ends[0], To: ends[1], InService: true, MWPerRad: 100})
+	}
+	return r
+}
+
+var line8Out = grid.Inputs{Outages: []grid.Outage{{Branch: 8}}}
+
+func TestAnOutageHoldsThoughAnEndOfItsLineIsPutRightOrNotMoved(t *testing.T) {
+	for _, first := range []*grid.Region{withLine8(), withLine8(1, 4)} {
+		a := newAmended(t, first)
+		a.enrol(3, withLine8(1, 3))
+		a.Expect(a.Put(3, 0, line8Out), nil)
+		a.Expect(a.WriteFile("ratings.csv", "interval,branch,rate_a\n3,8,11\n"), nil)
+		a.enrol(0, first)
+		a.enrol(3, withLine8(1, 4))
+		a.expectWarning("")
+		a.runTo(3)
+		a.expectBid(`"outages":[{"branch":8`, `"rate_a":11`)
+	}
+}
+
+func TestAnOutageForALineThatWasCalledOffOpensNoOtherAndIsNamed(t *testing.T) {
+	for from, other := range map[uint64]*grid.Region{3: withLine8(2, 4), 9: withLine8(1, 4)} {
+		a := newAmended(t, withLine8())
+		a.enrol(3, withLine8(1, 3))
+		a.Expect(a.Put(3, 0, line8Out), nil)
+		a.enrol(0, withLine8())
+		a.enrol(from, other)
+		a.expectWarning("the outages of interval 3 for branch 8")
+		a.runTo(20)
+		a.expectBid(`!"branch":8`)
+		a.expectWarning("the outages of interval 3 for branch 8")
+		a.Expect(a.Put(21, 0, line8Out), nil)
+		a.expectWarning("")
+	}
+}
+
+func TestAPastOfferThatNeverCountedKeepsNoRegionOut(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	a.enrol(2, changed(namedUnit(6, 1, "Wind")))
+	a.Expect(a.Put(2, 0, limitOf(6, 300)), nil)
+	a.enrol(0, TwoBuses())
+	a.enrol(4, changed(namedUnit(6, 2, "Diesel")))
+	a.enrol(6, changed(namedUnit(6, 2, "Diesel"), namedUnit(7, 1, "Wind")))
+	a.Expect(a.Put(6, 0, limitOf(7, 250)), nil)
+	a.runTo(6)
+	a.expectBid(`!"gen":6`, `"pmax":250`)
+	a.expectWarning("the offers of interval 2 for generator 6")
+}
+
+func TestAUnitThatWasNotThereHasNotBeenRenamed(t *testing.T) {
+	for _, undone := range []uint64{1, 3} {
+		a := newAmended(t, TwoBuses())
+		a.enrol(2, changed(namedUnit(6, 1, "Wind")))
+		a.Expect(a.Put(2, 0, limitOf(6, 300)), nil)
+		a.runTo(undone)
+		a.enrol(0, TwoBuses())
+		a.enrol(5, changed(namedUnit(6, 1, "Diesel")))
+		a.expectWarning("the offers of interval 2 for generator 6")
+		a.runTo(5)
+		a.expectBid(`!"gen":6`)
+	}
+}
+
+func obligation(zone, product int, mw float64) grid.Inputs {
+	o := grid.ObligationSetting{Region: 7}
+	o.Zone, o.Product, o.MW = zone, product, mw
+	return grid.Inputs{Obligations: []grid.ObligationSetting{o}}
+}
+
+func upward(name string, minutes float64) grid.Product {
+	return grid.Product{Name: name, Direction: "up", Minutes: minutes}
+}
+
+func TestWhatMovesIntoADroppedProductsOrZonesPlaceDoesNotTakeItsInputs(t *testing.T) {
+	for _, was := range []grid.ReserveRules{
+		{Products: []grid.Product{upward("spinning", 10), upward("standing", 10)}},
+		{Products: []grid.Product{upward("", 10), upward("", 30)}},
+		{Products: []grid.Product{upward("", 10)}, Zones: [][]int{{1, 2, 3}, {3}}},
+	} {
+		a := newAmended(t, TwoBuses())
+		amend := func(rules grid.ReserveRules) {
+			a.enrolUnseen(0, TwoBuses())
+			a.rosters[len(a.rosters)-1].Reserves = rules
+			a.follow()
+		}
+		zone := min(len(was.Zones), 1)
+		amend(was)
+		a.Expect(a.Put(1, 0, obligation(zone, 1, 180)), nil)
+		a.expectBid(`"mw":180`)
+		amend(grid.ReserveRules{Products: was.Products[1-zone:], Zones: was.Zones[zone:]})
+		a.expectBid(`!"mw":180`)
+		a.expectWarning("the obligations of interval 1")
+	}
+}
+
+func TestALapseIsForetoldAndIsNamedUntilItIsMendedOrLongPast(t *testing.T) {
+	for _, mended := range []bool{true, false} {
+		a := newAmended(t, TwoBuses(), upward("spin 10", 10))
+		a.Expect(a.Put(1, 0, obligation(0, 1, 180)), nil)
+		a.enrol(9, TwoBuses(), upward("spin 15", 15))
+		a.expectWarning("will not count from interval 9")
+		a.runTo(20)
+		a.Restart()
+		a.expectBid(`!"mw":180`)
+		a.expectWarning("the obligations of interval 1")
+		if mended {
+			a.Expect(a.Put(21, 0, obligation(0, 1, 170)), nil)
+		} else {
+			a.Dispatch(3000)
+		}
+		a.expectWarning("")
+	}
+}
