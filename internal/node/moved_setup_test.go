@@ -28,11 +28,28 @@ func TestATakeoverDoesNotBidAnEditThatTheAgentNeverRanOn(t *testing.T) {
 	p := newEditedPool(t)
 	p.startAll()
 	p.expectBid(0)
+	p.stop(p.self)
+	standby := p.copyFolder()
 	p.addLoad(5)
-	p.takeOver()
-	p.expectBid(0)
+	for _, moveTo := range []func(){standby, p.copyFolder()} {
+		p.stop(p.self)
+		moveTo()
+		p.takeOver()
+		p.expectBid(0)
+	}
 	p.restartAfter(func() { p.addLoad(2) })
 	p.expectBid(2)
+}
+
+func TestAnEditCountsInTheLiveFolderThoughThatIsRestartedByATakeover(t *testing.T) {
+	p := newEditedPool(t)
+	p.startAll()
+	p.expectBid(0)
+	p.takeOver()
+	p.expectBid(0)
+	p.addLoad(5)
+	p.takeOver()
+	p.expectBid(5)
 }
 
 func TestAnEditThatNeverReachedTheVaultDoesNotOutrankAConfirmedOne(t *testing.T) {
@@ -56,7 +73,7 @@ func TestAnEditThatNeverReachedTheVaultDoesNotOutrankAConfirmedOne(t *testing.T)
 
 func TestAFolderIsAheadOfAVaultThatHasLostWrites(t *testing.T) {
 	l := folder.Lineage{}.Making(10).Holding(10).Making(20).Holding(20).Making(40)
-	if !l.Has(10) || !l.Away().Has(10) || l.Has(30) || l.Away().Has(20) {
+	if !l.Has(10) || l.Has(30) {
 		t.Errorf("%+v", l)
 	}
 }

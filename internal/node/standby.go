@@ -96,7 +96,7 @@ func (n *agentNode) openSite(move *Move) error {
 		return n.party.CheckLive()
 	}
 	n.site = site{Copy: vault.Copy{Moving: true}, Move: *move, began: time.Now()}
-	return n.party.BeginMove()
+	return n.party.SaveSite(folder.Site{Standby: true}) // so that after a crash it does not simply start
 }
 
 // keepSite stores what a step has made of the copy, before anything of that step leaves.

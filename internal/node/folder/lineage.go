@@ -50,9 +50,6 @@ func (l Lineage) Making(generation uint64) Lineage {
 	return Lineage{l.Held, made}
 }
 
-// Away returns the lineage of a folder whose agent has run elsewhere. It is ahead only of a vault that has lost writes.
-func (l Lineage) Away() Lineage { return Lineage{Held: max(l.Held, 1) - 1} }
-
 // NewGeneration returns one that is above another, and that no other folder will have made. It is a reading of the
 // clock if that will do, so that what follows a loss is also above what was lost.
 func NewGeneration(above uint64, clock int64) uint64 {

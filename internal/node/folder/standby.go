@@ -28,19 +28,6 @@ func (p *Party) loadSite() error {
 // SaveSite rewrites the file.
 func (p *Party) SaveSite(s Site) error { return writeJSON(p.Path(SiteFile), s, public) }
 
-// BeginMove marks a folder that is to take over as a standby, so that after a crash it does not simply start.
-// Nor does an edit count that was made there before, since the agent never ran on it.
-func (p *Party) BeginMove() error {
-	generation, lineage, err := p.Generation()
-	if err != nil {
-		return err
-	}
-	if err := p.SaveSite(Site{Standby: true}); err != nil {
-		return err
-	}
-	return p.SaveLineage(generation, lineage.Away())
-}
-
 // CheckLive keeps a standby from running or signing anything.
 func (p *Party) CheckLive() error {
 	if p.Site.Standby {
