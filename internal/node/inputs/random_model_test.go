@@ -54,6 +54,14 @@ func (l layout) things() []thing {
 
 func (l layout) has(t thing) bool { return slices.Contains(l.things(), t) }
 
+// unitBuses has the units that generator 7 can be. If one directly follows another at its bus, it is that one renamed.
+var unitBuses = map[string]int{"wind": 1, "solar": 1, "diesel": 2}
+
+// keeps reports whether a layout has a thing, perhaps under another name.
+func (l layout) keeps(t thing) bool {
+	return l.has(t) || t.key() == "offers 7" && unitBuses[t.name] == unitBuses[l.unit]
+}
+
 func (l layout) hasNumberOf(t thing) bool {
 	return slices.ContainsFunc(l.things(), func(other thing) bool { return other.key() == t.key() })
 }
@@ -71,7 +79,8 @@ func (l layout) region() *grid.Region {
 		}
 	}
 	if l.unit != "" {
-		r.Gens = append(r.Gens, grid.Gen{ID: 7, Bus: map[string]int{"wind": 1, "diesel": 2}[l.unit], InService: true, MaxMW: 9, C1: 5})
+		r.Gens = append(r.Gens, grid.Gen{ID: 7, Bus: unitBuses[l.unit], InService: true, MaxMW: 9, C1: 5})
+		r.Names.Gens = grid.NameList{{ID: 7, Name: l.unit}}
 	}
 	return r
 }
@@ -90,6 +99,7 @@ type word struct {
 type model struct {
 	layouts []layout // the one in force, and those to come
 	words   []word
+	voided  []word  // those that amendments have made void
 	unnamed [2]bool // the plant has come since the region last bid
 	clashes bool    // a word's number has passed straight to something else
 	fitted  int     // the last version under which none had
@@ -108,7 +118,7 @@ func (m *model) at(interval uint64) (l layout) {
 func (m *model) newWord(t thing, interval uint64, filed bool, mw float64) word {
 	w := word{thing: t, interval: interval, filed: filed, mw: mw}
 	for _, l := range m.layouts {
-		if l.from <= interval && !l.has(t) {
+		if l.from <= interval && !l.keeps(t) {
 			w.waitsFor = m.at(interval).version
 		}
 	}
@@ -118,6 +128,7 @@ func (m *model) newWord(t thing, interval uint64, filed bool, mw float64) word {
 // replace puts some words in place of those that are chosen.
 func (m *model) replace(chosen func(word) bool, words ...word) {
 	m.words = append(slices.DeleteFunc(slices.Clone(m.words), chosen), words...)
+	m.voided = slices.DeleteFunc(slices.Clone(m.voided), chosen)
 }
 
 // enter brings a layout into force, from an interval on.
@@ -140,6 +151,8 @@ func (m *model) enter(is layout, first uint64, coming []layout) {
 		case owned:
 			void = w.away && w.interval < first && (w.plant > 0 || w.list == "obligations")
 			w.away = false
+		case !w.away && is.keeps(w.thing):
+			w.name = is.unit
 		case !is.hasNumberOf(w.thing):
 			w.away = true
 		case !w.away && w.list == "offers":
@@ -149,6 +162,8 @@ func (m *model) enter(is layout, first uint64, coming []layout) {
 		}
 		if !void {
 			words = append(words, w)
+		} else {
+			m.voided = append(slices.Clip(m.voided), w)
 		}
 	}
 	m.words, m.layouts = words, append([]layout{is}, coming...)
@@ -179,6 +194,15 @@ func (m model) foreseen(interval uint64) *model {
 		m.enter(m.layouts[1], m.layouts[1].from, m.layouts[2:])
 	}
 	return &m
+}
+
+// passedOver lists the words that do not count though their number is in use, and has had no word since.
+func (m *model) passedOver() []word {
+	overtaken := slices.DeleteFunc(slices.Clone(m.words), func(w word) bool { return w.waitsFor == 0 })
+	return slices.DeleteFunc(append(overtaken, m.voided...), func(w word) bool {
+		mends := func(v word) bool { return v.key() == w.key() && v.waitsFor == 0 }
+		return w.list == "loads" || !m.layouts[0].hasNumberOf(w.thing) || slices.ContainsFunc(m.words, mends)
+	})
 }
 
 // needed lists what must be named before the region can bid in an interval.

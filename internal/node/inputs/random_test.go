@@ -171,7 +171,7 @@ func (r *randomRun) amend() {
 	case 3:
 		l.spare = !l.spare
 	case 4:
-		l.unit = pick(r, []string{"", "wind", "diesel"})
+		l.unit = pick(r, []string{"", "", "wind", "solar", "diesel"})
 	case 5:
 		l.product = pick(r, []string{"", "up", "down"})
 	case 6:
@@ -194,7 +194,7 @@ func (r *randomRun) recut() {
 		r.editFile()
 		r.writeRow(t, n, r.newWord(t, n, true, r.newMW()))
 	}
-	l.unit = pick(r, []string{"wind", "diesel"})
+	l.unit = pick(r, []string{"wind", "solar", "diesel"})
 	r.enact(l, 0)
 }
 
@@ -223,6 +223,7 @@ func (r *randomRun) mend() {
 			}
 		}
 		r.words, r.rows, r.clashes, r.lost, r.restore = nil, nil, false, true, nil
+		r.voided = nil
 		_, _ = r.spool.Offer()
 	}
 	if !r.lost {
@@ -428,6 +429,9 @@ func (r *randomRun) readAhead() {
 		if got, want := figuresOf(read.InForce), then.inForce(n); !maps.Equal(got, want) {
 			r.Fatalf("interval %d is to have %v, want %v", n, got, want)
 		}
+	}
+	if words := r.foreseen(grid.MaxID).passedOver(); len(words) > 0 && len(r.Warnings().Equipment) == 0 {
+		r.Fatalf("there is no warning that %+v do not count", words)
 	}
 	for i, l := range r.layouts[1:] {
 		then, moves := r.foreseen(l.from), l.plants != r.layouts[i].plants || l.unit != r.layouts[i].unit
