@@ -296,10 +296,20 @@ func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
 
 // claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
 // each time, and that says nothing new of the rows that were there before.
-func (c *contents) claimFiled(earlier map[uint64]packed) {
+func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
 	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
+		if former, has := f.Former[int(e.interval)]; has && e.isAmong(former) && !e.isAmong(f.Rows[int(e.interval)]) {
+			return c.course.formerClaim(held)
+		}
 		is := c.course.newClaim(e.topic, e.interval)
 		if held == is || held.Standing == misread || !e.isAmong(earlier[e.interval].Inputs) {
+			return is
+		}
+		// A row that names something else is new, though its number and its figures are the same.
+		source, offered := f.Sources[lists[e.List].name]
+		s := e.subjects()[0]
+		namesAnother := offered && source.names(s) && hasAnotherName(s.noun, held.For[0], cmp.Or(is.For[0], c.course.noted.of(s)))
+		if held.Standing == early && namesAnother {
 			return is
 		}
 		return held

@@ -141,3 +141,42 @@ func TestALapseIsForetoldAndIsNamedUntilItIsMendedOrLongPast(t *testing.T) {
 		a.expectWarning("")
 	}
 }
+
+func TestARetiredUnitsRowKeepsOutNoFileOnceItsNumberIsAnothers(t *testing.T) {
+	const offers = "interval,gen,pmin,pmax\n1,Spare,0,9\n7,Spare,0,8\n"
+	for bus, between := range map[int]*grid.Region{1: TwoBuses(), 2: changed(namedUnit(6, 1, "Spare"))} {
+		a := newAmended(t, changed(namedUnit(6, 1, "Spare")))
+		a.Expect(a.WriteFile("offers.csv", offers), nil)
+		a.enrol(2, between)
+		a.runTo(3)
+		a.enrol(5, changed(namedUnit(6, bus, "Wind")))
+		a.Expect(a.WriteFile("offers.csv", offers+"3,1,0,70\n"), nil)
+		a.runTo(7)
+		a.Expect(a.WriteFile("offers.csv", offers+"7,1,0,66.5\n"), nil)
+		a.expectBid(`!"gen":6`, `"pmax":66.5`)
+		if a.WriteFile("offers.csv", offers+"9,Spare,0,0\n") == nil {
+			t.Error("a new row for the retired unit is taken")
+		}
+		a.Expect(a.WriteFile("offers.csv", offers+"1,Wind,0,19.5\n"), nil)
+		a.expectBid(`"pmax":19.5`)
+	}
+}
+
+func TestARowUnderARenamedUnitsOldNameIsNotPassedOver(t *testing.T) {
+	a := newAmended(t, changed(namedUnit(6, 1, "Spare")))
+	a.Expect(a.WriteFile("offers.csv", "interval,gen,pmin,pmax\n1,Spare,0,9\n"), nil)
+	a.enrol(0, changed(namedUnit(6, 1, "Reserve")))
+	a.ExpectProblem("offers.csv")
+	a.expectBid(`"pmax":9`)
+}
+
+func TestARowIsNewIfItNamesAnotherUnit(t *testing.T) {
+	a := newAmended(t, TwoBuses())
+	for _, name := range []string{"Wind", "Diesel"} {
+		a.enrol(0, TwoBuses())
+		a.enrol(2, changed(namedUnit(6, 1, name)))
+		a.Expect(a.WriteFile("offers.csv", "interval,gen,pmin,pmax\n2,"+name+",0,9\n"), nil)
+	}
+	a.runTo(2)
+	a.expectBid(`"pmax":9`)
+}

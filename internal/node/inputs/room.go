@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/vault"
@@ -171,4 +172,34 @@ func sizeBytes(values map[string][]byte) (total int) {
 		total += len(key) + len(value)
 	}
 	return total
+}
+
+// filePartly puts some of the files' rows in place of all, and marks each file that has more.
+func (c *contents) filePartly(some map[uint64]packed) {
+	for n, all := range c.filed {
+		for i, l := range lists {
+			if source := c.sources[l.name]; !source.Partial && !bytes.Equal(all.encoded[i], some[n].encoded[i]) {
+				source.Partial = true
+				c.sources = with(c.sources, l.name, source)
+			}
+		}
+	}
+	c.file(some)
+}
+
+// partlyFiled says which files have rows that the vault lacks, and why. It is empty if none has.
+func (c *contents) partlyFiled() string {
+	var names []string
+	for _, l := range lists {
+		if c.sources[l.name].Partial {
+			names = append(names, l.name+".csv")
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	var why string
+	c.noted(partlyFiledKey, &why)
+	return fmt.Sprintf("the new rows of %s for later intervals wait until those are near, and are not in the vault, "+
+		"so after a takeover each such file must be written again: %s", strings.Join(names, " and "), why)
 }

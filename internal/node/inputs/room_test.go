@@ -176,3 +176,25 @@ func TestAnAgentThatCannotConfirmOrThatSitsOutIsNotReady(t *testing.T) {
 		expect("")
 	})
 }
+
+func TestRowsThatWaitAreNamedOnlyWhileTheyDo(t *testing.T) {
+	a := newAmended(t, changed(unitAt(1)))
+	a.Expect(a.Put(1, 0, limitOf(6, 9)), nil)
+	a.NoteVault(vault.Status{Full: true})
+	a.Expect(a.WriteLoads("1,1,11\n6,1,16\n"), nil)
+	a.enrol(0, changed(unitAt(2)))
+	a.Expect(a.Discard(), nil)
+	a.Expect(a.Poll(), nil)
+	expectWaiting := func(want bool) {
+		t.Helper()
+		if problem := a.Status().Problem; strings.Contains(problem, "wait until") != want {
+			t.Errorf("the problem is %q", problem)
+		}
+	}
+	expectWaiting(false)
+	a.NoteVault(vault.Status{Full: true})
+	a.Expect(a.WriteLoads("1,1,11\n7,1,17.5\n"), nil)
+	expectWaiting(true)
+	a.Expect(a.WriteLoads("1,1,11\n"), nil)
+	expectWaiting(false)
+}

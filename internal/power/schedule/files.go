@@ -34,10 +34,11 @@ type equipment struct {
 	held        map[int]bool // the links that have an end outside the pool
 	outside     map[int]bool // networks
 	names       *grid.Directory
+	aliases     map[int]int // the true number, by the one that a former name leads to
 }
 
 func newEquipment(owner string, names *grid.Names, interfaces []grid.LimitedInterface) *equipment {
-	e := &equipment{owner, 0, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, map[int]bool{}, names.Directory()}
+	e := &equipment{owner, 0, map[int]bool{}, map[int]bool{}, map[int]error{}, map[int]grid.LimitedInterface{}, map[int]grid.Link{}, map[int]bool{}, map[int]bool{}, names.Directory(), map[int]int{}}
 	for _, f := range interfaces {
 		e.interfaces[f.ID] = f
 	}

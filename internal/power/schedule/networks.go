@@ -26,6 +26,10 @@ func (networks Networks) equipment() func(interval int) *equipment {
 			for _, r := range all[1:] {
 				e = e.orElse(r)
 			}
+			for _, r := range all[1:] {
+				former := grid.Names{Gens: e.alias(r.Names.Gens, e.names.Gen), Branches: e.alias(r.Names.Branches, e.names.Branch)}
+				e.names = e.names.OrElse(former.Directory())
+			}
 			byFirst[all[0]] = e
 		}
 		return byFirst[all[0]]
@@ -57,4 +61,24 @@ func unnumbered[V any](names grid.NameList, taken map[int]V) grid.NameList {
 		_, is := taken[n.ID]
 		return is
 	})
+}
+
+// alias returns the names that an index lacks, each with a number that nothing has.
+func (e *equipment) alias(names grid.NameList, known grid.Index) (former grid.NameList) {
+	isFree := func(id int) bool {
+		_, isBranch := e.branches[id]
+		return !isBranch && !e.gens[id] && e.aliases[id] == 0
+	}
+	free := grid.MaxID
+	for _, n := range names {
+		if _, err := known.Find(n.Name); err == nil {
+			continue
+		}
+		for !isFree(free) {
+			free--
+		}
+		e.aliases[free] = n.ID
+		former = append(former, grid.Name{ID: free, Name: n.Name})
+	}
+	return former
 }

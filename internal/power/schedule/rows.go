@@ -3,6 +3,7 @@ package schedule
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tieline.dev/tieline/internal/power/csvfile"
 	"tieline.dev/tieline/internal/power/grid"
@@ -15,13 +16,39 @@ type Rows map[int]grid.Inputs
 const MaxIntervals = 1 << 17
 
 // ParseRows is Parse for whoever keeps the rows themselves. intervalOf, unless it is nil, reads an interval that is not a number.
-func ParseRows(files map[string][]byte, networks Networks, intervalOf func(string) (uint64, error)) (Rows, error) {
+// former has the rows under a name from another version of the region, whose number stands for something else.
+func ParseRows(files map[string][]byte, networks Networks, intervalOf func(string) (uint64, error)) (rows, former Rows, err error) {
+	equipmentIn, someAreFormer := networks.equipment(), false
+	only := func(wantsFormer bool) source {
+		return func(f csvfile.Format, add func([]float64) error) error {
+			if intervalOf != nil {
+				f = csvfile.WithWords(f, "interval", intervalOf)
+			}
+			about := strings.Split(f.Header, ",")[1]
+			return given(files)(f, func(row []float64) error {
+				id := equipmentIn(int(row[0])).aliases[int(row[1])]
+				isFormer := id != 0 && (about == "gen" || about == "branch")
+				if isFormer {
+					row[1], someAreFormer = float64(id), true
+				}
+				if isFormer != wantsFormer {
+					return nil
+				}
+				return add(row)
+			})
+		}
+	}
+	rows, err = rowsOf(only(false), equipmentIn)
+	if err == nil && someAreFormer {
+		former, err = rowsOf(only(true), equipmentIn)
+	}
+	return rows, former, err
+}
+
+func rowsOf(files source, equipmentIn func(interval int) *equipment) (Rows, error) {
 	rows := Rows{}
 	bounded := func(f csvfile.Format, add func([]float64) error) error {
-		if intervalOf != nil {
-			f = csvfile.WithWords(f, "interval", intervalOf)
-		}
-		return given(files)(f, func(row []float64) error {
+		return files(f, func(row []float64) error {
 			if _, known := rows[int(row[0])]; !known && len(rows) >= MaxIntervals {
 				return fmt.Errorf("the files may have rows for at most %d intervals; remove those long past or far ahead", MaxIntervals)
 			} else if !known {
@@ -30,7 +57,7 @@ func ParseRows(files map[string][]byte, networks Networks, intervalOf func(strin
 			return add(row)
 		})
 	}
-	if _, err := newSchedule(networks.equipment(), rows, bounded); err != nil {
+	if _, err := newSchedule(equipmentIn, rows, bounded); err != nil {
 		return nil, err
 	}
 	for _, in := range rows {
