@@ -21,11 +21,19 @@ The vault has a table of what each number stands for. An input with no claim of 
 | --- | --- | --- |
 | early | It was given for something that has yet to come. | Once that comes, however late. |
 | away | Its equipment has left. | On its return, unless another region has had it. A plan for after the return counts even then. |
-| lapsed | Its equipment came back from another owner, or its number went to a newcomer after it had left. So too if its product or its gateway's model was replaced. | Never. `warnings` names it while it is held. |
+| lapsed | Its equipment came back from another owner, or its number went to a newcomer after it had left. So too if its product or its gateway's model was replaced. | Never. `warnings` names it. |
 
 If a number passes straight to other equipment, or equipment gets another number, the region sits out. To pass over its inputs would lose an outage.
 
 All of it is in new keys, which format 3's program keeps and ignores. For inputs that such a program stored, the claims are worked out from the file on which it last ran.
+
+## What is the same thing
+
+- What the region has may be renamed where it is, or be moved under its name. What is early or away cannot be renamed.
+- Something that had another number just before is no renaming.
+- A branch with no name, one of whose ends differs from what was announced, keeps the early inputs whose intervals are still to come. Nothing tells that from another line. But a correction is far likelier, and to be wrong the other way dispatches an open line.
+
+Writing a file anew does not renew an early row that gives a number. A feed does that in every interval, and would so pass a cancelled unit's offer to the next.
 
 ## What is not known
 
