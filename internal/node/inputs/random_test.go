@@ -85,7 +85,7 @@ func (r *randomRun) play() {
 		slices.Repeat([]func(){r.put, r.dispatch}, 7),
 		slices.Repeat([]func(){r.editFile, r.amend}, 4),
 		[]func(){r.takeBack, r.takeBack, r.mistype, r.recut, r.readAhead, r.readAhead, r.readBack, r.restart, r.killWhileWriting,
-			r.loseData, r.move, r.sleep, r.bidCutOff, r.backUpOrRestore})
+			r.callOff, r.loseData, r.move, r.sleep, r.bidCutOff, r.backUpOrRestore})
 	for range 120 {
 		pick(r, steps)()
 		r.settle()
@@ -196,6 +196,22 @@ func (r *randomRun) recut() {
 	}
 	l.unit = pick(r, []string{"wind", "solar", "diesel"})
 	r.enact(l, 0)
+}
+
+// callOff schedules a unit and offers it. Then it undoes that, and schedules the same one or another.
+func (r *randomRun) callOff() {
+	r.mend()
+	present, from := r.layouts[0], r.committed+2
+	announce := func() thing {
+		l := present
+		l.unit = pick(r, []string{"wind", "solar", "diesel"})
+		r.enact(present, 0)
+		r.enact(l, from)
+		return thing{list: "offers", id: 7, name: l.unit}
+	}
+	r.request(from, []word{r.newWord(announce(), from, false, r.newMW())}, "offers")
+	announce()
+	r.readAhead()
 }
 
 func (r *randomRun) enact(l layout, from uint64) {

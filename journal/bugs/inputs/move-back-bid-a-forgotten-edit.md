@@ -6,7 +6,7 @@
 
 **Cause.** The first folder still had the newest generation.
 
-**Fix.** A folder that takes over forgets that it had that.
+**Fix.** Each takeover makes a new setup, which the folder that was left has never had.
 
 **Test.** `TestATakeoverDoesNotBidAnEditThatTheAgentNeverRanOn`.
 
