@@ -14,6 +14,7 @@ We chose the last, since only it gets both files right. We did not build the mid
 Under its right name, a column is read only if it holds numbers, and `status` only if it holds 0 and 1. So any file that a new heading alone would change is refused, whatever the heading.
 The rule also covers numbers with units, answers such as yes and no, and a heading that holds the missing name.
 A word such as `offline` counts in any cell, and as a heading too. We first went by the cells alone, which let `online` pass over values in another language.
+So does a heading such as `state` or `staus`, since [no list of values is complete](../bugs/inputs/status-with-an-unknown-value.md).
 It does not understand prose: a `note` that says a unit is broken does not stop the unit.
 
 RAWX has a fixed list of fields, so there any other field is refused while one that is read is missing.

@@ -8,15 +8,19 @@ import (
 )
 
 // A file may have columns of its own, and may leave out those of its format that may be empty. If it does
-// both, one of its own could be meant for one that is left out, under any heading. Its values show whether it could.
+// both, one of its own could be meant for one that is left out, under any heading. Its heading or its values show that it could.
 
 // statusColumn is the one column that holds no quantity.
 const statusColumn = "status"
 
 var (
 	// stateWord matches, once folded, a word that says by itself whether equipment is on.
-	stateWord = regexp.MustCompile(`^(off|(on|off)line|on/?off|(in|outof)service|(un)?(available|blocked|committed)|` +
+	stateWord = regexp.MustCompile(`^(off|out|oos|[io]/s|(on|off)line|on/?off|(in|outof)service|(un)?(available|blocked|committed)|` +
 		`(in)?active|(en|dis)abled|running|stopped)(\?|\(.*\))?$`)
+	// stateHeading matches a word that says so only as a heading.
+	stateHeading = regexp.MustCompile(`^(state?|service|on|in)(\?|\(.*\))?$`)
+	// noAnswer matches what people put for an empty cell.
+	noAnswer = regexp.MustCompile(`^(|\?|#?n/?a|nan|null|none|unknown|tbd)$`)
 	// yesOrNo matches an answer that says so only under a heading.
 	yesOrNo = regexp.MustCompile(`^([01]([.,]0+)?|[yntf]|yes|no|true|false|on|in|out|up|down)$`)
 	// likeQuantity matches a number with any sign or unit around it.
@@ -57,10 +61,14 @@ func (l *layout) watchUnread() *unread {
 	}
 	if l.found() < len(l.columns) {
 		for _, at := range l.others() {
-			u.watched = append(u.watched, unreadColumn{at: at, hasStateWord: stateWord.MatchString(l.headings[at])})
+			u.watched = append(u.watched, unreadColumn{at: at, hasStateWord: couldHeadStatus(l.headings[at])})
 		}
 	}
 	return u
+}
+
+func couldHeadStatus(heading string) bool {
+	return stateWord.MatchString(heading) || stateHeading.MatchString(heading) || isMisspelt(heading, statusColumn)
 }
 
 // see takes a row that is as wide as the header.
@@ -86,7 +94,7 @@ func (u *unread) see(cells []string, line int) {
 
 func (c *unreadColumn) seeWord(word string) {
 	switch {
-	case word == "":
+	case noAnswer.MatchString(word):
 	case stateWord.MatchString(word):
 		c.hasStateWord = true
 	case !c.hasOtherValues && yesOrNo.MatchString(word):

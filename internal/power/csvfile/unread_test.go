@@ -1,6 +1,7 @@
 package csvfile_test
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func TestAnUnreadColumnIsRefusedIfItCouldBeOneThatIsLeftOut(t *testing.T) {
 		{offers, "interval,gen,status,cap\n1,2,1,80 MW\n", `f:1: the column "cap" would not be read: call it pmin`},
 		{offers, "interval,gen,pmin,pmax,running,status\n1,2,0,9,0,\n", "[1 2 0 9 NaN]"},
 		{offers, "interval,gen,pmin,pmax,zone,note\n1,2,0,9,1,\n1,3,0,9,2,\n", "[1 2 0 9 NaN][1 3 0 9 NaN]"},
-		{offers, "interval,gen,pmin,pmax,state\n1,2,0,9,Ohio\n", "[1 2 0 9 NaN]"},
+		{offers, "interval,gen,pmin,pmax,station\n1,2,0,9,Ohio\n", "[1 2 0 9 NaN]"},
 		{offers, "interval,gen,status,note\n1,2,0,Boiler 3 leaks\n", "[1 2 NaN NaN 0]"},
 		{offers, "interval,gen,status,note\nend\n", ""},
 	})
@@ -98,5 +99,19 @@ func TestARowThatIsTooWideIsRefusedBeforeItIsSplit(t *testing.T) {
 		if spent := int(after.TotalAlloc - before.TotalAlloc); spent > 20*len(c.text) {
 			t.Errorf("%.20q took %d MB", c.text, spent>>20)
 		}
+	}
+}
+
+func TestAStatusColumnIsNotDroppedForOneUnknownValue(t *testing.T) {
+	for _, column := range []string{
+		"state OUT ON ONREG", "state outage normal", "state Ohio", "stat 0 1 2", "staus 0 1 2", "service aus ein",
+		"on 0 1 2", "in 0 1 2", "flag 0 1 n/a", "code OUT ON ONREG", "code O/S I/S",
+	} {
+		cells := strings.Fields(column)
+		text := "interval,gen,pmin,pmax," + cells[0] + "\n"
+		for i, cell := range cells[1:] {
+			text += fmt.Sprintf("1,%d,0,9,%s\n", i+1, cell)
+		}
+		expect(t, []reading{{offers, text, `f:1: the column "` + cells[0] + `" would not be read: call it status`}})
 	}
 }
