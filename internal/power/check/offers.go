@@ -62,7 +62,8 @@ func RegionOffers(data *grid.Region, limits grid.OfferLimits) error {
 	floor, most := rangeOf(limits)
 	wider := grid.OfferLimits{Floor: new(floor - model.TieRise), Cap: new(most + model.TieRise)}
 	for _, g := range data.Gens {
-		if g.InService && wider.Check(&g) != nil {
+		idle := g.MinMW == 0 && g.MaxMW == 0 // as an equivalent unit is, which has no price
+		if g.InService && !idle && wider.Check(&g) != nil {
 			return limits.Check(&g)
 		}
 	}

@@ -91,3 +91,21 @@ func TestEveryOfferPassesOnceItsAgentHasHeldItToTheLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEquivalentUnitIsHeldToNoOfferLimit(t *testing.T) {
+	g := grid.Gen{ID: grid.FirstEquivalent, Bus: 1, InService: true, MaxMW: 300, Equivalent: true}
+	data := &grid.Region{ID: 1, Buses: []grid.Bus{{ID: 1}}, Gens: []grid.Gen{g}}
+	for _, limits := range []grid.OfferLimits{usualLimits, {Cap: new(-1.0)}} {
+		if err := limits.Check(&g); err != nil {
+			t.Error("as an input:", err)
+		}
+		disclosed := data.Under(grid.DefaultMarket(), nil)
+		if err := RegionOffers(disclosed, limits); err != nil {
+			t.Error("in a disclosure:", err)
+		}
+		disclosed.Gens[0].MaxMW = 1
+		if RegionOffers(disclosed, limits) == nil {
+			t.Error("a unit that offers power passes under an equivalent unit's number")
+		}
+	}
+}

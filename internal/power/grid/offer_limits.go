@@ -34,7 +34,7 @@ func (l OfferLimits) Validate() error {
 
 // Check says how a generator's offer breaks the limits, if it does. A polynomial counts from pmin to pmax.
 func (l OfferLimits) Check(g *Gen) error {
-	if g.Unpriced {
+	if g.Unpriced || g.Equivalent {
 		return nil
 	}
 	first, last := g.pointAt(g.MinMW), g.pointAt(g.MaxMW)
