@@ -46,6 +46,11 @@ func (b CaseBranch) angleLimit(line Branch) (mw float64, needsInterface bool) {
 // firstAngleInterface is added to a branch's number, to give that of the interface for its angle limits.
 const firstAngleInterface = 1_000_000_000
 
+// IsAngleLimit reports whether the interface stands for the angle limits of its one branch.
+func (f Interface) IsAngleLimit() bool {
+	return f.ID > firstAngleInterface && slices.Equal(f.Branches, []int{f.ID - firstAngleInterface})
+}
+
 // AddAngleInterfaces gives the case an interface for each angle limit that no rating can state.
 func (c *Case) AddAngleInterfaces(inPool func(bus int) bool) error {
 	var added []LimitedInterface
@@ -72,11 +77,12 @@ func (c *Case) AddAngleInterfaces(inPool func(bus int) bool) error {
 }
 
 // keepAngleLimits is a part of Under. An interface holds even while its branches are out, but an angle limit does not.
+// A region cannot know that a tie's far end is open, so market.JoinInterfaces sees to that.
 func (r *Region) keepAngleLimits() {
 	r.eachBranch(func(b *Branch) {
 		b.LimitMW, b.AngleLimitMW = b.KeptLimitMW(), 0
 		f := find(r.Interfaces, firstAngleInterface+b.ID)
-		if f != nil && !b.InService && slices.Equal(f.Branches, []int{b.ID}) {
+		if f != nil && !b.InService && f.IsAngleLimit() {
 			*f = f.Unlimited()
 		}
 	})

@@ -48,3 +48,26 @@ func TestAnUnevenAngleLimitKeepsItsLooseSideWhenARatingIsRaised(t *testing.T) {
 	iv := newTestPool().solve(t, acrossAnAngleLimit(t, -3, 30, 100))
 	wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, 100, 1e-5)
 }
+
+// The first of two ties has a phase shift beyond its angle limits, which therefore rule out a flow of 0.
+func TestATieThatOneEndOpensHasNoAngleLimit(t *testing.T) {
+	c := grid.Case{BaseMVA: 100}
+	for id := 1; id <= 2; id++ {
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: id, LoadMW: 50}})
+		c.Gens = append(c.Gens, grid.Gen{ID: id, Bus: id, InService: true, MaxMW: 200, C1: float64(10 * id)})
+		c.Branches = append(c.Branches, grid.CaseBranch{ID: id, From: 1, To: 2, InService: true, ReactancePU: 0.1})
+	}
+	c.Branches[0].ShiftDeg, c.Branches[0].AngleMinDeg, c.Branches[0].AngleMaxDeg = 10, -8, 8
+	if err := c.AddAngleInterfaces(func(int) bool { return true }); err != nil {
+		t.Fatal(err)
+	}
+	for end := range 2 {
+		data := c.Split(map[int]int{1: 1, 2: 2})
+		data[end].Ties[0].InService = false
+		for i, r := range data {
+			data[i] = r.Under(grid.Market{Interfaces: c.InterfaceMap()}, nil)
+		}
+		iv := newTestPool().solve(t, data)
+		wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, 100, 1e-5)
+	}
+}
