@@ -126,3 +126,10 @@ func TestHoldersOfGatewaysJoinOneAfterAnother(t *testing.T) {
 		play(t, s, covered(3, 0, 3, 4), covered(4, 0, 0, 4))
 	}
 }
+
+func TestAPoolGoesOnWhileAnUndispatchedHoldersUnitMayBeLost(t *testing.T) {
+	t.Parallel()
+	market := grid.DefaultMarket()
+	market.Contingencies.Named = []grid.NamedContingency{{Name: "one", Gens: []int{4}}, {Name: "two", Gens: []int{2, 4}}}
+	play(t, aroundAnOutside(market, in(0, 4, Cut(Both))), covered(4, 0, 0))
+}

@@ -59,7 +59,11 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 
 // checkOwnPrices takes a part that has prices.
 func (p *Part) checkOwnPrices(r *pool.Roster) error {
-	if !slices.EqualFunc(p.Outputs.OwnPrices, r.Leads(p.Region), func(o model.OwnPrice, l grid.Branch) bool { return grid.Lead(o.Gen) == l.ID }) {
+	leads := r.Leads(p.Region)
+	if p.Covered == 0 && r.Format >= 4 { // an undispatched region has at most its gateways, and no generator
+		leads = nil
+	}
+	if !slices.EqualFunc(p.Outputs.OwnPrices, leads, func(o model.OwnPrice, l grid.Branch) bool { return grid.Lead(o.Gen) == l.ID }) {
 		return fmt.Errorf("region %d does not give a price of their own to just those generators that may be lost", p.Region)
 	}
 	return nil
