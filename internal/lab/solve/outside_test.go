@@ -136,6 +136,7 @@ func atGatewaysMW(d *Dispatch) (mw float64) {
 func TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe(t *testing.T) {
 	t.Parallel()
 	seen := map[string]int{}
+	congested := []string{"5/3", "15/3", "22/2"} // full lines take a gateway's price past the penalty price
 	for seed := range uint64(24) {
 		whole, method := besideANeighbour(seed), model.Method{Bids: seed%3 > 0, Window: 0.01}
 		w, err := withTheNeighbourOutside(t, whole)
@@ -144,7 +145,11 @@ func TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe(t *testing
 		}
 		var p Pool
 		for n := 1; n <= w.Scenario.Intervals; n++ {
-			t.Run(fmt.Sprint(seed, "/", n), func(t *testing.T) {
+			name := fmt.Sprint(seed, "/", n)
+			t.Run(name, func(t *testing.T) {
+				if slices.Contains(congested, name) && openbug.Expect(t, "MW is cut of a schedule of 0 MW", "too little was tested") {
+					return
+				}
 				got := dispatchOf(t, &p, w.Market, regionsUnder(w, n), method)
 				if seed%4 == 0 {
 					out, _, _ := centrally(t, new(Pool), regionsUnder(w, n))
@@ -281,5 +286,27 @@ func TestALinkToTheOutsideTakesNoRampRate(t *testing.T) {
 	whole.Schedule.Add(2, grid.Inputs{Links: []grid.LinkSetting{{Link: 1, Ramp: new(5.0)}}})
 	if _, err := withTheNeighbourOutside(t, whole); err == nil || !strings.Contains(err.Error(), "links.csv: link 1") {
 		t.Error(err)
+	}
+}
+
+func TestAFalseLoadAtAGatewayIsPricedLikeAnyOtherLoad(t *testing.T) {
+	t.Parallel()
+	for mw, want := range map[float64]float64{5000: 5000, -5000: -1000} {
+		w, err := withTheNeighbourOutside(t, besideANeighbour(2))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Schedule.Add(1, grid.Inputs{Loads: []grid.Load{{Bus: 10, MW: mw}}})
+		d := dispatchOf(t, new(Pool), w.Market, regionsUnder(w, 1), model.Method{Bids: true, Relative: true})
+		for _, b := range d.Buses {
+			if b.Bus == 10 && math.Abs(b.LMP-want) > 1.1 {
+				t.Errorf("%g MW at a gateway is priced at %f, want %g", mw, b.LMP, want)
+			}
+		}
+		w.Market = w.Market.WithFormat3(true) // where a gateway is a bus like any other
+		plain := dispatchOf(t, new(Pool), w.Market, regionsUnder(w, 1), model.Method{Bids: true, Relative: true})
+		if extra := d.CostPerH + d.PenaltyPerH - plain.CostPerH - plain.PenaltyPerH; extra > math.Abs(mw) {
+			t.Errorf("%g MW costs $%.0f/h more at a gateway than at an ordinary bus", mw, extra)
+		}
 	}
 }

@@ -2,10 +2,12 @@ package signed
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -51,15 +53,18 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 // reliefPrices are those at which a region bids its shortages and surpluses, and a gateway's loop flow.
 func reliefPrices(r *pool.Roster, region int) []float64 {
 	prices := []float64{r.Settings.Market.ShortagePrice, -r.Settings.Market.SurplusPrice}
+	prices = slices.DeleteFunc(prices, func(price float64) bool { return price == 0 })
 	t := &r.Member(pool.Agent(region)).Territory
 	hasGateway := slices.ContainsFunc(t.Lines, grid.IsEquivalent) || slices.ContainsFunc(t.Gens, grid.IsEquivalent)
 	for _, tie := range t.Ties {
 		hasGateway = hasGateway || grid.IsEquivalent(tie.Branch)
 	}
 	if hasGateway {
-		prices = append(prices, grid.MaxPenalty, -grid.MaxPenalty)
+		for _, price := range prices {
+			prices = append(prices, math.Copysign(interior.LoopFlowPrice(math.Abs(price)), price))
+		}
 	}
-	return slices.DeleteFunc(prices, func(price float64) bool { return price == 0 })
+	return prices
 }
 
 // checkClaim is the costly part of Consistent, which Whole remembers.

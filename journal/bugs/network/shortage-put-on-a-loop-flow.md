@@ -6,9 +6,12 @@
 
 **Cause.** A gateway's load was a load like any other.
 
-**Fix.** From format 4, only a gateway's share of the schedule gives way at the penalty prices, and the rest at $1,000,000/MWh.
+**Fix.** From format 4, only a gateway's share of the schedule gives way at the penalty prices, and the rest at $1/MWh more.
 A load that never gave way would let one member's false figure leave an interval with no dispatch.
-A schedule that gave way only at that price would let a mistyped one cut all the pool's load.
+We first chose $1,000,000/MWh, which [was worse than the bug](gateway-load-priced-at-a-million.md).
+
+**Still open.** Where full lines or losses take a gateway's price past that margin, its loop flow is shed, and listed. Three of the whole-grid test's 96 intervals do so, and are expected to fail.
+A margin of 10% left all three, and one of 100% left one. A cure must hold firm only what adds up to 0 over the pool, which no region knows when it bids.
 
 **Test.** `TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe` and `TestAFalseLoadAtAGatewayLeavesADispatch`.
 

@@ -97,9 +97,10 @@ func Units(data *grid.Region, n *Network) (units []Unit) {
 	return units
 }
 
-// loopFlowPrice is where a gateway's loop flow gives way. Nobody in the pool can cut that, so every load and
-// every priced limit gives way first. If it never did, one member's false load could leave an interval with no dispatch.
-const loopFlowPrice = grid.MaxPenalty
+// LoopFlowPrice is where a gateway's loop flow gives way, if other loads or outputs do so at penaltyPrice.
+// Nobody in the pool can cut a loop flow, so those go first. But its size is one member's word, and at
+// a much higher price a false one would overload the pool's lines, and set what others pay.
+func LoopFlowPrice(penaltyPrice float64) float64 { return penaltyPrice + 1 }
 
 // A relief is the shortages of a region's buses, or their surpluses.
 type relief struct {
@@ -109,7 +110,7 @@ type relief struct {
 	unitsMW []float64 // what each bus's generators add to its bound
 }
 
-// appendUnits adds those of one bus, by rising price: mw at the relief's price, and firmMW more at loopFlowPrice.
+// appendUnits adds those of one bus, by rising price: mw at the relief's price, and firmMW more at its LoopFlowPrice.
 func (r *relief) appendUnits(units []Unit, id, bus int, mw, firmMW float64) []Unit {
 	first := len(units)
 	add := func(segment int, nearMW, farMW, price float64) {
@@ -123,7 +124,7 @@ func (r *relief) appendUnits(units []Unit, id, bus int, mw, firmMW float64) []Un
 		units = append(units, u)
 	}
 	add(0, firmMW, firmMW+mw, r.price)
-	add(1, 0, firmMW, loopFlowPrice)
+	add(1, 0, firmMW, LoopFlowPrice(r.price))
 	if r.sign < 0 {
 		slices.Reverse(units[first:])
 	}
