@@ -155,7 +155,7 @@ means "saved": an interval may have several.
 **We guessed wrong** that a voter may lock on any certificate that it sees, and that it does not matter who sends a lock. Either lets one liar spoil each of an honest leader's tries, for ever.
 Each is now a case that [the formal model](../model) must find.
 
-Entries: [settling](decisions/settling.md), [turns](decisions/turns.md); the design that lost is in [saving](decisions/saving.md).
+Entries: [settling](decisions/settling.md), [turns](decisions/turns.md), [blank-voters](decisions/blank-voters.md); the design that lost is in [saving](decisions/saving.md).
 
 ## 8. Raft copies history, and decides nothing
 

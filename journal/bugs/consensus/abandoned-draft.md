@@ -11,3 +11,5 @@
 **Test.** `TestAbandoningADraftAsTheRunbookSaysCannotSplitThePool`, `TestADraftIsAbandonedOnlyByNameAndWhileThePoolIsStopped` and `TestScripts/rival_drafts`.
 
 **Cost.** Operators who have split their consents so that no draft can pass must stop the pool.
+
+**Still open.** No fix for an older `pool.json` has been tried. `TestAnOldPoolFileTakesNoAbandonedDraft` shows it.

@@ -8,6 +8,6 @@
 
 **Fix.** The agent warns of each. It does not merge the edit into the other file.
 
-**Test.** None yet.
+**Test.** None of the warnings. `TestAnEditOutlastsAChangeOfEquipmentThatWasWaiting` and `TestAnEditIsNotUndoneBecauseAPartOfItIsNotEnrolled` are expected to fail.
 
 **Cost.** None.

@@ -1,0 +1,93 @@
+package inputs_test
+
+import (
+	"testing"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// dispatchedOnce has bid a load of 11 MW in interval 1, and has had all its writes confirmed.
+func dispatchedOnce(t *testing.T, format int) *fixture {
+	f := newCounted(t, format)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.confirmAll()
+	f.Dispatch(1)
+	f.confirmAll()
+	return f
+}
+
+func TestAPlanSinceTheLastDispatchDoesNotVanishInSilence(t *testing.T) {
+	if openbug.Expect(t, `has the loads \[11 20\], want \[\]`) {
+		return
+	}
+	f := dispatchedOnce(t, pool.NewestFormat)
+	backup := *f.Vault
+	f.Expect(f.Put(500, 0, LineOut), nil)
+	f.confirmAll()
+	f.LoseUnwritten()
+	f.Vault = &backup
+	f.loseFolder(pool.NewestFormat)
+	f.Restart()
+	f.ExpectLoads(2, false) // the region must sit out
+}
+
+func TestAStandbyUnderFormat3GoesOnAfterAnUnconfirmedChangeWasBid(t *testing.T) {
+	if openbug.Expect(t, `has the loads \[\], want \[11 20\]`) {
+		return
+	}
+	f := dispatchedOnce(t, 3)
+	f.Expect(f.WriteLoads("2,2,22\n"), nil)
+	f.Dispatch(2)
+	f.LoseUnwritten()
+	f.loseFolder(3)
+	f.Restart()
+	f.ExpectLoads(3, false, 11, 20)
+}
+
+func TestTheEarlierOfTwoBidsOpensIfItWasSavedAndItsRegionIsThenUndispatched(t *testing.T) {
+	if openbug.Expect(t, `Commitment:.*"interval":2`) {
+		return
+	}
+	f := dispatchedOnce(t, pool.NewestFormat)
+	f.Expect(f.Put(2, 0, grid.Inputs{Curves: []grid.OfferCurve{{Gen: 1, Points: grid.Curve{{MW: 100, Price: 40}}}}}), nil)
+	f.confirmAll()
+	f.Seal(2)
+	saved := f.Commitment(2)
+	f.Amend(cappedAt(25))
+	f.Seal(2)
+	f.Flush()
+	f.Restore(nil)
+	f.Passed(3, 0)
+	f.Restart()
+	f.expectOpens(2, saved)
+}
+
+func TestAReadingOfNearlyTwiceAUnitsLimitIsNotBid(t *testing.T) {
+	if openbug.Expect(t, `a reading of 190 MW is bid`) {
+		return
+	}
+	f := newFixture(t)
+	f.Expect(f.Put(1, 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: 190}}}), nil)
+	f.Dispatch(1)
+	if mw := f.Used(1).Gens[0].TelemetryMW; mw != nil {
+		t.Errorf("a reading of %g MW is bid for a unit of 100", *mw)
+	}
+}
+
+func TestANewProductDoesNotTakeADroppedOnesFiguresInTheRegionsFile(t *testing.T) {
+	if openbug.Expect(t, `the new product has an obligation of 180 MW`) {
+		return
+	}
+	r := TwoBuses()
+	r.Obligations = []grid.Obligation{{Requirement: grid.Requirement{Product: 1}, MW: 180}}
+	a := newAmended(t, r, grid.Product{Name: "spinning", Direction: "up"})
+	a.runTo(2)
+	a.enrol(0, r, grid.Product{Name: "down", Direction: "down"})
+	a.runTo(4)
+	for _, o := range a.Used(3).Obligations {
+		t.Errorf("the new product has an obligation of %g MW", o.MW)
+	}
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/node/admin"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/agent"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// withUnitFrom3 has run interval 1, and has enrolled one more unit from interval 3.
+func withUnitFrom3(t *testing.T) *editedPool {
+	p := newEditedPool(t)
+	p.startAll()
+	p.expectBid(0)
+	party, path := p.party(p.self), filepath.Join(t.TempDir(), "new.json")
+	wider := party.Region.Clone()
+	wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: wider.Buses[0].ID})
+	check(folder.WriteRegion(path, wider))
+	enrolment := must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+	p.enrolFrom(p.replicas[1].Pool(), enrolment, 3)
+	return p
+}
+
+func TestAnEditOutlastsAChangeOfEquipmentThatWasWaiting(t *testing.T) {
+	if openbug.Expect(t, `interval 3 has the bid of interval 3, with \S+ MW more and not 5`) {
+		return
+	}
+	p := withUnitFrom3(t)
+	p.restartAfter(func() { p.addLoad(5) })
+	p.expectBid(5)
+	p.expectBid(5)
+}
+
+func TestAnEditIsNotUndoneBecauseAPartOfItIsNotEnrolled(t *testing.T) {
+	if openbug.Expect(t, `interval 4 has the bid of interval 4, with \S+ MW more and not 5`) {
+		return
+	}
+	p := withUnitFrom3(t)
+	p.expectBid(0)
+	p.expectBid(0)
+	p.restartAfter(func() {
+		p.edit(func(r *grid.Region) {
+			r.Buses[0].LoadMW += 5
+			r.Gens = append(r.Gens, grid.Gen{ID: 1000, Bus: r.Buses[0].ID})
+		})
+	})
+	p.expectBid(5)
+}
+
+func TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault(t *testing.T) {
+	if openbug.Expect(t, `the withdrawn token has a right`) {
+		return
+	}
+	p := newEditedPool(t)
+	party, token := p.party(p.self), strings.Repeat("w", 32)
+	party.Config.WriteTokens = "writers"
+	check(party.SaveConfig())
+	check(os.WriteFile(party.Path("writers"), []byte(token), 0o600))
+	p.startAll()
+	p.expectBid(0)
+	var restore func()
+	p.restartAfter(func() { restore = p.copyFolder() })
+	check(os.WriteFile(party.Path("writers"), nil, 0o600))
+	check(p.agents[4].Reload())
+	p.expectBid(0)
+	p.stop(p.self)
+	for id := range p.replicas {
+		p.stop(pool.Replica(id))
+	}
+	restore()
+	p.start(p.self)
+	if p.agents[4].nodes[0].tokens.accepted.Holder(token).Right != 0 {
+		t.Error("the withdrawn token has a right")
+	}
+}
+
+// Like a clone of a whole machine, the first folder finds itself in the place where it last ran.
+func TestACopyInItsUsualPlaceDoesNotStartBesideTheLiveAgent(t *testing.T) {
+	if openbug.Expect(t, `the copy does not decline: <nil>`) {
+		return
+	}
+	p, dir := newEditedPool(t), filepath.Join(t.TempDir(), "copy")
+	p.startAll()
+	p.expectBid(0)
+	p.stop(p.self)
+	check(p.party(p.self).MakeStandby(dir))
+	check(os.Remove(filepath.Join(dir, folder.SiteFile)))
+	log := slog.New(slog.DiscardHandler)
+	p.agents[4] = must(StartAgents(context.Background(), []*folder.Party{must(folder.Open(dir))}, nil, log))
+	p.expectBid(0)
+	as := &Agents{group: newGroup(t.Context())}
+	err := as.load([]*folder.Party{p.party(p.self)}, log, openFolder)
+	as.Stop()
+	check(as.Wait())
+	if !errors.Is(err, agent.ErrRunning) {
+		t.Error("the copy does not decline:", err)
+	}
+}
+
+// An interval can be saved in a second.
+func TestALoopThatWasPausedForASecondIsBehind(t *testing.T) {
+	if openbug.Expect(t, `the loop counts as caught up`) {
+		return
+	}
+	var p pulse
+	now := time.Unix(1_800_000_000, 0)
+	p.beat(now)
+	if lags, _ := p.take(now.Add(time.Second)); !lags {
+		t.Error("the loop counts as caught up")
+	}
+}
