@@ -22,7 +22,7 @@ type version struct {
 	Backdated bool `json:"backdated,omitempty"`
 
 	Lineage folder.Lineage `json:"lineage,omitzero"`
-	// Earlier are those before it, oldest first. Any that are not among them are dated up to ForgottenNs.
+	// Earlier are those that were taken before it, oldest first. Any that have been dropped are dated up to ForgottenNs.
 	Earlier     []trace `json:"earlier,omitempty"`
 	ForgottenNs int64   `json:"forgotten_ns,omitempty"`
 
@@ -40,7 +40,7 @@ func tagOf(digest pool.Hash) uint64 { return binary.BigEndian.Uint64(digest[:]) 
 // withLineage is for a version that was stored without one. Its generation is taken for one that the vault has held.
 func (v version) withLineage() version {
 	if !v.Lineage.Has(v.Generation) {
-		v.Lineage, v.ForgottenNs = folder.Lineage{Held: v.Generation}, v.ModifiedNs
+		v.Lineage = folder.Lineage{Held: v.Generation}
 	}
 	return v
 }
@@ -72,18 +72,17 @@ func (v version) follows(digest pool.Hash, file stamp) bool {
 }
 
 // next returns the version that a file makes of the one that the store holds.
-func (v version) next(held uint64, digest pool.Hash, modifiedNs int64) version {
-	if !v.Lineage.Has(held) { // there are versions that this folder never saw
-		v.ForgottenNs, v.ofThisRun = modifiedNs, false
-	}
-	if v.ofThisRun {
+func (v version) next(held inputs.Source, digest pool.Hash, modifiedNs int64) version {
+	overtaken := !v.Lineage.Has(held.Generation) // by versions that this folder never saw
+	rejected := !overtaken && v.Digest != held.Digest
+	if v.ofThisRun && !overtaken {
 		v.Generation++
 	} else {
-		v.Lineage = v.Lineage.Holding(held)
-		v.Generation = folder.NewGeneration(max(held, v.Generation), time.Now().UnixMicro())
+		v.Lineage = v.Lineage.Holding(held.Generation)
+		v.Generation = folder.NewGeneration(max(held.Generation, v.Generation), time.Now().UnixMicro())
 	}
 	v.Lineage, v.ofThisRun = v.Lineage.Making(v.Generation), true
-	if v.ModifiedNs != 0 && (digest != v.Digest || modifiedNs != v.ModifiedNs) {
+	if !rejected && v.ModifiedNs != 0 && (digest != v.Digest || modifiedNs != v.ModifiedNs) {
 		v.Earlier = append(slices.Clip(v.Earlier), trace{tagOf(v.Digest), v.ModifiedNs})
 	}
 	if len(v.Earlier) > maxEarlier {

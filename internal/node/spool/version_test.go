@@ -1,6 +1,7 @@
 package spool_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/disktest"
 	"tieline.dev/tieline/internal/lab/inputstest"
+	"tieline.dev/tieline/internal/node/disk"
 )
 
 // moveLoadsIn gives bus 1 a load, in a file with some date.
@@ -87,4 +89,48 @@ func TestADiscardedFileCountsOnlyOnceItIsWrittenAgain(t *testing.T) {
 	if newest := f.Status().Newest; newest != 1 {
 		t.Fatalf("the file that was written again has rows up to interval %d", newest)
 	}
+}
+
+func TestAPreparedFileIsTakenByAFolderThatHasForgottenNoVersion(t *testing.T) {
+	for name, before := range map[string]func(*fixture){
+		"at a standby": func(f *fixture) {
+			f.Kept = disktest.New()
+			f.Restart()
+			f.moveLoadsIn(32, time.Now())
+		},
+		"after a program that kept no lineage": func(f *fixture) {
+			const key = "version/loads.csv"
+			kept, err := disk.OpenStore(f.Kept)
+			f.Expect(err, nil)
+			var fields map[string]json.RawMessage
+			f.Expect(json.Unmarshal(kept.All()[key], &fields), nil)
+			delete(fields, "lineage")
+			old, _ := json.Marshal(fields)
+			f.Expect(kept.Write([]disk.Change{{Key: key, Value: old}}), nil)
+			f.Restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.moveLoadsIn(31, time.Now())
+			f.Flush()
+			before(f)
+			f.moveLoadsIn(11, time.Now().Add(-time.Hour))
+			f.ExpectProblem("cancels any plan")
+			f.ExpectLoads(1, false, 11, 20)
+		})
+	}
+}
+
+func TestAFileThatWasNeverTakenIsNoEarlierVersion(t *testing.T) {
+	f, prepared := newFixture(t), time.Now().Add(-time.Hour)
+	f.PlaceFile("loads.csv", "interval,bus,mw\n1,1,11\n")
+	f.Expect(os.Chtimes(filepath.Join(f.Folder, "loads.csv"), time.Time{}, prepared), nil)
+	if f.WriteFile("outages.csv", "interval,branch,status\n1,99,0\n") == nil {
+		t.Fatal("an unknown branch is taken")
+	}
+	f.PlaceFile("outages.csv", "interval,branch,status\n")
+	f.moveLoadsIn(31, time.Now())
+	f.moveLoadsIn(11, prepared)
+	f.ExpectLoads(1, false, 11, 20)
 }
