@@ -29,8 +29,7 @@ func (n *agentNode) checkAlone(ctx context.Context, p *pool.Pool) error {
 		return err
 	}
 	n.site.place = fmt.Appendf(nil, "%s %d", machine, dir.Ino)
-	neverRan := n.setup.ofFolder == 0
-	if n.site.Moving || neverRan || bytes.Equal(n.site.place, n.store.All()[placeKey]) {
+	if n.site.Moving || bytes.Equal(n.site.place, n.store.All()[placeKey]) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, aloneWait)

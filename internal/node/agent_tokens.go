@@ -26,6 +26,7 @@ func (n *agentNode) listTokens(accepted *rights.Tokens, listed rights.Grants) {
 		return
 	}
 	n.useRecord(t.record.Edited(listed))
+	n.rememberTokens()
 }
 
 // recallTokens takes the vault's record. What the folder lists is an edit only if the folder is current.
@@ -38,9 +39,19 @@ func (n *agentNode) recallTokens(found rights.Record, current bool) {
 		n.inputs.NoteRights(found)
 	case current:
 		n.useRecord(found.Edited(t.listed))
+		n.rememberTokens()
 	default:
-		n.useRecord(found.Moved(t.listed))
+		n.useRecord(found.Moved(t.listed, n.rememberTokens()))
 	}
+}
+
+// rememberTokens adds what the folder lists to all that it has ever listed. A full disk must not stop the agent.
+func (n *agentNode) rememberTokens() rights.History {
+	had, err := n.party.RememberGrants(n.tokens.listed)
+	if err != nil {
+		n.log.Warn("a token that is taken off this folder's lists while it is a standby may come back", "detail", err.Error())
+	}
+	return had
 }
 
 func (n *agentNode) useRecord(r rights.Record) {

@@ -14,7 +14,6 @@ import (
 	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -106,14 +105,7 @@ func TestAPlainCopyDoesNotStartBesideTheLiveOne(t *testing.T) {
 	p.expectBid(0)
 	dir := filepath.Join(t.TempDir(), "copy")
 	check(p.party(p.self).MakeStandby(dir))
-	check(os.Remove(filepath.Join(dir, folder.SiteFile)))
-	p.until("the copy declined", func() bool { // on busy cores the answer may come too late
-		as := &Agents{group: newGroup(t.Context())}
-		err := as.load([]*folder.Party{must(folder.Open(dir))}, slog.New(slog.DiscardHandler), openFolder)
-		as.Stop()
-		check(as.Wait())
-		return errors.Is(err, agent.ErrRunning)
-	})
+	p.expectPlainCopyToDecline(dir)
 }
 
 func TestAStandbyDoesNotKeepTheOtherAgentsOfItsProcessDown(t *testing.T) {

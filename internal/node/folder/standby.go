@@ -63,6 +63,11 @@ func (p *Party) MakeStandby(dir string) error {
 			return err
 		}
 	}
+	if grants, err := p.Grants(); err == nil { // the lists may be where only the agent can read them
+		if _, err := standby.RememberGrants(grants); err != nil {
+			return err
+		}
+	}
 	if err := SavePool(standby.PoolPath(), joined); err != nil {
 		return err
 	}

@@ -1,7 +1,10 @@
 package folder
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -55,6 +58,24 @@ func (p *Party) Grants() (rights.Grants, error) {
 		}
 	}
 	return grants, nil
+}
+
+// tokenHistoryFile tells a token that was taken off a folder's lists from one that was never on them.
+const tokenHistoryFile = "token-history.json"
+
+// RememberGrants adds to that file, and returns all that it has. After an error it returns what it could find.
+func (p *Party) RememberGrants(grants rights.Grants) (rights.History, error) {
+	var stored rights.History
+	err := readJSON(p.Path(tokenHistoryFile), &stored)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	had := rights.History{}
+	maps.Copy(had, stored)
+	if had.Add(grants) {
+		err = errors.Join(err, writeJSON(p.Path(tokenHistoryFile), had, private))
+	}
+	return had, err
 }
 
 // InsistsOnTokens reports whether users of the party's own machine need a token too. A reverse proxy there makes any

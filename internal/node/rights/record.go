@@ -15,8 +15,37 @@ type Record struct {
 
 func hashOf(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 
-// Moved returns the record for another folder's lists, which may be old, and so neither give nor withdraw anything.
-func (r Record) Moved(grants Grants) Record {
+// A History has the highest right that one folder has ever listed for each token, by its SHA-256.
+type History map[string]Right
+
+// Add notes what the folder lists, and reports whether any of that is new.
+func (h History) Add(grants Grants) (grew bool) {
+	for token, right := range grants {
+		if hash := hashOf(token); right > h[hash] {
+			h[hash], grew = right, true
+		}
+	}
+	return grew
+}
+
+// Moved returns the record for another folder's lists. They may be old, so they give nothing back,
+// and withdraw only what that folder has itself had.
+func (r Record) Moved(grants Grants, had History) Record {
+	next := r.listing(grants)
+	next.withdraw(had)
+	return next
+}
+
+// withdraw reduces each token that is listed with less than it had.
+func (r Record) withdraw(had map[string]Right) {
+	for hash, was := range had {
+		if right := r.Listed[hash]; right < was {
+			r.Reduced[hash] = r.allow(hash, right)
+		}
+	}
+}
+
+func (r Record) listing(grants Grants) Record {
 	next := Record{map[string]Right{}, map[string]Right{}}
 	maps.Copy(next.Reduced, r.Reduced)
 	for token, right := range grants {
@@ -27,17 +56,13 @@ func (r Record) Moved(grants Grants) Record {
 
 // Edited returns the record for lists that the operator has changed.
 func (r Record) Edited(grants Grants) Record {
-	next := r.Moved(grants)
+	next := r.listing(grants)
 	for hash, right := range next.Listed {
 		if most, reduced := r.Reduced[hash]; reduced && right > r.Listed[hash] {
 			next.Reduced[hash] = max(most, right)
 		}
 	}
-	for hash, was := range r.Listed {
-		if right := next.Listed[hash]; right < was {
-			next.Reduced[hash] = r.allow(hash, right)
-		}
-	}
+	next.withdraw(r.Listed)
 	return next
 }
 
