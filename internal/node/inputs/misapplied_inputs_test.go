@@ -83,8 +83,8 @@ func TestCheckingALongScheduleDoesNotHoldUpAnInterval(t *testing.T) {
 	f := newFixture(t)
 	err := f.StartOn(r, inputs.Rules{InputBounds: grid.InputBounds{MaxLoadMW: 1000}})
 	f.Expect(err, nil)
-	f.Expect(os.WriteFile(filepath.Join(f.Folder, "loads.csv"), loads, 0o600), nil)
-	f.Expect(os.WriteFile(filepath.Join(f.Folder, "offers.csv"), offers, 0o600), nil)
+	f.Expect(os.WriteFile(filepath.Join(f.Folder, "loads.csv"), append(loads, "end\n"...), 0o600), nil)
+	f.Expect(os.WriteFile(filepath.Join(f.Folder, "offers.csv"), append(offers, "end\n"...), 0o600), nil)
 	polled, began := make(chan error), time.Now()
 	go func() { polled <- f.Poll() }()
 	var longest time.Duration
