@@ -27,6 +27,10 @@ type disclosed struct {
 func (d *disclosed) Code(c *wire.Coder) {
 	d.codeWhole(c)
 	wire.Uint(c, &d.run)
+	if c.Unread() > 0 || d.salting != (salting{}) { // format 3 has none
+		wire.Uint(c, &d.salting.Count)
+		wire.Uint(c, &d.salting.Try)
+	}
 }
 
 // Disclosing must be called before the region's data are sent. It stores the open interval's bid, and sends that to the
@@ -63,7 +67,7 @@ func (s *Store) recallBid() {
 		s.note(recalledKey, open)
 	}
 	d.Doubted = true
-	s.place(&d.bid, s.unclamped(&d.bid))
+	s.placeSalted(&d.bid, s.unclamped(&d.bid))
 }
 
 func (c *contents) lastRecalled() (interval uint64) {
