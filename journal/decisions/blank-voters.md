@@ -17,11 +17,14 @@ however many there are, and unlike an old disk an empty one knows what it is.
 The last was built, and `sim/blank_test.go` plays its row. The middle two were only reasoned. What it leaves takes a lying replica, a replica that is cut off, and over a third of the agents empty, all at once.
 To the honest replica that looks like the last column, so only the second option would close it.
 
+That alone was too strict. In 2 of 1,000 sieges (seeds 68 and 198) a replica and an agent were away, another agent was emptied, and a second replica restarted, so the pool waited.
+Whole disks therefore also count if more agents than a quorum can leave out have kept their state and agree with them. One of those confirmed whatever was saved.
+
 ## Each quorum
 
 | quorum | a blank voter |
 | --- | --- |
-| A probe by agents, and an agent's admission | counts only beside a majority of anchored replicas |
+| A probe by agents, and an agent's admission | counts only beside a majority of replicas whose disks are shown not to be old |
 | A probe by all the replicas | counts only beside a majority with whole disks |
 | Anchoring, a leader's sightings, and a lull | does not count |
 | The vault's settling | echoes only once a majority of the replicas have admitted it |

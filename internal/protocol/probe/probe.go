@@ -119,7 +119,10 @@ func (p *Prober) Count(now time.Duration, r *pool.Roster, self pool.Party, own s
 	if p.agentsAsked > max(passed, p.passed) {
 		quorum := echoedBy(r.Agents, r.Quorum(), Kept)
 		byAgents := min(quorum, majority(Blank))
-		byReplicas := min(echoedBy(r.Agents, r.Quorum(), Blank), majority(Anchored))
+		// Disks that look whole are not old if they are anchored, or if every quorum has an agent that agrees with them.
+		inEveryQuorum := echoedBy(r.Agents, len(r.Agents)-r.Quorum()+1, Kept)
+		notOld := max(majority(Anchored), min(majority(Kept), inEveryQuorum))
+		byReplicas := min(echoedBy(r.Agents, r.Quorum(), Blank), notOld)
 		passed, p.byAgents = max(passed, byAgents, byReplicas), max(p.byAgents, quorum)
 	}
 	if passed > p.passed {

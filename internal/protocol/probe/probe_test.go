@@ -139,7 +139,9 @@ func TestBlankVotersCountOnlyBesideReplicasThatHaveKeptTheirState(t *testing.T) 
 		{[]Memory{Anchored, Blank, Blank}, nil, false},
 		{[]Memory{Blank, Blank}, []Memory{Kept, Kept, Kept}, true},
 		{[]Memory{Anchored, Blank}, []Memory{Kept, Kept, Blank}, false},
-		{[]Memory{Anchored, Kept}, []Memory{Kept, Kept, Blank}, false},
+		{[]Memory{Anchored, Kept}, []Memory{Kept, Blank, Blank}, false},
+		{[]Memory{Kept, Kept}, []Memory{Kept, Kept, Blank}, true},
+		{[]Memory{Kept, Kept}, []Memory{Kept, Kept}, false},
 		{[]Memory{Anchored, Anchored}, []Memory{Blank, Blank, Blank}, true},
 		{[]Memory{Anchored, Anchored}, []Memory{Blank, Blank}, false},
 	} {

@@ -10,4 +10,4 @@
 
 **Test.** `TestAgentsWithNoStateLetNobodyGoOnFromAShorterHistory`, `TestBlankVotersCountOnlyBesideReplicasThatHaveKeptTheirState`, `TestBlankAgentsAnchorAReplicaOnlyInANewOrWhollyRestoredPool` and `TestAnAgentIsBlankFromTheLossOfItsStateUntilItRejoins`.
 
-**Cost.** If a replica is away, another has restarted, and a quorum would need blank agents, the pool waits for the first. If most replicas are restored and over a third of the agents are empty, it takes a successor. A blank start makes two more small writes.
+**Cost.** If a replica is away, another has restarted, and only a third of the agents are up with their state, the pool waits for the first. If most replicas are restored and over a third of the agents are empty, it takes a successor. A blank start makes two more small writes.
