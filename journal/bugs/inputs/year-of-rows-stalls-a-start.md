@@ -11,3 +11,5 @@ Keeping fewer rows in the vault would lose far plans with the disk, and a lower 
 The cure is to keep many intervals under one key, and to unpack them only as they come near. That changes what is stored.
 
 **Test.** `TestAStartDoesNotUnpackEveryFarRowOfTheFiles`, which is expected to fail.
+
+The checks of format 4's release made taking such a file slower. With 200,000 rows and a core and a half for each pool, it was not bid 3.5 s later in 8 of 8 runs. At 55123b86 it was, in 4 of 4.
