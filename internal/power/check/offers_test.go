@@ -107,5 +107,9 @@ func TestAnEquivalentUnitIsHeldToNoOfferLimit(t *testing.T) {
 		if RegionOffers(disclosed, limits) == nil {
 			t.Error("a unit that offers power passes under an equivalent unit's number")
 		}
+		disclosed.Gens[0].MinMW, disclosed.Gens[0].MaxMW = -1, 0
+		if RegionOffers(disclosed, limits) == nil {
+			t.Error("a unit that takes power passes for an idle one")
+		}
 	}
 }

@@ -1,0 +1,3 @@
+package dispatch
+
+var CheckOwnPrices = (*Part).checkOwnPrices
