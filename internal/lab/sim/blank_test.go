@@ -4,54 +4,72 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // Replica 1 and agent 4 miss two dispatches, and then the rest stop. All come back but for replica 3 and agent 3,
 // which are the only ones that still have those dispatches.
 func TestAgentsWithNoStateLetNobodyGoOnFromAShorterHistory(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ standbys, oldReplica bool }{
+	for name, c := range map[string]lostDisks{
 		"empty disks":                    {},
 		"standbys":                       {standbys: true},
 		"empty disks and an old replica": {oldReplica: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			p := newHandPool(t, 4)
-			p.reach(1, p.nodes...)
-			oldDisk := p.replicas[1].disk.Clone()
-			p.stop(p.replicas[0], false)
-			p.stop(p.agents[3], false)
-			p.reach(3, slices.Concat(p.replicas[1:], p.agents[:3])...)
-			saved := p.outcomeAt(p.replicas[2], 3)
-			for _, n := range p.nodes {
-				p.stop(n, false)
-			}
-			p.swapDisk(p.replicas[1], EmptyDisk)
-			if c.oldReplica {
-				p.replicas[1].disk = oldDisk
-			}
-			for _, n := range p.agents[:2] {
-				p.swapDisk(n, EmptyDisk)
-				n.copy.Moving = c.standbys
-			}
-			for range 2 { // a second start finds disks that are not quite empty
-				for _, n := range slices.Concat(p.replicas[:2], p.agents[:2], p.agents[3:]) {
-					p.stop(n, false)
-					p.start(n)
-				}
-				p.idle(20 * time.Second)
-			}
-			if got := p.replicas[0].committed(); got != 1 || !p.replicas[0].replica.Recovering() {
-				t.Fatalf("replica 1 does not wait, and has got to interval %d", got)
-			}
-			p.start(p.replicas[2])
-			p.reach(4, p.replicas...)
-			for _, n := range p.replicas {
-				if p.outcomeAt(n, 3).Digest() != saved.Digest() {
-					t.Errorf("%s has another outcome for interval 3", n.party)
-				}
-			}
-		})
+		t.Run(name, c.play)
+	}
+}
+
+func TestAnEmptyDiskBesideOldOnesLetsNobodyGoOnFromAShorterHistory(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `replica 1 does not wait`) {
+		return
+	}
+	lostDisks{oldReplica: true, oldAgent: true}.play(t)
+}
+
+// lostDisks says which of the parties that come back have something other than an empty disk.
+type lostDisks struct{ standbys, oldReplica, oldAgent bool }
+
+func (c lostDisks) play(t *testing.T) {
+	p := newHandPool(t, 4)
+	p.reach(1, p.nodes...)
+	oldDisk, oldAgentDisk := p.replicas[1].disk.Clone(), p.agents[1].disk.Clone()
+	p.stop(p.replicas[0], false)
+	p.stop(p.agents[3], false)
+	p.reach(3, slices.Concat(p.replicas[1:], p.agents[:3])...)
+	saved := p.outcomeAt(p.replicas[2], 3)
+	for _, n := range p.nodes {
+		p.stop(n, false)
+	}
+	p.swapDisk(p.replicas[1], EmptyDisk)
+	if c.oldReplica {
+		p.replicas[1].disk = oldDisk
+	}
+	for _, n := range p.agents[:2] {
+		p.swapDisk(n, EmptyDisk)
+		n.copy.Moving = c.standbys
+	}
+	if c.oldAgent {
+		p.agents[1].disk = oldAgentDisk
+	}
+	for range 2 { // a second start finds disks that are not quite empty
+		for _, n := range slices.Concat(p.replicas[:2], p.agents[:2], p.agents[3:]) {
+			p.stop(n, false)
+			p.start(n)
+		}
+		p.idle(20 * time.Second)
+	}
+	if got := p.replicas[0].committed(); got != 1 || !p.replicas[0].replica.Recovering() {
+		t.Fatalf("replica 1 does not wait, and has got to interval %d", got)
+	}
+	p.start(p.replicas[2])
+	p.reach(4, p.replicas...)
+	for _, n := range p.replicas {
+		if p.outcomeAt(n, 3).Digest() != saved.Digest() {
+			t.Errorf("%s has another outcome for interval 3", n.party)
+		}
 	}
 }
 

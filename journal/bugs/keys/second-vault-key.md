@@ -11,3 +11,5 @@
 **Test.** `TestEveryCopyOfAFolderIsUpgradedToTheSameVaultKey`.
 
 **Cost.** Those keys give the vault key. One that 55123b86 drew cannot be derived, so the message says to keep it.
+
+**Still open.** This fix lets the old keys alone give the vault's key. We kept it, since the old bug lost data. `TestAnAgentsOldKeysAloneDoNotGiveItsVaultKey` is expected to fail.

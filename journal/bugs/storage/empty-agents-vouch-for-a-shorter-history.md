@@ -11,3 +11,5 @@
 **Test.** `TestAgentsWithNoStateLetNobodyGoOnFromAShorterHistory`, `TestBlankVotersCountOnlyBesideReplicasThatHaveKeptTheirState`, `TestBlankAgentsAnchorAReplicaOnlyInANewOrWhollyRestoredPool` and `TestAnAgentIsBlankFromTheLossOfItsStateUntilItRejoins`.
 
 **Cost.** If a replica is away, another has restarted, and only a third of the agents are up with their state, the pool waits for the first. If most replicas are restored and over a third of the agents are empty, it takes a successor. A blank start makes two more small writes.
+
+**Still open.** If the replica and one of the two agents come back on old copies instead, the empty one completes their quorum. To the replicas that looks like the sieges in which they must go on. `TestAnEmptyDiskBesideOldOnesLetsNobodyGoOnFromAShorterHistory` is expected to fail.
