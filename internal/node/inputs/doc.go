@@ -14,7 +14,7 @@
 //	contents.go  what the vault holds, and under which keys
 //	book.go      how changes get there, and are confirmed
 //	given.go     requests, and admit.go, room.go and prune.go: which are taken and kept
-//	filed.go     files
+//	filed.go     files, and cancelled.go: what older ones would undo
 //	bid.go       what an interval opens with, and commitment.go: how the region is bound to that
 //	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas

@@ -20,6 +20,8 @@ type version struct {
 	ModifiedNs int64     `json:"modified_ns,omitempty"`
 	// Backdated says that it took the place of other rows, from a file with a later date.
 	Backdated bool `json:"backdated,omitempty"`
+	// CalledOff names a plan that it cancelled, if it has the bytes of an earlier version.
+	CalledOff string `json:"called_off,omitempty"`
 
 	Lineage folder.Lineage `json:"lineage,omitzero"`
 	// Earlier are those that were taken before it, oldest first. Any that have been dropped are dated up to ForgottenNs.
@@ -53,13 +55,24 @@ func (v version) buildsOn(held inputs.Source) bool {
 	return v.Lineage.Has(held.Generation)
 }
 
+// isLaterThan reports whether a file was written before the version, and has only come here since.
+// One that was written in place is new, whatever its date says, since a clock may have been put back.
+func (v version) isLaterThan(file stamp) bool {
+	return file.keptItsDate() && file.modifiedNs < v.ModifiedNs
+}
+
+// hasHad reports whether an earlier version had some bytes.
+func (v version) hasHad(digest pool.Hash) bool {
+	return slices.ContainsFunc(v.Earlier, func(t trace) bool { return t.Tag == tagOf(digest) })
+}
+
 // follows reports whether a file is one of the version's forerunners, which has come back from a backup.
 // A file that was prepared elsewhere and moved into place has an old date too, but the folder has never had it.
 func (v version) follows(digest pool.Hash, file stamp) bool {
 	if file.modifiedNs == v.ModifiedNs {
 		return false
 	}
-	if file.keptItsDate() && file.modifiedNs < v.ModifiedNs && file.modifiedNs <= v.ForgottenNs {
+	if v.isLaterThan(file) && file.modifiedNs <= v.ForgottenNs {
 		return true
 	}
 	newestNs, known := v.ModifiedNs, false

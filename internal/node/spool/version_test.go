@@ -40,14 +40,15 @@ func TestAFileThatIsRestoredUnderARunningAgentIsNotTaken(t *testing.T) {
 func TestAPreparedFileWithAnEarlierDateIsTakenButNotInSilence(t *testing.T) {
 	f := newFixture(t)
 	f.moveLoadsIn(31, time.Now())
+	f.Dispatch(1)
 	f.moveLoadsIn(11, time.Now().Add(-time.Hour))
-	f.ExpectProblem("cancels any plan")
+	f.ExpectProblem("has an earlier date")
 	f.Restart()
-	f.ExpectProblem("cancels any plan")
-	f.ExpectLoads(1, false, 11, 20)
+	f.ExpectProblem("has an earlier date")
+	f.ExpectLoads(2, false, 11, 20)
 	f.moveLoadsIn(12, time.Now().Add(-time.Minute))
 	f.ExpectProblem("")
-	f.ExpectLoads(2, false, 12, 20)
+	f.ExpectLoads(3, false, 12, 20)
 }
 
 func TestAFileThatNeverReachedTheVaultDoesNotOutrankAnotherFolders(t *testing.T) {
@@ -113,11 +114,12 @@ func TestAPreparedFileIsTakenByAFolderThatHasForgottenNoVersion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.moveLoadsIn(31, time.Now())
+			f.Dispatch(1)
 			f.Flush()
 			before(f)
 			f.moveLoadsIn(11, time.Now().Add(-time.Hour))
-			f.ExpectProblem("cancels any plan")
-			f.ExpectLoads(1, false, 11, 20)
+			f.ExpectProblem("has an earlier date")
+			f.ExpectLoads(2, false, 11, 20)
 		})
 	}
 }
@@ -131,6 +133,7 @@ func TestAFileThatWasNeverTakenIsNoEarlierVersion(t *testing.T) {
 	}
 	f.PlaceFile("outages.csv", "interval,branch,status\n")
 	f.moveLoadsIn(31, time.Now())
+	f.Dispatch(1)
 	f.moveLoadsIn(11, prepared)
-	f.ExpectLoads(1, false, 11, 20)
+	f.ExpectLoads(2, false, 11, 20)
 }

@@ -6,8 +6,13 @@
 
 **Cause.** Any file that changed counted as written.
 
-**Fix.** The folder remembers its last 64 versions, and passes those over. Any other file whose date went back is taken, with a problem shown.
+**Fix.** The folder remembers its last 64 versions, and passes those over. So it does any other file whose date went back, if that would cancel a plan or a row in force. The rows that were taken stay, and `inputs.problem` names the file until it is written or touched.
 
-**Test.** `TestAFileThatIsRestoredUnderARunningAgentIsNotTaken` and `TestAPreparedFileWithAnEarlierDateIsTakenButNotInSilence`.
+**Test.** `TestAFileThatIsRestoredUnderARunningAgentIsNotTaken`, `TestARestoredFileThatTheFolderNeverHadCancelsNothing` and `TestAnEarlierVersionWithANewDateCallsOffNoPlanInSilence`.
 
-**Cost.** Up to 4 kB written for each edit. A restore that drops the date is still an edit.
+**Cost.** Up to 4 kB written for each edit. A file that was prepared before the last one was written must be touched, if it changes a plan.
+
+## What cannot be told apart
+
+- A file has one row, gains a planned stop, and has one row again, with today's date. An operator who calls the stop off leaves the same bytes, dates and inode as `cp backup offers.csv`. The first must work, so both are taken, and the plan is named.
+- An older file that the folder never had may be a backup, or a derating that was prepared earlier. To pass over all of those was tried, and [a unit of 50 MW made 118](prepared-file-was-passed-over.md). So one that cancels nothing is taken.
