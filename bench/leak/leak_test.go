@@ -3,7 +3,6 @@ package main
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -39,9 +38,6 @@ func TestBothMeasuresSeeOffersThatAreSent(t *testing.T) {
 }
 
 func TestTheDefaultWindowShowsUnderATenthOfIdleOffers(t *testing.T) {
-	if openbug.Expect(t, `the attack guesses \d+ of \d+ offers`) {
-		return
-	}
 	if found := measure(smallPool(t, 10, pool.Settings{}.Optimiser())); 10*found.Attacked >= found.Held {
 		t.Errorf("the attack guesses %d of %d offers", found.Attacked, found.Held)
 	}

@@ -61,7 +61,7 @@ func (s *settingsFlags) addChangeable(f *pflag.FlagSet) {
 	// The comments in pool.Settings say what the next two gain, why they are off and when to turn them on.
 	f.BoolVar(&s.beginTogether, "begin-together", false, "refuse every interval until one dispatch has covered all the regions (a new pool: false)")
 	f.StringVar(&s.method, "method", "", "bids, in which regions name the offers at their price, or admm, which takes five times the rounds (a new pool: bids)")
-	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 4% of the price, and a curve's next two pieces)")
+	f.IntVar(&s.windowCents, "window-cents", 0, "how close to its price an offer is bid, in cents/MWh: a wider window saves rounds and shows more offers (0: 0.2% of the price, and a curve's next two pieces)")
 	f.IntVar(&s.vault.Days, "vault-days", 0, "how long the replicas keep a region's inputs that are no longer in force (0: 30)")
 	f.IntVar(&s.vault.QuotaMiB, "vault-quota-mib", 0, "how much of each replica's disk one region's inputs may take, from 64 (0: 1024)")
 	f.Func("offer-cap", "the highest `price` in $/MWh that an agent takes in an offer, or none (a new pool: none)", priceOrNone(&s.offers.Cap))

@@ -23,7 +23,7 @@ func TestAMarketTakesTwoRoundsAndThreeInItsTightHour(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Log(rounds)
-	if warm := slices.Sorted(slices.Values(rounds[1:])); rounds[0] > 7 || warm[len(warm)/2] > 2 || slices.Max(warm) > 3 {
+	if warm := slices.Sorted(slices.Values(rounds[1:])); rounds[0] > 9 || warm[len(warm)/2] > 2 || slices.Max(warm) > 3 {
 		t.Error("too many rounds")
 	}
 }

@@ -110,7 +110,7 @@ func rulesOf(r *pool.Roster) string {
 		rules += fmt.Sprintf(", an offer cap of %.10g $/MWh", *most)
 	}
 	if method := r.Settings.Optimiser(); method.Relative {
-		rules += ", bids within 4% of the price"
+		rules += ", bids within 0.2% of the price"
 	} else if method.Bids {
 		rules += fmt.Sprintf(", bids within $%.2f/MWh", method.Window)
 	} else {

@@ -21,7 +21,7 @@ type Method struct {
 	// Window is how close to its bus's price an offer must be to be bid before it has
 	// to be, in $/MWh. A wider one saves rounds, and shows more offers.
 	Window float64
-	// Relative makes the window a share of the price instead, and trades more offers for rounds: see WindowAt, NextPieces and ColdSteps.
+	// Relative makes the window a share of the price instead, and trades more offers for rounds: see WindowAt and NextPieces.
 	Relative bool
 	// AnswerBytes is the most that the region's own line can carry in time for one round, or 0
 	// for no limit: see growth.go. Unlike the rest, it is each region's own choice.
@@ -33,7 +33,7 @@ type Method struct {
 // Prices move from round to round by a share of their height, and so a relative window is a share too. Near
 // zero that keeps the offers of wind and sun out of it, which are most of what a fixed window would show.
 const (
-	windowShare     = 0.04
+	windowShare     = 0.002
 	narrowestWindow = 0.01 // $/MWh
 	nextPieces      = 2
 )
@@ -52,15 +52,6 @@ func (m Method) NextPieces() int {
 		return nextPieces
 	}
 	return 0
-}
-
-// ColdSteps is how many ADMM rounds a region that knows no prices takes before it bids. Fewer leave the prices further
-// out, and bids then show the offers that those jump over. A pool that has chosen its own window minds that more than the time.
-func (m Method) ColdSteps() int {
-	if m.Relative {
-		return QuickColdSteps
-	}
-	return ColdSteps
 }
 
 // Bids take the place of a report's slopes.

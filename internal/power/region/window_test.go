@@ -77,10 +77,11 @@ func TestAShortageIsBidEarlyButNotForEver(t *testing.T) {
 }
 
 func TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow(t *testing.T) {
-	if offers := play(t, resumed(relative), ladder(0), 55, 105); !slices.Equal(offers, []int{0, 5, 13}) {
+	const markup = 2000 // so that eight windows span three offers
+	if offers := play(t, resumed(relative), ladder(markup), markup+55, markup+105); !slices.Equal(offers, []int{0, 5, 13}) {
 		t.Error("passed in two rounds, it bid", offers)
 	}
-	if offers := play(t, resumed(relative), ladder(0), 105, 105, 105); !slices.Equal(offers, []int{0, 10, 10, 10}) {
+	if offers := play(t, resumed(relative), ladder(markup), markup+105, markup+105, markup+105); !slices.Equal(offers, []int{0, 10, 10, 10}) {
 		t.Error("content after one round, it bid", offers)
 	}
 }

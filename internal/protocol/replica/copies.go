@@ -83,7 +83,7 @@ func isLargeCopy(roster *pool.Roster, rd *rounds.Round, index int) bool {
 func (l *leader) keepsUp(p *peer) bool {
 	own, theirs := l.self.progress(), &p.status
 	level := theirs.Version == own.Version && theirs.Committed == own.Committed && theirs.Turn == own.Turn
-	prompt := theirs.Certified >= l.it.certified() && !p.lags(l.it.timing)
+	prompt := theirs.Certified+1 >= l.it.certified() && !p.lags(l.it.timing) // word of the last certificate may be on its way
 	return l.peers.hears(p) && level && prompt && theirs.Follows && !theirs.Recovering
 }
 

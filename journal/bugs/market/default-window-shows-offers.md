@@ -1,4 +1,4 @@
-# The default window shows over a tenth of the idle offers (open)
+# The default window showed over a tenth of the idle offers
 
 **How it showed.** In ten honest intervals, `bench/run privacy` guesses up to a quarter of the offers that are never marginal. The aim is 10%.
 
@@ -10,7 +10,7 @@
 
 | window; cold ADMM rounds | synthetic, 400 regions | `goc10000-400` | congested |
 | --- | --- | --- | --- |
-| 4%; 3, as it is | 12.6%; 5 | 18.9%; 5 | 25.4%; 7 |
+| 4%; 3, as it was | 12.6%; 5 | 18.9%; 5 | 25.4%; 7 |
 | a cent; 3 | 8.1%; 5 | 18.5%; 5 | 17.4%; 7 |
 | 1%; 6 | 3.8%; 7 | 10.0%; 8 | 11.0%; 8 |
 | **0.2%; 6** | 3.4%; 7 | 9.8%; 9 | 8.5%; 8 |
@@ -18,14 +18,14 @@
 | a cent; 6 | 3.3%; 8 | 9.8%; 9 | 7.9%; 8 |
 | 0.2%; 10 | 3.7%; 11 | 8.8%; 11 | 7.0%; 12 |
 
-[The patch](default-window-shows-offers.patch) is the row in bold. With seeds 2 and 3 it also stays under 10% on all four grids, at 9.8% at most, and no attack could be sure of more than 6.3%.
-It costs a warm interval 0.4 to 0.8 rounds. No party checks another's window, so it needs no switch of format. The published costs still give up to 18% by themselves.
+**Fix.** The row in bold. With seeds 2 and 3 it also stays under 10% on all four grids, at 9.8% at most, and no attack could be sure of more than 6.3%.
+No party checks another's window, so it needs no switch of format. The published costs still give up to 18% by themselves.
 
-**Why it is open.** The tests of `coordinator`, `replica` and `agent` pass with the patch, but three others would have to change:
+**Test.** `TestTheDefaultWindowShowsUnderATenthOfIdleOffers` in `bench/leak`. Two others had the old constants in them:
 
-- `TestEachReplicaMakesTheDispatchAndSendsItsShare` in `sim`, the only one there. With a region absent, the leader has not yet heard that one witness holds the last certificate, and so leaves it no copies to send.
-  Every agent gets its copy all the same. A window of a cent fails alike.
-- `TestAMarketTakesTwoRoundsAndThreeInItsTightHour` in `solve` allows a cold start 7 rounds, and it takes 9. Its bounds on warm intervals hold.
-- `TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow` in `region` counts the offers within eight times 4%.
+- `TestAMarketTakesTwoRoundsAndThreeInItsTightHour` allows a cold start 9 rounds for 7, as it has three more of ADMM. Its bounds on warm intervals stand.
+- `TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow` plays at prices $2,000 higher, so that the narrower window spans the same offers. It expects the same counts.
 
-**Test.** `TestTheDefaultWindowShowsUnderATenthOfIdleOffers` in `bench/leak` is expected to fail.
+`TestEachReplicaMakesTheDispatchAndSendsItsShare` failed too, and is unchanged. The leader left a witness no copies to send until it had heard that the witness held the last certificate. It now allows for that word being on its way.
+
+**Cost.** A warm interval takes 0.4 to 0.8 rounds more, and a cold start one to four.
