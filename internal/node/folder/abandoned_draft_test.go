@@ -2,33 +2,59 @@ package folder
 
 import (
 	"net"
+	"os"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-func TestAnOldPoolFileTakesNoAbandonedDraft(t *testing.T) {
-	if openbug.Expect(t, `the abandoned draft is taken`) {
-		return
-	}
+// afterAbandoning returns the folder of a replica that has joined, and the pool as it was, with the draft that was given up, and with the other.
+func afterAbandoning(t *testing.T) (site *Party, old, abandoned, chosen *pool.Pool) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	root, site := t.TempDir(), pool.Member{Party: pool.Replica(1), Address: listener.Addr().String()}
-	members := []*pool.Member{must(Enrol(Dir(root, site.Party), "trial", site, Config{}, nil)).Member}
+	root, replica := t.TempDir(), pool.Member{Party: pool.Replica(1), Address: listener.Addr().String()}
+	members := []*pool.Member{must(Enrol(Dir(root, replica.Party), "trial", replica, Config{}, nil)).Member}
 	for _, r := range smallGrid().Base() {
 		m := pool.Member{Party: pool.Agent(r.ID)}
 		members = append(members, must(Enrol(Dir(root, m.Party), "trial", m, Config{}, r)).Member)
 	}
-	old := must(Assemble("trial", settings, members))
-	abandoned, chosen := proposal(old, "first"), proposal(old, "second")
+	old = must(Assemble("trial", settings, members))
+	first, second := proposal(old, "first"), proposal(old, "second")
 	for _, r := range smallGrid().Base() {
-		abandoned.Add(must(must(Open(Dir(root, pool.Agent(r.ID)))).Consent(old, abandoned)).Consent)
+		first.Add(must(must(Open(Dir(root, pool.Agent(r.ID)))).Consent(old, first)).Consent)
 	}
 	listener.Close()
 	for _, r := range smallGrid().Base() {
-		must(must(Open(Dir(root, pool.Agent(r.ID)))).Abandon(old, abandoned.Digest(), chosen))
+		second.Add(must(must(Open(Dir(root, pool.Agent(r.ID)))).Abandon(old, first.Digest(), second)).Consent)
 	}
-	if _, err := old.Amend(abandoned); err == nil {
+	site = must(Open(Dir(root, replica.Party)))
+	ok(site.Confirm(old, Found))
+	return site, old, must(old.Amend(first)), must(old.Amend(second))
+}
+
+func TestAnOldPoolFileTakesNoAbandonedDraft(t *testing.T) {
+	site, old, abandoned, chosen := afterAbandoning(t)
+	ok(site.Confirm(chosen, Unstated))
+	ok(os.WriteFile(site.PoolPath(), old.Marshal(), public))
+	ok(site.Confirm(old, Unstated))
+	refused(t, site.Confirm(abandoned, Unstated), "may be an abandoned draft")
+
+	ok(os.WriteFile(site.PoolPath(), abandoned.Marshal(), public))
+	_, err := site.LoadPool()
+	refused(t, err, "may be an abandoned draft")
+
+	ok(os.Remove(site.PoolPath()))
+	ok(site.Confirm(chosen, Unstated))
+	if must(site.LoadPool()).Newest().Hash != chosen.Newest().Hash {
+		t.Error("the folder does not have the chosen draft")
+	}
+}
+
+func TestAFolderFromBeforeADraftWasAbandonedDoesNotTakeIt(t *testing.T) {
+	if openbug.Expect(t, `the abandoned draft is taken`) {
+		return
+	}
+	if site, _, abandoned, _ := afterAbandoning(t); site.Confirm(abandoned, Unstated) == nil {
 		t.Error("the abandoned draft is taken")
 	}
 }

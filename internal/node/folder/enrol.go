@@ -145,7 +145,7 @@ func (p *Party) Confirm(pl *pool.Pool, history History) error {
 	if err := p.checkHistory(pl, history); err != nil {
 		return err
 	}
-	if err := SavePool(p.PoolPath(), pl); err != nil {
+	if err := p.saveConfirmed(pl); err != nil {
 		return err
 	}
 	if history == Found {

@@ -12,4 +12,6 @@
 
 **Cost.** Operators who have split their consents so that no draft can pass must stop the pool.
 
-**Still open.** No fix for an older `pool.json` has been tried. `TestAnOldPoolFileTakesNoAbandonedDraft` shows it.
+**An older `pool.json`.** `pool confirm` gave the abandoned draft to a site whose `pool.json` had been restored. A folder now names the roster that it last confirmed in `confirmed.json`, and neither confirms nor starts on a rival. `TestAnOldPoolFileTakesNoAbandonedDraft` shows it. It costs one small file.
+
+**Still open.** A whole folder from before the choice has no such record, and both drafts have a quorum's signatures. Consent in two steps would cure that, since no draft could then be both complete and abandoned. It was not built: every amendment would take a second round among the operators. `TestAFolderFromBeforeADraftWasAbandonedDoesNotTakeIt` is expected to fail.
