@@ -5,13 +5,29 @@ import (
 	"errors"
 	"iter"
 	"math"
+
+	"tieline.dev/tieline/internal/sleep"
 )
 
 // History yields the outcomes of the intervals from one to another, in order,
 // and stops early at the first that is not committed. Each is checked to follow
-// from the one before. An error ends the sequence. A refusal that began earlier has its First moved on to from.
+// from the one before. A refusal that began earlier has its First moved on to from.
+// It lasts through outages, and the same errors end it as end Watch.
 func (c *Client) History(ctx context.Context, from, to uint64) iter.Seq2[*Outcome, error] {
-	return chain(ctx, from, to, c.Committed)
+	return chain(ctx, from, to, c.committedPatiently)
+}
+
+// committedPatiently is Committed, but asks until enough replicas answer.
+func (c *Client) committedPatiently(ctx context.Context, interval uint64) (*Outcome, error) {
+	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
+		o, err := c.Committed(ctx, interval)
+		if isFinal(err) || errors.Is(err, ErrUnknown) || errors.Is(err, errIntervalZero) || errors.Is(err, errNoURLs) {
+			return o, err
+		}
+		if !sleep.For(ctx, pause) {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
 }
 
 // Watch yields every outcome from an interval on, as soon as any replica has
