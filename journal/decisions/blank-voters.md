@@ -35,7 +35,7 @@ Whole disks therefore also count if more agents than a quorum can leave out have
 **A new pool.** Every founding agent is blank. A mark at `pool confirm` would tell them apart, but an agent has no `--found`, and a folder from before its confirmation would be marked again.
 So a founded replica that knows of no outcome counts as anchored. Only a copy of a disk from before the first interval gets round that.
 
-**A pool that is restored whole,** as after a move. Every party is then blank. A restored replica counts the agents once *every* one has shown an outcome, and none a later one than its own.
+**A pool that is restored whole,** as after a move. Every party is then blank. A replica that has yet to rejoin counts the restored agents once it hears *every* agent and replica, and none is ahead of it. An empty agent is heard, but not counted.
 
 ## How an agent says so
 

@@ -18,18 +18,23 @@ func TestBlankAgentsAnchorAReplicaOnlyInANewOrWhollyRestoredPool(t *testing.T) {
 		founded, restored bool
 		own, challenge    uint64
 		agents            []uint64 // the newest outcome of each that is heard
+		peers             []uint64 // the same of the other replicas
 		want              bool
 	}{
-		"agents with their disks":       {founded: true, own: 1, challenge: kept, agents: []uint64{1, 1, 1}, want: true},
-		"blank agents":                  {founded: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}},
-		"a new pool":                    {founded: true, challenge: blank, agents: []uint64{0, 0, 0}, want: true},
-		"an empty disk":                 {challenge: blank, agents: []uint64{0, 0, 0}},
-		"an empty disk, partly filled":  {own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}},
-		"all are restored":              {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}, want: true},
-		"restored long ago":             {founded: true, restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}},
-		"restored, with an agent away":  {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1}},
-		"restored, with an agent empty": {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 0}},
-		"restored, with an agent ahead": {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 2}},
+		"agents with their disks":         {founded: true, own: 1, challenge: kept, agents: []uint64{1, 1, 1}, want: true},
+		"blank agents":                    {founded: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}},
+		"a new pool":                      {founded: true, challenge: blank, agents: []uint64{0, 0, 0}, want: true},
+		"an empty disk":                   {challenge: blank, agents: []uint64{0, 0, 0}},
+		"an empty disk, partly filled":    {own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}},
+		"all are restored":                {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}, peers: []uint64{1, 1}, want: true},
+		"the only whole disk":             {founded: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}, peers: []uint64{0, 0}, want: true},
+		"restored long ago":               {founded: true, restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}},
+		"restored, with an agent away":    {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1}, peers: []uint64{1, 1}},
+		"restored, with an agent empty":   {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 0}, peers: []uint64{1, 1}, want: true},
+		"restored, with two agents empty": {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 0, 0}, peers: []uint64{1, 1}},
+		"restored, with an agent ahead":   {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 2}, peers: []uint64{1, 1}},
+		"restored, with a replica away":   {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}, peers: []uint64{1}},
+		"restored, with a replica ahead":  {restored: true, own: 1, challenge: blank, agents: []uint64{1, 1, 1, 1}, peers: []uint64{1, 2}},
 	} {
 		stored := map[string][]byte{}
 		if c.restored {
@@ -45,6 +50,9 @@ func TestBlankAgentsAnchorAReplicaOnlyInANewOrWhollyRestoredPool(t *testing.T) {
 		}
 		for range 2 {
 			b.now = b.now.Add(time.Second)
+			for i, committed := range c.peers {
+				b.send(b.barrier.peers.all[i].party, &message.ReplicaStatus{Progress: signed.Progress{Version: 1, Committed: committed}, Recovering: true})
+			}
 			for i, committed := range c.agents {
 				b.send(pool.Agent(i+1), &message.AgentStatus{Progress: signed.Progress{Version: 1, Committed: committed}, Challenge: c.challenge})
 			}
