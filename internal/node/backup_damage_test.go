@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -169,5 +170,31 @@ func TestAReplicaWhoseStateIsDamagedKnowsThatItIsOld(t *testing.T) {
 	defer files.Close()
 	if state := must(disk.OpenStore(files)).All(); len(state) == 0 || state["founded"] != nil {
 		t.Error("it has lost all its state, or still takes its disk for whole")
+	}
+}
+
+func TestAFirstBackupNoticesThatItsPartyHasLostAFileOfAVault(t *testing.T) {
+	p := stoppedPool(t)
+	for _, party := range []*folder.Party{p.party(pool.Replica(1)), p.party(pool.Agent(1))} {
+		whole, twin, backup := t.TempDir(), twinOf(t, party), t.TempDir()
+		must(Backup(party, whole))
+		must(Restore(twin, whole))
+		files := must(filepath.Glob(twin.DataDir() + "/vault-1-*"))
+		check(os.Remove(files[len(files)-1]))
+		if _, err := Backup(twin, backup); err == nil || passesItsTest(t, party, backup) {
+			t.Errorf("%s: the backup lacks a region's inputs in silence", party.Config.Party)
+		}
+	}
+}
+
+func TestAFolderThatFormat3RestoredFromANewBackupIsNotCalledDamaged(t *testing.T) {
+	party, dir := stoppedPool(t).party(pool.Replica(1)), t.TempDir()
+	must(Backup(party, dir))
+	files := must(disk.Open(dir))
+	state, _, err := disk.ReadStore(files)
+	delete(state, ownerKey)
+	check(errors.Join(err, disk.ReplaceStore(files, state), files.Close(), os.Remove(filepath.Join(dir, "state-spare"))))
+	if _, damage, err := CheckFolder(must(party.LoadPool()), dir); err != nil || damage != nil {
+		t.Error(damage, err)
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,8 +34,8 @@ func ownerOf(party *folder.Party, p *pool.Pool) string {
 // takeManifest separates a store's manifest from the party's own state.
 func takeManifest(stored map[string][]byte) *manifest {
 	m := &manifest{state: stored, owner: string(stored[ownerKey])}
-	m.last, _ = strconv.ParseUint(string(stored[lastKey]), 10, 64)
-	if encoded, listed := stored[entriesKey]; listed {
+	if encoded, listed := stored[entriesKey]; listed && m.owner != "" { // a restore of format 3 takes out only the owner
+		m.last, _ = strconv.ParseUint(string(stored[lastKey]), 10, 64)
 		m.entries = volumes.DecodeContents(encoded)
 	}
 	delete(stored, ownerKey)
@@ -72,6 +73,24 @@ func surveyVaults(dir disk.FS, p *pool.Pool, state map[string][]byte) (intact, d
 	return volumes.Survey(dir, func(region int) vault.Ref { return vault.StoredHead(p, region, state) })
 }
 
+// entriesInForce lists those that hold the regions' present inputs, by the notes in a folder's state.
+func entriesInForce(dir disk.FS, p *pool.Pool, state map[string][]byte) volumes.Contents {
+	needed, files := volumes.Contents{}, volumes.Open(dir)
+	for _, agent := range p.Current().Agents {
+		region := agent.Party.ID
+		var from vault.Stamp
+		for ref := vault.StoredHead(p, region, state); !ref.IsZero() && !ref.Before(from); {
+			needed.Add(vault.Place{Region: region, Stamp: ref.Stamp})
+			e := vault.ReadEntry(files, region, ref)
+			if e == nil {
+				break
+			}
+			from, ref = cmp.Or(from, e.From), e.Prev
+		}
+	}
+	return needed
+}
+
 // entriesLost describes the entries that a folder should have and lacks. It is nil if there are none.
 func entriesLost(lost []vault.Place) error {
 	if len(lost) == 0 {
@@ -104,11 +123,7 @@ func (m *manifest) check(dir disk.FS, p *pool.Pool) (lacks []error, err error) {
 	if m.entries != nil {
 		expected = m.entries
 	} else if m.owner != "" { // an older backup lists nothing, but has notes of the newest entries
-		for _, agent := range p.Current().Agents {
-			if head := vault.StoredHead(p, agent.Party.ID, m.state); !head.IsZero() {
-				expected.Add(vault.Place{Region: agent.Party.ID, Stamp: head.Stamp})
-			}
-		}
+		expected = volumes.Union(expected, entriesInForce(dir, p, m.state))
 	}
 	if lost := entriesLost(expected.Without(intact)); lost != nil {
 		lacks = append(lacks, lost)
