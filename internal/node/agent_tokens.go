@@ -22,36 +22,31 @@ func (n *agentNode) listTokens(accepted *rights.Tokens, listed rights.Grants) {
 	defer t.mu.Unlock()
 	t.accepted, t.listed = accepted, listed
 	if t.record == nil {
-		accepted.Replace(listed)
+		accepted.Replace(n.rememberTokens(rights.Record{}).Allowed(listed))
 		return
 	}
 	n.useRecord(t.record.Edited(listed))
-	n.rememberTokens()
 }
 
-// recallTokens takes the vault's record. What the folder lists is an edit only if the folder is current.
-func (n *agentNode) recallTokens(found rights.Record, current bool) {
+// recallTokens takes the vault's record.
+func (n *agentNode) recallTokens(found rights.Record) {
 	t := &n.tokens
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch {
-	case t.accepted == nil:
+	if t.accepted == nil {
 		n.inputs.NoteRights(found)
-	case current:
-		n.useRecord(found.Edited(t.listed))
-		n.rememberTokens()
-	default:
-		n.useRecord(found.Moved(t.listed, n.rememberTokens()))
+		return
 	}
+	n.useRecord(found.Started(t.listed, n.rememberTokens(rights.Record{})))
 }
 
-// rememberTokens adds what the folder lists to all that it has ever listed. A full disk must not stop the agent.
-func (n *agentNode) rememberTokens() rights.History {
-	had, err := n.party.RememberGrants(n.tokens.listed)
+// rememberTokens adds to the folder's own record, and returns that. A full disk must not stop the agent.
+func (n *agentNode) rememberTokens(now rights.Record) rights.Record {
+	own, err := n.party.RememberTokens(now)
 	if err != nil {
-		n.log.Warn("a token that is taken off this folder's lists while it is a standby may come back", "detail", err.Error())
+		n.log.Warn("a token that is taken off this folder's lists while it is stopped may come back", "detail", err.Error())
 	}
-	return had
+	return own
 }
 
 func (n *agentNode) useRecord(r rights.Record) {
@@ -60,6 +55,7 @@ func (n *agentNode) useRecord(r rights.Record) {
 	allowed := r.Allowed(t.listed)
 	t.accepted.Replace(allowed)
 	n.inputs.NoteRights(r)
+	n.rememberTokens(r)
 	if !maps.Equal(allowed, t.listed) {
 		n.log.Warn("this folder lists a token whose right was withdrawn, and stays so: bring its tokens up to date")
 	}

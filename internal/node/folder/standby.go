@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"tieline.dev/tieline/internal/node/rights"
 )
 
 // SiteFile says whether an agent's folder is the live one. A folder that has never taken part in a move has none.
@@ -64,7 +66,7 @@ func (p *Party) MakeStandby(dir string) error {
 		}
 	}
 	if grants, err := p.Grants(); err == nil { // the lists may be where only the agent can read them
-		if _, err := standby.RememberGrants(grants); err != nil {
+		if _, err := standby.RememberTokens(rights.Record{}.Edited(grants)); err != nil {
 			return err
 		}
 	}

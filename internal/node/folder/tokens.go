@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -61,21 +60,21 @@ func (p *Party) Grants() (rights.Grants, error) {
 }
 
 // tokenHistoryFile tells a token that was taken off a folder's lists from one that was never on them.
+// It also keeps what was withdrawn, since a vault may be out of reach or start anew.
 const tokenHistoryFile = "token-history.json"
 
-// RememberGrants adds to that file, and returns all that it has. After an error it returns what it could find.
-func (p *Party) RememberGrants(grants rights.Grants) (rights.History, error) {
-	var stored rights.History
+// RememberTokens adds to that file, and returns all that it has. After an error it returns what it could find.
+func (p *Party) RememberTokens(now rights.Record) (rights.Record, error) {
+	var stored rights.Record
 	err := readJSON(p.Path(tokenHistoryFile), &stored)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	had := rights.History{}
-	maps.Copy(had, stored)
-	if had.Add(grants) {
-		err = errors.Join(err, writeJSON(p.Path(tokenHistoryFile), had, private))
+	own := stored.Remembering(now)
+	if !own.Equal(stored) {
+		err = errors.Join(err, writeJSON(p.Path(tokenHistoryFile), own, private))
 	}
-	return had, err
+	return own, err
 }
 
 // InsistsOnTokens reports whether users of the party's own machine need a token too. A reverse proxy there makes any

@@ -15,24 +15,24 @@ type Record struct {
 
 func hashOf(token string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(token))) }
 
-// A History has the highest right that one folder has ever listed for each token, by its SHA-256.
-type History map[string]Right
-
-// Add notes what the folder lists, and reports whether any of that is new.
-func (h History) Add(grants Grants) (grew bool) {
-	for token, right := range grants {
-		if hash := hashOf(token); right > h[hash] {
-			h[hash], grew = right, true
-		}
+// Remembering returns a folder's own record, once the folder has had another: the highest right
+// that it has ever listed for each token, and the last that it knew of each withdrawal.
+func (r Record) Remembering(now Record) Record {
+	next := r.listing(nil)
+	maps.Copy(next.Listed, r.Listed)
+	maps.Copy(next.Reduced, now.Reduced)
+	for hash, right := range now.Listed {
+		next.Listed[hash] = max(right, r.Listed[hash])
 	}
-	return grew
+	return next
 }
 
-// Moved returns the record for another folder's lists. They may be old, so they give nothing back,
-// and withdraw only what that folder has itself had.
-func (r Record) Moved(grants Grants, had History) Record {
-	next := r.listing(grants)
-	next.withdraw(had)
+// Started returns the record for the lists that a start finds in a folder, given that folder's own record.
+// They may be old, so they give nothing back, and withdraw only what that folder has itself had.
+func (r Record) Started(grants Grants, own Record) Record {
+	next := own.listing(grants)
+	maps.Copy(next.Reduced, r.Reduced)
+	next.withdraw(own.Listed)
 	return next
 }
 
@@ -54,7 +54,7 @@ func (r Record) listing(grants Grants) Record {
 	return next
 }
 
-// Edited returns the record for lists that the operator has changed.
+// Edited returns the record for lists that the operator has changed under a running agent.
 func (r Record) Edited(grants Grants) Record {
 	next := r.listing(grants)
 	for hash, right := range next.Listed {
