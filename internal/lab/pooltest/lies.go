@@ -10,7 +10,6 @@ import (
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/dispatch"
-	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -111,11 +110,11 @@ func (p *Pool) Forgery() *signed.Proof {
 }
 
 // Recipients has these regions' shares on a header.
-func (p *Pool) Recipients(h *signed.Header, regions ...int) (received evidence.Recipients) {
+func (p *Pool) Recipients(h *signed.Header, regions ...int) (received signed.Recipients) {
 	digest := h.Digest()
 	for _, region := range regions {
 		index, _ := p.Pool.Current().Index(region)
-		received.Shares = append(received.Shares, evidence.SingleShare{Index: index, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
+		received.Shares = append(received.Shares, signed.SingleShare{Index: index, Share: p.Secret(pool.Agent(region)).Round.Sign(digest[:])})
 	}
 	return received
 }

@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -38,23 +39,57 @@ func TestARoundWithALieToAStragglerIsNotCertified(t *testing.T) {
 	}
 }
 
+var carriesNoDetours = treachery("carries no detours", pool.ReplicaRole, func(traitor) plot {
+	return func(p packet) []packet {
+		if _, detour := p.Message.(*message.Detour); detour {
+			return nil
+		}
+		return []packet{p}
+	}
+})
+
+// The victim's links to the witnesses may be the only slow ones, so that the liar gets its answers first and passes them on.
+func TestALieToAStragglerIsProvedBeforeADispatchCoversIt(t *testing.T) {
+	t.Parallel()
+	for _, way := range []Way{Outbound, Both, PastLeader} {
+		for _, replicas := range []int{3, 5} {
+			s := punctual(lieToTheFirst, Fault{At: afterTheLie(0), Whom: Agents(0), What: Slow(way, 4*time.Second)})
+			s.Faults = append(s.Faults, byLeader(1, carriesNoDetours))
+			s.Replicas, s.Prompt = replicas, false
+			s.Intervals, s.Settings.PeriodMs = 3, 40_000
+			proved, savedFirst := false, false
+			s.Events = func(p pool.Party, e machine.Event) {
+				proved = proved || p.IsReplica() && e.Kind == machine.Proved
+				savedFirst = savedFirst || !proved && e.Kind == machine.Saved && e.Interval == 2
+			}
+			if r := play(t, s, namesTheLiars); savedFirst && len(r.Intervals[2].Outcome.Head.Absent) == 0 {
+				t.Errorf("with %d replicas and a delay %s, a dispatch covers the victim before the lie is proved", replicas, way)
+			}
+		}
+	}
+}
+
 func TestALieToAnAgentThatIsPausedUntilTheIntervalEndsIsNamed(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed+`\s.*delay`) {
-		return
-	}
 	s := punctual(lieToTheFirst, Fault{At: afterTheLie(0), Whom: Agents(0), For: 12 * time.Second, What: Pause})
+	s.Intervals, s.Settings.PeriodMs = 3, 40_000 // so that the run lasts until the lie has arrived
 	play(t, s, namesTheLiars)
 	// A real agent that wakes reads its links in any order. This has it read the leader's last.
 	s.Faults = append(s.Faults, Fault{At: afterTheLie(0), Whom: Agents(0), For: time.Second, What: Slow(WithLeader, 12500*time.Millisecond)})
 	play(t, s, namesTheLiars)
 }
 
+func TestALieIsNamedThoughItsVictimRestartsBeforeItIsHeard(t *testing.T) {
+	t.Parallel()
+	play(t, punctual(lieToTheFirst,
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: 3 * time.Second, What: Cut(Outbound)},
+		Fault{At: afterTheLie(30 * time.Millisecond), Whom: Agents(0), For: 3 * time.Second, What: Cut(Inbound)},
+		Fault{At: afterTheLie(2500 * time.Millisecond), Whom: Agents(0), For: time.Second, What: Crash(Killed, KeptDisk)},
+	), namesTheLiars)
+}
+
 func TestAnAgentsProofOutlastsItsRestart(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `no replica has the proof`) {
-		return
-	}
 	s := punctual(lieToTheFirst,
 		Fault{At: afterTheLie(0), Whom: Agents(0), For: 2 * time.Second, What: Cut(Outbound)},
 		Fault{At: afterTheLie(1500 * time.Millisecond), Whom: Agents(0), For: time.Second, What: Crash(Killed, KeptDisk)})
@@ -72,9 +107,6 @@ func TestAnAgentsProofOutlastsItsRestart(t *testing.T) {
 
 func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed+`\s.*killed`) {
-		return
-	}
 	s := punctual(lieToTheFirst,
 		Fault{At: afterTheLie(0), Whom: Agents(0), For: 3 * time.Second, What: Cut(Outbound)},
 		Fault{At: afterTheLie(30 * time.Millisecond), Whom: Agents(0), For: 3 * time.Second, What: Cut(Inbound)})
@@ -128,9 +160,6 @@ func doubleReportAfter(delay time.Duration) Harm {
 
 func TestASecondReportThatComesAfterItsIntervalIsSavedIsNamed(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `after 5s names nobody`) {
-		return
-	}
 	for _, delay := range []time.Duration{time.Millisecond, 5 * time.Second} {
 		s := audited(3, 3, from2(1, doubleReportAfter(delay)))
 		s.Settings.PeriodMs = 60_000
@@ -142,9 +171,6 @@ func TestASecondReportThatComesAfterItsIntervalIsSavedIsNamed(t *testing.T) {
 
 func TestAReplicaOnANewDiskLearnsWhoWasLiedTo(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `the new disk has it that a header went to \[\]`) {
-		return
-	}
 	s := Calm(1)
 	s.Regions, s.Replicas, s.Intervals, s.Jitter = 6, 5, 3, 0
 	s.Faults = []Fault{

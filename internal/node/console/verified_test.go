@@ -16,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
@@ -57,9 +58,9 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	// Replica 1 alters every price and keeps back the proof against it. Replica 2
 	// swears that interval 1 is the newest.
 	sites[1].Alters.Store(true)
-	accuse := func(replica int, told ...evidence.Recipients) {
+	accuse := func(replica int, told ...signed.Recipients) {
 		sites[replica].Change(func(s *apitest.State) {
-			s.Incidents = []evidence.Incident{{Proof: lie, Recipients: [2]evidence.Recipients(told)}}
+			s.Incidents = []evidence.Incident{{Proof: lie, Recipients: [2]signed.Recipients(told)}}
 		})
 	}
 	accuse(3, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
@@ -97,7 +98,7 @@ func TestNoReplicaCanLieToTheVerifiedConsole(t *testing.T) {
 	// Replica 1 passes off a share of region 1 as region 9's.
 	forged := p.Recipients(&lie.Headers[1], 1)
 	forged.Shares[0].Index = 8
-	accuse(1, evidence.Recipients{}, forged)
+	accuse(1, signed.Recipients{}, forged)
 	accuse(2, p.Recipients(&lie.Headers[0], 1, 2, 4, 5, 6, 7, 8), p.Recipients(&lie.Headers[1], 3))
 	b.click(`nav a[href="#/incidents"]`)
 	b.click("a.incident")

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -168,6 +169,33 @@ func TestAQuietLinkStaysUpAndACutOneEnds(t *testing.T) {
 		path.drop.Store(true)
 		_, err := server.Receive()
 		wantError(t, err, ErrIdle)
+	})
+}
+
+// A wakingConn finds its deadline passed once, as a process does that wakes from a pause.
+type wakingConn struct {
+	net.Conn
+	awake bool
+}
+
+func (c *wakingConn) Read(b []byte) (int, error) {
+	if c.awake {
+		return c.Conn.Read(b)
+	}
+	c.awake = true
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestWhatCameDuringAPauseIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server, _ := pair(t, Limits{IdleTimeout: time.Second})
+		server.mu.Lock()
+		server.conn = &wakingConn{Conn: server.conn}
+		server.mu.Unlock()
+		client.Send([]byte("a lie"))
+		if frame, err := server.Receive(); string(frame) != "a lie" {
+			t.Errorf("got %q, %v", frame, err)
+		}
 	})
 }
 

@@ -212,6 +212,9 @@ func (l *Link) fill(b []byte) error {
 			_ = l.conn.SetReadDeadline(l.reader.deadline) // if closed, Read says so
 		}
 		n, err := l.conn.Read(b)
+		if n == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+			n, err = l.readWhatWaits(b)
+		}
 		b = b[n:]
 		switch {
 		case err == nil || len(b) == 0:
@@ -226,4 +229,12 @@ func (l *Link) fill(b []byte) error {
 		}
 	}
 	return nil
+}
+
+// readWhatWaits is a last look before a link is called idle. A process that wakes from a pause finds its
+// deadline passed, though the peer has been sending all along. What was sent may be the only evidence of a lie.
+func (l *Link) readWhatWaits(b []byte) (int, error) {
+	l.reader.deadline = time.Now().Add(l.limits.IdleTimeout / 50)
+	_ = l.conn.SetReadDeadline(l.reader.deadline) // if closed, Read says so
+	return l.conn.Read(b)
 }

@@ -184,16 +184,19 @@ func (d *Store) LackedBy(status *message.ReplicaStatus) (lacked []Parcel) {
 		if f.Proof.Unchecked() && !slices.Contains(d.pastKeys, f.key) {
 			continue // no peer would take it
 		}
-		held := slices.Contains(status.Retired, pool.Hash(f.key))
-		if d.inForce(f) {
-			held = slices.Contains(status.Barred, f.Proof.Accused())
-		}
-		if !held {
+		if !d.heldBy(status, f) {
 			lacked = append(lacked, Parcel{f.Proof, f.key, f.bytes})
 		}
 	}
 	slices.SortStableFunc(lacked, func(a, b Parcel) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	return lacked
+}
+
+func (d *Store) heldBy(status *message.ReplicaStatus, f *file) bool {
+	if d.inForce(f) {
+		return slices.Contains(status.Barred, f.Proof.Accused())
+	}
+	return slices.Contains(status.Retired, pool.Hash(f.key))
 }
 
 // File keeps an incident, and reports whether it is the first against its key.
@@ -209,21 +212,6 @@ func (d *Store) File(p *pool.Pool, in Incident, out *machine.Output) bool {
 	d.cases = append(d.cases, f)
 	d.Review(p.Current())
 	return true
-}
-
-// NoteRecipients adds to each incident that is not yet in the ledger the agents'
-// signatures on its headers, as far as find knows the header. Record then stores them.
-func (d *Store) NoteRecipients(find func(header pool.Hash) *Recipients) {
-	for _, f := range d.cases {
-		if f.recorded != 0 {
-			continue
-		}
-		for i, h := range f.Proof.Told() {
-			if found := find(h.Digest()); found != nil {
-				f.Recipients[i] = *found
-			}
-		}
-	}
 }
 
 // Record returns the digests that belong in an interval's ledger record: those of all the

@@ -11,8 +11,8 @@ type Incident struct {
 	DetectedRound uint64 // the newest round that the replica had seen begin
 	DetectedMs    int64  // Unix time
 	// Recipients has an entry for each header that the proof has Told. It is filled in
-	// when the lie's interval is committed, with what this replica was sent by then.
-	Recipients [2]Recipients
+	// when the lie's interval is committed, with what this replica was sent by then. Its peers add theirs.
+	Recipients [2]signed.Recipients
 
 	digest pool.Hash // of the proof, if NewIncident has worked it out
 }

@@ -1,63 +1,69 @@
 package evidence
 
 import (
-	"tieline.dev/tieline/internal/crypto/bls"
+	"tieline.dev/tieline/internal/protocol/machine"
+	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
-	"tieline.dev/tieline/internal/wire"
 )
 
-// Recipients are the agents' signatures that one replica received on a header. An
-// agent signs only a header that it was sent, so they show who was told it. They say
-// nothing of an agent that did not sign.
-//
-// They are no part of a proof, and are kept unchecked so that they cost the
-// interval no time. Whoever reads them checks them, with Regions.
-type Recipients struct {
-	Aggregate *signed.Aggregate // of those whose shares had been added up, or nil
-	Shares    []SingleShare     // of the others
-}
-
-// A SingleShare is the share of the agent at an index in the roster.
-type SingleShare struct {
-	Index int
-	Share bls.Share
-}
-
-// Regions lists, in order, the regions that truly signed the header. A sum that
-// verifies cannot be made without the signature of each honest agent in it.
-func (rs *Recipients) Regions(p *pool.Pool, h *signed.Header) (regions []int) {
-	r, err := p.Roster(h.Roster)
-	if err != nil {
-		return nil
-	}
-	group, err := r.RoundGroup()
-	if err != nil {
-		return nil
-	}
-	digest, shares := h.Digest(), map[int]bls.Share{}
-	for _, s := range rs.Shares {
-		shares[s.Index] = s.Share
-	}
-	_, singly, _ := group.Aggregate(digest[:], shares)
-	var together bls.Bitmap
-	if a := rs.Aggregate; a != nil && group.Verify(digest[:], a.Signers, a.Signature) == nil {
-		together = a.Signers
-	}
-	for index := range r.Agents {
-		if singly.Has(index) || together.Has(index) {
-			regions = append(regions, r.Region(index))
+// NoteRecipients adds to each incident that is not yet in the ledger the agents'
+// signatures on its headers, as far as find knows the header. Record then stores them.
+func (d *Store) NoteRecipients(find func(header pool.Hash) *signed.Recipients) {
+	for _, f := range d.cases {
+		if f.recorded != 0 {
+			continue
+		}
+		for i, h := range f.Proof.Told() {
+			if found := find(h.Digest()); found != nil {
+				f.Recipients[i], _ = found.With(&f.Recipients[i])
+			}
 		}
 	}
-	return regions
 }
 
-func (rs *Recipients) Code(c *wire.Coder) {
-	wire.Optional(c, &rs.Aggregate)
-	wire.List(c, &rs.Shares, pool.MaxAgents)
+// An Exchange is what a replica and one peer have told each other of the recipients, since their link came up. Each
+// tells the other of a header once. So a new disk gets them all back, and a liar cannot have signatures checked without end.
+// The zero Exchange is ready to use.
+type Exchange struct {
+	sent  map[pool.Key]bool
+	heard map[pool.Hash]bool // by header
 }
 
-func (s *SingleShare) Code(c *wire.Coder) {
-	wire.Uint(c, &s.Index)
-	c.Fixed(s.Share[:])
+// Tell returns the recipients that a peer has yet to be sent, of the proofs that its status shows it to hold.
+func (d *Store) Tell(x *Exchange, status *message.ReplicaStatus) (list []*message.Told) {
+	if x.sent == nil {
+		x.sent = map[pool.Key]bool{}
+	}
+	for _, f := range d.cases {
+		if f.recorded == 0 || x.sent[f.key] || !d.heldBy(status, f) {
+			continue
+		}
+		x.sent[f.key] = true
+		for i, h := range f.Proof.Told() {
+			if rs := f.Recipients[i]; rs.Aggregate != nil || len(rs.Shares) > 0 {
+				list = append(list, &message.Told{Header: h.Digest(), Recipients: rs})
+			}
+		}
+	}
+	return list
+}
+
+// Hear stores the genuine signatures that a peer has on a header of one of the proofs.
+func (d *Store) Hear(x *Exchange, p *pool.Pool, m *message.Told, out *machine.Output) {
+	if x.heard == nil {
+		x.heard = map[pool.Hash]bool{}
+	}
+	for _, f := range d.cases {
+		for i, h := range f.Proof.Told() {
+			if x.heard[m.Header] || h.Digest() != m.Header {
+				continue
+			}
+			x.heard[m.Header] = true
+			if _, more := f.Recipients[i].With(&m.Recipients); more {
+				f.Recipients[i], _ = f.Recipients[i].With(new(m.Recipients.Genuine(p, &h)))
+				out.Put(storeKey(notesPrefix, f.key), f)
+			}
+		}
+	}
 }

@@ -100,11 +100,7 @@ func (rs *Reports) Admit(m *signed.Report, t signed.Topology, now time.Duration)
 func (rs *Reports) Compare(m *signed.Report) (proof *signed.Proof) {
 	index, _ := rs.roster.Index(m.Region)
 	s, known := &rs.agents[index], false
-	held := slices.Clone(s.loose)
-	for _, rep := range slices.Concat(s.named, s.incarnation) {
-		held = append(held, rep.Report)
-	}
-	for _, other := range held {
+	for _, other := range rs.Held(index) {
 		known = known || other.Digest() == m.Digest()
 		if m.Contradicts(other) {
 			proof = signed.ProveDoubleReport(other, m)
@@ -115,6 +111,16 @@ func (rs *Reports) Compare(m *signed.Report) (proof *signed.Proof) {
 		s.loose = slices.Delete(s.loose, 0, message.Excess(rs.roster, s.loose, looseKept, func(m *signed.Report) message.Message { return m }))
 	}
 	return proof
+}
+
+// Held lists all of an agent's reports. Those of its present incarnation come last.
+func (rs *Reports) Held(index int) []*signed.Report {
+	s := &rs.agents[index]
+	held := slices.Clone(s.loose)
+	for _, rep := range slices.Concat(s.named, s.incarnation) {
+		held = append(held, rep.Report)
+	}
+	return held
 }
 
 // Judge checks a report against the round that it answers, which needs that

@@ -14,6 +14,7 @@ import (
 	"tieline.dev/tieline/internal/power/region"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/wire"
 )
@@ -42,6 +43,9 @@ type Report struct {
 	Skeleton   pool.Hash // the pool's, as far as the agent holds it; zero if it holds none
 	Values     model.Report
 	Result     *Result // only if this round may be the last
+	// Uncertified are earlier headers that the agent was sent, and has not seen certified. No witness signs a dispatch
+	// without its reports. So it has seen any lie to a region that the dispatch covers, however slow their own link is.
+	Uncertified []Header
 
 	Signature pool.Signature
 
@@ -209,6 +213,14 @@ func (rep *Report) verify(r *pool.Roster, digest pool.Hash) error {
 	if err := rep.verifySignature(r, digest); err != nil {
 		return err
 	}
+	if len(rep.Uncertified) > 0 && r.Format < 4 {
+		return errors.New("the report is in a newer format than its roster")
+	}
+	for i := range rep.Uncertified {
+		if err := rep.Uncertified[i].Verify(r); err != nil {
+			return err
+		}
+	}
 	if res := rep.Result; res != nil {
 		part := rep.Part()
 		if err := errors.Join(part.CheckTerritory(r), res.Outputs.Validate(), musig.CheckNonce(res.Nonce), part.Leaf().Endorsed(r, res.Endorsement)); err != nil {
@@ -284,7 +296,16 @@ func (rep *Report) codeSigned(c *wire.Coder) {
 	rep.Equivalent.Code(c)
 	dispatch.CodeRare(c, &rep.Skeleton)
 	rep.Values.Code(c)
-	wire.Optional(c, &rep.Result)
+	hasResult := rep.Result != nil
+	if c.BoolAndMore(&hasResult, len(rep.Uncertified) > 0) {
+		wire.List(c, &rep.Uncertified, limits.UncertifiedReported)
+		if len(rep.Uncertified) == 0 {
+			c.Fail("a report announces headers, and has none")
+		}
+	}
+	if hasResult {
+		wire.Ref(c, &rep.Result)
+	}
 }
 
 func (rep *Report) Code(c *wire.Coder) {

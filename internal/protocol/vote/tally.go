@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/crypto/bls"
-	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -37,10 +36,10 @@ func (t *Tally) Add(index int, share bls.Share) {
 }
 
 // Received is all that the tally holds, whether it has been checked or not.
-func (t *Tally) Received() *evidence.Recipients {
-	received := &evidence.Recipients{Aggregate: t.aggregate}
+func (t *Tally) Received() *signed.Recipients {
+	received := &signed.Recipients{Aggregate: t.aggregate}
 	for _, index := range slices.Sorted(maps.Keys(t.shares)) {
-		received.Shares = append(received.Shares, evidence.SingleShare{Index: index, Share: t.shares[index]})
+		received.Shares = append(received.Shares, signed.SingleShare{Index: index, Share: t.shares[index]})
 	}
 	return received
 }

@@ -1,4 +1,4 @@
-package evidence_test
+package signed_test
 
 import (
 	"slices"
@@ -6,7 +6,6 @@ import (
 
 	"tieline.dev/tieline/internal/crypto/bls"
 	"tieline.dev/tieline/internal/lab/pooltest"
-	"tieline.dev/tieline/internal/protocol/evidence"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -23,7 +22,7 @@ func TestNoRegionIsSaidToBeToldWhatItDidNotSign(t *testing.T) {
 	// region's name, and one from outside the roster.
 	first.Aggregate = &signed.Aggregate{Signers: signers, Signature: signature}
 	first.Shares = append(first.Shares, second.Shares...)
-	first.Shares = append(first.Shares, evidence.SingleShare{Index: 6, Share: first.Shares[0].Share}, evidence.SingleShare{Index: 99})
+	first.Shares = append(first.Shares, signed.SingleShare{Index: 6, Share: first.Shares[0].Share}, signed.SingleShare{Index: 99})
 	if got := first.Regions(p.Pool, &told[0]); !slices.Equal(got, []int{1, 2, 3, 6}) {
 		t.Errorf("the first header went to %v", got)
 	}
