@@ -126,6 +126,13 @@ def vault_entry(name: str) -> bytes:
     return uint(int(run, 16), int(place)) + raw(entry)
 
 
+def encode_stand_ins(owner: dict[str, Any]) -> bytes:
+    def encode(s: dict[str, Any]) -> bytes:
+        fixed = b"".join(raw(s[field]) for field in ("key_digest", "signature", "sender"))
+        return uint(s["region"]) + sized(base64.b64decode(s["cipher"])) + fixed + listed(s["keys"], raw)
+    return listed(owner["stand_ins"], encode) if "stand_ins" in owner else b""
+
+
 def encode_member(m):
     def tie(t):
         return uint(t["branch"], t["from"], t["to"], t["neighbour"]) + struct.pack(">dd", t["mw_per_rad"], t.get("shift_mw", 0))
@@ -177,14 +184,16 @@ class Pool:
     def __init__(self, file):
         f = file["founding"]
         need(f["format"] in (3, 4), "the pool was not founded in format 3 or 4")
-        name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member))
+        name = digest("pool", uint(f["format"]), sized(f["name"].encode()), raw(f["salt"]), encode_settings(f["settings"]), listed(f["members"], encode_member),
+                      encode_stand_ins(f))
         now = self.founding = Roster(1, f["format"], f["settings"], {m["party"]: m for m in f["members"]})
         self.rosters, self.claims = {name: now}, set()
         for a in file["amendments"]:
             need((a["version"], a["parent"]) == (now.version + 1, name), "an amendment does not follow the last")
             name = digest("amendment", uint(a["version"]), raw(name), uint(a.get("format", 0)), sized(a["reason"].encode()), listed(a.get("enrol", []), encode_member),
-                          listed(a.get("remove", [])), uint(("settings" in a) + 2 * ("first_interval" in a)),
-                          encode_settings(a["settings"]) if "settings" in a else b"", uint(a["first_interval"]) if "first_interval" in a else b"")
+                          listed(a.get("remove", [])), uint(("settings" in a) + 2 * ("first_interval" in a) + 4 * ("stand_ins" in a)),
+                          encode_settings(a["settings"]) if "settings" in a else b"", uint(a["first_interval"]) if "first_interval" in a else b"",
+                          encode_stand_ins(a))
             consents = {c["region"] for c in a["consents"] if now.signed(f"agent-{c['region']}", name, c["signature"])}
             need(len(consents) >= now.two_thirds, "an amendment lacks the consent of over two thirds")
             kept = {p: m for p, m in now.members.items() if p not in {f"agent-{r}" for r in a.get("remove", [])}}

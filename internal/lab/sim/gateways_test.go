@@ -13,7 +13,7 @@ import (
 // nothing, and drives 80 MW into the pool at one gateway and out at the other. Like those of format 2, their enrolments lack those loads.
 func besideAnOutside(faults ...Fault) Scenario {
 	s := ring(3, faults...)
-	s.Intervals = 2
+	s.Intervals, s.TiesOpen = 2, true
 	s.Data = func(interval uint64) []*grid.Region {
 		regions := meshed(10)(interval)
 		equivalent := grid.Branch{ID: grid.FirstEquivalent, From: 3, To: 4, InService: true, MWPerRad: 500}

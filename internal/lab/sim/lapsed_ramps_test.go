@@ -8,12 +8,12 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// The first region is down for interval 3, in which an amendment brings in penalty prices. That lets its stand-in lapse.
+// The first region is down for interval 3, in which an amendment brings in penalty prices. Under format 3 that lets its stand-in lapse.
 func TestARampWindowDoesNotWidenAfterItsRegionWasUndispatched(t *testing.T) {
 	s := climbing(3, nil,
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Agents(0), What: Crash(Killed, KeptDisk)},
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Leader, What: NewMarket(grid.Market{RampMinutes: 5, Penalties: usualPenalties})})
-	s.Prompt = true
+	s.Prompt, s.Format = true, 3
 	r := play(t, s, covered(1, 2, 0, 4))
 	fromMW, toMW := r.Intervals[2].Outcome.Parts[0].Outputs.Gens[0].MW, r.Intervals[4].Outcome.Parts[0].Outputs.Gens[0].MW
 	if toMW > fromMW+5.01 {
@@ -28,7 +28,7 @@ func TestALastSetPointOutlastsSeveralDispatchesAmendmentsAndALostDisk(t *testing
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Agents(0), What: Crash(PowerLost, EmptyDisk)},
 		Fault{At: Moment{Interval: 3, Message: "Report"}, Whom: Leader, What: NewMarket(grid.Market{RampMinutes: 5, Penalties: usualPenalties})},
 		Fault{At: Moment{Interval: 5, Message: "Report"}, Whom: Leader, What: NewMarket(grid.Market{RampMinutes: 10, Penalties: usualPenalties})})
-	s.Prompt = true
+	s.Prompt, s.Format = true, 3
 	r := play(t, s, covered(1, 2, 0, 0, 0, 6))
 	if mw := r.Intervals[6].Outcome.Parts[0].Outputs.Gens[0].MW; math.Abs(mw-15) > 0.01 {
 		t.Errorf("a generator that may gain 10 MW went from 5 MW to %.0f MW", mw)

@@ -129,9 +129,9 @@ func TestALinkIsChangedOrRemovedByAnAmendmentWhileOneEndIsAway(t *testing.T) {
 		p.reach(4, p.agents[0])
 		p.start(p.agents[2])
 		p.reach(6, p.nodes...)
-		wantMW := map[uint64]float64{3: 1, 4: 0, 6: 1}
+		wantMW := map[uint64]float64{3: 1, 4: 1, 6: 1}
 		if removed {
-			wantMW[6] = 0
+			wantMW[4], wantMW[6] = 0, 0
 		}
 		for interval, mw := range wantMW {
 			o := p.outcomeAt(p.replicas[1], interval)

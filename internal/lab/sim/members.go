@@ -44,9 +44,25 @@ func Rebuild(interval uint64) Harm {
 }
 
 func (w *world) enrolment(n *node, interval uint64) *pool.Member {
-	m := pool.Member{Party: n.party}
-	m.Describe(w.market.region(interval, n.party.ID))
-	return pool.Enrol(poolName, m, n.keys[len(n.keys)-1])
+	m, data := &pool.Member{Party: n.party}, w.market.region(interval, n.party.ID)
+	m.Describe(data)
+	m = pool.Enrol(poolName, *m, n.keys[len(n.keys)-1])
+	w.enrolled[m.Signature] = data
+	return m
+}
+
+// standIns makes those that go with some enrolments. New keys alone come with none.
+func (w *world) standIns(format int, replicas, enrolled []*pool.Member) (list []pool.EnrolledStandIn) {
+	for _, m := range enrolled {
+		if data := w.enrolled[m.Signature]; data != nil && format >= 4 && !w.TiesOpen {
+			keys := w.byParty[m.Party].keys
+			e, key, err := pool.EnrolStandIn(m, data, keys[len(keys)-1])
+			w.enrolled[must(e, err).Signature] = data
+			list = append(list, e.WrappedFor(slices.Concat(replicas, enrolled), key))
+		}
+	}
+	slices.SortFunc(list, func(a, b pool.EnrolledStandIn) int { return a.Region - b.Region })
+	return list
 }
 
 // amend has every agent consent to an amendment, and tells the replicas.
@@ -58,6 +74,7 @@ func (w *world) amend(a *pool.Amendment) {
 // review makes a the next amendment, and checks it as an operator would who has the dispatch in force.
 func (w *world) review(a *pool.Amendment) (*signer.Draft, error) {
 	a.Version, a.Parent = w.pool.Current().Version+1, w.pool.Current().Hash
+	a.StandIns = w.standIns(w.pool.Current().Format, w.pool.Current().Replicas, a.Enrol)
 	inForce, _ := w.referee.Outcome(w.referee.Committed()).InForce()
 	return signer.Review(w.pool, a, w.referee.Outcome(inForce))
 }

@@ -46,6 +46,7 @@ func TestAPoolThatIsFoundedInResonanceGoesOn(t *testing.T) {
 	t.Parallel()
 	for _, offMWPerRad := range []float64{0, 1e-9, 1e-6, 1e-3} {
 		s := tuning(500+offMWPerRad, 500+offMWPerRad, 400)
+		s.TiesOpen = true // nobody assembles a pool whose enrolled stand-ins resonate
 		s.Faults = []Fault{{At: Moment{Interval: 1}, Whom: Agents(1), What: tunes}}
 		play(t, s, onlyAbsent(1, 1), onlyAbsent(2, 1), onlyAbsent(3))
 	}

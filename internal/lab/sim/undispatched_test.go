@@ -11,9 +11,6 @@ import (
 // A quarter of what region 1 sells to region 2 flows through it all the same, and over the weak tie from 3 to 2.
 func TestADispatchWithoutALateFounderOverloadsNoTieOfTheEnrolledGrid(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `the tie of 10 MW carries 50`) {
-		return
-	}
 	const weakMW = 10
 	s := audited(3, 1, in(0, 4, Cut(Both)))
 	s.Regions, s.Settings.Market = 4, grid.DefaultMarket()

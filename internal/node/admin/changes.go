@@ -70,6 +70,9 @@ func rosterChanges(now, next *pool.Roster) []string {
 		for _, change := range memberChanges(old, m) {
 			changes = append(changes, memberTitle(old)+" "+change)
 		}
+		if standInDigest(now, m.Party) != standInDigest(next, m.Party) {
+			changes = append(changes, memberTitle(old)+" enrols a new stand-in, which only the replicas can read")
+		}
 	}
 	others := next.Settings
 	others.Market = now.Settings.Market
@@ -119,8 +122,8 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	note(old.Address != m.Address, "moves from %q to %q", old.Address, m.Address)
 	note(old.API != m.API, "serves its API at %q instead of %q", m.API, old.API)
 	note(!old.Names.Equal(&m.Names), "changes the names of some of its equipment")
-	note(old.OutsideModel != m.OutsideModel, "has another model of the networks outside the pool, and cannot be "+
-		"held until it has bid with that")
+	note(old.OutsideModel != m.OutsideModel, "has another model of the networks outside the pool, and is "+
+		"undispatched until it has bid with that")
 	note(!old.Gateways.Equal(&m.Gateways), "enrols other loads or equivalent branches for its gateways, which count while it is undispatched")
 	was, is := equipmentOf(&old.Territory), equipmentOf(&m.Territory)
 	for i, kind := range []string{"buses", "generators", "lines", "ties"} {

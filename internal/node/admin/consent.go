@@ -63,7 +63,7 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err := pool.SizeOf(next.Agents, next.Settings).Check(pool.SizeOf(p.Newest().Agents, p.Newest().Settings)); err != nil {
 		return err
 	}
-	if err := checkMarket(p.Newest(), next); err != nil {
+	if err := cmp.Or(checkMarket(p.Newest(), next), checkHasStandIns(p.Newest(), next)); err != nil {
 		return err
 	}
 	if waiting := hastened(p, a, now); waiting != nil && !c.Early {

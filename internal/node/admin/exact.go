@@ -19,6 +19,9 @@ func exactChanges(now, next *pool.Roster) []string {
 			unsigned := *m
 			unsigned.Signature = pool.Signature{} // it changes with any field, and says nothing more
 			all[m.Party.String()] = &unsigned
+			if digest := standInDigest(r, m.Party); !digest.IsZero() {
+				all["digest of the stand-in of "+m.Party.String()] = digest
+			}
 		}
 		encoded, _ := json.Marshal(all) // pool.json holds the same values
 		return encoded

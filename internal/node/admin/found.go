@@ -17,7 +17,7 @@ func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
 	if _, err := os.Stat(out); err == nil {
 		return nil, fmt.Errorf("%s exists, and assembling makes a different pool each time: name a new file", out)
 	}
-	name, members, err := readEnrolments("", enrolments)
+	name, members, standIns, err := readEnrolments("", enrolments)
 	if err != nil {
 		return nil, err
 	}
@@ -30,11 +30,11 @@ func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
 			"and 'tieline pool init' makes one")
 	}
 	s.Market.Contingencies = withTransformers(s.Market.Contingencies, members)
-	p, err := folder.Assemble(name, s, members)
+	p, err := folder.Assemble(name, s, members, standIns...)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkMarket(nil, p.Newest()), checkSize(p.Newest(), allowSmall)); err != nil {
+	if err := cmp.Or(checkMarket(nil, p.Newest()), checkSize(p.Newest(), allowSmall), checkHasStandIns(nil, p.Newest())); err != nil {
 		return nil, err
 	}
 	r.Pool(p)
@@ -54,26 +54,30 @@ func checkSize(r *pool.Roster, allowSmall bool) error {
 }
 
 // readEnrolments reads enrolments for the named pool, or else the first one's.
-func readEnrolments(poolName string, paths []string) (string, []*pool.Member, error) {
+func readEnrolments(poolName string, paths []string) (string, []*pool.Member, []*folder.StandIn, error) {
 	var members []*pool.Member
+	var standIns []*folder.StandIn
 	files := map[pool.Party]string{}
 	for _, path := range paths {
 		e, err := folder.ReadEnrolment(path)
 		if err != nil {
-			return "", nil, err
+			return "", nil, nil, err
 		}
 		poolName = cmp.Or(poolName, e.Pool)
 		if e.Pool != poolName {
-			return "", nil,
+			return "", nil, nil,
 				fmt.Errorf("%s is for pool %q, not %q: its owner must enrol again with that --pool-name", path,
 					e.Pool, poolName)
 		}
 		if other, twice := files[e.Member.Party]; twice {
-			return "", nil, fmt.Errorf("%s and %s both enrol %s: leave one out", other, path, e.Member.Party)
+			return "", nil, nil, fmt.Errorf("%s and %s both enrol %s: leave one out", other, path, e.Member.Party)
 		}
 		files[e.Member.Party], members = path, append(members, e.Member)
+		if e.StandIn != nil {
+			standIns = append(standIns, e.StandIn)
+		}
 	}
-	return poolName, members, nil
+	return poolName, members, standIns, nil
 }
 
 // ReadAgreed checks all of a pool.json, and that it has a fingerprint. By default that is the one which the party has

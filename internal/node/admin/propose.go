@@ -24,6 +24,8 @@ type Proposal struct {
 	// Settings is given the present ones, and the names of the pool's branches.
 	Settings func(pool.Settings, *grid.Directory) (pool.Settings, error)
 	Checks
+
+	standIns []*folder.StandIn // of the Enrolments, once those have been read
 }
 
 // Draft makes the amendment, and says what it would do.
@@ -44,7 +46,7 @@ func (o *Proposal) Draft(r *Report, p *pool.Pool, now time.Time) (a *pool.Amendm
 		return nil, facts, fmt.Errorf("interval %d has opened already: the next is %s", a.FirstInterval, describeInterval(p, first))
 	}
 	facts = r.Amendment(p, a, next)
-	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now))
+	return a, facts, cmp.Or(reviewDraft(p, a, o.OutcomeFile, r), o.checkSlips(p, a, now), folder.CheckStandIns(next, o.standIns))
 }
 
 func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
@@ -57,10 +59,14 @@ func (o *Proposal) amendment(p *pool.Pool) (a *pool.Amendment, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("--first-interval: %w", err)
 	}
-	_, a.Enrol, err = readEnrolments(p.Founding.Name, o.Enrolments)
+	_, a.Enrol, o.standIns, err = readEnrolments(p.Founding.Name, o.Enrolments)
 	if err := cmp.Or(checkLabel("reason", o.Reason), err); err != nil {
 		return nil, err
 	}
+	if now.Format < 4 { // an enrolment is made without knowing the pool's format
+		o.standIns = nil
+	}
+	a.StandIns = folder.WrapStandIns(o.standIns, slices.Concat(now.Replicas, a.Enrol))
 	a.Remove, err = leavingRegions(o.Remove)
 	if err != nil {
 		return nil, err

@@ -12,13 +12,7 @@ import (
 // afterAbandoning returns the folder of a replica that has joined, and the pool as it was, with the draft that was given up, and with the other.
 func afterAbandoning(t *testing.T) (site *Party, old, abandoned, chosen *pool.Pool) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	root, replica := t.TempDir(), pool.Member{Party: pool.Replica(1), Address: listener.Addr().String()}
-	members := []*pool.Member{must(Enrol(Dir(root, replica.Party), "trial", replica, Config{}, nil)).Member}
-	for _, r := range smallGrid().Base() {
-		m := pool.Member{Party: pool.Agent(r.ID)}
-		members = append(members, must(Enrol(Dir(root, m.Party), "trial", m, Config{}, r)).Member)
-	}
-	old = must(Assemble("trial", settings, members))
+	root, old := separateAt(t, listener.Addr().String())
 	first, second := proposal(old, "first"), proposal(old, "second")
 	for _, r := range smallGrid().Base() {
 		first.Add(must(must(Open(Dir(root, pool.Agent(r.ID)))).Consent(old, first)).Consent)
@@ -27,7 +21,7 @@ func afterAbandoning(t *testing.T) (site *Party, old, abandoned, chosen *pool.Po
 	for _, r := range smallGrid().Base() {
 		second.Add(must(must(Open(Dir(root, pool.Agent(r.ID)))).Abandon(old, first.Digest(), second)).Consent)
 	}
-	site = must(Open(Dir(root, replica.Party)))
+	site = must(Open(Dir(root, pool.Replica(1))))
 	ok(site.Confirm(old, Found))
 	return site, old, must(old.Amend(first)), must(old.Amend(second))
 }

@@ -13,14 +13,15 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
-// EnrolmentFile is the one file of a party's folder that is meant for others.
+// EnrolmentFile is the one file of a party's folder that is meant for the clerk.
 const EnrolmentFile = "enrolment.json"
 
 // An Enrolment is a party's signed request to be in the pool of a given name.
-// It holds public keys and the outline of a region, and no load or offer.
+// Its Member is for everyone. Its StandIn shows the region's network and injections, and is only for the clerk.
 type Enrolment struct {
-	Pool   string       `json:"pool"`
-	Member *pool.Member `json:"member"`
+	Pool    string       `json:"pool"`
+	Member  *pool.Member `json:"member"`
+	StandIn *StandIn     `json:"stand_in,omitempty"` // nil for a replica, and if the pool has the one that it needs
 }
 
 // ReadEnrolment reads an enrolment, and checks its keys and its signature.
@@ -48,12 +49,19 @@ func Enrol(dir, poolName string, m pool.Member, config Config, region *grid.Regi
 	if err != nil {
 		return nil, err
 	}
+	e := &Enrolment{Pool: poolName, Member: pool.Enrol(poolName, m, secret)}
+	if region != nil {
+		e.StandIn, err = newStandIn(e.Member, region, secret)
+	}
+	if err != nil {
+		return nil, err
+	}
 	config.Party, config.Pool = m.Party, PoolFile
 	p := &Party{Dir: dir, Config: config, Keys: pool.Keyring{secret}, Region: region}
 	if err := p.create(nil); err != nil {
 		return nil, err
 	}
-	return p.enrol(poolName, m, secret)
+	return e, p.saveEnrolment(e)
 }
 
 // Rotate makes new keys, and an enrolment for m that an amendment can put in
@@ -108,9 +116,11 @@ func checkPrintable(members ...*pool.Member) error {
 }
 
 func (p *Party) enrol(poolName string, m pool.Member, secret *pool.Secret) (*Enrolment, error) {
-	e := &Enrolment{poolName, pool.Enrol(poolName, m, secret)}
-	return e, writeJSON(p.Path(EnrolmentFile), e, public)
+	e := &Enrolment{Pool: poolName, Member: pool.Enrol(poolName, m, secret)}
+	return e, p.saveEnrolment(e)
 }
+
+func (p *Party) saveEnrolment(e *Enrolment) error { return writeJSON(p.Path(EnrolmentFile), e, public) }
 
 // WriteRegion writes a region's own data, which only its owner may read.
 func WriteRegion(path string, r *grid.Region) error {
@@ -142,7 +152,7 @@ func (p *Party) Confirm(pl *pool.Pool, history History) error {
 		return fmt.Errorf("version %d of the pool does not hold this folder's enrolment of %s: get a pool file that includes %s",
 			pl.Current().Version, self, p.Path(EnrolmentFile))
 	}
-	if err := p.checkHistory(pl, history); err != nil {
+	if err := cmp.Or(p.checkHistory(pl, history), p.checkOwnStandIn(pl.Current())); err != nil {
 		return err
 	}
 	if err := p.saveConfirmed(pl); err != nil {

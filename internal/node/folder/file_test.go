@@ -52,7 +52,7 @@ func TestTextThatATerminalWouldObeyIsNotEnrolled(t *testing.T) {
 		refused(t, err, "cannot be printed")
 
 		// Its owner may have signed it with another program.
-		e := &Enrolment{pl.Founding.Name, pool.Enrol(pl.Founding.Name, m, must(site.NewKeys()))}
+		e := &Enrolment{Pool: pl.Founding.Name, Member: pool.Enrol(pl.Founding.Name, m, must(site.NewKeys()))}
 		ok(writeJSON(site.Path(EnrolmentFile), e, public))
 		_, err = ReadEnrolment(site.Path(EnrolmentFile))
 		refused(t, err, "cannot be printed")

@@ -170,16 +170,20 @@ func TestNobodyConsentsToAnAmendmentTooLargeForAClientToFollow(t *testing.T) {
 }
 
 // separate enrols a pool whose parties share nothing, and confirms none of them.
-func separate(t *testing.T) (root string, p *pool.Pool) {
+func separate(t *testing.T) (root string, p *pool.Pool) { return separateAt(t, "one.example.net:7111") }
+
+func separateAt(t *testing.T, address string) (root string, p *pool.Pool) {
 	root = t.TempDir()
 	var members []*pool.Member
+	var standIns []*StandIn
 	for _, r := range smallGrid().Base() {
 		m := pool.Member{Party: pool.Agent(r.ID)}
-		members = append(members, must(Enrol(Dir(root, m.Party), "trial", m, Config{}, r)).Member)
+		e := must(Enrol(Dir(root, m.Party), "trial", m, Config{}, r))
+		members, standIns = append(members, e.Member), append(standIns, e.StandIn)
 	}
-	m := pool.Member{Party: pool.Replica(1), Address: "one.example.net:7111"}
+	m := pool.Member{Party: pool.Replica(1), Address: address}
 	members = append(members, must(Enrol(Dir(root, m.Party), "trial", m, Config{}, nil)).Member)
-	return root, must(Assemble("trial", settings, members))
+	return root, must(Assemble("trial", settings, members, standIns...))
 }
 
 func TestPartyJoinsOnlyAPoolThatHoldsItsEnrolment(t *testing.T) {
@@ -189,9 +193,10 @@ func TestPartyJoinsOnlyAPoolThatHoldsItsEnrolment(t *testing.T) {
 	_, err := party.LoadPool()
 	refused(t, err, "has not joined")
 	refused(t, party.Confirm(impostors, Unstated), "does not hold this folder's enrolment")
-	ok(party.Confirm(p, Unstated))
-	// Enrolments are public, so anyone can assemble a second pool from them.
+	// A roster is public, so anyone can assemble a second pool from it.
 	twin := must(Assemble("trial", settings, p.Founding.Members))
+	refused(t, party.Confirm(twin, Unstated), "lacks the stand-in")
+	ok(party.Confirm(p, Unstated))
 	refused(t, must(Open(party.Dir)).Confirm(twin, Unstated), "this is another")
 }
 
@@ -241,7 +246,7 @@ func FuzzPublicFiles(f *testing.F) {
 	dir, p := wholePool(f)
 	path := filepath.Join(dir, "received.json")
 	a := must(Readmit(dir, pool.Agent(1)))
-	for _, v := range []any{a, Enrolment{"trial", a.Enrol[0]}, Consent{Amendment: a.Digest(), Consent: a.Consents[0]}} {
+	for _, v := range []any{a, Enrolment{Pool: "trial", Member: a.Enrol[0]}, Consent{Amendment: a.Digest(), Consent: a.Consents[0]}} {
 		ok(writeJSON(path, v, public))
 		f.Add(must(os.ReadFile(path)))
 	}
@@ -303,12 +308,7 @@ func TestARotationByRootLeavesTheKeysToTheirService(t *testing.T) {
 func TestADraftIsAbandonedOnlyByNameAndWhileThePoolIsStopped(t *testing.T) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	root, members := t.TempDir(), []*pool.Member{}
-	for _, r := range smallGrid().Base() {
-		members = append(members, must(Enrol(Dir(root, pool.Agent(r.ID)), "trial", pool.Member{Party: pool.Agent(r.ID)}, Config{}, r)).Member)
-	}
-	site := pool.Member{Party: pool.Replica(1), Address: listener.Addr().String()}
-	p := must(Assemble("trial", settings, append(members, must(Enrol(Dir(root, site.Party), "trial", site, Config{}, nil)).Member)))
+	root, p := separateAt(t, listener.Addr().String())
 	party, first, second := must(Open(Dir(root, pool.Agent(1)))), proposal(p, "first"), proposal(p, "second")
 	abandon := func(rival pool.Hash) error { _, err := party.Abandon(p, rival, second); return err }
 

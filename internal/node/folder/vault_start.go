@@ -15,5 +15,5 @@ func NameVaultStart(dir string, e *Enrolment, start pool.VaultStart) error {
 		}
 	}
 	e.Member = pool.EnrolFrom(e.Pool, *e.Member, p.Keys[len(p.Keys)-1], &start)
-	return writeJSON(p.Path(EnrolmentFile), e, public)
+	return p.saveEnrolment(e)
 }

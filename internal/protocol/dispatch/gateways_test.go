@@ -19,11 +19,11 @@ func TestAnAuditorFindsAHeldRegionThatLacksAGateway(t *testing.T) {
 	}).Pool.Current()
 	near := dispatch.Neighbourhood{1: {Leaf: dispatch.Leaf{Covered: 1}}, 2: {}, 4: {}}
 	pooltest.WantError(t, near.CheckHeld(r, new(dispatch.Head), nil, 1, nil), "region 2 is undispatched")
-	pooltest.Expect(t, "the undispatched region itself", near.CheckGateways(r, 2), "")
+	pooltest.Expect(t, "the undispatched region itself", near.CheckTies(r, 2), "")
 	near[2].Leaf.Covered = 1
-	pooltest.Expect(t, "both are held", near.CheckGateways(r, 1), "")
+	pooltest.Expect(t, "both are held", near.CheckTies(r, 1), "")
 	near[1].Leaf.Covered, near[2].Leaf.Covered = 0, 0
-	pooltest.Expect(t, "neither is", near.CheckGateways(r, 1), "")
+	pooltest.Expect(t, "neither is", near.CheckTies(r, 1), "")
 }
 
 func TestNoRegionIsHeldAtTheLoadsOfAnOldModelOfTheOutside(t *testing.T) {

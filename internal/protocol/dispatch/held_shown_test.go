@@ -48,7 +48,7 @@ func TestAMalformedStandInThatWasSavedIsNotOpened(t *testing.T) {
 }
 
 func TestAStandInLapsesWithTheInterfacesThatItCouldLimit(t *testing.T) {
-	p := pooltest.New(7, 3)
+	p := pooltest.New(7, 3).InFormat(3)
 	amend := func(a *pool.Amendment) {
 		r := p.Pool.Current()
 		a.Version, a.Parent = r.Version+1, r.Hash

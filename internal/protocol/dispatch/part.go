@@ -60,13 +60,18 @@ func (p *Part) CheckTerritory(r *pool.Roster) error {
 // checkOwnPrices takes a part that has prices.
 func (p *Part) checkOwnPrices(r *pool.Roster) error {
 	leads := r.Leads(p.Region)
-	if p.Covered == 0 && r.Format >= 4 { // an undispatched region has at most its gateways, and no generator
-		leads = nil
+	if r.Format >= 4 { // an own price is published with the generator's output, which an absent region may lack
+		leads = slices.DeleteFunc(slices.Clone(leads), func(l grid.Branch) bool { return !listsGen(&p.Outputs, grid.GenOfLead(l.ID)) })
 	}
 	if !slices.EqualFunc(p.Outputs.OwnPrices, leads, func(o model.OwnPrice, l grid.Branch) bool { return grid.Lead(o.Gen) == l.ID }) {
 		return fmt.Errorf("region %d does not give a price of their own to just those generators that may be lost", p.Region)
 	}
 	return nil
+}
+
+func listsGen(o *model.Outputs, gen int) bool {
+	_, found := slices.BinarySearchFunc(o.Gens, gen, func(g model.Output, gen int) int { return g.Gen - gen })
+	return found
 }
 
 // Equal compares all that a region endorses.

@@ -63,8 +63,8 @@ func (h *Head) checkRequirements(r *pool.Roster) error {
 	return h.Requirements.Validate()
 }
 
-// Held awards and obligations go by the numbers of products and zones, and their region cannot restate them. So a stand-in
-// lapses unless each number keeps its meaning. One that is dropped has not, since a later amendment could give it another.
+// Held awards and obligations go by the numbers of products and zones, and their region cannot restate them. So they hold
+// only while each number keeps its meaning. One that is dropped has not, since a later amendment could give it another.
 
 // keepsProducts allows new products at the end, and any change of the demand curves.
 func keepsProducts(then, now []grid.Product) bool {
@@ -77,12 +77,37 @@ func keepsProducts(then, now []grid.Product) bool {
 		return products
 	}
 	return len(now) >= len(then) && slices.EqualFunc(then, now[:len(then)], func(a, b grid.Product) bool {
-		return a.Name == b.Name && a.Direction == b.Direction && a.Minutes == b.Minutes && slices.Equal(towardOld(a), towardOld(b))
+		return sameProduct(a, b) && slices.Equal(towardOld(a), towardOld(b))
 	})
+}
+
+func sameProduct(a, b grid.Product) bool {
+	return a.Name == b.Name && a.Direction == b.Direction && a.Minutes == b.Minutes
+}
+
+// keptReserves leaves out the awards and obligations whose numbers have lost their meaning since the last dispatch.
+func (g *Holding) keptReserves(awards model.Awards, owed []grid.Obligation) (model.Awards, []grid.Obligation) {
+	was, is := g.then.Settings.Market.Products, g.now.Settings.Market.Products
+	dropped := func(product int) bool {
+		return product > min(len(was), len(is)) || !sameProduct(was[product-1], is[product-1])
+	}
+	return slices.DeleteFunc(slices.Clone(awards), func(a model.Award) bool { return dropped(a.Product) }),
+		slices.DeleteFunc(slices.Clone(owed), func(o grid.Obligation) bool {
+			return dropped(o.Product) || o.Zone != 0 && !keepsZone(g.then, g.now, o.Zone)
+		})
 }
 
 // keepsZones allows new zones at the end, and a zone to gain or lose a generator that joins or leaves the pool.
 func keepsZones(then, now *pool.Roster) bool {
+	for i := range then.Settings.Market.Zones {
+		if !keepsZone(then, now, i+1) {
+			return false
+		}
+	}
+	return true
+}
+
+func keepsZone(then, now *pool.Roster, zone int) bool {
 	inBoth := func(gen int) bool {
 		has := func(m *pool.Member) bool { return genBus(&m.Territory, gen) != 0 }
 		return slices.ContainsFunc(then.Agents, has) && slices.ContainsFunc(now.Agents, has)
@@ -91,7 +116,7 @@ func keepsZones(then, now *pool.Roster) bool {
 		return slices.ContainsFunc(from, func(gen int) bool { return !Subset([]int{gen}, to) && inBoth(gen) })
 	}
 	was, is := then.Settings.Market.Zones, now.Settings.Market.Zones
-	return len(is) >= len(was) && slices.EqualFunc(was, is[:len(was)], func(a, b []int) bool { return !leaves(a, b) && !leaves(b, a) })
+	return zone <= min(len(was), len(is)) && !leaves(was[zone-1], is[zone-1]) && !leaves(is[zone-1], was[zone-1])
 }
 
 // Shortfalls lists those of a checked head's requirements. Each has the mean price of the steps that it takes.

@@ -124,6 +124,15 @@ func PenaltyPerH(list []Violation) float64 {
 	return math.Floor(float64(sum*1e4)+0.5) / 1e4
 }
 
+// CheckHeldViolations sees that a pool still has prices for the shortages and surpluses at which a region is held.
+func (p *Part) CheckHeldViolations(r *pool.Roster) error {
+	prices, o := r.Settings.Market.Penalties, &p.Outputs
+	if len(o.Shortages) > 0 && prices.ShortagePrice == 0 || len(o.Surpluses) > 0 && prices.SurplusPrice == 0 {
+		return errors.New("it last had a shortage or a surplus, and the pool has no price for one")
+	}
+	return nil
+}
+
 // checkViolations makes the checks of a part's violations that need only what is published.
 // An absent region has no prices, so only a fresh part's are compared with its violations.
 func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {

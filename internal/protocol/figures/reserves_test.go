@@ -12,8 +12,10 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-func reserving() *pooltest.Pool {
-	p := pooltest.New(4, 3)
+func reserving() *pooltest.Pool { return reservingIn(4) }
+
+func reservingIn(format int) *pooltest.Pool {
+	p := pooltest.New(4, 3).InFormat(format)
 	p.AddReserves()
 	p.Open().Save()
 	return p
@@ -72,7 +74,7 @@ func TestHeldAwardsLapseOnlyIfTheirProductAsksSomethingElse(t *testing.T) {
 		func(p *grid.Product) { p.Direction = grid.Down },
 		func(p *grid.Product) { p.Minutes++ },
 	} {
-		p := reserving()
+		p := reservingIn(3)
 		m := p.Pool.Current().Settings.Market
 		m.Products = slices.Clone(m.Products)
 		change(&m.Products[0])
@@ -102,7 +104,7 @@ func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
 			r.Products[0].CountsToward = []int{3}
 		}},
 	} {
-		p := reserving()
+		p := reservingIn(3)
 		amend := func(change func(R)) {
 			m := p.Pool.Current().Settings.Market
 			m.Products, m.Zones = []grid.Product{{Name: "spinning", Direction: grid.Up}, {Name: "standing", Direction: grid.Up}}, [][]int{{1}, {2}}

@@ -57,8 +57,16 @@ func read(r io.Reader, fingerprint Hash) (*Pool, error) {
 			return readValue(d, &f.Members[len(f.Members)-1])
 		})
 	}
+	standIns := func() error {
+		return readEach(d, '[', func() error {
+			f.StandIns = append(f.StandIns, EnrolledStandIn{})
+			return readValue(d, &f.StandIns[len(f.StandIns)-1])
+		})
+	}
 	founding := func() error {
-		return readObject(d, map[string]any{"format": &f.Format, "name": &f.Name, "salt": &f.Salt, "settings": &f.Settings, "members": members})
+		return readObject(d, map[string]any{
+			"format": &f.Format, "name": &f.Name, "salt": &f.Salt, "settings": &f.Settings, "members": members, "stand_ins": standIns,
+		})
 	}
 	if err := readObject(d, map[string]any{"format": &format, "founding": founding, "amendments": &amendments}); err != nil {
 		return nil, fmt.Errorf("not a pool file: %w", err)

@@ -10,7 +10,7 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
-// UndispatchedStandIn takes the place of a region that has left no stand-in. It is empty, unless the region shares
+// UndispatchedStandIn takes the place of a region that has signed and enrolled none. It is empty, unless the region shares
 // an outside network with others. It then has the gateways that the region enrolled, and the ties that end there.
 func (r *Roster) UndispatchedStandIn(region int) *model.StandIn {
 	if s := Derive(r, gatewayStandInsOf)[region]; s != nil {
@@ -21,6 +21,11 @@ func (r *Roster) UndispatchedStandIn(region int) *model.StandIn {
 
 // KeepsGateways reports whether a region's UndispatchedStandIn is not empty.
 func (r *Roster) KeepsGateways(region int) bool { return Derive(r, gatewayStandInsOf)[region] != nil }
+
+// HasNetwork reports whether any of a region's buses stay in a dispatch that leaves it undispatched.
+func (r *Roster) HasNetwork(region int) bool {
+	return r.Enrolled(region) != nil || r.KeepsGateways(region)
+}
 
 type gatewayStandIns map[int]*model.StandIn
 

@@ -117,7 +117,7 @@ func (dr *drafter) begin(closing *rounds.Round) (*draft, error) {
 
 // hold fills in an absent region's part of a draft.
 func (dr *drafter) hold(d *dispatch.Draft, g *dispatch.Holding, index int, slice *model.Slice) error {
-	part := dr.absence.heldPart(g, dr.it.roster.Region(index))
+	part := dr.absence.hold(g, dr.it.roster.Region(index)).part
 	boundary, err := dr.dispatchStore.StandIn(part.StandIn).Boundary(slice)
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ type library struct {
 	it            *interval
 	chain         *history.Chain
 	dispatchStore *history.DispatchStore
+	absence       *absence
 	clock         *timer.Clock
 	link          func(region int) *link
 
@@ -32,7 +33,7 @@ type library struct {
 
 // problem looks up some inputs that this replica holds, with the updates that their reports answer.
 func (lib *library) problem(inputs signed.Inputs) (p rounds.Problem, missing []pool.Hash) {
-	p, missing = lib.it.reports.LookUp(inputs, lib.savedStandIn)
+	p, missing = lib.it.reports.LookUp(inputs, lib.savedStandIn, lib.absence.standIn(inputs))
 	if len(missing) == 0 {
 		lib.it.roundStore.LinkAnswers(p)
 	}

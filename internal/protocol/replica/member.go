@@ -24,6 +24,7 @@ type member struct {
 		Pool() *pool.Pool
 		Ready() error
 		Leads() bool
+		StandInKey(*pool.EnrolledStandIn) (pool.Hash, bool)
 	}
 	rejoinedAt time.Duration // the barrier sets this, once
 	anchored   bool          // and this: see barrier.anchor

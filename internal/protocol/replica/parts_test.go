@@ -38,6 +38,8 @@ func (k *kit) Pool() *pool.Pool { return k.p.Pool }
 func (k *kit) Ready() error     { return k.signer }
 func (k *kit) Leads() bool      { return true }
 
+func (k *kit) StandInKey(*pool.EnrolledStandIn) (pool.Hash, bool) { return pool.Hash{}, false }
+
 func newKit() *kit {
 	k := &kit{p: pooltest.New(4, 3), clock: new(timer.Clock), out: new(Output)}
 	roster := k.p.Pool.Current()

@@ -142,7 +142,7 @@ func TestAnInputNamesOnlyItsOwnRegionsReportOrStandIn(t *testing.T) {
 	b.File(rep)
 	inputs := signed.Inputs{{Absent: true, Digest: rep.Digest()}, {Digest: rep.Digest()}, {Digest: pool.Hash{1}}}
 	saved := func(region int) *model.StandIn { return map[int]*model.StandIn{3: {}}[region] }
-	if p, missing := b.LookUp(inputs, saved); len(p.Inputs) != 0 || len(missing) != 3 {
+	if p, missing := b.LookUp(inputs, saved, saved); len(p.Inputs) != 0 || len(missing) != 3 {
 		t.Errorf("it found %+v", p.Inputs)
 	}
 }
@@ -193,7 +193,7 @@ func TestHeavyAnswersCannotPushOutAReportThatARoundIsMadeOf(t *testing.T) {
 		heavy := &signed.Report{Region: 1, Round: round, Values: model.Report{BaseMW: ballast}}
 		filed = append(filed, &Report{Report: heavy, Network: opening.Network})
 		if b.File(filed[round]); round == 1 {
-			b.LookUp(signed.Inputs{{Digest: heavy.Digest()}}, func(int) *model.StandIn { return nil })
+			b.LookUp(signed.Inputs{{Digest: heavy.Digest()}}, func(int) *model.StandIn { return nil }, nil)
 		}
 	}
 	for round, rep := range filed {
@@ -235,7 +235,7 @@ func TestARoundMayBeLookedUpBeforeAnyOfItsReportsHasCome(t *testing.T) {
 	b := newBench(t)
 	inputs, _ := b.run.Inputs()
 	inputs[0] = signed.Input{Absent: true, Digest: dispatch.Undispatched(1).StandIn}
-	if _, missing := b.LookUp(inputs, func(int) *model.StandIn { return nil }); len(missing) != len(inputs)-1 {
+	if _, missing := b.LookUp(inputs, func(int) *model.StandIn { return nil }, model.EmptyStandIn); len(missing) != len(inputs)-1 {
 		t.Errorf("%d reports are missing", len(missing))
 	}
 }

@@ -105,14 +105,18 @@ func (c *progress) feasible(f *facts, roster *pool.Roster, interval uint64, abse
 		return len(absent) < roster.Settings.MaxAbsent && (inForce > 0 || !roster.Settings.BeginTogether) &&
 			c.feasible(f, roster, interval, append(slices.Clone(absent), doubtful[0]), doubtful[1:]) && c.feasible(f, roster, interval, absent, doubtful[1:])
 	}
+	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
+	if slices.ContainsFunc(absent, func(region int) bool { return held[region] == nil && lacksStandIn(roster, regions, region) }) {
+		return false
+	}
 	if hardLimits(roster) == [4]bool{} { // even a held exchange gives way
 		return true
 	}
-	regions, held := f.regions(roster, interval), f.heldAt(roster, interval, absent)
 	for _, region := range absent {
 		index, _ := roster.Index(region)
-		if regions[index] = nil; held[region] != nil {
-			regions[index] = hold(f, roster, held[region])
+		regions[index] = f.undispatched(roster, regions[index])
+		if p := held[region]; p != nil {
+			regions[index] = hold(f.lastSigned(roster, interval, p.Covered, region), roster, p)
 		}
 	}
 	regions = connected(regions)

@@ -98,14 +98,23 @@ func describeLoop(n *market.Network, meter *market.Meter) *model.Failure {
 
 // CheckResonance reports a loop for which one of these regions would be left out. They are ascending by ID.
 func CheckResonance(regions []*grid.Region) error {
-	in := make([]model.Input, len(regions))
+	equivalents := make([]*model.Equivalent, len(regions))
 	for i, r := range regions {
 		own, err := interior.New(r)
 		if err != nil {
 			return err
 		}
 		own.StateGain()
-		in[i] = model.Input{Region: r.ID, Equivalent: own.Equivalent}
+		equivalents[i] = own.Equivalent
+	}
+	return CheckEquivalents(equivalents)
+}
+
+// CheckEquivalents is CheckResonance for regions of which only the equivalents are known.
+func CheckEquivalents(equivalents []*model.Equivalent) error {
+	var in []model.Input
+	for _, e := range equivalents {
+		in = append(in, model.Input{Region: e.Region, Equivalent: e})
 	}
 	n, err := market.NewNetwork(in)
 	if err != nil {

@@ -1,0 +1,146 @@
+package interior
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Enrolled is the stand-in that a region gives with its enrolment. It does not know the pool's
+// settings, so it has all that any of them could need.
+type Enrolled struct {
+	Frozen model.Frozen
+	Units  []FixedUnit // one for each generator
+}
+
+// A FixedUnit is a generator's part of its bus's injection, and its weight in picking up a lost unit.
+type FixedUnit struct{ MW, CapacityMW float64 }
+
+// Code implements wire.Value.
+func (e *Enrolled) Code(c *wire.Coder) {
+	e.Frozen.Code(c)
+	wire.Each(c, &e.Units, model.MaxEntries, func(c *wire.Coder, u *FixedUnit) {
+		c.Float(&u.MW)
+		c.Float(&u.CapacityMW)
+	})
+}
+
+// Enrol fixes a valid region as it runs while nobody dispatches it. It serves its own load as far as it can, with
+// every unit at the same share of its capacity. It schedules nothing on a link, or for a network outside the pool.
+func Enrol(data *grid.Region) (*Enrolled, error) {
+	market := grid.Market{Contingencies: grid.Contingencies{All: true}}
+	for _, f := range data.Interfaces {
+		market.Interfaces = append(market.Interfaces, f.Interface)
+	}
+	e := new(Enrolled)
+	for i := range data.Gens {
+		e.Units = append(e.Units, FixedUnit{CapacityMW: capacityMW(&data.Gens[i])})
+	}
+	loopFlow := data.LoopFlow()
+	data = data.Under(market, nil)
+	n, err := NewWithin(data, OrdinaryWork(len(data.Lines)))
+	if err != nil {
+		return nil, err
+	}
+	x := &Fixed{
+		Equipment: grid.Region{ID: data.ID, Lines: n.InService, Ties: data.Ties, Interfaces: data.Interfaces},
+		Buses:     map[int]FixedBus{}, Open: n.open, Supplies: map[int]model.Supply{},
+	}
+	idle, atTies := Idle(data, n), supplies(data, n)
+	for at, mw := range n.servingItself(data, loopFlow, e.Units) {
+		x.Buses[n.Buses[at]] = FixedBus{NetMW: mw, Idle: idle.Has(at) && mw == 0}
+	}
+	for i, tie := range data.Ties {
+		x.Supplies[tie.ID] = atTies.At(i)
+	}
+	f, err := x.Freeze(market.Contingencies)
+	if err != nil {
+		return nil, err
+	}
+	e.Frozen = *f
+	return e, nil
+}
+
+func capacityMW(g *grid.Gen) float64 {
+	if !g.InService {
+		return 0
+	}
+	return max(g.MaxMW, 0)
+}
+
+// A pieceBalance is that of some buses which a region's own lines join.
+type pieceBalance struct {
+	loadMW, capacityMW float64
+	tied               bool
+}
+
+// shares says how much of its capacity the piece runs, and how much of its load is served.
+// What it lacks or cannot use crosses its ties, if any is closed.
+func (p pieceBalance) shares() (run, served float64) {
+	madeMW := min(max(p.loadMW, 0), p.capacityMW)
+	if madeMW > 0 {
+		run = madeMW / p.capacityMW
+	}
+	if p.tied || p.loadMW == 0 {
+		return run, 1
+	}
+	return run, madeMW / p.loadMW
+}
+
+// servingItself returns each bus's injection, and fills in the units' MW.
+// A gateway has only its loop flow, which is not the region's to serve.
+func (n *Network) servingItself(data *grid.Region, loopFlow []grid.Load, units []FixedUnit) []float64 {
+	netMW, loadsMW := make([]float64, len(n.Buses)), make([]float64, len(n.Buses))
+	for at, bus := range data.Buses {
+		loadsMW[at] = bus.LoadMW + bus.ShuntMW
+	}
+	for _, l := range loopFlow {
+		netMW[n.Index(l.Bus)], loadsMW[n.Index(l.Bus)] = -l.MW, 0
+	}
+	piece, pieces := newGraph(&model.Wiring{Buses: n.Buses, Lines: n.InService}).piece, make([]pieceBalance, len(n.Buses))
+	for at, mw := range loadsMW {
+		pieces[piece[at]].loadMW += mw
+	}
+	for i, g := range data.Gens {
+		pieces[piece[n.Index(g.Bus)]].capacityMW += capacityMW(&data.Gens[i])
+	}
+	for i, tie := range data.Ties {
+		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); tie.InService {
+			pieces[piece[at]].tied = true
+		}
+	}
+	for at, mw := range loadsMW {
+		_, served := pieces[piece[at]].shares()
+		netMW[at] -= served * mw
+	}
+	for i, g := range data.Gens {
+		run, _ := pieces[piece[n.Index(g.Bus)]].shares()
+		units[i].MW = run * capacityMW(&data.Gens[i])
+		netMW[n.Index(g.Bus)] += units[i].MW
+	}
+	return netMW
+}
+
+// CheckHoldable makes the checks of a signed stand-in for one that no dispatch has tried.
+func CheckHoldable(f *model.Frozen) error {
+	s, err := Open(f)
+	if err != nil {
+		return err
+	}
+	return GainsOf(s.Wiring, &s.Equivalent).CheckStandIn(s)
+}
+
+// CheckStatus sees that an enrolled stand-in, which Thaw has taken, calls nothing idle or dead that makes or takes power.
+func (e *Enrolled) CheckStatus() error {
+	f := &e.Frozen
+	border := &model.Boundary{Buses: f.Equivalent.Buses, Ties: f.Equivalent.Ties, Ratings: f.Ratings}
+	s := Status{StandIn: &model.StandIn{Frozen: *f}, Boundary: border, Outputs: new(model.Outputs)}
+	study, _ := Study(f.Wiring, f.Equivalent.Region, f.Equivalent.Ties) // Thaw has done so
+	if !slices.Equal(study.network.Equivalent.Buses, border.Buses) || s.HidesBusyBus() || s.HidesSupply() {
+		return errors.New("it misstates its boundary buses, or which buses are idle or have no supply")
+	}
+	return nil
+}

@@ -1,0 +1,296 @@
+package dispatch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A stand-in is made for one roster's equipment and settings. From format 4 on, one that an amendment has outdated is
+// refitted. It keeps all that the region last signed, and takes only what that lacks from the region's enrolled stand-in.
+// The next saved dispatch names the result, which is then held like any other.
+
+// A Basis is what a stand-in is made from, in the first dispatch that has it.
+type Basis struct {
+	Signed *model.Frozen // the region's stand-in in the last dispatch; nil if it keeps no set points
+	Key    pool.Hash     // of its enrolled stand-in; zero if that is not needed
+}
+
+func (b *Basis) Code(c *wire.Coder) {
+	wire.Optional(c, &b.Signed)
+	b.Key.Code(c)
+}
+
+// Needs says what a Basis must have. With neither, the region needs none.
+type Needs struct{ Signed, Key bool }
+
+// Needs takes the interval that last covered an absent region, which is 0 unless it Keeps its part.
+func (g *Holding) Needs(region int, covered uint64) Needs {
+	enrolled := g.now.Enrolled(region) != nil
+	switch {
+	case g.now.Format < 4 || g.Keeps(region) && !g.outdates(region):
+		return Needs{}
+	case covered == 0:
+		return Needs{Key: enrolled}
+	}
+	hasNews := g.enrolsAnew(region) || needsMore(g.then, g.now, region) || !keepsInterfaces(g.then, g.now, region)
+	return Needs{Signed: true, Key: enrolled && hasNews}
+}
+
+// outdates reports whether amendments since the last dispatch have changed what the stand-in of a region in it must have.
+func (g *Holding) outdates(region int) bool {
+	if g.then.Hash == g.now.Hash {
+		return false
+	}
+	was, is := g.then.Settings.Market, g.now.Settings.Market
+	return g.enrolsAnew(region) ||
+		was.Contingencies.On() != is.Contingencies.On() ||
+		!losesGensAlike(g.then, g.now, region) ||
+		!keepsProducts(was.Products, is.Products) ||
+		!keepsZones(g.then, g.now) ||
+		!keepsInterfaces(g.then, g.now, region)
+}
+
+func (g *Holding) enrolsAnew(region int) bool {
+	was, is := g.then.Enrolled(region), g.now.Enrolled(region)
+	if is != nil {
+		return was == nil || was.Signature != is.Signature
+	}
+	return !g.now.Member(pool.Agent(region)).SameEquipment(g.then.Member(pool.Agent(region)))
+}
+
+// needsMore reports whether the pool's contingencies have come to need what no region signs without them:
+// emergency ratings, the capacity at each bus, or that of one of its units.
+func needsMore(then, now *pool.Roster, region int) bool {
+	was, is := then.Settings.Market.Contingencies, now.Settings.Market.Contingencies
+	isNew := func(lead grid.Branch) bool { return !slices.Contains(then.Leads(region), lead) }
+	return is.On() && !was.On() || is.LosesGens() && !was.LosesGens() || slices.ContainsFunc(now.Leads(region), isNew)
+}
+
+// refittable reports whether the set points that a member of two rosters signed under one can be held under the other.
+// They cannot once something that made or took power has gone or moved. The region's enrolled stand-in is then the newer.
+func refittable(then, now *pool.Roster, region int) bool {
+	was, is := then.Member(pool.Agent(region)), now.Member(pool.Agent(region))
+	had, has := &was.Territory, &is.Territory
+	wasAnothers := func(bus int) bool {
+		return !had.HasBus(bus) && slices.ContainsFunc(then.Agents, func(m *pool.Member) bool { return m.Territory.HasBus(bus) })
+	}
+	linkMoved := func(old grid.LinkOutline) bool {
+		l := has.Link(old.ID)
+		return l == nil || l.Buses() != old.Buses() || l.Across(region) != old.Across(region)
+	}
+	return !then.IsPast() &&
+		Subset(had.Buses, has.Buses) &&
+		!slices.ContainsFunc(has.Buses, wasAnothers) &&
+		!movesGen(then, now, was.Party) &&
+		!slices.ContainsFunc(had.Links, linkMoved) &&
+		sameOutside(was, is) &&
+		(now.Enrolled(region) != nil || !needsMore(then, now, region))
+}
+
+// sameOutside reports whether the loads that a member signed for its gateways still add up with the others'.
+func sameOutside(was, is *pool.Member) bool {
+	equivalents := func(m *pool.Member) []pool.Tie {
+		return slices.DeleteFunc(slices.Clone(m.Territory.Ties), func(t pool.Tie) bool { return !grid.IsEquivalent(t.Branch) })
+	}
+	return was.OutsideModel == is.OutsideModel && slices.Equal(equivalents(was), equivalents(is))
+}
+
+// Refit returns the part and the stand-in of an absent region that Needs a basis. kept is its part
+// of the last dispatch, or has just its number. The caller must have compared the digest of the signed stand-in.
+func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
+	needs := g.Needs(kept.Region, kept.Covered)
+	if needs != (Needs{b.Signed != nil, !b.Key.IsZero()}) {
+		return kept, nil, errors.New("its stand-in is not made from those that the rosters call for")
+	}
+	if !needs.Signed {
+		f, err := EnrolledUnder(g.now, kept.Region, b.Key)
+		if err != nil {
+			return kept, nil, err
+		}
+		part := undispatchedAs(f)
+		part.Starts = kept.Starts
+		return part, f, nil
+	}
+	x, err := interior.Thaw(b.Signed)
+	r := &refit{Fixed: x, now: g.now, enrolled: new(interior.Fixed)}
+	if err == nil && needs.Key {
+		r.enrolled, r.units, err = g.now.OpenEnrolled(kept.Region, b.Key)
+	}
+	if err != nil {
+		return kept, nil, err
+	}
+	r.takeEquipment(g.then)
+	r.takeSecurity(g.then.Settings.Market.Contingencies)
+	setPointsMW := kept.Outputs.SetPointsMW()
+	r.moveLeads(g.then.Leads(kept.Region), func(gen int) float64 { return setPointsMW[gen] })
+	r.Awards, r.Equipment.Obligations = g.keptReserves(r.Awards, r.Equipment.Obligations)
+	f, err := r.freeze()
+	if err != nil {
+		return kept, nil, err
+	}
+	kept.Outputs.Awards, kept.Outputs.Obligations = g.keptReserves(kept.Outputs.Awards, kept.Outputs.Obligations)
+	kept.StandIn = StandInDigest(f)
+	return kept, f, nil
+}
+
+// EnrolledUnder fits the stand-in that a region has enrolled to the roster's settings.
+func EnrolledUnder(roster *pool.Roster, region int, key pool.Hash) (*model.Frozen, error) {
+	x, units, err := roster.OpenEnrolled(region, key)
+	if err != nil {
+		return nil, err
+	}
+	r := &refit{Fixed: x, now: roster, enrolled: x, units: units}
+	r.takeCapacities()
+	r.moveLeads(nil, func(gen int) float64 { return units[gen].MW })
+	return r.freeze()
+}
+
+// CheckEnrolled sees that the pool could hold a region at the stand-in that it has enrolled, and returns that one's equivalent.
+func CheckEnrolled(roster *pool.Roster, region int, key pool.Hash) (*model.Equivalent, error) {
+	f, err := EnrolledUnder(roster, region, key)
+	if err == nil {
+		err = cmp.Or(interior.CheckHoldable(f), new(undispatchedAs(f)).Outputs.Validate())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("region %d could not be held at the stand-in that it enrols: %w", region, err)
+	}
+	return &f.Equivalent, nil
+}
+
+// A refit is a stand-in that is being fitted to a roster.
+type refit struct {
+	*interior.Fixed
+	now *pool.Roster
+
+	enrolled *interior.Fixed            // empty if there is none, or it is not needed
+	units    map[int]interior.FixedUnit // the enrolled ones, by generator
+}
+
+func (r *refit) territory() *pool.Territory {
+	return &r.now.Member(pool.Agent(r.Equipment.ID)).Territory
+}
+
+// takeEquipment adds what the region has enrolled since it signed, and drops the branches that it has given up.
+func (r *refit) takeEquipment(then *pool.Roster) {
+	had, has, own := then.Modelled(r.Equipment.ID), r.territory(), &r.Equipment
+	for _, bus := range has.Buses {
+		if !had.HasBus(bus) {
+			r.Buses[bus] = interior.FixedBus{Idle: true}
+		}
+	}
+	lines := slices.DeleteFunc(slices.Clone(own.Lines), func(l grid.Branch) bool {
+		return !grid.IsLead(l.ID) && !Subset([]int{l.ID}, has.Lines)
+	})
+	for i, signed := range lines {
+		if l := r.enrolled.Equipment.Branch(signed.ID); l != nil && (l.From != signed.From || l.To != signed.To) {
+			lines[i] = *l // as when a new bus is cut into it
+		}
+	}
+	for _, l := range r.enrolled.Equipment.Lines {
+		if !Subset([]int{l.ID}, had.Lines) {
+			lines = append(lines, l)
+		}
+	}
+	slices.SortFunc(lines, func(a, b grid.Branch) int { return a.ID - b.ID })
+	var ties []grid.Tie
+	for _, tie := range has.Ties {
+		ties = append(ties, r.tie(tie))
+	}
+	own.Lines, own.Ties = lines, ties
+	for i, l := range own.Links {
+		own.Links[i].LinkOutline = *has.Link(l.ID)
+	}
+}
+
+// tie gives one of the roster's the status and ratings that the region signed, or else those that it enrolled.
+func (r *refit) tie(t pool.Tie) grid.Tie {
+	said := r.Equipment.Branch(t.Branch)
+	if said == nil || said.From != t.From || said.To != t.To {
+		said, r.Supplies[t.Branch] = r.enrolled.Equipment.Branch(t.Branch), r.enrolled.Supplies[t.Branch]
+	}
+	b := *cmp.Or(said, &grid.Branch{ID: t.Branch, From: t.From, To: t.To})
+	b.MWPerRad, b.ShiftMW = t.MWPerRad, t.ShiftMW
+	return grid.Tie{Branch: b, Neighbour: t.Neighbour}
+}
+
+// takeSecurity adds what the region did not sign, because the pool's contingencies then had no use for it.
+func (r *refit) takeSecurity(was grid.Contingencies) {
+	if !was.On() {
+		r.takeEmergencyRatings()
+		for id, bus := range r.Buses {
+			bus.Idle = r.enrolled.Buses[id].Idle && model.Rounded(bus.NetMW+bus.LossesMW, 1e3) == 0
+			r.Buses[id] = bus
+		}
+	}
+	if !was.LosesGens() {
+		r.takeCapacities()
+	}
+}
+
+func (r *refit) takeEmergencyRatings() {
+	take := func(b *grid.Branch) {
+		if enrolled := r.enrolled.Equipment.Branch(b.ID); enrolled != nil {
+			b.EmergencyMW = enrolled.EmergencyMW
+		}
+	}
+	for i := range r.Equipment.Lines {
+		take(&r.Equipment.Lines[i])
+	}
+	for i := range r.Equipment.Ties {
+		take(&r.Equipment.Ties[i].Branch)
+	}
+}
+
+func (r *refit) takeCapacities() {
+	t, byBus := r.territory(), map[int]float64{}
+	for i, gen := range t.Gens {
+		byBus[t.GenBuses[i]] += r.units[gen].CapacityMW
+	}
+	for id, bus := range r.Buses {
+		bus.CapacityMW, bus.Idle = byBus[id], bus.Idle && byBus[id] == 0
+		r.Buses[id] = bus
+	}
+}
+
+// moveLeads puts each unit that may no longer be lost back on its real bus, and each that now may on a lead.
+func (r *refit) moveLeads(had []grid.Branch, outputMW func(gen int) float64) {
+	has := r.now.Leads(r.Equipment.ID)
+	for _, lead := range had {
+		if !slices.Contains(has, lead) {
+			unit, bus := r.Buses[lead.From], r.Buses[lead.To]
+			bus.NetMW += unit.NetMW
+			bus.CapacityMW += unit.CapacityMW
+			bus.Idle = bus.Idle && unit.Idle
+			r.Buses[lead.To] = bus
+			delete(r.Buses, lead.From)
+		}
+	}
+	for _, lead := range has {
+		if !slices.Contains(had, lead) {
+			gen, bus := grid.GenOfLead(lead.ID), r.Buses[lead.To]
+			unit := interior.FixedBus{NetMW: outputMW(gen), CapacityMW: min(r.units[gen].CapacityMW, bus.CapacityMW)}
+			bus.NetMW -= unit.NetMW
+			bus.CapacityMW -= unit.CapacityMW
+			r.Buses[lead.From], r.Buses[lead.To] = unit, bus
+		}
+	}
+	isLead := func(l grid.Branch) bool { return grid.IsLead(l.ID) }
+	r.Equipment.Lines = append(slices.DeleteFunc(r.Equipment.Lines, isLead), has...)
+}
+
+// freeze first gives the stand-in the region's part of the map of interfaces, with the limits that it signed or enrolled.
+func (r *refit) freeze() (*model.Frozen, error) {
+	limits := slices.Concat(r.Equipment.Interfaces, r.enrolled.Equipment.Interfaces)
+	slices.SortStableFunc(limits, func(a, b grid.LimitedInterface) int { return a.ID - b.ID })
+	r.Equipment.Interfaces = slices.CompactFunc(limits, func(a, b grid.LimitedInterface) bool { return a.ID == b.ID })
+	r.Equipment = *r.Equipment.WithInterfaces(r.now.LimitableBy(r.Equipment.ID))
+	return r.Freeze(r.now.Settings.Market.Contingencies)
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"errors"
+
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// A hold is what an absent region is held at.
+type hold struct {
+	part  dispatch.Part   // which nextPart makes into its part of the next dispatch
+	basis *dispatch.Basis // nil if the dispatch in force or the roster has the stand-in
+	err   error           // why there is none; the part then names no stand-in
+}
+
+// refits has the stand-ins that a replica has made from a basis, since each takes a factoring.
+type refits struct {
+	interval uint64
+	roster   pool.Hash
+	byRegion map[int]refitted
+}
+
+type refitted struct {
+	hold
+	standIn *model.Frozen
+}
+
+// refit is hold for a region that needs a basis. kept is as dispatch.Holding.Refit takes it.
+func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
+	if a.refits.interval != a.it.number || a.refits.roster != g.Roster().Hash {
+		a.refits = refits{a.it.number, g.Roster().Hash, map[int]refitted{}}
+	}
+	r, made := a.refits.byRegion[kept.Region]
+	if !made {
+		basis := new(dispatch.Basis)
+		if g.Needs(kept.Region, kept.Covered).Signed {
+			signed := a.dispatchStore.StandIn(kept.StandIn)
+			if signed == nil { // a peer may yet send it
+				return hold{err: errors.New("its stand-in has not been found")}
+			}
+			basis.Signed = &signed.Frozen
+		}
+		r = a.makeRefit(g, kept, basis)
+		a.refits.byRegion[kept.Region] = r
+	}
+	if r.err == nil {
+		_ = a.dispatchStore.PutStandIn(r.part.StandIn, r.standIn) // CheckHoldable has opened it
+	}
+	return r.hold
+}
+
+// makeRefit takes a basis that lacks only its key.
+func (a *absence) makeRefit(g *dispatch.Holding, kept dispatch.Part, basis *dispatch.Basis) (r refitted) {
+	if g.Needs(kept.Region, kept.Covered).Key {
+		key, known := a.self.signer.StandInKey(g.Roster().Enrolled(kept.Region))
+		if !known {
+			r.err = errors.New("the stand-in that it enrolled is not encrypted for this replica")
+			return r
+		}
+		basis.Key = key
+	}
+	part, standIn, err := g.Refit(kept, basis)
+	if err == nil {
+		err = interior.CheckHoldable(standIn)
+	}
+	if err != nil {
+		return refitted{hold: hold{err: err}}
+	}
+	return refitted{hold{part: part, basis: basis}, standIn}
+}
