@@ -198,3 +198,23 @@ func TestAFolderThatFormat3RestoredFromANewBackupIsNotCalledDamaged(t *testing.T
 		t.Error(damage, err)
 	}
 }
+
+func TestAnAgentOnAnEmptyDiskTakesNothingFromItsBackup(t *testing.T) {
+	p := runningPool(t)
+	party, backup := p.party(agent4), t.TempDir()
+	p.until("the agent had the dispatch", func() bool { return p.dispatch(4).InForce != nil })
+	p.stopAll()
+	must(Backup(party, backup))
+	check(os.RemoveAll(party.DataDir()))
+	data := must(disk.Open(party.DataDir()))
+	blank := map[string][]byte{}
+	markRestored(agent4, blank) // all that a start stores before it reaches a replica
+	check(errors.Join(disk.ReplaceStore(data, blank), data.Close()))
+	must(Backup(party, backup))
+	check(os.RemoveAll(party.DataDir()))
+	must(Restore(party, backup))
+	p.start(agent4)
+	if p.dispatch(4).InForce == nil {
+		t.Error("the backup has lost the dispatch in force")
+	}
+}

@@ -74,3 +74,20 @@ func TestAReplicaIsSureOfItsMemoryOnlyIfItsDiskIsWholeAndNotOld(t *testing.T) {
 		}
 	}
 }
+
+// An empty agent learns the newest outcome from a replica that has rejoined, and would then look restored.
+func TestAReplicaThatHasRejoinedIsNotAnchoredByBlankAgents(t *testing.T) {
+	b := started(t, Founded())
+	must(0, b.ledger.Append(history.Encode(&machine.Record{Outcome: *b.p.Refuse(1, "late")})))
+	b.restart()
+	at := signed.Progress{Version: 1, Committed: 1}
+	for _, p := range b.barrier.peers.all {
+		b.send(p.party, &message.ReplicaStatus{Progress: at, Founded: true, Echo: b.barrier.prober.Newest()})
+	}
+	for i := range 8 {
+		b.send(pool.Agent(i%4+1), &message.AgentStatus{Progress: at, Challenge: 2})
+	}
+	if !b.barrier.signer.Rejoined() || b.barrier.self.anchored {
+		t.Errorf("it has rejoined: %t, and is anchored: %t", b.barrier.signer.Rejoined(), b.barrier.self.anchored)
+	}
+}

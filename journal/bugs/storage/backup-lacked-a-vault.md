@@ -1,6 +1,6 @@
 # A backup passed though its party had lost a file of a vault
 
-**How it showed.** `backup`, `audit` and `restore` exited 0. The backup was the last copy, and a confirmed outage was gone.
+**How it showed.** `backup`, `audit` and `restore` exited 0. The backup was the last copy, and a confirmed outage was gone. A backup of 55123b86 that had lost such a file passed the audit too.
 
 **Found by.** A test of the backups.
 
