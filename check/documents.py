@@ -291,8 +291,12 @@ class Pool:
         names = [self.header(h) for h in d["headers"]]
         need(all(f"replica-{h['leader']}" == d["party"] for h in d["headers"]), "it names another party than the signer")
         if d["offence"] == "equivocation":
-            need(names[0] < names[1] and slot(d["headers"][0]) == slot(d["headers"][1]), "its headers do not conflict")
+            need(names[0] < names[1] and self.rivals(*d["headers"]), "its headers do not conflict")
             need(all(self.rosters[h["roster"]].members[d["party"]]["keys"]["message"] == d["key"] for h in d["headers"]), "they are by two keys")
+
+    def rivals(self, a: dict[str, object], b: dict[str, object]) -> bool:
+        siblings = all(a[k] == b[k] for k in ("roster", "interval", "turn", "leader", "parent"))
+        return slot(a) == slot(b) or siblings and self.rosters[a["roster"]].format >= 4
 
     def report(self, data, proof):
         start, name = raw(proof["roster"]) + uint(proof["interval"], number(proof["party"])), digest("report", data[:-64])

@@ -49,6 +49,7 @@ func (p *Pool) Header(o *signed.Outcome, b signed.Ballot) signed.Header {
 	h := signed.Header{
 		Roster: r.Hash, Interval: first, Turn: b.Turn, Round: b.Round, Leader: signed.LeaderOf(r, b.Turn),
 		Final: true, Refuses: !o.Saved(), Previous: o.Previous(), Update: o.Digest(),
+		Parent: pool.Digest("parent", &b), // no other round's
 	}
 	h.Sign(p.Secret(pool.Replica(h.Leader)))
 	return h

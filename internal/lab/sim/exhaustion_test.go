@@ -27,7 +27,7 @@ func TestReplicaCannotMakeAnAgentFloodTheOthers(t *testing.T) {
 				for range decoysEach {
 					number++
 					h := signed.Header{Roster: round.Header.Roster, Interval: round.Header.Interval, Turn: 3, Round: number, Leader: liar.ID}
-					h.Sign(t.secret(h.Roster))
+					t.signInChain(&h)
 					packets = append(packets, packet{From: liar, To: victim, Message: &signed.Update{Header: h}})
 				}
 			}

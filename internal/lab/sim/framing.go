@@ -164,6 +164,7 @@ var Overtaker = treachery("a certificate that overtakes an update", pool.Replica
 		shown = true
 		cover := t.restated(withheld, func(r *signed.Round) {
 			r.Header.Round, r.Inputs[0].Digest = final.round.Header.Round+1, pool.Hash{1} // a report that nobody can find
+			r.Header.Parent = final.round.Header.Digest()
 		})
 		return append(t.publish(cover, t.w.replicas...), t.to([]*node{victim}, final.certificate())...)
 	}

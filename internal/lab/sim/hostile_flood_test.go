@@ -52,6 +52,7 @@ var squanderer = treachery("leaves the agents auditing", pool.ReplicaRole, func(
 		struck = true
 		decoy, roster := clone(round), t.roster(round.Header.Roster)
 		decoy.Header.Round = signed.LastRound(decoy.Header.Turn)
+		decoy.Header.Parent = round.Header.Digest()
 		decoy.Sign(t.secret(roster.Hash))
 		t.forged(decoy)
 		for i := range uint64(2 * limits.RoundWindow) {

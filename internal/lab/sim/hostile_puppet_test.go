@@ -20,6 +20,7 @@ import (
 type puppet struct {
 	traitor
 	interval, round uint64
+	last            signed.Header
 	reports         [][]*signed.Report // by index, oldest first
 }
 
@@ -70,7 +71,11 @@ func (u *puppet) solve(reports []*signed.Report) *signed.Round {
 	u.round++
 	_, previous := u.w.referee.Outcome(u.interval - 1).InForce()
 	r.Header = signed.Header{Roster: reports[0].Roster, Interval: u.interval, Turn: u.w.turn, Round: u.round, Leader: u.party.ID, Previous: previous}
+	if r.Header.SameTurn(&u.last) {
+		r.Header.Parent = u.last.Digest()
+	}
 	r.Sign(u.secret(r.Header.Roster))
+	u.last = r.Header
 	u.forged(r)
 	return r
 }

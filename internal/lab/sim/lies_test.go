@@ -59,7 +59,7 @@ func TestDishonestLeader(t *testing.T) {
 		harm  Harm
 		named bool // a proof exists
 	}{
-		{OtherRounds, false}, {OtherTurns, false}, {OtherParents, false}, {OneRoot, false}, {AlteredReport, false},
+		{OtherRounds, true}, {OtherTurns, false}, {OtherParents, false}, {OneRoot, false}, {AlteredReport, false},
 		{Collusion, true}, {DroppedReports, false}, {SplitLog, false}, {FalseOutcome, false}, {TwoFaced, false}, {Denier, false},
 		{Squatter, false}, {Slowpoke, false}, {Hoarder, false}, {Refuser, false}, {Decoy, false}, {NonceThief, false},
 		{WrongNonces, false}, {Leaper, false}, {Spendthrift, false}, {Deaf(1), false}, {Boaster, false},

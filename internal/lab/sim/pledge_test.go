@@ -14,6 +14,7 @@ import (
 func (p handPool) certifyWithReplica1(proposal *signed.Proposal, after *signed.Lock) *signed.Lock {
 	liar, h, last := p.replicas[2], &proposal.Header, after.Certificate.Header
 	*h = signed.Header{Roster: last.Roster, Interval: last.Interval, Previous: last.Previous, Turn: last.Turn, Round: last.Round + 1, Leader: 3}
+	h.Parent = last.Digest()
 	proposal.Sign(liar.keys[0])
 	o, shares := proposal.Outcome(), vote.NewTally(p.pool.Current(), h.Digest())
 	l := &signed.Lock{Certificate: signed.Certificate{Header: *h}, Head: o.Head, Seal: o.Seal, Refusal: o.Refusal}

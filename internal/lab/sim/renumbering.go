@@ -19,6 +19,24 @@ func (t traitor) restated(r *signed.Round, change func(*signed.Round)) *signed.R
 	return r
 }
 
+// setAside gives a header a parent that no other has. It can then never be certified, but is no half of a proof either.
+func setAside(h *signed.Header) { h.Parent = pool.Digest("no parent", new(h.Ballot())) }
+
+// signInChain signs a bound header of the traitor's own making, on the one with the number before. It sets the
+// header aside if there is none. So the traitor can make any number of them without being convicted for that.
+func (t traitor) signInChain(h *signed.Header) {
+	h.Parent = pool.Hash{}
+	if h.Round > 1 {
+		setAside(h)
+	}
+	before, known := t.w.wiretap.headers[signed.Slot{Interval: h.Interval, Round: h.Round - 1, Leader: h.Leader}]
+	if known && before.SameTurn(h) {
+		h.Parent = before.Digest()
+	}
+	h.Sign(t.secret(h.Roster))
+	t.w.wiretap.keep(h)
+}
+
 // urged is the round of the traitor's that a packet is cut from or vouches for, or nil.
 func (t traitor) urged(p packet) *signed.Round {
 	if word, ok := p.Message.(*message.Vouch); ok && p.From == t.party && t.w.wiretap.rounds[word.Header] != nil {
@@ -84,7 +102,7 @@ var Decoy = treachery("decoy", pool.ReplicaRole, func(t traitor) plot {
 		}
 		slot := round.Header.Slot()
 		if slot.Round += ahead; decoys[slot] == nil {
-			decoys[slot] = t.restated(round, func(r *signed.Round) { r.Header.Round = slot.Round })
+			decoys[slot] = t.restated(round, func(r *signed.Round) { r.Header.Round = slot.Round; setAside(&r.Header) })
 		}
 		last = alias{round.Header.Digest(), decoys[slot].Header.Digest()}
 		return append(t.instead(p, decoys[slot]), p)
@@ -107,7 +125,7 @@ var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t 
 		if round != genuine {
 			genuine = round
 			bait = t.restated(round, func(r *signed.Round) { r.Header.Round++; copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
-			right = t.restated(round, func(r *signed.Round) { r.Header.Round += 2 })
+			right = t.restated(round, func(r *signed.Round) { r.Header.Round, r.Header.Parent = r.Header.Round+2, bait.Header.Digest() })
 		}
 		if p.To == victim {
 			return append(t.instead(p, bait), t.instead(p, right)...)

@@ -55,7 +55,8 @@ func (t traitor) proposal(round uint64) *signed.Proposal {
 	p := &signed.Proposal{Refusal: f, Header: signed.Header{
 		Roster: f.Roster, Interval: f.First, Turn: t.w.turn, Round: round, Leader: t.party.ID, Previous: f.Previous,
 	}}
-	p.Sign(t.secret(f.Roster))
+	p.Bind()
+	t.signInChain(&p.Header)
 	return p
 }
 
@@ -234,6 +235,7 @@ var BurntRounds = treachery("burnt round numbers", pool.ReplicaRole, func(t trai
 		for t.w.Seed%2 == 1 && signed.LeaderOf(t.w.pool.Current(), own.Header.Turn) != t.party.ID {
 			own.Header.Turn++
 		}
+		setAside(&own.Header)
 		own.Sign(t.secret(own.Header.Roster))
 		packets := t.to(t.w.replicas, own)
 		for _, n := range t.w.agents {

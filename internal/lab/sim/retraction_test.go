@@ -20,7 +20,8 @@ func retraction(final bool) Harm {
 			}
 			told = true
 			lie, cover := skewed(genuine, 0), clone(genuine)
-			cover.Header.Round++
+			lie.Bind()
+			cover.Header.Round, cover.Header.Parent = lie.Header.Round+1, lie.Header.Digest()
 			var packets []packet
 			for _, r := range []*signed.Round{lie, cover} {
 				r.Sign(t.secret(r.Header.Roster))

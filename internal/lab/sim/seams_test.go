@@ -35,7 +35,8 @@ func (t traitor) emptyRound(number uint64, inputs signed.Inputs) *signed.Round {
 	r.Header = signed.Header{
 		Roster: roster.Hash, Interval: t.w.referee.Committed() + 1, Turn: t.w.turn, Round: number, Leader: t.party.ID, Previous: t.previous(),
 	}
-	r.Sign(t.secret(roster.Hash))
+	r.Bind()
+	t.signInChain(&r.Header)
 	t.forged(r)
 	return r
 }
@@ -142,7 +143,11 @@ func (s *watchStopper) next() *signed.Round {
 		solver.Overdue = s.snoops && s.age() > limits.TimingOf(s.w.pool.Current()).Hurry
 		s.solved.Update = must(solver.Solve(problem))
 	}
-	return s.restated(s.solved, func(r *signed.Round) { r.Header.Round = s.round })
+	return s.restated(s.solved, func(r *signed.Round) {
+		r.Header.Round = s.round
+		r.Bind()
+		s.signInChain(&r.Header)
+	})
 }
 
 // firstDispatch is that of interval 1.
@@ -243,7 +248,7 @@ var numberThief = treachery("refuses in round 2^62", pool.ReplicaRole, func(t tr
 		case *signed.Proposal:
 			if far == nil && p.From == t.party && p.To.IsReplica() {
 				far = clone(m)
-				far.Header.Round = 1 << 62
+				far.Header.Round, far.Header.Parent = 1<<62, m.Header.Digest()
 				far.Sign(t.secret(far.Header.Roster))
 				t.later(0, t.to(t.w.replicas, far)...)
 			}

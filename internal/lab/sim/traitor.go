@@ -44,11 +44,12 @@ type wiretap struct {
 	equivalents map[pool.Hash]*signed.Equivalent
 	rounds      map[pool.Hash]*signed.Round // by header
 	memory      attack.Memory
+	headers     map[signed.Slot]signed.Header // of those rounds, and of the traitors' own
 }
 
 func (t *wiretap) record(m message.Message) {
 	if t.recent == nil {
-		*t = wiretap{map[string][]message.Message{}, map[pool.Hash]*signed.Report{}, map[pool.Hash]*signed.Equivalent{}, map[pool.Hash]*signed.Round{}, attack.Memory{}}
+		*t = wiretap{map[string][]message.Message{}, map[pool.Hash]*signed.Report{}, map[pool.Hash]*signed.Equivalent{}, map[pool.Hash]*signed.Round{}, attack.Memory{}, t.headers}
 	}
 	const kept = 256
 	name := message.Name(m)
@@ -60,7 +61,15 @@ func (t *wiretap) record(m message.Message) {
 		t.equivalents[m.Digest()] = m
 	case *signed.Round:
 		t.rounds[m.Header.Digest()] = m
+		t.keep(&m.Header)
 	}
+}
+
+func (t *wiretap) keep(h *signed.Header) {
+	if t.headers == nil {
+		t.headers = map[signed.Slot]signed.Header{}
+	}
+	t.headers[h.Slot()] = *h
 }
 
 // overheard lists the recent messages of one type, oldest first.

@@ -117,10 +117,9 @@ func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T)
 
 func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed) {
-		return
+	for _, round := range []uint64{1, 2, finalRound} {
+		play(t, punctual(byLeader(round, OtherRounds)), allSaved, namesTheLiars)
 	}
-	play(t, punctual(byLeader(finalRound, OtherRounds)), allSaved, namesTheLiars)
 }
 
 func TestALeaderThatMisstatesANamedContingencyIsNamed(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -78,7 +79,7 @@ func TestAnUpdateOfAForgottenReportDoesNotStartTheAgentOver(t *testing.T) {
 	for i := 0; i < limits.MaxRounds && b.region.optimiser.Holds(1); i++ {
 		b.play()
 	}
-	old.Header.Round = b.Status().Round + 1
+	pooltest.After(b.run.Last.Header)(old)
 	if b.send(1, b.run.Sign(old).Updates()(0), b.run.Certify(old.Header)); len(b.events) > 0 {
 		t.Errorf("got %v", b.events)
 	}

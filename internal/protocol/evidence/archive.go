@@ -12,7 +12,7 @@ import (
 )
 
 // An Archive remembers the headers that each replica has signed, and notices when two
-// fill one slot. When it is full it keeps those nearest to the present round, on either
+// fill one slot or have one parent. When it is full it keeps those nearest to the present round, on either
 // side. So neither a flood of headers for the future nor a replay of old ones can make
 // it forget the round under way. The zero Archive is ready to use.
 type Archive struct {
@@ -48,7 +48,7 @@ func (a *Archive) find(r *pool.Roster, h *signed.Header) (key pool.Key, i int, f
 }
 
 // Add files a header whose signature has been checked under a roster. It reports
-// whether the slot was empty, and returns a proof if another header filled it.
+// whether the slot was empty, and returns a proof if it holds a rival.
 func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *signed.Proof) {
 	key, i, found := a.find(r, h)
 	if found {
@@ -62,6 +62,12 @@ func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *sign
 	if a.byKey == nil {
 		a.byKey = map[pool.Key][]*signed.Header{}
 	}
+	for _, other := range a.Beyond(r, h.Leader, h.Interval, 0, limits.HeadersKept) {
+		if h.Rivals(r, other) {
+			proof = signed.ProveEquivocation(*other, *h)
+			break
+		}
+	}
 	kept := slices.Insert(a.byKey[key], i, new(*h))
 	a.byKey[key] = kept
 	if len(kept) > limits.HeadersKept {
@@ -71,7 +77,17 @@ func (a *Archive) Add(r *pool.Roster, h *signed.Header) (first bool, proof *sign
 			a.byKey[key] = kept[:limits.HeadersKept]
 		}
 	}
-	return true, nil
+	return true, proof
+}
+
+// HoldsParent reports whether it holds a header's parent, as an earlier round of the same turn.
+func (a *Archive) HoldsParent(r *pool.Roster, h *signed.Header) bool {
+	for _, other := range slices.Backward(a.Beyond(r, h.Leader, h.Interval, 0, limits.HeadersKept)) {
+		if other.Round < h.Round && other.SameTurn(h) { // an honest leader has signed none between the two
+			return other.Digest() == h.Parent
+		}
+	}
+	return false
 }
 
 // Beyond returns the first few of a replica's headers for an interval that come after some round. The caller must not change them.

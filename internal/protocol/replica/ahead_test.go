@@ -47,7 +47,7 @@ func TestWitnessSignsItsOwnDraftAndSendsItsShareOnce(t *testing.T) {
 		t.Errorf("it sent copies to %v", to)
 	}
 	b.forget()
-	again := b.changed(final, func(rd *signed.Round) { rd.Header.Round++ })
+	again := b.changed(final, pooltest.After(final.Header))
 	if b.send(leader1, short(again)); len(b.copiesSent()) > 0 || !b.askedFor(again) {
 		t.Error("one draft has served two headers")
 	}
@@ -123,7 +123,7 @@ func TestLeaderCannotHaveAWitnessDraftFromAnEarlierRoundAgain(t *testing.T) {
 	if own.after != b.run.Last.Header.Round {
 		t.Fatal("the witness has not made the second round's dispatch")
 	}
-	back := b.changed(earlier, func(rd *signed.Round) { rd.Header.Round = own.after + 1 })
+	back := b.changed(earlier, pooltest.After(b.run.Last.Header))
 	if b.send(leader1, short(back)); b.witness.own != own || !b.askedFor(back) {
 		t.Errorf("it has begun another draft: %t", b.witness.own != own)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -33,7 +34,8 @@ func TestADispatchIsCheckedInFull(t *testing.T) {
 		"not from the same round":          func(b *bench, rd *signed.Round) { rd.Inputs[1] = b.run.Last.Inputs[1] },
 		"one of its own earlier rounds": func(b *bench, rd *signed.Round) {
 			b.send(leader1, rd)
-			rd.Draft.Head.Rounds, rd.Header.Round = rd.Header.Digest(), rd.Header.Round+1
+			rd.Draft.Head.Rounds = rd.Header.Digest()
+			pooltest.After(rd.Header)(rd)
 		},
 	} {
 		b := ready(t).close()
@@ -58,13 +60,14 @@ func TestADispatchCannotCloseOnAnotherTurnsRound(t *testing.T) {
 func TestADispatchWaitsForItsClosingRound(t *testing.T) {
 	b := ready(t).close()
 	unseen := b.changed(b.run.Last, func(rd *signed.Round) { rd.Header.Turn, rd.Header.Leader = 2, 2 }).Header
-	for i := range uint64(2) { // first it is unknown, and then only its header is
+	final := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Head.Rounds = unseen.Digest() })
+	for range 2 { // first it is unknown, and then only its header is
 		b.forget()
-		final := b.changed(b.run.Final(), func(rd *signed.Round) { rd.Draft.Head.Rounds, rd.Header.Round = unseen.Digest(), 20+i })
 		if b.countersigns(final) || b.wait(time.Second).says(machine.Deposed, "") || sent[message.GetByDigest](b) == nil {
 			t.Errorf("the witness must ask for the round, and blame nobody: %v", b.events)
 		}
 		b.show(unseen)
+		final = b.changed(final, pooltest.After(final.Header))
 	}
 }
 
@@ -142,15 +145,14 @@ func TestABarredRegionIsNotInADispatch(t *testing.T) {
 
 func TestALeaderCannotFillTheDiskWithDispatches(t *testing.T) {
 	b := ready(t).close()
-	numbered := func(round uint64) *signed.Round {
-		return b.changed(b.run.Final(), func(rd *signed.Round) { rd.Header.Round = 20 + round })
-	}
+	final := b.run.Final()
 	for i := range uint64(limits.MaxDispatchesPerTurn) {
-		if !b.countersigns(numbered(i)) {
+		if !b.countersigns(final) {
 			t.Fatalf("dispatch %d is not signed: %v", i, b.events)
 		}
+		final = b.changed(final, pooltest.After(final.Header))
 	}
-	b.objects(numbered(limits.MaxDispatchesPerTurn), "one dispatch after another")
+	b.objects(final, "one dispatch after another")
 }
 
 func TestALeaderCannotGoBackToARegionsEarlierReport(t *testing.T) {
@@ -175,7 +177,8 @@ func TestAWitnessSparesItsCheckOnlyIfANewLeaderBeginsWithTheVeryUpdateThatItPass
 		t.Run(name, func(t *testing.T) {
 			b := ready(t).play()
 			again := b.changed(b.run.Last, func(rd *signed.Round) {
-				rd.Header.Turn, rd.Header.Leader, rd.Header.Round = c.turn, int(c.turn), 2
+				pooltest.After(rd.Header)(rd)
+				rd.Header.Turn, rd.Header.Leader, rd.Parent = c.turn, int(c.turn), b.run.Certificate
 				c.change(b, rd)
 			})
 			b.send(peer2, b.statusOfPeer(c.turn))

@@ -63,7 +63,7 @@ func TestForgeriesAreRejectedAndBlameNobody(t *testing.T) {
 	if !b.countersigns(rd) || b.ledger.Last() != 0 {
 		t.Errorf("the forgeries have had an effect: %v", b.events)
 	}
-	b.rejects(leader1, b.changed(rd, func(next *signed.Round) { next.Header.Round, next.Parent = 9, b.p.Certify(rd.Header, 2, 2) }), "2 agents signed")
+	b.rejects(leader1, b.changed(rd, func(next *signed.Round) { pooltest.After(rd.Header)(next); next.Parent = b.p.Certify(rd.Header, 2, 2) }), "2 agents signed")
 	b.rejects(leader1, with(b.p.Propose(refusal, ballot(1, 20), nil), func(m *signed.Proposal) { m.Refusal.Reason = "" }), "not the one that its header")
 }
 

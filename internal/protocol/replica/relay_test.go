@@ -78,7 +78,7 @@ func TestAWitnessShowsTheHeaderToAnAgentThatAFloodMayHaveMuted(t *testing.T) {
 		b, rd := inGrace(t)
 		b.wait(limits.LongGrace - limits.Heartbeat)
 		for nth := range others {
-			junk := b.changed(rd, func(rd *signed.Round) { rd.Header.Round = 1<<40 + nth })
+			junk := b.changed(rd, func(rd *signed.Round) { rd.Header.Round, rd.Header.Parent[0] = 1<<40+nth, byte(1+nth) })
 			b.send(pool.Agent(4), &message.Share{Header: junk.Header})
 		}
 		flooded, shown := others == limits.ShownAhead, sent[message.Share](b)

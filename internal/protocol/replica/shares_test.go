@@ -49,7 +49,7 @@ func (b *bench) padded(h signed.Header, rows int) *signed.Report {
 func TestAnAgentCannotFillAReplicaByPaddingItsAnswers(t *testing.T) {
 	b := wide(t)
 	h := b.run.Round().Header
-	for h.Round = 1; h.Round <= 12; h.Round++ {
+	for h.Round = 1; h.Round <= 12; h.Round, h.Parent = h.Round+1, h.Digest() {
 		h.Sign(b.p.Secret(leader1))
 		b.deliver(leader1, b.run.Certify(h))
 		answer := b.padded(h, 1000)
@@ -125,7 +125,7 @@ func TestAPeerThatAsksAndNeverReadsCannotFillAQueue(t *testing.T) {
 	b := wide(t)
 	var digests []pool.Hash
 	h := b.run.Round().Header
-	for h.Round = 1; h.Round <= 20; h.Round++ {
+	for h.Round = 1; h.Round <= 20; h.Round, h.Parent = h.Round+1, h.Digest() {
 		h.Sign(b.p.Secret(leader1))
 		b.deliver(leader1, b.run.Certify(h))
 		answer := b.padded(h, 25)

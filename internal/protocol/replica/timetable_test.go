@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -75,8 +76,9 @@ func TestOnDemandARefusalDoesNotWaitForTheAgentsClocks(t *testing.T) {
 func TestALeaderCannotEscapeAnObjectionByDroppingItsRound(t *testing.T) {
 	b := ready(t)
 	honest := b.run.Round()
-	b.deliver(leader1, b.changed(honest, func(rd *signed.Round) { rd.Header.Previous[0]++ }))
-	b.objects(b.changed(honest, func(rd *signed.Round) { rd.Header.Round++ }), "does not build on")
+	dropped := b.changed(honest, func(rd *signed.Round) { rd.Header.Previous[0]++ })
+	b.deliver(leader1, dropped)
+	b.objects(b.changed(honest, pooltest.After(dropped.Header)), "does not build on")
 }
 
 // A witness that mistook a broken link for a sound one would help a lying leader to leave the region out.

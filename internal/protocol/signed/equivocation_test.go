@@ -2,6 +2,7 @@ package signed_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -19,7 +20,7 @@ func TestTwoHeadersForOneRoundAreProofWhateverElseDiffers(t *testing.T) {
 			continue // see the next test
 		}
 		b, want := resigned(p, a, change), ""
-		if field == "interval" || field == "round" || field == "leader" {
+		if field == "interval" || field == "leader" {
 			want = "not two different headers"
 		}
 		proof := signed.ProveEquivocation(a, b)
@@ -29,7 +30,7 @@ func TestTwoHeadersForOneRoundAreProofWhateverElseDiffers(t *testing.T) {
 		}
 		var archive evidence.Archive
 		archive.Add(r, &a)
-		if first, found := archive.Add(r, &b); first != (want != "") || (found != nil) == first || found != nil && found.Digest() != proof.Digest() {
+		if first, found := archive.Add(r, &b); first != (a.Slot() != b.Slot()) || (found != nil) != (want == "") || found != nil && found.Digest() != proof.Digest() {
 			t.Errorf("another %s: the archive finds %v", field, found)
 		}
 	}
@@ -95,13 +96,49 @@ func TestAnHonestLeaderCannotBeFramed(t *testing.T) {
 	}
 }
 
+func TestTwoHeadersOfOneTurnOnOneParentAreProofFromFormat4(t *testing.T) {
+	p := pooltest.NewSaved()
+	r, a := p.Pool.Current(), p.Header(p.NextDispatch(), early)
+	renumbered := resigned(p, a, headerChanges["round"])
+	for field, change := range headerChanges {
+		b := renumbered
+		change(&b)
+		innocent := slices.Contains([]string{"roster", "interval", "turn", "leader", "parent"}, field)
+		if a.Rivals(r, &b) == innocent {
+			t.Errorf("with another number and another %s, two headers are rivals: %t", field, innocent)
+		}
+	}
+	if a.Rivals(&pool.Roster{Format: 3}, &renumbered) {
+		t.Error("a leader of format 3 is convicted for replacing a round")
+	}
+}
+
+func TestOnlyTheHeaderBeforeInTheTurnIsAParent(t *testing.T) {
+	r := pooltest.NewSaved().Pool.Current()
+	first, second := signed.Header{Leader: 1, Turn: 1, Round: 1}, signed.Header{Leader: 1, Turn: 1, Round: 2}
+	elsewhere := signed.Header{Leader: 1, Turn: 4, Round: 3}
+	var archive evidence.Archive
+	for _, h := range []signed.Header{first, second, elsewhere} {
+		archive.Add(r, &h)
+	}
+	for _, c := range []struct {
+		round  uint64
+		parent signed.Header
+		want   bool
+	}{{4, second, true}, {2, first, true}, {4, first, false}, {4, elsewhere, false}, {1, second, false}} {
+		if h := (signed.Header{Leader: 1, Turn: 1, Round: c.round, Parent: c.parent.Digest()}); archive.HoldsParent(r, &h) != c.want {
+			t.Errorf("round %d on round %d: want %t", c.round, c.parent.Round, c.want)
+		}
+	}
+}
+
 func TestAFloodOfHeadersDisplacesOnlyItsSendersOwn(t *testing.T) {
 	r := pooltest.NewSaved().Pool.Current()
 	var archive evidence.Archive
 	archive.Reach(0, limits.HeadersKept)
 	archive.Add(r, &signed.Header{Leader: 2, Round: 1})
 	for round := range uint64(limits.HeadersKept + 1) {
-		archive.Add(r, &signed.Header{Leader: 1, Round: round + 1})
+		archive.Add(r, &signed.Header{Leader: 1, Round: round + 1, Turn: round})
 	}
 	for leader, kept := range map[int]bool{1: false, 2: true} {
 		if _, proof := archive.Add(r, &signed.Header{Leader: leader, Round: 1, Final: true}); (proof != nil) != kept {

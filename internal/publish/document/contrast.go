@@ -52,6 +52,9 @@ func NewContrast(p *pool.Pool, proof *signed.Proof) (*Contrast, error) {
 		deed = c.past(r, proof.Past())
 	case proof.Offence == signed.Equivocation:
 		deed = "two different headers"
+		if proof.Headers[0].Round != proof.Headers[1].Round {
+			deed = "two headers on one parent"
+		}
 		c.headers(&proof.Headers[0], &proof.Headers[1])
 	case proof.Offence == signed.DoubleReport:
 		deed = "two different reports"

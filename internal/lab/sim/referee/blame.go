@@ -11,8 +11,9 @@ import (
 // blame checks promise 5: no honest party is named, nor ever signs two things
 // that anyone could put side by side to name it.
 type blame struct {
-	headers map[slot]hash
-	reports map[answer]*signed.Report
+	headers  map[slot]hash
+	children map[signed.Header]signed.Header // by all that two on one parent have in common
+	reports  map[answer]*signed.Report
 }
 
 // An answer is a place for which an agent may sign one report.
@@ -24,7 +25,9 @@ type answer struct {
 	answers     hash   // or this
 }
 
-func newBlame() *blame { return &blame{map[slot]hash{}, map[answer]*signed.Report{}} }
+func newBlame() *blame {
+	return &blame{map[slot]hash{}, map[signed.Header]signed.Header{}, map[answer]*signed.Report{}}
+}
 
 func (c *blame) check(f *facts, observation any) error {
 	if logged, ok := loggedHonestly(f, observation, machine.Proved); ok && f.honest(logged.Event.Party) {
@@ -60,6 +63,13 @@ func (c *blame) checkSaid(f *facts, said Said) error {
 			return fmt.Errorf("%s signed two headers for %v", said.From, place{h.Interval, h.Round})
 		}
 		c.headers[f.slot(h)] = h.Digest()
+		common := signed.Header{Roster: h.Roster, Interval: h.Interval, Turn: h.Turn, Leader: h.Leader, Parent: h.Parent}
+		if other, ok := c.children[common]; ok && other != *h {
+			if err := checkProof(f, signed.ProveEquivocation(other, *h)); err != nil {
+				return err
+			}
+		}
+		c.children[common] = *h
 	}
 	if _, rep, ok := saidHonestly[*signed.Report](f, said); ok {
 		at := place{rep.Interval, rep.Round}
