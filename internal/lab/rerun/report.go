@@ -28,7 +28,14 @@ func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Ca
 	var bids []*document.Bid
 	var interval uint64
 	given := map[pool.Hash]*signed.Outcome{}
+	var keys []keySource
 	for _, file := range files {
+		if source, err := readKeySource(file); err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		} else if source != nil {
+			keys = append(keys, source)
+			continue
+		}
 		bid, o, err := readFile(p, file)
 		switch {
 		case err != nil:
@@ -69,7 +76,11 @@ func Load(ctx context.Context, p *pool.Pool, files []string, ledger Ledger) (*Ca
 		}
 		n, _ = previous.InForce()
 	}
-	return NewCase(p, saved, previous, bids, get)
+	c, err := NewCase(p, saved, previous, bids, get)
+	if err == nil {
+		c.keys = keys
+	}
+	return c, err
 }
 
 func readFile(p *pool.Pool, file string) (*document.Bid, *signed.Outcome, error) {

@@ -33,7 +33,10 @@ type Case struct {
 	startsMW map[int]float64
 	data     []*grid.Region          // by index, before the market's rules; an undispatched region has only its number
 	lastBid  map[int]*signed.Outcome // by region: the last dispatch that covered each one that is held with losses
-	bidUnder map[int]*pool.Roster    // by region, for a held one that may have bid in another market
+	bidIn    map[int]*dispatch.Head  // by region, for a held one: a dispatch under the terms of its last bid
+
+	pool *pool.Pool
+	keys []keySource
 }
 
 // NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
@@ -49,8 +52,8 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 	if _, digest := previous.InForce(); digest != saved.Previous() {
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
-	c := &Case{roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
-	c.lastBid, c.bidUnder = map[int]*signed.Outcome{}, map[int]*pool.Roster{}
+	c := &Case{pool: p, roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
+	c.lastBid, c.bidIn = map[int]*signed.Outcome{}, map[int]*dispatch.Head{}
 	if previous != nil {
 		for _, m := range roster.Agents {
 			maps.Copy(c.startsMW, m.Territory.LinksAtRest())
@@ -88,7 +91,8 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 
 // recallLastBid takes what a held region's stand-in needs from the dispatch that last covered it, if it needs anything.
 func (c *Case) recallLastBid(p *pool.Pool, held *dispatch.Part, earlier func(uint64) (*signed.Outcome, error)) error {
-	if held.Outputs.LossMW == 0 && !hadOtherMarket(p, c.roster) {
+	c.bidIn[held.Region] = c.saved.Head
+	if held.Outputs.LossMW == 0 && !hadOtherTerms(p, c.roster, held.Region) {
 		return nil
 	}
 	last, err := earlier(held.Covered)
@@ -98,14 +102,18 @@ func (c *Case) recallLastBid(p *pool.Pool, held *dispatch.Part, earlier func(uin
 	if held.Outputs.LossMW != 0 {
 		c.lastBid[held.Region] = last
 	}
-	c.bidUnder[held.Region], err = last.Roster(p)
+	c.bidIn[held.Region] = last.Head
+	_, err = last.Roster(p)
 	return err
 }
 
-// hadOtherMarket reports whether any version before a roster had.
-func hadOtherMarket(p *pool.Pool, r *pool.Roster) bool {
+// hadOtherTerms reports whether any version before a roster had another market, or another enrolment of a region.
+func hadOtherTerms(p *pool.Pool, r *pool.Roster, region int) bool {
+	agent := pool.Agent(region)
 	for version := 1; version < r.Version; version++ {
-		if then, _ := p.Version(version); !reflect.DeepEqual(then.Settings.Market, r.Settings.Market) {
+		then, _ := p.Version(version)
+		sameEnrolment := then.Enrolled(region) == r.Enrolled(region) && r.Member(agent).SameEquipment(then.Member(agent))
+		if !reflect.DeepEqual(then.Settings.Market, r.Settings.Market) || then.Member(agent) != nil && !sameEnrolment {
 			return true
 		}
 	}
@@ -164,14 +172,15 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 	opts := solve.Options{Method: settings.Optimiser(), Interval: head.Interval, Absent: map[int]*model.StandIn{}, Progress: progress}
 	data := make([]*grid.Region, len(c.data))
 	for i, bid := range c.data {
-		roster := cmp.Or(c.bidUnder[bid.ID], c.roster)
-		market := roster.Settings.Market
-		market.Interfaces = roster.LimitableBy(bid.ID)
-		data[i] = bid.Under(market, c.startsMW)
+		data[i] = c.under(c.roster, bid)
 		if head.Covers(bid.ID) {
 			continue
 		}
-		standIn, err := standInOf(c.roster, data[i], &c.saved.Parts[i], c.lastBid[bid.ID])
+		then, _ := c.pool.Roster(cmp.Or(c.bidIn[bid.ID], head).Roster) // NewCase has found both
+		standIn, err := standInOf(c.roster, c.under(then, bid), &c.saved.Parts[i], c.lastBid[bid.ID])
+		if err == nil {
+			standIn, err = c.refitted(&c.saved.Parts[i], standIn)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("held region %d: %w", bid.ID, err)
 		}
@@ -187,6 +196,12 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 	}
 	s.Dispatch = solve.NewDispatch(int(head.Interval), "", settings.Market, out.Results, head.Absent...)
 	return s, nil
+}
+
+func (c *Case) under(roster *pool.Roster, bid *grid.Region) *grid.Region {
+	market := roster.Settings.Market
+	market.Interfaces = roster.LimitableBy(bid.ID)
+	return bid.Under(market, c.startsMW)
 }
 
 // partsOf lays out results as a leader would.

@@ -24,7 +24,7 @@ const (
 	// defaultSummaries is how many of the newest are listed if no range is given.
 	defaultSummaries = 48
 
-	maxAmendmentBytes = 4 << 20
+	maxAmendmentBytes = 8 << 20
 
 	maxWait     = time.Minute
 	syncTimeout = 2 * time.Second

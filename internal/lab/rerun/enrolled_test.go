@@ -1,0 +1,59 @@
+package rerun
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signed"
+	"tieline.dev/tieline/internal/publish/document"
+)
+
+func TestARerunHoldsALateFounderAsItEnrolled(t *testing.T) {
+	p := pooltest.New(4, 3)
+	p.Regions[1].Gens[0].MaxMW = 12
+	key := p.EnrolStandIn(2)
+	r := p.Pool.Current()
+	c := &Case{pool: p.Pool, roster: r, saved: p.Save(2), data: []*grid.Region{p.Regions[0], {ID: 2}, p.Regions[2], p.Regions[3]}}
+	pooltest.WantError(t, pooltest.ErrorOf(c.Solve(t.Context(), nil)), "give that enrolment's file")
+
+	file := filepath.Join(t.TempDir(), folder.EnrolmentFile)
+	standIn := &folder.StandIn{EnrolledStandIn: *r.Enrolled(2), Key: key}
+	data, _ := json.Marshal(folder.Enrolment{Pool: "Example", Member: r.Member(pool.Agent(2)), StandIn: standIn})
+	pooltest.Expect(t, "writing it", os.WriteFile(file, data, 0o600), "")
+	source, _ := readKeySource(file)
+	c.keys = []keySource{source}
+	s, err := c.Solve(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if x := s.Parts[1].Exchanges; len(x) != 2 || model.Rounded(x[0].ImportMW+x[1].ImportMW, 1e3) != 18 {
+		t.Errorf("a region that lacks 18 MW has the exchanges %v", x)
+	}
+}
+
+func TestARerunIsNotUnderTheMarketInWhichItsFirstRegionLastBid(t *testing.T) {
+	regions, market := twoRings(), grid.Market{Penalties: grid.DefaultMarket().Penalties}
+	p := pooltest.NewOn(regions, market)
+	previous := p.Open().Save()
+	market.LossPriceCap = 10000
+	p.SetMarket(market)
+	saved := p.Open(1).Save()
+	var bids []*document.Bid
+	for i, r := range regions {
+		bids = append(bids, &document.Bid{Region: r.ID, Interval: saved.Parts[i].Covered, Data: r})
+	}
+	c, err := NewCase(p.Pool, saved, previous, bids, func(uint64) (*signed.Outcome, error) { return previous, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s, err := c.Solve(t.Context(), nil); err != nil || !s.FromSaved().Same {
+		t.Error("the rerun differs, or:", err)
+	}
+}
