@@ -270,8 +270,8 @@ paths:
         Each table starts with `Interval Start` and `Interval End` (UTC; a pool
         that runs on demand has no end), and ends with `Region`, `Interval`,
         `State`, `Source Interval` and `Inputs Interval`. A refused interval repeats
-        the dispatch that stayed in force. An undispatched region has a row only in `regions`,
-        with the `State` `undispatched` and an empty price. `Source Interval` is when the row's region
+        the dispatch that stayed in force. An undispatched region has no generators,
+        and its rows have the `State` `undispatched`. `Source Interval` is when the row's region
         computed its values, which for an absent region is earlier too. `Inputs Interval`
         is what its loads and offers dated from: earlier again if they were stale.
         Between them:
@@ -622,7 +622,7 @@ components:
         undispatched:
           type: array
           items: {type: integer}
-          description: Absent regions that no earlier dispatch could hold. They have no outputs, prices or load, and their ties count as open.
+          description: Absent regions that have no set points. Each is held at the stand-in that it enrolled. One that enrolled none has no prices, and its ties are open.
 
     Lag:
       type: object
@@ -1095,7 +1095,7 @@ components:
         constraints: {type: integer, description: "The binding ratings, pairs and interfaces."}
         checked_contingencies: {type: integer}
         skipped_contingencies: {type: integer, description: Those whose loss would split an island.}
-        unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and an undispatched or unguarded region's. The dispatch is N-1 secure only if there are none, and no region is unguarded."}
+        unchecked_contingencies: {type: integer, description: "Those whose loss would leave the network as good as singular, and those of an unguarded region or of an undispatched one with no stand-in. The dispatch is N-1 secure only if there are none, and no region is unguarded."}
         unguarded_regions: {type: integer, description: "Absent regions whose lines were left out of N-1. What that leaves over is among the violations."}
         watched_branches: {type: integer, description: Those that had an emergency rating to keep.}
         headroom_mw: {type: number, description: "Of the regions that are present, by their own word."}
@@ -1183,6 +1183,7 @@ components:
         enrol: {type: array, items: {type: object, required: [party, keys, signature]}}
         remove: {$ref: "#/components/schemas/Regions"}
         settings: {type: object}
+        stand_ins: {type: array, items: {type: object, required: [region, cipher, key_digest, signature, sender, keys]}}
         first_interval: {type: integer, description: The earliest that may be dispatched under the new roster.}
         closes: {type: integer, description: "Only in the switch to format 3: the last interval of the ledger before it."}
         refused:

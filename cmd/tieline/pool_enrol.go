@@ -15,10 +15,11 @@ func poolEnrolCommand() *cobra.Command {
 	var report poolReport
 	cmd := &cobra.Command{
 		Use:   "enrol DIR --pool-name NAME (--region FILE | --replica N --address HOST:PORT --url URL)",
-		Short: "Make one party's folder, its keys and its public enrolment",
+		Short: "Make one party's folder, its keys and its enrolment",
 		Long: `Make a new folder for one region's agent or for one replica, with keys that never
 leave it. DIR/enrolment.json is the only file to pass on: it holds public keys, and
-a replica's addresses or a region's outline, and no load or offer.`,
+a replica's addresses or a region's outline. A region's also has its stand-in, which shows
+its network and each bus's injection, so send it only to whoever drafts the pool.`,
 		Example: `  tieline pool enrol north --pool-name westmark --region region.json --name "North Power"
   tieline pool enrol site-1 --pool-name westmark --replica 1 \
       --address one.example.net:7111 --url https://one.example.net:7101`,

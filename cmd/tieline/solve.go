@@ -34,7 +34,8 @@ interval's line says by how much.
 
 With --pool, the arguments are instead each region's file of 'tieline export inputs',
 and their interval is solved again. A held region gives that of the interval in which
-it last bid. The saved dispatch and the one before come from the API, from --folder,
+it last bid. For one that rests on the stand-in that it enrolled, add that enrolment or
+a replica's folder. The saved dispatch and the one before come from the API, from --folder,
 or from further files. The exit status is 1 unless the rerun has the saved figures.
 --correct then solves it with other inputs, and shows who gains.`,
 		Example: `  tieline solve westmark --out result

@@ -227,7 +227,7 @@ func (s *poolStatus) print(out io.Writer) {
 		}
 		printLag(out, "held", d.Held)
 		if len(d.Undispatched) > 0 {
-			fmt.Fprintf(out, "ties open   %s\n", describeUndispatched(d.Undispatched))
+			fmt.Fprintf(out, "no outputs  %s\n", describeUndispatched(d.Undispatched))
 		}
 		printLag(out, "stale", d.Stale)
 	}
@@ -379,7 +379,7 @@ func describeLag(l client.Lag) string {
 }
 
 func describeUndispatched(regions []int) string {
-	return fmt.Sprintf("%s: %s; never dispatched as now enrolled, so with no outputs, prices or load",
+	return fmt.Sprintf("%s: %s; never dispatched as now enrolled, so with no set points",
 		plural(len(regions), "region", "regions"), listSome(regions))
 }
 

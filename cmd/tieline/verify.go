@@ -253,7 +253,7 @@ func (v *verdict) dispatch(d *document.Dispatch, o *signed.Outcome, names *pool.
 		v.say("  held      %s", describeLag(client.Lag(outdated.Held)))
 	}
 	if len(outdated.Undispatched) > 0 {
-		v.say("  ties open %s", describeUndispatched(outdated.Undispatched))
+		v.say("  no outputs %s", describeUndispatched(outdated.Undispatched))
 	}
 	if len(outdated.Stale.Regions) > 0 {
 		v.say("  stale     %s", describeLag(client.Lag(outdated.Stale)))

@@ -67,7 +67,7 @@ func (r *Replica) collectAll(out chan<- prometheus.Metric) {
 	s.port("api", r.port.Figures())
 	if inForce.head != nil {
 		s.scarcity(inForce.scarcity)
-		s.gauge("undispatched_regions", "Absent regions that no earlier dispatch could hold, and whose ties count as open.", float64(len(inForce.outdated.Undispatched)))
+		s.gauge("undispatched_regions", "Absent regions that have no set points to be held at.", float64(len(inForce.outdated.Undispatched)))
 		for why, lag := range map[string]tables.Lag{"stale": inForce.outdated.Stale, "held": inForce.outdated.Held} {
 			s.gauge("outdated_regions", "Regions of the dispatch in force that had stale inputs, or are held.", float64(len(lag.Regions)), "why", why)
 			s.gauge("outdated_intervals", "The longest that any of those regions has been so.", float64(lag.Intervals), "why", why)

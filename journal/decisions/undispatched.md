@@ -1,5 +1,7 @@
 # A region with nothing to be held at
 
+This is the rule of format 3. [Enrolled stand-ins](enrolled-stand-ins.md) take its place in format 4.
+
 An absent region is held at its last saved outputs. One that had never been in a saved dispatch had none,
 so every interval was refused until it answered. One party could thus stop the pool for good, by joining and
 staying away, or by lying in its first result. Outage tests on real processes found the first. An audit's test

@@ -26,7 +26,7 @@ type Scenario struct {
 	MinRounds int `json:"min_rounds,omitempty"`
 	// Quorum is how many agents a certificate needs; 0 means just over two thirds.
 	Quorum int `json:"quorum,omitempty"`
-	// Undispatched lets the pool go on without a region that no dispatch has covered.
+	// Undispatched lets the pool go on without a region that no dispatch has covered, and declares its ties open.
 	// Otherwise it begins together, since a result's absent regions must have last outputs.
 	//
 	// It lets a drill lose a founder in interval 1, a gain that was not measured. It is off because the judge fails

@@ -157,7 +157,7 @@ func EnrolledUnder(roster *pool.Roster, region int, key pool.Hash) (*model.Froze
 func CheckEnrolled(roster *pool.Roster, region int, key pool.Hash) (*model.Equivalent, error) {
 	f, err := EnrolledUnder(roster, region, key)
 	if err == nil {
-		err = cmp.Or(interior.CheckHoldable(f), new(undispatchedAs(f)).Outputs.Validate())
+		err = interior.CheckHoldable(f)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("region %d could not be held at the stand-in that it enrols: %w", region, err)

@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -139,6 +140,7 @@ func TestNobodyEnrolsAStandInThatCouldNotBeHeld(t *testing.T) {
 	p.Regions[1].Lines[0].MWPerRad = 1e-4
 	key := p.EnrolStandIn(2)
 	pooltest.WantError(t, pooltest.ErrorOf(dispatch.CheckEnrolled(p.Pool.Current(), 2, key)), "far too much reactance")
+	pooltest.WantError(t, interior.CheckHoldable(&model.Frozen{BusMW: []float64{1}}), "must be empty")
 }
 
 func TestATieToARegionWithNoStandInMustBeDeclaredOpen(t *testing.T) {
@@ -158,6 +160,8 @@ func TestATieToARegionWithNoStandInMustBeDeclaredOpen(t *testing.T) {
 			enact(t, p, &pool.Amendment{Version: 2, Parent: r.Hash, Format: 4})
 		}
 		d := dispatch.Draft{Head: *last.Head, Parts: last.Parts, Boundaries: []model.Boundary{{Ties: ties}, {}, {}, {}}}
+		kept := slices.IndexFunc(p.Regions[1].Ties, func(t grid.Tie) bool { return t.Neighbour == 3 })
+		d.Boundaries[1].Ties, d.Boundaries[2].Ties = p.Regions[1].Ties[kept:kept+1], p.Regions[2].Ties // as at a gateway
 		pooltest.Expect(t, "an agent", near.CheckTies(p.Pool.Current(), 1), c.want)
 		pooltest.Expect(t, "a witness", d.CheckTies(p.Pool.Current()), c.want)
 	}
@@ -172,4 +176,21 @@ func TestARegionIsNotHeldAtAViolationThatHasNoPrice(t *testing.T) {
 	p.SetMarket(grid.Market{Penalties: grid.Penalties{SurplusPrice: 100}})
 	pooltest.Expect(t, "a surplus", spare.CheckHeldViolations(p.Pool.Current()), "")
 	pooltest.WantError(t, short.CheckHeldViolations(p.Pool.Current()), "no price")
+}
+
+func TestAnAuditorIsSentAgainWhatRestsOnAnAmendment(t *testing.T) {
+	for i, held := range []dispatch.Held{{}, {Basis: &dispatch.Basis{}}, {Sources: []dispatch.Source{{}}}} {
+		if held.Reusable() != (i == 0) {
+			t.Errorf("case %d is misjudged", i)
+		}
+	}
+}
+
+func TestThePartOfARegionThatHasLeftShowsNothingOfAnother(t *testing.T) {
+	p := pooltest.New(7, 2)
+	last := p.Save()
+	p.Remove(5)
+	g, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), last.Head, []int{2})
+	held := dispatch.Held{Before: last.Parts[4].Leaf(), Path: dispatch.PartsTree(last.Parts).Path(4), Outputs: last.Parts[4].Outputs}
+	pooltest.WantError(t, open(g, held, last.Parts[1]), notAsSigned)
 }

@@ -92,13 +92,14 @@ func TestHeldReservesOutlastNoChangeOfWhatTheirNumbersMean(t *testing.T) {
 		keeps  bool
 		change func(R)
 	}{
-		"swapped zones":         {false, func(r R) { slices.Reverse(r.Zones) }},
-		"a wider zone in front": {false, func(r R) { r.Zones = [][]int{{1, 2}, {2}, {1}} }},
-		"a dropped zone":        {false, func(r R) { r.Zones = r.Zones[:1] }},
-		"swapped products":      {false, func(r R) { slices.Reverse(r.Products) }},
-		"a dropped product":     {false, func(r R) { r.Products = r.Products[:1] }},
-		"newly nested products": {false, func(r R) { r.Products[1].CountsToward = []int{1} }},
-		"a new zone at the end": {true, func(r R) { r.Zones = append(r.Zones, []int{1, 2}) }},
+		"swapped zones":              {false, func(r R) { slices.Reverse(r.Zones) }},
+		"a wider zone in front":      {false, func(r R) { r.Zones = [][]int{{1, 2}, {2}, {1}} }},
+		"a zone that loses its unit": {false, func(r R) { r.Zones[0] = []int{99} }},
+		"a dropped zone":             {false, func(r R) { r.Zones = r.Zones[:1] }},
+		"swapped products":           {false, func(r R) { slices.Reverse(r.Products) }},
+		"a dropped product":          {false, func(r R) { r.Products = r.Products[:1] }},
+		"newly nested products":      {false, func(r R) { r.Products[1].CountsToward = []int{1} }},
+		"a new zone at the end":      {true, func(r R) { r.Zones = append(r.Zones, []int{1, 2}) }},
 		"a new product to serve": {true, func(r R) {
 			r.Products = append(r.Products, grid.Product{Direction: grid.Up})
 			r.Products[0].CountsToward = []int{3}

@@ -68,6 +68,7 @@ func TestAnEnrolledStandInHasJustItsRegionsEquipment(t *testing.T) {
 		{"each generator", func(e E) { e.Units[0].MW = -1 }},
 		{"each generator", func(e E) { e.Units[0].MW = 101 }},
 		{"each generator", func(e E) { e.Units[0].CapacityMW = 1e30 }},
+		{"no known kind", func(e E) { e.Frozen.Ratings.Supplies = model.Supplies{7} }},
 		{"sane injection", func(e E) { e.Frozen.BusMW = nil }},
 		{"two ratings", func(e E) { e.Frozen.Ratings.Ties = nil }},
 		{"each boundary bus", func(e E) { e.Frozen.InjectionsMW = nil }},

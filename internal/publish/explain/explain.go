@@ -70,7 +70,7 @@ type Factor struct {
 	LimitMW float64 `json:"limit_mw"`
 }
 
-// ErrNoPrice is for a bus that the pool lacked, or whose region was undispatched.
+// ErrNoPrice is for a bus that the pool lacked, or whose region was absent with no stand-in.
 var ErrNoPrice = errors.New("that dispatch has no price for that bus")
 
 // Price explains a bus's price in a saved dispatch, but for its split.

@@ -9,7 +9,7 @@ import (
 	"tieline.dev/tieline/internal/publish/tables"
 )
 
-// lacksPrices is so of an undispatched region, of a held one before format 3, and of a held one that has gained a bus.
+// lacksPrices is so of a region with no stand-in, of a held one before format 3, and of a held one that has gained a bus.
 func lacksPrices(r *pool.Roster, part *dispatch.Part) bool {
 	return len(part.Outputs.Prices) < len(r.Member(pool.Agent(part.Region)).Territory.Buses)
 }

@@ -9,8 +9,7 @@ import (
 type Outdated struct {
 	Stale Lag `json:"stale"` // took part, but on inputs given for an earlier interval
 	Held  Lag `json:"held"`  // were absent, and are held at their last outputs
-	// Undispatched were absent too, but no earlier dispatch could hold them. They have
-	// no outputs, prices or load, and their ties count as open.
+	// Undispatched were absent too, but have no set points to be held at.
 	Undispatched []int `json:"undispatched"`
 }
 

@@ -20,7 +20,8 @@ A member now enrols its gateways' loads, and the equivalent branches among them.
 
 An undispatched region's part was repeated from the last dispatch. It is now made from the roster each time, so no rule is needed for when it lapses.
 
-**What is left.** An enrolment from format 2 has no such loads. Intervals are still refused while its member is undispatched, until it has enrolled again. The changelog has that step.
+**What is left.** An enrolment from format 2 has no such loads. Intervals are still refused while its member is undispatched, until it has enrolled again, since no right dispatch can be made without them. The changelog has that step.
+From format 4 on that takes an absence since the step to format 3, or through an amendment that brings in N-1 or the loss of a unit. Other amendments leave it held: `TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2`.
 
 **Test.** `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` and `TestHoldersOfGatewaysJoinOneAfterAnother` play hard limits, penalty prices, and N-1 with an interface, and the referee judges each dispatch.
 See too `TestALeaderHasNoSayInTheGatewaysOfAnUndispatchedRegion` and `TestNobodyConsentsToGatewaysThatCouldNotStandInForTheirHolder`. One drill on real processes saved two such intervals, which `tieline verify` passed. `verify.py` passed the one that it was given.
@@ -36,4 +37,11 @@ The first two [now need](../../reviews/attack-cures-and-speed.md#found) a first 
 - As a member of a pool from format 2, never enrol again. The others can remove it.
 - As replicas that all lie, show a present region's border with just the buses and interfaces of its gateways, so that it passes for undispatched in `keepsToMap`.
 
-The first and the third are open bugs. `TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie` and `TestAPoolGoesOnWithoutAGatewaysHolderThatEnrolledUnderFormat2` are expected to fail.
+The first is an open bug, and `TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie` is expected to fail. These cures were weighed, and not built:
+
+| option | why not |
+| --- | --- |
+| Work the model's digest out again from the enrolled loads. | It also covers shares, exports and links, which are not enrolled. |
+| Have each holder enrol a digest of all the others' gateways. | Any member can put the same two false loads on its own buses in [its enrolled stand-in](../../decisions/enrolled-stand-ins.md), so the harm would stay. |
+| Bound what a stand-in may drive by its ties' ratings. | The liar gives its own ratings, and whoever checks a newcomer's stand-in does not have the neighbours'. |
+| Let an enrolled stand-in's injections give way before any load or line. | It is the one to build. It needs a new variable in each solving method and in the auditors' checks. |

@@ -43,7 +43,7 @@ export const span = (summary) =>
 export const lags = ({ outdated }) => [['absent', outdated?.held], ['on stale inputs', outdated?.stale]]
   .filter(([, lag]) => lag?.regions.length > 0)
   .map(([how, lag]) => `${count(lag.regions.length, 'region')} ${how} (${number(lag.load_mw)} MW, up to ${count(lag.intervals, 'interval')})`)
-  .concat(outdated?.undispatched.length > 0 ? [`${count(outdated.undispatched.length, 'region')} never dispatched (ties open)`] : []);
+  .concat(outdated?.undispatched.length > 0 ? [`${count(outdated.undispatched.length, 'region')} never dispatched`] : []);
 
 // scarcities has a phrase for each kind of violation in some totals.
 export const scarcities = (t) => ['shortage', 'surplus', 'overload'].filter((kind) => t?.[`${kind}_mw`] > 0).map((kind) => `${megawatts(t[`${kind}_mw`])} MW ${kind}`);

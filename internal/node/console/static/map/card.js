@@ -22,7 +22,7 @@ export function card(roster, id, figures, trouble, pinned) {
       figures.absent && ['Held since', `interval ${figures.covered}`],
       figures.unguarded && ['Unguarded', 'Its lines were left out of N-1'],
       staleInputs(figures) && ['Stale', staleInputs(figures)],
-    ) : h('p.quiet', figures ? 'Never dispatched as now enrolled. Its ties count as open.' : 'No dispatch covers this region.'),
+    ) : h('p.quiet', figures ? 'Never dispatched as now enrolled. It has no set points.' : 'No dispatch covers this region.'),
     pinned && h('a.onward', { href: `#/history?region=${id}` }, 'History →'),
   ];
 }
