@@ -9,7 +9,7 @@ Now an amendment of equipment or settings may name its first interval. An interv
 - **A later amendment brings a waiting one into force,** because each roster builds on the last. Letting them overtake each other would make the rosters a tree. We did not build that.
   `propose` and `consent` both refuse instead, unless given `--early`. Only the proposer's check would not do, since anyone may propose.
 - **A replica's status says how many waiting rosters it holds.** The state machines alone passed their test without that. But `pool amend` waits to hear that a majority hold the version,
-  and a status gave only the one in force. An agent that misses the first broadcast still learns of it only at the first interval.
+  and a status gave only the one in force. An agent that misses the first broadcast is sent it [on its next link](../bugs/keys/agent-missed-a-waiting-amendment.md).
 
 ## Both networks
 
