@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/node/disk"
+	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/spool"
 	"tieline.dev/tieline/internal/node/volumes"
@@ -123,7 +125,21 @@ func (n *agentNode) beginRun() error {
 	if n.machine.Pool().Current().Settings.OnDemand() {
 		n.inputs.Contest(n.machine.Doubt())
 	}
+	n.setup.enterVault(n.machine.Status().Vault.FirstRun, found.Generation)
 	return n.chooseSetup(found)
+}
+
+// enterVault has a folder forget the setups that a new start of the vault has given up. They may be a thief's.
+func (s *folderSetup) enterVault(firstRun, generation uint64) {
+	if known := s.lineage.FirstRun; known != nil && *known == firstRun {
+		return
+	} else if known != nil {
+		s.lineage = folder.Lineage{}
+	}
+	if s.ofFolder == generation {
+		s.lineage = s.lineage.Holding(generation)
+	}
+	s.lineage.FirstRun, s.held = &firstRun, math.MaxUint64 // so that it is stored
 }
 
 // notePassed tells the inputs what the pool has made of them.

@@ -17,6 +17,8 @@ type Lineage struct {
 	Held uint64 `json:"held"`
 	// Made are those that the folder has made since, oldest first.
 	Made []Span `json:"made,omitempty"`
+	// FirstRun names the start of the vault that those are of. It is nil if that is not known.
+	FirstRun *uint64 `json:"first_run,omitempty"`
 }
 
 // A Span is some generations in a row.
@@ -34,7 +36,7 @@ func (l Lineage) Has(generation uint64) bool {
 // Holding returns the lineage of a folder that has had a version which the vault holds.
 func (l Lineage) Holding(generation uint64) Lineage {
 	held := max(l.Held, generation)
-	return Lineage{held, slices.DeleteFunc(slices.Clone(l.Made), func(s Span) bool { return s.Last <= held })}
+	return Lineage{held, slices.DeleteFunc(slices.Clone(l.Made), func(s Span) bool { return s.Last <= held }), l.FirstRun}
 }
 
 // Making returns the lineage of a folder that has made a version.
@@ -47,7 +49,7 @@ func (l Lineage) Making(generation uint64) Lineage {
 	default:
 		made = append(made, Span{generation, generation})
 	}
-	return Lineage{l.Held, made}
+	return Lineage{l.Held, made, l.FirstRun}
 }
 
 // NewGeneration returns one that is above another, and that no other folder will have made. It is a reading of the
