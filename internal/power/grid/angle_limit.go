@@ -7,7 +7,7 @@ import (
 )
 
 // A limit on the angle across a branch is a limit on its flow. One that is the same both ways acts as a rating that no
-// input replaces. Any other is an interface of that one branch, unless the case's rating is tighter.
+// input replaces. Any other is an interface of that one branch.
 
 // angleBounds are the least and the most flow that b's angle limits allow.
 func (b CaseBranch) angleBounds(line Branch) (low, high Bound) {
@@ -29,16 +29,17 @@ func (b CaseBranch) angleBounds(line Branch) (low, high Bound) {
 	return low, high
 }
 
-// angleLimit returns the AngleLimitMW of b's line, or else reports that b needs an interface.
+// angleLimit returns the AngleLimitMW of b's line, and reports whether b needs an interface.
 func (b CaseBranch) angleLimit(line Branch) (mw float64, needsInterface bool) {
 	low, high := b.angleBounds(line)
 	tighter := min(-low, high)
-	even, withinRating := tighter > 0 && -low == high, b.LimitMW > 0 && b.LimitMW <= float64(tighter)
 	switch {
 	case tighter == NoBound():
 		return 0, false
-	case even, withinRating:
+	case tighter > 0 && -low == high:
 		return float64(tighter), false
+	case b.LimitMW > 0 && b.LimitMW <= float64(tighter): // it holds in a pool that leaves the interface off its map
+		return float64(tighter), true
 	}
 	return 0, true
 }
@@ -80,11 +81,15 @@ func (c *Case) AddAngleInterfaces(inPool func(bus int) bool) error {
 // A region cannot know that a tie's far end is open, so market.JoinInterfaces sees to that.
 func (r *Region) keepAngleLimits() {
 	r.eachBranch(func(b *Branch) {
-		b.LimitMW, b.AngleLimitMW = b.KeptLimitMW(), 0
-		f := find(r.Interfaces, firstAngleInterface+b.ID)
-		if f != nil && !b.InService && f.IsAngleLimit() {
-			*f = f.Unlimited()
+		if f := find(r.Interfaces, firstAngleInterface+b.ID); f != nil && f.IsAngleLimit() {
+			if f.MinMW.Finite() || f.MaxMW.Finite() {
+				b.AngleLimitMW = 0
+			}
+			if !b.InService {
+				*f = f.Unlimited()
+			}
 		}
+		b.LimitMW, b.AngleLimitMW = b.KeptLimitMW(), 0
 	})
 }
 

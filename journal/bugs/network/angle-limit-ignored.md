@@ -11,4 +11,7 @@
 **Test.** `angles.txtar`.
 
 **Cost.** A case whose angle limits bind costs more. An assembled pool needs the `--interface` flags that `pool cut` prints for uneven ones.
-An uneven limit that lies beyond `RATE_A` takes no interface, so a `rate_a` that is raised past it meets its tighter side both ways.
+A case with over 1,024 uneven limits is refused.
+
+**A second bug.** At first an uneven limit beyond `RATE_A` took no interface, so a `rate_a` that was raised past it met its tighter side both ways: 52 MW for 100.
+Every uneven limit now takes one. The tighter side still stands in where a pool leaves that interface off its map. `TestAnUnevenAngleLimitKeepsItsLooseSideWhenARatingIsRaised`

@@ -4,13 +4,16 @@ import (
 	"math"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // acrossAnAngleLimit has a cheap unit reach a load through region 2, whose line carries 1,000 MW a radian.
 // The case rates that line at 40 MW, and an input has raised that to 150.
 func acrossAnAngleLimit(t *testing.T, minDeg, maxDeg, loadMW float64) []*grid.Region {
+	return acrossAnAngleLimitUnder(t, minDeg, maxDeg, loadMW, (*grid.Case).InterfaceMap)
+}
+
+func acrossAnAngleLimitUnder(t *testing.T, minDeg, maxDeg, loadMW float64, mapOf func(*grid.Case) []grid.Interface) []*grid.Region {
 	c := grid.Case{BaseMVA: 100, Gens: []grid.Gen{
 		{ID: 1, Bus: 1, InService: true, MaxMW: 200, C1: 10},
 		{ID: 2, Bus: 4, InService: true, MaxMW: 200, C1: 50},
@@ -27,7 +30,7 @@ func acrossAnAngleLimit(t *testing.T, minDeg, maxDeg, loadMW float64) []*grid.Re
 	data := priced(c.Split(map[int]int{1: 1, 2: 2, 3: 2, 4: 3}))
 	data[1].Lines[0].LimitMW = 150
 	for i, r := range data {
-		data[i] = r.Under(grid.Market{Penalties: r.Penalties}, nil)
+		data[i] = r.Under(grid.Market{Penalties: r.Penalties, Interfaces: mapOf(&c)}, nil)
 	}
 	return data
 }
@@ -42,11 +45,15 @@ func TestAnAbsentRegionsAngleLimitIsKept(t *testing.T) {
 }
 
 func TestAnUnevenAngleLimitKeepsItsLooseSideWhenARatingIsRaised(t *testing.T) {
-	if openbug.Expect(t, `the cheap unit.* 52\.3`) {
-		return
-	}
 	iv := newTestPool().solve(t, acrossAnAngleLimit(t, -3, 30, 100))
 	wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, 100, 1e-5)
+}
+
+func TestAnUnevenAngleLimitKeepsItsTightSideOnTheMapOrOffIt(t *testing.T) {
+	for _, mapOf := range []func(*grid.Case) []grid.Interface{(*grid.Case).InterfaceMap, func(*grid.Case) []grid.Interface { return nil }} {
+		iv := newTestPool().solve(t, acrossAnAngleLimitUnder(t, -30, 3, 100, mapOf))
+		wantNear(t, "the cheap unit", iv.published[1].Gens[0].MW, 1000*3*math.Pi/180, 1e-5)
+	}
 }
 
 // The first of two ties has a phase shift beyond its angle limits, which therefore rule out a flow of 0.
