@@ -3,7 +3,6 @@ package check
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/contingency"
@@ -84,26 +83,6 @@ func (c Claim) checkCapacities(o *grid.Outline, k ToleranceFactor) error {
 	for at, mw := range s.Capacities.ByBus(len(s.Wiring.Buses)) {
 		if mw < min(leastMW[at], contingency.MaxCapacityMW) {
 			return fmt.Errorf("bus %d has more output and upward reserve than its capacity", s.Wiring.Buses[at])
-		}
-	}
-	return nil
-}
-
-// checkOwnPrices sees that each is its bus's price, less the net shadow price that the pairs give its lead.
-func (c Claim) checkOwnPrices(k ToleranceFactor) error {
-	out := &c.Result.Outputs
-	if len(out.OwnPrices) == 0 || c.StandIn.Wiring == nil {
-		return nil
-	}
-	b := c.Result.Boundary.Published()
-	for _, l := range c.StandIn.Wiring.Lines {
-		if !grid.IsLead(l.ID) || out.Borrows(l.To) {
-			continue
-		}
-		own, _ := out.Price(l.From)
-		lmp, _ := out.Price(l.To)
-		if !dense.Within(k*(2*model.LastDecimal+relativeError*math.Abs(lmp)), lmp-b.Shadow(l.ID)-own) {
-			return fmt.Errorf("generator %d's own price does not follow from its bus's", grid.GenOfLead(l.ID))
 		}
 	}
 	return nil

@@ -50,8 +50,7 @@ func exactOwnLosses(n *interior.Network, told *model.Losses, flowsMW, prices []f
 		return nil
 	}
 	sumsMW, sizesMW := x.LinesMW(func(l int) float64 { return flowsMW[l] })
-	parts := x.Charge(n.Prices(told.WideParts().Coarse, nil, nil), told, model.PieceLosses.UnitEnergy)
-	meanPrices, meanParts := x.Means(prices, told), x.Means(parts, told)
+	meanPrices, meanParts := x.Means(prices, told), x.MeanParts(told)
 	for i, t := range x.Tangents().Pieces {
 		own := told.At(t.Bus).Own
 		if !dense.Within(room.k*exactToleranceMW(summingRoom*room.magnification*sizesMW[i]), own.MW+t.WholeMW(told.OpenTies())-sumsMW[i]) {

@@ -36,7 +36,8 @@ func (b *Branch) LossSlope() float64 {
 // LossWeightMW is what one end of b loses at its point.
 func (b *Branch) LossWeightMW() float64 { return float64(b.LossSlope() * b.PointMW / 2) }
 
-func (b *Branch) checkLosses() error {
+// CheckLosses checks b's resistance and its point.
+func (b *Branch) CheckLosses() error {
 	if err := cmp.Or(Within("the resistance", b.Resistance, math.MaxFloat64), Within("the flow", b.PointMW, MaxPointMW)); err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (r *Region) setPoints(flows []Flow) error {
 			return fmt.Errorf("region %d has no branch %d", r.ID, f.Branch)
 		}
 		b.PointMW = f.MW + 0
-		if err := b.checkLosses(); err != nil {
+		if err := b.CheckLosses(); err != nil {
 			return fmt.Errorf("region %d: %w", r.ID, About("branch", b.ID, err))
 		}
 	}

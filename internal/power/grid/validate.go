@@ -161,7 +161,7 @@ func (b Branch) Validate() error {
 	err := cmp.Or(Within("the susceptance in MW/rad", b.MWPerRad, maxMWPerRad),
 		Within("the phase shift in MW", b.ShiftMW, 2*math.Pi*maxMWPerRad),
 		checkRating("the limit", b.LimitMW), checkRating("the emergency rating", b.EmergencyMW),
-		checkRating("the angle limit", b.AngleLimitMW), b.checkLosses())
+		checkRating("the angle limit", b.AngleLimitMW), b.CheckLosses())
 	switch {
 	case err != nil:
 	case IsEquivalent(b.ID) && (!b.InService || b.KeptLimitMW() != 0 || b.EmergencyMW != 0):

@@ -50,7 +50,7 @@ func (r *Ratings) Equal(other *Ratings) bool {
 	return slices.Equal(r.Ties, other.Ties) &&
 		slices.Equal(r.Supplies, other.Supplies) &&
 		slices.Equal(r.Obligations, other.Obligations) &&
-		r.Tangents.equal(&other.Tangents) &&
+		r.Tangents.Equal(&other.Tangents) &&
 		slices.EqualFunc(r.HVDC, other.HVDC, grid.Link.Equal) &&
 		slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
 }

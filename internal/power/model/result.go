@@ -13,12 +13,25 @@ type Result struct {
 	// Priced describes each of Boundary.Binding, so that replicas can check the
 	// prices at the region's border. It is no part of the dispatch.
 	Priced []Limit
+	// Points let replicas work out the loss parts of its prices. They too are no part of the dispatch.
+	Points LossPoints
+}
+
+// LossPoints go by the lines of a region's wiring, and then by its ties. They are empty if it has no losses, and under format 3.
+type LossPoints struct{ Resistances, MW []float64 }
+
+// code must come just before the priced lines.
+func (p *LossPoints) code(c *wire.Coder) {
+	if codeIfAny(c, &p.Resistances, MaxLineLimits); len(p.Resistances) > 0 {
+		wire.Each(c, &p.MW, MaxLineLimits, codeMostlyZero)
+	}
 }
 
 // Code implements wire.Value.
 func (r *Result) Code(c *wire.Coder) {
 	r.Outputs.Code(c)
 	r.Boundary.Code(c)
+	r.Points.code(c)
 	wire.List(c, &r.Priced, MaxLineLimits)
 }
 

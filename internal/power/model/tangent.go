@@ -30,7 +30,7 @@ type Tangent struct {
 	// what the other lines add, which a float64 of that size cannot hold. Format 3 has none.
 	Fine []float64
 	Ties []TieWeight // ascending
-	// A bus's factor is what each MW that it injects adds to the entry. These are the least and the most in the piece.
+	// A bus's factor is what each MW that it injects adds to the entry. Format 3 states the least and the most in the piece.
 	LowFactor, HighFactor float64
 }
 
@@ -147,7 +147,8 @@ func (r *Report) keepsIntakes(earlier *Report) bool {
 	})
 }
 
-func (t *Tangents) equal(other *Tangents) bool {
+// Equal reports whether two are the same to the bit.
+func (t *Tangents) Equal(other *Tangents) bool {
 	return slices.Equal(t.TieSlopes, other.TieSlopes) && slices.EqualFunc(t.Pieces, other.Pieces, func(a, b Tangent) bool {
 		return a.Bus == b.Bus && a.WeightMW == b.WeightMW && slices.Equal(a.Terms, b.Terms) && slices.Equal(a.Ties, b.Ties) &&
 			slices.Equal(a.Fine, b.Fine) && a.LowFactor == b.LowFactor && a.HighFactor == b.HighFactor

@@ -8,6 +8,8 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 )
 
+// This file serves only the checks of format 3, whose results have no points to reckon with.
+//
 // For each $/MWh of energy, a bus's loss part is a mean of those at its piece's boundary, less its own factor. A region
 // states the range of those factors before it has seen a price, and its published parts are held to that.
 // They must also add up to the losses that the round counted for it: see Charges.

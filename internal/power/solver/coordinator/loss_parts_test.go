@@ -13,10 +13,13 @@ func callLoss(o *model.Outputs, by float64) {
 	o.GenRevenuePerH, o.LoadPaymentPerH = o.GenRevenuePerH+by*o.Gens[0].MW, o.LoadPaymentPerH+by*o.Gens[0].MW
 }
 
-func TestLossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
+func inFormat3(r *grid.Region) { r.Penalties.Format3 = true }
+
+func TestUnderFormat3LossesMoveAnInsidePriceOnlyByTheFactorsThatWereStated(t *testing.T) {
 	const beyond, uncounted = "its factors allow only", "but the round counted"
 	for _, offset := range []float64{0, -100} { // the second makes energy's price negative
 		_, fresh := reservingPool().close(t, lossy(func(r *grid.Region) {
+			inFormat3(r)
 			for i := range r.Gens {
 				r.Gens[i].C1 += offset
 			}
@@ -57,11 +60,13 @@ func TestAFalseRangeOfLossFactorsAloneMovesNoInsidePrice(t *testing.T) {
 }
 
 func TestACapacitorLeavesLossesNoRoomAtTheBoundary(t *testing.T) {
-	_, fresh := reservingPool().close(t, lossy(nil), 0)
-	c := fresh()
-	c.outline.Capacitors = true
-	c.Result.Outputs.Parts[1].Loss -= 1e-5
-	wantVerdict(t, 0, c.Consistent(&c.outline), "not that of its boundary values")
+	for want, format := range map[string]func(*grid.Region){"not that of its boundary values": inFormat3, "its points give": nil} {
+		_, fresh := reservingPool().close(t, lossy(format), 0)
+		c := fresh()
+		c.outline.Capacitors = true
+		c.Result.Outputs.Parts[1].Loss -= 1e-5
+		wantVerdict(t, 0, c.Consistent(&c.outline), want)
+	}
 }
 
 func TestTheFactorsOfLossesAreSaneAndNeverChange(t *testing.T) {
