@@ -50,28 +50,55 @@ func checkLinkTerms(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, p 
 	if !want.SameTerms(f) {
 		return errors.New("has another status, or other limits, than its ends have signed")
 	}
-	return checkLinkHelp(f, shares)
+	return checkLinkHelp(f, shares, p)
 }
 
-// checkLinkHelp checks a link's part of the proof that a curtailment is the least. checkBounds checks each island's.
-func checkLinkHelp(f *model.LinkFlow, shares [2]float64) error {
-	const sameWorth = 1e-10
+// checkLinkHelp checks a link's part of the proof that a curtailment is the least, and is split as model/split.go says.
+// checkBounds checks each island's.
+func checkLinkHelp(f *model.LinkFlow, shares [2]float64, p grid.Penalties) error {
 	lowMW, highMW := f.MinMW-f.LeastMW(), f.MaxMW-f.LeastMW()
-	from, to := model.WorthOf(shares[0]), (1-f.Loss1)*model.WorthOf(shares[1])
-	tolerance := sameWorth * max(math.Abs(from), 1)
 	if f.HelpMW < lowMW || f.HelpMW > highMW {
 		return errors.New("is said to help beyond its limits")
 	}
 	if shares == [2]float64{} && f.HelpMW != 0 {
 		return errors.New("is said to help, though no held exchange gives way")
 	}
-	if from-to > tolerance && f.HelpMW < highMW {
-		return errors.New("could lessen a curtailment by carrying more")
+	byMore, byLess, tolerance := helpGains(f, shares, p)
+	if byMore > tolerance && f.HelpMW < highMW-helpRoundingMW(f, p) {
+		return errors.New("could lessen a curtailment, or split it better, by carrying more")
 	}
-	if to-from > tolerance && f.HelpMW > lowMW {
-		return errors.New("could lessen a curtailment by carrying less")
+	if byLess > tolerance && f.HelpMW > lowMW+helpRoundingMW(f, p) {
+		return errors.New("could lessen a curtailment, or split it better, by carrying less")
 	}
 	return nil
+}
+
+// helpRoundingMW is that of the sum of a link's pieces. Format 3 adds up none.
+func helpRoundingMW(f *model.LinkFlow, p grid.Penalties) float64 {
+	if p.Format3 {
+		return 0
+	}
+	return exactToleranceMW(summingRoom * (math.Abs(f.MinMW) + math.Abs(f.MaxMW)))
+}
+
+// helpGains returns the worth that a link would gain with one MW more, and with one less.
+func helpGains(f *model.LinkFlow, shares [2]float64, p grid.Penalties) (byMore, byLess, tolerance float64) {
+	const sameWorthInFormat3 = 1e-10
+	worthOf := model.SplitWorthOf
+	if p.Format3 {
+		worthOf = model.WorthOf
+	}
+	from := worthOf(shares[0])
+	gain, size := from-(1-f.Loss1)*worthOf(shares[1]), max(math.Abs(from), 1)
+	switch {
+	case p.Format3:
+		return gain, -gain, sameWorthInFormat3 * size
+	case shares[0] == 0 || shares[1] == 0: // such a link must do its utmost, unless that is worth less than help may cost
+		return gain, -gain, model.DearestHelp / model.WorthPrice
+	}
+	roundedMW := helpRoundingMW(f, p)
+	more, less := f.HelpPrice(f.HelpMW+roundedMW), f.HelpPrice(f.HelpMW-roundedMW)
+	return gain - more/model.WorthPrice, less/model.WorthPrice - gain, relativeError * size
 }
 
 // checkLinkResponse holds the bids of a link in service as ExactInside and TakeBackInside hold a unit.

@@ -156,27 +156,42 @@ func (f *LinkFlow) clip(mw float64) float64 { return min(max(mw, f.MinMW), f.Max
 // LeastMW is the MW nearest to zero that the link may carry. Its bids are measured from there.
 func (f *LinkFlow) LeastMW() float64 { return f.clip(0) }
 
-// Bids are those of the pieces of the link's cost, and then of its reliefs. Their shift factors are on its two buses. Each is
-// tilted as an offer is, a piece about zero and a relief like any shortage or surplus, so that the leader has no choice.
-func (f *LinkFlow) Bids() (bids []Bid) {
-	const leastRangeMW = 1e-12 // a tilt is a price over a range, and must stay finite
-	tilted := func(lowMW, highMW, rise float64, factors ...float64) Bid {
-		return Bid{LowMW: lowMW, HighMW: highMW, Rise: max(rise, TieRise/min(highMW-lowMW, NeutralMW)), ShiftFactors: factors}
-	}
-	pieces := []grid.Piece{{FromMW: f.MinMW, ToMW: f.MaxMW, Price: f.C1 + float64(2*f.C2*f.MinMW), Rise: 2 * f.C2}}
+// leastRangeMW is that of a bid. A tilt is a price over a range, and must stay finite.
+const leastRangeMW = 1e-12
+
+// pieces are those of the link's cost, in order.
+func (f *LinkFlow) pieces() []grid.Piece {
 	if len(f.Curve) > 0 {
-		pieces = f.Curve.Pieces(f.MinMW, f.MaxMW)
+		return f.Curve.Pieces(f.MinMW, f.MaxMW)
 	}
+	return []grid.Piece{{FromMW: f.MinMW, ToMW: f.MaxMW, Price: f.C1 + float64(2*f.C2*f.MinMW), Rise: 2 * f.C2}}
+}
+
+// untiltedBids are those of some pieces of its range.
+func (f *LinkFlow) untiltedBids(pieces []grid.Piece) (bids []Bid) {
 	for _, p := range pieces {
 		if fromMW := min(max(0, p.FromMW), p.ToMW); p.ToMW-p.FromMW >= leastRangeMW {
-			b := tilted(p.FromMW-fromMW, p.ToMW-fromMW, p.Rise, -1, 1-f.Loss1)
-			b.Price = p.Price + float64(p.Rise*(fromMW-p.FromMW))
-			bids = append(bids, b)
+			bids = append(bids, Bid{LowMW: p.FromMW - fromMW, HighMW: p.ToMW - fromMW, ShiftFactors: []float64{-1, 1 - f.Loss1},
+				Price: p.Price + float64(p.Rise*(fromMW-p.FromMW)), Rise: p.Rise})
 		}
+	}
+	return bids
+}
+
+// Bids are those of the pieces of the link's cost, and then of its reliefs. Their shift factors are on its two buses. Each is
+// tilted as an offer is, a piece about zero and a relief like any shortage or surplus, so that the leader has no choice.
+func (f *LinkFlow) Bids() []Bid {
+	tilted := func(b Bid) Bid {
+		b.Rise = max(b.Rise, TieRise/min(b.HighMW-b.LowMW, NeutralMW))
+		return b
+	}
+	bids := f.untiltedBids(f.pieces())
+	for n := range bids {
+		bids[n] = tilted(bids[n])
 	}
 	for side, r := range f.Reliefs {
 		if r.HighMW-r.LowMW >= leastRangeMW {
-			b := tilted(r.LowMW, r.HighMW, 0, float64(1-side), float64(side))
+			b := tilted(Bid{LowMW: r.LowMW, HighMW: r.HighMW, ShiftFactors: []float64{float64(1 - side), float64(side)}})
 			b.Tilt = -float64(b.Rise * (r.LowMW + r.HighMW))
 			b.Price = r.Price + b.Tilt
 			bids = append(bids, b)

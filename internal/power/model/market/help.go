@@ -14,6 +14,7 @@ import (
 //
 // Only the amounts are kept. The links stay free, so the market chooses among the routes that those amounts allow.
 // The program's flows (LinkFlow.HelpMW) and its duals (model.WorthOf) go to the agents as proof that no less would serve.
+// If the least can be had in several ways, split.go chooses one.
 
 // A group is some islands that links can move power between.
 type group struct {
@@ -51,15 +52,37 @@ const (
 	islandColumns
 )
 
+// A linkPiece has a column: it is a piece of a link's cost, or under format 3 the whole link.
+type linkPiece struct {
+	model.Bid
+	link *Link
+	rows [2]int
+}
+
+func (m *Problem) linkPieces(g group) (pieces []linkPiece) {
+	for _, l := range g.links {
+		p, bids := linkPiece{link: l}, l.HelpBids()
+		if m.Penalties.Format3 {
+			bids = []model.Bid{{LowMW: l.MinMW - l.LeastMW(), HighMW: l.MaxMW - l.LeastMW(), ShiftFactors: []float64{-1, 1 - l.Loss1}}}
+		}
+		for side, bus := range l.At {
+			p.rows[side], _ = slices.BinarySearch(g.islands, m.Island[bus])
+		}
+		for _, p.Bid = range bids {
+			pieces = append(pieces, p)
+		}
+	}
+	return pieces
+}
+
 // leastCurtailment solves a group's program. The totals have each link at its LeastMW, which is where it starts.
-func (m *Problem) leastCurtailment(g group, islands []totals) *simplex {
+func leastCurtailment(g group, pieces []linkPiece, islands []totals) *simplex {
 	firstLink := islandColumns * len(g.islands)
-	s := newSimplex(len(g.islands), firstLink+len(g.links))
-	for k, l := range g.links {
-		s.columns[firstLink+k] = column{low: l.MinMW - l.LeastMW(), high: l.MaxMW - l.LeastMW()}
-		for side, factor := range [2]float64{-1, 1 - l.Loss1} {
-			row, _ := slices.BinarySearch(g.islands, m.Island[l.At[side]])
-			s.rows[row][firstLink+k] += factor
+	s := newSimplex(len(g.islands), firstLink+len(pieces))
+	for k, p := range pieces {
+		s.columns[firstLink+k] = column{low: p.LowMW, high: p.HighMW}
+		for side, row := range p.rows {
+			s.rows[row][firstLink+k] += p.ShiftFactors[side]
 		}
 	}
 	for row, island := range g.islands {
@@ -96,22 +119,39 @@ func (m *Problem) help(g group, islands []totals, shares []float64) {
 	if !slices.ContainsFunc(g.islands, needy) {
 		return
 	}
-	s := m.leastCurtailment(g, islands)
-	for k, sign := range signs {
-		curtailedMW := func(row int) float64 { return s.columns[islandColumns*row+importGivesWayColumn+k].value }
+	pieces := m.linkPieces(g)
+	s := leastCurtailment(g, pieces, islands)
+	for _, sign := range signs {
 		curtails := false
 		for row, island := range g.islands {
-			curtails = curtails || givesWay(island, sign, curtailedMW(row))
+			curtails = curtails || givesWay(island, sign, s.curtailedMW(row, sign))
 		}
 		for row, island := range g.islands {
-			if worth := sign * s.costs[islandColumns*row+exportsColumn]; curtails && worth > leastCost {
-				shares[island] = sign * model.ShareFor(worth, curtailedMW(row), islands[island].heldMW(sign))
+			if worth := sign * s.worth(row); curtails && worth > leastCost {
+				shares[island] = sign * model.ShareFor(worth, s.curtailedMW(row, sign), islands[island].heldMW(sign))
 			}
 		}
 	}
-	for k, l := range g.links {
-		if c := s.columns[islandColumns*len(g.islands)+k]; shares[m.Island[l.At[0]]] != 0 || shares[m.Island[l.At[1]]] != 0 {
-			l.HelpMW = min(max(c.value, c.low), c.high) + 0
+	if !m.Penalties.Format3 {
+		split(s, g, pieces, islands, shares)
+	}
+	for k, p := range pieces {
+		if l := p.link; shares[m.Island[l.At[0]]] != 0 || shares[m.Island[l.At[1]]] != 0 {
+			l.HelpMW += s.columns[islandColumns*len(g.islands)+k].value
 		}
 	}
+	for _, l := range g.links {
+		l.HelpMW = min(max(l.HelpMW, l.MinMW-l.LeastMW()), l.MaxMW-l.LeastMW()) + 0
+	}
+}
+
+// worth is what one more MW of an island's exports would add to the curtailment.
+func (s *simplex) worth(row int) float64 { return s.costs[islandColumns*row+exportsColumn] }
+
+// curtailedMW is how far an island's held imports give way, or with a positive sign its exports.
+func (s *simplex) curtailedMW(row int, sign float64) float64 {
+	if sign > 0 {
+		return s.columns[islandColumns*row+exportGivesWayColumn].value
+	}
+	return s.columns[islandColumns*row+importGivesWayColumn].value
 }

@@ -347,7 +347,7 @@ func TestNoEndTakesALinkThatIsPinnedShortOfWhereItHelps(t *testing.T) {
 func TestNoEndTakesHelpBeyondALinksLimits(t *testing.T) {
 	l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 1)
 	for helpMW, right := range map[float64]bool{-1: false, 50: true, 101: false} {
-		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, 0}, Curtail: []float64{0.5, 0.25},
+		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, 0}, Curtail: []float64{0.5, 0.5},
 			Ratings: model.Ratings{HVDC: []grid.Link{l}}, HVDC: model.HVDC{{Link: l, HelpMW: helpMW, TakenMW: []float64{0}}}}
 		if err := check.HVDC(b, nil, hard, 1); (err == nil) != right {
 			t.Errorf("%v MW of help gives %v", helpMW, err)

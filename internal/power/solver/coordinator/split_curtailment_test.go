@@ -1,36 +1,119 @@
 package coordinator
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// Links from region 1 feed two islands, in each of which an absent region imports 60 MW. Only 60 MW are left
-// for both, so it is cheapest to curtail the island whose link has a toll.
+// fedByTwoLinks has links from region 1 feed two islands, in which regions 4 and 5 import 60 MW each.
+func fedByTwoLinks(genMW float64, costs [2]grid.CaseLink) []*grid.Region {
+	data := sketch{regions: []int{1, 2, 3, 4, 5}, loadsMW: []float64{0, 0, 0, 60, 60}, gens: []grid.Gen{{Bus: 1, C1: 10}},
+		branches: []grid.CaseBranch{sketchedLine(2, 4, 0.1, 0), sketchedLine(3, 5, 0.1, 0)}}.split()
+	data[0].Gens[0].MaxMW = genMW
+	for i, l := range costs {
+		l.ID, l.From, l.To, l.InService, l.MaxMW = 1+i, 1, 2+i, true, 100
+		data[0].Links, data[1+i].Links = append(data[0].Links, l.Between(1, 2+i)), append(data[1+i].Links, l.Between(1, 2+i))
+	}
+	return data
+}
+
+// curtailedToHalf holds both importers, and leaves only 60 MW for them.
+func curtailedToHalf(t *testing.T, p *testPool, costs [2]grid.CaseLink, format3 bool) (iv *interval) {
+	for _, genMW := range []float64{200, 60} {
+		data := fedByTwoLinks(genMW, costs)
+		for _, r := range data {
+			r.Penalties.Format3 = format3
+		}
+		iv, p.absent = p.solve(t, data), map[int]bool{4: true, 5: true}
+	}
+	return iv
+}
+
 func TestACurtailmentIsSplitAmongLinkedIslandsAtTheLeastCost(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `the curtailment behind the toll is`) {
-		return
+	for _, c := range []struct {
+		costs  [2]grid.CaseLink
+		wantMW float64 // behind the first link
+	}{
+		{[2]grid.CaseLink{{C1: 1}, {}}, 60},
+		{[2]grid.CaseLink{{}, {C1: 1}}, 0},
+		{[2]grid.CaseLink{{C1: 3}, {C1: 3}}, 30},
+		{[2]grid.CaseLink{{C2: 1}, {C2: 2}}, 20},
+		{[2]grid.CaseLink{{Curve: grid.Curve{{MW: 15, Price: 1}, {MW: 15, Price: 5}}}, {C1: 2}}, 45},
+	} {
+		eachWay(t, func(t *testing.T, p *testPool) {
+			iv := curtailedToHalf(t, p, c.costs, false)
+			wantNear(t, "the first curtailment", curtailedMW(iv, 4), c.wantMW, 1e-3)
+			wantNear(t, "the second curtailment", curtailedMW(iv, 5), 60-c.wantMW, 1e-3)
+		})
 	}
-	for tolled := range 2 {
-		data := func(genMW float64) []*grid.Region {
-			data := sketch{regions: []int{1, 2, 3, 4, 5}, loadsMW: []float64{0, 0, 0, 60, 60}, gens: []grid.Gen{{Bus: 1, C1: 10}},
-				branches: []grid.CaseBranch{sketchedLine(2, 4, 0.1, 0), sketchedLine(3, 5, 0.1, 0)}}.split()
-			data[0].Gens[0].MaxMW = genMW
-			for i := range 2 {
-				l := grid.CaseLink{ID: 1 + i, From: 1, To: 2 + i, InService: true, MaxMW: 100}.Between(1, 2+i)
-				if i == tolled {
-					l.C1 = 1
-				}
-				data[0].Links, data[1+i].Links = append(data[0].Links, l), append(data[1+i].Links, l)
-			}
-			return data
+}
+
+// Replicas that all lie split a curtailment as format 3 does, which serves the first island whatever that costs.
+func TestNoEndOfALinkTakesAnotherSplitOfACurtailment(t *testing.T) {
+	for toll, want := range map[float64]string{1: "split it better", 0: "split it better", -1: ""} {
+		iv := curtailedToHalf(t, newTestPool(), [2]grid.CaseLink{{C1: toll}, {}}, true)
+		wantNear(t, "the first curtailment", curtailedMW(iv, 4), 0, 1e-3)
+		if toll < 0 {
+			iv = curtailedToHalf(t, newTestPool(), [2]grid.CaseLink{{C1: toll}, {}}, false)
 		}
-		p := newTestPool()
-		p.solve(t, data(200))
-		p.absent = map[int]bool{4: true, 5: true}
-		wantNear(t, "the curtailment behind the toll", curtailedMW(p.solve(t, data(60)), 4+tolled), 60, 0.01)
+		penalties := iv.leader.Penalties
+		penalties.Format3 = false
+		wantAbout(t, want, check.HVDC(iv.boundaries[1], iv.boundaries, penalties, 1))
+	}
+}
+
+// linkedAtRandom has some islands, each of a region with a unit and of one with a load. Links of every kind join them.
+// In the second interval the units have less to give, or to take.
+func linkedAtRandom(seed uint64, interval int) (data []*grid.Region, absent map[int]bool) {
+	random := rand.New(rand.NewPCG(seed, 15))
+	pick := func(of ...float64) float64 { return of[random.IntN(len(of))] }
+	islands, s, absent := 2+random.IntN(6), sketch{}, map[int]bool{}
+	for bus := 1; bus < 2*islands; bus += 2 {
+		s.regions, s.loadsMW = append(s.regions, bus, bus+1), append(s.loadsMW, 0, pick(0, 1e-3, 20, 60, 60, 137.3, 9000, -40, -75))
+		s.gens, s.branches = append(s.gens, grid.Gen{Bus: bus, C1: 10}), append(s.branches, sketchedLine(bus, bus+1, 0.1, 0))
+		absent[bus+1] = true
+	}
+	data = s.split()
+	for i := range islands {
+		g, lowMW, highMW := &data[2*i].Gens[0], pick(0, 0, -10), pick(0, 0, 20, 50, 200)
+		if g.MinMW, g.MaxMW = -100, 10000; interval > 0 {
+			g.MinMW, g.MaxMW = lowMW, highMW
+		}
+	}
+	for id := range islands + random.IntN(islands) {
+		from := random.IntN(islands)
+		to := (from + 1 + random.IntN(islands-1)) % islands
+		l := grid.CaseLink{ID: 1 + id, From: 1 + 2*from, To: 1 + 2*to, InService: true, MaxMW: pick(20, 100, 100, 5000),
+			Loss1: pick(0, 0, 0, 0, 0.02, 0.02, 0.3, 1e-5, 0.9999), C1: pick(0, 0, 1, 1, 7.3, -2, 20000), C2: pick(0, 0, 0, 0.01, 3)}
+		if l.Loss1 == 0 {
+			l.MinMW = pick(0, -l.MaxMW)
+		}
+		if random.IntN(5) == 0 {
+			l.C1, l.C2, l.Curve = 0, 0, grid.Curve{{MW: -5.1, Price: -1}, {MW: 10.3, Price: 1}, {MW: 10.3, Price: 2}, {MW: 30.7, Price: 9}}
+		}
+		link := l.Between(l.From, l.To)
+		data[2*from].Links, data[2*to].Links = append(data[2*from].Links, link), append(data[2*to].Links, link)
+	}
+	return data, absent
+}
+
+func TestEveryRegionSealsTheSplitOfARandomCurtailment(t *testing.T) {
+	for seed := range longtest.Choose[uint64](40, 3000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := newTestPool()
+			p.unjudged = true
+			for interval := range 2 {
+				data, absent := linkedAtRandom(seed, interval)
+				p.solve(t, data)
+				p.absent = absent
+			}
+		})
 	}
 }
