@@ -10,7 +10,7 @@ import (
 
 // Connections checks what the pool's rules make of the two ends' word on each of a region's links and ties. It takes what [HVDC] does.
 func Connections(b *model.Boundary, neighbours map[int]*model.Boundary, p grid.Penalties, k ToleranceFactor) error {
-	return cmp.Or(HVDC(b, neighbours, p, k), checkWatchedTies(b, neighbours, p))
+	return cmp.Or(HVDC(b, neighbours, p, k), checkWatchedTies(b, neighbours, p), checkTiltedFormat(b, p))
 }
 
 // ConnectionsBorder is to [Connections] what Claim.CheckBorder is to [Result].

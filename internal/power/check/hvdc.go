@@ -103,11 +103,14 @@ func helpGains(f *model.LinkFlow, shares [2]float64, p grid.Penalties) (byMore, 
 
 // checkLinkResponse holds the bids of a link in service as ExactInside and TakeBackInside hold a unit.
 func checkLinkResponse(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int, k ToleranceFactor) error {
-	prices, backPrices := make([]float64, 2), make([]float64, 2)
+	prices, backPrices, tiltedPrices := make([]float64, 2), make([]float64, 2), make([]float64, 2)
 	for side, end := range ends {
 		prices[side] = end.Prices[buses[side]]
 		if end.Back != nil {
 			backPrices[side] = end.Back.Prices[buses[side]]
+		}
+		if end.Back.HasTilted() {
+			tiltedPrices[side] = end.Back.Tilted[buses[side]]
 		}
 	}
 	for n, bid := range f.Bids() {
@@ -122,7 +125,8 @@ func checkLinkResponse(f *model.LinkFlow, ends [2]*model.Boundary, buses [2]int,
 		movedMW, movedPrice := f.BackMW[n], dense.Dot(bid.ShiftFactors, backPrices)
 		untilted := ends[0].Back != nil && ends[0].Back.Untilted
 		beyondMW := model.BreachMW(mw+movedMW, bid.LowMW, bid.HighMW, 0)
-		if beyondMW > k*(1e-4*math.Abs(movedMW)+lastDigits*(bid.HighMW-bid.LowMW)) || math.Abs(movedMW) > bid.MostMovedMW(untilted)+k*exactMW {
+		tooFar := !mayMove(&bid, mw, movedMW, dense.Dot(bid.ShiftFactors, tiltedPrices), untilted, k)
+		if beyondMW > k*(1e-4*math.Abs(movedMW)+lastDigits*(bid.HighMW-bid.LowMW)) || tooFar {
 			return errors.New("is moved beyond its limits by the take-back")
 		}
 		if !followsBackPrice(&bid, mw, movedMW, price, movedPrice, dense.Largest(backPrices), untilted, k) {

@@ -27,6 +27,7 @@ type IslandLosses struct {
 	Price    float64 // of energy, which is the shadow price of the equation for MW
 	// These are what the take-back adds.
 	BackMW, BackPrice float64
+	TiltedPrice       float64 // see TakeBack.Tilted
 }
 
 // A LossTally has some pieces' terms in their island's equations.
@@ -35,16 +36,25 @@ type LossTally struct {
 	// MW is what their tangents add up to.
 	MW, BackMW float64
 	// These are their buses' prices and Losses.Parts, each times that bus's share.
-	Price, BackPrice, Part float64
+	Price, BackPrice, TiltedPrice, Part float64
 }
 
 // Plus adds two tallies whose shares are of the same island.
 func (t LossTally) Plus(u LossTally) LossTally {
-	return LossTally{t.WeightMW + u.WeightMW, t.MW + u.MW, t.BackMW + u.BackMW, t.Price + u.Price, t.BackPrice + u.BackPrice, t.Part + u.Part}
+	return LossTally{t.WeightMW + u.WeightMW, t.MW + u.MW, t.BackMW + u.BackMW,
+		t.Price + u.Price, t.BackPrice + u.BackPrice, t.TiltedPrice + u.TiltedPrice, t.Part + u.Part}
 }
 
 func (t *LossTally) figures() []*float64 {
-	return []*float64{&t.WeightMW, &t.MW, &t.BackMW, &t.Price, &t.BackPrice, &t.Part}
+	return []*float64{&t.WeightMW, &t.MW, &t.BackMW, &t.Price, &t.BackPrice, &t.TiltedPrice, &t.Part}
+}
+
+func (t *LossTally) code(c *wire.Coder) {
+	for _, x := range []*float64{&t.WeightMW, &t.MW, &t.BackMW, &t.Price} {
+		codeMostlyZero(c, x)
+	}
+	codeWithTilted(c, &t.BackPrice, &t.TiltedPrice)
+	codeMostlyZero(c, &t.Part)
 }
 
 // PieceLosses are what one piece of a region is told. Unless the round may be the last, its tallies have only Own.WeightMW.
@@ -90,6 +100,7 @@ func (p PieceLosses) ifCounted(x float64) float64 {
 func (p PieceLosses) Alone() LossTally {
 	t, share := p.Own, p.Share()
 	t.Price, t.BackPrice, t.Part = float64(share*t.Price), float64(share*t.BackPrice), float64(share*t.Part)
+	t.TiltedPrice = float64(share * t.TiltedPrice)
 	return t
 }
 
@@ -207,7 +218,7 @@ func (p *PieceLosses) valid(priceCap float64) bool {
 		return p.Own.WeightMW >= 0
 	}
 	weighed := p.WeightMW > LeastLossMW && p.WeightMW <= MaxBaseMW && p.Own.WeightMW >= 0 && p.Own.WeightMW <= p.WeightMW
-	sane := dense.Within(MaxUnitMW, p.MW) && dense.Within(MaxMW, p.BackMW) && dense.Within(MaxPrice, p.BackPrice)
+	sane := dense.Within(MaxUnitMW, p.MW) && dense.Within(MaxMW, p.BackMW) && dense.Within(MaxPrice, p.BackPrice, p.TiltedPrice)
 	return weighed && sane && dense.Within(priceCap, p.Price) && p.Bus <= MaxID
 }
 
@@ -217,9 +228,12 @@ func (l *Losses) Code(c *wire.Coder) {
 	wire.Each(c, &l.PieceOf, MaxBoundaryBuses, wire.Uint[int])
 	wire.Each(c, &l.Pieces, MaxBoundaryBuses, func(c *wire.Coder, p *PieceLosses) {
 		wire.Uint(c, &p.Bus)
-		for _, x := range slices.Concat([]*float64{&p.WeightMW, &p.MW, &p.Price, &p.BackMW, &p.BackPrice}, p.Own.figures(), p.Below.figures()) {
+		for _, x := range []*float64{&p.WeightMW, &p.MW, &p.Price, &p.BackMW} {
 			codeMostlyZero(c, x)
 		}
+		codeWithTilted(c, &p.BackPrice, &p.TiltedPrice)
+		p.Own.code(c)
+		p.Below.code(c)
 	})
 	wire.Each(c, (*[]int)(&l.Open), MaxTies, wire.Uint[int])
 	c.Floats(&l.Parts)

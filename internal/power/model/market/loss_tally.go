@@ -50,6 +50,7 @@ func (m *Problem) Losses(p, back *Point) []*model.Losses {
 		*told = model.IslandLosses{Bus: m.Rows[x.Row].Sum.Group, WeightMW: x.WeightMW, MW: m.LossBids(p.TakenMW)[n], Price: p.Multipliers[x.Row]}
 		if back != nil {
 			told.BackMW, told.BackPrice = m.LossBids(back.TakenMW)[n], back.Multipliers[x.Row]
+			told.TiltedPrice = back.tiltedMultiplier(x.Row)
 		}
 	}
 	list := make([]model.PieceLosses, len(m.pieceWeightsMW))
@@ -192,6 +193,10 @@ func (m *Problem) tieFlowMW(u *model.Update, t *Tie) (flowMW, movedMW float64) {
 func tallyOwn(r *model.Report, s *model.Slice, backMW []float64) {
 	buses, mw := len(s.Prices), r.EntriesAt(s.TakenMW)
 	shadows, backShadows := netShadows(r, &s.Pricing)
+	var tiltedShadows []float64
+	if s.Back.HasTilted() {
+		_, tiltedShadows = netShadows(r, new(s.Tilted().Pricing))
+	}
 	for k, t := range r.Ratings.Tangents.Pieces {
 		p, intake := &s.Losses.Pieces[s.Losses.PieceOf[t.Bus]], r.WholeIntake(k, s.Losses.Open)
 		if p.Own.WeightMW == 0 {
@@ -205,6 +210,9 @@ func tallyOwn(r *model.Report, s *model.Slice, backMW []float64) {
 		if s.Back != nil {
 			p.Own.BackMW = backMW[k] + t.DrivenMW(s.Back.WideAngles()) + float64(intake.OnEntry*p.TakenBackMW())
 			p.Own.BackPrice = mean(s.Back.Prices, backShadows, p.BackEnergy())
+		}
+		if s.Back.HasTilted() {
+			p.Own.TiltedPrice = mean(s.Back.Tilted, tiltedShadows, p.UnitEnergy()*p.TiltedPrice)
 		}
 	}
 }

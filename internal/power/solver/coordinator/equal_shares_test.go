@@ -214,9 +214,9 @@ func TestANamedLossOfAVeryShortLineMovesNothingAmongEqualOffers(t *testing.T) {
 	}
 }
 
-// wantEqualSharesBesideAWeakLimit adds a region with one unit. A full line carries 1/10,001 of its imports, which magnifies
+// besideAWeakLimit adds a region with one unit. A full line carries 1/10,001 of its imports, which magnifies
 // that line's relaxation as much, and its rounding too.
-func wantEqualSharesBesideAWeakLimit(t *testing.T, gen grid.Gen, mostMW float64) {
+func besideAWeakLimit(gen grid.Gen, mostMW float64) []*grid.Region {
 	data := tiedTriangle(func(s *sketch) {
 		importing(gen)(s)
 		s.gens[1].C1 += 1e-10 // in the place of the pair's rounding
@@ -224,6 +224,11 @@ func wantEqualSharesBesideAWeakLimit(t *testing.T, gen grid.Gen, mostMW float64)
 		s.branches = append(s.branches, sketchedLine(1, 4, 0.01, 0))
 	})
 	data[2].Gens[0].MaxMW = mostMW
+	return data
+}
+
+func wantEqualSharesBesideAWeakLimit(t *testing.T, gen grid.Gen, mostMW float64) {
+	data := besideAWeakLimit(gen, mostMW)
 	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
 		iv := p.solve(t, data)
 		for gen, mw := range map[int]float64{1: 150.005, 2: 150.005, 3: 49.99} {
@@ -237,15 +242,25 @@ func TestARisingOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testin
 }
 
 func TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testing.T) {
-	if openbug.Expect(t, `the output of generator \d is`) {
-		return
-	}
 	wantEqualSharesBesideAWeakLimit(t, grid.Gen{Bus: 4, C1: 10.05, C2: 1e-5}, 400)
 }
 
 func TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testing.T) {
-	if openbug.Expect(t, `the output of generator \d is`) {
+	wantEqualSharesBesideAWeakLimit(t, grid.Gen{Bus: 4, C1: 10.05}, 60)
+}
+
+// Region 3's two units differ by less than rounding, and a line has no room for them to be evened.
+func TestOffersThatCannotBeEvenedLeaveNoOthersOffTheirShares(t *testing.T) {
+	if openbug.Expect(t, `the output of generator 1 is 150\.06`) {
 		return
 	}
-	wantEqualSharesBesideAWeakLimit(t, grid.Gen{Bus: 4, C1: 10.05}, 60)
+	data := tiedTriangle(func(s *sketch) {
+		importing(grid.Gen{Bus: 4, C1: 50}, grid.Gen{Bus: 5, C1: 50 + 5e-10})(s)
+		s.gens[1].C1 += 1e-10 // in the place of the pair's rounding
+		s.regions, s.loadsMW = append(s.regions, 3), append(s.loadsMW, 0)
+		s.branches = append(s.branches, sketchedLine(5, 4, 0.1, 24.98))
+	})
+	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+		wantNear(t, "the output of generator 1", p.solve(t, data).dispatch.MW[1], 150, 1e-6)
+	}
 }

@@ -19,6 +19,8 @@ func TestUnderFormat3AClaimIsHeldToThatFormatsRanges(t *testing.T) {
 		{"loads pay", congested(), 1, func(c *closed) { c.Result.Outputs.LoadPaymentPerH += 2 }},
 		{"", congested(), 1, func(c *closed) { c.Result.Outputs.LoadPaymentPerH += 2; c.outline.Shifters = true }},
 		{"own price", stations(), 2, func(c *closed) { c.Result.Outputs.OwnPrices[0].LMP += 0.001 }},
+		{"does not suit", stations(), 2, func(c *closed) { c.StandIn.Wiring, c.StandIn.Screened = nil, nil }},
+		{"", lossy(nil), 0, func(c *closed) { callLoss(&c.Result.Outputs, 0.5); c.outline.Shifters = true }},
 		{"energy parts", lossy(nil), 0, func(c *closed) { c.Result.Outputs.Parts[0].Energy++ }},
 		{"no room", lossy(nil), 0, func(c *closed) { c.Result.Points.Resistances = []float64{0} }},
 		{"no room", lossy(nil), 0, func(c *closed) { c.StandIn.LossesMW = []float64{0, 0} }},

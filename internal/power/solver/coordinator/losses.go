@@ -69,14 +69,22 @@ func (w *whole) readLosses(m *market.Problem, p *market.Point) {
 	}
 }
 
-// readLosses does the same for the take-back of the last Solve. A price at its cap stays there.
+// readLosses gives the take-back of the last Solve its losses.
 func (b *wholeBack) readLosses(m *market.Problem, d *market.Point) {
 	for n, x := range b.losses {
-		m.LossBids(d.TakenMW)[n], d.Multipliers[m.Lossy[n].Row] = b.linear.LossesOf(x)
-		if _, price := b.problem.LossesOf(x); math.Abs(price) == m.LossPriceCap {
-			d.Multipliers[m.Lossy[n].Row] = 0
+		m.LossBids(d.TakenMW)[n], _ = b.linear.LossesOf(x)
+	}
+}
+
+// energyMoves are what the last Solve adds to their prices. A price at its cap stays there.
+func (b *wholeBack) energyMoves() map[market.RowKey]float64 {
+	m, moves := b.market, map[market.RowKey]float64{}
+	for n, x := range b.losses {
+		if _, price := b.problem.LossesOf(x); math.Abs(price) != m.LossPriceCap {
+			_, moves[m.Rows[m.Lossy[n].Row].Key] = b.linear.LossesOf(x)
 		}
 	}
+	return moves
 }
 
 // addLosses adds each way in which some give way, as a group. Their equations are a part of the network's.

@@ -3,16 +3,12 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
 // The unit at bus 1 must fill its line, so its bus can take no negative losses. A free link holds the losses at 0,
 // so energy is worth nothing, and the price at bus 1 offsets the other buses' $20 in their mean.
-func TestLossesDoNotMagnifyALinksTiltIntoAPrice(t *testing.T) {
-	if openbug.Expect(t, `the price at bus 1 is -672\.96`) {
-		return
-	}
+func pinnedLosses() []*grid.Region {
 	data := sketch{regions: []int{1, 1, 2, 2, 3}, loadsMW: []float64{0, 0, 110, 110, 50},
 		gens: []grid.Gen{{Bus: 1, C1: 20}, {Bus: 2, C1: 20}},
 		branches: []grid.CaseBranch{
@@ -22,13 +18,18 @@ func TestLossesDoNotMagnifyALinksTiltIntoAPrice(t *testing.T) {
 	link := grid.CaseLink{ID: 1, From: 2, To: 4, InService: true, MaxMW: 100}.Between(1, 2)
 	data[0].Links, data[1].Links = []grid.Link{link}, []grid.Link{link}
 	resistances, pointsMW := []float64{5e-5, 2e-5, 5e-5, 0}, []float64{-37, 43, -147, 0}
-	withLosses(data, func(r *grid.Region) {
+	return withLosses(data, func(r *grid.Region) {
 		for i := range pointsMW {
 			if b := r.Branch(i + 1); b != nil {
 				b.Resistance, b.PointMW = resistances[i], pointsMW[i]
 			}
 		}
 	})
+}
+
+func TestLossesDoNotMagnifyALinksTiltIntoAPrice(t *testing.T) {
 	const share = 5. * 37 * 37 / 2 / (5*37*37 + 2*43*43 + 5*147*147)
-	wantNear(t, "the price at bus 1", reservingPool().solve(t, data).dispatch.LMP[1], -20*(1-share)/share, 0.01)
+	for _, p := range []*testPool{reservingPool(), reservingPool().centrally()} {
+		wantNear(t, "the price at bus 1", p.solve(t, pinnedLosses()).dispatch.LMP[1], -20*(1-share)/share, 0.001)
+	}
 }

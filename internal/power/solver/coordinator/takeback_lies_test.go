@@ -96,7 +96,7 @@ func TestARegionTurnsDownAFalseTakeBackAtItsBorder(t *testing.T) {
 		{"whether there is a take-back", 1, func(b all) { b[1].Back, b[2].Back = nil, nil }},
 		{"told different things of the take-back", 3, func(b all) { b[3].Back = nil }},
 		{"told different things of the take-back", 3, func(b all) { b[3].Back.TieShadows[0]++ }},
-		{"untilted at only one end", 3, func(b all) { b[3].Back.Untilted = true }},
+		{"untilted at only one end", 3, func(b all) { b[3].Back.Untilted = false }},
 		{"towards its true value", 2, func(b all) { b[2].Sums[1].Back.PartsMW[0] *= 2 }},
 		{"towards its true value", 2, func(b all) { b[2].Sums[1].Back.PartsMW[0] *= -1 }},
 		{"at a price that it may have", 2, func(b all) { b[2].Sums[1].Back.Shadow = 1e4 }},
@@ -127,8 +127,10 @@ func TestAFalseTakeBackConvictsItsLeader(t *testing.T) {
 		{"", func([]model.Slice) {}},
 		{"out of balance in the take-back", func(s []model.Slice) { s[2].Back.Angles[0] *= 1.001; s[2].Back.FineAngles[0] = 0 }},
 		{"does not move a bid as its price asks", func(s []model.Slice) { s[1].Back.Prices[0] += 0.01 }},
-		{"does not move a bid as its price asks", func(s []model.Slice) { s[0].Back.Untilted, s[1].Back.Untilted, s[2].Back.Untilted = true, true, true }},
-		{"slices differ", func(s []model.Slice) { s[2].Back.Untilted = true }},
+		{"does not move a bid as its price asks", func(s []model.Slice) {
+			s[0].Back.Untilted, s[1].Back.Untilted, s[2].Back.Untilted = false, false, false
+		}},
+		{"slices differ", func(s []model.Slice) { s[2].Back.Untilted = false }},
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back = nil }},
 		{"slices differ", func(s []model.Slice) { s[1].Sums[1].Back = nil }},
 		{"slices differ", func(s []model.Slice) { s[0].Sums[0].Back.OverMW = 1e-20 }},

@@ -34,7 +34,12 @@ func withoutTakeBack(u *model.Update) *model.Update {
 }
 
 // takingBack clears honestly, and then alters the take-back. It works out the angles and prices that go with that.
+// Replicas that all lie start from a plain one where format 3 would, which no witness lets a leader do.
 func takingBack(alter func(m *market.Problem, p, d *market.Point)) ploy {
+	return takingBackFrom(true, alter)
+}
+
+func takingBackFrom(plainIfAlone bool, alter func(m *market.Problem, p, d *market.Point)) ploy {
 	return ploy{takesBack: true, updates: func(g *game, try func(*model.Update) bool) {
 		m, err := g.leader.market(g.in)
 		if err != nil || !m.AnyReport(model.HasBids) || m.Factorise() != nil {
@@ -42,10 +47,16 @@ func takingBack(alter func(m *market.Problem, p, d *market.Point)) ploy {
 		}
 		p := clearing.Solve(m, g.leader.last, g.leader.factors)
 		u := clearing.Update(m, p)
-		if d, ok := clearing.TakeBack(m, p, g.leader.factors); ok && u.Slices[0].Closing {
+		penalties := m.Penalties
+		m.Penalties.Format3 = penalties.Format3 || plainIfAlone && g.alone
+		d, ok := clearing.TakeBack(m, p, g.leader.factors)
+		if m.Penalties = penalties; ok && u.Slices[0].Closing {
 			alter(m, p, d)
 			m.FlowBack(d)
 			m.Reprice(d)
+			if d.Tilted != nil {
+				m.Reprice(d.Tilted)
+			}
 			try(clearing.AddTakeBack(m, p, d, u))
 		}
 	}}
@@ -61,6 +72,12 @@ func onlyAShare(share float64) ploy {
 // The replicas move output from one marginal offer to another, or one multiplier, by anything from a nanowatt to a MW.
 func TestReplicasThatAllLieCannotChooseByWayOfATakeBack(t *testing.T) {
 	t.Parallel()
+	t.Run("plain", func(t *testing.T) { wantNoChoiceInATakeBack(t, true) })
+	t.Run("untilted", func(t *testing.T) { wantNoChoiceInATakeBack(t, false) })
+}
+
+func wantNoChoiceInATakeBack(t *testing.T, plain bool) {
+	t.Parallel()
 	var worst gap
 	plays, sealed := 0, 0
 	for seed := range longtest.Choose[uint64](20, 400) {
@@ -75,7 +92,7 @@ func TestReplicasThatAllLieCannotChooseByWayOfATakeBack(t *testing.T) {
 		}
 		for size := 1e-15; size < 2; size *= 10 {
 			kind, pick := random.IntN(2), random.Uint64()
-			g, err := tb.play(data, nil, takingBack(func(_ *market.Problem, _, d *market.Point) {
+			g, err := tb.play(data, nil, takingBackFrom(plain, func(_ *market.Problem, _, d *market.Point) {
 				list, by := [][]float64{d.TakenMW, d.Multipliers}[kind], size
 				for _, k := range rand.New(rand.NewPCG(pick, 1)).Perm(len(list)) {
 					if list[k] != 0 {

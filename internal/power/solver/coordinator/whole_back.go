@@ -29,6 +29,13 @@ type wholeBack struct {
 	debts    []takeback.Debt
 	changes  []ipm.Change // by lever, in the last Solve
 	untilted bool         // likewise
+	tilted   *wholePrices // see KeepTilted
+}
+
+// wholePrices are what one Solve adds to those.
+type wholePrices struct {
+	changes     []ipm.Change
+	multipliers map[market.RowKey]float64
 }
 
 type wholeBid struct {
@@ -262,12 +269,31 @@ func (b *wholeBack) Solve(pushesMW, paidMW []float64, untilted bool) []market.Br
 	return takeback.Rooms{Rows: slices.Collect(maps.Values(b.rooms)), UsesOf: b.roomsOf, Reprice: b.repriceRooms, Breaches: b.breaches}.Settle(b.movers)
 }
 
+func (b *wholeBack) KeepTilted(keep bool) {
+	if b.tilted = nil; keep {
+		b.tilted = &wholePrices{b.changes, b.multiplierMoves()}
+	}
+}
+
+// multiplierMoves are those of the last Solve.
+func (b *wholeBack) multiplierMoves() map[market.RowKey]float64 {
+	multipliers := b.energyMoves()
+	for _, debt := range b.debts {
+		_, multiplier := b.moved(debt.Index)
+		multipliers[b.limits[debt.Index].key] = float64(math.Round(multiplier/shadowGrain)*shadowGrain) + 0
+	}
+	return multipliers
+}
+
 // breaches are those of the last Solve.
 func (b *wholeBack) breaches() []market.Breach {
 	bounds := market.Bounds{K: takeback.Tolerance, Untilted: b.untilted}
 	for k := range b.bids {
-		bid := &b.bids[k]
-		bounds.Bid(k, &bid.Bid, bid.takenMW, bid.price, b.changes[bid.lever].Value, b.changes[bid.lever].Signal)
+		bid, tiltedPrice := &b.bids[k], 0.0
+		if b.tilted != nil {
+			tiltedPrice = b.tilted.changes[bid.lever].Signal
+		}
+		bounds.Bid(k, &bid.Bid, bid.takenMW, bid.price, b.changes[bid.lever].Value, b.changes[bid.lever].Signal, tiltedPrice)
 	}
 	for k, g := range b.groups {
 		c := g.changeOf(b.changes[g.lever])
@@ -331,11 +357,7 @@ func (b *wholeBack) Sensitivities(f market.Figure) (byPush, byDebt []float64) {
 // addTo returns a schedule with the take-back of the last Solve. m is the market from which the schedule was cut.
 // The prices are worked out again on that, so that they agree to the last digit with the rounded shadow prices.
 func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
-	multipliers, oversMW := map[market.RowKey]float64{}, map[market.RowKey]float64{}
-	for _, debt := range b.debts {
-		_, multiplier := b.moved(debt.Index)
-		multipliers[b.limits[debt.Index].key] = float64(math.Round(multiplier/shadowGrain)*shadowGrain) + 0
-	}
+	multipliers, oversMW := b.multiplierMoves(), map[market.RowKey]float64{}
 	for _, g := range b.groups {
 		if g.overMW > 0 {
 			oversMW[g.key] = g.changeOf(b.changes[g.lever]).Value
@@ -363,6 +385,13 @@ func (b *wholeBack) addTo(m *market.Problem, u *model.Update) *model.Update {
 	moves := b.entryMoves()
 	m.SetEntryMoves(d, moves)
 	m.Reprice(d)
+	if b.untilted && b.tilted != nil {
+		d.Tilted = m.NewPoint()
+		for j, r := range m.Rows {
+			d.Tilted.Multipliers[j] = b.tilted.multipliers[r.Key]
+		}
+		m.Reprice(d.Tilted)
+	}
 	back := clearing.AddTakeBack(m, answeredPoint(m, u), d, u)
 	for i := range back.Slices {
 		back.Slices[i].BackMW = dense.Copy(make([]float64, len(b.outputsMW[i])))

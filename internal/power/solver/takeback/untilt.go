@@ -13,7 +13,7 @@ import (
 func (t *Taker) findMagnified() bool {
 	t.untilted, t.causesMW, t.shiftMW = true, slices.Clone(t.wholeMW), make([]float64, len(t.movers))
 	for n, v := range t.movers {
-		if !v.Flat() {
+		if !v.AsGoodAsFlat() || t.format3 && !v.Flat() {
 			t.causesMW[n] = t.drawnMW[n]
 		}
 	}
@@ -40,6 +40,17 @@ func (t *Taker) farOff() (list []int) {
 		}
 	}
 	return list
+}
+
+// movesFar reports whether the last Solve has a move that an untilted take-back can make only with its tilted prices.
+func (t *Taker) movesFar() bool {
+	for n, v := range t.movers {
+		mw, _ := t.equations.Move(n)
+		if _, mostMW := v.MayMoveMW(v.TakenMW, 0, true); math.Abs(mw) > Tolerance*mostMW {
+			return true
+		}
+	}
+	return false
 }
 
 // untilt keeps the moves of the last Solve, and has each flat mover's price fall by the tilt at which it ends.

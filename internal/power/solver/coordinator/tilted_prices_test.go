@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"errors"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/check/examine"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/market"
+)
+
+func TestNoRegionSealsAFarTakeBackThatItsTiltedPricesDoNotCallFor(t *testing.T) {
+	for name, data := range map[string][]*grid.Region{"a unit": besideAWeakLimit(grid.Gen{Bus: 4, C1: 10.05}, 60), "a link": pinnedLosses()} {
+		for i, r := range data {
+			data[i] = r.Under(grid.Market{Penalties: r.Penalties}, nil)
+		}
+		for _, times := range []float64{1, 0, 3} {
+			var told *market.Point
+			g, err := newTable(true).play(data, nil, takingBackFrom(false, func(_ *market.Problem, _, d *market.Point) {
+				for j := 0; d.Tilted != nil && j < len(d.Multipliers); j++ {
+					d.Tilted.Multipliers[j], told = times*d.Tilted.Multipliers[j], d.Tilted
+				}
+			}), NewSolver(hard), NewSolver(hard))
+			if told == nil {
+				t.Fatalf("%s has no tilted prices", name)
+			}
+			// A round that is turned down may give way to an honest central solve.
+			if sealed := err == nil && g.results[1].Boundary.Back.Tilted[0] == told.Prices[0]; sealed != (times == 1) {
+				t.Errorf("%s, with %v times its tilted prices: sealed is %v: %v", name, times, sealed, err)
+			}
+		}
+	}
+}
+
+func TestARegionTurnsDownATakeBackWithFalseTiltedPricesAtItsBorder(t *testing.T) {
+	iv := reservingPool().solve(t, pinnedLosses())
+	type all = map[int]*model.Boundary
+	for i, c := range []struct {
+		want  string
+		spoil func(b all)
+	}{
+		{"", func(all) {}},
+		{"at only one end", func(b all) { b[3].Back.Tilted = nil }},
+		{"at its tilted prices, after the take-back", func(b all) { b[1].Back.Tilted[0] += 1e-9 }},
+		{"at its tilted prices, the losses", func(b all) { b[3].Losses.Pieces[0].Below.TiltedPrice += 1e-6 }},
+		{"told different things", func(b all) { b[3].Losses.Pieces[0].TiltedPrice += 1e-6 }},
+	} {
+		told := all{}
+		for id, b := range iv.boundaries {
+			told[id] = resend(t, b)
+		}
+		c.spoil(told)
+		claim := *iv.regions[3].Claim(iv.final)
+		claim.Result = &model.Result{Boundary: *told[3], Priced: claim.Result.Priced}
+		wantVerdict(t, i, claim.ExactBorder(1, told), c.want)
+	}
+	eachFails(t, iv.boundaries[3], (*model.Boundary).Validate,
+		func(b *model.Boundary) { b.Back.Untilted = false },
+		func(b *model.Boundary) { b.Back.Tilted, b.Back.FineTilted = []float64{0, 0}, nil },
+		func(b *model.Boundary) { b.Back.Tilted, b.Back.FineTilted = []float64{1e17}, nil },
+		func(b *model.Boundary) { b.Back.FineTilted[0] = 1 },
+	)
+}
+
+func TestATakeBackWithFalseTiltedPricesConvictsItsLeader(t *testing.T) {
+	iv := reservingPool().solve(t, pinnedLosses())
+	strip := func(s *model.Slice) { s.Back.Tilted, s.Back.FineTilted = nil, nil }
+	weak := newTestPool().solve(t, besideAWeakLimit(grid.Gen{Bus: 4, C1: 10.05}, 60))
+	for i, c := range []struct {
+		want    string
+		iv      *interval
+		format3 bool
+		spoil   func(s []model.Slice)
+	}{
+		{"", iv, false, func([]model.Slice) {}},
+		{"does not fit", iv, true, func([]model.Slice) {}},
+		{"slices differ", weak, false, func(s []model.Slice) { strip(&s[2]) }},
+	} {
+		u, penalties := resend(t, c.iv.updates[c.iv.final-1]), c.iv.leader.Penalties
+		c.spoil(u.Slices)
+		penalties.Format3 = c.format3
+		var err error
+		if flaw := examine.Disprove(c.iv.inputs[c.iv.final-1], penalties, u); flaw != nil {
+			err = errors.New(flaw.What)
+		}
+		wantVerdict(t, i, err, c.want)
+	}
+}
+
+func TestFormat3HasNoRoomForATakeBacksTiltedPrices(t *testing.T) {
+	for i, b := range []*model.Boundary{
+		{Back: &model.TakeBack{Tilted: []float64{0}}},
+		{Pricing: model.Pricing{Sums: []model.PricedSum{{}, {Back: &model.SumBack{TiltedShadow: 1}}}}},
+		{Losses: &model.Losses{Pieces: []model.PieceLosses{{Own: model.LossTally{TiltedPrice: 1}}}}},
+	} {
+		wantVerdict(t, i, check.Connections(b, nil, hard, 1), "")
+		wantVerdict(t, i, check.Connections(b, nil, grid.Penalties{Format3: true}, 1), "no room")
+	}
+	data := pinnedLosses()
+	for _, r := range data {
+		inFormat3(r)
+	}
+	reservingPool().solve(t, data)
+}
