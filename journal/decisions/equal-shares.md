@@ -54,6 +54,26 @@ An untilted take-back at first moved no rising offer by over 0.01 MW. So one lim
 Any other must follow its price as closely as in a plain take-back. Replicas that all lie can thus take out a magnified tilt that honest ones keep, as far as the flat offers' bounds allow.
 We kept those bounds, or they could even offers that differ by $10⁻⁷.
 
+## A second vector
+
+Untilted prices show that flat offers end at equal shares. Plain ones show that they began there, and so are equal. One vector cannot show both, which is why the flat offers had those bounds.
+Under format 4 an untilted take-back that moves such an offer far also carries the plain prices (`model/tilted.go`). The bound is the same, but is measured from the move that those call for.
+Every take-back is untilted if it can be.
+
+| option | |
+| --- | --- |
+| **The plain prices as a second vector, only beside a far move** | It cures the weak limit, and [the tilt that losses magnify](../bugs/market/losses-magnify-a-tilt.md). No tolerance is wider without it. |
+| Drop the bounds (reasoned) | Replicas that all lie could move 10 MW between offers that differ by $10⁻⁷. |
+| Even by up to 1/2,000 of a range unchecked, less what the round has used of that (reasoned) | No region could then stop the evening. But a take-back could move 200 kW where its tests allow 1. |
+| Even the round's own point (reasoned) | Witnesses hold a bid's price to 10⁻¹⁴ of its size, and would have to allow $10⁻⁹. |
+| [Let no flat offer stay put](equal-shares/strict-untilt.patch), so that no tilt can be made up (built) | The lie of $0.0187 ends. But offers that differ by millionths leave others 10 kW off, and with rising offers a plain take-back still moves the price by $0.036. |
+
+So replicas that all lie can still pass off a change of prices as a tilt. To end that, regions must check that the tilt's prices are the projection of the tilts. That takes its moves too, which is a whole second take-back.
+Even then the replicas could leave the true tilt in, since honest ones must where taking it out would cross an offer that other regions cannot see.
+
+In 10,008 intervals of small markets, every output was within 0.011 W of the optimum in rational arithmetic, and every price within $0.000002. Before, they were within 0.02 W and $0.000011.
+Twelve intervals of 9,000 buses took 8.4 and 8.8 s of processor time, against 7.4 and 9.6 before, on a busy machine.
+
 ## Very short lines
 
 A factor lost digits in three places. The first two cures left 3 of the 12 pools above, and the third left none.

@@ -202,10 +202,10 @@ func memberOutline(m *pool.Member) string {
 		parts = append(parts, linkOutline(l))
 	}
 	if t.Capacitors {
-		parts = append(parts, "a series capacitor (so its inner prices are its own word)")
+		parts = append(parts, "a series capacitor")
 	}
 	if t.Shifters {
-		parts = append(parts, "a phase shifter (so its loads' payment is its own word)")
+		parts = append(parts, "a phase shifter")
 	}
 	return strings.Join(parts, ", ")
 }

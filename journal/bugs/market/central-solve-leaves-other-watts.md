@@ -24,13 +24,15 @@ It now puts back [as much as its prices show](../../decisions/equal-shares.md#be
 Bids could run a unit that asks just the shortage price at up to 134 W, and a central solve at none. A bid's price [had rounded its tilt](../../decisions/equal-shares.md#an-offer-at-the-shortage-price).
 `TestBidsAndACentralSolveAgreeOnAnOfferAtTheShortagePrice`
 
+A limit that a flat offer hardly relieves moves that offer far, which an untilted take-back could not do. So one such limit brought back the 800 W for the whole pool.
+Under format 4 [a second vector of prices](../../decisions/equal-shares.md#a-second-vector) calls for the move. `TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares`, `TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares`
+
 ## What is left
 
 Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At that cap it takes a factor that is wrong by about 10⁻¹².
 Very short lines now [keep their digits](../../decisions/equal-shares.md#very-short-lines), and we know of no other such factor.
 
-No more than 800 W a unit is put back in an interval whose take-back must also move some unit by more than an untilted one may. That is 0.01 MW if its `c2` is 0.0002 or less, plus 1/2,000 of its range if it is flat.
-A limit that the unit can hardly relieve calls for that, and any agent can state one.
-`TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares`, `TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares`
+No more than 800 W a unit is put back if no untilted take-back passes. One region can see to that, with two offers that differ by under $10⁻⁹ and a line that has no room for them to be evened.
+Equal offers elsewhere then stay 65 kW off in the test. [What we weighed](../../decisions/equal-shares.md#a-second-vector). `TestOffersThatCannotBeEvenedLeaveNoOthersOffTheirShares`
 
 Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.
