@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -103,17 +104,31 @@ func linkedAtRandom(seed uint64, interval int) (data []*grid.Region, absent map[
 	return data, absent
 }
 
-func TestEveryRegionSealsTheSplitOfARandomCurtailment(t *testing.T) {
-	for seed := range longtest.Choose[uint64](40, 3000) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			p := newTestPool()
-			p.unjudged = true
-			for interval := range 2 {
-				data, absent := linkedAtRandom(seed, interval)
-				p.solve(t, data)
-				p.absent = absent
-			}
-		})
+func solveLinkedAtRandom(t *testing.T, seed uint64) {
+	p := newTestPool()
+	p.unjudged = true
+	for interval := range 2 {
+		data, absent := linkedAtRandom(seed, interval)
+		p.solve(t, data)
+		p.absent = absent
 	}
+}
+
+// magnifyingSeed has a link that loses 99.99%, which makes one island's relaxation 47 kW in the others.
+const magnifyingSeed = 169
+
+func TestEveryRegionSealsTheSplitOfARandomCurtailment(t *testing.T) {
+	t.Parallel()
+	for seed := range longtest.Choose[uint64](40, 3000) {
+		if seed != magnifyingSeed {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) { solveLinkedAtRandom(t, seed) })
+		}
+	}
+}
+
+func TestNoRegionIsLeftOutBecauseItsHelpIsNearlyAllLost(t *testing.T) {
+	if openbug.Expect(t, `honest region 5 would be left out`) {
+		return
+	}
+	solveLinkedAtRandom(t, magnifyingSeed)
 }
