@@ -9,6 +9,7 @@ import (
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 )
 
 // fedByTwoLinks has links from region 1 feed two islands, in which regions 4 and 5 import 60 MW each.
@@ -66,6 +67,29 @@ func TestNoEndOfALinkTakesAnotherSplitOfACurtailment(t *testing.T) {
 		penalties := iv.leader.Penalties
 		penalties.Format3 = false
 		wantAbout(t, want, check.HVDC(iv.boundaries[1], iv.boundaries, penalties, 1))
+	}
+}
+
+func TestALinksHelpIsHeldToItsLimitsAndItsWorth(t *testing.T) {
+	slight := model.ShareFor(1e-4, 0, 0)
+	for i, c := range []struct {
+		want          string
+		shares        []float64
+		helpMW, price float64
+		format3       bool
+	}{
+		{"beyond its limits", []float64{0.5, 0.5}, -1, 0, false},
+		{"beyond its limits", []float64{0.5, 0.5}, 101, 0, false},
+		{"", []float64{0.5, 0}, 100 - 1e-10, 0, false},
+		{"by carrying more", []float64{0.5, 0}, 100 - 1e-10, 0, true},
+		{"", []float64{slight, 0}, 50, 0, false},
+		{"", []float64{0, -slight}, 50, 0, false},
+		{"what the prices at its ends ask", []float64{0.5, 0.5}, 50, 1, false},
+	} {
+		l := grid.CaseLink{ID: 1, From: 1, To: 2, InService: true, MaxMW: 100}.Between(1, 1)
+		b := &model.Boundary{Region: 1, Buses: []int{1, 2}, Prices: []float64{0, c.price}, Curtail: c.shares,
+			Ratings: model.Ratings{HVDC: []grid.Link{l}}, HVDC: model.HVDC{{Link: l, HelpMW: c.helpMW, TakenMW: []float64{0}}}}
+		wantVerdict(t, i, check.HVDC(b, nil, grid.Penalties{Format3: c.format3}, 1), c.want)
 	}
 }
 

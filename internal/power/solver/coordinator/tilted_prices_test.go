@@ -104,3 +104,17 @@ func TestFormat3HasNoRoomForATakeBacksTiltedPrices(t *testing.T) {
 	}
 	reservingPool().solve(t, data)
 }
+
+func TestNoRegionShowsAResultForATakeBackWithAFalseMeanOfItsTiltedPrices(t *testing.T) {
+	for _, by := range []float64{0, 1e-6} {
+		p := reservingPool()
+		p.observe = func(_ *interval, u *model.Update) {
+			if s := &u.Slices[0]; s.Back.HasTilted() {
+				s.Losses.Pieces[0].Own.TiltedPrice += by
+			}
+		}
+		if _, err := p.play(pinnedLosses()); (p.withdrawn > 0) != (by > 0) {
+			t.Errorf("with the mean off by %v, %d results were withdrawn: %v", by, p.withdrawn, err)
+		}
+	}
+}
