@@ -35,3 +35,13 @@ func TestUnderFormat3AClaimIsHeldToThatFormatsRanges(t *testing.T) {
 		wantVerdict(t, i, c.Consistent(&c.outline), lie.want)
 	}
 }
+
+func TestAPlainTakeBackMovesAUnitWithAwardsByItsOwnPrices(t *testing.T) {
+	data, p := reservingStations(), newTestPool()
+	for _, r := range data {
+		inFormat3(r)
+	}
+	if back := p.solve(t, data).boundaries[1].Back; back == nil || back.Untilted || p.withdrawn > 0 {
+		t.Errorf("%d results were withdrawn, and the take-back is %v", p.withdrawn, back)
+	}
+}
