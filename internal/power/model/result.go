@@ -22,7 +22,8 @@ type LossPoints struct{ Resistances, MW []float64 }
 
 // code must come just before the priced lines.
 func (p *LossPoints) code(c *wire.Coder) {
-	if codeIfAny(c, &p.Resistances, MaxLineLimits); len(p.Resistances) > 0 {
+	codeIfAny(c, &p.Resistances, MaxLineLimits)
+	if len(p.Resistances) > 0 {
 		wire.Each(c, &p.MW, MaxLineLimits, codeMostlyZero)
 	}
 }

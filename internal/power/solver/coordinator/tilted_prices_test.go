@@ -107,14 +107,14 @@ func TestFormat3HasNoRoomForATakeBacksTiltedPrices(t *testing.T) {
 
 func TestNoRegionShowsAResultForATakeBackWithAFalseMeanOfItsTiltedPrices(t *testing.T) {
 	for _, by := range []float64{0, 1e-6} {
-		p := reservingPool()
-		p.observe = func(_ *interval, u *model.Update) {
-			if s := &u.Slices[0]; s.Back.HasTilted() {
-				s.Losses.Pieces[0].Own.TiltedPrice += by
-			}
+		iv := reservingPool().solve(t, pinnedLosses())
+		r, slice := iv.regions[1], resend(t, &iv.updates[iv.final-1].Slices[0])
+		slice.Losses.Pieces[0].Own.TiltedPrice += by
+		if _, err := r.Step(iv.final+1, iv.final-1, slice); err != nil {
+			t.Fatal(err)
 		}
-		if _, err := p.play(pinnedLosses()); (p.withdrawn > 0) != (by > 0) {
-			t.Errorf("with the mean off by %v, %d results were withdrawn: %v", by, p.withdrawn, err)
+		if shown := r.Claim(iv.final+1) != nil; shown != (by == 0) {
+			t.Errorf("with the mean off by %v, shown is %v", by, shown)
 		}
 	}
 }

@@ -270,7 +270,8 @@ func (b *wholeBack) Solve(pushesMW, paidMW []float64, untilted bool) []market.Br
 }
 
 func (b *wholeBack) KeepTilted(keep bool) {
-	if b.tilted = nil; keep {
+	b.tilted = nil
+	if keep {
 		b.tilted = &wholePrices{b.changes, b.multiplierMoves()}
 	}
 }
