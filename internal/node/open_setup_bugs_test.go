@@ -11,52 +11,10 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/agent"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
-
-// withUnitFrom3 has run interval 1, and has enrolled one more unit from interval 3.
-func withUnitFrom3(t *testing.T) *editedPool {
-	p := newEditedPool(t)
-	p.startAll()
-	p.expectBid(0)
-	party, path := p.party(p.self), filepath.Join(t.TempDir(), "new.json")
-	wider := party.Region.Clone()
-	wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: wider.Buses[0].ID})
-	check(folder.WriteRegion(path, wider))
-	enrolment := must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
-	p.enrolFrom(p.replicas[1].Pool(), enrolment, 3)
-	return p
-}
-
-func TestAnEditOutlastsAChangeOfEquipmentThatWasWaiting(t *testing.T) {
-	if openbug.Expect(t, `interval 3 has the bid of interval 3, with \S+ MW more and not 5`) {
-		return
-	}
-	p := withUnitFrom3(t)
-	p.restartAfter(func() { p.addLoad(5) })
-	p.expectBid(5)
-	p.expectBid(5)
-}
-
-func TestAnEditIsNotUndoneBecauseAPartOfItIsNotEnrolled(t *testing.T) {
-	if openbug.Expect(t, `interval 4 has the bid of interval 4, with \S+ MW more and not 5`) {
-		return
-	}
-	p := withUnitFrom3(t)
-	p.expectBid(0)
-	p.expectBid(0)
-	p.restartAfter(func() {
-		p.edit(func(r *grid.Region) {
-			r.Buses[0].LoadMW += 5
-			r.Gens = append(r.Gens, grid.Gen{ID: 1000, Bus: r.Buses[0].ID})
-		})
-	})
-	p.expectBid(5)
-}
 
 func TestAnOldFolderObeysNoWithdrawnTokenBeforeItHasReadTheVault(t *testing.T) {
 	if openbug.Expect(t, `the withdrawn token has a right`) {

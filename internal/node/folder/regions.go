@@ -116,16 +116,16 @@ func sameFigures(a, b grid.Region) bool {
 // CheckNoRival is for a party whose next region is in use. An enrolment names equipment and no file,
 // so a second file would be bid under the first one's enrolment, which may have been passed on.
 func (p *Party) CheckNoRival(in *pool.Pool) error {
-	var pending Enrolment
-	if readJSON(p.Path(EnrolmentFile), &pending) != nil || pending.Member == nil {
+	pending := p.LastEnrolled()
+	if pending == nil {
 		return nil
 	}
 	given, listed := RegionVersion{Region: p.Region}, in.Newest().Member(p.Config.Party)
-	if !given.Fits(pending.Member) || listed != nil && given.Fits(listed) {
+	if !given.Fits(pending) || listed != nil && given.Fits(listed) {
 		return nil
 	}
 	versions, _ := p.RegionVersions()
-	at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(pending.Member) })
+	at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(pending) })
 	if at >= 0 && !reflect.DeepEqual(versions[at].Region, p.Region) {
 		return fmt.Errorf("%s already enrols that equipment, from a file with other figures: "+
 			"give --force if this one is to be bid in its place", p.Path(EnrolmentFile))

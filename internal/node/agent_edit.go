@@ -1,0 +1,106 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// An agent has a version of region.json for each set of equipment that it has enrolled, and its operator edits only one.
+// So the agent makes that edit in each version that is to take the edited one's place.
+
+// enrolmentsAhead lists the agent's enrolment in force, those of later rosters, and any that awaits its amendment.
+func (n *agentNode) enrolmentsAhead() (all []*pool.Member) {
+	p := n.machine.Pool()
+	for version := p.Current().Version; version <= p.Newest().Version; version++ {
+		r, _ := p.Version(version)
+		all = append(all, r.Member(n.self))
+	}
+	return slices.DeleteFunc(append(all, n.party.LastEnrolled()), func(m *pool.Member) bool { return m == nil })
+}
+
+// carryEdit is for a folder that has had the vault's setup. ranOn are the files of that.
+func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
+	f, ahead := n.regions, n.enrolmentsAhead()
+	if len(ranOn) == 0 || slices.Contains(ranOn, f.filed.Digest()) {
+		return nil
+	}
+	unedited, err := n.uneditedVersion(ranOn, slices.Concat(ahead, n.machine.Pool().Enrolments(n.self)))
+	if err != nil {
+		return err
+	}
+	itsTurn := slices.IndexFunc(ahead, f.filed.Fits)
+	if f.present != f.filed {
+		bid := "only those of its changes that fit are bid"
+		if unedited == nil || itsTurn >= 0 {
+			bid = "none of the edit is bid"
+		}
+		n.warnOfRegion("the edited region.json has other equipment than the pool has enrolled, so " + bid +
+			"; it is kept in " + folder.RegionsDir + "/: enrol it with 'tieline pool rotate --region'")
+	}
+	if unedited == nil {
+		return nil
+	}
+	edit, wasOwn, own := folder.Edit{Was: unedited.Region, Is: f.filed.Region}, n.inputs.OwnFigures(), inputs.OwnFigures{}
+	for _, m := range ahead[itsTurn+1:] {
+		v := f.fittingMember(m)
+		if v == nil || v == f.filed {
+			continue
+		}
+		if _, done := own[v.Digest()]; !done {
+			carried := n.carry(edit, v, wasOwn[v.Digest()])
+			own[carried.Digest()] = carried.Own
+		}
+	}
+	n.inputs.NoteOwnFigures(own)
+	n.inputs.Follow(f.outlook(n.machine.Pool()))
+	return nil
+}
+
+// uneditedVersion returns the one of some files of which region.json is an edit.
+// It is nil if region.json is no edit, but the file of another of some enrolments.
+func (n *agentNode) uneditedVersion(ranOn []pool.Hash, enrolments []*pool.Member) (*folder.RegionVersion, error) {
+	var edited pool.Member
+	edited.Describe(n.regions.filed.Region)
+	for _, file := range ranOn {
+		if v, err := n.versionOf(file); err != nil || v.Fits(&edited) {
+			return v, err
+		}
+	}
+	if slices.ContainsFunc(enrolments, n.regions.filed.Fits) {
+		return nil, nil
+	}
+	return n.versionOf(ranOn[0])
+}
+
+// carryMissedEdit is for an old copy that has been given the vault's files. Those lack any that awaits its amendment.
+func (n *agentNode) carryMissedEdit() {
+	f, last := n.regions, n.party.LastEnrolled()
+	var own pool.Member
+	own.Describe(f.filed.Region)
+	if last == nil || !f.ofVault[0].Fits(&own) {
+		return
+	}
+	if v := f.fittingMember(last); v != nil && !slices.Contains(f.ofVault, v) {
+		n.carry(folder.Edit{Was: f.filed.Region, Is: f.ofVault[0].Region}, v, nil)
+	}
+}
+
+// carry has the agent go by a version with an edit made in it, in place of that version.
+func (n *agentNode) carry(edit folder.Edit, v *folder.RegionVersion, own []string) folder.Carried {
+	f, carried := n.regions, edit.CarryTo(v, own)
+	if carried.RegionVersion != v {
+		f.ofVault = slices.Insert(f.ofVault, 0, carried.RegionVersion)
+		n.log.Info("the edit of region.json holds in an enrolled file too", "sha256", carried.Digest())
+	}
+	if len(carried.Left) > 0 {
+		n.warnOfRegion(fmt.Sprintf("an enrolled file takes the place of the edited region.json, and has other figures or "+
+			"equipment for %s: if the edit is to last there, give it as an input, or make it in that file too and restart",
+			strings.Join(inputs.Some(carried.Left), ", ")))
+	}
+	return carried
+}

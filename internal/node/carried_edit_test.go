@@ -1,0 +1,87 @@
+package node
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tieline.dev/tieline/internal/node/admin"
+	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// withUnitEnrolled has run interval 1, and has enrolled a file with one more unit and so much more load.
+// amend brings that into force from an interval.
+func withUnitEnrolled(t *testing.T, moreMW float64) (p *editedPool, amend func(from uint64)) {
+	p = newEditedPool(t)
+	p.startAll()
+	p.expectBid(0)
+	party, path := p.party(p.self), filepath.Join(t.TempDir(), "new.json")
+	wider := party.Region.Clone()
+	wider.Gens = append(wider.Gens, grid.Gen{ID: 999, Bus: wider.Buses[0].ID})
+	wider.Buses[0].LoadMW += moreMW
+	check(folder.WriteRegion(path, wider))
+	enrolment := must(admin.Rotate(party.Dir, admin.RotateOptions{RegionFile: path, KeepKeys: true}))
+	return p, func(from uint64) { p.enrolFrom(p.replicas[1].Pool(), enrolment, from) }
+}
+
+func (p *editedPool) awaitWarning(words string) {
+	p.until("the agent warns of "+words, func() bool {
+		return strings.Contains(strings.Join(p.agents[4].nodes[0].inputs.Warnings().All(), "\n"), words)
+	})
+}
+
+func TestAnEditOutlastsAChangeOfEquipmentThatWasWaiting(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(3)
+	p.restartAfter(func() { p.addLoad(5) })
+	p.expectBid(5)
+	p.expectBid(5)
+	p.restartAfter()
+	p.expectBid(5)
+}
+
+func TestAnEditReachesAFileThatAwaitsItsAmendmentEvenInAnOldCopy(t *testing.T) {
+	for name, restored := range map[string]bool{"in the edited folder": false, "in an old copy": true} {
+		t.Run(name, func(t *testing.T) {
+			p, amend := withUnitEnrolled(t, 0)
+			var restore func()
+			p.restartAfter(func() { restore = p.copyFolder() }, func() { p.addLoad(5) })
+			p.expectBid(5)
+			if restored {
+				p.restartAfter(restore)
+			}
+			amend(4)
+			p.expectBid(5)
+			p.expectBid(5)
+		})
+	}
+}
+
+func TestAnEditThatIsTakenBackLeavesAWaitingFileItsOwnFigure(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 5)
+	amend(4)
+	p.restartAfter(func() { p.addLoad(5) })
+	p.expectBid(5)
+	p.restartAfter(func() { p.addLoad(-5) })
+	p.awaitWarning("load_mw of bus")
+	p.expectBid(0)
+	p.expectBid(5)
+}
+
+func TestAnEditIsNotUndoneBecauseAPartOfItIsNotEnrolled(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(3)
+	p.expectBid(0)
+	p.expectBid(0)
+	p.restartAfter(func() {
+		p.edit(func(r *grid.Region) {
+			r.Buses[0].LoadMW += 5
+			r.Gens = append(r.Gens, grid.Gen{ID: 1000, Bus: r.Buses[0].ID})
+		})
+	})
+	p.awaitWarning("only those of its changes that fit")
+	p.expectBid(5)
+	p.restartAfter()
+	p.expectBid(5)
+}
