@@ -92,7 +92,7 @@ func TestAReadingThatCannotBeTrueIsNotBid(t *testing.T) {
 	for i, c := range []struct {
 		mw  float64
 		bid bool
-	}{{40_000, false}, {-300, false}, {112, true}, {-2, true}} {
+	}{{40_000, false}, {-300, false}, {190, false}, {125, false}, {-25, false}, {112, true}, {-2, true}} {
 		n := uint64(i + 1)
 		f.Expect(f.Put(n, 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: c.mw}}}), nil)
 		f.Dispatch(n)

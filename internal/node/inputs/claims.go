@@ -51,6 +51,7 @@ type standing string
 
 const (
 	counts  standing = ""
+	moved   standing = "moved"   // it counts, under other numbers: see moved.go
 	early   standing = "early"   // what it is for has yet to come
 	away    standing = "away"    // what it is for has left the region
 	lapsed  standing = "lapsed"  // for good: that has had another owner since, or has been replaced
@@ -63,15 +64,13 @@ type claim struct {
 	For      [2]*meaning `json:"for"`               // by subject, or nil where that is not known
 	Version  int         `json:"version,omitempty"` // of the roster that an early one was given for
 	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed
+	Now      [2]int      `json:"now,omitzero"`      // the numbers that its topic has come to have, if others
 }
 
 func (c claim) lapsingAt(st *stage) claim { return claim{Standing: lapsed, For: c.For, Since: st.from} }
 
-// after returns what a stage makes of the claim of an input for an interval.
-func (c claim) after(st *stage, t topic, interval uint64) claim {
-	if c.Standing == lapsed || st.version < c.Version {
-		return c
-	}
+// afterInPlace is after, for a topic whose product and zone have the stage's numbers.
+func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
 	fate, of := c.fateAt(st, t, interval)
 	switch {
 	case c.Standing == misread && (fate != stays || st.missed): // until its number is put back
@@ -98,6 +97,9 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 
 // fateAt is stage.fateOf, but allows for something that the region does not have at present.
 func (c claim) fateAt(st *stage, t topic, interval uint64) (fate, subject) {
+	if c.Standing == counts && st.shifts(t) {
+		return renumbered, t.subjects()[0]
+	}
 	fate, of := st.fateOf(t, c.For)
 	if st.missed || c.Standing != early && c.Standing != away {
 		return fate, of
@@ -170,7 +172,7 @@ func (c *course) newClaim(t topic, interval uint64) claim {
 	its, noted := c.stages[len(begun)-1+i], c.noted.meaningsOf(t)
 	breaks := func(st *stage) bool {
 		fate, _ := st.fateOf(t, noted)
-		return fate != stays
+		return fate != stays || st.shifts(t)
 	}
 	arrives := func(s subject) bool { return c.noted.of(s) == nil && its.of(s) != nil }
 	if !slices.ContainsFunc(begun, breaks) && !slices.ContainsFunc(t.subjects(), arrives) {
@@ -205,9 +207,11 @@ func (c *contents) spans(key string) (all []span) {
 	return all
 }
 
-func (c *contents) claims(key string) claims {
+func (c *contents) claims(key string) claims { return byTopic(c.spans(key)) }
+
+func byTopic(spans []span) claims {
 	all := claims{}
-	for _, s := range c.spans(key) {
+	for _, s := range spans {
 		all[s.topic] = append(all[s.topic], s)
 	}
 	return all

@@ -14,6 +14,7 @@ import (
 // to come. It is never modified.
 type course struct {
 	noted    numbering
+	region   *grid.Region // the file that goes with that
 	stages   []*stage
 	changing map[subject]bool // all that some stage has otherwise than noted does
 }
@@ -30,6 +31,7 @@ type stage struct {
 	missed bool
 	// These have come with it from other regions.
 	newBuses, newGens []int
+	shifted           map[subject]bool // see twins.go
 }
 
 // An EarlierRoster is what a version of the pool before the present one says of the region.
@@ -87,12 +89,7 @@ func (r *EarlierRoster) numbering(was numbering) numbering {
 			ids["link"] = append(ids["link"], id)
 		}
 	}
-	for i := range r.Reserves.Products {
-		ids["product"] = append(ids["product"], i+1)
-	}
-	for i := range r.Reserves.Zones {
-		ids["zone"] = append(ids["zone"], i+1)
-	}
+	maps.Copy(n, numberingUnder(new(grid.Region), r.Reserves))
 	for noun := range ids {
 		for _, id := range ids[noun] {
 			n.add(noun, id, meaning{})
@@ -101,9 +98,9 @@ func (r *EarlierRoster) numbering(was numbering) numbering {
 	return n
 }
 
-// courseFrom lays out the outlook, after a numbering and the rosters that have been missed since that.
-func (s *Store) courseFrom(noted numbering, missed []EarlierRoster) *course {
-	c := &course{noted: noted, changing: map[subject]bool{}}
+// courseFrom lays out the outlook, after a file with its numbering, and the rosters that have been missed since that.
+func (s *Store) courseFrom(region *grid.Region, noted numbering, missed []EarlierRoster) *course {
+	c := &course{noted: noted, region: region, changing: map[subject]bool{}}
 	last, lastKnown := noted, noted
 	add := func(st *stage) {
 		ids := func(n numbering, noun string) []int { return slices.Sorted(maps.Keys(n[noun])) }
@@ -112,6 +109,7 @@ func (s *Store) courseFrom(noted numbering, missed []EarlierRoster) *course {
 		st.newGens = s.gained(ids(st.numbering, "generator"), ids(last, "generator"), gensOf)
 		c.noteChanges(noted, st.numbering)
 		c.noteChanges(st.numbering, noted)
+		maps.Copy(c.changing, st.shifted)
 		c.stages, last = append(c.stages, st), st.numbering
 		st.before = lastKnown
 		if !st.missed {
@@ -124,8 +122,9 @@ func (s *Store) courseFrom(noted numbering, missed []EarlierRoster) *course {
 		}
 	}
 	for i, t := range slices.Concat([]Terms{s.outlook.Present}, s.outlook.Coming) {
-		add(&stage{numbering: numberingUnder(t.Region, t.Reserves),
+		add(&stage{numbering: numberingUnder(t.Region, t.Reserves), shifted: shiftedTwins(region, t.Region),
 			version: t.Version, from: t.From, coming: i > 0, standIn: t.StandIn})
+		region = t.Region
 	}
 	return c
 }
@@ -171,6 +170,9 @@ func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
 	}
 	return worst, of
 }
+
+// shifts reports whether a stage gives a topic's equipment the number of a twin, or its number to a twin.
+func (st *stage) shifts(t topic) bool { return st.shifted[t.subjects()[0]] }
 
 // has reports whether a topic's numbers are in use.
 func (st *stage) has(t topic) bool {

@@ -15,6 +15,7 @@
 //	book.go      how changes get there, and are confirmed
 //	given.go     requests, and admit.go, room.go and prune.go: which are taken and kept
 //	filed.go     files, and cancelled.go: what older ones would undo
+//	waiting.go   far rows for which the vault has no room
 //	bid.go       what an interval opens with, and commitment.go: how the region is bound to that
 //	rivals.go    an interval that is bid more than once
 //	disclosed.go a bid that an earlier run showed the replicas
@@ -25,7 +26,7 @@
 //
 // bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the
 // region's next file until its time. refit.go sees that inputs then still mean what they did, by numbers.go, course.go,
-// claims.go, gateways.go and takeover.go, and inforce.go leaves out those that do not.
+// claims.go, moved.go, standing.go, twins.go, gateways.go and takeover.go, and inforce.go leaves out those that do not.
 // offers.go keeps the pool's offer cap and floor. warnings.go and telemetry.go say what the
 // operator should look at.
 package inputs

@@ -22,7 +22,8 @@ func (s *Store) withFormer(f Files) (schedule.Rows, error) {
 		former := sift(f.Former[n], func(t topic) bool { return interval > s.past() || !isTaken(t) })
 		for _, e := range entriesOf(interval, former) {
 			is := s.course.follow(s.course.through(interval), held.of(e.topic, interval), e.topic, interval)
-			if is.Standing == counts || isTaken(e.topic) || !e.isAmong(s.filed[interval].Inputs) {
+			wouldCount := is.Standing == counts || is.Standing == moved
+			if wouldCount || isTaken(e.topic) || !e.isAmong(s.filed[interval].Inputs) {
 				return f.Rows, fmt.Errorf("%s.csv has a row for interval %d under a name that %v has only in another "+
 					"version of the region's file", lists[e.List].name, n, e.subjects()[0])
 			}

@@ -13,7 +13,8 @@ import (
 func (c *contents) inForce(r *grid.Region, interval uint64, given map[uint64]given) grid.Inputs {
 	then := *c
 	then.given = given
-	return withPossibleTelemetry(r, then.counting(interval, interval).Inputs(r, int(min(interval, grid.MaxID))))
+	in := then.counting(interval, interval).Inputs(r, int(min(interval, grid.MaxID)))
+	return withPossibleTelemetry(r, c.overStanding(r, interval, in))
 }
 
 // counting returns the inputs that count under the roster of the interval at: the files' rows, and on top of those
@@ -56,7 +57,7 @@ func (c *contents) sieve(key string, at uint64) func(interval uint64, in grid.In
 	}
 	held, stages := c.claims(key), c.course.through(at)
 	return func(n uint64, in grid.Inputs) grid.Inputs {
-		return sift(in, func(t topic) bool { return c.course.follow(stages, held.of(t, n), t, n).Standing == counts })
+		return asClaimed(in, func(t topic) claim { return c.course.follow(stages, held.of(t, n), t, n) })
 	}
 }
 

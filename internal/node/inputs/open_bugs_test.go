@@ -64,30 +64,3 @@ func TestTheEarlierOfTwoBidsOpensIfItWasSavedAndItsRegionIsThenUndispatched(t *t
 	f.Restart()
 	f.expectOpens(2, saved)
 }
-
-func TestAReadingOfNearlyTwiceAUnitsLimitIsNotBid(t *testing.T) {
-	if openbug.Expect(t, `a reading of 190 MW is bid`) {
-		return
-	}
-	f := newFixture(t)
-	f.Expect(f.Put(1, 0, grid.Inputs{Telemetry: []grid.Telemetry{{Gen: 1, MW: 190}}}), nil)
-	f.Dispatch(1)
-	if mw := f.Used(1).Gens[0].TelemetryMW; mw != nil {
-		t.Errorf("a reading of %g MW is bid for a unit of 100", *mw)
-	}
-}
-
-func TestANewProductDoesNotTakeADroppedOnesFiguresInTheRegionsFile(t *testing.T) {
-	if openbug.Expect(t, `the new product has an obligation of 180 MW`) {
-		return
-	}
-	r := TwoBuses()
-	r.Obligations = []grid.Obligation{{Requirement: grid.Requirement{Product: 1}, MW: 180}}
-	a := newAmended(t, r, grid.Product{Name: "spinning", Direction: "up"})
-	a.runTo(2)
-	a.enrol(0, r, grid.Product{Name: "down", Direction: "down"})
-	a.runTo(4)
-	for _, o := range a.Used(3).Obligations {
-		t.Errorf("the new product has an obligation of %g MW", o.MW)
-	}
-}

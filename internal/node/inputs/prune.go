@@ -37,13 +37,17 @@ func (c *contents) dropSpent(by uint64) {
 		dropOverruled(c.given, by)
 		return
 	}
-	// An input that is early or has lapsed overrules no other with its number, and none overrules it.
+	// An input that is early, has moved or has lapsed overrules no other with its number, and none overrules it.
+	overruled := map[topic]bool{}
 	held, waiting, named := c.claims(givenClaimsKey), map[uint64]given{}, map[topic]bool{}
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {
 		if n > by {
 			continue
 		}
-		mayCount := func(t topic) bool { return slices.Contains([]standing{counts, away}, held.of(t, n).Standing) }
+		claimOf := func(t topic) claim { return held.of(t, n) }
+		mayCount := func(t topic) bool {
+			return slices.Contains([]standing{counts, away}, claimOf(t).Standing) && claimOf(t).numbersNow(t) == t
+		}
 		staysApart := func(t topic) bool {
 			is := held.of(t, n)
 			// One is kept for the warning. A load needs none: the model has taken its place, or the region awaits it.
@@ -51,9 +55,10 @@ func (c *contents) dropSpent(by uint64) {
 				named[t] = true
 				return true
 			}
-			return is.Standing == early
+			return is.Standing == early || is.Standing == moved || is.Standing == away && is.numbersNow(t) != t
 		}
 		g := c.given[n]
+		g.Inputs = withoutSpentMoves(g.Inputs, claimOf, overruled)
 		c.given[n], waiting[n] = newGiven(sift(g.Inputs, mayCount), g.Aside), newGiven(sift(g.Inputs, staysApart), g.Aside)
 	}
 	dropOverruled(c.given, by)

@@ -32,7 +32,7 @@ func (s *Store) refit() error {
 	}
 	was, present := s.notedNumbering(), s.outlook.Present
 	missed, next := s.missedRosters(), s.contents
-	s.course = s.courseFrom(was, missed)
+	s.course = s.courseFrom(s.regionOf(&s.contents, s.notedFile()), was, missed)
 	if err := cmp.Or(next.advance(s.course, givenClaimsKey), next.advance(s.course, filedClaimsKey)); err != nil {
 		return err
 	}
@@ -40,8 +40,12 @@ func (s *Store) refit() error {
 	if s.isTentative() {
 		s.noted(fittingKey, &now)
 	} else {
+		next.forget(standingClaimsKey)
+		if standing := s.standingClaims(present.Region, 0); standing != nil {
+			next.note(standingClaimsKey, standing)
+		}
 		s.contents = next
-		s.course = s.courseFrom(numberingUnder(present.Region, present.Reserves), nil)
+		s.course = s.courseFrom(present.Region, numberingUnder(present.Region, present.Reserves), nil)
 	}
 	now.File = present.File
 	s.note(fittingKey, now)
@@ -73,6 +77,7 @@ func (c *contents) advance(along *course, key string) (err error) {
 			return is
 		}
 		_, of := present.fateOf(e.topic, is.For)
+		of = cmp.Or(of, e.subjects()[0])
 		switch source := c.sources[name]; {
 		case key == givenClaimsKey && of.noun == "bus" && givesWay(e.in.Loads[e.at], is.For[0], present):
 			is = is.lapsingAt(present)

@@ -14,8 +14,8 @@ import (
 // A meter may be out by this much, and by this share of its unit's pmax.
 const meterMW, meterShare = 1, 0.02
 
-// smallUnitMW is how far outside its range the true reading of even the smallest unit may be.
-const smallUnitMW = 20
+// A true reading may be outside its unit's range by this share of that or, for even the smallest unit, by this much.
+const overloadShare, smallUnitMW = 0.2, 2
 
 // setPoints are the region's outputs in the dispatch in force.
 type setPoints struct {
@@ -95,9 +95,9 @@ func rangeOf(g, rated *grid.Gen) outputRange {
 
 func (r outputRange) beyondMW(mw float64) float64 { return max(r.lowMW-mw, mw-r.highMW, 0) }
 
-// allows reports whether a reading can be true. Units do run over their ratings, but none makes twice as much.
+// allows reports whether a reading can be true. Units do run over their ratings, but not by much.
 func (r outputRange) allows(mw float64) bool {
-	return r.beyondMW(mw) <= max(r.highMW-r.lowMW, smallUnitMW)
+	return r.beyondMW(mw) <= max(overloadShare*(r.highMW-r.lowMW), smallUnitMW)
 }
 
 // A start is an output that a unit may have had, some minutes before a reading.

@@ -58,6 +58,7 @@ func (s *sum) add(mw, price float64) {
 type sums struct {
 	account Account
 	items   map[subject]*sum
+	zones   map[string]int // has each zoneSince, by the zone's number and generators
 
 	// The rest is in the order of the newest enrolment's lists, which spares an interval any search.
 	roster       *pool.Roster
@@ -65,12 +66,15 @@ type sums struct {
 	buses, units []*sum
 	unitBuses    []int // indices
 	prices       []float64
+	zonesSince   map[int]int // by the zone's number
 }
 
-// A subject has one line. An amendment can give a product's number to another product.
+// A subject has one line. An amendment can give a product's number to another, or a zone's.
 type subject struct {
 	Item
 	product product
+	// zoneSince is the first version of the pool, among the intervals added, in which its zone had the same generators.
+	zoneSince int
 }
 
 // A product is what tells one kind of reserve from another, but for its number.
@@ -100,6 +104,12 @@ func (r *sums) enrol(roster *pool.Roster, m *pool.Member) {
 	t := &m.Territory
 	r.roster, r.member, r.account.Name = roster, m, m.Name
 	r.buses, r.units, r.unitBuses, r.prices = nil, nil, nil, make([]float64, len(t.Buses))
+	r.zonesSince = map[int]int{}
+	for i, gens := range roster.Settings.Market.Zones {
+		drawn := fmt.Sprint(i, gens)
+		r.zones[drawn] = cmp.Or(r.zones[drawn], roster.Version)
+		r.zonesSince[i+1] = r.zones[drawn]
+	}
 	for _, bus := range t.Buses {
 		s := r.of(Item{Kind: Bus, Bus: bus})
 		s.name = m.Names.Buses.Of(bus)
@@ -126,7 +136,7 @@ func (b *Book) Add(e Entry) {
 	}
 	r := b.regions[e.Part.Region]
 	if r == nil {
-		r = &sums{account: Account{Region: e.Part.Region}, items: map[subject]*sum{}}
+		r = &sums{account: Account{Region: e.Part.Region}, items: map[subject]*sum{}, zones: map[string]int{}}
 		b.regions[e.Part.Region] = r
 	}
 	if r.roster != e.Roster {
@@ -160,13 +170,14 @@ func (b *Book) Add(e Entry) {
 func (r *sums) addReserves(e Entry) {
 	rules, out := e.Roster.Settings.Market.ReserveRules, &e.Part.Outputs
 	for _, a := range out.Awards {
-		s := r.about(subject{Item{Kind: Award, Gen: a.Gen, Product: a.Product}, productOf(rules, a.Product)})
+		s := r.about(subject{Item: Item{Kind: Award, Gen: a.Gen, Product: a.Product}, product: productOf(rules, a.Product)})
 		s.name = r.member.Names.Gens.Of(a.Gen)
 		s.perH += float64(a.MW * e.Requirements.PriceOf(rules, a))
 	}
 	for _, o := range out.Obligations {
 		if q := e.Requirements.Find(o.Requirement); q.RequiredMW > 0 {
-			s := r.about(subject{Item{Kind: Obligation, Zone: o.Zone, Product: o.Product}, productOf(rules, o.Product)})
+			item := Item{Kind: Obligation, Zone: o.Zone, Product: o.Product}
+			s := r.about(subject{item, productOf(rules, o.Product), r.zonesSince[o.Zone]})
 			s.name = rules.ProductName(o.Product)
 			s.perH -= float64(q.Shadow * (q.MW * o.MW / q.RequiredMW))
 		}

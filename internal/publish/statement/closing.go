@@ -81,12 +81,15 @@ func (r *sums) close(hours float64, all tally) Account {
 	account, own := r.account, tally{}
 	rent := new(amount)
 	itemised := map[Item]*amount{} // what the lines so far take out of a later one
-	reused := r.reusedNumbers()
+	reused, redrawn := r.reusedNumbers(), r.redrawnZones()
 	for _, about := range slices.SortedFunc(maps.Keys(r.items), subject.compare) {
 		item, s := about.Item, r.items[about]
 		line := Line{Item: item, Name: s.name}
 		if reused[item.Product] && s.name != about.product.name {
 			line.Name = strings.TrimSpace(s.name + " (" + about.product.name + ")")
+		}
+		if redrawn[item.Zone] {
+			line.Name += " (zone of version " + strconv.Itoa(about.zoneSince) + ")"
 		}
 		line.Substituted, line.Dead = s.substituted, s.dead
 		if s.priced > 0 {
@@ -126,8 +129,19 @@ func (r *sums) reusedNumbers() map[int]bool {
 	return reused
 }
 
+// redrawnZones marks the numbers that stand for more than one zone in the region's lines.
+func (r *sums) redrawnZones() map[int]bool {
+	first, redrawn := map[int]int{}, map[int]bool{}
+	for s := range r.items {
+		first[s.Zone] = cmp.Or(first[s.Zone], s.zoneSince)
+		redrawn[s.Zone] = redrawn[s.Zone] || first[s.Zone] != s.zoneSince
+	}
+	return redrawn
+}
+
 func (a subject) compare(b subject) int {
-	return cmp.Or(a.Compare(b.Item), cmp.Compare(a.product.name, b.product.name), cmp.Compare(a.product.direction, b.product.direction))
+	return cmp.Or(a.Compare(b.Item), cmp.Compare(a.product.name, b.product.name),
+		cmp.Compare(a.product.direction, b.product.direction), a.zoneSince-b.zoneSince)
 }
 
 // Compare gives the order of a region's lines.

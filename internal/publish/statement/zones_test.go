@@ -3,14 +3,10 @@ package statement
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 )
 
 func TestTwoZonesThatHaveHadOneNumberAreNotAddedUp(t *testing.T) {
-	if openbug.Expect(t, `the two zones have 1 line`) {
-		return
-	}
 	p := pooltest.ShortOfReserve()
 	p.Regions[0].Obligations[0].Zone = 1
 	for _, gens := range [][]int{{1}, {1, 2}} {

@@ -6,8 +6,8 @@
 
 **Cause.** Products had no identity beside their numbers.
 
-**Fix.** [Each input has a claim](../../decisions/claims.md). One for a product or a zone that is dropped or replaced lapses, with a warning.
+**Fix.** [Each input has a claim](../../decisions/claims.md). One for a product or a zone that is dropped or replaced lapses, with a warning. So does a figure in `region.json`, which the bid then sets to 0.
 
-**Test.** `TestANewProductDoesNotTakeADroppedOnesInputs`.
+**Test.** `TestANewProductDoesNotTakeADroppedOnesInputs` and `TestANewProductDoesNotTakeADroppedOnesFiguresInTheRegionsFile`.
 
-**Cost.** If a product moves to another number, each region with inputs for it sits out. Figures in `region.json` still go by numbers alone.
+**Cost.** If the new product is to have the very same figure as the old one had in `region.json`, that must be given as an input.

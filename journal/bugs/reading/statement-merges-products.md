@@ -6,8 +6,8 @@
 
 **Cause.** Lines went by the product's number alone.
 
-**Fix.** They also go by its name and direction. Where a number has had several, an award's name ends with the product's in brackets. Zones have no names, and go by number.
+**Fix.** They also go by its name and direction. Where a number has had several, an award's name ends with the product's in brackets. A zone goes by its generators, and is named after the version of the pool that has those.
 
-**Test.** `TestTwoProductsThatHaveHadOneNumberAreNotAddedUp` in `statement`.
+**Test.** `TestTwoProductsThatHaveHadOneNumberAreNotAddedUp` and `TestTwoZonesThatHaveHadOneNumberAreNotAddedUp` in `statement`.
 
-**Cost.** A product that is only renamed has two lines too.
+**Cost.** A product that is only renamed, or a zone that is only redrawn, has two lines too.

@@ -1,0 +1,78 @@
+package inputs
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+// Twins are in one place and have no names, as two circuits or two HVDC poles do, or two units at a bus.
+// If a case gains or loses a row, only their figures can show that one has got the other's number.
+
+// A likeness is all that a file says of a piece of equipment, but for its number.
+type likeness struct{ place, figures string }
+
+// likenessesOf has those of a region's units, branches and links, by noun and then by number.
+func likenessesOf(r *grid.Region) map[string]map[int]likeness {
+	all, meanings := map[string]map[int]likeness{"generator": {}, "branch": {}, "link": {}}, numberingOf(r)
+	add := func(noun string, number *int, piece any) {
+		id := *number
+		*number = 0
+		figures, _ := json.Marshal(piece) // a valid region has an encoding
+		m := meanings[noun][id]
+		place := fmt.Sprint(m.At)
+		if noun != "link" { // whose name is only its place
+			place += m.Name
+		}
+		all[noun][id] = likeness{place, string(figures)}
+	}
+	for _, g := range r.Gens {
+		add("generator", &g.ID, &g)
+	}
+	for _, b := range r.Lines {
+		add("branch", &b.ID, &b)
+	}
+	for _, t := range r.Ties {
+		add("branch", &t.ID, &t)
+	}
+	for _, l := range r.InputLinks() {
+		add("link", &l.ID, &l)
+	}
+	return all
+}
+
+// shiftedTwins marks the numbers that have passed from one twin to another, between two files.
+func shiftedTwins(from, to *grid.Region) map[subject]bool {
+	if from == to {
+		return nil
+	}
+	shifted, before := map[subject]bool{}, likenessesOf(from)
+	for noun, is := range likenessesOf(to) {
+		was := before[noun]
+		if maps.EqualFunc(was, is, func(a, b likeness) bool { return a.place == b.place }) { // only figures were edited
+			continue
+		}
+		left, came := displaced(was, is), displaced(is, was)
+		for id, old := range was {
+			now, inUse := is[id]
+			passed := inUse && now != old && now.place == old.place && (came[old] || left[now])
+			if passed || !inUse && came[old] {
+				shifted[subject{noun, id}] = true
+			}
+		}
+	}
+	return shifted
+}
+
+// displaced has the likenesses that another file lacks under their numbers.
+func displaced(these, others map[int]likeness) map[likeness]bool {
+	all := map[likeness]bool{}
+	for id, l := range these {
+		if others[id] != l {
+			all[l] = true
+		}
+	}
+	return all
+}

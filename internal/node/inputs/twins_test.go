@@ -1,0 +1,52 @@
+package inputs_test
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+
+	. "tieline.dev/tieline/internal/lab/inputstest"
+)
+
+// twins has a unit, a line and a link of each of some sizes, all in the same place.
+func twins(sizesMW ...float64) *grid.Region {
+	r := TwoBuses()
+	for i, mw := range sizesMW {
+		id := i + 2
+		outline := grid.LinkOutline{ID: id, From: 1, To: 2, FromRegion: r.ID, ToRegion: r.ID}
+		r.Links = append(r.Links, grid.Link{LinkOutline: outline, InService: true, MaxMW: mw})
+		r.Gens = append(r.Gens, grid.Gen{ID: id, Bus: 2, InService: true, MaxMW: mw})
+		r.Lines = append(r.Lines, grid.Branch{ID: id, From: 1, To: 2, InService: true, MWPerRad: 100, LimitMW: mw})
+	}
+	return r
+}
+
+func TestNoInputPassesBetweenThingsInOnePlaceThatHaveNoNames(t *testing.T) {
+	for says, given := range map[string]grid.Inputs{
+		"link 2":      {Links: []grid.LinkSetting{{Link: 2, InService: new(false)}}},
+		"link 3":      {Links: []grid.LinkSetting{{Link: 3, InService: new(false)}}},
+		"generator 2": limitOf(2, 1),
+		"branch 2":    {Outages: []grid.Outage{{Branch: 2}}},
+	} {
+		for _, shifted := range []*grid.Region{twins(30, 10, 20), twins(20)} {
+			a := newAmended(t, twins(10, 20))
+			a.Expect(a.Put(1, 0, given), nil)
+			a.enrol(3, shifted)
+			a.expectWarning(says)
+			a.runTo(3)
+			a.ExpectLoads(3, false)
+			a.ExpectProblem(says)
+		}
+
+		a := newAmended(t, twins(10, 20)) // one is added last, and another is uprated
+		a.Expect(a.Put(1, 0, given), nil)
+		a.enrol(3, twins(15, 20, 20))
+		a.runTo(4)
+
+		a = newAmended(t, twins(10, 20)) // what is given for the new numbers is in nobody's way
+		a.enrol(3, twins(30, 10, 20))
+		a.Expect(a.Put(3, 0, given), nil)
+		a.runTo(3)
+		a.expectBid(`":` + says[len(says)-1:])
+	}
+}
