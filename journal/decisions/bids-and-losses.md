@@ -16,7 +16,8 @@ A read goes forward from there to the first write that pruned the interval, and 
 Where chains disagree, a bid counts if its chain went on to a later interval, since no run does that before it has held the bid to the outcome. So only a lost bid needs its commitment stored.
 We first stored one for every interval, at 41 bytes each, and that overfilled the smallest vault in the tests.
 
-What is left: an agent that is down from its seal until its region is undispatched never sees that commitment. So it infers the bid. Of two it keeps the one on the old equipment, or else the later, and if it had written none it makes one from its inputs. That is wrong if the earlier of two bids on the same equipment was saved.
+An agent that is down from its seal until its region is undispatched never sees that commitment. It keeps each bid that may have been saved, or if it had written none it makes one from its inputs.
+A read of that interval then fetches the verified outcome, as the console does, and opens the bid and the salt that match. If no replica's API answers, it gives the likeliest.
 
 ## Telling a loss
 

@@ -5,7 +5,6 @@ import (
 
 	. "tieline.dev/tieline/internal/lab/inputstest"
 	"tieline.dev/tieline/internal/lab/openbug"
-	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -45,22 +44,4 @@ func TestAStandbyUnderFormat3GoesOnAfterAnUnconfirmedChangeWasBid(t *testing.T) 
 	f.loseFolder(3)
 	f.Restart()
 	f.ExpectLoads(3, false, 11, 20)
-}
-
-func TestTheEarlierOfTwoBidsOpensIfItWasSavedAndItsRegionIsThenUndispatched(t *testing.T) {
-	if openbug.Expect(t, `Commitment:.*"interval":2`) {
-		return
-	}
-	f := dispatchedOnce(t, pool.NewestFormat)
-	f.Expect(f.Put(2, 0, grid.Inputs{Curves: []grid.OfferCurve{{Gen: 1, Points: grid.Curve{{MW: 100, Price: 40}}}}}), nil)
-	f.confirmAll()
-	f.Seal(2)
-	saved := f.Commitment(2)
-	f.Amend(cappedAt(25))
-	f.Seal(2)
-	f.Flush()
-	f.Restore(nil)
-	f.Passed(3, 0)
-	f.Restart()
-	f.expectOpens(2, saved)
 }

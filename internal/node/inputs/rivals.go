@@ -16,6 +16,8 @@ import (
 const (
 	rivalPrefix = "rival/" // rival/N has the interval's other bids, whole
 	savedPrefix = "saved/" // saved/N is the commitment that the interval was saved with, if bid/N is lost
+	// presumed/N says that bid/N was made from the inputs, after a run that may or may not have bid it.
+	presumedPrefix = "presumed/"
 )
 
 type rivals []*bid
@@ -84,7 +86,7 @@ func (c *contents) dropBidNotes() {
 	c.notes = maps.Clone(c.notes)
 	maps.DeleteFunc(c.notes, func(key string, _ []byte) bool {
 		prefix, n, _ := splitKey(key)
-		ofBid := prefix == rivalPrefix || prefix == savedPrefix || prefix == saltPrefix
+		ofBid := slices.Contains([]string{rivalPrefix, savedPrefix, saltPrefix, presumedPrefix}, prefix)
 		return ofBid && n <= c.pruned && c.bids[n] == nil
 	})
 }
@@ -114,7 +116,7 @@ func (s *Store) presumed(interval uint64) *bid {
 }
 
 // settleUnseen is for a region that an amendment has made undispatched while its agent was away. No part will ever show
-// the agent its last commitment. But only one bid can have that, so it is the one to keep.
+// the agent its last commitment. So it keeps the likeliest bid, and says so to whoever reads that: see Interval.Inferred.
 func (s *Store) settleUnseen() {
 	last := s.lastBid()
 	if last.interval == 0 || last.interval >= s.committed {
@@ -124,13 +126,20 @@ func (s *Store) settleUnseen() {
 	all := s.bidsIn(last.interval)
 	if i := slices.IndexFunc(all, func(b *bid) bool { return b.RegionFile != last.RegionFile }); i >= 0 {
 		s.keep(all[i])
-		s.setRivals(last.interval, nil)
+		onOtherFile := func(b *bid) bool { return b.RegionFile != all[i].RegionFile }
+		s.setRivals(last.interval, slices.DeleteFunc(s.bidsIn(last.interval)[1:], onOtherFile))
 		return
 	}
 	wasTakingPart := last.interval == s.passed && last.RegionFile == s.notedFile() && !last.RegionFile.IsZero()
 	if s.state == unchecked && wasTakingPart && s.loss().Restated == nil && !s.awaitsDemand(last.interval+1) {
 		s.keep(s.presumed(last.interval + 1))
+		s.note(keyOf(presumedPrefix, last.interval+1), true)
 	}
+}
+
+// infers reports whether an interval's bid, if that has an outcome, has never been held to it.
+func (c *contents) infers(interval uint64) bool {
+	return c.notes[keyOf(rivalPrefix, interval)] != nil || c.notes[keyOf(presumedPrefix, interval)] != nil
 }
 
 // findSaved returns the bid of the region's last saved part, if some contents have it or can make it again.

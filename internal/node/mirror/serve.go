@@ -10,6 +10,7 @@ import (
 
 	"tieline.dev/tieline/internal/node/api"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/publish/document"
 )
 
 // Handler serves the API, and the pages that it is given, to readers on this machine.
@@ -19,30 +20,45 @@ func (m *Mirror) Handler(pages http.Handler) http.Handler {
 
 // OnDemand is the handler of a mirror that is made at the first request, and then
 // keeps up with the pool that its owner holds. The owner decides who may read.
-func OnDemand(ctx context.Context, held func() *pool.Pool, config Config, pages http.Handler) http.Handler {
+func OnDemand(ctx context.Context, held func() *pool.Pool, config Config, pages http.Handler) *Lazy {
 	var mu sync.Mutex
 	var m *Mirror
 	var server http.Handler
-	current := func() (http.Handler, error) {
+	return &Lazy{func() (*Mirror, http.Handler, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if m != nil {
-			return server, m.catchUp(held())
+			return m, server, m.catchUp(held())
 		}
 		config.Pool = held()
 		made, err := New(ctx, config)
 		if err == nil {
 			m, server = made, readOnly(api.New(api.Config{Replica: made, PublicRead: true, Console: pages}))
 		}
-		return server, err
+		return m, server, err
+	}}
+}
+
+// A Lazy is a mirror that is made when it is first needed.
+type Lazy struct {
+	current func() (*Mirror, http.Handler, error)
+}
+
+func (l *Lazy) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	if _, server, err := l.current(); err != nil {
+		http.Error(w, "the console cannot read the pool: "+err.Error(), http.StatusServiceUnavailable)
+	} else {
+		server.ServeHTTP(w, req)
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if server, err := current(); err != nil {
-			http.Error(w, "the console cannot read the pool: "+err.Error(), http.StatusServiceUnavailable)
-		} else {
-			server.ServeHTTP(w, req)
-		}
-	})
+}
+
+// Excerpts is [Mirror.Excerpts].
+func (l *Lazy) Excerpts(ctx context.Context, region int, from, to uint64) ([]*document.Excerpt, error) {
+	m, _, err := l.current()
+	if err != nil {
+		return nil, err
+	}
+	return m.Excerpts(ctx, region, from, to)
 }
 
 // catchUp adopts a later version of the pool, which the caller has verified.

@@ -12,8 +12,8 @@ import (
 )
 
 // export is all that the region bid in an interval.
-func (region Region) export(interval uint64) (*document.Inputs, error) {
-	read, regionFile, err := region.Inputs.ReadWithFile(interval)
+func (region Region) export(ctx context.Context, interval uint64) (*document.Inputs, error) {
+	read, regionFile, err := region.readWithFile(ctx, interval)
 	switch {
 	case err != nil:
 		return nil, err
@@ -32,7 +32,7 @@ func getExport(w http.ResponseWriter, r *http.Request, region Region) {
 		if err != nil {
 			return nil, err
 		}
-		return region.export(interval)
+		return region.export(r.Context(), interval)
 	})
 }
 

@@ -31,9 +31,9 @@ func statements() operation {
 		}
 		own := &bids{
 			read: func(ctx context.Context, n uint64) (*inputs.Interval, error) {
-				return gate.Work(ctx, func() (*inputs.Interval, error) { return region.Inputs.Read(n) })
+				return gate.Work(ctx, func() (*inputs.Interval, error) { return region.read(ctx, n) })
 			},
-			export: func(_ context.Context, n uint64) (*document.Inputs, error) { return region.export(n) },
+			export: region.export,
 		}
 		query := r.URL.Query()
 		query.Set("region", r.PathValue("region"))

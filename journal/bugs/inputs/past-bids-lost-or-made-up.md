@@ -12,3 +12,8 @@ An agent that had left the pool served none once it was restarted.
 **Test.** `TestABidOnTheDiskOpensWhicheverChainHoldsIt`, `TestNoBidIsMadeUpForAnIntervalThatNoDiskHas`, `TestAnAgentThatHasNoVaultOpensItsPastBids` and `TestAReaderFindsAWriteInAnyChainWithoutReadingThemAll`.
 
 **Cost.** A read opens about the logarithm of the number of writes, and those of six intervals. An interval in which the region made no bid has no `opening`.
+
+## The last bid of an undispatched region
+
+An agent that was down from its seal until then never saw which bid was saved, and served the later of two, or one with a guessed salt. A read of such an interval asks the replicas' API for the verified outcome, and opens the bid that matches.
+`TestTheSavedBidOpensThoughItsAgentNeverSawTheOutcome` shows it. An agent that can read no replica's API still serves the likeliest, since one that has left the pool might otherwise never open its last bid.
