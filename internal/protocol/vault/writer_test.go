@@ -1,6 +1,7 @@
 package vault
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -37,4 +38,13 @@ func TestAWriterAmongThousandsWaitsLongerBeforeItHasThemAllWoken(t *testing.T) {
 			t.Errorf("among %d agents it asks to settle before %d beats: %t, and then: %t", agents, beats, early, w.settle)
 		}
 	}
+}
+
+func TestARunThatDrawsTheLastOnesNumberClaimsAgain(t *testing.T) {
+	s := newStage(t, 3, 4)
+	s.bytes = rand.NewChaCha8([32]byte{})
+	s.put("plan", []byte("outage"))
+	s.bytes = rand.NewChaCha8([32]byte{})
+	s.agents[0].skew = -s.now
+	s.expect("plan", "outage")
 }

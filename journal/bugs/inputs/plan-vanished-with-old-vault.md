@@ -11,3 +11,11 @@
 **Test.** `TestAConfirmedPlanDoesNotVanishInSilenceWithAnOldVault`, `TestAStandbyGoesOnThoughTheLastBidHadAChangeThatWasNeverConfirmed` and `TestAVaultThatLacksOnlyBidsHasLostNoInputs`.
 
 **Cost.** About 30 bytes and one unsynced write for each change. A bid that is made while a change is on its way takes 26 ms longer, on average, on a busy machine.
+
+## What nothing can notice
+
+Take a backup after the last dispatch, confirm a plan, and then put the agent's folder and every replica back. While all the replicas answer, a write sends no message to any other agent, and no bid has been made since.
+So every disk and every running process is just as it would be had the plan never been sent. In that history the region must bid, so it bids in this one too.
+
+Only a write that leaves a trace elsewhere would differ. It could wait for a quorum of the other agents, as settling does. Each request of each region would then cost every agent a write: 160,000 for one request from each of 400.
+And no trip could be confirmed while that quorum is away. That was not built, for a fault that is beyond the assumptions.

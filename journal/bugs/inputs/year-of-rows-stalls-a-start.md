@@ -6,7 +6,8 @@
 
 **Cause.** The vault has a key for each interval and list. A start decodes them all, and then parses and packs the files again.
 
-**Tried.** A profile of the store alone gave 9 s: 4 to read the vault, 2 to parse and 3 to pack. Skipping unchanged files would save only half.
+**Tried.** A profile of the store alone gave 9 s: 4 to read the vault, 2 to parse and 3 to pack. A start leaves long files whose rows the vault has to the next poll, and does not encode those rows again.
+That took the case from 14.3 s and 737 MB to 7.6 s and 470 MB, which is only just in time. `TestAStartLeavesALongFileThatItHasAlreadyToTheNextPoll` covers it.
 Keeping fewer rows in the vault would lose far plans with the disk, and a lower limit would reject files that are taken today. Neither was built.
 The cure is to keep many intervals under one key, and to unpack them only as they come near. That changes what is stored.
 
