@@ -38,5 +38,6 @@ That is 65,536 hashes on average, and took 26 ms on a busy core. Eight counts ar
 What is left:
 
 - On demand, every bid follows a change at once. So the search is made only for more than 16 KiB, and after a smaller change that never arrived, a standby sits out.
+  To search always was tried. With 400 agents on four cores, the median warm interval of `goc10000-400-market` went from 2.5 to 5.7 s.
 - Under a roster of format 3 the salt is plain, since 55123b86 must be able to open the bid. Only the folder's mark serves there.
 - If the folder and every replica go back together, nothing can show the changes since the last dispatch.

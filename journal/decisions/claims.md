@@ -21,6 +21,7 @@ The vault has a table of what each number stands for. An input with no claim of 
 | --- | --- | --- |
 | early | It was given for something that has yet to come. | Once that comes, however late. |
 | moved | Its reserve product or zone has another number. | It never stops: it is bid under that number. |
+| renamed | It was given for something under a name that is yet to come. | It never stops, but is known by that name if its equipment leaves first. |
 | away | Its equipment has left. | On its return, unless another region has had it. A plan for after the return counts even then. |
 | lapsed | Its equipment came back from another owner, or its number went to a newcomer after it had left. So too if its product or its gateway's model was replaced. | Never. `warnings` names it. |
 

@@ -52,6 +52,7 @@ type standing string
 const (
 	counts  standing = ""
 	moved   standing = "moved"   // it counts, under other numbers: see moved.go
+	renamed standing = "renamed" // it is for something under a name to come, and counts whether or not that does
 	early   standing = "early"   // what it is for has yet to come
 	away    standing = "away"    // what it is for has left the region
 	lapsed  standing = "lapsed"  // for good: that has had another owner since, or has been replaced
@@ -62,7 +63,7 @@ const (
 type claim struct {
 	Standing standing    `json:"standing,omitempty"`
 	For      [2]*meaning `json:"for"`               // by subject, or nil where that is not known
-	Version  int         `json:"version,omitempty"` // of the roster that an early one was given for
+	Version  int         `json:"version,omitempty"` // of the roster that an early or renamed one was given for
 	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed
 	Now      [2]int      `json:"now,omitzero"`      // the numbers that its topic has come to have, if others
 }
@@ -175,10 +176,14 @@ func (c *course) newClaim(t topic, interval uint64) claim {
 		return fate != stays || st.shifts(t)
 	}
 	arrives := func(s subject) bool { return c.noted.of(s) == nil && its.of(s) != nil }
-	if !slices.ContainsFunc(begun, breaks) && !slices.ContainsFunc(t.subjects(), arrives) {
-		return claim{}
+	getsNewName := func(s subject) bool { return hasAnotherName(s.noun, c.noted.of(s), its.of(s)) }
+	switch {
+	case slices.ContainsFunc(begun, breaks), slices.ContainsFunc(t.subjects(), arrives):
+		return claim{Standing: early, For: its.meaningsOf(t), Version: its.version}
+	case slices.ContainsFunc(t.subjects(), getsNewName):
+		return claim{Standing: renamed, For: its.meaningsOf(t), Version: its.version}
 	}
-	return claim{Standing: early, For: its.meaningsOf(t), Version: its.version}
+	return claim{}
 }
 
 // claims are those that the vault lists, for the requests or for the files.

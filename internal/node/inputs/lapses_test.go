@@ -180,3 +180,16 @@ func TestARowIsNewIfItNamesAnotherUnit(t *testing.T) {
 	a.runTo(2)
 	a.expectBid(`"pmax":9`)
 }
+
+func TestAnOfferUnderAComingNameHoldsHoweverThatNameComesOrIfItDoesNot(t *testing.T) {
+	solar, wind := changed(namedUnit(6, 1, "Solar")), changed(namedUnit(6, 1, "Wind"))
+	for _, then := range [][2]*grid.Region{{TwoBuses(), wind}, {solar, solar}} {
+		a := newAmended(t, solar)
+		a.enrol(3, wind)
+		a.Expect(a.Put(3, 0, limitOf(6, 7)), nil)
+		a.enrol(0, then[0])
+		a.enrol(3, then[1])
+		a.runTo(3)
+		a.expectBid(`"pmax":7`)
+	}
+}

@@ -23,7 +23,7 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 		return c
 	}
 	now := st.renumber(c.numbersNow(t), c.For)
-	if c.Standing == moved {
+	if c.Standing == moved || c.Standing == renamed {
 		c.Standing = counts
 	}
 	c = c.afterInPlace(st, now, interval)

@@ -46,7 +46,7 @@ func (c *contents) dropSpent(by uint64) {
 		}
 		claimOf := func(t topic) claim { return held.of(t, n) }
 		mayCount := func(t topic) bool {
-			return slices.Contains([]standing{counts, away}, claimOf(t).Standing) && claimOf(t).numbersNow(t) == t
+			return slices.Contains([]standing{counts, renamed, away}, claimOf(t).Standing) && claimOf(t).numbersNow(t) == t
 		}
 		staysApart := func(t topic) bool {
 			is := held.of(t, n)
