@@ -27,6 +27,7 @@ type meaning struct {
 	// Name is empty unless it is unique. What people do not name is called after its At.
 	Name string `json:"name,omitempty"`
 	// At has the buses of equipment, the branches of an interface, the generators of a zone, or a product's seconds.
+	// Of a bus that was split off, it has the node.
 	At []int `json:"at,omitempty"`
 	// Kind is a gateway's model of the outside, or a product's direction. Nothing keeps its identity without it.
 	Kind string `json:"kind,omitempty"`
@@ -57,7 +58,12 @@ func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
 	n, gateways := numbering{}, gatewaysOf(r)
 	unnamed := func(at ...int) meaning { return meaning{Name: fmt.Sprint(at), At: at} }
 	for _, b := range r.Buses {
-		n.add("bus", b.ID, gateways.meaningOf(b.ID))
+		bus := gateways.meaningOf(b.ID)
+		if b.ID >= grid.FirstAddedBus { // any other is known by its number, which its operator has chosen
+			bus.Name = r.Names.Buses.Of(b.ID)
+			bus.At = nodeOf(bus.Name)
+		}
+		n.add("bus", b.ID, bus)
 	}
 	for _, g := range r.Gens {
 		unit := meaning{Name: r.Names.Gens.Of(g.ID), At: []int{g.Bus}}
@@ -97,6 +103,15 @@ func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
 	}
 	n.dropSharedNames()
 	return n
+}
+
+// nodeOf returns the bus and the node after which a split-off bus is named, or nil.
+func nodeOf(name string) []int {
+	var bus, node int
+	if _, err := fmt.Sscanf(name, grid.SplitBusName, &bus, &node); err != nil {
+		return nil
+	}
+	return []int{bus, node}
 }
 
 func (n numbering) dropSharedNames() {
@@ -157,6 +172,8 @@ func isSame(noun string, was, is *meaning) bool {
 	case was.Kind != is.Kind:
 		return false
 	case was.Name == is.Name && (was.Name != "" || noun == "product"):
+		return true
+	case noun == "bus" && (was.At == nil || is.At == nil):
 		return true
 	case noun == "interface", noun == "zone": // they may be redrawn, and may have nothing in them
 		return is.touches(was) || len(was.At) == 0 || len(is.At) == 0

@@ -78,6 +78,28 @@ func (item *rawItem[T]) check(s *rawScanner, err error) {
 	}
 }
 
+// nodeNumbers is how many nodes in a row ask for different numbers. It is prime, so that 101 and 201 do too.
+const nodeNumbers = 97
+
+// numberSections returns the numbers of the buses that are split off one, of which there are fewer than plainNumbers.
+// Each follows from the lowest node, as the name does. If two ask for one, the later takes the next that none asks for.
+func numberSections(bus int, sections []*rawSection) (ids []int) {
+	first := grid.FirstAddedBus + bus*numbersPerBus
+	for _, s := range sections {
+		ids = append(ids, first+(s.lowest.node-1)%nodeNumbers)
+	}
+	for i, id := range ids {
+		if !slices.Contains(ids[:i], id) {
+			continue
+		}
+		for slices.Contains(ids, id) {
+			id = first + (id-first+1)%plainNumbers
+		}
+		ids[i] = id
+	}
+	return ids
+}
+
 // A starPoint is the bus inside a three-winding transformer, at which its windings meet.
 type starPoint struct {
 	name  string
@@ -85,9 +107,6 @@ type starPoint struct {
 	id    int
 	place int // in the list of transformers
 }
-
-// firstStarPoint is above the number of any bus of a file, and leaves room for a branch's number.
-const firstStarPoint = (maxRawBus + 1) * numbersPerBus
 
 // addStarPoints numbers each star point after the lowest of its windings, which are sorted.
 func (p *rawParser) addStarPoints() (transformers []grid.ThreeWindings) {
@@ -98,7 +117,7 @@ func (p *rawParser) addStarPoints() (transformers []grid.ThreeWindings) {
 			continue
 		}
 		if star.id == 0 {
-			star.id = firstStarPoint + winding.id
+			star.id = grid.FirstAddedBus + winding.id
 			bus := grid.CaseBus{Bus: grid.Bus{ID: star.id}, Area: star.first.Area, Isolated: true, Beside: star.first.ID}
 			p.buses[star.id] = &rawBus{CaseBus: bus, name: star.name}
 			star.place, transformers = len(transformers), append(transformers, grid.ThreeWindings{Name: star.name, Star: star.id})

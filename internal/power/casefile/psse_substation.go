@@ -223,15 +223,12 @@ func (p *rawParser) splitBus(bus *rawBus, sections []*rawSection) {
 			main = s
 		}
 	}
-	added := 0
+	others := slices.DeleteFunc(slices.Clone(sections), func(s *rawSection) bool { return s == main || s.isCutOff() })
+	p.addSections(bus, others)
 	for _, s := range sections {
-		switch {
-		case s == main:
+		if s == main {
 			s.root.placedAt = bus.ID
 			continue
-		case !s.root.dead && s.carriers > 0 && len(s.terminals) > 1:
-			added++
-			s.root.placedAt = p.addSection(bus, added, s.lowest)
 		}
 		for _, t := range s.terminals {
 			// The equipment that was meant would otherwise stay where it is not.
@@ -243,16 +240,21 @@ func (p *rawParser) splitBus(bus *rawBus, sections []*rawSection) {
 	}
 }
 
-// addSection makes the nth new bus out of one of the file's.
-func (p *rawParser) addSection(bus *rawBus, nth int, lowest *rawNode) (id int) {
-	if nth >= plainNumbers { // higher numbers are those of star points
-		p.fail(lowest.line, fmt.Errorf("bus %d is split into more than %d parts", bus.ID, plainNumbers))
+// isCutOff reports whether no power can flow through a section.
+func (s *rawSection) isCutOff() bool { return s.root.dead || s.carriers == 0 || len(s.terminals) < 2 }
+
+// addSections makes new buses out of one of the file's.
+func (p *rawParser) addSections(bus *rawBus, sections []*rawSection) {
+	if len(sections) >= plainNumbers { // higher numbers are those of star points
+		p.fail(sections[plainNumbers-1].lowest.line, fmt.Errorf("bus %d is split into more than %d parts", bus.ID, plainNumbers))
+		return
 	}
-	id = firstStarPoint + bus.ID*numbersPerBus + nth
-	key := fmt.Sprintf("%d/%d", bus.ID, lowest.node)
-	p.buses[id] = &rawBus{CaseBus: grid.CaseBus{Bus: grid.Bus{ID: id}, Area: bus.Area, Beside: bus.ID}, name: key}
-	p.remark("open switches split off these buses, named by bus and node, whose loads are their own in any input", key)
-	return id
+	for i, id := range numberSections(bus.ID, sections) {
+		key := fmt.Sprintf(grid.SplitBusName, bus.ID, sections[i].lowest.node)
+		p.buses[id] = &rawBus{CaseBus: grid.CaseBus{Bus: grid.Bus{ID: id}, Area: bus.Area, Beside: bus.ID}, name: key}
+		p.remark("open switches split off these buses, named by bus and node, whose loads are their own in any input", key)
+		sections[i].root.placedAt = id
+	}
 }
 
 // place moves an end of some equipment to the bus at which the switches leave it, or else takes it out of service.

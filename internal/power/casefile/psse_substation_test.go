@@ -95,3 +95,33 @@ func TestSubstationsThatDoNotFitTheRestOfTheFileAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitBusKeepsItsNumberWhenAnotherBreakerOpens(t *testing.T) {
+	nodes := []int{2, 3, 100, 101, 201}
+	numbersWith := func(open ...int) map[string]int {
+		var listed, switches, terminals string
+		loads, lines := []string{"2,'A',1,,,1", "2,'B',1,,,1", "2,'C',1,,,1"}, []string{}
+		for i, n := range nodes {
+			listed += fmt.Sprintf("%d,'',2\n", n)
+			switches += fmt.Sprintf("1,%d,'1','',2,%d\n", n, map[bool]int{false: 1}[slices.Contains(open, n)])
+			terminals += fmt.Sprintf("2,%d,'L','%d'\n2,%[1]d,'B',1,'%[2]d'\n", n, i)
+			loads, lines = append(loads, fmt.Sprintf("2,'%d',1,,,5", i)), append(lines, fmt.Sprintf("1,2,'%d',0,0.1", i))
+		}
+		terminals += "2,1,'L','A'\n2,1,'L','B'\n2,1,'L','C'\n"
+		c := parseRaw(t, 35, map[string]string{"load": strings.Join(loads, "\n"), "branch": strings.Join(lines, "\n"),
+			"substation": "7,'S'\n1,'',2\n" + listed + "0\n" + switches + "0\n" + terminals + "0"})
+		numbers := map[string]int{}
+		for _, n := range c.Names.Buses {
+			numbers[n.Name] = n.ID
+		}
+		return numbers
+	}
+	together := numbersWith(nodes...)
+	for _, n := range nodes {
+		name := fmt.Sprint("2/", n)
+		displaced := n == 100 // it asks for node 3's number
+		if alone := numbersWith(n)[name]; together[name] == 0 || (alone != together[name]) != displaced {
+			t.Errorf("%s has the number %d alone, and %d among %v", name, alone, together[name], together)
+		}
+	}
+}

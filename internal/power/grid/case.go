@@ -52,6 +52,12 @@ type CaseBus struct {
 	Beside int
 }
 
+// FirstAddedBus is the lowest number of a bus that a RAW file does not list. Its operator does not choose that number.
+const FirstAddedBus = 1_000_000_000
+
+// SplitBusName is the format of the name of a part that open switches split off: its bus, and its lowest node.
+const SplitBusName = "%d/%d"
+
 // A CaseBranch is a row of mpc.branch.
 type CaseBranch struct {
 	ID, From, To int
