@@ -28,8 +28,9 @@ const (
 
 	// The vault's count may be this far above a salt's, by changes that were on their way or have come since.
 	maxCountsBehind = 4096
-	// For vouching it is far less, since each count that is tried passes by chance once in 65,536 times.
-	maxVouchedBehind = 8
+	// For vouching it is far less, unless the vault shows that more were on their way,
+	// since each count that is tried passes by chance once in 65,536 times.
+	vouchedBehind = 8
 )
 
 // A salting says which of an interval's salts a bid has.
@@ -142,7 +143,9 @@ func (s *Store) saltedFor(commitment pool.Hash, b *bid, count uint64) *bid {
 
 // savedPartVouches reports whether that shows the vault to have all that had been confirmed when it was bid.
 func (s *Store) savedPartVouches() bool {
-	return s.format >= countedFormat && slices.ContainsFunc(countsFrom(s.count().Made, maxVouchedBehind), func(n uint64) bool {
+	found := s.count()
+	tries := min(max(found.Made-found.Sure+1, vouchedBehind), maxCountsBehind)
+	return s.format >= countedFormat && slices.ContainsFunc(countsFrom(found.Made, int(tries)), func(n uint64) bool {
 		return vouches(s.saved.Commitment, s.rules.Key.Salt(s.saved.Covered, n))
 	})
 }

@@ -1,6 +1,8 @@
 package inputs_test
 
 import (
+	"encoding/binary"
+	"errors"
 	"math"
 	"path/filepath"
 	"testing"
@@ -120,5 +122,49 @@ func TestABidWithAChangeOnItsWayIsOpenedByALaterRun(t *testing.T) {
 		f.confirmAll()
 		f.dispatchUpTo(2, 9)
 		f.expectOpens(1, sealed)
+	}
+}
+
+func TestAStandbyGoesOnHoweverManyChangesArrivedAfterTheOpening(t *testing.T) {
+	f := newCounted(t, pool.NewestFormat)
+	f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+	f.Dispatch(1)
+	f.confirmAll()
+	for n := range uint64(40) {
+		f.Expect(f.Put(500+n, 0, LineOut), nil)
+		f.Flush()
+	}
+	f.Expect(f.Put(2, 0, Load(2, 22)), nil)
+	f.Dispatch(2)
+	f.LoseUnwritten()
+	f.loseFolder(pool.NewestFormat)
+	f.Restart()
+	f.ExpectLoads(3, false, 11, 20)
+}
+
+func TestAnUpgradedAgentKnowsThatItsLastBidHadAChangeThatWasNeverConfirmed(t *testing.T) {
+	for lostMore, wantMW := range map[bool][]float64{false: {11, 20}, true: nil} {
+		f := newCounted(t, 3)
+		f.Expect(f.Put(1, 0, Load(1, 11)), nil)
+		f.Dispatch(1)
+		f.confirmAll()
+		backup := *f.Vault
+		f.Expect(f.Put(500, 0, LineOut), nil)
+		f.confirmAll()
+		f.Expect(f.Put(2, 0, Load(2, 22)), nil)
+		f.Dispatch(2)
+		f.LoseUnwritten()
+
+		f.loseFolder(3) // format 3's program left only this note
+		head := f.Vault.Status().Head
+		note, _ := binary.Append(nil, binary.BigEndian, []uint64{2, head.Run, head.Seq})
+		file, err := f.Data.Create("inputs-pending")
+		f.Expect(err, nil)
+		f.Expect(errors.Join(disk.WriteMark(file, note), file.Close()), nil)
+		if lostMore {
+			f.Vault = &backup
+		}
+		f.Restart()
+		f.ExpectLoads(3, false, wantMW...)
 	}
 }

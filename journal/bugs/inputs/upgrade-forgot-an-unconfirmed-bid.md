@@ -1,0 +1,13 @@
+# An upgraded agent called its inputs lost, with every disk whole
+
+**How it showed.** A bid of 55123b86 had a change that was still on its way. The agent was stopped just after the save, and sat out on the new program.
+
+**Found by.** A test that checked a record of requests against the promises, on real processes.
+
+**Cause.** That program notes such a bid in `data/inputs-pending`, which the new one did not read.
+
+**Fix.** It reads that note as it does its own mark, and never writes it.
+
+**Test.** `TestAnUpgradedAgentKnowsThatItsLastBidHadAChangeThatWasNeverConfirmed`.
+
+**Cost.** None. An agent that goes back to 55123b86 at such a moment still sits out.
