@@ -44,6 +44,7 @@ func (r *Reader) Relist() error {
 // Since yields writes in the order in which they were made, from the first that is late.
 // It bisects, so all that follow a late write must be late too. A write may leave that unknown.
 // Where the disk lacks an entry that another builds on, it yields a [Gap], and goes on.
+// So it does if the entry has arrived too late to be yielded in its turn.
 func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, error] {
 	r.mu.Lock()
 	volumes := r.listed
@@ -57,11 +58,14 @@ func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, e
 		return true
 	})
 	return func(yield func(Write, error) bool) {
-		var last Ref
+		yielded := map[Ref]bool{}
 		for w, err := range r.from(volumes, start) {
 			gap := err
-			if err == nil && w.Before != last && !w.Before.IsZero() {
+			if err == nil && !yielded[w.Before] && !w.Before.IsZero() {
 				_, gap = r.recall(w.Before)
+				if gap == nil && !isListedBefore(volumes, start, w.Before.Stamp) {
+					gap = Gap{w.Before}
+				}
 			}
 			if errors.Is(gap, ErrMissing) && !yield(Write{}, gap) {
 				return
@@ -69,9 +73,19 @@ func (r *Reader) Since(isLate func(Write) (late, known bool)) iter.Seq2[Write, e
 			if err == nil && !yield(w, nil) {
 				return
 			}
-			last = w.Ref
+			yielded[w.Ref] = true
 		}
 	}
+}
+
+// isListedBefore reports whether some volumes have an entry at an earlier place than one.
+func isListedBefore(volumes []Volume, place int, entry Stamp) bool {
+	i := sort.Search(len(volumes), func(i int) bool { return entry.Before(volumes[i].Stamp) }) - 1
+	if i < 0 || volumes[i].Run != entry.Run {
+		return false
+	}
+	within := entry.Seq - volumes[i].Seq
+	return within < VolumeEntries && i*VolumeEntries+int(within) < place
 }
 
 // from yields the writes that end at a place or later. It counts the places of all the volumes in a row.

@@ -116,3 +116,41 @@ func TestAReaderFindsAWriteInAnyChainWithoutReadingThemAll(t *testing.T) {
 		t.Errorf("around a write that no replica took it reads %v", got)
 	}
 }
+
+// lateFiles lack an entry until the one after it has been read.
+type lateFiles struct {
+	Files
+	late, next Place
+	arrived    *bool
+}
+
+func (f lateFiles) Read(p Place) []byte {
+	*f.arrived = *f.arrived || p == f.next
+	if p == f.late && !*f.arrived {
+		return nil
+	}
+	return f.Files.Read(p)
+}
+
+func TestAWriteThatArrivesBehindAReadersBackIsNotPassedOverInSilence(t *testing.T) {
+	s := newStage(t, 3, 4)
+	n, writes := s.agents[0], []Ref{}
+	for i := range VolumeEntries + 9 {
+		writes = append(writes, s.put("number", []byte{byte(i)}))
+	}
+	files := lateFiles{n.disk, Place{1, writes[4].Stamp}, Place{1, writes[5].Stamp}, new(bool)}
+	unlisted := readerOf(n, n.disk)
+	unlisted.listed = unlisted.listed[len(unlisted.listed)-1:]
+	for what, r := range map[string]*Reader{"an entry": readerOf(n, files), "a volume": unlisted} {
+		all, gaps := r.Since(func(Write) (late, known bool) { return true, true }), 0
+		*files.arrived = false
+		for _, err := range all {
+			if err != nil {
+				gaps++
+			}
+		}
+		if gaps != 1 {
+			t.Errorf("%s that came late leaves %d gaps", what, gaps)
+		}
+	}
+}
