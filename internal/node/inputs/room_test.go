@@ -198,3 +198,13 @@ func TestRowsThatWaitAreNamedOnlyWhileTheyDo(t *testing.T) {
 	a.Expect(a.WriteLoads("1,1,11\n"), nil)
 	expectWaiting(false)
 }
+
+func TestAnAgentWithoutTheEnrolledEquipmentIsNotReady(t *testing.T) {
+	a, terms := New(t), TermsOf(TwoBuses(), 0)
+	for _, terms.StandIn = range []bool{true, false} {
+		a.Amend(inputs.Outlook{Present: terms})
+		if why := a.WhyNotReady(); (why != "") != terms.StandIn {
+			t.Errorf("it lacks the file: %v, but says %q", terms.StandIn, why)
+		}
+	}
+}

@@ -16,6 +16,8 @@ func (s *Store) WhyNotReady() string {
 		return "its vault cannot be read or written"
 	case s.wait.follow(&s.book) >= confirmPatience/2:
 		return "the replicas do not confirm its inputs"
+	case s.outlook.Present.StandIn:
+		return "it has no file with the equipment that the pool enrols"
 	case !s.leftOut:
 		return ""
 	case s.vault.FirstRun > 0 && s.book.foundHead.Seq == 0:
