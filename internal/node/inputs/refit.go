@@ -14,6 +14,7 @@ const (
 	meaningsKey = "meanings" // the numbering of the last enrolled file, and of its market
 	fittingKey  = "fitting"
 	// numberingKey is where earlier programs noted the generators and branches, even those that had left.
+	// They did so at every start, so it shows that one has run.
 	numberingKey = "numbering"
 )
 
@@ -118,7 +119,8 @@ func errMisread(key string, e entry, of subject, present *stage) error {
 // An earlier program has noted no claims, so they are worked out here from what it did note.
 func (s *Store) notedNumbering() (noted numbering) {
 	var last fitting
-	if s.noted(fittingKey, &last) && last.File == s.notedFile() && s.noted(meaningsKey, &noted) {
+	fitted := s.noted(fittingKey, &last) && last.File == s.notedFile()
+	if fitted && s.notes[numberingKey] == nil && s.noted(meaningsKey, &noted) {
 		return noted
 	}
 	var everHad numbering
@@ -127,14 +129,20 @@ func (s *Store) notedNumbering() (noted numbering) {
 		m.At = slices.DeleteFunc(m.At, func(bus int) bool { return bus == 0 }) // that note gives everything two buses
 	}
 	noted, lastBid := s.earlierNumbering(everHad), s.lastBid().interval
-	then := &stage{numbering: noted}
+	then, ahead := &stage{numbering: noted}, s.courseFrom(s.regionOf(&s.contents, s.notedFile()), noted, nil)
+	heardOf := s.setup().Files
 	claimOf := func(e entry, held claim) claim {
 		fate, of := then.fateOf(e.topic, [2]*meaning{})
 		product := lists[e.List].nouns[len(lists[e.List].nouns)-1] == "product"
 		dropped := product && len(noted["product"]) > 0 && noted["product"][e.IDs[1]] == nil
 		neverHad := everHad[of.noun] != nil && everHad.of(of) == nil
 		switch {
-		case held.Standing != counts, fate == stays && !dropped:
+		case held.Standing != counts:
+			return held
+		case fate == stays && !dropped:
+			if t := s.outlook.At(e.interval); t.isScheduledBy(e.interval) && slices.Contains(heardOf, t.File) {
+				return ahead.earlierClaim(e.topic, e.interval)
+			}
 			return held
 		case neverHad, e.interval > lastBid && everHad.of(of) == nil:
 			return claim{Standing: early}
@@ -146,6 +154,31 @@ func (s *Store) notedNumbering() (noted numbering) {
 	s.forget(numberingKey)
 	s.forget(fittingKey)
 	return noted
+}
+
+func (t Terms) isScheduledBy(interval uint64) bool { return 0 < t.From && t.From <= interval }
+
+// earlierClaim is that of an input which an earlier program took for an interval under a scheduled amendment.
+// Nothing says whether the input or the amendment came first, so it is for what that program would have bid it for.
+// It stays with today's equipment if that program would have sat out, or if the equipment only gets another number.
+func (c *course) earlierClaim(t topic, interval uint64) claim {
+	begun := c.through(interval)
+	if !c.touches(t) || !begun[len(begun)-1].has(t) {
+		return claim{}
+	}
+	for _, st := range begun {
+		for _, s := range t.subjects() {
+			switch fate := st.numbering.fateOf(s, c.noted.of(s)); {
+			case s.isMarkets():
+			case fate == renumbered, st.shifted[s]:
+				return claim{}
+			case s.noun == "link", s.noun == "interface":
+			case fate != stays, st.hasMovedUp(s, c.noted.of(s)):
+				return claim{}
+			}
+		}
+	}
+	return c.newClaim(t, interval)
 }
 
 // earlierNumbering is that of the file on which an earlier program last ran. To a new store it is the present one.
