@@ -8,22 +8,20 @@ import (
 	"tieline.dev/tieline/internal/power/schedule"
 )
 
-// A feed keeps its old rows, and one may name equipment whose number has since passed to something else.
-// Such a row stays as the store has it, and keeps out no file. But to pass over one that is new, or that counts
-// because its equipment has only been renamed, would lose an input.
+// A feed keeps its old rows, and one may name equipment that has since been renamed, or whose number has passed to
+// something else. Such a row stays as the store has it, with its claim, and keeps out no file.
+// But to pass over one that is new would lose an input.
 
 // withFormer returns the files' rows, together with those under former names.
 func (s *Store) withFormer(f Files) (schedule.Rows, error) {
-	all, held := schedule.Rows{}, s.claims(filedClaimsKey)
+	all := schedule.Rows{}
 	maps.Copy(all, f.Rows)
 	for _, n := range slices.Sorted(maps.Keys(f.Former)) {
 		rows, interval := all[n], uint64(n)
 		isTaken := func(t topic) bool { return slices.Contains(lists[t.List].topics(&rows), t.IDs) }
 		former := sift(f.Former[n], func(t topic) bool { return interval > s.past() || !isTaken(t) })
 		for _, e := range entriesOf(interval, former) {
-			is := s.course.follow(s.course.through(interval), held.of(e.topic, interval), e.topic, interval)
-			wouldCount := is.Standing == counts || is.Standing == moved
-			if wouldCount || isTaken(e.topic) || !e.isAmong(s.filed[interval].Inputs) {
+			if isTaken(e.topic) || !e.isAmong(s.filed[interval].Inputs) {
 				return f.Rows, fmt.Errorf("%s.csv has a row for interval %d under a name that %v has only in another "+
 					"version of the region's file", lists[e.List].name, n, e.subjects()[0])
 			}
@@ -36,7 +34,7 @@ func (s *Store) withFormer(f Files) (schedule.Rows, error) {
 	return all, nil
 }
 
-// formerClaim is that of a row under a former name, which must never count for what has its number.
+// formerClaim is that of a row under a former name, which must never count for something else with its number.
 func (c *course) formerClaim(held claim) claim {
 	if held.Standing == misread || held.Standing != counts && held.Standing != lapsed && held.For[0] == nil {
 		return held.lapsingAt(c.stages[len(c.through(0))-1])

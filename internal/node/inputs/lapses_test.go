@@ -166,8 +166,28 @@ func TestARowUnderARenamedUnitsOldNameIsNotPassedOver(t *testing.T) {
 	a := newAmended(t, changed(namedUnit(6, 1, "Spare")))
 	a.Expect(a.WriteFile("offers.csv", "interval,gen,pmin,pmax\n1,Spare,0,9\n"), nil)
 	a.enrol(0, changed(namedUnit(6, 1, "Reserve")))
-	a.ExpectProblem("offers.csv")
+	a.ExpectProblem("")
 	a.expectBid(`"pmax":9`)
+	const offers = "interval,gen,pmin,pmax\n1,Spare,0,9\n"
+	if a.WriteFile("offers.csv", offers+"3,Spare,0,7\n") == nil {
+		t.Error("a new row under the old name is neither bid nor turned away")
+	}
+	a.Expect(a.WriteFile("offers.csv", offers+"3,Reserve,0,8\n"), nil)
+	a.expectBid(`"pmax":9`)
+	a.expectBid(`"pmax":8`)
+}
+
+func TestARowUnderARenamedBussOldNameKeepsOutNoFile(t *testing.T) {
+	named := func(name string) *grid.Region {
+		return changed(func(r *grid.Region) { r.Names.Buses = grid.NameList{{ID: 1, Name: name}} })
+	}
+	a := newAmended(t, named("Dock"))
+	a.Expect(a.WriteLoads("1,Dock,11\n"), nil)
+	a.enrol(0, named("Harbour"))
+	a.Expect(a.WriteLoads("1,Dock,11\n3,Harbour,13\n"), nil)
+	a.runTo(2)
+	a.expectBid(`"mw":11`)
+	a.expectBid(`"mw":13`)
 }
 
 func TestARowIsNewIfItNamesAnotherUnit(t *testing.T) {

@@ -27,7 +27,11 @@ func (networks Networks) equipment() func(interval int) *equipment {
 				e = e.orElse(r)
 			}
 			for _, r := range all[1:] {
-				former := grid.Names{Gens: e.alias(r.Names.Gens, e.names.Gen), Branches: e.alias(r.Names.Branches, e.names.Branch)}
+				former := grid.Names{
+					Buses:    e.alias(r.Names.Buses, e.names.Bus),
+					Gens:     e.alias(r.Names.Gens, e.names.Gen),
+					Branches: e.alias(r.Names.Branches, e.names.Branch),
+				}
 				e.names = e.names.OrElse(former.Directory())
 			}
 			byFirst[all[0]] = e
@@ -67,7 +71,8 @@ func unnumbered[V any](names grid.NameList, taken map[int]V) grid.NameList {
 func (e *equipment) alias(names grid.NameList, known grid.Index) (former grid.NameList) {
 	isFree := func(id int) bool {
 		_, isBranch := e.branches[id]
-		return !isBranch && !e.gens[id] && e.aliases[id] == 0
+		inUse := isBranch || e.gens[id] || e.buses[id]
+		return !inUse && e.aliases[id] == 0
 	}
 	free := grid.MaxID
 	for _, n := range names {

@@ -27,7 +27,7 @@ func ParseRows(files map[string][]byte, networks Networks, intervalOf func(strin
 			about := strings.Split(f.Header, ",")[1]
 			return given(files)(f, func(row []float64) error {
 				id := equipmentIn(int(row[0])).aliases[int(row[1])]
-				isFormer := id != 0 && (about == "gen" || about == "branch")
+				isFormer := id != 0 && slices.Contains([]string{"bus", "gen", "branch"}, about)
 				if isFormer {
 					row[1], someAreFormer = float64(id), true
 				}
