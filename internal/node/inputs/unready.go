@@ -52,6 +52,9 @@ func (s *Store) whySitsOut() (awaited []string, why string) {
 	if s.state == current {
 		awaited, why = s.awaited(s.past() + 1)
 	}
+	if why == "" && s.state == current && !s.folder.known {
+		return nil, "the region has yet to bid, and sits out until its files are mended or removed"
+	}
 	switch {
 	case why != "" || s.unusable == nil:
 	case s.state == misfit:
