@@ -42,3 +42,22 @@ func TestTheVaultDropsAFileThatNoBidNamesAndItsHistoryKeepsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARunDropsNoFileOfAnAmendmentThatItHasNotHeardOf(t *testing.T) {
+	a, next := newAmended(t, inputstest.TwoBuses()), changed(newLine)
+	unaware := *a.Outlook()
+	expectKept := func(want bool) {
+		t.Helper()
+		if _, err := a.RegionFile(inputstest.TermsOf(next, 0).File); (err == nil) != want {
+			t.Fatalf("the file should be kept: %v, but got %v", want, err)
+		}
+	}
+	a.enrol(9, next)
+	a.Amend(unaware)
+	for range 2 {
+		a.Restart()
+		expectKept(true)
+	}
+	a.enrol(0, inputstest.TwoBuses()) // which calls the change off
+	expectKept(false)
+}
