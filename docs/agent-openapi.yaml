@@ -238,7 +238,7 @@ paths:
       security: []
       responses:
         "200": {description: They can., content: {text/plain: {}}}
-        "503": {description: "Some have not caught up with a majority of replicas, have waited 10 s for an input to be confirmed, or sat out the last interval and still cannot bid. One whose vault an enrolment has just begun anew is ready while it awaits its inputs.", content: *error}
+        "503": {description: "Some have not caught up with a majority of replicas, have waited 10 s for an input to be confirmed, have no file with the enrolled equipment, or sat out the last interval and still cannot bid. One whose vault an enrolment has just begun anew is ready while it awaits its inputs.", content: *error}
 
   /livez:
     get:

@@ -34,6 +34,7 @@ Inputs are lost just when the vault lacks a change that was confirmed. The vault
 To a verifier a salt is any 32 bytes. A later run tries the counts from its vault's downwards, so a vault with fewer changes cannot make the commitment.
 If the bid may have an unconfirmed change, no vault can make it. The agent then varies the salt until the commitment begins with the salt's first two bytes, which a later run can check without the bid.
 That is 65,536 hashes on average, and took 26 ms on a busy core. Eight counts are tried, so an old vault passes by chance once in 8,192 times, and only if the folder is lost too.
+More are tried [after a burst](../bugs/inputs/standby-sat-out-after-a-burst.md).
 
 What is left:
 
