@@ -29,7 +29,7 @@ func TestEveryReaderTakesAShadowPriceOfNineDecimals(t *testing.T) {
 
 func TestEveryReaderTakesAPairThatTwoUnguardedRegionsLeaveOverloaded(t *testing.T) {
 	need(t, "python3")
-	p := pooltest.New(7, 2)
+	p := pooltest.New(7, 2).InFormat(3)
 	before := p.SaveSecure().Parts
 	o := p.SaveAltered(func(parts []dispatch.Part) {
 		for _, i := range []int{4, 5} {

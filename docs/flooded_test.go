@@ -14,7 +14,7 @@ func TestEveryReaderTakesAnOverloadWithNoPriceOnlyOnAGuardedRegionsOwnBranch(t *
 	need(t, "python3")
 	const lister = 4
 	for _, owner := range []int{lister, lister + 1} {
-		p := pooltest.New(7, 2)
+		p := pooltest.New(7, 2).InFormat(3)
 		p.SaveSecure()
 		line := func(index int) int { return p.Pool.Current().Agents[index].Territory.Lines[0] }
 		o := p.SaveAltered(func(parts []dispatch.Part) {
@@ -33,7 +33,7 @@ func TestEveryReaderTakesOverloadsWithAndWithoutAPriceOnOneBranch(t *testing.T) 
 	need(t, "python3")
 	const lister = 4
 	for unpriced := range 3 {
-		p := pooltest.New(7, 2)
+		p := pooltest.New(7, 2).InFormat(3)
 		p.SaveSecure()
 		roster := p.Pool.Current()
 		line := func(index int) int { return roster.Agents[index].Territory.Lines[0] }
@@ -48,5 +48,13 @@ func TestEveryReaderTakesOverloadsWithAndWithoutAPriceOnOneBranch(t *testing.T) 
 		if out, inPython := verifyInPython(t, p.Pool.Marshal(), p.Pool.Fingerprint(), data); inGo != nil || inPython != nil {
 			t.Errorf("with no price on pair %d: %v; %s", unpriced, inGo, out)
 		}
+	}
+}
+
+func TestNoReaderTakesALimitThatWasLetGoUnderFormat4(t *testing.T) {
+	for _, unguarded := range []bool{true, false} {
+		p := pooltest.New(4, 3)
+		p.SaveSecure()
+		readByBoth(t, p, p.SaveLettingGo(unguarded), "is unguarded, or")
 	}
 }

@@ -74,7 +74,7 @@ func TestOneReplicaCannotKeepStatusFromPrintingJSON(t *testing.T) {
 
 func TestStatusMakesNoDispatchLookBetterThanItIs(t *testing.T) {
 	p, sites := apitest.NewSites(t, 4, func(id int, r *apitest.Replica) http.Handler { return api.New(api.Config{Replica: r, ID: id}) })
-	p.Save() // long ago
+	p.InFormat(3).Save() // long ago
 	sites.Show(p)
 	expect := func(texts ...string) {
 		t.Helper()

@@ -66,8 +66,16 @@ func (s *Security) KeepPriced(regions []*grid.Region, covering map[int]map[[2]in
 }
 
 // mostFactor is the most MW that a branch may carry, after an outage, for each MW that is sent between two buses by way of the lost branch. Beyond it, the
-// documents call the network that is left singular. Its limits must hold even so, while no LODF is above mostGuardedFactor.
-const mostFactor, mostGuardedFactor = 1e3, 1e5
+// documents call the network that is left singular. Its limits must hold even so, while no LODF is above mostGuarded.
+const mostFactor = 1e3
+
+// mostGuarded is about where a loop cancels to eight digits, and so counts as leaving no power flow.
+func mostGuarded(c grid.Contingencies) float64 {
+	if c.Format3 {
+		return 1e5
+	}
+	return 1e8
+}
 
 // A tally counts the outages that would split an island, those that their owners can see to leave it singular, and all that do.
 type tally struct{ skipped, seenSingular, singular int }
@@ -110,10 +118,10 @@ func (s Security) eachOutage(regions []*grid.Region, do func(lost loss, rest *ne
 		if exceeds(swing*largest, mostFactor) {
 			count.singular++
 		}
-		if exceeds(factors[0], mostGuardedFactor) {
+		if exceeds(factors[0], mostGuarded(regions[0].Contingencies)) {
 			continue
 		}
-		if exceeds(factors[owner[k.ID]], mostGuardedFactor) {
+		if exceeds(factors[owner[k.ID]], mostGuarded(regions[0].Contingencies)) {
 			limited = slices.DeleteFunc(slices.Clone(limited), func(b grid.Branch) bool { return owner[b.ID] == owner[k.ID] })
 		}
 		if err := do(loss{k.ID, []grid.Branch{k}, nil}, n, limited); err != nil {

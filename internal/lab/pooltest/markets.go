@@ -19,7 +19,10 @@ func EachMarket() []*Pool {
 	secure := New(4, 3)
 	secure.SaveSecure()
 	secure.SaveWithStatuses()
-	secure.SaveUnguarded()
+
+	unguarded := New(4, 3).InFormat(3)
+	unguarded.SaveSecure()
+	unguarded.SaveUnguarded()
 
 	scarce := NewStrained()
 	scarce.Open().Save()
@@ -41,5 +44,5 @@ func EachMarket() []*Pool {
 	linked := NewOn(regions, grid.DefaultMarket())
 	linked.Open().Save()
 
-	return []*Pool{plain, old, secure, scarce, reserves, stations, linked}
+	return []*Pool{plain, old, secure, unguarded, scarce, reserves, stations, linked}
 }

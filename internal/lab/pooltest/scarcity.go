@@ -82,7 +82,7 @@ func (p *Pool) SaveSecure(absent ...int) *signed.Outcome {
 }
 
 // SaveUnguarded follows SaveSecure with a dispatch from which region 4 is absent, and in which it is unguarded.
-// The loss of its first line would overload that of region 1.
+// The loss of its first line would overload that of region 1. The pool must be of format 3.
 func (p *Pool) SaveUnguarded() *signed.Outcome {
 	line := func(index int) int { return p.Pool.Current().Agents[index].Territory.Lines[0] }
 	return p.SaveAltered(func(parts []dispatch.Part) {
@@ -90,4 +90,14 @@ func (p *Pool) SaveUnguarded() *signed.Outcome {
 			{Branch: line(0), Contingency: line(3), OverMW: 12.5}, {Branch: line(3), Contingency: line(1), OverMW: 3},
 		}}
 	}, 4)
+}
+
+// SaveLettingGo follows SaveSecure with a dispatch from which region 4 is absent. That is unguarded, or else lists a pair with no price.
+func (p *Pool) SaveLettingGo(unguarded bool) *signed.Outcome {
+	lines := p.Pool.Current().Agents[3].Territory.Lines
+	listing := model.Listing{Count: contingency.Count{Unguarded: unguarded}}
+	if !unguarded {
+		listing.Sums = []model.BindingSum{{Branch: lines[0], Contingency: lines[1], OverMW: 3}}
+	}
+	return p.SaveAltered(func(parts []dispatch.Part) { parts[3].Listing = listing }, 4)
 }

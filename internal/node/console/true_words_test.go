@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/apitest"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/replica"
@@ -79,7 +80,7 @@ func TestTheVerifiedConsoleShowsANoticeAndCountsTheLastReplicaAsUp(t *testing.T)
 }
 
 func TestPricesAndContingenciesAreShownWithTheirCaveats(t *testing.T) {
-	b, s := newBrowser(t), newStage(t)
+	b, s := newBrowser(t), stageOf(t, pooltest.New(stagedRegions, 5).InFormat(3))
 	s.pool.Save()
 	parts := s.pool.SaveWithStatuses().Parts
 	s.show(2)

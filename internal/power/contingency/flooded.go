@@ -8,6 +8,8 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 )
 
+// Only format 3 floods a region.
+//
 // A series capacitor magnifies an outage together with every line on its loop, and those may be several regions'. No rule can
 // say which of them tuned it. So when magnified pairs stall the central solve, nobody is blamed. The region whose branches they are on
 // is flooded: for that dispatch those pairs are let go, and it lists the worst of each branch's as a Breach. All its other pairs hold.

@@ -300,7 +300,7 @@ func (s *Skeleton) newTrip(members []lost, n int, format3 bool) *trip {
 	}
 	factor := t.tieFactor()
 	t.doubted = t.doubted || !within(MostFactor, factor)
-	t.regular = within(MostGuardedFactor, factor) && !(format3 && t.doubted)
+	t.regular = within(mostGuarded(format3), factor) && !(format3 && t.doubted)
 	if len(t.leads) > 0 {
 		t.measureLeads()
 	}

@@ -57,7 +57,7 @@ func TestAWitnessDoubtsAFactorThatIsWrongInItsLastBit(t *testing.T) {
 
 // The loss of the first of three ties leaves the other two, which all but cancel.
 func TestALeaderIsNamedForABrokenPairUnlessItsOutageIsSingular(t *testing.T) {
-	for factor, named := range map[float64]bool{MostFactor / 4: true, MostGuardedFactor * 2: false} {
+	for factor, named := range map[float64]bool{MostFactor / 4: true, maxFactor * 2: false} {
 		regions := []Equivalent{{Region: 1, Buses: []int{1}}, {Region: 2, Buses: []int{2}}}
 		for i, mwPerRad := range []float64{5000, 1000, 1000/factor - 1000} {
 			b := grid.Branch{ID: 1 + i, From: 1, To: 2, InService: true, MWPerRad: mwPerRad}

@@ -9,6 +9,8 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
+// Only format 3 leaves a region unguarded.
+//
 // Nobody but a region screens its own pairs while it is present. So a liar can leave a network that no solve could
 // secure in time, and an absent region cannot be left out for that. It is left unguarded: for that dispatch its lines
 // have no emergency ratings, and are no contingencies. What is then over is listed, with no price.

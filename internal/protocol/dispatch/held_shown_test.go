@@ -94,7 +94,7 @@ func TestAReaderRejectsFalseFiguresOfAnAbsentRegion(t *testing.T) {
 			part.Listing, part.Outputs.Watched = model.Listing{Count: contingency.Count{Unguarded: true}}, 1
 		},
 	} {
-		p := pooltest.New(4, 2)
+		p := pooltest.New(4, 2).InFormat(3)
 		p.SaveSecure()
 		pooltest.WantError(t, p.SaveWithStatuses(func(parts []dispatch.Part) { alter(&parts[3]) }).Verify(p.Pool), want)
 	}

@@ -60,3 +60,11 @@ func TestACommitmentDependsOnItsSaltAndItsInputs(t *testing.T) {
 		t.Error("it does not bind the inputs")
 	}
 }
+
+func TestADispatchOfFormat4LetsGoOfNoLimit(t *testing.T) {
+	for _, unguarded := range []bool{true, false} {
+		p := pooltest.New(4, 3)
+		p.SaveSecure()
+		pooltest.WantError(t, p.SaveLettingGo(unguarded).Verify(p.Pool), "is unguarded, or")
+	}
+}

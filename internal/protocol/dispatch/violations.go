@@ -166,6 +166,10 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 // checkListing sees that a part lists only pairs on its own branches, and only limits that the pool has.
 func (p *Part) checkListing(r *pool.Roster) error {
 	t, m, l := &r.Member(pool.Agent(p.Region)).Territory, r.Settings.Market, &p.Listing
+	letsGo := l.Unguarded || slices.ContainsFunc(l.Sums, model.BindingSum.Unguarded)
+	if letsGo && r.Format >= 4 {
+		return errors.New("it is unguarded, or lists a pair that has no price")
+	}
 	for _, s := range l.Sums {
 		isPair := (t.Prices(s.Branch) || s.Unguarded() && l.Unguarded) && m.Contingencies.HasOutage(s.Contingency)
 		if !isPair && !slices.ContainsFunc(m.Interfaces, func(f grid.Interface) bool { return f.ID == s.Interface }) {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestADocumentListsWhatAnUnguardedRegionLeavesOver(t *testing.T) {
-	p := pooltest.New(4, 3)
+	p := pooltest.New(4, 3).InFormat(3)
 	p.SaveSecure()
 	text, err := WriteOutcome(p.Pool, p.SaveUnguarded())
 	if err != nil {

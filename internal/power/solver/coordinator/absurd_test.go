@@ -33,7 +33,7 @@ func TestARegionWhoseStandInIsAbsurdCanStillBeLeftOut(t *testing.T) {
 	for _, r := range data {
 		r.Contingencies.Branches, r.LinePriceCap = []int{4, 103}, 50_000
 	}
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	p.solve(t, data)
 	lie, err := refrozen(p.standIns[2], func(f *model.Frozen) { withVastLoop(f, 1e7) })
 	if !takes(lie, err) {
@@ -88,7 +88,7 @@ func withBystander(data []*grid.Region) []*grid.Region {
 // Region 2 is honest and absent, and signed for under 60 MW on each of its lines.
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftUnguarded(t *testing.T) {
 	t.Parallel()
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	p.solve(t, withBystander(unratedThrough()))
 	p.absent, p.hostile = map[int]bool{2: true}, map[int]Optimiser{1: p.regions[1]}
 	p.wantEveryPairPriced(t, withBystander(overloading()))
@@ -103,7 +103,7 @@ func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
 		r.Contingencies.Branches = []int{4, 103}
 	}
 	data = withBystander(data)
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	p.solve(t, data)
 	lie, err := refrozen(p.standIns[1], func(f *model.Frozen) { withVastLoop(f, 1e7) })
 	if !takes(lie, err) {
@@ -122,7 +122,7 @@ func TestAnHonestRegionIsNotLeftUnguardedAlongWithALiar(t *testing.T) {
 // Region 2 is present this time. Held and unguarded, it too would let the solve succeed.
 func TestANeighboursCapacitorCannotHaveAnHonestRegionLeftOutAsAbsurd(t *testing.T) {
 	t.Parallel()
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	p.solve(t, unratedThrough())
 	p.hostile = map[int]Optimiser{1: p.regions[1]}
 	p.wantFlooded(t, 1, stalling())
@@ -133,7 +133,7 @@ func TestANeighboursCapacitorCannotMakeARatedLineAbsurd(t *testing.T) {
 	t.Parallel()
 	for _, absent := range []map[int]bool{nil, {2: true}} {
 		for floods, data := range map[bool][]*grid.Region{false: overloading(), true: stalling()} {
-			p, honest := newTestPool().centrally(), throughFlow(2, 4, 400)
+			p, honest := newTestPool().underFormat3().centrally(), throughFlow(2, 4, 400)
 			p.solve(t, withBystander(honest))
 			data[1], p.absent, p.hostile = honest[1], absent, map[int]Optimiser{1: p.regions[1]}
 			if p.playFlooded(t, withBystander(data)).boundaries[1].Flooded != floods {
@@ -145,7 +145,7 @@ func TestANeighboursCapacitorCannotMakeARatedLineAbsurd(t *testing.T) {
 
 // The most that a stand-in can do to prices without being absurd: 99 lines are over, and by the largest factor that is guarded against.
 func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
-	const lines, factor, thrownMW = 99, 0.9 * contingency.MostGuardedFactor, 4500
+	const lines, factor, thrownMW = 99, 0.9 * contingency.Format3Factor, 4500
 	for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
 		data := throughFlow(2, 4, 10)
 		for _, r := range data {
@@ -181,7 +181,7 @@ func TestAStandInThatIsJustShortOfAbsurdStopsNoInterval(t *testing.T) {
 
 // In this dispatch's network, region 1 magnifies the loss of line 4 thousands of times.
 func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
-	p, data := newTestPool().centrally(), throughFlow(2, 4, 400)
+	p, data := newTestPool().underFormat3().centrally(), throughFlow(2, 4, 400)
 	data[1].Lines[1].EmergencyMW = 0
 	p.solve(t, data)
 	p.absent = map[int]bool{2: true}
@@ -197,7 +197,7 @@ func TestAuditorsDoNotFindARegionAbsurdForANeighboursCapacitor(t *testing.T) {
 
 // At the flows that region 2 signed, but in the network that region 1 has since tuned, the loss of line 4 overloads all of its row.
 func TestAuditorsDoNotCountTheLinesThatANeighboursCapacitorOverloads(t *testing.T) {
-	p, data := newTestPool().centrally(), throughFlow(2, 4, 2)
+	p, data := newTestPool().underFormat3().centrally(), throughFlow(2, 4, 2)
 	data[1].Lines = data[1].Lines[:1]
 	addRow(data[1], 3, 4, 0)
 	p.playUnjudged(t, data)
@@ -216,7 +216,7 @@ func TestAuditorsFindARegionAbsurdOnlyIfItsOwnOutagesOverloadEnoughOfItsLines(t 
 		over, spurs int
 		want        string
 	}{{100, 0, ordinary}, {101, 0, unlisted}, {101, 1500, ordinary}} {
-		p, data := newTestPool().centrally(), throughFlow(2, 9001, 10)
+		p, data := newTestPool().underFormat3().centrally(), throughFlow(2, 9001, 10)
 		r := data[1]
 		r.Buses = append(r.Buses, grid.Bus{ID: 100, LoadMW: 0.8})
 		addRow(r, 4, 100, 0)
@@ -241,12 +241,17 @@ func TestAuditorsFindARegionAbsurdOnlyIfItsOwnOutagesOverloadEnoughOfItsLines(t 
 // Nothing fails here. The liar's lines all have next to no emergency rating, and bring two pairs each.
 func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
 	t.Parallel()
+	if b := heldWithTinyRatings(t, newTestPool().underFormat3().centrally()); !b.Contingencies.Unguarded || len(b.Breaches) < heldPairs/2 {
+		t.Errorf("it counts %+v, and lists %d overloads", b.Contingencies, len(b.Breaches))
+	}
+}
+
+func heldWithTinyRatings(t *testing.T, p *testPool) *model.Boundary {
 	data := throughFlow(heldPairs/2+100, 4, 200)
 	data[1].Lines[0].MWPerRad, data[1].Lines[1].MWPerRad = 1e5, 2e5
 	for _, r := range data {
 		r.Contingencies.Branches = []int{4, 5}
 	}
-	p := newTestPool().centrally()
 	p.judge = judgeNothing
 	iv, err := p.play(data)
 	if err := iv.declined(0, err); err != nil {
@@ -259,9 +264,7 @@ func TestAnAbsurdRegionThatFloodsTheCentralSolveIsLeftUnguarded(t *testing.T) {
 	if err := iv.declined(0, err); err != nil {
 		t.Fatal(err)
 	}
-	if b := iv.boundaries[2]; !b.Contingencies.Unguarded || len(b.Breaches) < heldPairs/2 {
-		t.Errorf("it counts %+v, and lists %d overloads", b.Contingencies, len(b.Breaches))
-	}
+	return iv.boundaries[2]
 }
 
 // Region 1 is honest, and has a capacitor that magnifies nothing. The absent liar is absurd by 200 lines, and floods the solve with
@@ -286,7 +289,7 @@ func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T
 			r.Contingencies.Branches = []int{4, 5, 9000}
 		}
 		data = withBystander(data)
-		p := newTestPool().centrally()
+		p := newTestPool().underFormat3().centrally()
 		p.judge = judgeNothing
 		iv, err := p.play(data)
 		if err := iv.declined(0, err); err != nil {
@@ -305,7 +308,7 @@ func TestAnAbsurdRegionCannotHaveTheOwnerOfAnHonestCapacitorLeftOut(t *testing.T
 
 // stallsLater has region 1 save its capacitor in one interval, and stall the next. It reports whether that leaves region 2 unguarded.
 func stallsLater(t *testing.T, change func(honest *grid.Region)) bool {
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	var iv *interval
 	for _, data := range [][]*grid.Region{throughFlow(2, 4, 400), resonating(throughFlow(2, 4, 400)), stalling()} {
 		change(data[1])

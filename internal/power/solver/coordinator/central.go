@@ -101,10 +101,15 @@ const barelyFeasible = "the hard limits can be met only at prices that are too h
 
 // checkedSchedule returns the optimum as a schedule that every region will accept. Rounding leaves its prices a little at odds with
 // the equivalents. Working them out afresh puts all of that on the offers, and tethering them puts it on the borders
-// nearby. One region's figures can make either too much for the exact checks, so both are tried.
+// nearby. Leaving them as they are keeps it where it arose, which a closed breaker there cannot bear.
+// One region's figures can make any of these too much for the exact checks, so each is tried.
 func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[market.RowKey]float64) (u *model.Update, err error) {
-	for _, tethered := range []bool{false, true} {
-		u, err = w.schedule(m, multipliers, tethered)
+	pricers := []pricer{priceAfresh, w.tetherPrices}
+	if !m.Format3 {
+		pricers = append(pricers, w.keepPrices)
+	}
+	for _, price := range pricers {
+		u, err = w.schedule(m, multipliers, price)
 		if err != nil {
 			return nil, err
 		}

@@ -212,7 +212,7 @@ func TestAnOutageThatLeavesASingularNetworkIsSkippedAndCounted(t *testing.T) {
 					t.Fatalf("%s, factor %g: %v", name, factor, err)
 				}
 				s := iv.security(data)
-				if singular := factor > contingency.MostFactor; s.Skipped != 0 || (s.Singular == 1) != singular || (len(s.Shadow) == 0) != (factor > 1e5) {
+				if singular := factor > contingency.MostFactor; s.Skipped != 0 || (s.Singular == 1) != singular || (len(s.Shadow) == 0) != (factor > 1e8) {
 					t.Errorf("%s, factor %g: %d outages are skipped, %d singular, and %d pairs priced", name, factor, s.Skipped, s.Singular, len(s.Shadow))
 				}
 			}

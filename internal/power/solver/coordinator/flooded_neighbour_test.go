@@ -9,7 +9,6 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -79,7 +78,7 @@ func manyLoops() []*grid.Region {
 func TestAFloodByNumberListsEveryOverloadAndKeepsThePlainPairs(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	iv := newTestPool().centrally().playUnjudged(t, manyLoops())
+	iv := newTestPool().underFormat3().centrally().playUnjudged(t, manyLoops())
 	if b := iv.boundaries[2]; iv.boundaries[1].Flooded || len(b.Breaches) != heldPairs+cheapOutages+1 || len(b.Pairs()) != 1 {
 		t.Errorf("region 2 lists %d overloads and prices %d pairs, and region 1 is flooded: %v", len(b.Breaches), len(b.Pairs()), iv.boundaries[1].Flooded)
 	}
@@ -88,9 +87,6 @@ func TestAFloodByNumberListsEveryOverloadAndKeepsThePlainPairs(t *testing.T) {
 func TestThousandsOfMagnifiedOutagesAreAllPriced(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	if openbug.Expect(t, `\d+ overloads have no price`) {
-		return
-	}
 	if b := newTestPool().centrally().playUnjudged(t, manyLoops()).boundaries[2]; len(b.Breaches) > 0 {
 		t.Errorf("%d overloads have no price", len(b.Breaches))
 	}

@@ -172,7 +172,7 @@ func TestOneMagnifiedOutageMayHaveAnyNumberOfPairs(t *testing.T) {
 	twin := r.Lines[len(r.Lines)-1]
 	r.Lines[len(r.Lines)-1].MWPerRad, twin.ID, twin.MWPerRad = -950, 9001, 1000
 	r.Lines = append(r.Lines, twin)
-	iv := newTestPool().centrally().playUnjudged(t, data)
+	iv := newTestPool().underFormat3().centrally().playUnjudged(t, data)
 	if b := iv.boundaries[2]; b.Contingencies != (contingency.Count{Checked: 1}) || b.Flooded || len(b.Pairs()) <= heldPairs {
 		t.Errorf("region 2 counts %+v, and prices %d pairs", b.Contingencies, len(b.Pairs()))
 	}
@@ -194,7 +194,7 @@ func TestARegionThatTwoRegionsOutagesFloodListsTheWorseOfThem(t *testing.T) {
 	for _, r := range data {
 		r.Contingencies.Branches = []int{2, 3, 4, 9000}
 	}
-	newTestPool().centrally().wantFlooded(t, 1, data)
+	newTestPool().underFormat3().centrally().wantFlooded(t, 1, data)
 }
 
 // floodedByAll plays an interval in which every replica floods every region, though nothing has stalled. One branch is rated at 1 MW.
@@ -211,7 +211,7 @@ func floodedByAll(t *testing.T, data []*grid.Region, branch int, absent ...int) 
 			}
 		}
 	}
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	for _, region := range absent {
 		p.solve(t, data)
 		other := data[2-region].Clone()
@@ -336,7 +336,8 @@ func (iv *interval) auditOf(region int) error {
 		return err
 	}
 	i := region - 1
-	patch, err := check.PatchOf(standIns[i], iv.leader.Skeleton(), iv.leader.Contingencies, iv.absent[region])
+	view := boundaries[i].Conceding(standIns[i].View(iv.absent[region]))
+	patch, err := check.PatchWith(standIns[i], iv.leader.Skeleton(), iv.leader.Contingencies, view)
 	if err != nil {
 		return err
 	}
@@ -480,7 +481,7 @@ func TestAPlainNeighbourThatOneRegionFloodsHasEveryOverloadListed(t *testing.T) 
 	t.Parallel()
 	data := besideATuner()
 	data[0].Lines[0].MWPerRad, data[0].Lines[0].ShiftMW = -1/(0.003*(1-1./270_000)), floodingMW
-	listing := newTestPool().centrally().playFlooded(t, data).boundaries[2].Listing()
+	listing := newTestPool().underFormat3().centrally().playFlooded(t, data).boundaries[2].Listing()
 	if err := cmp.Or(listing.Validate(), check.Caps(&listing, data[0].Penalties)); err != nil || len(listing.Sums) != len(data[1].Lines)-1 {
 		t.Errorf("it lists %d overloads: %v", len(listing.Sums), err)
 	}
@@ -496,7 +497,7 @@ func TestEveryPairOfATunedGridHoldsOrIsListedThoughEveryRegionIsFlooded(t *testi
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			p := newTestPool().centrally()
+			p := newTestPool().underFormat3().centrally()
 			p.before = floodAll
 			for _, absent := range []map[int]bool{nil, {1 + int(seed)%len(data): true}} {
 				p.absent = absent
@@ -526,7 +527,7 @@ func TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber(t *testing.T) {
 		from = id
 	}
 	r.Buses, r.Lines[lines].To = r.Buses[:len(r.Buses)-1], 4
-	forced, usual := newTestPool().centrally().playUnjudged(t, data).boundaries[2], newTestPool().playUnjudged(t, data).boundaries[2]
+	forced, usual := newTestPool().underFormat3().centrally().playUnjudged(t, data).boundaries[2], newTestPool().playUnjudged(t, data).boundaries[2]
 	if forced.Flooded || !slices.EqualFunc(forced.Prices, usual.Prices, samePrice) {
 		t.Errorf("flooded: %v, with prices of %v and not %v", forced.Flooded, forced.Prices, usual.Prices)
 	}
@@ -543,7 +544,7 @@ func TestEveryAgentSealsAFloodBesideLossesLinksAndLostUnits(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			gridtest.RandomPoints(seed, 0, addRandomLinks(data, seed, 0))
 			losing(data, gridtest.RandomLosses(data, seed))
-			p := newTestPool().centrally()
+			p := newTestPool().underFormat3().centrally()
 			p.before = floodAll
 			for _, absent := range []map[int]bool{nil, {1 + int(seed)%len(data): true}} {
 				p.absent = absent

@@ -120,8 +120,8 @@ func TestOutagesWithFactorsOfUpToAHundredThousandAreGuardedAgainstOnTunedGrids(t
 	}
 }
 
-// This pins the bound that SECURITY.md gives. The loop cancels exactly between the first two reactances.
-func TestAnOutageTooNearResonanceIsCountedAsUncheckedAndOnlyItsOwnPairsAreLeftOut(t *testing.T) {
+// The loop cancels exactly between the first two reactances.
+func TestAnOutageTooNearResonanceForFormat3IsUncheckedAndOnlyItsOwnPairsAreLeftOut(t *testing.T) {
 	perH := func(iv *interval) (sum float64) {
 		for _, r := range iv.results {
 			sum += r.Outputs.CostPerH
@@ -134,7 +134,7 @@ func TestAnOutageTooNearResonanceIsCountedAsUncheckedAndOnlyItsOwnPairsAreLeftOu
 		for _, r := range others {
 			r.Contingencies = grid.Contingencies{Branches: []int{1, 2, 3, 6, 7, 8}}
 		}
-		iv, want := newTestPool().solve(t, data), newTestPool().solve(t, others)
+		iv, want := newTestPool().underFormat3().solve(t, data), newTestPool().solve(t, others)
 		if got, least := iv.security(data).Singular, 2+want.security(others).Singular; got != least {
 			t.Errorf("%d outages are unchecked, not %d", got, least)
 		}

@@ -63,6 +63,7 @@ func TestARegionCannotChooseWhatItsLoadPaysWhileItIsHeld(t *testing.T) {
 func TestAuditorsDeclineADispatchThatIgnoresAHeldRegionsOwnPairs(t *testing.T) {
 	for _, unguarded := range []bool{false, true} {
 		p := newTestPool()
+		p.format3 = unguarded
 		p.solve(t, throughFlow(2, 4, 10))
 		signed := p.standIns[2]
 		p.absent, p.standIns[2] = map[int]bool{2: true}, forged(t, signed, lineLie{change: func(_ int, l *grid.Branch, _ float64) { l.EmergencyMW = 0 }}, nil)

@@ -36,7 +36,7 @@ func TestALargeHeldRegionCannotForceADenseCentralSolve(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, data := overduePool(), priced(w.Regions(1))
+	p, data := overduePool().underFormat3(), priced(w.Regions(1))
 	for _, r := range data {
 		r.Contingencies.Branches, r.ContingencyPriceCap = []int{id + 2}, 2000
 	}

@@ -32,7 +32,7 @@ func TestASecondLiarThatBreaksTheSolveIsFoundWhileTheFirstIsAbsentAndAbsurd(t *t
 	for _, r := range data {
 		r.Contingencies.Branches, r.LinePriceCap = []int{4, 103}, 50_000
 	}
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	p.solve(t, data)
 	lie, err := refrozen(p.standIns[1], func(f *model.Frozen) { withVastLoop(f, 1e7) })
 	if !takes(lie, err) {

@@ -21,9 +21,6 @@ func TestALongPriceIsRightToTheCent(t *testing.T) {
 // The loop does not cancel exactly at either reactance, so the outage leaves a power flow.
 func TestAnOutageThatMagnifiesOverAHundredThousandTimesIsGuardedAgainst(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `the load that is shed for that outage's sake is`) {
-		return
-	}
 	shedMW := func(capacitorPU float64) float64 {
 		return newTestPool().solve(t, nearlySingular(capacitorPU, 0)).dispatch.Shortage[3]
 	}

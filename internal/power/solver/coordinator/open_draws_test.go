@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // The hostile region has a piece with no tie. Once that is held it has no offer either, and the central solve prices it at 10²¹.
@@ -17,12 +16,9 @@ func TestAHeldIslandOfALiarCannotHaveTheIntervalRefused(t *testing.T) {
 	}
 }
 
-// The grid has a few lines, and its overloads are under 10⁸ MW. The central solve fails only its own check of a price.
+// The grid has a few lines, and its overloads are under 10⁸ MW. A shadow price of 2 × 10⁹ is rounded beside a price of $31.
 func TestTheRoundingOfPricesAtAHighCapFloodsNobody(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `\d+ overloads have no price`) {
-		return
-	}
 	data := tunedGrid(302, 1./60_000, true)
 	for _, r := range data {
 		r.ContingencyPriceCap = 100_000

@@ -114,7 +114,10 @@ func (w *whole) flowsMW(i int) (flowsMW []float64) {
 // takeIn adds those of some pairs that are new, unless none of them is over, and reports whether it did. None
 // is ever let go, so that this must end.
 func (w *whole) takeIn(pairs []contingency.Pair, atOptimum bool) bool {
-	pairs = w.rationed(slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] }), atOptimum)
+	pairs = slices.DeleteFunc(pairs, func(p contingency.Pair) bool { return w.held[model.LimitOf(p)] })
+	if w.mayConcede {
+		pairs = w.rationed(pairs, atOptimum)
+	}
 	worstMW, totalMW := 0.0, 0.0
 	var over, opposites []contingency.Pair
 	foreseen := map[contingency.Name]bool{}
@@ -244,10 +247,27 @@ func (w *whole) cleared(multipliers map[market.RowKey]float64) (*market.Problem,
 	return m, m.Factorise()
 }
 
-// schedule cuts the optimum into slices. Unless they are to be tethered, it works out the prices again from the shadow prices, which have
-// been rounded, so that they agree to the last digit. The angles are the optimum's own, and each region is scheduled the injections
+// A pricer gives a point its prices. The point has the optimum's multipliers, which have been rounded.
+type pricer func(*market.Problem, *market.Point) error
+
+// priceAfresh works them out from the multipliers, so that they agree to the last digit.
+func priceAfresh(m *market.Problem, p *market.Point) error {
+	m.Reprice(p)
+	return nil
+}
+
+// keepPrices gives a point the optimum's own.
+func (w *whole) keepPrices(m *market.Problem, p *market.Point) error {
+	for bus := range p.Prices {
+		p.WidePrices().Set(bus, w.problem.Price(bus))
+	}
+	m.PinRoots(p)
+	return nil
+}
+
+// schedule cuts the optimum into slices. The angles are the optimum's own, and each region is scheduled the injections
 // that those call for. The rounding of one region's outputs, however large they are, then moves no flow in another.
-func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64, tethered bool) (*model.Update, error) {
+func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float64, price pricer) (*model.Update, error) {
 	p := m.NewPoint()
 	for j, r := range m.Rows {
 		p.Multipliers[j] = multipliers[r.Key]
@@ -259,9 +279,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 		m.OfLinks(p.TakenMW)[k] = min(max(w.problem.Value(at), m.LinkBids[k].LowMW), m.LinkBids[k].HighMW)
 	}
 	w.readLosses(m, p)
-	if !tethered {
-		m.Reprice(p)
-	} else if err := w.tetherPrices(m, p); err != nil {
+	if err := price(m, p); err != nil {
 		return nil, err
 	}
 	for bus := range p.Angles {

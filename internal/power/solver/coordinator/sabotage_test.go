@@ -172,11 +172,11 @@ func TestAStandInThatIsTakenHasNoOverloadThatIsTooLargeToList(t *testing.T) {
 		"a line that is over its emergency rating": func(f *model.Frozen, mw float64) { carrying(f, 1000, mw, 1) },
 		"an outage with a factor of a thousand":    magnified(999),
 		"an outage with a factor of ten thousand":  magnified(9999),
-		"an outage at the largest guarded factor":  magnified(0.999 * contingency.MostGuardedFactor),
+		"an outage at the largest guarded factor":  magnified(0.999 * contingency.Format3Factor),
 		"an outage with a vast factor":             magnified(1e6),
 	} {
 		for _, mw := range []float64{1e4, 1e8, 1e11} {
-			p, data := newTestPool().centrally(), underPenalties(securedRing())
+			p, data := newTestPool().underFormat3().centrally(), underPenalties(securedRing())
 			p.solve(t, data)
 			s, err := refrozen(p.standIns[2], func(f *model.Frozen) { spoil(f, mw) })
 			if !takes(s, err) && mw > grid.MaxLoadMW {

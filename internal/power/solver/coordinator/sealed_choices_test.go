@@ -10,24 +10,6 @@ import (
 
 // In this file every replica lies, and the agents seal a dispatch that is not the market's optimum.
 
-func TestReplicasThatAllLieCannotLetGoOfAPairWithoutNeed(t *testing.T) {
-	t.Parallel()
-	if openbug.Expect(t, `the agents accept \d+ overloads with no price`) {
-		return
-	}
-	data := magnifying(50)
-	data[0].Branch(1).EmergencyMW = 1
-	if newTestPool().centrally().playUnjudged(t, data).boundaries[1].Flooded {
-		t.Fatal("honest replicas let go of the pair too")
-	}
-	p := newTestPool().centrally()
-	p.before, p.unjudged = floodAll, true
-	iv, err := p.play(data)
-	if iv.declined(0, err) == nil && len(iv.boundaries[1].Breaches) > 0 {
-		t.Errorf("the agents accept %d overloads with no price", len(iv.boundaries[1].Breaches))
-	}
-}
-
 func TestReplicasThatAllLieCannotBringAShortagePriceByLeavingTheWattsIn(t *testing.T) {
 	t.Parallel()
 	if openbug.Expect(t, `the dearest price is (5000|4999)`) {

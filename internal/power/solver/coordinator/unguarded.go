@@ -15,6 +15,8 @@ import (
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
+// This file has rules of format 3 alone. From format 4 a dispatch prices every pair, or the interval is refused.
+//
 // A region that is present and stalls the central solve is left out. Two kinds of stall cannot be blamed so, and the solve concedes
 // some pairs instead. An absurd region is absent already, and is left unguarded: see contingency/unguarded.go. A magnified outage is
 // the doing of every region on its loop, and floods a region: see contingency/flooded.go. Either lists what is then over. Agents see that
@@ -121,11 +123,11 @@ func (c *copies) stalled(err error) bool {
 	return (failed || err == errFlooded) && c != nil && c.tried != nil
 }
 
-// tryConceding is tryWhole, but concedes what it must. It also returns the market of its last try, which is at most the fourth.
+// tryConceding is tryWhole, but under format 3 concedes what it must. It also returns the market of its last try, which is at most the fourth.
 func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Problem, *copies, *model.Update, error) {
-	for g := (guard{mayConcede: true}); ; {
+	for g := (guard{mayConcede: s.Contingencies.Format3}); ; {
 		c, u, err := s.tryWhole(m, mayExperiment, g)
-		if !c.stalled(err) || m.Meter.Exhausted() {
+		if !g.mayConcede || !c.stalled(err) || m.Meter.Exhausted() {
 			return m, c, u, err
 		}
 		in := slices.Clone(m.In)

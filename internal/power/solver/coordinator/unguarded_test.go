@@ -36,7 +36,7 @@ func leftUnguarded(t *testing.T, named ...grid.NamedContingency) (*interval, []*
 		}
 		return data
 	}
-	p := newTestPool().centrally()
+	p := newTestPool().underFormat3().centrally()
 	p.solve(t, regions(10))
 	lie, err := refrozen(p.standIns[2], func(f *model.Frozen) { withVastLoop(f, 1e7) })
 	if !takes(lie, err) {
