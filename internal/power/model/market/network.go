@@ -27,7 +27,7 @@ type Network struct {
 	Factor *sparse.Factor // made on first need; a check has none, unless there are capacitors
 
 	unfactored    error // why there is no Factor
-	magnification *Magnification
+	magnification *measured
 	probed        []sparse.Vector // see probes
 	pieces        func() *pieces
 }

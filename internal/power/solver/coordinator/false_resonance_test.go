@@ -3,7 +3,6 @@ package coordinator
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -11,13 +10,27 @@ import (
 // But the capacitor is in no loop, and no branch ever carries more than the MW that is sent.
 func TestARegionWhoseCapacitorMagnifiesNoFlowIsDispatched(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `region 2 .*all but cancels a loop`) {
-		return
+	for _, capacitorPU := range []float64{-0.05001, -0.04999, -0.050001, -0.0500002, -0.05} {
+		for _, p := range []*testPool{newTestPool(), newTestPool().centrally()} {
+			p.solve(t, calmStar(capacitorPU))
+			p.solve(t, underEveryOutage(calmStar(capacitorPU)))
+			p.absent = map[int]bool{2: true}
+			p.solve(t, underEveryOutage(calmStar(capacitorPU)))
+		}
 	}
-	newTestPool().solve(t, sketch{regions: []int{1, 2, 2, 2, 2, 3}, loadsMW: []float64{0, 0, 0, 80, 0, 100},
+}
+
+// Its replicas must agree with those that run the older program.
+func TestFormat3MeasuresLinksAsIfTheyWereBranches(t *testing.T) {
+	_, err := newTestPool().underFormat3().play(calmStar(-0.05001))
+	wantAbout(t, "all but cancels a loop", err)
+}
+
+func calmStar(capacitorPU float64) []*grid.Region {
+	return sketch{regions: []int{1, 2, 2, 2, 2, 3}, loadsMW: []float64{0, 0, 0, 80, 0, 100},
 		gens: []grid.Gen{{Bus: 1, C1: 10}, {Bus: 6, C1: 50}},
 		branches: []grid.CaseBranch{
-			sketchedLine(2, 5, 0.1, 500), sketchedLine(3, 5, 0.1, 500), sketchedLine(5, 4, -0.05001, 500),
+			sketchedLine(2, 5, 0.1, 500), sketchedLine(3, 5, 0.1, 500), sketchedLine(5, 4, capacitorPU, 500),
 			sketchedLine(1, 2, 0.2, 500), sketchedLine(1, 3, 0.2, 500), sketchedLine(4, 6, 0.2, 500),
-		}}.split())
+		}}.split()
 }

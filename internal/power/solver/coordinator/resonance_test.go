@@ -61,5 +61,5 @@ func TestALoopThatResonatesCannotHideAmongOthers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantNear(t, "the magnification", n.Magnification(market.NewMeter()).Factor, 2000, 1e-3)
+	wantNear(t, "the magnification", n.Magnification(market.NewMeter(), false).Factor, 2000, 1e-3)
 }

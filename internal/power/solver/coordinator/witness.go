@@ -29,7 +29,7 @@ func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	switch {
 	case found.Verdict == check.Contradicts:
 		return check.Contradicts
-	case resonates(s.network, s.gauge()):
+	case resonates(s.network, s.gauge(), m.Format3):
 		return check.Doubtful
 	case found.Point != nil: // even a doubtful round may hold a pair that can be proven false
 		return s.checkRound(m, found, u)
