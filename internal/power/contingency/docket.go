@@ -2,6 +2,7 @@ package contingency
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -15,11 +16,12 @@ import (
 // A Docket is a brief's account of the named contingencies. The dispatch commits to all of it but Shown. A region is shown each
 // contingency in which it has a part, and vouches for that part and for the entry. So the others can rule out most by their entries alone.
 type Docket struct {
-	Entries []Entry  // one for each
-	Busy    []Bitmap // by region: see holding
-	Fleet   *Fleet   // nil unless the pool may lose a unit
-	Root    merkle.Hash
-	Shown   []Shown // ascending
+	Entries  []Entry  // one for each
+	Busy     []Bitmap // by region: see holding
+	Fleet    *Fleet   // nil unless the pool may lose a unit
+	Remnants []Fleet  // ascending
+	Root     merkle.Hash
+	Shown    []Shown // ascending
 }
 
 // An Entry is zero for a contingency that has no branch in service.
@@ -81,7 +83,7 @@ func (f *Flow) docket() *Docket {
 	if len(n.all) == 0 {
 		return nil
 	}
-	d := &Docket{Entries: make([]Entry, len(n.all)), Busy: n.busy, Fleet: n.fleet, Shown: make([]Shown, len(n.all))}
+	d := &Docket{Entries: make([]Entry, len(n.all)), Busy: n.busy, Fleet: n.fleet, Remnants: n.remnants, Shown: make([]Shown, len(n.all))}
 	flows, leaves := f.namedFlows(), make([]merkle.Hash, len(n.all))
 	spread(len(n.all), func(i int) {
 		shown := &d.Shown[i]
@@ -135,6 +137,9 @@ func (d *Docket) excerpt(to *Patch, feared []float64, priced []Priced) *Docket {
 		return nil
 	}
 	some := &Docket{Entries: d.Entries, Busy: d.Busy, Fleet: d.Fleet.excerpt(to), Root: d.Root}
+	for _, r := range d.Remnants {
+		some.Remnants = append(some.Remnants, *r.excerpt(to))
+	}
 	for _, number := range d.needed(to, feared, priced) {
 		some.Shown = append(some.Shown, d.Shown[number-1])
 	}
@@ -162,7 +167,7 @@ func (a *Audit) openDocket(d *Docket, feared []float64) error {
 	if d == nil || len(d.Entries) != count || len(d.Busy) != regions || slices.ContainsFunc(d.Entries, foreign) {
 		return errors.New("the named contingencies are not those of the pool")
 	}
-	if err := a.openFleet(d.Fleet); err != nil {
+	if err := cmp.Or(a.openFleet(d.Fleet), a.openRemnants(d.Remnants)); err != nil {
 		return err
 	}
 	isShown := map[int]bool{}
@@ -228,15 +233,22 @@ func (n *namedAudit) flowAt(at int) carried { return n.exposure.flow(&n.View, n.
 
 // take works out a shown contingency.
 func (n *namedAudit) take(s Shown) error {
-	f, err := n.faultOf(s)
+	fleet, err := n.fleetFor(s.Number)
+	if err != nil {
+		return err
+	}
+	f, err := n.faultOf(s, fleet)
 	if err != nil {
 		return err
 	}
 	if !f.entry(s.Parts).equal(n.brief.Docket.Entries[s.Number-1]) {
 		return fmt.Errorf("named contingency %d is wrongly skipped, guarded against or graded", s.Number)
 	}
+	if f.needsRemnant(n.under) {
+		return fmt.Errorf("what survives named contingency %d is not shown", s.Number)
+	}
 	if at := slices.IndexFunc(s.Parts, func(part Part) bool { return part.Index == n.regionIndex }); at >= 0 {
-		own := n.exposure.pickingUp(n.own.parts[s.Number], s.Number, n.fleet)
+		own := n.exposure.pickingUp(n.own.parts[s.Number], s.Number, fleet)
 		own = own.carrying(func(id int) carried { return n.flowAt(n.exposure.at[id]) })
 		if !bytes.Equal(wire.Encode(&own), wire.Encode(&s.Parts[at])) {
 			return fmt.Errorf("the region's part of named contingency %d is misstated", s.Number)
@@ -252,7 +264,7 @@ func (n *namedAudit) take(s Shown) error {
 	return nil
 }
 
-func (n *namedAudit) faultOf(s Shown) (*fault, error) {
+func (n *namedAudit) faultOf(s Shown, fleet *fleet) (*fault, error) {
 	if f := n.screener.ownFault(s); f != nil {
 		return f, nil
 	}
@@ -261,7 +273,7 @@ func (n *namedAudit) faultOf(s Shown) (*fault, error) {
 		return nil, fmt.Errorf("named contingency %d is not described in the pool's network", s.Number)
 	}
 	last := n.exposure.audited[s.Number]
-	f := n.skeleton.newFault(s.Number, n.under, s.Parts, n.brief.Docket.Busy, n.fleet, last)
+	f := n.skeleton.newFault(s.Number, n.under, s.Parts, n.brief.Docket.Busy, fleet, last)
 	n.exposure.audited[s.Number] = f
 	if f.trip != last.tripIfAny() {
 		*n.budget -= Budget(len(named.Members()))
@@ -395,7 +407,9 @@ func (d *Docket) CodeCommitted(c *wire.Coder) {
 	})
 	wire.List(c, &d.Busy, maxRegions)
 	hasFleet := d.Fleet != nil
-	c.Bool(&hasFleet)
+	if c.BoolAndMore(&hasFleet, len(d.Remnants) > 0) {
+		codeRemnants(c, &d.Remnants)
+	}
 	if hasFleet && c.Decoding() {
 		d.Fleet = new(Fleet)
 	}
@@ -411,6 +425,9 @@ func (d *Docket) Code(c *wire.Coder) {
 	d.CodeCommitted(c)
 	if d.Fleet != nil {
 		d.Fleet.codeShown(c)
+	}
+	for i := range d.Remnants {
+		d.Remnants[i].codeShown(c)
 	}
 	var before []merkle.Hash
 	wire.Each(c, &d.Shown, grid.MaxNamed, func(c *wire.Coder, s *Shown) {

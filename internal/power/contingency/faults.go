@@ -19,7 +19,8 @@ type faults struct {
 	sources   []source // by region
 	holdings  []holding
 	busy      []Bitmap
-	fleet     *Fleet   // nil unless the pool may lose a unit
+	fleet     *Fleet // nil unless the pool may lose a unit
+	remnants  []Fleet
 	all       []*fault // from number 1; nil for one that has no branch in service
 	counts    []Count  // by region
 }
@@ -68,7 +69,7 @@ func (c *Screener) findFaults() {
 	parts, before := make([][]Part, len(n.all)), slices.Clone(n.all)
 	n.busy, n.counts = nil, make([]Count, len(c.patches))
 	if c.contingencies.LosesGens() {
-		n.fleet = c.skeleton.solveFleet(n.holdings)
+		n.fleet = c.skeleton.solveFleet(func(i int) []float64 { return n.holdings[i].capacitiesMW })
 	}
 	fleet := c.skeleton.fleetOf(n.fleet)
 	for i, h := range n.holdings {
@@ -84,6 +85,7 @@ func (c *Screener) findFaults() {
 			n.all[i] = c.skeleton.newFault(i+1, c.contingencies, parts[i], n.busy, fleet, before[i])
 		}
 	})
+	c.findRemnants(before)
 	for i, f := range n.all {
 		for _, part := range parts[i] {
 			f.countIn(&n.counts[part.Index], part.Index)

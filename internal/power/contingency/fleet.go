@@ -16,6 +16,7 @@ import (
 
 // A Fleet is a docket's account of that power flow. The dispatch commits to all of it but Shown.
 type Fleet struct {
+	Without   int       // 0, or the number of a named contingency whose units put in nothing: see remnant.go
 	IslandsMW []float64 // the capacity of each piece of the skeleton
 	Root      merkle.Hash
 	Shown     []FleetAngles // of the region and its neighbours
@@ -31,22 +32,23 @@ type FleetAngles struct {
 
 // A fleet is what a replica has worked out of that power flow, or a region has been shown.
 type fleet struct {
+	without   int
 	islandsMW []float64
 	angles    map[int]sparse.Vector // by region
 }
 
-// solveFleet takes each region's holding.
-func (s *Skeleton) solveFleet(holdings []holding) *Fleet {
+// solveFleet takes each region's capacities, as they come out at its boundary.
+func (s *Skeleton) solveFleet(capacitiesMW func(regionIndex int) []float64) *Fleet {
 	x, f := sparse.NewVector(make([]float64, s.buses()), true), &Fleet{IslandsMW: make([]float64, len(s.factor.Kept))}
-	for i, h := range holdings {
-		copy(x.Coarse[s.start[i]:s.start[i+1]], h.capacitiesMW)
+	for i := range s.regions {
+		copy(x.Coarse[s.start[i]:s.start[i+1]], capacitiesMW(i))
 	}
 	for bus, mw := range x.Coarse {
 		f.IslandsMW[s.piece[bus]] += mw
 	}
 	x.Solve(s.factor, sparse.Vector{})
 	var leaves []merkle.Hash
-	for i := range holdings {
+	for i := range s.regions {
 		own := FleetAngles{Index: i, Coarse: x.Coarse[s.start[i]:s.start[i+1]], Fine: x.Fine[s.start[i]:s.start[i+1]]}
 		f.Shown, leaves = append(f.Shown, own), append(leaves, own.leaf())
 	}
@@ -70,7 +72,7 @@ func (f *Fleet) excerpt(to *Patch) *Fleet {
 	if f == nil {
 		return nil
 	}
-	some, last := &Fleet{IslandsMW: f.IslandsMW, Root: f.Root}, -1
+	some, last := &Fleet{Without: f.Without, IslandsMW: f.IslandsMW, Root: f.Root}, -1
 	for _, bus := range to.skeleton.reached(to.regionIndex) {
 		if j := to.skeleton.owner(bus); j != last {
 			some.Shown, last = append(some.Shown, f.Shown[j]), j
@@ -88,7 +90,7 @@ func (s *Skeleton) fleetOf(f *Fleet) *fleet {
 	for _, a := range f.Shown {
 		angles[s.regions[a.Index].Region] = sparse.Vector{Coarse: a.Coarse, Fine: a.Fine}
 	}
-	return &fleet{f.IslandsMW, angles}
+	return &fleet{f.Without, f.IslandsMW, angles}
 }
 
 // withAngles lends a fleet's, by the skeleton's buses, at all that drive a patch's branches.
@@ -115,7 +117,7 @@ func (x *exposure) fleetMW(f *fleet) []float64 {
 	}
 	_ = f.withAngles(x.Patch, func(angles sparse.Vector) {
 		drivenMW := func(l *branch) float64 { return FlowAt(l.terms, angles) }
-		x.fleet, x.fleetFlowsMW = f, x.flowsOf(x.capacities, f.angles[x.region()].Coarse, drivenMW)
+		x.fleet, x.fleetFlowsMW = f, x.flowsOf(x.capacitiesWithout(f.without), f.angles[x.region()].Coarse, drivenMW)
 	})
 	return x.fleetFlowsMW
 }
@@ -164,7 +166,7 @@ func (p *Patch) checkFleet(f *fleet, capacitiesMW []float64) error {
 				return errors.New("the angles that the capacities cause are not measured from their island's ground")
 			}
 		}
-		if !within(min(allowedMW[at]+ofFlows*max(islandMW, 1), maxMW), mw) {
+		if !within(min(allowedMW[at]+ofFlows*f.scaleMW(islandMW), maxMW), mw) {
 			return errors.New("the region's capacities are misstated")
 		}
 	}

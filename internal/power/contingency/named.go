@@ -96,9 +96,6 @@ func (s *Skeleton) newFault(number int, under grid.Contingencies, parts []Part, 
 	if !whole || !f.loseUnits(leads) {
 		return f
 	}
-	if under.Format3 && !f.survives(format3Surviving) {
-		return f
-	}
 	var opened []lost
 	for _, at := range places {
 		opened = append(opened, members[at])
@@ -499,7 +496,7 @@ func (f *fault) countIn(n *Count, regionIndex int) {
 	switch {
 	case f.fate == skipped:
 		n.Skipped++
-	case f.fate == singular, f.doubted, !f.survives(checkedSurviving):
+	case f.fate == singular, f.doubted:
 		n.Singular++
 	default:
 		n.Checked++

@@ -31,12 +31,9 @@ type Capacities []Capacity
 // MaxCapacityMW bounds that of one bus.
 const MaxCapacityMW = 100 * grid.MaxMW
 
-// Shares of an island's capacity that survive a contingency. What survives is a difference, so it has the rounding of the whole.
-const (
-	leastSurviving   = 1e-13 // less may be that rounding, so there is nothing to pick up a unit with
-	checkedSurviving = 1e-11 // with less the pairs are kept, but rounding can move a flow by more than a dispatch may be wrong by
-	format3Surviving = 1e-10 // the least under that format
-)
+// leastSurviving is a share of an island's capacity. What survives a contingency is a difference, so it has the rounding of the whole.
+// A contingency that leaves less has a fleet of its own: see remnant.go. Format 3 skips it.
+const leastSurviving = 1e-10
 
 // Valid checks those of a sender who may be hostile.
 func (list Capacities) Valid() bool {
@@ -220,13 +217,13 @@ func (f *fault) loseUnits(leads []lost) bool {
 		u, totalMW := &f.units[i], entryOr(f.fleet.islandsMW, f.units[i].island, 0)
 		u.survivingMW = totalMW - lostMW[u.island]
 	}
-	return f.survives(leastSurviving)
+	return f.survives()
 }
 
-// survives reports whether over some share of the capacity does, in each island that loses a unit.
-func (f *fault) survives(share float64) bool {
+// survives reports whether more than the rounding of the fault's fleet does, in each island that loses a unit.
+func (f *fault) survives() bool {
 	return !slices.ContainsFunc(f.units, func(u lostUnit) bool {
-		return !(u.survivingMW > share*max(entryOr(f.fleet.islandsMW, u.island, 0), 1))
+		return !(u.survivingMW > leastSurviving*f.fleet.scaleMW(entryOr(f.fleet.islandsMW, u.island, 0)))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/region"
+	"tieline.dev/tieline/internal/wire"
 )
 
 // magnifying is a ring in which the loss of region 2's line 4 has about this factor, by a capacitor in region 1.
@@ -324,6 +325,11 @@ func eachMisstatement(t *testing.T, breaches []contingency.Breach, branch int, j
 
 // auditOf makes the check of one region's agent, or of its auditors. It is shown only its neighbours' borders.
 func (iv *interval) auditOf(region int) error {
+	return iv.auditChanged(region, func(*contingency.Brief) {})
+}
+
+// auditChanged is auditOf, for a brief that is changed on its way.
+func (iv *interval) auditChanged(region int, change func(*contingency.Brief)) error {
 	var standIns []*model.StandIn
 	var boundaries []model.Boundary
 	borders := map[int]*model.Boundary{}
@@ -341,7 +347,12 @@ func (iv *interval) auditOf(region int) error {
 	if err != nil {
 		return err
 	}
-	audit, err := check.OpenBrief(patch, standIns[i], &boundaries[i], borders, iv.absent[region], briefs[i])
+	brief := new(contingency.Brief)
+	if err := wire.Decode(wire.Encode(briefs[i]), brief); err != nil {
+		return err
+	}
+	change(brief)
+	audit, err := check.OpenBrief(patch, standIns[i], &boundaries[i], borders, iv.absent[region], brief)
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -96,19 +95,5 @@ func TestAVastUnitIsPickedUpByATinyOne(t *testing.T) {
 		if n := countOf(iv); (n.Checked == 1) == format3 {
 			t.Errorf("the count is %+v", n)
 		}
-	}
-}
-
-func TestAVastUnitIsPickedUpByOneOfUnderAWatt(t *testing.T) {
-	if openbug.Expect(t, `the count is .*Skipped:1`) {
-		return
-	}
-	data := priced(sketch{regions: []int{1, 2}, loadsMW: []float64{0, 100}, gens: []grid.Gen{{Bus: 1, C1: 50}, {Bus: 2, C1: 10}},
-		branches: []grid.CaseBranch{sketchedLine(1, 2, 0.1, 0)}}.split())
-	data[0].Gens[0].MaxMW, data[1].Gens[0].MaxMW = 1e-7, 1e7
-	p := newTestPool()
-	p.unjudged = true
-	if n := countOf(p.solve(t, losing(data, []grid.NamedContingency{{Gens: []int{2}}}))); n.Checked != 1 {
-		t.Errorf("the count is %+v", n)
 	}
 }

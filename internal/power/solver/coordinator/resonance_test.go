@@ -61,5 +61,24 @@ func TestALoopThatResonatesCannotHideAmongOthers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantNear(t, "the magnification", n.Magnification(market.NewMeter(), false).Factor, 2000, 1e-3)
+	wantNear(t, "the magnification", n.Magnification(market.NewMeter(), true).Factor, 2000, 1e-3)
+
+	// The same loops lie between two regions. Each has a tie of 1,000 MW a radian, and returns by a breaker.
+	own, far := &model.Equivalent{Region: 1, Buses: []int{1}}, &model.Equivalent{Region: 2, Buses: []int{1000}}
+	tie := func(bus int, mwPerRad float64) {
+		b := grid.Branch{ID: bus, From: bus, To: 1000, InService: true, MWPerRad: mwPerRad}
+		own.Ties, far.Ties = append(own.Ties, grid.Tie{Branch: b, Neighbour: 2}), append(far.Ties, grid.Tie{Branch: b, Neighbour: 1})
+	}
+	tie(1, grid.BreakerMWPerRad)
+	for _, l := range e.Links {
+		if l.Weight < 0 {
+			own.Buses, own.Links = append(own.Buses, 1+l.To), append(own.Links, l)
+			tie(1+l.To, 1000)
+		}
+	}
+	n, err = market.NewNetwork([]model.Input{{Region: 1, Equivalent: own}, {Region: 2, Equivalent: far}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantNear(t, "the magnification between regions", n.Magnification(market.NewMeter(), false).Factor, 2000, 1e-3)
 }

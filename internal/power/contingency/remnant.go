@@ -1,0 +1,108 @@
+package contingency
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// Beside a vast unit, a tiny one is lost in the rounding of the whole fleet. So a contingency that seems to leave an island nothing
+// is worked out again with its remnant, which is the fleet of just the units that survive it. Nothing is then subtracted.
+
+// needsRemnant takes a fault that may be nil.
+func (f *fault) needsRemnant(under grid.Contingencies) bool {
+	return f != nil && !under.Format3 && !f.survives() && f.fleet.without == 0
+}
+
+// scaleMW is what rounding is measured against, in an island of some capacity.
+func (f *fleet) scaleMW(islandMW float64) float64 {
+	const leastNormal = 0x1p-1022 // smaller numbers have fewer digits
+	if f.without == 0 {
+		return max(islandMW, 1)
+	}
+	return max(islandMW, leastNormal)
+}
+
+// capacitiesWithout returns the region's, but for those of the units of a named contingency, if its number is not 0.
+func (x *exposure) capacitiesWithout(number int) Capacities {
+	if number == 0 {
+		return x.capacities
+	}
+	left := slices.Clone(x.capacities)
+	for _, gen := range x.under.Named[number-1].Gens {
+		for _, unit := range x.inside.sending(grid.Lead(gen)) {
+			left = slices.DeleteFunc(left, func(c Capacity) bool { return c.Bus == unit.Bus })
+		}
+	}
+	return left
+}
+
+// remnantMW is capacitiesWithout, as they come out at the boundary.
+func (x *exposure) remnantMW(number int) (boundaryMW []float64) {
+	if x.inside != nil {
+		_, boundaryMW = x.inside.inject(x.capacitiesWithout(number), nil)
+	}
+	return boundaryMW
+}
+
+// findRemnants works out again each fault that needs one. It takes the faults as they were in the last use.
+func (c *Screener) findRemnants(before []*fault) {
+	n := &c.named
+	n.remnants = nil
+	for i, f := range n.all {
+		if !f.needsRemnant(c.contingencies) {
+			continue
+		}
+		remnant := c.skeleton.solveFleet(func(j int) []float64 { return n.sources[j].exposure().remnantMW(f.number) })
+		remnant.Without = f.number
+		fleet, parts := c.skeleton.fleetOf(remnant), slices.Clone(f.parts)
+		for k, part := range parts {
+			parts[k] = n.sources[part.Index].exposure().pickingUp(n.holdings[part.Index].parts[f.number], f.number, fleet)
+		}
+		n.remnants = append(n.remnants, *remnant)
+		n.all[i] = c.skeleton.newFault(f.number, c.contingencies, parts, n.busy, fleet, before[i])
+		c.workNs += faultNs
+	}
+}
+
+// openRemnants sees that each of a docket's is for another contingency, and shows only what it commits to.
+func (a *Audit) openRemnants(remnants []Fleet) error {
+	if len(remnants) > 0 && a.under.Format3 {
+		return errors.New("format 3 has only one fleet")
+	}
+	last := 0
+	for _, r := range remnants {
+		if r.Without <= last {
+			return errors.New("the fleets that survive are out of order")
+		}
+		if err := a.openFleet(&r); err != nil {
+			return err
+		}
+		last = r.Without
+	}
+	return nil
+}
+
+// fleetFor returns the one that the docket gives a named contingency, and sees that it is true of the region.
+func (n *namedAudit) fleetFor(number int) (*fleet, error) {
+	remnants := n.brief.Docket.Remnants
+	at, found := slices.BinarySearchFunc(remnants, number, func(r Fleet, number int) int { return r.Without - number })
+	if !found {
+		return n.fleet, nil
+	}
+	remnant := n.skeleton.fleetOf(&remnants[at])
+	return remnant, n.checkFleet(remnant, n.exposure.remnantMW(number))
+}
+
+// codeRemnants codes what a dispatch commits to.
+func codeRemnants(c *wire.Coder, remnants *[]Fleet) {
+	wire.Each(c, remnants, grid.MaxNamed, func(c *wire.Coder, r *Fleet) {
+		wire.Uint(c, &r.Without)
+		r.codeCommitted(c)
+	})
+	if len(*remnants) == 0 {
+		c.Fail("an empty list of fleets is not left out")
+	}
+}
