@@ -39,6 +39,7 @@ func floodedRow(last uint64) Scenario {
 	if last > 1 {
 		s.Faults = []Fault{{At: Moment{Interval: 2}, Whom: Agents(0), What: gone}}
 	}
+	s.Format = 3
 	s.Settings.Market.Contingencies, s.Flooded = grid.Contingencies{Branches: []int{1}}, 2
 	return s
 }

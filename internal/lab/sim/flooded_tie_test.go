@@ -11,6 +11,7 @@ func TestBothEndsSealTheOverloadsThatAFloodLeavesOnTheirTies(t *testing.T) {
 	t.Parallel()
 	const ties, factor = 40, 400_000
 	s := onPlainRing(1, nil)
+	s.Format = 3
 	s.Settings.Market.Contingencies, s.Flooded, s.FloodedNeighbour = grid.Contingencies{Branches: []int{1}}, 2, 3
 	s.Data = func(uint64) []*grid.Region {
 		c, regionOf := newPlainRing(), map[int]int{}
