@@ -18,7 +18,7 @@ func poolAssembleCommand() *cobra.Command {
 	var settings settingsFlags
 	var report poolReport
 	var out string
-	var small bool
+	var checks admin.Checks
 	cmd := &cobra.Command{
 		Use:   "assemble ENROLMENT... --out FILE",
 		Short: "Put enrolments together into a new pool.json",
@@ -35,7 +35,7 @@ for --hard-limits.`,
 				return err
 			}
 			start := time.Now().Truncate(settings.period).Add(settings.period)
-			p, err := admin.Assemble(&report.Report, args, out, small, func(names *grid.Directory) (pool.Settings, error) {
+			p, err := admin.Assemble(&report.Report, args, out, checks, func(names *grid.Directory) (pool.Settings, error) {
 				return settings.founding(start, grid.DefaultMarket(), names)
 			})
 			if err != nil {
@@ -48,7 +48,8 @@ for --hard-limits.`,
 	f.SortFlags = false
 	f.StringVar(&out, "out", "", "the `file` to write, such as pool.json")
 	settings.addAll(f, "the next whole period")
-	addSmallFlag(f, &small)
+	addSmallFlag(f, &checks.AllowSmall)
+	addCompensationFlag(f, &checks.AllowCompensation)
 	report.addFlag(f)
 	return cmd
 }
@@ -121,4 +122,10 @@ that replaces another never does: it learns the history from the others.`,
 // amendments. There is no gain to measure. See journal/decisions/scheduled-amendments.md.
 func addSmallFlag(f *pflag.FlagSet, allow *bool) {
 	f.BoolVar(allow, "allow-small", false, "accept a pool of under four regions, which can never be amended once one has lost its keys")
+}
+
+// --allow-compensation gains a pool whose capacitors are beyond the bound. It is off because a region could then stop
+// the pool. Give it for a real grid that needs it. See journal/decisions/compensation-bound.md.
+func addCompensationFlag(f *pflag.FlagSet, allow *bool) {
+	f.BoolVar(allow, "allow-compensation", false, "accept series capacitors that no region pledges to bound, with which one could stop the pool")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,9 @@ func Rebuild(interval uint64) Harm {
 func (w *world) enrolment(n *node, interval uint64) *pool.Member {
 	m, data := &pool.Member{Party: n.party}, w.market.region(interval, n.party.ID)
 	m.Describe(data)
+	if cmp.Or(w.Format, pool.NewestFormat) >= 4 {
+		m.Pledge = pool.PledgeOf(data)
+	}
 	m = pool.Enrol(poolName, *m, n.keys[len(n.keys)-1])
 	w.enrolled[m.Signature] = data
 	return m

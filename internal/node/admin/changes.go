@@ -124,6 +124,7 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 	note(!old.Names.Equal(&m.Names), "changes the names of some of its equipment")
 	note(old.OutsideModel != m.OutsideModel, "has another model of the networks outside the pool, and is "+
 		"undispatched until it has bid with that")
+	note(describePledge(old) != describePledge(m), "%s", describePledge(m))
 	note(!old.Gateways.Equal(&m.Gateways), "enrols other loads or equivalent branches for its gateways, which count while it is undispatched")
 	was, is := equipmentOf(&old.Territory), equipmentOf(&m.Territory)
 	for i, kind := range []string{"buses", "generators", "lines", "ties"} {

@@ -21,6 +21,8 @@ type Checks struct {
 	Ledgers     []string // for the switch from a past format: see upgrade.ReadSummaries
 	AllowSmall  bool
 	Early       bool
+
+	AllowCompensation bool // that no pledge bounds
 }
 
 // Consent signs an amendment for a region. abandon is empty, or the digest of a rival draft that it has consented to.
@@ -64,6 +66,9 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 		return err
 	}
 	if err := cmp.Or(checkMarket(p.Newest(), next), checkHasStandIns(p.Newest(), next)); err != nil {
+		return err
+	}
+	if err := c.checkCompensation(p.Newest(), next); err != nil {
 		return err
 	}
 	if waiting := hastened(p, a, now); waiting != nil && !c.Early {

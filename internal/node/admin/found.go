@@ -12,7 +12,7 @@ import (
 )
 
 // Assemble writes a new pool.json from some enrolments. settings is given the names of their branches.
-func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
+func Assemble(r *Report, enrolments []string, out string, checks Checks,
 	settings func(*grid.Directory) (pool.Settings, error)) (*pool.Pool, error) {
 	if _, err := os.Stat(out); err == nil {
 		return nil, fmt.Errorf("%s exists, and assembling makes a different pool each time: name a new file", out)
@@ -34,7 +34,9 @@ func Assemble(r *Report, enrolments []string, out string, allowSmall bool,
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkMarket(nil, p.Newest()), checkSize(p.Newest(), allowSmall), checkHasStandIns(nil, p.Newest())); err != nil {
+	err = cmp.Or(checkMarket(nil, p.Newest()), checkSize(p.Newest(), checks.AllowSmall),
+		checkHasStandIns(nil, p.Newest()), checks.checkCompensation(nil, p.Newest()))
+	if err != nil {
 		return nil, err
 	}
 	r.Pool(p)

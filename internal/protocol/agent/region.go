@@ -42,6 +42,9 @@ func (r *ownRegion) open(roster *pool.Roster, it *interval, decision *message.De
 	if it.inputs.OutsideModel() != roster.Member(r.self).OutsideModel {
 		return nil, nil, fmt.Errorf("the region's model of the networks outside the pool differs from its enrolment in version %d of the pool", roster.Version)
 	}
+	if err := roster.CheckCompensation(r.self.ID, it.inputs.Lines); err != nil {
+		return nil, nil, fmt.Errorf("%w: mend the reactances, or enrol again", err)
+	}
 	if err := it.inputs.CheckPickup(roster.Settings.Market.Contingencies); err != nil {
 		return nil, nil, err
 	}

@@ -26,7 +26,8 @@ var (
 
 // marketBounds has types of the market's optional features.
 var marketBounds = map[reflect.Type]fields{
-	reflect.TypeFor[grid.Link](): {"Interval": {aToken}},
+	reflect.TypeFor[grid.Link]():   {"Interval": {aToken}},
+	reflect.TypeFor[pool.Pledge](): {"Ties": {enrolled, anID}},
 
 	reflect.TypeFor[grid.NamedContingency]():   {"Name": {atMost(grid.MaxContingencyBytes)}, "Branches Gens": {lostTogether, anID}},
 	reflect.TypeFor[contingency.Hidden]():      {"Idle": {busBits}, "Capacities": {buses}, "HiddenMW HiddenRatesMW HiddenBackMW": {lines}},

@@ -172,6 +172,9 @@ func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units ma
 	if err := t.checkEnrolled(region, plain); err != nil {
 		return nil, nil, err
 	}
+	if err := r.CheckCompensation(region, plain.Frozen.Wiring.Lines); err != nil {
+		return nil, nil, err
+	}
 	x, err = interior.Thaw(&plain.Frozen)
 	if err != nil {
 		return nil, nil, err

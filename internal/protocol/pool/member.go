@@ -22,6 +22,7 @@ type Member struct {
 	Names        grid.Names  `json:"names,omitzero"`          // of its equipment
 	OutsideModel string      `json:"outside_model,omitempty"` // see grid.Outside
 	Gateways     Gateways    `json:"gateways,omitzero"`
+	Pledge       *Pledge     `json:"pledge,omitempty"`
 	Keys         Keys        `json:"keys"`
 	Vault        *VaultStart `json:"vault_from,omitempty"` // nil if the region's vault goes on from its newest entry
 	Signature    Signature   `json:"signature"`
@@ -208,7 +209,8 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	wire.List(c, &m.Territory.Ties, maxEquipment)
 	wire.Each(c, &m.Territory.GenBuses, maxEquipment, wire.Uint[int])
 	hasVault, hasLinks, hasGateways := m.Vault != nil, len(m.Territory.Links) > 0, len(m.Gateways.Loads) > 0
-	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways)
+	hasPledge := m.Pledge != nil
+	c.Flags(&m.Territory.Capacitors, &hasVault, &hasLinks, &hasGateways, &hasPledge)
 	if hasVault {
 		wire.Ref(c, &m.Vault)
 	}
@@ -220,6 +222,9 @@ func (m *Member) codeSigned(c *wire.Coder) {
 	}
 	if hasGateways {
 		m.Gateways.Code(c)
+	}
+	if hasPledge {
+		wire.Ref(c, &m.Pledge)
 	}
 	if c.BoolAndMore(&m.Territory.Shifters, m.OutsideModel != "") {
 		codeText(c, &m.OutsideModel)

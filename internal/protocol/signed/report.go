@@ -271,6 +271,12 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 		if outline := pool.TerritoryOf(&d.Region); !territory.Equal(&outline) {
 			return errors.New("the disclosed data is not for the region's territory")
 		}
+		if err := r.CheckCompensation(rep.Region, d.Lines); err != nil {
+			return err
+		}
+	}
+	if err := e.linksKeep.once(r, func() error { return r.CheckCompensatedLinks(&e.Network) }); err != nil {
+		return err
 	}
 	return region.ValidateReport(&rep.Values, &e.Network)
 }
