@@ -75,6 +75,7 @@ func (r *Report) Pool(p *pool.Pool) {
 	r.Say("  market       %s", DescribeMarket(now.Settings.Market))
 	r.namedContingencies(now.Settings.Market.Contingencies.Named)
 	r.unknownBranches(now)
+	r.unbounded(now)
 	r.tightLimits(now)
 }
 

@@ -4,8 +4,6 @@
 
 | lie | worth | why it passes |
 | --- | --- | --- |
-| Let go of a pair with a factor over 10. | Its overload is listed, but has no price. | Only a witness repeats the solve that is said to have stalled. |
-| Leave an absurd absent region unguarded, or misstate its overloads across regions. | The dispatch shows who is unguarded. | Only witnesses have the data to check more. |
 | Leave in the watts that should be taken back: 4.7 W in an island, and 20 W on a priced limit. | If a ramp then has under 10 W to spare, the next price is off by a jump: $547,800/h in the test. | An honest take-back can stop short too, at a jump that other agents cannot see. |
 | Choose which of two limits is priced, if they fill within a milliwatt. | Up to $7,000/h for each MW on that limit. | Either price is right for loads a few watts apart. |
 | Misprice an offer beside a vast price. | $0.02/MWh, or $0.20 beside a factor of 10,000. It was $0.001 before [long prices](../../decisions/long-prices.md#what-a-liar-might-try). | A region's tolerances grow with its highest price. |
@@ -15,6 +13,7 @@
 
 **Cause.** The last column has each.
 
-**Cure.** None has been built. Auditors could be shown the data for the first two. [A vector of the tilts' prices](../../reviews/attack-last-cures.md) was weighed for the last.
+**Cure.** None has been built for these. Under format 3 they can also let go of a pair with a factor over 10, or leave an absurd region unguarded. [Format 4 allows neither](../../decisions/no-limit-let-go.md): `TestReplicasThatAllLieCannotLetGoOfAPair`.
+[A vector of the tilts' prices](../../reviews/attack-last-cures.md) was weighed for the last.
 
-**Test.** Those in `internal/power/solver/coordinator/sealed_choices_test.go`, which are expected to fail. The second row has none.
+**Test.** Those in `internal/power/solver/coordinator/sealed_choices_test.go`, which are expected to fail.

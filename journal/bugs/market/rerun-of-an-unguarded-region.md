@@ -1,4 +1,4 @@
-# A rerun may differ if a held region was unguarded (open)
+# A rerun may differ if a held region was unguarded
 
 **How it showed.** It has not been seen in a run.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Whether a stand-in is absurd depends on the angles that it signed, and [no export has those](../../decisions/statements.md).
 
-**Cure.** None has been tried. The rerun could take the mark from the dispatch.
+**Fix.** [Format 4 leaves no region unguarded](../../decisions/no-limit-let-go.md), so no solve asks whether one is absurd.
 
-**Test.** None. It needs a region that is absurd by its angles alone and also stalls the central solve, and we have built none.
+**Test.** `TestEveryPairOfAnAbsurdRegionIsPriced`. We built no rerun that differed.
+
+**Cost.** That of the decision.

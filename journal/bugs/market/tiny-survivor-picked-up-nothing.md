@@ -6,8 +6,9 @@
 
 **Cause.** What survives is the island's capacity less the lost units', and under 10⁻¹⁰ of the whole was taken for rounding.
 
-**Fix.** In part. Format 4 checks it down to 10⁻¹¹, and keeps its pairs down to 10⁻¹³, which is 1 W beside 10⁷ MW. Less is still skipped. A whole cure needs the fleet's power flow, and each part's pickups, to 32 digits. That was not built.
+**Fix.** Under format 4 such a contingency has a power flow of its own, in which only the survivors put in their capacities. So nothing is subtracted. Each region checks its part of that, also where nothing survives.
+A first try only lowered the bound to 10⁻¹³.
 
-**Test.** `TestAVastUnitIsPickedUpByATinyOne`. `TestAVastUnitIsPickedUpByOneOfUnderAWatt` is expected to fail.
+**Test.** `TestLostUnitsArePickedUpHoweverLittleSurvives`, down to 10⁻³⁰⁰ MW, and `TestNoRegionTakesAFalseAccountOfWhatSurvivesLostUnits`.
 
-**Cost.** None.
+**Cost.** Each such contingency takes one more solve, and adds a region's and its neighbours' boundary angles to its brief. So does a unit that is alone in its island.

@@ -24,6 +24,8 @@ a region of any size. So that bug must be cured first.
 
 Within the bound, a region is still left out now and then if its own capacitors magnify its rounding to more than 3 kW on a full line, or tenfold at its boundary. That was 24 of about 6,200 tuned grids with a magnification under 10,000.
 
+**Format 4** keeps such a network out, by [the bound on compensation](../../decisions/compensation-bound.md). The bug stays where the members have allowed more.
+
 **Test.** `TestAnHonestRegionWhoseCapacitorAllButCancelsALoopIsDispatched` is expected to fail.
 
 **Cost.** None yet.

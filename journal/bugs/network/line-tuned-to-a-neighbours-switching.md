@@ -12,6 +12,8 @@ the liar need only tune to more digits, and at exact resonance the grid has no p
 What remains is to take only networks in which every tie's reactance is positive and every equivalent is positive definite, with a margin. No switching elsewhere could then make a loop resonate. But it would refuse this test's pool
 in its first, honest interval, and every pool whose border runs between a capacitor and its line, which are dispatched correctly today. So we have not built it.
 
+**Format 4** keeps such a network out, by [the bound on compensation](../../decisions/compensation-bound.md). The bug stays where the members have allowed more.
+
 **Test.** `TestARegionWhoseSwitchingLeavesNoPowerFlowIsHeldOnlyWhileThatLasts` in `internal/lab/sim`.
 The argument holds only at or very near resonance. At 6,001 a right dispatch exists, so that much is an open bug: `TestALineThatIsTunedOnlyNearResonanceHasNoNeighbourLeftOut` is expected to fail.
 

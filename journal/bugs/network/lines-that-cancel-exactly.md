@@ -13,6 +13,8 @@ Not tried: to dispatch such a region, and have it undispatched rather than held 
 Nor would that be enough. While the region is present, a neighbour's switching can make the faint link the only way, and the rule against resonance would by reading blame that neighbour.
 The market, its checks and the skeleton would all have to treat the two sides as islands, which is what `TestAPieceBehindLinesThatCancelIsAnIslandWhicheverEndOpensItsTie` asks.
 
+**Format 4** keeps such a network out, by [the bound on compensation](../../decisions/compensation-bound.md). The bug stays where the members have allowed more.
+
 **Test.** `TestARegionWhoseLinesCancelExactlyIsDispatched` in `internal/lab/sim` is expected to fail.
 
 **Cost.** None yet.

@@ -13,8 +13,9 @@ The tuner can put the stall on the neighbour's lines instead. That region then [
 **Long prices, and many pairs of one outage, are cured too.** A phase shifter kept 600 of the neighbour's lines over whatever the outputs were. The true prices were then about 10¹⁰ a MWh, for which a dispatch had no digits.
 [It has them now](../../decisions/long-prices.md), and `TestATunerCannotCostAPlainNeighbourTheOptimum` passes.
 
-**What stays.** A flooded dispatch is not the market's optimum, and the flood is still the last resort. It takes an overload beyond 10¹¹ MW, a price beyond 5 × 10¹², figures that fail the exact checks, or over 4,000 magnified pairs besides those of 16 outages.
-`TestThousandsOfMagnifiedOutagesAreAllPriced` has the last, on the tuner's own lines, and is expected to fail. Without a last resort, a tuner that is held could have every interval refused.
+**Format 4 floods nobody.** A flooded dispatch is not the market's optimum, so [every pair is priced, or the interval is refused](../../decisions/no-limit-let-go.md). The rest of this page is about format 3.
+`TestThousandsOfMagnifiedOutagesAreAllPriced` prices 4,018 pairs in 1.7 s. `TestTheRoundingOfPricesAtAHighCapFloodsNobody` also needed a third way to state the prices, which leaves them as the solve found them.
+The other two carried the rounding of a shadow price of 2 × 10⁹ into a region whose prices were ordinary. The cost is that [a tuner can stop a pool](tuner-stops-the-pool.md).
 
 **A needless flood, also cured.** Without the shifter the optimum has ordinary prices, and yet the central solve failed its own exact checks and flooded the region. We had wrongly put that down to the prices' length.
 Rounds of bids kept every pair on such data, so whoever forced the central solve chose between $16.67 and $23.33. The method stopped once each idle limit's price was under 10⁻¹², and then dropped those. Times 599 near twins and a factor of 9,000, that was more

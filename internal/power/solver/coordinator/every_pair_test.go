@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -45,6 +46,20 @@ func TestEveryPairOfAnAbsurdRegionIsPriced(t *testing.T) {
 
 func TestAnIntervalWithAPairThatCannotBePricedHasNoDispatch(t *testing.T) {
 	t.Parallel()
+	if err := playBesideAVastLoop(t); !errors.As(err, new(*model.Failure)) {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
+func TestATunerThatStaysAwayCannotHaveTheIntervalRefused(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `prices or angles are out of range`) {
+		return
+	}
+	wantAbout(t, "", playBesideAVastLoop(t))
+}
+
+func playBesideAVastLoop(t *testing.T) error {
 	p, data := newTestPool().centrally(), throughFlow(2, 4, 10)
 	for _, r := range data {
 		r.Contingencies = grid.Contingencies{Branches: []int{4, 103}}
@@ -55,7 +70,6 @@ func TestAnIntervalWithAPairThatCannotBePricedHasNoDispatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	p.absent, p.standIns[2] = map[int]bool{2: true}, lie
-	if _, err := p.play(data); !errors.As(err, new(*model.Failure)) {
-		t.Errorf("it ends with %v", err)
-	}
+	_, err = p.play(data)
+	return err
 }
