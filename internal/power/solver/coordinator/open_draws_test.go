@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"testing"
-
 )
 
 // The hostile region has a piece with no tie. Once that is held it has no offer either, and the central solve prices it at 10²¹.
