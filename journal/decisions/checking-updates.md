@@ -68,6 +68,8 @@ their lower limits.
 
 ## Lies that leave no proof
 
+This is the list for format 3. Format 4 [names most of them](../bugs/consensus/lies-that-leave-no-proof.md).
+
 - **Nobody can know what a silent agent received.** A lie to an agent that is late or cut off is never acted on, and cannot be inside a dispatch that it signs. But that round may be
   certified for the others. The proof comes only when the agent next reaches an honest replica, which remembers each replica's last 4,096 headers, in memory.
   If a lie arrives just after its turn has ended, the next leader may begin one round before the proof is out.

@@ -19,4 +19,4 @@ The rule is one comparison in the signer, and changes nothing about when a leade
 ## What a liar keeps
 
 It can chain its stories, as if it had dropped each. The witnesses then judge each one before they sign the next, and a false one is a proof. Or it can withhold a story from them, or give that a made-up parent or another turn.
-No such round can be certified. That is withholding, and the first option allows it too: a liar needs only to tell its lie as the last round of its turn.
+No such round can be certified. That is [withholding](naming-limits.md#withholding), and the first option allows it too: a liar needs only to tell its lie as the last round of its turn.

@@ -58,10 +58,20 @@ func (r *Run) ProvePair(rd *signed.Round) *signed.Proof {
 	} else {
 		evidence = r.solver.Evidence(rd.Update.Pairs[0].Name)
 	}
+	return signed.ProvePair(*rd, r.wholeObjects(), evidence)
+}
+
+// ProveOutages accuses a round on the newest reports of being wrong about an outage, whether it is or not.
+func (r *Run) ProveOutages(rd *signed.Round) *signed.Proof {
+	return signed.ProveOutages(*rd, r.wholeObjects())
+}
+
+func (r *Run) wholeObjects() signed.Objects {
+	roster := r.p.Pool.Current()
 	_, m := r.Inputs()
 	for i, rep := range m.Reports {
 		index, _ := roster.Index(rep.Region)
 		m.Reports[i] = must(rep.Whole(roster, r.Topologies[index]))
 	}
-	return signed.ProvePair(*rd, m, evidence)
+	return m
 }

@@ -19,7 +19,13 @@ func Calm(seed uint64) Scenario {
 }
 
 // Mixed draws a pool and all that goes wrong in it.
-func Mixed(seed uint64) Scenario {
+func Mixed(seed uint64) Scenario { return mixed(seed, 0, 0, 1, 1, 2) }
+
+// Unlucky has the same faults, and no liar.
+func Unlucky(seed uint64) Scenario { return mixed(seed, 0) }
+
+// mixed draws its number of attacks from a list.
+func mixed(seed uint64, attacks ...int) Scenario {
 	d := drawer{rand.New(rand.NewPCG(seed, 2)), Calm(seed)}
 	d.Regions, d.Replicas = pick(d.Rand, 4, 4, 4, 4, 5, 5, 6, 7, 7, 10, 13), pick(d.Rand, 3, 3, 5)
 	d.lowerQuorum()
@@ -40,7 +46,7 @@ func Mixed(seed uint64) Scenario {
 	for range 1 + d.IntN(8) {
 		d.Faults = append(d.Faults, d.fault())
 	}
-	for range pick(d.Rand, 0, 0, 1, 1, 2) {
+	for range pick(d.Rand, attacks...) {
 		d.Faults = append(d.Faults, d.attack(true))
 	}
 	return withMarket(withMethod(thinned(d.Scenario)))

@@ -86,7 +86,7 @@ func shredder(target uint64) Harm {
 		junk := func(like signed.Header, interval uint64) (list []signed.Header) {
 			for i := range uint64(limits.HeadersKept) {
 				h := signed.Header{Roster: like.Roster, Interval: interval, Round: limits.MaxRounds + i, Leader: like.Leader}
-				h.Sign(t.secret(h.Roster))
+				t.signInChain(&h)
 				list = append(list, h)
 			}
 			return list
@@ -132,7 +132,7 @@ func TestEquivocatorThatHasFilledTheArchivesIsNamed(t *testing.T) {
 	fill := treachery("fills the archives", pool.ReplicaRole, func(t traitor) plot {
 		for i := range uint64(limits.HeadersKept) {
 			h := signed.Header{Roster: t.w.pool.Current().Hash, Interval: 1 << 30, Round: i + 1, Leader: t.party.ID}
-			h.Sign(t.secret(h.Roster))
+			t.signInChain(&h)
 			t.later(0, t.to(t.w.replicas, &signed.Round{Header: h, Update: new(model.Update)})...)
 		}
 		return func(p packet) []packet { return []packet{p} }

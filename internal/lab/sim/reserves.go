@@ -221,7 +221,7 @@ var Miscounters = []Harm{
 	miscounting("widens a room", eachSumOf(model.RoomSum, func(s *model.PricedSum) { s.HighMW++ })),
 }
 
-// Mispublishers each alter one figure of a requirement in a dispatch. The witnesses refuse that, though it is no proof.
+// Mispublishers each alter one figure of a requirement in a dispatch.
 var Mispublishers = []Harm{
 	mispublishing("publishes another requirement", func(c *model.Cleared) *float64 { return &c.RequiredMW }),
 	mispublishing("publishes other awards", func(c *model.Cleared) *float64 { return &c.MW }),

@@ -8,6 +8,7 @@ import (
 
 	"tieline.dev/tieline/internal/lab/attack"
 	"tieline.dev/tieline/internal/lab/longtest"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -315,7 +316,7 @@ var planter = treachery("plants a report that cannot be filed", pool.ReplicaRole
 		if p.To == t.party && (hidden.add(p) || open != nil && open.add(p)) {
 			switch {
 			case open == nil && certified(hidden):
-				open = newTwin(hidden.roster, t.restated(hidden.round, func(r *signed.Round) { r.Header.Round++ }))
+				open = newTwin(hidden.roster, t.restated(hidden.round, pooltest.After(hidden.round.Header)))
 				t.later(w.Latency, t.publish(open.round, slices.Concat(second, w.agents)...)...)
 			case !released && certified(open):
 				released = true

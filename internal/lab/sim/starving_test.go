@@ -170,7 +170,7 @@ var echoer = treachery("has an agent show headers without end", pool.ReplicaRole
 		number++
 		roster := t.w.pool.Current().Hash
 		h := signed.Header{Roster: roster, Interval: t.w.referee.Committed() + 1, Round: number, Leader: t.party.ID, Final: true}
-		h.Sign(t.secret(roster))
+		t.signInChain(&h)
 		to := packet{From: t.party, To: largeRegion}
 		t.later(0, carrying(to, &signed.Update{Header: h})...)
 		if len(old) > 0 {

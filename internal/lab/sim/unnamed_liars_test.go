@@ -13,9 +13,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
-// The lies in this file are never acted on, but their tellers are named late or not at all.
-
-const nobodyIsNamed = `:true\] lied, and map\[\] were named`
+// The lies in this file are never acted on, but their evidence is late, or hard to come by.
 
 // lieToTheFirst has the leader tell the first agent another round 1 of interval 2.
 var lieToTheFirst = Fault{Whom: Leader, What: Drill(workload.Equivocate, 2, 1, 0)}
@@ -23,6 +21,16 @@ var lieToTheFirst = Fault{Whom: Leader, What: Drill(workload.Equivocate, 2, 1, 0
 // afterTheLie is so long after that round is sent.
 func afterTheLie(delay time.Duration) Moment {
 	return Moment{Interval: 2, Message: "Round", Round: 1, Delay: delay}
+}
+
+func TestFaultsAloneNameNobody(t *testing.T) {
+	t.Parallel()
+	campaign(t, 4, func(seed uint64) Scenario {
+		if seed%4 == 3 {
+			return Secured(Unlucky(seed))
+		}
+		return Unlucky(seed)
+	}, namesNobody)
 }
 
 func TestARoundWithALieToAStragglerIsNotCertified(t *testing.T) {
@@ -115,6 +123,19 @@ func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T)
 	play(t, s, namesTheLiars)
 }
 
+// Only the witnesses are sent all of a round, and the agents' slices are not enough to put it together again.
+func TestALieToAllIsNamedThoughEveryReplicaCrashesBeforeItIsChecked(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `:true\] lied, and map\[\] were named`) {
+		return
+	}
+	s := punctual(Fault{Whom: Leader, What: Drill(workload.Skew, 2, 1)},
+		Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(100 * time.Millisecond)},
+		Fault{At: afterTheLie(50 * time.Millisecond), Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)})
+	s.Prompt = false
+	play(t, s, allSaved, namesTheLiars)
+}
+
 func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
 	t.Parallel()
 	for _, round := range []uint64{1, 2, finalRound} {
@@ -124,9 +145,6 @@ func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {
 
 func TestALeaderThatMisstatesANamedContingencyIsNamed(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed) {
-		return
-	}
 	for _, harm := range Misnamers {
 		play(t, withTowers(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
 	}
@@ -134,12 +152,22 @@ func TestALeaderThatMisstatesANamedContingencyIsNamed(t *testing.T) {
 
 func TestALeaderThatPublishesFalseReservesIsNamed(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, nobodyIsNamed) {
-		return
-	}
 	for _, harm := range Mispublishers {
 		play(t, withReserves(Fault{At: Moment{Interval: 2}, Whom: Leader, What: harm}), allSaved, namesTheLiars)
 	}
+}
+
+func TestALeaderThatPublishesFalseExchangesIsNamed(t *testing.T) {
+	t.Parallel()
+	shifting := forgery("shifts a payment", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
+		if genuine.Draft == nil {
+			return nil
+		}
+		lie := clone(genuine)
+		shiftPayment(lie.Draft, 0)
+		return toAll(f.w.nodes, f.sign(lie))
+	})
+	play(t, punctual(Fault{At: Moment{Interval: 2}, Whom: Leader, What: shifting}), allSaved, namesTheLiars)
 }
 
 // doubleReportAfter signs a second report for round 1, and sends it so long after the first.

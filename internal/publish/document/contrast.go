@@ -14,7 +14,7 @@ import (
 
 // A Contrast sets a proof's two statements side by side, for people. It is no
 // part of the proof: its figures may differ in their last digits from one
-// processor to another. Making one solves nothing.
+// processor to another. Making one clears no market.
 type Contrast struct {
 	Finding string `json:"finding"`
 	Left    string `json:"left"`
@@ -67,11 +67,14 @@ func NewContrast(p *pool.Pool, proof *signed.Proof) (*Contrast, error) {
 		if rep, err := proof.Reports[0].Whole(r, signed.Topology{Equivalent: proof.Equivalent, Lines: proof.Lines}); err == nil {
 			c.add("figures", rep.Consistent(r, proof.Equivalent), "figures that agree")
 		}
-	case proof.Pair != nil:
+	case proof.Pair != nil || len(proof.Sheets) > 0:
 		deed = "a round that is wrong about a contingency"
 		if err := c.update(r, proof); err != nil {
 			return nil, err
 		}
+	case proof.Round.Header.Final && proof.Round.Draft.CheckEndorsements(r) == nil:
+		deed = "a dispatch that does not follow from the regions' signed parts"
+		err = c.update(r, proof)
 	case proof.Round.Header.Final:
 		deed = "a dispatch with a part that its region never signed"
 		c.draft(r, proof.Round.Draft)

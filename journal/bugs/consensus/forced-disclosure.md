@@ -6,6 +6,6 @@
 
 **Cause.** The central solve is what keeps one party from stopping the pool, and a staller [cannot be told from its victims](../../decisions/hostile-regions.md).
 
-**Cure.** None has been tried. [The decision on privacy](../../decisions/privacy.md) has what else is revealed.
+**Cure.** [We found none](../../decisions/naming-limits.md#forced-disclosure). [The decision on privacy](../../decisions/privacy.md) has what else is revealed.
 
 **Test.** `TestOneAgentCannotMakeEveryRegionDiscloseItsData`, which is expected to fail.

@@ -14,6 +14,7 @@ Still open for a lie that is within the allowance: about 10⁻⁸ in a small poo
 rounded, so a lie in its last digit can be as near to the true factor as the honest one is, and no bound on an error tells the two apart. Only repeating the leader's solve to the bit could. Anybody could then make everybody
 solve by sending a proof, and a processor that rounded differently would bar an honest leader. We did not build that. The liar gains nothing that silence would not give it.
 Factors now have the same bits on amd64 and arm64, so we weighed it again. It would still let any later change to the order of elimination convict an honest leader of an old round, and we did not build it.
+From format 4 a verifier does repeat the solve, and [what is left](../../decisions/naming-limits.md#a-lie-within-rounding) is a flat 10⁻⁹.
 [SECURITY.md](../../../SECURITY.md#inherent-in-the-problem) lists the other lies about pairs that are stopped and leave no proof.
 
 **Test.** `TestALeaderThatLiesAboutAPairByAHairIsNamed`, `TestTheBestAnglesConvictNoHonestLeaderOfItsRounding` and `TestAFactorThatIsAHairOffIsProvenSoFromFormat2`. `TestALeaderThatLiesAboutAPairInItsLastDigitsIsNamed` is expected to fail.

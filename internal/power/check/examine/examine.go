@@ -1,6 +1,6 @@
 // Package examine has all that can convict a leader of a wrong update. Anyone can make anyone run it, by sending a proof,
-// so it never clears a market, and imports no solver. A witness begins here too, and then makes the checks that take a
-// solve: see coordinator.Solver.Check.
+// so it solves at most the network's linear equations, and imports no optimiser. A witness begins here too, and then makes
+// the checks that take one: see coordinator.Solver.Check.
 //
 // It is apart from package check because it judges a central solve on copies of the regions, which themselves use check.
 package examine

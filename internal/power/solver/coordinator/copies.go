@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -25,21 +26,13 @@ func openCopies(m *market.Problem) (*copies, error) {
 	return openCopiesUnder(m, grid.Contingencies{})
 }
 
-// openCopiesUnder are copies that screen their lines. Only a solve or a witness needs those, and never a proof.
+// openCopiesUnder are copies that screen their lines.
 func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copies, error) {
 	c := &copies{regions: make([]*region.Copy, len(m.In)), in: slices.Clone(m.In), solver: SolverUnder(grid.Market{Penalties: m.Penalties, Contingencies: contingencies})}
 	c.solver.meter = m.Meter
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs)
-	return c, c.each(func(i int, in *model.Input) error {
-		rules := c.solver.rules()
-		rules.ReserveRules = in.Reserves
-		r, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, rules)
-		if err == nil {
-			c.regions[i], in.Equivalent, in.Report, in.Answered = r, r.Region.Network.Equivalent, r.Region.Reported(0), nil
-		}
-		if err == nil && contingencies.On() {
-			in.Lines, in.Wiring = r.Region.Lines(), r.Region.Wiring()
-		}
+	return c, c.each(func(i int, in *model.Input) (err error) {
+		c.regions[i], err = examine.ReplaceByCopy(in, c.solver.rules())
 		return err
 	})
 }

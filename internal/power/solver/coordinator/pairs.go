@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sort"
 
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/model/market"
 )
 
@@ -30,20 +30,11 @@ func (s *Solver) screens(in []model.Input) bool {
 
 // survey shows the screener a market's inputs, and returns their views.
 func (s *Solver) survey(m *market.Problem) ([]contingency.View, error) {
-	ratesMW, terminals := market.TieRatesMW(m.Network, m.In), market.Terminals(m.Network, m.In)
-	views := make([]contingency.View, len(m.In))
-	for i := range m.In {
-		var ok bool
-		views[i], ok = m.In[i].View()
-		if !ok {
-			return nil, market.ErrInputs
-		}
-		views[i].TieRateMW, views[i].Terminals = ratesMW, terminals[i]
-		if m.In[i].StandIn == nil && len(s.Contingencies.Named) > 0 {
-			views[i].Network = interior.NetworkOf(&m.In[i])
-		}
+	views, err := examine.Survey(&s.screener, m.Network, m.In, s.Contingencies)
+	if err == market.ErrInputs {
+		return nil, err
 	}
-	if err := s.screener.Use(model.ForScreening(m.Equivalents), views, s.Contingencies); err != nil {
+	if err != nil {
 		failure := &model.Failure{Cause: err.Error()}
 		if cancels, ok := errors.AsType[contingency.Cancels](err); ok {
 			failure.Suspects = []int{cancels.Region}
@@ -296,9 +287,7 @@ func (s *Solver) vouch(m *market.Problem, u *model.Update, views []contingency.V
 	}
 	meterable := slices.Clone(u.Pairs)
 	for i, monitored := range markMetered(m, meterable) {
-		if !slices.Equal(u.Slices[i].Monitor, monitored) || u.Slices[i].Elsewhere != (s.screener.Elsewhere(i) != 0) ||
-			u.Slices[i].Named != s.screener.CountNamed(i) ||
-			u.Slices[i].Held != s.screener.Patch(i).Count(u.Slices[i].Pairs()) {
+		if !slices.Equal(u.Slices[i].Monitor, monitored) || !examine.ToldOfOutages(&s.screener, i, &u.Slices[i]) {
 			return fmt.Errorf("region %d is not told what the pairs need of it", m.In[i].Region)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
@@ -83,13 +84,7 @@ func (s *Solver) checkMissed(m *market.Problem, u *model.Update, multiple float6
 
 // flowAt is the flow at an update's angles, with the local flows of some views.
 func (s *Solver) flowAt(u *model.Update, views []contingency.View) *contingency.Flow {
-	var all model.Pricing
-	angles, localMW := make([]sparse.Vector, len(views)), make([][]float64, len(views))
-	for i := range views {
-		angles[i], localMW[i] = u.Slices[i].WideAngles(), views[i].LocalMW
-		all.Sums = append(all.Sums, u.Slices[i].Sums...)
-	}
-	return s.screener.Flow(angles, localMW, all.Give(u.Slices[0].RelaxationMW))
+	return examine.FlowAt(&s.screener, u, views)
 }
 
 // answered returns the update of the newest round that any input answers, if the caller has given it.
