@@ -23,6 +23,14 @@ A region's file has no outputs. So each piece of the region serves its own load,
 Cutting that load to what the units can make would bound a liar's import. But the pool would then be short of a real load in silence.
 The dispatch lists no generator for the region, since nobody has told those units to run, and nothing may ramp from a guess.
 
+Equal shares can overload lines, and under hard limits the interval is then refused. We also built [moving the outputs](enrolled-stand-ins-relief.patch) until the region's own lines keep 90% of their ratings.
+Each of 120 regions was undispatched in turn, on Westmark, GOC 2000 and its congested form. The moves gained too little, since the region cannot know the flows on its ties:
+
+| outputs | dispatches with an overload | the largest, in all |
+| --- | --- | --- |
+| **equal shares** | 14 | 278 MW |
+| moved | 11 | 552 MW |
+
 ## Amendments
 
 Format 3 let a stand-in lapse at most changes. Format 4 takes it apart, fits it to the roster, and freezes it again. Each auditor repeats that, to the same bits.

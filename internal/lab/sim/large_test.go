@@ -150,6 +150,7 @@ func TestAgentThatNeverConvergesCannotHaveALargeRegionLeftOut(t *testing.T) {
 	t.Parallel()
 	// It is slow as well, so the large region's last reports are due when the pool hurries.
 	s := withLargeRegion(5, 1, Fault{Whom: Agents(1), What: Churner}, Fault{Whom: Agents(1), What: Slow(Outbound, time.Second)})
+	s.TiesOpen = true // the limits are hard, and the liar's region cannot be supplied while it is held as it would enrol
 	t.Log(play(t, s, carriesOn).Intervals[1].Took())
 }
 
