@@ -1,5 +1,7 @@
 # Checking a region's figures against each other
 
+The ranges below are format 3's. Format 4 [works inside prices, their parts and the loads' payment out again](../bugs/market/inside-prices-are-unchecked.md).
+
 **The problem.** An audit showed that one agent, never named, could publish $5,000/MWh on a tie that did
 not bind, double its outputs (561 MW out of balance), leave a stand-in that was 80 MW short, and have 11
 honest neighbours called absent by opening its ties in the report that carried its result. We had written
