@@ -138,10 +138,8 @@ func memberChanges(old, m *pool.Member) (changes []string) {
 				m.Territory.GenBuses[i])
 		}
 	}
-	note(m.Territory.Capacitors && !old.Territory.Capacitors, "now has a series capacitor, so that its inner "+
-		"prices are its own word")
-	note(m.Territory.Shifters && !old.Territory.Shifters, "now has a phase shifter, so that its loads' payment is "+
-		"its own word")
+	note(m.Territory.Capacitors && !old.Territory.Capacitors, "now has a series capacitor")
+	note(m.Territory.Shifters && !old.Territory.Shifters, "now has a phase shifter")
 	note(old.Territory.Capacitors && !m.Territory.Capacitors, "no longer has a series capacitor")
 	note(old.Territory.Shifters && !m.Territory.Shifters, "no longer has a phase shifter")
 	for _, tie := range m.Territory.Ties {
