@@ -22,13 +22,16 @@ func (d *Store) NoteRecipients(find func(header pool.Hash) *signed.Recipients) {
 	}
 }
 
-// An Exchange is what a replica and one peer have told each other of the recipients, since their link came up. Each
-// tells the other of a header once. So a new disk gets them all back, and a liar cannot have signatures checked without end.
+// An Exchange is what a replica and one peer have told each other of the recipients. It tells the peer once on each link,
+// so a new disk gets them all back. It hears the peer once on each header, so a liar cannot have signatures checked without end.
 // The zero Exchange is ready to use.
 type Exchange struct {
 	sent  map[pool.Key]bool
 	heard map[pool.Hash]bool // by header
 }
+
+// Reconnect is called when the link to the peer comes up.
+func (x *Exchange) Reconnect() { clear(x.sent) }
 
 // Tell returns the recipients that a peer has yet to be sent, of the proofs that its status shows it to hold.
 func (d *Store) Tell(x *Exchange, status *message.ReplicaStatus) (list []*message.Told) {

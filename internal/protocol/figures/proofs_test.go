@@ -45,6 +45,7 @@ func TestAProofWithAllTheLinesConvictsOnlyALiarAndOnlyFromFormat4(t *testing.T) 
 		if format == 4 {
 			pooltest.EachSpoiled(t, proof, verify, []pooltest.Spoiler[*signed.Proof]{
 				{"without region 4's lines", func(m *signed.Proof) { m.Sheets = m.Sheets[:3] }},
+				{"input is not the one", func(m *signed.Proof) { slices.Reverse(m.Objects.Reports) }},
 				{"lines", func(m *signed.Proof) { slices.Reverse(m.Sheets) }},
 			}...)
 		}

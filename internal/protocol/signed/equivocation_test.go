@@ -153,3 +153,18 @@ func TestAProofDoesNotBarAPartyThatHasLeft(t *testing.T) {
 		t.Error("an agent is barred from a roster that does not list it")
 	}
 }
+
+func TestAReportListsOnlyGenuineHeadersAndOnlyFromFormat4(t *testing.T) {
+	for _, c := range []struct {
+		format int
+		spoil  byte
+		want   string
+	}{{4, 0, ""}, {4, 1, "header's signature is not"}, {3, 0, "newer format"}} {
+		p := pooltest.New(4, 3).InFormat(c.format)
+		run := p.Open()
+		h := run.Round().Header
+		h.Signature[0] += c.spoil
+		rep := pooltest.Copy(run.Alter(0, func(rep *signed.Report) { rep.Uncertified = []signed.Header{h} }))
+		pooltest.Expect(t, "a report with a header", rep.Verify(p.Pool.Current()), c.want)
+	}
+}

@@ -33,7 +33,7 @@ func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, 
 	if err != nil {
 		return nil, err
 	}
-	if r.Format < 4 || !rules.Contingencies.On() {
+	if !recomputesOutages(r) {
 		return nil, errFollows
 	}
 	var flaw *check.Flaw
@@ -51,6 +51,10 @@ func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, 
 		return nil, errFollows
 	}
 	return flaw, nil
+}
+
+func recomputesOutages(r *pool.Roster) bool {
+	return r.Format >= 4 && r.Settings.Market.Contingencies.On()
 }
 
 func (p *Proof) wholeReports(r *pool.Roster) (reports []*Report, err error) {
