@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -67,4 +68,16 @@ func TestADispatchWithFalseExchangesOrReservesIsAProofFromFormat4(t *testing.T) 
 			pooltest.Expect(t, "false "+name, signed.ProveMiscomputation(*run.Sign(lie), signed.Objects{}).Verify(p.Pool), fromFormat4(format, innocent))
 		}
 	}
+}
+
+func TestAProofOfFalseExchangesHasOneFormAndSoundBoundaries(t *testing.T) {
+	p := reserving()
+	run := p.Open(2).Finish()
+	lie := run.Final()
+	lie.Draft.Parts[0].Exchanges[0].PaymentPerH = 1
+	proof := signed.ProveMiscomputation(*run.Sign(lie), signed.Objects{})
+	proof.Pair = &contingency.Evidence{Regions: [2]int{1, 2}}
+	pooltest.WantError(t, proof.Verify(p.Pool), "a report or a stand-in for each region")
+	lie.Draft.Boundaries[1].Angles = nil
+	pooltest.WantError(t, signed.ProveMiscomputation(*run.Sign(lie), signed.Objects{}).Verify(p.Pool), lie.Draft.Boundaries[1].Validate().Error())
 }

@@ -21,3 +21,5 @@ This is a rule from evidence, and no proof: a leader that is unlucky elsewhere w
 **Cost.** In a pool with such a pair, which takes a capacitor that cancels nine tenths of a loop, a leader can have the central solve for the asking. It could already have it by stalling.
 
 **Still open.** An unlucky leader elsewhere, or a witness on another processor or release, can still bring an honest leader into doubt. The sweep found no such case, so no test shows it.
+Nor did a witness that was compiled to fuse products with sums, in any round of 1,600 intervals with reserves, half of them solved centrally: see `TestAWitnessThatRoundsDifferentlyDoubtsNoHonestLeader`.
+A release that takes another path to the optimum [is the likelier cause](../../decisions/equal-shares.md), and was not tried again.
