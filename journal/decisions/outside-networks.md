@@ -19,6 +19,7 @@ format and verifier. The number is already in the roster, under both ends' signa
 
 A member that lies about its share of the schedule lies about a load at its own bus, and pays that bus's price, as it always could.
 So the agents need not agree on the schedule, and none can stop the pool by disagreeing. An absent member's gateways are held with the rest of it.
+Format 4 adds [a ruling on their figures](rulings-on-the-outside.md).
 
 ## Measured
 

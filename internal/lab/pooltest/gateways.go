@@ -28,3 +28,21 @@ func SharingAnOutside() *Pool {
 	regions[0].Lines = append(regions[0].Lines, grid.Branch{ID: grid.FirstEquivalent, From: 101, To: 102, InService: true, MWPerRad: 100})
 	return NewOn(regions, grid.Market{})
 }
+
+// AlongAnOutside has four regions, and a network outside the pool. Each of the first three holds one gateway, with a third of the export
+// that it is given. The gateways are in a row, so regions 1 and 3 are no neighbours, and 30 MW enter at the first and leave at the last.
+func AlongAnOutside(exportsMW ...float64) []*grid.Region {
+	regions := Regions(4, 2)
+	for i, r := range regions[:3] {
+		gateway := 100 + r.ID
+		r.Buses = append(r.Buses, grid.Bus{ID: gateway, LoadMW: 30 * float64(i-1), ShuntMW: -exportsMW[i] / 3})
+		r.Lines = append(r.Lines, grid.Branch{ID: gateway, From: r.ID, To: gateway, InService: true, MWPerRad: 800})
+		r.Outside = []grid.Outside{{ID: 11, ExportMW: exportsMW[i], Gateways: []grid.Gateway{{Bus: gateway, Share: 1.0 / 3}}}}
+		if i > 0 {
+			shared := grid.Branch{ID: grid.FirstEquivalent + i, From: gateway - 1, To: gateway, InService: true, MWPerRad: 100}
+			regions[i-1].Ties = append(regions[i-1].Ties, grid.Tie{Branch: shared, Neighbour: r.ID})
+			r.Ties = append(r.Ties, grid.Tie{Branch: shared, Neighbour: i})
+		}
+	}
+	return regions
+}

@@ -1,6 +1,7 @@
 package rerun
 
 import (
+	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -20,6 +21,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	if part.Covered == 0 {
 		return roster.UndispatchedStandIn(part.Region), nil
 	}
+	data = asRuled(data, part)
 	r := region.New()
 	if _, _, err := r.Open(data); err != nil {
 		return nil, err
@@ -50,6 +52,26 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	return interior.Open(f)
 }
 
+// asRuled gives a region the schedule on which it was dispatched. No ledger keeps that ruling, but
+// the region's load shows it, if the holders differed only on one outside network's export.
+func asRuled(data *grid.Region, part *dispatch.Part) *grid.Region {
+	const roundingMW = 1e-5
+	if !data.TakesRulings() || len(data.Outside) > 1 {
+		return data
+	}
+	network, moreMW, share := data.Outside[0], -part.Outputs.LoadMW, 0.0
+	for _, b := range data.Buses {
+		moreMW += b.LoadMW + b.ShuntMW
+	}
+	for _, g := range network.Gateways {
+		share += g.Share
+	}
+	if math.Abs(moreMW) < roundingMW || share == 0 {
+		return data
+	}
+	return data.Ruled(grid.Terms{Interchange: []grid.Interchange{{Network: network.ID, ExportMW: network.ExportMW + moreMW/share}}})
+}
+
 // takeLosses subtracts those that a region's buses took in a dispatch. That publishes only their sum, though the region may
 // have been in several islands. But it has the MW of each closed tie and each link, and each piece took what it had left over.
 func takeLosses(busMW []float64, n *interior.Network, data *grid.Region, parts []dispatch.Part) {
@@ -66,6 +88,7 @@ func takeLosses(busMW []float64, n *interior.Network, data *grid.Region, parts [
 	for i := range parts {
 		if parts[i].Region == data.ID {
 			addLinksMW(leftMW, n, data, parts[i].Listing.HVDC)
+			addLoopFlowMW(leftMW, n, data, parts[i].Outputs.LossMW)
 		}
 	}
 	for bus, mw := range n.Surpluses(leftMW, nil) {
@@ -91,6 +114,19 @@ func tieImportsMW(region int, parts []dispatch.Part) map[int]float64 {
 		}
 	}
 	return byTie
+}
+
+// addLoopFlowMW adds the outside's own flow, which the equivalent ties' MW leave out. It is all that the region's losses do not explain.
+func addLoopFlowMW(leftMW []float64, n *interior.Network, data *grid.Region, lossMW float64) {
+	if !data.TakesRulings() {
+		return
+	}
+	for _, mw := range leftMW {
+		lossMW -= mw
+	}
+	tie := slices.IndexFunc(data.Ties, func(t grid.Tie) bool { return grid.IsEquivalent(t.ID) })
+	at, _ := model.OwnEnd(n.Buses, &data.Ties[tie])
+	leftMW[at] += lossMW
 }
 
 func addLinksMW(busMW []float64, n *interior.Network, data *grid.Region, links model.LinksMW) {

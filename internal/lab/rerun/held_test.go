@@ -43,22 +43,7 @@ func TestARegionThatIsHeldInSeveralLossyIslandsIsRerunExactly(t *testing.T) {
 		regions[2].Branch(3).InService = true
 		previous := p.Open(2).Save()
 		saved := p.Open(2).Save()
-
-		var bids []*document.Bid
-		for i, r := range regions {
-			bids = append(bids, &document.Bid{Region: r.ID, Interval: saved.Parts[i].Covered, Data: r})
-		}
-		c, err := NewCase(p.Pool, saved, previous, bids, func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil })
-		if err != nil {
-			t.Fatal(err)
-		}
-		s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if d := s.FromSaved(); !d.Same {
-			t.Errorf("with a tie opened at its far end %v, the rerun differs by %+v", openedAtFirst, d)
-		}
+		checkRerun(t, p, saved, previous)
 	}
 }
 
@@ -73,6 +58,36 @@ func TestARegionThatIsHeldAcrossAChangeOfMarketIsRerunExactly(t *testing.T) {
 
 	var bids []*document.Bid
 	for i, r := range regions {
+		bids = append(bids, &document.Bid{Region: r.ID, Interval: saved.Parts[i].Covered, Data: r})
+	}
+	c, err := NewCase(p.Pool, saved, previous, bids, func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if d := s.FromSaved(); !d.Same {
+		t.Errorf("the rerun differs by %+v", d)
+	}
+}
+
+func TestAHolderThatIsHeldOnAnotherScheduleThanItBidIsRerunExactly(t *testing.T) {
+	regions, market := pooltest.AlongAnOutside(3, 30, 30), grid.Market{Penalties: grid.DefaultMarket().Penalties}
+	market.LossPriceCap = 10000
+	for _, r := range regions {
+		r.Lines[0].Resistance, r.Lines[0].PointMW = 0.001, 20
+	}
+	p := pooltest.NewOn(regions, market)
+	previous := p.Open().Save()
+	checkRerun(t, p, p.Open(1).Save(), previous)
+}
+
+func checkRerun(t *testing.T, p *pooltest.Pool, saved, previous *signed.Outcome) {
+	t.Helper()
+	var bids []*document.Bid
+	for i, r := range p.Regions {
 		bids = append(bids, &document.Bid{Region: r.ID, Interval: saved.Parts[i].Covered, Data: r})
 	}
 	c, err := NewCase(p.Pool, saved, previous, bids, func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil })

@@ -136,7 +136,6 @@ func atGatewaysMW(d *Dispatch) (mw float64) {
 func TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe(t *testing.T) {
 	t.Parallel()
 	seen := map[string]int{}
-	congested := []string{"5/3", "15/3", "22/2"} // full lines take a gateway's price past the penalty price
 	for seed := range uint64(24) {
 		whole, method := besideANeighbour(seed), model.Method{Bids: seed%3 > 0, Window: 0.01}
 		w, err := withTheNeighbourOutside(t, whole)
@@ -147,9 +146,6 @@ func TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe(t *testing
 		for n := 1; n <= w.Scenario.Intervals; n++ {
 			name := fmt.Sprint(seed, "/", n)
 			t.Run(name, func(t *testing.T) {
-				if slices.Contains(congested, name) && openbug.Expect(t, "MW is cut of a schedule of 0 MW", "too little was tested") {
-					return
-				}
 				got := dispatchOf(t, &p, w.Market, regionsUnder(w, n), method)
 				if seed%4 == 0 {
 					out, _, _ := centrally(t, new(Pool), regionsUnder(w, n))
@@ -193,9 +189,6 @@ func TestMembersDoNotPayEachOtherForTheNeighboursOwnFlow(t *testing.T) {
 }
 
 func TestMembersDoNotPayEachOtherForAChangeInTheNeighboursOwnFlow(t *testing.T) {
-	if openbug.Expect(t, `region \d owes`) {
-		return
-	}
 	checkOwnSettlements(t, grid.Inputs{Loads: []grid.Load{{Bus: 10, MW: 2000}}})
 }
 
@@ -227,26 +220,55 @@ func checkOwnSettlements(t *testing.T, outside grid.Inputs) {
 	}
 }
 
+// withSchedules gives each member its own figure for the neighbour's export.
+func withSchedules(w *workload.Workload, interval int, exportsMW ...float64) []*grid.Region {
+	regions := w.Regions(interval)
+	for i, r := range regions {
+		if len(r.Outside) > 0 {
+			r, _ = r.With(grid.Inputs{Interchange: []grid.Interchange{{Network: neighbour, ExportMW: exportsMW[i]}}})
+		}
+		regions[i] = r.Under(w.Market, nil)
+	}
+	return regions
+}
+
 func TestMembersWhoseSchedulesDifferAreDispatchedOnOneOfThem(t *testing.T) {
-	if openbug.Expect(t, "the gateways export") {
+	t.Parallel()
+	for seed := range uint64(12) {
+		w, err := withTheNeighbourOutside(t, besideANeighbour(seed))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Market.Contingencies.All = seed%2 == 0
+		p, method := new(Pool), model.Method{Bids: seed%3 > 0, Relative: true}
+		want := dispatchOf(t, new(Pool), w.Market, withSchedules(w, 2, 20, 20, 20), method)
+		for _, wrongMW := range []float64{-30, 1e6} {
+			regions := withSchedules(w, 2, 20, 20, wrongMW)
+			central, _, _ := centrally(t, new(Pool), regions)
+			if central.Refusal != nil {
+				t.Fatal(central.Refusal)
+			}
+			for _, got := range []*Dispatch{dispatchOf(t, p, w.Market, regions, method), NewDispatch(1, "", w.Market, central.Results)} {
+				if math.Abs(got.LoadMW-want.LoadMW) > 0.01 || math.Abs(got.CostPerH-want.CostPerH) > 0.1 {
+					t.Errorf("seed %d: with %g MW for 20, %f MW of load cost $%f/h, want %f and %f",
+						seed, wrongMW, got.LoadMW, got.CostPerH, want.LoadMW, want.CostPerH)
+				}
+			}
+		}
+	}
+}
+
+// In this interval, more enters by one of region 1's gateways and leaves by another than the other holders confirm.
+func TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShed(t *testing.T) {
+	if openbug.Expect(t, "of loop flow is shed") {
 		return
 	}
-	w, err := withTheNeighbourOutside(t, besideANeighbour(2))
+	w, err := withTheNeighbourOutside(t, besideANeighbour(277))
 	if err != nil {
 		t.Fatal(err)
 	}
-	loadMW := func(exportsMW ...float64) float64 {
-		regions := w.Regions(1)
-		for i, r := range regions {
-			if len(r.Outside) > 0 {
-				r, _ = r.With(grid.Inputs{Interchange: []grid.Interchange{{Network: neighbour, ExportMW: exportsMW[i]}}})
-			}
-			regions[i] = r.Under(w.Market, nil)
-		}
-		return dispatchOf(t, new(Pool), w.Market, regions, model.Method{Bids: true, Relative: true}).LoadMW
-	}
-	if mw := loadMW(0, 0, 0) - loadMW(50, 50, -50); math.Abs(math.Abs(mw)-50) > 0.01 {
-		t.Errorf("the gateways export %f MW, on schedules of 50 and -50 MW", mw)
+	if mw := atGatewaysMW(dispatchOf(t, new(Pool), w.Market, regionsUnder(w, 3), model.Method{Bids: true, Relative: true})); mw > 0.01 {
+		t.Errorf("%f MW of loop flow is shed", mw)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 // rounding, nor slow convergence, nor anything that others send can fail it.
 // Their errors complete the sentence "Region N is left out because ...".
 //
-// Bids may only grow, so a region that changes its own is caught. But the checks
+// Under one ruling bids may only grow, so a region that changes its own is caught. But the checks
 // make no attempt to tell whether an ADMM report's model is true, since a region
 // that churns looks just like an honest one whose neighbour does. They only
 // make sure that no region can put off the central solve (see model/disclose.go), or
@@ -25,6 +25,9 @@ func Opening(r *model.Report) error {
 		r.SlopeScale != model.ColdSlopeScale && r.SlopeScale != model.WarmSlopeScale {
 		return errors.New("its opening report has values that only the answer to an update can have")
 	}
+	if !r.Ruling.IsZero() {
+		return errors.New("its opening report quotes a ruling")
+	}
 	return nil
 }
 
@@ -33,11 +36,14 @@ func Opening(r *model.Report) error {
 func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) error {
 	var want model.Report
 	want.Echo(basedOn, slice)
+	bidsStand := !slice.Disclose && basedOn.Bids != nil && basedOn.Ruling.Equal(want.Ruling)
 	switch {
 	case answer.Residuals == nil:
 		return errors.New("it did not say how far the update was from its optimum")
 	case answer.SlopeScale != want.SlopeScale || answer.LargestMultiplier != want.LargestMultiplier || answer.Closing != want.Closing:
 		return errors.New("it misquoted the update that it answered")
+	case !answer.Ruling.Equal(want.Ruling):
+		return errors.New("it misquoted the ruling on the networks outside the pool")
 	case answer.Steps != want.Steps:
 		return errors.New("it miscounted the steps that it has taken")
 	case answer.Movable != basedOn.Movable:
@@ -58,7 +64,7 @@ func Answer(basedOn *model.Report, slice *model.Slice, answer *model.Report) err
 		return errors.New("the rounds did not converge, and it would not disclose its data for a central solve")
 	case !slice.Disclose && answer.Bids == nil && (basedOn.Bids != nil || want.Steps >= model.BidStep):
 		return errors.New("it would not bid, though the time for ADMM rounds was over")
-	case !slice.Disclose && basedOn.Bids != nil && !answer.Extends(basedOn):
+	case bidsStand && !answer.Extends(basedOn):
 		return errors.New("it changed or withdrew what it had bid")
 	case basedOn.Disclosure != nil && answer.Disclosure != nil && !answer.Disclosure.Equal(basedOn.Disclosure):
 		return errors.New("it changed its data after disclosing it")

@@ -2,12 +2,14 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 )
 
 // A piece of a curve may run on for up to a watt beyond its last point, and a steep one is rounded by less than a watt's
@@ -23,14 +25,9 @@ func Offers(r *model.Report, limits grid.OfferLimits, reliefs []float64) error {
 	if r.Bids == nil || limits.IsZero() {
 		return nil
 	}
-	floor, most := rangeOf(limits)
 	for k := range r.Bids.Offers {
 		b := &r.Bids.Offers[k]
-		low, high := floor, most
-		if isAward(r, b) {
-			low, high = 0, limits.ReserveCap()
-		}
-		if asksWithin(b, low, high) {
+		if keepsLimits(r, b, limits) {
 			continue
 		}
 		if !slices.ContainsFunc(reliefs, func(price float64) bool { return asksWithin(b, price, price) }) {
@@ -38,6 +35,36 @@ func Offers(r *model.Report, limits grid.OfferLimits, reliefs []float64) error {
 		}
 	}
 	return nil
+}
+
+// FirmBids sees that a valid report passes the pool's cap or floor at the price of firm loop flow only for as much as its ruling allows.
+func FirmBids(r *model.Report, limits grid.OfferLimits, p grid.Penalties) error {
+	if r.Bids == nil {
+		return nil
+	}
+	for _, sign := range []float64{1, -1} {
+		price, bidMW := sign*interior.FirmPrice(p), 0.0
+		for k := range r.Bids.Offers {
+			if b := &r.Bids.Offers[k]; asksWithin(b, price, price) && !keepsLimits(r, b, limits) {
+				bidMW += b.HighMW - b.LowMW
+			}
+		}
+		if bidMW > max(sign*r.Ruling.Firm.NetMW, 0)+r.Ruling.Firm.InnerMW+firmRoundingMW {
+			return errors.New("it bids more loop flow as firm than other members confirm")
+		}
+	}
+	return nil
+}
+
+// firmRoundingMW allows for a watt at each of ten thousand gateways.
+const firmRoundingMW = 0.01
+
+func keepsLimits(r *model.Report, b *model.Bid, limits grid.OfferLimits) bool {
+	if isAward(r, b) {
+		return asksWithin(b, 0, limits.ReserveCap())
+	}
+	floor, most := rangeOf(limits)
+	return asksWithin(b, floor, most)
 }
 
 func rangeOf(limits grid.OfferLimits) (floor, most float64) {

@@ -21,7 +21,7 @@ import (
 //   - All that the network makes and takes is restated as loads at the gateways.
 //   - Its capacity is that of equivalent units at the gateways: see outside_unit.go.
 //
-// Each member states the load at its own gateways only, and pays for it as for any other load.
+// Each member states the load at its own gateways only. The pool rules on what concerns them all: see outside_figures.go.
 
 // FirstEquivalent is the lowest number of an equivalent branch. Such a branch is not a thing that
 // could fail or overheat, and it stands for a network that no member operates. So it is always in
@@ -170,13 +170,17 @@ func (r *Region) LoopFlow() (loads []Load) {
 func (r *Region) partLoopFlow() {
 	networks := r.overTies()
 	for i, o := range networks {
-		netMW := r.Outside[i].ExportMW
-		networks[i].ExportMW = min(max(o.ExportMW, min(netMW, 0)), max(netMW, 0))
+		networks[i].ExportMW = cuttableMW(o.ExportMW, r.Outside[i].ExportMW)
 	}
 	for bus, exportMW := range exportsAt(networks) {
 		b := find(r.Buses, bus)
 		b.LoadMW, b.ShuntMW = b.LoadMW+(b.ShuntMW+exportMW), 0-exportMW
 	}
+}
+
+// cuttableMW is the part of what a network's ties export that would stop if its schedule were cut.
+func cuttableMW(tiesMW, scheduleMW float64) float64 {
+	return min(max(tiesMW, min(scheduleMW, 0)), max(scheduleMW, 0))
 }
 
 // GatewayBuses marks the gateways by their equivalent branches and units, which even a disclosure has.
@@ -200,7 +204,7 @@ func exportsAt(networks []Outside) map[int]float64 {
 	mw := map[int]float64{}
 	for _, o := range networks {
 		for _, g := range o.Gateways {
-			mw[g.Bus] += g.Share * o.ExportMW
+			mw[g.Bus] += float64(g.Share * o.ExportMW)
 		}
 	}
 	return mw

@@ -7,16 +7,21 @@ import (
 	"tieline.dev/tieline/internal/wire"
 )
 
-// codeIfAny codes a list that format 3 lacks, just before another list with the same limit. It codes nothing
-// if the list is empty, and otherwise begins with a count that the other cannot have.
+// codeIfAny is codeUnlessZero for a list with the same limit as the next.
 func codeIfAny(c *wire.Coder, list *[]float64, limit int) {
-	mark := binary.AppendUvarint(nil, uint64(limit+1))
-	if len(*list) == 0 && !bytes.HasPrefix(c.Peek(), mark) {
+	codeUnlessZero(c, limit, func() bool { return len(*list) == 0 }, func() { wire.Each(c, list, limit, codeMostlyZero) })
+}
+
+// codeUnlessZero codes a field that format 3 lacks, just before a list with some limit. It codes nothing
+// if the field is zero, and otherwise begins with a count that the list cannot have.
+func codeUnlessZero(c *wire.Coder, limit int, isZero func() bool, code func()) {
+	mark := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(limit+1))
+	if isZero() && !bytes.HasPrefix(c.Peek(), mark) {
 		return
 	}
-	c.Fixed(mark)
-	wire.Each(c, list, limit, codeMostlyZero)
-	if len(*list) == 0 {
-		c.Fail("an empty list is not left out")
+	c.Fixed(bytes.Clone(mark))
+	code()
+	if isZero() {
+		c.Fail("an empty field is not left out")
 	}
 }

@@ -63,6 +63,7 @@ func (d *Disclosure) Code(c *wire.Coder) {
 		codeBranch(c, b)
 		codeRatings(b)
 	})
+	d.codeOutside(c)
 	wire.Each(c, &d.Ties, MaxTies, func(c *wire.Coder, t *grid.Tie) {
 		codeTie(c, t)
 		codeRatings(&t.Branch)
@@ -108,6 +109,6 @@ func codeSchedule(c *wire.Coder, schedule **Schedule) {
 // Equal reports whether two disclosures are the same in every figure.
 func (d *Disclosure) Equal(e *Disclosure) bool {
 	return d.ID == e.ID && slices.Equal(d.Buses, e.Buses) && slices.EqualFunc(d.Gens, e.Gens, grid.Gen.Equal) &&
-		slices.EqualFunc(d.Links, e.Links, grid.Link.Equal) && d.sameReserves(e) &&
+		slices.EqualFunc(d.Links, e.Links, grid.Link.Equal) && d.sameReserves(e) && wire.Equal(disclosedOutside{d}, disclosedOutside{e}) &&
 		slices.Equal(d.Lines, e.Lines) && slices.Equal(d.Ties, e.Ties) && slices.EqualFunc(d.Interfaces, e.Interfaces, grid.LimitedInterface.Equal)
 }

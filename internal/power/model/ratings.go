@@ -26,6 +26,7 @@ type Ratings struct {
 
 	Obligations []grid.Obligation // ascending by zone and then by product
 	Tangents    Tangents
+	Outside     grid.OutsideFigures // see outside.go
 }
 
 // A Rating is a branch's limit as the network is, and after the loss of another. 0 means none.
@@ -51,6 +52,7 @@ func (r *Ratings) Equal(other *Ratings) bool {
 		slices.Equal(r.Supplies, other.Supplies) &&
 		slices.Equal(r.Obligations, other.Obligations) &&
 		r.Tangents.Equal(&other.Tangents) &&
+		r.Outside.Equal(other.Outside) &&
 		slices.EqualFunc(r.HVDC, other.HVDC, grid.Link.Equal) &&
 		slices.EqualFunc(r.Interfaces, other.Interfaces, grid.LimitedInterface.Equal)
 }
@@ -78,7 +80,7 @@ func (r *Ratings) Validate(ties []grid.Tie) error {
 	if len(r.Supplies) != 0 && len(r.Supplies) != len(ties) {
 		return errors.New("a region must state the supply at each of its ties, or at none")
 	}
-	if err := validateObligations(r.Obligations); err != nil {
+	if err := cmp.Or(validateObligations(r.Obligations), validateOutside(r.Outside)); err != nil {
 		return err
 	}
 	for i, t := range ties {
@@ -116,6 +118,7 @@ func (r *Ratings) validateWith(e *Equivalent, limits []Limit) error {
 
 // Code implements wire.Value.
 func (r *Ratings) Code(c *wire.Coder) {
+	codeOutside(c, &r.Outside)
 	wire.Each(c, &r.Ties, MaxTies, func(c *wire.Coder, t *Rating) {
 		codeRating(c, &t.LimitMW)
 		codeRating(c, &t.EmergencyMW)

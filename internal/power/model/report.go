@@ -33,6 +33,7 @@ type Report struct {
 	// SlopeScale, LargestMultiplier and Closing echo the update answered, so that a leader needs no memory.
 	SlopeScale, LargestMultiplier float64
 	Closing                       bool
+	Ruling                        grid.Terms // echoes the slice's: see outside.go
 	// Steps echoes the update's Step, and never falls. In an opening report it says where the clock starts.
 	Steps int
 	// Residuals are those of the update answered; nil in an opening report.
@@ -274,6 +275,7 @@ func (r *Report) Code(c *wire.Coder) {
 	c.Bool(&r.Closing)
 	wire.Uint(c, &r.Steps)
 	wire.Optional(c, &r.Residuals)
+	codeEchoedTerms(c, &r.Ruling)
 	wire.List(c, &r.Exports, MaxBoundaryBuses)
 	wire.Optional(c, &r.Support)
 	wire.Optional(c, &r.Note)

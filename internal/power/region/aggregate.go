@@ -34,16 +34,13 @@ type member struct {
 
 // pools sorts out the units that a book does not offer.
 func (r *Region) pools(b *book, offered []bool, prices []float64) (pools []pool) {
-	bands := map[float64][]member{}                  // by their far edge, which is negative for units that can only fall
-	var resting [2 * (interior.Surplus + 1)][]member // those of loop flows come second
+	bands := map[float64][]member{}                               // by their far edge, which is negative for units that can only fall
+	var resting [interior.Tiers * (interior.Surplus + 1)][]member // by tier, and then by kind
 	for i := range r.Units {
 		switch u := &r.Units[i]; {
 		case offered[i], blocked(u, b, i):
 		case u.Resting(b.fromMW[i]): // its price is public, so it can ask for just a little more
-			at := int(u.Kind)
-			if u.IsLoopFlow() {
-				at += len(resting) / 2
-			}
+			at := int(u.Kind) + u.Tier()*int(interior.Surplus+1)
 			resting[at] = append(resting[at], member{i, u.C1 + math.Copysign(firstBand, u.C1), 1})
 		case u.Movable():
 			edge, price := bandOf(u, b.fromMW[i], prices[u.BusIndex])

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -30,8 +30,8 @@ func (f *Final) OtherInterchange(r *pool.Roster, region int) string {
 		for _, x := range o.Boundary.Interchange {
 			if mw, shared := ownMW[x.Network]; shared && math.Abs(x.ExportMW-mw) > sameExportMW {
 				what := fmt.Sprintf("outside network %d export", x.Network)
-				if x.Network > model.LinkFigures {
-					what = fmt.Sprintf("link %d carry", x.Network-model.LinkFigures)
+				if x.Network > grid.LinkFigures {
+					what = fmt.Sprintf("link %d carry", x.Network-grid.LinkFigures)
 				}
 				return fmt.Sprintf("in interval %d this region's interchange had %s %.10g MW, but region %d's had %.10g MW",
 					f.Head.Interval, what, mw, o.Leaf.Region, x.ExportMW)

@@ -96,6 +96,23 @@ func gatewayPartnersOf(r *Roster) gatewayPartners {
 	return partners
 }
 
+// RuledWith lists a region and the members that equivalent branches join to it, directly or not: see grid.Rule.
+// It is empty before format 4.
+func (r *Roster) RuledWith(region int) []int {
+	if r.Format < 4 {
+		return nil
+	}
+	group := []int{region}
+	for i := 0; i < len(group); i++ {
+		for _, partner := range r.GatewayPartners(group[i]) {
+			if !slices.Contains(group, partner) && r.Member(Agent(partner)) != nil {
+				group = append(group, partner)
+			}
+		}
+	}
+	return group
+}
+
 // CheckGatewaysOf sees that a dispatch with a member region's gateways has those of its GatewayPartners too. Only
 // enrolments from before format 3 can fail that. dispatched says whether a member is covered or held.
 func (r *Roster) CheckGatewaysOf(region int, dispatched func(region int) bool) error {

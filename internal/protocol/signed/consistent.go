@@ -39,6 +39,9 @@ func (rep *Report) Consistent(r *pool.Roster, e *Equivalent) error {
 		if err := check.Offers(&rep.Values, r.Settings.Offers, reliefPrices(r, rep.Region)); err != nil {
 			return err
 		}
+		if err := check.FirmBids(&rep.Values, r.Settings.Offers, r.Settings.Market.Penalties); err != nil {
+			return err
+		}
 	}
 	territory := r.Modelled(rep.Region)
 	if err := check.Report(&rep.Values, &e.Network, &territory.Outline, len(territory.Buses)); err != nil || rep.Result == nil {
@@ -62,6 +65,7 @@ func reliefPrices(r *pool.Roster, region int) []float64 {
 	if hasGateway {
 		for _, price := range prices {
 			prices = append(prices, math.Copysign(interior.LoopFlowPrice(math.Abs(price)), price))
+			prices = append(prices, math.Copysign(interior.FirmPrice(r.Settings.Market.Penalties), price))
 		}
 	}
 	return prices

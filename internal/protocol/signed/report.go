@@ -243,6 +243,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 		slices.ContainsFunc(e.Network.Buses, func(bus int) bool { return !territory.HasBus(bus) }) {
 		return errors.New("the region's ties or buses are not those of the roster")
 	}
+	if r.Format < 4 && rep.tellsOfOutside() {
+		return errors.New("the pool's format has no rulings on outside networks")
+	}
 	if !territory.HasLinks(rep.Values.Ratings.HVDC) {
 		return errors.New("the region's HVDC links are not those of the roster")
 	}
@@ -279,6 +282,16 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 		return err
 	}
 	return region.ValidateReport(&rep.Values, &e.Network)
+}
+
+func (rep *Report) tellsOfOutside() bool {
+	if res := rep.Result; res != nil {
+		stated := !res.Boundary.Ratings.Outside.IsZero() || !res.StandIn.Ratings.Outside.IsZero()
+		if stated || !res.Boundary.Ruling.IsZero() {
+			return true
+		}
+	}
+	return rep.Values.TellsOfOutside()
 }
 
 func ownPairs(t *pool.Territory, pairs []contingency.OwnPair) bool {

@@ -134,6 +134,9 @@ func (b *Bid) checkSums(part *dispatch.Part) error {
 			costPerH, sizePerH = costPerH+cost, sizePerH+cost
 		}
 	}
+	if b.Data.TakesRulings() { // its gateways had the pool's schedule, which only a rerun can tell
+		loadMW = part.Outputs.LoadMW
+	}
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
 	if out := &part.Outputs; differs(loadMW, out.LoadMW, sizeMW) || differs(costPerH, out.CostPerH, sizePerH) {
 		return fmt.Errorf("region %d committed to it, with %.3f MW of load at a cost of $%.2f/h, but signed for %.3f MW at $%.2f/h",

@@ -9,9 +9,12 @@
 **Fix.** Each equivalent is shifted by what it would carry with every tie open, and its ends' shunts undo the shift. No angle or real flow changes. That member owes $7,500/h, for its own 150 MW.
 To leave equivalents out of the settlement would be wrong, since members' own trade crosses them too.
 
-**Still open.** The shift is enrolled, so it is that of the case. When inputs change the gateways' loads, the change is settled between members as before.
-A shift for each interval needs both ends to agree on an input, which is [the open problem of schedules](schedules-that-differ.md).
+That shift is enrolled, so it is the case's. When inputs changed the gateways' loads, one member still owed $43,710/h where it should have owed $328/h.
+From format 4, the part of such a change that [the holders' figures confirm](../../decisions/rulings-on-the-outside.md) is left out of the equivalent ties' flows too.
 
-**Test.** `TestMembersDoNotPayEachOtherForTheNeighboursOwnFlow`. `TestMembersDoNotPayEachOtherForAChangeInTheNeighboursOwnFlow` is expected to fail.
+**Still open.** That part is shared among the ties as if each holder's gateways were one bus, since what flows between those is its word alone. Each member's net MW are right.
+But if one holder's gateways have different prices, members still settle that difference on some of the flow. This follows from the design, and has no test.
 
-**Cost.** A new cut has other ties than an older one, so all holders enrol together.
+**Test.** `TestMembersDoNotPayEachOtherForTheNeighboursOwnFlow` and `TestMembersDoNotPayEachOtherForAChangeInTheNeighboursOwnFlow`.
+
+**Cost.** A new cut has other ties than an older one, so all holders enrol together. In a statement, a change stays in its holder's `load`, and its `rent` has the opposite.

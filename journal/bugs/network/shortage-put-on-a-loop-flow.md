@@ -10,8 +10,11 @@
 A load that never gave way would let one member's false figure leave an interval with no dispatch.
 We first chose $1,000,000/MWh, which [was worse than the bug](gateway-load-priced-at-a-million.md).
 
-**Still open.** Where full lines or losses take a gateway's price past that margin, its loop flow is shed, and listed. Three of the whole-grid test's 96 intervals do so, and are expected to fail.
-A margin of 10% left all three, and one of 100% left one. A cure must hold firm only what adds up to 0 over the pool, which no region knows when it bids.
+Where full lines took a gateway's price past that margin, its loop flow was still shed, in three of the whole-grid test's 96 intervals. A margin of 10% left all three, and one of 100% left one.
+So the part that [other holders' figures confirm](../../decisions/rulings-on-the-outside.md) is firm, and none of the 96 sheds any.
+
+**Still open.** Flow between two gateways of one holder is firm only up to the flow that others confirm, and a sole holder has nobody to confirm any. Of 1,200 seeded intervals, 7 shed some, by up to 52 MW.
+The pool gets the same reports whether such a flow is true or false. So it cannot both serve every true one, and keep every false one within the penalty prices. `TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShed` is expected to fail.
 
 **Test.** `TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe` and `TestAFalseLoadAtAGatewayLeavesADispatch`.
 

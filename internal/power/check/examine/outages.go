@@ -134,7 +134,7 @@ func surveyAfresh(in []model.Input, c grid.Contingencies) (*contingency.Screener
 
 // insecureSchedule judges the dispatch that the regions' answers to a central solve would make.
 func insecureSchedule(m *market.Problem, rules grid.Market, u *model.Update) *check.Flaw {
-	copies, err := surveyedCopies(m.In, rules)
+	copies, err := surveyedCopies(m, rules)
 	if err != nil {
 		return nil
 	}
@@ -151,14 +151,14 @@ func insecureSchedule(m *market.Problem, rules grid.Market, u *model.Update) *ch
 }
 
 // surveyedCopies opens a copy of each region that is present, and has it study the outages in the pool's network.
-func surveyedCopies(disclosed []model.Input, rules grid.Market) ([]*region.Copy, error) {
-	in, copies := slices.Clone(disclosed), make([]*region.Copy, len(disclosed))
+func surveyedCopies(disclosed *market.Problem, rules grid.Market) ([]*region.Copy, error) {
+	in, copies := slices.Clone(disclosed.In), make([]*region.Copy, len(disclosed.In))
 	for i := range in {
 		if in[i].StandIn != nil {
 			continue
 		}
 		var err error
-		copies[i], err = ReplaceByCopy(&in[i], rules)
+		copies[i], err = ReplaceByCopy(&in[i], disclosed.Ruling(i), rules)
 		if err != nil {
 			return nil, err
 		}
@@ -173,9 +173,9 @@ func surveyedCopies(disclosed []model.Input, rules grid.Market) ([]*region.Copy,
 }
 
 // ReplaceByCopy opens a copy of a region that has disclosed its data, and gives the input that copy's opening report.
-func ReplaceByCopy(in *model.Input, rules grid.Market) (*region.Copy, error) {
+func ReplaceByCopy(in *model.Input, ruling grid.Ruling, rules grid.Market) (*region.Copy, error) {
 	rules.ReserveRules = in.Reserves
-	c, err := region.OpenCopy(in.Report.Disclosure, in.Equivalent, rules)
+	c, err := region.OpenCopy(in.Report.Disclosure.After(ruling), in.Equivalent, rules)
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,8 @@ func central(m *market.Problem, u *model.Update) Finding {
 	copies, errs := make([]*region.Copy, len(m.In)), make([]error, len(m.In))
 	dense.InParallel(len(m.In), func(i int) {
 		if in := &m.In[i]; in.StandIn == nil {
-			copies[i], errs[i] = region.OpenCopy(in.Report.Disclosure, in.Equivalent, grid.Market{Penalties: m.Penalties, ReserveRules: in.Reserves})
+			rules := grid.Market{Penalties: m.Penalties, ReserveRules: in.Reserves}
+			copies[i], errs[i] = region.OpenCopy(in.Report.Disclosure.After(m.Ruling(i)), in.Equivalent, rules)
 		}
 	})
 	if errors.Join(errs...) != nil {

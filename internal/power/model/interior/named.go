@@ -23,13 +23,13 @@ func NetworkOf(in *model.Input) func(grid.Contingencies) *contingency.Inside {
 
 // Idle marks the buses that have no load and no unit that is on. For links, see model.HVDC.Terminals.
 func Idle(data *grid.Region, n *Network) contingency.Bitmap {
-	busy := map[int]bool{}
+	busy, ruled := map[int]bool{}, data.RuledBuses()
 	for _, g := range data.Gens {
 		busy[g.Bus] = busy[g.Bus] || g.InService
 	}
 	return contingency.BitmapOf(len(n.Buses), func(at int) bool {
 		bus := &data.Buses[at]
-		return bus.LoadMW+bus.ShuntMW == 0 && !busy[bus.ID]
+		return bus.LoadMW+bus.ShuntMW == 0 && !busy[bus.ID] && !ruled[bus.ID]
 	})
 }
 

@@ -174,8 +174,9 @@ func (s Status) HidesSupply() bool {
 func supplies(data *grid.Region, n *Network) model.Supplies {
 	piece := newGraph(&model.Wiring{Buses: n.Buses, Lines: n.InService}).piece
 	byPiece := slices.Repeat([]model.Supply{model.Idle}, len(piece))
+	ruled := data.RuledBuses()
 	for at, bus := range data.Buses {
-		if mw := bus.LoadMW + bus.ShuntMW; mw < 0 {
+		if mw := bus.LoadMW + bus.ShuntMW; mw < 0 || ruled[bus.ID] {
 			byPiece[piece[at]] = model.Fed
 		} else if mw > 0 {
 			byPiece[piece[at]] = min(byPiece[piece[at]], model.Unfed)

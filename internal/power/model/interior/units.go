@@ -81,52 +81,11 @@ func Units(data *grid.Region, n *Network) (units []Unit) {
 			takesMW[bus], givesMW[bus] = takesMW[bus]+max(-g.MaxMW, 0), givesMW[bus]+max(g.MinMW, 0)
 		}
 	}
-	gateways := data.GatewayBuses()
+	gateways := gatewaysOf(data)
 	for _, r := range []relief{{shortage, 1, data.ShortagePrice, takesMW}, {Surplus, -1, data.SurplusPrice, givesMW}} {
-		for bus, b := range data.Buses {
-			mw, firmMW := max(r.sign*(b.LoadMW+b.ShuntMW), 0)+r.unitsMW[bus], 0.0
-			if gateways[b.ID] && !data.Penalties.Format3 {
-				scheduledMW := max(r.sign*b.ShuntMW, 0) + r.unitsMW[bus]
-				mw, firmMW = scheduledMW, max(mw-scheduledMW, 0)
-			}
-			if r.price > 0 {
-				units = r.appendUnits(units, b.ID, bus, mw, firmMW)
-			}
+		if r.price > 0 {
+			units = r.appendUnits(units, data, gateways)
 		}
-	}
-	return units
-}
-
-// LoopFlowPrice is where a gateway's loop flow gives way, if other loads or outputs do so at penaltyPrice.
-// Nobody in the pool can cut a loop flow, so those go first. But its size is one member's word, and at
-// a much higher price a false one would overload the pool's lines, and set what others pay.
-func LoopFlowPrice(penaltyPrice float64) float64 { return penaltyPrice + 1 }
-
-// A relief is the shortages of a region's buses, or their surpluses.
-type relief struct {
-	kind    kind
-	sign    float64 // of what it injects
-	price   float64
-	unitsMW []float64 // what each bus's generators add to its bound
-}
-
-// appendUnits adds those of one bus, by rising price: mw at the relief's price, and firmMW more at its LoopFlowPrice.
-func (r *relief) appendUnits(units []Unit, id, bus int, mw, firmMW float64) []Unit {
-	first := len(units)
-	add := func(segment int, nearMW, farMW, price float64) {
-		if farMW-nearMW < leastRangeMW {
-			return
-		}
-		near, far := 0-r.sign*nearMW, -r.sign*farMW
-		line := grid.Gen{ID: id, Bus: id, MinMW: min(near, far), MaxMW: max(near, far), C1: r.sign * price}
-		u := NewUnit(line, UnitKey{Source{r.kind, id}, segment}, bus, -far, line.C1)
-		u.cheaperMW = r.sign * (firmMW + mw - farMW)
-		units = append(units, u)
-	}
-	add(0, firmMW, firmMW+mw, r.price)
-	add(1, 0, firmMW, LoopFlowPrice(r.price))
-	if r.sign < 0 {
-		slices.Reverse(units[first:])
 	}
 	return units
 }
@@ -208,9 +167,6 @@ func (u *Unit) Start(injectedMW float64) float64 {
 
 // IsPenalty reports whether the unit is a shortage or a surplus.
 func (u *Unit) IsPenalty() bool { return u.Kind == shortage || u.Kind == Surplus }
-
-// IsLoopFlow reports whether the unit is the shortage or the surplus of a gateway's loop flow.
-func (u *Unit) IsLoopFlow() bool { return u.IsPenalty() && u.segment > 0 }
 
 // Resting reports whether the unit is a shortage or a surplus of nothing.
 func (u *Unit) Resting(mw float64) bool { return u.Kind != Generator && mw == -u.OffsetMW }

@@ -11,7 +11,7 @@ func (m *Problem) Cut(p *Point, signals model.Signals) *model.Update {
 	for i, e := range m.Equivalents {
 		u.Slices[i] = model.Slice{Prices: dense.Copy(m.Buses(p.Prices, i)), Angles: dense.Copy(m.Buses(p.Angles, i)),
 			TieShadows: dense.Copy(make([]float64, len(e.Ties))), LineShadows: dense.Copy(m.Lines(net, i)),
-			TakenMW: dense.Copy(m.Taken(p.TakenMW, i)), Curtail: m.SharesOf(i), Pricing: pricing[i], Signals: signals}
+			TakenMW: dense.Copy(m.Taken(p.TakenMW, i)), Curtail: m.SharesOf(i), Ruling: m.Ruling(i), Pricing: pricing[i], Signals: signals}
 		u.Slices[i].FinePrices, u.Slices[i].FineAngles = dense.Copy(m.Buses(p.FinePrices, i)), dense.Copy(m.Buses(p.FineAngles, i))
 	}
 	for i, links := range m.HVDC(p, nil) {

@@ -32,7 +32,7 @@ func openCopiesUnder(m *market.Problem, contingencies grid.Contingencies) (*copi
 	c.solver.meter = m.Meter
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs)
 	return c, c.each(func(i int, in *model.Input) (err error) {
-		c.regions[i], err = examine.ReplaceByCopy(in, c.solver.rules())
+		c.regions[i], err = examine.ReplaceByCopy(in, m.Ruling(i), c.solver.rules())
 		return err
 	})
 }

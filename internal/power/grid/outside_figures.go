@@ -1,0 +1,134 @@
+package grid
+
+import (
+	"math"
+	"slices"
+)
+
+// An outside network has one schedule and one flow of its own, but each member that holds a gateway gives its agent figures for
+// them. So a holder states those as it opens an interval, and is then dispatched on what the pool rules: see outside_ruling.go.
+
+// OutsideFigures are what one holder states of the outside networks.
+type OutsideFigures struct {
+	Interchange []Interchange // by rising number
+	// LoopMW is what its gateways take, net, of the outside's own flow. Over all the holders that is 0.
+	LoopMW float64
+	// ReturnMW is what they take of the power that links to the outside bring, and that the ties must carry
+	// back to keep the schedules. AllReturnMW is what that comes to over all the holders.
+	ReturnMW, AllReturnMW float64
+}
+
+// Equal reports whether two sets of figures are the same.
+func (f OutsideFigures) Equal(other OutsideFigures) bool {
+	sameFlows := f.LoopMW == other.LoopMW && f.ReturnMW == other.ReturnMW && f.AllReturnMW == other.AllReturnMW
+	return sameFlows && slices.Equal(f.Interchange, other.Interchange)
+}
+
+// IsZero reports whether there are no figures.
+func (f OutsideFigures) IsZero() bool { return f.Equal(OutsideFigures{}) }
+
+// MaxInterchange is how many outside networks and links a region tells of, so that it cannot swell what others are sent.
+const MaxInterchange = 256
+
+// LinkFigures is added to a link's number in a list of Interchange, to tell it from a network's.
+const LinkFigures = 1 << 30
+
+// StatedInterchange returns the first MaxInterchange of the region's own figures for the outside networks that have
+// a gateway in it, and then for its links to the outside. A link's figure is what it carries.
+func (r *Region) StatedInterchange() (list []Interchange) {
+	if r.Stated != nil {
+		return r.Stated.Interchange
+	}
+	for _, o := range r.Outside {
+		list = append(list, Interchange{o.ID, o.ExportMW})
+	}
+	for _, l := range r.OutsideLinks {
+		if l.ID <= MaxID-LinkFigures {
+			list = append(list, Interchange{LinkFigures + l.ID, l.HeldMW()})
+		}
+	}
+	return list[:min(len(list), MaxInterchange)]
+}
+
+// TakesRulings reports whether the region shares an outside network with other members, and the pool rules on their figures.
+func (r *Region) TakesRulings() bool {
+	if r.Penalties.Format3 || len(r.Outside) == 0 || len(r.Outside)+len(r.OutsideLinks) > MaxInterchange {
+		return false
+	}
+	return slices.ContainsFunc(r.Ties, func(t Tie) bool { return IsEquivalent(t.ID) })
+}
+
+// leastLoopMW is above what the rounding of the equivalents' shifts leaves at a holder's gateways.
+const leastLoopMW = 0.01
+
+// StatedOutside returns the figures of a region that Under has made. They are zero unless it TakesRulings.
+func (r *Region) StatedOutside() (f OutsideFigures) {
+	switch {
+	case !r.TakesRulings():
+		return f
+	case r.Stated != nil:
+		return *r.Stated
+	}
+	for i, o := range r.overTies() {
+		returnMW := cuttableMW(o.ExportMW, r.Outside[i].ExportMW) - o.ExportMW
+		f.AllReturnMW += returnMW
+		for _, g := range o.Gateways {
+			f.ReturnMW += float64(g.Share * returnMW)
+		}
+	}
+	gateways := r.GatewayBuses()
+	for _, b := range r.Buses {
+		if gateways[b.ID] {
+			f.LoopMW += b.LoadMW
+		}
+	}
+	f.Interchange, f.LoopMW = r.StatedInterchange(), f.LoopMW-f.ReturnMW
+	if math.Abs(f.LoopMW) < leastLoopMW {
+		f.LoopMW = 0
+	}
+	for _, mw := range []*float64{&f.LoopMW, &f.ReturnMW, &f.AllReturnMW} {
+		*mw = min(max(*mw, -MaxMW), MaxMW)
+	}
+	return f
+}
+
+// RuledBuses marks those whose loads a ruling can change. Whatever the region's own figures, they may make or take power.
+func (r *Region) RuledBuses() map[int]bool {
+	if !r.TakesRulings() {
+		return nil
+	}
+	marked := map[int]bool{}
+	for bus := range r.outsideShunts() {
+		marked[bus] = true
+	}
+	return marked
+}
+
+// Ruled returns a valid region that Under has made, as it is to be dispatched after a ruling. It never changes r.
+// A region whose shares are so absurd that it would not then be valid keeps its own figures.
+func (r *Region) Ruled(ruling Terms) *Region {
+	if ruling.IsZero() || !r.TakesRulings() {
+		return r
+	}
+	next := r.Clone()
+	next.Stated, next.Firm = new(r.StatedOutside()), ruling.Firm
+	if len(ruling.Interchange) == 0 {
+		return next
+	}
+	for _, x := range ruling.Interchange {
+		if o := find(next.Outside, x.Network); o != nil {
+			o.ExportMW = x.ExportMW
+		} else if l := find(next.OutsideLinks, x.Network-LinkFigures); l != nil {
+			l.InService, l.MinMW, l.MaxMW = x.ExportMW != 0, x.ExportMW, x.ExportMW
+		}
+	}
+	wasMW := r.outsideShunts()
+	for bus, mw := range next.outsideShunts() {
+		find(next.Buses, bus).ShuntMW += mw - wasMW[bus]
+	}
+	next.partLoopFlow()
+	if next.Validate() != nil {
+		return r
+	}
+	return next
+}

@@ -1,0 +1,69 @@
+package grid
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// holdersInARow have these figures, and an equivalent tie from each to the next.
+func holdersInARow(figures ...OutsideFigures) (holders []Holder) {
+	for i, f := range figures {
+		holders = append(holders, Holder{Region: i + 1, Stated: f})
+		if i > 0 {
+			b := Branch{ID: FirstEquivalent + i, From: i, To: i + 1, InService: true, MWPerRad: 100}
+			holders[i-1].Ties, holders[i].Ties = append(holders[i-1].Ties, Tie{b, i + 1}), []Tie{{b, i}}
+		}
+	}
+	return holders
+}
+
+func exporting(mw ...float64) (f OutsideFigures) {
+	for _, x := range mw {
+		f.Interchange = append(f.Interchange, Interchange{9, x})
+	}
+	return f
+}
+
+func TestNoOneRegionCanPutALargerScheduleOnAnothersGateways(t *testing.T) {
+	stranger := Holder{Region: 7, Stated: exporting(900), Ties: []Tie{{Branch{ID: 1}, 1}}}
+	stale := holdersInARow(exporting(50), exporting(900), exporting(900))
+	stale[2].Absent = true
+	for name, holders := range map[string][]Holder{
+		"one of two":            holdersInARow(exporting(50), exporting(-900)),
+		"one of three, at zero": holdersInARow(exporting(50), exporting(0), exporting(50)),
+		"one that repeats":      holdersInARow(exporting(50), exporting(900, 900, 900)),
+		"with no gateway":       append(holdersInARow(exporting(50), exporting(900)), stranger),
+		"with an absent one":    stale,
+	} {
+		rulings := Rule(holders)
+		if !rulings[1].IsZero() || !rulings[3].IsZero() || !slices.Contains(rulings[2].Interchange, Interchange{9, 50}) {
+			t.Errorf("%s: the rulings are %v", name, rulings)
+		}
+	}
+}
+
+func TestAFalseLoopFlowIsNeitherFirmNorFree(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 57))
+	for range 1000 {
+		trueMW := []float64{100 * random.NormFloat64(), 100 * random.NormFloat64(), 100 * random.NormFloat64()}
+		trueMW = append(trueMW, -sumOf(trueMW))
+		var figures []OutsideFigures
+		for _, mw := range trueMW {
+			figures = append(figures, OutsideFigures{LoopMW: mw})
+		}
+		figures[0].LoopMW += 300 * random.NormFloat64()
+		figures[0].AllReturnMW = 300 * random.NormFloat64()
+		var firmMW []float64
+		for region, r := range Rule(holdersInARow(figures...)) {
+			firmMW = append(firmMW, r.Firm.NetMW)
+			if part := r.Firm.NetMW / trueMW[region-1]; part < 0 || part > 1+1e-9 || math.Abs(sumOf(r.TiesMW)-r.Firm.NetMW) > 1e-9 {
+				t.Fatalf("region %d takes %g MW, and its ruling is %v", region, trueMW[region-1], r)
+			}
+		}
+		if len(firmMW) != 4 || math.Abs(sumOf(firmMW)) > 1e-9 {
+			t.Fatalf("the firm flows are %v", firmMW)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package model
+
+import (
+	"errors"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/wire"
+)
+
+// A region that shares an outside network states its figures for that among its Ratings. Every slice has the
+// pool's ruling on them: see grid.Rule. A report echoes the ruling that it was made under, and an
+// opening one was made under none. So a holder takes one more round whenever its ruling changes.
+//
+// Format 3 has none of this, so each of these fields is left out while it is zero.
+
+var errOutside = errors.New("the figures for networks outside the pool are out of range")
+
+// validateFigures checks some interchange, and amounts that may be up to so large.
+func validateFigures(list []grid.Interchange, mostMW float64, mw ...float64) error {
+	insane := func(x grid.Interchange) bool { return x.Validate() != nil }
+	if slices.ContainsFunc(list, insane) || !dense.Within(mostMW, mw...) {
+		return errOutside
+	}
+	return nil
+}
+
+func validateOutside(f grid.OutsideFigures) error {
+	return validateFigures(f.Interchange, grid.MaxMW, f.LoopMW, f.ReturnMW, f.AllReturnMW)
+}
+
+// validateRuling checks that of a region with so many ties. Its amounts are sums over all the holders.
+func validateRuling(r grid.Ruling, ties int) error {
+	if len(r.TiesMW) != 0 && len(r.TiesMW) != ties {
+		return errOutside
+	}
+	return validateFigures(r.Interchange, MaxMoney, r.Firm.NetMW, r.Firm.InnerMW, dense.Largest(r.TiesMW))
+}
+
+// codeFigures codes some interchange, and then some amounts.
+func codeFigures(c *wire.Coder, list *[]grid.Interchange, mw ...*float64) {
+	wire.Each(c, list, grid.MaxInterchange, func(c *wire.Coder, x *grid.Interchange) {
+		wire.Uint(c, &x.Network)
+		c.Float(&x.ExportMW)
+	})
+	for _, v := range mw {
+		codeMostlyZero(c, v)
+	}
+}
+
+// codeOutside is followed by a list by tie.
+func codeOutside(c *wire.Coder, f *grid.OutsideFigures) {
+	codeUnlessZero(c, MaxTies, func() bool { return f.IsZero() }, func() {
+		codeFigures(c, &f.Interchange, &f.LoopMW, &f.ReturnMW, &f.AllReturnMW)
+	})
+}
+
+// codeEchoedTerms is followed by a list by boundary bus.
+func codeEchoedTerms(c *wire.Coder, t *grid.Terms) {
+	codeUnlessZero(c, MaxBoundaryBuses, func() bool { return t.IsZero() }, func() {
+		codeFigures(c, &t.Interchange, &t.Firm.NetMW, &t.Firm.InnerMW)
+	})
+}
+
+// codeRuling is followed by a list by tie.
+func codeRuling(c *wire.Coder, r *grid.Ruling) {
+	codeUnlessZero(c, MaxTies, func() bool { return r.IsZero() }, func() {
+		codeFigures(c, &r.Interchange, &r.Firm.NetMW, &r.Firm.InnerMW)
+		wire.Each(c, &r.TiesMW, MaxTies, codeMostlyZero)
+	})
+}
+
+// DisclosureOf has a region's outside networks only if a ruling could need them.
+func DisclosureOf(data *grid.Region) *Disclosure {
+	d := &Disclosure{*data}
+	if !data.TakesRulings() {
+		d.Outside, d.OutsideLinks = nil, nil
+	}
+	return d
+}
+
+// codeOutside is followed by the disclosure's ties.
+func (d *Disclosure) codeOutside(c *wire.Coder) {
+	codeUnlessZero(c, MaxTies, func() bool { return !d.hasOutside() }, func() { disclosedOutside{d}.Code(c) })
+}
+
+func (d *Disclosure) hasOutside() bool { return len(d.Outside)+len(d.OutsideLinks) > 0 }
+
+// A disclosedOutside is what a ruling needs of a disclosure.
+type disclosedOutside struct{ *Disclosure }
+
+func (d disclosedOutside) Code(c *wire.Coder) {
+	wire.Each(c, &d.Outside, grid.MaxInterchange, func(c *wire.Coder, o *grid.Outside) {
+		wire.Uint(c, &o.ID)
+		c.Float(&o.ExportMW)
+		codeShares(c, &o.Gateways)
+	})
+	wire.Each(c, &d.OutsideLinks, grid.MaxInterchange, func(c *wire.Coder, l *grid.OutsideLink) {
+		codeLink(c, &l.Link)
+		c.Float(&l.ScheduledMW)
+		for side := range l.Ends {
+			wire.Uint(c, &l.Ends[side].Network)
+			codeShares(c, &l.Ends[side].Shares)
+		}
+	})
+}
+
+func codeShares(c *wire.Coder, shares *[]grid.Gateway) {
+	wire.Each(c, shares, MaxEntries, func(c *wire.Coder, g *grid.Gateway) {
+		wire.Uint(c, &g.Bus)
+		c.Float(&g.Share)
+	})
+}
+
+// TellsOfOutside reports whether a report has any of the figures that a ruling takes or gives.
+func (r *Report) TellsOfOutside() bool {
+	return !r.Ratings.Outside.IsZero() || !r.Ruling.IsZero() || r.Disclosure != nil && r.Disclosure.hasOutside()
+}
+
+// After returns a valid disclosure as it is to be dispatched after a ruling.
+func (d *Disclosure) After(r grid.Ruling) *Disclosure { return &Disclosure{*d.Ruled(r.Terms)} }
