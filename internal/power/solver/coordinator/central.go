@@ -124,11 +124,21 @@ func (w *whole) checkedSchedule(disclosed, m *market.Problem, multipliers map[ma
 			return u, nil
 		}
 	}
-	failure := &model.Failure{Cause: "the central solve is not accurate enough: " + err.Error()}
-	if failed, ok := errors.AsType[examine.RegionError](err); ok {
-		failure.Suspects = []int{failed.Region}
+	return nil, &model.Failure{Cause: "the central solve is not accurate enough: " + err.Error(), Suspects: failedRegions(err)}
+}
+
+// failedRegions lists all whose checks of a schedule failed.
+func failedRegions(err error) (regions []int) {
+	errs := []error{err}
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		errs = joined.Unwrap()
 	}
-	return nil, failure
+	for _, err := range errs {
+		if failed, ok := errors.AsType[examine.RegionError](err); ok {
+			regions = append(regions, failed.Region)
+		}
+	}
+	return regions
 }
 
 // complete lists what is over in a schedule that fits, and checks it as every region will.

@@ -29,7 +29,7 @@ func (u *Unfit) Error() string {
 	if u.Figure == "" {
 		return "the central solve fails with its data, and succeeds without it"
 	}
-	return fmt.Sprintf("the central solve failed or took too long, and its %s is the most unusual figure in the pool", u.Figure)
+	return fmt.Sprintf("the central solve failed or took too long, and its %s is its most unusual figure", u.Figure)
 }
 
 // A suspicion is a region that is present, with its most unusual figure.
@@ -45,10 +45,16 @@ func (x suspicion) unfit(m *market.Problem) *Unfit {
 	return &Unfit{Region: m.In[x.input].Region}
 }
 
-// suspects lists the regions that are present, in the order in which a failed solve is tried without them: those with an
-// unusual figure, those that the failure points at, and then the rest. Where hard limits can barely be met, holding almost any
-// region nearby would help, so the rest are not suspected. That interval is refused, as one that is infeasible would be.
-func (c *copies) suspects(m *market.Problem, failure *model.Failure) (list []suspicion) {
+// suspects lists the regions that are present, in the order in which a failed solve is tried without them. The order
+// matters where the solve missed by a last digit, since holding almost any region then cures it by luck.
+//
+//  1. Those that the failure points at, and that have an unusual figure to explain it.
+//  2. Others with an unusual figure, since vast figures can fail an ordinary neighbour's checks.
+//  3. Others that the failure points at.
+//  4. The rest, unless hard limits can barely be met. Holding almost any region nearby would then help,
+//     so that interval is refused, as one that is infeasible would be.
+func (c *copies) suspects(m *market.Problem, failure *model.Failure) []suspicion {
+	var first, rest []suspicion
 	p := m.Penalties
 	anyHard := p.ShortagePrice == 0 || p.SurplusPrice == 0 || p.LinePriceCap == 0 || p.ContingencyPriceCap == 0 && c.solver.Contingencies.On()
 	atTheEdge := anyHard && failure.Cause == barelyFeasible
@@ -57,15 +63,21 @@ func (c *copies) suspects(m *market.Problem, failure *model.Failure) (list []sus
 			continue
 		}
 		x := suspicion{i, r.Strangest(m.In[i].Saved)}
-		if slices.Contains(failure.Suspects, r.Region.Data.ID) {
+		pointedAt := slices.Contains(failure.Suspects, r.Region.Data.ID)
+		if pointedAt {
 			x.Excess = max(x.Excess, 1)
 		}
-		if x.Excess > 1 || !atTheEdge {
-			list = append(list, x)
+		switch {
+		case x.Excess > 1 && pointedAt:
+			first = append(first, x)
+		case x.Excess > 1 || !atTheEdge:
+			rest = append(rest, x)
 		}
 	}
-	slices.SortStableFunc(list, func(a, b suspicion) int { return cmp.Compare(b.Excess, a.Excess) })
-	return list
+	byExcess := func(a, b suspicion) int { return cmp.Compare(b.Excess, a.Excess) }
+	slices.SortStableFunc(first, byExcess)
+	slices.SortStableFunc(rest, byExcess)
+	return append(first, rest...)
 }
 
 // obstacle finds the region to leave out after a central solve has failed, or returns nil. It holds the first suspect, the first two, four
