@@ -14,6 +14,9 @@ One cure would blame neither. It would leave out the pairs between the two regio
 We tried to end the cascade instead, by [looking ahead by factor](cascade-blamed-on-the-neighbour/by-factor.patch) as well as by flow, since an idle plant's line carries nothing. The city was then left out with 100 or 200 ms left, where before it was only with 100.
 We did not trace why. A liar could in any case hide its pairs behind idle lines with larger factors.
 
+We also [charged each pass to the region whose units moved more](cascade-blamed-on-the-neighbour/by-movement.patch). The city then stayed in at all six time limits, and the plants' region was left out with 100 ms left.
+That passes the test, but only moves the blame. The very same data arise if the plants are honest and the city has rated its feeders to fill in turn, so no experiment on them can find the liar. Only a solve that ends the cascade can spare both.
+
 **Test.** `TestACascadeThatOutlastsHalfTheTimeIsNotBlamedOnTheNeighbourWhoseLinesItFills` in `internal/power/coordinator` is expected to fail.
 
 **Cost.** None.
