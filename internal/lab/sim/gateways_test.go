@@ -117,6 +117,13 @@ func TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched(t *testing.T) {
 	}
 }
 
+// Region 3 has bid under one ruling by then, and must go on under another.
+func TestAPoolGoesOnWhenAHolderIsLostAfterItsFiguresWereRuledOn(t *testing.T) {
+	t.Parallel()
+	cut := Fault{At: Moment{Interval: 1, Round: 3}, Whom: Agents(3), What: Cut(Both)}
+	play(t, unshifted(aroundAnOutside(grid.DefaultMarket(), cut)), covered(4, 0, 0))
+}
+
 func TestHoldersOfGatewaysJoinOneAfterAnother(t *testing.T) {
 	t.Parallel()
 	for _, market := range marketsAroundAnOutside() {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -255,6 +256,19 @@ func TestMembersWhoseSchedulesDifferAreDispatchedOnOneOfThem(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// By its own figure, region 2's gateway is idle, and with its line open it is dead too.
+func TestARulingMayPutPowerOnAGatewayThatHadNone(t *testing.T) {
+	t.Parallel()
+	regions, m := pooltest.AlongAnOutside(30, 0, 30), grid.DefaultMarket()
+	m.Contingencies.All, regions[1].Branch(102).InService = true, false
+	for i, r := range regions {
+		regions[i] = r.Under(m, nil)
+	}
+	if d := dispatchOf(t, new(Pool), m, regions, model.Method{Bids: true}); math.Abs(d.LoadMW-50) > 0.01 {
+		t.Errorf("80 MW of load and an import of 30 leave %f MW", d.LoadMW)
 	}
 }
 

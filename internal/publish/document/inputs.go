@@ -105,17 +105,19 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 		return fmt.Errorf("it is not what region %d committed to in interval %d", b.Region, b.Interval)
 	}
 	enrolled := p.Enrolments(pool.Agent(b.Region))
-	if roster, err := o.Roster(p); err == nil && o.Last() == b.Interval {
+	roster, err := o.Roster(p)
+	if err == nil && o.Last() == b.Interval {
 		enrolled = []*pool.Member{roster.Member(pool.Agent(b.Region))}
 	}
 	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
 		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
 	}
-	return b.checkSums(part)
+	return b.checkSums(part, err == nil && roster.Format >= 4 && b.Data.TakesRulings())
 }
 
 // checkSums catches a region that committed to one story, and signed the load or the cost of another.
-func (b *Bid) checkSums(part *dispatch.Part) error {
+// If it was ruled, its gateways had the pool's schedule, and only a rerun can tell its load.
+func (b *Bid) checkSums(part *dispatch.Part, ruled bool) error {
 	var loadMW, sizeMW, costPerH, sizePerH float64
 	for _, bus := range b.Data.Buses {
 		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
@@ -134,7 +136,7 @@ func (b *Bid) checkSums(part *dispatch.Part) error {
 			costPerH, sizePerH = costPerH+cost, sizePerH+cost
 		}
 	}
-	if b.Data.TakesRulings() { // its gateways had the pool's schedule, which only a rerun can tell
+	if ruled {
 		loadMW = part.Outputs.LoadMW
 	}
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
