@@ -1,6 +1,6 @@
 # A false update that no witness has checked leaves no proof (open)
 
-**How it showed.** A leader told everyone the same lie, and every replica was killed within 0.1 s. Nobody acted on the lie, but for 2 of 5 such lies nobody was named.
+**How it showed.** A leader told everyone the same lie, and every replica was killed within 0.1 s. Nobody acted on the lie, but for 2 of 5 such lies nobody was named, and on a busy machine for most.
 
 **Found by.** The outside rig's scenario `lie-then-crash`, on real processes.
 
