@@ -9,10 +9,8 @@ import (
 
 func TestAnAgentWhoseClockLeapsAheadStaysIn(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `regions \[3\] are absent from interval 2`) {
-		return
-	}
 	play(t, onTheClock(ClockJump(time.Hour), 100*time.Second), allSaved)
+	play(t, onTheClock(ClockJump(5*time.Minute), 200*time.Second), allSaved) // it outlasts its probation
 }
 
 func TestALastingLeapOfEveryClockUsesUpNoFuture(t *testing.T) {
@@ -34,9 +32,6 @@ func TestALastingLeapOfEveryClockUsesUpNoFuture(t *testing.T) {
 
 func TestAPoolThatStartsOnClocksThatAreBehindGoesOnOnceTheyAreRight(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `is not saved, though every clock has been right`) {
-		return
-	}
 	p := newHandPool(t, 4)
 	p.reach(1, p.nodes...)
 	p.unjudged = true
