@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 func TestAnAgentThatMakesThePoolHurryHasNoSlowLargeRegionLeftOut(t *testing.T) {
@@ -13,9 +12,6 @@ func TestAnAgentThatMakesThePoolHurryHasNoSlowLargeRegionLeftOut(t *testing.T) {
 	t.Parallel()
 	if *plainFlag {
 		t.Skip("ADMM rounds leave no time for so slow a region, even with no liar")
-	}
-	if openbug.Expect(t, `are absent from interval 2, and not all are dishonest`) {
-		return
 	}
 	slow := from2(0, ponders(2400*time.Millisecond))
 	play(t, withLargeRegion(3, 2, slow), allSaved)

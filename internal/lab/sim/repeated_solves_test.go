@@ -40,10 +40,20 @@ func threeCentralSolves(deadline time.Duration, faults ...Fault) Scenario {
 func TestOnlyAPoolThatIsShortOfTimeForItsSolvesTakesARegionsDataOnce(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for deadline, short := range map[time.Duration]bool{20 * time.Second: true, time.Minute: false} {
-		r := play(t, threeCentralSolves(deadline), onlyAbsent(2, reviser))
-		if reason := r.Reasons[pool.Agent(r.Pool.Current().Region(reviser))]; strings.Contains(reason, "other data") != short {
-			t.Errorf("with %v the agent is left out because %s", deadline, reason)
+	for _, c := range []struct {
+		deadline   time.Duration
+		patienceMs int64
+		short      bool
+	}{
+		{20 * time.Second, 400, true}, // a solve outlasts that patience
+		{20 * time.Second, 0, false},
+		{time.Minute, 0, false},
+	} {
+		s := threeCentralSolves(c.deadline)
+		s.Settings.PatienceMs = c.patienceMs
+		r := play(t, s, onlyAbsent(2, reviser))
+		if reason := r.Reasons[pool.Agent(r.Pool.Current().Region(reviser))]; strings.Contains(reason, "other data") != c.short {
+			t.Errorf("with %+v the agent is left out because %s", c, reason)
 		}
 	}
 }

@@ -130,7 +130,7 @@ func TestAnAgentPaysForOneDelayOnlyOnceWhileTheRoundsRunOn(t *testing.T) {
 	}
 }
 
-func TestLongBriefsEarnOnePatienceInAnIntervalEvenOnceItHurries(t *testing.T) {
+func TestLongBriefsEarnBoundedTimeAndOnePatienceOnceThePoolHurries(t *testing.T) {
 	const bytes = 100 * limits.SlowestLinkBytesPerS
 	owe := func(b *bench, round uint64) *bench {
 		b.OweSeal(slow, round, true, b.now)
@@ -138,7 +138,7 @@ func TestLongBriefsEarnOnePatienceInAnIntervalEvenOnceItHurries(t *testing.T) {
 		return b
 	}
 	b := owe(opened(4), 1)
-	if b.wait(timing.Patience).MaySendBrief(slow, bytes, 1, b.now) || b.Agrees(slow) {
+	if b.wait(timing.LinesWait()).MaySendBrief(slow, bytes, 1, b.now) || b.Agrees(slow) {
 		t.Error("the agent's time runs while its brief is on the way")
 	}
 	if !owe(b, 2).wait(limits.Heartbeat).MaySendBrief(slow, bytes, 1, 0) || !b.wait(timing.Patience).out("seal") {
@@ -146,8 +146,8 @@ func TestLongBriefsEarnOnePatienceInAnIntervalEvenOnceItHurries(t *testing.T) {
 	}
 	for _, age := range []time.Duration{timing.Hurry - time.Second, timing.Hurry + time.Second} {
 		b = owe(opened(4).wait(age.Round(limits.Tick)), 1)
-		if b.wait(2*timing.Patience-limits.Tick).out("") || !b.wait(limits.Tick).out("seal") {
-			t.Errorf("a brief that is sent after %v must earn one patience, and no more", age)
+		if b.wait(max(timing.Hurry-b.now, 0)+2*timing.Patience-limits.Tick).out("") || !b.wait(limits.Tick).out("seal") {
+			t.Errorf("a brief that is sent after %v must earn one patience beyond the hurry, and no more", age)
 		}
 	}
 }

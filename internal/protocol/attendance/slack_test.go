@@ -122,17 +122,19 @@ func TestARegionIsMissingOnlyWhileItIsSilentOwesAReportAndThePoolDoesNotHurry(t 
 }
 
 func TestAnAgentThatSaysItLacksTheSkeletonGainsOnlyTheTimeOfItsCopies(t *testing.T) {
-	for hurried, excused := range map[bool]time.Duration{false: time.Duration(len(twelve.Replicas)) * time.Second, true: 0} {
+	for spent, excused := range map[bool]time.Duration{false: time.Duration(len(twelve.Replicas)) * time.Second, true: 0} {
 		b := openedApart(0)
 		b.Owe(slow, 1, b.now)
 		began := b.now
 		for !b.out("has not answered") && b.now-began < time.Minute {
-			b.hurried = hurried
+			if spent {
+				b.age, b.agents[slow].carried = timing.Hurry, timing.Patience
+			}
 			b.ExcuseSurvey(slow, limits.SlowestLinkBytesPerS)
 			b.wait(limits.Tick).Heard(slow, b.now)
 		}
 		if took := b.now - began; (took - timing.Patience - excused).Abs() > 2*limits.Tick {
-			t.Errorf("the pool hurries: %t, and the agent is left out after %v", hurried, took)
+			t.Errorf("its time for bytes is spent: %t, and the agent is left out after %v", spent, took)
 		}
 	}
 }

@@ -35,6 +35,7 @@ func (r *Register) strike(now time.Duration) {
 		return
 	}
 	for _, a := range due {
+		r.struck = true
 		standing := a.record.standing(now)
 		a.record = record{standing + 1, now, r.overrun() || standing > 0 && a.record.overran}
 	}

@@ -46,6 +46,10 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 	if b.Agrees(slow) {
 		t.Fatal("a leader can make the region look late")
 	}
+	for range timing.Patience/b.Transfer(slow) + 2 { // it uses up its patience for bytes
+		b.answer(round, delay)
+		round++
+	}
 	// From here on it must fare no better than a small region that is just as late.
 	small := opened(4).wait(b.now)
 	for _, b := range []*bench{b, small} {
@@ -58,22 +62,54 @@ func TestACopyThatALeaderSwallowsCostsTheAgentNothingUntilTheDeadlineNears(t *te
 	}
 }
 
-func TestAVeryLargeRegionHasTimeToWorkUntilThePoolHurries(t *testing.T) {
-	const delay = 3 * time.Second
+func TestAVeryLargeRegionHasTimeToWorkEvenOnceThePoolHurries(t *testing.T) {
 	for buses, late := range map[int]bool{1000: true, 16_000: false} {
-		b, round := large(buses), uint64(1)
+		b := large(buses)
 		b.roster.Agents[slow].Territory.Buses = make([]int, buses)
-		for ; b.now < timing.Hurry-delay; round++ {
-			b.answer(round, delay)
+		for round := uint64(1); b.now < timing.GiveUp; round++ {
+			b.answer(round, 3*time.Second)
 		}
 		if b.Agrees(slow) != late {
 			t.Errorf("a region of %d buses is late: %t", buses, !late)
 		}
-		for ; b.now < timing.Hurry+3*delay; round++ {
+	}
+}
+
+func TestOnceThePoolHurriesAllOfAnAgentsBytesShareOnePatience(t *testing.T) {
+	b := large(1 << 20).wait(timing.Hurry + time.Second)
+	b.Sending(slow, reportBytes)
+	began := b.now
+	b.answer(1, timing.AllowedDelay+b.Transfer(slow))
+	b.OweSeal(slow, 2, true, b.now)
+	b.Briefed(slow, reportBytes)
+	b.wait(time.Second).OweSeal(slow, 2, false, b.now)
+	b.Owe(slow, 3, b.now)
+	for !b.out("") && b.now < timing.Deadline {
+		b.Excuse(slow)
+		b.wait(limits.Tick)
+	}
+	gained := b.now - began - timing.AllowedDelay - timing.Patience // which any agent has for those answers
+	if (gained - timing.Patience).Abs() > 4*limits.Tick {
+		t.Errorf("its bytes have earned it %v", gained)
+	}
+}
+
+func TestOnlyALargeRegionPaysNothingForRoundsThatOthersDragOn(t *testing.T) {
+	const delay = 2700 * time.Millisecond
+	for bytes, late := range map[int]bool{100: true, reportBytes: false} {
+		b, round := large(1000), uint64(1)
+		b.Sending(slow, bytes)
+		for ; b.now < timing.Hurry-delay; round++ {
+			b.answer(round, delay)
+		}
+		if b.Agrees(slow) != late || !late && b.TimeHeldUp() > 10*limits.Tick {
+			t.Errorf("with %d bytes it is late: %t, and has put off the central solve by %v", bytes, b.Agrees(slow), b.TimeHeldUp())
+		}
+		for ; b.now < timing.Hurry+8*delay; round++ {
 			b.answer(round, delay)
 		}
 		if !b.Agrees(slow) {
-			t.Errorf("a region of %d buses can use up the reserve", buses)
+			t.Errorf("with %d bytes it can use up the reserve", bytes)
 		}
 	}
 }

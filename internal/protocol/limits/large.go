@@ -27,12 +27,21 @@ func LargeReport(r *pool.Roster, region, bytes int) bool {
 	if !Large(r, bytes) || r.Member(pool.Agent(region)) == nil {
 		return false
 	}
+	t := &r.Member(pool.Agent(region)).Territory
+	return bytes <= reportBytes(extentOf(t))
+}
+
+func extentOf(t *pool.Territory) pool.Extent {
+	return pool.Extent{Buses: len(t.Buses), Gens: len(t.Gens), Lines: len(t.Lines), Ties: len(t.Ties)}
+}
+
+// reportBytes is the largest report that a region's size explains.
+func reportBytes(e pool.Extent) int {
 	// Slopes and shift factors have a row for each bus at most, and a column for each end of
 	// a tie and each line. Beside them come a few figures for each part of the region.
 	const bytesPerSlope, bytesPerPart = 9, 64
-	t := &r.Member(pool.Agent(region)).Territory
-	parts := len(t.Buses) + len(t.Gens) + len(t.Lines) + len(t.Ties)
-	return bytes <= bytesPerSlope*len(t.Buses)*(len(t.Ties)+len(t.Lines))+LinesBytes(r, region)+bytesPerPart*parts
+	parts := e.Buses + e.Gens + e.Lines + e.Ties
+	return bytesPerSlope*e.Buses*(e.Ties+e.Lines) + linesBytes(e) + bytesPerPart*parts
 }
 
 // AnswerBytes is the most that an agent puts into one answer, given the rate of its line or 0 if
@@ -69,9 +78,12 @@ func ReportMemory(r *pool.Roster, region int) int {
 // LinesBytes is about the most that a region's Lines can take. Each line has at most
 // one term for each end of a tie.
 func LinesBytes(r *pool.Roster, region int) int {
+	return linesBytes(extentOf(&r.Member(pool.Agent(region)).Territory))
+}
+
+func linesBytes(e pool.Extent) int {
 	const bytesPerTerm = 10
-	t := &r.Member(pool.Agent(region)).Territory
-	return len(t.Lines) * min(len(t.Ties), len(t.Buses)) * bytesPerTerm
+	return e.Lines * min(e.Ties, e.Buses) * bytesPerTerm
 }
 
 // HelpPause is how long a witness waits with its next update for a late agent, after it has sent so many bytes.

@@ -19,6 +19,9 @@ func rosterWith(deadline, patience time.Duration, replicas int) *pool.Roster {
 	}
 }
 
+// largestRegion is about that of Westmark.
+var largestRegion = pool.Extent{Buses: 1200, Gens: 250, Lines: 1525, Ties: 48}
+
 // largestStandIn is that of Westmark.
 var largestStandIn = limits.StandInBytes(1525, 48)
 
@@ -125,11 +128,13 @@ func TestTheDocumentedTimeLimitsAreTheRealOnes(t *testing.T) {
 	seconds := func(d time.Duration) string { return fmt.Sprintf("%g s", float64(d.Milliseconds())/1000) }
 	small := *roster
 	small.Agents = roster.Agents[:9]
-	large := withBuses(70_000)
+	large, usual := withBuses(70_000), withBuses(9000)
+	usual.Extents.Widest = largestRegion
 	want := []string{
 		"**" + seconds(limits.TimingOf(large).LongestSolve()) + "** at 70,000", "a deadline of **" + seconds(limits.ShortestDeadline(large)) + "**",
 		"a deadline of **" + seconds(limits.ShortestDeadline(roster)) + "**", "needs **" + seconds(limits.ShortestDeadline(&small)) + "**",
-		"rounds end at **" + seconds(timing.HurryToAudit(largestStandIn)) + "**",
+		"rounds end at **" + seconds(limits.TimingOf(usual).HurryToAudit(largestStandIn)) + "**",
+		"hurries at **" + seconds(limits.TimingOf(usual).Hurry) + "**", "needs **" + seconds(limits.ShortestDeadline(usual)) + "**",
 		"**" + seconds(timing.LongestSolve()) + "** each", "**last call**, " + seconds(timing.LastCall()),
 	}
 	for name, limit := range map[string]time.Duration{
@@ -216,15 +221,30 @@ func TestALargePoolsDefaultDeadlineHasRoomForItsCentralSolves(t *testing.T) {
 	}
 }
 
-// An agent's briefs may take it one patience in an interval: see attendance.Register.Briefed.
+// An agent's bytes may take one patience once the pool hurries: see attendance.Register.Briefed.
 func TestTheSumAllowsForLongBriefs(t *testing.T) {
-	if openbug.Expect(t, `the sum leaves briefs only`) {
-		return
+	for _, size := range []struct{ agents, replicas int }{{40, 3}, {40, 5}, {400, 3}, {400, 5}} {
+		roster := withBuses(9000)
+		roster.Agents, roster.Replicas = make([]*pool.Member, size.agents), make([]*pool.Member, size.replicas)
+		roster.Extents.Widest = largestRegion
+		timing := limits.TimingOf(roster)
+		terms := theSum(timing)
+		left := timing.GiveUp - limits.Margin - terms[len(terms)-1].agent
+		if left < timing.Patience || !timing.Fits() {
+			t.Errorf("%+v: the sum leaves briefs %v, and fits a minute: %t", size, left, timing.Fits())
+		}
 	}
-	timing := limits.TimingOf(withBuses(9000))
+}
+
+// It gives four answers, and repeats two of them for each of three more dispatches.
+func TestTheDefaultDeadlineAllowsForTheWorkOfAVeryLargeRegion(t *testing.T) {
+	roster := withBuses(25_000)
+	roster.Extents.Widest = pool.Extent{Buses: 16_000, Lines: 20_000}
+	roster.Settings.DeadlineMs = limits.DefaultDeadline(roster).Milliseconds()
+	timing := limits.TimingOf(roster)
 	terms := theSum(timing)
-	if left := timing.GiveUp - terms[len(terms)-1].agent; left < timing.Patience {
-		t.Error("the sum leaves briefs only", left)
+	if left := timing.GiveUp - terms[len(terms)-1].agent; left < timing.Patience+10*timing.WorkTime(16_000) {
+		t.Error("the sum leaves that region only", left)
 	}
 }
 

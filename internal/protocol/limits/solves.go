@@ -9,8 +9,8 @@ import (
 // LongestSolve (1.5 s) is what the sum allows each central solve with its check. It is longer beyond 9,000 buses.
 func (t Timing) LongestSolve() time.Duration { return max(t.Deadline/10/Dispatches, t.solve) }
 
-// ShortForSolves reports whether the limits do not add up, in a pool whose solves take more than their tenth of the deadline.
-func (t Timing) ShortForSolves() bool { return t.LongestSolve() == t.solve && !t.Fits() }
+// ShortForSolves reports whether the limits do not add up, in a pool in which one more solve costs more than an agent's silence.
+func (t Timing) ShortForSolves() bool { return t.solve > t.Patience && !t.Fits() }
 
 // solveTime is how long a central solve of a real grid takes with its check, on a replica with four cores. A witness makes
 // its own solve while the leader does, so the check adds little. See journal/decisions/central-solve-at-scale.md.

@@ -11,7 +11,7 @@ import (
 
 // Two regions have disclosed their data in an earlier incarnation. The first has since changed a cost.
 func TestOnlyAPoolThatIsShortForItsSolvesLeavesOutARegionWithOtherData(t *testing.T) {
-	for buses, short := range map[int]bool{0: false, 70_000: true} {
+	for buses, short := range map[int]bool{0: false, 20_000: false, 70_000: true} {
 		b := disclosedTwice(t, buses)
 		if first, second := b.it.register.AtFault(0), b.it.register.AtFault(1); first != short || second {
 			t.Errorf("with %d buses the regions are at fault: %t and %t", buses, first, second)

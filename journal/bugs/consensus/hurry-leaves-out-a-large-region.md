@@ -1,11 +1,19 @@
-# One agent can make the pool hurry, and so have a large region left out (open)
+# One agent could make the pool hurry, and so have a large region left out
 
 **How it showed.** A large region that needs 2.4 s for each answer is dispatched in a calm pool, and left out once another agent drags the rounds on.
 
 **Found by.** [An attack on the rounds](../../reviews/attack-rounds.md), and [one on the bounds](../../reviews/attack-small-bounds.md).
 
-**Cause.** A large region's extra time ends when the pool hurries. So does the time for a broken link or a withheld stand-in.
+**Cause.** A large region's extra time ended when the pool hurried. And each round that the other agent added took more of its allowance, which was nearly gone by then.
 
-**Cure.** None has been tried.
+**Fix.** Its time for work always holds. Once the pool hurries, its large reports, lines and briefs share one patience. [The sum](../../../docs/protocol.md#the-sum) has both.
+Until then a large report that arrives gives back what it took of the allowance. The first change alone did not cure the test.
 
-**Test.** `TestAnAgentThatMakesThePoolHurryHasNoSlowLargeRegionLeftOut`, which is expected to fail.
+We did not give every large message its whole time. Six reports, the lines and the briefs come to 26 s for the demo's largest region, and a minute has 7.45 s to spare.
+
+**Still open.** A region that needs more than that patience for its bytes after the hurry is left out. So is one whose link to a witness is broken while the leader lies.
+The sum counts one agent's bytes, so a second's are its ordinary fault. These were found by reading, and have no failing test.
+
+**Test.** `TestAnAgentThatMakesThePoolHurryHasNoSlowLargeRegionLeftOut`, `TestOnceThePoolHurriesAllOfAnAgentsBytesShareOnePatience` and `TestTheSumAllowsForLongBriefs`.
+
+**Cost.** A pool with regions of over some 35 buses hurries after 14.45 s, and not 19.45. So slow rounds end in a disclosure sooner, and its shortest deadline is 56 s, and not 48.

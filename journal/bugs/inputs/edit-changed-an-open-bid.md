@@ -29,4 +29,7 @@ So no bid is recalled [once a later run has written to the vault](../../reviews/
 
 **Cost.** An edit holds one interval later if the restart spans an opening. In a central solve, each agent's write of its bid comes during the rounds, and not after them, and it syncs one small file before it discloses.
 
-**Still open.** Such a pool leaves out a region that discloses, loses its disk, and returns with other data. `TestARegionThatReturnsToALargePoolWithOtherDataStaysIn` is expected to fail.
+The replicas' rule once held whenever the sum did not, so even at 2,200 buses and 12 s, where a solve takes a third of a second. It holds only where a solve also outlasts the patience: from about 27,000 buses at 60 s.
+Below that, one more solve costs less than any agent's silence can.
+
+**Still open.** At 70,000 buses and 60 s there is no time for a second solve. Such a pool leaves out a region that discloses, loses its disk, and returns with other data. `TestARegionThatReturnsToALargePoolWithOtherDataStaysIn` is expected to fail.

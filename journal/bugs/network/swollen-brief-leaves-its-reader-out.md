@@ -21,7 +21,8 @@ The table has the runs in which the reader was left out, with a brief of 710 kB 
 | crashes for a second | both | both | neither |
 | is cut off | neither | neither | neither |
 
-It is still open for one brief that outlasts all its reader's time, as 1.06 MB does. By reading, so it is for a region that starts over with yet other lines, and for a reader that has just restarted.
+One brief of 1.06 MB outlasted all its reader's time. So until the pool hurries, briefs get up to a quarter of the deadline, as lines do. That costs the sum nothing.
+By reading, it is still open for briefs that need more than that, or more than one patience after the hurry. That has no failing test.
 At 1.06 MB the wait made three of those four runs worse: the reader had stayed in only because the large region's failure cancelled its debt.
 So the leader [does not wait for the lines of a region that is left out](../../reviews/review-briefs-and-disclosed-bids.md).
 
@@ -39,9 +40,9 @@ In twelve attacks, with 1,200 and 1,800 lines, the reader was left out 7 times a
 We did not build a brief that holds the other region's wiring in place of its terms, though format 3 has that at hand, at about a tenth of the bytes here.
 The reader would have to make a whole sheet before it could tell a false brief, and a liar can make that take 6 s.
 
-More time to read would also go to a hostile reader, for which [the sum](../../../docs/protocol.md#the-sum) has no room at 60 s. The cure that is left is to bound a region's size when it enrols.
+More time after the hurry would also go to a hostile reader, for which [the sum](../../../docs/protocol.md#the-sum) has no room at 60 s. The cure that is left is to bound a region's size when it enrols.
 
-**Test.** `TestABriefOfAMegabyteCostsItsReaderNothing` is expected to fail. The four other tests whose names end so now pass, and `TestAReaderThatIsGoneHoldsTheNextDispatchUpOnlyForItsOwnTime` bounds the wait.
+**Test.** `TestABriefOfAMegabyteCostsItsReaderNothing`, and the four other tests whose names end so. `TestAReaderThatIsGoneHoldsTheNextDispatchUpOnlyForItsOwnTime` bounds the wait.
 `TestLeaderThatWithholdsOneLongBriefCannotHaveTheNextHeldBack` passes, and is the attack on the cure that we tried.
 
 **Cost.** Up to 4 kB more in a result that follows a failed dispatch. An agent that has declined is charged for the wait, so a slow reader can cost it its further tries.
