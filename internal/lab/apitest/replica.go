@@ -38,6 +38,7 @@ type State struct {
 	Alone      bool // its read barrier fails, and it hears of nobody who has its amendments
 
 	AgentsUnheard bool // it passes only the replicas' probe
+	Refusing      bool // a refusal is locked, and the notice stands for it
 	AwaitsNotes   bool // its disk is new
 }
 
@@ -111,6 +112,8 @@ func (r *Replica) Committed() (uint64, <-chan struct{}) {
 func (r *Replica) Sync(context.Context) (uint64, error) {
 	if s := r.now(); s.Alone || s.Recovering {
 		return 0, errors.New("no majority")
+	} else if s.Refusing {
+		return 0, replica.ErrRefusing
 	} else if s.AgentsUnheard {
 		return 0, replica.ErrAgentsUnheard
 	} else if s.Ahead != nil {

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // syncsTake is a disk each of whose syncs lasts so long. As in a real node, the loop reads and sends nothing meanwhile.
@@ -28,12 +26,34 @@ func syncsTake(each time.Duration) Harm {
 	}}
 }
 
+// A change of leader would only cost the agents another sync.
+func TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved(t *testing.T) {
+	t.Parallel()
+	for _, whom := range []Target{Agents(0, 1, 2, 3, 4, 5, 6), Everyone} {
+		s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: whom, What: syncsTake(4500 * time.Millisecond)})
+		s.Regions, s.Data, s.Settings.PeriodMs = 7, meshed(7), 60_000
+		play(t, s, allSaved, savedWithin(time.Minute))
+	}
+}
+
+// Too many regions are gone for any dispatch, so the verdict is the notice. That takes three syncs.
+func TestReplicasWhoseSyncsTakeSecondsGiveNoticeByTheDeadline(t *testing.T) {
+	t.Parallel()
+	for _, periodMs := range []int64{0, 60_000} {
+		at := Moment{Interval: 2, Message: "Update"}
+		s := audited(3, 2,
+			Fault{At: Moment{Interval: 1, Message: "Update"}, Whom: AllReplicas, What: syncsTake(4 * time.Second)},
+			Fault{At: at, Whom: Agents(0, 1, 2), For: 70 * time.Second, What: Cut(Both)})
+		s.Regions, s.Data, s.Settings.PeriodMs, s.Owed = 7, meshed(7), periodMs, false
+		if it := play(t, s).Intervals[2]; it.Took() > time.Minute {
+			t.Errorf("with a period of %d ms the verdict took %v", periodMs, it.Took())
+		}
+	}
+}
+
 // One leader needs only four syncs to save an interval, so the deadline of a minute has room for them.
 func TestReplicasWhoseSyncsTakeSecondsSaveTheirIntervalByItsDeadline(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `with syncs of 4.5s, interval 2 is not saved`) {
-		return
-	}
 	for _, each := range []time.Duration{time.Second, 4500 * time.Millisecond} {
 		s := inRing(3, Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: syncsTake(each)})
 		s.Owed = false

@@ -44,7 +44,7 @@ type Replica interface {
 	// Notice is that of the intervals which can now only be refused, or nil. It goes only once Committed has reached its end.
 	Notice() *signed.Notice
 	// Sync returns once the local ledger holds all that was committed when it
-	// was called. It fails without a majority, or with replica.ErrAgentsUnheard.
+	// was called. It fails without a majority, or with replica.ErrAgentsUnheard or ErrRefusing.
 	Sync(ctx context.Context) (latest uint64, err error)
 	Amend(ctx context.Context, a *pool.Amendment) error
 	// AwaitSpread returns once a majority of the replicas hold a version that this one has adopted.
@@ -253,6 +253,12 @@ func (s *Server) sync(ctx context.Context) (latest uint64, confirmed bool) {
 func (s *Server) level(ctx context.Context) (latest uint64, level bool) {
 	latest, err := s.barrier(ctx)
 	return latest, err == nil || errors.Is(err, replica.ErrAgentsUnheard)
+}
+
+// knowsInForce is sync for the dispatch in force, which no refusal changes.
+func (s *Server) knowsInForce(ctx context.Context) bool {
+	_, err := s.barrier(ctx)
+	return err == nil || errors.Is(err, replica.ErrRefusing)
 }
 
 func (s *Server) barrier(ctx context.Context) (latest uint64, err error) {

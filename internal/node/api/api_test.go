@@ -94,6 +94,15 @@ func TestUntilTheAgentsAreHeardAReplicaIsReadyButSaysNothingIsNewest(t *testing.
 	c.get("/readyz")
 }
 
+func TestBehindALockedRefusalOnlyTheDispatchInForceIsConfirmed(t *testing.T) {
+	p := pooltest.New(4, 3)
+	p.Save()
+	replica, _, c := staged(t, p)
+	replica.Change(func(s *apitest.State) { s.Refusing = true })
+	c.expect(200, "/v1/dispatch", `"confirmed":true`, `"in_force":1`)
+	c.expect(503, "/v1/intervals/3", `"no_majority"`)
+}
+
 func TestAReplicaThatAwaitsItsNotesIsNotReadyThoughItServesReads(t *testing.T) {
 	p := pooltest.New(4, 3)
 	p.Save()

@@ -39,6 +39,7 @@ type bench struct {
 	status    message.ReplicaStatus // the replica's newest
 	served    uint64                // the newest read that it has served
 	unvouched uint64
+	noticed   uint64
 
 	peersAnchored bool // they have heard the agents, as in any pool that is running
 	// These are all since the last call of forget.
@@ -109,6 +110,7 @@ func (b *bench) step() {
 	}
 	b.sent, b.events, b.served = append(b.sent, out.Send...), append(b.events, out.Events...), max(b.served, out.Read)
 	b.unvouched = max(b.unvouched, out.Unvouched)
+	b.noticed = max(b.noticed, out.Noticed)
 	if status := sent[message.ReplicaStatus](b); status != nil {
 		b.status = *status
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -223,19 +222,23 @@ func (everyDispatch) Dispatch(pool.Hash) *dispatch.Body { return new(dispatch.Bo
 
 func (everyDispatch) Store(pool.Hash, *machine.Output) {}
 
+// The refusal may be committed already, so no read may say where history ends.
 func TestReadsPassALockedRefusalOnlyIfTheNoticeCoversIt(t *testing.T) {
-	if openbug.Expect(t, `: 1 intervals are being refused`) {
-		return
-	}
 	for refused := uint64(1); refused <= 2; refused++ {
 		b := ready(t)
 		b.send(leader1, b.p.Lock(b.p.NextRefusal(refused, "late"), ballot(1, 5)))
-		if b.send(peer2, b.p.Notice(1)); b.servesARead() != (refused == 1) {
+		if b.send(peer2, b.p.Notice(1)); b.servesARead() || (b.noticed >= b.barrier.asked) != (refused == 1) {
 			t.Errorf("%d intervals are being refused, of which the notice has one", refused)
+		}
+		ticket, echo := b.Read(), b.statusOfPeer(1)
+		echo.Echo = ticket
+		b.deliver(pool.Replica(1), echo)
+		if b.step(); b.prober.Passed() < ticket || b.noticed >= ticket {
+			t.Error("a replica that has not echoed may have committed the refusal")
 		}
 	}
 	b := withLock(t)
-	if b.send(peer2, b.p.Notice(1)); b.servesARead() {
+	if b.send(peer2, b.p.Notice(1)); b.servesARead() || b.noticed != 0 {
 		t.Error("a notice alone has a read pass a locked dispatch")
 	}
 }

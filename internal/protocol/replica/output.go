@@ -10,6 +10,9 @@ import (
 // ErrAgentsUnheard is the answer to a read that is [Output.Unvouched].
 var ErrAgentsUnheard = errors.New("too few agents have been heard since the replicas started, and only they can show that the disks are not old")
 
+// ErrRefusing is the answer to a read that is [Output.Noticed].
+var ErrRefusing = errors.New("a refusal is waiting for the agents' confirmations, and the notice stands for it")
+
 // Output is what one step asks of the node. Append and Repair, like Store, must
 // be durable before anything is sent or served.
 type Output struct {
@@ -21,6 +24,8 @@ type Output struct {
 	Read   uint64 // reads with tickets up to this may be served
 	// Unvouched is a ticket up to which reads have passed the replicas' probe, but too few agents have been heard to say what is newest.
 	Unvouched uint64
+	// Noticed is one up to which reads may say what is in force, but not where history ends: the notice's refusal may be committed already.
+	Noticed uint64
 
 	interval uint64 // the open one, which an event is about unless it names another
 }

@@ -52,3 +52,8 @@ It saves only the intervals whose leader has sent the final header, as the test'
 
 - Have a witness check an update while that lacks the round before, and so without its pairs. Then, in a later turn, issue it again once the witness has that round.
 - Desert just as its round is certified, before any witness has begun the dispatch.
+
+## Why 9 s stays open
+
+In the test the witnesses finish the deserter's dispatch after 36 s, and a new one takes two more jobs. That is 54 s of work, and the refusal is due at 54.5. It comes at 56 s, which is in time.
+To save it, the replicas would have to skip the audit of a dispatch that resembles one which they have audited. We did not weaken a check for a pool that is six times slower than the sum allows.

@@ -1,11 +1,18 @@
-# Slow disks have each leader deposed in turn (open)
+# Slow disks had each leader deposed in turn
 
-**How it showed.** With syncs of 4 s at every replica, the notice came at 77 s of 60 in one of two runs. The other saved in 34 s. In the simulator, syncs of 4 s take 55 s, and of 4.5 s take 109 s and seven turns.
+**How it showed.** With syncs of 4 s at every replica, an interval had no verdict after 100 s and five changes of leader. In the simulator, syncs of 4.5 s took 109 s and seven turns.
+With such syncs at the agents alone, it took eleven turns and was refused.
 
 **Found by.** A test of disk faults, on real processes.
 
-**Cause.** Inferred from the simulator: a replica is silent while it syncs, so its peers depose it, and each change of turn costs more syncs.
+**Cause.** A party is silent while it syncs. So the leader looked silent or idle, and each change of turn cost everyone more syncs.
 
-**Cure.** None has been tried.
+**Fix.** A replica [allows for the lag that it measures](../../decisions/lag.md), and gives an interval up sooner by the syncs that a verdict takes.
 
-**Test.** `TestReplicasWhoseSyncsTakeSecondsSaveTheirIntervalByItsDeadline`, which is expected to fail.
+**Still open.** A dispatch that is begun just before then is given until the usual time. If it fails, the verdict is three syncs late.
+With syncs of 4 s at all thirteen parties of a pool on demand, one interval was saved after 57 s, and the next had its notice after 73 s. The vault's writes about double the syncs there.
+That was seen on real processes, and has no test.
+
+**Test.** `TestReplicasWhoseSyncsTakeSecondsSaveTheirIntervalByItsDeadline`, `TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved` and `TestReplicasWhoseSyncsTakeSecondsGiveNoticeByTheDeadline`.
+
+**Cost.** In a pool that lags, a bad leader keeps its turn for longer.

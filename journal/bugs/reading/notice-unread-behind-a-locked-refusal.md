@@ -6,9 +6,11 @@
 
 **Cause.** A read waited for every lock that was not void, and only a dispatch can be void.
 
-**Fix.** Still open. We let reads pass a refusal that the notice covers, and undid that: 3 of 800 simulated runs then had a stale read (`MixedFaults` 188, `SavingRacesRefusing` 112, `MakesAWholeDiskLose` 96).
-The refusal may be committed elsewhere, and the same barrier confirms where history ends. A cure needs two kinds of read, of which only that of the dispatch in force passes.
+**What was tried first.** We let reads pass a refusal that the notice covers, and undid that: 3 of 800 simulated runs then had a stale read (`MixedFaults` 188, `SavingRacesRefusing` 112, `MakesAWholeDiskLose` 96).
+The refusal may be committed elsewhere, and the same barrier confirms where history ends.
 
-**Test.** `TestReadsPassALockedRefusalOnlyIfTheNoticeCoversIt` is expected to fail.
+**Fix.** Only the read of the dispatch in force passes, since no refusal changes that. Its answer also names the newest outcome, so every replica must have echoed that it has no later one.
+
+**Test.** `TestReadsPassALockedRefusalOnlyIfTheNoticeCoversIt`.
 
 **Cost.** None.
