@@ -29,6 +29,12 @@ These are simulated pools of three replicas and seven agents, with syncs of 4.5 
 The refusal falls due four medians sooner, but not before half the deadline. At first that also held while a dispatch was being sealed.
 On real processes the leader then dropped a dispatch that every agent had sealed after 38 s. A refusal takes longer than the rest of a dispatch, so that keeps the usual time.
 
+## Agents that are short of processors
+
+Those answer slowly, but never all fall silent. If a round and a seal outlast a share, every leader is deposed with its work unfinished.
+So [the slack](lateness.md) counts as lag, once the pool was slow to open and more turns have ended than liars can explain.
+Ten simulated agents whose answers take 1.7 to 3.5 s then save in 44 s. Without it they had no verdict by the deadline.
+
 ## What a liar gains
 
-Nothing, unless a witness or a third of the agents lag. A hostile leader then wastes up to four lags more. With a lagging witness it can also refuse four lags sooner, if it still leads by then.
+Nothing, unless a witness or many agents lag. A hostile leader then wastes up to four lags more. With a lagging witness it can also refuse four lags sooner, if it still leads by then.

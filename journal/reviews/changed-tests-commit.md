@@ -59,3 +59,5 @@ Commits 36ba0877 and 7dda7e3c have every name.
 | --- | --- |
 | `TestLeadersDoNotEachWaitForAnAgentThatWithholdsItsShareOfTheSeal` | At seed 32 under ADMM, the first leader used up its share 12 ms before interval 1 was saved. That change of leader fell into interval 2, and was counted with the two that the test allows. It is now left out, if interval 1 outlasted a share with no change and its leader never lied. The seeds and the limit are the same. |
 | `TestALargeRegionOnAThinLineStaysInThoughALiarTakesItsFirstWholeReport` | This open bug had stopped showing at its one moment, and nothing had cured it. It now tries three more moments, and shows again. |
+
+In format 4 the first of those is back as it was, and excuses no change of leader. It passes its 40 seeds, under ADMM too.

@@ -10,3 +10,5 @@
 | `gate`: `TestWaitingEvictsOnlyAfterTheGrace` | Its callers say how long they have stalled, and one is evicted after exactly five graces, and not one. | [Only stalling is evicted](../decisions/slow-readers.md). |
 | `console`: `TestAGeneratorIsShownWithItsOwnKindOfOffer` | Its units have a ramp window, and four cases are new. | It expected "Marginal" with no window, which was the fault. |
 | `console`: `TestNoDispatchLooksBetterThanItIs` | "Last known: fresh" is "As of interval 6: fresh". | The old words stayed however old the dispatch was. |
+
+The leap that lasts for ever is back, as `TestALastingLeapOfEveryClockUsesUpNoFuture`. It is expected to fail, since [no rule passes both it and the test of a suspension](../bugs/consensus/leaps-of-the-clock.md).

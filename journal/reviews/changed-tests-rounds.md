@@ -10,3 +10,6 @@
 
 **Checked by someone else,** from this table and the diffs in `limits` and `attendance`. The sum is the same 6 s. The reversed assertion still bounds the wait, and no fault test changed for it.
 The Westmark test is **not as strict**: it allowed for a solve and then its check, and now assumes that they overlap, by a meter that was halved meanwhile. It shows the bug cured only as far as that meter is true, which we did not measure.
+
+**Measured later,** once, on three cores of a busy machine. The four solves with their checks took 1.57, 1.18, 1.02 and 1.27 s, where the meter says 1.41, 1.40, 1.31 and 1.43. So the meter is about true.
+`TestAWitnessSolvesBesideTheLeaderAfterADispatchHasFailed` shows the overlap, so the old test was wrong to ask for two solves in a row.

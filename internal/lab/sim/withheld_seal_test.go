@@ -8,7 +8,6 @@ import (
 	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
-	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // The first leader gives up on the agent just before its witnesses would, who are left with a sliver of its allowance.
@@ -23,11 +22,7 @@ func TestLeadersDoNotEachWaitForAnAgentThatWithholdsItsShareOfTheSeal(t *testing
 		s.Latency, s.Jitter, s.Bandwidth = 18*time.Millisecond, 2*time.Millisecond, Bandwidth{Agent: 100_000, Replica: 200_000}
 		return s
 	}, func(s Scenario, r *Result) error {
-		turns, first := r.Intervals[2].Turns, r.Intervals[1]
-		if first.Turns == 0 && first.Took() >= s.Settings.Deadline()/6 && !r.Dishonest[pool.Replica(1)] {
-			turns-- // the first leader used up its share in interval 1, and the change came just after that was saved
-		}
-		if turns > 2 { // after the censor, one leader may still have to wait
+		if turns := r.Intervals[2].Turns; turns > 2 { // after the censor, one leader may still have to wait
 			return fmt.Errorf("the leader changed %d times", turns)
 		}
 		return carriesOn(s, r)

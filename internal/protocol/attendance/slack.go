@@ -48,10 +48,13 @@ func (r *Register) Slack() time.Duration {
 // grow with the slack, so a detour must still be open before a witness gives up on the agent.
 func (r *Register) HeartbeatSlack() time.Duration { return min(r.Slack(), r.timing.Patience/3) }
 
+// SlowToOpen reports whether the agents needed slack even to open the interval.
+func (r *Register) SlowToOpen() bool { return r.timing.Slack(r.opening.spread) > 0 }
+
 // EndTurn takes back whatever slack the last leader may have brought about. A pool
 // keeps its slack if it was slow even to open the interval, since no leader has a say in that.
 func (r *Register) EndTurn(now time.Duration) {
-	if r.timing.Slack(r.opening.spread) > 0 {
+	if r.SlowToOpen() {
 		return
 	}
 	r.spread, r.calmAt = spread{}, now

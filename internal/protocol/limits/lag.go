@@ -28,5 +28,8 @@ func (t Timing) Lagging(lag Lag) Timing {
 	return t
 }
 
+// OneWasHonest reports whether so many leaders in a row must have included an honest one.
+func (t Timing) OneWasHonest(leaders int) bool { return leaders > int(t.badLeaders) }
+
 // Leeway is what the lag adds to each wait for a leader.
 func (t Timing) Leeway() time.Duration { return lagsInARow * t.lag }
