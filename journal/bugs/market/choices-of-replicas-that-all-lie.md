@@ -13,7 +13,7 @@
 
 **Cause.** The last column has each.
 
-**Cure.** None has been built for these. Under format 3 they can also let go of a pair with a factor over 10, or leave an absurd region unguarded. [Format 4 allows neither](../../decisions/no-limit-let-go.md): `TestReplicasThatAllLieCannotLetGoOfAPair`.
+**Cure.** For the tilt, [a stricter check](../../decisions/equal-shares.md#a-second-vector) was built and failed: with rising offers they still move a price by $0.036. None has been built for the others. Under format 3 they can also let go of a pair with a factor over 10, or leave an absurd region unguarded. [Format 4 allows neither](../../decisions/no-limit-let-go.md): `TestReplicasThatAllLieCannotLetGoOfAPair`.
 For the last, [a stricter check](../../decisions/equal-shares.md#a-second-vector) was built and failed: with rising offers they still move a price by $0.036.
 
 **Test.** Those in `internal/power/solver/coordinator/sealed_choices_test.go`, which are expected to fail.
