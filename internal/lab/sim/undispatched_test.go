@@ -5,6 +5,8 @@ import (
 
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 // Four regions are in a ring of equal ties, and the last, which has neither load nor output, is late for the founding.
@@ -30,16 +32,34 @@ func TestADispatchWithoutALateFounderOverloadsNoTieOfTheEnrolledGrid(t *testing.
 	}
 }
 
-func TestAPoolGoesOnWithoutAGatewaysHolderThatEnrolledUnderFormat2(t *testing.T) {
+func TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `interval 1 is refused: .*region 4`) {
+	s := besideAnOutside(in(2, 4, Cut(Both)), in(2, 1, switchesToFormat4), in(3, 1, NewMarket(grid.DefaultMarket())))
+	s.Format, s.Intervals = 3, 4
+	play(t, s, covered(4, 1, 1, 1))
+}
+
+func TestANewcomerThatDraftsItsOwnAdmissionStopsNothing(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `is not encrypted for this replica`) {
 		return
 	}
-	s := besideAnOutside(in(0, 4, Cut(Both)))
-	s.Settings.Market = grid.DefaultMarket()
-	if err := onlyAbsent(1, 3)(s, Run(s)); err != nil {
-		t.Error(err)
-	}
+	garbles := Harm{"joins with a stand-in that nobody can read", func(w *world, n *node) func() {
+		a := &pool.Amendment{Reason: "a region joins", Enrol: []*pool.Member{w.enrolment(n, 1)}}
+		must(w.review(a))
+		clear(a.StandIns[0].Keys)
+		draft := must(signer.Review(w.pool, a))
+		for _, m := range w.pool.Current().Agents {
+			a.Add(must(draft.Consent(m.Party.ID, w.byParty[m.Party].keys)))
+		}
+		w.trouble(n)
+		w.pool = must(w.pool.Amend(a))
+		w.announce(w.pool)
+		return func() {}
+	}}
+	s := chorded(grid.DefaultMarket(), nil, in(2, 2, garbles))
+	s.Joiners, s.Intervals = []int{2}, 2
+	play(t, s, onlyAbsent(2, 1))
 }
 
 // The two false loads add up to zero, which is all that is checked of the enrolment.
