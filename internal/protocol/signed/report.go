@@ -281,7 +281,7 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if err := e.linksKeep.once(r, func() error { return r.CheckCompensatedLinks(&e.Network) }); err != nil {
 		return err
 	}
-	return region.ValidateReport(&rep.Values, &e.Network)
+	return region.ValidateReport(&rep.Values, &e.Network, r.Format < 4)
 }
 
 func (rep *Report) tellsOfOutside() bool {

@@ -6,4 +6,8 @@
 
 **Cause.** A disclosure was always checked under the newest rules, and only format 3 states the ranges of loss factors.
 
+**Fix.** It is checked under its roster's format.
+
 **Test.** `TestEveryAgentSealsAFloodBesideLossesLinksAndLostUnits`.
+
+**Cost.** None.

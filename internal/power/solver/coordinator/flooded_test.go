@@ -10,7 +10,6 @@ import (
 
 	"tieline.dev/tieline/internal/lab/gridtest"
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/grid"
@@ -547,9 +546,6 @@ func TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber(t *testing.T) {
 
 func TestEveryAgentSealsAFloodBesideLossesLinksAndLostUnits(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `the disclosed data has other ratings`) {
-		return
-	}
 	listed := 0
 	for seed := range longtest.Choose[uint64](60, 600) {
 		data := tunedGrid(seed, 1e-3, true)

@@ -60,7 +60,7 @@ func TestOnlyFormat4HasFinePartsOfABreakersLosses(t *testing.T) {
 			t.Fatalf("under format 3, %+v is taken: %v", tangents, taken)
 		}
 		tangents.Pieces[0].Fine = []float64{1e6, -1e6}
-		if region.ValidateReport(report, e) == nil {
+		if region.ValidateReport(report, e, false) == nil {
 			t.Error("a fine part may be of any size")
 		}
 	}

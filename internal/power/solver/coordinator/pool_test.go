@@ -231,7 +231,7 @@ func (iv *interval) open(i int) error {
 	if iv.data[i].Contingencies.On() {
 		iv.in[i].Lines, iv.in[i].Wiring = iv.regions[id].Lines(), iv.regions[id].Wiring()
 	}
-	return iv.hear(letter{i, 0, report, errors.Join(region.ValidateReport(report, e), check.Opening(report), check.Exports(report, e, iv.data[i].Penalties))})
+	return iv.hear(letter{i, 0, report, errors.Join(region.ValidateReport(report, e, iv.leader.Penalties.Format3), check.Opening(report), check.Exports(report, e, iv.data[i].Penalties))})
 }
 
 func (iv *interval) hear(l letter) error {
@@ -303,7 +303,7 @@ func (iv *interval) issue() error {
 		if err != nil {
 			return err
 		}
-		fault := errors.Join(region.ValidateReport(report, in.Equivalent), check.Answer(in.Report, &u.Slices[i], report))
+		fault := errors.Join(region.ValidateReport(report, in.Equivalent, iv.leader.Penalties.Format3), check.Answer(in.Report, &u.Slices[i], report))
 		if fault == nil && iv.optimiser(in.Region) == Optimiser(iv.regions[in.Region]) {
 			fault = iv.judgeAnswer(i, report, &u.Slices[i])
 		}
