@@ -12,33 +12,36 @@ import (
 // If a case gains or loses a row, only their figures can show that one has got the other's number.
 
 // A likeness is all that a file says of a piece of equipment, but for its number.
-type likeness struct{ place, figures string }
+type likeness struct {
+	place, figures string
+	inService      bool
+}
 
 // likenessesOf has those of a region's units, branches and links, by noun and then by number.
 func likenessesOf(r *grid.Region) map[string]map[int]likeness {
 	all, meanings := map[string]map[int]likeness{"generator": {}, "branch": {}, "link": {}}, numberingOf(r)
-	add := func(noun string, number *int, piece any) {
-		id := *number
-		*number = 0
+	add := func(noun string, number *int, inService *bool, piece any) {
+		id, serves := *number, *inService
+		*number, *inService = 0, false
 		figures, _ := json.Marshal(piece) // a valid region has an encoding
 		m := meanings[noun][id]
 		place := fmt.Sprint(m.At)
 		if noun != "link" { // whose name is only its place
 			place += m.Name
 		}
-		all[noun][id] = likeness{place, string(figures)}
+		all[noun][id] = likeness{place, string(figures), serves}
 	}
 	for _, g := range r.Gens {
-		add("generator", &g.ID, &g)
+		add("generator", &g.ID, &g.InService, &g)
 	}
 	for _, b := range r.Lines {
-		add("branch", &b.ID, &b)
+		add("branch", &b.ID, &b.InService, &b)
 	}
 	for _, t := range r.Ties {
-		add("branch", &t.ID, &t)
+		add("branch", &t.ID, &t.InService, &t)
 	}
 	for _, l := range r.InputLinks() {
-		add("link", &l.ID, &l)
+		add("link", &l.ID, &l.InService, &l)
 	}
 	return all
 }
@@ -55,15 +58,28 @@ func shiftedTwins(from, to *grid.Region) map[subject]bool {
 			continue
 		}
 		left, came := displaced(was, is), displaced(is, was)
+		disturbed := disturbedPlaces(was, is)
 		for id, old := range was {
 			now, inUse := is[id]
 			passed := inUse && now != old && now.place == old.place && (came[old] || left[now])
-			if passed || !inUse && came[old] {
+			if disturbed[old.place] && (passed || !inUse && came[old]) {
 				shifted[subject{noun, id}] = true
 			}
 		}
 	}
 	return shifted
+}
+
+// disturbedPlaces leaves out those in which every number has kept its figures, in service or not.
+// That is how a twin is replaced by its like.
+func disturbedPlaces(was, is map[int]likeness) map[string]bool {
+	all := map[string]bool{}
+	for id, old := range was {
+		if is[id].figures != old.figures {
+			all[old.place] = true
+		}
+	}
+	return all
 }
 
 // displaced has the likenesses that another file lacks under their numbers.

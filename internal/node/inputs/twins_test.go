@@ -50,3 +50,29 @@ func TestNoInputPassesBetweenThingsInOnePlaceThatHaveNoNames(t *testing.T) {
 		a.expectBid(`":` + says[len(says)-1:])
 	}
 }
+
+func TestATwinThatIsReplacedByItsLikeKeepsItsNumber(t *testing.T) {
+	retired := func(r *grid.Region, i int) *grid.Region {
+		r.Links[i].InService = false
+		r.Gens[len(r.Gens)-len(r.Links)+i].InService = false
+		r.Lines[len(r.Lines)-len(r.Links)+i].InService = false
+		return r
+	}
+	for _, files := range [][2]*grid.Region{
+		{twins(10), retired(twins(10, 10), 0)},
+		{retired(twins(10, 10), 1), retired(twins(10, 10, 20), 0)}, // a spare goes into service
+	} {
+		a, given := newAmended(t, files[0]), limitOf(2, 1)
+		given.Links, given.Outages = []grid.LinkSetting{{Link: 2, InService: new(false)}}, []grid.Outage{{Branch: 2}}
+		a.Expect(a.Put(1, 0, given), nil)
+		a.enrol(3, files[1])
+		a.expectWarning("")
+		a.runTo(4)
+		a.expectBid(`"link":2`, `"branch":2`, `"gen":2`)
+	}
+
+	a := newAmended(t, retired(twins(10, 10), 0)) // the retired rows are tidied away
+	a.Expect(a.Put(1, 0, limitOf(2, 1)), nil)
+	a.enrol(3, twins(10))
+	a.expectWarning("would sit out interval 3")
+}
