@@ -306,6 +306,16 @@ func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
 // claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
 // each time, and that says nothing new of the rows that were there before.
 func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
+	byHand := map[uint64]map[topic]bool{}
+	before := c.claims(filedClaimsKey)
+	isRenumbered := func(t topic, n uint64, now *grid.Inputs) bool {
+		if byHand[n] == nil {
+			byHand[n] = c.course.at(n).renumberedByHand(*now, earlier[n].Inputs, func(e entry) claim {
+				return c.course.follow(c.course.through(n), before.of(e.topic, n), e.topic, n)
+			})
+		}
+		return byHand[n][t]
+	}
 	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
 		if former, has := f.Former[int(e.interval)]; has && e.isAmong(former) && !e.isAmong(f.Rows[int(e.interval)]) {
 			return c.course.formerClaim(held)
@@ -318,7 +328,7 @@ func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
 		source, offered := f.Sources[lists[e.List].name]
 		s := e.subjects()[0]
 		namesAnother := offered && source.names(s) && hasAnotherName(s.noun, held.For[0], cmp.Or(is.For[0], c.course.noted.of(s)))
-		if held.Standing == early && namesAnother {
+		if held.Standing == early && namesAnother || isRenumbered(e.topic, e.interval, e.in) {
 			return is
 		}
 		return held

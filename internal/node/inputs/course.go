@@ -154,6 +154,9 @@ func (c *course) through(interval uint64) []*stage {
 	return c.stages[:begun]
 }
 
+// at returns the stage of an interval.
+func (c *course) at(interval uint64) *stage { return c.stages[len(c.through(interval))-1] }
+
 // fateOf says what a stage makes of all that an input was given for, and names the subject with the gravest fate.
 func (st *stage) fateOf(t topic, was [2]*meaning) (worst fate, of subject) {
 	for i, s := range t.subjects() {

@@ -2,7 +2,6 @@ package inputs
 
 import (
 	"fmt"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
@@ -31,26 +30,20 @@ func (c *contents) standingClaims(r *grid.Region, interval uint64) (all []span) 
 		return nil
 	}
 	held, figures := c.claims(standingClaimsKey), standingFigures(r)
-	isOld := func(entry) bool { return true }
-	if c.course != nil && c.course.region != r {
-		earlier := standingFigures(c.course.region)
-		isOld = func(e entry) bool { return e.isAmong(earlier) }
-	}
-	entries := entriesOf(0, figures)
-	rewritten := map[topic]bool{} // the operator has moved these by hand
-	for _, s := range c.spans(standingClaimsKey) {
-		if s.Standing == moved && !slices.ContainsFunc(entries, func(e entry) bool { return e.topic == s.topic }) {
-			rewritten[s.numbersNow(s.topic)] = true
-		}
-	}
-	obligations, _ := listIndex("obligations")
-	for _, e := range entries {
+	claimOf := func(e entry) claim {
+		obligations, _ := listIndex("obligations")
 		requirement := topic{obligations, e.IDs}
 		if !e.isObligation() { // the file says for itself which unit is meant
 			requirement.IDs[0] = 0
 		}
-		is := c.course.follow(c.course.through(interval), held.of(e.topic, 0), requirement, grid.MaxID)
-		if is.Standing != counts && !rewritten[e.topic] && isOld(e) {
+		return c.course.follow(c.course.through(interval), held.of(e.topic, 0), requirement, grid.MaxID)
+	}
+	var byHand map[topic]bool
+	if c.course != nil && c.course.region != r {
+		byHand = c.course.at(interval).renumberedByHand(figures, standingFigures(c.course.region), claimOf)
+	}
+	for _, e := range entriesOf(0, figures) {
+		if is := claimOf(e); is.Standing != counts && !byHand[e.topic] {
 			all = append(all, span{topic: e.topic, claim: is})
 		}
 	}
@@ -65,9 +58,14 @@ func (c *contents) overStanding(r *grid.Region, interval uint64, in grid.Inputs)
 	}
 	claimOf := func(t topic) claim { return held.of(t, 0) }
 	displaced := sift(standingFigures(r), func(t topic) bool { return claimOf(t).Standing != counts })
+	counting := map[topic]bool{} // no figure moves onto one that the file has under the new numbers
+	for _, e := range entriesOf(0, standingFigures(r)) {
+		counting[e.topic] = claimOf(e.topic).Standing == counts
+	}
+	moving := sift(displaced, func(t topic) bool { return !counting[claimOf(t).numbersNow(t)] })
 	var all schedule.Schedule
 	all.Add(1, ofNothing(displaced))
-	all.Add(2, asClaimed(displaced, claimOf))
+	all.Add(2, asClaimed(moving, claimOf))
 	all.Add(3, ofReserves(in))
 	merged := all.Inputs(r, 3)
 	in.Reserves, in.Obligations = merged.Reserves, merged.Obligations
