@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,6 +28,7 @@ func (n *agentNode) enrolmentsAhead() (all []*pool.Member) {
 // carryEdit is for a folder that has had the vault's setup. ranOn are the files of that.
 func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 	f, ahead := n.regions, n.enrolmentsAhead()
+	n.uncarry(ranOn, ahead)
 	if len(ranOn) == 0 || slices.Contains(ranOn, f.filed.Digest()) {
 		return nil
 	}
@@ -61,6 +64,28 @@ func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 	return nil
 }
 
+// uncarry goes back on the versions that an earlier start made of an edit that never reached the vault.
+// If region.json still has that edit, it is carried anew.
+func (n *agentNode) uncarry(ranOn []pool.Hash, ahead []*pool.Member) {
+	f := n.regions
+	origins, err := n.party.Origins()
+	if err != nil {
+		n.warnOfRegion(err.Error())
+	}
+	for _, m := range ahead {
+		v := f.fittingMember(m)
+		if v == nil || v == f.filed || slices.Contains(ranOn, v.Digest()) {
+			continue
+		}
+		o := origins[v.Digest()]
+		at := slices.IndexFunc(f.others, func(v *folder.RegionVersion) bool { return v.Digest() == o.From })
+		if at >= 0 && !o.Awaits.IsZero() && !slices.Contains(ranOn, o.Awaits) {
+			f.ofVault = slices.Insert(f.ofVault, 0, f.others[at])
+			n.inputs.Follow(f.outlook(n.machine.Pool()))
+		}
+	}
+}
+
 // uneditedVersion returns the one of some files of which region.json is an edit.
 // It is nil if region.json is no edit, but the file of another of some enrolments.
 func (n *agentNode) uneditedVersion(ranOn []pool.Hash, enrolments []*pool.Member) (*folder.RegionVersion, error) {
@@ -85,9 +110,18 @@ func (n *agentNode) carryMissedEdit() {
 	if last == nil || !f.ofVault[0].Fits(&own) {
 		return
 	}
-	if v := f.fittingMember(last); v != nil && !slices.Contains(f.ofVault, v) {
-		n.carry(folder.Edit{Was: f.filed.Region, Is: f.ofVault[0].Region}, v, nil)
+	figures := n.inputs.OwnFigures() // the live folder's version of that file may have had another digest
+	for _, v := range f.ofVault {
+		delete(figures, v.Digest())
 	}
+	if v := f.fittingMember(last); v != nil && !slices.Contains(f.ofVault, v) {
+		n.carry(folder.Edit{Was: f.filed.Region, Is: f.ofVault[0].Region}, v, slices.Concat(slices.Collect(maps.Values(figures))...))
+	}
+}
+
+// fileInForce is the digest by which the vault's next setup will name the present version.
+func (n *agentNode) fileInForce() pool.Hash {
+	return cmp.Or(n.regions.fitting(n.machine.Pool().Current()), n.regions.filed).Digest()
 }
 
 // carry has the agent go by a version with an edit made in it, in place of that version.
@@ -95,6 +129,7 @@ func (n *agentNode) carry(edit folder.Edit, v *folder.RegionVersion, own []strin
 	f, carried := n.regions, edit.CarryTo(v, own)
 	if carried.RegionVersion != v {
 		f.ofVault = slices.Insert(f.ofVault, 0, carried.RegionVersion)
+		f.origins[carried.Digest()] = folder.Origin{From: v.Digest(), Awaits: n.fileInForce()}
 		n.log.Info("the edit of region.json holds in an enrolled file too", "sha256", carried.Digest())
 	}
 	if len(carried.Left) > 0 {

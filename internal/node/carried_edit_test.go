@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/node/admin"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // withUnitEnrolled has run interval 1, and has enrolled a file with one more unit and so much more load.
@@ -84,4 +85,52 @@ func TestAnEditIsNotUndoneBecauseAPartOfItIsNotEnrolled(t *testing.T) {
 	p.expectBid(5)
 	p.restartAfter()
 	p.expectBid(5)
+}
+
+func TestAnOldCopyThatMissedAnEditLeavesAWaitingFileItsOwnFigure(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 5)
+	p.restartAfter(func() { p.addLoad(5) })
+	p.expectBid(5)
+	var restore func()
+	p.restartAfter(func() { restore = p.copyFolder() }, func() { p.addLoad(-5) })
+	p.expectBid(0)
+	p.restartAfter(restore)
+	amend(5)
+	p.expectBid(0)
+	p.expectBid(5)
+}
+
+func TestAnEditThatNeverReachedTheVaultAndWasUndoneIsNotInAWaitingFile(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(3)
+	p.restartAfter(func() { // as a start leaves it that is killed before its first write to the vault
+		party := p.party(p.self)
+		edit := folder.Edit{Was: party.Region, Is: party.Region.Clone()}
+		edit.Is.Buses[0].LoadMW += 5
+		waiting := must(party.RegionVersions())[0]
+		carried := edit.CarryTo(waiting, nil)
+		check(party.NoteOrigins(folder.Origins{carried.Digest(): {From: waiting.Digest(), Awaits: pool.Hash{1}}}))
+		check(party.AddRegionText(carried.Text))
+	})
+	p.expectBid(0)
+	p.restartAfter()
+	p.expectBid(0)
+}
+
+func TestAFileThatIsEnrolledAgainKeepsTheEditsThatStillHold(t *testing.T) {
+	for name, undoneMW := range map[string]float64{"kept": 0, "undone": 5} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := withUnitEnrolled(t, 0)
+			p.restartAfter(func() { p.addLoad(5) })
+			p.expectBid(5)
+			dir := p.party(p.self).Dir
+			must(admin.Rotate(dir, admin.RotateOptions{KeepKeys: true}))
+			p.restartAfter(func() { p.addLoad(-undoneMW) })
+			p.expectBid(5 - undoneMW)
+			again := admin.RotateOptions{RegionFile: filepath.Join(dir, folder.RegionsDir, "1.json"), KeepKeys: true}
+			p.enrolFrom(p.replicas[1].Pool(), must(admin.Rotate(dir, again)), 5)
+			p.expectBid(5 - undoneMW)
+			p.expectBid(5 - undoneMW)
+		})
+	}
 }

@@ -42,3 +42,23 @@ func TestAnEditIsCarriedToTheSameEquipmentAsFarAsItFits(t *testing.T) {
 		t.Errorf("it leaves %q, want %q", carried.Left, left)
 	}
 }
+
+func TestAnEditThatAddsOrRemovesAnInterfaceIsCarriedOrNamed(t *testing.T) {
+	without := &grid.Region{
+		ID: 1, Buses: []grid.Bus{{ID: 1}, {ID: 2}}, Lines: []grid.Branch{{ID: 1, From: 1, To: 2, MWPerRad: 100}},
+	}
+	with, renumbered := without.Clone(), without.Clone()
+	with.Interfaces = make([]grid.LimitedInterface, 1)
+	with.Interfaces[0].ID, with.Interfaces[0].Branches = 5, []int{-1}
+	renumbered.Lines[0].ID = 2
+
+	for _, e := range []Edit{{without, with}, {with, without}} {
+		got := e.CarryTo(&RegionVersion{Region: e.Was}, nil)
+		if len(got.Region.Interfaces) != len(e.Is.Interfaces) || got.Left != nil {
+			t.Errorf("got %+v and left %q, want %+v", got.Region.Interfaces, got.Left, e.Is.Interfaces)
+		}
+	}
+	if got := (Edit{without, with}).CarryTo(&RegionVersion{Region: renumbered}, nil); !slices.Equal(got.Left, []string{"interface 5"}) {
+		t.Errorf("it leaves %q of an interface whose branch has another number", got.Left)
+	}
+}

@@ -104,3 +104,26 @@ func withoutSpentMoves(in grid.Inputs, claimOf func(topic) claim, overruled map[
 	}
 	return left
 }
+
+// asToBeSent returns an interval's requests with the numbers under which they could be sent again.
+func (s *Store) asToBeSent(held claims, interval uint64) grid.Inputs {
+	in, stages := s.given[interval].Inputs, s.course.through(max(interval, s.past()+1))
+	claimOf := func(t topic) claim { return s.course.follow(stages, held.of(t, interval), t, interval) }
+	hasMoved := func(e entry) bool { return claimOf(e.topic).Standing == moved }
+	if !slices.ContainsFunc(entriesOf(0, ofReserves(in)), hasMoved) {
+		return in
+	}
+	var all grid.Inputs
+	taken := map[topic]bool{}
+	for _, turn := range []standing{counts, renamed, moved, early, misread, away} { // the first to a number keeps it
+		for _, e := range entriesOf(0, ofReserves(in)) {
+			if c := claimOf(e.topic); c.Standing == turn && !taken[c.numbersNow(e.topic)] {
+				taken[c.numbersNow(e.topic)] = true
+				e.appendAs(&all, c.numbersNow(e.topic).IDs)
+			}
+		}
+	}
+	in.Reserves = append(in.Reserves[:0:0], all.Reserves...) // a list that is stated stays so
+	in.Obligations = append(in.Obligations[:0:0], all.Obligations...)
+	return in
+}

@@ -86,3 +86,16 @@ func TestANewProductDoesNotTakeADroppedOnesFiguresInTheRegionsFile(t *testing.T)
 	a.enrol(0, edited, first, down)
 	a.expectReserves("map[1:11 2:7] map[]")
 }
+
+func TestInputsThatAreListedAndSentAgainStayWithTheirProduct(t *testing.T) {
+	first, second := upward("regulation", 5), upward("spinning", 10)
+	a, in := newAmended(t, TwoBuses(), first, second), obligation(0, 1, 11)
+	in.Obligations = append(in.Obligations, obligation(0, 2, 22).Obligations...)
+	a.Expect(a.Put(1, 0, in), nil)
+	a.enrol(2, TwoBuses(), second)
+	a.runTo(3)
+	held, err := a.Held()
+	a.Expect(err, nil)
+	a.Expect(a.Put(3, 0, held[0].Inputs), nil)
+	a.expectReserves("map[1:22] map[]")
+}

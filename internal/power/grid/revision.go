@@ -18,12 +18,10 @@ type Revision struct {
 }
 
 // Revisions lists how is differs from was. The third may have other equipment, and other numbers.
-// Equipment that only one of was and is has is no figure.
+// Equipment that only one of was and is has is no figure, but an interface is, since no enrolment lists it.
 func Revisions(was, is, third *Region) []Revision {
 	v := versions{was, is, third}
-	branch := func(r *Region, b Branch) identity {
-		return identity{b.ID, r.Names.Branches.Of(b.ID), fmt.Sprint(b.From, b.To)}
-	}
+	branch := allBranches.identify
 	link := func(l Link) identity { return identity{id: l.ID, place: fmt.Sprint(l.From, l.To)} }
 	return slices.Concat(
 		equipment[Bus]{"bus", func(r *Region) []Bus { return r.Buses },
@@ -42,6 +40,7 @@ func Revisions(was, is, third *Region) []Revision {
 			func(_ *Region, f LimitedInterface) identity {
 				return identity{id: f.ID, place: fmt.Sprint(f.Branches)}
 			}}.revisions(v),
+		v.interfaceRevisions(),
 		v.reserveRevisions(),
 	)
 }
@@ -64,6 +63,18 @@ type equipment[T any] struct {
 
 var generators = equipment[Gen]{"generator", func(r *Region) []Gen { return r.Gens },
 	func(r *Region, g Gen) identity { return identity{g.ID, r.Names.Gens.Of(g.ID), fmt.Sprint(g.Bus)} }}
+
+var allBranches = equipment[Branch]{"branch",
+	func(r *Region) []Branch {
+		all := slices.Clone(r.Lines)
+		for _, t := range r.Ties {
+			all = append(all, t.Branch)
+		}
+		return all
+	},
+	func(r *Region, b Branch) identity {
+		return identity{b.ID, r.Names.Branches.Of(b.ID), fmt.Sprint(b.From, b.To)}
+	}}
 
 // A census has the identities of a list, and their indices by name and by place.
 type census struct {
@@ -123,11 +134,60 @@ func (e equipment[T]) revisions(v versions) (all []Revision) {
 				theirs := f.get(e.of(v[2])[at])
 				r.Made = reflect.DeepEqual(theirs, after)
 				if reflect.DeepEqual(theirs, before) {
-					r.Make = func(to *Region) { f.set(&e.of(to)[at], after) }
+					r.Make = func(to *Region) { f.set(e.numbered(to, third.all[at].id, at), after) }
 				}
 			}
 			all = append(all, r)
 		}
+	}
+	return all
+}
+
+// numbered finds a piece that was at an index, before other revisions added to its list or took from it.
+func (e equipment[T]) numbered(r *Region, id, at int) *T {
+	list := e.of(r)
+	for i := range list {
+		if piece := &list[(at+i)%len(list)]; e.identify(r, *piece).id == id {
+			return piece
+		}
+	}
+	return new(T)
+}
+
+// interfaceRevisions has the interfaces that come, go or get other branches.
+func (v versions) interfaceRevisions() (all []Revision) {
+	var of [3]map[int]*LimitedInterface
+	for i, r := range v {
+		of[i] = map[int]*LimitedInterface{}
+		for _, f := range r.Interfaces {
+			of[i][f.ID] = &f
+		}
+	}
+	edited, third := allBranches.census(v[1]), allBranches.census(v[2])
+	keepsNumber := map[int]bool{}
+	for i, b := range edited.all {
+		at := edited.find(i, third)
+		keepsNumber[b.id] = at >= 0 && third.all[at].id == b.id
+	}
+	isLost := func(branch int) bool { return !keepsNumber[max(branch, -branch)] }
+	either := maps.Clone(of[0])
+	maps.Copy(either, of[1])
+	for _, id := range slices.Sorted(maps.Keys(either)) {
+		was, is, theirs := of[0][id], of[1][id], of[2][id]
+		if was != nil && is != nil && slices.Equal(was.Branches, is.Branches) {
+			continue
+		}
+		r := Revision{Name: fmt.Sprint("interface ", id), Made: reflect.DeepEqual(theirs, is)}
+		if reflect.DeepEqual(theirs, was) && (is == nil || !slices.ContainsFunc(is.Branches, isLost)) {
+			r.Make = func(to *Region) {
+				to.Interfaces = slices.DeleteFunc(to.Interfaces, func(f LimitedInterface) bool { return f.ID == id })
+				if is != nil {
+					to.Interfaces = append(to.Interfaces, *is)
+				}
+				slices.SortFunc(to.Interfaces, func(a, b LimitedInterface) int { return a.ID - b.ID })
+			}
+		}
+		all = append(all, r)
 	}
 	return all
 }

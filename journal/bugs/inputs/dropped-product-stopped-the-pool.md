@@ -10,4 +10,4 @@
 
 **Test.** `TestReserveFiguresGoWithTheirProductToItsNewNumber`.
 
-**Cost.** `given` shows the input under the number that it was sent with, and `in_force` under the new one.
+**Cost.** For an interval that has opened, `given` shows the input under the number that it was sent with, and `in_force` under the new one.
