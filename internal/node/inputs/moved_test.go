@@ -99,3 +99,14 @@ func TestInputsThatAreListedAndSentAgainStayWithTheirProduct(t *testing.T) {
 	a.Expect(a.Put(3, 0, held[0].Inputs), nil)
 	a.expectReserves("map[1:22] map[]")
 }
+
+func TestANewVaultKeepsTheRegionsOwnFiguresWithTheirProduct(t *testing.T) {
+	r, _ := owing(1, []float64{80})
+	a := newAmended(t, r, upward("spinning", 10))
+	a.enrol(0, r, upward("regulation", 5), upward("spinning", 10))
+	a.Claims, _ = a.ReserveClaims()
+	a.LoseUnwritten()
+	a.Vault = new(Vault)
+	a.Restart()
+	a.expectReserves("map[2:80] map[]")
+}
