@@ -17,8 +17,9 @@ import (
 func (t *TakeBack) HasTilted() bool { return t != nil && len(t.Tilted) > 0 }
 
 func (t *TakeBack) validTilted() bool {
-	fits := !t.HasTilted() || t.Untilted && len(t.Tilted) == len(t.Prices)
-	return fits && dense.Within(MaxPrice, t.Tilted...) && validFine(t.FineTilted, t.Tilted)
+	fits := !t.HasTilted() || t.Untilted && len(t.Tilted) == len(t.Prices) && len(t.TiltedTieShadows) == len(t.TieShadows)
+	sane := dense.Within(MaxPrice, t.Tilted...) && dense.Within(MaxMultiplier, t.TiltedTieShadows...)
+	return fits && sane && validFine(t.FineTilted, t.Tilted)
 }
 
 // AnyTilted reports whether any of the boundary's tilted prices is stated. Format 3 has no room for those.
@@ -33,24 +34,20 @@ func (b *Boundary) AnyTilted() bool {
 	return b.Back.HasTilted() || slices.ContainsFunc(b.Sums, ofSum)
 }
 
-// Tilted returns that copy of valid boundary values that have tilted prices.
+// Tilted returns that copy of valid boundary values that have tilted prices, or of their Border.
 func (b Boundary) Tilted() *Boundary {
 	b.Back, b.Pricing, b.Losses = b.Back.tilted(), b.Pricing.tilted(), b.Losses.tilted()
-	net := b.BackShadows()
-	for i := range b.Ties {
-		b.Back.TieShadows = append(b.Back.TieShadows, net[b.Ties[i].ID])
-	}
 	return &b
 }
 
-// Tilted is the same for a slice, but its take-back has no TieShadows.
+// Tilted is the same for a slice.
 func (s Slice) Tilted() Slice {
 	s.Back, s.Pricing, s.Losses = s.Back.tilted(), s.Pricing.tilted(), s.Losses.tilted()
 	return s
 }
 
 func (t *TakeBack) tilted() *TakeBack {
-	return &TakeBack{Angles: t.Angles, FineAngles: t.FineAngles, Prices: t.Tilted, FinePrices: t.FineTilted}
+	return &TakeBack{Angles: t.Angles, FineAngles: t.FineAngles, Prices: t.Tilted, FinePrices: t.FineTilted, TieShadows: t.TiltedTieShadows}
 }
 
 func (p Pricing) tilted() Pricing {

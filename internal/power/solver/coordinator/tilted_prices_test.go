@@ -61,6 +61,8 @@ func TestARegionTurnsDownATakeBackWithFalseTiltedPricesAtItsBorder(t *testing.T)
 		func(b *model.Boundary) { b.Back.Tilted, b.Back.FineTilted = []float64{0, 0}, nil },
 		func(b *model.Boundary) { b.Back.Tilted, b.Back.FineTilted = []float64{1e17}, nil },
 		func(b *model.Boundary) { b.Back.FineTilted[0] = 1 },
+		func(b *model.Boundary) { b.Back.TiltedTieShadows = nil },
+		func(b *model.Boundary) { b.Back.TiltedTieShadows[0] = 2 * model.MaxMultiplier },
 	)
 }
 
@@ -116,5 +118,32 @@ func TestNoRegionShowsAResultForATakeBackWithAFalseMeanOfItsTiltedPrices(t *test
 		if shown := r.Claim(iv.final+1) != nil; shown != (by == 0) {
 			t.Errorf("with the mean off by %v, shown is %v", by, shown)
 		}
+	}
+}
+
+// An agent sees only the border of a neighbour that is present, and that lacks the ties' priced sums.
+func TestTiltedPricesAcrossAFullTieAreCheckedAgainstOnlyTheNeighboursBorders(t *testing.T) {
+	iv, priced := newTestPool().solve(t, besideAWeakLimit(grid.Gen{Bus: 4, C1: 10.05}, 60)), false
+	for region, own := range iv.boundaries {
+		shown := map[int]*model.Boundary{}
+		for id, b := range iv.boundaries {
+			shown[id] = resend(t, new(b.Border()))
+		}
+		shown[region] = own
+		claim := iv.regions[region].Claim(iv.final)
+		wantVerdict(t, region, claim.ExactBorder(1, shown), "")
+		for i, shadow := range own.Back.TiltedTieShadows {
+			if shadow == 0 {
+				continue
+			}
+			priced = true
+			far := shown[own.Ties[i].Neighbour]
+			j, _ := model.FindTie(far.Ties, own.Ties[i].ID)
+			far.Back.TiltedTieShadows[j] *= 2
+			wantVerdict(t, region, claim.ExactBorder(1, shown), "told different things of the take-back")
+		}
+	}
+	if !priced {
+		t.Error("no tie has a tilted shadow price")
 	}
 }
