@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -50,5 +51,37 @@ func TestAResultListsJustTheHeadersThatWereNotCertified(t *testing.T) {
 	b.send(2, lie)
 	if listed := b.close().run.Reports[0].Uncertified; !slices.Equal(listed, []signed.Header{lie.Header}) {
 		t.Errorf("the result lists %v", listed)
+	}
+}
+
+func TestAReportWithoutAResultListsNoHeaders(t *testing.T) {
+	b := ready(t)
+	b.send(2, b.update(inTurn(2, 2)))
+	b.play()
+	if rep := b.run.Reports[0]; rep.Result != nil || len(rep.Uncertified) > 0 {
+		t.Errorf("the first answer has a result: %t; it lists %d headers", rep.Result != nil, len(rep.Uncertified))
+	}
+}
+
+func TestAResultListsNoHeadersUnderFormat3(t *testing.T) {
+	b := startedIn(t, pooltest.New(4, 3).InFormat(3))
+	b.admit()
+	b.open()
+	b.send(2, b.update(inTurn(2, 2)))
+	if listed := b.close().run.Reports[0].Uncertified; len(listed) > 0 {
+		t.Errorf("the result lists %d headers, which format 3 has no place for", len(listed))
+	}
+}
+
+func TestAHeaderIsKeptUntilADispatchCoversTheRegion(t *testing.T) {
+	for _, absent := range [][]int{nil, {1}} {
+		b := readyWithout(t)
+		lie := b.update(inTurn(2, 2))
+		b.send(2, lie)
+		b.commit(b.p.Save(absent...))
+		b.restart()
+		if shown := slices.Contains(b.shownHeaders(), lie.Header); shown != (absent != nil) {
+			t.Errorf("with regions %v absent, the header is shown after a restart: %t", absent, shown)
+		}
 	}
 }

@@ -53,6 +53,18 @@ func TestWitnessSignsItsOwnDraftAndSendsItsShareOnce(t *testing.T) {
 	}
 }
 
+func TestADraftServesNoSecondHeaderThoughTheFirstIsCertified(t *testing.T) {
+	b := ready(t).close()
+	final := b.run.Final()
+	b.send(leader1, short(final))
+	b.send(leader1, b.run.Certify(final.Header))
+	b.forget()
+	again := b.changed(final, pooltest.After(final.Header))
+	if b.send(leader1, short(again)); len(b.copiesSent()) > 0 || !b.askedFor(again) {
+		t.Errorf("asked for the content: %t; sent copies to %v", b.askedFor(again), b.copiesSent())
+	}
+}
+
 func TestWitnessTakesItsOwnDraftForNoOtherHeader(t *testing.T) {
 	for name, change := range map[string]func(*bench, *signed.Round){
 		"prices": func(_ *bench, rd *signed.Round) {

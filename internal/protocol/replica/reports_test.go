@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -148,6 +149,10 @@ func TestOnlyASealThatAnHonestAgentWouldGiveIsOwed(t *testing.T) {
 		"the second of two that are checked": {func(b *bench, final *signed.Round) {
 			b.countersigns(final)
 			b.countersigns(b.changed(final, func(rd *signed.Round) { rd.Header.Round++ }))
+		}, false},
+		"the child of another": {func(b *bench, final *signed.Round) {
+			b.countersigns(final)
+			b.countersigns(b.changed(final, pooltest.After(final.Header)))
 		}, false},
 		"sealed already": {func(b *bench, final *signed.Round) {
 			b.countersigns(final)

@@ -105,3 +105,16 @@ func TestItIsMisconductToRerateALineOrNotToBid(t *testing.T) {
 		wantReason(t, i, check.Answer(&c.basedOn, new(model.Slice), &c.answer), c.want)
 	}
 }
+
+func TestARegionMayWithdrawABidOnlyUnderAnotherRuling(t *testing.T) {
+	basedOn := &model.Report{Bids: &model.Bids{Offers: []model.Bid{{HighMW: 1}}}}
+	for _, firmMW := range []float64{0, 10} {
+		slice := new(model.Slice)
+		slice.Ruling.Terms.Firm.NetMW = firmMW
+		answer := &model.Report{Bids: new(model.Bids), Residuals: new(model.Residuals)}
+		answer.Echo(basedOn, slice)
+		if err := check.Answer(basedOn, slice, answer); (err == nil) != (firmMW != 0) {
+			t.Errorf("with a firm flow that changes by %g MW: %v", firmMW, err)
+		}
+	}
+}

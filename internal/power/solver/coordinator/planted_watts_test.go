@@ -94,6 +94,15 @@ func TestCentralSolvesWithTheSameOutputsMustHaveTheSamePrices(t *testing.T) {
 	}
 }
 
+func TestCentralSolvesWithTheSamePricesMustHaveTheSameOutputs(t *testing.T) {
+	_, own := scheduled(t, pocket())
+	_, other := scheduled(t, pocket())
+	other.Slices[0].Schedule.OutputMW[0] += 1e-6
+	if sameSolve(own, other) {
+		t.Error("an output may be a watt off")
+	}
+}
+
 func TestALeaderPlantsNoWattsInATakeBack(t *testing.T) {
 	wantNoPlantedWatts(t, 2e-9, func(mw float64) ploy {
 		return takingBack(func(m *market.Problem, _, d *market.Point) {
