@@ -246,7 +246,7 @@ func (s *settler) tell(now time.Time) {
 	case s.calm.over(now, beat/2) && s.spoken.due(now, s.gap()):
 		s.repeat.reset(now)
 		s.told, needs = held, func(Marks) bool { return true }
-	case (s.urged || s.waits(now)) && s.repeat.due(now, max(beat, s.gap()/2), urgentBeats):
+	case (s.urged || s.waits(now)) && s.repeat.due(now, max(beat, s.gap()/2), retryBeats): // a claim must be settled within the patience
 		needs = func(echo Marks) bool { return echo.Version != s.cfg.Version || !echo.ticks().covers(s.told) }
 	default:
 		return
