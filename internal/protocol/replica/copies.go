@@ -83,7 +83,9 @@ func isLargeCopy(roster *pool.Roster, rd *rounds.Round, index int) bool {
 func (l *leader) keepsUp(p *peer) bool {
 	own, theirs := l.self.progress(), &p.status
 	level := theirs.Version == own.Version && theirs.Committed == own.Committed && theirs.Turn == own.Turn
-	prompt := theirs.Certified+1 >= l.it.certified() && !p.lags(l.it.timing) // word of the last certificate may be on its way
+	// Word of the last certificate may be on its way. But a peer that has told of none has not shown that its line still works.
+	informed := theirs.Certified >= l.it.certified() || theirs.Certified > 0 && theirs.Certified+1 == l.it.certified()
+	prompt := informed && !p.lags(l.it.timing)
 	return l.peers.hears(p) && level && prompt && theirs.Follows && !theirs.Recovering
 }
 

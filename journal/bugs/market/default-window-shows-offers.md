@@ -26,6 +26,7 @@ No party checks another's window, so it needs no switch of format. The published
 - `TestAMarketTakesTwoRoundsAndThreeInItsTightHour` allows a cold start 9 rounds for 7, as it has three more of ADMM. Its bounds on warm intervals stand.
 - `TestOnlyARegionThatKeepsTheRoundsGoingWidensItsWindow` plays at prices $2,000 higher, so that the narrower window spans the same offers. It expects the same counts.
 
-`TestEachReplicaMakesTheDispatchAndSendsItsShare` failed too, and is unchanged. The leader left a witness no copies to send until it had heard that the witness held the last certificate. It now allows for that word being on its way.
+`TestEachReplicaMakesTheDispatchAndSendsItsShare` failed too, and is unchanged. The leader left a witness no copies to send until it had heard that the witness held the last certificate. It allows for that word being on its way, but only from a witness that has told of an earlier certificate of the interval.
+Without that condition, an interval of one update left copies to a witness whose line had failed, and took 740 ms for 500. `TestPartyOnAVeryThinLineMakesNobodyElseLate` showed it.
 
 **Cost.** A warm interval takes 0.4 to 0.8 rounds more, and a cold start one to four.
