@@ -75,6 +75,7 @@ func (b *Ballast) round(index, sums int) *signed.Round {
 	r.Header = signed.Header{
 		Roster: b.Roster.Hash, Interval: b.Interval, Turn: b.Turn, Round: signed.LastRound(b.Turn) - b.made, Leader: b.From.ID, Previous: b.Previous,
 	}
+	r.Header.Parent = pool.Digest("no parent", new(r.Header.Ballot())) // two on one parent would convict it
 	r.Update.Slices[index].Pricing = b.pricing(sums)
 	return r
 }

@@ -19,7 +19,7 @@ func (t traitor) restated(r *signed.Round, change func(*signed.Round)) *signed.R
 	return r
 }
 
-// setAside gives a header a parent that no other has. It can then never be certified, but is no half of a proof either.
+// setAside gives a header a parent that no other has. No witness accepts it then, but it is no half of a proof either.
 func setAside(h *signed.Header) { h.Parent = pool.Digest("no parent", new(h.Ballot())) }
 
 // signInChain signs a bound header of the traitor's own making, on the one with the number before. It sets the
@@ -124,7 +124,11 @@ var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t 
 		}
 		if round != genuine {
 			genuine = round
-			bait = t.restated(round, func(r *signed.Round) { r.Header.Round++; copy(r.Header.Nonces[:32], r.Header.Nonces[32:]) })
+			bait = t.restated(round, func(r *signed.Round) {
+				r.Header.Round++
+				setAside(&r.Header)
+				copy(r.Header.Nonces[:32], r.Header.Nonces[32:])
+			})
 			right = t.restated(round, func(r *signed.Round) { r.Header.Round, r.Header.Parent = r.Header.Round+2, bait.Header.Digest() })
 		}
 		if p.To == victim {
@@ -136,10 +140,13 @@ var NonceThief = treachery("spends a victim's nonces", pool.ReplicaRole, func(t 
 
 // rewriting is a leader that sends everyone another header than its core signed.
 // It hides their signatures from the core, and certifies what it can itself.
+// A renumbered header on the parent of the core's own would convict it. So it chains
+// those, from a round that it shows the witnesses and then drops.
 func rewriting(name string, final bool, change func(*signed.Round)) Harm {
 	return treachery(name, pool.ReplicaRole, func(t traitor) plot {
 		f := &forger{traitor: t, twins: map[pool.Hash]*twin{}}
 		rewritten := map[signed.Header]*signed.Round{}
+		var last signed.Header
 		return func(p packet) []packet {
 			round := t.urged(p)
 			if p.To == t.party {
@@ -147,12 +154,19 @@ func rewriting(name string, final bool, change func(*signed.Round)) Harm {
 			} else if round == nil || final && round.Draft == nil {
 				return []packet{p}
 			}
+			var dropped []packet
 			if rewritten[round.Header] == nil {
-				rewritten[round.Header] = clone(round)
-				change(rewritten[round.Header])
-				f.sign(rewritten[round.Header])
+				r := clone(round)
+				if change(r); r.Header.Round != round.Header.Round {
+					if !last.SameTurn(&r.Header) {
+						bridge := t.restated(round, func(r *signed.Round) { r.Header.Round++ })
+						last, dropped = bridge.Header, t.to(t.w.replicas, bridge)
+					}
+					r.Header.Parent = last.Digest()
+				}
+				rewritten[round.Header], last = r, f.sign(r).Header
 			}
-			return t.instead(p, rewritten[round.Header])
+			return append(dropped, t.instead(p, rewritten[round.Header])...)
 		}
 	})
 }
