@@ -42,8 +42,8 @@ func withTangledRegion(replicas int, intervals uint64, faults ...Fault) Scenario
 func TestAReportWithAMeshOutlivesTheReplicasThatHeldTheMesh(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for _, skip := range []int{3, 10, 17} {
-		restart := Fault{At: Moment{Interval: 2, Message: "Update", Skip: skip}, Whom: AllReplicas, For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
+	for _, round := range []uint64{4, 10, 13} { // the last follows the disclosure
+		restart := Fault{At: Moment{Interval: 2, Message: "Update", Round: round}, Whom: AllReplicas, For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)}
 		s, meshes := withLargeRegion(3, 2, from2(5, phantomLoad), restart), 0
 		s.Tap = func(from, _ pool.Party, frame []byte) {
 			m, _ := message.Decode(frame, from.Role, pool.ReplicaRole)
