@@ -34,9 +34,9 @@ func readKeySource(path string) (keySource, error) {
 	}, nil
 }
 
-func (c *Case) keyOf(region int) (pool.Hash, error) {
+func (c *Case) keyOf(roster *pool.Roster, region int) (pool.Hash, error) {
 	for _, source := range c.keys {
-		if key, has := source(c.roster.Enrolled(region)); has {
+		if key, has := source(roster.Enrolled(region)); has {
 			return key, nil
 		}
 	}
@@ -44,8 +44,21 @@ func (c *Case) keyOf(region int) (pool.Hash, error) {
 }
 
 // refitted takes an absent region's stand-in as its last bid left it, and returns the one that the saved dispatch had.
-func (c *Case) refitted(part *dispatch.Part, left *model.StandIn) (*model.StandIn, error) {
-	g, err := dispatch.NewHolding(c.pool, c.roster, c.bidIn[part.Region], []int{part.Region})
+func (c *Case) refitted(part *dispatch.Part, left *model.StandIn) (_ *model.StandIn, err error) {
+	heads := c.heldIn[part.Region]
+	if heads == nil {
+		return c.refit(c.roster, nil, part, left)
+	}
+	for i := 1; err == nil && i < len(heads); i++ {
+		roster, _ := c.pool.Roster(heads[i].Roster) // NewCase has found it
+		left, err = c.refit(roster, heads[i-1], part, left)
+	}
+	return left, err
+}
+
+// refit fits the stand-in that some dispatch left to a later roster. last is nil for an undispatched region.
+func (c *Case) refit(roster *pool.Roster, last *dispatch.Head, part *dispatch.Part, left *model.StandIn) (*model.StandIn, error) {
+	g, err := dispatch.NewHolding(c.pool, roster, last, []int{part.Region})
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +70,7 @@ func (c *Case) refitted(part *dispatch.Part, left *model.StandIn) (*model.StandI
 		basis.Signed = &left.Frozen
 	}
 	if needs.Key {
-		basis.Key, err = c.keyOf(part.Region)
+		basis.Key, err = c.keyOf(roster, part.Region)
 	}
 	if err != nil {
 		return nil, err
@@ -66,5 +79,5 @@ func (c *Case) refitted(part *dispatch.Part, left *model.StandIn) (*model.StandI
 	if err != nil {
 		return nil, err
 	}
-	return dispatch.OpenStandIn(c.roster, part.Region, f)
+	return dispatch.OpenStandIn(roster, part.Region, f)
 }

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
@@ -56,4 +57,25 @@ func TestARerunIsNotUnderTheMarketInWhichItsFirstRegionLastBid(t *testing.T) {
 	if s, err := c.Solve(t.Context(), nil); err != nil || !s.FromSaved().Same {
 		t.Error("the rerun differs, or:", err)
 	}
+}
+
+func TestARerunRefitsAHeldRegionAtEachAmendmentAsThePoolDid(t *testing.T) {
+	plain := grid.Market{Penalties: grid.DefaultMarket().Penalties}
+	secure := plain
+	secure.Contingencies.All = true
+	p := pooltest.New(4, 3)
+	p.SetMarket(plain)
+	key := p.EnrolStandIn(2)
+	p.Save()
+	p.SetMarket(secure)
+	p.Save(2)
+	p.SetMarket(plain)
+	saved := p.Save(2)
+	c := &Case{pool: p.Pool, roster: p.Pool.Current(), saved: saved, data: p.Regions, heldIn: map[int][]*dispatch.Head{}}
+	earlier := func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil }
+	pooltest.Expect(t, "recalling", c.recallLastBid(p.Pool, &saved.Parts[1], earlier), "")
+	// Only the roster in between calls for the enrolled emergency ratings.
+	pooltest.WantError(t, pooltest.ErrorOf(c.Solve(t.Context(), nil)), "give that enrolment's file")
+	c.keys = []keySource{func(*pool.EnrolledStandIn) (pool.Hash, bool) { return key, true }}
+	pooltest.Expect(t, "the rerun", pooltest.ErrorOf(c.Solve(t.Context(), nil)), "")
 }

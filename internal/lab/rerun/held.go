@@ -1,6 +1,7 @@
 package rerun
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -21,7 +22,10 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	if part.Covered == 0 {
 		return roster.UndispatchedStandIn(part.Region), nil
 	}
-	data = asRuled(data, part)
+	data, err := asRuled(data, part)
+	if err != nil {
+		return nil, err
+	}
 	r := region.New()
 	if _, _, err := r.Open(data); err != nil {
 		return nil, err
@@ -54,10 +58,10 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 
 // asRuled gives a region the schedule on which it was dispatched. No ledger keeps that ruling, but
 // the region's load shows it, if the holders differed only on one outside network's export.
-func asRuled(data *grid.Region, part *dispatch.Part) *grid.Region {
+func asRuled(data *grid.Region, part *dispatch.Part) (*grid.Region, error) {
 	const roundingMW = 1e-5
-	if !data.TakesRulings() || len(data.Outside) > 1 {
-		return data
+	if !data.TakesRulings() {
+		return data, nil
 	}
 	network, moreMW, share := data.Outside[0], -part.Outputs.LoadMW, 0.0
 	for _, b := range data.Buses {
@@ -67,9 +71,13 @@ func asRuled(data *grid.Region, part *dispatch.Part) *grid.Region {
 		share += g.Share
 	}
 	if math.Abs(moreMW) < roundingMW || share == 0 {
-		return data
+		return data, nil
 	}
-	return data.Ruled(grid.Terms{Interchange: []grid.Interchange{{Network: network.ID, ExportMW: network.ExportMW + moreMW/share}}})
+	if len(data.Outside) > 1 {
+		return nil, errors.New("this interval cannot be rerun: the region was last dispatched on other schedules " +
+			"for the outside networks than it bid, and no ledger keeps those")
+	}
+	return data.Ruled(grid.Terms{Interchange: []grid.Interchange{{Network: network.ID, ExportMW: network.ExportMW + moreMW/share}}}), nil
 }
 
 // takeLosses subtracts those that a region's buses took in a dispatch. That publishes only their sum, though the region may

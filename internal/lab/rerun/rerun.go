@@ -31,9 +31,9 @@ type Case struct {
 	roster   *pool.Roster
 	saved    *signed.Outcome
 	startsMW map[int]float64
-	data     []*grid.Region          // by index, before the market's rules; an undispatched region has only its number
-	lastBid  map[int]*signed.Outcome // by region: the last dispatch that covered each one that is held with losses
-	bidIn    map[int]*dispatch.Head  // by region, for a held one: a dispatch under the terms of its last bid
+	data     []*grid.Region           // by index, before the market's rules; an undispatched region has only its number
+	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that is held with losses
+	heldIn   map[int][]*dispatch.Head // by held region: a dispatch under the terms of its last bid, and one under each roster since
 
 	pool *pool.Pool
 	keys []keySource
@@ -53,7 +53,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
 	c := &Case{pool: p, roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
-	c.lastBid, c.bidIn = map[int]*signed.Outcome{}, map[int]*dispatch.Head{}
+	c.lastBid, c.heldIn = map[int]*signed.Outcome{}, map[int][]*dispatch.Head{}
 	if previous != nil {
 		for _, m := range roster.Agents {
 			maps.Copy(c.startsMW, m.Territory.LinksAtRest())
@@ -91,7 +91,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 
 // recallLastBid takes what a held region's stand-in needs from the dispatch that last covered it, if it needs anything.
 func (c *Case) recallLastBid(p *pool.Pool, held *dispatch.Part, earlier func(uint64) (*signed.Outcome, error)) error {
-	c.bidIn[held.Region] = c.saved.Head
+	c.heldIn[held.Region] = []*dispatch.Head{c.saved.Head}
 	if held.Outputs.LossMW == 0 && !hadOtherTerms(p, c.roster, held.Region) {
 		return nil
 	}
@@ -102,9 +102,26 @@ func (c *Case) recallLastBid(p *pool.Pool, held *dispatch.Part, earlier func(uin
 	if held.Outputs.LossMW != 0 {
 		c.lastBid[held.Region] = last
 	}
-	c.bidIn[held.Region] = last.Head
-	_, err = last.Roster(p)
+	c.heldIn[held.Region], err = c.underEachRoster(last, earlier)
 	return err
+}
+
+// underEachRoster lists an earlier dispatch, and one under each later roster that has had any, up to the saved one.
+func (c *Case) underEachRoster(first *signed.Outcome, earlier func(uint64) (*signed.Outcome, error)) ([]*dispatch.Head, error) {
+	heads := []*dispatch.Head{first.Head}
+	roster, err := first.Roster(c.pool)
+	for n := first.Last() + 1; err == nil && n < c.saved.Last() && roster.Version+1 < c.roster.Version; n++ {
+		var o *signed.Outcome
+		if o, err = earlier(n); err != nil {
+			return nil, err
+		}
+		n = max(n, o.Last())
+		if o.Saved() && o.Head.Roster != roster.Hash {
+			heads = append(heads, o.Head)
+			roster, err = o.Roster(c.pool)
+		}
+	}
+	return append(heads, c.saved.Head), err
 }
 
 // hadOtherTerms reports whether any version before a roster had another market, or another enrolment of a region.
@@ -176,7 +193,10 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 		if head.Covers(bid.ID) {
 			continue
 		}
-		then, _ := c.pool.Roster(cmp.Or(c.bidIn[bid.ID], head).Roster) // NewCase has found both
+		then := c.roster
+		if heads := c.heldIn[bid.ID]; heads != nil {
+			then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
+		}
 		standIn, err := standInOf(c.roster, c.under(then, bid), &c.saved.Parts[i], c.lastBid[bid.ID])
 		if err == nil {
 			standIn, err = c.refitted(&c.saved.Parts[i], standIn)
