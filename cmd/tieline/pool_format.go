@@ -27,7 +27,7 @@ func (s *switchFlags) add(f *pflag.FlagSet, offline string) {
 	// parties that are not ready. Give the first when no replica runs, and the second when the operators have agreed
 	// to go on without that party. See journal/decisions/upgrades.md.
 	f.BoolVar(&s.offline, "offline", false, offline)
-	f.StringSliceVar(&s.despite, "despite", nil, "switch the format though this `party` does not say that it is ready; may be repeated")
+	f.StringSliceVar(&s.despite, "despite", nil, "switch the format though this `party` is undispatched, or does not say that it is ready; may be repeated")
 	s.remote.addRemote(f)
 }
 
@@ -66,7 +66,14 @@ func (s *switchFlags) check(ctx context.Context, p *pool.Pool, a *pool.Amendment
 		return fmt.Errorf("a switch of format takes word from %d replicas of who is ready for it, or --offline if the pool is stopped: %w",
 			roster.Majority(), errors.Join(failures...))
 	}
-	return admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite)
+	if err := admin.CheckSwitch(p.Current(), accounts, a.Format, own, despite); err != nil {
+		return err
+	}
+	now, err := c.InForce(ctx)
+	if err != nil || now.Dispatch == nil {
+		return err
+	}
+	return admin.CheckNoneUndispatched(p.Current(), now.Dispatch.Undispatched, despite)
 }
 
 // printPrograms says who runs which version, by one replica's account.
