@@ -8,7 +8,7 @@ func (p *Pool) EnrolStandIn(region int) pool.Hash {
 	described, secret := *now.Member(pool.Agent(region)), p.Secret(pool.Agent(region))
 	described.Describe(data)
 	m := pool.Enrol("Example", described, secret)
-	e, key, err := pool.EnrolStandIn(m, data, secret)
+	e, key, err := pool.EnrolStandIn(m, nil, data, secret)
 	standIns := []pool.EnrolledStandIn{must(e, err).WrappedFor(now.Replicas, key)}
 	p.amend(&pool.Amendment{Reason: "a stand-in", Enrol: []*pool.Member{m}, StandIns: standIns})
 	return key

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signer"
 )
@@ -60,13 +61,21 @@ func (w *world) standIns(format int, replicas, enrolled []*pool.Member) (list []
 	for _, m := range enrolled {
 		if data := w.enrolled[m.Signature]; data != nil && format >= 4 && !w.TiesOpen {
 			keys := w.byParty[m.Party].keys
-			e, key, err := pool.EnrolStandIn(m, data, keys[len(keys)-1])
+			e, key, err := pool.EnrolStandIn(m, w.lastEnrolled(m.Party.ID), data, keys[len(keys)-1])
 			w.enrolled[must(e, err).Signature] = data
 			list = append(list, e.WrappedFor(slices.Concat(replicas, enrolled), key))
 		}
 	}
 	slices.SortFunc(list, func(a, b pool.EnrolledStandIn) int { return a.Region - b.Region })
 	return list
+}
+
+// lastEnrolled returns the data behind a region's enrolled stand-in, or nil.
+func (w *world) lastEnrolled(region int) *grid.Region {
+	if w.pool == nil || w.pool.Newest().Enrolled(region) == nil {
+		return nil
+	}
+	return w.enrolled[w.pool.Newest().Enrolled(region).Signature]
 }
 
 // amend has every agent consent to an amendment, and tells the replicas.

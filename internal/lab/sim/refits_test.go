@@ -132,6 +132,36 @@ func TestAnAbsentRegionIsHeldOnTheEquipmentThatItEnrols(t *testing.T) {
 	}
 }
 
+// Line 20 is a spare that the first file has open. Line 21 has an outage, which is in neither file.
+func TestAnAbsentRegionIsHeldOnWhatItsNewFileChangesOfOldBranches(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(c *grid.Case){
+		"a rebuilt line":      func(c *grid.Case) { c.Branches[4].InService = false; addBranch(c, 5, 6) },
+		"a closed spare":      func(c *grid.Case) { c.Branches[19].InService = true },
+		"a restrung line":     func(c *grid.Case) { c.Branches[4].ReactancePU /= 2 },
+		"a lower rating":      func(c *grid.Case) { c.Branches[16].LimitMW = 30 },
+		"an emergency rating": func(c *grid.Case) { c.Branches[16].EmergencyMW = 45 },
+		"an unrated tie":      func(c *grid.Case) { c.Branches[5].LimitMW = 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			edit := func(interval uint64, c *grid.Case, _ map[int]int) {
+				addBranch(c, 4, 5)
+				addBranch(c, 4, 6)
+				c.Branches[19].InService, c.Branches[20].InService = false, interval != 2
+				c.Branches[5].LimitMW = 10
+				if interval >= 4 {
+					change(c)
+				}
+			}
+			rebuilds := Harm{"rebuilds", func(w *world, _ *node) func() {
+				w.amend(&pool.Amendment{Reason: name, Enrol: []*pool.Member{w.enrolment(w.agents[1], 4)}})
+				return func() {}
+			}}
+			play(t, chorded(chordedMarkets()["N-1"], edit, in(3, 2, Cut(Both)), in(4, 1, rebuilds)), covered(2, 2, 2, 2))
+		})
+	}
+}
+
 func cutInABus(c *grid.Case, regionOf map[int]int) {
 	c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16}}), 2
 	c.Branches[4].To = 16
@@ -184,20 +214,21 @@ func TestOnlyTheAuditorsOfAnAbsentRegionGetTheKeyOfItsStandIn(t *testing.T) {
 	}
 }
 
-// It stands for a replica on a new folder, which has no key that the stand-ins were encrypted for.
+// onANewFolder leaves a replica no key that the stand-ins were encrypted for.
+var onANewFolder = Harm{"is replaced", func(w *world, n *node) func() {
+	w.stop(n, false)
+	n.keys = pool.Keyring{w.newSecret()}
+	w.amend(&pool.Amendment{Reason: "a new site", Enrol: []*pool.Member{pool.Enrol(poolName, *w.pool.Current().Member(n.party), n.keys[0])}})
+	n.poolFile = w.pool
+	w.start(n)
+	return func() {}
+}}
+
 func TestAPoolGoesOnThoughItsLeaderCannotReadAnEnrolledStandIn(t *testing.T) {
 	t.Parallel()
-	replaced := Harm{"is replaced", func(w *world, n *node) func() {
-		w.stop(n, false)
-		n.keys = pool.Keyring{w.newSecret()}
-		w.amend(&pool.Amendment{Reason: "a new site", Enrol: []*pool.Member{pool.Enrol(poolName, *w.pool.Current().Member(n.party), n.keys[0])}})
-		n.poolFile = w.pool
-		w.start(n)
-		return func() {}
-	}}
 	for index := range 3 {
 		s := chorded(grid.DefaultMarket(), nil, in(2, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])),
-			Fault{At: Moment{Interval: 3}, Whom: Replicas(index + 1), What: replaced})
+			Fault{At: Moment{Interval: 3}, Whom: Replicas(index + 1), What: onANewFolder})
 		play(t, s, covered(2, 1, 1, 1))
 	}
 }

@@ -128,6 +128,9 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 		return kept, nil, err
 	}
 	r.takeEquipment(g.then)
+	if g.enrolsAnew(kept.Region) {
+		r.TakeChanges(r.enrolled)
+	}
 	r.takeSecurity(g.then.Settings.Market.Contingencies)
 	setPointsMW := kept.Outputs.SetPointsMW()
 	r.moveLeads(g.then.Leads(kept.Region), func(gen int) float64 { return setPointsMW[gen] })

@@ -32,6 +32,7 @@ var ErrOvercompensated = fmt.Errorf("capacitors cancel over %.0f%% of a loop's r
 
 // PledgeOf returns all that a region can pledge with every branch closed, or nil.
 func PledgeOf(r *grid.Region) *Pledge {
+	r = withStrongerCapacitors(r)
 	t := TerritoryOf(r)
 	if t.Capacitors && !t.keepsBound(r.Lines, nil) {
 		return nil
@@ -46,6 +47,19 @@ func PledgeOf(r *grid.Region) *Pledge {
 		return nil
 	}
 	return &Pledge{ties}
+}
+
+// withStrongerCapacitors leaves a pledge room for the checks of it, which each round in their own way.
+func withStrongerCapacitors(r *grid.Region) *grid.Region {
+	strengthen := func(b *grid.Branch) { b.MWPerRad = max(b.MWPerRad, (1-1e-6)*b.MWPerRad) }
+	r = r.Clone()
+	for i := range r.Lines {
+		strengthen(&r.Lines[i])
+	}
+	for i := range r.Ties {
+		strengthen(&r.Ties[i].Branch)
+	}
+	return r
 }
 
 // heldTo returns the pledge that a member must keep, or nil. A region that has enrolled no capacitor may hide none.

@@ -52,11 +52,13 @@ func codeStandIns(c *wire.Coder, list *[]EnrolledStandIn) {
 }
 
 // EnrolStandIn makes the stand-in that goes with a region's enrolment, and returns its key.
-func EnrolStandIn(m *Member, data *grid.Region, secret *Secret) (*EnrolledStandIn, Hash, error) {
+// before is the file that data replaces, or nil.
+func EnrolStandIn(m *Member, before, data *grid.Region, secret *Secret) (*EnrolledStandIn, Hash, error) {
 	plain, err := interior.Enrol(data)
 	if err != nil {
 		return nil, Hash{}, fmt.Errorf("region %d: %w", data.ID, err)
 	}
+	plain.Changes = interior.BranchChanges(before, data)
 	e, key := encryptStandIn(m, wire.Encode(plain), secret)
 	return e, key, nil
 }
@@ -179,7 +181,7 @@ func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units ma
 	if err != nil {
 		return nil, nil, err
 	}
-	units = map[int]interior.FixedUnit{}
+	x.Changes, units = plain.Changes, map[int]interior.FixedUnit{}
 	for i, u := range plain.Units {
 		units[t.Gens[i]] = u
 	}

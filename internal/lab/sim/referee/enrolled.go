@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"cmp"
 	"slices"
 
 	"tieline.dev/tieline/internal/lab/gridtest"
@@ -128,7 +129,7 @@ func (f *facts) lastSigned(now *pool.Roster, interval, covered uint64, region in
 			next = f.roster(f.history[n].Head.Roster)
 		}
 		if e := next.Enrolled(region); next != then && e != nil {
-			amend(r, f.Enrolled(e), then.Settings.Market, next.Settings.Market)
+			amend(r, f.Enrolled(cmp.Or(then.Enrolled(region), e)), f.Enrolled(e), then.Settings.Market, next.Settings.Market)
 		}
 		r, then = r.WithInterfaces(next.LimitableBy(region)), next
 	}
@@ -136,12 +137,19 @@ func (f *facts) lastSigned(now *pool.Roster, interval, covered uint64, region in
 }
 
 // amend gives a held region the equipment that it has enrolled, and the figures that its last market had no use for.
-func amend(r, enrolled *grid.Region, was, is grid.Market) {
+// before is what it had enrolled until then.
+func amend(r, before, enrolled *grid.Region, was, is grid.Market) {
 	signed := r.Clone()
 	restate := func(b *grid.Branch) {
 		if old := signed.Branch(b.ID); old != nil && old.From == b.From && old.To == b.To {
-			b.InService, b.LimitMW = old.InService, old.LimitMW
-			if was.Contingencies.On() {
+			filed := *cmp.Or(before.Branch(b.ID), b)
+			if filed.InService == b.InService {
+				b.InService = old.InService
+			}
+			if filed.LimitMW == b.LimitMW {
+				b.LimitMW = old.LimitMW
+			}
+			if was.Contingencies.On() && filed.EmergencyMW == b.EmergencyMW {
 				b.EmergencyMW = old.EmergencyMW
 			}
 		}

@@ -12,8 +12,9 @@ import (
 // Enrolled is the stand-in that a region gives with its enrolment. It does not know the pool's
 // settings, so it has all that any of them could need.
 type Enrolled struct {
-	Frozen model.Frozen
-	Units  []FixedUnit // one for each generator
+	Frozen  model.Frozen
+	Units   []FixedUnit    // one for each generator
+	Changes []BranchChange // since the region's last file
 }
 
 // A FixedUnit is a generator's part of its bus's injection, and its weight in picking up a lost unit.
@@ -26,6 +27,7 @@ func (e *Enrolled) Code(c *wire.Coder) {
 		c.Float(&u.MW)
 		c.Float(&u.CapacityMW)
 	})
+	wire.List(c, &e.Changes, model.MaxEntries)
 }
 
 // Enrol fixes a valid region as it runs while nobody dispatches it. It serves its own load as far as it can, with

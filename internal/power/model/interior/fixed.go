@@ -23,6 +23,7 @@ type Fixed struct {
 	Supplies  map[int]model.Supply // by tie
 	HVDC      model.LinksMW
 	Awards    model.Awards
+	Changes   []BranchChange // of an enrolled one
 }
 
 // A FixedBus is what a stand-in says of one bus.
