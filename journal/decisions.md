@@ -112,8 +112,9 @@ which is 79 MB at 400 agents and would be 8 GB at 4,000. So N-1 is practical up 
 
 **We guessed wrong** that the reduced network could be sent again until it was acknowledged. On thin links a new pool then sent up to 1.8 GB, and two first intervals of six were refused.
 We also meant to stop a region from flooding the pool with pairs by bounding its flows. But ordinary flows of 1,000 MW cost 31 s too, and the cure was to cut the work that one round may take.
+Format 3 let go of the pairs that stalled a solve. Format 4 prices every pair or refuses the interval, and each region pledges to bound its capacitors.
 
-Entries: [pairs](decisions/pairs.md), [crowded-auctions](decisions/crowded-auctions.md).
+Entries: [pairs](decisions/pairs.md), [crowded-auctions](decisions/crowded-auctions.md), [no-limit-let-go](decisions/no-limit-let-go.md), [compensation-bound](decisions/compensation-bound.md).
 
 ## 6. BLS signs the rounds, and MuSig2 the dispatch
 
@@ -194,9 +195,9 @@ Rules such as this once lay among 274 methods that could touch a secret key, so 
 and the rest of the program can only ask it. A test asks real signers for anything in any order, with crashes and old disks, and notices the removal of each of 41 rules.
 
 **We guessed wrong** that a uniformly random caller would do for that test. It passed, looked busy, and missed 11 of the 41, since several need a restart that is followed by the very same number.
-Our first ranges also let an old disk and one liar together frame an honest replica.
+Our first ranges also let an old disk and one liar together frame an honest replica. And a liar escaped by giving each victim another number, so in format 4 two headers of one turn on one parent convict too.
 
-Entries: [signer](decisions/signer.md), [signed](decisions/signed.md), [round-numbers](decisions/round-numbers.md).
+Entries: [signer](decisions/signer.md), [signed](decisions/signed.md), [round-numbers](decisions/round-numbers.md), [one-parent](decisions/one-parent.md), [naming-limits](decisions/naming-limits.md).
 
 ## 10. An absent region leaves a stand-in, which agents audit at random
 
@@ -215,9 +216,9 @@ The price is one more round trip, and a guarantee that has become a probability.
 million tries at most. No agent checks more than 14 regions, in a pool of any size.
 
 **We guessed wrong** that the stand-ins were the bulk of an audit. They were 1.0 kB of 6.7, and most of the rest showed that figures belong to the digest. We also had every agent draw at least one region, which sent a lone absent
-region of 900 buses to all 400 agents, and took 134 MB.
+region of 900 buses to all 400 agents, and took 134 MB. And we opened the ties of a region that had left no stand-in, which dispatched another grid. In format 4 each member enrols one.
 
-Entries: [stand-in](decisions/stand-in.md), [audits](decisions/audits.md), [curtailment](decisions/curtailment.md).
+Entries: [stand-in](decisions/stand-in.md), [audits](decisions/audits.md), [curtailment](decisions/curtailment.md), [split-of-a-curtailment](decisions/split-of-a-curtailment.md), [enrolled-stand-ins](decisions/enrolled-stand-ins.md).
 
 ## 11. A few time limits, which add up
 
@@ -238,7 +239,7 @@ but a pool of under ten agents needs a deadline of 117 s for the sum to hold.
 **We guessed wrong** that a longer second share would cost nothing, since a liar cannot lengthen its own turn. But it need only lead after a slow honest turn. We also first charged an agent heavily for declining
 a dispatch, and an honest one whose clock leapt for a moment was left out after 0.56 s.
 
-Entries: [time-limits](decisions/time-limits.md), [last-call](decisions/last-call.md), [attack-time](reviews/attack-time.md#a-longer-second-share-was-tried), [attack-rounds](reviews/attack-rounds.md).
+Entries: [time-limits](decisions/time-limits.md), [last-call](decisions/last-call.md), [lag](decisions/lag.md), [attack-time](reviews/attack-time.md#a-longer-second-share-was-tried), [attack-rounds](reviews/attack-rounds.md).
 
 ## 12. A check must be shown able to fail
 

@@ -32,6 +32,18 @@ func TestADispatchWithoutALateFounderOverloadsNoTieOfTheEnrolledGrid(t *testing.
 	}
 }
 
+func TestAPoolGoesOnWithoutAGatewaysHolderThatEnrolledUnderFormat2(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `interval 1 is refused: .*region 4`) {
+		return
+	}
+	s := besideAnOutside(in(0, 4, Cut(Both)))
+	s.Settings.Market = grid.DefaultMarket()
+	if err := onlyAbsent(1, 3)(s, Run(s)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2(t *testing.T) {
 	t.Parallel()
 	s := besideAnOutside(in(2, 4, Cut(Both)), in(2, 1, switchesToFormat4), in(3, 1, NewMarket(grid.DefaultMarket())))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/longtest"
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/machine"
@@ -85,6 +86,20 @@ func TestALieToAnAgentThatIsPausedUntilTheIntervalEndsIsNamed(t *testing.T) {
 	// A real agent that wakes reads its links in any order. This has it read the leader's last.
 	s.Faults = append(s.Faults, Fault{At: afterTheLie(0), Whom: Agents(0), For: time.Second, What: Slow(WithLeader, 12500*time.Millisecond)})
 	play(t, s, namesTheLiars)
+}
+
+func TestALieThatReachesAPausedAgentInAnIdlePoolIsNamed(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	s := punctual(lieToTheFirst,
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: 12 * time.Second, What: Pause},
+		Fault{At: afterTheLie(0), Whom: Agents(0), For: time.Second, What: Slow(WithLeader, 12500*time.Millisecond)})
+	w := newWorld(held(traced(s)))
+	judged(t, s, w.runWith(func() {
+		for len(w.result.Named) == 0 && w.now < 20*time.Second && w.result.Failure == nil {
+			w.next() // a plain run ends once the pool has mended, which is before the lie arrives
+		}
+	}), namesTheLiars)
 }
 
 func TestALieIsNamedThoughItsVictimRestartsBeforeItIsHeard(t *testing.T) {

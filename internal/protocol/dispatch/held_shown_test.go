@@ -94,8 +94,13 @@ func TestAReaderRejectsFalseFiguresOfAnAbsentRegion(t *testing.T) {
 			part.Listing, part.Outputs.Watched = model.Listing{Count: contingency.Count{Unguarded: true}}, 1
 		},
 	} {
-		p := pooltest.New(4, 2).InFormat(3)
-		p.SaveSecure()
-		pooltest.WantError(t, p.SaveWithStatuses(func(parts []dispatch.Part) { alter(&parts[3]) }).Verify(p.Pool), want)
+		for _, format := range []int{3, 4} {
+			if format == 4 && want == "watched more branches" {
+				continue // format 4 has no unguarded region
+			}
+			p := pooltest.New(4, 2).InFormat(format)
+			p.SaveSecure()
+			pooltest.WantError(t, p.SaveWithStatuses(func(parts []dispatch.Part) { alter(&parts[3]) }).Verify(p.Pool), want)
+		}
 	}
 }

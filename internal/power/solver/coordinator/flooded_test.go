@@ -173,9 +173,11 @@ func TestOneMagnifiedOutageMayHaveAnyNumberOfPairs(t *testing.T) {
 	twin := r.Lines[len(r.Lines)-1]
 	r.Lines[len(r.Lines)-1].MWPerRad, twin.ID, twin.MWPerRad = -950, 9001, 1000
 	r.Lines = append(r.Lines, twin)
-	iv := newTestPool().underFormat3().centrally().playUnjudged(t, data)
-	if b := iv.boundaries[2]; b.Contingencies != (contingency.Count{Checked: 1}) || b.Flooded || len(b.Pairs()) <= heldPairs {
-		t.Errorf("region 2 counts %+v, and prices %d pairs", b.Contingencies, len(b.Pairs()))
+	for _, p := range []*testPool{newTestPool().underFormat3(), newTestPool()} {
+		iv := p.centrally().playUnjudged(t, data)
+		if b := iv.boundaries[2]; b.Contingencies != (contingency.Count{Checked: 1}) || b.Flooded || len(b.Pairs()) <= heldPairs {
+			t.Errorf("region 2 counts %+v, and prices %d pairs", b.Contingencies, len(b.Pairs()))
+		}
 	}
 }
 
@@ -538,9 +540,11 @@ func TestWhoeverForcesTheCentralSolveCannotChooseAFloodByNumber(t *testing.T) {
 		from = id
 	}
 	r.Buses, r.Lines[lines].To = r.Buses[:len(r.Buses)-1], 4
-	forced, usual := newTestPool().underFormat3().centrally().playUnjudged(t, data).boundaries[2], newTestPool().playUnjudged(t, data).boundaries[2]
-	if forced.Flooded || !slices.EqualFunc(forced.Prices, usual.Prices, samePrice) {
-		t.Errorf("flooded: %v, with prices of %v and not %v", forced.Flooded, forced.Prices, usual.Prices)
+	for _, p := range []*testPool{newTestPool().underFormat3(), newTestPool()} {
+		forced, usual := p.centrally().playUnjudged(t, data).boundaries[2], newTestPool().playUnjudged(t, data).boundaries[2]
+		if forced.Flooded || !slices.EqualFunc(forced.Prices, usual.Prices, samePrice) {
+			t.Errorf("flooded: %v, with prices of %v and not %v", forced.Flooded, forced.Prices, usual.Prices)
+		}
 	}
 }
 
