@@ -20,7 +20,9 @@ func readKeySource(path string) (keySource, error) {
 		if err == nil && !site.Config.Party.IsReplica() {
 			err = errors.New("it is not a replica's folder")
 		}
-		return func(e *pool.EnrolledStandIn) (pool.Hash, bool) { return e.Key(site.Config.Party, site.Keys) }, err
+		return func(e *pool.EnrolledStandIn) (pool.Hash, bool) {
+			return e.Key(site.Config.Party, site.Keys, site.RetiredLinks()...)
+		}, err
 	}
 	enrolment, err := folder.ReadEnrolment(path)
 	if err != nil {

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -107,9 +108,14 @@ func (e EnrolledStandIn) WrappedFor(members []*Member, key Hash) EnrolledStandIn
 }
 
 // Key returns the stand-in's key, if it was wrapped for some generation of a replica's keys.
-func (e *EnrolledStandIn) Key(replica Party, keys Keyring) (Hash, bool) {
+// Of a retired generation, a replica keeps only the TLS key.
+func (e *EnrolledStandIn) Key(replica Party, keys Keyring, retired ...ed25519.PrivateKey) (Hash, bool) {
+	links := slices.Clone(retired)
 	for _, secret := range keys {
-		key, err := envelope.Unwrap(e.Keys[replica.ID-1], e.Sender, secret.Link)
+		links = append(links, secret.Link)
+	}
+	for _, link := range links {
+		key, err := envelope.Unwrap(e.Keys[replica.ID-1], e.Sender, link)
 		if err == nil && keyDigest(key) == e.KeyDigest {
 			return key, true
 		}

@@ -116,6 +116,9 @@ func TestOnlyAReplicaReadsAnEnrolledStandInFromThePoolsFile(t *testing.T) {
 	if key, _ := standIn.Key(Replica(1), Keyring{SecretFromSeed(Hash{3}), e.site}); key != e.key {
 		t.Error("the replica does not get the key")
 	}
+	if key, _ := standIn.Key(Replica(1), Keyring{SecretFromSeed(Hash{3})}, e.site.Link); key != e.key {
+		t.Error("a replica that has retired those keys cannot open it")
+	}
 	if _, got := standIn.Key(Replica(1), Keyring{SecretFromSeed(Hash{3})}); got {
 		t.Error("another party gets a key")
 	}
