@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/power/grid"
+)
+
+func TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `has enrolled no stand-in`) {
+		return
+	}
+	s := chorded(grid.DefaultMarket(), nil, in(2, 1, switchesToFormat4), in(3, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"])))
+	s.Format = 3
+	play(t, s, covered(2, 2, 2, 2))
+}
+
+func TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `is not encrypted for this replica`) {
+		return
+	}
+	s := chorded(grid.DefaultMarket(), nil, in(2, 2, Cut(Both)), in(5, 1, NewMarket(chordedMarkets()["N-1"])),
+		Fault{At: Moment{Interval: 3}, Whom: Replicas(1), What: onANewFolder},
+		Fault{At: Moment{Interval: 4}, Whom: Replicas(2), What: onANewFolder})
+	s.Intervals = 5
+	play(t, s, covered(2, 1, 1, 1, 1))
+}
+
+// The newcomer has a dear unit behind a weak line, which no dispatch would run.
+func TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `no feasible dispatch`) {
+		return
+	}
+	s := chorded(grid.Market{}, func(_ uint64, c *grid.Case, regionOf map[int]int) {
+		c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16}}), 2
+		c.Gens = append(c.Gens, grid.Gen{ID: 11, Bus: 16, InService: true, MaxMW: 200, C1: 900})
+		addBranch(c, 16, 6)
+		c.Branches[19].LimitMW = 5
+	}, in(2, 2, Join))
+	s.Joiners, s.Intervals = []int{2}, 2
+	play(t, s, covered(2, 0))
+}
