@@ -90,6 +90,9 @@ func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out
 		return c.lapsingAt(st)
+	case lists[t.List].name == "flows" && !st.hasAnywhere(of.noun, c.For[0]):
+		// Both ends of every tie have a loss point, so moving one tie must not have two regions sit out.
+		return c.lapsingAt(st)
 	default:
 		c.Standing = misread
 	}

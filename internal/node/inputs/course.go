@@ -204,7 +204,12 @@ func (st *stage) corrects(s subject, announced *meaning) bool {
 	if is.Name != "" || announced.Name != "" || !is.touches(announced) {
 		return false
 	}
-	return !slices.ContainsFunc(slices.Collect(maps.Values(st.numbering[s.noun])), announced.isCalledAs)
+	return !st.hasAnywhere(s.noun, announced)
+}
+
+// hasAnywhere reports whether a stage has something, under whatever number.
+func (st *stage) hasAnywhere(noun string, m *meaning) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(st.numbering[noun])), m.isCalledAs)
 }
 
 // bringsAnew reports whether a topic that returns with a stage has had a life elsewhere, of which old inputs know

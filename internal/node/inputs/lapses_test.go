@@ -213,3 +213,27 @@ func TestAnOfferUnderAComingNameHoldsHoweverThatNameComesOrIfItDoesNot(t *testin
 		a.expectBid(`"pmax":7`)
 	}
 }
+
+func TestALossPointForABranchThatHasMovedKeepsNoRegionOut(t *testing.T) {
+	point := func(mw float64) grid.Inputs { return grid.Inputs{Flows: []grid.Flow{{Branch: 8, MW: mw}}} }
+	for _, from := range []uint64{0, 3} {
+		a := newAmended(t, withLine8(1, 3))
+		a.Expect(a.WriteFile("flows.csv", "interval,branch,mw\n1,8,41\n"), nil)
+		a.Expect(a.Put(2, 0, point(42)), nil)
+		a.enrol(from, withLine8(1, 4))
+		a.expectWarning("the flows of interval 2 for branch 8")
+		a.runTo(3)
+		a.Restart()
+		a.expectBid(`!"branch":8`)
+		a.Expect(a.Put(4, 0, point(43)), nil)
+		a.runTo(4)
+		a.expectBid(`"mw":43`)
+		a.expectWarning("")
+	}
+
+	a, shifted := newAmended(t, withLine8(1, 3)), withLine8(1, 4) // the branch is still there, under another number
+	shifted.Lines = append(shifted.Lines, grid.Branch{ID: 9, From: 1, To: 3, InService: true, MWPerRad: 100})
+	a.Expect(a.Put(1, 0, point(42)), nil)
+	a.enrol(3, shifted)
+	a.expectWarning("would sit out interval 3")
+}
