@@ -1,8 +1,6 @@
 package rerun
 
 import (
-	"errors"
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -15,16 +13,29 @@ import (
 	"tieline.dev/tieline/internal/protocol/signed"
 )
 
+// held returns the stand-in that an absent region had in the saved dispatch.
+func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, error) {
+	then := c.roster
+	if heads := c.heldIn[bid.ID]; heads != nil {
+		then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
+	}
+	data, err := c.asRuled(then, c.under(then, bid), part)
+	if err != nil {
+		return nil, err
+	}
+	standIn, err := standInOf(c.roster, data, part, c.lastBid[bid.ID])
+	if err != nil {
+		return nil, err
+	}
+	return c.refitted(part, standIn)
+}
+
 // standInOf makes an absent region's stand-in from its last bid and its held outputs, since no ledger keeps the
 // one that it signed. That also had its boundary's angles, which only say whether it may be left unguarded.
 // lastBid is nil unless the region took losses.
 func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, lastBid *signed.Outcome) (*model.StandIn, error) {
 	if part.Covered == 0 {
 		return roster.UndispatchedStandIn(part.Region), nil
-	}
-	data, err := asRuled(data, part)
-	if err != nil {
-		return nil, err
 	}
 	r := region.New()
 	if _, _, err := r.Open(data); err != nil {
@@ -54,30 +65,6 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 		f.LineRatings = append(f.LineRatings, model.RatingOf(data.Branch(l.ID)))
 	}
 	return interior.Open(f)
-}
-
-// asRuled gives a region the schedule on which it was dispatched. No ledger keeps that ruling, but
-// the region's load shows it, if the holders differed only on one outside network's export.
-func asRuled(data *grid.Region, part *dispatch.Part) (*grid.Region, error) {
-	const roundingMW = 1e-5
-	if !data.TakesRulings() {
-		return data, nil
-	}
-	network, moreMW, share := data.Outside[0], -part.Outputs.LoadMW, 0.0
-	for _, b := range data.Buses {
-		moreMW += b.LoadMW + b.ShuntMW
-	}
-	for _, g := range network.Gateways {
-		share += g.Share
-	}
-	if math.Abs(moreMW) < roundingMW || share == 0 {
-		return data, nil
-	}
-	if len(data.Outside) > 1 {
-		return nil, errors.New("this interval cannot be rerun: the region was last dispatched on other schedules " +
-			"for the outside networks than it bid, and no ledger keeps those")
-	}
-	return data.Ruled(grid.Terms{Interchange: []grid.Interchange{{Network: network.ID, ExportMW: network.ExportMW + moreMW/share}}}), nil
 }
 
 // takeLosses subtracts those that a region's buses took in a dispatch. That publishes only their sum, though the region may

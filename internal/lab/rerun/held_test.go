@@ -3,7 +3,6 @@ package rerun
 import (
 	"testing"
 
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -83,17 +82,6 @@ func TestAHolderThatIsHeldOnAnotherScheduleThanItBidIsRerunExactly(t *testing.T)
 	p := pooltest.NewOn(regions, market)
 	previous := p.Open().Save()
 	checkRerun(t, p, p.Open(1).Save(), previous)
-}
-
-func TestAHolderOfTwoOutsideNetworksIsGivenTheSchedulesThatItWasDispatchedOn(t *testing.T) {
-	if openbug.Expect(t, `no ledger keeps those`) {
-		return
-	}
-	market := grid.Market{Penalties: grid.DefaultMarket().Penalties}
-	p := pooltest.NewOn(pooltest.AlongAnOutside(3, 30, 30), market)
-	part, bid := &p.Open().Save().Parts[0], p.Regions[0].Under(market, nil)
-	bid.Outside = append(bid.Outside, grid.Outside{ID: 99})
-	pooltest.Expect(t, "finding its schedules", pooltest.ErrorOf(asRuled(bid, part)), "")
 }
 
 func checkRerun(t *testing.T, p *pooltest.Pool, saved, previous *signed.Outcome) {

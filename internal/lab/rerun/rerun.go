@@ -2,6 +2,7 @@
 //
 //	rerun.go     what an interval was solved from, and solving that
 //	held.go      an absent region's stand-in, made again
+//	ruled.go     the outside networks' schedules in that stand-in
 //	compare.go   how two dispatches differ
 //	report.go    the whole of a dispute, from its files
 package rerun
@@ -35,8 +36,9 @@ type Case struct {
 	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that is held with losses
 	heldIn   map[int][]*dispatch.Head // by held region: a dispatch under the terms of its last bid, and one under each roster since
 
-	pool *pool.Pool
-	keys []keySource
+	pool    *pool.Pool
+	keys    []keySource
+	exports []*document.Bid // as they were signed, whatever is corrected
 }
 
 // NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
@@ -53,7 +55,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
 	c := &Case{pool: p, roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
-	c.lastBid, c.heldIn = map[int]*signed.Outcome{}, map[int][]*dispatch.Head{}
+	c.lastBid, c.heldIn, c.exports = map[int]*signed.Outcome{}, map[int][]*dispatch.Head{}, bids
 	if previous != nil {
 		for _, m := range roster.Agents {
 			maps.Copy(c.startsMW, m.Territory.LinksAtRest())
@@ -63,8 +65,18 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		}
 	}
 	for _, b := range bids {
-		if err := b.Check(p, saved); err != nil {
+		its := saved
+		if c.isBesideHeldBid(b) {
+			its, err = earlier(b.Interval)
+		}
+		if err == nil {
+			err = b.Check(p, its)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("region %d's export: %w", b.Region, err)
+		}
+		if its != saved {
+			continue
 		}
 		i, _ := roster.Index(b.Region)
 		c.data[i] = b.Data
@@ -193,14 +205,7 @@ func (c *Case) Solve(ctx context.Context, progress func(round int, r model.Resid
 		if head.Covers(bid.ID) {
 			continue
 		}
-		then := c.roster
-		if heads := c.heldIn[bid.ID]; heads != nil {
-			then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
-		}
-		standIn, err := standInOf(c.roster, c.under(then, bid), &c.saved.Parts[i], c.lastBid[bid.ID])
-		if err == nil {
-			standIn, err = c.refitted(&c.saved.Parts[i], standIn)
-		}
+		standIn, err := c.held(bid, &c.saved.Parts[i])
 		if err != nil {
 			return nil, fmt.Errorf("held region %d: %w", bid.ID, err)
 		}
