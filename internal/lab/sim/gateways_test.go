@@ -140,3 +140,27 @@ func TestAPoolGoesOnWhileAnUndispatchedHoldersUnitMayBeLost(t *testing.T) {
 	market.Contingencies.Named = []grid.NamedContingency{{Name: "one", Gens: []int{4}}, {Name: "two", Gens: []int{2, 4}}}
 	play(t, aroundAnOutside(market, in(0, 4, Cut(Both))), covered(4, 0, 0))
 }
+
+func TestUndispatchedHoldersKeepTheirSharesOfTheSchedule(t *testing.T) {
+	t.Parallel()
+	playUnder := func(market grid.Market, openTies ...int) {
+		s := aroundAnOutside(market, in(0, 3, Cut(Both)), in(0, 4, Cut(Both)))
+		data := s.Data
+		s.Intervals, s.Data = 2, func(interval uint64) []*grid.Region {
+			regions := data(interval)
+			for i, r := range regions {
+				for k, tie := range r.Ties {
+					r.Ties[k].InService = !slices.Contains(openTies, tie.ID)
+				}
+				if len(r.Outside) > 0 {
+					regions[i] = must(r.With(grid.Inputs{Interchange: []grid.Interchange{{Network: 11, ExportMW: -20}}}))
+				}
+			}
+			return regions
+		}
+		play(t, s, covered(3, 0), covered(4, 0))
+	}
+	playUnder(grid.Market{})
+	playUnder(grid.DefaultMarket())
+	playUnder(grid.DefaultMarket(), 2, 4, 19) // the holders and the outside are an island
+}

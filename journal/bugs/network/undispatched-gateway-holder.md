@@ -18,6 +18,8 @@ A member now enrols its gateways' loads, and the equivalent branches among them.
 | Enrol the loads at the case's schedule. | That figure is as old as the enrolment. And if all holders were undispatched, their island could not balance. |
 | **Enrol the loads at no export.** | Those add up to zero over the pool, which `assemble` and `consent` can check. An undispatched member schedules nothing, just as it serves no load. |
 
+An enrolled stand-in of format 4 does serve load, and so it [has its share of the schedule](late-holder-drops-its-share.md) too.
+
 An undispatched region's part was repeated from the last dispatch. It is now made from the roster each time, so no rule is needed for when it lapses.
 
 **What is left.** An enrolment from format 2 has no such loads. Intervals are still refused while its member is undispatched, until it has enrolled again, since no right dispatch can be made without them. The changelog has that step.

@@ -25,13 +25,11 @@ func (f *facts) undispatched(roster *pool.Roster, now *grid.Region) *grid.Region
 	}
 	takenMW := map[int]float64{}
 	for _, b := range r.Buses {
-		if _, isGateway := loopMW[b.ID]; !isGateway {
-			takenMW[b.ID] = b.LoadMW + b.ShuntMW
-		}
+		takenMW[b.ID] = b.LoadMW + b.ShuntMW - loopMW[b.ID]
 	}
 	madeMW := map[int]float64{}
 	for _, piece := range piecesOf(r) {
-		serveItself(r, piece, takenMW, madeMW)
+		serveItself(r, piece, loopMW, takenMW, madeMW)
 	}
 	for i, b := range r.Buses {
 		r.Buses[i] = grid.Bus{ID: b.ID, LoadMW: takenMW[b.ID] + loopMW[b.ID]}
@@ -94,10 +92,12 @@ func piecesOf(r *grid.Region) (pieces []map[int]bool) {
 }
 
 // serveItself fills in what a piece's units make. If it has no closed tie, its buses take no more than that.
-func serveItself(r *grid.Region, piece map[int]bool, takenMW, unitsMW map[int]float64) {
+// If it has one, its gateways are left to the pool.
+func serveItself(r *grid.Region, piece map[int]bool, loopMW, takenMW, unitsMW map[int]float64) {
+	tied := slices.ContainsFunc(r.Ties, func(t grid.Tie) bool { return t.InService && (piece[t.From] || piece[t.To]) })
 	var loadMW, mostMW float64
 	for _, b := range r.Buses {
-		if piece[b.ID] {
+		if _, isGateway := loopMW[b.ID]; piece[b.ID] && (!isGateway || !tied) {
 			loadMW += takenMW[b.ID]
 		}
 	}
@@ -106,7 +106,6 @@ func serveItself(r *grid.Region, piece map[int]bool, takenMW, unitsMW map[int]fl
 		mostMW += g.MaxMW
 	}
 	madeMW := min(max(loadMW, 0), mostMW)
-	tied := slices.ContainsFunc(r.Ties, func(t grid.Tie) bool { return t.InService && (piece[t.From] || piece[t.To]) })
 	for bus := range piece {
 		if !tied && loadMW != 0 {
 			takenMW[bus] *= madeMW / loadMW

@@ -31,7 +31,7 @@ func (e *Enrolled) Code(c *wire.Coder) {
 }
 
 // Enrol fixes a valid region as it runs while nobody dispatches it. It serves its own load as far as it can, with
-// every unit at the same share of its capacity. It schedules nothing on a link, or for a network outside the pool.
+// every unit at the same share of its capacity. It schedules nothing on a link in the pool.
 func Enrol(data *grid.Region) (*Enrolled, error) {
 	market := grid.Market{Contingencies: grid.Contingencies{All: true}}
 	for _, f := range data.Interfaces {
@@ -93,26 +93,31 @@ func (p pieceBalance) shares() (run, served float64) {
 }
 
 // servingItself returns each bus's injection, and fills in the units' MW.
-// A gateway has only its loop flow, which is not the region's to serve.
+// A gateway's loop flow is not the region's to serve. Nor is its share of the schedules, if a tie can carry that.
 func (n *Network) servingItself(data *grid.Region, loopFlow []grid.Load, units []FixedUnit) []float64 {
 	netMW, loadsMW := make([]float64, len(n.Buses)), make([]float64, len(n.Buses))
 	for at, bus := range data.Buses {
 		loadsMW[at] = bus.LoadMW + bus.ShuntMW
 	}
-	for _, l := range loopFlow {
-		netMW[n.Index(l.Bus)], loadsMW[n.Index(l.Bus)] = -l.MW, 0
-	}
 	piece, pieces := newGraph(&model.Wiring{Buses: n.Buses, Lines: n.InService}).piece, make([]pieceBalance, len(n.Buses))
+	for i, tie := range data.Ties {
+		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); tie.InService {
+			pieces[piece[at]].tied = true
+		}
+	}
+	for _, l := range loopFlow {
+		at, othersMW := n.Index(l.Bus), l.MW
+		if pieces[piece[at]].tied {
+			othersMW = loadsMW[at]
+		}
+		netMW[at] = -othersMW
+		loadsMW[at] -= othersMW
+	}
 	for at, mw := range loadsMW {
 		pieces[piece[at]].loadMW += mw
 	}
 	for i, g := range data.Gens {
 		pieces[piece[n.Index(g.Bus)]].capacityMW += capacityMW(&data.Gens[i])
-	}
-	for i, tie := range data.Ties {
-		if at, _ := model.OwnEnd(n.Buses, &data.Ties[i]); tie.InService {
-			pieces[piece[at]].tied = true
-		}
 	}
 	for at, mw := range loadsMW {
 		_, served := pieces[piece[at]].shares()
