@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // syncsTake is a disk each of whose syncs lasts so long. As in a real node, the loop reads and sends nothing meanwhile.
@@ -26,14 +29,31 @@ func syncsTake(each time.Duration) Harm {
 	}}
 }
 
+func playSlowSyncs(t *testing.T, whom Target, method string) {
+	t.Helper()
+	s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: whom, What: syncsTake(4500 * time.Millisecond)})
+	s.Regions, s.Data, s.Settings.PeriodMs, s.Settings.Method = 7, meshed(7), 60_000, method
+	play(t, s, allSaved, savedWithin(time.Minute))
+}
+
 // A change of leader would only cost the agents another sync.
 func TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved(t *testing.T) {
 	t.Parallel()
-	for _, whom := range []Target{Agents(0, 1, 2, 3, 4, 5, 6), Everyone} {
-		s := audited(3, 2, Fault{At: Moment{Interval: 2}, Whom: whom, What: syncsTake(4500 * time.Millisecond)})
-		s.Regions, s.Data, s.Settings.PeriodMs = 7, meshed(7), 60_000
-		play(t, s, allSaved, savedWithin(time.Minute))
+	playSlowSyncs(t, Agents(0, 1, 2, 3, 4, 5, 6), "")
+}
+
+func TestAPoolAllOfWhoseSyncsTakeSecondsSavesItsInterval(t *testing.T) {
+	t.Parallel()
+	needsBids(t) // the next test has the other method
+	playSlowSyncs(t, Everyone, "")
+}
+
+func TestAPoolAllOfWhoseSyncsTakeSecondsSavesItsIntervalUnderADMM(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `interval 2 .* is not committed by its deadline`) {
+		return
 	}
+	playSlowSyncs(t, Everyone, pool.ADMM)
 }
 
 // Too many regions are gone for any dispatch, so the verdict is the notice. That takes three syncs.

@@ -12,6 +12,7 @@ With such syncs at the agents alone, it took eleven turns and was refused.
 **Still open.** A dispatch that is begun just before then is given until the usual time. If it fails, the verdict is three syncs late.
 With syncs of 4 s at all thirteen parties of a pool on demand, one interval was saved after 57 s, and the next had its notice after 73 s. The vault's writes about double the syncs there.
 That was seen on real processes, and has no test.
+Under ADMM, syncs of 4.5 s at every party use up a second leader's share, and the dispatch is not committed by the deadline. `TestAPoolAllOfWhoseSyncsTakeSecondsSavesItsIntervalUnderADMM` is expected to fail.
 
 **Test.** `TestReplicasWhoseSyncsTakeSecondsSaveTheirIntervalByItsDeadline`, `TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved` and `TestReplicasWhoseSyncsTakeSecondsGiveNoticeByTheDeadline`.
 
