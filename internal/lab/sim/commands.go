@@ -127,6 +127,7 @@ var surges = map[string]float64{
 
 // mishaps are what may befall an honest party in a script.
 var mishaps = map[string]Harm{
+	"is replaced":                           onANewFolder,
 	"is killed":                             Crash(Killed, KeptDisk),
 	"loses power":                           Crash(PowerLost, KeptDisk),
 	"is cut off":                            Cut(Both),

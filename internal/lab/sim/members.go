@@ -104,3 +104,13 @@ func (w *world) consent(a *pool.Amendment) {
 func (w *world) members() []*node {
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return w.pool.Current().Member(n.party) == nil })
 }
+
+// onANewFolder leaves a replica no key that the stand-ins were encrypted for.
+var onANewFolder = Harm{"is replaced", func(w *world, n *node) func() {
+	w.stop(n, false)
+	n.keys = pool.Keyring{w.newSecret()}
+	w.amend(&pool.Amendment{Reason: "a new site", Enrol: []*pool.Member{pool.Enrol(poolName, *w.pool.Current().Member(n.party), n.keys[0])}})
+	n.poolFile = w.pool
+	w.start(n)
+	return func() {}
+}}

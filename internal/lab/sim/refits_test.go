@@ -214,16 +214,6 @@ func TestOnlyTheAuditorsOfAnAbsentRegionGetTheKeyOfItsStandIn(t *testing.T) {
 	}
 }
 
-// onANewFolder leaves a replica no key that the stand-ins were encrypted for.
-var onANewFolder = Harm{"is replaced", func(w *world, n *node) func() {
-	w.stop(n, false)
-	n.keys = pool.Keyring{w.newSecret()}
-	w.amend(&pool.Amendment{Reason: "a new site", Enrol: []*pool.Member{pool.Enrol(poolName, *w.pool.Current().Member(n.party), n.keys[0])}})
-	n.poolFile = w.pool
-	w.start(n)
-	return func() {}
-}}
-
 func TestAPoolGoesOnThoughItsLeaderCannotReadAnEnrolledStandIn(t *testing.T) {
 	t.Parallel()
 	for index := range 3 {

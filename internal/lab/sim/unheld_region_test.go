@@ -19,9 +19,6 @@ func TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin(t *testing
 
 func TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `is not encrypted for this replica`) {
-		return
-	}
 	s := chorded(grid.DefaultMarket(), nil, in(2, 2, Cut(Both)), in(5, 1, NewMarket(chordedMarkets()["N-1"])),
 		Fault{At: Moment{Interval: 3}, Whom: Replicas(1), What: onANewFolder},
 		Fault{At: Moment{Interval: 4}, Whom: Replicas(2), What: onANewFolder})

@@ -23,6 +23,7 @@ type Checks struct {
 	Early       bool
 
 	AllowCompensation bool // that no pledge bounds
+	AllowRefusals     bool // of every interval, while a region that could not be held is absent
 }
 
 // Consent signs an amendment for a region. abandon is empty, or the digest of a rival draft that it has consented to.
@@ -69,6 +70,9 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 		return err
 	}
 	if err := c.checkCompensation(p.Newest(), next); err != nil {
+		return err
+	}
+	if err := checkStaysHeld(p.Newest(), next); err != nil && !c.AllowRefusals {
 		return err
 	}
 	if waiting := hastened(p, a, now); waiting != nil && !c.Early {

@@ -40,7 +40,7 @@ func (g *Holding) Needs(region int, covered uint64) Needs {
 	case covered == 0:
 		return Needs{Key: enrolled}
 	}
-	hasNews := g.enrolsAnew(region) || needsMore(g.then, g.now, region) || !keepsInterfaces(g.then, g.now, region)
+	hasNews := g.enrolsAnew(region) || NeedsMore(g.then, g.now, region) || !keepsInterfaces(g.then, g.now, region)
 	return Needs{Signed: true, Key: enrolled && hasNews}
 }
 
@@ -66,9 +66,9 @@ func (g *Holding) enrolsAnew(region int) bool {
 	return !g.now.Member(pool.Agent(region)).SameEquipment(g.then.Member(pool.Agent(region)))
 }
 
-// needsMore reports whether the pool's contingencies have come to need what no region signs without them:
+// NeedsMore reports whether the pool's contingencies have come to need what no region signs without them:
 // emergency ratings, the capacity at each bus, or that of one of its units.
-func needsMore(then, now *pool.Roster, region int) bool {
+func NeedsMore(then, now *pool.Roster, region int) bool {
 	was, is := then.Settings.Market.Contingencies, now.Settings.Market.Contingencies
 	isNew := func(lead grid.Branch) bool { return !slices.Contains(then.Leads(region), lead) }
 	return is.On() && !was.On() || is.LosesGens() && !was.LosesGens() || slices.ContainsFunc(now.Leads(region), isNew)
@@ -92,7 +92,7 @@ func refittable(then, now *pool.Roster, region int) bool {
 		!movesGen(then, now, was.Party) &&
 		!slices.ContainsFunc(had.Links, linkMoved) &&
 		sameOutside(was, is) &&
-		(now.Enrolled(region) != nil || !needsMore(then, now, region))
+		(now.Enrolled(region) != nil || !NeedsMore(then, now, region))
 }
 
 // sameOutside reports whether the loads that a member signed for its gateways still add up with the others'.

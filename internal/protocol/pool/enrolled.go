@@ -66,12 +66,13 @@ func EnrolStandIn(m *Member, before, data *grid.Region, secret *Secret) (*Enroll
 
 func encryptStandIn(m *Member, text []byte, secret *Secret) (*EnrolledStandIn, Hash) {
 	key := Hash(sha256.Sum256(slices.Concat([]byte("tieline/v1/key/stand-in\x00"), text, secret.Seed[:])))
-	e := &EnrolledStandIn{Region: m.Party.ID, Cipher: envelope.Encrypt(key, text), KeyDigest: keyDigest(key)}
+	e := &EnrolledStandIn{Region: m.Party.ID, Cipher: envelope.Encrypt(key, text), KeyDigest: StandInKeyDigest(key)}
 	e.Signature = secret.Sign(e.digest(m))
 	return e, key
 }
 
-func keyDigest(key Hash) Hash { return Digest("stand-in-key", &key) }
+// StandInKeyDigest is the name that a roster has for the key of an enrolled stand-in.
+func StandInKeyDigest(key Hash) Hash { return Digest("stand-in-key", &key) }
 
 func (e *EnrolledStandIn) digest(m *Member) Hash {
 	return Digest("enrolled-stand-in", Fields(func(c *wire.Coder) {
@@ -116,7 +117,7 @@ func (e *EnrolledStandIn) Key(replica Party, keys Keyring, retired ...ed25519.Pr
 	}
 	for _, link := range links {
 		key, err := envelope.Unwrap(e.Keys[replica.ID-1], e.Sender, link)
-		if err == nil && keyDigest(key) == e.KeyDigest {
+		if err == nil && StandInKeyDigest(key) == e.KeyDigest {
 			return key, true
 		}
 	}
@@ -169,7 +170,7 @@ func (r *Roster) takeStandIns(before *Roster, enrolled []*Member, list []Enrolle
 // It also returns the region's units, by generator.
 func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units map[int]interior.FixedUnit, err error) {
 	e, t := r.Enrolled(region), &r.Member(Agent(region)).Territory
-	if keyDigest(key) != e.KeyDigest {
+	if StandInKeyDigest(key) != e.KeyDigest {
 		return nil, nil, errors.New("that is not the key of the enrolled stand-in")
 	}
 	text, err := envelope.Decrypt(key, e.Cipher)

@@ -30,6 +30,16 @@ type member struct {
 	anchored   bool          // and this: see barrier.anchor
 
 	rival *signed.Outcome // a saved dispatch that the ledger contradicts, or nil: see forks.go
+
+	standInKeys map[pool.Hash]pool.Hash // by their digests: see stand_in_keys.go
+}
+
+// standInKey returns the key of an enrolled stand-in, if that was encrypted for this replica or a peer has handed it over.
+func (m *member) standInKey(e *pool.EnrolledStandIn) (pool.Hash, bool) {
+	if key, known := m.standInKeys[e.KeyDigest]; known {
+		return key, true
+	}
+	return m.signer.StandInKey(e)
 }
 
 // pool is the pool with every amendment that the replica knows.

@@ -55,7 +55,7 @@ func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
 // makeRefit takes a basis that lacks only its key.
 func (a *absence) makeRefit(g *dispatch.Holding, kept dispatch.Part, basis *dispatch.Basis) (r refitted) {
 	if g.Needs(kept.Region, kept.Covered).Key {
-		key, known := a.self.signer.StandInKey(g.Roster().Enrolled(kept.Region))
+		key, known := a.self.standInKey(g.Roster().Enrolled(kept.Region))
 		if !known {
 			r.err = errors.New("the stand-in that it enrolled is not encrypted for this replica")
 			return r

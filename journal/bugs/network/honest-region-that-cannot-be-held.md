@@ -4,15 +4,16 @@
 
 **Found by.** A test of amendments on a real pool.
 
-**Causes, and what was weighed.** None of these cures was built.
+**Causes, and what was done.** The commands decline what they can foresee, and say what to do. `--allow-refusals` overrules them, so that no one member can block an amendment.
 
-| case | cause | cure |
+| case | cause | what is declined |
 | --- | --- | --- |
-| An upgraded pool brings in N-1, or the loss of a unit. | The signed stand-in lacks figures, and the member has enrolled none. | Refuse that amendment until all have. Any one member could then block N-1. |
-| So does a pool that has replaced most of its replicas. | The enrolled stand-in is [encrypted for the old ones](unusable-enrolled-stand-in.md). | Have replicas hand the keys to a new peer, which needs a new message. |
-| A newcomer joins a pool with hard limits. | Its units are held at equal shares, which overload one of its own lines. | [Move the outputs](../../decisions/enrolled-stand-ins.md#what-it-says). That helps here, but made other overloads larger. |
+| An upgraded pool brings in N-1, or the loss of a unit. | The signed stand-in lacks figures, and the member has enrolled none. | `propose` and `consent` decline that amendment until each such member has. |
+| A newcomer joins a pool with hard limits. | Its units are held at equal shares, which overload one of its own lines. | `propose` declines it if no other region can move that line's flow. Those who consent may not see the stand-in. |
 
-Members avoid the first by enrolling stand-ins after the switch, and the second by enrolling with `--region` after a replica is replaced.
+**What stays open.** The pool still cannot hold either region. Nothing foresees an overload on a loop through other regions, on a tie, or after a contingency, or that of a late founder.
+[Moving the outputs](../../decisions/enrolled-stand-ins.md#what-it-says) would help the newcomer, but made other overloads larger.
+Dropping the line's rating would hide a real overload as well as an invented one, and was not built.
 
-**Tests.** These are expected to fail: `TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin`,
-`TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin` and `TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits`.
+**Tests.** `TestAnUpgradedPoolBeginsContingenciesOnlyOnceEveryMemberCouldBeHeld` and `TestNoNewcomerIsProposedWhoseStandInIsSureToBreakAHardLimit` pass.
+These are expected to fail: `TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin` and `TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits`.

@@ -2,7 +2,6 @@
 
 **How it shows.** A newcomer drafts its own admission, encrypts rubbish in place of its stand-in, and stays away. Every interval is refused, with its name, until it answers or the pool removes it.
 A member could also enrol lines that cannot be held beside those that it has signed, or tune a loop in a pool that allows capacitors under no pledge.
-Replicas on new folders cannot read an older stand-in either. If most are new, an amendment that needs one has intervals refused while its region is absent.
 
 **Found by.** Whoever built [enrolled stand-ins](../../decisions/enrolled-stand-ins.md), by asking what a liar could do with them.
 
