@@ -2,11 +2,7 @@ package admin
 
 import (
 	"fmt"
-	"math"
 
-	"tieline.dev/tieline/internal/node/folder"
-	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -37,46 +33,7 @@ func checkStaysHeld(now, next *pool.Roster) error {
 	}
 	return fmt.Errorf("these contingencies need a stand-in that regions %v have not enrolled, so every interval would be refused "+
 		"if one were absent: each must run 'tieline pool rotate DIR --keep-keys', for --enrol in this amendment or an earlier one. "+
-		allowRefusals, lacking)
-}
-
-const allowRefusals = "If the members accept the refusals, add --allow-refusals"
-
-// checkStandIns sees that the pool could go on with the stand-ins that a proposal enrols. A newcomer is sure to be held at its own.
-func (o *Proposal) checkStandIns(now, next *pool.Roster) error {
-	if err := folder.CheckStandIns(next, o.standIns); err != nil || o.AllowRefusals || next.Settings.Market.LinePriceCap > 0 {
-		return err
-	}
-	for _, s := range o.standIns {
-		if now.Member(pool.Agent(s.Region)) != nil {
-			continue
-		}
-		if err := checkWithinRatings(next, s); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkWithinRatings sees that a stand-in overloads none of those lines whose flow no other region can move.
-func checkWithinRatings(r *pool.Roster, enrolled *folder.StandIn) error {
-	f, err := dispatch.EnrolledUnder(r, enrolled.Region, enrolled.Key)
-	if err != nil {
-		return err
-	}
-	s, err := interior.Open(f)
-	if err != nil {
-		return err
-	}
-	for _, l := range s.LineLimits {
-		if overMW := math.Abs(l.HeldMW()) - l.RatingMW(); len(l.Terms) == 0 && overMW > model.ConvergedMismatchMW {
-			return fmt.Errorf("until region %d starts, its units are held at equal shares, which overloads its branch %d by %.3f MW, "+
-				"so every interval would be refused: give the pool a --line-price-cap, "+
-				"or have the region enrol a file in which the units that do not run are out of service. "+
-				allowRefusals, enrolled.Region, l.Branch, overMW)
-		}
-	}
-	return nil
+		"If the members accept the refusals, add --allow-refusals", lacking)
 }
 
 // needsStandIn reports whether a member's next enrolment comes with a stand-in. New keys alone show the clerk none.

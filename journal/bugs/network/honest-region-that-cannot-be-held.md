@@ -4,16 +4,16 @@
 
 **Found by.** A test of amendments on a real pool.
 
-**Causes, and what was done.** The commands decline what they can foresee, and say what to do. `--allow-refusals` overrules them, so that no one member can block an amendment.
+**Causes, and what was done.** The commands decline the first case, and say what to do. `--allow-refusals` overrules them, so that no one member can block an amendment.
 
 | case | cause | what is declined |
 | --- | --- | --- |
 | An upgraded pool brings in N-1, or the loss of a unit. | The signed stand-in lacks figures, and the member has enrolled none. | `propose` and `consent` decline that amendment until each such member has. |
-| A newcomer joins a pool with hard limits. | Its units are held at equal shares, which overload one of its own lines. | `propose` declines it if no other region can move that line's flow. Those who consent may not see the stand-in. |
+| A newcomer joins a pool with hard limits. | Its units are held at equal shares, which overload one of its own lines. | Nothing. We had `propose` decline a sure overload, and undid that. It also turned away the ordinary join in `TestNoWriteThatGot204IsLost`, whose region starts at once. |
 
-**What stays open.** The pool still cannot hold either region. Nothing foresees an overload on a loop through other regions, on a tie, or after a contingency, or that of a late founder.
+**What stays open.** The pool still cannot hold either region.
 [Moving the outputs](../../decisions/enrolled-stand-ins.md#what-it-says) would help the newcomer, but made other overloads larger.
 Dropping the line's rating would hide a real overload as well as an invented one, and was not built.
 
-**Tests.** `TestAnUpgradedPoolBeginsContingenciesOnlyOnceEveryMemberCouldBeHeld` and `TestNoNewcomerIsProposedWhoseStandInIsSureToBreakAHardLimit` pass.
+**Tests.** `TestAnUpgradedPoolBeginsContingenciesOnlyOnceEveryMemberCouldBeHeld` passes.
 These are expected to fail: `TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin` and `TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits`.
