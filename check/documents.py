@@ -92,6 +92,10 @@ def encode_awards_and_losses(d: Json, r: Json) -> bytes:
             + listed(owed, lambda o: uint(o["zone"], o["product"]) + doubles(o["mw"])) + taken) if awards or owed or taken else b""
 
 
+def encode_ruled(r: Json) -> bytes:
+    return uint(2**20 + 1) + listed(r["ruled"], lambda s: uint(s.get("network") or 2**30 + s["link"]) + doubles(s["mw"])) if "ruled" in r else b""
+
+
 def encode_price_parts(d: Json, region: int) -> bytes:
     rows = [(b["bus"], steps(b.get("energy", 0), 6), steps(b.get("loss", 0), 6)) for b in d["buses"] if b["region"] == region and {"energy", "loss"} & b.keys()]
     moves = [[now - before for now, before in zip(row, last)] for row, last in zip(rows, [(0, 0, 0), *rows])]
@@ -421,7 +425,7 @@ def leaf(d, r, roster):
     exchanges = [uint(x["neighbour"]) + doubles(x["import_mw"], x["payment"]) + tie_flows(x.get("ties", []))
                  + sparse(x.get("links_import_mw", 0)) + sparse(x.get("links_payment", 0)) for x in d["exchanges"] if x["region"] == region]
     own_prices, parts = [g for g in d["generators"] if g["region"] == region and "lmp" in g], encode_price_parts(d, region)
-    digests = (digest("outputs", lists["generators"], series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
+    digests = (digest("outputs", lists["generators"], encode_ruled(r), series(short, "bus", "mw", exact=True), series(dumped, "bus", "mw", exact=True),
                       signed_int(steps(r["load_mw"], 6)), doubles(r["cost"]), encode_awards_and_losses(d, r)),
                digest("prices", lists["buses"], lists["constraints"], doubles(r.get("load_payment", 0), r.get("generator_revenue", 0)),
                       listed(dead, lambda b: uint(b["bus"], b.get("priced_as", 0))), uint(r.get("watched_branches", 0)),

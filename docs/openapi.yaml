@@ -837,6 +837,16 @@ components:
               reserve_settlement: {type: number, description: "What it owes for reserve as well, in a pool that has products."}
               cost: {type: number, description: "The operator's own figure."}
               load_mw: {type: number}
+              ruled:
+                type: array
+                description: The schedules of outside networks, and of links to them, on which it was dispatched in place of its own figures.
+                items:
+                  type: object
+                  required: [mw]
+                  properties:
+                    network: {type: integer}
+                    link: {type: integer}
+                    mw: {type: number}
               loss_mw: {type: number, description: "What its buses take of the losses, or last took if it is absent. It is not in `load_mw`."}
               load_payment: {type: number, description: "The operator's own figure. Left out if the region has no prices."}
               generator_revenue: {type: number, description: "Likewise."}

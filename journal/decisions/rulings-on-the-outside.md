@@ -32,6 +32,5 @@ Before, 3 of the whole-grid test's 96 intervals shed loop flow. None of those do
 - One more round in an interval whose gateways' loads are not the case's, or whose schedules differ.
 - Each holder is sent the border of every other, neighbour or not.
 - Firm flow can take prices past the penalty prices, as it does in the whole grid. So can a holder that lowers its own ratings in its way, or falsifies two of its gateways alike, but for no more MW than are confirmed.
-- `verify` does not compare a holder's signed load with its exported bid, since no dispatch publishes the ruling. A rerun does.
-  A rerun infers an absent holder's last ruling from its load, which is exact only if that was about the export of its one network. Otherwise it [may need the other holders' exports](../bugs/network/rerun-of-a-ruled-holder.md) of that interval.
+- Each part publishes the schedules that replaced its region's own, so that `verify` can compare its load with its bid.
 - A gateway counts as fed and busy whatever its holder's figures, because a ruling may put power there.

@@ -19,15 +19,21 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 	if heads := c.heldIn[bid.ID]; heads != nil {
 		then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
 	}
-	data, err := c.asRuled(then, c.under(then, bid), part)
-	if err != nil {
-		return nil, err
-	}
+	data := c.under(then, bid).Ruled(grid.Terms{Interchange: c.signedOn(part)})
 	standIn, err := standInOf(c.roster, data, part, c.lastBid[bid.ID])
 	if err != nil {
 		return nil, err
 	}
 	return c.refitted(part, standIn)
+}
+
+// signedOn returns the ruled schedules on which to make a held region's stand-in. The solve moves it to its own,
+// so any will do unless its losses are to be worked out.
+func (c *Case) signedOn(part *dispatch.Part) []grid.Interchange {
+	if last := c.lastBid[part.Region]; last != nil {
+		part = &last.Parts[slices.IndexFunc(last.Parts, func(p dispatch.Part) bool { return p.Region == part.Region })]
+	}
+	return part.Outputs.Ruled
 }
 
 // standInOf makes an absent region's stand-in from its last bid and its held outputs, since no ledger keeps the
@@ -45,6 +51,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	f := &model.Frozen{
 		Equivalent: *n.Equivalent, Ratings: interior.Ratings(data, n), BusMW: n.Withdrawals(data),
 		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(), HVDC: part.Listing.HVDC, Awards: part.Outputs.Awards,
+		Trade: data.Trade(),
 	}
 	f.Idle, f.Capacities = interior.Idle(data, n), interior.Capacities(data, n)
 	setMW := part.Outputs.SetPointsMW()
@@ -113,13 +120,13 @@ func tieImportsMW(region int, parts []dispatch.Part) map[int]float64 {
 
 // addLoopFlowMW adds the outside's own flow, which the equivalent ties' MW leave out. It is all that the region's losses do not explain.
 func addLoopFlowMW(leftMW []float64, n *interior.Network, data *grid.Region, lossMW float64) {
-	if !data.TakesRulings() {
+	tie := slices.IndexFunc(data.Ties, func(t grid.Tie) bool { return grid.IsEquivalent(t.ID) })
+	if !data.TakesRulings() || tie < 0 {
 		return
 	}
 	for _, mw := range leftMW {
 		lossMW -= mw
 	}
-	tie := slices.IndexFunc(data.Ties, func(t grid.Tie) bool { return grid.IsEquivalent(t.ID) })
 	at, _ := model.OwnEnd(n.Buses, &data.Ties[tie])
 	leftMW[at] += lossMW
 }

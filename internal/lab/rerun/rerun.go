@@ -36,9 +36,8 @@ type Case struct {
 	lastBid  map[int]*signed.Outcome  // by region: the last dispatch that covered each one that is held with losses
 	heldIn   map[int][]*dispatch.Head // by held region: a dispatch under the terms of its last bid, and one under each roster since
 
-	pool    *pool.Pool
-	keys    []keySource
-	exports []*document.Bid // as they were signed, whatever is corrected
+	pool *pool.Pool
+	keys []keySource
 }
 
 // NewCase checks that the bids are those that a verified dispatch rests on. previous is the dispatch before it, if any.
@@ -55,7 +54,7 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		return nil, fmt.Errorf("the dispatch before that of interval %d is needed, since units ramp from it", saved.Last())
 	}
 	c := &Case{pool: p, roster: roster, saved: saved, startsMW: map[int]float64{}, data: make([]*grid.Region, len(saved.Parts))}
-	c.lastBid, c.heldIn, c.exports = map[int]*signed.Outcome{}, map[int][]*dispatch.Head{}, bids
+	c.lastBid, c.heldIn = map[int]*signed.Outcome{}, map[int][]*dispatch.Head{}
 	if previous != nil {
 		for _, m := range roster.Agents {
 			maps.Copy(c.startsMW, m.Territory.LinksAtRest())
@@ -65,18 +64,8 @@ func NewCase(p *pool.Pool, saved, previous *signed.Outcome, bids []*document.Bid
 		}
 	}
 	for _, b := range bids {
-		its := saved
-		if c.isBesideHeldBid(b) {
-			its, err = earlier(b.Interval)
-		}
-		if err == nil {
-			err = b.Check(p, its)
-		}
-		if err != nil {
+		if err := b.Check(p, saved); err != nil {
 			return nil, fmt.Errorf("region %d's export: %w", b.Region, err)
-		}
-		if its != saved {
-			continue
 		}
 		i, _ := roster.Index(b.Region)
 		c.data[i] = b.Data

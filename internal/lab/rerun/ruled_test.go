@@ -2,7 +2,6 @@ package rerun
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
@@ -28,8 +27,8 @@ func linkInTheOutside(r *grid.Region, mw float64) {
 }
 
 // outvoted has region 1 dispatched on the others' 30 MW, and then held while they give laterMW.
-// It returns each interval's exports, and what reruns the second.
-func outvoted(t *testing.T, give secondFigure, laterMW float64) (first, second []*document.Bid, rerun func(...[]*document.Bid) error) {
+// It reruns the second interval.
+func outvoted(t *testing.T, give secondFigure, laterMW float64) {
 	regions := pooltest.AlongAnOutside(0, 0, 0)
 	bid := func(interval uint64, figuresMW ...float64) (bids []*document.Bid) {
 		for i, mw := range figuresMW {
@@ -40,46 +39,35 @@ func outvoted(t *testing.T, give secondFigure, laterMW float64) (first, second [
 		}
 		return bids
 	}
-	first = bid(1, 3, 30, 30)
+	first := bid(1, 3, 30, 30)
 	p := pooltest.NewOn(regions, grid.Market{Penalties: grid.DefaultMarket().Penalties})
 	previous := p.Open().Save()
-	second = slices.Concat(first[:1], bid(2, 3, laterMW, laterMW)[1:])
+	second := slices.Concat(first[:1], bid(2, 3, laterMW, laterMW)[1:])
 	saved := p.Open(1).Save()
-	return first, second, func(bids ...[]*document.Bid) error {
-		earlier := func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil }
-		c, err := NewCase(p.Pool, saved, previous, slices.Concat(bids...), earlier)
-		if err != nil {
-			return err
-		}
-		s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
-		if err == nil && !s.FromSaved().Same {
-			t.Errorf("the rerun differs by %+v", s.FromSaved())
-		}
-		return err
+	earlier := func(n uint64) (*signed.Outcome, error) { return &p.Record(n).Outcome, nil }
+	c, err := NewCase(p.Pool, saved, previous, second, earlier)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := c.Solve(t.Context(), func(int, model.Residuals) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !s.FromSaved().Same {
+		t.Errorf("the rerun differs by %+v", s.FromSaved())
+	}
+	for _, b := range second[:2] {
+		b.Data.Buses[0].LoadMW++
+		pooltest.WantError(t, b.Check(p.Pool, saved), "but signed for")
 	}
 }
 
 func TestAHolderThatWasOutvotedOnOneOfSeveralSchedulesIsRerunExactly(t *testing.T) {
-	for _, figure := range []secondFigure{secondNetwork, linkInTheOutside} {
-		_, second, rerun := outvoted(t, figure, 30)
-		if err := rerun(second); err != nil {
-			t.Error(err)
-		}
-	}
+	outvoted(t, secondNetwork, 30)
+	outvoted(t, linkInTheOutside, 30)
 }
 
-func TestARulingThatHasChangedSinceIsTakenFromTheExportsOfItsInterval(t *testing.T) {
-	for _, figure := range []secondFigure{secondNetwork, linkInTheOutside} {
-		first, second, rerun := outvoted(t, figure, 45)
-		if err := rerun(second); err == nil || !strings.Contains(err.Error(), "give the export of interval 1") {
-			t.Errorf("without those exports: %v", err)
-		}
-		if err := rerun(second, first[1:3]); err != nil {
-			t.Error(err)
-		}
-		first[1].Commitment[0]++
-		if err := rerun(second, first[1:3]); err == nil || !strings.Contains(err.Error(), "region 2's export") {
-			t.Errorf("with one that was not signed: %v", err)
-		}
-	}
+func TestARulingThatHasChangedSinceIsRerunWithNoOlderExports(t *testing.T) {
+	outvoted(t, secondNetwork, 45)
+	outvoted(t, linkInTheOutside, 45)
 }

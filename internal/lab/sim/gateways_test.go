@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
@@ -163,4 +164,51 @@ func TestUndispatchedHoldersKeepTheirSharesOfTheSchedule(t *testing.T) {
 	playUnder(grid.Market{})
 	playUnder(grid.DefaultMarket())
 	playUnder(grid.DefaultMarket(), 2, 4, 19) // the holders and the outside are an island
+}
+
+// withExports gives both holders of aroundAnOutside the export of each of four intervals.
+func withExports(s Scenario, exportsMW map[uint64]float64) Scenario {
+	data := s.Data
+	s.Intervals, s.Data = 4, func(interval uint64) []*grid.Region {
+		regions := data(interval)
+		for _, i := range []int{2, 3} {
+			regions[i] = must(regions[i].With(grid.Inputs{Interchange: []grid.Interchange{{Network: 11, ExportMW: exportsMW[interval]}}}))
+		}
+		return regions
+	}
+	return s
+}
+
+func TestAnAbsentHoldersGatewaysFollowTheSchedule(t *testing.T) {
+	t.Parallel()
+	exportsMW := map[uint64]float64{0: -8, 1: -8, 2: -2, 3: 4, 4: -8}
+	for _, market := range marketsAroundAnOutside() {
+		for _, last := range []uint64{0, 1} {
+			s := aroundAnOutside(market, in(0, 4, Cut(Both)))
+			s.Faults[0].At.Interval = 2 * last
+			r := play(t, withExports(s, exportsMW), covered(4, last, last, last))
+			for n := uint64(2); n <= 4; n++ {
+				want := []grid.Interchange{{Network: 11, ExportMW: exportsMW[n]}}
+				if n == 4 {
+					want = nil
+				}
+				if got := r.Intervals[n].Outcome.Parts[3].Outputs.Ruled; !slices.Equal(got, want) {
+					t.Errorf("in interval %d it is held on %v, want %v", n, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAHolderWithNoStandInOfFormat4FollowsTheSchedule(t *testing.T) {
+	if openbug.Expect(t, "keep the old schedule") {
+		return
+	}
+	s := withExports(aroundAnOutside(grid.DefaultMarket(), in(0, 4, Cut(Both))), map[uint64]float64{2: -8})
+	s.TiesOpen, s.Intervals = true, 2
+	r := play(t, s, covered(4, 0))
+	before, after := r.Intervals[1].Outcome.Parts, r.Intervals[2].Outcome.Parts
+	if len(after[2].Outputs.Ruled) == 0 && after[3].Outputs.LoadMW == before[3].Outputs.LoadMW {
+		t.Error("region 4's gateways keep the old schedule, and region 3's have the new one")
+	}
 }

@@ -11,6 +11,7 @@ import (
 // OutsideFigures are what one holder states of the outside networks.
 type OutsideFigures struct {
 	Interchange []Interchange // by rising number
+	Ends        []LinkEnd     // of those links; only a region with a gateway states them
 	// LoopMW is what its gateways take, net, of the outside's own flow. Over all the holders that is 0.
 	LoopMW float64
 	// ReturnMW is what they take of the power that links to the outside bring, and that the ties must carry
@@ -18,10 +19,16 @@ type OutsideFigures struct {
 	ReturnMW, AllReturnMW float64
 }
 
+// A LinkEnd names the region that a link joins to an outside network.
+type LinkEnd struct{ Link, Region int }
+
+// OfAHolder reports whether the figures are those of a region with a gateway, and not just a link's end.
+func (f OutsideFigures) OfAHolder() bool { return len(f.Interchange) > 0 && !f.Interchange[0].IsLink() }
+
 // Equal reports whether two sets of figures are the same.
 func (f OutsideFigures) Equal(other OutsideFigures) bool {
 	sameFlows := f.LoopMW == other.LoopMW && f.ReturnMW == other.ReturnMW && f.AllReturnMW == other.AllReturnMW
-	return sameFlows && slices.Equal(f.Interchange, other.Interchange)
+	return sameFlows && slices.Equal(f.Interchange, other.Interchange) && slices.Equal(f.Ends, other.Ends)
 }
 
 // IsZero reports whether there are no figures.
@@ -33,29 +40,25 @@ const MaxInterchange = 256
 // LinkFigures is added to a link's number in a list of Interchange, to tell it from a network's.
 const LinkFigures = 1 << 30
 
+// IsLink reports whether the figure is a link's.
+func (x Interchange) IsLink() bool { return x.Network > LinkFigures }
+
 // StatedInterchange returns the first MaxInterchange of the region's own figures for the outside networks that have
 // a gateway in it, and then for its links to the outside. A link's figure is what it carries.
 func (r *Region) StatedInterchange() (list []Interchange) {
 	if r.Stated != nil {
 		return r.Stated.Interchange
 	}
-	for _, o := range r.Outside {
-		list = append(list, Interchange{o.ID, o.ExportMW})
-	}
-	for _, l := range r.OutsideLinks {
-		if l.ID <= MaxID-LinkFigures {
-			list = append(list, Interchange{LinkFigures + l.ID, l.HeldMW()})
-		}
-	}
+	list = Trade{r.Outside, r.OutsideLinks}.Figures()
 	return list[:min(len(list), MaxInterchange)]
 }
 
-// TakesRulings reports whether the region shares an outside network with other members, and the pool rules on their figures.
+// TakesRulings reports whether the region shares an outside network or a link to one with other members, and the pool rules on their figures.
 func (r *Region) TakesRulings() bool {
-	if r.Penalties.Format3 || len(r.Outside) == 0 || len(r.Outside)+len(r.OutsideLinks) > MaxInterchange {
+	if r.Penalties.Format3 || len(r.Outside)+len(r.OutsideLinks) > MaxInterchange {
 		return false
 	}
-	return slices.ContainsFunc(r.Ties, func(t Tie) bool { return IsEquivalent(t.ID) })
+	return len(r.OutsideLinks) > 0 || len(r.Outside) > 0 && slices.ContainsFunc(r.Ties, func(t Tie) bool { return IsEquivalent(t.ID) })
 }
 
 // leastLoopMW is above what the rounding of the equivalents' shifts leaves at a holder's gateways.
@@ -69,6 +72,7 @@ func (r *Region) StatedOutside() (f OutsideFigures) {
 	case r.Stated != nil:
 		return *r.Stated
 	}
+	f = r.Trade().Stated()
 	for i, o := range r.overTies() {
 		returnMW := cuttableMW(o.ExportMW, r.Outside[i].ExportMW) - o.ExportMW
 		f.AllReturnMW += returnMW
@@ -82,7 +86,7 @@ func (r *Region) StatedOutside() (f OutsideFigures) {
 			f.LoopMW += b.LoadMW
 		}
 	}
-	f.Interchange, f.LoopMW = r.StatedInterchange(), f.LoopMW-f.ReturnMW
+	f.LoopMW -= f.ReturnMW
 	if math.Abs(f.LoopMW) < leastLoopMW {
 		f.LoopMW = 0
 	}
@@ -115,13 +119,8 @@ func (r *Region) Ruled(ruling Terms) *Region {
 	if len(ruling.Interchange) == 0 {
 		return next
 	}
-	for _, x := range ruling.Interchange {
-		if o := find(next.Outside, x.Network); o != nil {
-			o.ExportMW = x.ExportMW
-		} else if l := find(next.OutsideLinks, x.Network-LinkFigures); l != nil {
-			l.InService, l.MinMW, l.MaxMW = x.ExportMW != 0, x.ExportMW, x.ExportMW
-		}
-	}
+	trade := r.Trade().On(ruling.Interchange)
+	next.Outside, next.OutsideLinks = trade.Networks, trade.Links
 	wasMW := r.outsideShunts()
 	for bus, mw := range next.outsideShunts() {
 		find(next.Buses, bus).ShuntMW += mw - wasMW[bus]

@@ -1,7 +1,6 @@
 package grid
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -54,7 +53,7 @@ func (r Ruling) Equal(other Ruling) bool {
 func (r Ruling) IsZero() bool { return r.Equal(Ruling{}) }
 
 // Rule returns the rulings by region, with the same bits on every processor. Holders that equivalent ties join,
-// directly or not, are ruled on together. Both ends enrol such a tie, so no other region has a say.
+// directly or not, are ruled on together. Both ends enrol such a tie, so no other region has a say in their networks.
 func Rule(regions []Holder) map[int]Ruling {
 	holders, partners := map[int]Holder{}, map[int][]int{}
 	for _, h := range regions {
@@ -80,6 +79,7 @@ func Rule(regions []Holder) map[int]Ruling {
 		}
 		group.rule(rulings)
 	}
+	ruleOnLinks(regions, rulings)
 	return rulings
 }
 
@@ -87,17 +87,21 @@ func Rule(regions []Holder) map[int]Ruling {
 type holderGroup []Holder
 
 func (g holderGroup) rule(rulings map[int]Ruling) {
-	exportMW, firm := g.schedules(), g.firmFlows()
+	exportMW, firm := g.exports(), g.firmFlows()
 	tiesMW := g.route(balanced(g.list(func(f OutsideFigures) float64 { return f.LoopMW })))
 	for i, h := range g {
-		r := Ruling{Terms{Firm: firm[i]}, tiesMW[i]}
-		for _, x := range h.Stated.Interchange {
-			if !h.Absent && x.ExportMW != exportMW[x.Network] {
-				r.Interchange = append(r.Interchange, Interchange{x.Network, exportMW[x.Network]})
-			}
-		}
-		rulings[h.Region] = r
+		rulings[h.Region] = Ruling{Terms{h.overruled(exportMW), firm[i]}, tiesMW[i]}
 	}
+}
+
+// overruled lists those of some schedules for which the region has stated another figure.
+func (h Holder) overruled(ruledMW map[int]float64) (list []Interchange) {
+	for _, x := range h.Stated.Interchange {
+		if mw, ruled := ruledMW[x.Network]; ruled && mw != x.ExportMW {
+			list = append(list, Interchange{x.Network, mw})
+		}
+	}
+	return list
 }
 
 func (g holderGroup) list(figure func(OutsideFigures) float64) (mw []float64) {
@@ -105,33 +109,6 @@ func (g holderGroup) list(figure func(OutsideFigures) float64) (mw []float64) {
 		mw = append(mw, figure(h.Stated))
 	}
 	return mw
-}
-
-// schedules returns, for each network and link, the median of the figures of the holders that are present.
-func (g holderGroup) schedules() map[int]float64 {
-	votes := map[int]map[int]float64{} // by region too, since a liar may repeat a figure
-	for _, h := range g {
-		if h.Absent {
-			continue
-		}
-		for _, x := range h.Stated.Interchange {
-			if votes[x.Network] == nil {
-				votes[x.Network] = map[int]float64{}
-			}
-			votes[x.Network][h.Region] = x.ExportMW
-		}
-	}
-	exportMW := map[int]float64{}
-	for network, byRegion := range votes {
-		exportMW[network] = median(slices.Collect(maps.Values(byRegion)))
-	}
-	return exportMW
-}
-
-// median takes, of two in the middle, the one nearer to zero. So one false figure can put no more on others' gateways than they gave.
-func median(mw []float64) float64 {
-	slices.Sort(mw)
-	return slices.MinFunc(mw[(len(mw)-1)/2:len(mw)/2+1], func(a, b float64) int { return cmp.Compare(math.Abs(a), math.Abs(b)) })
 }
 
 // firmFlows counts the links as one more holder, which gives what the ties carry back.

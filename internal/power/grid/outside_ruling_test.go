@@ -38,7 +38,11 @@ func TestNoOneRegionCanPutALargerScheduleOnAnothersGateways(t *testing.T) {
 		"with an absent one":    stale,
 	} {
 		rulings := Rule(holders)
-		if !rulings[1].IsZero() || !rulings[3].IsZero() || !slices.Contains(rulings[2].Interchange, Interchange{9, 50}) {
+		var third Ruling
+		if len(holders) == 3 && holders[2].Absent {
+			third.Interchange = []Interchange{{9, 50}}
+		}
+		if !rulings[1].IsZero() || !rulings[3].Equal(third) || !slices.Contains(rulings[2].Interchange, Interchange{9, 50}) {
 			t.Errorf("%s: the rulings are %v", name, rulings)
 		}
 	}
@@ -64,6 +68,39 @@ func TestAFalseLoopFlowIsNeitherFirmNorFree(t *testing.T) {
 		}
 		if len(firmMW) != 4 || math.Abs(sumOf(firmMW)) > 1e-9 {
 			t.Fatalf("the firm flows are %v", firmMW)
+		}
+	}
+}
+
+func TestAHolderThatIsAloneCannotEnlargeTheScheduleOfOneThatIsAbsent(t *testing.T) {
+	for saidMW, wantMW := range map[float64]float64{900: 50, -900: -50, 20: 20} {
+		holders := holdersInARow(exporting(saidMW), exporting(50))
+		holders[1].Absent = true
+		for _, h := range holders {
+			if got := slices.Concat(Rule(holders)[h.Region].Interchange, h.Stated.Interchange)[0]; got.ExportMW != wantMW {
+				t.Errorf("with %g MW, region %d is dispatched on %g, want %g", saidMW, h.Region, got.ExportMW, wantMW)
+			}
+		}
+	}
+}
+
+func TestOnlyTheEndThatAllHoldersNameHasASayInALink(t *testing.T) {
+	carrying := func(mw float64) []Interchange { return []Interchange{{LinkFigures + 1, mw}} }
+	holder := OutsideFigures{Interchange: append(exporting(0).Interchange, carrying(50)...), Ends: []LinkEnd{{1, 5}}}
+	liar := holder
+	liar.Ends = []LinkEnd{{1, 5}, {1, 6}}
+	for endMW, overruled := range map[float64][]int{900: {5}, 20: {1, 2}} {
+		end, stranger := Holder{Region: 5}, Holder{Region: 6}
+		end.Stated.Interchange, stranger.Stated.Interchange = carrying(endMW), carrying(0)
+		rulings := Rule(append(holdersInARow(holder, liar), end, stranger))
+		for region := 1; region <= 6; region++ {
+			var want []Interchange
+			if slices.Contains(overruled, region) {
+				want = carrying(min(endMW, 50))
+			}
+			if !slices.Equal(rulings[region].Interchange, want) {
+				t.Errorf("the end gives %g MW, and region %d's ruling is %v", endMW, region, rulings[region])
+			}
 		}
 	}
 }

@@ -53,6 +53,10 @@ func codeFigures(c *wire.Coder, list *[]grid.Interchange, mw ...*float64) {
 func codeOutside(c *wire.Coder, f *grid.OutsideFigures) {
 	codeUnlessZero(c, MaxTies, func() bool { return f.IsZero() }, func() {
 		codeFigures(c, &f.Interchange, &f.LoopMW, &f.ReturnMW, &f.AllReturnMW)
+		wire.Each(c, &f.Ends, grid.MaxInterchange, func(c *wire.Coder, e *grid.LinkEnd) {
+			wire.Uint(c, &e.Link)
+			wire.Uint(c, &e.Region)
+		})
 	})
 }
 
@@ -90,13 +94,15 @@ func (d *Disclosure) hasOutside() bool { return len(d.Outside)+len(d.OutsideLink
 // A disclosedOutside is what a ruling needs of a disclosure.
 type disclosedOutside struct{ *Disclosure }
 
-func (d disclosedOutside) Code(c *wire.Coder) {
-	wire.Each(c, &d.Outside, grid.MaxInterchange, func(c *wire.Coder, o *grid.Outside) {
+func (d disclosedOutside) Code(c *wire.Coder) { codeTrade(c, &d.Outside, &d.OutsideLinks) }
+
+func codeTrade(c *wire.Coder, networks *[]grid.Outside, links *[]grid.OutsideLink) {
+	wire.Each(c, networks, grid.MaxInterchange, func(c *wire.Coder, o *grid.Outside) {
 		wire.Uint(c, &o.ID)
 		c.Float(&o.ExportMW)
 		codeShares(c, &o.Gateways)
 	})
-	wire.Each(c, &d.OutsideLinks, grid.MaxInterchange, func(c *wire.Coder, l *grid.OutsideLink) {
+	wire.Each(c, links, grid.MaxInterchange, func(c *wire.Coder, l *grid.OutsideLink) {
 		codeLink(c, &l.Link)
 		c.Float(&l.ScheduledMW)
 		for side := range l.Ends {
@@ -120,3 +126,44 @@ func (r *Report) TellsOfOutside() bool {
 
 // After returns a valid disclosure as it is to be dispatched after a ruling.
 func (d *Disclosure) After(r grid.Ruling) *Disclosure { return &Disclosure{*d.Ruled(r.Terms)} }
+
+// RulingsOn returns those of all the inputs of a round, by region. It is nil if no region states any figure.
+func RulingsOn(in []Input) map[int]grid.Ruling {
+	if !slices.ContainsFunc(in, func(x Input) bool { return !x.Ratings().Outside.IsZero() }) {
+		return nil
+	}
+	holders := make([]grid.Holder, len(in))
+	for i := range in {
+		x := &in[i]
+		holders[i] = grid.Holder{Region: x.Region, Ties: x.Ward().Ties, Stated: x.Ratings().Outside, Absent: x.StandIn != nil && !x.Present}
+	}
+	return grid.Rule(holders)
+}
+
+// TradeOn returns a stand-in's trade on the figures that its region stated, but for some that were ruled.
+func (f *Frozen) TradeOn(ruled []grid.Interchange) grid.Trade {
+	figures := slices.DeleteFunc(slices.Clone(f.Ratings.Outside.Interchange), func(x grid.Interchange) bool {
+		return slices.ContainsFunc(ruled, func(y grid.Interchange) bool { return x.Network == y.Network })
+	})
+	return f.Trade.On(append(figures, ruled...))
+}
+
+// codeTrade is followed by a list by bus.
+func (f *Frozen) codeTrade(c *wire.Coder) {
+	codeUnlessZero(c, MaxEntries, func() bool { return f.Trade.IsZero() }, func() { codeTrade(c, &f.Trade.Networks, &f.Trade.Links) })
+}
+
+// codeRuled is followed by a list by bus.
+func (o *Outputs) codeRuled(c *wire.Coder) {
+	codeUnlessZero(c, MaxEntries, func() bool { return len(o.Ruled) == 0 }, func() { codeFigures(c, &o.Ruled) })
+}
+
+// Rescheduled returns a held region's outputs on the schedules to which its stand-in has been moved.
+func (o Outputs) Rescheduled(signed, moved *Frozen) Outputs {
+	ruled := moved.Trade.Unlike(signed.Ratings.Outside.Interchange)
+	if !slices.Equal(ruled, o.Ruled) {
+		loadMW := func(t grid.Trade) float64 { return Rounded(t.LoadMW(), StepsPerUnit) } // so that no rounding adds up
+		o.LoadMW, o.Ruled = Rounded(o.LoadMW-loadMW(signed.TradeOn(o.Ruled))+loadMW(moved.Trade), StepsPerUnit), ruled
+	}
+	return o
+}

@@ -7,6 +7,7 @@ import (
 	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/message"
 )
 
@@ -24,9 +25,6 @@ func TestAHolderWorksOutItsRulingFromAllTheHoldersFigures(t *testing.T) {
 }
 
 func TestAScheduleThatChangesWhileAHolderIsAbsentIsDispatchedWhole(t *testing.T) {
-	if openbug.Expect(t, "the pool's load falls by") {
-		return
-	}
 	p := pooltest.NewOn(pooltest.AlongAnOutside(0, 0, 0), grid.DefaultMarket())
 	before := p.Open().Save()
 	p.Regions = pooltest.AlongAnOutside(30, 30, 30)
@@ -37,4 +35,60 @@ func TestAScheduleThatChangesWhileAHolderIsAbsentIsDispatchedWhole(t *testing.T)
 	if math.Abs(fallMW-30) > 0.01 {
 		t.Errorf("the neighbour exports 30 MW more, and the pool's load falls by %g MW", fallMW)
 	}
+}
+
+func TestAStandInWithAbsurdSharesIsNotMovedByASchedule(t *testing.T) {
+	regions := pooltest.AlongAnOutside(0, 0, 0)
+	regions[0].Outside[0].Gateways[0].Share = 900
+	p := pooltest.NewOn(regions, grid.DefaultMarket())
+	before := p.Open().Save().Parts[0].Outputs
+	p.Regions = pooltest.AlongAnOutside(30, 30, 30)
+	if after := p.Open(1).Save().Parts[0].Outputs; after.LoadMW != before.LoadMW || len(after.Ruled) > 0 {
+		t.Errorf("its load goes from %g to %g MW, on %v", before.LoadMW, after.LoadMW, after.Ruled)
+	}
+}
+
+func TestAResultMustBeOnTheSchedulesThatWereRuled(t *testing.T) {
+	p := pooltest.NewOn(pooltest.AlongAnOutside(3, 30, 30), grid.DefaultMarket())
+	r, run := p.Pool.Current(), p.Open().Finish()
+	for _, stated := range []bool{false, true} {
+		rep := pooltest.Copy(run.Reports[0])
+		pooltest.Expect(t, "the true result", rep.Claim(r).Consistent(&r.Modelled(1).Outline), "")
+		rep.Result.StandIn.Trade.Networks[0].ExportMW = 900
+		if stated {
+			rep.Result.Outputs.Ruled[0].ExportMW = 900
+		}
+		pooltest.WantError(t, rep.Claim(r).Consistent(&r.Modelled(1).Outline), "schedules that were ruled")
+	}
+	stranger := pooltest.Copy(run.Reports[3])
+	stranger.Values.Ratings.Outside.Interchange = []grid.Interchange{{Network: 11}}
+	pooltest.WantError(t, stranger.Fits(r, run.Equivalents[3]), "has enrolled no gateway")
+}
+
+func TestAHolderThatIsAloneCanRaiseATrueSchedule(t *testing.T) {
+	if openbug.Expect(t, "it is dispatched on") {
+		return
+	}
+	p := pooltest.SharingAnOutside()
+	p.Open().Save()
+	p.Regions[0], _ = p.Regions[0].With(grid.Inputs{Interchange: []grid.Interchange{{Network: 11, ExportMW: 4}}})
+	if ruled := p.Open(2).Save().Parts[0].Outputs.Ruled; len(ruled) > 0 {
+		t.Errorf("it gives 4 MW, and it is dispatched on %v", ruled)
+	}
+}
+
+func TestAnAuditorFindsAHeldLoadThatIsNotOnTheRuledSchedule(t *testing.T) {
+	p := pooltest.NewOn(pooltest.AlongAnOutside(0, 0, 0), grid.DefaultMarket())
+	before := p.Open().Save()
+	p.Regions = pooltest.AlongAnOutside(30, 30, 30)
+	run := p.Open(1).Finish()
+	final := run.Final()
+	d, held := final.Draft, run.AuditReply(final, &dispatch.AuditRequest{Region: 1}).Held
+	holding, _ := dispatch.NewHolding(p.Pool, p.Pool.Current(), before.Head, []int{1})
+	opens := func() error {
+		return pooltest.ErrorOf(held.Open(holding, &dispatch.Inclusion{Leaf: d.Parts[0].Leaf(), Boundary: d.Boundaries[0]}))
+	}
+	pooltest.Expect(t, "the true part", opens(), "")
+	d.Parts[0].Outputs.LoadMW, d.Parts[0].Outputs.Ruled = before.Parts[0].Outputs.LoadMW, nil
+	pooltest.WantError(t, opens(), "schedules that were ruled")
 }

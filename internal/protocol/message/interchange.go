@@ -3,6 +3,7 @@ package message
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -23,20 +24,25 @@ func (f *Final) OtherInterchange(r *pool.Roster, region int) string {
 	for _, x := range opened[region].Boundary.Interchange {
 		ownMW[x.Network] = x.ExportMW
 	}
-	for _, o := range f.Inclusions {
+	differs := func(figures []grid.Interchange, whose string) string {
+		for _, x := range figures {
+			if mw, shared := ownMW[x.Network]; shared && math.Abs(x.ExportMW-mw) > sameExportMW {
+				what := fmt.Sprintf("outside network %d export", x.Network)
+				if x.IsLink() {
+					what = fmt.Sprintf("link %d carry", x.Network-grid.LinkFigures)
+				}
+				return fmt.Sprintf("in interval %d this region's interchange had %s %.10g MW, but %s had %.10g MW", f.Head.Interval, what, mw, whose, x.ExportMW)
+			}
+		}
+		return ""
+	}
+	for _, o := range slices.Concat(f.Inclusions, f.Partners) {
 		if !f.Head.Covers(o.Leaf.Region) {
 			continue // no agent has signed its boundary values
 		}
-		for _, x := range o.Boundary.Interchange {
-			if mw, shared := ownMW[x.Network]; shared && math.Abs(x.ExportMW-mw) > sameExportMW {
-				what := fmt.Sprintf("outside network %d export", x.Network)
-				if x.Network > grid.LinkFigures {
-					what = fmt.Sprintf("link %d carry", x.Network-grid.LinkFigures)
-				}
-				return fmt.Sprintf("in interval %d this region's interchange had %s %.10g MW, but region %d's had %.10g MW",
-					f.Head.Interval, what, mw, o.Leaf.Region, x.ExportMW)
-			}
+		if text := differs(o.Boundary.Interchange, fmt.Sprintf("region %d's", o.Leaf.Region)); text != "" {
+			return text
 		}
 	}
-	return ""
+	return differs(f.Outputs.Ruled, "the dispatch, for want of a second member to confirm that,")
 }

@@ -188,6 +188,10 @@ func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units ma
 	if err != nil {
 		return nil, nil, err
 	}
+	x.Stated, err = plain.Stated()
+	if err := cmp.Or(err, r.CheckStated(region, x.Stated)); err != nil {
+		return nil, nil, err
+	}
 	x.Changes, units = plain.Changes, map[int]interior.FixedUnit{}
 	for i, u := range plain.Units {
 		units[t.Gens[i]] = u

@@ -96,21 +96,38 @@ func gatewayPartnersOf(r *Roster) gatewayPartners {
 	return partners
 }
 
-// RuledWith lists a region and the members that equivalent branches join to it, directly or not: see grid.Rule.
-// It is empty before format 4.
-func (r *Roster) RuledWith(region int) []int {
-	if r.Format < 4 {
-		return nil
-	}
-	group := []int{region}
-	for i := 0; i < len(group); i++ {
-		for _, partner := range r.GatewayPartners(group[i]) {
-			if !slices.Contains(group, partner) && r.Member(Agent(partner)) != nil {
-				group = append(group, partner)
-			}
+type gatewayHolders []int
+
+func gatewayHoldersOf(r *Roster) (regions gatewayHolders) {
+	for _, m := range r.Agents {
+		isEquivalent := func(t Tie) bool { return grid.IsEquivalent(t.Branch) }
+		if m.OutsideModel != "" || len(m.Gateways.Loads) > 0 || slices.ContainsFunc(m.Territory.Ties, isEquivalent) {
+			regions = append(regions, m.Party.ID)
 		}
 	}
-	return group
+	return regions
+}
+
+// CheckStated sees that a member speaks as a gateway's holder only if it is one.
+func (r *Roster) CheckStated(region int, f grid.OutsideFigures) error {
+	if f.OfAHolder() && !slices.Contains(Derive(r, gatewayHoldersOf), region) {
+		return errors.New("it gives the export of an outside network, and has enrolled no gateway")
+	}
+	return nil
+}
+
+// RuledWith lists, in order, a region with some figures and the members whose own can bear on its ruling: see grid.Rule.
+// It is empty before format 4.
+func (r *Roster) RuledWith(region int, stated grid.OutsideFigures) []int {
+	if r.Format < 4 || stated.IsZero() && len(r.GatewayPartners(region)) == 0 {
+		return nil
+	}
+	group := append([]int{region}, Derive(r, gatewayHoldersOf)...)
+	for i := 0; stated.OfAHolder() && i < len(stated.Ends); i++ {
+		group = append(group, stated.Ends[i].Region)
+	}
+	slices.Sort(group)
+	return slices.DeleteFunc(slices.Compact(group), func(id int) bool { return r.Member(Agent(id)) == nil })
 }
 
 // CheckGatewaysOf sees that a dispatch with a member region's gateways has those of its GatewayPartners too. Only

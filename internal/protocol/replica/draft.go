@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
 	"tieline.dev/tieline/internal/power/solver/coordinator"
 	"tieline.dev/tieline/internal/protocol/bounds"
 	"tieline.dev/tieline/internal/protocol/dispatch"
@@ -118,7 +119,7 @@ func (dr *drafter) begin(closing *rounds.Round) (*draft, error) {
 // hold fills in an absent region's part of a draft.
 func (dr *drafter) hold(d *dispatch.Draft, g *dispatch.Holding, index int, slice *model.Slice) error {
 	part := dr.absence.hold(g, dr.it.roster.Region(index)).part
-	boundary, err := dr.dispatchStore.StandIn(part.StandIn).Boundary(slice)
+	boundary, err := interior.Rescheduled(dr.dispatchStore.StandIn(part.StandIn), slice.Ruling).Boundary(slice)
 	if err != nil {
 		return err
 	}

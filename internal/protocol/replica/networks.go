@@ -1,6 +1,10 @@
 package replica
 
-import "tieline.dev/tieline/internal/power/model"
+import (
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+)
 
 // StandInsAfter returns those of the dispatch in force, one for each of its parts, if that is later than some interval.
 // It returns none while the replica lacks any. They are never modified, so the caller may keep them.
@@ -14,6 +18,7 @@ func (r *Replica) StandInsAfter(known uint64) (interval uint64, standIns []*mode
 		if s == nil {
 			return 0, nil
 		}
+		s = interior.Rescheduled(s, grid.Ruling{Terms: grid.Terms{Interchange: o.Parts[i].Outputs.Ruled}})
 		standIns = append(standIns, &s.Frozen)
 	}
 	return o.Head.Interval, standIns

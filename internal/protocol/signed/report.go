@@ -246,6 +246,9 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 	if r.Format < 4 && rep.tellsOfOutside() {
 		return errors.New("the pool's format has no rulings on outside networks")
 	}
+	if err := r.CheckStated(rep.Region, rep.Values.Ratings.Outside); err != nil {
+		return err
+	}
 	if !territory.HasLinks(rep.Values.Ratings.HVDC) {
 		return errors.New("the region's HVDC links are not those of the roster")
 	}
@@ -287,7 +290,7 @@ func (rep *Report) Fits(r *pool.Roster, e *Equivalent) error {
 func (rep *Report) tellsOfOutside() bool {
 	if res := rep.Result; res != nil {
 		stated := !res.Boundary.Ratings.Outside.IsZero() || !res.StandIn.Ratings.Outside.IsZero()
-		if stated || !res.Boundary.Ruling.IsZero() {
+		if stated || !res.Boundary.Ruling.IsZero() || len(res.Outputs.Ruled) > 0 || !res.StandIn.Trade.IsZero() {
 			return true
 		}
 	}

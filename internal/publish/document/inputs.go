@@ -112,12 +112,11 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
 		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
 	}
-	return b.checkSums(part, err == nil && roster.Format >= 4 && b.Data.TakesRulings())
+	return b.checkSums(part)
 }
 
 // checkSums catches a region that committed to one story, and signed the load or the cost of another.
-// If it was ruled, its gateways had the pool's schedule, and only a rerun can tell its load.
-func (b *Bid) checkSums(part *dispatch.Part, ruled bool) error {
+func (b *Bid) checkSums(part *dispatch.Part) error {
 	var loadMW, sizeMW, costPerH, sizePerH float64
 	for _, bus := range b.Data.Buses {
 		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
@@ -136,9 +135,8 @@ func (b *Bid) checkSums(part *dispatch.Part, ruled bool) error {
 			costPerH, sizePerH = costPerH+cost, sizePerH+cost
 		}
 	}
-	if ruled {
-		loadMW = part.Outputs.LoadMW
-	}
+	own := b.Data.Trade()
+	loadMW += own.On(part.Outputs.Ruled).LoadMW() - own.LoadMW()
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }
 	if out := &part.Outputs; differs(loadMW, out.LoadMW, sizeMW) || differs(costPerH, out.CostPerH, sizePerH) {
 		return fmt.Errorf("region %d committed to it, with %.3f MW of load at a cost of $%.2f/h, but signed for %.3f MW at $%.2f/h",

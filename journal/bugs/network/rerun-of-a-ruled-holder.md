@@ -6,11 +6,11 @@
 
 **Cause.** No ledger keeps a ruling. The rerun inferred it from the region's signed load, which can show only one figure. It took a ruling on a link for one on the network.
 
-**Fix.** The rerun rules again on the holders' exports of the region's last interval, if those are given. Otherwise it tries the region's own figures, the one that its load shows if it has only one, and a ruling on the exports at hand.
-It takes the first that gives the signed load. If none does, its error names the exports to add.
+For the same reason, `verify` did not compare a holder's signed load with its exported bid.
 
-**What is left.** Without those exports, schedules that give the same load cannot be told apart, and the rerun may differ.
+**Fix.** Each part of a dispatch lists the schedules that replaced its region's own, and the rerun and `verify` read those.
+We first ruled again on the other holders' older exports. That needed more files, and without them could not tell apart schedules that give the same load.
 
-**Test.** `TestAHolderThatWasOutvotedOnOneOfSeveralSchedulesIsRerunExactly`, `TestARulingThatHasChangedSinceIsTakenFromTheExportsOfItsInterval`
+**Test.** `TestAHolderThatWasOutvotedOnOneOfSeveralSchedulesIsRerunExactly`, `TestARulingThatHasChangedSinceIsRerunWithNoOlderExports`
 
-**Cost.** A dispute may need a second export from each other holder.
+**Cost.** About 13 bytes in the part of a region that was overruled.

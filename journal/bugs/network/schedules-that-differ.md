@@ -9,17 +9,25 @@
 **Fix.** From format 4, every holder that is present is dispatched on [the median of their figures](../../decisions/rulings-on-the-outside.md), for each network and each link. Both are still told.
 To refuse the interval would let any holder stop the pool. To leave out those that differ would hold them at an older schedule, which is the same mixture.
 
-**Still open.** An absent holder's gateways stay at their share of the schedule that it last had. A member that has a link's end, and no gateway, keeps its own figure for that link.
-These cures for the first were weighed, and not built:
+That left two mixtures. An absent holder's gateways stayed at their share of its last schedule: of 30 MW more, the pool saw 20. And a member with a link's end, and no gateway, kept its own figure for the link.
 
-| option | why not |
+Now a stand-in keeps its shares, and whoever uses it first moves it to the ruling (`interior.Rescheduled`). It is stored and named as it was signed, so no rounding adds up, and no message is new.
+A link's end is in that link's ruling if every holder names it. It can shrink the link, as an end of a link in the pool can.
+
+| option for an absent holder | why not, or why |
 | --- | --- |
-| Move the stand-in's injections with the ruling | A held injection does not give way to a full line. With two holders, the one that is present could overload the pool by one false figure. |
+| **Move the stand-in's injections with the ruling** | A held injection does not give way, so no figure may be one member's word: the schedule is never larger than two members gave. |
 | The holders that are present take up its share | The pool would balance, but on wrong flows. And a liar could leave a stand-in that puts any load on their gateways. |
-| All keep the absent holder's schedule | It drops inputs that were accepted, and the pool is out of balance by all of the change, not a share of it. |
-| The leader bids the difference at those gateways, with a shortage and a surplus, as it bids a link | It is the one to build. It needs a new bid in both solving methods and in the auditors' checks. |
+| All keep the absent holder's schedule | It drops inputs that were accepted, and one holder could freeze the schedule by staying away. |
+| The leader bids the difference at those gateways, with a shortage and a surplus | A holder that is alone could still put any load there, sell to it at the shortage price, and have the absent one pay. |
 
-**Test.** `TestMembersWhoseSchedulesDifferAreDispatchedOnOneOfThem`, `TestMembersThatGiveDifferentInterchangeAreTold` and `TestAHolderWorksOutItsRulingFromAllTheHoldersFigures`.
-`TestAScheduleThatChangesWhileAHolderIsAbsentIsDispatchedWhole` is expected to fail.
+**Still open.** If just one holder is present, and its figure is larger than any absent one's, all are dispatched on the smaller. The pool gets the same reports whether that figure is true or false, and it is the absent holder that would pay.
+So it cannot both follow every true one, and keep one member from moving money. The dispatch is right for one grid, and the operator is told.
 
-**Cost.** One more round while the figures differ.
+A stand-in that was signed or enrolled before format 4 has no shares, and is not moved. Nor is one whose shares add up to over 10 in size, or that could not then be held safely, since a liar could otherwise stop the pool with it.
+
+**Test.** `TestAPoolWithAnAbsentHolderIsDispatchedAsTheWholeGridWouldBe`, `TestAScheduleThatChangesWhileAHolderIsAbsentIsDispatchedWhole`, `TestAnAbsentHoldersGatewaysFollowTheSchedule`,
+`TestAMemberWithALinksEndAndNoGatewayIsDispatchedOnTheSameFigureAsTheHolders`, `TestMembersWhoseSchedulesDifferAreDispatchedOnOneOfThem`, `TestMembersThatGiveDifferentInterchangeAreTold` and `TestAHolderWorksOutItsRulingFromAllTheHoldersFigures`.
+`TestAHolderThatIsAloneCanRaiseATrueSchedule` and `TestAHolderWithNoStandInOfFormat4FollowsTheSchedule` are expected to fail.
+
+**Cost.** One more round while the figures differ. Each use of a moved stand-in takes one more solve of its network. A member at a link's end is sent every holder's border.

@@ -49,7 +49,7 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 	}
 	x := &Fixed{
 		Equipment: grid.Region{ID: data.ID, Lines: n.InService, Ties: data.Ties, Interfaces: data.Interfaces},
-		Buses:     map[int]FixedBus{}, Open: n.open, Supplies: map[int]model.Supply{},
+		Buses:     map[int]FixedBus{}, Open: n.open, Supplies: map[int]model.Supply{}, Trade: data.Trade(),
 	}
 	idle, atTies := Idle(data, n), supplies(data, n)
 	for at, mw := range n.servingItself(data, loopFlow, e.Units) {
@@ -138,6 +138,15 @@ func CheckHoldable(f *model.Frozen) error {
 		return err
 	}
 	return GainsOf(s.Wiring, &s.Equivalent).CheckStandIn(s)
+}
+
+// Stated is what an enrolled stand-in says of the outside's schedules.
+func (e *Enrolled) Stated() (grid.OutsideFigures, error) {
+	f := e.Frozen.Trade.Stated()
+	if len(f.Interchange) > grid.MaxInterchange || !model.Ascending(f.Interchange, func(x grid.Interchange) int { return x.Network }) {
+		return f, errors.New("its schedules for the outside are too many, or out of order")
+	}
+	return f, (&model.Ratings{Outside: f}).Validate(nil)
 }
 
 // CheckStatus sees that an enrolled stand-in, which Thaw has taken, calls nothing idle or dead that makes or takes power.

@@ -19,6 +19,8 @@ type Fixed struct {
 	// Equipment has the region's number, its lines in service, its ties, links, interfaces and obligations.
 	Equipment grid.Region
 	Buses     map[int]FixedBus
+	Trade     grid.Trade
+	Stated    grid.OutsideFigures
 	Open      []model.Ends
 	Supplies  map[int]model.Supply // by tie
 	HVDC      model.LinksMW
@@ -57,6 +59,7 @@ func Thaw(f *model.Frozen) (*Fixed, error) {
 		Buses: study.network.fixedBuses(f), Open: f.Wiring.Open, Supplies: map[int]model.Supply{},
 		HVDC: f.HVDC, Awards: f.Awards,
 	}
+	x.Trade, x.Stated = f.Trade, f.Ratings.Outside
 	for i, line := range f.Wiring.Lines {
 		line.LimitMW, line.EmergencyMW = f.LineRatings[i].LimitMW, f.LineRatings[i].EmergencyMW
 		x.Equipment.Lines = append(x.Equipment.Lines, line)
@@ -115,7 +118,7 @@ func (x *Fixed) Freeze(c grid.Contingencies) (*model.Frozen, error) {
 		f.Wiring.Lines = append(f.Wiring.Lines, model.Unrated(line))
 		f.LineRatings = append(f.LineRatings, model.RatingOf(&line))
 	}
-	f.Ratings.Supplies = x.supplies()
+	f.Ratings.Supplies, f.Ratings.Outside, f.Trade = x.supplies(), x.Stated, x.Trade
 	x.freezeBuses(f, n, c)
 	if !c.On() {
 		dropEmergencyRatings(f.LineRatings)

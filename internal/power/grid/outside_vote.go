@@ -1,0 +1,106 @@
+package grid
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+// A ballot has the figures that regions give for one schedule. They are by region, since a liar may repeat one.
+type ballot struct {
+	holders, ends map[int]float64 // of those present; the second are the members at a link's end
+	absent        map[int]float64
+}
+
+// ballots are by the Network of an Interchange.
+type ballots map[int]*ballot
+
+func (all ballots) cast(h Holder, x Interchange, isEnd bool) {
+	if all[x.Network] == nil {
+		all[x.Network] = &ballot{map[int]float64{}, map[int]float64{}, map[int]float64{}}
+	}
+	switch b := all[x.Network]; {
+	case h.Absent:
+		b.absent[h.Region] = x.ExportMW
+	case isEnd:
+		b.ends[h.Region] = x.ExportMW
+	default:
+		b.holders[h.Region] = x.ExportMW
+	}
+}
+
+func (all ballots) results() map[int]float64 {
+	mw := map[int]float64{}
+	for network, b := range all {
+		mw[network] = cmp.Or(b.result(), 0) // not every reader of JSON keeps the sign of a zero
+	}
+	return mw
+}
+
+// result is never larger than two regions' figures, if two have any. An absent region's is out of date,
+// so it counts only as that second one.
+func (b *ballot) result() float64 {
+	mw, absentMW := slices.Collect(maps.Values(b.ends)), slices.Collect(maps.Values(b.absent))
+	if len(b.holders) > 0 {
+		mw = append(mw, median(slices.Collect(maps.Values(b.holders))))
+	}
+	switch {
+	case len(mw) == 0:
+		return median(absentMW)
+	case len(b.holders)+len(b.ends) == 1 && len(absentMW) > 0:
+		mostMW := max(slices.Max(absentMW), -slices.Min(absentMW))
+		return min(max(mw[0], -mostMW), mostMW)
+	}
+	return median(mw)
+}
+
+// median takes, of two in the middle, the one nearer to zero. So one false figure can put no more on others' gateways than they gave.
+func median(mw []float64) float64 {
+	slices.Sort(mw)
+	return slices.MinFunc(mw[(len(mw)-1)/2:len(mw)/2+1], func(a, b float64) int { return cmp.Compare(math.Abs(a), math.Abs(b)) })
+}
+
+// exports returns that of each of the group's networks.
+func (g holderGroup) exports() map[int]float64 {
+	all := ballots{}
+	for _, h := range g {
+		for _, x := range h.Stated.Interchange {
+			if !x.IsLink() {
+				all.cast(h, x, false)
+			}
+		}
+	}
+	return all.results()
+}
+
+// ruleOnLinks adds what each link to the outside carries to the rulings of those who have a say in it.
+// Every holder in the pool has. So has another member, if all the holders name it as an end.
+func ruleOnLinks(regions []Holder, rulings map[int]Ruling) {
+	holders := slices.DeleteFunc(slices.Clone(regions), func(h Holder) bool { return !h.Stated.OfAHolder() })
+	if len(holders) == 0 {
+		return
+	}
+	var voters []Holder
+	all := ballots{}
+	for _, h := range regions {
+		isHolder := h.Stated.OfAHolder()
+		h.Stated.Interchange = slices.DeleteFunc(slices.Clone(h.Stated.Interchange), func(x Interchange) bool {
+			omits := func(by Holder) bool {
+				return !slices.Contains(by.Stated.Ends, LinkEnd{x.Network - LinkFigures, h.Region})
+			}
+			return !x.IsLink() || !isHolder && slices.ContainsFunc(holders, omits)
+		})
+		for _, x := range h.Stated.Interchange {
+			all.cast(h, x, !isHolder)
+		}
+		voters = append(voters, h)
+	}
+	carriedMW := all.results()
+	for _, h := range voters {
+		if list, r := h.overruled(carriedMW), rulings[h.Region]; len(list) > 0 {
+			r.Interchange = append(r.Interchange, list...)
+			rulings[h.Region] = r
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package interior
+
+import (
+	"math"
+	"slices"
+
+	"tieline.dev/tieline/internal/power/dense"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/sparse"
+)
+
+// The outside's schedules are no region's to hold. So an absent region's stand-in is moved to those of the pool's ruling,
+// wherever it is used. It is still stored, sent and named as it was signed.
+
+// Reschedule moves the stand-ins among all the inputs of a round.
+func Reschedule(in []model.Input) {
+	rulings := model.RulingsOn(in)
+	for i := range in {
+		in[i].StandIn = Rescheduled(in[i].StandIn, rulings[in[i].Region])
+	}
+}
+
+// Rescheduled returns an open stand-in, or nil, as a ruling has it. That may be hostile, and to apply it again changes nothing.
+// The stand-in stays as it is if its figures are such that the pool could not then hold it safely.
+func Rescheduled(s *model.StandIn, ruling grid.Ruling) *model.StandIn {
+	if s == nil || s.Trade.IsZero() {
+		return s
+	}
+	trade := s.TradeOn(ruling.Interchange)
+	if slices.Equal(trade.Figures(), s.Trade.Figures()) || !s.Trade.Plausible() || !trade.Plausible() {
+		return s
+	}
+	study, _ := Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties) // Open has done so
+	n := study.network
+	busMW, ok := n.movesMW(s, trade)
+	if !ok {
+		return s
+	}
+	moved, angles := *s, n.Vector(slices.Clone(busMW))
+	moved.Trade, moved.RelaxedMW = trade, nil
+	moved.BusMW, moved.InjectionsMW = busMW, n.Spread(angles, sparse.Vector{})
+	dense.AddScaled(moved.BusMW, 1, s.BusMW)
+	dense.AddScaled(moved.InjectionsMW, 1, s.InjectionsMW)
+	moved.LineLimits = slices.Clone(s.LineLimits)
+	for i := range moved.LineLimits {
+		g := &moved.LineLimits[i]
+		l, _ := n.Line(g.Branch)
+		mw := n.DrivenMW(l, angles)
+		g.LowMW -= mw
+		g.HighMW = max(g.HighMW-mw, math.Nextafter(g.LowMW, math.Inf(1)))
+	}
+	if moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(&moved) != nil {
+		return s
+	}
+	return &moved
+}
+
+// movesMW returns what a stand-in's buses inject besides, on another trade. It reports false if one of them could inject nothing.
+func (n *Network) movesMW(s *model.StandIn, trade grid.Trade) ([]float64, bool) {
+	piece, fed := newGraph(s.Wiring).piece, map[int]bool{}
+	for i := range s.Equivalent.Ties {
+		if at, _ := model.OwnEnd(n.Buses, &s.Equivalent.Ties[i]); s.Equivalent.Ties[i].InService && s.Ratings.Supplies.At(i) == model.Fed {
+			fed[piece[at]] = true
+		}
+	}
+	busMW, was := make([]float64, len(n.Buses)), s.Trade.Loads()
+	for i, l := range trade.Loads() {
+		if l.MW == was[i].MW {
+			continue
+		}
+		at, own := slices.BinarySearch(n.Buses, l.Bus)
+		if !own || grid.IsLead(l.Bus) || s.Idle.Has(at) || !fed[piece[at]] {
+			return nil, false
+		}
+		busMW[at] = was[i].MW - l.MW
+	}
+	return busMW, true
+}
