@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -138,17 +139,44 @@ func TestALieIsNamedThoughTheReplicasRestartBeforeItsVictimIsHeard(t *testing.T)
 	play(t, s, namesTheLiars)
 }
 
-// Only the witnesses are sent all of a round, and the agents' slices are not enough to put it together again.
+// Only the witnesses are sent all of a round, so the proof must be made of what the agents hand back.
 func TestALieToAllIsNamedThoughEveryReplicaCrashesBeforeItIsChecked(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `:true\] lied, and map\[\] were named`) {
-		return
+	for _, round := range []uint64{1, 2} {
+		sent := Moment{Interval: 2, Message: "Round", Round: round, Delay: 50 * time.Millisecond}
+		s := punctual(Fault{Whom: Leader, What: Drill(workload.Skew, 2, workload.Round(round))},
+			Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(100 * time.Millisecond)},
+			Fault{At: sent, Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)})
+		s.Prompt = false
+		play(t, s, allSaved, namesTheLiars)
 	}
-	s := punctual(Fault{Whom: Leader, What: Drill(workload.Skew, 2, 1)},
-		Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(100 * time.Millisecond)},
-		Fault{At: afterTheLie(50 * time.Millisecond), Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)})
-	s.Prompt = false
-	play(t, s, allSaved, namesTheLiars)
+}
+
+func TestALieToAllTheAgentsIsNamedThoughNoWitnessIsSentItsRound(t *testing.T) {
+	t.Parallel()
+	for _, final := range []bool{false, true} {
+		hiding := forgery("lies behind the witnesses' backs", func(f *forger, genuine *signed.Round) map[pool.Party]*signed.Round {
+			if genuine.Header.Final != final {
+				return nil
+			}
+			stories := toAll(f.w.agents, f.sign(skewed(genuine, 1)))
+			maps.Copy(stories, toAll(f.w.replicas, nil))
+			return stories
+		})
+		for _, scenario := range []func(...Fault) Scenario{punctual, withLosses, withTowers} {
+			s := scenario(Fault{At: Moment{Interval: 2}, Whom: Leader, What: hiding})
+			s.Prompt = false
+			proof := ""
+			s.Events = func(_ pool.Party, e machine.Event) {
+				if e.Kind == machine.Proved {
+					proof = e.Detail
+				}
+			}
+			if play(t, s, allSaved); proof != "miscomputation" {
+				t.Errorf("the proof is %q, where the round is final: %v", proof, final)
+			}
+		}
+	}
 }
 
 func TestALeaderThatGivesEachVictimAnotherRoundNumberIsNamed(t *testing.T) {

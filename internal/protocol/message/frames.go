@@ -29,7 +29,7 @@ func LimitOf(r *pool.Roster, kind byte, from pool.Party) limits.Limit {
 	}
 	wrapping := most / 16
 	switch kinds[kind].of {
-	case reflect.TypeFor[signed.Report]():
+	case reflect.TypeFor[signed.Report](), reflect.TypeFor[signed.Excerpt]():
 		most = own
 	case reflect.TypeFor[signed.Equivalent](): // a stand-in holds one of these and one of the next
 		most = own / 4

@@ -67,6 +67,9 @@ func NewContrast(p *pool.Pool, proof *signed.Proof) (*Contrast, error) {
 		if rep, err := proof.Reports[0].Whole(r, signed.Topology{Equivalent: proof.Equivalent, Lines: proof.Lines}); err == nil {
 			c.add("figures", rep.Consistent(r, proof.Equivalent), "figures that agree")
 		}
+	case len(proof.Excerpts) > 0:
+		deed = "prices that contradict the other figures that it sent the agents"
+		err = c.update(r, proof)
 	case proof.Pair != nil || len(proof.Sheets) > 0:
 		deed = "a round that is wrong about a contingency"
 		if err := c.update(r, proof); err != nil {

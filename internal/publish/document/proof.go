@@ -76,7 +76,7 @@ func NewProof(p *pool.Pool, proof *signed.Proof) (*Proof, error) {
 	case signed.Equivocation:
 		d.Headers = []Header{Header(proof.Headers[0]), Header(proof.Headers[1])}
 	case signed.Miscomputation:
-		d.Headers, d.Evidence = []Header{Header(proof.Round.Header)}, wire.Encode(proof)
+		d.Headers, d.Evidence = []Header{Header(proof.Told()[0])}, wire.Encode(proof)
 	case signed.DoubleReport:
 		d.Reports = convert(proof.Reports[:], showReport)
 	case signed.Contradiction:
