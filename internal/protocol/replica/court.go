@@ -8,6 +8,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/machine"
 	"tieline.dev/tieline/internal/protocol/message"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/rounds"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/protocol/turn"
@@ -58,6 +59,18 @@ func (c *court) convict(proof *signed.Proof) error {
 		Kind: machine.Proved, Interval: interval, Round: round, Party: proof.Accused(), Digest: incident.Digest(), Detail: proof.Offence.String(),
 	})
 	return nil
+}
+
+// remind sends a peer on a new link the small proofs that convict may have sent while the link was down.
+// Gossip would not reach the accused, whose statuses are not heard.
+func (c *court) remind(peer pool.Party) {
+	for _, accused := range c.evidenceStore.Proved() {
+		proof := c.evidenceStore.Against(accused)
+		_, interval, _ := proof.When()
+		if interval == c.it.number && (peer == accused || !c.evidenceStore.Bars(peer)) && message.Size(proof) <= limits.SmallProofBytes {
+			c.out.Post(peer, proof)
+		}
+	}
 }
 
 // expel leaves a region out for a report that does not follow from its round.

@@ -18,6 +18,7 @@ type inquest map[int][]*handedBack
 type handedBack struct {
 	*signed.Excerpt
 	basedOn *rounds.Report // nil until the replica holds it
+	judged  bool
 }
 
 // askForSlices is for a round that the leader does not show the witness.
@@ -50,16 +51,19 @@ func (in *receiver) onExcerpt(index int, x *signed.Excerpt) error {
 	return nil
 }
 
-// holdInquest judges each round of which another slice has met its report.
+// holdInquest judges each round of which another slice has met its report. A replica that has just started waits until
+// it has heard the agents, who may hold two headers. Those are a better proof, since they publish no report.
 func (in *receiver) holdInquest() {
 	var due []signed.Header
 	for index := 0; len(in.inquest) > 0 && index < len(in.it.roster.Agents); index++ {
 		for _, x := range in.inquest[index] {
-			rep := in.it.reports.Find(x.Slice.BasedOn)
-			if x.basedOn != nil || rep == nil || rep.Index != index {
+			if rep := in.it.reports.Find(x.Slice.BasedOn); rep != nil && rep.Index == index {
+				x.basedOn = rep
+			}
+			if x.judged || x.basedOn == nil || !in.self.active() {
 				continue
 			}
-			x.basedOn = rep
+			x.judged = true
 			if !slices.Contains(due, x.Header) && !in.evidenceStore.Bars(pool.Replica(x.Header.Leader)) {
 				due = append(due, x.Header)
 			}
