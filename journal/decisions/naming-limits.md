@@ -29,5 +29,5 @@ And a staller whose data are truly hard has told no lie, so it could do the same
 **What we tried, on paper.** Take a run in which a leader withholds a message, and one in which it sends that and the network loses it. Every other party receives the same in both, so any proof from the first convicts an honest leader in the second.
 Receipts only move the last message. A vote names an honest leader whose link is down.
 
-**It stands** for silence, and for a header that is sent without its round. It is weaker where a leader sends agents false slices and withholds the round only from the witnesses: those slices are signed, and some would convict.
-[That is open.](../bugs/consensus/lie-that-no-witness-checks.md)
+**It stands** for silence, and for a header that is sent without its round. **It does not stand** where a leader sends agents false prices, and withholds the round only from the witnesses. Those slices are signed,
+and [now convict](../bugs/consensus/lie-that-no-witness-checks.md).

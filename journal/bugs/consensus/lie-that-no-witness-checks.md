@@ -1,16 +1,27 @@
-# A false update that no witness has checked leaves no proof (open)
+# A false update that no witness had checked left no proof (mended for prices)
 
 **How it showed.** A leader told everyone the same lie, and every replica was killed within 0.1 s. Nobody acted on the lie, but for 2 of 5 such lies nobody was named, and on a busy machine for most.
+A liar needed no crash, since it could send its round to the agents alone.
 
 **Found by.** The outside rig's scenario `lie-then-crash`, on real processes.
 
-**Cause.** The proof is the whole round with its reports, which only the witnesses are sent. They were killed before they had it, or before they had checked it. The agents show its header afterwards, but one header proves nothing.
+**Cause.** The proof was the whole round with its reports, which only the witnesses are sent. The agents showed its header afterwards, but one header proves nothing.
 
-**Cures that we weighed, and did not build.**
+**Fix.** From format 4 the agents [hand back what they were sent](../../../docs/protocol.md#evidence-that-comes-late). The slices of a region and its neighbours convict if a boundary price does not follow from the rest.
+So does one region's part of a dispatch, if its prices are not those of its boundary values.
 
-- A witness could store each round and its reports on arrival. That is a write of megabytes, which takes about as long as the check. It does not help if the witness is killed first.
-- The agents could hand their slices back. But no agent has the list of pairs, or an absent region's slice, and the test of an update needs both. A test of two neighbours' slices alone would be a new proof, and would find only some lies.
+The check of slices is part of the measure that a leader takes before it issues an update, at a tenth of the proof's tolerance. So no hostile report can make an honest update convict. The proof of a part uses
+a check that every replica makes of each report, with a thousand times the tolerance. Neither rule concerns which headers may be signed, so the formal models are unchanged.
 
-A liar that wants to escape needs no crash: it can [withhold](../../decisions/naming-limits.md#withholding) the round from the witnesses.
+**Cures that lost, on paper.** A witness could store each round on arrival, which does not help if it is killed first, or is sent nothing. The whole round could be put together from the slices,
+but that takes every agent, the list of pairs and the absent regions' slices, which no agent has.
 
-**Test.** `TestALieToAllIsNamedThoughEveryReplicaCrashesBeforeItIsChecked`, which is expected to fail.
+**A second failure of that scenario** was a lie "proven only after a later round began". In both runs that we traced, both witnesses had the proof over 0.4 s before that round. Each had found it while its links to the other replicas were down.
+The rig looks for a proof on the links, and none was ever sent again, even to the accused, whose operator should learn of it. A replica now repeats the open interval's small proofs on each new link.
+
+**Test.** `TestALieToAllIsNamedThoughEveryReplicaCrashesBeforeItIsChecked`, `TestALieToAllTheAgentsIsNamedThoughNoWitnessIsSentItsRound`, `TestAReplicaWhoseLinksWereDownAsItWasNamedIsSentTheProof`, and `excerpt_test.go` in `signed`.
+
+**Cost.** One more pass over the boundary buses in each check of an update. An agent sends its uncertified slices again on a new link.
+
+**Still open.** In a round that no witness has, a lie about anything but prices leaves no proof. Nor does one in a central solve, in a slice of over 32 KiB, or on a report that no replica can get any more.
+An agent keeps its slices only in memory, and only until the interval ends.

@@ -12,8 +12,6 @@ So it holds the proof first, unless the leader has buried its lie under eight mo
 
 **Still open.** Until the straggler answers, the witnesses have received the very same messages as under an honest leader. So they must either certify that round, or wait for the straggler in every round, which is promised not to happen.
 
-The outside rig's `lie-then-crash` also has a lie proved only after a later round has begun, in some runs. Its victim is probably slower than a quorum to find the restarted replicas, but we did not trace that.
-
 **Test.** `TestALieToAStragglerIsProvedBeforeADispatchCoversIt`. `TestARoundWithALieToAStragglerIsNotCertified` is expected to fail.
 
 **Cost.** About 240 bytes of a report for each such header. A clean interval has none.
