@@ -14,6 +14,11 @@ const reserveClaimsFile = "reserve-claims.json"
 type ReserveClaims struct {
 	File pool.Hash `json:"file"`
 	Note string    `json:"note"`
+	// Market says what the numbers of products and zones stood for when these were kept.
+	Market string `json:"market,omitempty"`
+	// Rows is the like of Note for the rows of reserves.csv and obligations.csv, and Files has their digests.
+	Files [2]pool.Hash `json:"files,omitzero"`
+	Rows  string       `json:"rows,omitempty"`
 }
 
 // ReserveClaims are empty in most folders.

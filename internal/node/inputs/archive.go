@@ -182,3 +182,16 @@ func (s *Store) findSavedOnDisk() (*contents, *bid) {
 	}
 	return nil, nil
 }
+
+// mapBefore returns what the vault held just before an interval opened, or nil if the disk does not have that.
+func (a *archive) mapBefore(interval uint64) map[string][]byte {
+	if a.history.Relist() != nil {
+		return nil
+	}
+	write := a.trace(interval).before
+	if write.IsZero() {
+		return nil
+	}
+	values, _ := a.history.At(write)
+	return values
+}

@@ -31,6 +31,10 @@ func (t topic) subjects() (all []subject) {
 	return all
 }
 
+func (t topic) compare(other topic) int {
+	return cmp.Or(t.List-other.List, slices.Compare(t.IDs[:], other.IDs[:]))
+}
+
 func (t topic) String() string {
 	var names []string
 	for _, s := range t.subjects() {
@@ -57,6 +61,7 @@ const (
 	away    standing = "away"    // what it is for has left the region
 	lapsed  standing = "lapsed"  // for good: that has had another owner since, or has been replaced
 	misread standing = "misread" // its number no longer leads to what it is for
+	doubted standing = "doubted" // nothing says what it is for: see doubts.go
 )
 
 // A claim is what an input was given for.
@@ -72,7 +77,7 @@ func (c claim) lapsingAt(st *stage) claim { return claim{Standing: lapsed, For: 
 
 // afterInPlace is after, for a topic whose product and zone have the stage's numbers.
 func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
-	fate, of := c.fateAt(st, t, interval)
+	fate, of := c.fateAt(st, t)
 	switch {
 	case c.Standing == misread && (fate != stays || st.missed): // until its number is put back
 	case fate == stays:
@@ -83,6 +88,8 @@ func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
 		}
 	case c.Standing == early && fate == renumbered && interval < st.from: // it never counted, and cannot be taken back
 		return c.lapsingAt(st)
+	case c.mayBePutRight(st, t, fate) && (c.Standing == counts || interval >= st.from):
+		return claim{Standing: doubted, Now: [2]int{cmp.Or(st.numberOf(of.noun, c.For[0]), of.id)}}
 	case fate == renumbered:
 		c.Standing = misread
 	case c.Standing == early: // its amendment was undone, and may be made again
@@ -90,7 +97,7 @@ func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
 		c.Standing = away
 	case of.isMarkets(): // a change of settings must not have every region sit out
 		return c.lapsingAt(st)
-	case lists[t.List].name == "flows" && !st.hasAnywhere(of.noun, c.For[0]):
+	case lists[t.List].name == "flows" && st.numberOf(of.noun, c.For[0]) == 0:
 		// Both ends of every tie have a loss point, so moving one tie must not have two regions sit out.
 		return c.lapsingAt(st)
 	default:
@@ -99,18 +106,26 @@ func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
 	return c
 }
 
+// mayBePutRight reports whether a stage may only have corrected what the claim is for, or may have another in its place.
+func (c claim) mayBePutRight(st *stage, t topic, f fate) bool {
+	switch s, was := t.subjects()[0], c.For[0]; {
+	case st.standIn || f == gone:
+		return false
+	case s.noun == "bus": // its name and its number disagree
+		return s.id < grid.FirstAddedBus && (f == renumbered || was.Kind == st.of(s).Kind)
+	default:
+		return s.noun == "branch" && lists[t.List].name != "flows" && f == replaced && st.corrects(s, was)
+	}
+}
+
 // fateAt is stage.fateOf, but allows for something that the region does not have at present.
-func (c claim) fateAt(st *stage, t topic, interval uint64) (fate, subject) {
+func (c claim) fateAt(st *stage, t topic) (fate, subject) {
 	if c.Standing == counts && st.shifts(t) {
 		return renumbered, t.subjects()[0]
 	}
 	fate, of := st.fateOf(t, c.For)
 	if st.missed || c.Standing != early && c.Standing != away {
 		return fate, of
-	}
-	inTime := c.Standing == early && interval >= st.from
-	if inTime && fate == replaced && of.noun == "branch" && st.corrects(of, c.For[0]) {
-		return stays, of
 	}
 	if fate == stays && st.version != c.Version { // what was not there cannot have been renamed
 		for i, s := range t.subjects() {
@@ -285,7 +300,7 @@ func (c *contents) reclaim(key string, claimOf func(e entry, held claim) claim) 
 			spans = append(spans, open[t])
 		}
 	}
-	slices.SortStableFunc(spans, func(a, b *span) int { return cmp.Or(a.List-b.List, slices.Compare(a.IDs[:], b.IDs[:])) })
+	slices.SortStableFunc(spans, func(a, b *span) int { return a.compare(b.topic) })
 	if len(spans) > 0 {
 		c.note(key, spans)
 	} else {

@@ -183,6 +183,11 @@ func (st *stage) has(t topic) bool {
 	return fate == stays
 }
 
+// hasAll is has, but makes no exception for products and zones.
+func (st *stage) hasAll(t topic) bool {
+	return !slices.ContainsFunc(t.subjects(), func(s subject) bool { return s.id != 0 && st.of(s) == nil })
+}
+
 // hasMovedUp reports whether what looks like a new name or shape for something was there before, under another number.
 func (st *stage) hasMovedUp(s subject, was *meaning) bool {
 	is := st.of(s)
@@ -197,19 +202,24 @@ func (st *stage) hasMovedUp(s subject, was *meaning) bool {
 	return false
 }
 
-// corrects reports whether a branch is one that was announced with another bus at one end. Neither has a name to go by.
+// corrects reports whether a branch may be one that was announced with another bus at one end. Neither has a name to go by.
 // If some branch does have the ends that were announced, the rows of the case may only have moved.
 func (st *stage) corrects(s subject, announced *meaning) bool {
 	is := st.of(s)
 	if is.Name != "" || announced.Name != "" || !is.touches(announced) {
 		return false
 	}
-	return !st.hasAnywhere(s.noun, announced)
+	return st.numberOf(s.noun, announced) == 0
 }
 
-// hasAnywhere reports whether a stage has something, under whatever number.
-func (st *stage) hasAnywhere(noun string, m *meaning) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(st.numbering[noun])), m.isCalledAs)
+// numberOf is the lowest number under which a stage has something, or 0.
+func (st *stage) numberOf(noun string, m *meaning) (lowest int) {
+	for id, other := range st.numbering[noun] {
+		if m.isCalledAs(other) && (lowest == 0 || id < lowest) {
+			lowest = id
+		}
+	}
+	return lowest
 }
 
 // bringsAnew reports whether a topic that returns with a stage has had a life elsewhere, of which old inputs know

@@ -34,17 +34,28 @@ func withLine8(ends ...int) *grid.Region {
 
 var line8Out = grid.Inputs{Outages: []grid.Outage{{Branch: 8}}}
 
-func TestAnOutageHoldsThoughAnEndOfItsLineIsPutRightOrNotMoved(t *testing.T) {
-	for _, first := range []*grid.Region{withLine8(), withLine8(1, 4)} {
-		a := newAmended(t, first)
-		a.enrol(3, withLine8(1, 3))
-		a.Expect(a.Put(3, 0, line8Out), nil)
-		a.Expect(a.WriteFile("ratings.csv", "interval,branch,rate_a\n3,8,11\n"), nil)
-		a.enrol(0, first)
-		a.enrol(3, withLine8(1, 4))
-		a.expectWarning("")
-		a.runTo(3)
-		a.expectBid(`"outages":[{"branch":8`, `"rate_a":11`)
+func TestNoOutagePassesToAnUnnamedLineWithAnotherEndUntilTheOperatorSaysSo(t *testing.T) {
+	for _, first := range []*grid.Region{withLine8(), withLine8(1, 4), withLine8(1, 3)} {
+		for _, answersAt := range []uint64{1, 3} {
+			a := newAmended(t, first)
+			a.enrol(3, withLine8(1, 3))
+			a.Expect(a.Put(3, 0, line8Out), nil)
+			a.Expect(a.WriteFile("ratings.csv", "interval,branch,rate_a\n3,8,11\n"), nil)
+			a.enrol(0, first)
+			a.enrol(3, withLine8(1, 4))
+			a.expectWarning("would sit out interval 3: the outages of interval 3 are for branch 8")
+			if a.runTo(answersAt); answersAt == 3 {
+				a.ExpectLoads(3, false)
+				a.ExpectAwaited("outages", "ratings")
+			}
+			a.Expect(a.Put(3, 0, line8Out), nil)
+			a.Expect(a.Put(3, 0, grid.Inputs{Ratings: []grid.Rating{{Branch: 8, RateC: new(12.0)}}}), nil)
+			a.expectWarning("the ratings of interval 3 in ratings.csv")
+			a.Expect(a.Put(3, 0, grid.Inputs{Ratings: []grid.Rating{{Branch: 8, RateA: new(11.0)}}}), nil)
+			a.expectWarning("")
+			a.runTo(3)
+			a.expectBid(`"outages":[{"branch":8`, `"rate_a":11`)
+		}
 	}
 }
 

@@ -104,7 +104,7 @@ func TestInputsThatDoNotFitCanBeReadAndThenDiscarded(t *testing.T) {
 	f.Dispatch(1)
 	f.Expect(f.Discard(), inputs.ErrInvalid)
 
-	r.Buses, r.Lines[0].To = append(r.Buses, grid.Bus{ID: 3}), 3
+	r.Buses, r.Lines[0].From, r.Lines[0].To = append(r.Buses, grid.Bus{ID: 3}, grid.Bus{ID: 4}), 3, 4
 	if f.StartOn(r, f.Rules) == nil || f.Put(2, 0, Load(1, 12)) == nil {
 		t.Fatal("the outage has passed to another line")
 	}

@@ -19,7 +19,7 @@ func (c claim) numbersNow(t topic) topic {
 
 // after returns what a stage makes of the claim of an input for an interval.
 func (c claim) after(st *stage, t topic, interval uint64) claim {
-	if c.Standing == lapsed || st.version < c.Version {
+	if c.Standing == lapsed || c.Standing == doubted || st.version < c.Version {
 		return c
 	}
 	now := st.renumber(c.numbersNow(t), c.For)
@@ -27,6 +27,9 @@ func (c claim) after(st *stage, t topic, interval uint64) claim {
 		c.Standing = counts
 	}
 	c = c.afterInPlace(st, now, interval)
+	if c.Standing == doubted {
+		return c
+	}
 	c.Now = [2]int{}
 	if now == t || c.Standing == lapsed {
 		return c

@@ -104,7 +104,6 @@ func TestANewVaultKeepsTheRegionsOwnFiguresWithTheirProduct(t *testing.T) {
 	r, _ := owing(1, []float64{80})
 	a := newAmended(t, r, upward("spinning", 10))
 	a.enrol(0, r, upward("regulation", 5), upward("spinning", 10))
-	a.Claims, _ = a.ReserveClaims()
 	a.LoseUnwritten()
 	a.Vault = new(Vault)
 	a.Restart()

@@ -59,8 +59,8 @@ func numberingUnder(r *grid.Region, market grid.ReserveRules) numbering {
 	unnamed := func(at ...int) meaning { return meaning{Name: fmt.Sprint(at), At: at} }
 	for _, b := range r.Buses {
 		bus := gateways.meaningOf(b.ID)
-		if b.ID >= grid.FirstAddedBus { // any other is known by its number, which its operator has chosen
-			bus.Name = r.Names.Buses.Of(b.ID)
+		bus.Name = r.Names.Buses.Of(b.ID)
+		if b.ID >= grid.FirstAddedBus {
 			bus.At = nodeOf(bus.Name)
 		}
 		n.add("bus", b.ID, bus)

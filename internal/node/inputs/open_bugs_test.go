@@ -45,29 +45,3 @@ func TestAStandbyUnderFormat3GoesOnAfterAnUnconfirmedChangeWasBid(t *testing.T) 
 	f.Restart()
 	f.ExpectLoads(3, false, 11, 20)
 }
-
-func TestANewVaultKeepsAFilesFiguresWithTheirProduct(t *testing.T) {
-	if openbug.Expect(t, `has map\[1:80\] map\[\], want map\[2:80\]`) {
-		return
-	}
-	a := newAmended(t, TwoBuses(), upward("spinning", 10))
-	_, rows := owing(1, []float64{80})
-	a.Expect(a.WriteFile("obligations.csv", rows), nil)
-	a.enrol(0, TwoBuses(), upward("regulation", 5), upward("spinning", 10))
-	a.LoseUnwritten()
-	a.Vault = new(Vault)
-	a.Restart()
-	a.expectReserves("map[2:80] map[]")
-}
-
-func TestAnUpgradeGivesANewProductNoFarPlanOfTheOneThatItReplaces(t *testing.T) {
-	if openbug.Expect(t, `has map\[1:80\] map\[\], want map\[\]`) {
-		return
-	}
-	a := newAmended(t, TwoBuses(), upward("spin", 10))
-	a.Expect(a.Put(5, 0, obligation(0, 1, 80)), nil)
-	a.enrol(4, TwoBuses(), upward("supplemental", 30))
-	a.upgrade(nil)
-	a.runTo(5)
-	a.expectReserves("map[] map[]")
-}

@@ -38,7 +38,7 @@ func (c *contents) dropSpent(by uint64) {
 		return
 	}
 	// An input that is early, has moved or has lapsed overrules no other with its number, and none overrules it.
-	overruled := map[topic]bool{}
+	overruled, doubts := map[topic]bool{}, c.doubts(by)
 	held, waiting, named := c.claims(givenClaimsKey), map[uint64]given{}, map[topic]bool{}
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {
 		if n > by {
@@ -50,6 +50,9 @@ func (c *contents) dropSpent(by uint64) {
 		}
 		staysApart := func(t topic) bool {
 			is := held.of(t, n)
+			if is.Standing == doubted {
+				return slices.ContainsFunc(doubts, func(d doubt) bool { return d.topic == t && d.interval == n })
+			}
 			// One is kept for the warning. A load needs none: the model has taken its place, or the region awaits it.
 			if is.Standing == lapsed && is.isNews(n, by) && lists[t.List].name != "loads" && !named[t] {
 				named[t] = true

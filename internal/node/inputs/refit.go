@@ -151,6 +151,8 @@ func (s *Store) notedNumbering() (noted numbering) {
 	}
 	s.reclaim(givenClaimsKey, claimOf)
 	s.reclaim(filedClaimsKey, claimOf)
+	s.doubtEarlierPlans(givenClaimsKey, givenPrefix)
+	s.doubtEarlierPlans(filedClaimsKey, filedPrefix)
 	s.forget(numberingKey)
 	s.forget(fittingKey)
 	return noted

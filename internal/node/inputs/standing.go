@@ -3,7 +3,6 @@ package inputs
 import (
 	"fmt"
 
-	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
 )
@@ -99,23 +98,4 @@ func (s *Store) standingLapses() (all []string) {
 		}
 	}
 	return all
-}
-
-// ReserveClaims are those of the present file, for its folder to keep. It reports false unless the store is current.
-func (s *Store) ReserveClaims() (c folder.ReserveClaims, known bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if note := s.notes[standingClaimsKey]; note != nil {
-		c = folder.ReserveClaims{File: s.notedFile(), Note: string(note)}
-	}
-	return c, s.state == current
-}
-
-// RecallReserveClaims gives a new vault the folder's, if they are for the present file. It must come before CaughtUp.
-func (s *Store) RecallReserveClaims(c folder.ReserveClaims) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.setup().Generation == 0 && c.File == s.outlook.Present.File {
-		s.notes = with(s.notes, standingClaimsKey, []byte(c.Note))
-	}
 }

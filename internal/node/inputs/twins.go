@@ -66,8 +66,44 @@ func shiftedTwins(from, to *grid.Region) map[subject]bool {
 				shifted[subject{noun, id}] = true
 			}
 		}
+		for _, id := range indistinct(was, is) {
+			shifted[subject{noun, id}] = true
+		}
 	}
 	return shifted
+}
+
+// indistinct lists the twins that may have changed numbers, for all that their figures show. None has in a place that
+// keeps all its numbers, and gains only new ones that come after those.
+func indistinct(was, is map[int]likeness) (ids []int) {
+	type kind struct{ place, figures string }
+	last, upset := map[string]int{}, map[string]bool{}
+	var atPlace [2]map[string]int
+	var alike [2]map[kind]int
+	for i, file := range []map[int]likeness{was, is} {
+		atPlace[i], alike[i] = map[string]int{}, map[kind]int{}
+		for _, l := range file {
+			atPlace[i][l.place]++
+			alike[i][kind{l.place, l.figures}]++
+		}
+	}
+	for id, old := range was {
+		last[old.place] = max(last[old.place], id)
+		upset[old.place] = upset[old.place] || is[id].place != old.place
+	}
+	for id, now := range is {
+		_, wasInUse := was[id]
+		upset[now.place] = upset[now.place] || was[id].place != now.place && (wasInUse || id < last[now.place])
+	}
+	for id, old := range was {
+		k := kind{old.place, old.figures}
+		isTwin := is[id].place == old.place && max(atPlace[0][old.place], atPlace[1][old.place]) > 1
+		isKnown := is[id].figures == old.figures && alike[0][k] == 1 && alike[1][k] == 1
+		if upset[old.place] && isTwin && !isKnown {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // disturbedPlaces leaves out those in which every number has kept its figures, in service or not.

@@ -76,3 +76,28 @@ func TestATwinThatIsReplacedByItsLikeKeepsItsNumber(t *testing.T) {
 	a.enrol(3, twins(10))
 	a.expectWarning("would sit out interval 3")
 }
+
+func TestNoInputPassesBetweenTwinsThatAreAlikeInEveryFigure(t *testing.T) {
+	moveUp := func(r *grid.Region) *grid.Region { // as when another region's row is put in before them
+		for i := range r.Links {
+			r.Links[i].ID++
+			r.Gens[i+1].ID++
+			r.Lines[i+1].ID++
+		}
+		return r
+	}
+	for says, given := range map[string]grid.Inputs{
+		"link 3":      {Links: []grid.LinkSetting{{Link: 3, InService: new(false)}}},
+		"generator 3": limitOf(3, 1),
+		"branch 3":    {Outages: []grid.Outage{{Branch: 3}}},
+	} {
+		for _, next := range []*grid.Region{twins(10, 10), twins(10, 12), moveUp(twins(10, 10, 10)), moveUp(twins(11, 12, 13))} {
+			a := newAmended(t, twins(10, 10, 10))
+			a.Expect(a.Put(1, 0, given), nil)
+			a.enrol(3, next)
+			a.expectWarning(says)
+			a.runTo(3)
+			a.ExpectLoads(3, false)
+		}
+	}
+}

@@ -33,6 +33,12 @@ func TestAnUpgradeKeepsTheInputsForAProductThatReplacesAnother(t *testing.T) {
 			a.Expect(a.WriteFile("reserves.csv", "interval,gen,product,mw,price\n4,1,1,55,5\n"), nil)
 			a.runTo(upgradeAt)
 			a.upgrade(trial)
+			if upgradeAt < 4 { // the vault is the same as if these had come before the amendment
+				a.expectWarning("would sit out interval 4")
+				again := obligation(0, 1, 80)
+				again.Reserves = []grid.ReserveSetting{{Gen: 1, Product: 1, MW: new(55.0), Price: new(5.0)}}
+				a.Expect(a.Put(4, 0, again), nil)
+			}
 			a.expectWarning("")
 			a.runTo(6)
 			a.expectBid(`"mw":80`, `"mw":55`)

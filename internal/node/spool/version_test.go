@@ -74,7 +74,8 @@ func TestADiscardedFileCountsOnlyOnceItIsWrittenAgain(t *testing.T) {
 	const outage = "interval,branch,status\n1,1,0\n"
 	f, renumbered := newFixture(t), inputstest.TwoBuses()
 	f.Expect(f.WriteFile("outages.csv", outage), nil)
-	renumbered.Buses[1].ID, renumbered.Lines[0].To = 3, 3
+	renumbered.Buses[0].ID, renumbered.Lines[0].From = 3, 3
+	renumbered.Buses[1].ID, renumbered.Lines[0].To, renumbered.Gens[0].Bus = 4, 4, 4
 	if f.StartOn(renumbered, f.Rules) == nil {
 		t.Fatal("the outage fits another line")
 	}
