@@ -4,12 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
-	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/vault"
 )
 
 // A dispatch commits to each region's bid, under a salt that only its operator can make. To anyone else a salt is
@@ -18,8 +16,8 @@ import (
 //
 //   - The salt is derived from that count. So a vault with fewer changes cannot make the commitment,
 //     even if all that it lacks is a plan for next week.
-//   - If a change was still on its way, a whole vault may be unable to make the bid. The agent then tries salts until
-//     the commitment begins with the same two bytes as they do. That vouches for the count, without the bid.
+//   - If a change was still on its way, a whole vault may be unable to make the bid. The commitment then states the
+//     count by itself: see vouch.go.
 
 const (
 	saltPrefix = "salt/" // salt/N is the salting of bid/N, unless that is zero
@@ -28,9 +26,6 @@ const (
 
 	// The vault's count may be this far above a salt's, by changes that were on their way or have come since.
 	maxCountsBehind = 4096
-	// For vouching it is far less, unless the vault shows that more were on their way,
-	// since each count that is tried passes by chance once in 65,536 times.
-	vouchedBehind = 8
 )
 
 // A salting says which of an interval's salts a bid has.
@@ -83,12 +78,7 @@ func (s *Store) salt(b *bid) {
 	if s.format < countedFormat {
 		return
 	}
-	b.salting.Count = s.book.sure
-	onTheirWay := s.book.bidBytesOnTheirWay()
-	// On demand every bid follows a change at once. A small one travels with the first report, and is not worth the search.
-	if onTheirWay > vault.OfferBytes || onTheirWay > 0 && !s.onDemand() {
-		b.salting.Try = vouchingTry(s.rules.Key.Salt(b.interval, s.book.sure), sha256.Sum256(s.textOf(b)))
-	}
+	b.salting = s.saltingFor(b, s.book.sure, s.formToVouch(b.interval))
 }
 
 func (c *contents) noteSalting(b *bid) {
@@ -106,16 +96,6 @@ func tried(salt pool.Hash, try uint64) pool.Hash {
 	return salt
 }
 
-func vouches(commitment, salt pool.Hash) bool { return [2]byte(commitment[:]) == [2]byte(salt[:]) }
-
-// vouchingTry is the first whose commitment vouches for the salt.
-func vouchingTry(salt, hashedText pool.Hash) (try uint64) {
-	for !vouches(dispatch.CommitHashed(tried(salt, try), hashedText), salt) {
-		try++
-	}
-	return try
-}
-
 // countsFrom lists so many counts, from one downwards.
 func countsFrom(count uint64, most int) (counts []uint64) {
 	for behind := range min(count+1, uint64(most)) {
@@ -126,26 +106,23 @@ func countsFrom(count uint64, most int) (counts []uint64) {
 
 // saltedFor returns a copy of a bid that opens a commitment, or nil if a vault with this count can make none.
 func (s *Store) saltedFor(commitment pool.Hash, b *bid, count uint64) *bid {
-	hashedText := sha256.Sum256(s.textOf(b))
-	for _, n := range append([]uint64{b.salting.Count, 0}, countsFrom(count, maxCountsBehind)...) {
-		salt, tries := s.rules.Key.Salt(b.interval, n), []uint64{0}
-		if vouches(commitment, salt) {
-			tries = append(tries, vouchingTry(salt, hashedText))
+	hashedText, mask := sha256.Sum256(s.textOf(b)), s.maskOf(b.interval)
+	opens := func(how salting) bool {
+		return dispatch.CommitHashed(tried(s.rules.Key.Salt(b.interval, how.Count), how.Try), hashedText) == commitment
+	}
+	for _, how := range []salting{b.salting, {}} { // the second is format 3's
+		if opens(how) {
+			return &bid{b.interval, b.mark, b.packed, how, commitment}
 		}
-		for _, try := range tries {
-			if dispatch.CommitHashed(tried(salt, try), hashedText) == commitment {
-				return &bid{b.interval, b.mark, b.packed, salting{n, try}, commitment}
-			}
+	}
+	said := mask.read(commitment)
+	for _, n := range countsFrom(count, maxCountsBehind) {
+		if said != said.form.state(n) {
+			continue
+		}
+		if how := (salting{n, mask.firstTry(said, s.rules.Key.Salt(b.interval, n), hashedText)}); opens(how) {
+			return &bid{b.interval, b.mark, b.packed, how, commitment}
 		}
 	}
 	return nil
-}
-
-// savedPartVouches reports whether that shows the vault to have all that had been confirmed when it was bid.
-func (s *Store) savedPartVouches() bool {
-	found := s.count()
-	tries := min(max(found.Made-found.Sure+1, vouchedBehind), maxCountsBehind)
-	return s.format >= countedFormat && slices.ContainsFunc(countsFrom(found.Made, int(tries)), func(n uint64) bool {
-		return vouches(s.saved.Commitment, s.rules.Key.Salt(s.saved.Covered, n))
-	})
 }

@@ -110,7 +110,7 @@ func (s *Store) presumed(interval uint64) *bid {
 	s.salt(b)
 	// A vault does not say that its last change was confirmed. But that came before the opening, or it would have the bid.
 	if s.format >= countedFormat && s.markedCount().Opened < interval {
-		b.salting.Count = s.count().Made
+		b.salting = s.saltingFor(b, s.count().Made, silent)
 	}
 	return b
 }
