@@ -106,10 +106,10 @@ paths:
       operationId: getInputs
       summary: Read an interval's inputs back
       description: That may be any interval, however long past.
-      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}, {$ref: "#/components/parameters/commitment"}]
       responses:
         "200": {description: "As they were bid, or else as they stand.", content: {application/json: {schema: {$ref: "#/components/schemas/IntervalInputs"}}}}
-        "400": {description: "That is no interval, or the request has a query.", content: *error}
+        "400": {description: "That is no interval, or the query is wrong.", content: *error}
         "410": {description: "Nobody has them any more: they are from before format 3, or the agent has lost its disk and the replicas no longer keep them.", content: *error}
         "503": {$ref: "#/components/responses/Unread"}
         "401": {$ref: "#/components/responses/Token"}
@@ -182,7 +182,7 @@ paths:
       operationId: exportInputs
       summary: All that the region bid in a past interval, as a file that anyone can check
       description: "`tieline verify` and `tieline solve` take it: see `docs/settlement.md`."
-      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}]
+      parameters: [{$ref: "#/components/parameters/region"}, {$ref: "#/components/parameters/interval"}, {$ref: "#/components/parameters/commitment"}]
       responses:
         "200":
           description: The opening of the commitment, and the region.json that its text names.
@@ -254,6 +254,11 @@ components:
   parameters:
     region: {name: region, in: path, required: true, schema: {type: integer, minimum: 1}}
     interval: {name: interval, in: path, required: true, schema: {$ref: "#/components/schemas/When"}}
+    commitment:
+      name: commitment
+      in: query
+      description: The region's `inputs_commitment` in that interval's dispatch. Only an agent that never saw that, and can read no replica's API, needs it. That one answers 503 without.
+      schema: {$ref: "#/components/schemas/Hash"}
   responses:
     Query: {description: "The request has a query, and takes none.", content: *error}
     Unread: {description: The agent is still reading its inputs back from the replicas. Try again., content: *error}

@@ -4,16 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 
 	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
 // export is all that the region bid in an interval.
-func (region Region) export(ctx context.Context, interval uint64) (*document.Inputs, error) {
-	read, regionFile, err := region.readWithFile(ctx, interval)
+func (region Region) export(ctx context.Context, interval uint64, saved pool.Hash) (*document.Inputs, error) {
+	read, regionFile, err := region.readWithFile(ctx, interval, saved)
 	switch {
 	case err != nil:
 		return nil, err
@@ -24,16 +24,6 @@ func (region Region) export(ctx context.Context, interval uint64) (*document.Inp
 	}
 	file, err := regionFile()
 	return &document.Inputs{Kind: document.KindInputs, Salt: read.Opening.Salt, Text: read.Opening.Text, RegionFile: file}, err
-}
-
-func getExport(w http.ResponseWriter, r *http.Request, region Region) {
-	replyInTurn(w, r, func() (any, error) {
-		interval, err := region.intervalDuring(r)
-		if err != nil {
-			return nil, err
-		}
-		return region.export(r.Context(), interval)
-	})
 }
 
 // Export returns all that the region bid in an interval. It fails with inputs.ErrGone if the agent lacks that.

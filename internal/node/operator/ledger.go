@@ -2,9 +2,13 @@ package operator
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"time"
 
 	"tieline.dev/tieline/internal/node/inputs"
+	"tieline.dev/tieline/internal/node/web"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -16,28 +20,64 @@ type ledger interface {
 // ledgerPatience is how long a read waits for the replicas.
 const ledgerPatience = 5 * time.Second
 
-func (region Region) read(ctx context.Context, interval uint64) (*inputs.Interval, error) {
-	read, _, err := region.readWithFile(ctx, interval)
+// ofBid answers a request about the bid of an interval. Its query may have the commitment that was saved.
+func ofBid[T any](read func(Region, context.Context, uint64, pool.Hash) (T, error)) operation {
+	return func(w http.ResponseWriter, r *http.Request, region Region) {
+		var saved pool.Hash
+		err := web.CheckQuery(r, "commitment")
+		if text := r.URL.Query().Get("commitment"); err == nil && text != "" {
+			err = saved.UnmarshalText([]byte(text))
+		}
+		if err != nil {
+			reply(w, http.StatusBadRequest, failure{err.Error()})
+			return
+		}
+		replyInTurn(w, r, func() (any, error) {
+			interval, err := region.intervalDuring(r)
+			if err != nil {
+				return nil, err
+			}
+			return read(region, r.Context(), interval, saved)
+		})
+	}
+}
+
+func (region Region) read(ctx context.Context, interval uint64, saved pool.Hash) (*inputs.Interval, error) {
+	read, _, err := region.readWithFile(ctx, interval, saved)
 	return read, err
 }
 
-// readWithFile holds an inferred bid to the interval's outcome. If that is not to be had, the inference stands,
-// since a region that has left the pool may never be let to read it again.
-func (region Region) readWithFile(ctx context.Context, interval uint64) (*inputs.Interval, func() ([]byte, error), error) {
+// readWithFile holds an inferred bid to the interval's outcome. A region that has left the pool may never be let to
+// read that again, so the caller may say which commitment it has.
+func (region Region) readWithFile(ctx context.Context, interval uint64, saved pool.Hash) (*inputs.Interval, func() ([]byte, error), error) {
 	read, file, err := region.Inputs.ReadWithFile(interval)
-	outcomes, hasLedger := region.Console.(ledger)
-	if err != nil || !read.Inferred || !hasLedger {
+	if err != nil || !read.Inferred {
 		return read, file, err
+	}
+	part, known := region.savedPart(ctx, interval)
+	if !known && saved.IsZero() {
+		return nil, nil, fmt.Errorf("%w: it never saw the outcome of interval %d, and can read no replica's API; try again, or add "+
+			"?commitment= and the region's inputs_commitment from that dispatch", inputs.ErrUnsure, interval)
+	}
+	if !known {
+		part = inputs.Saved{Covered: interval, Commitment: saved}
+	}
+	return region.Inputs.ReadSaved(interval, part)
+}
+
+func (region Region) savedPart(ctx context.Context, interval uint64) (saved inputs.Saved, known bool) {
+	outcomes, hasLedger := region.Console.(ledger)
+	if !hasLedger {
+		return saved, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience)
 	defer cancel()
 	excerpts, err := outcomes.Excerpts(ctx, region.Inputs.Region().ID, interval, interval)
 	if err != nil {
-		return read, file, nil
+		return saved, false
 	}
-	var saved inputs.Saved
 	if part := excerpts[0].Part; part != nil {
 		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
 	}
-	return region.Inputs.ReadSaved(interval, saved)
+	return saved, true
 }

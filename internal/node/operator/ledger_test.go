@@ -3,6 +3,8 @@ package operator
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/inputstest"
@@ -10,6 +12,7 @@ import (
 	"tieline.dev/tieline/internal/node/mirror"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/publish/document"
 )
 
@@ -47,9 +50,21 @@ func TestTheSavedBidOpensThoughItsAgentNeverSawTheOutcome(t *testing.T) {
 	for n := uint64(4); n < 12; n++ { // until only the history has it
 		for _, part := range []dispatch.Part{first, second} {
 			f.Flush()
-			read, err := Region{Inputs: f.Store, Console: onePart{part: part}}.read(t.Context(), 2)
+			read, err := Region{Inputs: f.Store, Console: onePart{part: part}}.read(t.Context(), 2, pool.Hash{})
 			if err != nil || read.Opening == nil || read.Opening.Commitment != part.Commitment {
 				t.Fatal("before interval", n, read, err)
+			}
+			// With no ledger, it guesses neither.
+			for query, want := range map[string]int{"": 503, "?commitment=5": 400, "?commitment=" + part.Commitment.String(): 200} {
+				for _, path := range []string{"inputs", "exports"} {
+					w := f.answer(httptest.NewRequest(http.MethodGet, "/v1/regions/7/"+path+"/2"+query, nil), "Bearer ours")
+					if w.Code != want || want == 200 && !strings.Contains(w.Body.String(), read.Opening.Salt.String()) {
+						t.Fatal(path, query, w.Code, w.Body)
+					}
+					if want == 200 && path == "inputs" && !strings.Contains(w.Body.String(), part.Commitment.String()) {
+						t.Fatal("it opens the other bid:", w.Body)
+					}
+				}
 			}
 		}
 		f.Dispatch(n)
@@ -60,7 +75,7 @@ func TestNoBidIsPresumedForAnIntervalThatWasSavedWithoutTheRegion(t *testing.T) 
 	f := newFixture(t)
 	f.Dispatch(1)
 	f.comeBackUndispatched()
-	read, err := Region{Inputs: f.Store, Console: onePart{part: dispatch.Part{Covered: 1}}}.read(t.Context(), 2)
+	read, err := Region{Inputs: f.Store, Console: onePart{part: dispatch.Part{Covered: 1}}}.read(t.Context(), 2, pool.Hash{})
 	if err != nil || read.Opening != nil {
 		t.Fatal(read, err)
 	}

@@ -31,9 +31,11 @@ func statements() operation {
 		}
 		own := &bids{
 			read: func(ctx context.Context, n uint64) (*inputs.Interval, error) {
-				return gate.Work(ctx, func() (*inputs.Interval, error) { return region.read(ctx, n) })
+				return gate.Work(ctx, func() (*inputs.Interval, error) { return region.read(ctx, n, pool.Hash{}) })
 			},
-			export: region.export,
+			export: func(ctx context.Context, n uint64) (*document.Inputs, error) {
+				return region.export(ctx, n, pool.Hash{})
+			},
 		}
 		query := r.URL.Query()
 		query.Set("region", r.PathValue("region"))
