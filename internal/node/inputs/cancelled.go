@@ -1,7 +1,11 @@
 package inputs
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
+	"reflect"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 )
@@ -44,4 +48,84 @@ func (s *Store) CancelledBy(f Files) (c Cancellation) {
 
 func (e entry) String() string {
 	return fmt.Sprintf("the row of interval %d for %v", e.interval, e.topic)
+}
+
+// calledOff names a row of one list that other rows call off: a plan that they lack, or that switched equipment
+// otherwise, or a row in force with none as late in its place. A feed that renews its forecast does none of that.
+func (s *Store) calledOff(list int, filed map[uint64]packed) string {
+	l, past, lacked := lists[list], s.past(), map[[2]int]uint64{}
+	var was, is packed // which the loop would otherwise allocate each time
+	for _, n := range slices.Sorted(maps.Keys(s.filed)) {
+		if was, is = s.filed[n], filed[n]; was.encoded[list] == nil || bytes.Equal(was.encoded[list], is.encoded[list]) {
+			continue
+		}
+		before, now := l.topics(&was.Inputs), l.topics(&is.Inputs)
+		for at, ids := range before {
+			there := at
+			if there >= len(now) || now[there] != ids {
+				there = slices.Index(now, ids)
+			}
+			switch e := (entry{topic{list, ids}, n, &was.Inputs, at}); {
+			case n > past && (there < 0 || e.status() != nil && !reflect.DeepEqual(e.status(), entry{e.topic, n, &is.Inputs, there}.status())):
+				return e.String()
+			case there < 0:
+				lacked[ids] = n
+			}
+		}
+	}
+	if len(lacked) == 0 {
+		return ""
+	}
+	for n := range filed {
+		is = filed[n]
+		for _, ids := range l.topics(&is.Inputs) {
+			if lacked[ids] <= n {
+				delete(lacked, ids)
+			}
+		}
+	}
+	if len(lacked) == 0 {
+		return ""
+	}
+	ids := slices.MinFunc(slices.Collect(maps.Keys(lacked)), func(a, b [2]int) int { return slices.Compare(a[:], b[:]) })
+	return entry{topic: topic{list, ids}, interval: lacked[ids]}.String()
+}
+
+// status says whether an entry switches its equipment on. It is nil for one that switches nothing.
+func (e entry) status() *bool {
+	switch lists[e.List].name {
+	case "outages":
+		return &e.in.Outages[e.at].InService
+	case "offers":
+		return e.in.Offers[e.at].InService
+	case "links":
+		return e.in.Links[e.at].InService
+	}
+	return nil
+}
+
+// noteCalledOff has each file that next has anew say what it calls off, until it is written again.
+// A backup that has lost its date looks just like an edit, so only the operator can tell whether that was meant.
+func (s *Store) noteCalledOff(next *contents, f Files) {
+	for i, l := range lists {
+		source, offered := f.Sources[l.name]
+		switch held := s.sources[l.name]; {
+		case !offered || l.name == "telemetry":
+			continue
+		case source.Digest != held.Digest:
+			source.CalledOff = s.calledOff(i, next.filed)
+		case !slices.Contains(f.Rewritten, l.name):
+			source.CalledOff = held.CalledOff
+		}
+		next.sources = with(next.sources, l.name, source)
+	}
+}
+
+func (c *contents) calledOffWarnings() (all []string) {
+	for _, l := range lists {
+		if row := c.sources[l.name].CalledOff; row != "" {
+			all = append(all, fmt.Sprintf("the last version of %s.csv calls off %s; write or touch it if it is right", l.name, row))
+		}
+	}
+	return all
 }

@@ -3,6 +3,7 @@ package spool_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -69,4 +70,32 @@ func TestAnEarlierVersionWithANewDateCallsOffNoPlanInSilence(t *testing.T) {
 	f.ExpectLoads(2, false, 11, 20)
 	f.moveLoadsIn(11, time.Now().Add(time.Second))
 	f.ExpectProblem("")
+}
+
+func TestABackupThatTheFolderNeverHadCallsOffNothingInSilenceThoughItHasLostItsDate(t *testing.T) {
+	const header = "interval,gen,pmin,pmax,status\n"
+	for rows, named := range map[string]string{
+		"1,1,0,80,\n2,1,0,90,\n":          "the row of interval 9 for generator 1",
+		"1,1,0,80,\n2,1,0,90,\n9,1,,,1\n": "the row of interval 9 for generator 1",
+		"3,1,0,70,\n9,1,0,5,0\n":          "",
+	} {
+		f := newFixture(t)
+		expectWarning := func(words string) {
+			t.Helper()
+			if got := strings.Join(f.Warnings().All(), ";"); !strings.Contains(got, words) || words == "" && got != "" {
+				t.Errorf("with %q the warnings are %q, want %q", rows, got, words)
+			}
+		}
+		f.PlaceFile("outages.csv", "interval,branch,status\n1,1,1\n2,1,0\n")
+		f.Expect(f.WriteFile("offers.csv", header+"1,1,0,80,\n2,1,0,90,\n9,1,,,0\n# today\n"), nil)
+		f.Dispatch(1)
+		f.Dispatch(2)
+		f.Expect(f.WriteFile("offers.csv", header+rows), nil)
+		f.Restart()
+		expectWarning(named)
+		f.Expect(f.WriteFile("offers.csv", header+rows+"# it is right\n"), nil)
+		expectWarning("")
+		f.Expect(f.WriteFile("outages.csv", "interval,branch,status\n1,1,1\n"), nil)
+		expectWarning("the row of interval 2 for branch 1")
+	}
 }
