@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -132,10 +134,44 @@ func (n *agentNode) carry(edit folder.Edit, v *folder.RegionVersion, own []strin
 		f.origins[carried.Digest()] = folder.Origin{From: v.Digest(), Awaits: n.fileInForce()}
 		n.log.Info("the edit of region.json holds in an enrolled file too", "sha256", carried.Digest())
 	}
+	n.warnOfLeft(carried)
+	return carried
+}
+
+func (n *agentNode) warnOfLeft(carried folder.Carried) {
 	if len(carried.Left) > 0 {
 		n.warnOfRegion(fmt.Sprintf("an enrolled file takes the place of the edited region.json, and has other figures or "+
 			"equipment for %s: if the edit is to last there, give it as an input, or make it in that file too and restart",
 			strings.Join(inputs.Some(carried.Left), ", ")))
 	}
-	return carried
+}
+
+// replaceRegionFile puts the present version in place of region.json. An edit of that which awaits a restart is made in
+// the new file, where it goes on waiting.
+func (n *agentNode) replaceRegionFile() error {
+	f, path := n.regions, n.party.Path(folder.RegionFile)
+	text, err := os.ReadFile(path)
+	if err != nil || bytes.Equal(text, f.filed.Text) || bytes.Equal(text, f.present.Text) {
+		return n.party.PutRegionInPlace(f.present)
+	}
+	var was, is pool.Member
+	was.Describe(f.filed.Region)
+	is.Describe(f.present.Region)
+	region, err := folder.ReadRegion(path)
+	edited := &folder.RegionVersion{Region: region, Text: text}
+	if err != nil || !edited.Fits(&was) && !edited.Fits(&is) {
+		n.warnOfRegion("another file has come into force, and region.json was not valid or had other equipment; it is kept in " +
+			folder.RegionsDir + "/")
+		return n.party.PutRegionInPlace(f.present)
+	}
+	if !edited.Fits(&is) {
+		carried := folder.Edit{Was: f.filed.Region, Is: region}.CarryTo(f.present, n.inputs.OwnFigures()[f.present.Digest()])
+		n.warnOfLeft(carried)
+		edited = carried.RegionVersion
+	}
+	n.warnOfRegion("region.json has an edit, which holds once the agent is restarted")
+	if err := n.party.AddRegionText(f.present.Text); err != nil {
+		return err
+	}
+	return n.party.PutRegionInPlace(edited)
 }

@@ -134,3 +134,13 @@ func TestAFileThatIsEnrolledAgainKeepsTheEditsThatStillHold(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEditOutlastsAChangeOfEquipmentThatComesBeforeTheRestart(t *testing.T) {
+	p, amend := withUnitEnrolled(t, 0)
+	amend(3)
+	p.addLoad(5)
+	p.expectBid(0)
+	p.expectBid(0)
+	p.restartAfter()
+	p.expectBid(5)
+}

@@ -58,7 +58,12 @@ func TestAnEditThatAddsOrRemovesAnInterfaceIsCarriedOrNamed(t *testing.T) {
 			t.Errorf("got %+v and left %q, want %+v", got.Region.Interfaces, got.Left, e.Is.Interfaces)
 		}
 	}
+	got := Edit{without, with}.CarryTo(&RegionVersion{Region: renumbered}, nil)
+	if got.Left != nil || !slices.Equal(got.Region.Interfaces[0].Branches, []int{-2}) {
+		t.Errorf("got %+v and left %q of an interface whose branch has another number", got.Region.Interfaces, got.Left)
+	}
+	renumbered.Lines = nil
 	if got := (Edit{without, with}).CarryTo(&RegionVersion{Region: renumbered}, nil); !slices.Equal(got.Left, []string{"interface 5"}) {
-		t.Errorf("it leaves %q of an interface whose branch has another number", got.Left)
+		t.Errorf("it leaves %q of an interface whose branch has gone", got.Left)
 	}
 }

@@ -164,12 +164,24 @@ func (v versions) interfaceRevisions() (all []Revision) {
 		}
 	}
 	edited, third := allBranches.census(v[1]), allBranches.census(v[2])
-	keepsNumber := map[int]bool{}
+	numbers := map[int]int{} // in the third, with their signs
 	for i, b := range edited.all {
-		at := edited.find(i, third)
-		keepsNumber[b.id] = at >= 0 && third.all[at].id == b.id
+		// Under a new number, one with other ends may have been turned round.
+		if at := edited.find(i, third); at >= 0 && (third.all[at].id == b.id || third.all[at].place == b.place) {
+			numbers[b.id], numbers[-b.id] = third.all[at].id, -third.all[at].id
+		}
 	}
-	isLost := func(branch int) bool { return !keepsNumber[max(branch, -branch)] }
+	renumbered := func(f *LimitedInterface) *LimitedInterface {
+		if f == nil {
+			return nil
+		}
+		there := *f
+		there.Branches = slices.Clone(f.Branches)
+		for i, branch := range f.Branches {
+			there.Branches[i] = numbers[branch]
+		}
+		return &there
+	}
 	either := maps.Clone(of[0])
 	maps.Copy(either, of[1])
 	for _, id := range slices.Sorted(maps.Keys(either)) {
@@ -177,8 +189,9 @@ func (v versions) interfaceRevisions() (all []Revision) {
 		if was != nil && is != nil && slices.Equal(was.Branches, is.Branches) {
 			continue
 		}
+		was, is = renumbered(was), renumbered(is)
 		r := Revision{Name: fmt.Sprint("interface ", id), Made: reflect.DeepEqual(theirs, is)}
-		if reflect.DeepEqual(theirs, was) && (is == nil || !slices.ContainsFunc(is.Branches, isLost)) {
+		if reflect.DeepEqual(theirs, was) && (is == nil || !slices.Contains(is.Branches, 0)) {
 			r.Make = func(to *Region) {
 				to.Interfaces = slices.DeleteFunc(to.Interfaces, func(f LimitedInterface) bool { return f.ID == id })
 				if is != nil {
