@@ -20,26 +20,17 @@ type ledger interface {
 // ledgerPatience is how long a read waits for the replicas.
 const ledgerPatience = 5 * time.Second
 
-// ofBid answers a request about the bid of an interval. Its query may have the commitment that was saved.
-func ofBid[T any](read func(Region, context.Context, uint64, pool.Hash) (T, error)) operation {
-	return func(w http.ResponseWriter, r *http.Request, region Region) {
-		var saved pool.Hash
-		err := web.CheckQuery(r, "commitment")
-		if text := r.URL.Query().Get("commitment"); err == nil && text != "" {
-			err = saved.UnmarshalText([]byte(text))
-		}
-		if err != nil {
-			reply(w, http.StatusBadRequest, failure{err.Error()})
-			return
-		}
-		replyInTurn(w, r, func() (any, error) {
-			interval, err := region.intervalDuring(r)
-			if err != nil {
-				return nil, err
-			}
-			return read(region, r.Context(), interval, saved)
-		})
+// bidAskedFor returns the interval of a request and, if its query has that, the commitment that was saved.
+func (region Region) bidAskedFor(r *http.Request) (interval uint64, saved pool.Hash, err error) {
+	err = web.CheckQuery(r, "commitment")
+	if text := r.URL.Query().Get("commitment"); err == nil && text != "" {
+		err = saved.UnmarshalText([]byte(text))
 	}
+	if err != nil {
+		return 0, saved, fmt.Errorf("%w: %w", inputs.ErrInvalid, err)
+	}
+	interval, err = region.intervalDuring(r)
+	return interval, saved, err
 }
 
 func (region Region) read(ctx context.Context, interval uint64, saved pool.Hash) (*inputs.Interval, error) {
@@ -80,4 +71,24 @@ func (region Region) savedPart(ctx context.Context, interval uint64) (saved inpu
 		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
 	}
 	return saved, true
+}
+
+func getInputs(w http.ResponseWriter, r *http.Request, region Region) {
+	replyInTurn(w, r, func() (any, error) {
+		interval, saved, err := region.bidAskedFor(r)
+		if err != nil {
+			return nil, err
+		}
+		return region.read(r.Context(), interval, saved)
+	})
+}
+
+func getExport(w http.ResponseWriter, r *http.Request, region Region) {
+	replyInTurn(w, r, func() (any, error) {
+		interval, saved, err := region.bidAskedFor(r)
+		if err != nil {
+			return nil, err
+		}
+		return region.export(r.Context(), interval, saved)
+	})
 }
