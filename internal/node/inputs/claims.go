@@ -324,6 +324,9 @@ func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
 // claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
 // each time, and that says nothing new of the rows that were there before.
 func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
+	if c.course.isSteady() && c.notes[filedClaimsKey] == nil && c.course.hasAllIn(f.Rows) {
+		return
+	}
 	byHand := map[uint64]map[topic]bool{}
 	before := c.claims(filedClaimsKey)
 	isRenumbered := func(t topic, n uint64, now *grid.Inputs) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/schedule"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
 
@@ -141,6 +142,24 @@ func (c *course) noteChanges(from, to numbering) {
 
 // isSteady reports whether every number keeps its meaning. Contents from the vault's history have no course.
 func (c *course) isSteady() bool { return c == nil || len(c.changing) == 0 }
+
+// hasAllIn reports whether every stage has all that some rows are about.
+func (c *course) hasAllIn(rows schedule.Rows) bool {
+	in, seen := new(grid.Inputs), map[topic]bool{}
+	for _, *in = range rows {
+		for i := range lists {
+			for _, ids := range lists[i].topics(in) {
+				seen[topic{i, ids}] = true
+			}
+		}
+	}
+	for t := range seen {
+		if slices.ContainsFunc(c.stages, func(st *stage) bool { return !st.has(t) }) {
+			return false
+		}
+	}
+	return true
+}
 
 // through returns the stages that have begun by an interval.
 func (c *course) through(interval uint64) []*stage {

@@ -14,6 +14,9 @@ import (
 
 // withFormer returns the files' rows, together with those under former names.
 func (s *Store) withFormer(f Files) (schedule.Rows, error) {
+	if len(f.Former) == 0 {
+		return f.Rows, nil
+	}
 	all := schedule.Rows{}
 	maps.Copy(all, f.Rows)
 	for _, n := range slices.Sorted(maps.Keys(f.Former)) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"tieline.dev/tieline/internal/power/grid"
@@ -52,14 +53,13 @@ type rowReader struct {
 	decimals
 	finders []finder // by column
 	row     []float64
-	// lineOf finds a row by its first whole number, and then by the others. Rows mostly come interval
-	// by interval, so that keeps the search within the processor's cache.
-	lineOf map[int32]map[[mostWhole - 1]int32]int32
+	seen    seenRows
 }
 
 // parse passes each row to add.
 func (l *layout) parse(add func(row []float64) error) *lineError {
-	r := &rowReader{layout: l, row: make([]float64, len(l.columns)), lineOf: map[int32]map[[mostWhole - 1]int32]int32{}}
+	r := &rowReader{layout: l, row: make([]float64, len(l.columns))}
+	r.seen.others = map[int32]map[[mostWhole]int32]int32{}
 	for _, column := range l.columns {
 		r.finders = append(r.finders, l.words[column])
 	}
@@ -97,15 +97,40 @@ func (r *rowReader) read(cells []string, line int) (err error) {
 	for i, v := range r.row[:r.Whole] {
 		about[i] = int32(v)
 	}
-	first, others := about[0], [mostWhole - 1]int32(about[1:])
-	if r.lineOf[first] == nil {
-		r.lineOf[first] = map[[mostWhole - 1]int32]int32{}
-	}
-	if earlier, twice := r.lineOf[first][others]; twice {
+	if earlier := r.seen.add(about, int32(line)); earlier > 0 {
 		return fmt.Errorf("%s %d is given twice, here and on line %d", r.columns[r.Whole-1], about[r.Whole-1], earlier)
 	}
-	r.lineOf[first][others] = int32(line)
 	return nil
+}
+
+// seenRows finds a row by its whole numbers. Rows mostly come in order, and none of those needs a search.
+type seenRows struct {
+	ascending []seenRow
+	// The others are found by their first number, and then by all, which keeps the search within the processor's cache.
+	others map[int32]map[[mostWhole]int32]int32
+}
+
+type seenRow struct {
+	about [mostWhole]int32
+	line  int32
+}
+
+func (r seenRow) compare(about [mostWhole]int32) int { return slices.Compare(r.about[:], about[:]) }
+
+// add returns the line of an earlier row about the same, or 0.
+func (s *seenRows) add(about [mostWhole]int32, line int32) (earlier int32) {
+	if n := len(s.ascending); n == 0 || s.ascending[n-1].compare(about) < 0 {
+		s.ascending = append(s.ascending, seenRow{about, line})
+		return 0
+	}
+	if at, found := slices.BinarySearchFunc(s.ascending, about, seenRow.compare); found {
+		return s.ascending[at].line
+	}
+	if s.others[about[0]] == nil {
+		s.others[about[0]] = map[[mostWhole]int32]int32{}
+	}
+	earlier, s.others[about[0]][about] = s.others[about[0]][about], line
+	return earlier
 }
 
 // value reads the trimmed text of column i.

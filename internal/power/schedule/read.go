@@ -73,7 +73,7 @@ func Read(dir string, c *grid.Case, outside []int) (*Schedule, error) {
 	return newSchedule(func(int) *equipment { return e }, nil, read)
 }
 
-func newSchedule(equipmentIn func(interval int) *equipment, rows Rows, files source) (*Schedule, error) {
+func newSchedule(equipmentIn func(interval int) *equipment, rows map[int]*grid.Inputs, files source) (*Schedule, error) {
 	r := &reader{Schedule: new(Schedule), curves: map[curveKey]grid.Curve{}, rows: rows}
 	read := func(f csvfile.Format, add func([]float64) error) error {
 		names := func(row []float64) *grid.Directory { return equipmentIn(int(row[0])).names }
@@ -102,7 +102,7 @@ type reader struct {
 	*Schedule
 	*equipment                         // of the row that is being read
 	curves     map[curveKey]grid.Curve // the points read so far
-	rows       Rows                    // nil unless they are wanted
+	rows       map[int]*grid.Inputs    // nil unless they are wanted
 }
 
 type curveKey struct{ interval, gen int }

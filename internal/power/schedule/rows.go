@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -46,29 +47,33 @@ func ParseRows(files map[string][]byte, networks Networks, intervalOf func(strin
 }
 
 func rowsOf(files source, equipmentIn func(interval int) *equipment) (Rows, error) {
-	rows := Rows{}
+	kept := map[int]*grid.Inputs{}
 	bounded := func(f csvfile.Format, add func([]float64) error) error {
 		return files(f, func(row []float64) error {
-			if _, known := rows[int(row[0])]; !known && len(rows) >= MaxIntervals {
+			if known := kept[int(row[0])] != nil; !known && len(kept) >= MaxIntervals {
 				return fmt.Errorf("the files may have rows for at most %d intervals; remove those long past or far ahead", MaxIntervals)
 			} else if !known {
-				rows[int(row[0])] = grid.Inputs{} // a curve is added only at the end
+				kept[int(row[0])] = new(grid.Inputs)
 			}
 			return add(row)
 		})
 	}
-	if _, err := newSchedule(equipmentIn, rows, bounded); err != nil {
+	if _, err := newSchedule(equipmentIn, kept, bounded); err != nil {
 		return nil, err
 	}
-	for _, in := range rows {
-		slices.SortFunc(in.Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
+	rows := make(Rows, len(kept))
+	for _, n := range slices.Sorted(maps.Keys(kept)) {
+		slices.SortFunc(kept[n].Curves, func(a, b grid.OfferCurve) int { return a.Gen - b.Gen })
+		rows[n] = *kept[n]
 	}
 	return rows, nil
 }
 
-// Add adds a row to the schedule, and to the rows if those are kept.
+// Add adds a row to the rows, if those are kept. The schedule then needs only what other rows are checked against.
 func (r *reader) Add(interval int, row grid.Inputs) {
-	r.Schedule.Add(interval, row)
+	if r.rows == nil || len(row.Interfaces)+len(row.Links) > 0 {
+		r.Schedule.Add(interval, row)
+	}
 	if r.rows == nil {
 		return
 	}
@@ -86,5 +91,4 @@ func (r *reader) Add(interval int, row grid.Inputs) {
 	in.Reserves = append(in.Reserves, row.Reserves...)
 	in.Obligations = append(in.Obligations, row.Obligations...)
 	in.Flows = append(in.Flows, row.Flows...)
-	r.rows[interval] = in
 }
