@@ -153,7 +153,7 @@ func (n *agentNode) notePassed(s agent.Status) {
 		part := s.Decision.Part
 		saved = inputs.Saved{Covered: part.Covered, Dated: part.Inputs, Commitment: part.Commitment}
 		if roster, err := s.Decision.Dispatch().Roster(p); err == nil {
-			saved.Offers = roster.Settings.Offers
+			saved.Version, saved.Offers = roster.Version, roster.Settings.Offers
 		}
 	}
 	n.inputs.NoteFormat(p.Current().Format)

@@ -66,7 +66,7 @@ func (c *Checks) checkSlips(p *pool.Pool, a *pool.Amendment, now time.Time) erro
 	if err := pool.SizeOf(next.Agents, next.Settings).Check(pool.SizeOf(p.Newest().Agents, p.Newest().Settings)); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkMarket(p.Newest(), next), checkHasStandIns(p.Newest(), next)); err != nil {
+	if err := cmp.Or(checkMarket(p.Newest(), next), checkReserveNumbers(p, next), checkHasStandIns(p.Newest(), next)); err != nil {
 		return err
 	}
 	if err := c.checkCompensation(p.Newest(), next); err != nil {

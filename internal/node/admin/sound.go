@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tieline.dev/tieline/internal/node/folder"
+	"tieline.dev/tieline/internal/node/inputs"
 	"tieline.dev/tieline/internal/node/upgrade"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -80,4 +81,13 @@ func checkEquivalentUnits(r *pool.Roster) error {
 		}
 	}
 	return nil
+}
+
+func checkReserveNumbers(p *pool.Pool, next *pool.Roster) error {
+	var earlier []grid.ReserveRules
+	for version := 1; version < next.Version; version++ {
+		r, _ := p.Version(version)
+		earlier = append(earlier, r.Settings.Market.ReserveRules)
+	}
+	return inputs.CheckReserveNumbers(earlier, next.Settings.Market.ReserveRules)
 }

@@ -55,7 +55,6 @@ type standing string
 
 const (
 	counts  standing = ""
-	moved   standing = "moved"   // it counts, under other numbers: see moved.go
 	renamed standing = "renamed" // it is for something under a name to come, and counts whether or not that does
 	early   standing = "early"   // what it is for has yet to come
 	away    standing = "away"    // what it is for has left the region
@@ -70,13 +69,22 @@ type claim struct {
 	For      [2]*meaning `json:"for"`               // by subject, or nil where that is not known
 	Version  int         `json:"version,omitempty"` // of the roster that an early or renamed one was given for
 	Since    uint64      `json:"since,omitempty"`   // the interval from which it has lapsed
-	Now      [2]int      `json:"now,omitzero"`      // the numbers that its topic has come to have, if others
+	Or       [2]int      `json:"or,omitzero"`       // the other numbers that a doubted one may be meant for, or its own
 }
 
 func (c claim) lapsingAt(st *stage) claim { return claim{Standing: lapsed, For: c.For, Since: st.from} }
 
-// afterInPlace is after, for a topic whose product and zone have the stage's numbers.
-func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
+// after returns what a stage makes of the claim of an input for an interval.
+func (c claim) after(st *stage, t topic, interval uint64) claim {
+	if c.Standing == lapsed || c.Standing == doubted || st.version < c.Version {
+		return c
+	}
+	if moved := st.renumber(t, c.For); moved != t {
+		return claim{Standing: doubted, Or: moved.IDs}
+	}
+	if c.Standing == renamed {
+		c.Standing = counts
+	}
 	fate, of := c.fateAt(st, t)
 	switch {
 	case c.Standing == misread && (fate != stays || st.missed): // until its number is put back
@@ -89,7 +97,7 @@ func (c claim) afterInPlace(st *stage, t topic, interval uint64) claim {
 	case c.Standing == early && fate == renumbered && interval < st.from: // it never counted, and cannot be taken back
 		return c.lapsingAt(st)
 	case c.mayBePutRight(st, t, fate) && (c.Standing == counts || interval >= st.from):
-		return claim{Standing: doubted, Now: [2]int{cmp.Or(st.numberOf(of.noun, c.For[0]), of.id)}}
+		return claim{Standing: doubted, Or: [2]int{cmp.Or(st.numberOf(of.noun, c.For[0]), of.id)}}
 	case fate == renumbered:
 		c.Standing = misread
 	case c.Standing == early: // its amendment was undone, and may be made again
@@ -327,16 +335,6 @@ func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
 	if c.course.isSteady() && c.notes[filedClaimsKey] == nil && c.course.hasAllIn(f.Rows) {
 		return
 	}
-	byHand := map[uint64]map[topic]bool{}
-	before := c.claims(filedClaimsKey)
-	isRenumbered := func(t topic, n uint64, now *grid.Inputs) bool {
-		if byHand[n] == nil {
-			byHand[n] = c.course.at(n).renumberedByHand(*now, earlier[n].Inputs, func(e entry) claim {
-				return c.course.follow(c.course.through(n), before.of(e.topic, n), e.topic, n)
-			})
-		}
-		return byHand[n][t]
-	}
 	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
 		if former, has := f.Former[int(e.interval)]; has && e.isAmong(former) && !e.isAmong(f.Rows[int(e.interval)]) {
 			return c.course.formerClaim(held)
@@ -349,7 +347,7 @@ func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
 		source, offered := f.Sources[lists[e.List].name]
 		s := e.subjects()[0]
 		namesAnother := offered && source.names(s) && hasAnotherName(s.noun, held.For[0], cmp.Or(is.For[0], c.course.noted.of(s)))
-		if held.Standing == early && namesAnother || isRenumbered(e.topic, e.interval, e.in) {
+		if held.Standing == early && namesAnother {
 			return is
 		}
 		return held

@@ -57,7 +57,7 @@ func (c *contents) doubts(by uint64) []doubt {
 			case held.Standing != doubted:
 				settled[f] = max(settled[f], rank(key, interval))
 			case interval >= last[f].interval:
-				last[f] = doubt{key, interval, t, held.numbersNow(t)}
+				last[f] = doubt{key, interval, t, topic{t.List, held.Or}}
 			}
 		}
 	}
@@ -100,9 +100,8 @@ func (e entry) sides() [2]bool {
 	return [2]bool{true, true}
 }
 
-// doubtWarnings describes the doubts that keep the region out, or will.
-func (s *Store) doubtWarnings() (all []string) {
-	next, named := s.past()+1, map[topic]bool{}
+// doubtWarnings describes the doubts that keep the region out, or will, from an interval on.
+func (s *Store) doubtWarnings(next uint64, named map[topic]bool) (all []string) {
 	when := []uint64{next}
 	for _, c := range slices.Concat(s.spans(givenClaimsKey), s.spans(filedClaimsKey)) {
 		if isDoubted(c) {

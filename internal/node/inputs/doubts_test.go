@@ -37,7 +37,13 @@ func (a *amended) beginNewVault() {
 func TestANewVaultKeepsAFilesFiguresWithTheirProduct(t *testing.T) {
 	a, _ := afterAMove(t)
 	a.beginNewVault()
-	a.expectReserves("map[2:80] map[]")
+	a.sitOutTo(2, 0)
+	r, renumbered := owing(1, []float64{0, 80})
+	r.Reserves = []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 5}}
+	a.Expect(a.WriteFile("obligations.csv", renumbered+"1,7,0,1,7\n"), nil)
+	a.enrol(0, r, regulation, spinning)
+	a.beginNewVault()
+	a.expectReserves("map[1:7 2:80] map[1:5]")
 }
 
 func TestAFileWhoseClaimsAreLostIsNotReadUnderTodaysNumbers(t *testing.T) {

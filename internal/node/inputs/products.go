@@ -44,9 +44,17 @@ func strays(rules grid.ReserveRules, in grid.Inputs) map[string]bool {
 
 func (s *Store) checkFiledProducts(next *contents) error {
 	for _, n := range slices.Sorted(maps.Keys(next.filed)) {
+		if n <= s.past() && s.hadAllProducts(next.filed[n].Inputs) {
+			continue
+		}
 		if err := s.checkProducts(n, s.filed[n].Inputs, next.filed[n].Inputs); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// hadAllProducts reports whether an earlier roster had all that some past rows name. They may have been written then.
+func (s *Store) hadAllProducts(in grid.Inputs) bool {
+	return slices.ContainsFunc(s.outlook.Earlier, func(r EarlierRoster) bool { return len(strays(r.Reserves, in)) == 0 })
 }

@@ -37,8 +37,8 @@ func (c *contents) dropSpent(by uint64) {
 		dropOverruled(c.given, by)
 		return
 	}
-	// An input that is early, has moved or has lapsed overrules no other with its number, and none overrules it.
-	overruled, doubts := map[topic]bool{}, c.doubts(by)
+	// An input that is early, is doubted or has lapsed overrules no other with its number, and none overrules it.
+	doubts := c.doubts(by)
 	held, waiting, named := c.claims(givenClaimsKey), map[uint64]given{}, map[topic]bool{}
 	for _, n := range slices.Backward(slices.Sorted(maps.Keys(c.given))) {
 		if n > by {
@@ -46,7 +46,7 @@ func (c *contents) dropSpent(by uint64) {
 		}
 		claimOf := func(t topic) claim { return held.of(t, n) }
 		mayCount := func(t topic) bool {
-			return slices.Contains([]standing{counts, renamed, away}, claimOf(t).Standing) && claimOf(t).numbersNow(t) == t
+			return slices.Contains([]standing{counts, renamed, away}, claimOf(t).Standing)
 		}
 		staysApart := func(t topic) bool {
 			is := held.of(t, n)
@@ -58,10 +58,9 @@ func (c *contents) dropSpent(by uint64) {
 				named[t] = true
 				return true
 			}
-			return is.Standing == early || is.Standing == moved || is.Standing == away && is.numbersNow(t) != t
+			return is.Standing == early
 		}
 		g := c.given[n]
-		g.Inputs = withoutSpentMoves(g.Inputs, claimOf, overruled)
 		c.given[n], waiting[n] = newGiven(sift(g.Inputs, mayCount), g.Aside), newGiven(sift(g.Inputs, staysApart), g.Aside)
 	}
 	dropOverruled(c.given, by)

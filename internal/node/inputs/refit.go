@@ -32,6 +32,7 @@ func (s *Store) refit() error {
 		return err
 	}
 	was, present := s.notedNumbering(), s.outlook.Present
+	s.unclaimUnread(was)
 	missed, next := s.missedRosters(), s.contents
 	s.course = s.courseFrom(s.regionOf(&s.contents, s.notedFile()), was, missed)
 	if err := cmp.Or(next.advance(s.course, givenClaimsKey), next.advance(s.course, filedClaimsKey)); err != nil {
@@ -151,6 +152,9 @@ func (s *Store) notedNumbering() (noted numbering) {
 	}
 	s.reclaim(givenClaimsKey, claimOf)
 	s.reclaim(filedClaimsKey, claimOf)
+	if s.setup().Generation > 0 { // or else the vault is new
+		s.doubtStanding(s.hasBidUnder)
+	}
 	s.doubtEarlierPlans(givenClaimsKey, givenPrefix)
 	s.doubtEarlierPlans(filedClaimsKey, filedPrefix)
 	s.forget(numberingKey)

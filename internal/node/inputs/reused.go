@@ -2,15 +2,60 @@ package inputs
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 )
 
-// Files give reserve products and zones by number, and only the claims say what those stood for. A vault that is new,
-// has gone back or has been emptied lacks them, and so does one that format 3's program wrote. If the pool has ever
-// given a number another meaning, a figure under that number is then doubted, unless the folder has kept its claim.
+// Inputs give reserve products and zones by their places in the pool's lists, so no amendment that this program
+// consents to gives such a number another meaning. Format 3's program did. No figure follows its product then, since
+// nothing shows whether a file has been renumbered. It is doubted, and so is any of unknown age under such a number:
+// a vault that is new, has gone back or has been emptied lacks the claims, as does one that format 3's program wrote.
+
+// CheckReserveNumbers fails if the next of a pool's rules would change what a number has meant in any of the earlier.
+func CheckReserveNumbers(earlier []grid.ReserveRules, next grid.ReserveRules) error {
+	st := &stage{numbering: marketNumbering(next), before: numbering{}}
+	for _, r := range earlier {
+		for noun, numbers := range marketNumbering(r) {
+			for id, m := range numbers {
+				st.before.add(noun, id, *m)
+			}
+		}
+	}
+	newest := marketNumbering(earlier[len(earlier)-1])
+	for _, noun := range []string{"product", "zone"} {
+		for id := 1; id <= len(st.numbering[noun]); id++ {
+			if s := (subject{noun, id}); !st.of(s).isCalledAs(newest.of(s)) && st.changesMeaningOf(s) {
+				return fmt.Errorf("reserve %v would stand for another %s than it has, and every region's inputs go by that number: "+
+					"keep each in its place, even one that nobody is to owe any more, and add new ones after all of those", s, noun)
+			}
+		}
+	}
+	return nil
+}
+
+// renumber gives a topic the numbers to which a stage has moved its product and its zone.
+func (st *stage) renumber(t topic, was [2]*meaning) topic {
+	for i, s := range t.subjects() {
+		t.IDs[i] = st.movedTo(s, was[i])
+	}
+	return t
+}
+
+func (st *stage) movedTo(s subject, was *meaning) int {
+	if !s.isMarkets() || was == nil || was.isCalledAs(st.of(s)) {
+		return s.id
+	}
+	for id := 1; id <= len(st.numbering[s.noun]); id++ {
+		isItsDouble := was.isCalledAs(st.before[s.noun][id]) && was.isCalledAs(st.before.of(s))
+		if was.isCalledAs(st.numbering[s.noun][id]) && !isItsDouble {
+			return id
+		}
+	}
+	return s.id
+}
 
 // unclaimedKey names the lists whose files may have rows that are older than the vault's claims.
 const unclaimedKey = "unclaimed"
@@ -24,10 +69,10 @@ type markets []*stage
 
 func (o *Outlook) markets() (all markets) {
 	for _, r := range o.Earlier {
-		all = append(all, &stage{numbering: marketNumbering(r.Reserves), from: r.From})
+		all = append(all, &stage{numbering: marketNumbering(r.Reserves), version: r.Version, from: r.From})
 	}
 	for i, t := range slices.Concat([]Terms{o.Present}, o.Coming) {
-		all = append(all, &stage{numbering: marketNumbering(t.Reserves), from: t.From, coming: i > 0})
+		all = append(all, &stage{numbering: marketNumbering(t.Reserves), version: t.Version, from: t.From, coming: i > 0})
 	}
 	for i := 1; i < len(all); i++ {
 		all[i].before = all[i-1].numbering
@@ -42,7 +87,7 @@ func (all markets) reuse(t topic, interval uint64) (claim, *stage) {
 	for i, earlier := range slices.Backward(begun[:len(begun)-1]) {
 		now := &stage{numbering: begun[len(begun)-1].numbering, before: earlier.numbering}
 		if slices.ContainsFunc(t.subjects(), now.changesMeaningOf) {
-			return claim{Standing: doubted, Now: now.renumber(t, earlier.meaningsOf(t)).IDs}, begun[i+1]
+			return claim{Standing: doubted, Or: now.renumber(t, earlier.meaningsOf(t)).IDs}, begun[i+1]
 		}
 	}
 	return claim{}, nil
@@ -50,7 +95,7 @@ func (all markets) reuse(t topic, interval uint64) (claim, *stage) {
 
 func (st *stage) changesMeaningOf(s subject) bool {
 	was := st.before.of(s)
-	return was != nil && (st.numbering.fateOf(s, was) != stays || st.hasMovedUp(s, was))
+	return was != nil && (st.numbering.fateOf(s, was) != stays || st.hasMovedUp(s, was) || st.movedTo(s, was) != s.id)
 }
 
 // haveReused reports whether any number has changed its meaning, or is to.
@@ -114,8 +159,43 @@ func (c *contents) noteClaimed(f Files) {
 	}
 }
 
-// doubtEarlierPlans is for the inputs under a key that format 3's program took. A plan that lies beyond a scheduled
-// change is doubted, unless the vault's history shows that it was given once that was in force.
+// unclaimUnread is for a refit from a numbering. Rows that it has yet to read may be from before a change of meaning.
+// So may those that it reads again, under their units' new numbers.
+func (s *Store) unclaimUnread(was numbering) {
+	noted := numbering{"product": was["product"], "zone": was["zone"]}
+	changed := markets{nil, {numbering: marketNumbering(s.outlook.Present.Reserves), before: noted}}.haveReused()
+	isSetAside := func(c span) bool { return lists[c.List].name == "reserves" && (isDoubted(c) || c.Standing == lapsed) }
+	if changed && (s.state == unchecked || s.folder.problem != nil) ||
+		s.notedFile() != s.outlook.Present.File && slices.ContainsFunc(s.spans(filedClaimsKey), isSetAside) {
+		s.unclaimFiles()
+	}
+}
+
+// hasBidUnder reports whether an earlier run is known to have bid under a market. Its operator has then seen to what
+// was in force, since format 3's program read every number as it stood.
+func (s *Store) hasBidUnder(market *stage) bool {
+	if market.from > 0 {
+		return market.from <= s.saved.Covered
+	}
+	return s.saved.Covered == s.committed && market.version <= s.saved.Version
+}
+
+// doubtStanding doubts the figures of the region's file whose numbers have changed their meaning, unless that is known of.
+func (s *Store) doubtStanding(isKnown func(change *stage) bool) {
+	var spans []span
+	all := s.outlook.markets()
+	for _, e := range entriesOf(0, standingFigures(s.base)) {
+		if is, change := all.reuse(e.topic, 0); change != nil && !isKnown(change) {
+			spans = append(spans, span{topic: e.topic, claim: is})
+		}
+	}
+	if spans != nil {
+		s.note(standingClaimsKey, spans)
+	}
+}
+
+// doubtEarlierPlans is for the inputs under a key that format 3's program took, under a number that has changed its
+// meaning. A plan is doubted unless the vault's history shows that it was given once the change was in force.
 func (s *Store) doubtEarlierPlans(key, prefix string) {
 	all := s.outlook.markets()
 	if !all.haveReused() {
@@ -125,9 +205,13 @@ func (s *Store) doubtEarlierPlans(key, prefix string) {
 	s.reclaim(key, func(e entry, held claim) claim {
 		is, change := all.reuse(e.topic, e.interval)
 		switch {
-		case change == nil || e.interval <= s.past() || change.from == 0:
+		case change == nil:
 			return held
-		case change.coming || change.from > s.passed:
+		case !s.hasBidUnder(change):
+			return is
+		case e.interval <= s.past():
+			return held
+		case change.from == 0:
 			return is
 		}
 		if _, read := before[change]; !read {
@@ -191,14 +275,5 @@ func (s *Store) RecallReserveClaims(c folder.ReserveClaims) {
 		}
 		return
 	}
-	var spans []span
-	all := s.outlook.markets()
-	for _, e := range entriesOf(0, standingFigures(s.base)) {
-		if is, change := all.reuse(e.topic, 0); change != nil {
-			spans = append(spans, span{topic: e.topic, claim: is})
-		}
-	}
-	if spans != nil {
-		s.note(standingClaimsKey, spans)
-	}
+	s.doubtStanding(func(*stage) bool { return false })
 }

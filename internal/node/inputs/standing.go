@@ -2,14 +2,17 @@ package inputs
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/schedule"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // region.json may have offers of reserve, and obligations, under the numbers of the pool's products and zones.
 // These standing figures have claims, as inputs do. The file cannot be sifted, since a bid names it by its digest.
-// So a bid has changes that set such a figure to nothing, or that move it.
+// So a bid has changes that set such a figure to nothing.
 
 const standingClaimsKey = "claims/region"
 
@@ -38,19 +41,55 @@ func (c *contents) standingClaims(r *grid.Region, interval uint64) (all []span) 
 		}
 		return c.course.follow(c.course.through(interval), held.of(e.topic, 0), requirement, grid.MaxID)
 	}
-	var byHand map[topic]bool
-	if c.course != nil && c.course.region != r {
-		byHand = c.course.at(interval).renumberedByHand(figures, standingFigures(c.course.region), claimOf)
+	var before grid.Inputs
+	isNew, isEdit := c.course != nil && c.course.region != r, false
+	if isNew {
+		before, isEdit = standingFigures(c.course.region), new(pool.TerritoryOf(r)).Equal(new(pool.TerritoryOf(c.course.region)))
 	}
 	for _, e := range entriesOf(0, figures) {
-		if is := claimOf(e); is.Standing != counts && !byHand[e.topic] {
+		is := claimOf(e)
+		switch {
+		case !isNew || e.isAmong(before):
+		case isEdit:
+			continue
+		default: // an enrolled file may have been written under the old numbers, or under the new
+			is = doubtAbout(e.topic, is, held)
+		}
+		if is.Standing == doubted && !e.isObligation() {
+			is.Or[0] = e.IDs[0]
+		}
+		if is.Standing != counts {
 			all = append(all, span{topic: e.topic, claim: is})
 		}
 	}
 	return all
 }
 
-// overStanding returns some inputs on top of the changes that put a file's standing figures where they belong.
+// doubtAbout is the claim of a figure that is new in an enrolled file. It is doubted if its own claim has not lasted,
+// or that of any of the last file's figures for its product.
+func doubtAbout(t topic, own claim, held claims) claim {
+	for _, other := range slices.SortedFunc(maps.Keys(held), topic.compare) {
+		if own.Standing == counts && other.IDs[1] == t.IDs[1] {
+			own = held.of(other, 0)
+			own.Or[0] = t.IDs[0]
+		}
+	}
+	switch own.Standing {
+	case doubted:
+		return own
+	case lapsed:
+		return claim{Standing: doubted, Or: t.IDs}
+	}
+	return claim{}
+}
+
+func ofReserves(in grid.Inputs) grid.Inputs {
+	return grid.Inputs{Reserves: in.Reserves, Obligations: in.Obligations}
+}
+
+func (e entry) isObligation() bool { return lists[e.List].name == "obligations" }
+
+// overStanding returns some inputs on top of the changes that undo those of a file's standing figures that do not count.
 func (c *contents) overStanding(r *grid.Region, interval uint64, in grid.Inputs) grid.Inputs {
 	held := byTopic(c.standingClaims(r, interval))
 	if len(held) == 0 {
@@ -58,16 +97,10 @@ func (c *contents) overStanding(r *grid.Region, interval uint64, in grid.Inputs)
 	}
 	claimOf := func(t topic) claim { return held.of(t, 0) }
 	displaced := sift(standingFigures(r), func(t topic) bool { return claimOf(t).Standing != counts })
-	counting := map[topic]bool{} // no figure moves onto one that the file has under the new numbers
-	for _, e := range entriesOf(0, standingFigures(r)) {
-		counting[e.topic] = claimOf(e.topic).Standing == counts
-	}
-	moving := sift(displaced, func(t topic) bool { return !counting[claimOf(t).numbersNow(t)] })
 	var all schedule.Schedule
 	all.Add(1, ofNothing(displaced))
-	all.Add(2, asClaimed(moving, claimOf))
-	all.Add(3, ofReserves(in))
-	merged := all.Inputs(r, 3)
+	all.Add(2, ofReserves(in))
+	merged := all.Inputs(r, 2)
 	in.Reserves, in.Obligations = merged.Reserves, merged.Obligations
 	return in
 }
