@@ -332,9 +332,6 @@ func (c *contents) claimGiven(interval uint64, stated grid.Inputs) {
 // claimFiled notes what the rows that are not among some earlier ones were given for. A feed writes its whole file
 // each time, and that says nothing new of the rows that were there before.
 func (c *contents) claimFiled(earlier map[uint64]packed, f Files) {
-	if c.course.isSteady() && c.notes[filedClaimsKey] == nil && c.course.hasAllIn(f.Rows) {
-		return
-	}
 	c.reclaim(filedClaimsKey, func(e entry, held claim) claim {
 		if former, has := f.Former[int(e.interval)]; has && e.isAmong(former) && !e.isAmong(f.Rows[int(e.interval)]) {
 			return c.course.formerClaim(held)

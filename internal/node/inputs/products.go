@@ -44,7 +44,7 @@ func strays(rules grid.ReserveRules, in grid.Inputs) map[string]bool {
 
 func (s *Store) checkFiledProducts(next *contents) error {
 	for _, n := range slices.Sorted(maps.Keys(next.filed)) {
-		if n <= s.past() && s.hadAllProducts(next.filed[n].Inputs) {
+		if len(s.outlook.At(n).Reserves.Products) == 0 || n <= s.past() && s.hadAllProducts(next.filed[n].Inputs) {
 			continue
 		}
 		if err := s.checkProducts(n, s.filed[n].Inputs, next.filed[n].Inputs); err != nil {
