@@ -32,13 +32,12 @@ Inputs are lost just when the vault lacks a change that was confirmed. The vault
 | **Derive the salt from the count** | A search, if a change is on its way |
 
 To a verifier a salt is any 32 bytes. A later run tries the counts from its vault's downwards, so a vault with fewer changes cannot make the commitment.
-If the bid may have an unconfirmed change, no vault can make it. The agent then varies the salt until the commitment begins with the salt's first two bytes, which a later run can check without the bid.
-That is 65,536 hashes on average, and took 26 ms on a busy core. Eight counts are tried, so an old vault passes by chance once in 8,192 times, and only if the folder is lost too.
-More are tried [after a burst](../bugs/inputs/standby-sat-out-after-a-burst.md).
+If the bid may have an unconfirmed change, no vault can make it. The agent then varies the salt until the commitment states the count's last 7, 11 or 16 bits, under a secret mask. Any other commitment is made to state nothing, in four tries.
+A vault is judged only if it was written in the bid's era of 16 intervals or the last, and the bits cover every change since. So no old vault passes by chance: `TestNoOldVaultPassesByChance`.
+
+We first matched 16 bits of a hash, which let an old vault pass once in 8,192 times, and took 65,536 tries. That was too slow to do on demand. Now it takes 512 tries for up to 64 changes in two eras, 8,192 for up to 1,024, and 262,144 beyond.
 
 What is left:
 
-- On demand, every bid follows a change at once. So the search is made only for more than 16 KiB, and after a smaller change that never arrived, a standby sits out.
-  To search always was tried. With 400 agents on four cores, the median warm interval of `goc10000-400-market` went from 2.5 to 5.7 s.
 - Under a roster of format 3 the salt is plain, since 55123b86 must be able to open the bid. Only the folder's mark serves there.
 - If the folder and every replica go back together, nothing can show the changes since the last dispatch.

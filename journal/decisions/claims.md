@@ -20,7 +20,7 @@ The vault has a table of what each number stands for. An input with no claim of 
 | standing | when | it counts again |
 | --- | --- | --- |
 | early | It was given for something that has yet to come. | Once that comes, however late. |
-| moved | Its reserve product or zone has another number. | It never stops: it is bid under that number. |
+| doubted | [Nothing says](doubts.md) what it was meant for. | Never. The region sits out until it is taken back or given again. |
 | renamed | It was given for something under a name that is yet to come. | It never stops, but is known by that name if its equipment leaves first. |
 | away | Its equipment has left. | On its return, unless another region has had it. A plan for after the return counts even then. |
 | lapsed | Its equipment came back from another owner, or its number went to a newcomer after it had left. So too if its product or its gateway's model was replaced. | Never. `warnings` names it. |
@@ -33,7 +33,7 @@ All of it is in new keys, which format 3's program keeps and ignores. For inputs
 
 - What the region has may be renamed where it is, or be moved under its name. What is early or away cannot be renamed.
 - Something that had another number just before is no renaming.
-- A branch with no name, one of whose ends differs from what was announced, keeps the early inputs whose intervals are still to come. Nothing tells that from another line. But a correction is far likelier, and to be wrong the other way dispatches an open line.
+- A branch with no name, one of whose ends differs, may be the same or another. Its inputs are doubted.
 
 Writing a file anew does not renew an early row that gives a number. A feed does that in every interval, and would so pass a cancelled unit's offer to the next.
 

@@ -56,7 +56,8 @@ func (s *Store) calledOff(list int, filed map[uint64]packed) string {
 	l, past, lacked := lists[list], s.past(), map[[2]int]uint64{}
 	var was, is packed // which the loop would otherwise allocate each time
 	for _, n := range slices.Sorted(maps.Keys(s.filed)) {
-		if was, is = s.filed[n], filed[n]; was.encoded[list] == nil || bytes.Equal(was.encoded[list], is.encoded[list]) {
+		was, is = s.filed[n], filed[n]
+		if was.encoded[list] == nil || bytes.Equal(was.encoded[list], is.encoded[list]) {
 			continue
 		}
 		before, now := l.topics(&was.Inputs), l.topics(&is.Inputs)

@@ -6,8 +6,8 @@
 
 **Cause.** The claim waited for ever for the ends that were first announced, and only lapsed claims were named.
 
-**Fix.** Such an input holds for a branch that differs in one end: see [the claims](../../decisions/claims.md#what-is-the-same-thing). Any other whose number is in use is named in `warnings`. A row that names other equipment is a new row.
+**Fix.** Such an input is [doubted](../../decisions/doubts.md) if an unnamed branch differs in one end, since that may be another line. Any other whose number is in use is named in `warnings`. A row that names other equipment is a new row.
 
-**Test.** `TestAnOutageHoldsThoughAnEndOfItsLineIsPutRightOrNotMoved`, `TestAnOutageForALineThatWasCalledOffOpensNoOtherAndIsNamed`, `TestARowIsNewIfItNamesAnotherUnit`.
+**Test.** `TestNoOutagePassesToAnUnnamedLineWithAnotherEndUntilTheOperatorSaysSo`, `TestAnOutageForALineThatWasCalledOffOpensNoOtherAndIsNamed`, `TestARowIsNewIfItNamesAnotherUnit`.
 
-**Cost.** If a line with no name is called off, its plans that are still to come pass to another with its number and one of its ends.
+**Cost.** The operator must give the outage again, or the region sits out.

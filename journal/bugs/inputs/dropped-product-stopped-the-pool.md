@@ -6,8 +6,8 @@
 
 **Cause.** The second product moved to number 1. An input whose subject gets another number made its region sit out, which suits equipment, since its owner can keep the old numbers.
 
-**Fix.** [The claim](../../decisions/claims.md) of such an input says which numbers its product and zone have come to have, and it is bid under those.
+**Fix.** `propose` and `consent` decline such an amendment. Figures first followed their product, which [gave wrong answers](figures-followed-the-wrong-product.md).
 
-**Test.** `TestReserveFiguresGoWithTheirProductToItsNewNumber`.
+**Test.** `TestNoAmendmentMayGiveAReserveNumberAnotherMeaning` and `TestARegionThatAnswersBeforeAMoveMissesNoInterval`.
 
-**Cost.** For an interval that has opened, `given` shows the input under the number that it was sent with, and `in_force` under the new one.
+**Cost.** If members consent with 55123b86, each upgraded region's figures are [doubted](../../decisions/doubts.md), and it sits out until it gives them again.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEditThatAddsOrRemovesAnInterfaceIsCarriedOrNamed` and `TestAFileThatIsEnrolledAgainKeepsTheEditsThatStillHold`.
 
-**Cost.** An interface whose branches get other numbers is only named in a warning. An edit that is made while no file waits is not carried to one that is enrolled later.
+**Cost.** An interface follows its branches to their new numbers. If one has gone, it is only named in a warning. An edit that is made while no file waits is not carried to one that is enrolled later.

@@ -11,4 +11,4 @@ A figure that the coming file changes itself stays as that has it, as an input f
 
 **Test.** `TestAnEditOutlastsAChangeOfEquipmentThatWasWaiting`, `TestAnEditIsNotUndoneBecauseAPartOfItIsNotEnrolled`, the two others in their file, and `TestAnEditIsCarriedToTheSameEquipmentAsFarAsItFits`.
 
-**Cost.** One more file in `regions/` for each edit and waiting change. An edit counts only from a restart, so one that a change overtakes before that is set aside, with a warning.
+**Cost.** One more file in `regions/` for each edit and waiting change. An edit counts only from a restart. One that a change overtakes is made in the new `region.json`: `TestAnEditOutlastsAChangeOfEquipmentThatComesBeforeTheRestart`.

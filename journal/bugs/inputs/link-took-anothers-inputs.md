@@ -11,4 +11,5 @@ Links with the same ends, and unnamed circuits or units in one place, are told a
 
 **Test.** `TestNoLinkOrInterfaceTakesAnothersInputsWithItsNumber` and `TestNoInputPassesBetweenThingsInOnePlaceThatHaveNoNames`.
 
-**Cost.** Such twins still go by number if they are alike in every figure, or if their figures change as their numbers do. Nothing else in the files tells them apart.
+**Cost.** Twins whose figures do not tell them apart count as renumbered once their place loses a number, or gains one in between: `TestNoInputPassesBetweenTwinsThatAreAlikeInEveryFigure`.
+One that is put in just before its like leaves the same file as one that is added last. To doubt that would keep out every region that follows the procedure, so `TestATwinThatIsPutInFirstTakesNoInputOfItsLike` is expected to fail.

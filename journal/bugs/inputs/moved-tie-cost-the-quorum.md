@@ -8,7 +8,7 @@
 
 **Fix.** A loss point lapses, with a warning, if its branch is nowhere in the new file. If the branch has only got another number, the region still sits out.
 
-**What is left.** An outage or a rating for such a branch still has its region warned, and then sit out. Keeping it could open the wrong line, dropping it could overload the right one, and nothing says which was meant. A branch that has a name keeps its inputs.
+**What is left.** An outage or a rating for such a branch is [doubted](../../decisions/doubts.md), so its region sits out unless that is given again. Keeping it could open the wrong line, and dropping it could overload the right one. A branch that has a name keeps its inputs.
 
 **Test.** `TestALossPointForABranchThatHasMovedKeepsNoRegionOut`
 

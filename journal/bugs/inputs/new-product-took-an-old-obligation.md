@@ -10,4 +10,4 @@
 
 **Test.** `TestANewProductDoesNotTakeADroppedOnesInputs` and `TestANewProductDoesNotTakeADroppedOnesFiguresInTheRegionsFile`.
 
-**Cost.** If the new product is to have the very same figure as the old one had in `region.json`, that must be given as an input.
+**Cost.** Only 55123b86 consents to such an amendment. If the new product is to have the very same figure as the old one had in `region.json`, that must be given as an input.

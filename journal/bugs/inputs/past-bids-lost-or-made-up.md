@@ -16,4 +16,4 @@ An agent that had left the pool served none once it was restarted.
 ## The last bid of an undispatched region
 
 An agent that was down from its seal until then never saw which bid was saved, and served the later of two, or one with a guessed salt. A read of such an interval asks the replicas' API for the verified outcome, and opens the bid that matches.
-`TestTheSavedBidOpensThoughItsAgentNeverSawTheOutcome` shows it. An agent that can read no replica's API still serves the likeliest, since one that has left the pool might otherwise never open its last bid.
+`TestTheSavedBidOpensThoughItsAgentNeverSawTheOutcome` shows it. An agent that can read no replica's API answers 503. One that has left the pool may never read one again, so a request may name the commitment, which is in the dispatch.

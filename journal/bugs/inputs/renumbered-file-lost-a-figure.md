@@ -6,9 +6,8 @@
 
 **Cause.** An entry that equalled the last one under its number kept [its claim](../../decisions/claims.md), and so still moved.
 
-**Fix.** It is taken as it stands if it would move onto a figure that is under the new numbers, or if it is the very figure that has left its old number. The same code reads `region.json` and the CSV files.
-To take a whole file as renumbered at any edit is simpler, but one new offer would then send all the others to the wrong products.
+**Fix.** A rule that guessed which entries were renumbered [failed in its turn](figures-followed-the-wrong-product.md). An entry that stays as it was is now [doubted](../../decisions/doubts.md).
 
-**Test.** `TestAFileUnderTheProductsNewNumbersLosesNoFigureThatEqualsAnOldOne`.
+**Test.** `TestNoLaterChangeHasAnOldFigureReadUnderTheNewNumbers`.
 
 **Cost.** A figure that is edited under its old number counts for the product that has that number now.

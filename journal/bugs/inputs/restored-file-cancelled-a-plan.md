@@ -15,4 +15,5 @@
 ## What cannot be told apart
 
 - A file has one row, gains a planned stop, and has one row again, with today's date. An operator who calls the stop off leaves the same bytes, dates and inode as `cp backup offers.csv`. The first must work, so both are taken, and the plan is named.
+- Any version that drops a plan, switches equipment otherwise or goes back on a row in force is named in `warnings`: `TestABackupThatTheFolderNeverHadCallsOffNothingInSilenceThoughItHasLostItsDate`. One that only has other figures is what a forecast sends in every interval, so it is named only if the folder remembers its bytes.
 - An older file that the folder never had may be a backup, or a derating that was prepared earlier. To pass over all of those was tried, and [a unit of 50 MW made 118](prepared-file-was-passed-over.md). So one that cancels nothing is taken.

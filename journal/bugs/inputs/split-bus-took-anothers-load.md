@@ -11,4 +11,4 @@ So the store also notes the name of each bus that a cut adds. If such a number c
 
 **Test.** `TestASplitBusKeepsItsNumberWhenAnotherBreakerOpens` and `TestASplitBusNeverTakesTheLoadOfOneWhoseNumberItGets`.
 
-**Cost.** The first cut with this program renumbers a split-off bus unless its node was its rank plus one. A bus that the case lists is still known by its number, whatever its name.
+**Cost.** The first cut with this program renumbers a split-off bus unless its node was its rank plus one. A listed bus's load is [doubted](../../decisions/doubts.md) if its name goes to another number: `TestALoadDoesNotStayWithItsNumberWhenItsBusGetsAnother`. One with no name has only its number.

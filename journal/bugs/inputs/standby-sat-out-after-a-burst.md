@@ -6,8 +6,8 @@
 
 **Cause.** A bid's [salt vouches](../../decisions/bids-and-losses.md) for the count of changes that were confirmed at its opening. Only eight counts were tried, from the vault's downwards.
 
-**Fix.** The vault says how many changes were on their way when its last was made. All those counts are tried.
+**Fix.** The commitment [states the count](../../decisions/bids-and-losses.md#telling-a-loss), with enough bits for the changes on their way.
 
 **Test.** `TestAStandbyGoesOnHoweverManyChangesArrivedAfterTheOpening`.
 
-**Cost.** If the folder is lost too, an old vault that ends in a burst of n changes passes by chance n times in 65,536. No more than 4,096 are tried.
+**Cost.** That reaches 32,767 changes: `TestAStandbyGoesOnAfterABurstOfThousands`. A vault that has taken no write for a whole era is not judged, and its region sits out.

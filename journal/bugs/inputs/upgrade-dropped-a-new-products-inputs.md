@@ -7,10 +7,10 @@
 **Cause.** That program notes no [claims](../../decisions/claims.md), and each input was taken to be for what its number meant at the upgrade.
 And only a new region file showed that the old program had run again, so notes from a first trial outlasted a change of settings.
 
-**Fix.** An input for an interval under a scheduled amendment is for the product, zone, link or interface that has its number then, as the old program would have bid it.
+**Fix.** An input for an interval under a scheduled amendment is for the link or interface that has its number then, as the old program would have bid it.
 The `numbering` note, which that program writes at every start, shows that it has run.
 
 **Test.** `TestAnUpgradeKeepsTheInputsForAProductThatReplacesAnother` and the two beside it.
 
-**Cost.** Nothing says whether such an input came before the amendment, so one that was meant for the old product passes to the new one, as it would with no upgrade.
+**Cost.** Nothing says whether a plan for a product came before the amendment, so it is [doubted](../../decisions/doubts.md), and must be sent again: `TestAnUpgradeGivesANewProductNoFarPlanOfTheOneThatItReplaces`.
 If a link only gets another number, the region is warned that it will sit out, and must send the input again.
