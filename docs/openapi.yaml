@@ -689,7 +689,7 @@ components:
         mw: {type: number, description: Above 0.}
         price: {type: number, description: "The pool's penalty price for this kind, in $/MWh."}
         region: {type: integer, description: "For a tie, the region of its `from` bus."}
-        held: {type: boolean, description: "Present, and true, if this is the part of an absent region's held exchange that its island could not balance."}
+        held: {type: boolean, description: "Present, and true, if this is the part of an absent region's held exchange that its island could not balance, or a cut of its stand-in."}
         apart_from_links_mw: {type: number, description: "The rest of a shortage or a surplus, if a part of it is a link's relief."}
     Requirements:
       type: array

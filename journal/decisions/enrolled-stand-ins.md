@@ -23,7 +23,7 @@ A region's file has no outputs. So each piece of the region serves its own load,
 Cutting that load to what the units can make would bound a liar's import. But the pool would then be short of a real load in silence.
 The dispatch lists no generator for the region, since nobody has told those units to run, and nothing may ramp from a guess.
 
-Equal shares can overload lines, and under hard limits the interval is then refused. We also built [moving the outputs](enrolled-stand-ins-relief.patch) until the region's own lines keep 90% of their ratings.
+Equal shares can overload lines, and then [give way](cuts.md). We also built [moving the outputs](enrolled-stand-ins-relief.patch) until the region's own lines keep 90% of their ratings.
 Each of 120 regions was undispatched in turn, on Westmark, GOC 2000 and its congested form. The moves gained too little, since the region cannot know the flows on its ties:
 
 | outputs | dispatches with an overload | the largest, in all |
@@ -54,6 +54,5 @@ The rig founds real pools, and needs `check/patches/outside-stand-ins.patch`. Wi
 
 - A region's `enrolment.json` is not public. A thief of a replica's key can read the stand-ins that were enrolled for it, even after a rotation.
 - A region that could not be held, or founders that resonate together, are refused by `assemble` or `propose`.
-- Under hard limits, an absent region whose only neighbour leaves has intervals refused, where format 3 dropped it.
 - A rerun of a dispatch that rests on an enrolled stand-in needs its key.
-- A liar can enrol [false injections](../bugs/network/undispatched-gateway-holder.md), or [a stand-in that cannot be used](../bugs/network/unusable-enrolled-stand-in.md).
+- A liar can enrol [a stand-in that cannot be used](../bugs/network/unusable-enrolled-stand-in.md).

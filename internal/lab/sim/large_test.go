@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/synth"
 	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/power/grid"
@@ -151,16 +150,13 @@ func TestAgentThatNeverConvergesCannotHaveALargeRegionLeftOut(t *testing.T) {
 	t.Parallel()
 	// It is slow as well, so the large region's last reports are due when the pool hurries.
 	s := withLargeRegion(5, 1, Fault{Whom: Agents(1), What: Churner}, Fault{Whom: Agents(1), What: Slow(Outbound, time.Second)})
-	s.TiesOpen = true // the limits are hard, and the liar's region cannot be supplied while it is held as it would enrol
+	s.TiesOpen = true // the next test holds the liar's region as it enrolled
 	t.Log(play(t, s, carriesOn).Intervals[1].Took())
 }
 
 func TestAFounderThatNeverConvergesCannotStopAPoolWithHardLimits(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	if openbug.Expect(t, `held as they enrolled, no feasible dispatch`) {
-		return
-	}
 	play(t, withLargeRegion(5, 1, Fault{Whom: Agents(1), What: Churner}, Fault{Whom: Agents(1), What: Slow(Outbound, time.Second)}), carriesOn)
 }
 

@@ -77,9 +77,6 @@ func TestANewcomerThatDraftsItsOwnAdmissionStopsNothing(t *testing.T) {
 // The two false loads add up to zero, which is all that is checked of the enrolment.
 func TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `with a false loop flow of 50000 MW, branch \d+ of region \d+ is overloaded`) {
-		return
-	}
 	for _, falseMW := range []float64{0, 50000} {
 		s := aroundAnOutside(grid.DefaultMarket())
 		honest := s.Data

@@ -29,15 +29,7 @@ func TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin(t
 // The newcomer has a dear unit behind a weak line, which no dispatch would run.
 func TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `no feasible dispatch`) {
-		return
-	}
-	s := chorded(grid.Market{}, func(_ uint64, c *grid.Case, regionOf map[int]int) {
-		c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16}}), 2
-		c.Gens = append(c.Gens, grid.Gen{ID: 11, Bus: 16, InService: true, MaxMW: 200, C1: 900})
-		addBranch(c, 16, 6)
-		c.Branches[19].LimitMW = 5
-	}, in(2, 2, Join))
+	s := chorded(grid.Market{}, dearUnitBehindAWeakLine, in(2, 2, Join))
 	s.Joiners, s.Intervals = []int{2}, 2
 	play(t, s, covered(2, 0))
 }

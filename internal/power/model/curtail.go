@@ -20,7 +20,7 @@ func (s *Span) Code(c *wire.Coder) {
 	codeMostlyZero(c, &s.MostMW)
 }
 
-// A Curtailment is how much more an absent region injects at a boundary bus than it is held
+// A Curtailment is how much more an absent region injects at a bus than it is held
 // at. Like a shortage it is positive if an import is not served, and like a surplus it is
 // negative if an export has nowhere to go. It is never 0.
 type Curtailment struct {

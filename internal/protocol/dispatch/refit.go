@@ -51,11 +51,32 @@ func (g *Holding) outdates(region int) bool {
 	}
 	was, is := g.then.Settings.Market, g.now.Settings.Market
 	return g.enrolsAnew(region) ||
+		g.strands(region) ||
 		was.Contingencies.On() != is.Contingencies.On() ||
 		!losesGensAlike(g.then, g.now, region) ||
 		!keepsProducts(was.Products, is.Products) ||
 		!keepsZones(g.then, g.now) ||
 		!keepsInterfaces(g.then, g.now, region)
+}
+
+// strands reports whether amendments may have left no dispatch that can hold a region as it signed: they have
+// made some limit hard, or some is hard and a neighbour has left.
+func (g *Holding) strands(region int) bool {
+	hard := func(m grid.Market) []bool {
+		return []bool{m.ShortagePrice == 0, m.SurplusPrice == 0, m.LinePriceCap == 0, m.Contingencies.On() && m.ContingencyPriceCap == 0}
+	}
+	was, deserted := hard(g.then.Settings.Market), losesNeighbour(g.then, g.now, pool.Agent(region))
+	for kind, is := range hard(g.now.Settings.Market) {
+		if is && (deserted || !was[kind]) {
+			return true
+		}
+	}
+	return false
+}
+
+func losesNeighbour(then, now *pool.Roster, agent pool.Party) bool {
+	hasLeft := func(far int) bool { return then.Member(pool.Agent(far)) != nil && now.Member(pool.Agent(far)) == nil }
+	return slices.ContainsFunc(then.Member(agent).Neighbours(), hasLeft)
 }
 
 func (g *Holding) enrolsAnew(region int) bool {
@@ -127,6 +148,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	if err != nil {
 		return kept, nil, err
 	}
+	r.GivesWay = r.GivesWay || g.strands(kept.Region)
 	r.takeEquipment(g.then)
 	if g.enrolsAnew(kept.Region) {
 		r.TakeChanges(r.enrolled)
@@ -153,6 +175,7 @@ func EnrolledUnder(roster *pool.Roster, region int, key pool.Hash) (*model.Froze
 	r := &refit{Fixed: x, now: roster, enrolled: x, units: units}
 	r.takeCapacities()
 	r.moveLeads(nil, func(gen int) float64 { return units[gen].MW })
+	r.takeGuesses()
 	return r.freeze()
 }
 
@@ -260,6 +283,21 @@ func (r *refit) takeCapacities() {
 	for id, bus := range r.Buses {
 		bus.CapacityMW, bus.Idle = byBus[id], bus.Idle && byBus[id] == 0
 		r.Buses[id] = bus
+	}
+}
+
+// takeGuesses lets an enrolled stand-in give way.
+func (r *refit) takeGuesses() {
+	r.GivesWay = true
+	for id, bus := range r.Buses {
+		bus.Guess = model.Guess{}
+		r.Buses[id] = bus
+	}
+	t := r.now.Modelled(r.Equipment.ID)
+	for i, gen := range t.Gens {
+		bus, unit := r.Buses[t.GenBuses[i]], r.units[gen]
+		bus.Guess = model.Guess{MW: bus.Guess.MW + unit.MW, SpareMW: bus.Guess.SpareMW + (unit.CapacityMW - unit.MW)}
+		r.Buses[t.GenBuses[i]] = bus
 	}
 }
 

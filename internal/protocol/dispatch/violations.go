@@ -43,7 +43,7 @@ type Violation struct {
 	MW     float64 `json:"mw"`
 	Price  float64 `json:"price"` // the pool's for this kind, in $/MWh, or 0 if the branch pays for a worse contingency
 	Region int     `json:"region,omitempty"`
-	// Held marks the part of an absent region's held exchange that its island could not balance.
+	// Held marks the part of an absent region's held exchange that its island could not balance, or what was cut from its stand-in.
 	Held bool `json:"held,omitempty"`
 	// ApartFromLinksMW is the rest of a shortage or a surplus, if a part of it is an HVDC link's relief.
 	ApartFromLinksMW *float64 `json:"apart_from_links_mw,omitempty"`
@@ -140,7 +140,7 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	priced := *p
 	priced.Listing.Sums = p.Listing.Priced() // the rest may be over even under hard limits, and checkListing sees where
 	for _, v := range Violations(prices, priced) {
-		if v.Price == 0 {
+		if v.Price == 0 && !(v.Held && r.Format >= 4) { // a stand-in may be cut even under hard limits
 			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
 		}
 		if !t.HasBus(v.Bus) && !t.Prices(v.Branch) && v.Interface == 0 {

@@ -11,9 +11,8 @@
 | An upgraded pool brings in N-1, or the loss of a unit. | The signed stand-in lacks figures, and the member has enrolled none. | `propose` and `consent` decline that amendment until each such member has. |
 | A newcomer joins a pool with hard limits. | Its units are held at equal shares, which overload one of its own lines. | Nothing. We had `propose` decline a sure overload, and undid that. It also turned away the ordinary join in `TestNoWriteThatGot204IsLost`, whose region starts at once. |
 
-**What stays open.** The pool still cannot hold either region.
-[Moving the outputs](../../decisions/enrolled-stand-ins.md#what-it-says) would help the newcomer, but made other overloads larger.
-Dropping the line's rating would hide a real overload as well as an invented one, and was not built.
+**Fix of the second.** The stand-in [gives way](../../decisions/cuts.md), which has the costs. So does that of an absent region whose neighbour leaves a pool with hard limits.
 
-**Tests.** `TestAnUpgradedPoolBeginsContingenciesOnlyOnceEveryMemberCouldBeHeld` passes.
-These are expected to fail: `TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin` and `TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits`.
+**Tests.** `TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits`, `TestAFounderThatNeverConvergesCannotStopAPoolWithHardLimits`, `TestAnEnrolledGuessGivesWayBeforeAnyLimit`,
+`TestAnAbsentRegionWhoseOnlyNeighbourLeavesStopsNoPoolWithHardLimits`, `TestALeaderHasNoSayInTheCuts` and `TestAnUpgradedPoolBeginsContingenciesOnlyOnceEveryMemberCouldBeHeld` pass.
+`TestAnUpgradedPoolHoldsARegionThatIsAbsentWhenContingenciesBegin` is expected to fail.

@@ -39,11 +39,11 @@ The first two [now need](../../reviews/attack-cures-and-speed.md#found) a first 
 - As a member of a pool from format 2, never enrol again. The others can remove it.
 - As replicas that all lie, show a present region's border with just the buses and interfaces of its gateways, so that it passes for undispatched in `keepsToMap`.
 
-The first is an open bug, and `TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie` is expected to fail. These cures were weighed, and not built:
+The first is mended: see `TestAnUndispatchedHoldersFalseLoopFlowOverloadsNoMembersTie` and `TestAFalseEnrolledLoadShedsNoMembersLoad`. These cures were weighed:
 
 | option | why not |
 | --- | --- |
 | Work the model's digest out again from the enrolled loads. | It also covers shares, exports and links, which are not enrolled. |
 | Have each holder enrol a digest of all the others' gateways. | Any member can put the same two false loads on its own buses in [its enrolled stand-in](../../decisions/enrolled-stand-ins.md), so the harm would stay. |
 | Bound what a stand-in may drive by its ties' ratings. | The liar gives its own ratings, and whoever checks a newcomer's stand-in does not have the neighbours'. |
-| Let an enrolled stand-in's injections give way before any load or line. | It is the one to build. It needs a new variable in each solving method and in the auditors' checks. |
+| Let an enrolled stand-in's injections give way before any load or line. | [It was built.](../../decisions/cuts.md) |

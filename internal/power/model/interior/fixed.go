@@ -26,6 +26,7 @@ type Fixed struct {
 	HVDC      model.LinksMW
 	Awards    model.Awards
 	Changes   []BranchChange // of an enrolled one
+	GivesWay  bool           // as in a stand-in
 }
 
 // A FixedBus is what a stand-in says of one bus.
@@ -34,6 +35,7 @@ type FixedBus struct {
 	LossesMW   float64
 	CapacityMW float64
 	Idle       bool
+	Guess      model.Guess
 }
 
 // Thaw takes a stand-in apart. Its sender may be hostile.
@@ -57,7 +59,7 @@ func Thaw(f *model.Frozen) (*Fixed, error) {
 			Links: slices.Clone(f.Ratings.HVDC), Obligations: f.Ratings.Obligations,
 		},
 		Buses: study.network.fixedBuses(f), Open: f.Wiring.Open, Supplies: map[int]model.Supply{},
-		HVDC: f.HVDC, Awards: f.Awards,
+		HVDC: f.HVDC, Awards: f.Awards, GivesWay: f.GivesWay,
 	}
 	x.Trade, x.Stated = f.Trade, f.Ratings.Outside
 	for i, line := range f.Wiring.Lines {
@@ -83,7 +85,7 @@ func (n *Network) fixedBuses(f *model.Frozen) map[int]FixedBus {
 	}
 	buses, shiftsMW := map[int]FixedBus{}, n.Withdrawals(new(grid.Region))
 	for at, id := range n.Buses {
-		bus := FixedBus{NetMW: netMW[at] - shiftsMW[at], CapacityMW: capacitiesMW[at], Idle: f.Idle.Has(at)}
+		bus := FixedBus{NetMW: netMW[at] - shiftsMW[at], CapacityMW: capacitiesMW[at], Idle: f.Idle.Has(at), Guess: f.GuessAt(at)}
 		if len(f.LossesMW) > 0 {
 			bus.LossesMW = f.LossesMW[at]
 		}
@@ -109,7 +111,7 @@ func (x *Fixed) Freeze(c grid.Contingencies) (*model.Frozen, error) {
 	n.StateGain()
 	f := &model.Frozen{
 		Equivalent: *n.Equivalent, Angles: make([]float64, len(n.Equivalent.Buses)),
-		Ratings: Ratings(data, n), HVDC: x.HVDC, Awards: x.Awards,
+		Ratings: Ratings(data, n), HVDC: x.HVDC, Awards: x.Awards, GivesWay: x.GivesWay,
 		Wiring: &model.Wiring{
 			Buses: n.Buses, Open: x.Open, Terminals: n.terminals, Screened: c.On(), Listed: ListedOf(c, data.Lines),
 		},
@@ -133,6 +135,9 @@ func (x *Fixed) freezeBuses(f *model.Frozen, n *Network, c grid.Contingencies) {
 		bus := x.Buses[id]
 		f.BusMW[at] += bus.NetMW
 		f.LossesMW = append(f.LossesMW, bus.LossesMW)
+		if x.GivesWay {
+			f.Guesses = append(f.Guesses, bus.Guess)
+		}
 		if bus.CapacityMW > 0 {
 			f.Capacities = append(f.Capacities, contingency.Capacity{Bus: at, MW: min(bus.CapacityMW, contingency.MaxCapacityMW)})
 		}

@@ -25,6 +25,11 @@ func HeldNetwork(s *model.StandIn) *Network {
 	if products <= mostHeldProducts {
 		return nil
 	}
+	return StandInNetwork(s)
+}
+
+// StandInNetwork is that of an open stand-in which is not empty.
+func StandInNetwork(s *model.StandIn) *Network {
 	study, _ := Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties) // it was opened with that
 	return study.network
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/sparse"
@@ -117,10 +118,15 @@ func (s Status) Dead(offered []int) (dead []model.DeadBus) {
 // markInjecting marks each piece in which a bus makes power, or with a sign of -1 takes it, unless all of that has given way.
 func (s Status) markInjecting(g *graph, sign float64, live map[int]bool) {
 	leftMW, injects := map[int]float64{}, make([]bool, len(g.buses)) // by piece
-	for _, v := range s.Boundary.Curtailed {
+	busMW, curtailed := s.StandIn.BusMW, s.Boundary.Curtailed
+	if cuts := s.Boundary.Cuts; len(cuts) == len(busMW) && len(s.Boundary.Curtail) == 0 { // some may move output, and take none away
+		busMW, curtailed = slices.Clone(busMW), nil
+		dense.AddScaled(busMW, 1, cuts)
+	}
+	for _, v := range curtailed {
 		leftMW[g.pieceOf(v.Bus)] += min(sign*v.MW, 0)
 	}
-	for at, mw := range s.StandIn.BusMW {
+	for at, mw := range busMW {
 		mw = float64(sign * (mw - g.shiftMW[at]))
 		if mw > 0 {
 			piece := g.piece[at]

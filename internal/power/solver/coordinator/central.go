@@ -20,6 +20,14 @@ func (s *Solver) solveCentrally(m *market.Problem) (*model.Update, error) {
 // region that stands in the way, if there is one.
 func (s *Solver) solveWhole(m *market.Problem) (*model.Update, error) {
 	m, c, u, err := s.tryConceding(m, true)
+	if _, unfit := errors.AsType[*Unfit](err); !unfit && anyGivesWay(m) && (err != nil || callsForCuts(m, u) && c.violates(u)) {
+		if cut := s.solveCut(m); cut != nil {
+			return cut, nil
+		}
+		if err == nil && m.Meter.Exhausted() { // a replica with more time would find another dispatch
+			return nil, &model.Failure{Cause: "the central solve had no time to cut the stand-ins"}
+		}
+	}
 	if failure, failed := errors.AsType[*model.Failure](err); failed && c != nil {
 		if unfit := s.obstacle(m, c.suspects(m, failure)); unfit != nil {
 			return nil, unfit

@@ -17,6 +17,7 @@ type copies struct {
 	regions []*region.Copy // nil for one that is absent
 	in      []model.Input  // with the copies' reports in place of the disclosures
 	solver  *Solver        // of their rounds; it starts from no pairs, so that every replica finds the same
+	cuts    []*cutGroup    // empty but in the solve that finds them
 	guard
 }
 

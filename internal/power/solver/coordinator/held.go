@@ -53,7 +53,7 @@ type weightedLimit struct {
 func (w *whole) newSlips() slips {
 	s := slips{lines: map[int]*lineSlip{}}
 	for i, n := range w.networks {
-		if n == nil || w.regions[i] != nil {
+		if n == nil || w.regions[i] != nil || w.isCutting(i) { // cuts leave more room than any slip needs
 			continue
 		}
 		boundary := len(n.Equivalent.Buses)

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/contingency"
 	"tieline.dev/tieline/internal/power/model"
@@ -15,7 +17,17 @@ func (s *Solver) CheckInfeasible(in []model.Input, proof *model.Infeasible) bool
 	if err != nil || proof == nil || s.addWeighedPairs(m, proof.Weights) != nil {
 		return false
 	}
-	return find(m, proof.Weights, 10*check.EchoError).Proves(proof)
+	return find(m, proof.Weights, 10*check.EchoError).Proves(proof) && !s.cutsMayServe(in)
+}
+
+// cutsMayServe reports whether some inputs that have no dispatch might have one with their stand-ins cut.
+func (s *Solver) cutsMayServe(in []model.Input) bool {
+	if !slices.ContainsFunc(in, model.Input.GivesWay) {
+		return false
+	}
+	s.allow(s.TimeLeft)
+	m, err := s.market(in)
+	return err != nil || !m.Disclosed() || s.solveCut(m) != nil || m.Meter.Exhausted()
 }
 
 // find is farkas for any market. One whose regions have disclosed their data has no support in its

@@ -10,6 +10,7 @@ import (
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
 	"tieline.dev/tieline/internal/power/solver/clearing"
+	"tieline.dev/tieline/internal/power/solver/ipm"
 	"tieline.dev/tieline/internal/power/sparse"
 )
 
@@ -69,6 +70,7 @@ func (w *whole) screen() ([]contingency.Pair, error) {
 	m, screener := w.market, &w.solver.screener
 	give := new(model.Pricing).Give(m.RelaxationMW)
 	give.OverMW = w.pairOverloadMW
+	w.cutStandIns(w.in, func(at ipm.Response) float64 { return w.problem.Reached(at).Coarse })
 	search := contingency.Search{Held: map[int]int{}, Ahead: w.cascade.ahead}
 	for _, s := range w.pairs {
 		search.Held[s.Group]++
@@ -293,6 +295,7 @@ func (w *whole) schedule(m *market.Problem, multipliers map[market.RowKey]float6
 		slice := &u.Slices[i]
 		slice.Flooded = w.in[i].Flooded
 		if r == nil {
+			slice.Cuts = w.in[i].StandIn.Cuts
 			continue
 		}
 		report := m.In[i].Report

@@ -110,6 +110,13 @@ func (s *Solver) market(in []model.Input) (*market.Problem, error) {
 	return m, nil
 }
 
+// withInputs returns a market on the same network and meter.
+func withInputs(m *market.Problem, in []model.Input) *market.Problem {
+	other := market.On(m.Network, in, m.Penalties)
+	other.Meter = m.Meter
+	return other
+}
+
 // Worked is about how long all the solver's calls so far would have taken on one core. It
 // depends only on what they were given.
 func (s *Solver) Worked() time.Duration { return s.gauge().Spent }

@@ -139,9 +139,7 @@ func (s *Solver) tryConceding(m *market.Problem, mayExperiment bool) (*market.Pr
 		} else if !c.tried.flood(in) {
 			return m, c, u, err
 		}
-		rest := market.On(m.Network, in, m.Penalties)
-		rest.Meter = m.Meter
-		m = rest
+		m = withInputs(m, in)
 	}
 }
 

@@ -76,6 +76,9 @@ func (c *copies) whole(m *market.Problem, costs float64) *whole {
 			if !movable[j] {
 				room = 2
 			}
+			if slices.ContainsFunc(c.cuts, func(g *cutGroup) bool { return g.island == j }) {
+				room = cutRelaxationShare
+			}
 			w.imbalances = append(w.imbalances, w.problem.AddOffer(m.Roots[j], room*r.LowMW, room*r.HighMW, 0, 0))
 		case m.HasEntry(j):
 		case r.Sum != nil:
@@ -147,10 +150,14 @@ func (w *whole) join() {
 	for i, r := range w.regions {
 		w.firstEdge = append(w.firstEdge, len(edges))
 		n := interior.HeldNetwork(w.in[i].StandIn)
-		if r == nil {
-			dense.AddScaled(m.Buses(injectionsMW, i), 1, m.HeldMW(i))
-		} else {
+		switch s := w.in[i].StandIn; {
+		case r != nil:
 			n = r.Region.Network
+		case w.isCutting(i):
+			n = interior.StandInNetwork(s)
+			copy(m.Buses(injectionsMW, i), s.InjectionsMW)
+		default:
+			dense.AddScaled(m.Buses(injectionsMW, i), 1, m.HeldMW(i))
 		}
 		w.networks = append(w.networks, n)
 		if n != nil {
@@ -175,7 +182,8 @@ func (w *whole) join() {
 			}
 		}
 	}
-	w.problem, w.buses = ipm.New(edges, injectionsMW), buses
+	w.problem, w.buses = ipm.New(edges, append(injectionsMW, make([]float64, cutBuses*len(w.cuts))...)), buses
+	w.addCuts(len(injectionsMW))
 	for bus, mw := range m.ShiftMW { // a tie's shift may be so large that a plain sum would round the bus's own load
 		w.problem.Inject(bus, mw)
 	}
@@ -188,7 +196,7 @@ func edgeOf(n *interior.Network, buses []int, l grid.Branch) sparse.Edge {
 // drivenOn is the flow that the angles drive through the tie or the absent region's line in a row.
 func (w *whole) drivenOn(row int) ipm.Flow {
 	r := &w.market.Rows[row]
-	if n := w.networks[r.Input]; n != nil && row >= w.market.FirstLine[0] && len(r.Terms) > 0 {
+	if n := w.networks[r.Input]; n != nil && row >= w.market.FirstLine[0] && (len(r.Terms) > 0 || w.isCutting(r.Input)) {
 		l, _ := n.Line(r.Key.Branch)
 		return ipm.Flow{edgeOf(n, w.buses[r.Input], n.Lines[l])}
 	}
@@ -255,7 +263,7 @@ func (w *whole) outputMW(u *interior.Unit, pieces []ipm.Response) float64 {
 
 func (w *whole) addRating(key market.RowKey, flow ipm.Flow, ratingMW, lowMW, highMW float64) {
 	if priceCap := w.market.LinePriceCap; priceCap == 0 || w.costs > 0 {
-		mw := w.spacing.add(fullLimit{ratingMW: ratingMW, relaxationMW: model.BranchRelaxationMW(key.Branch, w.market.RelaxationMW)})
+		mw := w.spacing.add(fullLimit{ratingMW: ratingMW, relaxationMW: model.BranchRelaxationMW(key.Branch, w.market.RelaxationMW)}) - w.roomMW()
 		lower, upper := w.problem.AddRating(flow, lowMW-mw, highMW+mw, cmp.Or(priceCap, w.hardCap()))
 		w.ratings = append(w.ratings, wholeRating{key, lower, upper})
 		w.slips.follow(key.Branch, lower, -1)
@@ -286,7 +294,7 @@ func (w *whole) limitOf(s *model.Sum) (flow ipm.Flow, highMW sparse.Wide) {
 
 func (w *whole) addSum(s *model.Sum) {
 	flow, highMW := w.limitOf(s)
-	highMW = highMW.Plus(sparse.Wide{Coarse: w.spacing.add(fullSum(w.market, s, 0))})
+	highMW = highMW.Plus(sparse.Wide{Coarse: w.spacing.add(fullSum(w.market, s, 0)) - w.roomMW()})
 	switch group := (market.RowKey{Kind: s.Kind, Branch: s.Group}); {
 	case s.Cap == 0:
 		w.sums[market.KeyOfSum(s)] = w.problem.AddLimit(flow, highMW, w.hardCap())

@@ -21,7 +21,7 @@ import (
 func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	s.suspects = nil
 	s.allow(s.TimeLeft)
-	m, err := s.market(in)
+	m, err := s.market(model.CutInputs(in, u))
 	if err != nil {
 		return examine.WithoutMarket(err).Verdict
 	}
@@ -36,7 +36,7 @@ func (s *Solver) Check(in []model.Input, u *model.Update) check.Verdict {
 	case found.Verdict == check.Doubtful:
 		return check.Doubtful
 	case m.Disclosed():
-		return s.checkSchedule(m, u)
+		return s.checkSchedule(in, m, u)
 	}
 	return s.checkRequest(m)
 }
@@ -80,9 +80,10 @@ func (s *Solver) isExact(m *market.Problem, p *market.Point, u *model.Update) bo
 // Those leave equal offers open, so a witness also makes the solve itself. That
 // starts from nothing but the disclosures. Another release may round it differently, so a difference is no proof.
 // A witness that cannot finish that solve does not countersign, since a leader could otherwise wait until none can.
-func (s *Solver) checkSchedule(m *market.Problem, u *model.Update) check.Verdict {
+// m is the market of the inputs as the update cuts them.
+func (s *Solver) checkSchedule(in []model.Input, m *market.Problem, u *model.Update) check.Verdict {
 	m.Meter.Add(disclosedBuses(m), market.CopiedBusNs) // for the copies on which it was examined
-	own, err := s.solveCentrally(m)
+	own, err := s.solveCentrally(withInputs(m, in))
 	if err != nil || !sameSolve(own, u) {
 		return check.Doubtful
 	}

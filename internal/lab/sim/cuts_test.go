@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+)
+
+// dearUnitBehindAWeakLine gives region 2 one that no dispatch would run, and that its enrolled stand-in runs at about 21 MW.
+func dearUnitBehindAWeakLine(_ uint64, c *grid.Case, regionOf map[int]int) {
+	c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16}}), 2
+	c.Gens = append(c.Gens, grid.Gen{ID: 11, Bus: 16, InService: true, MaxMW: 200, C1: 900})
+	addBranch(c, 16, 6)
+	c.Branches[19].LimitMW = 5
+}
+
+// cutsIn returns what an interval cuts from region 2, by bus. It demands that nothing else gives way, and that every price is ordinary.
+func cutsIn(t *testing.T, r *Result, interval uint64) map[int]float64 {
+	t.Helper()
+	o, cutMW := r.Intervals[interval].Outcome, map[int]float64{}
+	for _, v := range dispatch.Violations(grid.Penalties{}, o.Parts...) {
+		if !v.Held || v.Region != 2 {
+			t.Errorf("interval %d lists %+v", interval, v)
+		}
+	}
+	for _, p := range o.Parts {
+		for _, price := range p.Outputs.Prices {
+			if math.Abs(price.LMP) > 300 {
+				t.Errorf("bus %d has a price of %g in interval %d", price.Bus, price.LMP, interval)
+			}
+		}
+		for _, v := range p.Curtailed {
+			cutMW[v.Bus] = v.MW
+		}
+	}
+	return cutMW
+}
+
+func TestAnEnrolledGuessGivesWayBeforeAnyLimit(t *testing.T) {
+	t.Parallel()
+	for name, market := range chordedMarkets() {
+		t.Run(name, func(t *testing.T) {
+			s := chorded(market, dearUnitBehindAWeakLine, in(0, 2, cutUntil(3)))
+			s.Intervals = 3
+			r := play(t, s, covered(2, 0, 3))
+			for interval := range uint64(2) {
+				if mw := cutsIn(t, r, interval+1)[16]; math.Abs(mw+15.77) > 0.01 {
+					t.Errorf("the unit that is 15.77 MW too much for its line is moved by %g", mw)
+				}
+			}
+		})
+	}
+}
+
+func TestAnEnrolledGuessGivesWayBeforeAPair(t *testing.T) {
+	t.Parallel()
+	twoWeakLines := func(interval uint64, c *grid.Case, regionOf map[int]int) {
+		dearUnitBehindAWeakLine(interval, c, regionOf)
+		addBranch(c, 16, 6)
+		c.Branches[19].LimitMW, c.Branches[19].EmergencyMW = 0, 15
+	}
+	for _, market := range []grid.Market{{}, grid.DefaultMarket()} {
+		market.Contingencies.All = true
+		s := chorded(market, twoWeakLines, in(0, 2, Cut(Both)))
+		s.Intervals = 2
+		if mw := cutsIn(t, play(t, s, covered(2, 0)), 2)[16]; math.Abs(mw+5.77) > 0.01 {
+			t.Errorf("the unit that is 5.77 MW too much after an outage is moved by %g", mw)
+		}
+	}
+}
+
+func TestAFalseEnrolledLoadShedsNoMembersLoad(t *testing.T) {
+	t.Parallel()
+	for _, market := range []grid.Market{{}, grid.DefaultMarket()} {
+		s := chorded(market, func(_ uint64, c *grid.Case, _ map[int]int) { c.Buses[4].LoadMW = 1e5 }, in(0, 2, Cut(Both)))
+		s.Intervals = 2
+		s.Data = onlyFirst(s.Data, chorded(market, nil).Data)
+		if mw := cutsIn(t, play(t, s, covered(2, 0)), 2)[5]; mw < 9e4 {
+			t.Errorf("only %g MW of it are cut", mw)
+		}
+	}
+}
+
+// onlyFirst has the first interval's data, which the regions enrol, from one source.
+func onlyFirst(first, later func(uint64) []*grid.Region) func(uint64) []*grid.Region {
+	return func(interval uint64) []*grid.Region {
+		if interval <= 1 {
+			return first(interval)
+		}
+		return later(interval)
+	}
+}
+
+// Region 2 has ample units, but nobody has told them to run.
+func TestNoCutHidesAMembersShortage(t *testing.T) {
+	t.Parallel()
+	s := chorded(grid.DefaultMarket(), func(_ uint64, c *grid.Case, _ map[int]int) {
+		c.Buses[12].LoadMW, c.Branches[16].LimitMW = 2000, 0
+	}, in(0, 2, Cut(Both)))
+	s.Intervals = 2
+	o := play(t, s, covered(2, 0)).Intervals[2].Outcome
+	if list := dispatch.Violations(grid.Penalties{}, o.Parts...); len(list) == 0 || slices.ContainsFunc(list, func(v dispatch.Violation) bool { return v.Held }) {
+		t.Errorf("the dispatch lists %+v", list)
+	}
+}
+
+func TestAnAbsentRegionWhoseOnlyNeighbourLeavesStopsNoPoolWithHardLimits(t *testing.T) {
+	t.Parallel()
+	s := chorded(grid.Market{}, func(_ uint64, c *grid.Case, regionOf map[int]int) {
+		c.Buses, regionOf[16] = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: 16, LoadMW: 30}}), 6
+		c.Gens = append(c.Gens, grid.Gen{ID: 11, Bus: 16, InService: true, MaxMW: 200, C1: 900})
+		addBranch(c, 16, 14)
+	}, in(2, 6, Cut(Both)), in(3, 5, Leave))
+	s.Regions = 6
+	o := play(t, s, covered(6, 1, 1, 1)).Intervals[4].Outcome
+	if cut := o.Parts[len(o.Parts)-1].Curtailed; len(cut) != 1 || math.Abs(cut[0].MW-30) > 0.001 {
+		t.Errorf("its import of 30 MW is listed as %v", cut)
+	}
+}

@@ -1,0 +1,56 @@
+package referee
+
+import (
+	"fmt"
+	"slices"
+
+	"tieline.dev/tieline/internal/lab/gridtest"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+	"tieline.dev/tieline/internal/protocol/pool"
+)
+
+// mayBeCut reports whether an absent region has no set points, or has them from a pool that had other neighbours or fewer hard limits.
+func (f *facts) mayBeCut(roster *pool.Roster, p *dispatch.Part) bool {
+	if roster.Format < 4 || p.Covered == 0 {
+		return roster.Format >= 4 && !roster.DeclaresTiesOpen(p.Region)
+	}
+	then, hard := f.roster(f.history[p.Covered].Head.Roster), hardLimits(roster)
+	hasLeft := func(far int) bool { return roster.Member(pool.Agent(far)) == nil }
+	return hard != [4]bool{} && (hard != hardLimits(then) || slices.ContainsFunc(then.Member(pool.Agent(p.Region)).Neighbours(), hasLeft))
+}
+
+// checkCuts sees that what a part lists keeps a held region's units within the capacities that it enrolled, if it has no set points.
+// No other injection, nor the sum of all, may grow or turn round.
+func (f *facts) checkCuts(roster *pool.Roster, held *grid.Region, p *dispatch.Part) error {
+	heldMW, capacitiesMW, madeMW := map[int]float64{}, map[int]float64{}, map[int]float64{}
+	for _, b := range held.Buses {
+		heldMW[b.ID] = -b.LoadMW - b.ShuntMW
+	}
+	for _, g := range held.Gens {
+		if grid.IsLead(g.Bus) {
+			g.Bus = held.Branch(grid.Lead(g.ID)).To
+		}
+		madeMW[g.Bus] += g.MaxMW
+	}
+	if e := roster.Enrolled(p.Region); e != nil && p.Covered == 0 {
+		for _, g := range f.Enrolled(e).Gens {
+			capacitiesMW[g.Bus] += capacityMW(g)
+		}
+	}
+	outside := func(mw, low, high float64) bool {
+		return mw < low-gridtest.ToleranceMW || mw > high+gridtest.ToleranceMW
+	}
+	cutMW, exchangeMW := 0.0, total(heldMW)+total(madeMW)
+	for _, v := range p.Curtailed {
+		restMW, unitsMW := heldMW[v.Bus], madeMW[v.Bus]
+		if outside(restMW+unitsMW+v.MW, min(restMW, 0)+min(unitsMW, 0), max(restMW, 0)+max(unitsMW, capacitiesMW[v.Bus])) {
+			return fmt.Errorf("bus %d is held at %g MW, and gives way by %g", v.Bus, restMW+unitsMW, v.MW)
+		}
+		cutMW -= v.MW
+	}
+	if outside(cutMW, min(exchangeMW, 0), max(exchangeMW, 0)) {
+		return fmt.Errorf("region %d is held at an export of %g MW, and %g of that is cut", p.Region, exchangeMW, cutMW)
+	}
+	return nil
+}

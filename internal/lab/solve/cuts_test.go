@@ -1,0 +1,82 @@
+package solve
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tieline.dev/tieline/internal/power/check"
+	"tieline.dev/tieline/internal/power/check/examine"
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/power/model/interior"
+	"tieline.dev/tieline/internal/power/solver/coordinator"
+)
+
+// lastRoundWithCuts plays a pool in which region 2 is held at a guess that puts 50 MW on a line of 10.
+func lastRoundWithCuts(t *testing.T, m grid.Market) (in []model.Input, u *model.Update) {
+	c := &grid.Case{BaseMVA: 100}
+	for bus, mw := range []float64{80, 100, 0} {
+		c.Buses = append(c.Buses, grid.CaseBus{Bus: grid.Bus{ID: bus + 1, LoadMW: mw}})
+		c.Gens = append(c.Gens, grid.Gen{ID: bus + 1, Bus: bus + 1, InService: true, MaxMW: 200, C1: 20, C2: 0.01})
+	}
+	c.Branches = []grid.CaseBranch{
+		{ID: 1, From: 1, To: 2, InService: true, ReactancePU: 0.1},
+		{ID: 2, From: 2, To: 3, InService: true, ReactancePU: 0.1, LimitMW: 10},
+	}
+	regions := c.Split(map[int]int{1: 1, 2: 2, 3: 2})
+	guess := model.Guess{MW: 50, SpareMW: 150}
+	x := interior.Fixed{
+		Equipment: grid.Region{ID: 2, Lines: regions[1].Lines, Ties: regions[1].Ties}, GivesWay: true,
+		Buses: map[int]interior.FixedBus{2: {NetMW: -50, Guess: guess}, 3: {NetMW: 50, Guess: guess}},
+	}
+	f, err := x.Freeze(m.Contingencies)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := interior.Open(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	keep := func(_ int, inputs []model.Input, update *model.Update) { in, u = slices.Clone(inputs), update }
+	data := []*grid.Region{regions[0].Under(m, nil), regions[1].Under(m, nil)}
+	if out := new(Pool).Interval(t.Context(), data, Options{Absent: map[int]*model.StandIn{2: s}, Alter: keep}); out.Refusal != nil {
+		t.Fatal(out.Refusal)
+	}
+	return in, u
+}
+
+func TestALeaderHasNoSayInTheCuts(t *testing.T) {
+	for _, m := range []grid.Market{{}, grid.DefaultMarket()} {
+		in, honest := lastRoundWithCuts(t, m)
+		witness := coordinator.SolverUnder(m)
+		if witness.Check(in, honest) != check.Follows || examine.Disprove(model.CutInputs(in, honest), m.Penalties, honest) != nil {
+			t.Error("the honest cuts are not accepted")
+		}
+		uncut := *in[1].StandIn
+		uncut.GivesWay = false
+		for name, s := range map[string]*model.StandIn{"no cuts": &uncut, "more than is needed": in[1].StandIn.Cut(model.Cuts{45, -45})} {
+			chosen := slices.Clone(in)
+			chosen[1].StandIn = s
+			u, err := coordinator.SolverUnder(m).Solve(chosen)
+			proof, refuses := errors.AsType[*model.Infeasible](err)
+			if err != nil && !refuses {
+				t.Fatal(name, err)
+			}
+			if refuses && witness.CheckInfeasible(in, proof) || !refuses && witness.Check(in, u) == check.Follows {
+				t.Errorf("a witness accepts %s", name)
+			}
+		}
+	}
+}
+
+func TestNoCutPassesAUnitsCapacityOrAddsLoad(t *testing.T) {
+	in, u := lastRoundWithCuts(t, grid.Market{})
+	for _, cuts := range []model.Cuts{{51, -51}, {-51, 51}, {0, 151}, {251, 0}, {40}} {
+		slice := u.Slices[1]
+		slice.Cuts = cuts
+		if _, err := in[1].StandIn.Boundary(&slice); err == nil {
+			t.Errorf("cuts of %v are taken", cuts)
+		}
+	}
+}
