@@ -39,7 +39,7 @@ func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 		return err
 	}
 	itsTurn := slices.IndexFunc(ahead, f.filed.Fits)
-	if f.present != f.filed {
+	if f.present != f.filed && itsTurn != 0 {
 		bid := "only those of its changes that fit are bid"
 		if unedited == nil || itsTurn >= 0 {
 			bid = "none of the edit is bid"
@@ -49,6 +49,11 @@ func (n *agentNode) carryEdit(ranOn []pool.Hash) error {
 	}
 	if unedited == nil {
 		return nil
+	}
+	if !unedited.Region.Names.Equal(&f.filed.Region.Names) { // past rows may have the old ones
+		if err := n.party.AddRegionText(unedited.Text); err != nil {
+			n.warnOfRegion("the former names cannot be kept: " + err.Error())
+		}
 	}
 	edit, wasOwn, own := folder.Edit{Was: unedited.Region, Is: f.filed.Region}, n.inputs.OwnFigures(), inputs.OwnFigures{}
 	for _, m := range ahead[itsTurn+1:] {

@@ -47,8 +47,7 @@ func (e Edit) CarryTo(v *RegionVersion, own []string) Carried {
 		c.Left = append(c.Left, r.Name)
 	}
 	if region != v.Region {
-		text, _ := json.MarshalIndent(regionFile{region, region.GatewayChecksum()}, "", "  ") // a valid region has an encoding
-		c.RegionVersion = &RegionVersion{region, append(text, '\n')}
+		c.RegionVersion = versionOf(region)
 	}
 	return c
 }
@@ -88,4 +87,21 @@ func (p *Party) LastEnrolled() *pool.Member {
 		return nil
 	}
 	return last.Member
+}
+
+func versionOf(r *grid.Region) *RegionVersion {
+	text, _ := json.MarshalIndent(regionFile{r, r.GatewayChecksum()}, "", "  ") // a valid region has an encoding
+	return &RegionVersion{r, append(text, '\n')}
+}
+
+// WithNames returns the version with other names for its equipment.
+func (v *RegionVersion) WithNames(names grid.Names) *RegionVersion {
+	r := v.Region.Clone()
+	r.Names = names
+	return versionOf(r)
+}
+
+// IsNamedAs reports whether the version has the equipment of an enrolment, under the same names.
+func (v *RegionVersion) IsNamedAs(m *pool.Member) bool {
+	return v.Fits(m) && m.Names.Equal(new(v.Region.PublicNames()))
 }

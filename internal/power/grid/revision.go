@@ -24,8 +24,7 @@ func Revisions(was, is, third *Region) []Revision {
 	branch := allBranches.identify
 	link := func(l Link) identity { return identity{id: l.ID, place: fmt.Sprint(l.From, l.To)} }
 	return slices.Concat(
-		equipment[Bus]{"bus", func(r *Region) []Bus { return r.Buses },
-			func(_ *Region, b Bus) identity { return identity{id: b.ID, place: fmt.Sprint(b.ID)} }}.revisions(v),
+		allBuses.revisions(v),
 		generators.revisions(v),
 		equipment[Branch]{"branch", func(r *Region) []Branch { return r.Lines }, branch}.revisions(v),
 		equipment[Tie]{"branch", func(r *Region) []Tie { return r.Ties },
@@ -42,6 +41,9 @@ func Revisions(was, is, third *Region) []Revision {
 			}}.revisions(v),
 		v.interfaceRevisions(),
 		v.reserveRevisions(),
+		allBuses.renamings(v, func(r *Region) *NameList { return &r.Names.Buses }),
+		generators.renamings(v, func(r *Region) *NameList { return &r.Names.Gens }),
+		allBranches.renamings(v, func(r *Region) *NameList { return &r.Names.Branches }),
 	)
 }
 
@@ -60,6 +62,9 @@ type equipment[T any] struct {
 	of       func(*Region) []T
 	identify func(*Region, T) identity
 }
+
+var allBuses = equipment[Bus]{"bus", func(r *Region) []Bus { return r.Buses },
+	func(_ *Region, b Bus) identity { return identity{id: b.ID, place: fmt.Sprint(b.ID)} }}
 
 var generators = equipment[Gen]{"generator", func(r *Region) []Gen { return r.Gens },
 	func(r *Region, g Gen) identity { return identity{g.ID, r.Names.Gens.Of(g.ID), fmt.Sprint(g.Bus)} }}
@@ -139,6 +144,33 @@ func (e equipment[T]) revisions(v versions) (all []Revision) {
 			}
 			all = append(all, r)
 		}
+	}
+	return all
+}
+
+func (e equipment[T]) renamings(v versions, names func(*Region) *NameList) (all []Revision) {
+	was, is, third := e.census(v[0]), e.census(v[1]), e.census(v[2])
+	for i, its := range was.all {
+		edited, at := was.find(i, is), was.find(i, third)
+		if edited < 0 || at < 0 {
+			continue
+		}
+		id, before, after := third.all[at].id, names(v[0]).Of(its.id), names(v[1]).Of(is.all[edited].id)
+		if before == after {
+			continue
+		}
+		r := Revision{Name: fmt.Sprintf("name of %s %d", e.noun, is.all[edited].id), Made: names(v[2]).Of(id) == after}
+		if names(v[2]).Of(id) == before {
+			r.Make = func(to *Region) {
+				list := slices.DeleteFunc(slices.Clone(*names(to)), func(n Name) bool { return n.ID == id })
+				if after != "" {
+					list = append(list, Name{id, after})
+				}
+				slices.SortFunc(list, func(a, b Name) int { return a.ID - b.ID })
+				*names(to) = list
+			}
+		}
+		all = append(all, r)
 	}
 	return all
 }
