@@ -45,3 +45,4 @@ A roster has numbers but no meanings, and does not say when it was made. So an a
 
 `TestAnAmendedAgentBidsWhatItWasToldAndOpensEveryBid` drives a store, its spool and files, its vault and three replicas' keepers, against a list of what the operator said.
 It plays the rounds and the rosters itself, and checks no signature. `go test ./internal/node/inputs -run AmendedAgent -seeds 2000 -first-seed N` makes more runs, at about half a second of one core each.
+`scripts/undo-input-rules` undoes each of the six rules in turn, and sees that it fails.

@@ -13,4 +13,4 @@ The cure is to keep many intervals under one key, and to unpack them only as the
 
 **Test.** `TestAStartDoesNotUnpackEveryFarRowOfTheFiles`, which is expected to fail.
 
-The checks of format 4's release made taking such a file slower. With 200,000 rows and a core and a half for each pool, it was not bid 3.5 s later in 8 of 8 runs. At 55123b86 it was, in 4 of 4.
+Taking a file of 200,000 rows had grown to 2.2 s, and it then missed its interval. It takes 0.95 s on four cores, since rows that need no claim get none, and each interval's lists are copied once. A start is no faster.
