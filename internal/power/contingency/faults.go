@@ -121,6 +121,16 @@ func (c *Screener) guardedFault(outage int) *fault {
 	return nil
 }
 
+// OnlyOpens reports whether an outage just opens all of its branches, and so splits nothing and loses no unit.
+// Its factors then depend on the networks of no other regions than those of its branches, and of the line.
+func (c *Screener) OnlyOpens(outage int) bool {
+	if !grid.IsNamed(outage) {
+		return true
+	}
+	f := c.guardedFault(outage)
+	return f != nil && len(f.opened) == len(c.contingencies.Named[f.number-1].Members())
+}
+
 // lostIn lists the branches that an outage of either kind opens.
 func (c *Screener) lostIn(outage int) (branches []int) {
 	f := c.guardedFault(outage)

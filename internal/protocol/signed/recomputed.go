@@ -7,6 +7,8 @@ import (
 
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
+	"tieline.dev/tieline/internal/power/contingency"
+	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
@@ -26,10 +28,26 @@ func ProveOutages(r Round, m Objects) *Proof {
 	return p
 }
 
+// ProveFactors is ProveOutages for an update that misstates one pair. It has the lines of only the regions with a branch in that.
+func ProveFactors(r Round, m Objects, roster *pool.Roster, pair contingency.Name) *Proof {
+	branches, named := []int{pair.Line, pair.Outage}, roster.Settings.Market.Contingencies.Named
+	if _, number := grid.SplitOutage(pair.Outage); number > 0 && number <= len(named) {
+		branches = append(branches, named[number-1].Branches...)
+	}
+	p := ProveOutages(r, m)
+	p.Sheets = slices.DeleteFunc(p.Sheets, func(l *Lines) bool {
+		t := roster.Modelled(l.Region)
+		return !slices.ContainsFunc(branches, func(id int) bool {
+			return slices.Contains(t.Lines, id) || slices.ContainsFunc(t.Ties, func(tie pool.Tie) bool { return tie.Branch == id })
+		})
+	})
+	return p
+}
+
 // outageFlaw relies only on what the header commits to: it names the reports, those their equivalents, and those the lines.
 func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, error) {
 	rules := r.Settings.Market
-	reports, err := p.wholeReports(r)
+	reports, lacking, err := p.wholeReports(r)
 	if err != nil {
 		return nil, err
 	}
@@ -37,18 +55,25 @@ func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, 
 		return nil, errFollows
 	}
 	var flaw *check.Flaw
+	disprove, innocent := examine.DisproveOutages, errFollows
+	if lacking != 0 {
+		disprove, innocent = examine.DisproveFactors, fmt.Errorf("without region %d's lines, %w", lacking, errFollows)
+		if len(p.Sheets) == 0 || p.Round.Draft != nil {
+			return nil, innocent
+		}
+	}
 	if p.Round.Draft == nil {
 		for _, rep := range reports {
 			if i, _ := r.Index(rep.Region); rep.NeedsLines() {
 				problem[i].Lines, problem[i].Wiring = rep.topology.Sheet(), rep.topology.Lines.Wiring
 			}
 		}
-		flaw = examine.DisproveOutages(problem, rules, p.Round.Update)
+		flaw = disprove(problem, rules, p.Round.Update)
 	} else if d, ok := p.dispatchOf(r, problem, reports); ok {
 		flaw = examine.DisproveSecure(d, rules.Contingencies)
 	}
 	if flaw == nil {
-		return nil, errFollows
+		return nil, innocent
 	}
 	return flaw, nil
 }
@@ -57,26 +82,28 @@ func recomputesOutages(r *pool.Roster) bool {
 	return r.Format >= 4 && r.Settings.Market.Contingencies.On()
 }
 
-func (p *Proof) wholeReports(r *pool.Roster) (reports []*Report, err error) {
+// wholeReports passes over those whose lines the proof lacks, and returns the region of one of them, or 0.
+func (p *Proof) wholeReports(r *pool.Roster) (reports []*Report, lacking int, err error) {
 	sheets := p.Sheets
 	for k, rep := range p.Objects.Reports {
 		t := Topology{Equivalent: p.Objects.Equivalents[k]}
 		if rep.NeedsLines() {
-			if len(sheets) == 0 {
-				return nil, fmt.Errorf("without region %d's lines, %w", rep.Region, errFollows)
+			if len(sheets) == 0 || sheets[0].Region != rep.Region {
+				lacking = rep.Region
+				continue
 			}
 			t.Lines, sheets = sheets[0], sheets[1:]
 		}
 		whole, err := rep.Whole(r, t)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		reports = append(reports, whole)
 	}
 	if len(sheets) > 0 {
-		return nil, errSpare
+		return nil, 0, fmt.Errorf("%w, or has its lines out of order", errSpare)
 	}
-	return reports, nil
+	return reports, lacking, nil
 }
 
 // dispatchOf lays out a final round for its audit. It reports false if one of the reports has no result.

@@ -46,6 +46,51 @@ func DisproveOutages(in []model.Input, rules grid.Market, u *model.Update) *chec
 	return cmp.Or(misstatedPair(screener, u.Pairs), miscountedOutages(screener, in, u))
 }
 
+// DisproveFactors is DisproveOutages for inputs of which only some have their lines. It can tell only that a pair
+// among those regions has false factors or a false rating.
+func DisproveFactors(in []model.Input, rules grid.Market, u *model.Update) *check.Flaw {
+	m, err := market.New(in, rules.Penalties)
+	if err != nil || Update(m, u).Point == nil {
+		return nil
+	}
+	in, shown := slices.Clone(in), map[int]bool{}
+	for i := range in {
+		shown[in[i].Region] = in[i].StandIn != nil || in[i].Wiring != nil
+		if !shown[in[i].Region] {
+			in[i].Report = new(*in[i].Report)
+			in[i].Report.Note, in[i].Lines = new(contingency.Note), nil
+		}
+	}
+	screener := new(contingency.Screener)
+	if _, err := Survey(screener, m.Network, in, rules.Contingencies); err != nil {
+		return nil
+	}
+	due := screener.Describe(namesOf(u.Pairs))
+	for _, p := range u.Pairs {
+		at, real := slices.BinarySearchFunc(due, p.Name, contingency.Pair.Compare)
+		if !real || !shown[due[at].Regions[0]] || !shown[due[at].Regions[1]] || !screener.OnlyOpens(p.Outage) {
+			continue
+		}
+		p.Regions = due[at].Regions // which outage stands for those elsewhere takes every region's lines to tell
+		if !nearly(p, due[at]) {
+			return misstated(p)
+		}
+	}
+	return nil
+}
+
+func misstated(p contingency.Pair) *check.Flaw {
+	return flaw("%s has other factors, or another rating, than its regions signed for", describe(p))
+}
+
+func namesOf(pairs []contingency.Pair) []contingency.Name {
+	names := make([]contingency.Name, len(pairs))
+	for i, p := range pairs {
+		names[i] = p.Name
+	}
+	return names
+}
+
 func flaw(format string, args ...any) *check.Flaw {
 	return &check.Flaw{What: fmt.Sprintf(format, args...)}
 }
@@ -55,11 +100,7 @@ func describe(p contingency.Pair) string {
 }
 
 func misstatedPair(screener *contingency.Screener, pairs []contingency.Pair) *check.Flaw {
-	names := make([]contingency.Name, len(pairs))
-	for i, p := range pairs {
-		names[i] = p.Name
-	}
-	due := screener.Describe(names)
+	due := screener.Describe(namesOf(pairs))
 	if len(due) == contingency.MaxPairs { // then either list may have been cut short
 		return nil
 	}
@@ -69,7 +110,7 @@ func misstatedPair(screener *contingency.Screener, pairs []contingency.Pair) *ch
 			return flaw("%s is not one that its regions signed for", describe(p))
 		}
 		if !nearly(p, due[at]) {
-			return flaw("%s has other factors, or another rating, than its regions signed for", describe(p))
+			return misstated(p)
 		}
 	}
 	if len(due) > len(pairs) {

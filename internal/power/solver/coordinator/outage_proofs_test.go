@@ -21,6 +21,17 @@ func wantOutageFlaw(t *testing.T, p *testPool, in []model.Input, u *model.Update
 	if (flaw == nil) != (words == "") || flaw != nil && !strings.Contains(flaw.What, words) {
 		t.Errorf("got %v, want a flaw with %q", flaw, words)
 	}
+	for hidden := 0; words == "" && hidden < 1<<min(len(in), 4); hidden++ {
+		some := slices.Clone(in)
+		for i := range some {
+			if hidden&(1<<(i%4)) != 0 {
+				some[i].Lines, some[i].Wiring = nil, nil
+			}
+		}
+		if flaw := examine.DisproveFactors(some, p.leader.rules(), u); flaw != nil {
+			t.Errorf("without the lines of regions %b, %s", hidden, flaw.What)
+		}
+	}
 }
 
 // withPairChanged clears the market on one false pair, so that nothing else is wrong with the update. It may return nil.
