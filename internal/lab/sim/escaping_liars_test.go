@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/workload"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 )
@@ -72,4 +73,14 @@ func TestASecondReportThatComesAfterEveryReplicaHasRestartedIsNamed(t *testing.T
 		Fault{At: afterTheLie(2 * time.Second), Whom: AllReplicas, For: time.Second, What: Crash(Killed, KeptDisk)})
 	s.Settings.PeriodMs = 60_000
 	wantSomebodyNamed(t, s)
+}
+
+func TestALieToAllIsNamedThoughEveryPartyCrashesBeforeItIsChecked(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, nobodyNamed) {
+		return
+	}
+	wantSomebodyNamed(t, punctual(Fault{Whom: Leader, What: Drill(workload.Skew, 2, 1)},
+		Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(100 * time.Millisecond)},
+		Fault{At: afterTheLie(50 * time.Millisecond), Whom: Everyone, For: time.Second, What: Crash(Killed, KeptDisk)}))
 }

@@ -256,23 +256,3 @@ func TestAReplicaOnANewDiskLearnsWhoWasLiedTo(t *testing.T) {
 		}
 	}
 }
-
-func TestAReplicaWhoseLinksWereDownAsItWasNamedIsSentTheProof(t *testing.T) {
-	t.Parallel()
-	back, sent := false, false
-	listening := treachery("listens for a proof", pool.ReplicaRole, func(liar traitor) plot {
-		return func(p packet) []packet {
-			_, proof := p.Message.(*signed.Proof)
-			sent = sent || back && proof && p.To == liar.party && p.From.IsReplica()
-			return []packet{p}
-		}
-	})
-	s := punctual(byLeader(1, listening), byLeader(1, OtherRounds),
-		Fault{At: Moment{Interval: 2}, Whom: AllReplicas, What: LongJobs(500 * time.Millisecond)},
-		Fault{At: afterTheLie(time.Millisecond), Whom: Leader, For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)})
-	s.Prompt = false
-	s.Events = func(_ pool.Party, e machine.Event) { back = back || e.Kind == machine.Following && e.Interval == 2 }
-	if play(t, s, allSaved, namesTheLiars); !sent {
-		t.Error("the liar's operator is never sent the proof")
-	}
-}

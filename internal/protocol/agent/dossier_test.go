@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/lab/pooltest"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/message"
@@ -83,5 +84,23 @@ func TestAHeaderIsKeptUntilADispatchCoversTheRegion(t *testing.T) {
 		if shown := slices.Contains(b.shownHeaders(), lie.Header); shown != (absent != nil) {
 			t.Errorf("with regions %v absent, the header is shown after a restart: %t", absent, shown)
 		}
+	}
+}
+
+func TestAResultListsALieThatIsBuriedUnderMoreHeaders(t *testing.T) {
+	if openbug.Expect(t, `the result does not list the lie`) {
+		return
+	}
+	b := ready(t)
+	lie := b.update(inTurn(2, 2))
+	b.send(2, lie)
+	for k := range uint64(limits.UncertifiedReported) {
+		b.send(2, b.update(inTurn(5+3*k, 2), numbered(2+k)))
+	}
+	for range limits.UncertifiedReported + 1 {
+		b.play()
+	}
+	if !slices.Contains(b.close().run.Reports[0].Uncertified, lie.Header) {
+		t.Error("the result does not list the lie")
 	}
 }
