@@ -19,3 +19,7 @@
 
 **Limits.** An agent stores a header with its next write, or after a second, since a write for each would put 400 disks in every round. If it is cut off and crashes within that second, it is as if the lie had been lost on the way.
 A second report that comes after its region's part of the 32 MiB has turned over, or after every replica has restarted, meets nothing to contradict. It has no effect either.
+`TestALieIsNamedThoughItsVictimIsCutOffAndCrashesAtOnce` and `TestASecondReportThatComesAfterEveryReplicaHasRestartedIsNamed` are expected to fail.
+
+**What failed.** We had an agent write each header as soon as its share had left. The first of those tests then passed. But every round took a sync at each agent, and under ADMM
+`TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved` missed its deadline. That trades a liar's name for intervals under an ordinary fault, and a crash before the sync would still lose the header.

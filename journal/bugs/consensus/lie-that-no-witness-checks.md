@@ -24,4 +24,8 @@ The rig looks for a proof on the links, and none was ever sent again, even to th
 **Cost.** One more pass over the boundary buses in each check of an update. An agent sends its uncertified slices again on a new link.
 
 **Still open.** In a round that no witness has, a lie about anything but prices leaves no proof. Nor does one in a central solve, in a slice of over 32 KiB, or on a report that no replica can get any more.
-An agent keeps its slices only in memory, and only until the interval ends.
+`TestALieAboutAnglesIsNamedThoughNoWitnessIsSentItsRound` is expected to fail.
+
+An agent keeps its slices only in memory, and only until the interval ends. With an even seed the rig kills every agent too, from 0 to 0.1 s after the lie is sent, and still asks for a proof. One such run passed, and another
+left 3 of 4 skews unnamed. No design can always pass that: a party that is killed before the lie reaches its disk restarts just as under an honest leader. [Storing at once](evidence-that-is-lost.md) would narrow the gap, and failed.
+`TestALieToAllIsNamedThoughEveryPartyCrashesBeforeItIsChecked` is expected to fail.

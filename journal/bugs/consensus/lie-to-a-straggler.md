@@ -12,6 +12,7 @@ So it holds the proof first, unless the leader has buried its lie under eight mo
 
 **Still open.** Until the straggler answers, the witnesses have received the very same messages as under an honest leader. So they must either certify that round, or wait for the straggler in every round, which is promised not to happen.
 
-**Test.** `TestALieToAStragglerIsProvedBeforeADispatchCoversIt`. `TestARoundWithALieToAStragglerIsNotCertified` is expected to fail.
+**Test.** `TestALieToAStragglerIsProvedBeforeADispatchCoversIt`. `TestARoundWithALieToAStragglerIsNotCertified` is expected to fail, and so is `TestAResultListsALieThatIsBuriedUnderMoreHeaders`.
+A longer list would only take more headers to fill, and the victim cannot tell which of them is the lie. We have built no other cure for that.
 
 **Cost.** About 240 bytes of a report for each such header. A clean interval has none.
