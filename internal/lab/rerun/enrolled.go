@@ -2,12 +2,16 @@ package rerun
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"slices"
 
+	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/replica"
 )
 
 // A keySource returns the key of an enrolled stand-in, if it has that.
@@ -16,13 +20,7 @@ type keySource func(*pool.EnrolledStandIn) (pool.Hash, bool)
 // readKeySource returns nil unless the path is that of an enrolment, or of a replica's folder.
 func readKeySource(path string) (keySource, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		site, err := folder.Open(path)
-		if err == nil && !site.Config.Party.IsReplica() {
-			err = errors.New("it is not a replica's folder")
-		}
-		return func(e *pool.EnrolledStandIn) (pool.Hash, bool) {
-			return e.Key(site.Config.Party, site.Keys, site.RetiredLinks()...)
-		}, err
+		return replicasKeys(path)
 	}
 	enrolment, err := folder.ReadEnrolment(path)
 	if err != nil {
@@ -36,13 +34,46 @@ func readKeySource(path string) (keySource, error) {
 	}, nil
 }
 
-func (c *Case) keyOf(roster *pool.Roster, region int) (pool.Hash, error) {
+// replicasKeys has those that were wrapped for a replica, and those that its peers have handed it.
+func replicasKeys(dir string) (keySource, error) {
+	site, err := folder.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if !site.Config.Party.IsReplica() {
+		return nil, errors.New("it is not a replica's folder")
+	}
+	handed, err := handedKeys(site.DataDir())
+	return func(e *pool.EnrolledStandIn) (pool.Hash, bool) {
+		if i := slices.IndexFunc(handed, func(key pool.Hash) bool { return pool.StandInKeyDigest(key) == e.KeyDigest }); i >= 0 {
+			return handed[i], true
+		}
+		return e.Key(site.Config.Party, site.Keys, site.RetiredLinks()...)
+	}, err
+}
+
+func handedKeys(dataDir string) ([]pool.Hash, error) {
+	data, err := disk.OpenReadOnly(dataDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer data.Close()
+	stored, _, err := disk.ReadStore(data)
+	if err != nil {
+		return nil, err
+	}
+	return replica.HandedKeys(stored)
+}
+
+func (c *Case) keyOf(e *pool.EnrolledStandIn) (pool.Hash, bool) {
 	for _, source := range c.keys {
-		if key, has := source(roster.Enrolled(region)); has {
-			return key, nil
+		if key, has := source(e); has {
+			return key, true
 		}
 	}
-	return pool.Hash{}, errors.New("the stand-in that it enrolled is needed: give that enrolment's file, or a replica's folder, beside the exports")
+	return pool.Hash{}, false
 }
 
 // refitted takes an absent region's stand-in as its last bid left it, and returns the one that the saved dispatch had.
@@ -71,11 +102,9 @@ func (c *Case) refit(roster *pool.Roster, last *dispatch.Head, part *dispatch.Pa
 	if needs.Signed {
 		basis.Signed = &left.Frozen
 	}
-	if needs.Key {
-		basis.Key, err = c.keyOf(roster, part.Region)
-	}
-	if err != nil {
-		return nil, err
+	if !g.AddKeys(basis, part, c.keyOf) {
+		return nil, errors.New("the stand-in that it enrolled is needed: give that enrolment's file, " +
+			"and the one before it if it changed its equipment while it was absent, or a replica's folder, beside the exports")
 	}
 	_, f, err := g.Refit(*part, basis)
 	if err != nil {

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/pooltest"
+	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
@@ -14,6 +16,7 @@ import (
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
 	"tieline.dev/tieline/internal/publish/document"
+	"tieline.dev/tieline/internal/wire"
 )
 
 func TestARerunHoldsALateFounderAsItEnrolled(t *testing.T) {
@@ -78,4 +81,19 @@ func TestARerunRefitsAHeldRegionAtEachAmendmentAsThePoolDid(t *testing.T) {
 	pooltest.WantError(t, pooltest.ErrorOf(c.Solve(t.Context(), nil)), "give that enrolment's file")
 	c.keys = []keySource{func(*pool.EnrolledStandIn) (pool.Hash, bool) { return key, true }}
 	pooltest.Expect(t, "the rerun", pooltest.ErrorOf(c.Solve(t.Context(), nil)), "")
+}
+
+func TestARerunFindsTheKeysThatAReplicaWasHanded(t *testing.T) {
+	dir, keys := t.TempDir(), []pool.Hash{{7}}
+	data, err := disk.Open(dir)
+	pooltest.Expect(t, "opening it", err, "")
+	defer data.Close()
+	stored := wire.Encode(pool.Fields(func(c *wire.Coder) { wire.List(c, &keys, 1) }))
+	pooltest.Expect(t, "storing them", disk.ReplaceStore(data, map[string][]byte{"stand-in-keys": stored}), "")
+	if got, err := handedKeys(dir); err != nil || !slices.Equal(got, keys) {
+		t.Error(got, err)
+	}
+	if got, err := handedKeys(filepath.Join(dir, "none")); err != nil || len(got) > 0 {
+		t.Error("a folder with no data:", got, err)
+	}
 }

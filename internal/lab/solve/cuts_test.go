@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"
@@ -78,5 +79,21 @@ func TestNoCutPassesAUnitsCapacityOrAddsLoad(t *testing.T) {
 		if _, err := in[1].StandIn.Boundary(&slice); err == nil {
 			t.Errorf("cuts of %v are taken", cuts)
 		}
+	}
+}
+
+// An examination makes the checks of every agent and auditor.
+func TestReplicasThatAllLieHaveNoSayInTheCuts(t *testing.T) {
+	if openbug.Expect(t, `a cut that was not needed`) {
+		return
+	}
+	in, _ := lastRoundWithCuts(t, grid.Market{})
+	in[1].StandIn = in[1].StandIn.Cut(model.Cuts{45, -45})
+	u, err := coordinator.SolverUnder(grid.Market{}).Solve(in)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if examine.Disprove(in, grid.Penalties{}, u) == nil {
+		t.Error("the agents would seal a cut that was not needed")
 	}
 }

@@ -80,6 +80,20 @@ func (p *Party) regionNumbers() (numbers []int, err error) {
 	return numbers, err
 }
 
+// EnrolledRegion is the version that the agent will bid under the newest roster. That is region.json, unless an amendment
+// has outdated it, and the agent has yet to put the next in its place. It is nil for a replica.
+func (p *Party) EnrolledRegion(in *pool.Pool) *grid.Region {
+	own, listed := RegionVersion{Region: p.Region}, in.Newest().Member(p.Config.Party)
+	if p.Region == nil || listed == nil || own.Fits(listed) || !slices.ContainsFunc(in.Enrolments(p.Config.Party), own.Fits) {
+		return p.Region
+	}
+	versions, _ := p.RegionVersions() // the agent too passes over any that cannot be read
+	if at := slices.IndexFunc(versions, func(v *RegionVersion) bool { return v.Fits(listed) }); at >= 0 {
+		return versions[at].Region
+	}
+	return p.Region
+}
+
 // UseNextRegion is UseRegion for a file that is to be enrolled. An agent turns to that only once its own
 // no longer fits the roster, so it would never bid one that has other figures for the same equipment.
 // And it takes the newest file that fits, so this one would displace any that an earlier amendment enrols.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/protocol/pool"
+	"tieline.dev/tieline/internal/protocol/signer"
 )
 
 func TestNewNamesCanBeEnrolledButNotNewFiguresAlone(t *testing.T) {
@@ -23,4 +24,22 @@ func TestNewNamesCanBeEnrolledButNotNewFiguresAlone(t *testing.T) {
 		t.Error(err)
 	}
 	refused(t, enrol(1), "no amendment would bring its figures into force")
+}
+
+func TestAStoppedAgentsEnrolledRegionIsTheOneThatTheRosterHas(t *testing.T) {
+	dir, _ := wholePool(t)
+	p := must(Open(Dir(dir, pool.Agent(1))))
+	founded, next := must(p.LoadPool()), must(Open(p.Dir))
+	unit := next.Region.Gens[0]
+	unit.ID = 9999
+	next.Region.Gens = append(next.Region.Gens, unit)
+	ok(p.AddRegionText(must(json.Marshal(next.Region))))
+	a := &pool.Amendment{Version: 2, Parent: founded.Newest().Hash, Reason: "a new unit"}
+	a.Enrol = []*pool.Member{must(next.Restate(founded, *founded.Newest().Member(pool.Agent(1)))).Member}
+	for _, m := range founded.Newest().Agents {
+		a.Add(must(must(signer.Review(founded, a)).Consent(m.Party.ID, must(Open(Dir(dir, m.Party))).Keys)))
+	}
+	if p.EnrolledRegion(founded) != p.Region || len(p.EnrolledRegion(must(founded.Amend(a))).Gens) != len(next.Region.Gens) {
+		t.Error("new keys would enrol other equipment than the roster's")
+	}
 }

@@ -19,17 +19,19 @@ import (
 
 // A Basis is what a stand-in is made from, in the first dispatch that has it.
 type Basis struct {
-	Signed *model.Frozen // the region's stand-in in the last dispatch; nil if it keeps no set points
-	Key    pool.Hash     // of its enrolled stand-in; zero if that is not needed
+	Signed     *model.Frozen // the region's stand-in in the last dispatch; nil if it keeps no set points
+	Key        pool.Hash     // of its enrolled stand-in; zero if that is not needed
+	EarlierKey pool.Hash     // likewise, of the one that it had enrolled by the last dispatch
 }
 
 func (b *Basis) Code(c *wire.Coder) {
 	wire.Optional(c, &b.Signed)
 	b.Key.Code(c)
+	b.EarlierKey.Code(c)
 }
 
-// Needs says what a Basis must have. With neither, the region needs none.
-type Needs struct{ Signed, Key bool }
+// Needs says what a Basis must have. With none of them, the region needs none.
+type Needs struct{ Signed, Key, EarlierKey bool }
 
 // Needs takes the interval that last covered an absent region, which is 0 unless it Keeps its part.
 func (g *Holding) Needs(region int, covered uint64) Needs {
@@ -41,7 +43,21 @@ func (g *Holding) Needs(region int, covered uint64) Needs {
 		return Needs{Key: enrolled}
 	}
 	hasNews := g.enrolsAnew(region) || NeedsMore(g.then, g.now, region) || !keepsInterfaces(g.then, g.now, region)
-	return Needs{Signed: true, Key: enrolled && hasNews}
+	// A member whose key the replicas have lost enrols the same equipment again, so that must need no earlier one.
+	rebuilt := !g.now.Member(pool.Agent(region)).SameEquipment(g.then.Member(pool.Agent(region)))
+	return Needs{Signed: true, Key: enrolled && hasNews, EarlierKey: enrolled && rebuilt && g.then.Enrolled(region) != nil}
+}
+
+// AddKeys gives an absent region's basis those that it Needs. It reports false if find lacks one.
+func (g *Holding) AddKeys(b *Basis, kept *Part, find func(*pool.EnrolledStandIn) (pool.Hash, bool)) bool {
+	needs, found := g.Needs(kept.Region, kept.Covered), true
+	if needs.Key {
+		b.Key, found = find(g.now.Enrolled(kept.Region))
+	}
+	if needs.EarlierKey && found {
+		b.EarlierKey, found = find(g.then.Enrolled(kept.Region))
+	}
+	return found
 }
 
 // outdates reports whether amendments since the last dispatch have changed what the stand-in of a region in it must have.
@@ -128,7 +144,8 @@ func sameOutside(was, is *pool.Member) bool {
 // of the last dispatch, or has just its number. The caller must have compared the digest of the signed stand-in.
 func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	needs := g.Needs(kept.Region, kept.Covered)
-	if needs != (Needs{b.Signed != nil, !b.Key.IsZero()}) {
+	if needs != (Needs{b.Signed != nil, !b.Key.IsZero(), !b.EarlierKey.IsZero()}) ||
+		needs.EarlierKey && pool.StandInKeyDigest(b.EarlierKey) != g.then.Enrolled(kept.Region).KeyDigest {
 		return kept, nil, errors.New("its stand-in is not made from those that the rosters call for")
 	}
 	if !needs.Signed {
@@ -151,7 +168,7 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	r.GivesWay = r.GivesWay || g.strands(kept.Region)
 	r.takeEquipment(g.then)
 	if g.enrolsAnew(kept.Region) {
-		r.TakeChanges(r.enrolled)
+		r.TakeChanges(g.earlier(kept.Region, b), r.enrolled)
 	}
 	r.takeSecurity(g.then.Settings.Market.Contingencies)
 	setPointsMW := kept.Outputs.SetPointsMW()
@@ -164,6 +181,16 @@ func (g *Holding) Refit(kept Part, b *Basis) (Part, *model.Frozen, error) {
 	kept.Outputs.Awards, kept.Outputs.Obligations = g.keptReserves(kept.Outputs.Awards, kept.Outputs.Obligations)
 	kept.StandIn = StandInDigest(f)
 	return kept, f, nil
+}
+
+// earlier is the stand-in that a region had enrolled by the last dispatch. It is empty if there was none that can be used.
+func (g *Holding) earlier(region int, b *Basis) *interior.Fixed {
+	if !b.EarlierKey.IsZero() {
+		if x, _, err := g.then.OpenEnrolled(region, b.EarlierKey); err == nil {
+			return x
+		}
+	}
+	return new(interior.Fixed)
 }
 
 // EnrolledUnder fits the stand-in that a region has enrolled to the roster's settings.
@@ -262,8 +289,9 @@ func (r *refit) takeSecurity(was grid.Contingencies) {
 }
 
 func (r *refit) takeEmergencyRatings() {
+	filed := r.enrolled.Branches()
 	take := func(b *grid.Branch) {
-		if enrolled := r.enrolled.Equipment.Branch(b.ID); enrolled != nil {
+		if enrolled := filed[b.ID]; enrolled != nil && b.EmergencyMW == 0 { // or else it is from an earlier time with contingencies
 			b.EmergencyMW = enrolled.EmergencyMW
 		}
 	}

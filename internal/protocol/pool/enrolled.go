@@ -192,7 +192,7 @@ func (r *Roster) OpenEnrolled(region int, key Hash) (x *interior.Fixed, units ma
 	if err := cmp.Or(err, r.CheckStated(region, x.Stated)); err != nil {
 		return nil, nil, err
 	}
-	x.Changes, units = plain.Changes, map[int]interior.FixedUnit{}
+	x.Changes, x.Out, units = plain.Changes, plain.Out, map[int]interior.FixedUnit{}
 	for i, u := range plain.Units {
 		units[t.Gens[i]] = u
 	}
@@ -209,7 +209,12 @@ func (t *Territory) checkEnrolled(region int, e *interior.Enrolled) error {
 	if slices.ContainsFunc(w.Lines, foreignLine) || slices.ContainsFunc(w.Open, foreignEnds) || len(w.Lines)+len(w.Open) != len(t.Lines) {
 		return errors.New("an enrolled stand-in must have just its region's lines")
 	}
-	if has := (&grid.Region{Lines: w.Lines}).Outline(); has.Capacitors && !t.Capacitors || has.Shifters && !t.Shifters {
+	if slices.ContainsFunc(e.Out, func(l grid.Branch) bool {
+		return !t.hasLine(l.ID) || foreignEnds(model.Ends{From: l.From, To: l.To}) || min(l.LimitMW, l.EmergencyMW) < 0 || max(l.LimitMW, l.EmergencyMW) > grid.MaxMW
+	}) {
+		return errors.New("an enrolled stand-in's open lines must be its region's own, with sane ratings")
+	}
+	if has := (&grid.Region{Lines: slices.Concat(w.Lines, e.Out)}).Outline(); has.Capacitors && !t.Capacitors || has.Shifters && !t.Shifters {
 		return errors.New("an enrolled stand-in has a series capacitor or a phase shifter that its enrolment does not declare")
 	}
 	if len(f.HVDC)+len(f.Ratings.HVDC)+len(w.Terminals)+len(f.Awards)+len(f.Ratings.Obligations)+len(f.LossesMW) > 0 {

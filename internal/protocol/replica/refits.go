@@ -52,15 +52,11 @@ func (a *absence) refit(g *dispatch.Holding, kept dispatch.Part) hold {
 	return r.hold
 }
 
-// makeRefit takes a basis that lacks only its key.
+// makeRefit takes a basis that lacks only its keys.
 func (a *absence) makeRefit(g *dispatch.Holding, kept dispatch.Part, basis *dispatch.Basis) (r refitted) {
-	if g.Needs(kept.Region, kept.Covered).Key {
-		key, known := a.self.standInKey(g.Roster().Enrolled(kept.Region))
-		if !known {
-			r.err = errors.New("the stand-in that it enrolled is not encrypted for this replica")
-			return r
-		}
-		basis.Key = key
+	if !g.AddKeys(basis, &kept, a.self.standInKey) {
+		r.err = errors.New("the stand-in that it enrolled is not encrypted for this replica")
+		return r
 	}
 	part, standIn, err := g.Refit(kept, basis)
 	if err == nil {

@@ -24,7 +24,7 @@ type keyHandover struct {
 	peers   *peers
 	absence *absence
 
-	rosters [2]pool.Hash // the one in force and the newest, when wanted was listed
+	rosters [3]pool.Hash // the last dispatch's, the one in force and the newest, when wanted was listed
 	wanted  []pool.Hash  // the digests of the keys that it lacks
 	ask     timer.Backoff
 	handed  handedKeys
@@ -34,6 +34,13 @@ type keyHandover struct {
 type handedKeys []pool.Hash
 
 func (k *handedKeys) Code(c *wire.Coder) { wire.List(c, (*[]pool.Hash)(k), math.MaxInt32) }
+
+// HandedKeys reads them from a replica's stored state.
+func HandedKeys(stored map[string][]byte) ([]pool.Hash, error) {
+	var keys handedKeys
+	err := machine.Load(stored, handedKey, &keys)
+	return keys, err
+}
 
 func (h *keyHandover) load(stored map[string][]byte) error {
 	err := machine.Load(stored, handedKey, &h.handed)
@@ -48,8 +55,13 @@ func (h *keyHandover) askAtOnce() { h.ask = timer.Backoff{} }
 
 func (h *keyHandover) step() {
 	p := h.self.pool()
-	if rosters := [2]pool.Hash{p.Current().Hash, p.Newest().Hash}; rosters != h.rosters {
+	last := p.Current()
+	if head := h.absence.chain.Head(); head != nil && head.Roster != last.Hash {
+		last, _ = p.Roster(head.Roster) // the chain takes no outcome of an unknown roster
+	}
+	if rosters := [3]pool.Hash{last.Hash, p.Current().Hash, p.Newest().Hash}; rosters != h.rosters {
 		h.rosters, h.wanted = rosters, nil
+		h.unwrap(last)
 		h.unwrap(p.Current())
 		h.unwrap(p.Newest())
 		h.askAtOnce()

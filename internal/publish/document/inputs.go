@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/protocol/dispatch"
 	"tieline.dev/tieline/internal/protocol/pool"
 	"tieline.dev/tieline/internal/protocol/signed"
@@ -112,11 +114,22 @@ func (b *Bid) Check(p *pool.Pool, o *signed.Outcome) error {
 	if !slices.ContainsFunc(enrolled, func(m *pool.Member) bool { return m.Territory.Equal(&territory) }) {
 		return fmt.Errorf("region %d committed to it, but had enrolled other equipment", b.Region)
 	}
-	return b.checkSums(part)
+	return b.checkSums(part, err == nil && o.Last() != b.Interval && hadOtherProducts(p, roster))
+}
+
+// hadOtherProducts reports whether a region that is held under a roster may have lost some of its awards to an amendment.
+func hadOtherProducts(p *pool.Pool, r *pool.Roster) bool {
+	for version := 1; version < r.Version; version++ {
+		if then, _ := p.Version(version); len(then.Settings.Market.Products) > 0 && !reflect.DeepEqual(then.Settings.Market.Products, r.Settings.Market.Products) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSums catches a region that committed to one story, and signed the load or the cost of another.
-func (b *Bid) checkSums(part *dispatch.Part) error {
+// A part that has lost awards keeps the cost that was signed, which may be more by as much as was offered of those.
+func (b *Bid) checkSums(part *dispatch.Part, mayLackAwards bool) error {
 	var loadMW, sizeMW, costPerH, sizePerH float64
 	for _, bus := range b.Data.Buses {
 		loadMW, sizeMW = loadMW+(bus.LoadMW+bus.ShuntMW), sizeMW+math.Abs(bus.LoadMW)
@@ -135,6 +148,13 @@ func (b *Bid) checkSums(part *dispatch.Part) error {
 			costPerH, sizePerH = costPerH+cost, sizePerH+cost
 		}
 	}
+	lostPerH := 0.0
+	for _, offer := range b.Data.Reserves {
+		if mayLackAwards && !slices.ContainsFunc(part.Outputs.Awards, func(a model.Award) bool { return a.Product == offer.Product }) {
+			lostPerH += offer.MW * offer.Price
+		}
+	}
+	costPerH = min(max(part.Outputs.CostPerH, costPerH), costPerH+lostPerH)
 	own := b.Data.Trade()
 	loadMW += own.On(part.Outputs.Ruled).LoadMW() - own.LoadMW()
 	differs := func(a, b, size float64) bool { return !(math.Abs(a-b) <= 1e-3+1e-12*size) }

@@ -10,7 +10,7 @@
 To wrap the keys again in the amendment would need every member's enrolment file, or a replica's operator at the drafting.
 
 A key is lost if all replicas are replaced at once, or if only replacements are left and all lose their `data`. Members then enrol again with `pool rotate --region`.
-By reading, `rerun` does not use the keys that a replacement was handed.
+A rerun reads the handed keys from a replica's folder too: `TestARerunFindsTheKeysThatAReplicaWasHanded`.
 
 **Tests.** `TestReplicasThatWereReplacedHoldARegionThatIsAbsentWhenContingenciesBegin`, `TestANewReplicaGetsTheKeysOfOlderStandInsAndKeepsThemForTheNext`
 

@@ -120,6 +120,7 @@ func serveItself(r *grid.Region, piece map[int]bool, loopMW, takenMW, unitsMW ma
 func (f *facts) lastSigned(now *pool.Roster, interval, covered uint64, region int) *grid.Region {
 	then := f.roster(f.history[covered].Head.Roster)
 	r := f.region(covered, region).WithInterfaces(then.LimitableBy(region))
+	rated := false // it has had emergency ratings since
 	for n := covered + 1; n <= interval; n++ {
 		next := now
 		if n < interval && !f.history[n].Saved() {
@@ -127,8 +128,9 @@ func (f *facts) lastSigned(now *pool.Roster, interval, covered uint64, region in
 		} else if n < interval {
 			next = f.roster(f.history[n].Head.Roster)
 		}
+		rated = rated || then.Settings.Market.Contingencies.On()
 		if e := next.Enrolled(region); next != then && e != nil {
-			amend(r, f.Enrolled(cmp.Or(then.Enrolled(region), e)), f.Enrolled(e), then.Settings.Market, next.Settings.Market)
+			amend(r, f.Enrolled(cmp.Or(then.Enrolled(region), e)), f.Enrolled(e), then.Settings.Market, next.Settings.Market, rated)
 		}
 		r, then = r.WithInterfaces(next.LimitableBy(region)), next
 	}
@@ -137,7 +139,7 @@ func (f *facts) lastSigned(now *pool.Roster, interval, covered uint64, region in
 
 // amend gives a held region the equipment that it has enrolled, and the figures that its last market had no use for.
 // before is what it had enrolled until then.
-func amend(r, before, enrolled *grid.Region, was, is grid.Market) {
+func amend(r, before, enrolled *grid.Region, was, is grid.Market, rated bool) {
 	signed := r.Clone()
 	restate := func(b *grid.Branch) {
 		if old := signed.Branch(b.ID); old != nil && old.From == b.From && old.To == b.To {
@@ -148,7 +150,7 @@ func amend(r, before, enrolled *grid.Region, was, is grid.Market) {
 			if filed.LimitMW == b.LimitMW {
 				b.LimitMW = old.LimitMW
 			}
-			if was.Contingencies.On() && filed.EmergencyMW == b.EmergencyMW {
+			if rated && filed.EmergencyMW == b.EmergencyMW {
 				b.EmergencyMW = old.EmergencyMW
 			}
 		}

@@ -32,28 +32,56 @@ func BranchChanges(before, after *grid.Region) (list []BranchChange) {
 	}
 	for _, is := range branches {
 		if was := before.Branch(is.ID); was != nil && *was != is {
-			list = append(list, BranchChange{
-				Branch:    is.ID,
-				Status:    was.InService != is.InService,
-				Reactance: was.MWPerRad != is.MWPerRad || was.ShiftMW != is.ShiftMW,
-				Rating:    was.LimitMW != is.LimitMW || was.AngleLimitMW != is.AngleLimitMW,
-				Emergency: was.EmergencyMW != is.EmergencyMW,
-			})
+			list = append(list, changeOf(was, &is))
 		}
 	}
 	return list
 }
 
-// TakeChanges gives x the figures that an enrolled stand-in says have changed. Both must have the same ties.
-func (x *Fixed) TakeChanges(enrolled *Fixed) {
-	own, changes := &x.Equipment, map[int]BranchChange{}
+func changeOf(was, is *grid.Branch) BranchChange {
+	return BranchChange{
+		Branch:    is.ID,
+		Status:    was.InService != is.InService,
+		Reactance: was.MWPerRad != is.MWPerRad || was.ShiftMW != is.ShiftMW,
+		Rating:    was.LimitMW != is.LimitMW || was.AngleLimitMW != is.AngleLimitMW,
+		Emergency: was.EmergencyMW != is.EmergencyMW,
+	}
+}
+
+// Branches has all that x describes, by ID. Only an enrolled stand-in describes its open lines.
+func (x *Fixed) Branches() map[int]*grid.Branch {
+	all := map[int]*grid.Branch{}
+	for _, l := range slices.Concat(x.Out, x.Equipment.Lines) {
+		all[l.ID] = &l
+	}
+	for _, tie := range x.Equipment.Ties {
+		all[tie.ID] = &tie.Branch
+	}
+	return all
+}
+
+// TakeChanges gives x the figures of a newly enrolled stand-in that are newer than its own. Both must have the same ties.
+// Those are the figures that it says have changed, and those that x still has as an earlier one did, which may be empty.
+// So it does not matter how many files came between, or how they were put in place.
+func (x *Fixed) TakeChanges(earlier, enrolled *Fixed) {
+	signed, was, is, changes := x.Branches(), earlier.Branches(), enrolled.Branches(), map[int]BranchChange{}
 	for _, change := range enrolled.Changes {
 		changes[change.Branch] = change
 	}
-	var lines []grid.Branch
+	renewed := func(b grid.Branch) grid.Branch {
+		if is[b.ID] == nil {
+			return b
+		}
+		if filed := was[b.ID]; filed != nil {
+			live := changeOf(filed, &b)
+			b = BranchChange{b.ID, !live.Status, !live.Reactance, !live.Rating, !live.Emergency}.made(b, is[b.ID])
+		}
+		return changes[b.ID].made(b, is[b.ID])
+	}
+	own, lines := &x.Equipment, []grid.Branch(nil)
 	x.Open = slices.Clone(x.Open)
 	for _, l := range enrolled.Equipment.Lines {
-		if changes[l.ID].Status && own.Branch(l.ID) == nil {
+		if signed[l.ID] == nil && renewed(grid.Branch{ID: l.ID}).InService {
 			lines = append(lines, l)
 			if i := slices.Index(x.Open, model.Ends{From: l.From, To: l.To}); i >= 0 {
 				x.Open = slices.Delete(x.Open, i, i+1)
@@ -61,21 +89,16 @@ func (x *Fixed) TakeChanges(enrolled *Fixed) {
 		}
 	}
 	for _, l := range own.Lines {
-		switch newer := enrolled.Equipment.Branch(l.ID); {
-		case newer != nil:
-			lines = append(lines, changes[l.ID].made(l, newer))
-		case changes[l.ID].Status:
+		if newer := renewed(l); newer.InService {
+			lines = append(lines, newer)
+		} else {
 			x.Open = append(x.Open, model.Ends{From: l.From, To: l.To})
-		default:
-			lines = append(lines, l)
 		}
 	}
 	slices.SortFunc(lines, func(a, b grid.Branch) int { return a.ID - b.ID })
 	own.Lines = lines
 	for i, tie := range own.Ties {
-		if newer := enrolled.Equipment.Branch(tie.ID); newer != nil {
-			own.Ties[i].Branch = changes[tie.ID].made(tie.Branch, newer)
-		}
+		own.Ties[i].Branch = renewed(tie.Branch)
 	}
 }
 

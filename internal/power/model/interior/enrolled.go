@@ -15,6 +15,7 @@ type Enrolled struct {
 	Frozen  model.Frozen
 	Units   []FixedUnit    // one for each generator
 	Changes []BranchChange // since the region's last file
+	Out     []grid.Branch  // the lines that are out of service, which an input may yet close
 }
 
 // A FixedUnit is a generator's part of its bus's injection, and its weight in picking up a lost unit.
@@ -28,6 +29,14 @@ func (e *Enrolled) Code(c *wire.Coder) {
 		c.Float(&u.CapacityMW)
 	})
 	wire.List(c, &e.Changes, model.MaxEntries)
+	wire.Each(c, &e.Out, model.MaxEntries, func(c *wire.Coder, l *grid.Branch) {
+		for _, id := range []*int{&l.ID, &l.From, &l.To} {
+			wire.Uint(c, id)
+		}
+		for _, figure := range []*float64{&l.MWPerRad, &l.ShiftMW, &l.LimitMW, &l.EmergencyMW} {
+			c.Float(figure)
+		}
+	})
 }
 
 // Enrol fixes a valid region as it runs while nobody dispatches it. It serves its own load as far as it can, with
@@ -51,6 +60,7 @@ func Enrol(data *grid.Region) (*Enrolled, error) {
 		Equipment: grid.Region{ID: data.ID, Lines: n.InService, Ties: data.Ties, Interfaces: data.Interfaces},
 		Buses:     map[int]FixedBus{}, Open: n.open, Supplies: map[int]model.Supply{}, Trade: data.Trade(),
 	}
+	e.Out = slices.DeleteFunc(slices.Clone(data.Lines), func(l grid.Branch) bool { return l.InService })
 	idle, atTies := Idle(data, n), supplies(data, n)
 	for at, mw := range n.servingItself(data, loopFlow, e.Units) {
 		x.Buses[n.Buses[at]] = FixedBus{NetMW: mw, Idle: idle.Has(at) && mw == 0}

@@ -26,6 +26,7 @@ type Fixed struct {
 	HVDC      model.LinksMW
 	Awards    model.Awards
 	Changes   []BranchChange // of an enrolled one
+	Out       []grid.Branch  // likewise
 	GivesWay  bool           // as in a stand-in
 }
 
@@ -94,7 +95,8 @@ func (n *Network) fixedBuses(f *model.Frozen) map[int]FixedBus {
 	return buses
 }
 
-// Freeze makes the stand-in for a pool with some contingencies. It leaves out what those have no use for.
+// Freeze makes the stand-in for a pool with some contingencies. It leaves out what those have no use for,
+// but for the emergency ratings, which a later amendment may need again.
 func (x *Fixed) Freeze(c grid.Contingencies) (*model.Frozen, error) {
 	data := x.Equipment.Clone()
 	for _, id := range slices.Sorted(maps.Keys(x.Buses)) {
@@ -122,10 +124,6 @@ func (x *Fixed) Freeze(c grid.Contingencies) (*model.Frozen, error) {
 	}
 	f.Ratings.Supplies, f.Ratings.Outside, f.Trade = x.supplies(), x.Stated, x.Trade
 	x.freezeBuses(f, n, c)
-	if !c.On() {
-		dropEmergencyRatings(f.LineRatings)
-		dropEmergencyRatings(f.Ratings.Ties)
-	}
 	return f, nil
 }
 
@@ -162,10 +160,4 @@ func (x *Fixed) supplies() (list model.Supplies) {
 		return nil
 	}
 	return list
-}
-
-func dropEmergencyRatings(list []model.Rating) {
-	for i := range list {
-		list[i].EmergencyMW = 0
-	}
 }

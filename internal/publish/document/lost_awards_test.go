@@ -1,0 +1,19 @@
+package document
+
+import (
+	"testing"
+
+	"tieline.dev/tieline/internal/power/grid"
+	"tieline.dev/tieline/internal/power/model"
+	"tieline.dev/tieline/internal/protocol/dispatch"
+)
+
+func TestAnExportIsNotBlamedForAwardsThatAnAmendmentDropped(t *testing.T) {
+	b := &Bid{Data: &grid.Region{Reserves: []grid.ReserveOffer{{Gen: 1, Product: 1, MW: 50, Price: 10}}}}
+	for costPerH, fits := range map[float64]bool{-1: false, 200: true, 500: true, 501: false} {
+		part := &dispatch.Part{Outputs: model.Outputs{CostPerH: costPerH}}
+		if (b.checkSums(part, true) == nil) != fits || b.checkSums(part, false) == nil {
+			t.Errorf("a cost of $%g/h is misjudged", costPerH)
+		}
+	}
+}
