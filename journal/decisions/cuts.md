@@ -38,5 +38,5 @@ Every one of those 147 refusals is refused with the region's ties open too, as f
 
 - Such an interval ends in three central solves, so the regions disclose their data to the replicas. On GOC 2000 it took 0.3 to 0.6 s in one process, against 0.1.
 - Under hard limits the rounds first run their course, up to 62 of them from cold, since only the central solve may refuse.
-- A unit that is moved is listed as a held surplus at one bus and a held shortage at another, which count in `penalty`. That publishes up to the whole of such a bus's enrolled injection.
+- A unit that is moved is listed as a held surplus at one bus and a held shortage at another, at a price of 0. That publishes up to the whole of such a bus's enrolled injection.
 - Auditors see that cuts are within the enrolled capacities, and only witnesses that they were needed. So replicas that all lie can choose them, though not unlisted.

@@ -63,11 +63,15 @@ func Violations(prices grid.Penalties, parts ...Part) []Violation {
 		}
 		shortages = p.withReliefs(shortages, Shortage, prices.ShortagePrice)
 		surpluses = p.withReliefs(surpluses, Surplus, prices.SurplusPrice)
+		held := prices
+		if p.Covered == 0 && !prices.Format3 { // nobody pays for a guess that gives way
+			held = grid.Penalties{}
+		}
 		for _, v := range p.Curtailed {
 			if v.MW > 0 {
-				shortages = append(shortages, Violation{Kind: Shortage, Bus: v.Bus, MW: v.MW, Price: prices.ShortagePrice, Region: p.Region, Held: true})
+				shortages = append(shortages, Violation{Kind: Shortage, Bus: v.Bus, MW: v.MW, Price: held.ShortagePrice, Region: p.Region, Held: true})
 			} else {
-				surpluses = append(surpluses, Violation{Kind: Surplus, Bus: v.Bus, MW: -v.MW, Price: prices.SurplusPrice, Region: p.Region, Held: true})
+				surpluses = append(surpluses, Violation{Kind: Surplus, Bus: v.Bus, MW: -v.MW, Price: held.SurplusPrice, Region: p.Region, Held: true})
 			}
 		}
 		for _, v := range p.Overloads {
@@ -140,7 +144,7 @@ func (p *Part) checkViolations(r *pool.Roster, fresh bool) error {
 	priced := *p
 	priced.Listing.Sums = p.Listing.Priced() // the rest may be over even under hard limits, and checkListing sees where
 	for _, v := range Violations(prices, priced) {
-		if v.Price == 0 && !(v.Held && r.Format >= 4) { // a stand-in may be cut even under hard limits
+		if v.Price == 0 && !(v.Held && r.Format >= 4) { // a cut may have none
 			return fmt.Errorf("it lists a %s, but the pool has no price for one", v.Kind)
 		}
 		if !t.HasBus(v.Bus) && !t.Prices(v.Branch) && v.Interface == 0 {
