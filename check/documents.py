@@ -250,7 +250,10 @@ class Pool:
                 price = market.get("contingency_price_cap" if limit(v)[1] else {**PRICES, "losses": "loss_price_cap"}[v["kind"]], 0)
                 rivals = [x for x in violations if limit(x)[1] and x["branch"] == v["branch"]] if limit(v)[1] and roster.format >= 4 else [v]
                 charged = price if v is max(rivals, key=lambda x: x["mw"]) else 0  # a branch pays only for its worst contingency
-                need(v["region"] in roster.regions and min(v["mw"], price) > 0 and v["price"] == charged, "a violation is not at the pool's price")
+                cut = roster.format >= 4 and v.get("held")
+                if cut and any(r["region"] == v["region"] and not r["covered"] for r in d["regions"]):
+                    charged = 0
+                need(v["region"] in roster.regions and v["mw"] > 0 and (price > 0 or cut) and v["price"] == charged, "a violation is not at the pool's price")
             short = [(q["zone"], q["product"], q["short_mw"]) for q in d.get("requirements", []) if q["short_mw"]]
             need(short == [(v["zone"], v["product"], v["mw"]) for v in d["violations"] if v["kind"] == "shortfall"], "its shortfalls are not its requirements'")
             penalty = 0.0

@@ -33,3 +33,15 @@ func TestANewcomerThatHasYetToStartStopsNoPoolWithHardLimits(t *testing.T) {
 	s.Joiners, s.Intervals = []int{2}, 2
 	play(t, s, covered(2, 0))
 }
+
+func TestReplicasThatAreAllReplacedAtOnceHoldALateFounder(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `is not encrypted for this replica`) {
+		return
+	}
+	faults := []Fault{in(0, 2, Cut(Both)), in(4, 1, NewMarket(chordedMarkets()["N-1"]))}
+	for replica := 1; replica <= 3; replica++ {
+		faults = append(faults, Fault{At: Moment{Interval: 2}, Whom: Replicas(replica), What: onANewFolder})
+	}
+	play(t, chorded(grid.DefaultMarket(), nil, faults...), covered(2, 0, 0, 0))
+}

@@ -23,6 +23,7 @@ An enrolled stand-in of format 4 does serve load, and so it [has its share of th
 An undispatched region's part was repeated from the last dispatch. It is now made from the roster each time, so no rule is needed for when it lapses.
 
 **What is left.** An enrolment from format 2 has no such loads. Intervals are still refused while its member is undispatched, until it has enrolled again, since no right dispatch can be made without them. The changelog has that step.
+By reading, its neighbours cannot declare its ties open instead. The equivalent branches stay closed, and the other holders' loop flow would have nowhere to go.
 From format 4 on that takes an absence since the step to format 3, or through an amendment that brings in N-1 or the loss of a unit. Other amendments leave it held: `TestAnAmendmentStrandsNoGatewaysHolderThatEnrolledUnderFormat2`.
 
 **Test.** `TestAPoolGoesOnWhileTheHolderOfAGatewayIsUndispatched` and `TestHoldersOfGatewaysJoinOneAfterAnother` play hard limits, penalty prices, and N-1 with an interface, and the referee judges each dispatch.

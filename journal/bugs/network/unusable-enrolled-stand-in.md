@@ -16,3 +16,6 @@ A member could also enrol lines that cannot be held beside those that it has sig
 | Have a majority of the replicas sign each draft that enrols a stand-in. | It is the one to build. It adds a step to every such amendment, and needs the replicas' operators to make one. |
 
 **Test.** `TestANewcomerThatDraftsItsOwnAdmissionStopsNothing` is expected to fail.
+
+A second look weighed treating such a stand-in as one whose ties are open, which a liar could enrol anyway. Auditors could check that of rubbish under the right key. They could not of a key that is wrongly wrapped,
+which a clerk can do to an honest region, and a refusal would then become a dispatch for another grid. Half a cure stops no liar, so nothing was built.
