@@ -58,12 +58,7 @@ func TestAFileWhoseClaimsAreLostIsNotReadUnderTodaysNumbers(t *testing.T) {
 			a.beginNewVault()
 		},
 		"discard": func(a *amended, rows string) {
-			a.Rules.Feeds = []string{"loads"}
-			a.Restart()
-			a.Expect(a.Put(1, 0, HourlyLimits), nil)
-			a.enrol(0, changed(func(r *grid.Region) { r.Gens[0].Bus = 2 }), a.rosters[1].Reserves.Products...)
-			a.Expect(a.Discard(), nil)
-			a.Expect(a.WriteFile("loads.csv", "interval,bus,mw\n1,1,11\n"), nil)
+			a.discardAll()
 			a.Expect(a.WriteFile("obligations.csv", "# again\n"+rows), nil)
 		},
 	} {
@@ -141,4 +136,22 @@ func TestALoadDoesNotStayWithItsNumberWhenItsBusGetsAnother(t *testing.T) {
 	a.ExpectLoads(3, false)
 	a.Expect(a.Put(3, 0, grid.Inputs{Loads: []grid.Load{{Bus: 1, MW: 20}, {Bus: 2, MW: 80}}}), nil)
 	a.ExpectLoads(3, false, 20, 80)
+}
+
+func TestARowThatIsWrittenAfterADiscardIsNotDoubted(t *testing.T) {
+	a, _ := afterAMove(t)
+	a.discardAll()
+	_, rows := owing(1, []float64{7})
+	a.Expect(a.WriteFile("obligations.csv", rows), nil)
+	a.expectReserves("map[1:7] map[]")
+}
+
+// discardAll moves a unit that has an offer, discards all inputs, and gives the loads again.
+func (a *amended) discardAll() {
+	a.Rules.Feeds = []string{"loads"}
+	a.Restart()
+	a.Expect(a.Put(1, 0, HourlyLimits), nil)
+	a.enrol(0, changed(func(r *grid.Region) { r.Gens[0].Bus = 2 }), regulation, spinning)
+	a.Expect(a.Discard(), nil)
+	a.Expect(a.WriteFile("loads.csv", "interval,bus,mw\n1,1,11\n"), nil)
 }

@@ -125,7 +125,7 @@ func (c *contents) unclaimed() (names []string) {
 }
 
 // claimUnclaimed gives their claims to the rows that next has from such files.
-func (s *Store) claimUnclaimed(next *contents) {
+func (s *Store) claimUnclaimed(next *contents, f Files) {
 	names := s.unclaimed()
 	if names == nil {
 		return
@@ -136,6 +136,9 @@ func (s *Store) claimUnclaimed(next *contents) {
 	next.reclaim(filedClaimsKey, func(e entry, held claim) claim {
 		name := lists[e.List].name
 		if !slices.Contains(names, name) || e.isAmong(s.filed[e.interval].Inputs) {
+			return held
+		}
+		if before, seen := f.Before[name]; seen && !e.isAmong(before[int(e.interval)]) { // it has been written since
 			return held
 		}
 		if known && s.recalled.Files[slices.Index(reserveLists[:], name)] == next.sources[name].Digest {
