@@ -66,5 +66,5 @@ and RAWX's bypasses and named sets of ratings. So is `50,5` where a number may h
 - Equipment in any other section, or at a dead node, is out of service. An input can put a unit or a branch back, at the file's bus.
 - A switch between two buses, old or new, is a branch, which an outage opens or closes. That from node 1 to 2 of substation 7 is `S7:1-2-1`. Other switches are not kept.
 
-A branch's number is its lower bus's, and three digits that are a hash of its buses and circuit. A machine at a bus of type 1 gets a warning because other programs run it. An offer's `status` puts it on.
+A branch's number is its lower bus's, and three digits that are a hash of its buses and circuit. A machine in service at a bus of type 1 is [refused](../bugs/inputs/machine-at-a-load-bus.md).
 A link with an end outside the pool is a fixed injection, at MATPOWER's `PF`. `--ignore-table` also takes `dcline`, `two-terminal-dc` and `vsc-dc`.

@@ -204,9 +204,8 @@ func (p *rawParser) addGen(r rawRecord) {
 		MaxMW: min(r.number(p.genStatus+2, "PT", grid.PlaceholderMW), grid.MaxMW), MinMW: max(r.number(p.genStatus+3, "PB", -grid.PlaceholderMW), -grid.MaxMW)}
 	key, thing := fmt.Sprintf("%d-%s", b.ID, id), thingAt(genKind, b.ID, id)
 	p.once(r, thing)
-	if g.InService && b.loadOnly { // other programs run it, so its owner is told
-		g.InService = false
-		p.remark("these machines are at buses of type 1, so they are off, as in PSS/E, until an offer's status puts them on", key)
+	if g.InService && b.loadOnly {
+		r.failf("machine %s is in service at a bus of type 1, so PSS/E has it off and other programs on: give it the status 0, or its bus the type 2", key)
 	}
 	if g.MinMW > g.MaxMW && (!g.InService || b.Isolated) {
 		g.MinMW, g.MaxMW = 0, 0 // real cases retire a unit by zeroing pmax alone

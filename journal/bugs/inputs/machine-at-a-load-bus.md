@@ -8,8 +8,8 @@
 
 **Fix.** The file is refused, as is anything else that can be read in two ways. The error says how to state either meaning.
 
-**Test.** `TestAMachineAtALoadBusIsNotDispatchedInSilence` in `internal/power/grid`.
+**Test.** `TestAMachineInServiceAtALoadBusIsRefusedAsAmbiguous`
 
 **Cost.** Such a file must be corrected before it loads. Of 115 RAW files in the repositories of PowerModels, Sienna and RTS-GMLC, 72 load and 7 are refused for this, of which 6 are variants of one case.
 
-**Later.** The machine is now read as off, with a warning, since an offer's status can put it on. See [peoples-files](../../decisions/peoples-files.md).
+**Later.** Format 3's program [read the machine as off](../../decisions/peoples-files.md), with a warning. That is a guess at the grid, so the file is refused again.

@@ -4,7 +4,6 @@
 
 | exception | commit |
 | --- | --- |
-| A RAW machine in service at a bus of type 1 is taken as off, with a warning, and is not refused as ambiguous. | c2f29ea8 |
 | A notice stops verifying when a replica's keys change. | a0b90bad |
 | One reader may have a notice before another is told of it. | 6f859092 |
 | If one held price is too large to publish, none is. | 3863bd5a |
