@@ -24,13 +24,12 @@ Witnesses run that function on each round. Each holder runs it before it seals, 
 | **Take the whole excess from each holder on the larger side** | Chosen. In 1,000 draws of one false figure, no holder's net firm flow was more than its true one. |
 
 Only a holder's net flow can be confirmed by the others. What enters by one of its gateways and leaves by another cancels in every sum, so a slip of units at both would pass for true.
-That part is firm up to the flow that the others do confirm, less the excess.
-Before, 3 of the whole-grid test's 96 intervals shed loop flow. None of those do, and 7 of 1,200 do. In the five that we traced, that inner part was the larger.
+That part is [all firm](../bugs/network/shortage-put-on-a-loop-flow.md), unless the pool limits offers. It is then firm up to the flow that the others do confirm, less the excess.
 
 ## What it costs
 
 - One more round in an interval whose gateways' loads are not the case's, or whose schedules differ.
 - Each holder is sent the border of every other, neighbour or not.
-- Firm flow can take prices past the penalty prices, as it does in the whole grid. So can a holder that lowers its own ratings in its way, or falsifies two of its gateways alike, but for no more MW than are confirmed.
+- Firm flow can take prices past the penalty prices, as it does in the whole grid. So can a holder that lowers its own ratings in its way, or falsifies two of its gateways alike.
 - Each part publishes the schedules that replaced its region's own, so that `verify` can compare its load with its bid.
 - A gateway counts as fed and busy whatever its holder's figures, because a ruling may put power there.

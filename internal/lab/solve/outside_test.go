@@ -272,17 +272,58 @@ func TestARulingMayPutPowerOnAGatewayThatHadNone(t *testing.T) {
 	}
 }
 
-// In this interval, more enters by one of region 1's gateways and leaves by another than the other holders confirm.
 func TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShed(t *testing.T) {
+	checkInnerFlowIsServed(t, false)
+}
+
+func TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShedUnderAnOfferCap(t *testing.T) {
 	if openbug.Expect(t, "of loop flow is shed") {
 		return
 	}
+	checkInnerFlowIsServed(t, true)
+}
+
+// In this interval, more enters by one of region 1's gateways and leaves by another than the other holders confirm.
+func checkInnerFlowIsServed(t *testing.T, offersLimited bool) {
 	w, err := withTheNeighbourOutside(t, besideANeighbour(277))
 	if err != nil {
 		t.Fatal(err)
 	}
+	w.Market.OffersLimited = offersLimited
 	if mw := atGatewaysMW(dispatchOf(t, new(Pool), w.Market, regionsUnder(w, 3), model.Method{Bids: true, Relative: true})); mw > 0.01 {
 		t.Errorf("%f MW of loop flow is shed", mw)
+	}
+}
+
+// One load of the neighbour is given in the case, and then by an input. The grid and its prices are the same.
+func TestMembersSettleAlikeWhetherTheNeighboursOwnFlowIsEnrolledOrGiven(t *testing.T) {
+	if openbug.Expect(t, "if the flow is given") {
+		return
+	}
+	settle := func(seed uint64, enrolled bool) *Dispatch {
+		mesh := besideANeighbour(seed)
+		mesh.Case.Links = nil
+		if enrolled {
+			mesh.Case.Buses[9].LoadMW = 900
+		}
+		market := mesh.Market
+		mesh = workload.New(mesh.Case, mesh.RegionOf)
+		mesh.Market, mesh.Scenario = market, workload.DefaultScenario(2)
+		mesh.Schedule.Add(2, grid.Inputs{Loads: []grid.Load{{Bus: 10, MW: 900}}})
+		w, err := withTheNeighbourOutside(t, mesh)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return dispatchOf(t, new(Pool), w.Market, regionsUnder(w, 2), model.Method{Bids: true, Relative: true})
+	}
+	for seed := range uint64(6) {
+		enrolled, given := settle(seed, true), settle(seed, false)
+		wantOutputs(t, seed, given, enrolled)
+		for i, r := range given.Regions {
+			if want := enrolled.Regions[i].SettlementPerH; math.Abs(r.SettlementPerH-want) > 0.5 {
+				t.Errorf("region %d owes $%.2f/h if the flow is given, and $%.2f/h if it is enrolled", r.Region, r.SettlementPerH, want)
+			}
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ func (m Market) WithFormat3(old bool) Market {
 // Equal reports whether two markets have the same settings, in whatever formats.
 func (m Market) Equal(other Market) bool {
 	m, other = m.WithFormat3(false), other.WithFormat3(false)
+	m.OffersLimited = other.OffersLimited
 	return m.RampMinutes == other.RampMinutes && m.Penalties == other.Penalties && m.ReserveRules.Equal(other.ReserveRules) &&
 		m.Contingencies.Equal(other.Contingencies) && slices.EqualFunc(m.Interfaces, other.Interfaces, Interface.Equal)
 }
@@ -55,10 +56,14 @@ type Penalties struct {
 	LossPriceCap float64 `json:"loss_price_cap,omitempty"`
 	// Format3 keeps that format's rules for links, losses and what a dispatch lists. It is no setting, but follows from the roster.
 	Format3 bool `json:"-"`
+	// OffersLimited says that the pool has an offer cap or floor, so that no member may make a flow firm on its own word. It follows from the roster too.
+	OffersLimited bool `json:"-"`
 }
 
 // AllHard reports whether no limit has a price.
-func (p Penalties) AllHard() bool { return p == Penalties{Format3: p.Format3} }
+func (p Penalties) AllHard() bool {
+	return p == Penalties{Format3: p.Format3, OffersLimited: p.OffersLimited}
+}
 
 // MaxPenalty bounds a penalty price, as it does an offer.
 const MaxPenalty = maxC1

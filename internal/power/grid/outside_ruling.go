@@ -23,8 +23,8 @@ type Terms struct {
 // A FirmFlow is how much of the loop flow at a holder's gateways is served at any price.
 type FirmFlow struct {
 	NetMW float64 // that they take
-	// InnerMW is the most that enters by one of them and leaves by another. No other holder's figures can confirm that, so it
-	// is no more than the flow that they do confirm, less all that they contradict.
+	// InnerMW is the most that enters by one of them and leaves by another, in a pool that limits offers. No other holder's
+	// figures can confirm that, so it is no more than the flow that they do confirm, less all that they contradict.
 	InnerMW float64
 }
 

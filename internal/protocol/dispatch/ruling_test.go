@@ -92,3 +92,12 @@ func TestAnAuditorFindsAHeldLoadThatIsNotOnTheRuledSchedule(t *testing.T) {
 	d.Parts[0].Outputs.LoadMW, d.Parts[0].Outputs.Ruled = before.Parts[0].Outputs.LoadMW, nil
 	pooltest.WantError(t, opens(), "schedules that were ruled")
 }
+
+func TestAPoolsMarketKnowsWhetherItsOffersAreLimited(t *testing.T) {
+	p := pooltest.SharingAnOutside()
+	before := p.Pool.Current().Settings.Market
+	p.SetOfferLimits(-100, 1000)
+	if after := p.Pool.Current().Settings.Market; before.OffersLimited || !after.OffersLimited || !after.Equal(before) || !after.AllHard() {
+		t.Errorf("a cap takes the market from %+v to %+v", before, after)
+	}
+}

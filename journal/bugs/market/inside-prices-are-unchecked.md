@@ -11,7 +11,7 @@ With a capacitor there was no range at all, and with a phase shifter the loads' 
 A result with losses states each branch's resistance and point. Those must give the tangents that the region bid, to the bit, and the losses and mean prices that the round counted.
 They go with the result and not in the stand-in, so they are not stored, and no other agent sees them. The ranges remain only for format 3, whose programs must agree with this one.
 
-A region can still misstate a resistance or a point, as it can a reactance. It must then bid by it before it sees a price.
+A region can still [misstate a resistance or a point](false-loss-figures.md), as it can a reactance. It must then bid by it before it sees a price.
 We did not cut `MaxLossSlope` to 0.25. That would refuse inputs that the market allows, and leave the lie within the bound.
 
 **Test.** `TestARegionCannotPublishAnInsidePriceThatItsNetworkContradicts`, `TestTwoFalseLossPartsCannotOffsetEachOther`, `TestAClaimWithLossesIsWorkedOutAgainFromItsStandIn`

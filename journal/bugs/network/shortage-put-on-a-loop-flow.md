@@ -13,9 +13,13 @@ We first chose $1,000,000/MWh, which [was worse than the bug](gateway-load-price
 Where full lines took a gateway's price past that margin, its loop flow was still shed, in three of the whole-grid test's 96 intervals. A margin of 10% left all three, and one of 100% left one.
 So the part that [other holders' figures confirm](../../decisions/rulings-on-the-outside.md) is firm, and none of the 96 sheds any.
 
-**Still open.** Flow between two gateways of one holder is firm only up to the flow that others confirm, and a sole holder has nobody to confirm any. Of 1,200 seeded intervals, 7 shed some, by up to 52 MW.
-The pool gets the same reports whether such a flow is true or false. So it cannot both serve every true one, and keep every false one within the penalty prices. `TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShed` is expected to fail.
+Flow between two gateways of one holder was then firm only up to the flow that others confirm, and 7 of 1,200 seeded intervals shed some, by up to 52 MW.
+That bound kept nothing from a liar unless the pool limits offers, since two offers at vast prices make any flow between its buses as firm. So all such flow is now firm, and none of the 1,200 sheds any.
+One false load adds nothing to it beyond the true flow at the holder's other gateways.
 
-**Test.** `TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe` and `TestAFalseLoadAtAGatewayLeavesADispatch`.
+**Still open.** Under an offer cap or floor the bound stays. The pool gets the same reports whether such a flow is true or false, so it cannot both serve every true one and hold every member to the cap.
+`TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShedUnderAnOfferCap` is expected to fail.
 
-**Cost.** A false load at a gateway is served before other loads, as an offer to buy at that price is. A schedule may be cut at one gateway by more than its share of the cut: 2 of 1,200 seeded intervals differed from the whole grid's because it was cut.
+**Test.** `TestAPoolBesideAnOutsideNetworkIsDispatchedAsTheWholeGridWouldBe`, `TestTheLoopFlowBetweenOneHoldersGatewaysIsNotShed` and `TestAFalseLoadAtAGatewayLeavesADispatch`.
+
+**Cost.** A false load at a gateway is served before other loads, as an offer to buy at that price is. Two opposite ones can overload lines. A schedule may be cut at one gateway by more than its share of the cut: 2 of 1,200 seeded intervals differed from the whole grid's because it was cut.

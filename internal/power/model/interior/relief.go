@@ -12,7 +12,7 @@ import (
 const (
 	ordinaryTier = iota // at the penalty price
 	loopTier            // loop flow that is one member's word, at the LoopFlowPrice
-	firmTier            // loop flow that other members confirm, at the FirmPrice
+	firmTier            // loop flow that other members confirm, or that stays among one member's gateways, at the FirmPrice
 	Tiers
 )
 
@@ -43,7 +43,10 @@ func gatewaysOf(data *grid.Region) map[int]float64 {
 			takenMW, givenMW = takenMW+max(b.LoadMW, 0), givenMW+max(-b.LoadMW, 0)
 		}
 	}
-	innerMW := min(takenMW, givenMW, data.Firm.InnerMW)
+	innerMW := min(takenMW, givenMW)
+	if data.OffersLimited { // otherwise two offers could make any flow between its buses as firm
+		innerMW = min(innerMW, data.Firm.InnerMW)
+	}
 	for bus, mw := range ownWordMW {
 		firmMW, allMW := innerMW+max(data.Firm.NetMW, 0), takenMW
 		if mw < 0 {
