@@ -19,21 +19,23 @@ func (c *Case) held(bid *grid.Region, part *dispatch.Part) (*model.StandIn, erro
 	if heads := c.heldIn[bid.ID]; heads != nil {
 		then, _ = c.pool.Roster(heads[0].Roster) // NewCase has found it
 	}
-	data := c.under(then, bid).Ruled(grid.Terms{Interchange: c.signedOn(part)})
-	standIn, err := standInOf(c.roster, data, part, c.lastBid[bid.ID])
+	left := c.asLeft(*part)
+	data := c.under(then, bid).Ruled(grid.Terms{Interchange: left.Outputs.Ruled})
+	standIn, err := standInOf(c.roster, data, &left, c.lastBid[bid.ID])
 	if err != nil {
 		return nil, err
 	}
 	return c.refitted(part, standIn)
 }
 
-// signedOn returns the ruled schedules on which to make a held region's stand-in. The solve moves it to its own,
-// so any will do unless its losses are to be worked out.
-func (c *Case) signedOn(part *dispatch.Part) []grid.Interchange {
+// asLeft puts a held region's part back on the outside's schedules of its last bid, if its losses are to be
+// worked out. Otherwise any will do, since the solve moves its stand-in to its own.
+func (c *Case) asLeft(part dispatch.Part) dispatch.Part {
 	if last := c.lastBid[part.Region]; last != nil {
-		part = &last.Parts[slices.IndexFunc(last.Parts, func(p dispatch.Part) bool { return p.Region == part.Region })]
+		was := last.Parts[slices.IndexFunc(last.Parts, func(p dispatch.Part) bool { return p.Region == part.Region })].Outputs
+		part.Outputs.Ruled, part.Outputs.Shortages, part.Outputs.Surpluses = was.Ruled, was.Shortages, was.Surpluses
 	}
-	return part.Outputs.Ruled
+	return part
 }
 
 // standInOf makes an absent region's stand-in from its last bid and its held outputs, since no ledger keeps the
@@ -51,7 +53,7 @@ func standInOf(roster *pool.Roster, data *grid.Region, part *dispatch.Part, last
 	f := &model.Frozen{
 		Equivalent: *n.Equivalent, Ratings: interior.Ratings(data, n), BusMW: n.Withdrawals(data),
 		Angles: make([]float64, len(n.Equivalent.Buses)), Wiring: r.Wiring(), HVDC: part.Listing.HVDC, Awards: part.Outputs.Awards,
-		Trade: data.Trade(),
+		Trade: part.Outputs.HeldTrade(data.Trade()),
 	}
 	f.Idle, f.Capacities = interior.Idle(data, n), interior.Capacities(data, n)
 	setMW := part.Outputs.SetPointsMW()

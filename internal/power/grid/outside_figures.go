@@ -49,7 +49,7 @@ func (r *Region) StatedInterchange() (list []Interchange) {
 	if r.Stated != nil {
 		return r.Stated.Interchange
 	}
-	list = Trade{r.Outside, r.OutsideLinks}.Figures()
+	list = Trade{Networks: r.Outside, Links: r.OutsideLinks}.Figures()
 	return list[:min(len(list), MaxInterchange)]
 }
 

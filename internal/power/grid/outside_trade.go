@@ -11,6 +11,8 @@ import (
 type Trade struct {
 	Networks []Outside
 	Links    []OutsideLink
+	// Unserved is only in a stand-in. It has the shortage at each of its Loads that has one, and each surplus as a negative one.
+	Unserved []Load
 }
 
 // IsZero reports whether the trade has no schedule.
@@ -21,7 +23,7 @@ func (r *Region) Trade() Trade {
 	if !r.TakesRulings() {
 		return Trade{}
 	}
-	return Trade{r.Outside, r.OutsideLinks}
+	return Trade{Networks: r.Outside, Links: r.OutsideLinks}
 }
 
 // Figures lists each network's export, and then what each link carries.
@@ -50,9 +52,10 @@ func (t Trade) Stated() OutsideFigures {
 	return f
 }
 
-// On returns the trade with some other figures.
+// On returns the trade with some other figures. What a bus then no longer asks for comes first off what it was refused.
 func (t Trade) On(figures []Interchange) Trade {
-	t = Trade{slices.Clone(t.Networks), slices.Clone(t.Links)}
+	wasMW := t.takenMW()
+	t = Trade{slices.Clone(t.Networks), slices.Clone(t.Links), slices.Clone(t.Unserved)}
 	for _, x := range figures {
 		if o := find(t.Networks, x.Network); o != nil {
 			o.ExportMW = x.ExportMW
@@ -60,7 +63,15 @@ func (t Trade) On(figures []Interchange) Trade {
 			l.InService, l.MinMW, l.MaxMW = x.ExportMW != 0, x.ExportMW, x.ExportMW
 		}
 	}
+	takenMW := t.takenMW()
+	for i, l := range t.Unserved {
+		t.Unserved[i].MW = cuttableMW(l.MW+(takenMW[l.Bus]-wasMW[l.Bus]), l.MW)
+	}
 	return t
+}
+
+func (t Trade) takenMW() map[int]float64 {
+	return (&Region{Outside: t.Networks, OutsideLinks: t.Links}).outsideShunts()
 }
 
 // Unlike lists those of the trade's figures that are not among some.
@@ -75,7 +86,7 @@ func (t Trade) Unlike(figures []Interchange) (list []Interchange) {
 
 // Loads lists what each bus takes for the trade, ascending. No figure changes which buses those are.
 func (t Trade) Loads() (loads []Load) {
-	takenMW := (&Region{Outside: t.Networks, OutsideLinks: t.Links}).outsideShunts()
+	takenMW := t.takenMW()
 	for _, bus := range slices.Sorted(maps.Keys(takenMW)) {
 		loads = append(loads, Load{bus, takenMW[bus]})
 	}

@@ -150,7 +150,13 @@ func (f *Frozen) TradeOn(ruled []grid.Interchange) grid.Trade {
 
 // codeTrade is followed by a list by bus.
 func (f *Frozen) codeTrade(c *wire.Coder) {
-	codeUnlessZero(c, MaxEntries, func() bool { return f.Trade.IsZero() }, func() { codeTrade(c, &f.Trade.Networks, &f.Trade.Links) })
+	codeUnlessZero(c, MaxEntries, func() bool { return f.Trade.IsZero() }, func() {
+		codeTrade(c, &f.Trade.Networks, &f.Trade.Links)
+		wire.Each(c, &f.Trade.Unserved, MaxEntries, func(c *wire.Coder, l *grid.Load) {
+			wire.Uint(c, &l.Bus)
+			c.Float(&l.MW)
+		})
+	})
 }
 
 // codeRuled is followed by a list by bus.
@@ -164,6 +170,46 @@ func (o Outputs) Rescheduled(signed, moved *Frozen) Outputs {
 	if !slices.Equal(ruled, o.Ruled) {
 		loadMW := func(t grid.Trade) float64 { return Rounded(t.LoadMW(), StepsPerUnit) } // so that no rounding adds up
 		o.LoadMW, o.Ruled = Rounded(o.LoadMW-loadMW(signed.TradeOn(o.Ruled))+loadMW(moved.Trade), StepsPerUnit), ruled
+		for i, l := range moved.Trade.Unserved {
+			if signed.Trade.Unserved[i].MW > 0 {
+				o.Shortages = withUnbalance(o.Shortages, Unbalance{l.Bus, l.MW})
+			} else {
+				o.Surpluses = withUnbalance(o.Surpluses, Unbalance{l.Bus, -l.MW})
+			}
+		}
 	}
 	return o
+}
+
+// withUnbalance returns a copy of a list in which one bus has another amount, or none.
+func withUnbalance(list []Unbalance, v Unbalance) []Unbalance {
+	list = slices.DeleteFunc(slices.Clone(list), func(old Unbalance) bool { return old.Bus == v.Bus })
+	v.MW = Rounded(v.MW, StepsPerUnit)
+	if v.MW > 0 {
+		list = append(list, v)
+		slices.SortFunc(list, func(a, b Unbalance) int { return a.Bus - b.Bus })
+	}
+	return list
+}
+
+// HeldTrade returns a region's trade as the stand-in that goes with these outputs has it.
+func (o *Outputs) HeldTrade(t grid.Trade) grid.Trade {
+	if t.IsZero() {
+		return t
+	}
+	unservedMW := map[int]float64{}
+	for _, v := range o.Surpluses {
+		unservedMW[v.Bus] = -v.MW
+	}
+	for _, v := range o.Shortages {
+		unservedMW[v.Bus] = v.MW
+	}
+	t.Unserved = nil
+	for _, l := range t.Loads() {
+		l.MW = unservedMW[l.Bus]
+		if l.MW != 0 {
+			t.Unserved = append(t.Unserved, l)
+		}
+	}
+	return t
 }

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
@@ -99,5 +100,25 @@ func TestAPoolsMarketKnowsWhetherItsOffersAreLimited(t *testing.T) {
 	p.SetOfferLimits(-100, 1000)
 	if after := p.Pool.Current().Settings.Market; before.OffersLimited || !after.OffersLimited || !after.Equal(before) || !after.AllHard() {
 		t.Errorf("a cap takes the market from %+v to %+v", before, after)
+	}
+}
+
+func TestAHeldCutOfAScheduleGoesWithThatSchedule(t *testing.T) {
+	for _, mw := range []float64{-9000, 9000} {
+		p := pooltest.NewOn(pooltest.AlongAnOutside(mw, mw, mw), grid.Market{Penalties: grid.DefaultMarket().Penalties})
+		cutMW := func(exportMW float64, absent ...int) (sum float64) {
+			p.Regions = pooltest.AlongAnOutside(exportMW, exportMW, exportMW)
+			saved := p.Open(absent...).Save()
+			pooltest.Expect(t, "the dispatch", saved.Head.CheckSums(p.Pool.Current(), saved.Parts), "")
+			for _, v := range slices.Concat(saved.Parts[1].Outputs.Shortages, saved.Parts[1].Outputs.Surpluses) {
+				if v.Bus == 102 {
+					sum += v.MW
+				}
+			}
+			return sum
+		}
+		if signed, gone, back := cutMW(mw), cutMW(0, 2), cutMW(mw, 2); signed < 100 || gone > 1e-5 || math.Abs(back-signed) > 1e-5 {
+			t.Errorf("%g MW were cut at its gateway, %g with no schedule, and %g with the first again", signed, gone, back)
+		}
 	}
 }

@@ -12,6 +12,7 @@ To refuse the interval would let any holder stop the pool. To leave out those th
 That left two mixtures. An absent holder's gateways stayed at their share of its last schedule: of 30 MW more, the pool saw 20. And a member with a link's end, and no gateway, kept its own figure for the link.
 
 Now a stand-in keeps its shares, and whoever uses it first moves it to the ruling (`interior.Rescheduled`). It is stored and named as it was signed, so no rounding adds up, and no message is new.
+What was cut of a schedule shrinks with it, or the held cut would become power that nobody makes: `TestAHeldCutOfAScheduleGoesWithThatSchedule`.
 A link's end is in that link's ruling if every holder names it. It can shrink the link, as an end of a link in the pool can.
 
 | option for an absent holder | why not, or why |

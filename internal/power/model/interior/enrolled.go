@@ -153,8 +153,8 @@ func CheckHoldable(f *model.Frozen) error {
 // Stated is what an enrolled stand-in says of the outside's schedules.
 func (e *Enrolled) Stated() (grid.OutsideFigures, error) {
 	f := e.Frozen.Trade.Stated()
-	if len(f.Interchange) > grid.MaxInterchange || !model.Ascending(f.Interchange, func(x grid.Interchange) int { return x.Network }) {
-		return f, errors.New("its schedules for the outside are too many, or out of order")
+	if len(e.Frozen.Trade.Unserved) > 0 || len(f.Interchange) > grid.MaxInterchange || !model.Ascending(f.Interchange, func(x grid.Interchange) int { return x.Network }) {
+		return f, errors.New("its schedules for the outside are cut, too many, or out of order")
 	}
 	return f, (&model.Ratings{Outside: f}).Validate(nil)
 }

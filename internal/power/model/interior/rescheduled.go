@@ -75,5 +75,10 @@ func (n *Network) movesMW(s *model.StandIn, trade grid.Trade) ([]float64, bool) 
 		}
 		busMW[at] = was[i].MW - l.MW
 	}
+	for i, l := range trade.Unserved {
+		if mw := l.MW - s.Trade.Unserved[i].MW; mw != 0 {
+			busMW[n.Index(l.Bus)] += mw
+		}
+	}
 	return busMW, true
 }
