@@ -81,17 +81,23 @@ func (s *StandIn) Cut(cuts Cuts) *StandIn {
 	if s == nil || len(s.Cuts) > 0 || len(cuts) == 0 || !s.allows(cuts) {
 		return s
 	}
-	cut := *s
-	cut.Cuts, cut.InjectionsMW, cut.LineLimits = cuts, slices.Clone(s.InjectionsMW), slices.Clone(s.LineLimits)
-	boundaryMW, lineMW := s.carrier.Carry(cuts)
-	dense.AddScaled(cut.InjectionsMW, 1, boundaryMW)
-	for i := range cut.LineLimits {
-		g := &cut.LineLimits[i]
+	cut := s.Injecting(cuts)
+	cut.Cuts = cuts
+	return cut
+}
+
+// Injecting returns a copy whose InjectionsMW and LineLimits allow for so much more at each bus.
+func (s StandIn) Injecting(busMW []float64) *StandIn {
+	s.InjectionsMW, s.LineLimits = slices.Clone(s.InjectionsMW), slices.Clone(s.LineLimits)
+	boundaryMW, lineMW := s.carrier.Carry(busMW)
+	dense.AddScaled(s.InjectionsMW, 1, boundaryMW)
+	for i := range s.LineLimits {
+		g := &s.LineLimits[i]
 		mw := lineMW(g.Branch)
 		g.LowMW -= mw
 		g.HighMW = max(g.HighMW-mw, math.Nextafter(g.LowMW, math.Inf(1)))
 	}
-	return &cut
+	return &s
 }
 
 // cutByBus is what the stand-in's cuts add at each real bus. A unit on a lead counts at the bus that this leads to.

@@ -1,13 +1,11 @@
 package interior
 
 import (
-	"math"
 	"slices"
 
 	"tieline.dev/tieline/internal/power/dense"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
-	"tieline.dev/tieline/internal/power/sparse"
 )
 
 // The outside's schedules are no region's to hold. So an absent region's stand-in is moved to those of the pool's ruling,
@@ -32,28 +30,17 @@ func Rescheduled(s *model.StandIn, ruling grid.Ruling) *model.StandIn {
 		return s
 	}
 	study, _ := Study(s.Wiring, s.Equivalent.Region, s.Equivalent.Ties) // Open has done so
-	n := study.network
-	busMW, ok := n.movesMW(s, trade)
+	busMW, ok := study.network.movesMW(s, trade)
 	if !ok {
 		return s
 	}
-	moved, angles := *s, n.Vector(slices.Clone(busMW))
-	moved.Trade, moved.RelaxedMW = trade, nil
-	moved.BusMW, moved.InjectionsMW = busMW, n.Spread(angles, sparse.Vector{})
-	dense.AddScaled(moved.BusMW, 1, s.BusMW)
-	dense.AddScaled(moved.InjectionsMW, 1, s.InjectionsMW)
-	moved.LineLimits = slices.Clone(s.LineLimits)
-	for i := range moved.LineLimits {
-		g := &moved.LineLimits[i]
-		l, _ := n.Line(g.Branch)
-		mw := n.DrivenMW(l, angles)
-		g.LowMW -= mw
-		g.HighMW = max(g.HighMW-mw, math.Nextafter(g.LowMW, math.Inf(1)))
-	}
-	if moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(&moved) != nil {
+	moved := s.Injecting(busMW)
+	dense.AddScaled(busMW, 1, s.BusMW)
+	moved.Trade, moved.BusMW, moved.RelaxedMW = trade, busMW, nil
+	if moved.Validate() != nil || s.Equivalent.Gains(study.Sheet()).CheckStandIn(moved) != nil {
 		return s
 	}
-	return &moved
+	return moved
 }
 
 // movesMW returns what a stand-in's buses inject besides, on another trade. It reports false if one of them could inject nothing.
