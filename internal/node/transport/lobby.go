@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/ed25519"
+	"runtime"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 // certainly refused, but then learn why.
 type Lobby struct {
 	arrivals *gate.Room
+	turns    chan struct{} // see queuedConn
 
 	mu         sync.Mutex
 	members    map[Key]*member // only keys that the server has accepted
@@ -40,7 +42,7 @@ type member struct {
 // NewLobby returns a lobby with so many places for those who have not yet knocked.
 func NewLobby(places int) *Lobby {
 	return &Lobby{
-		arrivals: gate.NewRoom(places, gate.Grace), members: map[Key]*member{},
+		arrivals: gate.NewRoom(places, gate.Grace), members: map[Key]*member{}, turns: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		strangers: gate.Bucket{PerSecond: strangerHandshakes, Burst: time.Second},
 	}
 }

@@ -64,7 +64,9 @@ func Serve(ctx context.Context, l net.Listener, lobby *Lobby, self Identity, acc
 
 // admit takes a connection through the lobby, or closes it and returns nil.
 func (lb *Lobby) admit(ctx context.Context, raw net.Conn, begun chan<- struct{}, self Identity, accept func(Key) bool, lim func(Key) Limits) *Link {
-	evict := func() { gate.Reset(raw) }
+	waiting, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
+	evict := func() { gate.Reset(raw); stopWaiting() }
 	leave := lb.arrivals.Enter(gate.Source(raw), evict)
 	defer leave()
 	defer context.AfterFunc(ctx, evict)()
@@ -85,7 +87,10 @@ func (lb *Lobby) admit(ctx context.Context, raw net.Conn, begun chan<- struct{},
 		return nil
 	}
 	link, _ := handshake(ctx, raw, key, func(under net.Conn, config *tls.Config) (*Link, error) {
-		return welcome(raw, tls.Server(under, config), accept, lim)
+		defer time.AfterFunc(handshakeTimeout, stopWaiting).Stop()
+		queued := &queuedConn{Conn: under, ctx: waiting, turns: lb.turns}
+		defer queued.endTurn()
+		return welcome(raw, tls.Server(queued, config), accept, lim)
 	})
 	return link
 }

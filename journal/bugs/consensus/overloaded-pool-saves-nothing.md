@@ -7,13 +7,15 @@ With a fifth of a core, 400 handshakes [all time out together](../../decisions/t
 
 **Cause.** The time limits follow from the deadline, and not from the machine. Work that is given up is begun again, so a pool that falls behind does not catch up.
 
-**Fix.** Still open in part. [Lateness no longer makes work](../../decisions/lateness.md), and 400 agents under N-1 save every interval on two cores. A pool whose solves alone take much of the deadline is [still refused](long-jobs-and-a-deserter.md). We have not tried the large pools or the handshakes again.
-Handshakes could be taken in order, and `tieline pool` could warn of N-1 in a pool that is too large for it.
+**Fix.** Still open in part. [Lateness no longer makes work](../../decisions/lateness.md), and 400 agents under N-1 save every interval on two cores. A pool whose solves alone take much of the deadline is [still refused](long-jobs-and-a-deserter.md). We have not tried the large pools again.
+
+A server works on the first flights of only as many handshakes as it has processors, so it ends some before it begins the rest. On a simulated processor that needs 40 ms for each, none of 400 got a link before, and over 100 do now.
+It holds no turn while it waits for a client. A bound on whole handshakes would let a few liars that stall keep everyone out.
 
 A leader's share also [grows with the pool's lag](../../decisions/lag.md), since a turn could end with its dispatch all but sealed.
 With that, 400 agents and 9,000 buses on one core still had their cold interval refused, with a notice after 57 s. A round took 7 s there, and the central solve 16.
 We did not see such a pool to its recovery.
 
-**Test.** `TestAPoolWhoseAgentsAreAllSlowSavesItsInterval`. The rest has none, because how a real machine fails under load is not steady. `TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo` plays slow replicas in the simulator.
+**Test.** `TestAPoolWhoseAgentsAreAllSlowSavesItsInterval` and `TestHandshakesAtAStarvedServerDoNotAllTimeOutTogether`. `TestAnOverloadedPoolRefusesOnTimeAndRecoversByItself` has jobs of half a deadline, and needed no fix. The large pools have none, because how a real machine fails under load is not steady. `TestPoolWhoseEveryJobIsLongIsSavedAndSaysSo` plays slow replicas in the simulator.
 
 **Cost.** None yet.
