@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/protocol/limits"
 	"tieline.dev/tieline/internal/protocol/pool"
 )
@@ -197,5 +198,18 @@ func TestTheRoundsEndSoonerOnlyOnceALargeRegionIsLeftOut(t *testing.T) {
 	}
 	if b.Tick(0, usual-time.Second); b.Hurried() {
 		t.Error("one region's absence takes the others' second chances away")
+	}
+}
+
+func TestOnceThePoolHurriesASwollenBriefCostsItsReaderNothing(t *testing.T) {
+	if openbug.Expect(t, `it is left out before its line could carry the brief`) {
+		return
+	}
+	const briefBytes = 1_500_000
+	b := large(1 << 20).wait(timing.Hurry + time.Second)
+	b.OweSeal(slow, 2, true, b.now)
+	b.Briefed(slow, briefBytes)
+	if b.wait(limits.TransferTime(briefBytes)).out("share of the seal") {
+		t.Error("it is left out before its line could carry the brief")
 	}
 }

@@ -270,3 +270,17 @@ func TestTheSumFitsAPeriodAtTheLargestSupportedSize(t *testing.T) {
 		t.Errorf("the sum needs %v, and the deadline is %v", limits.ShortestDeadline(roster), timing.Deadline)
 	}
 }
+
+func TestThePromisedDeadlineFitsRegionsWithLargeMessages(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		for deadline := 51 * time.Second; deadline <= 2*time.Minute; deadline += time.Second {
+			roster := rosterWith(deadline, 0, replicas)
+			roster.Extents.Widest = largestRegion
+			timing := limits.TimingOf(roster)
+			terms := theSum(timing)
+			if left := timing.GiveUp - limits.Margin - terms[len(terms)-1].agent; left < timing.Patience || !timing.Fits() {
+				t.Errorf("%d replicas, %v: the sum leaves their bytes %v, and fits: %t", replicas, deadline, left, timing.Fits())
+			}
+		}
+	}
+}

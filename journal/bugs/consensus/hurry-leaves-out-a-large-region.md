@@ -12,8 +12,11 @@ Until then a large report that arrives gives back what it took of the allowance.
 We did not give every large message its whole time. Six reports, the lines and the briefs come to 26 s for the demo's largest region, and a minute has 7.45 s to spare.
 
 **Still open.** A region that needs more than that patience for its bytes after the hurry is left out. So is one whose link to a witness is broken while the leader lies.
-The sum counts one agent's bytes, so a second's are its ordinary fault. These were found by reading, and have no failing test.
+The sum counts one agent's bytes, so a second's are its ordinary fault. `TestOnceThePoolHurriesASwollenBriefCostsItsReaderNothing` shows the first, with 1.5 MB, and is expected to fail. The others were found by reading.
 
 **Test.** `TestAnAgentThatMakesThePoolHurryHasNoSlowLargeRegionLeftOut`, `TestOnceThePoolHurriesAllOfAnAgentsBytesShareOnePatience` and `TestTheSumAllowsForLongBriefs`.
 
-**Cost.** A pool with regions of over some 35 buses hurries after 14.45 s, and not 19.45. So slow rounds end in a disclosure sooner, and its shortest deadline is 56 s, and not 48.
+**Cost.** A pool with regions of over some 35 buses hurries after 14.45 s, and not 19.45. So slow rounds end in a disclosure sooner.
+
+At first its shortest deadline also rose from 48 s to 56, though 51 is promised. Under a minute that patience now comes out of the rounds, which last 8.5 s at a deadline of 51.
+One leader that wastes its share then brings on a disclosure, as [any leader can](forced-disclosure.md). Taking it from the bytes instead would let one agent have a region left out. The test is `TestThePromisedDeadlineFitsRegionsWithLargeMessages`.
