@@ -13,6 +13,14 @@ func TestAnAgentWhoseClockLeapsAheadStaysIn(t *testing.T) {
 	play(t, onTheClock(ClockJump(5*time.Minute), 200*time.Second), allSaved) // it outlasts its probation
 }
 
+func TestAnAgentWhoseClockLeapsWithinOnePeriodStaysIn(t *testing.T) {
+	t.Parallel()
+	if openbug.Expect(t, `regions \[3\] are absent from interval 2`) {
+		return
+	}
+	play(t, onTheClock(ClockJump(65*time.Second), 100*time.Second), allSaved)
+}
+
 func TestALastingLeapOfEveryClockUsesUpNoFuture(t *testing.T) {
 	t.Parallel()
 	if openbug.Expect(t, `the ledger ends at`) {

@@ -33,3 +33,13 @@ func (t Timing) OneWasHonest(leaders int) bool { return leaders > int(t.badLeade
 
 // Leeway is what the lag adds to each wait for a leader.
 func (t Timing) Leeway() time.Duration { return lagsInARow * t.lag }
+
+// VaultPause is how long a party with syncs of this length keeps its disk for the rounds, after each write in an open interval. That is 0 unless
+// the two syncs of a write to the vault would make it slower than a region may be. If all parties are as slow, its next step comes after up to four syncs.
+func VaultPause(sync time.Duration) time.Duration {
+	const most = 15 * time.Second
+	if lagsInARow*sync <= SlowRegion {
+		return 0
+	}
+	return min(lagsToCommit*sync, most)
+}

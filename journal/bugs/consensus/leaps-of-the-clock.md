@@ -17,8 +17,8 @@ A replica that started behind follows its corrected clock as far as over a third
 If fewer were right, a quorum is behind with it, and the pool goes on at that time.
 
 **Still open.** A lasting leap of every clock gives each party the same readings and messages as a suspension, after which the pool must resume. So no rule cures both.
-By reading, one agent is still left out for a leap that stays within the period of its newest outcome, since it takes that for a correction.
+One agent is still left out for a leap that stays within the period of its newest outcome, since it takes that for a correction. We have built no cure.
 
-**Test.** `TestAnAgentWhoseClockLeapsAheadStaysIn` and `TestAPoolThatStartsOnClocksThatAreBehindGoesOnOnceTheyAreRight`. `TestALastingLeapOfEveryClockUsesUpNoFuture` is expected to fail.
+**Test.** `TestAnAgentWhoseClockLeapsAheadStaysIn` and `TestAPoolThatStartsOnClocksThatAreBehindGoesOnOnceTheyAreRight`. `TestALastingLeapOfEveryClockUsesUpNoFuture` and `TestAnAgentWhoseClockLeapsWithinOnePeriodStaysIn` are expected to fail.
 
 **Cost.** An agent in doubt does not count towards an update's quorum. If over a third of the agents start on a false time, and it reaches all the others before their first outcome, they believe it at once.

@@ -10,9 +10,10 @@ With such syncs at the agents alone, it took eleven turns and was refused.
 **Fix.** A replica [allows for the lag that it measures](../../decisions/lag.md), and gives an interval up sooner by the syncs that a verdict takes.
 
 **Still open.** A dispatch that is begun just before then is given until the usual time. If it fails, the verdict is three syncs late.
-With syncs of 4 s at all thirteen parties of a pool on demand, one interval was saved after 57 s, and the next had its notice after 73 s. The vault's writes about double the syncs there.
-That was seen on real processes, and has no test.
+With syncs of 4 s at all thirteen parties of a pool on demand, one interval was saved after 57 s, and the next had its notice after 73 s. That was before [the vault gave way to the rounds](feeds-stopped-a-pool-with-slow-disks.md), and we have not run it again.
+In the simulator, with feeds and syncs of 7 s at every party, the verdict takes 61.6 s. `TestAPoolThatIsTooSlowToSaveGivesItsVerdictByTheDeadline` is expected to fail.
 Under ADMM, syncs of 4.5 s at every party use up a second leader's share, and the dispatch is not committed by the deadline. `TestAPoolAllOfWhoseSyncsTakeSecondsSavesItsIntervalUnderADMM` is expected to fail.
+That leader offers its turn at the last call, and the change costs two syncs. We had it keep its turn in a pool that lags. The test still failed, and with syncs of 3.5 s at the agents an interval took 48 s for 36 and left two regions out. We did not keep that.
 
 **Test.** `TestReplicasWhoseSyncsTakeSecondsSaveTheirIntervalByItsDeadline`, `TestAgentsWhoseSyncsTakeSecondsHaveTheirIntervalSaved` and `TestReplicasWhoseSyncsTakeSecondsGiveNoticeByTheDeadline`.
 
