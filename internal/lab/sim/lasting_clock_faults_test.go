@@ -15,10 +15,9 @@ func TestAnAgentWhoseClockLeapsAheadStaysIn(t *testing.T) {
 
 func TestAnAgentWhoseClockLeapsWithinOnePeriodStaysIn(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `regions \[3\] are absent from interval 2`) {
-		return
+	for _, leap := range []time.Duration{20 * time.Second, 59900 * time.Millisecond, 65 * time.Second} {
+		play(t, onTheClock(ClockJump(leap), 100*time.Second), allSaved)
 	}
-	play(t, onTheClock(ClockJump(65*time.Second), 100*time.Second), allSaved)
 }
 
 func TestALastingLeapOfEveryClockUsesUpNoFuture(t *testing.T) {
