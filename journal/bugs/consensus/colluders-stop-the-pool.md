@@ -56,7 +56,11 @@ They had 2 intervals refused in seven runs of eight, and 3 in the other. We play
 | Hurry at once after such a refusal, so that passing the cutoff proves an overrun. | For a day, large regions would lose the time for their lines, though they had never failed. |
 | Seal a dispatch without the suspects first, and keep it back until the end. | It would cost an honest region nothing. But it needs a final round that cannot be certified, which is a change to the signer. |
 
-**Still open.** Colluders can have a few intervals refused each day, or after most replicas have restarted, since strikes are kept in memory.
+**A fifth attempt, for forty agents.** If no interval were refused, nobody would get a strike. So we [gave nobody an allowance](colluders-stop-the-pool/no-allowance.patch) once three agents had held up a pool that hurries.
+Six colluders then had the interval saved in 48.8 s, but 9, 11 and 13 still had it refused. That would only hide the bug from its test, and would leave out an honest region that restarts then. We did not keep it.
+The dispatch of one answer, which the third attempt describes, has not been built.
+
+**Still open.** Colluders can have a few intervals refused each day.
 
 **Test.** `TestAgentsWellUnderAThirdCannotHaveEveryIntervalRefused`, `TestAgentsThatEachStartOverOnceCannotKeepThePoolStopped`, `TestColludersRunOutOfRefusals` and `TestAnAgentIsLeftOutForItsRecordOnlyAsALastResort`.
 `TestAgentsWellUnderAThirdCannotHaveAnyIntervalRefused` is expected to fail.
