@@ -61,6 +61,14 @@ func TestAResultMustBeOnTheSchedulesThatWereRuled(t *testing.T) {
 		}
 		pooltest.WantError(t, rep.Claim(r).Consistent(&r.Modelled(1).Outline), "schedules that were ruled")
 	}
+	for _, spoil := range []func(*grid.Trade){
+		func(t *grid.Trade) { t.Networks = nil },
+		func(t *grid.Trade) { t.Unserved = []grid.Load{{Bus: 102, MW: 900}} },
+	} {
+		rep := pooltest.Copy(run.Reports[1])
+		spoil(&rep.Result.StandIn.Trade)
+		pooltest.WantError(t, rep.Claim(r).Consistent(&r.Modelled(2).Outline), "schedules that were ruled")
+	}
 	stranger := pooltest.Copy(run.Reports[3])
 	stranger.Values.Ratings.Outside.Interchange = []grid.Interchange{{Network: 11}}
 	pooltest.WantError(t, stranger.Fits(r, run.Equivalents[3]), "has enrolled no gateway")
