@@ -23,3 +23,6 @@ This is a rule from evidence, and no proof: a leader that is unlucky elsewhere w
 **Still open.** An unlucky leader elsewhere, or a witness on another processor or release, can still bring an honest leader into doubt. The sweep found no such case, so no test shows it.
 Nor did a witness that was compiled to fuse products with sums, in any round of 1,600 intervals with reserves, half of them solved centrally: see `TestAWitnessThatRoundsDifferentlyDoubtsNoHonestLeader`.
 A release that takes another path to the optimum [is the likelier cause](../../decisions/equal-shares.md), and was not tried again.
+
+We also had a witness grant every request, which ends all doubt about those. `TestACloseCallEndsInTheCentralSolveAndNothingElseDoes` then failed. Any leader could have had every region's data in its first round,
+which is worse than a lost turn, so the check stays.
