@@ -56,6 +56,11 @@ func TestSlicesConvictOnlyByWhatTheirHeaderCommitsTo(t *testing.T) {
 			lie.Objects.Reports[0] = run.Alter(lie.Objects.Reports[0].Region-1, func(rep *signed.Report) { rep.Incarnation++ })
 		}},
 		{"ties or buses", func(lie proof) { lie.Objects.Equivalents[0] = lie.Objects.Equivalents[1] }},
+		{"for each slice", func(lie proof) { lie.Objects.Reports = lie.Objects.Reports[1:] }},
+		{"for each slice", func(lie proof) { lie.Objects.Equivalents = lie.Objects.Equivalents[1:] }},
+		{"for each slice", func(lie proof) {
+			lie.Objects.StandIns = append(lie.Objects.StandIns, &p.Open().Finish().Reports[0].Result.StandIn.Frozen)
+		}},
 		{"for each slice", func(lie proof) { lie.Excerpts = lie.Excerpts[1:] }},
 	}...)
 }
@@ -84,6 +89,22 @@ func TestAPartConvictsOnlyByWhatItsHeaderCommitsTo(t *testing.T) {
 		{uncommitted, func(lie proof) { lie.Excerpts[0].Header, lie.Excerpts[0].Part.Head = honest.Header, honest.Draft.Head }},
 		{uncommitted, func(lie proof) { lie.Excerpts[0].Part.Outputs.Prices[0].LMP++ }},
 		{uncommitted, func(lie proof) { lie.Excerpts[0].Part.Boundary.Prices[0]++ }},
+		{uncommitted, func(lie proof) { lie.Excerpts[0].Part.Outputs.LoadMW++ }},
 		{"more than it needs", func(lie proof) { lie.Excerpts = append(lie.Excerpts, lie.Excerpts[0]) }},
 	}...)
+	for what, change := range map[string]func(*signed.Excerpt){
+		"a proposal":                func(x *signed.Excerpt) { clear(x.Header.Nonces[:]) },
+		"an absent region's part":   func(x *signed.Excerpt) { x.Part.Head.Absent = []int{x.Part.Leaf.Region} },
+		"a head that is ill formed": func(x *signed.Excerpt) { x.Part.Head.Absent = []int{99} },
+	} {
+		other := pooltest.Copy(lie)
+		x := other.Excerpts[0]
+		change(x)
+		x.Header.Update = x.Part.Head.Digest()
+		if _, err := other.Flaw(p.Pool.Current()); err == nil {
+			t.Errorf("%s convicts", what)
+		}
+	}
+	_, err := lie.Flaw(pooltest.New(4, 3).InFormat(3).Pool.Current())
+	pooltest.Expect(t, "a part under format 3", err, "newer format")
 }

@@ -58,7 +58,7 @@ func (p *Proof) outageFlaw(r *pool.Roster, problem []model.Input) (*check.Flaw, 
 	disprove, innocent := examine.DisproveOutages, errFollows
 	if lacking != 0 {
 		disprove, innocent = examine.DisproveFactors, fmt.Errorf("without region %d's lines, %w", lacking, errFollows)
-		if len(p.Sheets) == 0 || p.Round.Draft != nil {
+		if len(p.Sheets) == 0 {
 			return nil, innocent
 		}
 	}
