@@ -1,11 +1,13 @@
-package solve
+package coordinator_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/openbug"
+	"tieline.dev/tieline/internal/lab/solve"
 	"tieline.dev/tieline/internal/power/check"
 	"tieline.dev/tieline/internal/power/check/examine"
 	"tieline.dev/tieline/internal/power/grid"
@@ -41,7 +43,7 @@ func lastRoundWithCuts(t *testing.T, m grid.Market) (in []model.Input, u *model.
 	}
 	keep := func(_ int, inputs []model.Input, update *model.Update) { in, u = slices.Clone(inputs), update }
 	data := []*grid.Region{regions[0].Under(m, nil), regions[1].Under(m, nil)}
-	if out := new(Pool).Interval(t.Context(), data, Options{Absent: map[int]*model.StandIn{2: s}, Alter: keep}); out.Refusal != nil {
+	if out := new(solve.Pool).Interval(t.Context(), data, solve.Options{Absent: map[int]*model.StandIn{2: s}, Alter: keep}); out.Refusal != nil {
 		t.Fatal(out.Refusal)
 	}
 	return in, u
@@ -95,5 +97,39 @@ func TestReplicasThatAllLieHaveNoSayInTheCuts(t *testing.T) {
 	}
 	if examine.Disprove(in, grid.Penalties{}, u) == nil {
 		t.Error("the agents would seal a cut that was not needed")
+	}
+}
+
+func TestMalformedCutsAndGuessesAreRefused(t *testing.T) {
+	in, u := lastRoundWithCuts(t, grid.Market{})
+	s, slice := in[1].StandIn, u.Slices[1]
+	b, err := s.Boundary(&slice)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, guesses := range [][]model.Guess{{{}}, {{MW: -1}, {}}} {
+		f := s.Frozen
+		f.Guesses = guesses
+		if _, err := interior.Open(&f); err == nil {
+			t.Errorf("guesses of %v are taken", guesses)
+		}
+	}
+	slice.Disclose = false
+	if _, err := s.Boundary(&slice); err == nil {
+		t.Error("an ordinary round may have cuts")
+	}
+	cut := s.Cut(b.Cuts)
+	b.Cuts = model.Cuts{0, 0}
+	if b.Validate() == nil {
+		t.Error("cuts of nothing are taken")
+	}
+	if err := check.StandIn(cut, b, nil); err == nil {
+		t.Error("invalid cuts pass an audit")
+	}
+	b.Cuts = model.Cuts{1, -1}
+	other := check.StandIn(cut, b, nil)
+	b.Cuts = cut.Cuts
+	if other == nil || fmt.Sprint(other) == fmt.Sprint(check.StandIn(cut, b, nil)) { // which lacks the neighbour
+		t.Error("an audit does not notice other cuts than the stand-in's")
 	}
 }
