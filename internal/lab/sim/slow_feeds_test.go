@@ -56,3 +56,14 @@ func TestAPoolThatIsTooSlowToSaveGivesItsVerdictByTheDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasWithSlowDisksOutlastAnAgentsRestartUnderSteadyFeeds(t *testing.T) {
+	t.Parallel()
+	needsBids(t)
+	if openbug.Expect(t, `interval 3 is feasible and its faults are tolerable, but`) {
+		return
+	}
+	s := slowAndFed(AllReplicas, 2*time.Second)
+	s.Faults = append(s.Faults, Fault{At: Moment{Interval: 3, Message: "Update"}, Whom: Agents(0), For: 100 * time.Millisecond, What: Crash(Killed, KeptDisk)})
+	play(t, s)
+}

@@ -22,6 +22,10 @@ These are the slower of two simulated intervals, with seven agents and those fee
 
 The real pool now saves its intervals in 19 and 16 s.
 
+**Still open.** While the pool waits for an agent that has restarted, the keeper serves every region's feed as well as that agent's claim. Serving the claim alone has not been built.
+We restarted an agent in twelve simulated pools, with syncs of 0.6 to 2 s at the replicas. Without the replicas' pause, five missed the deadline and seven left the region out. With it, two do each.
+`TestReplicasWithSlowDisksOutlastAnAgentsRestartUnderSteadyFeeds` is expected to fail.
+
 **Test.** `TestAgentsWithSlowDisksAndSteadyFeedsHaveTheirIntervalsSaved` and `TestReplicasWithSlowDisksSaveTheirIntervalsUnderSteadyFeeds`.
 
 **Cost.** On such disks, a write that is made during an interval waits for its outcome. In the real pool 13 of 288 got 503.

@@ -18,7 +18,7 @@ We looked for an experiment that needs no such order, and found none:
 | Count a near miss as a failure | With another region held, the named one missed half its exact tolerance in 49 of 68 solves, and a quarter in 57. Honest regions missed those in 0 and 23 of 1,200. |
 | Try first any region whose check failed | In 17,500 draws of hostile figures, 60 failures named a region, and in 4 the first was an honest neighbour. A liar that fails only its neighbour's check could have any ordinary region left out. |
 
-**Still open.** If the figures that break the solve are an absent region's, or are ordinary, an honest region can still be left out because holding it happens to help. That was 1 of those draws. Its interval would otherwise have been refused.
+**Still open.** If the figures that break the solve are an absent region's, or are ordinary, an honest region can still be left out because holding it happens to help. That was 1 of those draws, in which the absent region's own audit finds a price on a pair that is not real or not reached. Its interval would otherwise have been refused.
 
 **Test.** `TestASolveThatVastLinksBreakIsNotBlamedOnAnotherRegionsLoad`. `TestASolveThatAnAbsentRegionBreaksIsNotBlamedOnOneThatIsPresent` is expected to fail.
 
