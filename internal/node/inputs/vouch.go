@@ -19,10 +19,9 @@ import (
 // A form says how many of the count's last bits are stated. Each more doubles the search.
 type form uint32
 
-const (
-	silent   form = 0
-	formBits      = 2
-)
+const silent form = 0
+
+const formBits = 2
 
 var statedBits = [1 << formBits]int{0, 7, 11, 16}
 
