@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"tieline.dev/tieline/internal/lab/openbug"
 )
 
 // restartBeside restarts an agent while a replica is away. It then bids only once a quorum of the agents
@@ -26,9 +24,6 @@ func TestAnAgentThatRestartsIsNotLeftOutBecauseOthersWereCutOff(t *testing.T) {
 
 func TestAnAgentThatRestartsIsNotLeftOutBecauseOthersAreSlow(t *testing.T) {
 	t.Parallel()
-	if openbug.Expect(t, `region \d+ is absent from interval 2 after only`) {
-		return
-	}
 	s := restartBeside(Slow(Both, 1700*time.Millisecond), 2400*time.Millisecond)
 	s.Faults[2].At.Delay = 100 * time.Millisecond // their reports are in by then
 	play(t, s)
