@@ -22,6 +22,7 @@
 //	contest.go   an interval that an earlier run may have bid, in a pool on demand
 //	setup.go     the region's file and the settings, which the vault keeps too
 //	loss.go      a vault that lacks a confirmed change, as count.go, vouch.go or legacy.go may show
+//	format3.go   a run before or after this one that is of the last format's program
 //	read.go      reading back, by lookup.go and archive.go
 //
 // bounds.go and rejected.go hold inputs to what the operator thinks plausible. outlook.go holds the

@@ -1,11 +1,6 @@
 package inputs
 
-import (
-	"encoding/binary"
-
-	"tieline.dev/tieline/internal/node/disk"
-	"tieline.dev/tieline/internal/protocol/vault"
-)
+import "tieline.dev/tieline/internal/protocol/vault"
 
 // LineageKey is the one of Plans.Notes that has a Lineage.
 const LineageKey = "lineage"
@@ -58,22 +53,4 @@ func (c *contents) isOlderThanOldPart(last *bid, part Saved) bool {
 	}
 	// In format 1 only the date can tell.
 	return c.dateOf(part.Covered) < part.Dated
-}
-
-// pendingFile is where format 3's program noted, in the data folder, that a bid had a change which was on its way.
-const pendingFile = "inputs-pending"
-
-// oldFolderVouches is folderVouches, for a saved part that format 3's program bid.
-func (s *Store) oldFolderVouches() bool {
-	file, err := s.archive.folder.Open(pendingFile)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	var pending struct {
-		Interval uint64
-		Head     vault.Stamp // of the vault, with all that was confirmed when the interval opened
-	}
-	_, _ = binary.Decode(disk.ReadMark(file, binary.Size(pending)), binary.BigEndian, &pending) // it has that size
-	return pending.Interval >= s.saved.Covered && !s.book.foundHead.Before(pending.Head)
 }

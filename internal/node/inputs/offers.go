@@ -86,6 +86,10 @@ func withinLimits(r *grid.Region, in grid.Inputs, limits grid.OfferLimits) grid.
 			in.Offers = keepingRating(in.Offers, g, clamped[g.ID])
 		}
 	}
+	return withClamped(r, in, clamped, limits)
+}
+
+func withClamped(r *grid.Region, in grid.Inputs, clamped map[int]grid.Curve, limits grid.OfferLimits) grid.Inputs {
 	in.Curves = slices.DeleteFunc(slices.Clone(in.Curves), func(c grid.OfferCurve) bool { return clamped[c.Gen] != nil })
 	for gen, points := range clamped {
 		in.Curves = append(in.Curves, grid.OfferCurve{Gen: gen, Points: points})

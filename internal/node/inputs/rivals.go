@@ -101,8 +101,14 @@ func (s *Store) presumeBid() {
 	if !s.onDemand() && open > s.lastInDoubt() {
 		return
 	}
-	b := s.presumed(open)
-	s.setRivals(open, append(slices.DeleteFunc(s.bidsIn(open), b.sameAs), b))
+	if s.underFormat3() {
+		s.addRival(s.format3BidOf(open))
+	}
+	s.addRival(s.presumed(open))
+}
+
+func (c *contents) addRival(b *bid) {
+	c.setRivals(b.interval, append(slices.DeleteFunc(c.bidsIn(b.interval), b.sameAs), b))
 }
 
 func (s *Store) presumed(interval uint64) *bid {
@@ -156,6 +162,9 @@ func (s *Store) findSaved(c *contents) *bid {
 	for _, t := range append([]Terms{noted}, s.outlook.terms()...) {
 		for _, t.Offers = range limits {
 			if b := s.opener(s.saved.Commitment, c, c.bidUnder(t, n)); b != nil {
+				return b
+			}
+			if b := s.opener(s.saved.Commitment, c, c.format3Bid(t, n)); b != nil {
 				return b
 			}
 		}

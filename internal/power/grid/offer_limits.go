@@ -97,3 +97,17 @@ func crossing(from, to Point, price float64) Point {
 	share := (price - from.Price) / (to.Price - from.Price)
 	return Point{min(from.MW+float64(share*(to.MW-from.MW)), to.MW), price}
 }
+
+// Format3Clamp is the curve that format 3's program bid in place of a generator's offer, or nil if it bid that as it was.
+func (l OfferLimits) Format3Clamp(g Gen) Curve {
+	exact := Gen{Unpriced: g.Unpriced, Curve: g.Curve}
+	if len(g.Curve) == 0 {
+		exact.Curve = Curve{g.pointAt(g.MinMW), g.pointAt(g.MaxMW)}
+	}
+	if l.Check(&exact) == nil {
+		return nil
+	}
+	clamped := l.Clamp(&g)
+	end := l.Clamp(&Gen{Curve: exact.Curve[len(exact.Curve)-1:]})
+	return slices.Compact(append(clamped[:min(len(clamped), MaxCurvePoints-1)], end...))
+}
