@@ -6,8 +6,8 @@
 
 **Cause.** That program notes such a bid in `data/inputs-pending`, which the new one did not read.
 
-**Fix.** It reads that note as it does its own mark, and never writes it.
+**Fix.** It reads that note as it does its own mark, and writes it until the switch, for an agent that goes back.
 
-**Test.** `TestAnUpgradedAgentKnowsThatItsLastBidHadAChangeThatWasNeverConfirmed`.
+**Test.** `TestAnUpgradedAgentKnowsThatItsLastBidHadAChangeThatWasNeverConfirmed` and `TestFormat3sProgramIsLeftItsNoteOfAChangeThatWasOnItsWay`.
 
-**Cost.** None. An agent that goes back to 55123b86 at such a moment still sits out.
+**Cost.** One small unsynced write for such a bid.
