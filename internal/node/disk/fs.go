@@ -2,7 +2,10 @@
 // and a small durable key-value store in it. Of the protocol it knows only which formats there are.
 package disk
 
-import "io"
+import (
+	"cmp"
+	"io"
+)
 
 // FS is one flat folder. It is safe for concurrent use.
 //
@@ -44,4 +47,29 @@ func WriteAndSync(f File, b []byte, offset int64) error {
 		return err
 	}
 	return f.Sync()
+}
+
+// Replace gives a file other bytes, durably. A power loss leaves the old ones or the new.
+func Replace(folder FS, name string, b []byte) error {
+	draft := name + ".new"
+	file, err := folder.Create(draft)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(WriteAndSync(file, b, 0), file.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(folder.Rename(draft, name), folder.SyncDir())
+}
+
+// ReadUnchecked returns as much of a file as can be read, for a caller that has a checksum of it.
+func ReadUnchecked(folder FS, name string) []byte {
+	file, err := folder.Open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	size, _ := file.Size()
+	stored, _ := io.ReadAll(io.NewSectionReader(file, 0, size))
+	return stored
 }

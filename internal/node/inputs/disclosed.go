@@ -1,9 +1,7 @@
 package inputs
 
 import (
-	"cmp"
 	"hash/crc32"
-	"io"
 
 	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/wire"
@@ -76,27 +74,12 @@ func (c *contents) lastRecalled() (interval uint64) {
 }
 
 func (a *archive) putDisclosed(d *disclosed) error {
-	const draft = disclosedFile + ".new"
-	file, err := a.folder.Create(draft)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(disk.WriteAndSync(file, disk.AppendChecksum(wire.Encode(d)), 0), file.Close()); err != nil {
-		return err
-	}
-	return cmp.Or(a.folder.Rename(draft, disclosedFile), a.folder.SyncDir())
+	return disk.Replace(a.folder, disclosedFile, disk.AppendChecksum(wire.Encode(d)))
 }
 
 // getDisclosed returns nil if the file is missing or damaged.
 func (a *archive) getDisclosed() *disclosed {
-	file, err := a.folder.Open(disclosedFile)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	size, _ := file.Size() // the checksum shows any failure to read
-	stored, _ := io.ReadAll(io.NewSectionReader(file, 0, size))
-	d := new(disclosed)
+	stored, d := disk.ReadUnchecked(a.folder, disclosedFile), new(disclosed)
 	if !disk.ChecksumHolds(stored) || wire.DecodeOwn(stored[:len(stored)-crc32.Size], d) != nil {
 		return nil
 	}

@@ -178,8 +178,8 @@ func sizeBytes(values map[string][]byte) (total int) {
 func (c *contents) filePartly(some map[uint64]packed) {
 	for n, all := range c.filed {
 		for i, l := range lists {
-			if source := c.sources[l.name]; !source.Partial && !bytes.Equal(all.encoded[i], some[n].encoded[i]) {
-				source.Partial = true
+			if source := c.sources[l.name]; !bytes.Equal(all.encoded[i], some[n].encoded[i]) {
+				source.Partial, source.LacksFrom = true, min(n, cmp.Or(source.LacksFrom, n))
 				c.sources = with(c.sources, l.name, source)
 			}
 		}

@@ -61,3 +61,22 @@ func TestARunDropsNoFileOfAnAmendmentThatItHasNotHeardOf(t *testing.T) {
 	a.enrol(0, inputstest.TwoBuses()) // which calls the change off
 	expectKept(false)
 }
+
+func TestARunDropsNoFileOfAnAmendmentFromAVaultOfFormat3sProgram(t *testing.T) {
+	a, next := newAmended(t, inputstest.TwoBuses()), changed(newLine)
+	unaware := *a.Outlook()
+	a.enrol(9, next)
+	a.Amend(unaware)
+	a.Forget("newest-roster")
+	for range 2 {
+		a.Restart()
+		_, err := a.RegionFile(inputstest.TermsOf(next, 0).File)
+		a.Expect(err, nil)
+	}
+	a.Dispatch(1)
+	a.Expect(a.Put(2, 0, inputstest.Load(1, 12)), nil)
+	a.Restart()
+	if _, err := a.RegionFile(inputstest.TermsOf(next, 0).File); err == nil {
+		t.Error("a file that no roster has is kept for good")
+	}
+}

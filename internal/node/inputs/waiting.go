@@ -49,6 +49,13 @@ func switchesIn(l list, rows packed) bool {
 		slices.ContainsFunc(in.Links, func(l grid.LinkSetting) bool { return l.InService != nil })
 }
 
+// lacksRows reports whether a bid would pass off older figures of a list for some that wait.
+// Loads that date from before those do not, since the dispatch calls them stale.
+func (c *contents) lacksRows(list string, interval uint64) bool {
+	from := c.sources[list].LacksFrom
+	return from != 0 && from <= interval && (list != "loads" || from <= c.dateOf(interval))
+}
+
 // WantsWaiting reports whether TakeWaiting is due. It is once in an interval, while the folder has a problem.
 func (s *Store) WantsWaiting() bool {
 	s.mu.Lock()

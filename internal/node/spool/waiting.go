@@ -3,7 +3,9 @@ package spool
 import (
 	"crypto/sha256"
 
+	"tieline.dev/tieline/internal/node/disk"
 	"tieline.dev/tieline/internal/power/schedule"
+	"tieline.dev/tieline/internal/protocol/pool"
 )
 
 // offerWaiting gives the store the last good files of which it has only a part, if it wants those.
@@ -15,22 +17,42 @@ func (s *Spool) offerWaiting() {
 	files := s.parse(s.waiting)
 	for list := range files.Sources {
 		source := held[list]
-		source.Partial = false
+		source.Partial, source.LacksFrom = false, 0
 		files.Sources[list] = source
 	}
 	s.store.TakeWaiting(files)
 }
 
-// keepWaiting remembers those files after an offer, since the next reading may have bad ones in their place.
+// waitingPrefix and a file's name are where KeptDir has a copy of such a file.
+const waitingPrefix = "waiting-"
+
+// keepWaiting remembers those files after an offer, since the next reading or the next run may find bad ones in their place.
 func (s *Spool) keepWaiting() {
 	held, _, _ := s.store.Sources()
 	kept := map[string][]byte{}
 	for _, name := range schedule.Files() {
-		for _, text := range [][]byte{s.waiting[name], s.latest.contents[name]} {
-			if source := held[listOf(name)]; source.Partial && sha256.Sum256(text) == source.Digest {
+		if source := held[listOf(name)]; source.Partial {
+			if text := s.findWaiting(name, source.Digest); text != nil {
 				kept[name] = text
 			}
 		}
 	}
 	s.waiting = kept
+}
+
+// findWaiting returns the version of a file with a digest, or nil. A copy stays until the next takes its place,
+// since the write that takes its last rows may never arrive.
+func (s *Spool) findWaiting(name string, digest pool.Hash) []byte {
+	if text := s.waiting[name]; sha256.Sum256(text) == digest {
+		return text
+	}
+	if text := disk.ReadUnchecked(s.cfg.Kept, waitingPrefix+name); sha256.Sum256(text) == digest {
+		return text
+	}
+	text := s.latest.contents[name]
+	if sha256.Sum256(text) != digest {
+		return nil
+	}
+	_ = disk.Replace(s.cfg.Kept, waitingPrefix+name, text) // without it, a run that lacks the rows sits out
+	return text
 }
