@@ -2,7 +2,6 @@ package live
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,7 +18,6 @@ import (
 	"tieline.dev/tieline/internal/node/folder"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/protocol/pool"
-	"tieline.dev/tieline/internal/protocol/replica"
 	"tieline.dev/tieline/internal/sleep"
 )
 
@@ -44,6 +42,7 @@ type trial struct {
 	*Pool
 	t     *testing.T
 	desks []*desk
+	away  []pool.Party // agents that are down until the others have been restored
 }
 
 var victim = pool.Agent(1)
@@ -127,7 +126,7 @@ func (p *trial) goesOn(but ...int) {
 	}
 	for i, d := range p.desks {
 		p.until(fmt.Sprint("region ", d.region.ID, " can write"), func() bool {
-			return d.confirmed.Load() >= before[i]+2 || slices.Contains(but, d.region.ID)
+			return d.confirmed.Load() >= before[i]+2 || slices.Contains(but, d.region.ID) || slices.Contains(p.away, pool.Agent(d.region.ID))
 		})
 	}
 }
@@ -208,12 +207,7 @@ func (p *trial) replicas() (all []pool.Party) {
 }
 
 // inForce is the interval of the dispatch in force at replica 1, or 0 if that does not say.
-func (p *trial) inForce() uint64 {
-	var status struct{ Snapshot replica.Snapshot }
-	body, _ := p.Get(p.t.Context(), pool.Replica(1), "/v1/status")
-	_ = json.Unmarshal(body, &status)
-	return status.Snapshot.InForce
-}
+func (p *trial) inForce() uint64 { return p.status().InForce }
 
 // amend makes an amendment with the consent of all but the victim, and restarts replica 1 with it.
 func (p *trial) amend(change ...string) {
@@ -321,7 +315,7 @@ var harms = map[string]func(p *trial){
 }
 
 // These lose every replica's disk. A dispatch that was saved after the backups would be lost for good, and the pool
-// would rightly stay down. So they are played between two intervals.
+// would stay down. So here they are played between two intervals, and in restored_test.go among refused ones.
 var disasters = map[string]func(p *trial){
 	"backups of the replicas": func(p *trial) {
 		p.wipe(victim)
@@ -363,9 +357,10 @@ func (p *trial) restores(lost []pool.Party, backedUp ...pool.Party) {
 				p.tieline("restore", p.path(party, ""), p.path(party, "backup"))
 			}
 		}
-		for _, party := range lost {
+		for _, party := range slices.Concat(lost, p.away) {
 			p.check(p.Start(party))
 		}
+		p.away = nil
 	})
 }
 

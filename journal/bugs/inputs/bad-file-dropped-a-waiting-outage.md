@@ -7,7 +7,11 @@
 **Cause.** Rows that waited got in only when the whole folder was taken again.
 
 **Fix.** Far rows that switch equipment do not wait, up to 16 KiB at a time. The spool keeps the last good file of any others, and offers that by itself while the folder has a problem.
+It keeps that copy on its disk, so a restart loses none. The vault notes the first interval whose rows wait. A standby that lacks them sits out from then on, where it used to bid older figures as fresh.
+If it lacks only loads, and has none so recent, it bids, and the dispatch calls those stale.
 
-**Test.** `TestRowsThatWaitForRoomAreBidThoughAFileHasGoneBadSince` and `TestAPlannedOutageReachesAStandbyThoughForecastsWaitForRoom`.
+**Test.** `internal/node/inputs/waiting_test.go`, in which `TestAStandbyBidsARowThatWasWaitingForRoom` is expected to fail.
 
-**Cost.** The other rows are still lost with the folder, or with a restart while their own file is bad. `inputs.problem` names that file until it is written again.
+**Cost.** One synced copy of each version of a file that has rows waiting.
+
+**Still open.** Those rows are lost with the folder, since the replicas had no room for them. `inputs.problem` names the file until it is written again.
