@@ -29,3 +29,6 @@ func (r *Register) spareClaim(a *agent, elapsed time.Duration) time.Duration {
 	}
 	return elapsed
 }
+
+// AwaitsClaim reports whether an agent's clock stands for its claim, so that it never comes to need help.
+func (r *Register) AwaitsClaim(index int) bool { return r.agents[index].claimWaits }
