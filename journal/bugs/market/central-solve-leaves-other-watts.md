@@ -27,12 +27,16 @@ Bids could run a unit that asks just the shortage price at up to 134 W, and a ce
 A limit that a flat offer hardly relieves moves that offer far, which an untilted take-back could not do. So one such limit brought back the 800 W for the whole pool.
 Under format 4 [a second vector of prices](../../decisions/equal-shares.md#a-second-vector) calls for the move. `TestAnOfferThatHardlyRisesAndIsTakenFarBackLeavesNoEqualOnesOffTheirShares`, `TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares`
 
+One region could also prevent any untilted take-back, with offers that have no room to be evened, or a tilt that cannot be taken out of its prices. Equal offers elsewhere then stayed 65 kW off.
+Under format 4 the take-back passes over such a region, and has its prices fall by the others' tilt (`takeback/even.go`). No check is changed. It costs up to two more searches for a take-back.
+Of 1,000 pools with such a region, 79 were left off their shares, and 31 still are. `TestOffersThatCannotBeEvenedLeaveNoOthersOffTheirShares`, `TestARegionThatCannotBeUntiltedLeavesNoOthersOffTheirShares`
+
 ## What is left
 
 Rounding of over $10⁻⁹/MWh passes for a true difference between offers. At that cap it takes a factor that is wrong by about 10⁻¹².
 Very short lines now [keep their digits](../../decisions/equal-shares.md#very-short-lines), and we know of no other such factor.
 
-No more than 800 W a unit is put back if no untilted take-back passes. One region can see to that, with two offers that differ by under $10⁻⁹ and a line that has no room for them to be evened.
-Equal offers elsewhere then stay 65 kW off in the test. [What we weighed](../../decisions/equal-shares.md#a-second-vector). `TestOffersThatCannotBeEvenedLeaveNoOthersOffTheirShares`
+No more than 800 W a unit is put back if no untilted take-back passes. In the nine of those 31 that we traced, the take-back also moves that region's flat offers far, and the checks let an offer keep another's tilt only if it stays put.
+To let it stay where its tilted price calls for should cure those, and was not built. [What else we weighed](../../decisions/equal-shares.md#a-second-vector). `TestARegionThatCannotBeUntiltedAndIsTakenFarBackLeavesNoOthersOffTheirShares`
 
 Bids and a central solve can round differently, so there a leader may still have a choice. Telemetry removes it, since the unit then does not start from its set point.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tieline.dev/tieline/internal/lab/longtest"
-	"tieline.dev/tieline/internal/lab/openbug"
 	"tieline.dev/tieline/internal/power/grid"
 	"tieline.dev/tieline/internal/power/model"
 	"tieline.dev/tieline/internal/power/model/market"
@@ -251,9 +250,6 @@ func TestAFlatOfferThatIsTakenFarBackLeavesNoEqualOnesOffTheirShares(t *testing.
 
 // Region 3's two units differ by less than rounding, and a line has no room for them to be evened.
 func TestOffersThatCannotBeEvenedLeaveNoOthersOffTheirShares(t *testing.T) {
-	if openbug.Expect(t, `the output of generator 1 is 150\.06`) {
-		return
-	}
 	data := tiedTriangle(func(s *sketch) {
 		importing(grid.Gen{Bus: 4, C1: 50}, grid.Gen{Bus: 5, C1: 50 + 5e-10})(s)
 		s.gens[1].C1 += 1e-10 // in the place of the pair's rounding

@@ -1,7 +1,6 @@
 package takeback
 
 import (
-	"maps"
 	"math"
 	"slices"
 )
@@ -18,18 +17,7 @@ func (t *Taker) findMagnified() bool {
 		}
 	}
 	t.lowerPrices(t.tilts())
-	return len(t.hold(t.solve())) == 0 && t.untilt()
-}
-
-// findEvened tries for a take-back that evens shares which are far off. It holds and cuts as a plain one does.
-func (t *Taker) findEvened() bool {
-	if len(t.farOff()) == 0 {
-		return false
-	}
-	wholeMW, unheld := slices.Clone(t.wholeMW), maps.Clone(t.unheld)
-	t.findPlain()
-	t.wholeMW, t.unheld, t.shiftMW = wholeMW, unheld, make([]float64, len(t.movers))
-	return t.untilt()
+	return len(t.hold(t.solve())) == 0 && len(t.untilt(nil)) == 0
 }
 
 // farOff lists the movers that are to be evened by more than a plain take-back may.
@@ -54,26 +42,28 @@ func (t *Taker) movesFar() bool {
 }
 
 // untilt keeps the moves of the last Solve, and has each flat mover's price fall by the tilt at which it ends.
-// It reports whether the regions would accept that.
-func (t *Taker) untilt() bool {
+// Those in falls have their prices fall by so much instead. It returns the inputs that would not accept that.
+func (t *Taker) untilt(falls map[int]float64) (objectors []int) {
 	prices := t.tilts()
 	for n, v := range t.movers {
-		if v.Flat() {
-			mw, price := t.equations.Move(n)
+		mw, price := t.equations.Move(n)
+		if fall, set := falls[n]; set {
+			prices[n] = price + fall
+		} else if v.Flat() {
 			prices[n] += price + mw/v.BackSlope(v.TakenMW)
 		}
 	}
 	t.lowerPrices(t.lowerPrices(prices))
 	t.untilted = true
-	if len(t.solve()) > 0 {
-		return false
+	for _, b := range t.solve() {
+		objectors = append(objectors, t.equations.Owner(b.Figure))
 	}
-	for n := range t.movers {
+	for n, v := range t.movers {
 		if t.strays(n) {
-			return false
+			objectors = append(objectors, v.Input)
 		}
 	}
-	return true
+	return objectors
 }
 
 // lowerPrices adds the shift that comes nearest to lowering the flat movers' prices by so much, and returns what is left.
